@@ -11,7 +11,7 @@ Each key was made of the one text and the digest.
 
 Under `--out-dir` each file's key also covers its name. Before it stamps, the command looks up the other form of the key, by an event whose capture
 is of no start, so keys that were already used find their stamps. If several files have that content, such a stamp goes only to the one whose reading
-it has. The library refuses a second event of a batch that has another's key and digest but its own moment or label. An empty key is bad input.
+it has. The library leaves in doubt a second event of a batch that has another's key and digest but its own moment or label. An empty key is bad input.
 
 The first fix gave the plain key to the first file by name. A tester of the fixes (a model) retried a batch that had grown: the new file sorted first
 and took the stamp, and the old one was stamped twice. A key must not depend on the other files. Mixing in the moment was rejected too, as a program

@@ -8,8 +8,9 @@ Rows above the header were skipped as titles, and a ditto mark opened a quoted c
 
 ## Fix
 
-A row above the header, or a cell of several lines, is refused by its line if it holds anything like a key. A column called "Device type" with no
-`role` beside it is refused too.
+A row above the header with a key in the key's column is refused by its line. So is a cell that has swallowed a line with a key among other cells. A
+column called "Device type" with no `role` beside it is refused too. The first fix refused any long hexadecimal number there, and a tester of the fixes
+(a model) showed sound titles and notes that had one.
 
 ## Test
 
@@ -17,4 +18,4 @@ A row above the header, or a cell of several lines, is refused by its line if it
 
 ## Cost
 
-A title row cannot quote a key.
+None.

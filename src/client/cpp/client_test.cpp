@@ -162,7 +162,7 @@ TEST_F(ClientTest, TwoEventsOfABatchNeverShareAStamp) {
     return ipc::Event{.at = ipc::Captured{{ns}, 9}, .retry_key = retry_key("k", {})};
   };
   const std::vector<Outcome> outcomes = client.stamp({at(1), at(2), at(1)}, kLong);
-  EXPECT_EQ(outcomes[1].fate, Fate::refused);
+  EXPECT_EQ(outcomes[1].fate, Fate::unknown);
   EXPECT_EQ(outcomes[2].stamp.id, outcomes[0].stamp.id);
   EXPECT_THROW(retry_key("", {}), BadInput);
 }

@@ -30,8 +30,8 @@ class Batch {
       const ipc::Event& event = events[place];
       if (event.retry_key &&
           !is_same_event(event, *keyed.try_emplace(*event.retry_key, &event).first->second)) {
-        outcomes_[place] =
-            outcome_of({.error = "another event of this batch has the same retry key and digest"});
+        outcomes_[place] = outcome_of(
+            {.error = "another event of this batch has the same retry key and digest", .in_doubt = true});
       } else {
         to_send_.push_back(place);
       }

@@ -54,19 +54,28 @@ bool holds_a_key(std::string_view cell) {
   return std::search_n(cell.begin(), cell.end(), kFewestDigits, true, is_digit) != cell.end();
 }
 
+/// Whether a cell has swallowed a line that has a key among other cells.
+bool holds_a_row(const std::string& cell) {
+  for (std::size_t end = cell.find_first_of("\r\n"); end != std::string::npos;) {
+    const std::size_t start = end + 1;
+    end = cell.find_first_of("\r\n", start);
+    const std::string_view line = std::string_view(cell).substr(start, end - start);
+    if (holds_a_key(line) && line.find_first_of(",;\t|") != std::string::npos) return true;
+  }
+  return false;
+}
+
 /// No row that could be a device's is ever passed over.
 void refuse_hidden_rows(std::span<const SheetRow> rows) {
-  bool below_header = false;
+  const auto header = std::ranges::find_if(rows, is_header);
+  const auto keys = static_cast<std::size_t>(std::ranges::find(header->cells, key_column, column_of) -
+                                             header->cells.begin());
   for (const SheetRow& row : rows) {
-    below_header = below_header || is_header(row);
-    for (const std::string& cell : row.cells) {
-      if (!below_header && holds_a_key(cell))
-        throw BadInput(
-            on_line(row.line, "this row has a key, but lies above the header: move the header up"));
-      if (cell.find_first_of("\r\n") != std::string::npos && holds_a_key(cell))
-        throw BadInput(
-            on_line(row.line, "a quotation mark on an earlier line swallows the rows down to here"));
-    }
+    const std::string key = keys < row.cells.size() ? row.cells[keys] : "";
+    if (row.line < header->line && holds_a_key(key) && key.find(' ') == std::string::npos)
+      throw BadInput(on_line(row.line, "this row has a key, but lies above the header: move the header up"));
+    if (std::ranges::any_of(row.cells, holds_a_row))
+      throw BadInput(on_line(row.line, "a quotation mark on an earlier line swallows the rows down to here"));
   }
 }
 
