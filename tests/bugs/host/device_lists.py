@@ -17,7 +17,8 @@ def case(folder: Path) -> None:
     require(enrol(rows[0], "key,name", *rows[1:]) == 2, "a row above the header is dropped")
     require(enrol("key,name,notes", rows[0] + ',"', rows[1], rows[2] + ',"', rows[3]) == 2, "ditto marks drop rows")
 
-    listed = [f"East drive: authority {'c1' * 32}", "key,name,role,place", rows[0] + ",gateway,portal", rows[1] + ",,level 2"]
+    title = f"East drive: authority {'c1' * 32}"
+    listed = [title, "key,name,role,place", rows[0] + ",gateway,portal", rows[1] + ",,level 2"]
     assert enrol(*listed) == 0
     text("roster", "place", "--mine", mine, "b", "level 3")
     text("roster", "gateway", "--mine", mine, "a", "--off")
