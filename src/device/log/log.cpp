@@ -265,7 +265,7 @@ Checked<bool> Log::acknowledge(const Acknowledgement& acknowledgement, Uptime no
     return Problem("the device could not erase records: ", error);
   // A collector learns how an erase ended by asking for it again.
   if (!parts.store.loaded() || parts.pruner.is_freeing(acknowledgement.log, acknowledgement.first) ||
-      !parts.pruner.free(acknowledgement, {}))
+      !parts.pruner.free(acknowledgement, {}, {}))
     return false;
   if (acknowledgement.log.device == parts.context.self()) parts.watch.on_collected();
   finish();
@@ -296,6 +296,7 @@ void Log::keep(KeeperOutput& output, std::function<void(bool durable)> saved, Up
         accusation, context.head_confirmed ? context.time.answer(context.time.counter()) : Answer{});
   }
   if (auto state = std::exchange(output.save, std::nullopt)) {
+    if (parts.store.loaded()) parts.store.save_owner();
     context.disk.write({{table_key(Table::keeper), std::move(*state)}}, DiskQueue::OnFailure::drop,
                        [saved = std::move(saved)](DiskResult& result) { saved(result.error.empty()); });
   }
