@@ -46,6 +46,7 @@ struct LogState {
   RangeSet lost;            ///< Should be, and are not.
   RangeSet erased;          ///< On an archive's word.
   RangeSet collected;       ///< Those of them that a visiting collector has.
+  RangeSet withdrawn;       ///< Those again that a gateway had, and then said that it lacks.
   std::vector<Copy> copies;
 
   // These are kept for the device's own logs.
@@ -55,6 +56,7 @@ struct LogState {
   RangeSet copied;         ///< Two neighbours have signed for these, and are not known to have lost them.
   RangeSet far;            ///< Owed no copy further away.
   RangeSet released;       ///< A neighbour has erased these to make room, as the archives had them.
+  RangeSet spared;  ///< A collector has these, but holders may have the only receipts, and so keep them.
   std::vector<Acknowledgement> notices;  ///< A collector's, for holders that have yet to hear of them.
 
   // These are not saved.
@@ -81,7 +83,8 @@ struct LogState {
   }
   /// Gone from this disk, and missing from an archive that was relied on.
   [[nodiscard]] RangeSet unrefillable() const {
-    return ((erased - safely_archived(copies)) | (lost - archived())) - collected;
+    return (((erased - safely_archived(copies)) | (lost - archived())) - collected) |
+           ((withdrawn & erased) - archived());
   }
   [[nodiscard]] const Copy* copy_at(DeviceId device, Copy::Kind kind) const {
     return find_copy(copies, {device, kind});

@@ -65,6 +65,13 @@ class LogStore {
   /// since.
   [[nodiscard]] bool may_lack_entries() const { return may_lack_entries_; }
   void set_may_lack_entries(bool may);
+  /// The device remembers its neighbours, so that it can tell who is missing after a power cut.
+  [[nodiscard]] const std::vector<DeviceId>& neighbours() const { return neighbours_; }
+  void set_neighbours(std::vector<DeviceId> neighbours);
+  /// Lets the row that has both of those share the next write, if it has changed.
+  void save_owner();
+  /// The largest that the store has had room to be since the start, as far as is known.
+  [[nodiscard]] std::uint64_t capacity() const { return capacity_; }
 
   /// Stores an entry with its receipts and whichever of its blobs the block lacks, all or nothing. The
   /// device's own entries are written again until they stay. A `fork` goes beside the entry already in its
@@ -86,6 +93,8 @@ class LogStore {
   /// Forgets the copies of devices that are revoked, or have lost the role in which they held them.
   void drop_unqualified();
   void note_released(const LogId& log, const RangeSet& places);
+  /// A gateway lacks these, which it had. A collector may have put them in that very archive.
+  void note_withdrawn(const LogId& log, const RangeSet& places);
   /// These are owed a far copy again.
   void owe_far(const LogId& log, const RangeSet& places);
   void note_far(const LogId& log, const RangeSet& places);
@@ -162,9 +171,11 @@ class LogStore {
   Deadline retry_at_;
   std::set<LogId> with_unread_;
   std::uint32_t losses_ = 0;
-  bool has_owner_ = false;    ///< The disk has a row for it,
-  bool owner_saved_ = false;  ///< and that is up to date.
+  bool has_rows_ = false;
+  bool owner_saved_ = false;
   bool may_lack_entries_ = false;
+  std::vector<DeviceId> neighbours_;
+  std::uint64_t capacity_ = 0;
   bool collecting_ = false;
   std::vector<Put> held_up_;
   std::map<DeviceId, Usage> usage_;
