@@ -5,7 +5,8 @@ endif()
 
 function(bug_test name case)
   add_test(NAME bug_${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run-case ${case})
-  set_tests_properties(bug_${name} PROPERTIES SKIP_RETURN_CODE 77 ENVIRONMENT "MESHTIME_BUILD=${PROJECT_BINARY_DIR}")
+  set_tests_properties(bug_${name} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 700
+    ENVIRONMENT "MESHTIME_BUILD=${PROJECT_BINARY_DIR}")
 endfunction()
 
 file(GLOB cases CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*.py */*.toml)
