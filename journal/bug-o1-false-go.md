@@ -15,7 +15,7 @@ Only an older roster was an obstacle, and groups were compared by 16 bits. Place
 - Reports carry the roster's head and the whole group. A device must hold exactly the gateway's roster, which also fixes its era.
 - If more devices than may be faulty hold updates that the gateway lacks, nothing gets a GO.
 - utf8proc folds and splits places.
-- A revoked device gives no forecast, so `wait` refuses, and `status` says why.
+- A revoked device gives that as its reason, and no forecast. `wait` refuses on that reason, and `status` warns.
 - The log reports a stalled disk as failing.
 - One accuser that is shown to be no neighbour blocks nothing.
 

@@ -148,7 +148,7 @@ class Device::Impl {
   /// and its earlier forecasts still hold.
   [[nodiscard]] Answer given(Answer answer) const {
     if (!log.head_confirmed()) answer = withheld(answer);
-    if (!membership.has_live_key() && answer.status != Status::synchronized) answer.reason = Reason::revoked;
+    if (!membership.has_live_key()) answer.reason = Reason::revoked;
     return answer;
   }
 
@@ -402,7 +402,8 @@ DeviceOutput& Device::output() { return impl_->output; }
 Answer Device::answer(Counter at) const { return impl_->given(impl_->keeper.answer(at)); }
 
 Outlook Device::outlook(Counter now) const {
-  const Outlook outlook = impl_->keeper.outlook(now);
+  Outlook outlook = impl_->keeper.outlook(now);
+  if (!has_live_key()) outlook.reason = Reason::revoked;
   if (impl_->log.head_confirmed()) return outlook;
   return {.base = outlook.base,
           .horizon = outlook.horizon,

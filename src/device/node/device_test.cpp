@@ -140,6 +140,8 @@ TEST(Device, ARevokedDeviceRefusesToStampAndAssuresNothing) {
   EXPECT_THAT(room.stamp(0).error, testing::HasSubstr("revoked"));
   Device& device = *room.devices[0];
   const Counter now = room.now(0);
+  EXPECT_EQ(device.answer(now).reason, Reason::revoked);
+  EXPECT_EQ(device.outlook(now).at(now).reason, Reason::revoked);
   EXPECT_THAT(device.report(now).forecast, testing::IsEmpty());
   device.stamp({.at = now, .retry_key = RetryKey{}}, now);
   EXPECT_TRUE(device.output().stamps.at(0).in_doubt) << "its key may be in the log";
