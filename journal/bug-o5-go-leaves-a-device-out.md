@@ -16,7 +16,7 @@ With the gateway's disk full, a device that had since been placed at "level 3" w
 
 ## What failed
 
-Words alone made "Level 30" take "Level 39, 30 m", on every level. A place that gives a word another number is left out.
+Words alone made "Level 30" take "Level 39, 30 m", on every level. Binding each number to the word before it then left out "850 level, east drive, 120 m", as an independent tester of the fixes (a model) showed. A number goes with the words on both sides, up to a comma, and a place is left out only if all of those have other numbers there.
 
 ## Test
 

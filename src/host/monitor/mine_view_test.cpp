@@ -189,6 +189,20 @@ TEST_F(MineViewTest, APlaceTakesEveryDeviceWithItsWordsHoweverTheyAreWritten) {
   EXPECT_TRUE(go({.place = "\u00f6st level 3"}));
 }
 
+TEST_F(MineViewTest, ANumberMayComeBeforeOrAfterItsWord) {
+  report.devices[2].age = 200 * kSecond;
+  for (const auto& [asked, place, is_there] :
+       {std::tuple("east drive 850 level", "850 level, east drive, 120 m", true),
+        {"level 3", "3 Level, 40 m", true},
+        {"east 600", "east-L3 at 600 m", true},
+        {"level 3", "level no. 3", true},
+        {"700 level", "900 level, 700 m", false},
+        {"level 30", "Level 39, 30 m", false}}) {
+    update(authority.place(*roster, {{{1, asked}, {2, place}}}));
+    EXPECT_EQ(go({.place = asked}), !is_there) << asked << " at " << place;
+  }
+}
+
 TEST_F(MineViewTest, AReportThatWasLongOnItsWayGivesNoGo) {
   report.devices[1].age = 30 * kSecond;
   report.devices[1].delay = 20 * kSecond;

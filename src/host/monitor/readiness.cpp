@@ -3,6 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
+#include <set>
+#include <sstream>
 
 #include "common/base/error.h"
 #include "common/words/words.h"
@@ -14,21 +17,35 @@ using Words = std::vector<std::string>;
 
 bool is_number(const std::string& word) { return word[0] >= '0' && word[0] <= '9'; }
 
-Words numbers_after(const std::string& word, const Words& words) {
-  Words numbers;
-  for (std::size_t i = 1; i < words.size(); ++i) {
-    if (words[i - 1] == word && !is_number(word) && is_number(words[i])) numbers.push_back(words[i]);
+/// A place, or a question about one.
+struct Wording {
+  explicit Wording(std::string_view text) {
+    std::istringstream phrases(fold_case(text));
+    for (std::string phrase; std::getline(phrases, phrase, ',');) {
+      const Words more = words_of(phrase);
+      words.insert(words.end(), more.begin(), more.end());
+      for (std::size_t i = 1; i < more.size(); ++i) {
+        if (is_number(more[i - 1]) == is_number(more[i])) continue;
+        beside[more[i - 1]].insert(more[i]);
+        beside[more[i]].insert(more[i - 1]);
+      }
+    }
   }
-  return numbers;
-}
 
-/// The place has every word, and gives none of them another number: `level 30` is not `level 39, 30 m`.
-bool could_mean(const Words& wanted, const Words& place) {
-  return std::ranges::all_of(wanted, [&](const std::string& word) {
-    const Words asked = numbers_after(word, wanted);
-    const Words given = numbers_after(word, place);
-    return std::ranges::count(place, word) > 0 &&
-           (asked.empty() || given.empty() || std::ranges::find_first_of(asked, given) != asked.end());
+  Words words;
+  /// The numbers on either side of each word, and the words on either side of each number, up to a comma.
+  std::map<std::string, std::set<std::string>> beside;
+};
+
+/// The place has every word. It is left out for a number only if it plainly has another in that role:
+/// `level 30` is not `level 39, 30 m`.
+bool could_mean(const Wording& wanted, const Wording& place) {
+  return std::ranges::all_of(wanted.words, [&](const std::string& each) {
+    if (std::ranges::count(place.words, each) == 0) return false;
+    if (!is_number(each) || !wanted.beside.contains(each)) return true;
+    return std::ranges::any_of(wanted.beside.at(each), [&](const std::string& word) {
+      return !place.beside.contains(word) || place.beside.at(word).contains(each);
+    });
   });
 }
 
@@ -57,8 +74,8 @@ std::string obstacle_of(const DeviceView& view, const MineView& mine, const Dema
 }  // namespace
 
 Readiness judge_readiness(const MineView& mine, const Demand& demand) {
-  const auto is_there = [wanted = words_of(demand.place)](const DeviceView& view) {
-    return !wanted.empty() && could_mean(wanted, words_of(view.place));
+  const auto is_there = [wanted = Wording(demand.place)](const DeviceView& view) {
+    return !wanted.words.empty() && could_mean(wanted, Wording(view.place));
   };
   for (const std::string& name : demand.names) {
     if (std::ranges::count(mine.devices, name, &DeviceView::name) == 0)
