@@ -56,13 +56,14 @@ void Pruner::add(Job job) {
   if (queue_.size() == 1) find_block();
 }
 
-bool Pruner::free(const Acknowledgement& acknowledgement, std::function<void()> done) {
+bool Pruner::free(const Acknowledgement& acknowledgement, const RangeSet& spared,
+                  std::function<void()> done) {
   if (queue_.size() >= kMaxQueued) return false;
   store_.note_collected(acknowledgement);
   // The collector cannot have receipts that came after it began to read, or have yet to come.
   const LogState& state = store_.state(acknowledgement.log);
   add({acknowledgement.log,
-       RangeSet(acknowledgement.first, acknowledgement.end) - state.awaited - state.uncollected,
+       RangeSet(acknowledgement.first, acknowledgement.end) - spared - state.awaited - state.uncollected,
        std::move(done)});
   return true;
 }
@@ -171,7 +172,7 @@ void Pruner::erase(const std::vector<Bytes>& keys, const RangeSet& places, std::
   const LogId log = queue_.front().log;
   std::vector<Row> with;
   if (with_index) with.push_back(store_.row_without(log, places, bytes));
-  context_.disk.erase(
+  context_.disk.write_alone(
       keys, std::move(with), [this, keys, log, places, bytes, with_index](DiskResult& result) {
         // A full disk may take an erase alone.
         if (!result.error.empty() && with_index) return erase(keys, places, bytes, false);
@@ -195,7 +196,7 @@ void Pruner::end() {
             store_.logs().contains(log) && store_.state(log).order == order) {
           std::vector<Bytes> keys = store_.forget(log);
           for (Row& blob : result.rows[1]) keys.push_back(std::move(blob.key));
-          context_.disk.erase(std::move(keys), {}, [](DiskResult&) {});
+          context_.disk.write_alone(std::move(keys), {}, [](DiskResult&) {});
         }
         context_.disk.flush();
         const std::function<void()> done = std::move(queue_.front().done);

@@ -69,7 +69,7 @@ class LogMesh {
     std::deque<std::pair<Nanos, DiskRequest>> requests;
     CopyLimits limits;
     Nanos ageing = kMicrosecond;
-    bool full = false;
+    bool full = false;  ///< It takes no row at all. At its `capacity`, it still changes those that it has.
     std::optional<std::size_t> capacity;  ///< In bytes of keys and values.
     bool unreadable = false;
     bool stalled = false;
@@ -91,9 +91,10 @@ class LogMesh {
     // Of a gateway:
     TestDisk archive;
     std::map<LogId, ArchiveTally> tallies;
-    std::size_t entries_taken = 0;  ///< Repeats included.
-    bool cabled = true;             ///< To the other gateways.
-    bool discards = false;          ///< Says that it has batches, and keeps none.
+    std::size_t entries_taken = 0;    ///< Repeats included.
+    bool cabled = true;               ///< To the other gateways.
+    bool discards = false;            ///< Says that it has batches, and keeps none.
+    std::optional<DeviceId> refuses;  ///< Takes none of this device's entries.
     mutable SharedBytes fix, certificate;
   };
 
@@ -307,7 +308,8 @@ class LogMesh {
         {timer, air, node.requests.empty() || node.stalled ? timer : node.requests.front().first});
   }
 
-  void archive(Node& node, const ArchiveBatch& batch) {
+  void archive(Node& node, ArchiveBatch batch) {
+    if (node.refuses == batch.log.device) batch.rows.clear();
     if (!node.discards) node.archive.apply({.puts = batch.rows});
     for (const Row& row : batch.rows) {
       const auto place = parse_place(row.key);
@@ -373,7 +375,9 @@ class LogMesh {
 
   static DiskResult carry_out(Node& node, DiskRequest& request) {
     if (node.unreadable) return {request.token, "input/output error"};
-    if (!request.puts.empty() && (node.full || (node.capacity && node.disk.bytes() >= *node.capacity)))
+    const bool adds = std::ranges::any_of(
+        request.puts, [&](const Row& row) { return !node.disk.rows.contains(memory_key(row.key)); });
+    if (node.full ? !request.puts.empty() : adds && node.capacity && node.disk.bytes() >= *node.capacity)
       return {request.token, "no space left"};
     node.syncs += request.puts.empty() ? 0U : 1U;
     if (node.keeps_no_copies)
