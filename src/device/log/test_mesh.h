@@ -95,6 +95,7 @@ class LogMesh {
     bool cabled = true;               ///< To the other gateways.
     bool discards = false;            ///< Says that it has batches, and keeps none.
     std::optional<DeviceId> refuses;  ///< Takes none of this device's entries.
+    bool verifies = false;            ///< Receipts and checkpoints, as a real archive does.
     mutable SharedBytes fix, certificate;
   };
 
@@ -308,8 +309,16 @@ class LogMesh {
         {timer, air, node.requests.empty() || node.stalled ? timer : node.requests.front().first});
   }
 
+  [[nodiscard]] bool is_forged(const Row& row) const {
+    if (row.key[0] == static_cast<std::uint8_t>(Table::checkpoints))
+      return !verify_checkpoint(decode_checkpoint(row.value).value_or(Checkpoint{}), *roster);
+    return parse_place(row.key).value_or(RowPlace{}).kind == RowPlace::Kind::receipt &&
+           !verify_receipt(decode_receipt(row.value).value_or(Receipt{}), *roster);
+  }
+
   void archive(Node& node, ArchiveBatch batch) {
     if (node.refuses == batch.log.device) batch.rows.clear();
+    if (node.verifies) std::erase_if(batch.rows, [&](const Row& row) { return is_forged(row); });
     if (!node.discards) node.archive.apply({.puts = batch.rows});
     for (const Row& row : batch.rows) {
       const auto place = parse_place(row.key);

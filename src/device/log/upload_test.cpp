@@ -397,6 +397,8 @@ TEST(Upload, MangledPacketsPutNoFalseEntryInTheArchiveAndEraseNothing) {
   const std::vector<StampResult> issued = tunnel.stamp_many(4, 3);
   tunnel.wait(60);
   const auto seen = tunnel.sent;
+  tunnel.nodes[0].verifies = true;
+  const TestDisk before = tunnel.nodes[0].archive;
   const auto any = [&](std::size_t count) { return static_cast<std::size_t>(tunnel.random.next() % count); };
   for (int trial = 0; trial < 5000; ++trial) {
     auto [from, parcel] = seen[any(seen.size())];
@@ -412,6 +414,7 @@ TEST(Upload, MangledPacketsPutNoFalseEntryInTheArchiveAndEraseNothing) {
   std::size_t entries = 0;
   walk_stamp_ids(tunnel.nodes[0].archive.view(), [&](const StampId&) { ++entries; });
   EXPECT_EQ(entries, 3);
+  EXPECT_TRUE(tunnel.nodes[0].archive.rows == before.rows);
   EXPECT_EQ(tunnel.archived(0, issued), 3);
   EXPECT_EQ(tunnel.on_own_disk(4, issued), 3);
 }
