@@ -96,7 +96,7 @@ void FarCopies::run() {
   const LogId current{context_.self(), context_.boot()};
   const std::optional<int> hops = uploader_.flowing();
   if (context_.now >= rest_until_) {
-    ripe_ = hops && !uploader_.is_crowded() ? ripening_ : store_.state(current).end;
+    ripe_ = hops && !(uploader_.is_crowded() && is_near_a_gateway()) ? ripening_ : store_.state(current).end;
     ripening_ = store_.state(current).end;
     rest_until_ =
         context_.now + std::max({context_.on_battery() ? kRestOnBattery : kRestOnMains, round_trip_});

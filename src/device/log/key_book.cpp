@@ -113,6 +113,7 @@ void KeyBook::on_count(const Tally& tally) {
   for (const auto& [log, counted] : tally.logs) {
     const LogState& state = store_.state(log);
     const bool lacks = counted.found < counted.expected;
+    if (lacks && stage_ == Stage::recount && !refetched_) store_.want_back(log);
     if (stage_ == Stage::count ? lacks || state.keys_in_doubt : lacks && patient && may_come_back(log)) {
       short_.push_back(log);
     } else {
@@ -120,6 +121,7 @@ void KeyBook::on_count(const Tally& tally) {
     }
   }
   cursor_ = {};
+  refetched_ = stage_ == Stage::recount;
   go_on(short_.empty() ? Stage::whole : stage_ == Stage::count ? Stage::rewrite : Stage::await_repairs, 0);
 }
 
@@ -167,6 +169,8 @@ void KeyBook::await_repairs() {
 
 void KeyBook::forget_oldest(const TallyPtr& tally, std::uint64_t kept) {
   const auto end = [this](bool /*whole*/) {
+    // Until the index says so too, a power cut would make those keys seem lost.
+    context_.disk.flush();
     sweep_at_ = context_.now + kBetweenSweeps;
     go_on(stage_, 0);
   };

@@ -65,6 +65,7 @@ class KeyBook {
   bool busy_ = false;  ///< A read is out.
   Deadline due_;
   std::uint64_t checks_ = 0;
+  bool refetched_ = false;  ///< Erased entries have been sought for their keys, in this check.
   Deadline give_up_at_;
   std::vector<LogId> short_;  ///< Of rows.
   Place cursor_;

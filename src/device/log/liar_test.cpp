@@ -65,7 +65,7 @@ TEST(OneLiar, InventedLogsDoNotKeepRetryKeysWaiting) {
     LyingHolder mesh([&](const Request& request) -> std::optional<Statement> {
       Statement said{3};
       for (int i = 0; request.inventory && i < 64; ++i) said.logs.push_back({{0, ++invented}, {0, 1}});
-      if (request.inventory && endless) said.until = {{0, ++invented}};
+      if (request.inventory && endless) said.until = Place{LogId{0, ++invented}};
       if (!request.inventory) said.logs = {{request.log.value_or(LogId{})}};
       return request.inventory || fetches++ % 2 == 1 ? std::optional(said) : std::nullopt;
     });

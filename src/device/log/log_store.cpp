@@ -487,6 +487,17 @@ void LogStore::note_erased(const LogId& log, const RangeSet& places, std::uint64
   if (!places.empty()) events_.on_erased(log);
 }
 
+void LogStore::want_back(const LogId& log) {
+  const RangeSet places =
+      (state(log).erased & held_once(state(log).copies, Copy::Kind::near)) - state(log).collected;
+  if (places.empty()) return;
+  update(log, [&](LogState& changed) {
+    changed.erased = changed.erased - places;
+    changed.lost = changed.lost | places;
+    changed.released = changed.released | places;
+  });
+}
+
 void LogStore::note_keys(const LogId& log, std::uint64_t keys, std::uint64_t bytes) {
   if (state(log).keys == keys && !state(log).keys_in_doubt) return;
   update(log, [&](LogState& changed) {

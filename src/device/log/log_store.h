@@ -103,6 +103,9 @@ class LogStore {
   /// The row of the index that would be true once these places were erased.
   [[nodiscard]] Row row_without(const LogId& log, const RangeSet& places, std::uint64_t bytes) const;
   void note_erased(const LogId& log, const RangeSet& places, std::uint64_t bytes);
+  /// The erased entries that neighbours still hold are to be fetched again, as if they were lost. They are
+  /// owed no copies.
+  void want_back(const LogId& log);
   /// The disk has so many rows of a log's retry keys, and is owed no more. Erasing others freed `bytes`.
   void note_keys(const LogId& log, std::uint64_t keys, std::uint64_t bytes = 0);
   /// Drops a log from the index, and returns the keys to erase.

@@ -206,6 +206,20 @@ TEST(RetryKey, OutlastsRowsThatARunningDiskLoses) {
   }
 }
 
+TEST(RetryKey, OfAnErasedEntryComesBackFromAHolderIfItsRowIsLost) {
+  LogMesh mesh(5, 1, {3, 4});
+  mesh.nodes[0].limits.own_bytes = 1;
+  mesh.start(0);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 10, true);
+  mesh.run(200 * kSecond);
+  ASSERT_EQ(mesh.on_disk(0, issued), 0U);
+  mesh.salvage(0, [](ByteView key) { return is_of(Table::retries, key); });
+  const std::vector<StampResult> again = mesh.stamp_batch(0, 0, 10);
+  for (std::size_t i = 0; i < issued.size(); ++i) EXPECT_EQ(again[i].id, issued[i].id) << again[i].error;
+  mesh.run(200 * kSecond);
+  EXPECT_EQ(mesh.on_disk(0, issued), 0U);
+}
+
 TEST(RetryKey, ARowThatCannotBeDecodedIsWrittenAgain) {
   LogMesh mesh(4);
   const std::vector<StampResult> issued = mesh.stamp_many(0, 3, true);
