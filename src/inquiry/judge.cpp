@@ -56,20 +56,17 @@ CounterBook Judge::examine(DeviceId device, const Report& report) const {
   const std::vector<Finding> known = inherited(device);
   for (const Finding& finding : known) report(finding);
   return check_continuity(archive_, flags_, custody_, device, allowed_delay_, [&](Finding finding) {
-    const auto covers = [&](const Finding& other) {
-      return other.kind == finding.kind && other.log == finding.log && other.stamp == finding.stamp &&
-             other.first <= finding.first && finding.last <= other.last;
+    // An excerpt may join runs that the archive tells apart. With no notes of damage, it also takes a damaged entry
+    // for a missing one.
+    const auto tells_of_it = [&](const Finding& other) {
+      return other.stamp == finding.stamp &&
+             (other.kind == finding.kind || (finding.kind == FindingKind::gap && is_loss(other.kind)));
     };
     // The receipts that date an entry may lie outside an excerpt.
     if (archive_.cut() != nullptr && finding.kind == FindingKind::unwitnessed &&
         allowed_delay_ == kAllowedDelay)
       return;
-    // An excerpt has no notes of damage, so it takes a damaged entry for a missing one.
-    if (finding.kind == FindingKind::gap && archive_.cut() != nullptr &&
-        names_every_place(known, finding,
-                          [](const Finding& each) { return is_loss(each.kind) && !each.stamp; }))
-      return;
-    if (std::none_of(known.begin(), known.end(), covers)) report(std::move(finding));
+    if (!names_every_place(known, finding, tells_of_it)) report(std::move(finding));
   });
 }
 

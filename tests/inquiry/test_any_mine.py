@@ -10,6 +10,8 @@ from mine import text
 from played import ANCHORS, SECOND, START, Played, said, span
 
 DEVICES, DURATION_S, TURN_S = 10, 900, 260
+LIES = ("offset", "two_faced", "tight", "garbage")
+SLOW_RADIO = 'radio = {bit_rate = 250_000, max_frame_bytes = 116, timestamps = "mac", loss = 0.1}\npower = {}\n'
 SEEDS = range(*map(int, os.environ.get("MESHTIME_SEEDS", "1:3").split(":")))
 
 
@@ -25,6 +27,11 @@ def fault(random: Random, at_s: int) -> tuple[list[str], int | None]:
         ([f'at_s = {at_s - 70}, do = "cut", where = ["drive@255"], for_s = 150',
           f"at_s = {at_s}, {step.replace(f'[{device}]', '[9]')}"], 9),
         ([f'at_s = {at_s}, do = "cut", where = ["drive@135"], for_s = 120'], None),
+        ([f'at_s = {at_s}, do = "lie", how = "{random.choice(LIES)}", devices = [{device}], offset_us = 5000, '
+          "for_s = 40"], device),
+        ([f'at_s = {at_s}, do = "pause", devices = [{device}], for_s = {random.choice((10, 70, 150))}'], None),
+        ([f'at_s = {at_s}, do = "new_era", devices = [{device}]'], None),
+        ([f'at_s = {at_s}, do = "rotate", devices = [{device}], for_s = 30'], None),
         ([f'at_s = {at_s}, do = "kill", for_s = 100'], None),
         ([f'at_s = {at_s}, do = "kill", devices = [{device}], for_s = 20, disk = "empty"'], None)]
     return random.choice(choices)
@@ -39,7 +46,8 @@ class AnyMine(Played):
         if anchored and random.random() < 0.6:
             events.append(f'at_s = {random.choice((0, 100))}, do = "anchor_down", for_s = {random.randrange(200, 700)}')
         calendar = random.choice(('calendar = "saved"', "rtc_error_ms = 900_000", "rtc_error_ms = 500"))
-        self.play(ANCHORS * anchored + f"duration_s = {DURATION_S}\noscillator = {{{calendar}}}\n"
+        self.play(ANCHORS * anchored + SLOW_RADIO * (seed % 3 == 0)
+                  + f"duration_s = {DURATION_S}\noscillator = {{{calendar}}}\n"
                   f"event = [{', '.join(f'{{{each}}}' for each in events)}]", DEVICES, seed)
 
         listed = self.assert_all_is_true()

@@ -106,6 +106,18 @@ class Custody(Case):
         self.assertEqual((made["root"], made["sealed"]), (root, True))
         self.assertEqual(check_bundle(self.place("bundle"), "--root", root), (0, "VERIFIED"))
 
+    def test_an_excerpt_adds_no_finding_where_the_manifest_has_that_run_in_two(self) -> None:
+        archive = self.copy(self.archive)
+        manifest = Path(ask("seal", archive)["manifest"])
+        lines = [line.split("\t") for line in manifest.read_text().splitlines(True)]
+        at, whole = next((at, line) for at, line in enumerate(lines) if "was accused" in line[-1])
+        middle = (int(whole[4]) + int(whole[5])) // 2
+        lines[at:at + 1] = [*whole[:5], str(middle), *whole[6:]], [*whole[:4], str(middle + 1), *whole[5:]]
+        manifest.write_text("".join(map("\t".join, lines)))
+        manifest.parent.rename(manifest.parent.with_name(hashlib.sha256(manifest.read_bytes()).hexdigest()))
+        self.assertTrue(ask("bundle", archive, "--out", self.place("bundle"))["sealed"])
+        self.assertEqual(check_bundle(self.place("bundle")), (0, "VERIFIED"))
+
     def test_a_seal_whose_manifest_hides_a_finding_is_not_passed_on(self) -> None:
         archive = self.copy(self.archive)
         manifest = Path(ask("seal", archive)["manifest"])
