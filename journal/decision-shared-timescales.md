@@ -11,3 +11,6 @@ If they still share none, doubting the stamp would bring back the doubt of a who
 the accuser's trails have a link to its start, or if nothing dates it.
 
 A faulty device's own time may be far out, which is why the stated scale comes before the carried one, and the first receipt widens it.
+
+At first any start that the accuser had ever heard counted. Seed 223 of the seeded mines showed that to be too wide: an accuser that had taken up a new era
+just before its neighbour did put that neighbour's whole earlier start in doubt. Now only the links around the spell count, and across eras only the ends of a start.

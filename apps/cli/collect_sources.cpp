@@ -44,8 +44,10 @@ bool is_device(const fs::path& folder) { return !store_files(folder).empty() || 
 
 bool is_archive(const fs::path& folder) {
   std::error_code unreadable;
-  return fs::is_directory(folder, unreadable) && access(folder.c_str(), X_OK) == 0 &&
-         inquiry::Archive::exists(folder);
+  if (!fs::is_directory(folder, unreadable) || access(folder.c_str(), X_OK) != 0) return false;
+  // It may have lost the mark of its format.
+  return inquiry::Archive::exists(folder) || (fs::is_directory(folder / "logs", unreadable) &&
+                                              fs::is_regular_file(folder / "sources", unreadable));
 }
 
 void SourceSearch::add(const fs::path& named) {
@@ -74,8 +76,7 @@ bool SourceSearch::search(const fs::path& given, bool holds_disks) {
   std::set<std::string> barren;
   for (const fs::directory_entry& inner : fs::directory_iterator(folder, error)) {
     const fs::path& path = inner.path();
-    if (inquiry::is_litter(path) || (archive && inquiry::Archive::owns(path) && path.filename() != "damaged"))
-      continue;
+    if (inquiry::is_litter(path) || (archive && path.filename() == "logs")) continue;
     if (!inner.is_directory(error)) {
       if (holds_disks && (is_packed(path) || !inner.exists(error)))
         barren.insert(

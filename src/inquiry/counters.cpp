@@ -109,7 +109,7 @@ class StartCheck {
  private:
   [[nodiscard]] bool is_accused(Counter reading, const When& when) const {
     return flags_.ever_accused(start_.device) &&
-           flags_.doubts_counter(start_.device, {when, course_.over({reading, reading}), start_.boot});
+           flags_.doubts_counter(start_.device, occasion_in(course_, start_.boot, {reading, reading}, when));
   }
 
   /// Of a quick run of like sightings, one every few seconds and the last are enough.
@@ -159,8 +159,9 @@ const Stretches& CounterBook::of(BootId boot) const {
   return stretches_.contains(boot) ? stretches_.at(boot) : none;
 }
 
-When CounterBook::carried(BootId boot, Interval<Counter> span) const {
-  return courses_.contains(boot) ? courses_.at(boot).over(span) : When();
+const Course& CounterBook::course(BootId boot) const {
+  static const Course none;
+  return courses_.contains(boot) ? courses_.at(boot) : none;
 }
 
 }  // namespace meshtime::inquiry

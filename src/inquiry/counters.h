@@ -15,8 +15,8 @@ class CounterBook {
 
   [[nodiscard]] const Stretches& of(BootId boot) const;
   [[nodiscard]] const StretchesByStart& all() const { return stretches_; }
-  /// Dates a span by the start's other answers. Empty unless the device was ever accused.
-  [[nodiscard]] When carried(BootId boot, Interval<Counter> span) const;
+  /// Empty unless the device was ever accused.
+  [[nodiscard]] const Course& course(BootId boot) const;
 
  private:
   StretchesByStart stretches_;

@@ -16,6 +16,12 @@ std::string_view charge(Verdict verdict) {
   return verdict == Verdict::bad_claim ? "false claims about the time" : "malformed messages";
 }
 
+/// Absent unless it is known in mesh time.
+std::optional<std::uint64_t> era_of(const When& when) {
+  const bool known = !when.empty() && when.begin()->first.kind == Timescale::mine;
+  return known ? std::optional(when.begin()->first.name) : std::nullopt;
+}
+
 /// What all of one device's journals hold.
 struct Diary {
   std::vector<LoggedSpell> spells;
@@ -60,6 +66,14 @@ Occasion occasion_of(const Entry& entry) {
   Occasion occasion{.boot = entry.log.boot};
   for (const Stamp& stamp : entry.stamps) take_in(occasion.stated, when_of(stamp.answer));
   return occasion;
+}
+
+Occasion occasion_in(const Course& course, BootId boot, Interval<Counter> readings, When stated) {
+  constexpr Nanos kEnds = 3 * kFlagDelay;
+  const auto& whole = course.extent();
+  return {std::move(stated), course.over(readings), boot,
+          !whole || readings.earliest < whole->earliest + kEnds,
+          !whole || readings.latest > whole->latest - kEnds};
 }
 
 FlagBook::FlagBook(const Archive& archive, const Custody& custody, std::size_t threads)
@@ -145,6 +159,10 @@ bool FlagBook::may_meet(const FlagSpell& spell, const Occasion& occasion) const 
   if (excerpted_) return false;
   if (const auto met = meet(occasion.carried, spell.during, kFlagDelay)) return *met;
   if (!occasion.boot) return false;
+  // A new era is a new start, and reaches neighbours at about the same time.
+  const auto own = era_of(occasion.carried);
+  const auto theirs = era_of(spell.during);
+  if (own && theirs && !(own < theirs ? occasion.closes : occasion.opens)) return false;
   if (!spell.heard.empty()) return spell.heard.contains(*occasion.boot);
   return !is_dated(occasion.stated) && !is_dated(occasion.carried);
 }

@@ -19,17 +19,23 @@ struct Occasion {
   /// By its counter from its other answers, which counts only where `stated` shares no scale with a spell.
   When carried;
   std::optional<BootId> boot;
+  /// Whether it may be in the first minutes of that start, and in the last.
+  bool opens = true;
+  bool closes = true;
 };
 
 /// On every scale that its stamps state.
 Occasion occasion_of(const Entry& entry);
+
+/// What a start said at some readings, with what the rest of its `course` tells of them.
+Occasion occasion_in(const Course& course, BootId boot, Interval<Counter> readings, When stated);
 
 struct FlagSpell {
   DeviceId accuser = 0;
   Verdict verdict = Verdict::bad_clock;
   When began;
   When during;             ///< Until it was cleared, or the accuser's journal ends.
-  std::set<BootId> heard;  ///< The starts of the accused to which that journal has links.
+  std::set<BootId> heard;  ///< The starts of the accused to which its accuser had links at about that time.
 };
 
 class FlagBook {

@@ -56,8 +56,8 @@ CounterBook Judge::examine(DeviceId device, const Report& report) const {
   const std::vector<Finding> known = inherited(device);
   for (const Finding& finding : known) report(finding);
   return check_continuity(archive_, flags_, custody_, device, allowed_delay_, [&](Finding finding) {
-    // An excerpt may join runs that the archive tells apart. With no notes of damage, it also takes a damaged entry
-    // for a missing one.
+    // An excerpt may join runs that the archive tells apart. With no notes of damage, it also takes a damaged
+    // entry for a missing one.
     const auto tells_of_it = [&](const Finding& other) {
       return other.stamp == finding.stamp &&
              (other.kind == finding.kind || (finding.kind == FindingKind::gap && is_loss(other.kind)));

@@ -24,7 +24,7 @@ void JournalSpells::take(const Entry& entry) {
     if (!excerpted_) course_.add(last_, when_of(trail.answer));
     if (trail.answer.interval && in_range(trail.answer.interval)) end_ = trail.answer.interval->earliest;
     astray_ = astray_ || is_far_from_true_time(trail.answer);
-    for (const TrailLink& link : trail.links) heard_[link.neighbour.device].insert(link.neighbour.boot);
+    for (const TrailLink& link : trail.links) hear(link.neighbour);
   }
   for (const Note& note : entry.notes) {
     const auto logged = note.kind == NoteKind::accusation ? decode_accusation(note.body) : std::nullopt;
@@ -52,8 +52,19 @@ void JournalSpells::take(const Entry& entry, const LoggedAccusation& logged) {
                         entry.log.boot,
                         !excerpted_ && custody_.predates_revocation(entry)},
                        last_});
+    unheard_.emplace(accusation.accused, open->second);
+    if (last_heard_.contains(accusation.accused))
+      raised_.back().logged.spell.heard = {last_heard_.at(accusation.accused)};
   }
   raised_[open->second].mute_until = mute_until;
+}
+
+void JournalSpells::hear(const Member& neighbour) {
+  heard_[neighbour.device].insert(neighbour.boot);
+  last_heard_[neighbour.device] = neighbour.boot;
+  const auto note = [&](std::size_t index) { raised_[index].logged.spell.heard.insert(neighbour.boot); };
+  if (open_.contains(neighbour.device)) note(open_.at(neighbour.device));
+  while (const auto waiting = unheard_.extract(neighbour.device)) note(waiting.mapped());
 }
 
 Counter JournalSpells::charge_ration(const Accusation& accusation) {
@@ -72,8 +83,6 @@ std::vector<LoggedSpell> JournalSpells::spells() const {
     const Counter last = std::max(raised.to.value_or(last_ + kTrailGap), raised.mute_until);
     take_in(spell.began, course_.over(first));
     take_in(spell.during, course_.over(first.hull({last, last})));
-    if (const auto heard = heard_.find(raised.logged.accused); heard != heard_.end())
-      spell.heard = heard->second;
   }
   return spells;
 }

@@ -37,6 +37,7 @@ class JournalSpells {
   };
 
   void take(const Entry& entry, const LoggedAccusation& logged);
+  void hear(const Member& neighbour);
   Counter charge_ration(const Accusation& accusation);
 
   const Custody& custody_;
@@ -47,6 +48,8 @@ class JournalSpells {
   std::map<DeviceId, std::size_t> open_;
   std::map<DeviceId, Counter> paid_at_;
   std::map<DeviceId, std::set<BootId>> heard_;
+  std::map<DeviceId, BootId> last_heard_;
+  std::multimap<DeviceId, std::size_t> unheard_;  ///< Spells with no link to their accused since they began.
   Counter last_;
   MeshTime end_;
   bool astray_ = false;

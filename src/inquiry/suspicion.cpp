@@ -6,10 +6,10 @@
 namespace meshtime::inquiry {
 
 Occasion Suspicion::occasion(const Entry& entry, const std::vector<Receipt>& receipts) const {
-  Occasion found = occasion_of(entry);
   const auto [first, last] =
       std::ranges::minmax_element(entry.stamps, {}, [](const Stamp& stamp) { return stamp.answer.counter; });
-  found.carried = counters_.carried(entry.log.boot, {first->answer.counter, last->answer.counter});
+  Occasion found = occasion_in(counters_.course(entry.log.boot), entry.log.boot,
+                               {first->answer.counter, last->answer.counter}, occasion_of(entry).stated);
   if (found.stated.empty()) found.stated = found.carried;
   // A faulty issuer's own time may be far out, so the first receipt dates the entry too.
   const Receipt* held = nullptr;

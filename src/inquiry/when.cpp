@@ -64,6 +64,7 @@ std::optional<bool> meet(const When& first, const When& second, Nanos margin) {
 
 void Course::add(Counter reading, const When& when, bool exact) {
   reading = bounded(reading);
+  extent_ = extent_.value_or(Interval<Counter>{reading, reading}).hull({reading, reading});
   for (const auto& [scale, bounds] : when) {
     Points& points = points_[scale];
     const auto near = points.upper_bound(reading - kPointGap);

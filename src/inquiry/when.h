@@ -36,8 +36,11 @@ class Course {
   void add(Counter reading, const When& when, bool exact = false);
   /// On each scale that it ever had, but for groups that it was not in at about that time.
   [[nodiscard]] When over(Interval<Counter> span) const;
+  /// From its first answer to its last. Absent if it has none.
+  [[nodiscard]] const std::optional<Interval<Counter>>& extent() const { return extent_; }
 
  private:
+  std::optional<Interval<Counter>> extent_;
   std::map<Timescale, std::map<Counter, Interval<Nanos>>> points_;
 };
 

@@ -34,6 +34,13 @@ class Sources(Case):
         failed = ask("collect", self.place("archive"), disks, "--roster", self.roster, code=1)["failed"]
         self.assertEqual(sorted(Path(each.split(": ")[0]).name for each in failed), ["1", "3.tar.gz", "not mounted"])
 
+    def test_an_archive_that_has_lost_its_mark_is_taken_whole(self) -> None:
+        archive = self.copy(self.archive)
+        (archive / "format").unlink()
+        said("collect", self.place("mended"), archive)
+        whole = ask("audit", self.archive)
+        self.assertEqual(ask("audit", self.place("mended")), {**whole, "sources": whole["sources"] + 1})
+
     def test_a_bad_sector_costs_only_its_rows(self) -> None:
         library, volume = self.place("bad_sector.so"), self.copy(self.archive / "logs/3")
         must("cc", "-shared", "-fPIC", HERE / "bad_sector.c", "-o", library)

@@ -38,6 +38,14 @@ class Timescales(Played):
         listed = self.assert_all_is_true()
         self.assertEqual({listed[each]["in_doubt"] for each in self.made(300, 360, 5)}, {"1"})
 
+    def test_an_accusation_in_one_era_spares_the_stamps_of_another(self) -> None:
+        for jump_s, spared in ((420, (60, 155)), (150, (400, 560))):
+            self.play(f"""duration_s = 560
+                event = [{{at_s = 160, do = "new_era", devices = [5]}},
+                         {{at_s = {jump_s}, do = "clock_fault", devices = [8], step_us = -3000, for_s = 1}}]""",
+                      seed=223)
+            self.assert_not_in_doubt(self.made(*spared))
+
     def test_a_span_in_true_time_tells_of_what_is_missing_wherever_mesh_time_is(self) -> None:
         leads = []
         for seed in range(1, 20):
