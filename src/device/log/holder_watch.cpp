@@ -22,6 +22,13 @@ constexpr Nanos kGoneAfterAStart = 180 * kSecond;
 constexpr Nanos kCheckFarOnMains = 120 * kSecond;
 constexpr Nanos kCheckFarOnBattery = 900 * kSecond;
 
+/// No more ranges than a request can list.
+RangeSet spared_of(const LogState& state) {
+  const std::vector<RangeSet::Range>& ranges = state.spared.ranges();
+  if (ranges.size() <= kMaxStatedRanges) return state.spared;
+  return state.spared | RangeSet(ranges[kMaxStatedRanges - 1].first, state.spared.end());
+}
+
 }  // namespace
 
 void HolderWatch::doubt(DeviceId neighbour) {
@@ -76,8 +83,7 @@ Acquaintance HolderWatch::acquaintance(DeviceId neighbour) const {
       known.known_for = contact.from_disk ? kLongestAcquaintance
                                           : std::min(context_.now - contact.met, kLongestAcquaintance);
     } else if (context_.now - contact.heard > silent_after && context_.now - contact.in_reach < kGoneAfter &&
-               known.missed.size() < kMaxMissed && !context_.is_vehicle(key.second) &&
-               !context_.is_revoked(key.second)) {
+               known.missed.size() < kMaxMissed && !contact.vehicle && !context_.is_revoked(key.second)) {
       known.missed.push_back(key.second);
     }
   }
@@ -107,7 +113,8 @@ const Acknowledgement* HolderWatch::notice_for(const Key& key) const {
   for (const auto& [log, state] : store_.own_logs()) {
     const Copy* copy = state.copy_at(key.second, key.first);
     for (const Acknowledgement& notice : state.notices) {
-      if (copy != nullptr && !(copy->held & RangeSet(notice.first, notice.end)).empty()) return &notice;
+      if (copy != nullptr && !((copy->held & RangeSet(notice.first, notice.end)) - spared_of(state)).empty())
+        return &notice;
     }
   }
   return nullptr;
@@ -119,10 +126,14 @@ Uptime HolderWatch::next_check() {
 }
 
 HolderWatch::Contact* HolderWatch::add(const Key& key, const net::Path& way, Uptime ask_at) {
-  if (contacts_.size() == kMaxContacts && !contacts_.contains(key)) return nullptr;
+  if (const auto known = contacts_.find(key); known != contacts_.end()) return &known->second;
+  if (contacts_.size() == kMaxContacts) return nullptr;
   return &contacts_
-              .try_emplace(
-                  key, Contact{.way = way, .in_reach = context_.now, .ask_at = ask_at, .met = context_.now})
+              .try_emplace(key, Contact{.way = way,
+                                        .in_reach = context_.now,
+                                        .ask_at = ask_at,
+                                        .met = context_.now,
+                                        .vehicle = context_.is_vehicle(key.second)})
               .first->second;
 }
 
@@ -159,6 +170,9 @@ void HolderWatch::list_contacts() {
   for (const auto& [log, state] : store_.own_logs()) {
     for (const Copy& copy : state.copies) add_holder(copy);
   }
+  for (const DeviceId device : listed_ ? std::vector<DeviceId>() : store_.neighbours()) {
+    if (Contact* contact = add({kNear, device}, {device}, now)) contact->from_disk = true;
+  }
   listed_ = true;
   for (auto next = contacts_.begin(); next != contacts_.end();) {
     const auto known = next++;
@@ -171,6 +185,16 @@ void HolderWatch::list_contacts() {
     if (!vehicle || is_parked_since(contact.in_reach)) give_up(key);
     contacts_.erase(known);
   }
+  if (!vehicle) remember_neighbours();
+}
+
+void HolderWatch::remember_neighbours() {
+  std::vector<DeviceId> neighbours;
+  for (const auto& [key, contact] : contacts_) {
+    const bool known = contact.answered || contact.from_disk;
+    if (key.first == kNear && known && !contact.vehicle) neighbours.push_back(key.second);
+  }
+  store_.set_neighbours(std::move(neighbours));
 }
 
 bool HolderWatch::is_gone(const Key& key, Contact& contact) {
@@ -187,9 +211,9 @@ bool HolderWatch::is_gone(const Key& key, Contact& contact) {
   const Nanos silence = contact.silence += std::min(context_.now - looked_at_, surroundings_.listened());
   if (contact.asking) return false;
   if (context_.is_vehicle(context_.self())) return silence >= (holds ? kParkedAfter : kVehicleRest);
-  const bool never_heard = contact.heard == Uptime{};
-  return silence >= (never_heard ? kGoneAfterAStart : kGoneAfter) &&
-         (!holds || context_.now - alone_at_ >= kBackWithin);
+  const bool in_company = context_.now - alone_at_ >= kBackWithin;
+  if (holds && in_company && contact.heard == Uptime{} && silence >= kGoneAfterAStart) give_up(key);
+  return silence >= kGoneAfter && (!holds || in_company);
 }
 
 void HolderWatch::give_up(const Key& key) {
@@ -237,7 +261,10 @@ void HolderWatch::ask(const Key& key, Contact& contact) {
                       .patience = key.first == kNear && notice == nullptr
                                       ? 2 * kSecond << std::min(contact.silences, 2)
                                       : 30 * kSecond};
-  if (notice != nullptr) job.request.acknowledgement = encode_acknowledgement(*notice);
+  if (notice != nullptr) {
+    job.request.acknowledgement = encode_acknowledgement(*notice);
+    job.request.spared = spared_of(store_.state(notice->log));
+  }
   contact.asking = true;
   const bool tells = std::exchange(contact.to_tell, false);
   contact.ask_at.clear();

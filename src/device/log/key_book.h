@@ -10,8 +10,8 @@ namespace meshtime {
 /// the entries.
 class KeyBook {
  public:
-  /// So many keys of the latest erased entries stay. A full disk keeps those that take a quarter of its
-  /// store, and no fewer than the second number.
+  /// So many keys of the latest erased entries stay. A full disk keeps those that take a sixth of the most
+  /// room that it has had, and no fewer than the second number.
   static constexpr std::uint64_t kKeysKept = 65'536;
   static constexpr std::uint64_t kFewestKeysKept = 4096;
 
@@ -49,6 +49,8 @@ class KeyBook {
   /// Neither calls back once `check` has been called again.
   void scan(std::function<void(const std::vector<Row>&)> visit, std::function<void(bool whole)> then);
   void count(std::function<void(const TallyPtr&)> then);
+  /// Whether a neighbour may have entries that this log has lost.
+  [[nodiscard]] bool may_come_back(const LogId& log) const;
   void on_count(const Tally& tally);
   void rewrite_next();
   void await_repairs();
