@@ -14,6 +14,9 @@ With a sound `--roster` given, the documented mending took 0 of 100 freed stamps
 
 If it cannot open one, it takes its sources and volumes directly, and names the fault. A manifest or a reply that cannot be read is a finding.
 
+A tester of the fix (a model) found that taking volumes directly dropped the seals. The source is now opened with the new archive's roster, and read like
+any other.
+
 ## Test
 
 `tests/bugs/inquiry/archive_with_a_damaged_roster.py`

@@ -19,6 +19,10 @@ and the second verifier says that it has not checked this.
 The same held for a stamp with only mesh time, in a mine whose feeds came late. If any trail shows mesh time over a second from true time, those are
 counted too, and do not bound a finding.
 
+A tester of the fix (a model) showed that passing over a seal of version 1 for its count cost nearly every old archive its root, as a mine's first stamps
+have only a group's time. Such a seal is now kept, and the excerpt carries the rest of the count, and any `uncovered` finding that is new, outside the
+root.
+
 ## Test
 
 `tests/inquiry/test_timescales.py`: `test_a_span_lists_or_counts_each_stamp_that_has_only_a_groups_time`.

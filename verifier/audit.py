@@ -111,7 +111,8 @@ class Audit:
     def timeless(self) -> int:
         """How many stamps may belong in the span, though they have no time."""
         counts = self._evidence.timeless
-        return sum(counts[device] for device in filter(self._excerpt.chosen, counts)) if self._excerpt.during else 0
+        counted = sum(counts[device] for device in filter(self._excerpt.chosen, counts))
+        return counted + self._excerpt.overlooked if self._excerpt.during else 0
 
     def missing(self) -> list[str]:
         """What the pages list as missing, in no order."""

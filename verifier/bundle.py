@@ -108,7 +108,7 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> list[str
         print(f"Rows whose order against the row above is an issuer's word: {on_word}")
     if excerpt.manifest.version == 1:
         print("Not checked, as its root is of an early release: whether counters were watched where a row is narrowed "
-              "later, and whether stamps that have only a group's time belong in the span")
+              "later, how many stamps with only a group's time may belong in the span, and which disks were read early")
     print("Not checked: " + ("in this old bundle, the wording of cautions, the audit's totals, and which orders "
                              "rest on an issuer's word" if old else "what README.html lists under 'It does not check'"))
     return [*mistakes, *evidence.faults, *(audit.line(each) for each in audit.findings if each.kind in FAULTS),

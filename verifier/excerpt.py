@@ -32,7 +32,12 @@ class Excerpt:
         self.during = Bounds(cut.v(), cut.v()) if cut.u(8) else None
         self.devices = [cut.v() for _ in range(cut.v())]
         self.manifest, self.countersignature = Manifest(cut.take(cut.v())), cut.take(cut.v())
-        self.sealed = bool(self.countersignature) or b"S\0" in self._rows
+        self.may_be_sealed, self.overlooked = True, 0
+        if unsealed := self._rows.get(b"S\0"):
+            reader = Reader(unsealed)
+            self.may_be_sealed, self.overlooked = bool(reader.u(8)), reader.v()
+            self.manifest.findings += [each for each in Manifest(reader.take(reader.left())).findings
+                                       if each.kind in BLIND_SPOTS]
         require(self.manifest.roster_digest == sha256(self.roster_file).hexdigest(),
                 "the manifest names another roster")
         self.proven: dict[int, set[bytes]] = defaultdict(set)

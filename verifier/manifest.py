@@ -64,8 +64,9 @@ class Source(NamedTuple):
                 later.name, later.digest * (later.kind == "disk"))
         (kind, _, owner), (later_kind, _, later_owner) = self.kind.partition(" "), later.kind.partition(" ")
         if kind == "device" and owner:
-            return owner == later_owner
-        return (kind, self.name) == (later_kind, later.name) and self.digest in ("", later.digest)
+            return later_kind != "archive" and owner == later_owner
+        return (kind, self.name) == (later_kind, later.name) and (
+            self.digest in ("", later.digest) if kind == "disk" else owner in ("", later_owner))
 
 
 class Manifest:
@@ -111,7 +112,7 @@ class Manifest:
     def unread(self, by_path: bool) -> list[Finding]:
         """`by_path`: as a bundle of version 2 or less had them."""
         unread: list[Source] = []
-        for source in self._sources:
+        for source in self._sources if by_path else sorted(self._sources, key=lambda each: each.taken):
             unread = [each for each in unread if not each.is_read_again(source, by_path)]
             unread += [source] if source.problem else []
         return [Finding(WHOLE_ARCHIVE, 0, False, 0, 0, None, ALL_TIME, "unread",

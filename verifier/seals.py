@@ -28,7 +28,7 @@ def _sealed(folder: Path, device: int, revoked_in: int) -> set[bytes]:
 
 
 def _was_sealed_before(cut: Excerpt, revoked: Change) -> bool:
-    return (cut.sealed and cut.manifest.roster_version < revoked.version
+    return (cut.may_be_sealed and cut.manifest.roster_version < revoked.version
             and (revoked.signed is None or cut.manifest.last_taken() <= show_time(revoked.signed, "UTC")))
 
 

@@ -104,7 +104,7 @@ int export_span(const Archive& archive, const Selection& selection, const Argume
               .set("records", made.records)
               .set("files", Json::array().push(out.path().string()))
               .set("root", to_hex(root_of(made.cut.manifest)))
-              .set("sealed", made.cut.sealed)
+              .set("sealed", made.cut.sealed == true)
               .set("missing", to_json(made.missing, *archive.roster())));
   } else {
     print_row("Excerpt", fmt::format("{}, with {} records", arguments.text("--out"), made.records));

@@ -150,10 +150,11 @@ Facts selection_facts(const Selection& selection, const Roster& roster) {
 }
 
 std::string describe_origin(const Excerpted& excerpt) {
-  if (!excerpt.cut.sealed && !excerpt.passed_over.empty())
+  if (excerpt.cut.sealed != true && !excerpt.passed_over.empty())
     return to_hex(root_of(excerpt.cut.manifest)) + ", which is not sealed: " + excerpt.passed_over;
   return to_hex(root_of(excerpt.cut.manifest)) +
-         (excerpt.cut.sealed ? "" : ", which is not sealed: run `meshtime seal` before more is collected");
+         (excerpt.cut.sealed == true ? ""
+                                     : ", which is not sealed: run `meshtime seal` before more is collected");
 }
 
 Facts custody_facts(const Archive& archive) {

@@ -138,7 +138,7 @@ int run_bundle(const Arguments& arguments) {
               .set("events", made.events)
               .set("sound", made.verdict.faults == 0)
               .set("root", to_hex(root_of(excerpt.cut.manifest)))
-              .set("sealed", excerpt.cut.sealed)
+              .set("sealed", excerpt.cut.sealed == true)
               .set("missing", to_json(made.missing, *archive.roster())));
   } else {
     print_row("Bundle", fmt::format("{}, with {} events; start at its README.html", arguments.text("--out"),

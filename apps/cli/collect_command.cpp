@@ -4,10 +4,8 @@
 #include <set>
 
 #include <sodium.h>
-#include <fstream>
 #include "collect_sources.h"
 #include "common/base/error.h"
-#include "common/base/text.h"
 #include "device/roster/signed_roster.h"
 #include "exhibits.h"
 #include "files.h"
@@ -181,16 +179,10 @@ class Collection {
   }
 
   void take_archive(const fs::path& source, std::vector<Provenance>& taken) {
-    std::optional<Archive> opened;
-    try {
-      opened.emplace(source);
-    } catch (const std::runtime_error& error) {
-      take_volumes(source, taken);
-      throw BadInput(fmt::format("{}. Its logs were taken all the same", error.what()));
-    }
-    const Archive& other = *opened;
+    std::string damage;
+    const Archive other = open_source(source, damage);
     taken = other.sources();
-    Provenance& whole = taken.emplace_back(taken_now("archive", source));
+    Provenance& whole = taken.emplace_back(taken_now(kind_of_archive(other.sources()), source));
     noting_problem(whole, [&] {
       // One archive has the threads to itself, as a rule.
       const std::size_t threads = std::max<std::size_t>(1, jobs_of(arguments_) / sources_.size());
@@ -207,23 +199,17 @@ class Collection {
         }
       }
     });
+    if (!damage.empty()) throw BadInput(damage + ". All else in it was taken");
   }
 
-  /// For an archive whose roster or mark of its format is damaged.
-  void take_volumes(const fs::path& source, std::vector<Provenance>& taken) {
-    if (std::ifstream list(source / "sources"); list) {
-      for (std::string line; std::getline(list, line);) taken.push_back(parse_source(line));
+  /// If its own roster or the mark of its format is damaged, this archive's roster stands in.
+  [[nodiscard]] Archive open_source(const fs::path& source, std::string& damage) const {
+    try {
+      return Archive(source);
+    } catch (const std::runtime_error& error) {
+      damage = error.what();
+      return Archive(source, archive_.roster());
     }
-    Provenance& whole = taken.emplace_back(taken_now("archive", source));
-    noting_problem(whole, [&] {
-      for (const fs::path& folder : fs::directory_iterator(source / "logs")) {
-        const auto device = parse_number<DeviceId>(folder.filename().string());
-        if (!device) continue;
-        StoredRows volume(folder / kStoreFile, {}, StoreReader::Check::whole);
-        intake_.merge(volume, *device, source);
-        if (!volume.breakage().empty()) whole.problem = volume.breakage();
-      }
-    });
   }
 
   void take_live(const fs::path& source, std::vector<Provenance>& taken) {

@@ -6,6 +6,7 @@
 #include "common/base/error.h"
 #include "host/ipc/protocol.h"
 #include "host/os/folder.h"
+#include "host/provision/folder.h"
 #include "host/store/store.h"
 #include "inquiry/archive.h"
 
@@ -17,10 +18,20 @@ namespace fs = std::filesystem;
 /// Where the package puts a device's folder.
 constexpr const char* kInstalledFolder = "var/lib/meshtime";
 
-bool is_packed(const fs::path& file) {
-  static const std::set<fs::path> endings{".7z",  ".bz2", ".db",  ".dd",  ".gz",  ".img", ".iso", ".lz4",
-                                          ".rar", ".raw", ".tar", ".tgz", ".txz", ".xz",  ".zip", ".zst"};
-  return endings.contains(file.extension());
+/// Disks are packed and imaged under too many endings to list, so any file may be one unless it is plainly a
+/// document.
+bool may_hold_a_disk(const fs::path& file) {
+  constexpr std::uintmax_t kLeastImage = 64 << 10;
+  static const std::set<std::string> documents{".csv",    ".doc",  ".docx", ".htm",      ".html",   ".jpeg",
+                                               ".jpg",    ".json", ".log",  ".md",       ".md5",    ".odt",
+                                               ".pdf",    ".pem",  ".png",  ".receipts", ".record", ".roster",
+                                               ".sha256", ".toml", ".tsv",  ".txt",      ".xls",    ".xlsx"};
+  std::error_code unknown;
+  if (!file.has_extension())
+    return file.filename() != kRosterFile && fs::file_size(file, unknown) >= kLeastImage;
+  std::string ending = file.extension();
+  for (char& letter : ending) letter = static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
+  return !documents.contains(ending);
 }
 
 }  // namespace
@@ -78,7 +89,7 @@ bool SourceSearch::search(const fs::path& given, bool holds_disks) {
     const fs::path& path = inner.path();
     if (inquiry::is_litter(path) || (archive && path.filename() == "logs")) continue;
     if (!inner.is_directory(error)) {
-      if (holds_disks && (is_packed(path) || !inner.exists(error)))
+      if (holds_disks && (may_hold_a_disk(path) || !inner.exists(error)))
         barren.insert(
             fmt::format("{}: it is not a folder. If it holds a disk, unpack or mount it", path.string()));
     } else if (access(path.c_str(), R_OK | X_OK) != 0) {

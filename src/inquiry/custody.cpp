@@ -135,7 +135,7 @@ bool Custody::predates_revocation(const Entry& entry) const {
                                }});
   if (!held || !cut->manifest.shares.contains(device)) return false;
   // An excerpt has no earlier seals, but its manifest says what they covered.
-  return (cut->sealed && revoked_since(cut->manifest, *archive_.roster(), device) &&
+  return (cut->sealed != false && revoked_since(cut->manifest, *archive_.roster(), device) &&
           !is_late(cut->manifest, *archive_.roster(), device)) ||
          std::ranges::any_of(cut->manifest.shares.at(device).findings, [&](const Finding& each) {
            return each.kind == FindingKind::key && each.log == entry.log && each.first <= entry.seq &&

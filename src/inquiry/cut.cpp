@@ -14,7 +14,30 @@ std::optional<Bytes> only_row(Rows& file, Table table) {
   return rows.empty() ? std::nullopt : std::optional(std::move(rows[0].value));
 }
 
-Bytes sealed_key() { return key_after(table_key(kCutTable)); }
+/// Of the row that says what no root covers.
+Bytes unsealed_key() { return key_after(table_key(kCutTable)); }
+
+Bytes unsealed_part(const Cut& cut) {
+  Manifest findings;
+  for (const Finding& finding : cut.blind_spots)
+    findings.shares[finding.log.device].findings.push_back(finding);
+  Writer out;
+  out.byte(cut.sealed.value_or(false) ? 1 : 0);
+  out.varint(cut.overlooked);
+  out.raw(bytes_of(to_text(findings)));
+  return out.take();
+}
+
+void read_unsealed_part(ByteView bytes, Cut& cut) {
+  Reader in(bytes);
+  cut.sealed = in.byte() != 0;
+  cut.overlooked = in.varint(kMaxSeq);
+  const Manifest findings = parse_manifest(as_text(in.rest()));
+  for (const auto& [device, share] : findings.shares) {
+    std::ranges::copy_if(share.findings, std::back_inserter(cut.blind_spots),
+                         [](const Finding& each) { return is_blind_spot(each.kind); });
+  }
+}
 
 Cut read_cut(ByteView bytes) {
   Reader in(bytes);
@@ -47,9 +70,9 @@ std::vector<Row> excerpt_header(const Roster& roster, const Cut& cut) {
   for (const DeviceId device : cut.selection.devices) out.varint(device);
   out.sized(bytes_of(to_text(cut.manifest)));
   out.sized(cut.countersignature);
-  std::vector<Row> rows{{table_key(kHeaderTable), header.take()}, {table_key(kCutTable), out.take()}};
-  if (cut.sealed) rows.push_back({sealed_key(), {1}});
-  return rows;
+  return {{table_key(kHeaderTable), header.take()},
+          {table_key(kCutTable), out.take()},
+          {unsealed_key(), unsealed_part(cut)}};
 }
 
 std::optional<ExcerptHeader> read_excerpt_header(Rows& file) {
@@ -58,7 +81,7 @@ std::optional<ExcerptHeader> read_excerpt_header(Rows& file) {
   ExcerptHeader read{open_roster(Bytes(header.begin() + 1, header.end()))};
   if (header[0] == 1) return read;
   Cut& cut = read.cut.emplace(read_cut(only_row(file, kCutTable).value_or(Bytes())));
-  cut.sealed = !cut.countersignature.empty() || !file.view()(keys_under(sealed_key(), 1)).empty();
+  for (const Row& row : file.view()(keys_under(unsealed_key(), 1))) read_unsealed_part(row.value, cut);
   return read;
 }
 

@@ -11,7 +11,11 @@ struct Cut {
   Selection selection;
   Manifest manifest;
   Bytes countersignature;  ///< An RFC 3161 reply for the manifest; empty if there is none.
-  bool sealed = false;     ///< Its root is that of one of the archive's seals.
+  /// Its root is that of one of the archive's seals. Absent in an excerpt that does not say.
+  std::optional<bool> sealed;
+  // What a manifest of version 1 did not look for. No root covers these, and they can only add warnings.
+  std::uint64_t overlooked = 0;  ///< Stamps that may belong in the span, beyond those that it counts.
+  std::vector<Finding> blind_spots;
 };
 
 std::vector<Row> excerpt_header(const Roster& roster, const Cut& cut);

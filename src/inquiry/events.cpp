@@ -80,7 +80,8 @@ class DeviceEvents {
       const bool selected = query_.selection.has(event.timing.answer);
       placed_ += is_timeless(stamp.answer) && (selected || !is_timeless(event.timing.answer)) ? 1U : 0U;
       if (!selected) {
-        found_.timeless += is_dated(event.timing.answer, judge_.flags().is_astray()) ? 0U : 1U;
+        if (!is_dated(event.timing.answer, judge_.flags().is_astray()))
+          ++(archive_.cut() == nullptr || is_timeless(stamp.answer) ? found_.timeless : found_.overlooked);
         continue;
       }
       try {
@@ -160,8 +161,10 @@ Events select_events(const Archive& archive, const EventQuery& query) {
     std::move(share.verified.begin(), share.verified.end(), std::back_inserter(events.verified));
     std::move(share.missing.begin(), share.missing.end(), std::back_inserter(events.missing));
     events.timeless += share.timeless;
+    events.overlooked += share.overlooked;
     events.doubted.merge(share.doubted);
   }
+  if (const Cut* cut = archive.cut()) events.timeless += std::max(events.overlooked, cut->overlooked);
   std::sort(events.missing.begin(), events.missing.end());
   return events;
 }

@@ -29,8 +29,9 @@ struct Events {
   std::vector<Event> verified;
   /// The losses and blind spots that may hide a selected stamp, and each stamp that did not verify. In order.
   std::vector<Finding> missing;
-  std::uint64_t timeless = 0;  ///< Stamps left out that are not `is_dated`.
-  std::set<DeviceId> doubted;  ///< Selected devices with stamps in doubt, inside the span or outside it.
+  std::uint64_t timeless = 0;    ///< Stamps left out that are not `is_dated`.
+  std::uint64_t overlooked = 0;  ///< Those of them in an excerpt that its manifest does not count.
+  std::set<DeviceId> doubted;    ///< Selected devices with stamps in doubt, inside the span or outside it.
   bool flags_checked = false;
 };
 

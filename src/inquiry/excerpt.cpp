@@ -18,8 +18,11 @@ constexpr Nanos kTrailMargin = 3 * kTrailGap;
 /// Copies one device's share.
 class Cutter {
  public:
-  Cutter(const NoteBook& notes, const Selection& selection, DeviceId device, Rows& volume)
-      : notes_(notes), selection_(selection), device_(device), volume_(volume) {}
+  Cutter(const NoteBook& notes, const Selection& selection, DeviceId device, Rows& volume, bool astray)
+      : notes_(notes), selection_(selection), device_(device), volume_(volume), astray_(astray) {}
+
+  /// See `Cut::overlooked`. Known once it has chosen.
+  [[nodiscard]] std::uint64_t overlooked() const { return overlooked_; }
 
   /// Only reads, so that many devices can be gone through at once.
   const std::vector<LogSpan>& choose() {
@@ -70,12 +73,18 @@ class Cutter {
   }
 
  private:
-  [[nodiscard]] bool wanted(const Entry& entry) const {
+  [[nodiscard]] bool wanted(const Entry& entry) {
+    bool selected = false;
     for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
       Timing timing = timing_of(entry, index);
-      if (!notes_.apply(timing).empty() && selection_.has(timing.answer)) return true;
+      notes_.apply(timing);
+      if (selection_.has(timing.answer)) {
+        selected = true;
+      } else if (!is_dated(timing.answer, astray_) && rough_interval(entry.stamps[index].answer)) {
+        ++overlooked_;
+      }
     }
-    return summary_of(entry).needed(selection_, device_);
+    return selected || summary_of(entry).needed(selection_, device_);
   }
 
   [[nodiscard]] bool wanted_from_journal(const Entry& entry) const {
@@ -90,7 +99,9 @@ class Cutter {
   const Selection& selection_;
   DeviceId device_;
   Rows& volume_;
+  bool astray_;
   std::vector<LogSpan> spans_;
+  std::uint64_t overlooked_ = 0;
 };
 
 /// Whether a manifest tells of all that the finding does, in whatever words.
@@ -103,11 +114,16 @@ bool owns_up_to(const Manifest& manifest, const Finding& finding) {
   });
 }
 
+/// The releases that wrote version 1 had a looser rule for it, so the excerpt has it beside such a manifest.
+bool is_new_to(const Manifest& manifest, const Finding& finding) {
+  return manifest.version == 1 && finding.kind == FindingKind::uncovered && !owns_up_to(manifest, finding);
+}
+
 /// How a seal's manifest would mislead the reader of an excerpt, for whoever sealed the archive wrote it.
 /// Empty if it would not. `bearing` are the findings that show in the excerpt.
 std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::vector<Finding>& bearing) {
   for (const Finding& finding : bearing) {
-    if (!owns_up_to(sealed, finding))
+    if (!owns_up_to(sealed, finding) && !is_new_to(sealed, finding))
       return fmt::format("leaves out a finding ({}: {})", name(finding.kind), finding.subject());
   }
   for (const auto& [device, share] : sealed.shares) {
@@ -121,7 +137,7 @@ std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::ve
       if (finding.kind <= FindingKind::key && !names_every_place(truth.findings, finding, alike))
         return fmt::format("has a finding with no evidence ({}: {})", name(finding.kind), finding.subject());
     }
-    if (fresh.selection.during && share.timeless != truth.timeless)
+    if (sealed.version > 1 ? share.timeless != truth.timeless : share.timeless > truth.timeless)
       return fmt::format("miscounts the stamps of device {} that have no time", device);
     if (share.unheeded != truth.unheeded || (sealed.version > 1 && share.stretches != truth.stretches))
       return fmt::format("gives another account of the counter of device {}", device);
@@ -147,6 +163,9 @@ void adopt_seal(const Archive& archive, const std::vector<Finding>& bearing, Exc
     cut.countersignature = seal.countersignature;
     cut.sealed = true;
   }
+  std::ranges::copy_if(bearing, std::back_inserter(cut.blind_spots),
+                       [&](const Finding& each) { return is_new_to(cut.manifest, each); });
+  if (cut.manifest.version > 1) cut.overlooked = 0;
 }
 
 /// Whether a finding shows in the timeline of an excerpt that holds these spans.
@@ -179,10 +198,11 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
                         if (!notes.problems().empty())
                           throw NotProven(fmt::format("device {}: {}. Run `meshtime reconcile` again", device,
                                                       notes.problems()[0]));
-                        Cutter cutter(notes, selection, device, volume);
+                        Cutter cutter(notes, selection, device, volume, judge.flags().is_astray());
                         const std::vector<LogSpan>& chosen = cutter.choose();
                         const std::lock_guard lock(mutex);
                         spans[device] = chosen;
+                        made.cut.overlooked += cutter.overlooked();
                         made.records += cutter.copy(inventory, excerpt);
                       });
     std::vector<Finding> bearing;

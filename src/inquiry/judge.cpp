@@ -75,6 +75,8 @@ std::vector<Finding> Judge::inherited(DeviceId device) const {
   if (cut == nullptr || !cut->manifest.shares.contains(device)) return {};
   const std::vector<LogSpan> held = archive_.volume(device).logs(device);
   std::vector<Finding> findings = cut->manifest.shares.at(device).findings;
+  std::ranges::copy_if(cut->blind_spots, std::back_inserter(findings),
+                       [&](const Finding& each) { return each.log.device == device; });
   std::erase_if(findings, [&](const Finding& finding) {
     return !cut->selection.may_miss(finding) &&
            std::none_of(held.begin(), held.end(), [&](const LogSpan& span) {

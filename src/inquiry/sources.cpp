@@ -17,14 +17,21 @@ namespace {
 bool is_read_again(const Provenance& earlier, const Provenance& later) {
   const std::vector<std::string> was = split_text(earlier.kind, ' ');
   const std::vector<std::string> is = split_text(later.kind, ' ');
-  if (was[0] == "device" && was.size() > 1) return is.size() > 1 && is[1] == was[1];
-  return was[0] == is[0] && earlier.name == later.name && (!earlier.digest || earlier.digest == later.digest);
+  if (was[0] == "device" && was.size() > 1) return is.size() > 1 && is[0] != "archive" && is[1] == was[1];
+  if (was[0] != is[0] || earlier.name != later.name) return false;
+  if (was[0] == "disk") return !earlier.digest || earlier.digest == later.digest;
+  return was.size() == 1 || was == is;
 }
 
 }  // namespace
 
 std::string kind_of_source(std::string_view kind, std::optional<DeviceId> owner) {
   return owner ? fmt::format("{} {}", kind, *owner) : std::string(kind);
+}
+
+std::string kind_of_archive(const std::vector<Provenance>& sources) {
+  if (sources.empty()) return "archive";
+  return fmt::format("archive {}", to_hex(sha256(bytes_of(to_line(sources[0])))).substr(0, 8));
 }
 
 Provenance taken_now(std::string kind, std::string name, std::optional<Digest> digest) {
@@ -69,7 +76,9 @@ Provenance parse_source(std::string_view line) {
   return source;
 }
 
-std::vector<Provenance> unread_sources(const std::vector<Provenance>& all) {
+std::vector<Provenance> unread_sources(std::vector<Provenance> all) {
+  // A merged archive brings readings from before those that were listed already.
+  std::ranges::stable_sort(all, {}, &Provenance::taken);
   std::vector<Provenance> unread;
   for (const Provenance& source : all) {
     std::erase_if(unread, [&](const Provenance& earlier) { return is_read_again(earlier, source); });

@@ -24,6 +24,8 @@ struct Provenance {
 
 /// As in `disk 17`, if it is known whose it is.
 std::string kind_of_source(std::string_view kind, std::optional<DeviceId> owner);
+/// As in `archive 9f3a6c01`. An archive is known by its first source, which stays as it grows or is copied.
+std::string kind_of_archive(const std::vector<Provenance>& sources);
 Provenance taken_now(std::string kind, std::string name, std::optional<Digest> digest = std::nullopt);
 
 /// Fields with tabs between them, and no newline. Control characters in a field become spaces.
@@ -35,6 +37,6 @@ std::string to_line(const Provenance& source);
 Provenance parse_source(std::string_view line);
 
 /// The sources that were not read in full, then or at a later reading.
-std::vector<Provenance> unread_sources(const std::vector<Provenance>& all);
+std::vector<Provenance> unread_sources(std::vector<Provenance> all);
 
 }  // namespace meshtime::inquiry

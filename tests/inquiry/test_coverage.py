@@ -29,10 +29,10 @@ class Sources(Case):
             Path(f"{file}.gz").write_bytes(gzip.compress(file.read_bytes()))
             file.unlink()
         (disks / "not mounted").mkdir()
-        (disks / "3.tar.gz").write_text("packed")
+        (disks / "3.E01").write_text("packed")
         (disks / "list.txt").write_text("five disks")
         failed = ask("collect", self.place("archive"), disks, "--roster", self.roster, code=1)["failed"]
-        self.assertEqual(sorted(Path(each.split(": ")[0]).name for each in failed), ["1", "3.tar.gz", "not mounted"])
+        self.assertEqual(sorted(Path(each.split(": ")[0]).name for each in failed), ["1", "3.E01", "not mounted"])
 
     def test_an_archive_that_has_lost_its_mark_is_taken_whole(self) -> None:
         archive = self.copy(self.archive)
@@ -65,12 +65,21 @@ class Sources(Case):
         text("bundle", archive, "--out", self.place("bundle"), code=1)
         self.assertRegex(check_bundle(self.place("bundle"))[1], "^VERIFIED, WITH FAULTS")
 
+    def test_a_whole_copy_of_the_same_archive_clears_one_that_was_cut_short(self) -> None:
+        archive, copy = self.place("archive"), self.copy(self.archive)
+        (copy / "logs/3/store.db").write_bytes(b"")
+        text("collect", archive, copy, code=1)
+        text("collect", archive, shutil.copytree(self.archive, copy, dirs_exist_ok=True))
+        text("audit", archive)
+
     def test_a_device_that_was_cut_short_is_cleared_only_by_reading_that_device(self) -> None:
-        archive = self.copy(self.archive)
+        archive = self.place("archive")
+        text("collect", archive, self.disks / "15", "--roster", self.roster)
         number = next(name.split("-")[0] for name, row in self.truth.items() if row["device"] == "3")
         with (archive / "sources").open("a") as sources:
-            sources.write(f"2027-01-15T09:00:00Z\tdevice {number}\t\t/var/lib/meshtime\tit stopped\n"
-                          f"2027-01-15T09:01:00Z\tdevice {int(number) + 1}\t{'0' * 64}\t/var/lib/meshtime\t\n")
+            sources.write(f"2020-01-15T09:00:00Z\tdevice {number}\t\t/var/lib/meshtime\tit stopped\n"
+                          f"2020-01-08T09:00:00Z\tdevice {number}\t{'0' * 64}\t/var/lib/meshtime\t\n"
+                          f"2020-01-15T09:01:00Z\tdevice {int(number) + 1}\t{'0' * 64}\t/var/lib/meshtime\t\n")
         self.assertIn("it stopped", text("audit", archive, code=1))
         text("collect", archive, self.copy(self.disks / "3", "disk"))
         self.assertNotIn("unread", [each["kind"] for each in said("audit", archive)["findings"]])

@@ -173,6 +173,9 @@ class Custody(Case):
         root = ask("seal", archive)["root"]
         text("collect", self.place("mended"), archive)
         text("audit", self.place("mended"), "--root", root)
+        (archive / "roster").write_bytes(b"damaged")
+        text("collect", self.place("again"), archive, "--roster", self.roster, code=1)
+        text("audit", self.place("again"), "--root", root)
 
     def test_litter_on_a_disk_stops_no_command(self) -> None:
         def litter(folder: Path) -> Path:

@@ -67,6 +67,17 @@ class ThirdRelease(FolderTest):
             text("timeline", path, "--csv", self.folder / "new.csv")
             self.assertEqual(rows_of(self.folder / "new.csv"), rows_of(self.folder / f"{path.name}.csv"))
 
+    def test_an_excerpt_under_its_seal_counts_the_stamps_that_have_only_a_groups_time(self) -> None:
+        archive, bundle = self.folder / "unreconciled", self.folder / "counted"
+        shutil.copytree(self.folder / "archive", archive, ignore=shutil.ignore_patterns("*.note"))
+        span = ("--from", "2027-01-15T08:02:00Z")
+        self.assertTrue(ask("bundle", archive, *span, "--out", bundle)["sealed"])
+        whole, cut = (ask("timeline", path, *span, "--csv", self.folder / "new.csv")["timeless"]
+                      for path in (archive, bundle / "excerpt"))
+        undated = [row for row in rows_of(self.folder / "archive.csv") if row["reconciled"] == "1" and row["group"]]
+        self.assertEqual((cut, bool(undated)), (whole, True))
+        self.assertEqual(check_bundle(bundle), (0, "VERIFIED"))
+
     def test_its_bundle_verifies_and_a_new_one_keeps_its_root(self) -> None:
         [seal] = (self.folder / "archive/seals").iterdir()
         self.assertEqual(ask("bundle", self.folder / "archive", "--out", self.folder / "new")["root"], seal.name)

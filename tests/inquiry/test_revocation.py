@@ -93,6 +93,10 @@ class Revocation(FolderTest):
         for void in (alone, self.stamp("after")):
             self.assertIn("neither a seal nor its receipts", text("verify", void, "--roster", roster, code=1))
             self.assertEqual(second_verdicts(void, roster), [False])
+        # An earlier release's excerpt does not say whether it was sealed, so the dates of its sources decide.
+        change_store(old := Path(shutil.copy(unsealed, self.folder / "old")), "DELETE FROM item WHERE key = x'5300'")
+        text("verify", alone, "--roster", roster, "--archive", old)
+        self.assertEqual(second_verdicts(old, roster), [True])
         for archive in (bare, unsealed, cut_late):
             said = text("verify", alone, "--roster", roster, "--archive", archive, code=1)
             self.assertIn("neither a seal nor its receipts", said)
