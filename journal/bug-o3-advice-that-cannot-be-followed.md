@@ -12,7 +12,8 @@ twin's report gets through in a round.
 
 The advice is rewritten: a revoked device is collected and emptied first.
 
-The clone stays open. It went unnamed for 100 s in 4 runs of 4, since one return to an earlier boot is not proof (O10). A twin that hears a beacon under
+The clone stays open. It went unnamed for 100 s in 4 runs of 4, where the released programs named it in 3 of 3: O10's fix asks for two returns to an earlier boot.
+A twin that hears a beacon under
 its own number and another boot could say so in its report. That has not been tried.
 
 ## Test

@@ -23,6 +23,7 @@ int now(const Arguments& arguments) {
 }
 
 std::string verdict(const client::Tightness& demand, const Answer& answer) {
+  if (answer.reason == Reason::revoked) return fmt::format("NO GO: {}", describe(answer.reason));
   const auto& interval = demand.interval(answer);
   const char* scope = demand.group ? "within its group" : "mine-wide";
   if (interval && (demand.group || answer.status == Status::synchronized)) {

@@ -22,6 +22,8 @@ bool surely_before(const Answer& first, const Answer& second) {
 
 bool Tightness::met_by(const Answer& answer) const {
   const auto& bound = interval(answer);
+  // Its bounds hold for a while, but it can stamp nothing.
+  if (answer.reason == Reason::revoked) return false;
   return bound && bound->half_width() <= within && (group || answer.status == Status::synchronized);
 }
 

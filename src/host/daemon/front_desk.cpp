@@ -109,6 +109,7 @@ ipc::Report FrontDesk::report() {
   report.air = device_.air_report();
   report.uplink = device_.uplink_report();
   report.log = device_.log_report(now);
+  if (report.disk_error.empty()) report.disk_error = report.log.disk_error;
   report.warnings = record_warnings(report.log, roster);
   if (!device_.has_live_key())
     report.warnings.emplace_back(

@@ -24,7 +24,7 @@ def feed(mine: Mine, example: str, out: Path, lines: str) -> None:
         child.stdin.write(lines.encode() * 2)
         time.sleep(PAUSE_S)
     child.stdin.close()
-    require(child.wait() == 0, f"{example} fails")
+    require(child.wait(150) == 0, f"{example} fails")
 
 
 def case(folder: Path) -> None:
