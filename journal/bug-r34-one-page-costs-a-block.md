@@ -21,4 +21,4 @@ Negative ids alone failed the test: the first page held both ends of the table. 
 
 ## Cost
 
-Shared blobs are stored twice in archives, though not in excerpts or on devices.
+Shared blobs are stored twice in archives, though not in excerpts or on devices. A volume of 300 stamps, ten a second, grew from 254 to 270 KB.

@@ -200,6 +200,11 @@ void Archive::keep_roster(const RosterPtr& other) {
 }
 
 void Archive::save_own_files(const RosterPtr& other) {
+  // A gateway looks often, and must not wait for another program's lock when nothing is wrong.
+  if (!other && has_sound_mark(folder())) {
+    const RosterPtr saved = saved_roster(path_, true);
+    if (saved && saved->version() >= roster_->version()) return;
+  }
   const auto alone = lock();
   if (!has_sound_mark(path_)) publish_file(path_ / kMarkFile, bytes_of(kMark), Publish::replace);
   const RosterPtr saved = saved_roster(path_, true);

@@ -10,8 +10,8 @@
 
 namespace meshtime::client {
 
-/// A reader may follow an outlook for a moment after the daemon has slowed its clock, and so get ahead of the
-/// next outlook. Along one straight line, though, time rises with the counter in every thread. So each thread
+/// It holds even if a daemon's outlooks do not join up, as those of a daemon of version 0.2 may not when it
+/// stalls. Along one straight line, though, time rises with the counter in every thread. So each thread
 /// notes its times in a place of its own, and the notes are gathered into a floor only when the line changes.
 /// Safe to share between threads.
 class Ratchet {
