@@ -227,6 +227,23 @@ Bytes released_row(std::uint8_t version) {
   return out.take();
 }
 
+TEST(Upgrade, AHolderListsAtOnceWhatItsOldIndexHadForgotten) {
+  LogMesh mesh(2);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 100);
+  Writer row;
+  for (const unsigned number : {3U, 1U, 100U, 900U, 0U, 0U, 0U}) row.varint(number);
+  row.raw(Digest{});
+  RangeSet remembered;
+  for (Seq seq = 5; seq < 100; seq += 2) remembered.add({seq, seq + 1});
+  remembered.write(row);
+  row.raw(Bytes(7));
+  mesh.nodes[1].disk.put({log_key(Table::index, {0, mesh.nodes[0].boot}), row.take()});
+  mesh.start(1);
+  mesh.wipe(0);
+  mesh.run(10 * kSecond);
+  EXPECT_EQ(mesh.on_disk(0, issued), issued.size());
+}
+
 TEST(Upgrade, WhatEachReleaseErasedIsNotFetchedBack) {
   for (const std::uint8_t version : Bytes{1, 2, 3}) {
     LogMesh mesh(3);

@@ -63,8 +63,9 @@ class IndexReader : public std::enable_shared_from_this<IndexReader> {
                          if (result.rows.empty() || result.rows[0].empty()) return finish();
                          const auto last = parse_place(result.rows[0][0].key);
                          if (!last) return check_below(std::move(result.rows[0][0].key));
-                         if (const auto known = index_.logs.find(last->log);
-                             known != index_.logs.end() && last->seq < known->second.end)
+                         if (const auto known = index_.logs.find(last->log); known != index_.logs.end() &&
+                                                                             last->seq < known->second.end &&
+                                                                             !known->second.may_be_cut)
                            return check_below(log_key(Table::entries, last->log));
                          rebuild(last->log);
                        });

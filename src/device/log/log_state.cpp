@@ -12,6 +12,8 @@ constexpr std::array kSavedSets{&LogState::stored,    &LogState::lost,      &Log
                                 &LogState::collected, &LogState::copied,    &LogState::far,
                                 &LogState::released,  &LogState::withdrawn, &LogState::spared};
 constexpr std::size_t kSetsInVersion3 = 6;
+/// It kept 48, and some of those may have joined since.
+constexpr std::size_t kManyRangesInVersion3 = 24;
 
 /// The places that a row of version 1 or 2, of one of the device's own logs, calls archived.
 RangeSet archived_in_old_row(Reader& in, std::uint8_t version) {
@@ -116,6 +118,7 @@ std::optional<LogState> decode_log_state(ByteView value) {
   state.head = in.array<32>();
   for (const auto set : std::span(kSavedSets).first(version == 3 ? kSetsInVersion3 : kSavedSets.size()))
     state.*set = RangeSet::read(in);
+  state.may_be_cut = version == 3 && state.stored.ranges().size() >= kManyRangesInVersion3;
   state.copies.resize(in.varint(kMaxCopies));
   for (Copy& copy : state.copies) {
     copy = {net::read_device(in),

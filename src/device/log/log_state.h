@@ -67,6 +67,7 @@ struct LogState {
   RangeSet unflushed;          ///< The disk would not take their receipts for that collector.
   RangeSet oversize;           ///< Too long for any message.
   bool keys_in_doubt = false;  ///< Its row was made afresh, so `keys` may be too small.
+  bool may_be_cut = false;     ///< Its row is of version 3, which forgot ranges, and `stored` has many.
   std::size_t unsaved = 0;     ///< Changes since its row was last given to the disk.
 
   /// All that this device may say that it has.

@@ -83,6 +83,9 @@ void LogStore::on_index(DiskIndex index) {
     // Its row has been made afresh.
     if (state.order == 0) update(log, [this](LogState& changed) { changed.order = ++last_order_; });
   }
+  for (auto& [log, state] : logs_) {
+    if (std::exchange(state.may_be_cut, false)) save(log, state);
+  }
   has_rows_ = index.owner || index.has_state || !logs_.empty();
   may_lack_entries_ = index.owner ? index.owner->may_lack_entries : !has_rows_;
   if (index.owner) neighbours_ = index.owner->neighbours;
