@@ -20,3 +20,11 @@ against accusations alone. Passing over every old seal would have cost its count
 
 With no fault it costs nothing: `field-tunnel.toml` has the same 108 notes and 5,234 ordered rows as before, and `examples/accident.toml` the same 70 and
 928. A step that is smaller than the width of good links is seen by nobody, and remains.
+
+A tester of the change (a model) found two more ways across. A step during a pause of 25 s was flagged by nobody, as the links began anew; it shows as a
+missing trail, and as times that no longer fit the counter, and either now ends a stretch. A device that started alone had its first stretch reach back past
+trails with no link, which it no longer does. A step in the seconds before a start's first link still goes unseen: to rule it out, no stamp from before a
+device has its time could be dated.
+
+The same tester asked that a device that was alone still have its stamps bounded, by the hull of the landmarks on both sides. That holds for one step. It does
+not for two of opposite sign, which the model allows, so those stamps stay undated.

@@ -73,14 +73,18 @@ def check_entry(entry: Entry, payload: bytes, signature: bytes, roster: Roster, 
     if revoked := device.revoked:
         words = f"device {number}'s key was revoked from {show_time(revoked.effective, 'UTC')}" + (
             "" if revoked.signed is None else f", by an update signed at {show_time(revoked.signed, 'UTC')}")
+        hint = "; by the mine's clock, which may be far from UTC, it was made after then" * any(
+            not answer.true_interval and answer.interval and answer.interval.earliest >= revoked.effective
+            for answer in (stamp.answer for stamp in entry.stamps) if not roster.mesh_time_dates)
         if all(date.earliest < revoked.effective for date in dates):
-            return early or (f"{words}; whoever holds it could have backdated this, so rely on it only with a "
-                             "neighbour's receipt or an archive from before then")
+            return (early or f"{words}; whoever holds it could have backdated this, so rely on it only with a "
+                             "neighbour's receipt or an archive from before then") + hint
         words += "; that reaches back to this record"
         require(spared or _held_before(entry, receipts, revoked.signed, roster),
                 f"{words}, and neither a seal nor its receipts place it before the update")
-        return early or words + (", but a seal or its receipts place it before the update" if roster.mesh_time_dates
-                                 else ", which stands only on a seal under an earlier roster, or on its receipts")
+        words += (", but a seal or its receipts place it before the update" if roster.mesh_time_dates
+                  else ", which stands only on a seal under an earlier roster, or on its receipts")
+        return (early or words) + hint
     if early or not key.ended or all(date.earliest < key.ended.effective for date in dates):
         return early
     return (f"device {number} signed with a key that was retired from {show_time(key.ended.effective, 'UTC')}; "

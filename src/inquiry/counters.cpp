@@ -12,6 +12,10 @@ constexpr Nanos kLongestUnseen = 60 * kSecond;
 /// Each check of a counter against its links widens a device's bounds by less than this, if the links are
 /// good.
 constexpr Nanos kUsualSlip = kMillisecond;
+/// A running device leaves a trail more often than this while it stays in one group. One that is paused for
+/// longer loses its links.
+constexpr Nanos kLongestUntrailed = kTrailGap + 3 * kSecond;
+constexpr Nanos kLinksForm = 10 * kSecond;
 constexpr Nanos kSightingGap = 5 * kSecond;
 
 /// What one stamp or trail shows of its device's counter.
@@ -26,18 +30,31 @@ struct Sighting {
   Counter at;
   Kind kind = watched;
   bool synchronized = false;
-  std::array<Nanos, 3> half_widths{-1, -1,
-                                   -1};  ///< By `Timescale::Kind`. Negative for a scale that it lacks.
+  GroupName group = 0;
+  std::array<std::optional<Interval<Nanos>>, 3> bounds;  ///< By `Timescale::Kind`.
 };
+
+/// Whether its times have moved otherwise than its counter allows, as when it found the mine's time anew.
+bool has_jumped(const Sighting& from, const Sighting& to, const Ratings& ratings) {
+  const Nanos step = to.at - from.at;
+  const Nanos slack = drift(step, widening_rate(ratings)) + 2 * ratings.tick_ns;
+  for (std::size_t scale = 0; scale < from.bounds.size(); ++scale) {
+    const auto& [was, is] = std::tie(from.bounds.at(scale), to.bounds.at(scale));
+    if (!was || !is || (scale == Timescale::group && from.group != to.group)) continue;
+    if (!is->overlaps({was->earliest + step - slack, was->latest + step + slack})) return true;
+  }
+  return false;
+}
 
 /// A device adds to its bounds whatever step its links were too wide to rule out. A hand-over widens only the
 /// mine-wide interval of a synchronized device, and such a step need not widen that of a group.
 bool may_have_slipped(const Sighting& from, const Sighting& to, const Ratings& ratings) {
   const Nanos allowed = drift(to.at - from.at, widening_rate(ratings)) + kUsualSlip;
   bool slipped = false;
-  for (std::size_t scale = 0; scale < from.half_widths.size(); ++scale) {
-    if (from.half_widths.at(scale) < 0 || to.half_widths.at(scale) < 0) continue;
-    slipped = to.half_widths.at(scale) - from.half_widths.at(scale) > allowed;
+  for (std::size_t scale = 0; scale < from.bounds.size(); ++scale) {
+    const auto& [was, is] = std::tie(from.bounds.at(scale), to.bounds.at(scale));
+    if (!was || !is) continue;
+    slipped = is->half_width() - was->half_width() > allowed;
     if (!slipped || !to.synchronized) break;
   }
   return slipped;
@@ -71,8 +88,8 @@ class StartCheck {
     newest = went_back ? answer.counter : std::max(newest.value_or(answer.counter), answer.counter);
 
     const When when = when_of(answer);
-    Sighting seen{answer.counter, Sighting::watched, answer.status == Status::synchronized};
-    for (const auto& [scale, bounds] : when) seen.half_widths.at(scale.kind) = bounds.half_width();
+    Sighting seen{answer.counter, Sighting::watched, answer.status == Status::synchronized, answer.group};
+    for (const auto& [scale, bounds] : when) seen.bounds.at(scale.kind) = bounds;
     if (trail != nullptr && trail->links.empty()) seen.kind = Sighting::unwatched;
     if (trail == nullptr && when.empty()) seen.kind = Sighting::timeless;
     if (admits || is_accused(answer.counter, when)) seen.kind = Sighting::broken;
@@ -85,28 +102,36 @@ class StartCheck {
     const Sighting* last = nullptr;
     bool starting = true;
     bool had_time = false;
+    Counter alone_until = seen_.empty() ? Counter{} : seen_[0].at;
     for (const Sighting& seen : seen_) {
       const Sighting::Kind kind = found_.is_rewound(seen.at) ? Sighting::broken : seen.kind;
+      if (kind == Sighting::unwatched && seen.at - seen_[0].at > kLinksForm) alone_until = seen.at;
       if ((kind == Sighting::timeless && !had_time) || (kind == Sighting::unwatched && starting)) continue;
       if (kind != Sighting::watched) {
         last = nullptr;
-      } else if (last != nullptr && seen.at - last->at <= kLongestUnseen &&
-                 !may_have_slipped(*last, seen, ratings)) {
+      } else if (last != nullptr && joins(*last, seen, ratings)) {
         found_.unbroken.back().latest = seen.at;
         last = &seen;
       } else {
         // A device is held to its promises from its start, though its first links take some seconds to form.
         found_.unbroken.push_back(
-            {starting ? std::max(seen_[0].at, seen.at - kLongestUnseen) : seen.at, seen.at});
+            {starting ? std::max(alone_until, seen.at - kLongestUnseen) : seen.at, seen.at});
         last = &seen;
       }
       starting = false;
-      had_time = had_time || seen.half_widths[Timescale::mine] >= 0;
+      had_time = had_time || seen.bounds[Timescale::mine];
     }
     return std::move(found_);
   }
 
  private:
+  [[nodiscard]] bool joins(const Sighting& from, const Sighting& to, const Ratings& ratings) const {
+    const bool owes_trails = to.at <= last_trail_ && from.group == to.group &&
+                             from.bounds[Timescale::group] && to.bounds[Timescale::group];
+    return to.at - from.at <= (owes_trails ? kLongestUntrailed : kLongestUnseen) &&
+           !has_jumped(from, to, ratings) && !may_have_slipped(from, to, ratings);
+  }
+
   [[nodiscard]] bool is_accused(Counter reading, const When& when) const {
     return flags_.ever_accused(start_.device) &&
            flags_.doubts_counter(start_.device, occasion_in(course_, start_.boot, {reading, reading}, when));

@@ -34,6 +34,15 @@ void check_terms(const Terms& stated, const Roster& roster) {
   if (stated != terms) throw NotProven("the record's ratings are not the roster's");
 }
 
+/// With no true time, that is a hint and no proof.
+bool seems_to_follow_revocation(const Entry& entry, const Roster& newest) {
+  return std::ranges::any_of(entry.stamps, [&](const Stamp& stamp) {
+    const Answer& answer = stamp.answer;
+    return !answer.true_interval && answer.interval &&
+           revoked_by(newest, entry.log.device, TrueTime{answer.interval->earliest.ns});
+  });
+}
+
 void require_unrefuted(const Corroboration& corroboration, const Roster& roster) {
   if (corroboration.refutes()) throw NotProven(corroboration.dispute(roster));
 }
@@ -107,6 +116,8 @@ SignatureCheck Verifier::check_signature(const Entry& entry) const {
   std::string caution =
       judge_signature(*newest_, roster->version(), entry.log.device, signed_bytes(entry.log.device, payload),
                       entry.signature, made, made_by);
+  if (seems_to_follow_revocation(entry, *newest_))
+    caution += "; by the mine's clock, which may be far from UTC, it was made after then";
   check_terms(entry.terms, *roster);
   if (entry.seq == 0 && entry.previous != Digest{}) throw NotProven("a log's first entry links to another");
   return {entry_hash(payload, roster->scheme()), std::move(caution),

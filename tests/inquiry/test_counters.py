@@ -28,6 +28,25 @@ class Counters(Played):
                      {at_s = 280, do = "clock_fault", devices = [9], step_us = 8000, for_s = 1}]""")
         self.assert_all_is_true()
 
+    def test_no_note_crosses_a_step_in_a_pause(self) -> None:
+        for step_us in (-50_000, -5000):
+            self.play(ANCHORS + f"""duration_s = 360
+                event = [{{at_s = 0, do = "anchor_down", for_s = 300}},
+                         {{at_s = 115, do = "burst", devices = [9], stamps_each = 3, within_s = 20}},
+                         {{at_s = 135, do = "pause", devices = [9], for_s = 25}},
+                         {{at_s = 140, do = "clock_fault", devices = [9], step_us = {step_us}, for_s = 1}}]""",
+                      seed=204, stamps_per_s=0)
+            self.assert_all_is_true()
+
+    def test_no_note_crosses_a_step_of_a_device_that_started_alone(self) -> None:
+        self.play(ANCHORS + """duration_s = 280
+            event = [{at_s = 150, do = "cut", where = ["drive@255"], for_s = 48},
+                     {at_s = 151, do = "kill", devices = [9], for_s = 12},
+                     {at_s = 166, do = "burst", devices = [9], stamps_each = 3, within_s = 10},
+                     {at_s = 191, do = "clock_fault", devices = [9], step_us = -15_000_000, for_s = 1}]""",
+                  seed=205, stamps_per_s=0)
+        self.assert_all_is_true()
+
     def test_no_note_crosses_a_jump_that_was_flagged_in_group_time(self) -> None:
         self.play(ANCHORS + """duration_s = 1000
             oscillator = {calendar = "saved"}

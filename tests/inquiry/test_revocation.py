@@ -23,7 +23,8 @@ class Unanchored(MineTest):
         text("--device", self.device, "stamp", self.write("shot"), "--out", record)
         text("roster", "revoke", "post-0", "--effective", "2025-06-01", "--mine", self.mine.roster.parent)
         alone = Path(shutil.copy(record, self.folder / "alone.record"))
-        self.assertIn("could have backdated this", ask("verify", alone, "--roster", self.mine.roster)["caution"])
+        self.assertRegex(ask("verify", alone, "--roster", self.mine.roster)["caution"],
+                         "could have backdated this.*by the mine's clock.*made after then")
         self.assertEqual(second_verdicts(alone, self.mine.roster), [True])
 
 
