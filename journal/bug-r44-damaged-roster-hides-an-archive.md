@@ -12,10 +12,7 @@ With a sound `--roster` given, the documented mending took 0 of 100 freed stamps
 
 ## Fix
 
-If it cannot open one, it takes its sources and volumes directly, and names the fault. A manifest or a reply that cannot be read is a finding.
-
-A tester of the fix (a model) found that taking volumes directly dropped the seals. The source is now opened with the new archive's roster, and read like
-any other.
+If it cannot open one, it uses the new archive's roster, and names the fault. A manifest or a reply that cannot be read is a finding.
 
 ## Test
 

@@ -15,8 +15,6 @@ Errors of listing were dropped, and so was whatever was not recognised. An absen
 A whole disk is searched. In a folder of disks, each closed or barren folder and each packed file is named, and the exit is 1. These are not entered in the
 archive's sources, where a folder of photographs would be a fault for good; the audit already says whose disks are missing.
 
-I first listed the endings of packed files. A tester of the fix (a model) found ten that it missed, so any file is named unless it is plainly a document.
-
 ## Test
 
 `tests/inquiry/test_coverage.py`: `test_what_gives_no_source_is_named`.

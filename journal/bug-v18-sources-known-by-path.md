@@ -15,9 +15,6 @@ The latest reading of a path stood for all of them.
 A source's kind names its device. A running device's fault is cleared by a whole reading of that device or its disk, and any other's only by the same kind,
 path and digest.
 
-A tester of the fix (a model) found two faults in it. Merging last week's archive cleared today's fault, so readings go by their dates. A whole copy of an
-archive did not clear one that was cut short, as its root differs, so an archive is known by its first source, and by its path.
-
 ## Test
 
 `tests/inquiry/test_coverage.py`: `test_a_whole_archive_does_not_clear_a_damaged_one_that_was_at_its_path` and

@@ -12,11 +12,7 @@ Any excerpt's manifest was taken for a seal.
 
 ## Fix
 
-An excerpt says whether its manifest is a seal's, and protects a record only then, and only if its sources are dated before the update. An older excerpt
-counts as sealed if it is countersigned. Whoever makes a whole excerpt can forge both, as they can a folder of seals, so the root must still be compared.
-
-A tester of the fix (a model) found that this voided a record in an excerpt that an earlier release had cut from a seal. For one that does not say, the
-dates of its sources alone now decide.
+An excerpt says whether its manifest is a seal's, and protects a record only then, and only if its sources are dated before the update. Whoever makes a whole excerpt can forge both, as they can a folder of seals, so the root must still be compared.
 
 ## Test
 

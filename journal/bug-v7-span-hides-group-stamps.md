@@ -12,16 +12,11 @@ A group's time, which lagged by the blackout, was taken to place a stamp outside
 
 ## Fix
 
-A stamp with neither mesh time nor true time is counted unless it is listed. The manifest, now version 2, counts them so, and a seal of version 1 whose
-count differs is not used for a span. The tree of items is unchanged, so old seals still hold. An excerpt that an earlier release cut keeps its low count,
+A stamp with neither mesh time nor true time is counted unless it is listed. The manifest, now version 2, counts them so. The tree of items is unchanged, so old seals still hold. An excerpt that an earlier release cut keeps its low count,
 and the second verifier says that it has not checked this.
 
 The same held for a stamp with only mesh time, in a mine whose feeds came late. If any trail shows mesh time over a second from true time, those are
 counted too, and do not bound a finding.
-
-A tester of the fix (a model) showed that passing over a seal of version 1 for its count cost nearly every old archive its root, as a mine's first stamps
-have only a group's time. Such a seal is now kept, and the excerpt carries the rest of the count, and any `uncovered` finding that is new, outside the
-root.
 
 ## Test
 

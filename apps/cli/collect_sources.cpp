@@ -89,7 +89,7 @@ bool SourceSearch::search(const fs::path& given, bool holds_disks) {
     const fs::path& path = inner.path();
     if (inquiry::is_litter(path) || (archive && path.filename() == "logs")) continue;
     if (!inner.is_directory(error)) {
-      if (holds_disks && (may_hold_a_disk(path) || !inner.exists(error)))
+      if ((holds_disks && may_hold_a_disk(path)) || (must_list && !inner.exists(error)))
         barren.insert(
             fmt::format("{}: it is not a folder. If it holds a disk, unpack or mount it", path.string()));
     } else if (access(path.c_str(), R_OK | X_OK) != 0) {

@@ -69,7 +69,7 @@ Occasion occasion_of(const Entry& entry) {
 }
 
 Occasion occasion_in(const Course& course, BootId boot, Interval<Counter> readings, When stated) {
-  constexpr Nanos kEnds = 3 * kFlagDelay;
+  constexpr Nanos kEnds = kFlagDelay + kTrailGap;
   const auto& whole = course.extent();
   return {std::move(stated), course.over(readings), boot,
           !whole || readings.earliest < whole->earliest + kEnds,

@@ -19,7 +19,7 @@ struct Occasion {
   /// By its counter from its other answers, which counts only where `stated` shares no scale with a spell.
   When carried;
   std::optional<BootId> boot;
-  /// Whether it may be in the first minutes of that start, and in the last.
+  /// Whether it may be in the first minute of that start, and in the last.
   bool opens = true;
   bool closes = true;
 };

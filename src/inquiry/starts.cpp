@@ -24,7 +24,8 @@ Starts::Starts(const Archive& archive, DeviceId device, std::vector<LogSpan> own
   for (const LogSpan& span : own_disk_) {
     std::optional<Seq>& entries = starts_[span.log.boot].on_own_disk;
     entries = std::max(entries.value_or(0), span.log.stream == Stream::stamps ? span.end : 0);
-    if (span.log.stream == Stream::journal) starts_[span.log.boot].journal_on_own_disk = true;
+    Seq& journal = starts_[span.log.boot].journal_on_own_disk;
+    if (span.log.stream == Stream::journal) journal = std::max(journal, span.end);
   }
 }
 
@@ -34,11 +35,12 @@ bool Starts::was_on_own_disk(const LogSpan& span) const {
   });
 }
 
-/// A new disk gets back the copies of a log of stamps, which may end before the log did, but never a journal.
+/// A new or an old disk gets back the copies of a log of stamps, which may end before the log did, but never
+/// a journal.
 bool Starts::Start::was_restored() const {
-  const bool wrote_journal =
-      has_journal || (first_stamp && last_stamp && Wide{last_stamp->ns} - first_stamp->ns > kLongestSilence);
-  return wrote_journal && !journal_on_own_disk;
+  const std::optional<Counter> written = last_trail ? last_trail : first_stamp;
+  return journal > journal_on_own_disk ||
+         (written && last_stamp && Wide{last_stamp->ns} - written->ns > kLongestSilence);
 }
 
 /// A device may give a false time for a moment after a fault, and be restarted before it can mend.
@@ -72,11 +74,12 @@ void Starts::take(const Entry& entry) {
     start.first_stamp = start.first_stamp.value_or(stamp.answer.counter);
     start.last_stamp = std::max(start.last_stamp, std::optional(stamp.answer.counter));
   }
-  start.has_journal = start.has_journal || entry.log.stream == Stream::journal;
+  if (entry.log.stream == Stream::journal) start.journal = entry.seq + 1;
   if (const auto dated = dated_span(entry, astray_); dated && !entry.stamps.empty())
     start.last_stamped = dated->earliest;
   for (const Trail& trail : trails_in(entry)) {
     mark(trail.answer);
+    start.last_trail = std::max(start.last_trail, std::optional(trail.answer.counter));
     if (entry.version() == 1) start.last_private_trail = trail.answer.counter;
   }
   for (const Head& head : entry.follows) starts_[head.boot].followed = true;

@@ -44,8 +44,9 @@ class Starts {
     std::optional<Seq> on_own_disk;  ///< How many entries of stamps its disk had when it was last read.
     std::optional<MeshTime> last_stamped;
     Seq entries = 0;
-    bool journal_on_own_disk = false;
-    bool has_journal = false;
+    Seq journal_on_own_disk = 0;  ///< Where it ended there,
+    Seq journal = 0;              ///< and in the archive.
+    std::optional<Counter> last_trail;
     bool followed = false;  ///< A later start named its head.
 
     [[nodiscard]] bool was_restored() const;

@@ -26,6 +26,10 @@ def fault(random: Random, at_s: int) -> tuple[list[str], int | None]:
         ([f'at_s = {at_s}, do = "clock_fault", devices = [{device}], rate_ppm = 3000, for_s = 30'], device),
         ([f'at_s = {at_s - 70}, do = "cut", where = ["drive@255"], for_s = 150',
           f"at_s = {at_s}, {step.replace(f'[{device}]', '[9]')}"], 9),
+        ([f'at_s = {at_s - 5}, do = "pause", devices = [{device}], for_s = {random.randrange(8, 70)}',
+          f"at_s = {at_s}, {step}"], device),
+        ([f'at_s = {at_s - 5}, do = "cut", where = ["drive@255"], for_s = {random.randrange(8, 70)}',
+          f"at_s = {at_s}, {step.replace(f'[{device}]', '[9]')}"], 9),
         ([f'at_s = {at_s}, do = "cut", where = ["drive@135"], for_s = 120'], None),
         ([f'at_s = {at_s}, do = "lie", how = "{random.choice(LIES)}", devices = [{device}], offset_us = 5000, '
           "for_s = 40"], device),

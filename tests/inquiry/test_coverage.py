@@ -29,10 +29,12 @@ class Sources(Case):
             Path(f"{file}.gz").write_bytes(gzip.compress(file.read_bytes()))
             file.unlink()
         (disks / "not mounted").mkdir()
+        (disks / "0/archive").symlink_to("on another disk")
         (disks / "3.E01").write_text("packed")
         (disks / "list.txt").write_text("five disks")
         failed = ask("collect", self.place("archive"), disks, "--roster", self.roster, code=1)["failed"]
-        self.assertEqual(sorted(Path(each.split(": ")[0]).name for each in failed), ["1", "3.E01", "not mounted"])
+        self.assertEqual(sorted(Path(each.split(": ")[0]).name for each in failed),
+                         ["1", "3.E01", "archive", "not mounted"])
 
     def test_an_archive_that_has_lost_its_mark_is_taken_whole(self) -> None:
         archive = self.copy(self.archive)
@@ -114,6 +116,15 @@ class Coverage(Played):
                      {at_s = 350, do = "kill", devices = [9], for_s = 100, disk = "empty"}]""")
         self.assertTrue(self.warnings_about(self.made(220, 350, 9)[0], *span(190, 360)))
         self.assertEqual(len(said("audit", self.archive)["uncovered"]), 1)
+
+    def test_nor_does_an_old_disk(self) -> None:
+        self.play(ANCHORS + """duration_s = 760
+            event = [{at_s = 60, do = "burst", devices = [9], stamps_each = 20, within_s = 480},
+                     {at_s = 550, do = "cut", where = ["drive@255"], for_s = 60},
+                     {at_s = 555, do = "burst", devices = [9], stamps_each = 5, within_s = 15},
+                     {at_s = 600, do = "kill", devices = [9], for_s = 20, disk = "old", disk_age_s = 400}]""",
+                  stamps_per_s=0)
+        self.assertTrue(self.warnings_about(self.made(550, 600, 9)[0], *span(550, 600)))
 
     def test_an_earlier_collection_does_not_hide_a_missing_disk(self) -> None:
         events = """event = [{at_s = 60, do = "burst", stamps_each = 1},

@@ -39,7 +39,7 @@ class Timescales(Played):
         self.assertEqual({listed[each]["in_doubt"] for each in self.made(300, 360, 5)}, {"1"})
 
     def test_an_accusation_in_one_era_spares_the_stamps_of_another(self) -> None:
-        for jump_s, spared in ((420, (60, 155)), (150, (400, 560))):
+        for jump_s, spared in ((420, (60, 155)), (150, (280, 560))):
             self.play(f"""duration_s = 560
                 event = [{{at_s = 160, do = "new_era", devices = [5]}},
                          {{at_s = {jump_s}, do = "clock_fault", devices = [8], step_us = -3000, for_s = 1}}]""",

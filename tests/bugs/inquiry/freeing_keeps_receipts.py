@@ -6,7 +6,8 @@ import itertools
 import threading
 from pathlib import Path
 
-from rig import Mine, require, text
+import meshtime
+from rig import Mine, ask, require, text
 
 VISITS = 15
 
@@ -14,21 +15,31 @@ VISITS = 15
 def case(folder: Path) -> None:
     mine, archive = Mine(folder, 5, reach=4), folder / "archive"
     mine.settle()
-    copied: list[str] = []
+    copied: list[meshtime.Stamp] = []
     done = threading.Event()
 
-    def sense() -> None:
+    def sense(name: str) -> None:
         for number in itertools.takewhile(lambda _: not done.wait(0.01), itertools.count()):
-            copied.extend(each.id for each in mine.stamp(2, f"tremor {number}") if each.copies >= 3)
+            copied.extend(mine.stamp(2, f"{name} {number}"))
 
-    sensor = threading.Thread(target=sense, daemon=True)
-    sensor.start()
+    sensors = [threading.Thread(target=sense, args=(name,), daemon=True) for name in ("gas", "tremor", "door")]
+    for sensor in sensors:
+        sensor.start()
     for _ in range(VISITS):
-        done.wait(0.3)
+        done.wait(1.2)
         text("collect", archive, mine.devices[2], "--key", mine.collector, "--free")
     done.set()
-    sensor.join()
+    for sensor in sensors:
+        sensor.join()
     text("collect", archive, *mine.devices, "--key", mine.collector)
-    dated = {row["id"] for row in csv.DictReader(io.StringIO(text("timeline", archive))) if row["witnessed_within_ns"]}
-    assert len(copied) > VISITS
-    require(set(copied) <= dated, f"{len(set(copied) - dated)} of {len(copied)} stamps have lost their receipts")
+    rows = csv.DictReader(io.StringIO(text("timeline", archive)))
+    dated = {row["id"] for row in rows if int(row["witnesses"]) >= 2}
+    assert len(dated) > VISITS
+
+    def was_vouched_for(stamp: meshtime.Stamp) -> bool:
+        (folder / "record").write_bytes(stamp.record)
+        (folder / "record.receipts").write_bytes(stamp.receipts)
+        return not ask("verify", folder / "record", "--roster", mine.roster)["issuers_word"]
+
+    lost = [each for each in copied if each.id not in dated and each.receipts and was_vouched_for(each)]
+    require(not lost, f"{len(lost)} of {len(copied)} stamps have lost their receipts")

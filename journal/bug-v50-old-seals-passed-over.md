@@ -1,0 +1,20 @@
+# V50: Honest old seals were passed over
+
+Found by a tester of the fix of V7 (a model).
+
+## How it showed
+
+A bundle of an archive that the last release had sealed lost its root, if any stamp had only a group's time, as a mine's first stamps do.
+
+## Cause
+
+The fix passed over a seal of version 1 whose count of stamps with no time was lower than the new one.
+
+## Fix
+
+Such a seal is kept. The excerpt carries the rest of the count, and any `uncovered` finding that is new, outside the root. They can only add warnings, and
+the second verifier says that it has not checked them.
+
+## Test
+
+`tests/inquiry/test_old_version.py`: `test_an_excerpt_under_its_seal_counts_the_stamps_that_have_only_a_groups_time`.

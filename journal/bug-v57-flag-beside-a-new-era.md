@@ -1,0 +1,20 @@
+# V57: A flag beside a new era doubted a whole start
+
+Found by a tester of the fix of V23 (a model), and by seed 223 of the seeded mines.
+
+## How it showed
+
+With no feed, a fault of 30 s and a new era put all of a start's stamps in doubt.
+
+## Cause
+
+Two eras share no scale, and a spell then counted against any start that its accuser had ever heard.
+
+## Fix
+
+Only the links around the spell count, and across eras only the first or last 80 s of a start. If no accuser heard the new start, its first stamps are not
+in doubt for a flag of the old era; two receipts still contradict a wrong one.
+
+## Test
+
+`tests/inquiry/test_timescales.py`: `test_an_accusation_in_one_era_spares_the_stamps_of_another`.
