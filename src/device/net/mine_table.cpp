@@ -1,12 +1,9 @@
 #include "device/net/mine_table.h"
 
-#include <cstdlib>
-
 namespace meshtime::net {
 namespace {
 
 constexpr std::size_t kNewsBytes = 1200;
-constexpr Nanos kQuickestRestart = 2 * kSecond;    // From one report to the first of the next start.
 constexpr Nanos kLongestDelay = 86'400 * kSecond;  // As when the gateway was suspended.
 /// Two units that share their neighbours take turns at random to get a report through.
 constexpr Nanos kClonedFor = 6 * kHealthPeriod;
@@ -25,9 +22,9 @@ void MineTable::add(DeviceId device, const Health& health, Uptime made) {
 void MineTable::take(DeviceId device, Known& known, DeviceId gateway, Uptime heard, Uptime made,
                      Health health) {
   // One unit never goes back to an earlier boot. Once could be a report that was held up, or chance, unless
-  // there was no time for a restart between the two. A gateway reports at once when it starts.
+  // both reports are of one round. A gateway reports at once when it starts.
   if (health.boot != known.health.boot) {
-    const int weight = device != gateway && std::abs(made - known.made) < kQuickestRestart ? 2 : 1;
+    const int weight = device != gateway && heard - known.heard < kHealthPeriod / 4 ? 2 : 1;
     known.swaps = health.boot == known.former_boot ? std::min(known.swaps + weight, 2) : 0;
     if (known.heard != Uptime{}) known.former_boot = known.health.boot;
     known.swapped = heard;

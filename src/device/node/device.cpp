@@ -87,7 +87,7 @@ class Device::Impl {
       log.keep(
           asked,
           [this](bool durable) {
-            membership.set_able_to_vote(durable);
+            keeper_saved = durable;
             keeper.on_saved(durable, last_call);
           },
           clock.now());
@@ -182,6 +182,7 @@ class Device::Impl {
   Mac mac;
   Timekeeper keeper;
   Uptime keeper_ready;
+  bool keeper_saved = true;
   Counter last_call;
   KeeperTime time;
   Log log;
@@ -282,6 +283,7 @@ void Device::set_disk_unwritable(bool unwritable) { impl_->disk.set_unwritable(u
 void Device::on_timer(Counter now) {
   impl_->enter(now);
   if (now >= impl_->keeper.next_timer()) impl_->into_keeper([&] { impl_->keeper.on_timer(now); });
+  impl_->membership.set_able_to_vote(impl_->keeper_saved && !impl_->disk.cannot_write());
   impl_->membership.on_timer(now);
   impl_->drain_membership();
   impl_->log.on_timer(impl_->clock.now());
