@@ -12,7 +12,8 @@ twin's report gets through in a round.
 
 The advice is rewritten: a revoked device is collected and emptied first.
 
-The clone stays open. It went unnamed for 100 s in 4 runs of 4, where the released programs named it in 3 of 3: O10's fix asks for two returns to an earlier boot.
+The clone stays open. It went unnamed for 80 to 100 s in 3 runs of 7, where 0.3 named it in 3 of 3, and in 2 of 3 for the reviewer. A twin whose beacons nobody echoes has no peers, and so
+cannot report: since R3 that may be commoner.
 A twin that hears a beacon under
 its own number and another boot could say so in its report. That has not been tried.
 

@@ -131,6 +131,18 @@ TEST(HostileAir, ANeighbourThatIsHeardButEchoesNothingIsSoonNoPeer) {
   EXPECT_THAT(air.nodes[0].mac.peers(), testing::IsEmpty());
 }
 
+TEST(HostileAir, ANeighbourThatIsHeardAgainIsAPeerUntilItsEchoIsOverdue) {
+  TestAir air(2, kNetwork, false);
+  air.is_cut = [](DeviceId /*from*/, DeviceId /*to*/) { return true; };
+  air.run(17 * kSecond);
+  air.is_cut = [](DeviceId from, DeviceId /*to*/) { return from == 0; };
+  air.is_authentic = [](DeviceId /*from*/, DeviceId /*to*/) { return false; };
+  air.run(kSecond);
+  EXPECT_EQ(air.nodes[0].mac.peers().size(), 1U);
+  air.run(3 * kSecond);
+  EXPECT_THAT(air.nodes[0].mac.peers(), testing::IsEmpty());
+}
+
 TEST(HostileAir, ANeighbourStaysAPeerWhileTheAirIsTooFullForBeacons) {
   TestAir air(2);
   air.is_dropped = [](DeviceId /*from*/, const OutgoingFrame& /*frame*/) { return true; };

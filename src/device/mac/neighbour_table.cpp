@@ -12,6 +12,7 @@ constexpr std::int64_t kStrangerRounds = 4;
 constexpr std::int64_t kVehicleRounds = 8;
 constexpr std::int64_t kRememberedSilences = 8;
 constexpr std::int64_t kSilencesInReach = 2;
+constexpr std::int64_t kRoundsForEcho = 4;
 constexpr std::int64_t kRoundsForSign = 5;
 constexpr std::int64_t kSignsOfCongestion = 3;
 constexpr Nanos kNoticeable = 40 * kMicrosecond;
@@ -47,6 +48,8 @@ bool NeighbourTable::observe(Station& station, const Sighting& sighting) {
   const Pace& pace = context_.pace;
   const Rhythm before = station.rhythm;
   station.rhythm.observe(sighting, pace, context_.hopping);
+  if (station.proven_at && sighting.at - station.heard > pace.silence)
+    station.echo_due = sighting.at + kRoundsForEcho * pace.period;
   station.heard = sighting.at;
   if (!before.known()) return true;
   const Nanos waited =
@@ -73,6 +76,7 @@ bool NeighbourTable::is_in_reach(const Station& station, Uptime now) const {
   // On full air no echo comes in time, so their lack shows nothing.
   if (congestion_until_ - now > (kSignsOfCongestion - 1) * kRoundsForSign * context_.pace.period)
     return station.proven_at.has_value();
+  if (station.echo_due.is_set() && !station.echo_due.due(now)) return true;
   const Nanos silence = context_.pace.silence;
   const bool answers = now - station.answered < kSilencesInReach * silence;
   return station.proven((answers ? kRememberedSilences : kSilencesInReach) * silence, now);
