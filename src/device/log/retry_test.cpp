@@ -143,6 +143,16 @@ TEST(RetryKey, DISABLED_WaitsForHoldersThatOnlyTheEmptyDiskCannotReach) {
   EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(issued[0].id, "")) << "stamped twice";
 }
 
+TEST(RetryKey, DISABLED_OfAFreedStampOutlastsAnEmptyDisk) {
+  LogMesh mesh(3);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+  LogMesh::Node& node = mesh.nodes[0];
+  ASSERT_TRUE(node.log->acknowledge(LogMesh::acknowledgement({0, node.boot}, 1, 3), node.now()).value);
+  mesh.run(10 * kSecond);
+  mesh.wipe(0);
+  EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(issued[0].id, "")) << "stamped twice";
+}
+
 TEST(RetryKey, ANewOneDoesNotWaitOnASoundDiskNorForOneMissingNeighbour) {
   LogMesh mesh(30, 1, {}, 3);
   EXPECT_EQ(mesh.stamp_batch(10, 0, 1)[0].copies, 3) << "at the first start";
@@ -194,6 +204,20 @@ TEST(RetryKey, OutlastsRowsThatARunningDiskLoses) {
     expect_first_stamps(mesh, issued);
     EXPECT_EQ(mesh.stamp_batch(0, 999, 1)[0].copies, 3);
   }
+}
+
+TEST(RetryKey, OfAnErasedEntryComesBackFromAHolderIfItsRowIsLost) {
+  LogMesh mesh(5, 1, {3, 4});
+  mesh.nodes[0].limits.own_bytes = 1;
+  mesh.start(0);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 10, true);
+  mesh.run(200 * kSecond);
+  ASSERT_EQ(mesh.on_disk(0, issued), 0U);
+  mesh.salvage(0, [](ByteView key) { return is_of(Table::retries, key); });
+  const std::vector<StampResult> again = mesh.stamp_batch(0, 0, 10);
+  for (std::size_t i = 0; i < issued.size(); ++i) EXPECT_EQ(again[i].id, issued[i].id) << again[i].error;
+  mesh.run(200 * kSecond);
+  EXPECT_EQ(mesh.on_disk(0, issued), 0U);
 }
 
 TEST(RetryKey, ARowThatCannotBeDecodedIsWrittenAgain) {
