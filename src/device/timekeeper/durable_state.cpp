@@ -71,7 +71,9 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
     dirty_ = true;
   }
   if (saved.era != era.number) {
-    if (saved.tie) last_tie_ = {*saved.tie, saved.lead_s * kSecond, std::max(saved.ceiling, wanted_.ceiling)};
+    if (saved.tie && saved.recall)
+      last_tie_ = {*saved.tie, saved.lead_s * kSecond, std::max(saved.ceiling, wanted_.ceiling),
+                   saved.recall->bounds.earliest};
     saved = {.era = era.number, .ceiling = ceiling_is_latest_ ? saved.ceiling : last_time_given(saved, now)};
     dirty_ = dirty_ || saved.ceiling;
   }
@@ -158,6 +160,8 @@ void DurableState::remember(const Recall& recall) {
 }
 
 void DurableState::on_truth(Interval<TrueTime> truth) {
+  // Feeds that put the last era before the disk's own recall are not those that it was tied to.
+  if (last_tie_ && last_tie_->tie.time_line(truth).latest < last_tie_->recalled) last_tie_.reset();
   if (!last_tie_) return;
   const std::optional reached = last_tie_->tie.time_line(truth).latest + last_tie_->lead;
   const auto ceiling = std::min(wanted_.ceiling, std::max(reached, last_tie_->older));

@@ -301,5 +301,28 @@ TEST(DurableState, AnInstantCountsOnlyOnTheCalendarThatItWasSavedAgainst) {
   EXPECT_FALSE(instant_in(disk, later, {{8, 5 * kSecond}}));
 }
 
+TEST(DurableState, FeedsLowerNoCeilingOnceTheDiskHasRefutedThem) {
+  const Bytes disk =
+      encode_saved({.history = true, .recall = recall_at({}), .tie = Tie{{kGiven.ns}, {}}}, {});
+  for (const Nanos first_after : {30 * kSecond, -200 * kSecond}) {
+    DurableState next({}, 1, {});
+    next.restore(disk, {.number = 1}, {});
+    const auto ceiling = next.known().ceiling;
+    for (const Nanos after : {first_after, 40 * kSecond})
+      next.on_truth({{kGiven.ns + after}, {kGiven.ns + after}});
+    EXPECT_EQ(next.known().ceiling<ceiling, first_after> 0);
+  }
+}
+
+TEST(DurableState, DISABLED_FeedsThatWereWrongAlikeLowerNoCeilingBelowATimeGiven) {
+  DurableState next({}, 1, {});
+  next.restore(encode_saved({.history = true, .recall = recall_at({}), .tie = Tie{{kGiven.ns}, {}}}, {}),
+               {.number = 1}, {});
+  const MeshTime last_given = kGiven + 400 * kSecond;
+  const TrueTime mended{last_given.ns - 300 * kSecond};
+  next.on_truth({mended, mended});
+  EXPECT_GE(next.known().ceiling, last_given) << "the ceiling is below a time given";
+}
+
 }  // namespace
 }  // namespace meshtime
