@@ -16,6 +16,8 @@ Failures are counted for each holder, and only a real entry clears them. After t
 and for ten minutes at most. Copies leave 16 MiB free, or as much as they take. One asker has 16 of a holder's 128 places, and 64 of a gateway's
 2,048.
 
+A first version excused a fetch whose claim had been replaced meanwhile, so a liar that listed its logs anew each second still won.
+
 ## Test
 
 In `src/device/log`: `OneLiar.InventedLogsDoNotKeepRetryKeysWaiting`, `OneLiar.OneAskerCannotFillAllThePlacesOfASlowHolder`,

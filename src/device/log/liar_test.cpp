@@ -22,7 +22,6 @@ class LyingHolder : public LogMesh {
       net::Packet packet = net::read_packet(in);
       const auto request = packet.topic == Topic::request ? decode_request(packet.body) : std::nullopt;
       if (!request || !request->log || request->log->device != 0 || !request->nonce) return true;
-      ++questions;
       packet.behind = {0};
       if (const std::optional<Statement> said = lie(*request)) {
         Writer out = start_reply(Reply::statements);
@@ -38,13 +37,11 @@ class LyingHolder : public LogMesh {
 
   /// Meanwhile it keeps saying that it may have lost copies, so as to be asked again.
   void nag(int seconds) {
-    for (; seconds > 0; seconds -= 5) {
+    for (; seconds > 0; --seconds) {
       say({.body = encode_request({.log = LogId{3}, .inventory = true, .shrunk = true, .nonce = 1})});
-      run(5 * kSecond);
+      run(kSecond);
     }
   }
-
-  int questions = 0;
 
  private:
   void say(net::Packet packet) {
@@ -67,13 +64,15 @@ TEST(OneLiar, InventedLogsDoNotKeepRetryKeysWaiting) {
       for (int i = 0; request.inventory && i < 64; ++i) said.logs.push_back({{0, ++invented}, {0, 1}});
       if (request.inventory && endless) said.until = Place{LogId{0, ++invented}};
       if (!request.inventory) said.logs = {{request.log.value_or(LogId{})}};
-      return request.inventory || fetches++ % 2 == 1 ? std::optional(said) : std::nullopt;
+      fetches += request.inventory ? 0 : 1;
+      return request.inventory || (endless && fetches % 2 == 0) ? std::optional(said) : std::nullopt;
     });
     for (int turn = 0; turn < 5; ++turn) {
-      EXPECT_EQ(mesh.stamp_batch(0, turn, 1)[0].error, "") << endless << turn;
+      const std::uint64_t ticket = mesh.stamp(0, LogMesh::nth_key(turn));
       mesh.nag(60);
+      EXPECT_EQ(mesh.results[ticket].copies, 3) << endless << turn << mesh.results[ticket].error;
     }
-    EXPECT_LT(mesh.questions, 200) << endless;
+    EXPECT_LT(fetches, 50) << endless;
   }
 }
 

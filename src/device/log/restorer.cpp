@@ -153,7 +153,7 @@ void Restorer::on_outcome(Tasks::iterator task, const Replicator::Outcome& outco
     task->held = task->held - (said->covers(task->log) - said->logs[0].held);
   if (fetching_ > 0) sources_.erase(holder);
   // A holder that takes back what it has said has failed, but one that was only tried has not.
-  if (fetching_ > 0 || before.empty() || (task->repair && wanted(*task) != before)) return;
+  if (fetching_ > 0 || (task->repair && (before.empty() || wanted(*task) != before))) return;
   due_ = context_.now + (outcome.end == Replicator::Outcome::End::refused ? kSecond / 2 : 0);
   if (sources_.size() >= kMaxSources)
     std::erase_if(sources_, [&](const auto& one) { return context_.peer(one.first) == nullptr; });
