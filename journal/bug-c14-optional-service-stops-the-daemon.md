@@ -12,6 +12,9 @@ Services were opened once, in constructors, and any failure was fatal.
 `OptionalService` names a failure in `status` and tries again every 5 s. The web page, the cable, the collector's key and the shared page do likewise.
 The daemon waits for the web server's first word only as it starts, for up to 5 s. The collector's key is read again at each roster change, with its successor (C18).
 
+A deleted socket is made again too, but only in the same folder. A tester of the fixes (a model) unmounted a device's disk, and the first version then
+issued stamps into the mount point.
+
 ## Test
 
 `tests/bugs/host/optional_services.py`.

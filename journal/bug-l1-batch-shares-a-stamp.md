@@ -9,9 +9,13 @@ Each key was made of the one text and the digest.
 
 ## Fix
 
-Under `--out-dir` each file's key also covers its name. Before it stamps, the command looks up the other form of the key, by an event whose capture
-is of no start, so keys that were already used find their stamps. If several files have that content, such a stamp goes only to the one whose reading
-it has. The library leaves in doubt a second event of a batch that has another's key and digest but its own moment or label. An empty key is bad input.
+Under `--out-dir` each file's key also covers its name. Before it stamps, the command looks up that key and then its other form, by an event whose
+capture is of no start, so keys that were already used find their stamps. If several files have that content, the plain key's stamp goes to the first
+whose label and capture fit it. The library leaves in doubt a second event of a batch that has another's key and digest but its own moment or label.
+An empty key is bad input.
+
+The second fix looked up only the other form. A tester of the fixes (a model) showed that it gave one file another's stamp, stamped twins again after
+an upgrade, and never stamped a twin with a label of its own.
 
 The first fix gave the plain key to the first file by name. A tester of the fixes (a model) retried a batch that had grown: the new file sorted first
 and took the stamp, and the old one was stamped twice. A key must not depend on the other files. Mixing in the moment was rejected too, as a program
@@ -23,4 +27,4 @@ that captures again when it retries would stamp twice.
 
 ## Cost
 
-An empty key is refused. A keyed command asks the daemon twice. A file that is renamed between two tries under `--out-dir` is a new event.
+An empty key is refused. A keyed command asks the daemon three times. A file that is renamed between two tries under `--out-dir` is a new event.

@@ -17,4 +17,4 @@ not for its clock, and asks the socket. A handler for `fork` came first, and a t
 
 ## Cost
 
-Two small reads in each thread, and after each step of the host's clock.
+Two small reads after each step of the host's clock.

@@ -18,7 +18,7 @@ earlier releases count only if the store was written since the host booted, and 
 A tester of the fixes (a model) emulated a hibernation, which the kernel times but does not count, and the mine came back 20 s behind. The name also
 covers how long the host has slept.
 
-The same tester hung the daemon with a stalled chip, so a thread of its own reads it, and re-rated the tick under a running daemon, which then starts again.
+The same tester hung the daemon with a stalled chip, so a thread of its own reads it.
 
 Two testers of the fixes (models) turned time back at the second start after an upgrade, since the first had written to the store. The first start
 leaves its finding in `first-run`, and the device writes its state again.

@@ -1,19 +1,21 @@
 #include "keyed_files.h"
 
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "common/base/error.h"
+#include "device/record/record.h"
 
 namespace meshtime::cli {
 namespace {
 
-/// Whether what the other form of its key has found is this event's. With a twin in the batch, only its
-/// reading can show that.
-bool settles(const client::Outcome& found, const ipc::Event& event, bool has_twin) {
-  if (found.fate != client::Fate::issued) return found.fate != client::Fate::refused;
-  const Answer& answer = found.stamp.answer;
-  return !has_twin || (event.at && event.at->boot == answer.boot && event.at->counter == answer.counter);
+/// Whether a stamp that a key has found can be this event's. Among twins, one that was captured must have its
+/// own reading.
+bool fits(const ipc::Stamped& stamp, const ipc::Event& event, bool has_twin) {
+  if (!event.label.empty() && decode_record(stamp.record).stamp().label != event.label) return false;
+  return !has_twin || !event.at ||
+         (event.at->boot == stamp.answer.boot && event.at->counter == stamp.answer.counter);
 }
 
 }  // namespace
@@ -24,34 +26,51 @@ std::vector<client::Outcome> stamp_under_key(client::Client& device, std::vector
   if (key.text.empty()) throw BadInput("--retry-key must not be empty");
   const HostTime deadline = host_now() + timeout;
   const ipc::Captured now = device.capture(timeout);
-  std::vector<ipc::Event> questions = events;
+  const auto key_of = [&](std::size_t place, bool by_name) {
+    const std::string name = std::filesystem::path(files[place]).filename();
+    return client::retry_key(by_name ? key.text + '\0' + name : key.text, events[place].digest);
+  };
   std::map<Digest, int> of_content;
-  for (std::size_t i = 0; i < events.size(); ++i) {
-    const std::string named = key.text + '\0' + std::filesystem::path(files[i]).filename().string();
-    events[i].at = events[i].at.value_or(now);
-    events[i].retry_key = client::retry_key(key.by_name ? named : key.text, events[i].digest);
-    questions[i].at = ipc::Captured{.boot = ipc::kNoBoot};
-    questions[i].retry_key = client::retry_key(key.by_name ? key.text : named, events[i].digest);
-    ++of_content[events[i].digest];
-  }
+  for (const ipc::Event& event : events) ++of_content[event.digest];
 
-  std::vector<client::Outcome> outcomes = device.stamp(std::move(questions), timeout);
-  std::set<std::string> given;
-  std::vector<std::size_t> places;
-  std::vector<ipc::Event> unstamped;
-  for (std::size_t i = 0; i < events.size(); ++i) {
-    const bool taken = outcomes[i].fate == client::Fate::issued && given.contains(outcomes[i].stamp.id);
-    if (!taken && settles(outcomes[i], events[i], of_content[events[i].digest] > 1)) {
-      given.insert(outcomes[i].stamp.id);
-      continue;
+  std::vector<client::Outcome> outcomes(events.size());
+  std::vector<std::size_t> open(events.size());
+  std::iota(open.begin(), open.end(), 0);
+  // Sends a request for each event that is still open, and closes those that the reply settles.
+  const auto ask = [&](const auto& request, const auto& settles) {
+    if (open.empty()) return;
+    std::vector<ipc::Event> requests(open.size());
+    std::ranges::transform(open, requests.begin(), request);
+    std::vector<client::Outcome> replies =
+        device.stamp(std::move(requests), std::max<Nanos>(deadline - host_now(), 0));
+    const std::vector<std::size_t> asked = std::exchange(open, {});
+    for (std::size_t i = 0; i < asked.size(); ++i) {
+      outcomes[asked[i]] = std::move(replies[i]);
+      if (!settles(asked[i])) open.push_back(asked[i]);
     }
-    places.push_back(i);
-    unstamped.push_back(events[i]);
+  };
+
+  std::set<std::string> given;
+  for (const bool own : {true, false}) {
+    const auto look_up = [&](std::size_t place) {
+      return ipc::Event{.digest = events[place].digest,
+                        .at = ipc::Captured{.boot = ipc::kNoBoot},
+                        .retry_key = key_of(place, own == key.by_name)};
+    };
+    ask(look_up, [&](std::size_t place) {
+      const client::Outcome& found = outcomes[place];
+      if (found.fate != client::Fate::issued) return found.fate != client::Fate::refused;
+      const bool has_twin = !own && of_content[events[place].digest] > 1;
+      return fits(found.stamp, events[place], has_twin) && given.insert(found.stamp.id).second;
+    });
   }
-  if (places.empty()) return outcomes;
-  std::vector<client::Outcome> fresh =
-      device.stamp(std::move(unstamped), std::max<Nanos>(deadline - host_now(), 0));
-  for (std::size_t i = 0; i < places.size(); ++i) outcomes[places[i]] = std::move(fresh[i]);
+  const auto stamp = [&](std::size_t place) {
+    ipc::Event event = events[place];
+    event.at = event.at.value_or(now);
+    event.retry_key = key_of(place, key.by_name);
+    return event;
+  };
+  ask(stamp, [](std::size_t /*place*/) { return true; });
   return outcomes;
 }
 

@@ -11,8 +11,8 @@ struct CommandKey {
   bool by_name = false;
 };
 
-/// A file's key does not depend on the other files. One that has a stamp under the other form of the key gets
-/// that stamp.
+/// A file's key does not depend on the other files. One that has no stamp under it, but has one under the
+/// other form of the key, gets that. Of several with that content, the first that fits it does.
 std::vector<client::Outcome> stamp_under_key(client::Client& device, std::vector<ipc::Event> events,
                                              const std::vector<std::string>& files, const CommandKey& key,
                                              Nanos timeout);

@@ -36,6 +36,7 @@ Descriptor listen_for(const std::filesystem::path& folder, std::filesystem::path
 ClientServer::ClientServer(EventLoop& loop, const std::filesystem::path& folder, Clock clock, Handler handler)
     : loop_(loop),
       folder_(folder),
+      identity_(identity_of(folder)),
       clock_(std::move(clock)),
       handler_(std::move(handler)),
       listener_(listen_for(folder, path_)) {}
@@ -43,7 +44,7 @@ ClientServer::ClientServer(EventLoop& loop, const std::filesystem::path& folder,
 ClientServer::~ClientServer() { unlink(path_.c_str()); }
 
 void ClientServer::keep_listening() {
-  if (access(path_.c_str(), F_OK) == 0 || errno != ENOENT) return;
+  if (access(path_.c_str(), F_OK) == 0 || errno != ENOENT || identity_of(folder_) != identity_) return;
   try {
     Descriptor listener = listen_for(folder_, path_);
     accepting_.reset();

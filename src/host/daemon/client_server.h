@@ -44,7 +44,7 @@ class ClientServer {
   /// Writes the replies so far, and closes connections that are finished.
   void flush();
 
-  /// Makes the socket again if it has been deleted.
+  /// Makes the socket again if it has been deleted, but never under the mount point of a disk that has gone.
   void keep_listening();
 
   /// Connections that were closed for breaking the protocol or a limit.
@@ -76,6 +76,7 @@ class ClientServer {
 
   EventLoop& loop_;
   std::filesystem::path folder_;
+  std::string identity_;
   std::filesystem::path path_;
   Clock clock_;
   Handler handler_;

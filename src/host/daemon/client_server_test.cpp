@@ -40,5 +40,21 @@ TEST(ClientServer, AFloodOfSlowRequestsHoldsUpNeitherTheLoopNorAnotherClient) {
   EXPECT_LT(slow, 50);
 }
 
+TEST(ClientServer, MakesItsSocketAgainOnlyInTheFolderThatItBeganIn) {
+  const TestFolder parent;
+  const std::filesystem::path folder = parent.path / "device";
+  create_directory(folder);
+  EventLoop loop([] {}, [] {});
+  ClientServer server(
+      loop, folder, [] { return Counter{}; }, [](auto&&...) {});
+  remove(folder / ipc::kSocketFile);
+  server.keep_listening();
+  EXPECT_TRUE(exists(folder / ipc::kSocketFile));
+  rename(folder, parent.path / "unmounted");
+  create_directory(folder);
+  server.keep_listening();
+  EXPECT_FALSE(exists(folder / ipc::kSocketFile));
+}
+
 }  // namespace
 }  // namespace meshtime

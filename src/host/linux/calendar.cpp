@@ -119,10 +119,13 @@ CalendarTime Calendar::at(RawTime now) const {
   return {now.ns + (follows_chip_ ? chip_->less_raw : 0) + base_.shift};
 }
 
+bool Calendar::awaits_a_start(const MineRules& rules) const {
+  return rules.calendar == CalendarKind::battery && has_chip_ && !follows_chip_ &&
+         rules.calendar_tick >= kSecond;
+}
+
 void Calendar::require(const MineRules& rules, RawTime now) const {
-  if (rules.calendar != CalendarKind::battery || !has_chip_) return;
-  if (follows_chip_ != (rules.calendar_tick >= kSecond))
-    throw CounterBroken("the roster has another tick for the calendar", oscillator_.at(now));
+  if (rules.calendar != CalendarKind::battery) return;
   const std::lock_guard lock(chip_->mutex);
   if (follows_chip_ && now - chip_->read_at.value_or(now) > kLongestUnread)
     throw CounterBroken("the calendar's chip cannot be read", oscillator_.at(now));

@@ -23,8 +23,10 @@ class Calendar {
 
   /// Never waits for the chip.
   [[nodiscard]] CalendarTime at(RawTime now) const;
-  /// Throws CounterBroken if the roster relies on the calendar, and only a new start can make it meet that.
+  /// Throws CounterBroken if the roster relies on a chip that has long been unreadable.
   void require(const MineRules& rules, RawTime now) const;
+  /// Whether the roster has come to allow for the chip, which only a new start can follow.
+  [[nodiscard]] bool awaits_a_start(const MineRules& rules) const;
   [[nodiscard]] const CalendarBase& base() const { return base_; }
   [[nodiscard]] bool outlasts_power_cuts() const { return follows_chip_; }
 

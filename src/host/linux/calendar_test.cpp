@@ -63,11 +63,13 @@ TEST_F(CalendarTest, AChipThatStaysUnreadableEndsTheStartIfTheRosterReliesOnIt) 
                CounterBroken);
 }
 
-TEST_F(CalendarTest, ATickThatComesToAllowTheChipEndsTheStart) {
+TEST_F(CalendarTest, ATickThatComesToAllowTheChipAsksForAStartAndForcesNone) {
   const MineRules coarse{.calendar = CalendarKind::battery};
-  EXPECT_NO_THROW(start(kMillisecond).require(coarse, raw_now()));
+  EXPECT_FALSE(start(kMillisecond).awaits_a_start(coarse));
   set_chip("rtc0", 1000);
-  EXPECT_THROW(start(kMillisecond).require(coarse, raw_now()), CounterBroken);
+  EXPECT_FALSE(start().awaits_a_start(coarse));
+  EXPECT_TRUE(start(kMillisecond).awaits_a_start(coarse));
+  EXPECT_NO_THROW(start(kMillisecond).require(coarse, raw_now()));
 }
 
 TEST_F(CalendarTest, AChipThatHangsCountsAsNone) {

@@ -181,7 +181,7 @@ void read_anchor(const Section& anchor, Config& config) {
   anchor.only_with("ntp", "error_us");
   config.ntp_anchor = {.server = anchor.address("ntp", anchor.text("ntp"), ntp::kPort),
                        .error = anchor.number("error_us", 0, 500'000, kMicrosecond)};
-  if (anchor.has("poll_s")) config.ntp_anchor->poll = anchor.number("poll_s", 0.1, 32, kSecond);
+  if (anchor.has("poll_s")) config.ntp_anchor->poll = anchor.number("poll_s", 0.1, 1024, kSecond);
 }
 
 ChronyConfig read_chrony(const Section& chrony, const std::filesystem::path& folder) {

@@ -50,6 +50,7 @@ FeedLine parse_feed_line(std::string_view line) {
 
 FeedSocket::FeedSocket(std::filesystem::path path, Oscillator& oscillator, ForeignClock& wall)
     : path_(std::move(path)),
+      folder_(identity_of(path_.parent_path())),
       oscillator_(oscillator),
       wall_(wall),
       socket_(std::in_place, bind_local(path_, SOCK_DGRAM, 0600), wall) {}
@@ -74,7 +75,7 @@ void FeedSocket::start(Port& port) {
 void FeedSocket::on_wake() {
   overdue_ = host_now() + kSilence;
   gate_.note_silence("no pulse comes");
-  if (access(path_.c_str(), F_OK) == 0) return;
+  if (access(path_.c_str(), F_OK) == 0 || identity_of(path_.parent_path()) != folder_) return;
   try {
     Descriptor again = bind_local(path_, SOCK_DGRAM, 0600);
     port_->unwatch(socket_.value().fd());

@@ -39,6 +39,7 @@ class FeedSocket final : public Service {
   FeedPulse pulse_of(const FeedLine& line);
 
   std::filesystem::path path_;
+  std::string folder_;  ///< Its identity.
   Oscillator& oscillator_;
   ForeignClock& wall_;
   std::optional<StampedSocket> socket_;

@@ -8,6 +8,7 @@ namespace meshtime {
 namespace {
 
 constexpr int kSilentPolls = 5;
+constexpr Nanos kSlowestPoll = 32 * kSecond;
 
 }  // namespace
 
@@ -20,6 +21,13 @@ NtpAnchor::NtpAnchor(const NtpAnchorConfig& config, Oscillator& oscillator, Fore
 void NtpAnchor::start(Port& port) {
   port_ = &port;
   port.watch(socket_.fd(), [this] { socket_.receive([this](const Datagram& datagram) { take(datagram); }); });
+}
+
+void NtpAnchor::report(ipc::Report& report) const {
+  gate_.report(report);
+  if (config_.poll > kSlowestPoll)
+    report.warnings.emplace_back(
+        "the NTP server is asked too seldom to anchor the mine: poll_s must be at most 32");
 }
 
 void NtpAnchor::on_wake() {

@@ -16,7 +16,7 @@ class NtpAnchor final : public Service {
   void start(Port& port) override;
   [[nodiscard]] HostTime next_wake() const override { return next_poll_; }
   void on_wake() override;
-  void report(ipc::Report& report) const override { gate_.report(report); }
+  void report(ipc::Report& report) const override;
 
  private:
   void take(const Datagram& datagram);

@@ -82,10 +82,15 @@ Descriptor bind_local(const std::filesystem::path& path, int type, mode_t mode) 
   return bound;
 }
 
-std::filesystem::path spare_socket(const std::filesystem::path& folder) {
+std::string identity_of(const std::filesystem::path& folder) {
   struct stat status {};
   if (stat(folder.c_str(), &status) != 0) return {};
-  return "/dev/shm/meshtime-socket-" + std::to_string(status.st_dev) + "-" + std::to_string(status.st_ino);
+  return std::to_string(status.st_dev) + "-" + std::to_string(status.st_ino);
+}
+
+std::filesystem::path spare_socket(const std::filesystem::path& folder) {
+  const std::string identity = identity_of(folder);
+  return identity.empty() ? identity : "/dev/shm/meshtime-socket-" + identity;
 }
 
 bool spare_is_trusted(const std::filesystem::path& folder) {

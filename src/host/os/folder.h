@@ -32,6 +32,9 @@ Descriptor bind_local(const std::filesystem::path& path, int type, mode_t mode);
 /// A non-blocking Unix socket of `type`, connected to `path`. Throws std::system_error.
 Descriptor connect_local(const std::filesystem::path& path, int type);
 
+/// Tells a folder from another at its path, such as the mount point that it hides. Empty if there is none.
+std::string identity_of(const std::filesystem::path& folder);
+
 /// Where a folder's daemon listens if its disk has no room for a socket, or is read-only. Anyone can make
 /// files there, so a client must check with `spare_is_trusted`.
 std::filesystem::path spare_socket(const std::filesystem::path& folder);

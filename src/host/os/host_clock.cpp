@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <cstdlib>
 #include <fstream>
 #include <limits>
@@ -83,17 +84,20 @@ Nanos raw_clock_step() {
 }
 
 std::uint64_t host_id(Nanos raw) {
+  static std::atomic<std::uint64_t> boot = 0;
+  static std::atomic<Nanos> wall_at_boot = 0;
   thread_local struct {
     Nanos read_at;
-    Nanos wall;
-    std::uint64_t boot;
     std::uint64_t id;
   } last{};
   if (raw < last.read_at || raw - last.read_at >= kQuickestSuspend) {
     // A fork or `setns` can lead into another time namespace, where the wall clock has another offset.
-    const Nanos wall = wall_offset();
-    const std::uint64_t boot = last.boot != 0 && wall == last.wall ? last.boot : boot_id();
-    last = {raw, wall, boot, boot == 0 ? 0 : boot + count_suspends()};
+    if (const Nanos wall = wall_offset(); wall != wall_at_boot || boot == 0) {
+      boot = boot_id();
+      wall_at_boot = wall;
+    }
+    const std::uint64_t known = boot;
+    last = {raw, known == 0 ? 0 : known + count_suspends()};
   }
   return last.id;
 }
