@@ -14,6 +14,8 @@ A device with an empty disk started in a new era, beside three that knew the las
 
 They warn while they wind up. That alone still failed `faults_eras`, as they then founded a short-lived group on their own time, and saw no need. So they warn until they see a group with a lease.
 
+A second tester (a model) found that neighbours with no time of their own, as after a blackout, still said nothing. They tell what their disks bound.
+
 ## Test
 
-`NewEra.ADeviceWarnsOfTheLastErasTimeForAsLongAsThisOneIsFarBehind`, and `faults_eras`
+`Timekeeper.ADeviceThatWindsUpWithNoTimeWarnsOfTheTimeOnItsDisk`, `NewEra.ADeviceWarnsOfTheLastErasTimeForAsLongAsThisOneIsFarBehind`, and `faults_eras`

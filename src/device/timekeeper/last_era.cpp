@@ -40,6 +40,12 @@ std::optional<MeshTime> warned_of(const Situation& situation) {
   return furthest;
 }
 
+std::optional<EarlierEra> later_of(std::optional<MeshTime> fixed, std::optional<MeshTime> running) {
+  const auto later = std::max(fixed, running);
+  if (!later) return std::nullopt;
+  return EarlierEra{std::min(divide_up(later->ns, kSecond), kMaxSeconds), later != fixed};
+}
+
 }  // namespace
 
 std::optional<MeshTime> LastEra::running(Counter now) const {
@@ -72,15 +78,18 @@ std::optional<MeshTime> LastEra::on_disk(const Situation& situation, const Saved
   return waived ? std::nullopt : saved.ceiling;
 }
 
-std::optional<EarlierEra> LastEra::warning(const Situation& situation, const Saved& saved,
-                                           std::optional<MeshTime> ending) const {
+std::optional<EarlierEra> LastEra::warning(const Situation& situation, const Saved& saved) const {
   const auto& view = situation.followed;
   const auto fixed = left_ ? saved.ceiling : on_disk(situation, saved);
-  const auto earlier = std::max({fixed, running(situation.now), ending});
+  const auto earlier = std::max(fixed, running(situation.now));
   // Only a group with a lease shows what the era's time is.
-  if (!earlier || (view && view->leased() && !ending && !too_far_behind(view->time(), *earlier)))
-    return std::nullopt;
-  return EarlierEra{std::min(divide_up(earlier->ns, kSecond), kMaxSeconds), earlier != fixed};
+  if (earlier && view && view->leased() && !too_far_behind(view->time(), *earlier)) return std::nullopt;
+  return later_of(fixed, running(situation.now));
+}
+
+std::optional<EarlierEra> LastEra::parting_warning(std::optional<MeshTime> time,
+                                                   std::optional<MeshTime> on_disk, Counter now) const {
+  return later_of(time ? std::nullopt : on_disk, std::max(time, running(now)));
 }
 
 // A disk may be old or empty, so one that shows no time given in this era is not enough by itself.

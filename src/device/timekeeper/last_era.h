@@ -25,10 +25,13 @@ class LastEra {
   [[nodiscard]] bool carries_on(const Situation& situation) const;
   /// What a group should be founded no more than that behind. Needs only the situation's peers.
   [[nodiscard]] std::optional<MeshTime> reached(const Situation& situation, const Saved& saved) const;
-  /// What to tell neighbours that may have lost their disks, unless it sees that the newest era's time is not
-  /// far behind an earlier one's. `ending` is its own time, while they may be in a later era than it is.
-  [[nodiscard]] std::optional<EarlierEra> warning(const Situation& situation, const Saved& saved,
-                                                  std::optional<MeshTime> ending = {}) const;
+  /// What to tell neighbours that may have lost their disks, unless it sees that this era's time is not far
+  /// behind an earlier one's.
+  [[nodiscard]] std::optional<EarlierEra> warning(const Situation& situation, const Saved& saved) const;
+  /// The same while it winds up, when they may be in the next era already. `time` is its clock's, and
+  /// `on_disk` what its disk bounds.
+  [[nodiscard]] std::optional<EarlierEra> parting_warning(std::optional<MeshTime> time,
+                                                          std::optional<MeshTime> on_disk, Counter now) const;
   /// No time that the device gave in an earlier era was later. `at_start` bounds this era's time at its
   /// start.
   [[nodiscard]] std::optional<MeshTime> ceiling(const Situation& situation, const Saved& saved,

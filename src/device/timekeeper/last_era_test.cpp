@@ -75,7 +75,7 @@ TEST_F(NewEra, ADeviceWarnsOfTheLastErasTimeForAsLongAsThisOneIsFarBehind) {
   EXPECT_TRUE(last.warning(known, {.era = 1})) << "a group with no lease may yet give way to another";
   known.followed->summary.leased_until = MeshTime::never();
   EXPECT_FALSE(last.warning(known, {.era = 1}));
-  EXPECT_TRUE(LastEra().warning(known, {}, time())) << "its neighbours may be in the next era already";
+  EXPECT_TRUE(LastEra().parting_warning(time(), {}, now)) << "its neighbours may be in the next era already";
   known.followed->course.y -= kWorthWaiting;
   const EarlierEra told = last.warning(known, {.era = 1}).value_or(EarlierEra{});
   EXPECT_EQ(told.reached_s, divide_up(time().ns, kSecond));

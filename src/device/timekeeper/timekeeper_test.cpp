@@ -377,5 +377,22 @@ TEST(Timekeeper, DISABLED_ACalendarsTickDoesNotWidenARestartThatTheCounterRanThr
       << "as wide as the calendar's tick";
 }
 
+TEST(Timekeeper, ADeviceThatWindsUpWithNoTimeWarnsOfTheTimeOnItsDisk) {
+  TestRoom room(6, 0, 3);
+  room.run(60 * kSecond);
+  const MeshTime given = room.answer(0).time.value();
+  for (DeviceId device = 0; device < room.nodes.size(); ++device) room.start(device, -3'600 * kSecond);
+  room.run(30 * kSecond);
+  ASSERT_FALSE(room.answer(0).time);
+  std::optional<EarlierEra> told;
+  room.nodes[0].keeper->links().set_editor(
+      [&](Beacon& beacon) { told = decode_news(beacon.payload).value().position.earlier_era; });
+  room.nodes[0].keeper->wind_up(room.counter(0));
+  room.run(2 * kSecond);
+  ASSERT_TRUE(told);
+  EXPECT_GE(told->reached_s * kSecond, given.ns);
+  EXPECT_FALSE(told->runs_on);
+}
+
 }  // namespace
 }  // namespace meshtime
