@@ -18,7 +18,7 @@ A peer must have been proven within 11 s, or 44 s if it still answers pieces.
 
 That alone lost 45 issued stamps in `one-copy.toml`. On air that is 99% full, a device hears its neighbours, but no echo comes in time, which looks like a broken transmitter. The difference is that their beacons come late. While they do, or its own find no air, all stay peers.
 
-An independent tester (a model) then found stamps with one copy for a second after a cut of 17 s had healed, until the first echo. A neighbour that is heard again after a silence is now a peer for four rounds, echo or not. Until its first beacon, half a second at most, nothing shows that it is back.
+An independent tester of the fixes (a model) then found stamps with one copy for a second after a cut of 17 s had healed, until the first echo. A neighbour that is heard again after a silence is now a peer for four rounds, echo or not. Until its first beacon, half a second at most, nothing shows that it is back.
 
 ## Test
 

@@ -43,6 +43,8 @@ std::uint64_t Gateway::last_number() const {
 
 void Gateway::on_own_advert(const Advert& advert) {
   if (advert.round <= last_number() || !signer_of(advert, context_)) return;
+  // An earlier start does not answer a round that has outbid it.
+  if (outdone_ != 0 && last_number() > outdone_) cloned_until_ = context_.now + kClonedFor;
   outdone_ = advert.round;
   hurry_round();
 }
@@ -79,7 +81,9 @@ void Gateway::on_health(const Packet& packet) {
 std::optional<Advert> Gateway::run(const std::function<Health()>& own, const std::function<Nanos()>& date) {
   if (context_.now >= share_at_) {
     share_at_ = context_.now + CablePeers::kPeriod;
-    table.add(context_.self(), own(), context_.now);
+    Health health = own();
+    health.cloned = context_.now < cloned_until_;
+    table.add(context_.self(), health, context_.now);
     for (const Bytes& news : table.take_news()) peers.send_all(CablePeers::Topic::health, news);
   }
   return context_.now >= round_at_ ? std::optional(begin_round(date(), own())) : std::nullopt;

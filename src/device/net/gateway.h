@@ -46,6 +46,7 @@ class Gateway {
   MissingList missing_{context_, table};
   std::list<Round> rounds_;    ///< Those whose reports are still fresh, newest last.
   std::uint64_t outdone_ = 0;  ///< The highest number of an earlier start that it has heard.
+  Uptime cloned_until_;
   Uptime round_at_;
   Uptime share_at_;
 };

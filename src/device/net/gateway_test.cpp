@@ -136,6 +136,21 @@ TEST(Gateway, OutbidsAnAdvertOfItsOwnFromAStartWithAWrongDate) {
               testing::AllOf(testing::Gt(old.round), testing::Lt(forged.round)));
 }
 
+TEST(Gateway, IsACloneOnlyIfAnAdvertOfItsOwnOutbidsItASecondTime) {
+  const RosterPtr roster = roster_of(6);
+  Unit unit(0, 1, roster);
+  const auto cloned_after = [&](Nanos ahead) {
+    unit.gateway.on_own_advert(Unit(0, 2, roster).run(10 * kSecond, kDate + ahead).value_or(Advert{}));
+    unit.run(kHealthPeriod);
+    return unit.gateway.table.list(unit.context.now).at(0).health.cloned;
+  };
+  EXPECT_FALSE(cloned_after(1000 * kSecond));
+  EXPECT_FALSE(cloned_after(1000 * kSecond));
+  EXPECT_TRUE(cloned_after(2000 * kSecond));
+  unit.run(kClonedFor);
+  EXPECT_FALSE(cloned_after(0));
+}
+
 /// Which of the next rounds is the first to name `device`, while all of `reporting` report.
 int rounds_until_named(Unit& unit, DeviceId device, const std::vector<DeviceId>& reporting, int most = 100) {
   for (int round = 1; round <= most; ++round) {

@@ -16,6 +16,8 @@ namespace meshtime {
 inline constexpr Nanos kHealthPeriod = 40 * kSecond;
 /// A device is overdue once it has missed two reports.
 inline constexpr Nanos kSilentAfter = 2 * kHealthPeriod + 15 * kSecond;
+/// Two units that share their neighbours take turns at random to get a report through.
+inline constexpr Nanos kClonedFor = 6 * kHealthPeriod;
 inline constexpr Nanos kReportUnit = kSecond;
 inline constexpr std::size_t kMaxAccusedInHealth = 4;
 inline constexpr std::size_t kMaxLostInHealth = 4;

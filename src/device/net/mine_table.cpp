@@ -5,8 +5,6 @@ namespace {
 
 constexpr std::size_t kNewsBytes = 1200;
 constexpr Nanos kLongestDelay = 86'400 * kSecond;  // As when the gateway was suspended.
-/// Two units that share their neighbours take turns at random to get a report through.
-constexpr Nanos kClonedFor = 6 * kHealthPeriod;
 
 }  // namespace
 

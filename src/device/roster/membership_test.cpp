@@ -149,6 +149,21 @@ TEST(Membership, TwoHistoriesAreProvenWhereTheyMeetAndCostLittle) {
   }
 }
 
+TEST(Membership, AStrayHistoryHoldsUpNoUpdateAmongItsNeighbours) {
+  TestMesh mesh(5, 4, 0);
+  mesh.cut_before = 4;
+  mesh.offer(0, *grown(mesh, 1));
+  mesh.offer(4, *authority_of(mesh).place(*mesh.mine.roster, {{{1, "face"}}}));
+  mesh.run(kMinute);
+  mesh.cut_before = 0;
+  mesh.run(30 * kMinute);
+  ASSERT_NE(mesh.at(1).fork(), std::nullopt);
+  const RosterPtr next = grown(mesh, 2);
+  mesh.offer(0, *next);
+  mesh.run(3 * kSecond);
+  EXPECT_EQ(mesh.holding(next->version()), 4U);
+}
+
 TEST(Membership, DISABLED_TwoHistoriesBecomeOne) {
   TestMesh mesh(4, 2, 0);
   mesh.cut_before = 2;

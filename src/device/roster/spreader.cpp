@@ -57,7 +57,8 @@ void Spreader::on_announcement(std::uint32_t version, std::uint32_t head, Uptime
   // No update would help it, so the two do not hurry each other.
   if (const RosterPtr held = roster_->at_version(version); held && head_tag(*held) != head)
     return want(version, now);
-  if (version > roster_->version() && fork(now)) return;
+  // It may be of either history, so it is asked once, and no more.
+  if (version > roster_->version() && fork(now)) return ask_soon(now);
   if (version == roster_->version()) {
     agreeing_ = std::min(agreeing_ + 1, kEnoughAgreeing);
     return;
