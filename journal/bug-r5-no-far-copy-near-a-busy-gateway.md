@@ -32,3 +32,16 @@ time, against 1 with no far copies. None was called dead, but two of the variant
 ## Test
 
 `tests/bugs/records/fall_near_a_busy_gateway.py`. What is left is in `fall_near_a_busy_gateway_and_dead_end.py`.
+
+## Cost
+
+This is `working-district.toml`, in the release and with all of this version's fixes but the last few, so the radio's are in it too. Far copies were then still
+hurried from any distance.
+
+| seed | bytes a second | archived in 120 s | median current, mA | stamp wait, p99, ms |
+| --- | --- | --- | --- | --- |
+| 601 | 415, 455 | 74%, 73% | 0.91, 0.94 | 937, 1,098 |
+| 602 | 409, 445 | 83%, 78% | 0.88, 0.93 | 913, 961 |
+| 603 | 422, 452 | 93%, 84% | 0.90, 0.95 | 914, 1,152 |
+
+For 100 devices on mains, after five minutes without their gateway, the longest wait for the archive went from 676 s to 904. Hurrying only within 8 hops made it 716.
