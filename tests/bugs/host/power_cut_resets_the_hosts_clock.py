@@ -1,13 +1,11 @@
 """The hosts' clocks have gained a minute on their chips, and a power cut sets them back. Mesh time goes on."""
 
-import threading
 import time
-import uuid
 from pathlib import Path
 
+from _chip import fit_chip, reboot
 from rig import Mine, eventually, must, require
 
-CHIP = Path("/sys/class/rtc/rtc0")
 GAINED = """
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -22,17 +20,8 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 """
 
 
-def keep_chip_right() -> None:
-    while True:
-        (CHIP / "next").write_text(f"{int(time.time())}\n")
-        (CHIP / "next").replace(CHIP / "since_epoch")
-        time.sleep(1.0001 - time.time() % 1)
-
-
 def case(folder: Path) -> None:
-    must("mount", "-t", "tmpfs", "tmpfs", "/sys/class")
-    CHIP.mkdir(parents=True)
-    threading.Thread(target=keep_chip_right, daemon=True).start()
+    fit_chip()
     (folder / "gained.c").write_text(GAINED)
     must("cc", "-shared", "-fPIC", folder / "gained.c", "-o", folder / "gained.so")
     mine = Mine(folder, 5, reach=4, init=["--calendar", "battery"])
@@ -43,8 +32,7 @@ def case(folder: Path) -> None:
     before, then = mine.client(0).now().interval, time.monotonic_ns()
     mine.stop()
 
-    (folder / "boot_id").write_text(f"{uuid.uuid4()}\n")
-    must("mount", "--bind", folder / "boot_id", "/proc/sys/kernel/random/boot_id")
+    reboot(folder)
     mine.start()
     eventually(200, lambda: mine.client(0).now().interval, "the time does not come back")
     passed, after = time.monotonic_ns() - then, mine.client(0).now().interval
