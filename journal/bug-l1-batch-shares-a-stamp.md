@@ -25,6 +25,8 @@ that captures again when it retries would stamp twice.
 
 `tests/bugs/host/stamp_command.py`; `ClientTest.TwoEventsOfABatchNeverShareAStamp`.
 
+The case starts the whole mine. A lone device with an empty disk leaves keyed events in doubt for ten minutes (R10), where the released programs stamped them.
+
 ## Cost
 
 An empty key is refused. A keyed command asks the daemon three times. A file that is renamed between two tries under `--out-dir` is a new event.

@@ -14,6 +14,8 @@ It saves the reading first, retries under one key, numbers on from its files, an
 
 `tests/bugs/host/examples_under_faults.py`.
 
+The case starts the whole mine. A lone device with an empty disk leaves keyed events in doubt for ten minutes (R10), where the released programs stamped them.
+
 ## Cost
 
 None.

@@ -12,7 +12,7 @@ The examples keep the Z only for an anchored answer, and otherwise say "(not UTC
 
 ## Test
 
-`LibraryTest.test_examples`, which had demanded the Z.
+`LibraryTest.test_examples`, which had demanded the Z. `test_with_an_anchor_the_time_is_passed_on_as_utc` checks that an anchored mine keeps it.
 
 ## Cost
 
