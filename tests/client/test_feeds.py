@@ -14,7 +14,7 @@ from unittest import mock
 
 import meshtime
 from feeds import SECOND, Bridge, Feed, NtpServer, true_posix_ns
-from mine import BUILD, LOOSE_US, PATIENCE_S, SOURCE, (BUILD, FolderTest, HostMine, ask, free_ports, must, run, status, text,
+from mine import (BUILD, LOOSE_US, PATIENCE_S, SOURCE, FolderTest, HostMine, ask, free_ports, must, run, status, text,
                   until, warned)
 
 DAY = 86_400 * SECOND
@@ -201,7 +201,7 @@ class ConsumerTest(FeedTest):
         self.assertEqual((first[0], first[2:5], second[3:5]), ("HHZ", ["100", "100", "-1"], ["50", "-101"]))
         self.assertEqual((int(first[5]) > 50, first[6]), (True, "0"))
 
-        for example in ([BUILD / "examples/example_now"], [sys.executable, SOURCE / "examples/now.py"]):
+        for example in ([f"{BUILD}/examples/example_now"], [sys.executable, f"{SOURCE}/examples/now.py"]):
             said = run(*example, mine.devices[0]).stdout
             self.assertRegex(said, r"20\d\d-.*Z .* 20\d\d-.*Z")
             self.assertNotIn("not UTC", said)
