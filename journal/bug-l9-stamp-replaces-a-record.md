@@ -11,7 +11,8 @@ Any record could replace any other.
 Under `--out-dir` the older record and its receipts are kept as `NAME.ID.record`. Refusing was rejected, as the new event would lose its time. `--out`
 names the file itself, so it replaces it, and says which stamp was there.
 
-A tester of the fixes (a model) lost a record in 4 of 20 rounds with two commands at once, so they lock the folder while they write.
+A tester of the fixes (a model) lost a record in 4 of 20 rounds with two commands at once, so they lock a hidden file there while they write.
+Locking the folder itself came first, and stalled a command that was run under `flock` on it.
 
 ## Test
 

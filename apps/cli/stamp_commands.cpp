@@ -2,6 +2,8 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <set>
 #include <thread>
@@ -181,23 +183,40 @@ std::vector<std::string> save_all(const std::vector<client::Outcome>& outcomes,
   return errors;
 }
 
-/// Keeps other `stamp` commands out of the folder. A daemon keeps its own folder locked, so this gives up.
-Descriptor lock_records(const fs::path& folder) {
-  constexpr Nanos kPatience = 60 * kSecond;
-  for (const HostTime end = host_now() + kPatience;
-       host_now() < end && !fs::exists(folder / ipc::kSocketFile);) {
-    Descriptor lock(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    if (!lock || flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return lock;
-    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+/// Keeps other `stamp` commands out of a folder, unless one has stalled in it. The folder's own lock is left
+/// to its user.
+class RecordsLock {
+ public:
+  explicit RecordsLock(const fs::path& folder) : file_(folder / ".meshtime-lock") {
+    constexpr Nanos kPatience = 60 * kSecond;
+    for (const HostTime end = host_now() + kPatience; host_now() < end;) {
+      Descriptor lock(open(file_.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0644));
+      const bool locked = lock && flock(lock.get(), LOCK_EX | LOCK_NB) == 0;
+      if (!lock || (!locked && errno != EWOULDBLOCK)) return;
+      // Its last holder may have removed it meanwhile.
+      if (struct stat status{}; locked && fstat(lock.get(), &status) == 0 && status.st_nlink > 0) {
+        held_ = std::move(lock);
+        return;
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(2));
+    }
   }
-  return {};
-}
+  ~RecordsLock() {
+    if (held_) unlink(file_.c_str());
+  }
+  RecordsLock(const RecordsLock&) = delete;
+  RecordsLock& operator=(const RecordsLock&) = delete;
+
+ private:
+  fs::path file_;
+  Descriptor held_;
+};
 
 int deliver_batch(const std::vector<client::Outcome>& outcomes, const std::vector<Destination>& places,
                   const Arguments& arguments) {
-  Descriptor alone = lock_records(arguments.text("--out-dir"));
+  std::optional<RecordsLock> alone(std::in_place, arguments.text("--out-dir"));
   const std::vector<std::string> errors = save_all(outcomes, places);
-  alone = {};
+  alone.reset();
   Json stamps = Json::array();
   std::size_t failed = 0;
   for (std::size_t i = 0; i < outcomes.size(); ++i) {

@@ -62,3 +62,6 @@ def case(folder: Path) -> None:
         list(pool.map(lambda _: run(BUILD / "bin/meshtime", "--device", mine.devices[0], "stamp", "a",
                                     "--out-dir", "records"), range(40)))
     require(len(list(Path("records").glob("*.record"))) == before + 40, "commands that race replace a record")
+    locked = run("timeout", 30, "flock", "records", BUILD / "bin/meshtime", "--device", mine.devices[0], "stamp", "a",
+                 "--out-dir", "records")
+    require(locked.returncode == 0, "it waits for a lock that its user holds")
