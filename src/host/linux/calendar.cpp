@@ -75,6 +75,7 @@ struct Calendar::Chip {
 
   void follow(const fs::path& chips) {
     const fs::path file = chip_among(chips) / "since_epoch";
+    int tries_left = 10;
     for (bool done = false; !done;) {
       const RawTime before = raw_now();
       const auto seconds = number_in(file);
@@ -84,7 +85,7 @@ struct Calendar::Chip {
         less_raw = *seconds * kSecond - after.ns;
         read_at = after;
       }
-      tried = !seconds || read_at;
+      tried = !seconds || read_at || --tries_left == 0;
       changed.notify_all();
       done = tried && (!read_at || changed.wait_for(lock, std::chrono::nanoseconds(kReadEvery),
                                                     [this] { return unwanted; }));

@@ -12,7 +12,9 @@ class Oscillator {
   /// Throws CounterBroken rather than give a reading from after a suspend.
   Counter now() {
     const Counter reading = counter_.now();
-    if (!counter_.refresh() || host_id(reading.ns + counter_.origin) != host_)
+    // The id is zero while it cannot be read, as with no descriptor left, and that shows no suspend.
+    const std::uint64_t host = host_id(reading.ns + counter_.origin);
+    if (!counter_.refresh() || (host != host_ && host != 0))
       throw CounterBroken("the host was suspended", last_);
     return last_ = reading;
   }
