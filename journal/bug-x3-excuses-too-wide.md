@@ -7,4 +7,7 @@ Found by a reviewer of the tests (a model).
 - A jam of just over a quarter of the channels excused lost records and missing flags. It now must take half of the frames, by its share of the channels times its loss,
   which is what a bad link always needed (`drowns`).
 
+A reviewer of these changes (a model) saw that the first had newly excused rolling upgrades, as a `stop` counts as a restart. It now needs a `kill` too. The same reviewer
+saw that a promise broken in the short calm was forgiven if the long one passed, which it no longer is.
+
 None of the 200 fixed seeds failed by either change.

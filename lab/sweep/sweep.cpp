@@ -37,7 +37,8 @@ void check_tightness(const Trial& trial, const check::Index& index, Nanos from_n
   const Nanos allowed = trial.allowance + kLimitFactor * worst_limit;
   const std::span<const check::Round> rounds = index.rounds(from_ns, index.end_ns());
   // Calendars may have set the time afresh, and slewing that away can outlast any calm.
-  const bool long_slew = check::wide_since_a_blackout(index, from_ns);
+  const bool long_slew = check::wide_since_a_blackout(index, from_ns) &&
+                         std::ranges::count(index.outcome().events, "kill", &check::Event::action) > 0;
   std::map<check::Device, std::size_t> complaints;
   std::string example;
   for (const check::Round& round : rounds) {
@@ -113,7 +114,8 @@ TrialResult run_until_mended(const Trial& trial, const CoreFactory& cores) {
             tally.count, first.device, index.seconds(first.true_ns), first.detail));
       }
     }
-    if (result.failures.empty()) break;
+    // A longer calm may mend a mine, but takes back no broken promise.
+    if (result.failures.empty() || (result.violations > 0 && trial.excess == Excess::none)) break;
   }
   return result;
 }
