@@ -11,5 +11,5 @@ sweep fails on any failure. Seeds that still fail are in `lab/sweep/open_seeds.h
 but those of service, and the test fails when one mends, so the list cannot go stale.
 
 With only X4 mended, seeds 11, 52, 88, 118 and 179 failed. With the first fixes of the air, 52 and 88 did. Seed 11 failed again by
-`13bd64c`, which merged the fixes of records, neighbours and eras: where it had never had a time, it now left a stamp unissued at 505 s. Which change did that was not traced. Any change to the device's timing redraws every mine's
+`13bd64c`, which merged the fixes of records, neighbours and eras: where it had never had a time, it now left a stamp unissued at 505 s. Which change did that was not traced, and later fixes mended it again. Any change to the device's timing redraws every mine's
 luck, so which seeds are on the list says little: the share of new seeds that fail, in docs/sweep.md, is the measure.
