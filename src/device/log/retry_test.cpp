@@ -42,17 +42,23 @@ TEST(RetryKey, WaitsThroughACutInTheMiddleOfARestore) {
   }
 }
 
-TEST(RetryKey, WaitsWhileAnEmptyDiskHasMetNobody) {
+void expect_to_wait_alone(Nanos span) {
   LogMesh mesh(4);
   const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
   for (DeviceId device = 1; device < 4; ++device) mesh.stop(device);
   mesh.wipe(0);
   mesh.await(mesh.stamp(0));
   mesh.start(0);
-  mesh.run(500 * kSecond);
-  expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
+  mesh.run(span);
+  ASSERT_TRUE(mesh.stamp_batch(0, 0, 1)[0].in_doubt) << "stamped twice";
   for (DeviceId device = 1; device < 4; ++device) mesh.start(device);
   expect_first_stamps(mesh, issued);
+}
+
+TEST(RetryKey, WaitsWhileAnEmptyDiskHasMetNobody) { expect_to_wait_alone(500 * kSecond); }
+
+TEST(RetryKey, DISABLED_WaitsOverTenMinutesWhileAnEmptyDiskHasMetNobody) {
+  expect_to_wait_alone(1000 * kSecond);
 }
 
 TEST(RetryKey, WaitsForHoldersThatOtherNeighboursMissButNotForEver) {
