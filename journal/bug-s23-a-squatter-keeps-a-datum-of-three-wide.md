@@ -12,7 +12,7 @@ On seeds 2, 3 and 6 the mine is 280 to 350 µs wide before the lie begins. With 
 
 ## Fix
 
-The test was wrong, and the product is unchanged. The case draws no biased links, and all six seeds are then under 100 µs.
+The test was wrong, and the product is unchanged. With no biased links, all six seeds are under 100 µs. With them, each is held to a quarter more than its width before the lie.
 
 ## Test
 

@@ -50,6 +50,7 @@ TEST(Saved, ComesBackWhole) {
   const Bytes bytes = encode_saved(full(), kZero);
   const Saved saved = decode_saved(bytes, kZero + kSecond, 0);
   EXPECT_EQ(saved.undertaking.value_or(Undertaking{}).at, Counter{});
+  EXPECT_EQ(saved.recall.value().at, Counter{39 * kSecond});
   EXPECT_EQ(encode_saved(decode_saved(bytes, kZero, 0), kZero), bytes);
 }
 
