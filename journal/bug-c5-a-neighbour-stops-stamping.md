@@ -20,5 +20,5 @@ A first version excused a fetch whose claim had been replaced meanwhile, so a li
 
 ## Test
 
-In `src/device/log`: `OneLiar.InventedLogsDoNotKeepRetryKeysWaiting`, `OneLiar.OneAskerCannotFillAllThePlacesOfASlowHolder`,
+In `src/device/log`: `OneLiar.*DoNotKeepRetryKeysWaiting`, `OneLiar.OneAskerCannotFillAllThePlacesOfASlowHolder`,
 `FullDisk.CopiesLeaveRoomForTheDevicesOwnStamps`.

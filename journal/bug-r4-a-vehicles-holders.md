@@ -17,4 +17,6 @@ that it heard then. One that moves on does not: it would copy its whole history 
 
 ## Test
 
+What is still open is in `NearDebt.DISABLED_AVehicleThatHasMovedOnReplacesHoldersThatAreDestroyed`.
+
 In `src/device/log`: `NearDebt.AParkedVehicleReplacesHoldersThatLoseTheirDisksOrFallSilent`.

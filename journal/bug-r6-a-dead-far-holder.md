@@ -17,4 +17,6 @@ On a battery it is each 15 minutes, so there a second fall within that time can 
 
 ## Test
 
+What is still open is in `FarDebt.DISABLED_ADestroyedHolderIsReplacedWithinMinutesOnABattery`.
+
 In `src/device/log`: `FarDebt.ADestroyedHolderIsReplacedWithinMinutes`.

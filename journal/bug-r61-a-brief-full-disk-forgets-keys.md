@@ -16,4 +16,6 @@ It goes by the most room that it has had since the start. A device that starts o
 
 ## Test
 
+What is still open is in `RetryKeys.DISABLED_ThoseOfErasedStampsStayThroughAStartOnADiskThatOtherFilesFill`.
+
 In `src/device/log`: `RetryKeys.ThoseOfErasedStampsStayWhileOtherFilesFillALargeDisk`.

@@ -124,6 +124,25 @@ TEST(NearDebt, AParkedVehicleReplacesHoldersThatLoseTheirDisksOrFallSilent) {
   }
 }
 
+TEST(NearDebt, DISABLED_AVehicleThatHasMovedOnReplacesHoldersThatAreDestroyed) {
+  LogMesh mesh(5, 1, {}, kMaxDevices, {0});
+  const auto be_beside = [&](DeviceId first) {
+    mesh.is_parted = [first](DeviceId a, DeviceId b) {
+      return std::min(a, b) == 0 && (a + b < first || a + b > first + 1);
+    };
+    mesh.run(30 * kSecond);
+  };
+  be_beside(1);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 1);
+  ASSERT_THAT(mesh.holders_of(issued[0]), testing::ElementsAre(0, 1, 2));
+  be_beside(9);
+  be_beside(3);
+  destroy(mesh, 1);
+  destroy(mesh, 2);
+  mesh.run(4000 * kSecond);
+  EXPECT_EQ(mesh.fewest_disks(issued), 3) << "its copies are not made again";
+}
+
 TEST(FarDebt, ACopyThatStoppedShortInACutIsMadeAgain) {
   LogMesh mesh(40, 1, {}, 3);
   mesh.run(20 * kSecond);
@@ -138,14 +157,23 @@ TEST(FarDebt, ACopyThatStoppedShortInACutIsMadeAgain) {
   EXPECT_TRUE(holders.front() <= 8 || holders.back() >= 32) << testing::PrintToString(holders);
 }
 
-TEST(FarDebt, ADestroyedHolderIsReplacedWithinMinutes) {
+void expect_a_far_holder_to_be_replaced(bool on_battery) {
   LogMesh mesh(30, 1, {}, 4);
+  mesh.nodes[0].on_battery = on_battery;
+  if (on_battery) mesh.start(0);
   mesh.run(20 * kSecond);
   const StampResult issued = mesh.await(mesh.stamp(0));
   mesh.run(20 * kSecond);
+  ASSERT_GT(mesh.holders_of(issued).back(), 20U);
   destroy(mesh, mesh.holders_of(issued).back());
   mesh.run(280 * kSecond);
-  EXPECT_GT(mesh.holders_of(issued).back(), 20U);
+  EXPECT_GT(mesh.holders_of(issued).back(), 20U) << "it has no far copy again";
+}
+
+TEST(FarDebt, ADestroyedHolderIsReplacedWithinMinutes) { expect_a_far_holder_to_be_replaced(false); }
+
+TEST(FarDebt, DISABLED_ADestroyedHolderIsReplacedWithinMinutesOnABattery) {
+  expect_a_far_holder_to_be_replaced(true);
 }
 
 TEST(ArchiveDebt, ANewGatewayIsFilledOnceTheOldIsRevokedOrGone) {

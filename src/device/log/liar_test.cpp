@@ -22,6 +22,7 @@ class LyingHolder : public LogMesh {
       net::Packet packet = net::read_packet(in);
       const auto request = packet.topic == Topic::request ? decode_request(packet.body) : std::nullopt;
       if (!request || !request->log || request->log->device != 0 || !request->nonce) return true;
+      ++questions;
       packet.behind = {0};
       if (const std::optional<Statement> said = lie(*request)) {
         Writer out = start_reply(Reply::statements);
@@ -36,12 +37,14 @@ class LyingHolder : public LogMesh {
   }
 
   /// Meanwhile it keeps saying that it may have lost copies, so as to be asked again.
-  void nag(int seconds) {
-    for (; seconds > 0; --seconds) {
+  void nag(int seconds, int every = 5) {
+    for (; seconds > 0; seconds -= every) {
       say({.body = encode_request({.log = LogId{3}, .inventory = true, .shrunk = true, .nonce = 1})});
-      run(kSecond);
+      run(every * kSecond);
     }
   }
+
+  int questions = 0;
 
  private:
   void say(net::Packet packet) {
@@ -64,16 +67,32 @@ TEST(OneLiar, InventedLogsDoNotKeepRetryKeysWaiting) {
       for (int i = 0; request.inventory && i < 64; ++i) said.logs.push_back({{0, ++invented}, {0, 1}});
       if (request.inventory && endless) said.until = Place{LogId{0, ++invented}};
       if (!request.inventory) said.logs = {{request.log.value_or(LogId{})}};
-      fetches += request.inventory ? 0 : 1;
-      return request.inventory || (endless && fetches % 2 == 0) ? std::optional(said) : std::nullopt;
+      return request.inventory || fetches++ % 2 == 1 ? std::optional(said) : std::nullopt;
     });
     for (int turn = 0; turn < 5; ++turn) {
-      const std::uint64_t ticket = mesh.stamp(0, LogMesh::nth_key(turn));
+      EXPECT_EQ(mesh.stamp_batch(0, turn, 1)[0].error, "") << endless << turn;
       mesh.nag(60);
-      EXPECT_EQ(mesh.results[ticket].copies, 3) << endless << turn << mesh.results[ticket].error;
     }
-    EXPECT_LT(fetches, 50) << endless;
+    EXPECT_LT(mesh.questions, 200) << endless;
   }
+}
+
+TEST(OneLiar, LogsThatAreInventedAnewEachSecondDoNotKeepRetryKeysWaiting) {
+  BootId invented = 0;
+  int fetches = 0;
+  LyingHolder mesh([&](const Request& request) -> std::optional<Statement> {
+    fetches += request.inventory ? 0 : 1;
+    if (!request.inventory) return std::nullopt;
+    Statement said{3};
+    for (int i = 0; i < 64; ++i) said.logs.push_back({{0, ++invented}, {0, 1}});
+    return said;
+  });
+  for (int turn = 0; turn < 10; ++turn) {
+    const std::uint64_t ticket = mesh.stamp(0, LogMesh::nth_key(turn));
+    mesh.nag(30, 1);
+    EXPECT_EQ(mesh.results[ticket].copies, 3) << turn << mesh.results[ticket].error;
+  }
+  EXPECT_LT(fetches, 50);
 }
 
 TEST(OneLiar, AGatewayThatOwnsOnlyToTheLastBatchOnlyDelays) {

@@ -126,15 +126,24 @@ TEST(RetryKeys, ThoseOfErasedStampsAreLimitedByTheirNumberAndTheLatestStay) {
   EXPECT_THAT(mesh.stamp_batch(0, keys - 65'536, 1)[0].error, testing::HasSubstr("now in the archive"));
 }
 
-TEST(RetryKeys, ThoseOfErasedStampsStayWhileOtherFilesFillALargeDisk) {
+void expect_keys_to_outlast_other_files(bool restarts) {
   LogMesh mesh(1);
   mesh.nodes[0].capacity = 64 << 20;
   int keys = 0;
   stamp_and_free(mesh, keys, 10'000);
   mesh.nodes[0].capacity = 0;
+  if (restarts) mesh.start(0);
   mesh.await(mesh.stamp(0));
   mesh.run(30 * kSecond);
-  EXPECT_EQ(retry_rows_on(mesh.nodes[0].disk), static_cast<std::size_t>(keys));
+  EXPECT_EQ(retry_rows_on(mesh.nodes[0].disk), static_cast<std::size_t>(keys)) << "keys are forgotten";
+}
+
+TEST(RetryKeys, ThoseOfErasedStampsStayWhileOtherFilesFillALargeDisk) {
+  expect_keys_to_outlast_other_files(false);
+}
+
+TEST(RetryKeys, DISABLED_ThoseOfErasedStampsStayThroughAStartOnADiskThatOtherFilesFill) {
+  expect_keys_to_outlast_other_files(true);
 }
 
 TEST(RetryKeys, ThoseOfErasedStampsDoNotFillASmallDiskForGood) {

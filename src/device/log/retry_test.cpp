@@ -149,6 +149,22 @@ TEST(RetryKey, DISABLED_WaitsForHoldersThatOnlyTheEmptyDiskCannotReach) {
   EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(issued[0].id, "")) << "stamped twice";
 }
 
+TEST(RetryKey, DISABLED_WaitsOnADiskThatShowsNoSignOfWhatItLacks) {
+  for (const bool took_no_writes : {false, true}) {
+    LogMesh mesh(4);
+    mesh.stamp_many(0, 1);
+    const TestDisk old = mesh.nodes[0].disk;
+    mesh.nodes[0].full = took_no_writes;
+    const StampResult first = mesh.stamp_batch(0, 0, 1)[0];
+    mesh.run(kSecond);
+    if (!took_no_writes) mesh.nodes[0].disk = old;
+    mesh.nodes[0].full = false;
+    mesh.nodes[0].cut_off = true;
+    mesh.start(0);
+    EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(first.id, "")) << "stamped twice";
+  }
+}
+
 TEST(RetryKey, DISABLED_OfAFreedStampOutlastsAnEmptyDisk) {
   LogMesh mesh(3);
   const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);

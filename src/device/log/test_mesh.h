@@ -77,7 +77,8 @@ class LogMesh {
     KeyPair key = test_key(device);
     bool cut_off = false;
     bool deaf = false;
-    bool jammed = false;  ///< Its beacons are heard, but nothing else that it sends.
+    bool on_battery = false;  ///< From its next start.
+    bool jammed = false;      ///< Its beacons are heard, but nothing else that it sends.
     bool flagged = false;
     bool keeps_no_copies = false;
     bool odd_certificate = false;
@@ -131,8 +132,12 @@ class LogMesh {
     node.air.takes_bulk = true;
     const Log::Owner owner{node, node.air, [&node] { return node.says; },
                            [] { return std::vector<NeighbourReport>(); }, [] { return CalendarTime{}; }};
-    node.log =
-        std::make_unique<Log>(Identity{device, node.boot, node.key, roster}, owner, Uptime{}, node.limits);
+    node.log = std::make_unique<Log>(Identity{.device = device,
+                                              .boot = node.boot,
+                                              .key = node.key,
+                                              .roster = roster,
+                                              .on_battery = node.on_battery},
+                                     owner, Uptime{}, node.limits);
     node.log->set_cable(true, Uptime{});
   }
 
