@@ -16,4 +16,4 @@ In part. A reader that never echoes two beacons in a row gets all four timestamp
 
 ## Test
 
-`Links.ALinkThatLosesEveryOtherBeaconStillGivesBounds`. Open: `tests/bugs/radio/every_other_beacon_lost.toml`
+`Links.ALinkThatLosesEveryOtherBeaconStillGivesBounds`. Open: `tests/bugs/radio/every_other_beacon_lost.py`

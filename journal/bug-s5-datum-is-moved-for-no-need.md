@@ -12,8 +12,8 @@ A thin datum that ailed from afar was moved back by those beside it. Each link a
 
 ## Fix
 
-In part, from the reviewer's sketch. Members that gave way to a worse placed heir are not chosen again, and a sleeper that has lost neighbours wakes when one comes back. The datum comes to rest, but can first move twice, which leaves 20 ms for two minutes.
+In part, from the reviewer's sketch. Members that gave way to a worse placed heir are not chosen again, and a sleeper that has lost neighbours wakes when one comes back. The datum comes to rest, but can first move twice, which leaves 20 ms for two minutes. The first case passes, and 2 other seeds of 300 fail its limit, with 12 and 39 ms.
 
 ## Test
 
-`tests/bugs/radio/datum_comes_to_rest.py`. Open: `datum_stays_put.toml`
+`tests/bugs/radio/datum_stays_put.toml` and `datum_comes_to_rest.py`. Open: `datum_stays_put_on_other_seeds.py`

@@ -216,7 +216,9 @@ def lose_the_quorum(mine: Tunnel) -> None:
     shown = mine.authority("show")
     assert (shown["era"], sorted(shown["voters"])) == (1, [0, 1, 3])
     mine.await_roster()
+    began = time.monotonic()
     mine.until("device 3 has restarted", lambda: mine.on(3, "now", codes=(0, 1))["boot"] != before["boot"])
+    assert time.monotonic() - began < 75
     mine.start(4)
     for device in mine.daemons:
         mine.await_service(device)
