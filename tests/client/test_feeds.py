@@ -201,6 +201,11 @@ class ConsumerTest(FeedTest):
         self.assertEqual((first[0], first[2:5], second[3:5]), ("HHZ", ["100", "100", "-1"], ["50", "-101"]))
         self.assertEqual((int(first[5]) > 50, first[6]), (True, "0"))
 
+        for example in ([f"{BUILD}/examples/example_now"], [sys.executable, f"{SOURCE}/examples/now.py"]):
+            said = run(*example, mine.devices[0]).stdout
+            self.assertRegex(said, r"20\d\d-.*Z .* 20\d\d-.*Z")
+            self.assertNotIn("not UTC", said)
+
     def test_without_one_it_is_followed_but_never_called_utc(self) -> None:
         mine = self.own_mine(3, tolerated=0)
         port = self.start_chrony(mine)
