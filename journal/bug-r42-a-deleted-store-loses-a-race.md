@@ -18,6 +18,9 @@ The store keeps a descriptor of its file from before the file has its name, and 
 leads elsewhere has the bytes written back through that descriptor, and the work done again. Taking only the size from the descriptor would have left
 the spells in which the database is closed, as after a failed write.
 
+A file that still has a name, in a folder that has gone from its path, is not written again: its disk is unmounted. A tester of the fixes (a model) had
+stamps issued into the bare mount point, and denied once the disk was back.
+
 ## Test
 
 `tests/bugs/host/store_deleted_while_stamping.py`, and `StoreTest.AFileThatIsDeletedWhileItIsClosedAfterAFailureIsWrittenAgain`

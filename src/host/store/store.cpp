@@ -76,7 +76,7 @@ std::pair<dev_t, ino_t> inode_of(const Descriptor& file) {
 }  // namespace
 
 Store::Store(const fs::path& folder, DamageReport report)
-    : file_(folder / kStoreFile), report_(std::move(report)), newest_(file_) {}
+    : file_(folder / kStoreFile), folder_(identity_of(folder)), report_(std::move(report)), newest_(file_) {}
 
 Store::~Store() {
   if (const std::string error = attempt([&] { bring_back(); }); !error.empty()) report_(error);
@@ -255,6 +255,10 @@ void Store::bring_back() {
     checked_ = false;
     return;
   }
+  // What was written under the mount point would be hidden once the disk is back.
+  if (struct stat status{}; fstat(held_.get(), &status) == 0 && status.st_nlink > 0 && !fs::exists(file_) &&
+                            identity_of(file_.parent_path()) != folder_)
+    throw Refusal(fmt::format("{} has been unmounted or moved", file_.parent_path().string()));
   try {
     put_store_back(file_, held_);
   } catch (const std::runtime_error& error) {

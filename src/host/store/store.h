@@ -48,6 +48,7 @@ class Store {
   bool adds_rows(const DiskRequest& request);
 
   std::filesystem::path file_;
+  std::string folder_;  ///< Its identity.
   DamageReport report_;
   NewestRow newest_;
   Descriptor held_;  ///< The file. To close it would drop SQLite's lock, so it outlives the connection.

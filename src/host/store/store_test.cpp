@@ -281,6 +281,20 @@ TEST_F(StoreTest, AFileThatIsDeletedWhileItIsClosedAfterAFailureIsWrittenAgain) 
   EXPECT_EQ(stored().size(), 20);
 }
 
+TEST_F(StoreTest, NothingIsWrittenUnderTheMountPointOfADiskThatHasGone) {
+  const fs::path device = folder.path / "device";
+  fs::create_directory(device);
+  open(device);
+  fill(20);
+  fs::rename(device, folder.path / "away");
+  fs::create_directory(device);
+  EXPECT_THAT(apply({.puts = {row(20)}}).error, HasSubstr("unmounted"));
+  fs::remove_all(device);
+  fs::rename(folder.path / "away", device);
+  EXPECT_EQ(apply({.puts = {row(20)}}).error, "");
+  EXPECT_EQ(stored().size(), 21);
+}
+
 TEST_F(StoreTest, ABrokenPageIsSetAsideAndTheRestCarriedOver) {
   fill(500);
   store.reset();
