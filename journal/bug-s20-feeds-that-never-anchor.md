@@ -18,4 +18,4 @@ Anchors that share no neighbour have no safe cure. Each may be its own neighbour
 
 ## Test
 
-`Timekeeper.FeedsThatArePolledSlowlyAndOutOfStepAnchorTheMineSteadily` and `Timekeeper.AnAnchorSaysThatNoOtherFeedSecondsItsOwn`
+`Timekeeper.FeedsThatArePolledSlowlyAndOutOfStepAnchorTheMineSteadily` and `Timekeeper.AnAnchorSaysThatNoOtherFeedSecondsItsOwn`; open: `tests/bugs/time/anchors_apart.toml`

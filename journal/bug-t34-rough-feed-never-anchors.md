@@ -16,4 +16,4 @@ It may be as wide as a feed can state, if its middle is within 20 ms of the othe
 
 ## Test
 
-`Timekeeper.AFineFeedAndARoughOneAnchorTheMine`, `Timekeeper.AFeedTooRoughToAnchorStillBoundsTrueTimeBesideAFineOne`
+`Timekeeper.AFineFeedAndARoughOneAnchorTheMine`, `Timekeeper.AFeedTooRoughToAnchorStillBoundsTrueTimeBesideAFineOne`; open: `Timekeeper.DISABLED_AFeedThatIsFarOutWithinItsErrorBoundsTrueTimeBesideAFineOne`

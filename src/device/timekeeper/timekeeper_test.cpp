@@ -394,5 +394,12 @@ TEST(Timekeeper, ADeviceThatWindsUpWithNoTimeWarnsOfTheTimeOnItsDisk) {
   EXPECT_FALSE(told->runs_on);
 }
 
+TEST(Timekeeper, DISABLED_AFeedThatIsFarOutWithinItsErrorBoundsTrueTimeBesideAFineOne) {
+  TestRoom room(6, 2, 1);
+  room.nodes[1].feed_error = 50 * kMillisecond;
+  room.run(150 * kSecond);
+  EXPECT_TRUE(room.answer(5).true_interval) << "two sound feeds give no true time";
+}
+
 }  // namespace
 }  // namespace meshtime
