@@ -18,4 +18,4 @@ Two sweep seeds were listed with this. In 806128 the broken clock never complete
 
 ## Test
 
-`tests/bugs/time/broken_line_is_flagged.toml`
+`tests/bugs/time/broken_line_is_flagged.toml`; open: `tests/bugs/time/wild_clock_is_flagged.py`

@@ -16,4 +16,4 @@ The doubt is the narrowest spread that leaves out any two of five. A pair's gues
 
 ## Test
 
-`tests/bugs/time/liar_and_calendar_at_the_start.toml`, `tests/bugs/time/liar_and_calendar_after_a_blackout.toml`, `tests/bugs/time/pair_chooses_the_start.toml`
+`tests/bugs/time/liar_and_calendar_at_the_start.toml`, `tests/bugs/time/liar_and_calendar_after_a_blackout.toml`, `tests/bugs/time/pair_chooses_the_start.toml`; open: `tests/bugs/time/four_outvote_no_two_faults.toml`
