@@ -15,6 +15,8 @@ roster still exits: it has no other copy of version 1.
 
 `tests/bugs/host/daemon_is_never_held_up.py`.
 
+Partly open: the start on a damaged roster. `tests/bugs/host/start_on_a_damaged_roster.py` is expected to fail.
+
 ## Cost
 
 Processes on one host do not share a roster's memory.

@@ -27,6 +27,8 @@ that captures again when it retries would stamp twice.
 
 The case starts the whole mine. A lone device with an empty disk leaves keyed events in doubt for ten minutes (R10), where the released programs stamped them.
 
+Partly open: the plain key names no file, so its stamp can go to a twin with no label or capture. `tests/bugs/host/plain_key_goes_to_a_twin.py` is expected to fail.
+
 ## Cost
 
 An empty key is refused. A keyed command asks the daemon three times. A file that is renamed between two tries under `--out-dir` is a new event.
