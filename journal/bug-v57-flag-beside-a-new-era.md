@@ -12,9 +12,10 @@ Two eras share no scale, and a spell then counted against any start that its acc
 
 ## Fix
 
-Only the links around the spell count, and across eras only the first or last 80 s of a start. If no accuser heard the new start, its first stamps are not
-in doubt for a flag of the old era; two receipts still contradict a wrong one.
+Only the links around the spell count, and across eras only the first or last 80 s of a start. A flag from the last minute of its accuser's start
+counts against the first 80 s of each start in the next era, whether or not its accuser heard it, since nothing shows which of them came first.
 
 ## Test
 
-`tests/inquiry/test_timescales.py`: `test_an_accusation_in_one_era_spares_the_stamps_of_another`.
+`tests/inquiry/test_timescales.py`: `test_an_accusation_in_one_era_spares_the_stamps_of_another` and
+`test_a_flag_that_is_up_as_an_era_ends_reaches_into_the_next`.

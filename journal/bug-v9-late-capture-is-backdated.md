@@ -12,7 +12,7 @@ The audit allowed 60 s.
 
 ## Fix
 
-It allows 130 s. Such a stamp keeps the caution that it was witnessed late.
+It allows 160 s, which is 10 s more than the oldest capture to which a device gives a time. Such a stamp keeps the caution that it was witnessed late.
 
 ## Test
 

@@ -162,11 +162,12 @@ AuditVerdict write_audit(const Archive& archive, const AuditOptions& options, bo
 void add_audit_command(Commands& commands) {
   commands.push_back(
       {"audit", "Check a whole archive: every record, and gaps, forks, rewrites, backdating and flags",
-       with_trust({archive_parameter(),
-                   {"--root", Parameter::optional, "Check that it holds all that this root covers"},
-                   {"--late-s", Parameter::optional,
-                    "How long after its event a stamp may be signed and witnessed", "130"},
-                   jobs_parameter()}),
+       with_trust(
+           {archive_parameter(),
+            {"--root", Parameter::optional, "Check that it holds all that this root covers"},
+            {"--late-s", Parameter::optional, "How long after its event a stamp may be signed and witnessed",
+             std::to_string(kAllowedDelay / kSecond)},
+            jobs_parameter()}),
        run_audit});
 }
 

@@ -163,6 +163,7 @@ bool FlagBook::may_meet(const FlagSpell& spell, const Occasion& occasion) const 
   const auto own = era_of(occasion.carried);
   const auto theirs = era_of(spell.during);
   if (own && theirs && !(own < theirs ? occasion.closes : occasion.opens)) return false;
+  if (own && theirs && *own == *theirs + 1 && spell.at_end) return true;
   if (!spell.heard.empty()) return spell.heard.contains(*occasion.boot);
   return !is_dated(occasion.stated) && !is_dated(occasion.carried);
 }

@@ -36,6 +36,7 @@ struct FlagSpell {
   When began;
   When during;             ///< Until it was cleared, or the accuser's journal ends.
   std::set<BootId> heard;  ///< The starts of the accused to which its accuser had links at about that time.
+  bool at_end = false;     ///< It lasts into the last minute of its accuser's journal.
 };
 
 class FlagBook {

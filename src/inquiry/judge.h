@@ -4,15 +4,16 @@
 #include <memory>
 #include <mutex>
 
+#include "device/bounds/windows.h"
 #include "inquiry/counters.h"
 #include "inquiry/custody.h"
 #include "inquiry/flags.h"
 
 namespace meshtime::inquiry {
 
-/// How long after its instant a stamp may be signed and witnessed without remark. A capture may be
-/// stamped two minutes later.
-inline constexpr Nanos kAllowedDelay = 130 * kSecond;
+/// How long after its instant a stamp may be signed and witnessed without remark. A device gives a time
+/// to a capture for as long as it keeps its history.
+inline constexpr Nanos kAllowedDelay = kHistory + 10 * kSecond;
 
 struct Judgement {
   std::string caution;    ///< For people. Empty for a sound stamp.

@@ -78,6 +78,7 @@ std::vector<LoggedSpell> JournalSpells::spells() const {
   std::vector<LoggedSpell> spells;
   for (const Raised& raised : raised_) {
     FlagSpell& spell = spells.emplace_back(raised.logged).spell;
+    spell.at_end = raised.to.value_or(last_) + kFlagDelay >= last_;
     if (excerpted_) continue;
     const Interval<Counter> first{raised.from, raised.from};
     const Counter last = std::max(raised.to.value_or(last_ + kTrailGap), raised.mute_until);

@@ -46,6 +46,15 @@ class Timescales(Played):
                       seed=223)
             self.assert_not_in_doubt(self.made(*spared))
 
+    def test_a_flag_that_is_up_as_an_era_ends_reaches_into_the_next(self) -> None:
+        for first in (0, 5, 9):
+            self.play(f"""duration_s = 260
+                event = [{{at_s = 150, do = "clock_fault", devices = [8], step_us = -3000, for_s = 1}},
+                         {{at_s = 160, do = "new_era", devices = [{first}]}},
+                         {{at_s = 185, do = "burst", devices = [8], stamps_each = 3, within_s = 20}}]""",
+                      stamps_per_s=0)
+            self.assertEqual({row["in_doubt"] for row in self.timeline(self.archive)[1].values()}, {"1"})
+
     def test_a_span_in_true_time_tells_of_what_is_missing_wherever_mesh_time_is(self) -> None:
         leads = []
         for seed in range(1, 20):

@@ -6,7 +6,7 @@ from pathlib import Path
 import meshtime
 from rig import BUILD, Mine, require, run, text
 
-LONG_AFTER_S = 133
+LONG_AFTER_S = 163
 
 
 def case(folder: Path) -> None:
