@@ -32,8 +32,9 @@ def case(folder: Path) -> None:
     for sensor in sensors:
         sensor.join()
     text("collect", archive, *mine.devices, "--key", mine.collector)
-    rows = csv.DictReader(io.StringIO(text("timeline", archive)))
-    dated = {row["id"] for row in rows if int(row["witnesses"]) >= 2}
+    rows = list(csv.DictReader(io.StringIO(text("timeline", archive))))
+    dated = {row["id"] for row in rows if row["witnessed_within_ns"]}
+    vouched = {row["id"] for row in rows if int(row["witnesses"]) >= 2}
     assert len(dated) > VISITS
 
     def was_vouched_for(stamp: meshtime.Stamp) -> bool:
@@ -41,5 +42,6 @@ def case(folder: Path) -> None:
         (folder / "record.receipts").write_bytes(stamp.receipts)
         return not ask("verify", folder / "record", "--roster", mine.roster)["issuers_word"]
 
-    lost = [each for each in copied if each.id not in dated and each.receipts and was_vouched_for(each)]
+    lost = [each for each in copied if each.copies >= 3
+            and (each.id not in dated or each.id not in vouched and was_vouched_for(each))]
     require(not lost, f"{len(lost)} of {len(copied)} stamps have lost their receipts")

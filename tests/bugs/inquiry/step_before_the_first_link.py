@@ -2,27 +2,18 @@
 
 from pathlib import Path
 
-from rig import Simulation, require, rows, text
-
-SCENARIO = """layout = "drive.csv"
-duration_s = 180
-settle_s = 60
-anchor = {where = "portal", devices = 3}
-event = [{at_s = 100, do = "kill", devices = [9], for_s = 10},
-         {at_s = 105, do = "cut", where = ["drive@255"], for_s = 10},
-         {at_s = 111, do = "burst", devices = [9], stamps_each = 1, within_s = 0.1},
-         {at_s = 113, do = "clock_fault", devices = [9], step_us = 50_000, for_s = 1}]
-"""
+from _tunnel import collected
+from rig import require, rows, text
 
 
 def case(folder: Path) -> None:
-    (folder / "drive.csv").write_text("tunnel,from,to,length_m\ndrive,portal,,270\n")
-    (folder / "mine.toml").write_text(SCENARIO)
-    Simulation(folder / "mine.toml", folder / "mine", "--keep-disks")
-    archive = folder / "archive"
-    text("collect", archive, folder / "mine/devices", "--roster", folder / "mine/roster")
+    archive, (stamp,) = collected(folder, 180, """
+        {at_s = 100, do = "kill", devices = [9], for_s = 10},
+        {at_s = 105, do = "cut", where = ["drive@255"], for_s = 10},
+        {at_s = 111, do = "burst", devices = [9], stamps_each = 1, within_s = 0.1},
+        {at_s = 113, do = "clock_fault", devices = [9], step_us = 50_000, for_s = 1}""")
     text("reconcile", archive)
     text("timeline", archive, "--csv", folder / "rows.csv")
-    (stamp,), (row,) = rows(folder / "mine/stamps.csv"), rows(folder / "rows.csv")
+    (row,) = rows(folder / "rows.csv")
     require(not row["utc"] or int(row["true_earliest_ns"]) <= int(stamp["true_ns"]) <= int(row["true_latest_ns"]),
             f"its proven time is false: {row['utc']}")

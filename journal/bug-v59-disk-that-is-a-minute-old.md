@@ -1,0 +1,19 @@
+# V59: A disk that is a minute old hides lost stamps
+
+Found by a model, as what the fixes of V19 and V58 leave.
+
+## How it showed
+
+A device stamped five events alone, and came back on its disk of a minute before. The timeline had no warning.
+
+## Cause
+
+An old disk is known by its journal ending early, and a journal's last two minutes are lost at any power cut.
+
+## Fix
+
+Open. The device would have to mark a log that it fetched back, and it cannot know of stamps that only the lost disk had.
+
+## Test
+
+`tests/bugs/inquiry/disk_that_is_a_minute_old.py`

@@ -1,0 +1,19 @@
+# V60: An excerpt counts stamps that notes have dated
+
+Found by a reviewer of the inquiry (a model).
+
+## How it showed
+
+An archive counted no stamp as having no time, and its excerpt three.
+
+## Cause
+
+The count is under the root, and notes are not. An excerpt can take off only the stamps that it holds.
+
+## Fix
+
+Open. To prove the lower count it would have to hold each such stamp, and with it the whole log between. The count errs towards caution.
+
+## Test
+
+`tests/bugs/inquiry/excerpt_counts_dated_stamps.py`

@@ -1,0 +1,17 @@
+"""A simulated tunnel of ten devices with three feeds, and the archive of its disks."""
+
+from pathlib import Path
+
+from rig import Simulation, rows, text
+
+START, SECOND = 1_800_000_000 * 10**9, 10**9
+
+
+def collected(folder: Path, duration_s: int, events: str) -> tuple[Path, list[dict[str, str]]]:
+    """The archive, and the stamps that were issued."""
+    (folder / "drive.csv").write_text("tunnel,from,to,length_m\ndrive,portal,,270\n")
+    (folder / "mine.toml").write_text(f'layout = "drive.csv"\nsettle_s = 60\nduration_s = {duration_s}\n'
+                                      f'anchor = {{where = "portal", devices = 3}}\nevent = [{events}]\n')
+    Simulation(folder / "mine.toml", folder / "mine", "--keep-disks")
+    text("collect", folder / "archive", folder / "mine/devices", "--roster", folder / "mine/roster")
+    return folder / "archive", [row for row in rows(folder / "mine/stamps.csv") if row["issued_ns"]]
