@@ -15,5 +15,6 @@ excuses 300 s; all else excuses promise 7's 120 s. `Promise7.ACalmMineMustGetATi
 | Excuse by the device's own reason, such as waiting for an era | Not built: the checker would take the device's word. It looks at whether the device has given a later time than the mine has reached |
 
 We feared that it would turn many old scenarios red. It turned none, and one of the 200 sweep seeds, which was already failing.
+It did raise one false alarm, on the scenario of V12: a blackout with no calendars while the feeds are down, where nothing can know the time. That is now excused until the feeds are back.
 
 The watch on forecasts also dropped them at a new era. That excuse went with the fix of T8.

@@ -24,10 +24,20 @@ bool unsettles(const Event& event, Nanos at) {
          (event.to_ns && in_wake_of(*event.to_ns, restarts(event) ? kMending : kHandOver, at));
 }
 
+/// After a blackout with no calendars, only the feeds know the time, and none is owed until they are back.
+bool awaits_feeds(const Index& index, Nanos at) {
+  return index.setup().calendar != "battery" &&
+         std::ranges::any_of(index.outcome().events,
+                             [&](const Event& event) {
+                               return event.action == "anchor_down" && lasts_into(event, at - kMending, at);
+                             }) &&
+         wide_since_a_blackout(index, at);
+}
+
 /// Service beside faulty devices is promise 6's.
 bool calm(const Index& index, Nanos at) {
   const Outcome& outcome = index.outcome();
-  return at >= index.setup().start_ns + kMending &&
+  return at >= index.setup().start_ns + kMending && !awaits_feeds(index, at) &&
          std::ranges::none_of(outcome.events, [&](const Event& event) { return unsettles(event, at); }) &&
          std::ranges::none_of(outcome.faults, [&](const FaultRow& fault) {
            return fault.from_ns <= at && (!fault.to_ns || at < *fault.to_ns + kHandOver);

@@ -420,6 +420,18 @@ TEST(Promise7, OnlyARestartExcusesTheTimeForMoreThanTwoMinutes) {
   }
 }
 
+TEST(Promise7, AfterABlackoutWithNoCalendarsTheTimeMayWaitForTheFeeds) {
+  for (const auto& [calendar, feeds_back_s, allowed] :
+       {std::tuple{"saved", 700, true}, {"saved", 200, false}, {"battery", 700, false}}) {
+    Outcome run = timeless_run(100, 900);
+    run.setup.calendar = calendar;
+    run.setup.sites[0].anchor = run.setup.sites[1].anchor = true;
+    during(run, 0, 100, [](Observation& seen) { seen.answer.anchored = true; });
+    run.events = {{"anchor_down", at(90), at(feeds_back_s)}, {"kill", at(100), at(110), {0, 1, 2}, "kept"}};
+    EXPECT_EQ(std::ranges::count(broken(run), "no_time"), allowed ? 0 : 1) << calendar << feeds_back_s;
+  }
+}
+
 TEST(Promise6, AnAnchorThatReturnsExcusesOnlyTheMineWideWidthOfItsSlew) {
   Outcome run = stalled_run(150);
   run.events.push_back({"anchor_down", at(10), at(20)});
