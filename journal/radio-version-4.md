@@ -24,3 +24,14 @@ Health needs no era, as the roster's version and head fix it. A census answer ne
 | share archived within 120 s | 0.72, 0.88, 0.91 | **0.67, 0.85, 0.80** |
 
 Health in `trouble-small` rose from 17.1, 18.6 and 16.2 to 17.9, 19.5 and 16.8 bytes a second.
+
+## What is still missed
+
+`working-district`, seed 11. Two figures are of two builds.
+
+| with | 0.3 | 0.4 |
+| --- | --- | --- |
+| four channels | no time; 734 of 18,093 stamps not issued | synchronized, p99 178 and 182 µs; **236 and 447 not issued** |
+| 25% loss | no time; 2,063 not issued | 99.98% synchronized, **p99 444 and 462 µs; 545 and 385 not issued** |
+| six neighbours | not run | 99.98% synchronized, **p99 304 µs**, 3.5 times the limit; all issued |
+| four neighbours | not run | **3.2% holdover, p99 17 ms, and promise 7 broken**; all issued |
