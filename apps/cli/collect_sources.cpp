@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "common/base/error.h"
+#include "host/ipc/page.h"
 #include "host/ipc/protocol.h"
 #include "host/os/folder.h"
 #include "host/provision/folder.h"
@@ -89,7 +90,9 @@ bool SourceSearch::search(const fs::path& given, bool holds_disks) {
     const fs::path& path = inner.path();
     if (inquiry::is_litter(path) || (archive && path.filename() == "logs")) continue;
     if (!inner.is_directory(error)) {
-      if ((holds_disks && may_hold_a_disk(path)) || (must_list && !inner.exists(error)))
+      // A device's page is a link into memory, which no disk brings with it.
+      const bool dangles = !inner.exists(error) && path.filename() != ipc::kPageFile;
+      if ((holds_disks && may_hold_a_disk(path)) || (must_list && dangles))
         barren.insert(
             fmt::format("{}: it is not a folder. If it holds a disk, unpack or mount it", path.string()));
     } else if (access(path.c_str(), R_OK | X_OK) != 0) {

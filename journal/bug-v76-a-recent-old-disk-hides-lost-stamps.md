@@ -1,0 +1,20 @@
+# V76: A recent old disk hides lost stamps
+
+Found by an independent tester of the inquiry's fixes (a model).
+
+## How it showed
+
+With that disk left out of `collect`, the timeline warns.
+
+## Cause
+
+A disk is known to be restored only by a longer journal elsewhere, or by stamps three minutes past its last trail. The refilled log then covers the
+start.
+
+## Fix
+
+Open: no fix has been tried. 
+
+## Test
+
+`tests/bugs/inquiry/recent_old_disk_hides_lost_stamps.py`

@@ -1,0 +1,19 @@
+# V78: A short list of sources stays unread
+
+Found by an independent tester of the inquiry's fixes (a model).
+
+## How it showed
+
+It is what the fix of V53 left. Version 0.3 does it too.
+
+## Cause
+
+The torn line becomes a source with no kind, which no later reading matches.
+
+## Fix
+
+Open: no fix has been tried. 
+
+## Test
+
+`tests/bugs/inquiry/short_list_of_sources_stays_unread.py`
