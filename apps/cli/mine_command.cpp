@@ -76,22 +76,40 @@ int print_go(const monitor::Readiness& ready, Nanos within, bool json) {
   Json devices = Json::array();
   for (const auto& [view, obstacle] : ready.devices) {
     const Cells cells = cells_of(*view);
-    rows.push_back({"  " + view->name, cells[4], obstacle.empty() ? "go" : "NO GO: " + obstacle});
+    rows.push_back(
+        {"  " + view->name, view->place, cells[4], obstacle.empty() ? "go" : "NO GO: " + obstacle});
     devices.push(Json::object()
                      .set("name", view->name)
+                     .set("place", view->place)
                      .set("go", obstacle.empty())
                      .set("why_not", obstacle.empty() ? Json() : Json(obstacle))
                      .set("last_heard_s", view->heard ? Json(view->heard->age / kSecond) : Json()));
   }
+  std::vector<Cells> others;
+  Json left_out = Json::array();
+  for (const monitor::DeviceView* view : ready.left_out) {
+    if (others.size() < kMostTroubled)
+      others.push_back({"  " + view->name, view->place.empty() ? "(no place)" : view->place});
+    left_out.push(Json::object().set("name", view->name).set("place", view->place));
+  }
   const Nanos oldest_s = divide_up(ready.oldest_news, kSecond);
   if (json) {
-    print(Json::object().set("go", ready.go).set("oldest_news_s", oldest_s).set("devices", devices));
+    print(Json::object()
+              .set("go", ready.go)
+              .set("oldest_news_s", oldest_s)
+              .set("devices", devices)
+              .set("left_out", left_out));
   } else {
     print_line(fmt::format("{} for {} device{}, against a limit of {}. The oldest news is {} s old{}.",
                            ready.go ? "GO" : "NO GO", rows.size(), rows.size() == 1 ? "" : "s",
                            format_span(within), oldest_s,
                            ready.go ? ", so run `meshtime wait` on each just before it acts" : ""));
     print_table(rows);
+    if (ready.go && !others.empty()) {
+      print_line(fmt::format("Taken to be elsewhere, and not ready: {}. Name any that is at this place.",
+                             ready.left_out.size()));
+      print_table(others);
+    }
   }
   return ready.go ? kYes : kNo;
 }
@@ -119,7 +137,7 @@ void add_mine_command(Commands& commands) {
   commands.push_back({"mine",
                       "On a gateway: show the health of every device, or say GO or NO GO for some",
                       {{"NAME", Parameter::any_number, "Devices that must all be ready"},
-                       {"--place", Parameter::optional, "So must all whose place has these words"},
+                       {"--place", Parameter::optional, "So must all whose place this could mean"},
                        {"--group", Parameter::flag, "They need only be tight within one group"},
                        {"--within-us", Parameter::optional, "The widest half-width that needs no attention",
                         std::to_string(monitor::kDefaultWithin / kMicrosecond)},

@@ -203,6 +203,31 @@ TEST_F(MineViewTest, ANumberMayComeBeforeOrAfterItsWord) {
   }
 }
 
+TEST_F(MineViewTest, APlaceTakesEveryDeviceThatItCouldMeanAndShowsTheRest) {
+  report.devices[2].age = 200 * kSecond;
+  const auto takes = [&](const char* asked, const char* place) {
+    update(authority.place(*roster, {{{1, asked}, {2, place}}}));
+    const MineView mine = view();
+    const Readiness ready = judge_readiness(mine, {.place = asked, .within = kSecond});
+    EXPECT_EQ(ready.left_out.size(), ready.go ? 1U : 0U);
+    return !ready.go;
+  };
+  for (const char* place :
+       {"Shaft 2 level no. 3", "level 2, 3", "2 level #3", "east-L3", "Lvl. 03, 40 m", "3rd level",
+        "sublevel 3", "ramp, levels 2-4", "ramp L4 to L2", "level three", "Level III, 40 m"})
+    EXPECT_TRUE(takes("level 3", place)) << place;
+  for (const char* place : {"level 30", "level 4, 3 m", "levels 4-12", "L2 - 40 m", "shaft 3", "portal", ""})
+    EXPECT_FALSE(takes("level 3", place)) << place;
+  EXPECT_TRUE(takes("L3", "level 3"));
+  EXPECT_TRUE(takes("850 level", "level 3, 850 m"));
+  EXPECT_TRUE(takes("No. 4 stope", "stope 4, 20 m"));
+  EXPECT_TRUE(takes("east drive level 3", "level 3, 40 m"));
+  EXPECT_FALSE(takes("east drive level 3", "west drive level 3"));
+  EXPECT_FALSE(takes("east ramp 200 m", "east ramp, 180 m"));
+  EXPECT_ANY_THROW(static_cast<void>(go({.place = "east ramp 200 m nroth"})))
+      << "a slip must not narrow the question";
+}
+
 TEST_F(MineViewTest, AReportThatWasLongOnItsWayGivesNoGo) {
   report.devices[1].age = 30 * kSecond;
   report.devices[1].delay = 20 * kSecond;

@@ -4,50 +4,12 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
-#include <sstream>
 
 #include "common/base/error.h"
-#include "common/words/words.h"
+#include "host/monitor/place.h"
 
 namespace meshtime::monitor {
 namespace {
-
-using Words = std::vector<std::string>;
-
-bool is_number(const std::string& word) { return word[0] >= '0' && word[0] <= '9'; }
-
-/// A place, or a question about one.
-struct Wording {
-  explicit Wording(std::string_view text) {
-    std::istringstream phrases(fold_case(text));
-    for (std::string phrase; std::getline(phrases, phrase, ',');) {
-      const Words more = words_of(phrase);
-      words.insert(words.end(), more.begin(), more.end());
-      for (std::size_t i = 1; i < more.size(); ++i) {
-        if (is_number(more[i - 1]) == is_number(more[i])) continue;
-        beside[more[i - 1]].insert(more[i]);
-        beside[more[i]].insert(more[i - 1]);
-      }
-    }
-  }
-
-  Words words;
-  /// The numbers on either side of each word, and the words on either side of each number, up to a comma.
-  std::map<std::string, std::set<std::string>> beside;
-};
-
-/// The place has every word. It is left out for a number only if it plainly has another in that role:
-/// `level 30` is not `level 39, 30 m`.
-bool could_mean(const Wording& wanted, const Wording& place) {
-  return std::ranges::all_of(wanted.words, [&](const std::string& each) {
-    if (std::ranges::count(place.words, each) == 0) return false;
-    if (!is_number(each) || !wanted.beside.contains(each)) return true;
-    return std::ranges::any_of(wanted.beside.at(each), [&](const std::string& word) {
-      return !place.beside.contains(word) || place.beside.at(word).contains(each);
-    });
-  });
-}
 
 std::string obstacle_of(const DeviceView& view, const MineView& mine, const Demand& demand) {
   if (view.silent) return "it is silent";
@@ -74,21 +36,25 @@ std::string obstacle_of(const DeviceView& view, const MineView& mine, const Dema
 }  // namespace
 
 Readiness judge_readiness(const MineView& mine, const Demand& demand) {
-  const auto is_there = [wanted = Wording(demand.place)](const DeviceView& view) {
-    return !wanted.words.empty() && could_mean(wanted, Wording(view.place));
-  };
+  const Place question(demand.place);
+  const auto spells_out = [&](const DeviceView& view) { return Place(view.place).spells_out(question); };
   for (const std::string& name : demand.names) {
     if (std::ranges::count(mine.devices, name, &DeviceView::name) == 0)
       throw BadInput(fmt::format("the roster has no device '{}' in service", name));
   }
-  if ((!demand.place.empty() || demand.names.empty()) && std::ranges::none_of(mine.devices, is_there))
+  if ((!demand.place.empty() || demand.names.empty()) && std::ranges::none_of(mine.devices, spells_out))
     throw BadInput(fmt::format("no device has '{}' in its place", demand.place));
 
   Readiness ready;
   const DeviceView* first = nullptr;
+  std::multimap<std::size_t, const DeviceView*, std::greater<>> left_out;
   for (const DeviceView& view : mine.devices) {
-    if (!is_there(view) && std::ranges::count(demand.names, view.name) == 0) continue;
+    const Place place(view.place);
     std::string obstacle = obstacle_of(view, mine, demand);
+    if (!place.could_be(question) && std::ranges::count(demand.names, view.name) == 0) {
+      if (!demand.place.empty() && !obstacle.empty()) left_out.emplace(place.likeness(question), &view);
+      continue;
+    }
     if (demand.group && obstacle.empty()) {
       if (first == nullptr) first = &view;
       if (view.heard->health.group != first->heard->health.group)
@@ -98,6 +64,7 @@ Readiness judge_readiness(const MineView& mine, const Demand& demand) {
     ready.go = ready.go && obstacle.empty();
     ready.devices.emplace_back(&view, std::move(obstacle));
   }
+  for (const auto& [likeness, view] : left_out) ready.left_out.push_back(view);
   return ready;
 }
 

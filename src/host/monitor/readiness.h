@@ -10,7 +10,7 @@ inline constexpr Nanos kOldestGo = kHealthPeriod + 15 * kSecond;
 
 struct Demand {
   std::vector<std::string> names;
-  std::string place;  ///< Words that a place must all have, in any order. Empty for none.
+  std::string place;  ///< Takes every device that it could mean. Empty for none.
   Nanos within = kDefaultWithin;
   bool group = false;  ///< Their group intervals are judged, and must be of one group.
 };
@@ -20,6 +20,8 @@ struct Readiness {
   Nanos oldest_news = 0;
   /// Each with why it is not ready, which is empty if it is. They point into the view.
   std::vector<std::pair<const DeviceView*, std::string>> devices;
+  /// The others that are not ready, if a place was given. Those whose places are most like it come first.
+  std::vector<const DeviceView*> left_out;
 };
 
 /// Throws BadInput if a name or the place matches no device.
