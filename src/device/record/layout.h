@@ -14,7 +14,8 @@ namespace meshtime {
 enum class Table : std::uint8_t {
   blobs = 'B',
   checkpoints = 'C',
-  entries = 'E',  ///< Each entry, followed by its receipts.
+  entries = 'E',   ///< Each entry, followed by its receipts.
+  refilled = 'F',  ///< A row for each log of the device's own stamps that its disk had lost, and got back.
   index = 'I',
   keeper = 'K',
   owner = 'O',  ///< One row: the device whose disk this is, as a `u32`.
