@@ -31,6 +31,9 @@ struct DiskRequest {
   std::vector<Bytes> erases;
   std::vector<Row> puts;
   std::vector<KeyRange> reads;
+  /// The disk's rows already say what follows from so many of its `losses`. Until then it tells of them at
+  /// every start.
+  std::uint32_t losses_noted = 0;
 };
 
 inline bool writes(const DiskRequest& request) { return !request.puts.empty() || !request.erases.empty(); }
@@ -52,10 +55,13 @@ struct DiskResult {
   /// How often the disk has lost rows that it cannot name since it was opened, as when it is salvaged. Every
   /// result carries the count, a loss that its own request met included.
   std::uint32_t losses = 0;
-  /// These reads left out a row that is damaged, so they do not prove any row absent.
+  /// These reads left out a row that is damaged, so they do not prove any row absent. With an error: its
+  /// cause is damage to one part of the disk, which cannot be mended yet.
   bool skipped_rows = false;
   /// How much more the disk could take, if that is known. Space that erasing has freed counts.
   std::optional<std::uint64_t> free_bytes;
+  /// The disk is known to have had no row, ever, before this start.
+  bool unstarted = false;
 };
 
 }  // namespace meshtime

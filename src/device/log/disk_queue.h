@@ -42,6 +42,9 @@ class DiskQueue {
   /// Sees every earlier write that succeeds, and the rows that wait to be written lazily.
   void read(std::vector<KeyRange> ranges, Done done);
 
+  /// See `DiskRequest::losses_noted`.
+  void note_losses(std::uint32_t losses) { waiting_.push_back({Kind::alone, {.losses_noted = losses}}); }
+
   /// Whether a write is about to start, which more rows can join at no cost.
   [[nodiscard]] bool has_open_write() const {
     return !waiting_.empty() && waiting_.back().kind == Kind::write;
@@ -52,6 +55,8 @@ class DiskQueue {
   void on_result(DiskResult& result, Uptime now);
   [[nodiscard]] Deadline next_timer() const;
 
+  /// Since the start.
+  [[nodiscard]] bool has_written() const { return has_written_; }
   /// Why writes are failing; empty once it is worth trying again.
   [[nodiscard]] std::string_view failure(Uptime now) const;
   /// Why rows that must be kept are not yet on the disk; empty if none are waiting. Any write tries them
@@ -80,6 +85,7 @@ class DiskQueue {
     std::vector<Done> done;
     Lazy lazy;  ///< Those of its rows that wait again if it fails.
     Uptime started;
+    bool puts = false;
   };
 
   Job& open_write(bool with_lazy);
@@ -94,6 +100,7 @@ class DiskQueue {
   std::vector<Row> kept_;
   std::uint64_t last_token_ = 0;
   bool writing_ = false;
+  bool has_written_ = false;
   Deadline flush_at_;
   Uptime failing_until_;
   std::string error_;

@@ -23,10 +23,11 @@ constexpr Nanos kCheckFarOnMains = 120 * kSecond;
 constexpr Nanos kCheckFarOnBattery = 900 * kSecond;
 
 /// No more ranges than a request can list.
-RangeSet spared_of(const LogState& state) {
-  const std::vector<RangeSet::Range>& ranges = state.spared.ranges();
-  if (ranges.size() <= kMaxStatedRanges) return state.spared;
-  return state.spared | RangeSet(ranges[kMaxStatedRanges - 1].first, state.spared.end());
+RangeSet spared_of(const LogState& state, const std::pair<Copy::Kind, DeviceId>& holder) {
+  RangeSet spared = state.spared_at(holder.second, holder.first);
+  if (spared.ranges().size() > kMaxStatedRanges)
+    spared.add({spared.ranges()[kMaxStatedRanges - 1].first, spared.end()});
+  return spared;
 }
 
 }  // namespace
@@ -76,17 +77,17 @@ int HolderWatch::copies_of(const LogId& log, Seq seq) const {
 
 Acquaintance HolderWatch::acquaintance(DeviceId neighbour) const {
   Acquaintance known;
-  const Nanos silent_after = std::max(3 * kSecond, 5 * context_.air.beacon_period());
   for (const auto& [key, contact] : contacts_) {
     if (key.first != kNear) continue;
     if (key.second == neighbour) {
       known.known_for = contact.from_disk ? kLongestAcquaintance
                                           : std::min(context_.now - contact.met, kLongestAcquaintance);
-    } else if (context_.now - contact.heard > silent_after && context_.now - contact.in_reach < kGoneAfter &&
+    } else if (company_.is_silent_since(contact.heard) && context_.now - contact.in_reach < kGoneAfter &&
                known.missed.size() < kMaxMissed && !contact.vehicle && !context_.is_revoked(key.second)) {
       known.missed.push_back(key.second);
     }
   }
+  company_.tell(neighbour, known);
   return known;
 }
 
@@ -113,7 +114,7 @@ const Acknowledgement* HolderWatch::notice_for(const Key& key) const {
   for (const auto& [log, state] : store_.own_logs()) {
     const Copy* copy = state.copy_at(key.second, key.first);
     for (const Acknowledgement& notice : state.notices) {
-      if (copy != nullptr && !((copy->held & RangeSet(notice.first, notice.end)) - spared_of(state)).empty())
+      if (copy != nullptr && !((copy->held & RangeSet(notice.first, notice.end)) - spared_of(state, key)).empty())
         return &notice;
     }
   }
@@ -223,6 +224,7 @@ void HolderWatch::give_up(const Key& key) {
 void HolderWatch::run() {
   if (context_.now < look_at_ || !store_.loaded()) return;
   list_contacts();
+  company_.look();
   looked_at_ = context_.now;
   confirm_if_ready();
   settle_lacking();
@@ -263,7 +265,7 @@ void HolderWatch::ask(const Key& key, Contact& contact) {
                                       : 30 * kSecond};
   if (notice != nullptr) {
     job.request.acknowledgement = encode_acknowledgement(*notice);
-    job.request.spared = spared_of(store_.state(notice->log));
+    job.request.spared = spared_of(store_.state(notice->log), key);
   }
   contact.asking = true;
   const bool tells = std::exchange(contact.to_tell, false);

@@ -2,6 +2,7 @@
 // a receipt only shows that a copy existed once.
 #pragma once
 
+#include "device/log/company.h"
 #include "device/log/lost_past.h"
 
 namespace meshtime {
@@ -105,6 +106,7 @@ class HolderWatch {
   std::optional<Uptime> in_touch_since_;
   Uptime alone_at_;      ///< When no neighbour was last in reach.
   bool listed_ = false;  ///< The holders that the index names have become contacts.
+  Company company_{context_, surroundings_};
   LostPast past_{context_, store_, restorer_, surroundings_};
   Uptime stranger_at_;  ///< When a vehicle may next ask a neighbour that holds nothing, as far as it knows.
 };

@@ -33,7 +33,8 @@ class IndexReader : public std::enable_shared_from_this<IndexReader> {
                            index_.owner = decode_owner(result.rows[0][0].value);
                          if (read && !opened_) index_.has_state = !result.rows[1].empty();
                          opened_ = true;
-                         then(read);
+                         index_.whole = index_.whole && read;
+                         then(read || result.skipped_rows);
                        });
   }
 
@@ -96,7 +97,6 @@ class IndexReader : public std::enable_shared_from_this<IndexReader> {
     }
     read_owner([this](bool read) {
       index_.readable = read;
-      index_.whole = index_.whole && read;
       done_(std::move(index_));
     });
   }

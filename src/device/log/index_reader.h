@@ -14,7 +14,7 @@ struct DiskIndex {
   std::optional<DiskOwner> owner;
   bool has_state = false;  ///< The timekeeper's.
   bool whole = true;       ///< No read failed.
-  bool readable = false;   ///< The first read and the last succeeded, so any failure is of one part.
+  bool readable = false;   ///< Any failure is of one part, as the first read and the last show.
 };
 
 /// A log whose row in the index is missing, damaged, out of date or of version 1 or 2 gets a new one. So no

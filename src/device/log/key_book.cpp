@@ -40,8 +40,9 @@ void KeyBook::note_erased(const LogId& log, Seq entries) {
 }
 
 std::uint64_t KeyBook::most_kept() const {
-  if (!context_.disk.is_full(context_.now)) return kKeysKept;
-  return std::clamp(store_.capacity() / 6 / size_of_a_key(), kFewestKeysKept, kKeysKept);
+  const std::optional<std::uint64_t> capacity = store_.capacity();
+  if (!capacity || !context_.disk.is_full(context_.now)) return kKeysKept;
+  return std::clamp(*capacity / 6 / size_of_a_key(), kFewestKeysKept, kKeysKept);
 }
 
 void KeyBook::run() {
@@ -99,9 +100,11 @@ void KeyBook::count(std::function<void(const TallyPtr&)> then) {
 
 bool KeyBook::may_come_back(const LogId& log) const {
   const LogState& state = store_.state(log);
-  // Of an earlier start, a power cut may have taken the news of a copy.
-  const RangeSet copied =
-      log.boot == context_.boot() ? held_once(state.copies, Copy::Kind::near) | state.awaited : state.lost;
+  // Of an earlier start, a power cut may have taken the news of a copy, until the neighbours have told it again.
+  const bool told = context_.neighbours_asked && !store_.may_lack_entries() && !context_.peers().empty();
+  const RangeSet copied = log.boot == context_.boot() || told
+                              ? held_once(state.copies, Copy::Kind::near) | state.awaited
+                              : state.lost;
   return !(state.lost & copied).empty();
 }
 
@@ -117,6 +120,7 @@ void KeyBook::on_count(const Tally& tally) {
     if (stage_ == Stage::count ? lacks || state.keys_in_doubt : lacks && patient && may_come_back(log)) {
       short_.push_back(log);
     } else {
+      if (lacks) store_.stop_wanting(log);
       store_.note_keys(log, counted.found + state.keys - std::min(state.keys, counted.expected));
     }
   }

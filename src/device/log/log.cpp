@@ -45,9 +45,10 @@ struct Log::Parts {
   void read_state() {
     state_at.clear();
     context.disk.read({keys_under(table_key(Table::keeper), 1)}, [this](DiskResult& result) {
-      if (result.rows.empty()) return void(state_at = context.now + DiskQueue::kRetryAfter);
+      const bool passed_over = result.skipped_rows && store.loaded();
+      if (result.rows.empty() && !passed_over) return void(state_at = context.now + DiskQueue::kRetryAfter);
       const Bytes absent = result.skipped_rows || result.losses > 0 ? Bytes{0} : Bytes();
-      std::exchange(on_state, {})(result.rows[0].empty() ? absent : result.rows[0][0].value);
+      std::exchange(on_state, {})(result.rows.empty() || result.rows[0].empty() ? absent : result.rows[0][0].value);
     });
   }
 

@@ -75,6 +75,21 @@ const Copy* find_copy(std::span<const Copy> copies, const Copy& like) {
   return found == copies.end() ? nullptr : &*found;
 }
 
+RangeSet LogState::spared_at(DeviceId device, Copy::Kind kind) const {
+  if (spared.empty()) return {};
+  if (const Copy* copy = copy_at(device, kind); copy != nullptr && kind == Copy::Kind::near)
+    return spared - copy->shown;
+  // A far holder has no receipts but those of the neighbours.
+  std::vector<Copy> shown;
+  for (const Copy& copy : copies) shown.push_back(copy.with(copy.shown));
+  return spared - held_twice(shown, Copy::Kind::near);
+}
+
+void LogState::spare(const RangeSet& places) {
+  spared = spared | places;
+  for (Copy& copy : copies) copy.shown = copy.shown - places;
+}
+
 Row index_row(const LogId& log, const LogState& state) {
   Writer out;
   out.reserve(128);
@@ -94,13 +109,14 @@ Row index_row(const LogId& log, const LogState& state) {
   }
   out.varint(state.notices.size());
   for (const Acknowledgement& notice : state.notices) out.sized(encode_acknowledgement(notice));
+  for (std::size_t i = 0; !state.spared.empty() && i < state.copies.size(); ++i) state.copies[i].shown.write(out);
   return {log_key(Table::index, log), out.take()};
 }
 
 std::size_t ranges_in(const LogState& state) {
   std::size_t count = 0;
   for (const auto set : kSavedSets) count += (state.*set).ranges().size();
-  for (const Copy& copy : state.copies) count += copy.held.ranges().size();
+  for (const Copy& copy : state.copies) count += copy.held.ranges().size() + copy.shown.ranges().size();
   return count;
 }
 
@@ -128,6 +144,9 @@ std::optional<LogState> decode_log_state(ByteView value) {
   state.notices.resize(in.varint(kMaxNotices));
   for (Acknowledgement& notice : state.notices)
     notice = decode_acknowledgement(in.sized()).value_or(Acknowledgement{});
+  if (!in.rest().empty()) {
+    for (Copy& copy : state.copies) copy.shown = RangeSet::read(in);
+  }
   return in.done() ? std::optional(std::move(state)) : std::nullopt;
 }
 

@@ -16,13 +16,16 @@ struct Copy {
   RangeSet held;
   net::Path way;  ///< To a far holder, which is its last device; or the gateway that has a collector's key.
   std::size_t short_by = 0;  ///< How much further that way should have led.
+  RangeSet shown;            ///< The `spared` places for which this disk has that holder's receipt.
 
   /// Gateways may share a collector's key, and each speaks of its own archive.
   [[nodiscard]] bool is_at(const Copy& other) const {
     return device == other.device && kind == other.kind && (kind != Kind::collector || way == other.way);
   }
   /// The same holder, with these places.
-  [[nodiscard]] Copy with(RangeSet places) const { return {device, kind, std::move(places), way, short_by}; }
+  [[nodiscard]] Copy with(RangeSet places) const {
+    return {device, kind, std::move(places), way, short_by, shown};
+  }
 };
 
 inline constexpr std::size_t kMaxCopies = 128;
@@ -56,7 +59,7 @@ struct LogState {
   RangeSet copied;         ///< Two neighbours have signed for these, and are not known to have lost them.
   RangeSet far;            ///< Owed no copy further away.
   RangeSet released;       ///< A neighbour has erased these to make room, as the archives had them.
-  RangeSet spared;  ///< A collector has these, but holders may have the only receipts, and so keep them.
+  RangeSet spared;  ///< Holders may have receipts of these that this disk lacks. See `spared_at`.
   std::vector<Acknowledgement> notices;  ///< A collector's, for holders that have yet to hear of them.
 
   // These are not saved.
@@ -65,6 +68,7 @@ struct LogState {
   RangeSet awaited;            ///< Their receipts are being sought.
   RangeSet uncollected;        ///< Their receipts came after the last collector began to read.
   RangeSet unflushed;          ///< The disk would not take their receipts for that collector.
+  RangeSet rewitnessed;        ///< They have gained receipts since they were last read for an archive.
   RangeSet oversize;           ///< Too long for any message.
   bool keys_in_doubt = false;  ///< Its row was made afresh, so `keys` may be too small.
   bool may_be_cut = false;     ///< Its row is of version 3, which forgot ranges, and `stored` has many.
@@ -88,6 +92,10 @@ struct LogState {
     return (((erased - safely_archived(copies)) | (lost - archived())) - collected) |
            ((withdrawn & erased) - archived());
   }
+  /// The places that a holder keeps though a collector has them from this disk.
+  [[nodiscard]] RangeSet spared_at(DeviceId device, Copy::Kind kind) const;
+  /// This disk may have lost the receipts of these.
+  void spare(const RangeSet& places);
   [[nodiscard]] const Copy* copy_at(DeviceId device, Copy::Kind kind) const {
     return find_copy(copies, {device, kind});
   }

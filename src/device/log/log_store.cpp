@@ -1,6 +1,7 @@
 #include "device/log/log_store.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "device/log/retry_keys.h"
 
@@ -18,6 +19,9 @@ constexpr std::size_t kRangesPerSave = 256;
 /// Copies leave this much of the disk free, or as much as they take.
 constexpr std::uint64_t kRoomForOwnStamps = 16 << 20;
 
+/// A disk with less than this free is full, which says nothing of its size.
+constexpr std::uint64_t kSomeRoom = 128 << 10;
+
 bool is_near(std::uint64_t used, std::uint64_t limit) { return used >= limit - limit / 8; }
 
 std::vector<Row> receipt_rows(const std::vector<Receipt>& receipts) {
@@ -25,6 +29,17 @@ std::vector<Row> receipt_rows(const std::vector<Receipt>& receipts) {
   rows.reserve(receipts.size());
   for (const Receipt& receipt : receipts) rows.push_back({receipt_key(receipt), encode_receipt(receipt)});
   return rows;
+}
+
+/// By when the holder had the entry.
+Nanos held_by(const Receipt& receipt) {
+  return receipt.interval ? receipt.interval->latest.ns : std::numeric_limits<Nanos>::max();
+}
+
+/// Whether a receipt adds to those that a disk has. A holder's first is its best, unless that dates nothing.
+bool adds_to(const std::vector<Receipt>& had, const Receipt& receipt) {
+  const auto old = std::ranges::find(had, receipt.holder, &Receipt::holder);
+  return old == had.end() || (!old->interval && !old->reading.age && *old != receipt);
 }
 
 std::uint64_t size_of(const std::vector<Row>& rows) {
@@ -53,6 +68,15 @@ void erase_from(LogState& state, const RangeSet& places, std::uint64_t bytes) {
     state.*set = state.*set - places;
   state.erased = state.erased | places;
   state.bytes -= std::min(bytes, state.bytes);
+}
+
+/// An archive that has an entry without its receipts is owed it again.
+void owe_archives(LogState& state, RangeSet::Range place) {
+  state.rewitnessed.add(place);
+  for (Copy& copy : state.copies) {
+    if (copy.kind >= Copy::Kind::archive) copy.held.remove(place);
+  }
+  std::erase_if(state.copies, [](const Copy& copy) { return copy.held.empty(); });
 }
 
 bool is_due_to_be_saved(const LogState& state) { return state.unsaved * kRangesPerSave >= ranges_in(state); }
@@ -84,12 +108,22 @@ void LogStore::on_index(DiskIndex index) {
     if (state.order == 0) update(log, [this](LogState& changed) { changed.order = ++last_order_; });
   }
   for (auto& [log, state] : logs_) {
+    // Receipts wait in memory, where a power cut takes them.
+    if (is_own_stamps(log)) state.spared = state.spared | (state.stored - state.copied);
     if (std::exchange(state.may_be_cut, false)) save(log, state);
   }
   has_rows_ = index.owner || index.has_state || !logs_.empty();
-  may_lack_entries_ = index.owner ? index.owner->may_lack_entries : !has_rows_;
-  if (index.owner) neighbours_ = index.owner->neighbours;
-  if (losses_ > 0 || !index.whole) set_may_lack_entries(true);
+  // A unit that replaces another has a new key, and its number's past.
+  const bool is_new = unstarted_ && context_.roster().keys(context_.self()).size() == 1;
+  was_lost_ = !has_rows_ && !is_new && index.whole;
+  past_ = was_lost_ ? Past::unknown : Past::whole;
+  if (index.owner) {
+    past_ = index.owner->past;
+    neighbours_ = index.owner->neighbours;
+    capacity_ = index.owner->capacity;
+  }
+  if (losses_ > 0 || !index.whole) set_past(std::max(past_, Past::partial));
+  if (losses_ > 0) note_at_ = context_.now;
   loaded_ = true;
   drop_unqualified();
   events_.on_loaded();
@@ -100,7 +134,19 @@ std::string_view LogStore::read_trouble() const {
   return with_unread_.empty() ? "" : "some entries cannot be read";
 }
 
+void LogStore::write_losses() {
+  note_at_.clear();
+  has_rows_ = true;
+  context_.disk.flush();
+  context_.disk.write({owner()}, DiskQueue::OnFailure::drop, [this, losses = losses_](DiskResult& result) {
+    if (result.error.empty()) return context_.disk.note_losses(losses);
+    owner_saved_ = false;
+    note_at_ = context_.now + kPassOverAfter;
+  });
+}
+
 void LogStore::run() {
+  if (note_at_.due(context_.now)) write_losses();
   if (!retry_at_.due(context_.now)) return;
   retry_at_.clear();
   if (!loaded_) return open();
@@ -119,22 +165,29 @@ void LogStore::run() {
   });
 }
 
+void LogStore::note_room(std::uint64_t free) {
+  const std::uint64_t capacity = own_bytes() + copy_bytes() + free;
+  if (capacity <= capacity_ + capacity_ / 8) return;
+  capacity_ = capacity;
+  owner_saved_ = false;
+}
+
 bool LogStore::note_losses(const DiskResult& result) {
-  capacity_ = std::max(capacity_, own_bytes() + copy_bytes() + result.free_bytes.value_or(0));
+  unstarted_ = unstarted_ || result.unstarted;
+  if (loaded_ && result.free_bytes >= kSomeRoom) note_room(*result.free_bytes);
   if (result.losses <= losses_) return false;
   losses_ = result.losses;
   if (!loaded_) return false;
   recent_.clear();
   // Any row of the index may be among those lost.
-  owner_saved_ = false;
   for (auto& [log, state] : logs_) ++state.unsaved;
   save_all();
-  save_owner();
+  note_at_ = context_.now;
   return true;
 }
 
-void LogStore::set_may_lack_entries(bool may) {
-  if (std::exchange(may_lack_entries_, may) == may) return;
+void LogStore::set_past(Past past) {
+  if (std::exchange(past_, past) == past) return;
   owner_saved_ = false;
   // An empty disk needs no row to say that it is.
   if (!has_rows_) return;
@@ -156,8 +209,8 @@ void LogStore::save_owner() {
 Row LogStore::owner() const {
   const bool stamps_held_up =
       std::ranges::any_of(held_up_, [](const Put& put) { return put.entry.log.stream == Stream::stamps; });
-  return owner_row(context_.self(), context_.roster().authority(), may_lack_entries_ || stamps_held_up,
-                   neighbours_);
+  return owner_row({context_.self(), context_.roster().authority(),
+                    std::max(past_, stamps_held_up ? Past::partial : Past::whole), capacity_, neighbours_});
 }
 
 void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts, bool fork,
@@ -186,11 +239,16 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
   }
 
   put.bytes = put.repair ? 0 : size_of(rows);
+  // The disk did not know of this entry, so the log may have gone on further than its copies do.
+  if (is_own_stamps(log) && log.boot != context_.boot() && !fork && !put.had && !put.repair &&
+      !state.erased.contains(entry.seq))
+    rows.push_back({log_key(Table::refilled, log), {1}});
   state.order = ++last_order_;
   state.bytes += put.bytes;
   if (place.end >= state.end && !fork) state.head = entry.hash;
   state.end = std::max(state.end, place.end);
   if (!put.had) state.unwritten.add(place);
+  if (is_own_stamps(log) && (log.boot != context_.boot() || put.repair)) state.spare(RangeSet(place));
   state.stored.add(place);
   state.lost.remove(place);
   state.erased.remove(place);
@@ -229,6 +287,7 @@ void LogStore::on_put(Put put, DiskResult& result, const DiskQueue::Done& done) 
     if (log.stream == Stream::stamps && done) {
       return context_.disk.write_alone({}, {owner()}, [this, done, result](DiskResult& marked) mutable {
         owner_saved_ = owner_saved_ && marked.error.empty();
+        shows_held_up_ = (shows_held_up_ || marked.error.empty()) && !held_up_.empty();
         done(result);
       });
     }
@@ -246,7 +305,7 @@ void LogStore::on_put(Put put, DiskResult& result, const DiskQueue::Done& done) 
 bool LogStore::note_held_up_written() {
   if (held_up_.empty() || !context_.disk.blockage().empty()) return false;
   for (const Put& put : std::exchange(held_up_, {})) note_written(put);
-  owner_saved_ = false;
+  shows_held_up_ = owner_saved_ = false;
   save_owner();
   context_.disk.flush();
   return true;
@@ -271,9 +330,11 @@ void LogStore::note_written(const Put& put) {
 void LogStore::load(const LogId& log, RangeSet::Range span, Check check, Loaded then) {
   // Rows that the disk has yet to take are not lost.
   const RangeSet expected = (RangeSet(span) & state(log).stored) - state(log).unwritten;
-  const Loaded done = [this, log, check, expected, then = std::move(then)](
-                          Seq seq, std::optional<StoredEntry> stored) {
+  const Loaded done = [this, log, check, expected, copied = expected & state(log).copied,
+                       then = std::move(then)](Seq seq, std::optional<StoredEntry> stored) {
     if (context_.disk.read_failure().empty()) {
+      if (stored && stored->receipts.size() < kWantedReceipts && copied.contains(seq))
+        note_receipts_lost(log, seq);
       const RangeSet read = expected & RangeSet(0, seq + 1);
       if (with_unread_.contains(log) && logs_.contains(log)) logs_[log].unread = logs_[log].unread - read;
       note_read(log, stored ? read - RangeSet(seq, seq + 1) : read,
@@ -296,6 +357,8 @@ void LogStore::load(const LogId& log, RangeSet::Range span, Check check, Loaded 
       const auto receipt = is_receipt ? decode_receipt(row.value) : std::nullopt;
       if (receipt && receipt->seq == first.seq) receipts.push_back(*receipt);
     }
+    // A message takes only the first few.
+    if (receipts.size() > kWantedReceipts) std::ranges::stable_sort(receipts, {}, held_by);
     load_blobs(std::move(rows[0]), std::move(receipts), first, check, done);
   };
   context_.disk.read({place_range(log, span.first, span.end, kRowsPerPlace)}, take);
@@ -313,6 +376,16 @@ void LogStore::load_blobs(Row row, std::vector<Receipt> receipts, const RowPlace
     done(head.seq, StoredEntry{std::move(*open), std::move(receipts)});
   };
   context_.disk.read(blob_reads(*head), std::move(take));
+}
+
+void LogStore::note_receipts_lost(const LogId& log, Seq seq) {
+  // No read sees the receipts in a write that is failing.
+  if (!context_.disk.trouble(context_.now).empty()) return;
+  update(log, [&](LogState& changed) {
+    changed.copied.remove({seq, seq + 1});
+    changed.spare({seq, seq + 1});
+  });
+  events_.on_copy_lost();
 }
 
 void LogStore::note_unread(const LogId& log, Seq seq) {
@@ -372,28 +445,40 @@ void LogStore::await_receipts(const LogId& log, Seq seq) {
   if (logs_.contains(log)) logs_[log].awaited.add({seq, seq + 1});
 }
 
-void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receipt>& receipts) {
+void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receipt>& receipts,
+                             const std::vector<Receipt>& had) {
   const RangeSet::Range place{seq, seq + 1};
   // If the disk has no place for the receipts, the entry stays owed, and its holders will give them again.
-  std::size_t saved = 0;
+  std::vector<DeviceId> saved;
   std::uint64_t bytes = 0;
-  for (Row& row : state(log).stored.contains(seq) ? receipt_rows(receipts) : std::vector<Row>()) {
-    const std::uint64_t size = stored_size(row.key.size(), row.value.size());
-    if (!context_.disk.write_lazily(std::move(row), context_.now)) break;
-    ++saved;
-    bytes += size;
+  for (const Receipt& receipt : state(log).stored.contains(seq) ? receipts : std::vector<Receipt>()) {
+    if (adds_to(had, receipt)) {
+      const std::vector<Row> rows = receipt_rows({receipt});
+      if (!context_.disk.write_lazily(rows[0], context_.now)) break;
+      bytes += size_of(rows);
+    }
+    saved.push_back(receipt.holder);
   }
   const bool vehicle = context_.is_vehicle(context_.self());
   update(log, [&](LogState& changed) {
     changed.awaited.remove(place);
     changed.bytes += bytes;
-    for (const Receipt& receipt : receipts) add_copy(changed, {receipt.holder}, vehicle).held.add(place);
-    if (saved > 0 && collecting_) changed.uncollected.add(place);
-    if (saved < kWantedReceipts) return;
+    for (const Receipt& receipt : receipts) {
+      Copy& copy = add_copy(changed, {receipt.holder}, vehicle);
+      copy.held.add(place);
+      if (changed.spared.contains(seq) && net::contains(saved, receipt.holder)) copy.shown.add(place);
+    }
+    if (bytes > 0 && collecting_) changed.uncollected.add(place);
+    if (bytes > 0 && had.size() < kWantedReceipts) owe_archives(changed, place);
+    if (saved.size() < kWantedReceipts) return;
     changed.copied.add(place);
     changed.released.remove(place);
   });
   events_.on_entry(log);
+}
+
+void LogStore::note_sending(const LogId& log, Seq seq) {
+  if (logs_.contains(log)) logs_[log].rewitnessed.remove({seq, seq + 1});
 }
 
 void LogStore::note_copy(const LogId& log, Copy copy) {
@@ -406,7 +491,9 @@ void LogStore::note_copy(const LogId& log, Copy copy) {
   const RangeSet gone = known == nullptr ? RangeSet() : known->held - copy.held;
   const bool vehicle = context_.is_vehicle(context_.self());
   update(log, [&](LogState& changed) {
-    add_copy(changed, copy, vehicle) = copy;
+    Copy& kept = add_copy(changed, copy, vehicle);
+    copy.shown = kept.shown & copy.held;
+    kept = copy;
     std::erase_if(changed.copies, [](const Copy& one) { return one.held.empty(); });
     const RangeSet twice = held_twice(changed.copies, Copy::Kind::near);
     if (copy.kind == Copy::Kind::near)
@@ -456,11 +543,7 @@ void LogStore::note_oversize(const LogId& log, Seq seq) {
 void LogStore::note_collected(const Acknowledgement& acknowledgement) {
   const RangeSet places(acknowledgement.first, acknowledgement.end);
   update(acknowledgement.log, [&](LogState& changed) {
-    // A power cut may have taken the receipts of an earlier start.
-    if (acknowledgement.log.device == context_.self() && acknowledgement.log.boot != context_.boot() &&
-        acknowledgement.log.stream == Stream::stamps)
-      changed.spared = changed.spared | ((places & changed.stored) - changed.copied);
-    changed.spared = changed.spared | (places & changed.unflushed);
+    changed.spare(places & changed.unflushed);
     changed.collected = changed.collected | (places & RangeSet(0, changed.end));
     changed.erased = changed.erased | (changed.collected - changed.stored);
     changed.lost = changed.lost - places;
@@ -499,6 +582,12 @@ void LogStore::want_back(const LogId& log) {
     changed.lost = changed.lost | places;
     changed.released = changed.released | places;
   });
+}
+
+void LogStore::stop_wanting(const LogId& log) {
+  const LogState& known = state(log);
+  const RangeSet places = (known.lost & known.released) - held_once(known.copies, Copy::Kind::near);
+  if (!places.empty()) update(log, [&](LogState& changed) { erase_from(changed, places, 0); });
 }
 
 void LogStore::note_keys(const LogId& log, std::uint64_t keys, std::uint64_t bytes) {

@@ -50,7 +50,7 @@ class LogStore {
   [[nodiscard]] std::string_view read_trouble() const;
   /// Reads again what could not be read.
   void run();
-  [[nodiscard]] Deadline next_timer() const { return retry_at_; }
+  [[nodiscard]] Deadline next_timer() const { return std::min(retry_at_, note_at_); }
   /// Takes every result before the disk's queue does. True if the disk has just lost rows.
   bool note_losses(const DiskResult& result);
   [[nodiscard]] bool has_lost_rows() const { return losses_ > 0; }
@@ -62,15 +62,20 @@ class LogStore {
 
   /// The disk was empty or damaged, or has been found to be old, and not all neighbours have been heard
   /// since.
-  [[nodiscard]] bool may_lack_entries() const { return may_lack_entries_; }
-  void set_may_lack_entries(bool may);
+  [[nodiscard]] bool may_lack_entries() const { return past_ != Past::whole; }
+  [[nodiscard]] Past past() const { return past_; }
+  void set_past(Past past);
+  /// Whether a later start would know that entries which are held up may be with the neighbours.
+  [[nodiscard]] bool shows_held_up() const { return shows_held_up_ || (was_lost_ && !context_.disk.has_written()); }
   /// The device remembers its neighbours, so that it can tell who is missing after a power cut.
   [[nodiscard]] const std::vector<DeviceId>& neighbours() const { return neighbours_; }
   void set_neighbours(std::vector<DeviceId> neighbours);
   /// Lets the row that has both of those share the next write, if it has changed.
   void save_owner();
-  /// The largest that the store has had room to be since the start, as far as is known.
-  [[nodiscard]] std::uint64_t capacity() const { return capacity_; }
+  /// The largest that the store has had room to be. Absent if the disk has been full for as long as is known.
+  [[nodiscard]] std::optional<std::uint64_t> capacity() const {
+    return capacity_ > 0 ? std::optional(capacity_) : std::nullopt;
+  }
 
   /// Stores an entry with its receipts and whichever of its blobs the block lacks, all or nothing. The
   /// device's own entries are written again until they stay. A `fork` goes beside the entry already in its
@@ -85,8 +90,12 @@ class LogStore {
 
   // Each of these does nothing for a log that is not here.
   void await_receipts(const LogId& log, Seq seq);
-  /// Ends that wait, with the receipts of the neighbours that have the entry now.
-  void note_receipts(const LogId& log, Seq seq, const std::vector<Receipt>& receipts);
+  /// Ends that wait, with the receipts of the neighbours that have the entry now. None replaces one of those
+  /// that the disk `had`, which date the entry better.
+  void note_receipts(const LogId& log, Seq seq, const std::vector<Receipt>& receipts,
+                     const std::vector<Receipt>& had);
+  /// The entry is about to be read for an archive, with all its receipts.
+  void note_sending(const LogId& log, Seq seq);
   /// Replaces what was known of that device's copy. What it has lost is owed again.
   void note_copy(const LogId& log, Copy copy);
   /// Forgets the copies of devices that are revoked, or have lost the role in which they held them.
@@ -106,6 +115,8 @@ class LogStore {
   /// The erased entries that neighbours still hold are to be fetched again, as if they were lost. They are
   /// owed no copies.
   void want_back(const LogId& log);
+  /// Undoes that for those which no neighbour has after all.
+  void stop_wanting(const LogId& log);
   /// The disk has so many rows of a log's retry keys, and is owed no more. Erasing others freed `bytes`.
   void note_keys(const LogId& log, std::uint64_t keys, std::uint64_t bytes = 0);
   /// Drops a log from the index, and returns the keys to erase.
@@ -151,6 +162,9 @@ class LogStore {
   };
 
   void on_index(DiskIndex index);
+  void write_losses();
+  void note_room(std::uint64_t free);
+  void note_receipts_lost(const LogId& log, Seq seq);
   void on_put(Put put, DiskResult& result, const DiskQueue::Done& done);
   void note_written(const Put& put);
   void update(const LogId& log, const std::function<void(LogState&)>& change);
@@ -160,6 +174,9 @@ class LogStore {
   [[nodiscard]] Usage usage_of(DeviceId device) const;
   /// Whether copies take as much of the disk as is left for the device's own stamps.
   [[nodiscard]] bool crowds_own_stamps(std::uint64_t margin) const;
+  [[nodiscard]] bool is_own_stamps(const LogId& log) const {
+    return log.device == context_.self() && log.stream == Stream::stamps;
+  }
   [[nodiscard]] Row owner() const;
   void note_unread(const LogId& log, Seq seq);
   void note_read(const LogId& log, const RangeSet& absent, const OpenedEntry* whole);
@@ -172,11 +189,15 @@ class LogStore {
   std::string index_error_;
   Deadline pass_over_at_;
   Deadline retry_at_;
+  Deadline note_at_;  ///< When the disk is next told what follows from its losses.
   std::set<LogId> with_unread_;
   std::uint32_t losses_ = 0;
   bool has_rows_ = false;
   bool owner_saved_ = false;
-  bool may_lack_entries_ = false;
+  Past past_ = Past::whole;
+  bool unstarted_ = false;
+  bool was_lost_ = false;  ///< It was empty at the start, which shows until something is written.
+  bool shows_held_up_ = false;
   std::vector<DeviceId> neighbours_;
   std::uint64_t capacity_ = 0;
   bool collecting_ = false;

@@ -142,7 +142,7 @@ TEST(RetryKeys, ThoseOfErasedStampsStayWhileOtherFilesFillALargeDisk) {
   expect_keys_to_outlast_other_files(false);
 }
 
-TEST(RetryKeys, DISABLED_ThoseOfErasedStampsStayThroughAStartOnADiskThatOtherFilesFill) {
+TEST(RetryKeys, ThoseOfErasedStampsStayThroughAStartOnADiskThatOtherFilesFill) {
   expect_keys_to_outlast_other_files(true);
 }
 

@@ -49,11 +49,13 @@ bool LostPast::has_heard_enough(const Roll& roll) const {
 }
 
 void LostPast::settle(const Roll& roll) {
-  give_up_at_.no_later_than(context_.now + kGoneAfter);
+  if (!roll.answered.empty() && store_.past() == Past::unknown) store_.set_past(Past::partial);
+  // A device that meets nobody has no sign that anybody is gone.
+  if (store_.past() != Past::unknown) give_up_at_.no_later_than(context_.now + kGoneAfter);
   if (!context_.neighbours_asked || !(give_up_at_.due(context_.now) || has_heard_enough(roll)) ||
       restorer_.is_vital())
     return;
-  store_.set_may_lack_entries(false);
+  store_.set_past(Past::whole);
   give_up_at_.clear();
   missed_.clear();
 }

@@ -6,7 +6,7 @@
 namespace meshtime {
 
 /// Each stamp has two holders, so all come back if at most one neighbour is missing. An empty disk does not
-/// know who its neighbours were, but those that answer say whom they miss. Nobody is waited for once it is
+/// know who its neighbours were, but those that answer say who may be among them. Nobody is waited for once it is
 /// gone.
 class LostPast {
  public:

@@ -11,7 +11,7 @@ inline constexpr std::size_t kMaxInventory = 64;
 /// A statement lists no more ranges than this of one set, and an inventory no more than the second in all.
 inline constexpr std::size_t kMaxStatedRanges = 48;
 inline constexpr std::size_t kMaxInventoryRanges = 128;
-inline constexpr std::size_t kMaxMissed = 8;
+inline constexpr std::size_t kMaxMissed = 64;
 inline constexpr Nanos kLongestAcquaintance = 86'400 * kSecond;
 inline constexpr std::size_t kMaxStatements = 40;
 /// The most places that one request can have read again.
@@ -53,7 +53,9 @@ struct Place {
 /// What a neighbour can tell a device of a past that its disk has lost.
 struct Acquaintance {
   Nanos known_for = 0;           ///< In whole seconds, and at most `kLongestAcquaintance`.
-  std::vector<DeviceId> missed;  ///< Fixed neighbours of its own that have lately fallen silent.
+  /// Devices that may hold the asker's entries: fixed neighbours of its own that have lately fallen silent,
+  /// and the asker's `Company`.
+  std::vector<DeviceId> missed;
 };
 
 /// What a device has now. Only the asker can check it.

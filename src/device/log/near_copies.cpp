@@ -56,7 +56,7 @@ std::vector<DeviceId> NearCopies::full_neighbours() const {
   return full;
 }
 
-void NearCopies::start(const OpenedEntry& open, std::vector<Receipt> receipts, Priority priority,
+void NearCopies::start(const StoredEntry& open, std::vector<Receipt> receipts, Priority priority,
                        Settled done) {
   store_.await_receipts(open.parcel.log, open.parcel.seq);
   const auto place = std::ranges::find(flights_, Priority::bulk, &Flight::priority);
@@ -134,6 +134,9 @@ bool NearCopies::advance(Flights::iterator flight) {
     const Record& record = record_of(peer->device);
     const auto asked = std::ranges::find(flight->asks, peer->device, &Ask::holder);
     const int failures = (asked == flight->asks.end() ? 0 : asked->failures) + (record.full ? 2 : 0);
+    // One that has the entry already has the best receipt.
+    const Copy* copy = store_.state(flight->open.parcel.log).copy_at(peer->device, Copy::Kind::near);
+    if (copy != nullptr && copy->held.contains(flight->open.parcel.seq) && failures == 0) return -kCostOfFailure;
     return surroundings_.cost(*peer, hoped.empty() ? peer->device : hoped[0]) + kCostOfFailure * failures +
            (context_.now < record.slow_until ? kCostOfSlow : 0);
   };
@@ -202,7 +205,7 @@ void NearCopies::settle(Flights::iterator flight, bool in_doubt) {
   Flight ended = std::move(*flight);
   flights_.erase(flight);
   ended.receipts.resize(std::min(ended.receipts.size(), kWantedReceipts));
-  store_.note_receipts(ended.open.parcel.log, ended.open.parcel.seq, ended.receipts);
+  store_.note_receipts(ended.open.parcel.log, ended.open.parcel.seq, ended.receipts, ended.open.receipts);
   if (!store_.state(ended.open.parcel.log).copied.contains(ended.open.parcel.seq)) wake();
   const Copied copied{std::move(ended.receipts), in_doubt};
   for (const Settled& done : ended.done) done(ended.open, copied);
@@ -277,11 +280,12 @@ void NearCopies::catch_up() {
               [this, go_on](Seq, std::optional<StoredEntry> stored) {
                 if (!stored) return go_on({}, {});
                 // A receipt counts only while its holder still says that it has the entry.
-                std::erase_if(stored->receipts, [&](const Receipt& receipt) {
+                std::vector<Receipt> receipts = stored->receipts;
+                std::erase_if(receipts, [&](const Receipt& receipt) {
                   const Copy* copy = store_.state(receipt.log).copy_at(receipt.holder, Copy::Kind::near);
                   return copy == nullptr || !copy->held.contains(receipt.seq);
                 });
-                start(*stored, stored->receipts, Priority::bulk, go_on);
+                start(*stored, std::move(receipts), Priority::bulk, go_on);
               });
 }
 

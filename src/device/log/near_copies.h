@@ -37,7 +37,7 @@ class NearCopies {
 
   /// For an entry that a client waits for. All who wait for one entry share one attempt. `done` is called
   /// once, and never from within this.
-  void copy(const OpenedEntry& open, Settled done) { start(open, {}, Priority::stamps, std::move(done)); }
+  void copy(const StoredEntry& entry, Settled done) { start(entry, {}, Priority::stamps, std::move(done)); }
   /// Entries may be short of copies.
   void wake();
   /// What it has signed for in attempts that are still open must be shown again.
@@ -65,7 +65,7 @@ class NearCopies {
     int failures = 0;
   };
   struct Flight {
-    OpenedEntry open;
+    StoredEntry open;  ///< With the receipts that the disk had.
     std::vector<Receipt> receipts;
     Priority priority = Priority::stamps;
     std::vector<Settled> done;
@@ -76,7 +76,7 @@ class NearCopies {
   };
   using Flights = std::list<Flight>;
 
-  void start(const OpenedEntry& open, std::vector<Receipt> receipts, Priority priority, Settled done);
+  void start(const StoredEntry& open, std::vector<Receipt> receipts, Priority priority, Settled done);
   [[nodiscard]] std::vector<const RadioPeer*> willing() const;
   /// How long a neighbour is waited for before another is asked too.
   [[nodiscard]] Nanos patience(const Flight& flight) const;

@@ -47,6 +47,7 @@ void Replicator::gather(Ticket ticket) {
   }
   const RangeSet::Range place{job.owed.first(), job.owed.first() + 1};
   job.owed.remove(place);
+  if (job.heading.rule == Rule::inward) store_.note_sending(job.log, place.first);
   // The receiver checks the signatures.
   store_.load(job.log, place, Check::none, [this, ticket](Seq, std::optional<StoredEntry> stored) {
     const auto found = open_.find(ticket);
@@ -128,6 +129,9 @@ void Replicator::finish(Ticket ticket, Outcome outcome) {
   Exchange& exchange = open_.at(ticket);
   const Done done = std::move(exchange.done);
   outcome.sent = exchange.places;
+  // Receipts that came meanwhile have yet to go.
+  if (exchange.job.heading.rule == Rule::inward)
+    outcome.sent = outcome.sent - store_.state(exchange.job.log).rewitnessed;
   outcome.round_trip = context_.now - exchange.sent_at;
   if (outcome.end == Outcome::End::answered) exchange.entries.clear();
   cancel(ticket);

@@ -57,7 +57,7 @@ void expect_to_wait_alone(Nanos span) {
 
 TEST(RetryKey, WaitsWhileAnEmptyDiskHasMetNobody) { expect_to_wait_alone(500 * kSecond); }
 
-TEST(RetryKey, DISABLED_WaitsOverTenMinutesWhileAnEmptyDiskHasMetNobody) {
+TEST(RetryKey, WaitsOverTenMinutesWhileAnEmptyDiskHasMetNobody) {
   expect_to_wait_alone(1000 * kSecond);
 }
 
@@ -126,19 +126,20 @@ TEST(RetryKey, WaitsForHoldersThatAreSlowToComeBackFromAPowerCut) {
   expect_first_stamps(mesh, issued);
 }
 
-TEST(RetryKey, ADeviceThatIsAloneStampsAtOnceOnASoundDiskAndInTheEndOnAnEmptyOne) {
+TEST(RetryKey, ADeviceThatIsAloneStampsAtOnceOnASoundDiskAndInTheEndOnADamagedOne) {
   LogMesh mesh(4);
   save_states(mesh);
   mesh.nodes[0].cut_off = true;
   mesh.start(0);
   EXPECT_EQ(mesh.stamp_batch(0, 0, 1)[0].copies, 1);
-  mesh.wipe(0);
+  mesh.start(0);
+  mesh.nodes[0].losses = 1;
   mesh.run(600 * kSecond);
   EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].copies, 1);
 }
 
-/// Nobody misses the holders, and the empty disk does not know of them.
-TEST(RetryKey, DISABLED_WaitsForHoldersThatOnlyTheEmptyDiskCannotReach) {
+/// Nobody misses the holders, but the neighbours remember whom the device heard.
+TEST(RetryKey, WaitsForHoldersThatOnlyTheEmptyDiskCannotReach) {
   LogMesh mesh(8);
   const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
   const std::vector<DeviceId> holders = mesh.holders_of(issued[0]);
@@ -149,20 +150,107 @@ TEST(RetryKey, DISABLED_WaitsForHoldersThatOnlyTheEmptyDiskCannotReach) {
   EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(issued[0].id, "")) << "stamped twice";
 }
 
+TEST(RetryKey, WaitsForHoldersThatItHeardBeforeALongTimeOff) {
+  LogMesh mesh(8);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+  const std::vector<DeviceId> holders = mesh.holders_of(issued[0]);
+  mesh.stop(0);
+  mesh.run(3600 * kSecond);
+  mesh.is_parted = [&](DeviceId a, DeviceId b) {
+    return std::min(a, b) == 0 && net::contains(holders, a + b);
+  };
+  mesh.wipe(0);
+  mesh.run(300 * kSecond);
+  expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
+  mesh.is_parted = {};
+  expect_first_stamps(mesh, issued);
+}
+
+TEST(RetryKey, DISABLED_WaitsOverTenMinutesForHoldersThatAreAway) {
+  LogMesh mesh(8);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+  for (const DeviceId device : mesh.holders_of(issued[0])) mesh.stop(device);
+  mesh.wipe(0);
+  mesh.run(700 * kSecond);
+  EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(issued[0].id, "")) << "stamped twice";
+}
+
+TEST(RetryKey, WaitsForVehiclesOnlyIfTheyWereNearWhileTheDeviceWasCutOff) {
+  for (const bool cut : {true, false}) {
+    LogMesh mesh(5, 1, {}, kMaxDevices, {1, 2});
+    mesh.is_parted = [cut](DeviceId a, DeviceId b) { return cut && std::min(a, b) == 0 && a + b > 2; };
+    mesh.run(20 * kSecond);
+    const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+    mesh.is_parted = {};
+    mesh.nodes[1].cut_off = mesh.nodes[2].cut_off = true;
+    mesh.wipe(0);
+    EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].in_doubt, cut);
+    mesh.nodes[2].cut_off = false;
+    expect_first_stamps(mesh, issued);
+  }
+}
+
 TEST(RetryKey, DISABLED_WaitsOnADiskThatShowsNoSignOfWhatItLacks) {
-  for (const bool took_no_writes : {false, true}) {
+  LogMesh mesh(4);
+  mesh.stamp_many(0, 1);
+  const TestDisk old = mesh.nodes[0].disk;
+  const StampResult first = mesh.stamp_batch(0, 0, 1)[0];
+  mesh.nodes[0].disk = old;
+  mesh.nodes[0].cut_off = true;
+  mesh.start(0);
+  EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(first.id, "")) << "stamped twice";
+}
+
+TEST(RetryKey, GoesToNoNeighbourWhileTheDiskTakesNoWriteAtAll) {
+  for (const bool restarts : {false, true}) {
     LogMesh mesh(4);
     mesh.stamp_many(0, 1);
-    const TestDisk old = mesh.nodes[0].disk;
-    mesh.nodes[0].full = took_no_writes;
-    const StampResult first = mesh.stamp_batch(0, 0, 1)[0];
-    mesh.run(kSecond);
-    if (!took_no_writes) mesh.nodes[0].disk = old;
+    mesh.nodes[0].full = true;
+    for (int tries = 0; tries < 2; ++tries) {
+      const StampResult first = mesh.stamp_batch(0, 0, 1)[0];
+      expect_in_doubt(first);
+      EXPECT_EQ(first.id, "") << "no id is promised";
+      mesh.run(100 * kSecond);
+    }
     mesh.nodes[0].full = false;
-    mesh.nodes[0].cut_off = true;
-    mesh.start(0);
-    EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(first.id, "")) << "stamped twice";
+    mesh.nodes[0].cut_off = restarts;
+    if (restarts) mesh.start(0);
+    const StampResult again = mesh.stamp_batch(0, 0, 1)[0];
+    mesh.nodes[0].cut_off = false;
+    mesh.run(100 * kSecond);
+    EXPECT_EQ(mesh.disks_with(again), 3);
+    EXPECT_EQ(mesh.report(0).restored, 0U) << "a neighbour has another stamp for the key";
   }
+}
+
+TEST(RetryKey, ADiskThatHasNeverHadARowWaitsForNobodyUnlessItReplacesAnother) {
+  for (const bool replaces : {false, true}) {
+    LogMesh mesh(4);
+    LogMesh::Node& node = mesh.nodes[0];
+    if (replaces) {
+      node.key = test_key(100);
+      mesh.install(LogMesh::authority().rotate(*mesh.roster, {{{0, node.key.public_key}}}));
+    }
+    node.cut_off = node.unstarted = true;
+    mesh.wipe(0);
+    EXPECT_EQ(mesh.stamp_batch(0, 0, 1)[0].in_doubt, replaces);
+  }
+}
+
+TEST(RetryKey, TheDiskHearsThatALossIsNotedOnlyOnceThatIsWritten) {
+  LogMesh mesh(4);
+  mesh.stamp_many(0, 1);
+  LogMesh::Node& node = mesh.nodes[0];
+  node.cut_off = node.full = true;
+  mesh.start(0);
+  node.losses = 1;
+  mesh.run(40 * kSecond);
+  EXPECT_EQ(node.losses_noted, 0U);
+  node.full = false;
+  mesh.run(40 * kSecond);
+  EXPECT_EQ(node.losses_noted, 1U);
+  mesh.start(0);
+  expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
 }
 
 TEST(RetryKey, DISABLED_OfAFreedStampOutlastsAnEmptyDisk) {
@@ -240,6 +328,20 @@ TEST(RetryKey, OfAnErasedEntryComesBackFromAHolderIfItsRowIsLost) {
   for (std::size_t i = 0; i < issued.size(); ++i) EXPECT_EQ(again[i].id, issued[i].id) << again[i].error;
   mesh.run(200 * kSecond);
   EXPECT_EQ(mesh.on_disk(0, issued), 0U);
+}
+
+TEST(RetryKey, ANewOneDoesNotWaitForErasedEntriesThatTheHoldersHaveLostToo) {
+  LogMesh mesh(5, 1, {3, 4});
+  mesh.nodes[0].limits.own_bytes = 1;
+  mesh.start(0);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 10, true);
+  mesh.run(200 * kSecond);
+  ASSERT_EQ(mesh.on_disk(0, issued), 0U);
+  mesh.stop(0);
+  for (DeviceId device = 1; device < 5; ++device) mesh.wipe(device);
+  mesh.start(0);
+  mesh.salvage(0, [](ByteView key) { return is_of(Table::retries, key); });
+  EXPECT_EQ(mesh.stamp_batch(0, 99, 1)[0].error, "");
 }
 
 TEST(RetryKey, ARowThatCannotBeDecodedIsWrittenAgain) {

@@ -190,7 +190,12 @@ void StampIssuer::leave_in_doubt(const StampRequest& request, const StampId& id,
   ++in_doubt_;
   const std::string how = request.retry_key ? "ask again with the same retry key"
                                             : "get it by that id, and see that it has 3 copies";
-  answer(request, doubt_of(id, cause, how));
+  StampResult result = doubt_of(id, cause, how);
+  if (request.retry_key && is_withheld(id)) {
+    result.id.clear();
+    result.error += ". No disk has it yet, so if the device restarts first, that key gets a new stamp";
+  }
+  answer(request, std::move(result));
 }
 
 void StampIssuer::admit(Pending pending) {
@@ -303,8 +308,9 @@ void StampIssuer::run() {
   if (unpark_at_.due(context_.now)) unpark();
   while (seal_at().due(context_.now)) seal();
   if (!checkpoint_at_.due(context_.now)) return;
-  checkpoint_at_.clear();
-  events_.on_checkpoint(sign_checkpoint());
+  grow_tree();
+  checkpoint_at_ = leaves_.empty() ? Deadline() : context_.now + kCheckpointOnMains;
+  if (tree_.size() > 0) events_.on_checkpoint(sign_checkpoint());
 }
 
 void StampIssuer::seal() {
@@ -334,7 +340,8 @@ void StampIssuer::seal() {
     batch->requests.push_back(pending.request);
   }
   batch->sealed = writer_.seal(std::move(entry), parts);
-  tree_.append(batch->sealed.parcel.hash, context_.scheme());
+  grow_tree();
+  leaves_.push_back(batch->sealed.parcel.hash);
   checkpoint_at_.no_later_than(context_.now +
                                (context_.on_battery() ? kCheckpointOnBattery : kCheckpointOnMains));
   if (context_.on_battery())
@@ -342,18 +349,37 @@ void StampIssuer::seal() {
   issue(batch);
 }
 
-// The entry goes to the air only after the disk, so that a power cut leaves it with no neighbour alone.
+void StampIssuer::grow_tree() {
+  for (; !leaves_.empty() && !store_.state(writer_.log()).unwritten.contains(tree_.size()); leaves_.pop_front())
+    tree_.append(leaves_.front(), context_.scheme());
+}
+
+bool StampIssuer::is_withheld(const StampId& id) const {
+  return id.log == writer_.log() && withheld_.contains(id.seq) &&
+         store_.state(id.log).unwritten.contains(id.seq);
+}
+
+// A retry key goes to the air only once the disk has it, or shows that it may lack it. Otherwise the next start
+// would take the key for a new one.
 void StampIssuer::issue(const std::shared_ptr<Batch>& batch) {
   ++unsynced_;
   const auto uncopied = uncopied_.insert(uncopied_.end(), context_.now);
   const PackedEntry& entry = batch->sealed.parcel;
   store_.put(batch->sealed, {}, false, [this, batch, uncopied, &entry](DiskResult& result) {
     --unsynced_;
-    // It is signed, and will go to the neighbours, so it cannot be called refused.
+    withheld_ = withheld_ & store_.state(entry.log).unwritten;
+    if (store_.state(entry.log).unwritten.contains(entry.seq) &&
+        (!withheld_.empty() || (!store_.shows_held_up() && !retry_rows(batch->sealed.entry).empty())))
+      withheld_.add({entry.seq, entry.seq + 1});
+    // It is signed, and may yet be written, so it cannot be called refused.
     for (std::size_t index = 0; !result.error.empty() && index < batch->requests.size(); ++index)
       leave_in_doubt(batch->requests[index], {entry.log, entry.seq, index}, disk_doubt(result.error));
     if (!result.error.empty()) batch->requests.clear();
-    near_.copy(batch->sealed, [this, batch, uncopied](const OpenedEntry&, const Copied& copied) {
+    if (withheld_.contains(entry.seq)) {
+      uncopied_.erase(uncopied);
+      return store_.note_receipts(entry.log, entry.seq, {}, {});
+    }
+    near_.copy({batch->sealed}, [this, batch, uncopied](const OpenedEntry&, const Copied& copied) {
       uncopied_.erase(uncopied);
       for (std::size_t index = 0; index < batch->requests.size(); ++index)
         answer(batch->requests[index], batch->sealed, index, copied);
@@ -363,6 +389,7 @@ void StampIssuer::issue(const std::shared_ptr<Batch>& batch) {
 }
 
 Checkpoint StampIssuer::sign_checkpoint() {
+  grow_tree();
   Checkpoint checkpoint{writer_.log(), tree_.size(), tree_.root(context_.scheme())};
   checkpoint.signature = context_.sign(bytes_of(checkpoint_text(checkpoint, context_.roster().authority())));
   store_.keep(checkpoint);

@@ -35,7 +35,7 @@ class StampIssuer {
 
   void stamp(const StampRequest& request);
   void get(std::uint64_t ticket, const std::string& id);
-  /// Of this start's log, as it stands.
+  /// Of this start's log, as far as it is on the disk.
   Checkpoint sign_checkpoint();
 
   void run();
@@ -80,6 +80,8 @@ class StampIssuer {
   [[nodiscard]] std::string_view disk_fault() const;
   [[nodiscard]] Deadline seal_at() const;
   void seal();
+  void grow_tree();
+  [[nodiscard]] bool is_withheld(const StampId& id) const;
   void issue(const std::shared_ptr<Batch>& batch);
 
   Context& context_;
@@ -91,6 +93,8 @@ class StampIssuer {
   LogWriter writer_;
   EvidenceChooser chooser_{context_};
   MerkleTree tree_;
+  std::list<Digest> leaves_;  ///< Of the entries that follow the tree's.
+  RangeSet withheld_;         ///< Places that go to no neighbour until the disk has taken them.
   std::size_t waiting_ = 0;
   /// The tickets of requests that will get no new stamp, and so do not count as waiting.
   std::multiset<std::uint64_t> only_looking_;

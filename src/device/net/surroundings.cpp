@@ -49,6 +49,11 @@ const Surroundings::Known* Surroundings::find(DeviceId device) const {
   return found == known_.end() ? nullptr : &*found;
 }
 
+const std::vector<DeviceId>* Surroundings::heard_by(DeviceId neighbour) const {
+  const Known* known = find(neighbour);
+  return known != nullptr && known->hears ? &*known->hears : nullptr;
+}
+
 void Surroundings::refresh() {
   const Uptime now = context_.now;
   refresh_at_ = now + kSecond / 2;

@@ -30,6 +30,8 @@ class Surroundings {
   /// It has had time to learn where they lie.
   [[nodiscard]] bool knows_places() const;
 
+  /// Whom a neighbour last said that it hears; null if it has not.
+  [[nodiscard]] const std::vector<DeviceId>* heard_by(DeviceId neighbour) const;
   /// The share of the neighbours that hear both of these, times eight. An accident that takes those is the
   /// least that could take this device and the two.
   [[nodiscard]] double overlap(DeviceId one, DeviceId other) const;

@@ -67,6 +67,25 @@ TEST_F(FullDisk, StillTakesErasesAndThenNewRows) {
   EXPECT_THAT(damage, testing::IsEmpty());
 }
 
+TEST_F(FullDisk, ABadPageCountsAsOneLossUntilThereIsRoomToSalvage) {
+  restart();
+  for (std::uint32_t held = 0; held < 500; ++held) ASSERT_EQ(apply({.puts = {row(held)}}).error, "");
+  store.reset();
+  folder.write(kStoreFile, folder.read(kStoreFile).replace(40 * 4096, 4096, 4096, 'x'));
+  fill_the_rest();
+  restart();
+  for (int tries = 0; tries < 3; ++tries) {
+    const DiskResult result = apply({.reads = {everything}});
+    EXPECT_NE(result.error, "");
+    EXPECT_EQ(result.losses, 1);
+    EXPECT_EQ(apply({.reads = {{row(0).key, {0xFF}, 1}}}).error, "");
+  }
+  std::filesystem::remove(folder.path / "the rest");
+  const DiskResult salvaged = apply({.reads = {everything}});
+  EXPECT_GT(salvaged.rows.at(0).size(), 490);
+  EXPECT_EQ(salvaged.losses, 2);
+}
+
 TEST_F(FullDisk, AnOldStoreIsReadAndFreedWhereItLies) {
   for (const std::string sample : {"killed-0.1", "killed-0.2", "stopped-0.2"}) {
     SCOPED_TRACE(sample);

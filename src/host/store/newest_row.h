@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 
+#include "host/os/descriptor.h"
 #include "host/store/database.h"
 
 namespace meshtime {
@@ -25,13 +26,21 @@ class NewestRow {
   void name(const Bytes& key);
   /// Call it before an erase is committed. Throws std::system_error.
   void release(const Bytes& key);
-  /// Once a loss has been told. Throws std::system_error.
-  void forget();
+  /// From now on it shows a loss to every start, whatever is written, until `forget_loss`.
+  void show_loss();
+  void forget_loss();
+  [[nodiscard]] bool shows_loss() const { return shows_loss_; }
 
  private:
+  /// Not synced. The result is closed if it fails.
+  Descriptor write(const Bytes& key);
+  /// False, with `errno`, if it fails.
+  bool clear();
+
   std::filesystem::path file_;
   /// In hexadecimal, every key that it may hold after a power cut. Absent until this program has synced it.
   std::optional<std::set<std::string>> named_;
+  bool shows_loss_ = false;
 };
 
 }  // namespace meshtime

@@ -47,7 +47,10 @@ struct OldStore {
     for (int start = 0; start < 2; ++start) {
       Store store(folder.path, [&](const std::string& text) { told.push_back(text); });
       const DiskRequest request{.reads = {range}};
-      EXPECT_EQ(digest_of(store.apply({&request, 1}).at(0).rows.at(0)), digest_of(rows));
+      const DiskResult result = store.apply({&request, 1}).at(0);
+      EXPECT_EQ(digest_of(result.rows.at(0)), digest_of(rows));
+      const DiskRequest noted{.losses_noted = result.losses};
+      store.apply({&noted, 1});
       store.tidy();
     }
     EXPECT_EQ(view.damage().size(), told.size());

@@ -9,6 +9,7 @@
 #include <new>
 
 #include "common/base/codec.h"
+#include "host/store/raw_file.h"
 
 namespace meshtime {
 namespace {
@@ -30,6 +31,7 @@ struct File : sqlite3_file {
   bool is_database = false;
   bool summed = false;
   bool mended = false;
+  bool failing = false;
 };
 
 File& ours(sqlite3_file* file) { return *static_cast<File*>(file); }
@@ -40,8 +42,22 @@ int pass(sqlite3_file* file, Arguments... arguments) {
   return (below(file)->pMethods->*Method)(below(file), arguments...);
 }
 
+/// SQLite takes any read that fails with EIO for damage, which only a bad sector is.
 int read_once(sqlite3_file* file, void* data, int size, sqlite3_int64 offset) {
-  return pass<&sqlite3_io_methods::xRead>(file, data, size, offset);
+  const auto is_read = [](int code) { return code == SQLITE_OK || code == SQLITE_IOERR_SHORT_READ; };
+  int code = pass<&sqlite3_io_methods::xRead>(file, data, size, offset);
+  if (is_read(code)) return code;
+  const ReadOutcome reading = read_patiently(
+      [&] { return is_read(code = pass<&sqlite3_io_methods::xRead>(file, data, size, offset)); },
+      [&] {
+        sqlite3_int64 end = 0;
+        std::uint8_t byte = 0;
+        return pass<&sqlite3_io_methods::xFileSize>(file, &end) == SQLITE_OK &&
+               is_read(pass<&sqlite3_io_methods::xRead>(file, &byte, 1, offset < end / 2 ? end - 1 : 0));
+      });
+  if (reading != ReadOutcome::disk_fails) return code;
+  ours(file).failing = true;
+  return SQLITE_IOERR_READ;
 }
 
 /// For what has no sum of ours. SQLite would take a bad read of a journal for its end, and drop the rest.
@@ -95,8 +111,9 @@ int write_file(sqlite3_file* file, const void* data, int size, sqlite3_int64 off
 }
 
 int control_file(sqlite3_file* file, int operation, void* argument) {
-  if (operation != kAskIfMended) return pass<&sqlite3_io_methods::xFileControl>(file, operation, argument);
-  *static_cast<bool*>(argument) = ours(file).mended;
+  if (operation != kAskIfMended && operation != kAskIfFailing)
+    return pass<&sqlite3_io_methods::xFileControl>(file, operation, argument);
+  *static_cast<bool*>(argument) = operation == kAskIfMended ? ours(file).mended : ours(file).failing;
   return SQLITE_OK;
 }
 

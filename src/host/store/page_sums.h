@@ -24,5 +24,7 @@ bool mend_one_bit(std::span<std::uint8_t> bytes, const std::function<bool()>& is
 const char* page_sum_layer();
 /// A file control that sets a bool: whether the layer has mended a page as it read it.
 inline constexpr int kAskIfMended = 0x4D54;
+/// Another: whether a read has failed that was of no bad sector, and so shows no damage.
+inline constexpr int kAskIfFailing = 0x4D55;
 
 }  // namespace meshtime

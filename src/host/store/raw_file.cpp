@@ -11,6 +11,16 @@
 
 namespace meshtime {
 
+ReadOutcome read_patiently(const std::function<bool()>& read, const std::function<bool()>& elsewhere) {
+  constexpr int kTries = 8;
+  bool alone = true;
+  for (int tries = 0; tries < kTries; ++tries) {
+    if (read()) return ReadOutcome::done;
+    alone = alone && elsewhere();
+  }
+  return alone ? ReadOutcome::bad_sector : ReadOutcome::disk_fails;
+}
+
 RawFile::RawFile(const std::filesystem::path& path)
     : path_(path), file_(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK)) {
   if (!file_ && errno == ENOENT) return;
@@ -32,17 +42,15 @@ std::optional<Bytes> RawFile::read_twice(std::uint64_t offset, std::size_t count
 }
 
 Bytes RawFile::read_sector(std::uint64_t offset, std::size_t count) const {
-  // A bad sector fails again and again while the rest of the file, fetched afresh, does not.
-  constexpr int kTries = 4;
-  bool alone = true;
-  for (int tries = 0; tries < kTries; ++tries) {
-    if (auto bytes = read_twice(offset, count)) return std::move(*bytes);
-    posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
-    alone = alone && read_twice(offset < size_ / 2 ? size_ - 1 : 0, 1);
-  }
-  if (!alone) throw_errno("cannot read " + path_.string());
-  has_bad_sector_ = true;
-  return Bytes(count);
+  std::optional<Bytes> bytes;
+  const ReadOutcome reading = read_patiently([&] { return (bytes = read_twice(offset, count)).has_value(); },
+                                         [&] {
+                                           posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
+                                           return read_twice(offset < size_ / 2 ? size_ - 1 : 0, 1).has_value();
+                                         });
+  if (reading == ReadOutcome::disk_fails) throw_errno("cannot read " + path_.string());
+  has_bad_sector_ = has_bad_sector_ || reading == ReadOutcome::bad_sector;
+  return std::move(bytes).value_or(Bytes(count));
 }
 
 Bytes RawFile::read(std::uint64_t offset, std::size_t count) const {

@@ -12,7 +12,9 @@
 #include "host/os/folder.h"
 #include "host/store/old_formats.h"
 #include "host/store/page_sums.h"
+#include "host/store/raw_file.h"
 #include "host/store/salvage.h"
+#include "host/store/unstarted.h"
 
 namespace meshtime {
 namespace {
@@ -88,8 +90,9 @@ std::vector<DiskResult> Store::apply(std::span<const DiskRequest> requests) {
   // One at a time, so that a write that does not fit fails no other request.
   for (const DiskRequest& request : together ? requests.first(0) : requests) {
     std::string error = attempt([&] { transact({&request, 1}, results); });
-    if (!error.empty())
-      results.push_back({.token = request.token, .error = std::move(error), .losses = losses_});
+    if (error.empty()) continue;
+    results.push_back(
+        {.token = request.token, .error = std::move(error), .losses = losses_, .skipped_rows = met_damage_});
   }
   // The file gives its free pages back at each commit.
   if (const auto room = room_in(file_.parent_path())) {
@@ -113,16 +116,11 @@ void Store::tidy() {
 std::string Store::attempt(const std::function<void()>& work) {
   std::string damage;
   for (int round = 0;; ++round) {
+    met_damage_ = false;
     try {
-      if (round == 2 && !can_roll_back(file_)) {
-        checked_ = true;  // If there is no room to salvage it, its sound pages are still served.
-        ++losses_;        // The new file may be in place even if this throws.
-        std::string found;
-        const fs::path aside = replace_store(
-            file_, true, [&](Database& to) { found = salvage(file_, to); }, &held_);
-        report_(fmt::format("{}; {}. The old files are in {}", damage, found, aside.string()));
-        newest_.forget();
-      }
+      met_damage_ = round == 2 && !can_roll_back(file_);
+      if (met_damage_) try_to_salvage(damage);
+      met_damage_ = false;
       work();
       return {};
     } catch (const Refusal& refusal) {
@@ -141,10 +139,37 @@ std::string Store::attempt(const std::function<void()>& work) {
   }
 }
 
+/// If there is no room to salvage the store, its sound pages are still served. That loses nothing more than
+/// the first try showed, and is tried again only once there is more room.
+void Store::try_to_salvage(const std::string& damage) {
+  const auto shortfall = [this] {
+    const std::optional<DiskRoom> room = room_in(file_.parent_path());
+    const std::uint64_t needed = RawFile(file_).size() + kSpareBytes;
+    return room ? needed - std::min(needed, room->bytes) : 0;
+  };
+  if (const std::uint64_t lacks = shortfall(); lacked_ && lacks > 0 && lacks + kSpareBytes > *lacked_)
+    throw Refusal(damage + ", and the disk has no room to salvage it");
+  checked_ = true;
+  const bool noted = std::exchange(lacked_, shortfall()).has_value();
+  if (!noted) note_loss();
+  std::string found;
+  const fs::path aside = replace_store(
+      file_, true,
+      [&](Database& to) {
+        found = salvage(file_, to);
+        if (noted) note_loss();  // The new file may be in place even if the rest throws.
+      },
+      &held_);
+  lacked_.reset();
+  report_(fmt::format("{}; {}. The old files are in {}", damage, found, aside.string()));
+}
+
 /// Appends a result for every request, or for none.
 void Store::transact(std::span<const DiskRequest> requests, std::vector<DiskResult>& results) {
   const bool writing = std::ranges::any_of(requests, writes);
   open(writing);
+  if (std::ranges::any_of(requests, [&](const DiskRequest& one) { return one.losses_noted == losses_; }))
+    newest_.forget_loss();
   std::uint64_t growth = 0;
   for (const DiskRequest& request : requests) {
     for (const Row& row : request.puts) growth += stored_size(row.key.size(), row.value.size());
@@ -177,12 +202,20 @@ void Store::transact(std::span<const DiskRequest> requests, std::vector<DiskResu
     if (added) newest_.name(*added);
   }
   for (const Bytes& key : damaged) report_(fmt::format("the stored row {} fails its checksum", to_hex(key)));
-  for (DiskResult& result : done) result.losses = losses_;
+  for (DiskResult& result : done) {
+    result.losses = losses_;
+    result.unstarted = unstarted_;
+  }
   std::ranges::move(done, std::back_inserter(results));
 }
 
-void Store::report_loss(const std::string& what) {
+void Store::note_loss() {
   ++losses_;
+  newest_.show_loss();
+}
+
+void Store::report_loss(const std::string& what) {
+  note_loss();
   report_(what);
 }
 
@@ -206,6 +239,7 @@ void Store::open(bool writing) {
       database_ = open_store(file_, report_);
     }
     if (has_gone()) throw std::runtime_error(file_.string() + " was deleted or replaced as it was opened");
+    mark_started(file_.parent_path());
     settle_last_commit(file_);
   } catch (const std::runtime_error& error) {
     // A disk that takes no writes can still be read, even with commits in the write-ahead log of version 0.1.
@@ -222,11 +256,10 @@ void Store::open(bool writing) {
 void Store::check_once() {
   if (checked_) return;
   if (database_ && fs::file_size(file_) <= kMaxCheckedBytes) database_->check_structure();
-  const std::string loss = missing_newest_row(file_, database_.get());
+  const std::string loss = newest_.shows_loss() ? "" : missing_newest_row(file_, database_.get());
   checked_ = true;
-  if (loss.empty()) return;
-  report_loss(loss);
-  if (!read_only_) newest_.forget();
+  if (!loss.empty()) report_loss(loss);
+  unstarted_ = !database_ && losses_ == 0 && is_unstarted(file_.parent_path());
 }
 
 /// Takes hold of the file, but never lets go of one for another.

@@ -29,6 +29,7 @@ class Store {
   /// Runs the requests in order, in one commit where it can. Failures are reported in the results.
   /// A damaged row is left out. A damaged file is set aside, and its sound rows are carried over. The
   /// results tell of both, so that neither passes for a row that was never written.
+  /// Each start tells of a loss again, until a request says that it is noted.
   /// A full disk still takes erases, and new values for rows that are there.
   std::vector<DiskResult> apply(std::span<const DiskRequest> requests);
   /// Rewrites a file that has a flipped bit or an old format. Call it after handing results on, so that none
@@ -39,6 +40,8 @@ class Store {
   std::string attempt(const std::function<void()>& work);
   void transact(std::span<const DiskRequest> requests, std::vector<DiskResult>& results);
   void report_loss(const std::string& what);
+  void note_loss();
+  void try_to_salvage(const std::string& damage);
   void open(bool writing);
   void check_once();
   void hold(int access);
@@ -54,6 +57,10 @@ class Store {
   Descriptor held_;  ///< The file. To close it would drop SQLite's lock, so it outlives the connection.
   std::unique_ptr<Database> database_;
   std::uint32_t losses_ = 0;
+  /// The room that the disk lacked when a salvage last failed. Absent if none has, since one succeeded.
+  std::optional<std::uint64_t> lacked_;
+  bool met_damage_ = false;  ///< The last attempt failed on damage that could not be salvaged.
+  bool unstarted_ = false;
   bool read_only_ = false;
   bool checked_ = false;
   bool may_rewrite_ = true;  ///< Until the disk has had no room for a second copy.

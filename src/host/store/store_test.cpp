@@ -5,6 +5,7 @@
 
 #include <map>
 #include <optional>
+#include <thread>
 
 #include "common/base/codec.h"
 #include "common/base/error.h"
@@ -13,6 +14,7 @@
 #include "host/os/test_folder.h"
 #include "host/store/page_sums.h"
 #include "host/store/test_hooks.h"
+#include "host/store/unstarted.h"
 
 namespace meshtime {
 namespace {
@@ -377,7 +379,7 @@ TEST_F(StoreTest, AMissingFileIsTold) {
   EXPECT_THAT(damage, ElementsAre(HasSubstr("missing")));
 }
 
-TEST_F(StoreTest, FilesThatAreDeletedOrPutBackWhileItIsStoppedAreToldOnce) {
+TEST_F(StoreTest, FilesThatAreDeletedOrPutBackWhileItIsStoppedAreToldUntilThatIsNoted) {
   fill(20);
   const std::string older = folder.read(kStoreFile);
   apply({.puts = {row(20)}});
@@ -385,7 +387,7 @@ TEST_F(StoreTest, FilesThatAreDeletedOrPutBackWhileItIsStoppedAreToldOnce) {
     damage.clear();
     for (int start = 0; start < 2; ++start) {
       open(folder.path);
-      stored();
+      apply({.losses_noted = apply({.reads = {everything}}).losses});
     }
     return damage;
   };
@@ -400,6 +402,62 @@ TEST_F(StoreTest, FilesThatAreDeletedOrPutBackWhileItIsStoppedAreToldOnce) {
   store.reset();
   for (const fs::path& file : files_of_store(folder.path / kStoreFile)) fs::remove(file);
   EXPECT_THAT(told_at_two_starts(), ElementsAre(HasSubstr("all that it held is lost")));
+}
+
+TEST_F(StoreTest, ALossThatNoStartHasNotedIsToldAgainWhateverIsWritten) {
+  for (const bool salvaged : {false, true}) {
+    fill(20);
+    const std::string older = folder.read(kStoreFile);
+    apply({.puts = {row(100)}});
+    store.reset();
+    salvaged ? flip(folder, kStoreFile, "value 7;", 3) : folder.write(kStoreFile, older);
+    for (std::uint32_t start = 0; start < 3; ++start) {
+      open(folder.path);
+      EXPECT_EQ(apply({.erases = {row(0).key}, .puts = {row(100 + start)}}).losses, 1) << salvaged << start;
+    }
+    apply({.erases = {row(100).key}, .losses_noted = 1});
+    open(folder.path);
+    EXPECT_EQ(apply({.reads = {everything}}).losses, 0);
+  }
+}
+
+TEST_F(StoreTest, ReadsThatFailByChanceAreNoDamage) {
+  fill(2000);
+  Random random(4);
+  for (const std::int64_t one_in : {50, 10, 4}) {
+    const DiskHook flaky([&](const DiskCall& call) {
+      return call.kind == DiskCall::Kind::read && random.below(one_in) == 0 ? DiskCall::fail(EIO) : call.run();
+    });
+    for (int start = 0; start < 5; ++start) {
+      open(folder.path);
+      const DiskResult result = apply({.reads = {everything}});
+      EXPECT_EQ(result.losses, 0) << one_in;
+      EXPECT_TRUE(one_in < 10 || result.error.empty()) << result.error;
+    }
+  }
+  EXPECT_THAT(damage, testing::IsEmpty());
+}
+
+TEST_F(StoreTest, OnlyTheMarkThatWasMadeWithTheKeyShowsThatThereHasBeenNoStore) {
+  const auto is_new_at_a_start = [&] {
+    open(folder.path);
+    return apply({.reads = {everything}}).unstarted;
+  };
+  EXPECT_FALSE(is_new_at_a_start());
+  mark_unstarted(folder.path);
+  if (folder.read(kUnstartedFile).empty()) GTEST_SKIP() << "this file system keeps no times of birth";
+  const TestFolder backup;
+  copy_to(backup);
+  EXPECT_TRUE(is_new_at_a_start());
+  EXPECT_TRUE(is_new_at_a_start()) << "nothing has been written";
+  fill(1);
+  store.reset();
+  for (const fs::path& file : files_of_store(folder.path / kStoreFile)) fs::remove(file);
+  fs::remove(folder.path / kNewestRowFile);
+  EXPECT_FALSE(is_new_at_a_start());
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));  // Times of birth come in ticks.
+  fs::copy(backup.path, folder.path);
+  EXPECT_FALSE(is_new_at_a_start());
 }
 
 TEST_F(StoreTest, ARebuildThatIsCutShortAtAnyStepIsFinishedByTheNextStart) {

@@ -1,0 +1,79 @@
+// A stamp's first receipts date it best. Nothing erases or replaces them before an archive has them.
+#include <gmock/gmock.h>
+
+#include "device/log/test_mesh.h"
+
+namespace meshtime {
+namespace {
+
+std::vector<Receipt> receipts_on(const TestDisk& disk) {
+  std::vector<Receipt> receipts;
+  for (const Row& row : disk.read(keys_under(table_key(Table::entries), 1000))) {
+    if (parse_place(row.key).value_or(RowPlace{}).kind == RowPlace::Kind::receipt)
+      receipts.push_back(decode_receipt(row.value).value_or(Receipt{}));
+  }
+  return receipts;
+}
+
+bool is_receipt(ByteView key) { return parse_place(key).value_or(RowPlace{}).kind == RowPlace::Kind::receipt; }
+
+enum class Mishap : std::uint8_t { power_cut, empty_disk, bad_page };
+
+/// Returns the receipts that the collector gets, and those that are left on any disk.
+std::vector<Receipt> collect_and_free(LogMesh& mesh, const LogId& log) {
+  LogMesh::Node& node = mesh.nodes[0];
+  node.log->flush(node.now());
+  mesh.run(kSecond);
+  std::vector<Receipt> receipts = receipts_on(node.disk);
+  const auto collector = static_cast<DeviceId>(mesh.nodes.size());
+  EXPECT_TRUE(node.log->acknowledge(LogMesh::acknowledgement(log, 1, collector), node.now()).value);
+  for (LogMesh::Node& any : mesh.nodes) any.cut_off = false;
+  mesh.run(100 * kSecond);
+  for (const LogMesh::Node& any : mesh.nodes)
+    std::ranges::copy(receipts_on(any.disk), std::back_inserter(receipts));
+  return receipts;
+}
+
+TEST(FirstReceipts, OutlastAFreeingAfterTheIssuerHasLostThem) {
+  for (const Mishap mishap : {Mishap::power_cut, Mishap::empty_disk, Mishap::bad_page}) {
+    for (const bool one_is_away : {false, true}) {
+      SCOPED_TRACE(testing::Message() << static_cast<int>(mishap) << one_is_away);
+      LogMesh mesh(6);
+      const LogId log{0, mesh.nodes[0].boot};
+      const StampResult issued = mesh.await(mesh.stamp(0));
+      mesh.run(mishap == Mishap::bad_page ? LogMesh::kUntilAllIsWritten : kSecond);
+      mesh.nodes[issued.receipts[0].holder].cut_off = one_is_away;
+      if (mishap == Mishap::bad_page) mesh.salvage(0, is_receipt);
+      mishap == Mishap::empty_disk ? mesh.wipe(0) : mesh.start(0);
+      mesh.run(60 * kSecond);
+      EXPECT_THAT(collect_and_free(mesh, log), testing::IsSupersetOf(issued.receipts));
+      EXPECT_EQ(mesh.disks_with(issued), one_is_away ? 1 : 0) << "the other holders are freed";
+    }
+  }
+}
+
+TEST(FirstReceipts, AreNotReplacedByThoseOfHoldersThatHaveLostTheirDisks) {
+  LogMesh mesh(3);
+  const StampResult issued = mesh.await(mesh.stamp(0));
+  mesh.wipe(1);
+  mesh.wipe(2);
+  mesh.run(LogMesh::kUntilAllIsWritten);
+  EXPECT_EQ(mesh.disks_with(issued), 3);
+  EXPECT_THAT(receipts_on(mesh.nodes[0].disk), testing::UnorderedElementsAreArray(issued.receipts));
+}
+
+TEST(FirstReceipts, ReachTheArchivesThoughTheEntryIsThereAlready) {
+  for (Nanos wait = 0; wait < 12 * kSecond; wait += kSecond / 2) {
+    LogMesh mesh(4, 1, {0, 3});
+    mesh.nodes[0].cut_off = true;
+    mesh.run(60 * kSecond);
+    ASSERT_EQ(mesh.await(mesh.stamp(0)).copies, 1);
+    mesh.run(wait);
+    mesh.nodes[0].cut_off = false;
+    mesh.run(400 * kSecond);
+    for (const DeviceId gateway : {0U, 3U}) EXPECT_EQ(receipts_on(mesh.nodes[gateway].archive).size(), 2U) << wait;
+  }
+}
+
+}  // namespace
+}  // namespace meshtime

@@ -1,0 +1,43 @@
+"""A device at a junction loses its disk while two branches have no power. Its retry keys must not stamp twice."""
+
+import time
+from pathlib import Path
+
+import meshtime
+from rig import Mine, require
+
+# Device 0 is at the junction, and each branch has three devices. A radio reaches two places.
+PLACES = {0: (0, 0), **{3 * branch + step: (branch, step) for branch in range(3) for step in (1, 2, 3)}}
+
+
+def apart(one: int, other: int) -> int:
+    (branch, step), (other_branch, other_step) = PLACES[one], PLACES[other]
+    return abs(step - other_step) if branch == other_branch else step + other_step
+
+
+def holds(mine: Mine, number: int, stamp: meshtime.Stamp) -> bool:
+    try:
+        return mine.client(number).get(stamp.id).record == stamp.record
+    except meshtime.Refused:
+        return False
+
+
+def case(folder: Path) -> None:
+    mine = Mine(folder, len(PLACES))
+    for number, settings in enumerate(mine.settings):
+        settings["radio"]["peers"] = [f"{mine.address(other)}:7623" for other in PLACES if 0 < apart(number, other) <= 2]
+    mine.start()
+    time.sleep(25)
+    first, = mine.stamp(0, "roof fall", keyed=True)
+    holders = [number for number in PLACES if 0 < apart(0, number) <= 2 and holds(mine, number, first)]
+    branches = {PLACES[number][0] for number in holders}
+    assert first.copies == 3 and len(branches) == 2, holders
+    dark = [number for number in PLACES if number and PLACES[number][0] in branches]
+    mine.stop(0, *dark)
+    mine.wipe(0)
+    mine.start(0)
+    began = time.monotonic()
+    again, = mine.client(0).stamp_all([meshtime.Event.of(b"roof fall", retry_key="roof fall", label="roof fall")])
+    print("holders", holders, "; after", round(time.monotonic() - began), "s:", again)
+    require(isinstance(again, meshtime.InDoubt) or isinstance(again, meshtime.Stamp) and again.id == first.id,
+            "one retry key has two stamps")
