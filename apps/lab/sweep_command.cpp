@@ -23,6 +23,7 @@ struct SweepArguments {
   std::size_t threads = usable_cores();
   bool beyond = false;
   bool one_channel = false;
+  bool installed = false;
   std::string out;
 };
 
@@ -76,7 +77,8 @@ int run_sweep(const SweepArguments& arguments) {
   crew.for_each(crew.size(), arguments.count, [&](std::size_t offset) {
     const std::uint64_t seed = arguments.first + offset;
     crash_line_size = fmt::format_to_n(crash_line.data(), crash_line.size(), "seed {}: crashed\n", seed).size;
-    const Trial trial = draw_trial(seed, arguments.beyond, arguments.one_channel);
+    const Trial trial = arguments.installed ? draw_installed_trial(seed)
+                                            : draw_trial(seed, arguments.beyond, arguments.one_channel);
     // A single seed is saved first, in case it crashes.
     if (!arguments.out.empty() && arguments.count == 1)
       save_trial(trial, kLongestCalmSeconds, arguments.out, seed);
@@ -116,6 +118,10 @@ void add_sweep_command(CLI::App& app, int& exit_code) {
       ->check(CLI::Range(1, 256));
   command.add_flag("--beyond", arguments->beyond, "Break the assumptions, and ask only that the mine mends");
   command.add_flag("--one-channel", arguments->one_channel, "Draw no mine with channels");
+  command
+      .add_flag("--installed", arguments->installed,
+                "Draw Linux hosts with default ratings, and their faults")
+      ->excludes("--beyond");
   command.add_option("--out", arguments->out, "Write each failing seed's scenario here, or the only seed's")
       ->type_name("DIR");
   command.callback([arguments, &exit_code] { exit_code = run_sweep(*arguments); });

@@ -152,6 +152,16 @@ std::optional<Drag> greatest_excess(const Index& index, Nanos onset) {
   return excess.greatest;
 }
 
+/// How far ahead the clock was that dated the latest era.
+Nanos signer_off_before(const Index& index, Nanos at) {
+  double off_s = 0;
+  for (const Event& event : index.outcome().events) {
+    if (event.action != "new_era" || event.from_ns > at) continue;
+    off_s = event.values.contains("signer_off_s") ? event.values.at("signer_off_s") : 0;
+  }
+  return std::llround(off_s * 1e9);
+}
+
 /// What sound devices could believe of the time when an era got its first, less true time.
 std::vector<Interval<Nanos>> believable_offsets(const Index& index, const Observation& first) {
   const Setup& setup = index.setup();
@@ -177,7 +187,8 @@ std::vector<Interval<Nanos>> believable_offsets(const Index& index, const Observ
   }
   // A later era starts on its date, which has passed since it was signed, or carries on an earlier era's
   // time.
-  Interval<Nanos> later{-elapsed, kPastLastEra};
+  const Nanos signer_off = signer_off_before(index, first.true_ns);
+  Interval<Nanos> later{signer_off - elapsed, signer_off + kPastLastEra};
   for (const Observation* seen : index.history()) {
     if (seen->true_ns >= first.true_ns) break;
     if (seen->faulty || !seen->answer.time) continue;

@@ -152,9 +152,9 @@ class Simulation {
     recorder_.outcome().events.push_back(describe_event(scenario_, event, chosen));
   }
 
-  void begin_era(DeviceNumber device, Nanos now) {
+  void begin_era(DeviceNumber device, Nanos now, Nanos signer_off) {
     stations_[device]->offer_roster(now);
-    if (RosterPtr next = cast_.new_era(*world_.newest, director_.reachable(device, now), now))
+    if (RosterPtr next = cast_.new_era(*world_.newest, director_.reachable(device, now), now + signer_off))
       return adopt(std::move(next));
     recorder_.outcome().notes.push_back(no_era_note(device));
   }
@@ -223,7 +223,8 @@ class Simulation {
       const Event& event = scenario_.events[events_started_++];
       std::vector<DeviceNumber> chosen = director_.choose(
           event, event.choice.needs_answers() ? ask_with_roles(now) : std::vector<DeviceAnswer>());
-      if (event.action == Action::new_era && !chosen.empty()) begin_era(chosen.front(), now);
+      if (event.action == Action::new_era && !chosen.empty())
+        begin_era(chosen.front(), now, event.signer_off);
       if (event.action == Action::rotate || event.action == Action::revoke) change_keys(event, chosen, now);
       if (event.action == Action::rotate) rotations_.emplace_back(event, chosen);
       if (event.action == Action::burst) stamps_.add_burst(event, chosen);

@@ -36,6 +36,15 @@ class Saboteur {
                         &S::lie_in_league}))();
   }
 
+  void add_fault_of_a_host() {
+    if (!dice_.odds(0.2)) at_s_ = dice_.real(40, 160);
+    using S = Saboteur;
+    (this->*dice_.pick({&S::reboot, &S::reboot, &S::stall, &S::set_calendar, &S::add_random_fault}))();
+  }
+
+  /// The authority's clock is wrong from here on, by up to a month.
+  double misdate() { return signer_off_s_ = dice_.odds(0.7) ? dice_.magnitude(1, 3e6) : 0; }
+
   /// Every device is frozen or switched off at a moment of its own, while cuts come and go, and all come back
   /// at about one time. So the mine starts from groups, votes and disks of many different moments.
   void scramble() {
@@ -97,6 +106,8 @@ class Saboteur {
   void add(std::string_view action, std::string_view keys) {
     trial_.settings += fmt::format("\n[[event]]\nat_s = {}\ndo = \"{}\"\n{}", at_s_, action, keys);
     if (for_s_ > 0 && action != "shock") trial_.settings += fmt::format("for_s = {}\n", for_s_);
+    if (signer_off_s_ != 0 && (action == "rotate" || action == "revoke"))
+      trial_.settings += fmt::format("signer_off_s = {}\n", signer_off_s_);
     trial_.calm_from_s = std::max(trial_.calm_from_s, at_s_ + for_s_ + extra_s_);
     extra_s_ = 0;
   }
@@ -223,6 +234,25 @@ class Saboteur {
     add("kill", who);
   }
 
+  void reboot() {
+    for_s_ = dice_.real(1, 30);
+    add("kill", fmt::format("share = {}\n", dice_.pick({0.2, 0.4, 0.5, 0.6, 0.8})));
+  }
+
+  void stall() {
+    for_s_ = dice_.odds(0.7) ? dice_.real(0.002, 0.3) : dice_.real(0.3, 3);
+    const double every_s = for_s_ + dice_.real(0.1, 4);
+    const int times = dice_.whole(5, 30);
+    extra_s_ = (times - 1) * every_s;
+    add("pause", fmt::format("{}every_s = {}\ntimes = {}\n", anyone(), every_s, times));
+  }
+
+  void set_calendar() {
+    for_s_ = 0.001;
+    const std::string who = within_budget({}, [&](DeviceNumber d) { return budget_.make_forgetful(d); });
+    if (!who.empty()) add("pause", fmt::format("{}rtc_step_s = {}\n", who, dice_.magnitude(1, 1e7)));
+  }
+
   /// Device 0 is spared, as it may have to be given a new era.
   void forget() {
     const std::string who =
@@ -314,6 +344,7 @@ class Saboteur {
   double at_s_ = 60;
   double for_s_ = 0;
   double extra_s_ = 0;  ///< How long the next event goes on after its first `for_s_`.
+  double signer_off_s_ = 0;
   bool heated_ = false;
   std::vector<double> shocks_s_;
 };
@@ -332,6 +363,14 @@ void add_faults(Trial& trial, const Scenario& scenario, Dice& dice) {
   if (dice.odds(0.2)) saboteur.add_upkeep();
   if (scenario.radio.channels > 1 && dice.odds(0.4)) saboteur.add_jam();
   if (new_era) trial.add_new_era(era_after_s);
+}
+
+void add_faults_of_hosts(Trial& trial, const Scenario& scenario, Dice& dice) {
+  Saboteur saboteur(trial, scenario, dice);
+  for (int left = dice.whole(1, 5); left > 0; --left) saboteur.add_fault_of_a_host();
+  const double signer_off_s = saboteur.misdate();
+  if (dice.odds(0.4)) saboteur.add_upkeep();
+  if (dice.odds(0.3)) trial.add_new_era(dice.whole(1, 60), signer_off_s);
 }
 
 }  // namespace meshtime::lab

@@ -63,6 +63,12 @@ TEST(Sweep, MinesWithChannelsKeepEveryPromiseAndMend) {
   expect_to_pass(trials);
 }
 
+TEST(Sweep, InstalledMinesKeepEveryPromiseAndMend) {
+  std::vector<Trial> trials;
+  for (const std::uint64_t seed : first_seeds(80)) trials.push_back(draw_installed_trial(seed));
+  expect_to_pass(trials);
+}
+
 TEST(Sweep, DISABLED_OpenSeedsMend) { expect_to_pass(with_channels(true)); }
 
 TEST(Sweep, OpenSeedsFailOnlyInTheirService) {

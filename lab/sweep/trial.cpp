@@ -115,6 +115,24 @@ std::string draw_hardware(Dice& dice, Dice& air, bool beyond, bool one_channel) 
   return toml;
 }
 
+std::string draw_installed_hardware(Dice& dice) {
+  std::string toml = fmt::format("\n[mine]\nrange_m = {}\n", dice.pick({2, 3, 4, 6, 12}) * kSpacing + 5);
+  maybe(toml, dice, 0.5, "start_within_s", dice.whole(1, 40));
+  toml +=
+      "\n[oscillator]\noffset_ppm = 200\nshock_ppm = 5\nwander_ppb_s = 100\ntick_ns = 1000\n"
+      "calendar_tick_ms = 1000\n";
+  maybe(toml, dice, 0.7, "calendar", "\"none\"");
+  toml += "\n[radio]\nbit_rate = 100000000\nmax_frame_bytes = 1200\nfixed_delay_us = 0\nbad_link_share = 0\n";
+  toml += fmt::format("bias_us = {}\n", dice.real(5, 30));
+  toml += fmt::format("jitter_us = {}\n", dice.real(1, 10));
+  toml += fmt::format("loss = {}\n", dice.pick({0.0, 0.0, 0.02}));
+  if (dice.odds(0.5)) toml += "\n[gateways]\nwhere = [\"portal\"]\n";
+  toml += fmt::format("\n[disk]\nsync_ms = {}\n", dice.pick({2, 20, 100}));
+  toml += "\n[load]\nstamps_per_s = 1\n";
+  if (dice.odds(0.5)) toml += fmt::format("\n[anchor]\ndevices = {}\n", dice.pick({2, 3}));
+  return toml;
+}
+
 /// 200 us on the default radio and crystals, and more by as much as they are worse.
 Nanos allowance_for(const Scenario& scenario) {
   const RadioSettings& radio = scenario.radio;
@@ -130,9 +148,10 @@ Nanos allowance_for(const Scenario& scenario) {
 
 }  // namespace
 
-void Trial::add_new_era(double after_s) {
+void Trial::add_new_era(double after_s, double signer_off_s) {
   calm_from_s = std::ceil(calm_from_s) + after_s;
   settings += fmt::format("\n[[event]]\nat_s = {}\ndo = \"new_era\"\ndevices = [0]\n", calm_from_s);
+  if (signer_off_s != 0) settings += fmt::format("signer_off_s = {}\n", signer_off_s);
 }
 
 std::string Trial::toml(double calm_s, std::string_view layout_file) const {
@@ -160,6 +179,17 @@ Trial draw_trial(std::uint64_t seed, bool beyond, bool one_channel) {
   const Scenario scenario = parse_scenario(trial.settings, trial.layout_csv);
   trial.allowance = allowance_for(scenario);
   add_faults(trial, scenario, dice);
+  return trial;
+}
+
+Trial draw_installed_trial(std::uint64_t seed) {
+  Dice dice(seed);
+  Trial trial;
+  trial.layout_csv = draw_layout(dice, dice.whole(7, 16));
+  trial.settings = fmt::format("seed = {}\nsample_s = 1\n{}", seed, draw_installed_hardware(dice));
+  const Scenario scenario = parse_scenario(trial.settings, trial.layout_csv);
+  trial.allowance = allowance_for(scenario);
+  add_faults_of_hosts(trial, scenario, dice);
   return trial;
 }
 

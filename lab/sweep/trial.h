@@ -20,7 +20,7 @@ struct Trial {
   Nanos allowance = 0;
 
   /// Adds a new era, for every device that device 0 can reach, this long into the calm.
-  void add_new_era(double after_s);
+  void add_new_era(double after_s, double signer_off_s = 0);
   /// The whole scenario with this much calm. Figures are taken from its last `kVerdictSeconds`.
   [[nodiscard]] std::string toml(double calm_s, std::string_view layout_file = "layout.csv") const;
 };
@@ -32,5 +32,7 @@ Trial saved_trial(const Scenario& scenario, double calm_s);
 /// The faults are within the assumptions, but for one excess if `beyond`.
 /// With `one_channel`, no mine has channels or the times that go with them.
 Trial draw_trial(std::uint64_t seed, bool beyond, bool one_channel = false);
+/// A mine of Linux computers with the ratings that `roster init` gives, and the faults that such hosts have.
+Trial draw_installed_trial(std::uint64_t seed);
 
 }  // namespace meshtime::lab

@@ -102,7 +102,7 @@ RosterPtr Cast::change_keys(const Roster& roster, const Happening& event, std::v
     const DeviceId id = ids.emplace_back(id_of(device));
     keys.push_back({id, key_of(device, roster.scheme(), roster.keys(id).size()).public_key});
   }
-  const RosterAuthority signer(authority(roster.scheme()), kStart + at);
+  const RosterAuthority signer(authority(roster.scheme()), kStart + at + event.signer_off);
   if (event.action == Action::revoke) return signer.revoke(roster, ids);
   return retiring ? signer.retire(roster, ids) : signer.rotate(roster, keys);
 }

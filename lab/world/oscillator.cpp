@@ -66,6 +66,8 @@ void Oscillator::apply(const Happening& event) {
     case Action::kill:
       off_.emplace_back(event.from, event.to);
       std::sort(off_.begin(), off_.end());
+      [[fallthrough]];
+    case Action::pause:
       if (event.rtc_step == 0) return;
       effect.calendar_step = event.rtc_step;
       break;

@@ -118,6 +118,7 @@ struct Happening {
   DiskFate disk = DiskFate::kept;
   Nanos disk_age = 60 * kSecond;
   Nanos rtc_step = 0;
+  Nanos signer_off = 0;  ///< How far ahead the clock is that dates a roster's update.
   double ppb_s = 0;
   double ppm = 0;
   double step_us = 0;
