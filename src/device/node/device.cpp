@@ -129,9 +129,9 @@ class Device::Impl {
     MembershipOutput asked = std::exchange(membership.output(), {});
     for (Message& message : asked.messages) send(std::move(message));
     move_all(asked.disk, output.disk);
-    if (asked.credentials && restarts.same_era(*asked.credentials)) {
-      into_keeper([&] { keeper.on_roster(asked.credentials->roster, asked.credentials->key); });
-      log.set_credentials(asked.credentials->roster, asked.credentials->key, clock.now());
+    if (const auto taken = asked.credentials ? restarts.take(*asked.credentials) : std::nullopt) {
+      into_keeper([&] { keeper.on_roster(taken->roster, taken->key); });
+      log.set_credentials(taken->roster, taken->key, clock.now());
     }
     // Saved roster updates are read first, so that the timekeeper never votes under an older roster.
     if (membership.loaded() && !restarts.due() && !std::exchange(state_asked, true))

@@ -130,6 +130,25 @@ TEST(Device, ANewEraIsARestartWhetherItIsHeardOrReadFromTheDisk) {
   EXPECT_NE(room.devices[5]->boot(), started);
 }
 
+TEST(Device, AKeyThatIsRevokedWithANewEraIsShutOutWhileTheEraWaitsForForecasts) {
+  Room room;
+  room.run(60 * kSecond);
+  Device& device = *room.devices[0];
+  const BootId boot = device.boot();
+  ASSERT_THAT(device.report(room.now(0)).forecast, testing::Not(testing::IsEmpty()));
+  RosterAuthority authority(room.mine.authority, TrueTime{1'800'000'060 * kSecond});
+  const RosterPtr revoked = authority.revoke(*room.mine.roster, std::array{5U});
+  const RosterPtr next = authority.new_era(*revoked, std::array{0U, 1U, 2U, 3U});
+  Writer updates;
+  for (const RosterPtr& each : {revoked, next}) updates.raw(each->section(each->version()));
+  ASSERT_FALSE(device.offer_roster(updates.view(), room.now(0)));
+  room.run(2 * kSecond);
+  ASSERT_EQ(device.boot(), boot);
+  EXPECT_EQ(std::ranges::count(device.report(room.now(0)).neighbours, 5U, &NeighbourReport::device), 0);
+  const auto stamp = Verifier(next).verify(room.stamp(0).record).stamp();
+  EXPECT_EQ(std::pair(stamp.answer.era, stamp.answer.status), std::pair(0U, Status::synchronized));
+}
+
 TEST(Device, ARevokedDeviceRefusesToStampAndAssuresNothing) {
   Room room;
   room.run(60 * kSecond);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "common/base/codec.h"
+#include "device/roster/signed_roster.h"
 
 namespace meshtime {
 namespace {
@@ -12,10 +13,16 @@ constexpr std::uint64_t kFenceToken = Membership::kDiskToken | 0xFE;
 
 }  // namespace
 
-bool Restarts::same_era(const Credentials& credentials) {
-  if (credentials.roster->era().number == identity_.roster->era().number) return true;
+std::optional<Credentials> Restarts::take(const Credentials& credentials) {
+  const auto is_later = [&](const RosterPtr& roster) {
+    return roster->era().number != identity_.roster->era().number;
+  };
+  RosterPtr last = credentials.roster;
+  if (!is_later(last)) return credentials;
   next_ = credentials;
-  return false;
+  while (is_later(last)) last = last->at_version(last->version() - 1);
+  if (!is_live(*last, identity_.device, credentials.key.public_key)) return std::nullopt;
+  return Credentials{last, credentials.key};
 }
 
 void Restarts::restart(DeviceOutput& output) {

@@ -19,8 +19,9 @@ class Restarts {
   [[nodiscard]] CalendarTime calendar(Counter now) const { return calendar_ + (now - started_); }
   [[nodiscard]] const CopyLimits& limits() const { return limits_; }
 
-  /// False if the credentials are of a later era. They are then kept for `restart`, which is `due`.
-  bool same_era(const Credentials& credentials);
+  /// What to work under from now on, if anything. Credentials of a later era are kept for `restart`, which is
+  /// then `due`. This era's last roster serves until then, so that a key revoked with the new era is shut out.
+  std::optional<Credentials> take(const Credentials& credentials);
   [[nodiscard]] bool due() const { return next_.has_value(); }
   /// Takes the next identity, and closes the last one's business in `output`.
   void restart(DeviceOutput& output);
