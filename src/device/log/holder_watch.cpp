@@ -114,7 +114,8 @@ const Acknowledgement* HolderWatch::notice_for(const Key& key) const {
   for (const auto& [log, state] : store_.own_logs()) {
     const Copy* copy = state.copy_at(key.second, key.first);
     for (const Acknowledgement& notice : state.notices) {
-      if (copy != nullptr && !((copy->held & RangeSet(notice.first, notice.end)) - spared_of(state, key)).empty())
+      if (copy != nullptr &&
+          !((copy->held & RangeSet(notice.first, notice.end)) - spared_of(state, key)).empty())
         return &notice;
     }
   }

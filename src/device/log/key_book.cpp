@@ -100,7 +100,8 @@ void KeyBook::count(std::function<void(const TallyPtr&)> then) {
 
 bool KeyBook::may_come_back(const LogId& log) const {
   const LogState& state = store_.state(log);
-  // Of an earlier start, a power cut may have taken the news of a copy, until the neighbours have told it again.
+  // Of an earlier start, a power cut may have taken the news of a copy, until the neighbours have told it
+  // again.
   const bool told = context_.neighbours_asked && !store_.may_lack_entries() && !context_.peers().empty();
   const RangeSet copied = log.boot == context_.boot() || told
                               ? held_once(state.copies, Copy::Kind::near) | state.awaited

@@ -48,7 +48,8 @@ struct Log::Parts {
       const bool passed_over = result.skipped_rows && store.loaded();
       if (result.rows.empty() && !passed_over) return void(state_at = context.now + DiskQueue::kRetryAfter);
       const Bytes absent = result.skipped_rows || result.losses > 0 ? Bytes{0} : Bytes();
-      std::exchange(on_state, {})(result.rows.empty() || result.rows[0].empty() ? absent : result.rows[0][0].value);
+      std::exchange(on_state,
+                    {})(result.rows.empty() || result.rows[0].empty() ? absent : result.rows[0][0].value);
     });
   }
 

@@ -109,7 +109,8 @@ Row index_row(const LogId& log, const LogState& state) {
   }
   out.varint(state.notices.size());
   for (const Acknowledgement& notice : state.notices) out.sized(encode_acknowledgement(notice));
-  for (std::size_t i = 0; !state.spared.empty() && i < state.copies.size(); ++i) state.copies[i].shown.write(out);
+  for (std::size_t i = 0; !state.spared.empty() && i < state.copies.size(); ++i)
+    state.copies[i].shown.write(out);
   return {log_key(Table::index, log), out.take()};
 }
 

@@ -59,7 +59,7 @@ struct LogState {
   RangeSet copied;         ///< Two neighbours have signed for these, and are not known to have lost them.
   RangeSet far;            ///< Owed no copy further away.
   RangeSet released;       ///< A neighbour has erased these to make room, as the archives had them.
-  RangeSet spared;  ///< Holders may have receipts of these that this disk lacks. See `spared_at`.
+  RangeSet spared;         ///< Holders may have receipts of these that this disk lacks. See `spared_at`.
   std::vector<Acknowledgement> notices;  ///< A collector's, for holders that have yet to hear of them.
 
   // These are not saved.

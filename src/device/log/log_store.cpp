@@ -36,6 +36,18 @@ Nanos held_by(const Receipt& receipt) {
   return receipt.interval ? receipt.interval->latest.ns : std::numeric_limits<Nanos>::max();
 }
 
+/// A message takes only the first few, so the earliest come first.
+std::vector<Receipt> receipts_in(const std::vector<Row>& rows, Seq seq) {
+  std::vector<Receipt> receipts;
+  for (const Row& row : rows) {
+    const bool is_receipt = parse_place(row.key).value_or(RowPlace{}).kind == RowPlace::Kind::receipt;
+    const auto receipt = is_receipt ? decode_receipt(row.value) : std::nullopt;
+    if (receipt && receipt->seq == seq) receipts.push_back(*receipt);
+  }
+  if (receipts.size() > kWantedReceipts) std::ranges::stable_sort(receipts, {}, held_by);
+  return receipts;
+}
+
 /// Whether a receipt adds to those that a disk has. A holder's first is its best, unless that dates nothing.
 bool adds_to(const std::vector<Receipt>& had, const Receipt& receipt) {
   const auto old = std::ranges::find(had, receipt.holder, &Receipt::holder);
@@ -351,14 +363,7 @@ void LogStore::load(const LogId& log, RangeSet::Range span, Check check, Loaded 
     const RowPlace first =
         parse_place(rows[0].key).value_or(RowPlace{.seq = span.first, .kind = RowPlace::Kind::receipt});
     if (first.kind == RowPlace::Kind::receipt) return done(first.seq, std::nullopt);
-    std::vector<Receipt> receipts;
-    for (const Row& row : rows) {
-      const bool is_receipt = parse_place(row.key).value_or(RowPlace{}).kind == RowPlace::Kind::receipt;
-      const auto receipt = is_receipt ? decode_receipt(row.value) : std::nullopt;
-      if (receipt && receipt->seq == first.seq) receipts.push_back(*receipt);
-    }
-    // A message takes only the first few.
-    if (receipts.size() > kWantedReceipts) std::ranges::stable_sort(receipts, {}, held_by);
+    std::vector<Receipt> receipts = receipts_in(rows, first.seq);
     load_blobs(std::move(rows[0]), std::move(receipts), first, check, done);
   };
   context_.disk.read({place_range(log, span.first, span.end, kRowsPerPlace)}, take);

@@ -66,7 +66,9 @@ class LogStore {
   [[nodiscard]] Past past() const { return past_; }
   void set_past(Past past);
   /// Whether a later start would know that entries which are held up may be with the neighbours.
-  [[nodiscard]] bool shows_held_up() const { return shows_held_up_ || (was_lost_ && !context_.disk.has_written()); }
+  [[nodiscard]] bool shows_held_up() const {
+    return shows_held_up_ || (was_lost_ && !context_.disk.has_written());
+  }
   /// The device remembers its neighbours, so that it can tell who is missing after a power cut.
   [[nodiscard]] const std::vector<DeviceId>& neighbours() const { return neighbours_; }
   void set_neighbours(std::vector<DeviceId> neighbours);

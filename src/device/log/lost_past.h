@@ -6,8 +6,8 @@
 namespace meshtime {
 
 /// Each stamp has two holders, so all come back if at most one neighbour is missing. An empty disk does not
-/// know who its neighbours were, but those that answer say who may be among them. Nobody is waited for once it is
-/// gone.
+/// know who its neighbours were, but those that answer say who may be among them. Nobody is waited for once
+/// it is gone.
 class LostPast {
  public:
   /// The neighbours that have listed all that they hold, and those that are known of and have not.

@@ -52,7 +52,7 @@ struct Place {
 
 /// What a neighbour can tell a device of a past that its disk has lost.
 struct Acquaintance {
-  Nanos known_for = 0;           ///< In whole seconds, and at most `kLongestAcquaintance`.
+  Nanos known_for = 0;  ///< In whole seconds, and at most `kLongestAcquaintance`.
   /// Devices that may hold the asker's entries: fixed neighbours of its own that have lately fallen silent,
   /// and the asker's `Company`.
   std::vector<DeviceId> missed;

@@ -136,7 +136,8 @@ bool NearCopies::advance(Flights::iterator flight) {
     const int failures = (asked == flight->asks.end() ? 0 : asked->failures) + (record.full ? 2 : 0);
     // One that has the entry already has the best receipt.
     const Copy* copy = store_.state(flight->open.parcel.log).copy_at(peer->device, Copy::Kind::near);
-    if (copy != nullptr && copy->held.contains(flight->open.parcel.seq) && failures == 0) return -kCostOfFailure;
+    if (copy != nullptr && copy->held.contains(flight->open.parcel.seq) && failures == 0)
+      return -kCostOfFailure;
     return surroundings_.cost(*peer, hoped.empty() ? peer->device : hoped[0]) + kCostOfFailure * failures +
            (context_.now < record.slow_until ? kCostOfSlow : 0);
   };

@@ -15,7 +15,9 @@ std::vector<Receipt> receipts_on(const TestDisk& disk) {
   return receipts;
 }
 
-bool is_receipt(ByteView key) { return parse_place(key).value_or(RowPlace{}).kind == RowPlace::Kind::receipt; }
+bool is_receipt(ByteView key) {
+  return parse_place(key).value_or(RowPlace{}).kind == RowPlace::Kind::receipt;
+}
 
 enum class Mishap : std::uint8_t { power_cut, empty_disk, bad_page };
 
@@ -71,7 +73,8 @@ TEST(FirstReceipts, ReachTheArchivesThoughTheEntryIsThereAlready) {
     mesh.run(wait);
     mesh.nodes[0].cut_off = false;
     mesh.run(400 * kSecond);
-    for (const DeviceId gateway : {0U, 3U}) EXPECT_EQ(receipts_on(mesh.nodes[gateway].archive).size(), 2U) << wait;
+    for (const DeviceId gateway : {0U, 3U})
+      EXPECT_EQ(receipts_on(mesh.nodes[gateway].archive).size(), 2U) << wait;
   }
 }
 

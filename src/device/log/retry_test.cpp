@@ -57,9 +57,7 @@ void expect_to_wait_alone(Nanos span) {
 
 TEST(RetryKey, WaitsWhileAnEmptyDiskHasMetNobody) { expect_to_wait_alone(500 * kSecond); }
 
-TEST(RetryKey, WaitsOverTenMinutesWhileAnEmptyDiskHasMetNobody) {
-  expect_to_wait_alone(1000 * kSecond);
-}
+TEST(RetryKey, WaitsOverTenMinutesWhileAnEmptyDiskHasMetNobody) { expect_to_wait_alone(1000 * kSecond); }
 
 TEST(RetryKey, WaitsForHoldersThatOtherNeighboursMissButNotForEver) {
   for (const bool they_return : {true, false}) {

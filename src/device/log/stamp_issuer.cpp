@@ -350,7 +350,8 @@ void StampIssuer::seal() {
 }
 
 void StampIssuer::grow_tree() {
-  for (; !leaves_.empty() && !store_.state(writer_.log()).unwritten.contains(tree_.size()); leaves_.pop_front())
+  for (; !leaves_.empty() && !store_.state(writer_.log()).unwritten.contains(tree_.size());
+       leaves_.pop_front())
     tree_.append(leaves_.front(), context_.scheme());
 }
 
@@ -359,8 +360,8 @@ bool StampIssuer::is_withheld(const StampId& id) const {
          store_.state(id.log).unwritten.contains(id.seq);
 }
 
-// A retry key goes to the air only once the disk has it, or shows that it may lack it. Otherwise the next start
-// would take the key for a new one.
+// A retry key goes to the air only once the disk has it, or shows that it may lack it. Otherwise the next
+// start would take the key for a new one.
 void StampIssuer::issue(const std::shared_ptr<Batch>& batch) {
   ++unsynced_;
   const auto uncopied = uncopied_.insert(uncopied_.end(), context_.now);

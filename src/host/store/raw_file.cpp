@@ -43,11 +43,12 @@ std::optional<Bytes> RawFile::read_twice(std::uint64_t offset, std::size_t count
 
 Bytes RawFile::read_sector(std::uint64_t offset, std::size_t count) const {
   std::optional<Bytes> bytes;
-  const ReadOutcome reading = read_patiently([&] { return (bytes = read_twice(offset, count)).has_value(); },
-                                         [&] {
-                                           posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
-                                           return read_twice(offset < size_ / 2 ? size_ - 1 : 0, 1).has_value();
-                                         });
+  const ReadOutcome reading =
+      read_patiently([&] { return (bytes = read_twice(offset, count)).has_value(); },
+                     [&] {
+                       posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
+                       return read_twice(offset < size_ / 2 ? size_ - 1 : 0, 1).has_value();
+                     });
   if (reading == ReadOutcome::disk_fails) throw_errno("cannot read " + path_.string());
   has_bad_sector_ = has_bad_sector_ || reading == ReadOutcome::bad_sector;
   return std::move(bytes).value_or(Bytes(count));

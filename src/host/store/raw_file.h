@@ -12,7 +12,8 @@ namespace meshtime {
 
 enum class ReadOutcome : std::uint8_t { done, bad_sector, disk_fails };
 
-/// Tries a read several times. A bad sector fails every time, while a read `elsewhere` in the file never does.
+/// Tries a read several times. A bad sector fails every time, while a read `elsewhere` in the file never
+/// does.
 ReadOutcome read_patiently(const std::function<bool()>& read, const std::function<bool()>& elsewhere);
 
 /// A file opened for reading. One that does not exist is empty.

@@ -426,7 +426,8 @@ TEST_F(StoreTest, ReadsThatFailByChanceAreNoDamage) {
   Random random(4);
   for (const std::int64_t one_in : {50, 10, 4}) {
     const DiskHook flaky([&](const DiskCall& call) {
-      return call.kind == DiskCall::Kind::read && random.below(one_in) == 0 ? DiskCall::fail(EIO) : call.run();
+      return call.kind == DiskCall::Kind::read && random.below(one_in) == 0 ? DiskCall::fail(EIO)
+                                                                            : call.run();
     });
     for (int start = 0; start < 5; ++start) {
       open(folder.path);

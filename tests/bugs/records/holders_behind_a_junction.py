@@ -25,7 +25,8 @@ def holds(mine: Mine, number: int, stamp: meshtime.Stamp) -> bool:
 def case(folder: Path) -> None:
     mine = Mine(folder, len(PLACES))
     for number, settings in enumerate(mine.settings):
-        settings["radio"]["peers"] = [f"{mine.address(other)}:7623" for other in PLACES if 0 < apart(number, other) <= 2]
+        peers = [other for other in PLACES if 0 < apart(number, other) <= 2]
+        settings["radio"]["peers"] = [f"{mine.address(other)}:7623" for other in peers]
     mine.start()
     time.sleep(25)
     first, = mine.stamp(0, "roof fall", keyed=True)
