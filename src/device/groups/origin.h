@@ -7,6 +7,11 @@
 
 namespace meshtime {
 
+/// A device that gives a time saves its recall at each multiple of this.
+inline constexpr Nanos kRecallGap = 30 * kSecond;
+/// A disk that takes longer than this over it is an old one.
+inline constexpr Nanos kLongestWrite = 15 * kSecond;
+
 /// What a device last knew of mesh time, for after a blackout.
 struct Recall {
   std::optional<Counter> at;  ///< Absent if no calendar has carried it into this start.
@@ -21,8 +26,9 @@ struct Memory {
   Counter started;
   /// The calendar when the counter read 0, unless that has broken.
   std::optional<CalendarTime> calendar_zero;
-  std::optional<Recall> recall;       ///< In this era.
-  std::optional<double> natural_ppb;  ///< The last good measure of mesh time's rate.
+  std::optional<Recall> recall;             ///< In this era.
+  std::optional<double> natural_ppb;        ///< The last good measure of mesh time's rate.
+  std::optional<Interval<TrueTime>> truth;  ///< Its bounds now, though they be too rough to steer by.
 };
 
 /// Fills in `opinion` and `origin`. The situation must have its groups, its truth and its ceiling.

@@ -6,8 +6,8 @@ namespace meshtime {
 namespace {
 
 constexpr Nanos kUndertakingGap = 300 * kSecond;
-constexpr Nanos kRecallGap = 600 * kSecond;
-constexpr Nanos kLongestWrite = 30 * kSecond;  // A disk that is full for longer is an old one.
+constexpr Nanos kEarlierRecallGap = 600 * kSecond;  // That of earlier releases,
+constexpr Nanos kEarlierWrite = 30 * kSecond;       // and how long their writes could take.
 constexpr int kReadingsToDoubt = 3;  // A host can be held up between reading its counter and its calendar.
 constexpr Nanos kRetryAfter = 5 * kSecond;
 constexpr std::size_t kMostInDoubt = 8;
@@ -24,7 +24,7 @@ bool is_outdated(const Undertaking& held, const Undertaking& fresh) {
 
 // An upgrade is a restart with the power on. Without its calendar, time would leap 20 minutes for good.
 MeshTime ceiling_of_version_1(const Recall& recall, const Ratings& ratings, Counter now) {
-  const MeshTime last = recall.bounds.latest + 2 * kRecallGap;
+  const MeshTime last = recall.bounds.latest + 2 * kEarlierRecallGap;
   return recall.at && *recall.at <= now
              ? std::min(last, Mark{*recall.at, recall.bounds}.cone(now, ratings).latest)
              : last;
@@ -47,21 +47,43 @@ void DurableState::forget_instants(Saved& saved) {
 }
 
 // Every device saves at the same multiples of mesh time, so that after a blackout all have the same ceiling.
-std::optional<MeshTime> DurableState::last_time_given(const Saved& old, Counter now) const {
+// Nothing lowers it: a calendar may have been set, and feeds mended, while the device was off.
+std::optional<MeshTime> DurableState::last_time_given(const Saved& old) const {
   const auto& recall = old.recall;
   if (!recall) return old.ceiling;
-  const Nanos lead = old.lead_s * kSecond + rules_.calendar_tick;
-  MeshTime last{(recall->guess.ns / kRecallGap + 1) * kRecallGap + kLongestWrite + recall->bounds.width() +
-                lead};
-  if (has_battery() && !old.by_counter && recall->at && *recall->at <= now)
-    last = std::min(last, Mark{*recall->at, recall->bounds}.cone(now, rules_.ratings).latest + lead);
+  const auto [gap, write] = old.recall_is_brisk ? std::pair(kRecallGap, kLongestWrite)
+                                                : std::pair(kEarlierRecallGap, kEarlierWrite);
+  const MeshTime last{(recall->guess.ns / gap + 1) * gap + write + recall->bounds.width() +
+                      old.lead_s * kSecond + rules_.calendar_tick};
   return std::max(last, old.ceiling.value_or(last));
+}
+
+// Mesh time comes through a blackout by calendars or feeds, which may all have been set back meanwhile. An
+// exact lease comes later than any time that a recall can hide, unless mesh time was behind the recall
+// itself.
+std::optional<MeshTime> DurableState::floor(MeshTime at_start, bool exact) const {
+  const auto& recall = wanted_.recall;
+  if (!recall || remembered_) return std::nullopt;
+  const bool unproven = !exact && !wanted_.by_counter && wanted_.recall_is_brisk;
+  return unproven || at_start < recall->bounds.earliest ? time_reached() : std::nullopt;
+}
+
+// An earlier release named none of its clocks, but its page did.
+void DurableState::take_last_word(Saved& saved) const {
+  const auto& word = clocks_.calendar.last_word;
+  if (!saved.outdated || !word || word->era != saved.era || !saved.recall) return;
+  if (has_battery() && saved.recall->at) return;
+  forget_instants(saved);
+  saved.recall = {word->at, word->bounds, word->time, saved.recall->ppb, saved.recall->past_truth};
+  saved.by_counter = saved.recall_is_brisk = true;
+  saved.of_version_1 = false;
 }
 
 void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   Saved saved = decode_saved(bytes, calendar_zero_.value_or(CalendarTime{}), era.number, clocks_);
   // Its instants name no calendar, so they are put under this one now, or never believed again.
   dirty_ = dirty_ || saved.outdated;
+  take_last_word(saved);
   const bool of_last_era = saved.recall && saved.era + 1 == era.number;
   if (saved.of_version_1 && saved.recall &&
       (saved.era != era.number || rules_.calendar == CalendarKind::none)) {
@@ -71,10 +93,7 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
     dirty_ = true;
   }
   if (saved.era != era.number) {
-    if (saved.tie && saved.recall)
-      last_tie_ = {*saved.tie, saved.lead_s * kSecond, std::max(saved.ceiling, wanted_.ceiling),
-                   saved.recall->bounds.earliest};
-    saved = {.era = era.number, .ceiling = ceiling_is_latest_ ? saved.ceiling : last_time_given(saved, now)};
+    saved = {.era = era.number, .ceiling = ceiling_is_latest_ ? saved.ceiling : last_time_given(saved)};
     dirty_ = dirty_ || saved.ceiling;
   }
   // No calendar runs backward, so one that seems to have was reset.
@@ -120,7 +139,8 @@ void DurableState::on_clock_fault(Counter now) {
 
 bool DurableState::on_calendar(CalendarTime zero, Counter now) {
   const bool astray =
-      calendar_zero_ && std::abs(zero - *calendar_zero_) > rules_.calendar_tick + kMillisecond;
+      calendar_zero_ &&
+      std::abs(zero - *calendar_zero_) > std::max(rules_.calendar_tick, clocks_.calendar.tick) + kMillisecond;
   readings_astray_ = astray && has_battery() ? readings_astray_ + 1 : 0;
   const bool parted = readings_astray_ >= kReadingsToDoubt;
   if (parted) on_clock_fault(now);
@@ -146,6 +166,7 @@ void DurableState::remember(const Recall& recall) {
   wanted_.recall = recall;
   wanted_.ceiling.reset();
   wanted_.by_counter = false;
+  wanted_.recall_is_brisk = true;
   const auto& saved = (writing_ ? *writing_ : on_disk_).recall;
   if (!std::exchange(remembered_, true) || !saved || !saved->at) {
     dirty_ = true;
@@ -157,15 +178,6 @@ void DurableState::remember(const Recall& recall) {
                        (recall.past_truth && !saved->past_truth);
   dirty_ =
       dirty_ || recall.guess.ns / kRecallGap != saved->guess.ns / kRecallGap || (changed && age > kSegment);
-}
-
-void DurableState::on_truth(Interval<TrueTime> truth) {
-  // Feeds that put the last era before the disk's own recall are not those that it was tied to.
-  if (last_tie_ && last_tie_->tie.time_line(truth).latest < last_tie_->recalled) last_tie_.reset();
-  if (!last_tie_) return;
-  const std::optional reached = last_tie_->tie.time_line(truth).latest + last_tie_->lead;
-  const auto ceiling = std::min(wanted_.ceiling, std::max(reached, last_tie_->older));
-  dirty_ = std::exchange(wanted_.ceiling, ceiling) != ceiling || dirty_;
 }
 
 void DurableState::tie(const Tie& tie) {

@@ -301,27 +301,18 @@ TEST(DurableState, AnInstantCountsOnlyOnTheCalendarThatItWasSavedAgainst) {
   EXPECT_FALSE(instant_in(disk, later, {{8, 5 * kSecond}}));
 }
 
-TEST(DurableState, FeedsLowerNoCeilingOnceTheDiskHasRefutedThem) {
-  const Bytes disk =
-      encode_saved({.history = true, .recall = recall_at({}), .tie = Tie{{kGiven.ns}, {}}}, {});
-  for (const Nanos first_after : {30 * kSecond, -200 * kSecond}) {
-    DurableState next({}, 1, {});
-    next.restore(disk, {.number = 1}, {});
-    const auto ceiling = next.known().ceiling;
-    for (const Nanos after : {first_after, 40 * kSecond})
-      next.on_truth({{kGiven.ns + after}, {kGiven.ns + after}});
-    EXPECT_EQ(next.known().ceiling<ceiling, first_after> 0);
-  }
-}
-
-TEST(DurableState, DISABLED_FeedsThatWereWrongAlikeLowerNoCeilingBelowATimeGiven) {
-  DurableState next({}, 1, {});
-  next.restore(encode_saved({.history = true, .recall = recall_at({}), .tie = Tie{{kGiven.ns}, {}}}, {}),
-               {.number = 1}, {});
-  const MeshTime last_given = kGiven + 400 * kSecond;
-  const TrueTime mended{last_given.ns - 300 * kSecond};
-  next.on_truth({mended, mended});
-  EXPECT_GE(next.known().ceiling, last_given) << "the ceiling is below a time given";
+TEST(DurableState, AChipThatIsCoarserThanItsRatingCountsFromWhenItIsRatedAnew) {
+  const HostClocks clocks{.calendar = {.name = 1, .tick = kSecond}};
+  DurableState durable(on_battery(100 * kMillisecond), 0, {kCalendarEpoch}, clocks);
+  durable.restore({}, {}, {});
+  for (int round = 0; round < 5; ++round)
+    EXPECT_FALSE(durable.on_calendar({kCalendarEpoch - 900 * kMillisecond}, {round * kSecond}));
+  durable.remember(recall_at({100 * kSecond}));
+  const CalendarTime later{kCalendarEpoch + 200 * kSecond};
+  EXPECT_FALSE(instant_in(durable.poll({100 * kSecond}).value(), later, clocks));
+  durable.on_saved(true, {100 * kSecond});
+  durable.on_rules(on_battery(kSecond));
+  EXPECT_TRUE(instant_in(durable.poll({110 * kSecond}).value(), later, clocks));
 }
 
 }  // namespace

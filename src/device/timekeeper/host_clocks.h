@@ -2,16 +2,27 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "common/base/time.h"
 
 namespace meshtime {
+
+/// What a start had last published when it was killed, at a reading of this start's counter.
+struct LastWord {
+  std::uint32_t era = 0;
+  Counter at;
+  Interval<MeshTime> bounds;
+  MeshTime time;
+};
 
 /// The clock that the calendar is read from.
 struct CalendarBase {
   std::uint64_t name = 0;       ///< Saved instants count only under the same name.
   Nanos shift = 0;              ///< The calendar less that clock.
   bool follows_unnamed = true;  ///< Instants that were saved with no name count as they stand.
+  Nanos tick = 0;               ///< It counts for nothing while the roster rates calendars as any finer.
+  std::optional<LastWord> last_word;  ///< Stands in for instants with no name that do not count.
 };
 
 /// The clock that the counter is read from, if it runs on while the device is stopped.

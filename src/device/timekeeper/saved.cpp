@@ -6,7 +6,14 @@ namespace meshtime {
 namespace {
 
 constexpr std::uint8_t kVersion = 3;
-enum Flag : unsigned { kHasHistory = 1, kHasRecall = 2, kHasUndertaking = 4, kHasCeiling = 8, kHasTie = 16 };
+enum Flag : unsigned {
+  kHasHistory = 1,
+  kHasRecall = 2,
+  kHasUndertaking = 4,
+  kHasCeiling = 8,
+  kHasTie = 16,
+  kBrisk = 32
+};
 enum ClockFlag : unsigned { kByCalendar = 1, kByCounter = 2 };
 enum ItemFlag : unsigned { kHasInstant = 1, kHasTruth = 2, kSettled = 4, kUnanchored = 8, kWholeGroup = 16 };
 
@@ -51,8 +58,9 @@ Carry read_clocks(Reader& in, CalendarTime calendar_zero, const HostClocks& cloc
   if ((flags & kByCalendar) != 0)
     by_calendar = read_clock(clocks.calendar.name, calendar_zero.ns - clocks.calendar.shift);
   if ((flags & kByCounter) != 0) by_counter = read_clock(clocks.counter.name, clocks.counter.origin);
-  saved.by_counter = by_counter && !by_calendar;
-  return by_calendar ? by_calendar : by_counter;
+  // A counter is far finer, and nobody can have set it.
+  saved.by_counter = by_counter.has_value();
+  return by_counter ? by_counter : by_calendar;
 }
 
 MeshTime read_time(Reader& in) { return {in.zigzag(kMaxTime)}; }
@@ -162,7 +170,8 @@ Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero
   out.byte(kVersion);
   out.varint(flag_if(saved.history, kHasHistory) | flag_if(saved.recall.has_value(), kHasRecall) |
              flag_if(saved.undertaking.has_value(), kHasUndertaking) |
-             flag_if(saved.ceiling.has_value(), kHasCeiling) | flag_if(saved.tie.has_value(), kHasTie));
+             flag_if(saved.ceiling.has_value(), kHasCeiling) | flag_if(saved.tie.has_value(), kHasTie) |
+             flag_if(saved.recall_is_brisk, kBrisk));
   out.varint(saved.era);
   out.natural(saved.lead_s);
   write_clocks(out, calendar_zero, clocks);
@@ -184,7 +193,7 @@ Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, std::uint32_t era
     saved = read_version_1(in, carry);
   } else {
     if (version != 2 && version != kVersion) in.fail();
-    const std::uint64_t flags = in.varint(2 * kHasTie - 1);
+    const std::uint64_t flags = in.varint(2 * kBrisk - 1);
     saved = {static_cast<std::uint32_t>(in.varint(UINT32_MAX)), (flags & kHasHistory) != 0,
              in.natural(kMaxLeadSeconds)};
     if (version == kVersion) carry = read_clocks(in, calendar_zero, clocks, saved);
@@ -192,6 +201,7 @@ Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, std::uint32_t era
     if ((flags & kHasUndertaking) != 0) saved.undertaking = read_undertaking(in, carry);
     if ((flags & kHasCeiling) != 0) saved.ceiling = read_time(in);
     if ((flags & kHasTie) != 0) saved.tie = read_tie(in);
+    saved.recall_is_brisk = (flags & kBrisk) != 0;
   }
   saved.outdated = version != kVersion;
   return in.done() ? saved : Saved{.era = era, .history = true};

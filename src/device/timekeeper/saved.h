@@ -20,6 +20,7 @@ struct Saved {
   std::optional<Undertaking> undertaking;
   std::optional<MeshTime> ceiling;  ///< No time that the device gave in an earlier era was later.
   std::optional<Tie> tie;
+  bool recall_is_brisk = false;  ///< It was renewed every half minute. Earlier releases took ten.
 
   // The rest is not stored.
 
@@ -34,8 +35,8 @@ bool is_of_version_2(ByteView bytes);
 /// `calendar_zero` is the calendar's reading when this start's counter read 0, if it may be relied on.
 Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero,
                    const HostClocks& clocks = {});
-/// Instants come back on the counter that read 0 at `calendar_zero`: by the calendar, taken at its word, or
-/// else by a counter that ran on. Bytes that cannot be read count as a disk that has lost all but the fact
+/// Instants come back on the counter that read 0 at `calendar_zero`: by a counter that ran on, or else by
+/// the calendar, taken at its word. Bytes that cannot be read count as a disk that has lost all but the fact
 /// that there was a time.
 Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, std::uint32_t era,
                    const HostClocks& clocks = {});

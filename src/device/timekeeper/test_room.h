@@ -25,7 +25,9 @@ class TestRoom {
     bool read_only = false;
     Nanos feed_error = kFeedError;
     Nanos feed_caution = 0;  ///< How much more than its error its feed states.
+    Nanos feed_ahead = 0;    ///< By how much its feed is wrong.
     CounterBase counter_base;
+    CalendarBase calendar_base;
   };
 
   /// The first `anchors` devices have feeds, which are as far off as they admit. Runs may last 400 s.
@@ -53,7 +55,7 @@ class TestRoom {
                                                         .boot = node.boot,
                                                         .key = test_key(device),
                                                         .roster = roster,
-                                                        .clocks = {.counter = node.counter_base}},
+                                                        .clocks = {node.calendar_base, node.counter_base}},
                                                Counter{}, CalendarTime{kEpoch + now + calendar_error});
     node.keeper->restore(node.disk, {});
   }
@@ -81,9 +83,10 @@ class TestRoom {
       for (DeviceId device = 0; feeds && now % kSecond == 0 && device < anchors_; ++device) {
         if ((now / kSecond + device * feed_gap_s / 2) % feed_gap_s != 0) continue;
         const Nanos most = nodes[device].feed_error;
-        nodes[device].keeper->on_feed({counter(device),
-                                       {kEpoch + now + (random.below(2) == 0 ? most : -most)},
-                                       most + nodes[device].feed_caution});
+        nodes[device].keeper->on_feed(
+            {counter(device),
+             {kEpoch + now + nodes[device].feed_ahead + (random.below(2) == 0 ? most : -most)},
+             most + nodes[device].feed_caution});
       }
     }
   }

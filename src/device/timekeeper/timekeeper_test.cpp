@@ -240,7 +240,7 @@ TEST(Timekeeper, ALoneSurvivorInAGroupOnAnotherTimeGoesOnSavingTheTimeThatItGive
   const MeshTime given = room.answer(0).time.value();
   DurableState next({}, 1, {});
   next.restore(room.nodes[0].disk, {.number = 1}, {});
-  EXPECT_GE(next.known().ceiling, given + 60 * kSecond) << "it has passed a multiple of ten minutes";
+  EXPECT_GE(next.known().ceiling, given + kLongestWrite) << "it has saved since the last multiple of the gap";
 }
 
 TEST(Timekeeper, AnOutlookKeepsEveryForecastAndGivesNoTimeThatTheDeviceWithholds) {
@@ -364,7 +364,7 @@ TEST(Timekeeper, AFeedTooRoughToAnchorStillBoundsTrueTimeBesideAFineOne) {
   EXPECT_TRUE(room.answer(5).true_interval);
 }
 
-TEST(Timekeeper, DISABLED_ACalendarsTickDoesNotWidenARestartThatTheCounterRanThrough) {
+TEST(Timekeeper, ACalendarsTickDoesNotWidenARestartThatTheCounterRanThrough) {
   TestRoom room(6, 0, 3, {.calendar = CalendarKind::battery});
   for (int start = 0; start < 2; ++start) {
     for (DeviceId device = 0; device < room.nodes.size(); ++device) {
@@ -394,11 +394,38 @@ TEST(Timekeeper, ADeviceThatWindsUpWithNoTimeWarnsOfTheTimeOnItsDisk) {
   EXPECT_FALSE(told->runs_on);
 }
 
-TEST(Timekeeper, DISABLED_AFeedThatIsFarOutWithinItsErrorBoundsTrueTimeBesideAFineOne) {
+TEST(Timekeeper, AFeedThatIsFarOutWithinItsErrorBoundsTrueTimeBesideAFineOne) {
   TestRoom room(6, 2, 1);
   room.nodes[1].feed_error = 50 * kMillisecond;
-  room.run(150 * kSecond);
-  EXPECT_TRUE(room.answer(5).true_interval) << "two sound feeds give no true time";
+  Asker(room).run(150 * kSecond);
+  for (DeviceId device = 0; device < room.nodes.size(); ++device) {
+    const Answer answer = room.answer(device);
+    ASSERT_TRUE(answer.true_interval) << "two sound feeds give no true time";
+    EXPECT_LT(answer.true_interval->half_width(), 70 * kMillisecond);
+    EXPECT_LT(answer.interval.value().half_width(), kMillisecond) << "the middle of the two steers the mine";
+  }
+}
+
+TEST(Timekeeper, AWrongFeedOfTwoStaysFlaggedUntilItIsMended) {
+  for (const DeviceId devices : {3U, 4U, 6U}) {
+    for (const Nanos ahead : {kSecond, -kSecond}) {
+      TestRoom room(devices, 2, 1);
+      const auto flagged = [&](DeviceId by) {
+        return std::ranges::count(room.nodes[by].keeper->neighbours(room.counter(by)), Verdict::bad_feed,
+                                  &NeighbourReport::verdict) == 1;
+      };
+      room.run(100 * kSecond);
+      room.nodes[1].feed_ahead = ahead;
+      room.run(10 * kSecond);
+      for (int second = 0; second < 200; ++second, room.run(kSecond))
+        ASSERT_TRUE(flagged(2)) << devices << " " << ahead << " " << second;
+      room.nodes[1].feed_ahead = 0;
+      room.run(80 * kSecond);
+      EXPECT_FALSE(flagged(2));
+      EXPECT_LT(room.answer(2).true_interval.value().half_width(), kMillisecond);
+      for (const Accusation& accusation : room.accusations) EXPECT_EQ(accusation.accused, 1U);
+    }
+  }
 }
 
 }  // namespace

@@ -45,9 +45,25 @@ bool written_since_boot(const fs::path& folder) {
   std::error_code none;
   const fs::path page = folder / ipc::kPageFile;
   if (fs::is_symlink(page, none) && !fs::exists(page, none)) return false;
-  struct stat store {};
-  return stat((folder / kStoreFile).c_str(), &store) == 0 &&
-         to_nanos(store.st_mtim) > read_clock(CLOCK_REALTIME) - read_clock(CLOCK_BOOTTIME);
+  const Nanos now = read_clock(CLOCK_REALTIME);
+  const auto written = [](const fs::path& path) {
+    struct stat status {};
+    return stat(path.c_str(), &status) == 0 ? to_nanos(status.st_mtim) : 0;
+  };
+  // A clock that ran ahead can put a write from before the reboot after it. If that could turn time back, it
+  // also puts the last write, or the stop that took the page away, in the future.
+  const Nanos store = written(folder / kStoreFile);
+  return store > now - read_clock(CLOCK_BOOTTIME) && std::max(store, written(folder)) <= now;
+}
+
+/// A daemon that was killed leaves its page, which can be read for as long as the raw clock has run on.
+std::optional<LastWord> last_word(const fs::path& folder, const Oscillator& oscillator) {
+  ipc::Snapshot page;
+  if (Counter theirs; !ipc::PageReader(folder).read(page, theirs)) return std::nullopt;
+  const Answer answer = page.outlook.at(page.outlook.base);
+  if (!answer.time || !answer.interval) return std::nullopt;
+  return LastWord{answer.era, oscillator.at({page.counter.origin + answer.counter.ns}), *answer.interval,
+                  *answer.time};
 }
 
 /// The first start itself writes to the store, so only it can tell. It leaves its finding for the rest.
@@ -100,11 +116,13 @@ Calendar::Calendar(const fs::path& folder, Nanos tick, const Oscillator& oscilla
   std::unique_lock lock(chip_->mutex);
   chip_->changed.wait_for(lock, std::chrono::nanoseconds(kFirstReadWithin), [this] { return chip_->tried; });
   has_chip_ = chip_->read_at.has_value();
-  follows_chip_ = has_chip_ && tick >= kSecond;
+  outlasts_power_cuts_ = has_chip_ && tick >= kSecond;
   lock.unlock();
   const std::uint64_t this_run = oscillator.host() != 0 ? oscillator.host() : random_word();
-  base_ = {.name = follows_chip_ ? kChipName : this_run,
-           .follows_unnamed = follows_unnamed(folder, this_run)};
+  base_ = {.name = has_chip_ ? kChipName : this_run,
+           .follows_unnamed = follows_unnamed(folder, this_run),
+           .tick = has_chip_ ? kSecond : 0,
+           .last_word = last_word(folder, oscillator)};
   const Nanos date = tai_from_posix(read_clock(CLOCK_REALTIME));
   base_.shift = date - at(raw_now()).ns;
 }
@@ -117,18 +135,13 @@ Calendar::~Calendar() {
 
 CalendarTime Calendar::at(RawTime now) const {
   const std::lock_guard lock(chip_->mutex);
-  return {now.ns + (follows_chip_ ? chip_->less_raw : 0) + base_.shift};
-}
-
-bool Calendar::awaits_a_start(const MineRules& rules) const {
-  return rules.calendar == CalendarKind::battery && has_chip_ && !follows_chip_ &&
-         rules.calendar_tick >= kSecond;
+  return {now.ns + (has_chip_ ? chip_->less_raw : 0) + base_.shift};
 }
 
 void Calendar::require(const MineRules& rules, RawTime now) const {
-  if (rules.calendar != CalendarKind::battery) return;
+  if (rules.calendar != CalendarKind::battery || rules.calendar_tick < base_.tick) return;
   const std::lock_guard lock(chip_->mutex);
-  if (follows_chip_ && now - chip_->read_at.value_or(now) > kLongestUnread)
+  if (has_chip_ && now - chip_->read_at.value_or(now) > kLongestUnread)
     throw CounterBroken("the calendar's chip cannot be read", oscillator_.at(now));
 }
 

@@ -14,7 +14,8 @@ namespace meshtime {
 /// follows the raw clock, under a name that ends with this run of the kernel.
 class Calendar {
  public:
-  /// The chip counts whole seconds, so it serves only if the roster's `tick` allows for that.
+  /// The chip counts whole seconds, so it serves only while the roster's tick allows for that. `tick` is the
+  /// roster's at the start.
   Calendar(const std::filesystem::path& folder, Nanos tick, const Oscillator& oscillator,
            const std::filesystem::path& chips = "/sys/class/rtc");
   ~Calendar();
@@ -25,10 +26,9 @@ class Calendar {
   [[nodiscard]] CalendarTime at(RawTime now) const;
   /// Throws CounterBroken if the roster relies on a chip that has long been unreadable.
   void require(const MineRules& rules, RawTime now) const;
-  /// Whether the roster has come to allow for the chip, which only a new start can follow.
-  [[nodiscard]] bool awaits_a_start(const MineRules& rules) const;
+  [[nodiscard]] static bool awaits_a_start(const MineRules& /*rules*/) { return false; }
   [[nodiscard]] const CalendarBase& base() const { return base_; }
-  [[nodiscard]] bool outlasts_power_cuts() const { return follows_chip_; }
+  [[nodiscard]] bool outlasts_power_cuts() const { return outlasts_power_cuts_; }
 
  private:
   /// Shared with the thread that reads the chip, which may hang on its bus for good.
@@ -37,7 +37,7 @@ class Calendar {
   const Oscillator& oscillator_;
   std::shared_ptr<Chip> chip_;
   bool has_chip_ = false;
-  bool follows_chip_ = false;
+  bool outlasts_power_cuts_ = false;
   CalendarBase base_;
 };
 

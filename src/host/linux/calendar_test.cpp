@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
+#include "host/ipc/page.h"
 #include "host/os/test_folder.h"
 #include "host/store/store.h"
 
@@ -43,10 +44,8 @@ TEST_F(CalendarTest, MeasuresByTheChipThatSetTheHostsClock) {
   EXPECT_NE(before.base().name, oscillator.host());
 }
 
-TEST_F(CalendarTest, WithNoChipThatIsFineEnoughItEndsWithThisRunOfTheKernel) {
+TEST_F(CalendarTest, WithNoChipItEndsWithThisRunOfTheKernel) {
   EXPECT_EQ(start().base().name, oscillator.host());
-  set_chip("rtc0", 1000);
-  EXPECT_EQ(start(kMillisecond).base().name, oscillator.host());
 }
 
 TEST_F(CalendarTest, ASleepThatTheKernelTimesButDoesNotCountEndsThatRun) {
@@ -63,13 +62,41 @@ TEST_F(CalendarTest, AChipThatStaysUnreadableEndsTheStartIfTheRosterReliesOnIt) 
                CounterBroken);
 }
 
-TEST_F(CalendarTest, ATickThatComesToAllowTheChipAsksForAStartAndForcesNone) {
-  const MineRules coarse{.calendar = CalendarKind::battery};
-  EXPECT_FALSE(start(kMillisecond).awaits_a_start(coarse));
+TEST_F(CalendarTest, AChipThatIsCoarserThanItsRatingIsFollowedButNotReliedOn) {
   set_chip("rtc0", 1000);
-  EXPECT_FALSE(start().awaits_a_start(coarse));
-  EXPECT_TRUE(start(kMillisecond).awaits_a_start(coarse));
-  EXPECT_NO_THROW(start(kMillisecond).require(coarse, raw_now()));
+  const Calendar calendar = start(kMillisecond);
+  EXPECT_NEAR(seconds_of(calendar), 1000, 100);
+  EXPECT_EQ(calendar.base().tick, kSecond);
+  EXPECT_FALSE(calendar.outlasts_power_cuts());
+  EXPECT_NO_THROW(calendar.require({.calendar = CalendarKind::battery, .calendar_tick = kMillisecond},
+                                   raw_now() + 3600 * kSecond));
+}
+
+TEST_F(CalendarTest, APageThatIsLeftGivesItsLastBoundsOnThisStartsCounter) {
+  EXPECT_FALSE(start().base().last_word);
+  HostCounter earlier = oscillator.counter();
+  earlier.origin -= 50 * kSecond;
+  const ipc::PageWriter page(folder.path, earlier,
+                             {.base = {20 * kSecond},
+                              .horizon = kSecond,
+                              .refuse_after = kSecond,
+                              .time_before = {700},
+                              .turn = kSecond,
+                              .interval = {{600}, {900}, true},
+                              .status = Status::synchronized,
+                              .era = 3});
+  const LastWord word = start().base().last_word.value();
+  EXPECT_EQ(std::tuple(word.era, word.at.ns, word.time.ns), std::tuple(3U, -30 * kSecond, 700));
+  EXPECT_TRUE(word.bounds.holds({{600}, {900}}));
+}
+
+TEST_F(CalendarTest, WhatAnEarlierReleaseSavedDoesNotCountIfItStoppedInTheFuture) {
+  folder.write(kStoreFile, "");
+  for (const fs::path& written : {folder.path, folder.path / kStoreFile}) {
+    fs::remove(folder.path / "first-run");
+    fs::last_write_time(written, fs::file_time_type::clock::now() + std::chrono::hours(1));
+    EXPECT_FALSE(start().base().follows_unnamed) << written;
+  }
 }
 
 TEST_F(CalendarTest, AChipThatHangsCountsAsNone) {

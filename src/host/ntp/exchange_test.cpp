@@ -146,6 +146,16 @@ TEST(NtpSample, RefusesTheTimeThatAMineServes) {
   EXPECT_THAT(ReplyJudge(0).judge(reply, {{0}, {500}}, kSomeDay).problem, HasSubstr("meshtime device"));
 }
 
+TEST(NtpSample, RefusesAMinesTimeThroughAnyNumberOfServers) {
+  const auto bounds = around(tai_from_posix(kSomeDay), 16'000);
+  Packet passed_on = reply_to({}, bounds, bounds).value();
+  passed_on.reference_id = 0xC0000207;
+  while (++passed_on.stratum < 16)
+    ASSERT_THAT(ReplyJudge(0).judge(passed_on, {{0}, {500}}, kSomeDay).problem, HasSubstr("mine's own time"));
+  passed_on.stratum = 10;
+  EXPECT_EQ(ReplyJudge(0).judge(passed_on, {{0}, {500}}, kSomeDay).problem, "");
+}
+
 TEST(NtpSample, RefusesAServerThatSaysItRunsFreeOrSmooths) {
   for (const std::uint32_t id : {0x7F7F0100U, 0x7F7F0101U, 0x7F7F01FFU, 0x7F000001U, 0x4C4F434CU}) {
     Packet reply = reply_at(kSomeDay);

@@ -1,0 +1,113 @@
+// Whole rooms that stop and start again: time comes back, and never earlier than it was.
+#include <gtest/gtest.h>
+
+#include "device/timekeeper/saved.h"
+#include "device/timekeeper/test_room.h"
+#include "device/wire/fields.h"
+
+namespace meshtime {
+namespace {
+
+void start_all(TestRoom& room, Nanos calendar_error = 0) {
+  for (DeviceId device = 0; device < room.nodes.size(); ++device) room.start(device, calendar_error);
+}
+
+void sign_an_era(TestRoom& room) {
+  room.roster = RosterAuthority(test_key(~0U), {TestRoom::kEpoch + room.now})
+                    .new_era(*room.roster, std::array{0U, 1U, 2U, 3U, 4U, 5U});
+}
+
+/// The first time that the last device gives, if that is within `span`.
+std::optional<MeshTime> first_time(TestRoom& room, Nanos span) {
+  for (const Nanos end = room.now + span; room.now < end; room.run(100 * kMillisecond)) {
+    if (const auto time = room.answer(5).time) return time;
+  }
+  return std::nullopt;
+}
+
+TEST(Restart, FeedsThatWereAheadAlikeAndAreMendedTurnNoTimeBack) {
+  for (const bool new_era : {true, false}) {
+    for (const Nanos ahead : {20 * kSecond, 100 * kSecond}) {
+      TestRoom room(6, 2, 1);
+      room.nodes[0].feed_ahead = room.nodes[1].feed_ahead = ahead;
+      room.run(175 * kSecond);
+      const MeshTime given = room.answer(5).time.value();
+      room.nodes[0].feed_ahead = room.nodes[1].feed_ahead = 0;
+      if (new_era) sign_an_era(room);
+      start_all(room);
+      EXPECT_GT(first_time(room, 200 * kSecond), given) << new_era << " " << ahead;
+    }
+  }
+}
+
+TEST(Restart, CalendarsThatAreAllSetBackInABlackoutTurnNoTimeBack) {
+  for (const bool new_era : {false, true}) {
+    for (const Nanos behind : {28 * kSecond, 100 * kSecond}) {
+      TestRoom room(6, 0, 3, {.calendar = CalendarKind::battery});
+      start_all(room);
+      room.run(178 * kSecond);
+      const MeshTime given = room.answer(5).time.value();
+      if (new_era) sign_an_era(room);
+      start_all(room, -behind);
+      EXPECT_GT(first_time(room, 200 * kSecond), given) << new_era << " " << behind;
+    }
+  }
+}
+
+TEST(Restart, AnEraThatFollowsABlackoutAtOnceStartsOnTheCalendars) {
+  for (const Nanos ran : {91 * kSecond, 105 * kSecond, 119 * kSecond}) {
+    TestRoom room(6, 0, 3);
+    start_all(room);
+    room.run(ran);
+    sign_an_era(room);
+    start_all(room);
+    const MeshTime first = first_time(room, 120 * kSecond).value();
+    EXPECT_LT(std::abs(first.ns - TestRoom::kEpoch - room.now), kSecond) << ran;
+  }
+}
+
+TEST(Restart, AFineFeedAndOneThatIsFarOutWithinItsErrorBringTheTimeBack) {
+  TestRoom room(6, 2, 1);
+  room.nodes[1].feed_ahead = 100 * kMillisecond;
+  room.nodes[1].feed_caution = 150 * kMillisecond;
+  room.run(150 * kSecond);
+  const MeshTime given = room.answer(5).time.value();
+  start_all(room, -3'600 * kSecond);
+  EXPECT_GT(first_time(room, 200 * kSecond), given);
+}
+
+/// As the last release would have saved it, by a calendar that had been set.
+Bytes in_version_2(const Recall& recall) {
+  Writer old;
+  for (const unsigned field : {2U, 3U, 0U, 2U, 1U}) old.varint(field);
+  for (const Nanos field : {TestRoom::kEpoch + 45 * kSecond, recall.guess.ns}) old.zigzag(field);
+  write_interval(old, recall.bounds, recall.guess);
+  old.zigzag(recall.ppb);
+  return old.take();
+}
+
+TEST(Restart, AnUpgradeKeepsTheTimeByThePagesThatKilledDaemonsLeft) {
+  for (const bool pages : {true, false}) {
+    TestRoom room(6, 0, 3);
+    room.run(100 * kSecond);
+    const Answer before = room.answer(5);
+    for (DeviceId device = 0; device < room.nodes.size(); ++device) {
+      TestRoom::Node& node = room.nodes[device];
+      const Answer last = room.answer(device);
+      node.disk = in_version_2(decode_saved(node.disk, {}, 0).recall.value());
+      if (pages) node.calendar_base.last_word = {0, {}, last.interval.value(), last.time.value()};
+    }
+    start_all(room);
+    const auto first = first_time(room, 120 * kSecond);
+    ASSERT_EQ(first.has_value(), pages);
+    if (!pages) continue;
+    const Interval<MeshTime> then = before.interval.value();
+    const Nanos since = room.now - 100 * kSecond;
+    const Interval<MeshTime> now = room.answer(5).interval.value();
+    EXPECT_TRUE(now.overlaps(Interval<MeshTime>{then.earliest + since, then.latest + since}.widened(since / 2'000)));
+    EXPECT_LT(now.half_width(), 100 * kMillisecond);
+  }
+}
+
+}  // namespace
+}  // namespace meshtime
