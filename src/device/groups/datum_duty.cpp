@@ -13,9 +13,10 @@ constexpr int kLongestBackOff = 3;
 }  // namespace
 
 // A liar's invitations can push a group out of `drawn_`, and a second line would break the first one's
-// notice.
+// notice. Answers show only a group's name, and a founder can give two groups of the same members one name.
 bool DatumDuty::has_drawn(GroupId group) const {
-  return std::ranges::count(drawn_, group) > 0 || std::ranges::count(writers_, group, &LineWriter::group) > 0;
+  return std::ranges::count(drawn_, group.name, &GroupId::name) > 0 ||
+         std::ranges::any_of(writers_, [&](const LineWriter& each) { return each.group().name == group.name; });
 }
 
 bool DatumDuty::is_invited_by(const Peer& peer, const Member& self) const {

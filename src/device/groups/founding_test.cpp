@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "device/groups/datum_choice.h"
+#include "device/groups/datum_duty.h"
 #include "device/groups/margin.h"
 #include "device/groups/test_scene.h"
 
@@ -80,6 +81,23 @@ TEST_F(Founding, AnOrphanChartersAFullDatumOnItsOwnTime) {
   EXPECT_EQ(charter.parent, 0U);
   EXPECT_EQ(charter.generation, 0);
   EXPECT_EQ(declined(charter), std::nullopt);
+}
+
+TEST_F(Founding, AMemberOfAGroupIsInvitedToNoOtherOfThatName) {
+  join_parent();
+  situation.orphan_for = kSecond;
+  place(1, 1);
+  DatumDuty duty(roster().rules(), 1);
+  Allegiance allegiance(kSelf, roster().rules(), now);
+  duty.review(situation, allegiance);
+  Charter twin = allegiance.invitation()->charter;
+  ++twin.parent.rest;
+  const auto invites = [&](const Charter& charter) {
+    return duty.is_invited_by({.member = {4, 1}, .told = {{{group_of(charter, ed25519()), charter}}}}, kSelf);
+  };
+  EXPECT_FALSE(invites(twin));
+  ++twin.map;
+  EXPECT_TRUE(invites(twin));
 }
 
 TEST_F(Founding, ItLeavesFoundingToABetterPlacedOrphanButNotForLong) {

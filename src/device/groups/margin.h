@@ -5,6 +5,9 @@
 
 namespace meshtime {
 
+/// Sound calendars that keep whole seconds may disagree by this much.
+inline constexpr Nanos kCalendarsDiffer = 3 * kSecond;
+
 /// A lease that a voter has granted, or may have.
 struct Pledge {
   GroupId group = 0;  ///< 0 if it is not known.

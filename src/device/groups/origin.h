@@ -33,7 +33,9 @@ struct Memory {
 
 /// Fills in `opinion` and `origin`. The situation must have its groups, its truth and its ceiling.
 void choose_origin(Situation& situation, const Memory& memory);
-/// The mean rate of the oscillators in reach, against this one.
+/// The rate of each oscillator in reach, this one among them, against this one.
+std::vector<double> rates_in_reach(const Neighbourhood& neighbourhood, Counter now);
+/// Their mean.
 double local_rate_ppb(const Neighbourhood& neighbourhood, Counter now);
 /// Mesh time is an average of oscillators, or true time. Any other rate was measured over bad links.
 bool plausible_rate(double ppb, const Ratings& ratings);

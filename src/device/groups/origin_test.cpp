@@ -56,6 +56,19 @@ TEST_F(Opinions, AmongSevenALiarAndAWrongCalendarTogetherDoNotMoveIt) {
   EXPECT_LT(furthest(origin), 20 * kMillisecond);
 }
 
+TEST_F(Opinions, AmongFourALiarAndAWrongCalendarDoNotPutItAhead) {
+  for (const Nanos lie : {kHour / 2, kHour, 2 * kHour}) {
+    const Origin origin =
+        among({{Pedigree::calendar, lie}, {Pedigree::calendar, kHour}, {Pedigree::calendar, kSecond}}).value();
+    EXPECT_LT(furthest(origin), 2'100 * kMillisecond);
+  }
+}
+
+TEST_F(Opinions, DISABLED_AmongFourALiarAndAWrongCalendarDoNotPutItBehind) {
+  const std::pair wrong(Pedigree::calendar, -kHour);
+  EXPECT_LT(furthest(among({wrong, wrong, {Pedigree::calendar, 0}}).value()), kSecond) << "the two choose the start";
+}
+
 TEST_F(Opinions, TwoThatRememberTheTimeAreBelievedOnlyIfTheyAgree) {
   const std::pair sound(Pedigree::calendar, Nanos{0});
   const Origin agreed = among({{Pedigree::disk, kHour}, {Pedigree::kept, kHour}, sound, sound}).value();

@@ -8,7 +8,8 @@ constexpr std::size_t kMaxPledges = 8;
 constexpr Nanos kMemoriesDiffer = 50 * kMillisecond;
 // After a term, it may be as far off as calendars are, which costs a margin for up to two hours.
 constexpr Nanos kTerm = 100 * kSecond;
-constexpr Nanos kCalendarsDiffer = 3 * kSecond;
+// Each further term without a pledge allows this many times more, as a wide time is better than none.
+constexpr Nanos kGrowthInATerm = 8;
 
 }  // namespace
 
@@ -21,26 +22,35 @@ bool Voter::has_forgotten(GroupId group) const {
 // Granting any other time would only put a margin on every later lease.
 bool Voter::rules_out(const Footing& group, const Grounds& grounds, Counter now) {
   const auto time = group.time(now);
-  std::vector<Band> bands;
-  if (has_forgotten(group.group())) bands = bounds_on_forgotten(grounds, now);
+  if (!time) return false;
+  const auto possible = [&](const Band& band) {
+    const Mark end{band.span.latest, band.last};
+    return (now <= end.at ? band.at(now) : end.cone(now, rules_.ratings)).widened(band.last.width());
+  };
+  std::vector<Interval<MeshTime>> held;
+  if (has_forgotten(group.group()))
+    std::ranges::transform(bounds_on_forgotten(grounds, now), std::back_inserter(held), possible);
+  // The margin allows for only one of those, so none may be in doubt.
+  const bool consistent = std::ranges::all_of(
+      held, [&](const auto& each) { return each.widened(kCalendarsDiffer).overlaps(held.front()); });
   for (const Pledge& pledge : pledges_) {
-    if (pledge.group != group.group()) bands.push_back(pledge.course);
+    if (pledge.group != group.group()) held.push_back(possible(pledge.course));
   }
-  const Nanos allowed = now - refusing_since_.value_or(now) > kTerm ? kCalendarsDiffer : kMemoriesDiffer;
-  const bool refuses = time && std::ranges::any_of(bands, [&](const Band& band) {
-                         const Interval<MeshTime> possible =
-                             now <= band.span.latest
-                                 ? band.at(now)
-                                 : Mark{band.span.latest, band.last}.cone(now, rules_.ratings);
-                         return !time->overlaps(possible.widened(band.last.width() + allowed));
-                       });
-  if (refuses) refusing_since_ = refusing_since_.value_or(now);
-  return refuses;
+  Nanos allowed = kMemoriesDiffer;
+  if (refusal_ && now - refusal_->since > kTerm) allowed = consistent ? refusal_->allowed : kCalendarsDiffer;
+  if (std::ranges::all_of(held, [&](const auto& each) { return time->overlaps(each.widened(allowed)); }))
+    return false;
+  if (!refusal_) refusal_ = {now, now + kTerm, kCalendarsDiffer};
+  if (now - refusal_->term_began > kTerm) {
+    refusal_->allowed = std::min(refusal_->allowed * kGrowthInATerm, kMaxCounter / kGrowthInATerm);
+    refusal_->term_began = now;
+  }
+  return true;
 }
 
 void Voter::forget(Counter now, const std::optional<Undertaking>& saved) {
   pledges_.clear();
-  refusing_since_.reset();
+  refusal_.reset();
   forgotten_ = {now + longest_lease(rules_) + kSecond, saved};
 }
 
@@ -130,8 +140,9 @@ void Voter::pledge(const Offer& offer) {
   // Whatever can be reached from a time that needed no margin can be reached from all before it.
   if (offer.settled()) {
     forgotten_.reset();
-    refusing_since_.reset();
+    refusal_.reset();
   }
+  if (refusal_) refusal_->term_began = std::max(refusal_->term_began, offer.pledge.course.span.earliest);
   std::erase_if(pledges_,
                 [&](const Pledge& pledge) { return offer.settled() || pledge.group == offer.pledge.group; });
   pledges_.push_back(offer.pledge);

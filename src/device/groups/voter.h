@@ -30,8 +30,7 @@ class Voter {
   void forget(Counter now, const std::optional<Undertaking>& saved);
 
   /// Whether its pledges show that mesh time cannot be the group's. It says so before any pledge is asked
-  /// for, so that a better group can be founded. As that may never come, it asks less once it has refused for
-  /// a term.
+  /// for, so that a better group can be founded. As that may never come, it asks less with each term for which it has refused.
   bool rules_out(const Footing& group, const Grounds& grounds, Counter now);
   /// What it would grant `group` up to `until`. `grounds` are its own, and `history` says whether this era
   /// has had a time.
@@ -47,6 +46,13 @@ class Voter {
     std::optional<Band> best;
   };
 
+  /// It has ruled a group out, and has not pledged without a margin since.
+  struct Refusal {
+    Counter since;
+    Counter term_began;
+    Nanos allowed = 0;  ///< After the first term.
+  };
+
   [[nodiscard]] bool has_forgotten(GroupId group) const;
   void drop_overtaken(const Footing& group, Counter now);
   [[nodiscard]] std::vector<Band> bounds_on_forgotten(const Grounds& grounds, Counter now) const;
@@ -54,7 +60,7 @@ class Voter {
 
   MineRules rules_;
   std::optional<Forgotten> forgotten_;
-  std::optional<Counter> refusing_since_;
+  std::optional<Refusal> refusal_;
   std::vector<Pledge> pledges_;  ///< One for each group that still matters.
 };
 

@@ -102,8 +102,10 @@ std::optional<MeshTime> LastEra::ceiling(const Situation& situation, const Saved
       situation.peers->all(), [&](const Peer& peer) { return peer.position.odd_era != (era % 2 != 0); });
   if (era == 0 || saved.recall)
     return std::max(saved.ceiling, others ? std::optional(at_start + kFurthestBehind) : std::nullopt);
-  return std::max(
-      {on_disk(situation, saved), std::optional(at_start + kFurthestBehind), warned_of(situation)});
+  // With only one earlier era, two that saw its time carry on outvote a warning.
+  const bool refuted = era == 1 && neighbours_carry_on(situation, Word::of_this_group);
+  return std::max({on_disk(situation, saved), std::optional(at_start + kFurthestBehind),
+                   refuted ? std::nullopt : warned_of(situation)});
 }
 
 }  // namespace meshtime

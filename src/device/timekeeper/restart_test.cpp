@@ -76,6 +76,16 @@ TEST(Restart, AFineFeedAndOneThatIsFarOutWithinItsErrorBringTheTimeBack) {
   EXPECT_GT(first_time(room, 200 * kSecond), given);
 }
 
+TEST(Restart, VotersWhosePledgesAreFarApartGrantALeaseThatCoversThemAll) {
+  TestRoom room(6, 0, 3, {.calendar = CalendarKind::battery});
+  start_all(room);
+  room.run(60 * kSecond);
+  const MeshTime given = room.answer(5).time.value();
+  for (DeviceId device = 0; device < room.nodes.size(); ++device) room.start(device, device % 2 * 10 * kSecond);
+  ASSERT_GT(first_time(room, 330 * kSecond), given);
+  EXPECT_TRUE(room.answer(5).interval.value().contains(given + (room.now - 60 * kSecond)));
+}
+
 /// As the last release would have saved it, by a calendar that had been set.
 Bytes in_version_2(const Recall& recall) {
   Writer old;

@@ -10,6 +10,8 @@ constexpr Nanos kFirstWidth = 20 * kMillisecond;
 constexpr Nanos kWorthSlewing = 200 * kMillisecond;
 // After a blackout, a group on a feed may be about to replace one on calendars.
 constexpr Nanos kWaitForLease = 90 * kSecond;
+constexpr Nanos kFirstRateChecked = 300 * kSecond;
+constexpr double kOnTheMeanPpb = 250;
 
 // True time while an anchor is admitted, else the group's time, unless mesh time cannot be there.
 std::optional<Trend> target_at(const Situation& situation, const MineWide& mine, Counter when) {
@@ -85,14 +87,31 @@ std::optional<Trend> Steering::steer(const Situation& situation, const std::opti
   return target;
 }
 
+// The first rate is measured on young links, and the ensemble would keep its error. No mean lies beyond all of
+// the oscillators, so a liar among them can only hide that.
+std::optional<double> Steering::find_astray(const GroupView& view, const Situation& situation, bool was_astray) const {
+  if (!guessed_at_ || situation.now - *guessed_at_ > kFirstRateChecked) return std::nullopt;
+  const std::vector<double> rates = rates_in_reach(*situation.neighbourhood, situation.now);
+  const auto [slowest, fastest] = std::ranges::minmax(rates);
+  const double faster = local_rate_ppb(*situation.neighbourhood, situation.now) - view.natural_ppb;
+  const bool beyond = view.natural_ppb < slowest || view.natural_ppb > fastest;
+  const bool astray = rates.size() > 2 * situation.liars() && std::abs(faster) > kOnTheMeanPpb && (beyond || was_astray);
+  return astray ? std::optional(faster) : std::nullopt;
+}
+
 void Steering::take_part(const Situation& situation, bool steady, Nanos elapsed) {
   const auto& view = situation.followed;
+  const bool was_astray = std::exchange(astray_ppb_, std::nullopt).has_value();
+  if (view && view->summary.guessed() && !clock_.is_set()) guessed_at_ = situation.now;
+  if (situation.truth) guessed_at_.reset();
   if (!view || !view->live || !steady || !plausible_rate(view->natural_ppb, rules_.ratings)) return;
   // A device that keeps mesh time does not take the rate of a group that has only guessed at it.
   if (view->summary.guessed() && clock_.is_set()) return;
   natural_ppb_ = view->natural_ppb;
   // Until the mine has a time, groups and their rates come and go.
   if (!view->summary.settled()) return;
+  astray_ppb_ = find_astray(*view, situation, was_astray);
+  if (astray_ppb_) return ensemble_.enrol_afresh();
   std::array<double, kMaxNeighbours> regions{};
   std::size_t count = 0;
   for (const Peer& peer : situation.peers->all()) {
@@ -114,6 +133,8 @@ void Steering::on_clock_fault() {
   ensemble_.enrol_afresh();
   natural_ppb_.reset();
   bounded_since_.reset();
+  guessed_at_.reset();
+  astray_ppb_.reset();
 }
 
 }  // namespace meshtime

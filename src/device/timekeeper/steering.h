@@ -37,13 +37,19 @@ class Steering {
   [[nodiscard]] const RateEnsemble& ensemble() const { return ensemble_; }
   /// The last good measure of mesh time's rate against the counter.
   [[nodiscard]] std::optional<double> natural_ppb() const { return natural_ppb_; }
+  /// As in `Situation`.
+  [[nodiscard]] std::optional<double> astray_ppb() const { return astray_ppb_; }
 
  private:
+  [[nodiscard]] std::optional<double> find_astray(const GroupView& view, const Situation& situation, bool was_astray) const;
+
   MineRules rules_;
   MeshClock clock_;
   Floor floor_;
   RateEnsemble ensemble_;
   std::optional<double> natural_ppb_;
+  std::optional<Counter> guessed_at_;  ///< When it last followed a group whose rate was only a first measure.
+  std::optional<double> astray_ppb_;
   std::optional<Counter> bounded_since_;  ///< When it first had bounds on mesh time.
 };
 

@@ -340,7 +340,7 @@ TEST(Timekeeper, AnEarlierReleasesCalendarCountsOnlyIfItWasAlwaysRated) {
   }
 }
 
-TEST(Timekeeper, DISABLED_MeshTimeRunsWithCrystalsThatAreAllAlike) {
+TEST(Timekeeper, MeshTimeRunsWithCrystalsThatAreAllAlike) {
   for (std::uint64_t seed = 1; seed <= 6; ++seed) {
     TestRoom room(12, 0, seed, {.ratings = {.offset_ppb = 200 * kPpm, .shock_ppb = 5 * kPpm}});
     room.jitter = 300 * kMicrosecond;
