@@ -8,7 +8,7 @@ An anchor took any server's word, a meshtime device's too.
 
 ## Fix
 
-A reply at stratum 1 with the id `XMSH` is refused. A loop through another server carries no such mark, and is not seen. Two tests used the product's
+A reply at stratum 1 with the id `XMSH` is refused. A loop through another server carries no such mark: see [T51](bug-t51-timing-loop-through-a-server.md). Two tests used the product's
 own reply as a stand-in for a true server; they give it another id.
 
 ## Test

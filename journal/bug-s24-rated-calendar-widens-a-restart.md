@@ -12,8 +12,8 @@ The calendar is preferred to a counter that ran on.
 
 ## Fix
 
-Open, and no cure was built. The counter could be used where the calendar bears it out. But members' bounds and the ceiling of a new era rest on the calendar alone, so both readings would have to be kept.
+A counter that ran on is preferred, as in a mine with no rating. It was thought that both readings would have to be kept, for members' bounds and for the ceiling. But neighbours pass such bounds on, and [no calendar lowers a ceiling](saving-every-half-minute.md).
 
 ## Test
 
-`Timekeeper.DISABLED_ACalendarsTickDoesNotWidenARestartThatTheCounterRanThrough`
+`Timekeeper.ACalendarsTickDoesNotWidenARestartThatTheCounterRanThrough`

@@ -8,10 +8,10 @@ T1's fix chooses the calendar's clock once for each start, and a tick under a se
 
 ## Fix
 
-Open. A daemon that started again by itself passed this case, but another tester (a model) showed that it broke an assurance of `wait` after 0.5 s, and
-that a device with a full disk started 919 times in 80 s. That was undone, and `status` advises the restart. The device would have to take a new
-`CalendarBase` while it runs.
+The host always follows its chip, and tells the device the chip's tick. The device relies on it only while the roster allows for that, so a new rating takes effect at once, either way.
+
+A daemon that started again by itself also passed this case. But another tester (a model) showed that it broke an assurance of `wait` after 0.5 s, and that a device with a full disk started 919 times in 80 s.
 
 ## Test
 
-`tests/bugs/host/tick_rerated_while_running.py`, which is expected to fail.
+`tests/bugs/host/tick_rerated_while_running.py`, `DurableState.AChipThatIsCoarserThanItsRatingCountsFromWhenItIsRatedAnew`

@@ -14,7 +14,7 @@ Only a better pedigree was a cause, and the refused group kept its rank.
 
 A refused group ranks last, and any other time that disks or survivors agree on is a cause: see [passing on the time](passing-on-the-time.md).
 
-Two things were listed with this. In open fault 119, every device that had the time lost power, with calendars that tick in seconds. That is a blackout, and its second of width is the calendars' doubt. Voters pledged to times over 3 s apart, with no quorum for either, still need a new era: a lease for both would carry that margin for hours.
+Two things were listed with this. In open fault 119, every device that had the time lost power, with calendars that tick in seconds. That is a blackout, and its second of width is the calendars' doubt. Voters pledged to times over 3 s apart, with no quorum for either, are [S42](bug-s42-pledges-far-apart.md).
 
 ## Test
 

@@ -12,8 +12,19 @@ Each device fits its prediction to the first group's rate, and the ensemble stee
 
 ## Fix
 
-Open, and no cure was built. Predictions could fade within minutes while the mine is young. But fixed predictions are what holds liars to 1 ppm, and an input is capped at 20 ppm, so the result would be no mean either. A lower threshold would found the first group again on noise.
+No mean lies beyond all of the oscillators. For five minutes after a first lease with no feed, a device that finds mesh time there makes no prediction, and votes for the difference from their mean. The datum turns by those votes as by any others.
+A liar in reach can only hide the error, and a mine whose rate is within the range of its crystals is not turned at all.
+
+On 30 seeds of the test, the rate 150 s after the start is within 0.41 ppm of the crystals'.
+
+| idea | why not |
+| --- | --- |
+| Let predictions fade within minutes while the mine is young | Fixed predictions are what holds liars to 1 ppm |
+| Steer every young mine to the voters' plain mean | Nine liars move that by several ppm, and so does one in a small room |
+| Measure for longer before the first lease | It takes 100 s more on a network, at every cold start |
+
+Where crystals differ, the first rate can still be a few ppm from their plain mean. So can any mean that leaves out a liar.
 
 ## Test
 
-`Timekeeper.DISABLED_MeshTimeRunsWithCrystalsThatAreAllAlike`
+`Timekeeper.MeshTimeRunsWithCrystalsThatAreAllAlike`

@@ -12,7 +12,7 @@ An anchored mine lost its power and its quorum. The new era was 554 s ahead of f
 
 ## Fix
 
-The last era's tie and live bounds on true time lower it.
+The last era's tie and live bounds on true time lowered it, which caused [T40](bug-t40-mended-feeds-turn-time-back.md). The disk is [saved every half minute](saving-every-half-minute.md) instead.
 
 ## Test
 

@@ -12,8 +12,12 @@ Sound feeds of 1 µs and 12 ms gave no anchor, and no bounds on true time.
 
 ## Fix
 
-It may be as wide as a feed can state, if its middle is within 20 ms of the other's. A liar's harm comes of moving the middle, and a sound server is seldom that far out. One that is gives no true time beside a fine feed, and both anchors say that nobody seconds them.
+It may be as wide as a feed can state, if its middle is within 20 ms of the other's. A liar's harm comes of moving the middle, and a sound server is seldom that far out.
+
+One that is further out, within its error, still overlaps the fine feed. Their hull is right, so it is passed on as bounds on true time, marked as no news. Nobody steers by it, and the mine stays tight. After a blackout it leads back to mesh time, as a calendar would.
+
+Steering to the fine feed was not built: if that one lied, it could move the mine anywhere within the other's error.
 
 ## Test
 
-`Timekeeper.AFineFeedAndARoughOneAnchorTheMine`, `Timekeeper.AFeedTooRoughToAnchorStillBoundsTrueTimeBesideAFineOne`; open: `Timekeeper.DISABLED_AFeedThatIsFarOutWithinItsErrorBoundsTrueTimeBesideAFineOne`
+`Timekeeper.AFineFeedAndARoughOneAnchorTheMine`, `Timekeeper.AFeedTooRoughToAnchorStillBoundsTrueTimeBesideAFineOne`, `Timekeeper.AFeedThatIsFarOutWithinItsErrorBoundsTrueTimeBesideAFineOne`, `Restart.AFineFeedAndOneThatIsFarOutWithinItsErrorBringTheTimeBack`

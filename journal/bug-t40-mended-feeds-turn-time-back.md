@@ -12,10 +12,10 @@ Both feeds were 300 s ahead. The daemons were stopped, the feeds mended, and a n
 
 ## Fix
 
-Partly fixed. A tie is dropped if it puts the last era before the disk's own recall. A recall is up to ten minutes old, so a smaller error, or one that the outage outlasts, may not show.
+Nothing lowers a ceiling: see [saving every half minute](saving-every-half-minute.md). The same fault turned time back within an era, where the tie brings the mine back after a blackout. A device waits for its ceiling there too.
 
-Two wrong feeds are outside the assumptions. Never lowering the ceiling would cover them, but would put a sound anchored mine nine minutes ahead for weeks.
+A first fix dropped a tie that put the last era before the disk's own recall. A recall was up to ten minutes old, so smaller errors did not show.
 
 ## Test
 
-`DurableState.FeedsLowerNoCeilingOnceTheDiskHasRefutedThem`; for the rest, `DurableState.DISABLED_FeedsThatWereWrongAlikeLowerNoCeilingBelowATimeGiven`
+`Restart.FeedsThatWereAheadAlikeAndAreMendedTurnNoTimeBack`

@@ -12,8 +12,11 @@ With five or six opinions only one was left out on each side, so two on one side
 
 ## Fix
 
-The doubt is the narrowest spread that leaves out any two of five. A pair's guess is nobody's opinion. A guessed time has no successor of an unknown parent. Among fewer than five devices the two faults cannot be outvoted.
+The doubt is the narrowest spread that leaves out any two of five. A pair's guess is nobody's opinion. A guessed time has no successor of an unknown parent.
+
+Among four, two against two look the same whichever pair is sound, so no rule can be right both ways. It takes the earlier time: the roster's date bounds that error, and a new era cures it, while nothing cures a late start.
+Refusing to start would let the same two deny the time for good. Among three they are the majority.
 
 ## Test
 
-`tests/bugs/time/liar_and_calendar_at_the_start.toml`, `tests/bugs/time/liar_and_calendar_after_a_blackout.toml`, `tests/bugs/time/pair_chooses_the_start.toml`; open: `tests/bugs/time/four_outvote_no_two_faults.toml`
+`tests/bugs/time/liar_and_calendar_at_the_start.toml`, `tests/bugs/time/liar_and_calendar_after_a_blackout.toml`, `tests/bugs/time/pair_chooses_the_start.toml`, `tests/bugs/time/four_outvote_no_two_faults.toml`; open: `Opinions.DISABLED_AmongFourALiarAndAWrongCalendarDoNotPutItBehind`

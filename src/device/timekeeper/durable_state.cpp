@@ -71,12 +71,11 @@ std::optional<MeshTime> DurableState::floor(MeshTime at_start, bool exact) const
 // An earlier release named none of its clocks, but its page did.
 void DurableState::take_last_word(Saved& saved) const {
   const auto& word = clocks_.calendar.last_word;
-  if (!saved.outdated || !word || word->era != saved.era || !saved.recall) return;
+  if (!saved.outdated || saved.of_version_1 || !word || word->era != saved.era || !saved.recall) return;
   if (has_battery() && saved.recall->at) return;
   forget_instants(saved);
   saved.recall = {word->at, word->bounds, word->time, saved.recall->ppb, saved.recall->past_truth};
   saved.by_counter = saved.recall_is_brisk = true;
-  saved.of_version_1 = false;
 }
 
 void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
@@ -140,10 +139,11 @@ void DurableState::on_clock_fault(Counter now) {
 bool DurableState::on_calendar(CalendarTime zero, Counter now) {
   const bool astray =
       calendar_zero_ &&
-      std::abs(zero - *calendar_zero_) > std::max(rules_.calendar_tick, clocks_.calendar.tick) + kMillisecond;
+      std::abs(zero - *calendar_zero_) > calendar_tick() + kMillisecond;
   readings_astray_ = astray && has_battery() ? readings_astray_ + 1 : 0;
   const bool parted = readings_astray_ >= kReadingsToDoubt;
   if (parted) on_clock_fault(now);
+  counter_strayed_ = counter_strayed_ || (astray && !has_battery());
   if (!calendar_zero_ || (astray && !has_battery())) calendar_zero_ = zero;
   if (readings_astray_ == 0 || parted) latest_zero_ = zero;
   return parted;
@@ -167,6 +167,7 @@ void DurableState::remember(const Recall& recall) {
   wanted_.ceiling.reset();
   wanted_.by_counter = false;
   wanted_.recall_is_brisk = true;
+  counter_strayed_ = false;
   const auto& saved = (writing_ ? *writing_ : on_disk_).recall;
   if (!std::exchange(remembered_, true) || !saved || !saved->at) {
     dirty_ = true;
@@ -189,17 +190,19 @@ void DurableState::tie(const Tie& tie) {
 }
 
 std::optional<Mark> DurableState::recalled() const {
-  const auto& recall = wanted_.recall;
-  if (!recall || !recall->at) return std::nullopt;
-  if (rules_.tolerated_faults == 0) return Mark{*recall->at, recall->bounds};
-  if (!has_battery() || wanted_.by_counter) return std::nullopt;
-  // What it measured in this start has since been carried by a counter that only its calendar watched.
-  return Mark{*recall->at, recall->bounds.widened(remembered_ ? 2 * rules_.calendar_tick + kMillisecond : 0)};
+  const bool by_calendar = has_battery() && !wanted_.by_counter;
+  return by_calendar || rules_.tolerated_faults == 0 ? carried() : std::nullopt;
 }
 
 std::optional<Mark> DurableState::carried() const {
   const auto& recall = wanted_.recall;
-  return recall && recall->at && !remembered_ ? std::optional(Mark{*recall->at, recall->bounds}) : recalled();
+  if (!recall || !recall->at) return std::nullopt;
+  // A host with no chip has no other clock to go by than the one that carries the time between starts.
+  const bool one_clock = clocks_.counter.name != 0 && clocks_.counter.name == clocks_.calendar.name;
+  if (!remembered_ || one_clock || rules_.tolerated_faults == 0) return Mark{*recall->at, recall->bounds};
+  // What it measured in this start has since been carried by a counter that only its calendar watched.
+  if (counter_strayed_) return std::nullopt;
+  return Mark{*recall->at, recall->bounds.widened(2 * calendar_tick() + kMillisecond)};
 }
 
 DurableState::Security DurableState::secure(const Offer& offer, const Bearing* truth, bool tracking) {

@@ -301,6 +301,17 @@ TEST(DurableState, AnInstantCountsOnlyOnTheCalendarThatItWasSavedAgainst) {
   EXPECT_FALSE(instant_in(disk, later, {{8, 5 * kSecond}}));
 }
 
+TEST(DurableState, ACounterThatNobodySeesCarriesTheRecallOnlyWhileItKeepsToTheCalendar) {
+  DurableState durable({}, 0, {kCalendarEpoch});
+  durable.restore({}, {}, {});
+  durable.remember(recall_at({}));
+  durable.on_calendar({kCalendarEpoch + kSecond}, {100 * kSecond});
+  EXPECT_TRUE(durable.carried().value().bounds.contains(kGiven + 2 * kSecond));
+  EXPECT_FALSE(durable.recalled());
+  durable.on_calendar({kCalendarEpoch + 2 * kSecond}, {101 * kSecond});
+  EXPECT_FALSE(durable.carried());
+}
+
 TEST(DurableState, AChipThatIsCoarserThanItsRatingCountsFromWhenItIsRatedAnew) {
   const HostClocks clocks{.calendar = {.name = 1, .tick = kSecond}};
   DurableState durable(on_battery(100 * kMillisecond), 0, {kCalendarEpoch}, clocks);

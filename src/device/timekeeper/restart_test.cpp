@@ -12,8 +12,8 @@ void start_all(TestRoom& room, Nanos calendar_error = 0) {
   for (DeviceId device = 0; device < room.nodes.size(); ++device) room.start(device, calendar_error);
 }
 
-void sign_an_era(TestRoom& room) {
-  room.roster = RosterAuthority(test_key(~0U), {TestRoom::kEpoch + room.now})
+void sign_an_era(TestRoom& room, Nanos dated_ahead = 0) {
+  room.roster = RosterAuthority(test_key(~0U), {TestRoom::kEpoch + room.now + dated_ahead})
                     .new_era(*room.roster, std::array{0U, 1U, 2U, 3U, 4U, 5U});
 }
 
@@ -54,6 +54,16 @@ TEST(Restart, CalendarsThatAreAllSetBackInABlackoutTurnNoTimeBack) {
   }
 }
 
+TEST(Restart, DISABLED_CalendarsThatAreAllSetInABlackoutShiftNoInterval) {
+  TestRoom room(6, 0, 3, {.calendar = CalendarKind::battery});
+  start_all(room);
+  room.run(100 * kSecond);
+  const MeshTime given = room.answer(5).time.value();
+  start_all(room, 60 * kSecond);
+  if (!first_time(room, 120 * kSecond)) return;
+  EXPECT_TRUE(room.answer(5).interval.value().contains(given + (room.now - 100 * kSecond))) << "the time line has shifted";
+}
+
 TEST(Restart, AnEraThatFollowsABlackoutAtOnceStartsOnTheCalendars) {
   for (const Nanos ran : {91 * kSecond, 105 * kSecond, 119 * kSecond}) {
     TestRoom room(6, 0, 3);
@@ -64,6 +74,36 @@ TEST(Restart, AnEraThatFollowsABlackoutAtOnceStartsOnTheCalendars) {
     const MeshTime first = first_time(room, 120 * kSecond).value();
     EXPECT_LT(std::abs(first.ns - TestRoom::kEpoch - room.now), kSecond) << ran;
   }
+}
+
+TEST(Restart, AnEraThatFollowsALongOutageIsNotFoundedOnTheTimeOfTheEraBeforeLast) {
+  TestRoom room(6, 0, 3);
+  const auto change_era = [&](Nanos dated_ahead) {
+    sign_an_era(room, dated_ahead);
+    for (DeviceId device = 0; device < room.nodes.size(); ++device) room.change_era(device);
+  };
+  ASSERT_TRUE(first_time(room, 40 * kSecond));
+  room.run(5 * kSecond);
+  change_era(3'600 * kSecond);
+  const MeshTime given = first_time(room, 40 * kSecond).value();
+  room.run(5 * kSecond);
+  for (TestRoom::Node& node : room.nodes) node.cut_off = true;
+  room.run(290 * kSecond);
+  for (TestRoom::Node& node : room.nodes) node.cut_off = false;
+  change_era(0);
+  EXPECT_GT(first_time(room, 90 * kSecond), given);
+}
+
+TEST(Restart, ThreeThatKeptRunningThroughAnOutageBringTheTimeBackToFourThatRebooted) {
+  TestRoom room(7, 0, 3);
+  room.run(60 * kSecond);
+  const MeshTime given = room.answer(0).time.value();
+  for (TestRoom::Node& node : room.nodes) node.cut_off = true;
+  room.run(70 * kSecond);
+  for (TestRoom::Node& node : room.nodes) node.cut_off = false;
+  for (DeviceId device = 3; device < room.nodes.size(); ++device) room.start(device, -3'600 * kSecond);
+  ASSERT_GT(first_time(room, 200 * kSecond), given);
+  EXPECT_TRUE(room.answer(5).interval.value().contains(given + (room.now - 60 * kSecond)));
 }
 
 TEST(Restart, AFineFeedAndOneThatIsFarOutWithinItsErrorBringTheTimeBack) {
@@ -96,27 +136,33 @@ Bytes in_version_2(const Recall& recall) {
   return old.take();
 }
 
-TEST(Restart, AnUpgradeKeepsTheTimeByThePagesThatKilledDaemonsLeft) {
-  for (const bool pages : {true, false}) {
-    TestRoom room(6, 0, 3);
-    room.run(100 * kSecond);
-    const Answer before = room.answer(5);
-    for (DeviceId device = 0; device < room.nodes.size(); ++device) {
-      TestRoom::Node& node = room.nodes[device];
-      const Answer last = room.answer(device);
-      node.disk = in_version_2(decode_saved(node.disk, {}, 0).recall.value());
-      if (pages) node.calendar_base.last_word = {0, {}, last.interval.value(), last.time.value()};
-    }
-    start_all(room);
-    const auto first = first_time(room, 120 * kSecond);
-    ASSERT_EQ(first.has_value(), pages);
-    if (!pages) continue;
-    const Interval<MeshTime> then = before.interval.value();
-    const Nanos since = room.now - 100 * kSecond;
-    const Interval<MeshTime> now = room.answer(5).interval.value();
-    EXPECT_TRUE(now.overlaps(Interval<MeshTime>{then.earliest + since, then.latest + since}.widened(since / 2'000)));
-    EXPECT_LT(now.half_width(), 100 * kMillisecond);
+void upgrade_all(TestRoom& room, bool pages_are_left) {
+  for (DeviceId device = 0; device < room.nodes.size(); ++device) {
+    TestRoom::Node& node = room.nodes[device];
+    const Answer last = room.answer(device);
+    node.disk = in_version_2(decode_saved(node.disk, {}, 0).recall.value());
+    if (pages_are_left) node.calendar_base.last_word = {0, {}, last.interval.value(), last.time.value()};
   }
+  start_all(room);
+}
+
+TEST(Restart, AnUpgradeKeepsTheTimeByThePagesThatKilledDaemonsLeft) {
+  TestRoom room(6, 0, 3);
+  room.run(100 * kSecond);
+  const MeshTime given = room.answer(5).time.value();
+  upgrade_all(room, true);
+  ASSERT_GT(first_time(room, 120 * kSecond), given);
+  const Nanos since = room.now - 100 * kSecond;
+  const Interval<MeshTime> interval = room.answer(5).interval.value();
+  EXPECT_TRUE(interval.widened(since / 2'000).contains(given + since));
+  EXPECT_LT(interval.half_width(), 100 * kMillisecond);
+}
+
+TEST(Restart, DISABLED_AnUpgradeKeepsTheTimeWithNoPage) {
+  TestRoom room(6, 0, 3);
+  room.run(100 * kSecond);
+  upgrade_all(room, false);
+  EXPECT_TRUE(first_time(room, 120 * kSecond)) << "the time does not come back";
 }
 
 }  // namespace

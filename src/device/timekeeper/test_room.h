@@ -51,13 +51,17 @@ class TestRoom {
     node.clock.at_pivot -= node.clock.at(now) - 0.5L;
     node.counter_base.origin += reading;
     node.boot = random.next();
-    node.keeper = std::make_unique<Timekeeper>(Identity{.device = device,
-                                                        .boot = node.boot,
-                                                        .key = test_key(device),
-                                                        .roster = roster,
-                                                        .clocks = {node.calendar_base, node.counter_base}},
-                                               Counter{}, CalendarTime{kEpoch + now + calendar_error});
+    node.keeper = make_keeper(device, {}, calendar_error);
     node.keeper->restore(node.disk, {});
+  }
+
+  /// Takes a device that is running into the roster's era.
+  void change_era(DeviceId device) {
+    Node& node = nodes[device];
+    node.boot = random.next();
+    const auto last = std::exchange(node.keeper, make_keeper(device, counter(device), 0));
+    node.keeper->follow_on(*last, counter(device));
+    node.keeper->restore(node.disk, counter(device));
   }
 
   [[nodiscard]] Counter counter(DeviceId device) const { return {nodes[device].clock.reading(now)}; }
@@ -104,6 +108,16 @@ class TestRoom {
   std::function<bool(DeviceId, const Message&)> tap;
 
  private:
+  [[nodiscard]] std::unique_ptr<Timekeeper> make_keeper(DeviceId device, Counter at, Nanos calendar_error) const {
+    const Node& node = nodes[device];
+    return std::make_unique<Timekeeper>(Identity{.device = device,
+                                                 .boot = node.boot,
+                                                 .key = test_key(device),
+                                                 .roster = roster,
+                                                 .clocks = {node.calendar_base, node.counter_base}},
+                                        at, CalendarTime{kEpoch + now + calendar_error});
+  }
+
   /// Returns when the device next needs serving.
   Nanos serve(DeviceId device) {
     Node& node = nodes[device];

@@ -1,0 +1,22 @@
+# S41: An upgrade ends the time of a mine with no feed
+
+Found by a reviewer of the install guide (a model), as part of [S9](bug-s9-restarting-every-daemon.md). An independent tester of the fixes (a model) saw the new era that followed start 521 s ahead.
+
+## How it showed
+
+Old and new daemons do not hear each other, so an upgrade is a restart of all. None had a time again without a new era, which started up to 11 minutes ahead.
+
+## Cause
+
+Earlier releases saved their instants against the wall clock, which anybody may have set, and only every ten minutes.
+
+## Fix
+
+Partly fixed. The shared page names the host's raw clock, and holds the last bounds on mesh time. A daemon that is killed leaves it behind, and the next release takes it for its recall. The time then comes back by itself, as after any restart.
+
+A daemon that stops in good order removes its page. All that is left is dated by the wall clock. Trusting that turned time back 44 s in [T38](bug-t38-upgrade-believes-an-unwatched-calendar.md), and no file shows whether it was stepped.
+The last trail could bound the last time given, but the old release loses its trails at a stop. So such a mine needs a new era, and should wait ten minutes before it.
+
+## Test
+
+`Restart.AnUpgradeKeepsTheTimeByThePagesThatKilledDaemonsLeft`, `CalendarTest.APageThatIsLeftGivesItsLastBoundsOnThisStartsCounter`, and for blackouts `Restart.AnEraThatFollowsABlackoutAtOnceStartsOnTheCalendars`; open: `Restart.DISABLED_AnUpgradeKeepsTheTimeWithNoPage`
