@@ -16,7 +16,8 @@ constexpr int kLongestBackOff = 3;
 // notice. Answers show only a group's name, and a founder can give two groups of the same members one name.
 bool DatumDuty::has_drawn(GroupId group) const {
   return std::ranges::count(drawn_, group.name, &GroupId::name) > 0 ||
-         std::ranges::any_of(writers_, [&](const LineWriter& each) { return each.group().name == group.name; });
+         std::ranges::any_of(writers_,
+                             [&](const LineWriter& each) { return each.group().name == group.name; });
 }
 
 bool DatumDuty::is_invited_by(const Peer& peer, const Member& self) const {

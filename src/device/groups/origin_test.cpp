@@ -59,14 +59,16 @@ TEST_F(Opinions, AmongSevenALiarAndAWrongCalendarTogetherDoNotMoveIt) {
 TEST_F(Opinions, AmongFourALiarAndAWrongCalendarDoNotPutItAhead) {
   for (const Nanos lie : {kHour / 2, kHour, 2 * kHour}) {
     const Origin origin =
-        among({{Pedigree::calendar, lie}, {Pedigree::calendar, kHour}, {Pedigree::calendar, kSecond}}).value();
+        among({{Pedigree::calendar, lie}, {Pedigree::calendar, kHour}, {Pedigree::calendar, kSecond}})
+            .value();
     EXPECT_LT(furthest(origin), 2'100 * kMillisecond);
   }
 }
 
 TEST_F(Opinions, DISABLED_AmongFourALiarAndAWrongCalendarDoNotPutItBehind) {
   const std::pair wrong(Pedigree::calendar, -kHour);
-  EXPECT_LT(furthest(among({wrong, wrong, {Pedigree::calendar, 0}}).value()), kSecond) << "the two choose the start";
+  EXPECT_LT(furthest(among({wrong, wrong, {Pedigree::calendar, 0}}).value()), kSecond)
+      << "the two choose the start";
 }
 
 TEST_F(Opinions, TwoThatRememberTheTimeAreBelievedOnlyIfTheyAgree) {

@@ -30,7 +30,8 @@ class Voter {
   void forget(Counter now, const std::optional<Undertaking>& saved);
 
   /// Whether its pledges show that mesh time cannot be the group's. It says so before any pledge is asked
-  /// for, so that a better group can be founded. As that may never come, it asks less with each term for which it has refused.
+  /// for, so that a better group can be founded. As that may never come, it asks less with each term for
+  /// which it has refused.
   bool rules_out(const Footing& group, const Grounds& grounds, Counter now);
   /// What it would grant `group` up to `until`. `grounds` are its own, and `history` says whether this era
   /// has had a time.

@@ -137,9 +137,7 @@ void DurableState::on_clock_fault(Counter now) {
 }
 
 bool DurableState::on_calendar(CalendarTime zero, Counter now) {
-  const bool astray =
-      calendar_zero_ &&
-      std::abs(zero - *calendar_zero_) > calendar_tick() + kMillisecond;
+  const bool astray = calendar_zero_ && std::abs(zero - *calendar_zero_) > calendar_tick() + kMillisecond;
   readings_astray_ = astray && has_battery() ? readings_astray_ + 1 : 0;
   const bool parted = readings_astray_ >= kReadingsToDoubt;
   if (parted) on_clock_fault(now);

@@ -61,7 +61,8 @@ TEST(Restart, DISABLED_CalendarsThatAreAllSetInABlackoutShiftNoInterval) {
   const MeshTime given = room.answer(5).time.value();
   start_all(room, 60 * kSecond);
   if (!first_time(room, 120 * kSecond)) return;
-  EXPECT_TRUE(room.answer(5).interval.value().contains(given + (room.now - 100 * kSecond))) << "the time line has shifted";
+  EXPECT_TRUE(room.answer(5).interval.value().contains(given + (room.now - 100 * kSecond)))
+      << "the time line has shifted";
 }
 
 TEST(Restart, AnEraThatFollowsABlackoutAtOnceStartsOnTheCalendars) {
@@ -121,7 +122,8 @@ TEST(Restart, VotersWhosePledgesAreFarApartGrantALeaseThatCoversThemAll) {
   start_all(room);
   room.run(60 * kSecond);
   const MeshTime given = room.answer(5).time.value();
-  for (DeviceId device = 0; device < room.nodes.size(); ++device) room.start(device, device % 2 * 10 * kSecond);
+  for (DeviceId device = 0; device < room.nodes.size(); ++device)
+    room.start(device, device % 2 * 10 * kSecond);
   ASSERT_GT(first_time(room, 330 * kSecond), given);
   EXPECT_TRUE(room.answer(5).interval.value().contains(given + (room.now - 60 * kSecond)));
 }

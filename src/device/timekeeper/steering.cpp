@@ -87,15 +87,17 @@ std::optional<Trend> Steering::steer(const Situation& situation, const std::opti
   return target;
 }
 
-// The first rate is measured on young links, and the ensemble would keep its error. No mean lies beyond all of
-// the oscillators, so a liar among them can only hide that.
-std::optional<double> Steering::find_astray(const GroupView& view, const Situation& situation, bool was_astray) const {
+// The first rate is measured on young links, and the ensemble would keep its error. No mean lies beyond all
+// of the oscillators, so a liar among them can only hide that.
+std::optional<double> Steering::find_astray(const GroupView& view, const Situation& situation,
+                                            bool was_astray) const {
   if (!guessed_at_ || situation.now - *guessed_at_ > kFirstRateChecked) return std::nullopt;
   const std::vector<double> rates = rates_in_reach(*situation.neighbourhood, situation.now);
   const auto [slowest, fastest] = std::ranges::minmax(rates);
   const double faster = local_rate_ppb(*situation.neighbourhood, situation.now) - view.natural_ppb;
   const bool beyond = view.natural_ppb < slowest || view.natural_ppb > fastest;
-  const bool astray = rates.size() > 2 * situation.liars() && std::abs(faster) > kOnTheMeanPpb && (beyond || was_astray);
+  const bool astray =
+      rates.size() > 2 * situation.liars() && std::abs(faster) > kOnTheMeanPpb && (beyond || was_astray);
   return astray ? std::optional(faster) : std::nullopt;
 }
 

@@ -41,7 +41,8 @@ class Steering {
   [[nodiscard]] std::optional<double> astray_ppb() const { return astray_ppb_; }
 
  private:
-  [[nodiscard]] std::optional<double> find_astray(const GroupView& view, const Situation& situation, bool was_astray) const;
+  [[nodiscard]] std::optional<double> find_astray(const GroupView& view, const Situation& situation,
+                                                  bool was_astray) const;
 
   MineRules rules_;
   MeshClock clock_;

@@ -108,7 +108,8 @@ class TestRoom {
   std::function<bool(DeviceId, const Message&)> tap;
 
  private:
-  [[nodiscard]] std::unique_ptr<Timekeeper> make_keeper(DeviceId device, Counter at, Nanos calendar_error) const {
+  [[nodiscard]] std::unique_ptr<Timekeeper> make_keeper(DeviceId device, Counter at,
+                                                        Nanos calendar_error) const {
     const Node& node = nodes[device];
     return std::make_unique<Timekeeper>(Identity{.device = device,
                                                  .boot = node.boot,
