@@ -25,7 +25,9 @@ class TestRoom {
     bool read_only = false;
     Nanos feed_error = kFeedError;
     Nanos feed_caution = 0;  ///< How much more than its error its feed states.
+    Nanos feed_ahead = 0;    ///< By how much its feed is wrong.
     CounterBase counter_base;
+    CalendarBase calendar_base;
   };
 
   /// The first `anchors` devices have feeds, which are as far off as they admit. Runs may last 400 s.
@@ -49,13 +51,17 @@ class TestRoom {
     node.clock.at_pivot -= node.clock.at(now) - 0.5L;
     node.counter_base.origin += reading;
     node.boot = random.next();
-    node.keeper = std::make_unique<Timekeeper>(Identity{.device = device,
-                                                        .boot = node.boot,
-                                                        .key = test_key(device),
-                                                        .roster = roster,
-                                                        .clocks = {.counter = node.counter_base}},
-                                               Counter{}, CalendarTime{kEpoch + now + calendar_error});
+    node.keeper = make_keeper(device, {}, calendar_error);
     node.keeper->restore(node.disk, {});
+  }
+
+  /// Takes a device that is running into the roster's era.
+  void change_era(DeviceId device) {
+    Node& node = nodes[device];
+    node.boot = random.next();
+    const auto last = std::exchange(node.keeper, make_keeper(device, counter(device), 0));
+    node.keeper->follow_on(*last, counter(device));
+    node.keeper->restore(node.disk, counter(device));
   }
 
   [[nodiscard]] Counter counter(DeviceId device) const { return {nodes[device].clock.reading(now)}; }
@@ -81,9 +87,10 @@ class TestRoom {
       for (DeviceId device = 0; feeds && now % kSecond == 0 && device < anchors_; ++device) {
         if ((now / kSecond + device * feed_gap_s / 2) % feed_gap_s != 0) continue;
         const Nanos most = nodes[device].feed_error;
-        nodes[device].keeper->on_feed({counter(device),
-                                       {kEpoch + now + (random.below(2) == 0 ? most : -most)},
-                                       most + nodes[device].feed_caution});
+        nodes[device].keeper->on_feed(
+            {counter(device),
+             {kEpoch + now + nodes[device].feed_ahead + (random.below(2) == 0 ? most : -most)},
+             most + nodes[device].feed_caution});
       }
     }
   }
@@ -101,6 +108,17 @@ class TestRoom {
   std::function<bool(DeviceId, const Message&)> tap;
 
  private:
+  [[nodiscard]] std::unique_ptr<Timekeeper> make_keeper(DeviceId device, Counter at,
+                                                        Nanos calendar_error) const {
+    const Node& node = nodes[device];
+    return std::make_unique<Timekeeper>(Identity{.device = device,
+                                                 .boot = node.boot,
+                                                 .key = test_key(device),
+                                                 .roster = roster,
+                                                 .clocks = {node.calendar_base, node.counter_base}},
+                                        at, CalendarTime{kEpoch + now + calendar_error});
+  }
+
   /// Returns when the device next needs serving.
   Nanos serve(DeviceId device) {
     Node& node = nodes[device];
