@@ -124,7 +124,7 @@ TEST(NearDebt, AParkedVehicleReplacesHoldersThatLoseTheirDisksOrFallSilent) {
   }
 }
 
-TEST(NearDebt, DISABLED_AVehicleThatHasMovedOnReplacesHoldersThatAreDestroyed) {
+TEST(NearDebt, AVehicleThatHasMovedOnReplacesHoldersThatAreDestroyed) {
   LogMesh mesh(5, 1, {}, kMaxDevices, {0});
   const auto be_beside = [&](DeviceId first) {
     mesh.is_parted = [first](DeviceId a, DeviceId b) {
@@ -143,6 +143,90 @@ TEST(NearDebt, DISABLED_AVehicleThatHasMovedOnReplacesHoldersThatAreDestroyed) {
   EXPECT_EQ(mesh.fewest_disks(issued), 3) << "its copies are not made again";
 }
 
+TEST(NearDebt, AVehicleThatKeepsMeetingItsHoldersCopiesNothingAgain) {
+  LogMesh mesh(5, 1, {}, kMaxDevices, {0});
+  std::vector<StampResult> issued;
+  for (int stop = 0; stop < 8; ++stop) {
+    mesh.is_parted = [far_end = stop % 2 == 0](DeviceId a, DeviceId b) {
+      return std::min(a, b) == 0 && (a + b > 2) == far_end;
+    };
+    mesh.run(30 * kSecond);
+    if (issued.empty()) issued = mesh.stamp_many(0, 1);
+    mesh.run(60 * kSecond);
+    mesh.nodes[0].cut_off = true;
+    mesh.run(600 * kSecond);
+    mesh.nodes[0].cut_off = false;
+  }
+  EXPECT_THAT(mesh.holders_of(issued[0]), testing::ElementsAre(0, 1, 2));
+}
+
+TEST(NearDebt, WhatHoldersErasedOnABrieflyFullDiskIsCountedAndCopiedAgain) {
+  LogMesh mesh(5, 1, {3, 4});
+  mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) == 0 && a + b > 2; };
+  mesh.run(30 * kSecond);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 20);
+  mesh.run(60 * kSecond);
+  mesh.nodes[1].capacity = 0;
+  mesh.stamp(1);
+  mesh.run(300 * kSecond);
+  ASSERT_EQ(mesh.on_disk(1, issued), 0U);
+  EXPECT_EQ(mesh.report(0).short_of_copies, 20U);
+  EXPECT_EQ(mesh.report(0).overdue_copies, 0U) << "two archives have them";
+  mesh.nodes[1].capacity = 64 << 20;
+  mesh.run(150 * kSecond);
+  EXPECT_EQ(mesh.fewest_disks(issued), 3);
+  EXPECT_EQ(mesh.report(0).short_of_copies, 0U);
+}
+
+TEST(NearDebt, HoldersAtTheirLimitsAreNotFilledAndEmptiedForEver) {
+  LogMesh mesh(5, 1, {3, 4});
+  for (LogMesh::Node& node : mesh.nodes) {
+    node.limits.bytes_per_issuer = 60'000;
+    mesh.start(node.device);
+  }
+  mesh.run(30 * kSecond);
+  mesh.stamp_many(0, 300);
+  mesh.run(900 * kSecond);
+  const std::size_t syncs = mesh.nodes[1].syncs + mesh.nodes[2].syncs;
+  mesh.run(900 * kSecond);
+  EXPECT_EQ(mesh.nodes[1].syncs + mesh.nodes[2].syncs, syncs);
+  EXPECT_THAT(mesh.report(0).full_neighbours, testing::IsEmpty());
+  EXPECT_EQ(mesh.await(mesh.stamp(0)).copies, 3);
+}
+
+TEST(NearDebt, GetDoesNotCountHoldersThatHaveFallenSilent) {
+  LogMesh mesh(3);
+  const StampResult issued = mesh.await(mesh.stamp(0));
+  destroy(mesh, 1);
+  mesh.run(4 * kSecond);
+  EXPECT_EQ(mesh.get(0, issued.id).copies, 2);
+}
+
+StampResult stamp_as_a_cut_heals(Nanos after_the_last) {
+  LogMesh mesh(4);
+  mesh.nodes[0].cut_off = true;
+  mesh.run(30 * kSecond);
+  EXPECT_EQ(mesh.await(mesh.stamp(0)).copies, 1);
+  mesh.run(after_the_last);
+  mesh.nodes[0].cut_off = false;
+  return mesh.await(mesh.stamp(0));
+}
+
+TEST(NearDebt, AStampJustAfterACutHealsHasThreeCopies) { EXPECT_EQ(stamp_as_a_cut_heals(kSecond).copies, 3); }
+
+TEST(NearDebt, DISABLED_AStampJustAfterACutHealsHasThreeCopiesThoughItsClientIsInAHurry) {
+  EXPECT_EQ(stamp_as_a_cut_heals(0).copies, 3) << "it is issued short";
+}
+
+TEST(NearDebt, ADeviceThatIsCutOffKeepsUpWithAClientThatAsksOneAfterAnother) {
+  LogMesh mesh(4);
+  mesh.nodes[0].cut_off = true;
+  mesh.run(30 * kSecond);
+  const Nanos start = mesh.now;
+  for (int i = 0; i < 100; ++i) mesh.await(mesh.stamp(0));
+  EXPECT_LT(mesh.now - start, 3 * kSecond);
+}
+
 TEST(FarDebt, ACopyThatStoppedShortInACutIsMadeAgain) {
   LogMesh mesh(40, 1, {}, 3);
   mesh.run(20 * kSecond);
@@ -157,8 +241,8 @@ TEST(FarDebt, ACopyThatStoppedShortInACutIsMadeAgain) {
   EXPECT_TRUE(holders.front() <= 8 || holders.back() >= 32) << testing::PrintToString(holders);
 }
 
-void expect_a_far_holder_to_be_replaced(bool on_battery) {
-  LogMesh mesh(30, 1, {}, 4);
+void expect_a_far_holder_to_be_replaced(bool on_battery, const std::set<DeviceId>& vehicles = {}) {
+  LogMesh mesh(30, 1, {}, 4, vehicles);
   mesh.nodes[0].on_battery = on_battery;
   if (on_battery) mesh.start(0);
   mesh.run(20 * kSecond);
@@ -172,9 +256,11 @@ void expect_a_far_holder_to_be_replaced(bool on_battery) {
 
 TEST(FarDebt, ADestroyedHolderIsReplacedWithinMinutes) { expect_a_far_holder_to_be_replaced(false); }
 
-TEST(FarDebt, DISABLED_ADestroyedHolderIsReplacedWithinMinutesOnABattery) {
+TEST(FarDebt, ADestroyedHolderIsReplacedWithinMinutesOnABattery) {
   expect_a_far_holder_to_be_replaced(true);
 }
+
+TEST(FarDebt, AParkedVehicleReplacesADestroyedHolder) { expect_a_far_holder_to_be_replaced(false, {0}); }
 
 TEST(ArchiveDebt, ANewGatewayIsFilledOnceTheOldIsRevokedOrGone) {
   for (const bool revoked : {true, false}) {

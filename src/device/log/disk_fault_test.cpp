@@ -261,5 +261,21 @@ TEST(Upgrade, WhatEachReleaseErasedIsNotFetchedBack) {
   }
 }
 
+TEST(FullDisk, TakesTheTimekeepersStateThoughAStampIsHeldUp) {
+  LogMesh mesh(3);
+  LogMesh::Node& node = mesh.nodes[0];
+  for (const std::uint8_t state : {std::uint8_t{1}, std::uint8_t{2}}) {
+    bool durable = false;
+    KeeperOutput output{.save = Bytes{state}};
+    node.log->keep(
+        output, [&](bool saved) { durable = saved; }, node.now());
+    mesh.run(kSecond);
+    EXPECT_TRUE(durable);
+    EXPECT_EQ(node.disk.read(keys_under(table_key(Table::keeper), 1)).at(0).value, Bytes{state});
+    node.capacity = 0;
+    mesh.await(mesh.stamp(0));
+  }
+}
+
 }  // namespace
 }  // namespace meshtime

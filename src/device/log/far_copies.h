@@ -1,6 +1,7 @@
 // Sends the device's entries, in batches, to a holder so far away that one fall cannot bury every copy.
 #pragma once
 
+#include "device/log/holder_watch.h"
 #include "device/log/uploader.h"
 
 namespace meshtime {
@@ -14,12 +15,13 @@ class FarCopies {
   static constexpr std::size_t kDistance = 18;
 
   FarCopies(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
-            const Uploader& uploader, std::function<Checkpoint()> sign_checkpoint)
+            const Uploader& uploader, const HolderWatch& watch, std::function<Checkpoint()> sign_checkpoint)
       : context_(context),
         store_(store),
         replicator_(replicator),
         surroundings_(surroundings),
         uploader_(uploader),
+        watch_(watch),
         sign_checkpoint_(std::move(sign_checkpoint)) {}
 
   /// There may be new entries to send.
@@ -50,6 +52,7 @@ class FarCopies {
   Replicator& replicator_;
   const net::Surroundings& surroundings_;
   const Uploader& uploader_;
+  const HolderWatch& watch_;
   std::function<Checkpoint()> sign_checkpoint_;
   Deadline due_;
   Deadline probe_at_;

@@ -73,7 +73,7 @@ void Holder::on_request(net::Packet packet) {
     store_.keep(*checkpoint);
   free(task);
   task->thread.log = log;
-  direct ? supply(task) : release(task);
+  direct ? supply(task) : prove(task);
 }
 
 /// A replay must cost no space, and a fork must not replace the first entry.
@@ -106,11 +106,13 @@ void Holder::keep_unless_held(const TaskPtr& task, const StoredEntry& entry) {
 
 void Holder::keep(const TaskPtr& task, const StoredEntry& entry, bool fork) {
   const auto decline = [this, task] {
+    task->no_room = true;
+    if (task->request.archived) return;
     ++declined_;
     declining_until_ = context_.now + 60 * kSecond;
-    task->no_room = true;
   };
-  if (!context_.disk.failure(context_.now).empty() || !store_.has_room(entry.parcel)) return decline();
+  if (!context_.disk.failure(context_.now).empty() || !store_.has_room(entry.parcel, task->request.archived))
+    return decline();
   std::vector<Receipt> receipts = entry.receipts;
   if (task->request.wants_receipt) task->receipt = receipts.emplace_back(sign_for(entry));
   ++task->holds;
@@ -157,6 +159,16 @@ void Holder::supply(const TaskPtr& task) {
       });
 }
 
+void Holder::prove(const TaskPtr& task) {
+  const RangeSet::Range span = task->request.span;
+  if (span.first >= span.end) return release(task);
+  store_.load(task->thread.log, {span.first, span.first + 1}, Check::signature,
+              [this, task](Seq, const std::optional<StoredEntry>& stored) {
+                if (stored) task->proof = proof_of(*stored, task->request.nonce.value_or(0), context_.scheme());
+                release(task);
+              });
+}
+
 Statement Holder::inventory(const Place& from) const {
   Statement statement{.signer = context_.self(), .from = from};
   for (auto next = store_.logs().lower_bound(from.log);
@@ -171,6 +183,7 @@ Statement Holder::state(const Task& task) const {
                             ? inventory({asked, task.from})
                             : statement_of(context_.self(), {asked, store_.state(asked).held()}, task.from);
   statement.no_room = task.no_room;
+  statement.proof = task.proof;
   statement.made_room = pruner_.has_lately_made_room();
   if (task.request.lacking) statement.acquaintance = events_.acquaintance(task.challenge.asker);
   if (task.packet.heading.rule == net::Heading::Rule::away) {

@@ -68,6 +68,7 @@ class Holder {
     bool busy = false;
     std::optional<Receipt> receipt;
     bool stored_receipt = false;  ///< It was signed for an earlier request.
+    std::optional<std::uint64_t> proof;
     Thread thread;
     Writer supplied;
   };
@@ -78,6 +79,7 @@ class Holder {
   [[nodiscard]] Receipt sign_for(const OpenedEntry& open) const;
   void free(const TaskPtr& task);
   void supply(const TaskPtr& task);
+  void prove(const TaskPtr& task);
   void release(const TaskPtr& task);
   [[nodiscard]] Statement inventory(const Place& from) const;
   [[nodiscard]] Statement state(const Task& task) const;

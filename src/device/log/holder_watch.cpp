@@ -19,8 +19,9 @@ constexpr Nanos kAskVehiclesFor = 60 * kSecond;
 constexpr Nanos kBackWithin = 60 * kSecond;
 /// A holder that has not been heard since the start is given up after this long.
 constexpr Nanos kGoneAfterAStart = 180 * kSecond;
-constexpr Nanos kCheckFarOnMains = 120 * kSecond;
-constexpr Nanos kCheckFarOnBattery = 900 * kSecond;
+constexpr Nanos kCheckFarEvery = 120 * kSecond;
+constexpr Nanos kFarPatience = 30 * kSecond;
+constexpr std::size_t kMaxDistrusted = 8;
 
 /// No more ranges than a request can list.
 RangeSet spared_of(const LogState& state, const std::pair<Copy::Kind, DeviceId>& holder) {
@@ -68,8 +69,9 @@ void HolderWatch::share(const Checkpoint& checkpoint) {
 int HolderWatch::copies_of(const LogId& log, Seq seq) const {
   const auto is_there = [&](const Copy& copy) {
     const auto contact = contacts_.find({kNear, copy.device});
+    const RadioPeer* peer = context_.peer(copy.device);
     return copy.kind == kNear && copy.held.contains(seq) && contact != contacts_.end() &&
-           contact->second.sure && context_.peer(copy.device) != nullptr;
+           contact->second.sure && peer != nullptr && !company_.is_silent_since(peer->heard);
   };
   return 1 + static_cast<int>(std::min(std::ranges::count_if(store_.state(log).copies, is_there),
                                        std::ptrdiff_t{kWantedReceipts}));
@@ -91,11 +93,18 @@ Acquaintance HolderWatch::acquaintance(DeviceId neighbour) const {
   return known;
 }
 
-bool HolderWatch::depends_on(DeviceId far_holder) const {
-  return std::ranges::any_of(store_.own_logs(), [&](const auto& log) {
-    const Copy* copy = log.second.copy_at(far_holder, Copy::Kind::far);
-    return copy != nullptr && !((copy->held & log.second.stored) - log.second.archived()).empty();
-  });
+std::optional<Place> HolderWatch::any_that_depends_on(DeviceId far_holder) {
+  std::optional<Place> chosen;
+  Seq count = 0;
+  for (const auto& [log, state] : store_.own_logs()) {
+    const Copy* copy = state.copy_at(far_holder, Copy::Kind::far);
+    const RangeSet places = copy == nullptr ? RangeSet() : (copy->held & state.held()) - state.archived();
+    for (const RangeSet::Range run : places.ranges()) {
+      count += run.end - run.first;
+      if (const Seq lot = context_.random.next() % count; lot < run.end - run.first) chosen = {log, run.first + lot};
+    }
+  }
+  return chosen;
 }
 
 bool HolderWatch::is_parked_since(Uptime then) const {
@@ -123,8 +132,7 @@ const Acknowledgement* HolderWatch::notice_for(const Key& key) const {
 }
 
 Uptime HolderWatch::next_check() {
-  const Nanos usual = context_.on_battery() ? kCheckFarOnBattery : kCheckFarOnMains;
-  return context_.now + usual * 3 / 4 + context_.random.below(usual / 2);
+  return context_.now + kCheckFarEvery * 3 / 4 + context_.random.below(kCheckFarEvery / 2);
 }
 
 HolderWatch::Contact* HolderWatch::add(const Key& key, const net::Path& way, Uptime ask_at) {
@@ -149,8 +157,8 @@ void HolderWatch::add_holder(const Copy& copy) {
     return;
   }
   // A vehicle leaves its holders behind as a matter of course.
-  if (copy.kind > Copy::Kind::far ||
-      (context_.is_vehicle(context_.self()) && (copy.kind != kNear || context_.peer(copy.device) == nullptr)))
+  const DeviceId first_hop = copy.way.empty() ? copy.device : copy.way[0];
+  if (copy.kind > Copy::Kind::far || (context_.is_vehicle(context_.self()) && context_.peer(first_hop) == nullptr))
     return;
   if (copy.kind == kNear) {
     if (Contact* contact = add(key, {copy.device}, now)) contact->from_disk = !listed_;
@@ -181,10 +189,10 @@ void HolderWatch::list_contacts() {
     auto& [key, contact] = *known;
     if (key.first != kNear && now >= contact.check_at) {
       contact.check_at = next_check();
-      if (!contact.asking && depends_on(key.second)) contact.ask_at = now;
+      contact.to_check = true;
     }
     if (!is_gone(key, contact)) continue;
-    if (!vehicle || is_parked_since(contact.in_reach)) give_up(key);
+    if (!vehicle || (key.first == kNear && is_parked_since(contact.in_reach))) give_up(key);
     contacts_.erase(known);
   }
   if (!vehicle) remember_neighbours();
@@ -199,8 +207,14 @@ void HolderWatch::remember_neighbours() {
   store_.set_neighbours(std::move(neighbours));
 }
 
+/// A fixed device that has lost the first hop to a far holder has lost that holder, and finds so by asking.
+bool HolderWatch::can_reach(const Key& key, const Contact& contact) const {
+  if (key.first != kNear && !context_.is_vehicle(context_.self())) return true;
+  return !contact.way.empty() && context_.peer(contact.way[0]) != nullptr;
+}
+
 bool HolderWatch::is_gone(const Key& key, Contact& contact) {
-  if (key.first != kNear) return !contact.asking && !holds_any(key);
+  if (key.first != kNear) return !contact.asking && (!holds_any(key) || !can_reach(key, contact));
   if (const RadioPeer* peer = context_.peer(key.second)) {
     contact.in_reach = context_.now;
     contact.heard = peer->heard;
@@ -236,16 +250,17 @@ void HolderWatch::run() {
   const bool sparing = context_.is_vehicle(context_.self()) && surroundings_.listened() > kVehicleHaste &&
                        restorer_.restored() == 0;
   for (auto& [key, contact] : contacts_) {
-    if (contact.asking || asking == kMostAsking || !contact.ask_at.due(context_.now) ||
-        context_.now < contact.not_before || (key.first == kNear && context_.peer(key.second) == nullptr) ||
+    const bool due = contact.ask_at.due(context_.now);
+    if (contact.asking || asking == kMostAsking || !(due || contact.to_check) ||
+        context_.now < contact.not_before || !can_reach(key, contact) ||
         (contact.page && restorer_.is_behind(key.second)))
       continue;
     if (sparing && !holds_any(key)) {
       if (context_.now < stranger_at_) continue;
       stranger_at_ = context_.now + kVehicleRest;
     }
-    ask(key, contact);
-    ++asking;
+    due ? ask(key, contact) : check(key, contact);
+    asking += contact.asking ? 1 : 0;
   }
 }
 
@@ -263,7 +278,7 @@ void HolderWatch::ask(const Key& key, Contact& contact) {
                                   .span = {from.seq, from.seq}},
                       .patience = key.first == kNear && notice == nullptr
                                       ? 2 * kSecond << std::min(contact.silences, 2)
-                                      : 30 * kSecond};
+                                      : kFarPatience};
   if (notice != nullptr) {
     job.request.acknowledgement = encode_acknowledgement(*notice);
     job.request.spared = spared_of(store_.state(notice->log), key);
@@ -277,11 +292,55 @@ void HolderWatch::ask(const Key& key, Contact& contact) {
     look_at_ = context_.now;
     if (const Statement* said = outcome.by(key.second)) return on_answer(key, *said, inventory);
     contact.to_tell = contact.to_tell || tells;
-    contact.ask_at = context_.now;
-    contact.not_before =
-        context_.now + ((key.first == kNear ? kSecond / 4 : kSecond) << std::min(2 * contact.silences, 12));
-    if (++contact.silences == (key.first == kNear ? kMostSilences : kMostFarSilences)) give_up(key);
+    on_silence(key);
   });
+}
+
+void HolderWatch::on_silence(const Key& key) {
+  Contact& contact = contacts_.at(key);
+  contact.ask_at = context_.now;
+  contact.not_before =
+      context_.now + ((key.first == kNear ? kSecond / 4 : kSecond) << std::min(2 * contact.silences, 12));
+  if (++contact.silences == (key.first == kNear ? kMostSilences : kMostFarSilences)) give_up(key);
+}
+
+void HolderWatch::check(const Key& key, Contact& contact) {
+  contact.to_check = false;
+  const std::optional<Place> place = any_that_depends_on(key.second);
+  if (!place) return;
+  contact.asking = true;
+  store_.load(place->log, {place->seq, place->seq + 1}, Check::signature,
+              [this, key, &contact](Seq, const std::optional<StoredEntry>& stored) {
+                contact.asking = stored.has_value();
+                if (stored) ask_for_proof(key, *stored);
+              });
+}
+
+void HolderWatch::ask_for_proof(const Key& key, const OpenedEntry& entry) {
+  const std::uint64_t nonce = context_.random.next();
+  const Seq seq = entry.parcel.seq;
+  replicator_.start(
+      {.heading = {.ahead = contacts_.at(key).way},
+       .priority = Priority::health,
+       .log = entry.parcel.log,
+       .request = {.nonce = nonce, .span = {seq, seq + 1}},
+       .patience = kFarPatience},
+      [this, key, seq, proof = proof_of(entry, nonce, context_.scheme())](const Replicator::Outcome& outcome) {
+        Contact& contact = contacts_.at(key);
+        contact.asking = false;
+        look_at_ = context_.now;
+        const Statement* said = outcome.by(key.second);
+        if (said == nullptr) return on_silence(key);
+        contact.silences = 0;
+        // A neighbour sends the entry itself.
+        const bool proven = said->proof == proof || !outcome.supplied.empty();
+        // One that has lost anything is asked about all its logs.
+        if (note_holdings(key, *said, false)) contact.ask_at = context_.now;
+        if (proven || said->logs.size() != 1 || !said->logs[0].held.contains(seq)) return;
+        if (distrusted_.size() == kMaxDistrusted) distrusted_.erase(distrusted_.begin());
+        distrusted_.push_back(key.second);
+        give_up(key);
+      });
 }
 
 bool HolderWatch::note_holdings(const Key& key, const Statement& statement, bool inventory) {

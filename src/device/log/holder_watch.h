@@ -8,7 +8,7 @@
 namespace meshtime {
 
 /// It asks every neighbour after a start, and each holder when that one starts, when it comes back into
-/// reach, and each hour. A far holder that entries depend on is asked more often. It also tells holders what
+/// reach, and each hour. A far holder that entries depend on is asked more often, and to prove one of them. It also tells holders what
 /// a collector has.
 class HolderWatch {
  public:
@@ -45,6 +45,8 @@ class HolderWatch {
 
   /// How many copies an entry of any log on this disk is known to have now, this one included.
   [[nodiscard]] int copies_of(const LogId& log, Seq seq) const;
+  /// It has claimed an entry that it could not prove.
+  [[nodiscard]] bool is_distrusted(DeviceId far_holder) const { return net::contains(distrusted_, far_holder); }
   [[nodiscard]] Acquaintance acquaintance(DeviceId neighbour) const;
 
  private:
@@ -65,6 +67,7 @@ class HolderWatch {
     Uptime heard;               ///< Its last beacon.
     bool from_disk = false;     ///< The disk named it at the start.
     Uptime check_at;            ///< When a far holder is next asked, if entries depend on it.
+    bool to_check = false;
     std::optional<Place> page;  ///< Where the inventory that is under way goes on.
     std::size_t pages = 0;
     bool again = false;  ///< It was doubted between two pages.
@@ -82,12 +85,18 @@ class HolderWatch {
   [[nodiscard]] bool holds_any(const Key& key) const;
   [[nodiscard]] const Acknowledgement* notice_for(const Key& key) const;
   void ask(const Key& key, Contact& contact);
+  /// Asks a far holder about one of the entries that depend on it, by chance.
+  void check(const Key& key, Contact& contact);
+  void ask_for_proof(const Key& key, const OpenedEntry& entry);
+  void on_silence(const Key& key);
+  [[nodiscard]] bool can_reach(const Key& key, const Contact& contact) const;
   void on_answer(const Key& key, const Statement& statement, bool inventory);
   /// True if the holder has lost entries that are still needed.
   bool note_holdings(const Key& key, const Statement& statement, bool inventory);
   /// More pages than the device's logs could fill are taken slowly.
   [[nodiscard]] std::size_t likely_pages() const;
-  [[nodiscard]] bool depends_on(DeviceId far_holder) const;
+  /// Absent if no entry depends on it.
+  std::optional<Place> any_that_depends_on(DeviceId far_holder);
   /// Whether a vehicle has stayed where it was at that time.
   [[nodiscard]] bool is_parked_since(Uptime then) const;
   void settle_lacking();
@@ -106,6 +115,7 @@ class HolderWatch {
   std::optional<Uptime> in_touch_since_;
   Uptime alone_at_;      ///< When no neighbour was last in reach.
   bool listed_ = false;  ///< The holders that the index names have become contacts.
+  std::vector<DeviceId> distrusted_;  ///< The latest is last.
   Company company_{context_, surroundings_};
   LostPast past_{context_, store_, restorer_, surroundings_};
   Uptime stranger_at_;  ///< When a vehicle may next ask a neighbour that holds nothing, as far as it knows.

@@ -310,5 +310,25 @@ TEST(Issue, ACaptureThatNeighboursCannotDateSharesNoEntryWithOthers) {
   EXPECT_EQ(decode_record(fresh.record).entry.stamps.size(), 1U);
 }
 
+TEST(Issue, NoEntryIsTooLongToComeBackOrToReachAnArchive) {
+  LogMesh mesh(4, 1, {3});
+  LogMesh::Node& node = mesh.nodes[0];
+  mesh.run(400 * kSecond);
+  // Readings that were captured far apart share no evidence.
+  node.ageing = kSecond;
+  for (std::uint64_t ticket = 1; ticket <= 64; ++ticket) {
+    const Counter at = node.counter() - (121 + static_cast<Nanos>(ticket % 7) * 40) * kSecond;
+    node.log->stamp({ticket, {}, at, LogMesh::nth_key(static_cast<int>(ticket)), {}, std::string(64, 'x')},
+                    node.now());
+  }
+  std::vector<StampResult> issued;
+  for (std::uint64_t ticket = 1; ticket <= 64; ++ticket) issued.push_back(mesh.await(ticket));
+  mesh.run(60 * kSecond);
+  EXPECT_EQ(mesh.archived(3, issued), 64U);
+  mesh.wipe(0);
+  mesh.run(60 * kSecond);
+  EXPECT_EQ(mesh.on_disk(0, issued), 64U);
+}
+
 }  // namespace
 }  // namespace meshtime

@@ -24,7 +24,18 @@ void Journal::write_trails(std::size_t least) {
   std::transform(trails_.begin(), trails_.end(), bodies.begin(), [](const Note& note) { return note.body; });
   if (Bytes joined = join_trails(bodies); joined.size() <= kMaxNoteBytes)
     trails_ = {{NoteKind::trail, std::move(joined)}};
-  add(std::exchange(trails_, {}), false);
+  // An entry must fit one message.
+  std::vector<Note> notes;
+  std::size_t bytes = 0;
+  for (Note& note : std::exchange(trails_, {})) {
+    if (bytes + note.body.size() > kMaxNoteBytes) {
+      add(std::exchange(notes, {}), false);
+      bytes = 0;
+    }
+    bytes += note.body.size();
+    notes.push_back(std::move(note));
+  }
+  add(std::move(notes), false);
 }
 
 Uptime Journal::Accused::can_pay_at() const { return paid_at - (kAccusationsAtOnce - 1) * kAccusationEvery; }

@@ -161,24 +161,40 @@ TEST(OneLiar, ACopyThatArchivesRefuseKeepsNoOtherRecordFromASecondArchive) {
   EXPECT_EQ(mesh.archived(0, issued) + mesh.archived(4, issued), 10U);
 }
 
-TEST(OneLiar, DISABLED_AFarHolderThatAnswersAndKeepsNothingIsFoundOut) {
+TEST(OneLiar, AFarHolderThatAnswersAndKeepsNothingIsFoundOut) {
   LogMesh mesh(30, 1, {}, 4);
   mesh.run(20 * kSecond);
   const StampResult first = mesh.await(mesh.stamp(0));
   mesh.run(20 * kSecond);
-  LogMesh::Node& liar = mesh.nodes[mesh.holders_of(first).back()];
-  ASSERT_GT(liar.device, 20U);
-  // Its answers stay the same whether or not it keeps its disk, so it is found out only if it is asked for an
-  // entry.
-  bool asked_for_one = false;
-  liar.on_packet = [&](Bytes& message) {
+  const DeviceId liar = mesh.holders_of(first).back();
+  ASSERT_GT(liar, 20U);
+  mesh.run(300 * kSecond);
+  ASSERT_EQ(mesh.disks_with(first), 4) << "a sound holder is not replaced";
+  // It answers each question in good form, but can only guess at the proof.
+  mesh.nodes[liar].on_packet = [&](Bytes& message) {
     Reader in(message);
-    const std::optional<Request> request = decode_request(net::read_packet(in).body);
-    asked_for_one = asked_for_one || (request && request->span.first < request->span.end);
-    return true;
+    net::Packet packet = net::read_packet(in);
+    const std::optional<Request> request = decode_request(packet.body);
+    if (packet.topic != net::Packet::Topic::request || !request || !request->log ||
+        request->span.first == request->span.end)
+      return true;
+    LogMesh::Node& node = mesh.nodes[liar];
+    Context context({.device = liar, .key = node.key, .roster = mesh.roster}, node, node.air, node.now());
+    Statement claim = statement_of(liar, {*request->log, {0, 1}}, 0);
+    claim.proof = 0;
+    Writer body = start_reply(Reply::statements);
+    write_statement(body, claim, Challenge::of(0, *request->log, packet.body, context.scheme()), context.macs,
+                    context);
+    net::Packet answer{.topic = net::Packet::Topic::answer, .serial = packet.serial, .body = body.take()};
+    Writer out;
+    net::write_packet(out, answer, true);
+    mesh.nodes[0].log->on_message(packet.behind.at(1), MessageKind::record, out.view(), mesh.nodes[0].now());
+    return false;
   };
-  mesh.run(3700 * kSecond);
-  EXPECT_TRUE(asked_for_one) << "its word is never tested";
+  mesh.run(200 * kSecond);
+  std::vector<DeviceId> holders = mesh.holders_of(first);
+  std::erase(holders, liar);
+  EXPECT_GT(holders.back(), 15U) << "its word is never tested";
 }
 
 TEST(OneLiar, OneAskerCannotFillAllThePlacesOfASlowHolder) {

@@ -3,6 +3,7 @@
 #include "device/log/archiver.h"
 #include "device/log/far_copies.h"
 #include "device/log/journal.h"
+#include "device/log/left_behind.h"
 #include "device/log/overdue_copies.h"
 #include "device/log/scrubber.h"
 #include "device/log/stamp_issuer.h"
@@ -162,6 +163,7 @@ struct Log::Parts {
     keys.run();
     scrubber.run();
     overdue.run();
+    left_behind.run();
     pruner.free_if_needed();
     network.forwarder.run();
   }
@@ -197,10 +199,11 @@ struct Log::Parts {
                  .acquaintance = [this](DeviceId neighbour) { return watch.acquaintance(neighbour); }}};
   NearCopies near{context, store, replicator, network.surroundings, holder};
   OverdueCopies overdue{context, store};
+  LeftBehind left_behind{context, store};
   HolderWatch watch{context, store, replicator, restorer, network.surroundings};
   FarCopies far{context,    store,
                 replicator, network.surroundings,
-                uploader,   [this] { return issuer.sign_checkpoint(); }};
+                uploader, watch, [this] { return issuer.sign_checkpoint(); }};
   Scrubber scrubber{context, store, restorer};
   Journal journal{context, store};
   StampIssuer issuer{context,
@@ -298,9 +301,7 @@ void Log::keep(KeeperOutput& output, std::function<void(bool durable)> saved, Up
         accusation, context.head_confirmed ? context.time.answer(context.time.counter()) : Answer{});
   }
   if (auto state = std::exchange(output.save, std::nullopt)) {
-    if (parts.store.loaded()) parts.store.save_owner();
-    context.disk.write({{table_key(Table::keeper), std::move(*state)}}, DiskQueue::OnFailure::drop,
-                       [saved = std::move(saved)](DiskResult& result) { saved(result.error.empty()); });
+    parts.store.save_state({table_key(Table::keeper), std::move(*state)}, std::move(saved));
   }
   finish();
 }
@@ -418,7 +419,7 @@ LogReport Log::report(Uptime now) const {
   for (const auto& [log, state] : parts.store.logs()) {
     report.damaged += state.damaged().count();
     if (log.device == parts.context.self() && log.stream == Stream::stamps)
-      report.short_of_copies += state.short_of_copies().count();
+      report.short_of_copies += (state.short_of_copies() | state.erased_by_holders()).count();
   }
   return report;
 }

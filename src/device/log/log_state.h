@@ -83,6 +83,10 @@ struct LogState {
     const RangeSet uncopied = stored - copied;
     return uncopied.empty() ? uncopied : uncopied - collected - (released & safely_archived(copies));
   }
+  /// The rest of those that lack a copy. They are offered only to neighbours that have ample room.
+  [[nodiscard]] RangeSet erased_by_holders() const {
+    return released.empty() ? released : ((released & stored & safely_archived(copies)) - copied) - collected;
+  }
   [[nodiscard]] RangeSet damaged() const { return lost - safely_archived(copies); }
   [[nodiscard]] RangeSet archived() const {
     return held_once(copies, Copy::Kind::archive) | held_once(copies, Copy::Kind::collector);

@@ -218,6 +218,18 @@ void LogStore::save_owner() {
   has_rows_ = true;
 }
 
+void LogStore::save_state(Row row, std::function<void(bool durable)> saved) {
+  if (loaded_) save_owner();
+  auto done = [this, row, saved = std::move(saved), turn = ++states_saved_](DiskResult& result) {
+    if (result.error.empty() || turn != states_saved_) return saved(result.error.empty());
+    // A full disk may still change a row that it has. A disk with this row must not pass for a whole one.
+    std::vector<Row> rows{row};
+    if (may_lack_entries()) rows.push_back(owner());
+    context_.disk.write_alone({}, std::move(rows), [saved](DiskResult& alone) { saved(alone.error.empty()); });
+  };
+  context_.disk.write({std::move(row)}, DiskQueue::OnFailure::drop, std::move(done));
+}
+
 Row LogStore::owner() const {
   const bool stamps_held_up =
       std::ranges::any_of(held_up_, [](const Put& put) { return put.entry.log.stream == Stream::stamps; });
@@ -533,6 +545,18 @@ void LogStore::note_withdrawn(const LogId& log, const RangeSet& places) {
     update(log, [&](LogState& changed) { changed.withdrawn = changed.withdrawn | collected; });
 }
 
+void LogStore::doubt_copies(const LogId& log, const RangeSet& places) {
+  update(log, [&](LogState& changed) {
+    changed.copied = changed.copied - places;
+    changed.far = changed.far - places;
+    for (Copy& copy : changed.copies) {
+      if (copy.kind <= Copy::Kind::far) copy.held = copy.held - places;
+    }
+    std::erase_if(changed.copies, [](const Copy& copy) { return copy.held.empty(); });
+  });
+  events_.on_copy_lost();
+}
+
 void LogStore::owe_far(const LogId& log, const RangeSet& places) {
   if (!places.empty()) update(log, [&](LogState& changed) { changed.far = changed.far - places; });
 }
@@ -623,14 +647,18 @@ bool LogStore::crowds_own_stamps(std::uint64_t margin) const {
   return free && *free < std::min(kRoomForOwnStamps, lent_.bytes) + margin;
 }
 
-bool LogStore::has_room(const PackedEntry& entry) const {
+bool LogStore::has_room(const PackedEntry& entry, bool archived) const {
   std::uint64_t bytes = entry.packed.bytes->size();
   for (const Blob& blob : entry.blobs) bytes += blob.bytes->size();
   const Usage usage = usage_of(entry.log.device);
+  const auto fits = [&](std::uint64_t used, std::uint64_t limit) {
+    return used <= limit - (archived ? limit / 4 : 0);
+  };
   const bool fits_index =
-      logs_.contains(entry.log) || (usage.logs < kMaxLogsPerIssuer && lent_.logs < kMaxLogs);
-  return fits_index && usage.bytes + bytes <= limits_.bytes_per_issuer &&
-         lent_.bytes + bytes <= limits_.bytes && !crowds_own_stamps(0);
+      logs_.contains(entry.log) || (fits(usage.logs + 1, kMaxLogsPerIssuer) && fits(lent_.logs + 1, kMaxLogs));
+  return fits_index && fits(usage.bytes + bytes, limits_.bytes_per_issuer) &&
+         fits(lent_.bytes + bytes, limits_.bytes) &&
+         !crowds_own_stamps(archived ? std::min(kRoomForOwnStamps, lent_.bytes) / 2 + kSomeRoom : 0);
 }
 
 bool LogStore::is_nearly_full(const LogId& log) const {

@@ -72,8 +72,8 @@ class LogStore {
   /// The device remembers its neighbours, so that it can tell who is missing after a power cut.
   [[nodiscard]] const std::vector<DeviceId>& neighbours() const { return neighbours_; }
   void set_neighbours(std::vector<DeviceId> neighbours);
-  /// Lets the row that has both of those share the next write, if it has changed.
-  void save_owner();
+  /// Writes the timekeeper's row, even if the rows that would share its write do not fit.
+  void save_state(Row row, std::function<void(bool durable)> saved);
   /// The largest that the store has had room to be. Absent if the disk has been full for as long as is known.
   [[nodiscard]] std::optional<std::uint64_t> capacity() const {
     return capacity_ > 0 ? std::optional(capacity_) : std::nullopt;
@@ -105,6 +105,8 @@ class LogStore {
   void note_released(const LogId& log, const RangeSet& places);
   /// A gateway lacks these, which it had. A collector may have put them in that very archive.
   void note_withdrawn(const LogId& log, const RangeSet& places);
+  /// These are owed all their copies in the mine again.
+  void doubt_copies(const LogId& log, const RangeSet& places);
   /// These are owed a far copy again.
   void owe_far(const LogId& log, const RangeSet& places);
   void note_far(const LogId& log, const RangeSet& places);
@@ -126,8 +128,9 @@ class LogStore {
   /// Some of a log's blobs are gone, so the next entry must bring all of its own.
   void forget_blobs(const LogId& log) { recent_.erase(log); }
 
-  /// Whether a copy of this entry is within the limits.
-  [[nodiscard]] bool has_room(const PackedEntry& entry) const;
+  /// Whether a copy of this entry is within the limits. One that is `archived` must leave so much room that
+  /// nothing is erased for its sake.
+  [[nodiscard]] bool has_room(const PackedEntry& entry, bool archived) const;
   /// Whether a limit that this log counts against is nearly reached.
   [[nodiscard]] bool is_nearly_full(const LogId& log) const;
   [[nodiscard]] std::uint64_t own_bytes() const { return usage_of(context_.self()).bytes; }
@@ -164,6 +167,8 @@ class LogStore {
   };
 
   void on_index(DiskIndex index);
+  /// Lets the owner's row share the next write, if it has changed.
+  void save_owner();
   void write_losses();
   void note_room(std::uint64_t free);
   void note_receipts_lost(const LogId& log, Seq seq);
@@ -206,6 +211,7 @@ class LogStore {
   std::vector<Put> held_up_;
   std::map<DeviceId, Usage> usage_;
   Usage lent_;
+  std::uint64_t states_saved_ = 0;
   std::uint64_t last_order_ = 0;
   std::uint64_t repaired_ = 0;
   LogIndex logs_;

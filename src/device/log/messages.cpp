@@ -7,10 +7,10 @@ namespace {
 
 // The flags of a request.
 constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kEverywhere = 8, kShrunk = 16,
-                   kHasNonce = 32, kHasCheckpoint = 64, kHasAcknowledgement = 128, kLacking = 256;
+                   kHasNonce = 32, kHasCheckpoint = 64, kHasAcknowledgement = 128, kLacking = 256, kArchived = 512;
 // The flags of a statement, around the number of its MACs.
 constexpr unsigned kNoRoom = 1, kHasWay = 2, kListsLogs = 4, kMacCountShift = 3, kMadeRoom = 32, kIsCut = 64,
-                   kHasAcquaintance = 128;
+                   kHasAcquaintance = 128, kHasProof = 256;
 constexpr std::size_t kMaxMacs = 3;
 
 void write_short_log(Writer& out, const LogId& log) {
@@ -70,7 +70,7 @@ Statement statement_of(DeviceId signer, const LogHolding& holding, Seq first) {
 
 Bytes encode_request(const Request& request) {
   Writer out;
-  out.varint((request.lacking ? kLacking : 0) | (request.log ? kHasLog : 0) |
+  out.varint((request.archived ? kArchived : 0) | (request.lacking ? kLacking : 0) | (request.log ? kHasLog : 0) |
              (request.inventory ? kInventory : 0) | (request.wants_receipt ? kWantsReceipt : 0) |
              (request.everywhere ? kEverywhere : 0) | (request.shrunk ? kShrunk : 0) |
              (request.nonce ? kHasNonce : 0) | (request.checkpoint.empty() ? 0 : kHasCheckpoint) |
@@ -92,12 +92,12 @@ Bytes encode_request(const Request& request) {
 
 std::optional<Request> decode_request(ByteView bytes) {
   Reader in(bytes);
-  const std::uint64_t flags = in.varint(2 * kLacking - 1);
+  const std::uint64_t flags = in.varint(2 * kArchived - 1);
   Request request{.inventory = (flags & kInventory) != 0,
                   .wants_receipt = (flags & kWantsReceipt) != 0,
                   .everywhere = (flags & kEverywhere) != 0,
                   .shrunk = (flags & kShrunk) != 0,
-                  .lacking = (flags & kLacking) != 0};
+                  .lacking = (flags & kLacking) != 0, .archived = (flags & kArchived) != 0};
   if ((flags & kHasLog) != 0) request.log = read_short_log(in);
   if ((flags & kHasNonce) != 0) {
     request.nonce = in.word<std::uint64_t>();
@@ -111,6 +111,15 @@ std::optional<Request> decode_request(ByteView bytes) {
   }
   request.entries = copy_of(in.rest());
   return in.ok() ? std::optional(std::move(request)) : std::nullopt;
+}
+
+std::uint64_t proof_of(const OpenedEntry& open, std::uint64_t nonce, const Scheme& scheme) {
+  Writer out;
+  out.reserve(sizeof(nonce) + open.payload.size() + sizeof(Signature));
+  out.word(nonce);
+  out.raw(open.payload);
+  out.raw(open.entry.signature);
+  return Reader(scheme.digest(out.view())).word<std::uint64_t>();
 }
 
 Challenge Challenge::of(DeviceId asker, const LogId& log, ByteView request, const Scheme& scheme) {
@@ -129,7 +138,7 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
   said.varint((statement.no_room ? kNoRoom : 0) | (statement.way.empty() ? 0 : kHasWay) |
               (lists ? kListsLogs : 0) | keys.size() << kMacCountShift |
               (statement.made_room ? kMadeRoom : 0) | (cut ? kIsCut : 0) |
-              (statement.acquaintance ? kHasAcquaintance : 0));
+              (statement.acquaintance ? kHasAcquaintance : 0) | (statement.proof ? kHasProof : 0));
   if (cut) {
     said.varint(statement.from.seq);
     said.varint(statement.until ? statement.until->seq + 1 : 0);
@@ -139,6 +148,7 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
     said.natural(statement.acquaintance->known_for / kSecond);
     net::write_devices(said, statement.acquaintance->missed);
   }
+  if (statement.proof) said.word(*statement.proof);
   if (!statement.way.empty()) {
     net::write_devices(said, statement.way);
     said.varint(statement.short_by);
@@ -156,7 +166,7 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
 std::optional<Statement> read_statement(Reader& in, const Challenge& challenge, net::Context& context) {
   const ByteView start = in.rest();
   Statement statement{net::read_device(in)};
-  const std::uint64_t flags = in.varint(2 * kHasAcquaintance - 1);
+  const std::uint64_t flags = in.varint(2 * kHasProof - 1);
   statement.no_room = (flags & kNoRoom) != 0;
   statement.made_room = (flags & kMadeRoom) != 0;
   statement.from.log = challenge.log;
@@ -171,6 +181,7 @@ std::optional<Statement> read_statement(Reader& in, const Challenge& challenge, 
   if ((flags & kHasAcquaintance) != 0)
     statement.acquaintance = {in.natural(kLongestAcquaintance / kSecond) * kSecond,
                               net::read_devices(in, kMaxMissed)};
+  if ((flags & kHasProof) != 0) statement.proof = in.word<std::uint64_t>();
   if ((flags & kHasWay) != 0) {
     statement.way = net::read_devices(in, net::kMaxHopsAway);
     statement.short_by = in.varint(net::kMaxOnward);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "device/log/cable.h"
+#include "device/log/packed_entry.h"
 #include "device/net/context.h"
 
 namespace meshtime {
@@ -30,8 +31,10 @@ struct Request {
   bool shrunk = false;
   /// The sender's disk may lack entries, so a neighbour adds an `Acquaintance` to its answer.
   bool lacking = false;
+  /// Two archives have the entries, so they are worth only room that is to spare.
+  bool archived = false;
   std::optional<std::uint64_t> nonce;
-  /// With a nonce. A holder sends these entries back, and an archive reads them again before it answers. A
+  /// With a nonce. A neighbour sends these entries back, a holder further away proves that it has the first, and an archive reads them again before it answers. A
   /// statement that is cut short begins at its first place.
   RangeSet::Range span;
   Bytes checkpoint;       ///< In its short form, or empty.
@@ -68,6 +71,7 @@ struct Statement {
   std::vector<LogHolding> logs;
   bool made_room = false;  ///< It has lately erased archived copies to make room.
   std::optional<Acquaintance> acquaintance;
+  std::optional<std::uint64_t> proof;  ///< See `proof_of`.
   /// It says nothing of places before the first, which is in the request's log, nor from the second on.
   Place from;
   std::optional<Place> until;
@@ -81,6 +85,9 @@ struct Statement {
 
 /// A statement of one log. If that is too long to list whole, it begins at `first`.
 Statement statement_of(DeviceId signer, const LogHolding& holding, Seq first);
+
+/// What only a device that has the whole entry can work out for a fresh nonce.
+std::uint64_t proof_of(const OpenedEntry& open, std::uint64_t nonce, const Scheme& scheme);
 
 /// Ties a statement to the request that it answers, so that no other will pass for it.
 struct Challenge {

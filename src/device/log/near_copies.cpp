@@ -14,6 +14,10 @@ constexpr Nanos kMostPatience = 3 * kSecond;
 constexpr Nanos kAskLasts = 7 * kSecond;
 constexpr Nanos kAskAgainAfter = 50 * kMillisecond;
 constexpr Nanos kDeclineLasts = 5 * kSecond;
+constexpr Nanos kTightOnMains = 60 * kSecond;
+constexpr Nanos kTightOnBattery = 900 * kSecond;
+/// A client that asks again this soon after its answer is behind, and is not held up by listening.
+constexpr Nanos kInAHurry = 200 * kMillisecond;
 constexpr Nanos kMuteFor = 30 * kSecond;
 constexpr Nanos kSlowFor = 10 * kSecond;
 constexpr Nanos kShortestRest = 2 * kSecond;
@@ -38,11 +42,13 @@ void NearCopies::on_shrunk(DeviceId neighbour) {
   }
 }
 
-std::vector<const RadioPeer*> NearCopies::willing() const {
+std::vector<const RadioPeer*> NearCopies::willing(bool archived) const {
   std::vector<const RadioPeer*> peers;
   for (const RadioPeer& peer : context_.peers()) {
     const auto record = records_.find(peer.device);
-    if (record != records_.end() && context_.now < record->second.left_alone_until) continue;
+    if (record != records_.end() &&
+        (context_.now < record->second.left_alone_until || (archived && context_.now < record->second.tight_until)))
+      continue;
     if (!context_.is_revoked(peer.device)) peers.push_back(&peer);
   }
   return peers;
@@ -69,6 +75,8 @@ void NearCopies::start(const StoredEntry& open, std::vector<Receipt> receipts, P
     flight->started = context_.now;
     if (flight != place) flights_.splice(place, flights_, flight);
   }
+  flight->archived = flight->priority == Priority::bulk &&
+                     store_.state(open.parcel.log).erased_by_holders().contains(open.parcel.seq);
   flight->done.push_back(std::move(done));
   look_at_ = context_.now;
 }
@@ -106,12 +114,19 @@ bool NearCopies::is_mute(const Flight& flight, DeviceId holder) {
   return true;
 }
 
+Uptime NearCopies::listen_until(const Flight& flight) const {
+  const Nanos round = context_.air.beacon_period() * 3 / 2;
+  if (flight.priority != Priority::stamps || peers_ >= most_peers_) return {};
+  const bool hurried = flight.started >= issued_short_at_ && flight.started - issued_short_at_ < kInAHurry;
+  return std::max(gained_at_, hurried ? Uptime{} : flight.started) + round;
+}
+
 bool NearCopies::advance(Flights::iterator flight) {
-  std::vector<const RadioPeer*> left = willing();
+  std::vector<const RadioPeer*> left = willing(flight->archived);
   std::erase_if(left, [&](const RadioPeer* peer) {
     return std::ranges::count(flight->receipts, peer->device, &Receipt::holder) > 0;
   });
-  const bool everybody = (surroundings_.knows_all() && !surroundings_.has_just_lost_one()) ||
+  const bool everybody = (surroundings_.knows_all() && !surroundings_.has_just_lost_one() && context_.now >= listen_until(*flight)) ||
                          flight->receipts.size() + 1 >= context_.roster().size();
   if (flight->receipts.size() >= kWantedReceipts) return false;
   if (everybody && (left.empty() || (left.size() == 1 && is_mute(*flight, left[0]->device)))) return false;
@@ -158,7 +173,7 @@ void NearCopies::ask(Flights::iterator flight, DeviceId holder) {
       {.heading = net::Heading::to(holder),
        .priority = flight->priority,
        .log = flight->open.parcel.log,
-       .request = {.wants_receipt = true},
+       .request = {.wants_receipt = true, .archived = flight->archived},
        .patience = std::max(kAskLasts, 3 * patience(*flight))},
       [this, flight, holder](const Replicator::Outcome& outcome) { on_outcome(*flight, holder, outcome); },
       &flight->open);
@@ -188,9 +203,10 @@ void NearCopies::on_outcome(Flight& flight, DeviceId holder, const Replicator::O
     last_receipt_at_ = context_.now;
     flight.receipts.push_back(*outcome.receipt);
     flight.air_failed = flight.air_failed || asked.failures > 0 || waited > kMuteAfter / 4;
-    record = {};
+    record = {.tight_until = record.tight_until};
   } else if (const Statement* said = outcome.by(holder); said != nullptr && said->no_room) {
-    record = {true, context_.now + kDeclineLasts};
+    if (!flight.archived) record = {true, context_.now + kDeclineLasts};
+    record.tight_until = context_.now + (context_.on_battery() ? kTightOnBattery : kTightOnMains);
   } else {
     ++asked.failures;
   }
@@ -205,6 +221,7 @@ void NearCopies::settle(Flights::iterator flight, bool in_doubt) {
   }
   Flight ended = std::move(*flight);
   flights_.erase(flight);
+  if (ended.priority == Priority::stamps && ended.receipts.size() < kWantedReceipts) issued_short_at_ = context_.now;
   ended.receipts.resize(std::min(ended.receipts.size(), kWantedReceipts));
   store_.note_receipts(ended.open.parcel.log, ended.open.parcel.seq, ended.receipts, ended.open.receipts);
   if (!store_.state(ended.open.parcel.log).copied.contains(ended.open.parcel.seq)) wake();
@@ -213,6 +230,10 @@ void NearCopies::settle(Flights::iterator flight, bool in_doubt) {
 }
 
 void NearCopies::run() {
+  if (const std::size_t peers = std::min(context_.peers().size(), kWantedReceipts); peers != peers_) {
+    if (peers > std::exchange(peers_, peers)) gained_at_ = context_.now;
+    most_peers_ = std::max(most_peers_, peers);
+  }
   if (look_at_.due(context_.now)) {
     look_at_.clear();
     std::size_t active = 0;
@@ -250,34 +271,55 @@ RangeSet NearCopies::within_reach(const LogState& state, const std::vector<const
   return last != nullptr ? owed - last->held : owed;
 }
 
+std::optional<Place> NearCopies::next_archived() const {
+  if (!context_.disk.trouble(context_.now).empty()) return std::nullopt;
+  const std::vector<const RadioPeer*> reach = willing(true);
+  for (const auto& [log, state] : store_.own_logs()) {
+    const RangeSet owed = state.erased_by_holders() & state.sendable();
+    for (std::size_t i = 0; !owed.empty() && i < reach.size(); ++i) {
+      const Copy* copy = state.copy_at(reach[i]->device, Copy::Kind::near);
+      const RangeSet lacked = copy == nullptr ? owed : owed - copy->held;
+      // Holders erase the oldest first.
+      if (!lacked.empty()) return Place{log, lacked.end() - 1};
+    }
+  }
+  return std::nullopt;
+}
+
 void NearCopies::catch_up() {
   catch_up_at_.clear();
   if (context_.now < context_.strained_until) return wake();
-  const std::vector<const RadioPeer*> reach = willing();
-  std::optional<std::pair<LogId, Seq>> next;
+  const std::vector<const RadioPeer*> reach = willing(false);
+  std::optional<Place> next;
   bool any = false;
+  bool urgent = false;
   for (const auto& [log, state] : store_.own_logs()) {
-    if (log.stream != Stream::stamps || (state.short_of_copies() - state.awaited - state.oversize).empty())
-      continue;
+    if (log.stream != Stream::stamps) continue;
+    any = any || !state.erased_by_holders().empty();
+    if ((state.short_of_copies() - state.awaited - state.oversize).empty()) continue;
     any = true;
-    if (next || log < cursor_.first) continue;
-    const RangeSet owed = within_reach(state, reach);
-    const RangeSet::Range run = owed.run_from(log == cursor_.first ? cursor_.second : 0);
-    if (run.first < run.end) next = {log, run.first};
+    const RangeSet owed = next ? RangeSet() : within_reach(state, reach);
+    urgent = urgent || !owed.empty();
+    const RangeSet::Range run = owed.run_from(log == cursor_.log ? cursor_.seq : 0);
+    if (run.first < run.end && log >= cursor_.log) next = {log, run.first};
   }
-  if (!next || reach.empty() || !context_.neighbours_asked) {
-    cursor_ = {};
-    if (any) rest();
-    return;
-  }
+  cursor_ = next ? Place{next->log, next->seq + 1} : Place{};
+  if (!urgent) next = next_archived();
+  if (next && !reach.empty() && context_.neighbours_asked) return catch_up_on(*next);
+  cursor_ = {};
+  if (any) rest();
+}
+
+void NearCopies::catch_up_on(const Place& place) {
   catching_up_ = true;
-  cursor_ = {next->first, next->second + 1};
-  const auto go_on = [this, place = *next](const OpenedEntry&, const Copied& copied) {
+  const auto go_on = [this, place, started = context_.now](const OpenedEntry&, const Copied& copied) {
     catching_up_ = false;
-    if (store_.state(place.first).copied.contains(place.second)) rest_ = 0;
-    copied.in_doubt ? rest() : void(catch_up_at_ = context_.now + kMillisecond);
+    const LogState& state = store_.state(place.log);
+    if (state.copied.contains(place.seq)) rest_ = 0;
+    const bool in_vain = state.erased_by_holders().contains(place.seq) && last_receipt_at_ < started;
+    copied.in_doubt || in_vain ? rest() : void(catch_up_at_ = context_.now + kMillisecond);
   };
-  store_.load(next->first, {next->second, next->second + 1}, Check::none,
+  store_.load(place.log, {place.seq, place.seq + 1}, Check::none,
               [this, go_on](Seq, std::optional<StoredEntry> stored) {
                 if (!stored) return go_on({}, {});
                 // A receipt counts only while its holder still says that it has the entry.

@@ -57,6 +57,7 @@ class NearCopies {
     int strikes = 0;  ///< Entries in a row that did not wait for it.
     Uptime slow_until;
     Uptime mute_until;
+    Uptime tight_until;  ///< It has no room to spare for archived entries.
   };
   struct Ask {
     DeviceId holder = 0;
@@ -72,15 +73,18 @@ class NearCopies {
     Uptime started;
     std::vector<Ask> asks;
     std::optional<Uptime> first_ask;
+    bool archived = false;  ///< A holder has erased it, and only room to spare is asked for.
     bool air_failed = false;  ///< A neighbour that did sign was slow to.
   };
   using Flights = std::list<Flight>;
 
   void start(const StoredEntry& open, std::vector<Receipt> receipts, Priority priority, Settled done);
-  [[nodiscard]] std::vector<const RadioPeer*> willing() const;
+  [[nodiscard]] std::vector<const RadioPeer*> willing(bool archived) const;
   /// How long a neighbour is waited for before another is asked too.
   [[nodiscard]] Nanos patience(const Flight& flight) const;
   [[nodiscard]] Nanos wait_for(const Flight& flight, const Ask& asked) const;
+  /// Until when it is worth listening for a neighbour that has been lost.
+  [[nodiscard]] Uptime listen_until(const Flight& flight) const;
   /// False once the flight has nothing more to wait for.
   bool advance(Flights::iterator flight);
   bool is_mute(const Flight& flight, DeviceId holder);
@@ -90,7 +94,10 @@ class NearCopies {
   /// The entries of a log that are short of copies, and that these neighbours could help.
   [[nodiscard]] RangeSet within_reach(const LogState& state,
                                       const std::vector<const RadioPeer*>& reach) const;
+  /// The next entry that holders have erased, and that a neighbour may have room to spare for.
+  [[nodiscard]] std::optional<Place> next_archived() const;
   void catch_up();
+  void catch_up_on(const Place& place);
   void rest();
   Record& record_of(DeviceId neighbour);
 
@@ -104,8 +111,13 @@ class NearCopies {
   Deadline look_at_;
   Nanos round_trip_ = 0;
   Uptime last_receipt_at_;
+  // A stamp is issued short only once a neighbour that has come back would have been heard:
+  std::size_t peers_ = 0;
+  std::size_t most_peers_ = 0;
+  Uptime gained_at_;
+  Uptime issued_short_at_;
   // Of the pass over entries that are short of copies:
-  std::pair<LogId, Seq> cursor_;
+  Place cursor_;
   bool catching_up_ = false;
   Deadline catch_up_at_;
   Nanos rest_ = 0;

@@ -67,7 +67,7 @@ Bytes Replicator::encode(Exchange& exchange, Thread& thread) {
   const Job& job = exchange.job;
   const Rule rule = job.heading.rule;
   Request request = job.request;
-  if (exchange.entries.empty()) request.nonce = context_.random.next();
+  if (exchange.entries.empty() && !request.nonce) request.nonce = context_.random.next();
   if (request.nonce || !thread.last || thread.log != job.log) request.log = job.log;
   if (!request.nonce) thread.turn_to(job.log);
   const auto known = [&](const Blob& blob) {

@@ -18,7 +18,7 @@ class Replicator {
     net::Heading heading;
     Priority priority = Priority::bulk;
     LogId log;
-    Request request;  ///< But for its log, nonce and entries.
+    Request request;  ///< But for its log and entries. One with no entries gets a nonce, if it has none.
     /// The first of these go with it, as many as suit one message.
     RangeSet owed;
     /// Only an entry of so many stamps or more takes its receipts along.

@@ -28,6 +28,8 @@ struct StampRequest {
   /// up.
   std::optional<BootId> boot;
   std::string label;  ///< See device/record/label.h.
+  /// Why it may get no new stamp, if so. Its retry key is still looked up.
+  std::string refusal;
 };
 
 /// The outcome of `stamp` or `get`.
@@ -42,6 +44,8 @@ struct StampResult {
   /// With an error: the event is signed as `id`, but is not on enough disks, or its record is not here. With
   /// no `id`, its retry key may have been used. Any other error means that the event is in no log.
   bool in_doubt = false;
+  /// With that: it was stamped as `id`, whose record is erased, as an archive has it. Asking again is no use.
+  bool settled = false;
 };
 
 /// How much of its disk a device lends to its neighbours. Past these it declines their copies.

@@ -420,5 +420,22 @@ TEST(Refusal, IsGivenForAKeyThatComesWithAnotherLabel) {
   EXPECT_THAT(mesh.await(102).error, HasSubstr("another event"));
 }
 
+TEST(Refusal, ThatComesWithTheRequestIsGivenOnlyForAKeyThatIsUnused) {
+  LogMesh mesh(3);
+  LogMesh::Node& node = mesh.nodes[0];
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 2, true);
+  EXPECT_TRUE(node.log->acknowledge(LogMesh::acknowledgement({0, node.boot}, 1, 3), node.now()).value);
+  mesh.run(kSecond);
+  const auto ask = [&](int number) {
+    const RetryKey key = LogMesh::nth_key(number);
+    node.log->stamp({++mesh.last_ticket, sha256(key), node.counter(), key, {}, "", "revoked"}, node.now());
+    return mesh.await(mesh.last_ticket);
+  };
+  EXPECT_TRUE(ask(0).settled);
+  EXPECT_EQ(ask(1).record, issued[1].record);
+  EXPECT_EQ(ask(2).error, "revoked");
+  EXPECT_FALSE(ask(2).in_doubt);
+}
+
 }  // namespace
 }  // namespace meshtime

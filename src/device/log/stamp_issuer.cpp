@@ -17,6 +17,10 @@ constexpr Nanos kLongestGather = kSecond;
 constexpr Nanos kLongestStrainedGather = 4 * kSecond;
 /// What a stamp adds to an entry on the air, about.
 constexpr std::size_t kStampBytes = 48;
+/// The most that one adds to a packed entry, but for its label.
+constexpr std::size_t kMostStampBytes = 160;
+/// Stamps and evidence leave room in a message for the rest of the entry, its receipts and a statement.
+constexpr std::size_t kMostEntryBytes = net::kMaxBodyBytes - 2048;
 /// Once entries wait this long for their copies, few more stamps are let in.
 constexpr Nanos kOverloadedAfter = 4 * kSecond;
 /// A checkpoint is signed this long after the first entry that the last one does not cover.
@@ -72,7 +76,9 @@ void StampIssuer::stamp(const StampRequest& request) {
     return context_.refuse(request.ticket, std::string(problem));
   }
   Pending pending{request, {}, context_.now};
-  if (request.boot.value_or(context_.boot()) != context_.boot()) {
+  if (!request.refusal.empty()) {
+    pending.refusal = request.refusal;
+  } else if (request.boot.value_or(context_.boot()) != context_.boot()) {
     pending.refusal = "the counter was captured before the device last started";
   } else if (request.at > context_.time.counter() || request.at < Counter{}) {
     pending.refusal = "the counter has never had that reading since the device started";
@@ -158,14 +164,16 @@ void StampIssuer::reissue(const StampRequest& request, const StampId& id) {
                                                                              : "is no longer whole here";
           return answer(request, {.error = "this was stamped as " + to_string(id) + ", whose record " + where,
                                   .id = to_string(id),
-                                  .in_doubt = true});
+                                  .in_doubt = true,
+                                  .settled = store_.state(id.log).erased.contains(id.seq)});
         }
         if (const Stamp& first = stored->entry.stamps[id.index];
             first.digest != request.digest || (!request.label.empty() && first.label != request.label)) {
           return fail(request, "this retry key was used for another event, stamped as " + to_string(id));
         }
         const int copies = watch_.copies_of(id.log, id.seq);
-        if (copies > static_cast<int>(kWantedReceipts) && stored->receipts.size() >= kWantedReceipts) {
+        // Neighbours take nothing from a device that may not stamp.
+        if (!request.refusal.empty() || (copies > static_cast<int>(kWantedReceipts) && stored->receipts.size() >= kWantedReceipts)) {
           return answer(request, result_of(*stored, id.index, copies, stored->receipts));
         }
         // The first try may have been cut off before its copies were made.
@@ -321,6 +329,7 @@ void StampIssuer::seal() {
   const auto batch = std::make_shared<Batch>();
   Entry entry{.follows = store_.take_unlinked_heads()};
   std::vector<Blob> parts;
+  std::size_t bytes = 0;
   for (; !unsealed_.empty() && entry.stamps.size() < kMaxStamps; unsealed_.pop_front()) {
     Pending& pending = unsealed_.front();
     chooser_.share(pending.backed, unsealed_.back().backed.evidence);
@@ -329,6 +338,10 @@ void StampIssuer::seal() {
         datability(pending.backed.answer, now) != datability(entry.stamps[0].answer, now))
       break;
     if (!parts.empty() && parts.size() + pending.backed.evidence.size() > kMaxParts) break;
+    bytes += kMostStampBytes + pending.request.label.size();
+    for (const SharedBytes& part : pending.backed.evidence)
+      bytes += find_blob(parts, context_.tagged(part).tag) == nullptr ? part->size() : 0;
+    if (!entry.stamps.empty() && bytes > kMostEntryBytes) break;
     Stamp stamp{pending.request.digest, pending.backed.answer, {}, pending.request.label};
     for (const SharedBytes& part : pending.backed.evidence) {
       const Blob blob = context_.tagged(part);

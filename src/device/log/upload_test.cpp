@@ -107,8 +107,8 @@ TEST(Upload, AHolderAtItsLimitAsksTheArchivesItself) {
     tunnel.wait(8);
   }
   EXPECT_EQ(tunnel.report(1).issued_short, 0);
-  EXPECT_THAT(tunnel.holders_of(issued[0]), testing::ElementsAre(1)) << "the issuer has room";
-  EXPECT_EQ(tunnel.get(1, issued[0].id).copies, 1);
+  EXPECT_THAT(tunnel.holders_of(issued[0]), testing::ElementsAre(1, 3)) << "only these have room";
+  EXPECT_EQ(tunnel.get(1, issued[0].id).copies, 2);
   EXPECT_EQ(tunnel.archived(3, issued), issued.size());
 }
 
