@@ -256,9 +256,7 @@ void expect_a_far_holder_to_be_replaced(bool on_battery, const std::set<DeviceId
 
 TEST(FarDebt, ADestroyedHolderIsReplacedWithinMinutes) { expect_a_far_holder_to_be_replaced(false); }
 
-TEST(FarDebt, ADestroyedHolderIsReplacedWithinMinutesOnABattery) {
-  expect_a_far_holder_to_be_replaced(true);
-}
+TEST(FarDebt, ADestroyedHolderIsReplacedWithinMinutesOnABattery) { expect_a_far_holder_to_be_replaced(true); }
 
 TEST(FarDebt, AParkedVehicleReplacesADestroyedHolder) { expect_a_far_holder_to_be_replaced(false, {0}); }
 

@@ -157,8 +157,9 @@ void FarCopies::send(const LogId& log, const RangeSet& places, DeviceId first_ho
 void FarCopies::on_outcome(const LogId& log, DeviceId first_hop, const Replicator::Outcome& outcome) {
   --out_;
   const Statement said = outcome.statements.empty() ? Statement{} : outcome.statements[0];
-  const bool kept = !said.way.empty() && said.way.front() == first_hop && said.way.back() == said.signer && !watch_.is_distrusted(said.signer) &&
-                    4 * said.way.size() + said.short_by >= kDistance && said.logs.size() == 1 &&
+  const bool kept = !said.way.empty() && said.way.front() == first_hop && said.way.back() == said.signer &&
+                    !watch_.is_distrusted(said.signer) && 4 * said.way.size() + said.short_by >= kDistance &&
+                    said.logs.size() == 1 &&
                     ((outcome.sent & said.covers(log)) - said.logs[0].held).empty() &&
                     (outcome.sent.empty() || said.logs[0].held.contains(outcome.sent.first()));
   round_trip_ = std::min(outcome.round_trip, kLongestRest / 4) / (kept ? 1 : 3);

@@ -164,7 +164,8 @@ void Holder::prove(const TaskPtr& task) {
   if (span.first >= span.end) return release(task);
   store_.load(task->thread.log, {span.first, span.first + 1}, Check::signature,
               [this, task](Seq, const std::optional<StoredEntry>& stored) {
-                if (stored) task->proof = proof_of(*stored, task->request.nonce.value_or(0), context_.scheme());
+                if (stored)
+                  task->proof = proof_of(*stored, task->request.nonce.value_or(0), context_.scheme());
                 release(task);
               });
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "device/net/health.h"
+
 namespace meshtime {
 namespace {
 
@@ -20,6 +22,7 @@ constexpr Nanos kBackWithin = 60 * kSecond;
 /// A holder that has not been heard since the start is given up after this long.
 constexpr Nanos kGoneAfterAStart = 180 * kSecond;
 constexpr Nanos kCheckFarEvery = 120 * kSecond;
+constexpr Nanos kCheckWatchedOnBattery = 900 * kSecond;
 constexpr Nanos kFarPatience = 30 * kSecond;
 constexpr std::size_t kMaxDistrusted = 8;
 
@@ -52,6 +55,15 @@ void HolderWatch::tell(DeviceId issuer) {
 void HolderWatch::on_collected() {
   // A collector frees a device's logs one after another.
   for (auto& [key, contact] : contacts_) contact.ask_at = context_.now + kSecond / 2;
+}
+
+void HolderWatch::on_round(const net::Advert& advert) {
+  watched_until_ = context_.now + 4 * kHealthPeriod;
+  for (const net::Missing& missing : advert.missing) {
+    const auto known = contacts_.find({Copy::Kind::far, missing.device});
+    if (known != contacts_.end() && context_.now - known->second.checked >= kHealthPeriod)
+      known->second.to_check = true;
+  }
 }
 
 void HolderWatch::share(const Checkpoint& checkpoint) {
@@ -101,7 +113,8 @@ std::optional<Place> HolderWatch::any_that_depends_on(DeviceId far_holder) {
     const RangeSet places = copy == nullptr ? RangeSet() : (copy->held & state.held()) - state.archived();
     for (const RangeSet::Range run : places.ranges()) {
       count += run.end - run.first;
-      if (const Seq lot = context_.random.next() % count; lot < run.end - run.first) chosen = {log, run.first + lot};
+      if (const Seq lot = context_.random.next() % count; lot < run.end - run.first)
+        chosen = {log, run.first + lot};
     }
   }
   return chosen;
@@ -143,7 +156,7 @@ HolderWatch::Contact* HolderWatch::add(const Key& key, const net::Path& way, Upt
                                         .in_reach = context_.now,
                                         .ask_at = ask_at,
                                         .met = context_.now,
-                                        .vehicle = context_.is_vehicle(key.second)})
+                                        .vehicle = context_.is_vehicle(key.second), .checked = context_.now})
               .first->second;
 }
 
@@ -158,7 +171,8 @@ void HolderWatch::add_holder(const Copy& copy) {
   }
   // A vehicle leaves its holders behind as a matter of course.
   const DeviceId first_hop = copy.way.empty() ? copy.device : copy.way[0];
-  if (copy.kind > Copy::Kind::far || (context_.is_vehicle(context_.self()) && context_.peer(first_hop) == nullptr))
+  if (copy.kind > Copy::Kind::far ||
+      (context_.is_vehicle(context_.self()) && context_.peer(first_hop) == nullptr))
     return;
   if (copy.kind == kNear) {
     if (Contact* contact = add(key, {copy.device}, now)) contact->from_disk = !listed_;
@@ -189,7 +203,8 @@ void HolderWatch::list_contacts() {
     auto& [key, contact] = *known;
     if (key.first != kNear && now >= contact.check_at) {
       contact.check_at = next_check();
-      contact.to_check = true;
+      contact.to_check = contact.to_check || !context_.on_battery() || now >= watched_until_ ||
+                         now - contact.checked >= kCheckWatchedOnBattery;
     }
     if (!is_gone(key, contact)) continue;
     if (!vehicle || (key.first == kNear && is_parked_since(contact.in_reach))) give_up(key);
@@ -306,6 +321,7 @@ void HolderWatch::on_silence(const Key& key) {
 
 void HolderWatch::check(const Key& key, Contact& contact) {
   contact.to_check = false;
+  contact.checked = context_.now;
   const std::optional<Place> place = any_that_depends_on(key.second);
   if (!place) return;
   contact.asking = true;
@@ -319,28 +335,28 @@ void HolderWatch::check(const Key& key, Contact& contact) {
 void HolderWatch::ask_for_proof(const Key& key, const OpenedEntry& entry) {
   const std::uint64_t nonce = context_.random.next();
   const Seq seq = entry.parcel.seq;
-  replicator_.start(
-      {.heading = {.ahead = contacts_.at(key).way},
-       .priority = Priority::health,
-       .log = entry.parcel.log,
-       .request = {.nonce = nonce, .span = {seq, seq + 1}},
-       .patience = kFarPatience},
-      [this, key, seq, proof = proof_of(entry, nonce, context_.scheme())](const Replicator::Outcome& outcome) {
-        Contact& contact = contacts_.at(key);
-        contact.asking = false;
-        look_at_ = context_.now;
-        const Statement* said = outcome.by(key.second);
-        if (said == nullptr) return on_silence(key);
-        contact.silences = 0;
-        // A neighbour sends the entry itself.
-        const bool proven = said->proof == proof || !outcome.supplied.empty();
-        // One that has lost anything is asked about all its logs.
-        if (note_holdings(key, *said, false)) contact.ask_at = context_.now;
-        if (proven || said->logs.size() != 1 || !said->logs[0].held.contains(seq)) return;
-        if (distrusted_.size() == kMaxDistrusted) distrusted_.erase(distrusted_.begin());
-        distrusted_.push_back(key.second);
-        give_up(key);
-      });
+  replicator_.start({.heading = {.ahead = contacts_.at(key).way},
+                     .priority = Priority::health,
+                     .log = entry.parcel.log,
+                     .request = {.nonce = nonce, .span = {seq, seq + 1}},
+                     .patience = kFarPatience},
+                    [this, key, seq,
+                     proof = proof_of(entry, nonce, context_.scheme())](const Replicator::Outcome& outcome) {
+                      Contact& contact = contacts_.at(key);
+                      contact.asking = false;
+                      look_at_ = context_.now;
+                      const Statement* said = outcome.by(key.second);
+                      if (said == nullptr) return on_silence(key);
+                      contact.silences = 0;
+                      // A neighbour sends the entry itself.
+                      const bool proven = said->proof == proof || !outcome.supplied.empty();
+                      // One that has lost anything is asked about all its logs.
+                      if (note_holdings(key, *said, false)) contact.ask_at = context_.now;
+                      if (proven || said->logs.size() != 1 || !said->logs[0].held.contains(seq)) return;
+                      if (distrusted_.size() == kMaxDistrusted) distrusted_.erase(distrusted_.begin());
+                      distrusted_.push_back(key.second);
+                      give_up(key);
+                    });
 }
 
 bool HolderWatch::note_holdings(const Key& key, const Statement& statement, bool inventory) {

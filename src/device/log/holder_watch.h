@@ -4,12 +4,13 @@
 
 #include "device/log/company.h"
 #include "device/log/lost_past.h"
+#include "device/net/routes.h"
 
 namespace meshtime {
 
 /// It asks every neighbour after a start, and each holder when that one starts, when it comes back into
-/// reach, and each hour. A far holder that entries depend on is asked more often, and to prove one of them. It also tells holders what
-/// a collector has.
+/// reach, and each hour. A far holder that entries depend on is asked more often, and to prove one of them.
+/// It also tells holders what a collector has.
 class HolderWatch {
  public:
   /// Neighbours that do not answer, or do not deliver, hold the device up for no longer than this.
@@ -35,6 +36,8 @@ class HolderWatch {
   void tell(DeviceId issuer);
   /// A collector has freed entries, of which any neighbour may have a copy whose receipt was lost.
   void on_collected();
+  /// A gateway names the devices that it misses, which spares a battery most questions to far holders.
+  void on_round(const net::Advert& advert);
   /// Gives the neighbours that hold the log a checkpoint of it.
   void share(const Checkpoint& checkpoint);
   /// Called at least once for each beacon.
@@ -46,7 +49,9 @@ class HolderWatch {
   /// How many copies an entry of any log on this disk is known to have now, this one included.
   [[nodiscard]] int copies_of(const LogId& log, Seq seq) const;
   /// It has claimed an entry that it could not prove.
-  [[nodiscard]] bool is_distrusted(DeviceId far_holder) const { return net::contains(distrusted_, far_holder); }
+  [[nodiscard]] bool is_distrusted(DeviceId far_holder) const {
+    return net::contains(distrusted_, far_holder);
+  }
   [[nodiscard]] Acquaintance acquaintance(DeviceId neighbour) const;
 
  private:
@@ -63,11 +68,12 @@ class HolderWatch {
     int losses = 0;  ///< A liar could say again and again that it has lost everything.
     Uptime met;
     bool vehicle = false;
-    Nanos silence = 0;          ///< How long it has been listened for in vain.
-    Uptime heard;               ///< Its last beacon.
-    bool from_disk = false;     ///< The disk named it at the start.
-    Uptime check_at;            ///< When a far holder is next asked, if entries depend on it.
+    Nanos silence = 0;       ///< How long it has been listened for in vain.
+    Uptime heard;            ///< Its last beacon.
+    bool from_disk = false;  ///< The disk named it at the start.
+    Uptime check_at;         ///< When a far holder is next asked, if entries depend on it.
     bool to_check = false;
+    Uptime checked;
     std::optional<Place> page;  ///< Where the inventory that is under way goes on.
     std::size_t pages = 0;
     bool again = false;  ///< It was doubted between two pages.
@@ -111,10 +117,11 @@ class HolderWatch {
   std::map<Key, Contact> contacts_;
   Uptime look_at_;
   Uptime looked_at_;
+  Uptime watched_until_;  ///< By a gateway.
   bool hurried_ = true;
   std::optional<Uptime> in_touch_since_;
-  Uptime alone_at_;      ///< When no neighbour was last in reach.
-  bool listed_ = false;  ///< The holders that the index names have become contacts.
+  Uptime alone_at_;                   ///< When no neighbour was last in reach.
+  bool listed_ = false;               ///< The holders that the index names have become contacts.
   std::vector<DeviceId> distrusted_;  ///< The latest is last.
   Company company_{context_, surroundings_};
   LostPast past_{context_, store_, restorer_, surroundings_};

@@ -33,11 +33,11 @@ void LeftBehind::review() {
       if (log.stream != Stream::stamps || log < from.log) continue;
       std::vector<Copy> met = state.copies;
       std::erase_if(met, [&](const Copy& copy) { return !met_.contains(copy.device); });
-      const RangeSet unsure =
-          (state.copied & state.held()) - state.archived() - state.collected - held_once(met, Copy::Kind::near);
+      const RangeSet unsure = (state.copied & state.held()) - state.archived() - state.collected -
+                              held_once(met, Copy::Kind::near);
       RangeSet places;
-      for (RangeSet::Range run = unsure.run_from(log == from.log ? from.seq : 0); run.first < run.end && left > 0;
-           run = unsure.run_from(run.end)) {
+      for (RangeSet::Range run = unsure.run_from(log == from.log ? from.seq : 0);
+           run.first < run.end && left > 0; run = unsure.run_from(run.end)) {
         run.end = std::min(run.end, run.first + left);
         left -= run.end - run.first;
         places.add(run);

@@ -77,6 +77,11 @@ struct Log::Parts {
     if (archiver) archiver->on_request(std::move(packet));
   }
 
+  void on_round(const net::Advert& advert) {
+    uploader.on_round(advert);
+    watch.on_round(advert);
+  }
+
   void on_shrunk(DeviceId neighbour) {
     watch.doubt(neighbour);
     near.on_shrunk(neighbour);
@@ -182,7 +187,7 @@ struct Log::Parts {
   LogStore store;
   net::Net network{context,
                    {.on_packet = [this](net::Packet packet) { on_packet(std::move(packet)); },
-                    .on_round = [this](const net::Advert& advert) { uploader.on_round(advert); },
+                    .on_round = [this](const net::Advert& advert) { on_round(advert); },
                     .health = [this] { return health(); },
                     .date = [this] { return date(); }}};
   Replicator replicator{context, store, network.forwarder};
@@ -201,9 +206,9 @@ struct Log::Parts {
   OverdueCopies overdue{context, store};
   LeftBehind left_behind{context, store};
   HolderWatch watch{context, store, replicator, restorer, network.surroundings};
-  FarCopies far{context,    store,
-                replicator, network.surroundings,
-                uploader, watch, [this] { return issuer.sign_checkpoint(); }};
+  FarCopies far{context, store, replicator, network.surroundings, uploader, watch, [this] {
+                  return issuer.sign_checkpoint();
+                }};
   Scrubber scrubber{context, store, restorer};
   Journal journal{context, store};
   StampIssuer issuer{context,

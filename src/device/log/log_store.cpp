@@ -225,7 +225,8 @@ void LogStore::save_state(Row row, std::function<void(bool durable)> saved) {
     // A full disk may still change a row that it has. A disk with this row must not pass for a whole one.
     std::vector<Row> rows{row};
     if (may_lack_entries()) rows.push_back(owner());
-    context_.disk.write_alone({}, std::move(rows), [saved](DiskResult& alone) { saved(alone.error.empty()); });
+    context_.disk.write_alone({}, std::move(rows),
+                              [saved](DiskResult& alone) { saved(alone.error.empty()); });
   };
   context_.disk.write({std::move(row)}, DiskQueue::OnFailure::drop, std::move(done));
 }
@@ -654,8 +655,8 @@ bool LogStore::has_room(const PackedEntry& entry, bool archived) const {
   const auto fits = [&](std::uint64_t used, std::uint64_t limit) {
     return used <= limit - (archived ? limit / 4 : 0);
   };
-  const bool fits_index =
-      logs_.contains(entry.log) || (fits(usage.logs + 1, kMaxLogsPerIssuer) && fits(lent_.logs + 1, kMaxLogs));
+  const bool fits_index = logs_.contains(entry.log) ||
+                          (fits(usage.logs + 1, kMaxLogsPerIssuer) && fits(lent_.logs + 1, kMaxLogs));
   return fits_index && fits(usage.bytes + bytes, limits_.bytes_per_issuer) &&
          fits(lent_.bytes + bytes, limits_.bytes) &&
          !crowds_own_stamps(archived ? std::min(kRoomForOwnStamps, lent_.bytes) / 2 + kSomeRoom : 0);

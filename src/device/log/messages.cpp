@@ -7,7 +7,8 @@ namespace {
 
 // The flags of a request.
 constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kEverywhere = 8, kShrunk = 16,
-                   kHasNonce = 32, kHasCheckpoint = 64, kHasAcknowledgement = 128, kLacking = 256, kArchived = 512;
+                   kHasNonce = 32, kHasCheckpoint = 64, kHasAcknowledgement = 128, kLacking = 256,
+                   kArchived = 512;
 // The flags of a statement, around the number of its MACs.
 constexpr unsigned kNoRoom = 1, kHasWay = 2, kListsLogs = 4, kMacCountShift = 3, kMadeRoom = 32, kIsCut = 64,
                    kHasAcquaintance = 128, kHasProof = 256;
@@ -70,10 +71,11 @@ Statement statement_of(DeviceId signer, const LogHolding& holding, Seq first) {
 
 Bytes encode_request(const Request& request) {
   Writer out;
-  out.varint((request.archived ? kArchived : 0) | (request.lacking ? kLacking : 0) | (request.log ? kHasLog : 0) |
-             (request.inventory ? kInventory : 0) | (request.wants_receipt ? kWantsReceipt : 0) |
-             (request.everywhere ? kEverywhere : 0) | (request.shrunk ? kShrunk : 0) |
-             (request.nonce ? kHasNonce : 0) | (request.checkpoint.empty() ? 0 : kHasCheckpoint) |
+  out.varint((request.archived ? kArchived : 0) | (request.lacking ? kLacking : 0) |
+             (request.log ? kHasLog : 0) | (request.inventory ? kInventory : 0) |
+             (request.wants_receipt ? kWantsReceipt : 0) | (request.everywhere ? kEverywhere : 0) |
+             (request.shrunk ? kShrunk : 0) | (request.nonce ? kHasNonce : 0) |
+             (request.checkpoint.empty() ? 0 : kHasCheckpoint) |
              (request.acknowledgement.empty() ? 0 : kHasAcknowledgement));
   if (request.log) write_short_log(out, *request.log);
   if (request.nonce) {
@@ -97,7 +99,8 @@ std::optional<Request> decode_request(ByteView bytes) {
                   .wants_receipt = (flags & kWantsReceipt) != 0,
                   .everywhere = (flags & kEverywhere) != 0,
                   .shrunk = (flags & kShrunk) != 0,
-                  .lacking = (flags & kLacking) != 0, .archived = (flags & kArchived) != 0};
+                  .lacking = (flags & kLacking) != 0,
+                  .archived = (flags & kArchived) != 0};
   if ((flags & kHasLog) != 0) request.log = read_short_log(in);
   if ((flags & kHasNonce) != 0) {
     request.nonce = in.word<std::uint64_t>();

@@ -34,8 +34,9 @@ struct Request {
   /// Two archives have the entries, so they are worth only room that is to spare.
   bool archived = false;
   std::optional<std::uint64_t> nonce;
-  /// With a nonce. A neighbour sends these entries back, a holder further away proves that it has the first, and an archive reads them again before it answers. A
-  /// statement that is cut short begins at its first place.
+  /// With a nonce. A neighbour sends these entries back, a holder further away proves that it has the first,
+  /// and an archive reads them again before it answers. A statement that is cut short begins at its first
+  /// place.
   RangeSet::Range span;
   Bytes checkpoint;       ///< In its short form, or empty.
   Bytes acknowledgement;  ///< A collector's, or empty.

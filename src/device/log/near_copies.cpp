@@ -46,8 +46,8 @@ std::vector<const RadioPeer*> NearCopies::willing(bool archived) const {
   std::vector<const RadioPeer*> peers;
   for (const RadioPeer& peer : context_.peers()) {
     const auto record = records_.find(peer.device);
-    if (record != records_.end() &&
-        (context_.now < record->second.left_alone_until || (archived && context_.now < record->second.tight_until)))
+    if (record != records_.end() && (context_.now < record->second.left_alone_until ||
+                                     (archived && context_.now < record->second.tight_until)))
       continue;
     if (!context_.is_revoked(peer.device)) peers.push_back(&peer);
   }
@@ -126,7 +126,8 @@ bool NearCopies::advance(Flights::iterator flight) {
   std::erase_if(left, [&](const RadioPeer* peer) {
     return std::ranges::count(flight->receipts, peer->device, &Receipt::holder) > 0;
   });
-  const bool everybody = (surroundings_.knows_all() && !surroundings_.has_just_lost_one() && context_.now >= listen_until(*flight)) ||
+  const bool everybody = (surroundings_.knows_all() && !surroundings_.has_just_lost_one() &&
+                          context_.now >= listen_until(*flight)) ||
                          flight->receipts.size() + 1 >= context_.roster().size();
   if (flight->receipts.size() >= kWantedReceipts) return false;
   if (everybody && (left.empty() || (left.size() == 1 && is_mute(*flight, left[0]->device)))) return false;
@@ -221,7 +222,8 @@ void NearCopies::settle(Flights::iterator flight, bool in_doubt) {
   }
   Flight ended = std::move(*flight);
   flights_.erase(flight);
-  if (ended.priority == Priority::stamps && ended.receipts.size() < kWantedReceipts) issued_short_at_ = context_.now;
+  if (ended.priority == Priority::stamps && ended.receipts.size() < kWantedReceipts)
+    issued_short_at_ = context_.now;
   ended.receipts.resize(std::min(ended.receipts.size(), kWantedReceipts));
   store_.note_receipts(ended.open.parcel.log, ended.open.parcel.seq, ended.receipts, ended.open.receipts);
   if (!store_.state(ended.open.parcel.log).copied.contains(ended.open.parcel.seq)) wake();

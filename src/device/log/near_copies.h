@@ -73,7 +73,7 @@ class NearCopies {
     Uptime started;
     std::vector<Ask> asks;
     std::optional<Uptime> first_ask;
-    bool archived = false;  ///< A holder has erased it, and only room to spare is asked for.
+    bool archived = false;    ///< A holder has erased it, and only room to spare is asked for.
     bool air_failed = false;  ///< A neighbour that did sign was slow to.
   };
   using Flights = std::list<Flight>;

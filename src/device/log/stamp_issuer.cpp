@@ -173,7 +173,8 @@ void StampIssuer::reissue(const StampRequest& request, const StampId& id) {
         }
         const int copies = watch_.copies_of(id.log, id.seq);
         // Neighbours take nothing from a device that may not stamp.
-        if (!request.refusal.empty() || (copies > static_cast<int>(kWantedReceipts) && stored->receipts.size() >= kWantedReceipts)) {
+        if (!request.refusal.empty() ||
+            (copies > static_cast<int>(kWantedReceipts) && stored->receipts.size() >= kWantedReceipts)) {
           return answer(request, result_of(*stored, id.index, copies, stored->receipts));
         }
         // The first try may have been cut off before its copies were made.
