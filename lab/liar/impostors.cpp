@@ -99,7 +99,9 @@ class Twin final : public Forger {
                           (chose(2) ? ratings.floor(frame.size()) : 0);
     if (std::ssize(forged) > ratings.max_frame_bytes) return true;
     launcher_.add(chose(0) ? now : early, std::move(forged),
-                  chose(0) ? channel : hopping_.beacon_channel(outline->device, next_turn.ns, 0));
+                  chose(0)
+                      ? channel
+                      : hopping_.beacon_channel(outline->device, next_turn.ns, 0, outline->timing.shunned));
     return true;
   }
   [[nodiscard]] Counter next_timer() const override { return launcher_.next_timer(); }

@@ -86,7 +86,7 @@ Opened Contact::open(ByteView body, const Outline& outline, const SentBeacon& ec
   if (!outline.entry || echoed.sequence == 0 || now - echoed.written > kOneFaultWindow)
     return Opened::unproven;
   const bool is_short = outline.entry->is_short;
-  if (now >= long_echoes_until_) short_failures_ = 0;
+  if (now >= failures_until_) short_failures_ = 0;
   if (is_short && short_failures_ >= kShortTries) return Opened::unproven;
 
   const auto own_guess = [&](Reference::Part part) {
@@ -114,8 +114,9 @@ Opened Contact::open(ByteView body, const Outline& outline, const SentBeacon& ec
     return opened;
   }
   if (is_short) {
-    ++short_failures_;
-    long_echoes_until_ = now + kDoubtRounds * self.pace.period;
+    if (short_failures_++ == 0) failures_until_ = now + kDoubtRounds * self.pace.period;
+    if (short_failures_ >= kShortTries) long_echoes_until_ = failures_until_;
+    misread_ = true;
   }
   return Opened::unproven;
 }
@@ -141,6 +142,8 @@ void Contact::accept(const Beacon& beacon, const Reference& reference, const Sen
     awaits_answer_ = true;
     introductions_ = 0;
   }
+  const bool followed_on = proven(pace, now);
+  misread_ = false;
   held_before_ = std::exchange(held_, reference);
   partly_read_ = reference.whole ? 0 : partly_read_ + 1;
   echoed_ = std::max(echoed_, echoed.sequence);
@@ -158,7 +161,7 @@ void Contact::accept(const Beacon& beacon, const Reference& reference, const Sen
   const auto soonest = soonest_arrival(echoed, self);
   const auto offset = soonest ? std::optional(echo.received - *soonest) : std::nullopt;
   const Nanos guessable = kTimeUnit << (pace.format.short_time_bits - 1);
-  if (offset && echo_offset_ && std::abs(*offset - *echo_offset_) > guessable)
+  if (followed_on && offset && echo_offset_ && std::abs(*offset - *echo_offset_) > guessable)
     long_echoes_until_ = std::max(long_echoes_until_, now + kDoubtRounds / 2 * pace.period);
   echo_offset_ = offset;
 }
@@ -228,8 +231,7 @@ bool Contact::receive_untimed(ByteView body, const Outline& outline, const SentL
 // A beacon in turn is the nearest to the instants that both ends claim, so it is worth more than a later one.
 const Contact::Frame* Contact::frame_to_echo(const Pace& pace, Counter now) const {
   if (!proven(pace, now)) return hearsay_ ? &*hearsay_ : nullptr;
-  // The sender of an introduction waits to hear that it was opened.
-  if (deceived(now) || (!opened_.timed && !opened_.echoed)) return &opened_;
+  if (deceived(now)) return &opened_;
   return turn_ ? &*turn_ : hearsay_ ? &*hearsay_ : &opened_;
 }
 
@@ -242,7 +244,7 @@ std::optional<Echo> Contact::echo(std::uint64_t sequence, const Speaker& self, C
   const auto& key = shared_key(is_proven ? 0 : introductions_ % keys_.size(), self);
   if (!key) return std::nullopt;
 
-  const bool guesses = echo_offset_ && now >= long_echoes_until_ && is_proven;
+  const bool guesses = echo_offset_ && !misread_ && now >= long_echoes_until_ && is_proven;
   const auto since_opened = static_cast<std::int8_t>(ahead(frame->low_sequence));
   return Echo{.device = device_,
               .sequence = frame->low_sequence,
@@ -267,7 +269,6 @@ void Contact::on_spoken(bool served, bool in_turn, std::uint64_t sequence) {
   if (in_turn) turn_.reset();
   served_ = served_ << 1U | (served ? 1U : 0U);
   if (!served) return;
-  opened_.echoed = true;
   if (!introduced(sequence)) ++introductions_;
   heard_since_served_ = awaits_answer_ = false;
 }

@@ -81,7 +81,6 @@ class Contact {
     std::uint64_t name = 0;
     Counter arrived;
     bool timed = true;  ///< Otherwise it came as a message, and nobody can guess when.
-    bool echoed = false;
   };
   struct PairKey {
     PublicKey theirs{};
@@ -120,6 +119,8 @@ class Contact {
   std::optional<Nanos> echo_offset_;  ///< Its last echo's time, less the soonest that it could have been.
   Counter long_echoes_until_{-kMaxCounter};
   int short_failures_ = 0;
+  Counter failures_until_{-kMaxCounter};  ///< Those count until then.
+  bool misread_ = false;                  ///< One came after the last beacon opened.
 
   std::uint32_t served_ = 0;
   std::uint32_t unanswered_ = 0;

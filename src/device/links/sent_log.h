@@ -49,6 +49,12 @@ class SentLog {
   }
   /// 0 is the latest.
   [[nodiscard]] const SentBeacon& back(std::size_t count) const { return named(latest_ - count); }
+  /// Whether the sender of an echo of that beacon missed the latest turn, if the echo shows it.
+  [[nodiscard]] std::optional<bool> missed_turn(std::uint64_t echoed) const {
+    std::uint64_t turn = 0;
+    for (const SentBeacon& beacon : beacons_) turn = std::max(turn, beacon.in_turn ? beacon.sequence : 0);
+    return echoed <= turn && named(turn).at ? std::optional(echoed < turn) : std::nullopt;
+  }
 
  private:
   std::array<SentBeacon, kEchoReach> beacons_{};

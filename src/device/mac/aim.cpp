@@ -1,11 +1,28 @@
 #include "device/mac/aim.h"
 
+#include "common/base/random.h"
+
 namespace meshtime {
+namespace {
+
+constexpr int kMostSpread = 3;  // Cells,
+constexpr int kMostAlertSpread = 4;
+
+// Senders that aim at one cell cannot sense each other. So after failures each uses only one cell in so
+// many, drawn by lot. A wait would not do: all that end during the beacons would meet in the next free cell.
+std::int64_t spread(const Station& station, bool alert, bool crowded) {
+  const int failures = station.failures + station.drops / 2;
+  return alert ? std::min(1 + failures + (crowded ? 1 : 0), kMostAlertSpread)
+               : std::min(1 + failures / 2, kMostSpread);
+}
+
+}  // namespace
 
 Nanos Aim::cell_gap(const Station& station, Uptime at) const {
-  // One that has stopped answering may have gone back to sleep.
-  return context_.hopping.cell_gap(at < station.alert_until ||
-                                   (!station.sleeps && station.failures < kFailuresToDoubt));
+  // One that is neither heard nor answers may have gone back to sleep.
+  const bool is_known = station.failures < kFailuresToDoubt ||
+                        at - std::max(station.heard, station.answered) < 2 * context_.pace.period;
+  return context_.hopping.cell_gap(at < station.alert_until || (!station.sleeps && is_known));
 }
 
 // What worked last time; else what its beacons suggest; else each likely value in turn.
@@ -24,25 +41,32 @@ Nanos Aim::guess_delay(const Station& station) const {
   }
 }
 
-Chance Aim::next_cell(const Station& station, Uptime from, Nanos length) const {
+Chance Aim::next_cell(const Station& station, Uptime from, Nanos length, bool crowded) const {
   Trend clock = station.rhythm.uptime();
   clock.x -= guess_delay(station);
   const Nanos gap = cell_gap(station, from);
   const Nanos phase = context_.hopping.cell_phase(station.device);
   const Uptime first{next_phase(clock, phase, gap, from.ns)};
   Uptime cell = first;
-  while (cell < first + context_.pace.period &&
-         (schedule_.next_free(cell, length, true) != cell || !schedule_.is_free_at(station, cell, length)))
+  const auto channel = [&] { return context_.hopping.cell_channel(station.device, clock.at(cell.ns)); };
+  const std::int64_t one_in = spread(station, gap < context_.pace.cell_gap, crowded);
+  const auto is_drawn = [&] {
+    const auto number = static_cast<std::uint64_t>(divide_down(clock.at(cell.ns) - phase + gap / 2, gap));
+    return mix(number << 20U ^ context_.device) % static_cast<std::uint64_t>(one_in) == 0;
+  };
+  while (cell < first + context_.pace.period && (!is_drawn() || !schedule_.is_free(cell, length, channel()) ||
+                                                 !schedule_.is_free_at(station, cell, length)))
     cell = {next_phase(clock, phase, gap, cell.ns + gap / 2)};
   if (cell >= first + context_.pace.period) cell = first;
-  return {cell, context_.hopping.cell_channel(station.device, clock.at(cell.ns)),
-          cell == first ? Waiting::cell : Waiting::beacons};
+  return {cell, channel(), cell == first ? Waiting::cell : Waiting::beacons};
 }
 
 Chance Aim::next_cell_for_all(Uptime from, Nanos length, bool has_body) const {
   const Hopping& hopping = context_.hopping;
   Uptime at{hopping.next_cell_for_all(context_.device, from.ns)};
-  for (int skipped = 0; skipped < 3 && schedule_.next_free(at, length, has_body) != at; ++skipped)
+  for (int skipped = 0; skipped < (context_.packed > 0 ? 2 * Hopping::kRoundsInCycle : 3) &&
+                        schedule_.next_free(at, length, has_body && hopping.shared()) != at;
+       ++skipped)
     at = {hopping.next_cell_for_all(context_.device, at.ns + 1)};
   return {at, hopping.cell_channel(context_.device, at.ns), Waiting::announcement};
 }

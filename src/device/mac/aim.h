@@ -25,8 +25,9 @@ class Aim {
   [[nodiscard]] Nanos cell_gap(const Station& station, Uptime at) const;
   /// How much sooner than its cell a frame must leave.
   [[nodiscard]] Nanos guess_delay(const Station& station) const;
-  /// The neighbour's first cell that leaves both devices free of beacons for `length`.
-  [[nodiscard]] Chance next_cell(const Station& station, Uptime from, Nanos length) const;
+  /// The neighbour's first cell that leaves both devices free of beacons for `length`, among those that this
+  /// one may try.
+  [[nodiscard]] Chance next_cell(const Station& station, Uptime from, Nanos length, bool crowded) const;
   /// This device's own next cell for all.
   [[nodiscard]] Chance next_cell_for_all(Uptime from, Nanos length, bool has_body) const;
 

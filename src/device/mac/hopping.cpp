@@ -1,13 +1,17 @@
 #include "device/mac/hopping.h"
 
+#include <array>
+
 #include "common/base/random.h"
 
 namespace meshtime {
 namespace {
 
-// With three at each end, any four jammed channels leave two, and so does a fade.
-constexpr std::int64_t kMostAtEachEnd = 3;
-constexpr std::int64_t kChannelsForThree = 12;
+// With more, strangers are slow to find, and messages have no channel on which they need not wait for the
+// sweep.
+constexpr std::int64_t beacon_channels_among(std::int64_t channels) {
+  return channels >= 8 ? Hopping::kRoundsInCycle : channels >= 5 ? 3 : std::min<std::int64_t>(channels, 2);
+}
 
 std::int64_t draw(DeviceId device, std::int64_t number, std::int64_t below) {
   return static_cast<std::int64_t>(mix(std::uint64_t{device} << 32U | static_cast<std::uint64_t>(number)) %
@@ -20,22 +24,35 @@ Hopping::Hopping(const Pace& pace, std::int64_t channels)
     : period_(pace.period),
       cell_gap_(pace.cell_gap),
       channels_(channels),
-      beacon_channels_(channels >= kChannelsForThree ? 2 * kMostAtEachEnd
-                       : channels >= 4               ? 2
-                                                     : 1),
-      first_cell_channel_(shared() ? 0 : (beacon_channels_ + 1) / 2),
-      cell_channels_(shared() ? 1 : channels - beacon_channels_) {}
+      beacon_channels_(beacon_channels_among(channels)) {}
 
 std::uint8_t Hopping::nth_beacon_channel(std::int64_t n) const {
-  // Channels side by side fade together, so the ends take turns, and each is gone through in twos.
-  const std::int64_t place = remainder_of(n, beacon_channels_);
-  const std::int64_t at_each_end = (beacon_channels_ + 1) / 2;
-  const std::int64_t inward = (at_each_end - place / 2) % at_each_end;
-  return static_cast<std::uint8_t>(place % 2 == 0 ? inward : channels_ - 1 - inward);
+  // Channels side by side fade together, and are jammed together.
+  const std::int64_t gaps = std::max<std::int64_t>(beacon_channels_ - 1, 1);
+  return static_cast<std::uint8_t>(remainder_of(n, beacon_channels_) * (channels_ - 1) / gaps);
 }
 
-std::uint8_t Hopping::beacon_channel(DeviceId device, Nanos time, std::int64_t attempt) const {
-  return nth_beacon_channel(divide_down(time, period_) + device + attempt);
+bool Hopping::carries_beacons(std::uint8_t channel) const {
+  return nth_beacon_channel(divide_up(channel * (beacon_channels_ - 1),
+                                      std::max<std::int64_t>(channels_ - 1, 1))) == channel;
+}
+
+std::int64_t Hopping::beacon_place(DeviceId device, Nanos time, std::int64_t attempt,
+                                   std::uint8_t shunned) const {
+  if (shared()) return 0;
+  // Each device has its own order, or two that share a slot could meet in every round.
+  std::array<std::uint8_t, kRoundsInCycle> order{0, 1, 2, 3, 4, 5};
+  auto lots = static_cast<std::uint32_t>(mix(device));
+  for (auto left = static_cast<std::uint32_t>(beacon_channels_); left > 1; lots /= left--)
+    std::swap(order[left - 1], order[lots % left]);
+  const auto place = [&](std::int64_t n) {
+    return order[static_cast<std::size_t>(remainder_of(n, beacon_channels_))];
+  };
+  std::int64_t n = remainder_of(divide_down(time, period_) + attempt, beacon_channels_);
+  const std::int64_t step = n % 2 == 0 ? 1 : -1;  // Those that are left share the turns evenly.
+  for (std::int64_t tried = 0; tried < beacon_channels_ && (shunned & 1U << place(n)) != 0; ++tried)
+    n += step;
+  return place(n);
 }
 
 Nanos Hopping::cell_phase(DeviceId device) const { return draw(device, cycle() / cell_gap(true), cell_gap_); }
@@ -43,7 +60,7 @@ Nanos Hopping::cell_phase(DeviceId device) const { return draw(device, cycle() /
 std::uint8_t Hopping::cell_channel(DeviceId device, Nanos time) const {
   const std::int64_t cell =
       remainder_of(time - cell_phase(device) + cell_gap(true) / 2, cycle()) / cell_gap(true);
-  return static_cast<std::uint8_t>(first_cell_channel_ + draw(device, cell, cell_channels_));
+  return static_cast<std::uint8_t>(draw(device, cell, channels_));
 }
 
 Nanos Hopping::next_cell_for_all(DeviceId device, Nanos time) const {

@@ -14,7 +14,7 @@ constexpr Nanos remainder_of(Nanos time, Nanos step) {
 /// The same, but between -step / 2 and step / 2.
 constexpr Nanos centred(Nanos time, Nanos step) { return remainder_of(time + step / 2, step) - step / 2; }
 
-/// Beacons have channels at both ends of the band, and messages have those between. A `time` is the uptime of
+/// Beacons have a few channels, spread over the band, and messages have them all. A `time` is the uptime of
 /// the device in question, up to whole cycles.
 class Hopping {
  public:
@@ -23,8 +23,14 @@ class Hopping {
 
   Hopping(const Pace& pace, std::int64_t channels);
 
-  /// Each turn takes the next channel, and so does each further attempt at one turn.
-  [[nodiscard]] std::uint8_t beacon_channel(DeviceId device, Nanos time, std::int64_t attempt) const;
+  /// Each turn takes the next channel, and so does each further attempt at one turn. Those whose bits are set
+  /// in `shunned` are left out.
+  [[nodiscard]] std::int64_t beacon_place(DeviceId device, Nanos time, std::int64_t attempt,
+                                          std::uint8_t shunned) const;
+  [[nodiscard]] std::uint8_t beacon_channel(DeviceId device, Nanos time, std::int64_t attempt,
+                                            std::uint8_t shunned) const {
+    return nth_beacon_channel(beacon_place(device, time, attempt, shunned));
+  }
   [[nodiscard]] std::uint8_t nth_beacon_channel(std::int64_t n) const;
   /// A device's cells are this far past each multiple of `Pace::cell_gap`, as all may have started at once.
   [[nodiscard]] Nanos cell_phase(DeviceId device) const;
@@ -36,10 +42,11 @@ class Hopping {
   [[nodiscard]] Nanos next_cell_for_all(DeviceId device, Nanos time) const;
 
   [[nodiscard]] std::int64_t beacon_channels() const { return beacon_channels_; }
+  [[nodiscard]] bool carries_beacons(std::uint8_t channel) const;
   /// Whether beacons and messages have but one channel.
   [[nodiscard]] bool shared() const { return channels_ == 1; }
   /// Whether neighbours can mostly exchange messages at once without spoiling each other's.
-  [[nodiscard]] bool roomy() const { return cell_channels_ > kFewChannels; }
+  [[nodiscard]] bool roomy() const { return channels_ >= kEnoughChannels; }
   [[nodiscard]] Nanos cycle() const { return kRoundsInCycle * period_; }
   [[nodiscard]] Nanos phase_unit() const { return divide_up(cycle(), 1 << 16); }
   [[nodiscard]] std::uint16_t phase_of(Uptime time) const {
@@ -48,14 +55,12 @@ class Hopping {
   [[nodiscard]] Nanos time_of(std::uint16_t phase) const { return phase * phase_unit() + phase_unit() / 2; }
 
  private:
-  static constexpr std::int64_t kFewChannels = 2;
+  static constexpr std::int64_t kEnoughChannels = 4;
 
   Nanos period_;
   Nanos cell_gap_;
   std::int64_t channels_;
   std::int64_t beacon_channels_;
-  std::int64_t first_cell_channel_;
-  std::int64_t cell_channels_;
 };
 
 }  // namespace meshtime

@@ -74,6 +74,9 @@ class Mac final : public Air {
     Uptime ready;
     std::int64_t attempt = 0;
     bool announces = false;
+    std::uint8_t shunned = 0;
+    std::int64_t place = 0;  ///< Of the last attempt's channel.
+    bool dropped = false;
   };
 
   /// Of a piece or an answer.
@@ -104,6 +107,8 @@ class Mac final : public Air {
   Inbox inbox_;
   Courier courier_;
 
+  Shunning shunning_{context_.hopping.beacon_channels()};
+  Failures dropped_{};
   Turn turn_;
   std::optional<std::pair<TurnFrame, Uptime>> heard_turn_;  ///< The last frame, if it was one, and its turn.
   std::optional<Arrival> awaits_middle_;

@@ -7,7 +7,7 @@
 namespace meshtime {
 namespace {
 
-constexpr std::int64_t kExpectedRounds = 16;
+constexpr std::int64_t kExpectedRounds = 24;
 constexpr std::int64_t kStrangerRounds = 4;
 constexpr std::int64_t kVehicleRounds = 8;
 constexpr std::int64_t kRememberedSilences = 8;

@@ -57,6 +57,7 @@ Pace::Pace(const MineRules& rules) {
     --format.frame_bytes;
   }
   cramped = ratings.max_frame_bytes < kHandOverBytes;
+  format.echo_shift = cramped ? 2 : 0;
   slow = period > kSecond;
   if (encloses) envelope_bytes = bytes - kTurnHeaderBytes;
   silence = std::max(5'500 * kMillisecond, 4 * period);

@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::size_t kWord = sizeof(std::uint64_t);
 constexpr std::size_t kEchoWords = 3;
-constexpr std::size_t kMostWords = 3 + 3 * (2 + kMaxMembers) + kEchoWords + 3;
+constexpr std::size_t kMostWords = 4 + 3 * (2 + kMaxMembers) + kEchoWords + 3;
 
 template <class Number>
 void append_word(Bytes& bytes, Number number) {
@@ -32,10 +32,13 @@ void append_part(Bytes& bytes, const Reference::Part& part) {
 
 }  // namespace
 
-std::uint64_t check_of(const Reference::Part& part, const Scheme& scheme) {
+std::uint64_t check_of(const Reference::Part& part, std::uint64_t salt, std::int64_t at,
+                       const Scheme& scheme) {
   Bytes bytes;
+  append_word(bytes, salt);
+  append_word(bytes, at);
   append_part(bytes, part);
-  return low_bits(scheme.mac({}, bytes), kCheckBits);
+  return salt << kCheckBits | low_bits(scheme.mac({}, bytes), kCheckBits);
 }
 
 std::int64_t expected_at(const Reference& earlier, std::uint64_t sequence, const BeaconFormat& format) {
@@ -51,6 +54,7 @@ Macs::Macs(ByteView covered, const Reference& rebuilt) {
   append_word(message_, rebuilt.boot);
   append_word(message_, rebuilt.sequence);
   append_word(message_, rebuilt.at);
+  append_word(message_, rebuilt.depth);
   for (const Reference::Part& part : rebuilt.parts) {
     if (part.subject == kTrueTime) continue;
     append_part(message_, part);

@@ -72,6 +72,7 @@ struct BeaconTiming {
   /// An aside is news between two turns. It borrows the next beacon's sequence, and is never echoed or
   /// referred to, so those that it is not sent to miss nothing.
   bool aside = false;
+  std::uint8_t shunned = 0;  ///< One bit for each of the beacons' channels that its next turns leave out.
 };
 
 struct Beacon {
@@ -101,6 +102,7 @@ struct BeaconFormat {
   unsigned short_time_bits = 16;
   std::size_t frame_bytes = 1023;      ///< The longest beacon that travels in one frame.
   std::size_t second_frame_bytes = 0;  ///< What a second frame can add in a turn, where frames are tiny.
+  unsigned echo_shift = 0;             ///< By which the unit of an echo's time is coarser.
 };
 
 /// What a receiver keeps of a beacon, to rebuild the high bits of later ones. Times are in `kTimeUnit`.
@@ -112,6 +114,7 @@ struct Reference {
   BootId boot = 0;
   std::uint64_t sequence = 0;
   std::int64_t at = 0;
+  std::int64_t depth = kUnknownDepth;
   /// The start of the payload, padded with zeros. Most of it seldom changes.
   std::array<std::uint8_t, 16> payload{};
   std::array<Part, 3> parts;  ///< Followed, former and true time.

@@ -11,9 +11,11 @@ inline constexpr unsigned kEchoedBits = 3;
 inline constexpr unsigned kStateBits =
     3;  ///< 0 for an introduction, or `Holding` and then whether echoes may be short.
 inline constexpr unsigned kTagBits = 8;
-inline constexpr unsigned kCountBits = 6;   ///< Of a count of low bits, less one.
+inline constexpr int kUsualCount = 15;      ///< Of low bits.
 inline constexpr unsigned kNamingBits = 2;  ///< And one more for the last two.
 inline constexpr unsigned kCheckBits = 48;
+inline constexpr unsigned kSaltBits = 16;
+inline constexpr unsigned kShunnedBits = 6;
 inline constexpr unsigned kAlarmBits = 2;
 inline constexpr unsigned kNamedBits = 2;
 inline constexpr Nanos kTipUnit = 64;
@@ -35,6 +37,7 @@ enum Order : unsigned {
   kSlot = 6,
   kPhase = 14,
   kEchoCount = 3,
+  kCount = 2,
   kRounds = 0,
   kEchoTime = 21,
   kSentTime = 14,
@@ -43,11 +46,15 @@ enum Order : unsigned {
   kWidth = 12,
   kWidthStep = 8,
   kLag = 4,
-  kLagStep = 1,
+  kLagStep = 2,
   kTip = 4,
   kLean = 8,
   kPayloadSize = 4,
 };
+
+/// A field in a coarser unit has smaller numbers.
+constexpr unsigned order_at(Order order, unsigned shift) { return order - std::min(shift, 2U); }
+constexpr Nanos tip_unit(unsigned shift) { return std::max(kTipUnit, kTimeUnit << shift); }
 
 /// How a datum's group is named.
 enum class Naming : std::uint8_t {
@@ -60,8 +67,10 @@ enum class Naming : std::uint8_t {
   in_full,
 };
 
-/// Of a group's name and the middles of its rulers.
-std::uint64_t check_of(const Reference::Part& part, const Scheme& scheme);
+/// Of a group's name and the middles of its rulers, after the salt. A liar that founds two groups cannot
+/// know the salt or the claim's instant beforehand, so it cannot make one group pass for the other.
+std::uint64_t check_of(const Reference::Part& part, std::uint64_t salt, std::int64_t at,
+                       const Scheme& scheme);
 
 constexpr std::uint64_t state_of(Need need, Holding holding) {
   return need == Need::introduction

@@ -22,7 +22,9 @@ class Fields : public BitReader {
     const std::int64_t rounds = around(integer(kRounds), kMaxOffset / period_);
     return rounds * period_ + around(integer(order), period_);
   }
-  unsigned count() { return static_cast<unsigned>(bits(kCountBits)) + 1; }
+  unsigned count() {
+    return static_cast<unsigned>(within(integer(kCount), 1 - kUsualCount, 64 - kUsualCount) + kUsualCount);
+  }
 
   bool absurd = false;
   unsigned shift = 0;  ///< Of the last rulers read.
@@ -33,7 +35,7 @@ class Fields : public BitReader {
 
 Tip read_tip(Fields& in, unsigned shift) {
   if (!in.flag()) return {};
-  const Nanos unit = kTipUnit << shift;
+  const Nanos unit = tip_unit(shift);
   const Nanos by = in.within(in.within(in.natural(kTip), 0, kLargestTip) + 1, 0, kLargestTip / unit) * unit;
   return {static_cast<std::uint32_t>(by), static_cast<std::uint8_t>(in.bits(kSourceTagBits))};
 }
@@ -48,14 +50,17 @@ RulerClaims read_rulers(Fields& in, std::size_t rulers, const Reference::Part& g
   const std::int64_t unit = std::int64_t{1} << shift;
   RulerClaims claims;
   std::optional<std::pair<std::int64_t, std::int64_t>> first;
+  bool lags_differ = false;
   for (std::size_t r = 0; r < rulers; ++r) {
     if ((present >> (rulers - 1 - r) & 1U) == 0) continue;
     const std::int64_t middle = nearest_with(in.bits(count), count, guess.middles[r] >> shift);
     part.middles[r] = static_cast<std::int64_t>(static_cast<std::uint64_t>(middle) << shift);
-    const std::int64_t width =
-        in.within(first ? first->first + in.integer(kWidthStep) : in.natural(kWidth), 0, kWidest / unit);
-    const std::int64_t lag =
-        in.around(first ? first->second + in.integer(kLagStep) : in.integer(kLag), kMaxLag);
+    const std::int64_t width = in.within(
+        first ? first->first + in.integer(order_at(kWidthStep, shift)) : in.natural(order_at(kWidth, shift)),
+        0, kWidest / unit);
+    const std::int64_t lag = in.around(
+        first ? first->second + (lags_differ ? in.integer(kLagStep) : 0) : in.integer(kLag), kMaxLag);
+    if (!first) lags_differ = rulers > 1 && in.flag();
     if (!first) first = {width, lag};
     const std::int64_t low = at + (in.around(middle, kMaxTime / 2 / unit) - width / 2) * unit;
     const Nanos earliest = in.within(low, -kWidest, kMaxTime / kTimeUnit - width * unit) * kTimeUnit;
@@ -71,13 +76,13 @@ RulerClaims read_rulers(Fields& in, std::size_t rulers, const Reference::Part& g
 // Absent if no guess passes the check.
 std::optional<DatumClaim> read_checked(Fields& in, std::span<const Reference::Part> guesses, std::int64_t at,
                                        const Scheme& scheme, Reference::Part& part) {
-  const std::uint64_t check = in.bits(kCheckBits);
+  const std::uint64_t check = in.bits(kSaltBits + kCheckBits);
   for (const Reference::Part& guess : guesses) {
     if (guess.subject == kTrueTime) continue;
     Fields trial = in;
     part = {guess.subject};
     const RulerClaims rulers = read_rulers(trial, kMaxMembers, guess, at, part);
-    if (check_of(part, scheme) != check) continue;
+    if (check_of(part, check >> kCheckBits, at, scheme) != check) continue;
     in = trial;
     return DatumClaim{part.subject, rulers};
   }
@@ -143,7 +148,8 @@ bool read_content(Fields& in, const Outline& outline, const BeaconFormat& format
     sent.reset();
     if (in.flag()) sent = (at + (in.flag() ? in.offset(kSentTime) : 0)) * kTimeUnit;
   }
-  beacon.depth = in.flag() ? in.within(in.natural(kDepth), 0, kUnknownDepth) : kUnknownDepth;
+  reference.depth = !in.flag() ? held.depth : in.flag() ? in.natural(kDepth) : kUnknownDepth;
+  beacon.depth = in.within(reference.depth, 0, kUnknownDepth);
   beacon.depth_in_former = in.flag();
   beacon.alarm = in.flag() ? static_cast<std::int64_t>(in.bits(kAlarmBits)) + 1 : 0;
   beacon.busy.reset();
@@ -162,7 +168,9 @@ bool read_content(Fields& in, const Outline& outline, const BeaconFormat& format
   beacon.claim.truth = read_rulers(in, 1, held.parts[kTruthPart], at, reference.parts[kTruthPart])[0];
   for (const auto& [lean, shift] :
        {std::pair(&beacon.leans.datum, followed_shift), {&beacon.leans.truth, in.shift}})
-    *lean = in.flag() ? in.around(in.integer(kLean), kMaxOffset >> shift) * (kTimeUnit << shift) : 0;
+    *lean = in.flag()
+                ? in.around(in.integer(order_at(kLean, shift)), kMaxOffset >> shift) * (kTimeUnit << shift)
+                : 0;
   beacon.payload.resize(static_cast<std::size_t>(in.within(in.natural(kPayloadSize), 0, kMaxPayloadBytes)));
   for (std::size_t n = 0; n < beacon.payload.size(); ++n) {
     const bool kept = n < held.payload.size();
@@ -187,23 +195,29 @@ std::optional<Outline> outline_of(ByteView body, DeviceId reader, const BeaconFo
   if (in.flag()) outline.timing.stays_in = in.within(in.natural(kSlot), 0, kMaxSlots);
   if (in.flag())
     outline.timing.phase = in.within(in.natural(kPhase), 0, format.period / kPhaseUnit) * kPhaseUnit;
+  if (in.flag()) outline.timing.shunned = static_cast<std::uint8_t>(in.bits(kShunnedBits));
 
   const std::uint8_t own_tag = tag_of(reader, outline.low_sequence);
   std::size_t macs = 0;
   const std::int64_t echoes = in.within(in.natural(kEchoCount), 0, kMaxEchoes);
-  const bool crowded = in.flag();
   for (std::int64_t left = echoes; left > 0; --left) {
-    Outline::Entry entry{.is_short = in.flag(), .mac_offset = macs};
+    Outline::Entry entry{.mac_offset = macs};
+    const bool usual = in.flag();
+    const std::uint64_t state =
+        usual ? state_of(Need::nothing, in.flag() ? Holding::echoed : Holding::recent) : in.bits(kStateBits);
+    entry.chosen = usual || in.flag();
+    entry.is_short = usual || in.flag();
     const auto named = static_cast<DeviceId>(
         entry.is_short ? in.bits(kTagBits) : static_cast<std::uint64_t>(in.natural(kDevice)));
-    entry.time =
-        entry.is_short ? static_cast<std::int64_t>(in.bits(format.short_time_bits)) : in.offset(kEchoTime);
+    entry.time = entry.is_short
+                     ? static_cast<std::int64_t>(in.bits(format.short_time_bits - format.echo_shift)
+                                                 << format.echo_shift)
+                     : in.offset(kEchoTime);
     entry.echoed = in.bits(kEchoedBits);
-    if (const std::uint64_t state = in.bits(kStateBits); state >= 2) {
+    if (state >= 2) {
       entry.holding = static_cast<Holding>(state / 2 - 1);
       entry.need = state % 2 == 0 ? Need::long_echo : Need::nothing;
     }
-    entry.chosen = !crowded || in.flag();
     macs += mac_bytes(entry.is_short);
     outline.tags[entry.is_short ? named : tag_of(named, outline.low_sequence)] = true;
     if (entry.is_short ? named == own_tag && !outline.entry : named == reader) outline.entry = entry;

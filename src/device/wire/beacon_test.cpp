@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "common/base/random.h"
+#include "device/wire/beacon_layout.h"
 #include "device/wire/beacon_reader.h"
 #include "device/wire/beacon_writer.h"
 #include "device/wire/bits.h"
@@ -159,7 +160,7 @@ TEST(Beacon, NewsTakesThePlaceOfTheLastEchoesAndALongPayloadTakesSeveralFrames) 
     const Bytes body = writer.seal(sent, ed25519());
     const bool in_pieces = body.size() > kSmallFrames.frame_bytes;
     EXPECT_EQ(in_pieces, payload == 300);
-    EXPECT_EQ(sent.echoes.size(), in_pieces ? 8U : 4U);
+    EXPECT_EQ(sent.echoes.size(), in_pieces ? 8U : 5U);
   }
 }
 
@@ -215,6 +216,24 @@ TEST(Beacon, ANewGroupIsReadByThoseWhoKnowItRoughlyAndHidesNothingElseFromTheRes
     EXPECT_FALSE(receiver->beacon.claim.followed);
     EXPECT_NE(receiver->beacon.claim.find(7, 2), nullptr);
   }
+}
+
+// Otherwise a founder could search beforehand for two groups of which one passes for the other.
+TEST(Beacon, TheCheckOnANewGroupChangesWithItsSendersNonce) {
+  const auto sealed_with = [](std::uint64_t nonce, GroupId group) {
+    BeaconWriter writer(kSmallFrames);
+    Beacon sent = usual(1, 0);
+    writer.seal(sent, ed25519());
+    sent = usual(2, 1);
+    sent.claim.followed->group = group;
+    sent.nonce = nonce;
+    return writer.seal(sent, ed25519());
+  };
+  ASSERT_EQ(sealed_with(1, 7), sealed_with(2, 7));
+  EXPECT_NE(sealed_with(1, 8), sealed_with(2, 8));
+  using namespace layout;
+  EXPECT_NE(low_bits(check_of({8}, 1, 0, ed25519()), kCheckBits),
+            low_bits(check_of({8}, 2, 0, ed25519()), kCheckBits));
 }
 
 // Were any of these `absurd`, a stranger could get a sound device flagged.

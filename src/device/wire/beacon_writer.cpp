@@ -13,8 +13,11 @@ using Held = std::span<const Reference>;
 // With fewer, a liar could be the only one whose key makes the frame unpredictable.
 constexpr std::size_t kFewestEchoes = 3;
 constexpr std::size_t kRoomyFrame = 150;
-constexpr unsigned kExactBits = 15;  // Of a width: half a millisecond.
-constexpr unsigned kFewestBits = 8;
+// A thrifty beacon keeps this many bits of a width, and ever fewer past a millisecond.
+constexpr int kMostBits = 12;
+constexpr int kFewestBits = 8;
+constexpr int kMillisecondBits = 16;
+constexpr unsigned kTiplessShift = 6;  // Bounds so wide are no longer a sum of links.
 constexpr Nanos kGuessedWithin = 3 * kMillisecond / 2;
 
 /// A claim in `kTimeUnit`.
@@ -28,6 +31,8 @@ struct Rounded {
   std::array<unsigned, 3> shifts{};         ///< By which each part's unit is coarser still.
   std::array<std::optional<Tips>, 3> tips;  ///< What holds for every ruler of a part.
   bool checks = false;                      ///< A new group may be named `by_check`.
+  std::uint64_t salt = 0;
+  bool thrifty = false;  ///< Low bits give way to echoes.
 };
 
 Tip in_common(Tip one, Tip other) {
@@ -35,18 +40,18 @@ Tip in_common(Tip one, Tip other) {
 }
 
 // In a small frame, the low bits of wide bounds would take the place of the echoes that could narrow them.
-unsigned coarseness(const RulerClaims& rulers, const BeaconFormat& format) {
+unsigned coarseness(const RulerClaims& rulers) {
   Nanos narrowest = kMaxCounter;
   for (const auto& ruler : rulers) narrowest = std::min(narrowest, ruler ? ruler->bounds.width() : narrowest);
-  const auto bits = static_cast<unsigned>(
-      std::bit_width(static_cast<std::uint64_t>(std::max<Nanos>(narrowest, 0) / kTimeUnit)));
-  if (format.frame_bytes >= kRoomyFrame || bits <= kExactBits || narrowest == kMaxCounter) return 0;
-  return std::min(2 * (bits - kExactBits), bits - kFewestBits);
+  if (narrowest == kMaxCounter) return 0;
+  const auto bits =
+      static_cast<int>(std::bit_width(static_cast<std::uint64_t>(std::max<Nanos>(narrowest, 0) / kTimeUnit)));
+  const int kept = std::clamp(kMostBits - 2 * (bits - kMillisecondBits), kFewestBits, kMostBits);
+  return static_cast<unsigned>(std::max(bits - kept, 0));
 }
 
-void round_rulers(const RulerClaims& rulers, Nanos earlier_by, std::size_t part, const BeaconFormat& format,
-                  Rounded& out) {
-  const unsigned shift = out.shifts[part] = coarseness(rulers, format);
+void round_rulers(const RulerClaims& rulers, Nanos earlier_by, std::size_t part, Rounded& out) {
+  const unsigned shift = out.shifts[part] = out.thrifty ? coarseness(rulers) : 0;
   const Nanos unit = kTimeUnit << shift;
   const Nanos at = out.reference.at * kTimeUnit;
   for (std::size_t r = 0; r < kMaxMembers; ++r) {
@@ -63,20 +68,22 @@ void round_rulers(const RulerClaims& rulers, Nanos earlier_by, std::size_t part,
   }
 }
 
-Rounded rounded(const Beacon& beacon, const BeaconFormat& format) {
+Rounded rounded(const Beacon& beacon, const BeaconFormat& format, bool thrifty) {
   const Claim& claim = beacon.claim;
-  Rounded out{{claim.boot, beacon.sequence, divide_down(claim.at, kTimeUnit)}};
+  Rounded out{{claim.boot, beacon.sequence, divide_down(claim.at, kTimeUnit), beacon.depth}};
+  out.thrifty = thrifty;
   out.checks = beacon.timing.in_turn && format.frame_bytes < kRoomyFrame;
+  out.salt = low_bits(beacon.nonce, kSaltBits);
   const Nanos earlier_by = claim.at - out.reference.at * kTimeUnit;
   for (std::size_t part = 0; part < kTruthPart; ++part) {
     const auto& datum = part == 0 ? claim.followed : claim.former;
     if (!datum || datum->group == kTrueTime) continue;
     out.reference.parts[part].subject = datum->group;
-    round_rulers(datum->rulers, earlier_by, part, format, out);
+    round_rulers(datum->rulers, earlier_by, part, out);
   }
   std::copy_n(beacon.payload.begin(), std::min(beacon.payload.size(), out.reference.payload.size()),
               out.reference.payload.begin());
-  round_rulers({claim.truth}, earlier_by, kTruthPart, format, out);
+  round_rulers({claim.truth}, earlier_by, kTruthPart, out);
   return out;
 }
 
@@ -92,7 +99,7 @@ void write_at(BitWriter& out, const Reference& own, Held held, const BeaconForma
   unsigned count = bits_to_bridge(held.empty() ? own.at : 0);
   for (const Reference& each : held)
     count = std::max(count, bits_to_bridge(own.at - expected_at(each, own.sequence, format)));
-  out.bits(count - 1, kCountBits);
+  out.integer(static_cast<int>(count) - kUsualCount, kCount);
   out.bits(static_cast<std::uint64_t>(own.at), count);
 }
 
@@ -123,25 +130,28 @@ void write_rulers(BitWriter& out, const Rounded& claim, std::size_t part, Naming
       count = std::max(count, bits_for(claim, part, r, naming, held));
   }
   if (count == 0) return;
-  out.bits(count - 1, kCountBits);
+  out.integer(static_cast<int>(count) - kUsualCount, kCount);
   out.natural(shift, kShift);
   const Rounded::Ruler* first = nullptr;
+  bool lags_differ = false;
   for (std::size_t r = 0; r < kMaxMembers; ++r) {
     const auto& ruler = claim.rulers[part][r];
     if (!ruler) continue;
     out.bits(static_cast<std::uint64_t>(middles[r] >> shift), count);
     if (first == nullptr) {
       first = &*ruler;
-      out.natural(ruler->width, kWidth);
+      out.natural(ruler->width, order_at(kWidth, shift));
       out.integer(ruler->lag, kLag);
+      const auto differs = [&](const auto& other) { return other && other->lag != first->lag; };
+      lags_differ = part != kTruthPart && out.flag(std::ranges::any_of(claim.rulers[part], differs));
     } else {
-      out.integer(ruler->width - first->width, kWidthStep);
-      out.integer(ruler->lag - first->lag, kLagStep);
+      out.integer(ruler->width - first->width, order_at(kWidthStep, shift));
+      if (lags_differ) out.integer(ruler->lag - first->lag, kLagStep);
     }
   }
   for (const Tip& tip : claim.tips[part].value_or(Tips{})) {
-    const std::int64_t by = std::min<Nanos>(tip.tighter_by, kLargestTip) / (kTipUnit << shift);
-    if (!out.flag(by > 0)) continue;
+    const std::int64_t by = std::min<Nanos>(tip.tighter_by, kLargestTip) / tip_unit(shift);
+    if (!out.flag(by > 0 && shift < kTiplessShift)) continue;
     out.natural(by - 1, kTip);
     out.bits(tip.source, kSourceTagBits);
   }
@@ -165,7 +175,8 @@ void write_datum(BitWriter& out, const Rounded& claim, std::size_t part, Held he
   out.bits(static_cast<std::uint64_t>(std::min(naming, Naming::by_check)), kNamingBits);
   if (naming == Naming::absent) return;
   if (naming >= Naming::by_check) out.flag(naming == Naming::in_full);
-  if (naming == Naming::by_check) out.bits(check_of(own, scheme), kCheckBits);
+  if (naming == Naming::by_check)
+    out.bits(check_of(own, claim.salt, claim.reference.at, scheme), kSaltBits + kCheckBits);
   if (naming == Naming::in_full) {
     out.bits(own.subject.name, 64);
     out.bits(own.subject.rest, 64);
@@ -199,7 +210,9 @@ BitWriter content_of(const Beacon& beacon, const Rounded& claim, Held held, cons
     const std::int64_t offset = divide_down(*sent, kTimeUnit) - own.at;
     if (out.flag(offset != 0)) write_offset(out, offset, kSentTime, format);
   }
-  if (out.flag(beacon.depth != kUnknownDepth)) out.natural(beacon.depth, kDepth);
+  const auto moved = [&](const Reference& each) { return each.depth != beacon.depth; };
+  if (out.flag(held.empty() || std::ranges::any_of(held, moved)) && out.flag(beacon.depth != kUnknownDepth))
+    out.natural(beacon.depth, kDepth);
   out.flag(beacon.depth_in_former);
   if (out.flag(beacon.alarm > 0)) out.bits(static_cast<std::uint64_t>(beacon.alarm - 1), kAlarmBits);
   if (out.flag(beacon.busy.has_value())) out.bits(beacon.busy.value_or(0), kBusySlots);
@@ -214,10 +227,15 @@ BitWriter content_of(const Beacon& beacon, const Rounded& claim, Held held, cons
        {std::pair(beacon.leans.datum, claim.shifts[0]), {beacon.leans.truth, claim.shifts[kTruthPart]}}) {
     const std::int64_t units =
         std::clamp(lean / kTimeUnit, -kMaxOffset, kMaxOffset) / (std::int64_t{1} << shift);
-    if (out.flag(units != 0)) out.integer(units, kLean);
+    if (out.flag(units != 0)) out.integer(units, order_at(kLean, shift));
   }
   write_payload(out, beacon.payload, held);
   return out;
+}
+
+// In `kTimeUnit`.
+std::int64_t arrival_in(const Echo& echo, const BeaconFormat& format) {
+  return divide_up(echo.received, kTimeUnit << format.echo_shift) * (1 << format.echo_shift);
 }
 
 // All that anybody can read.
@@ -234,20 +252,27 @@ BitWriter outline_of(const Beacon& beacon, std::span<const Echo> echoes, bool wi
   if (out.flag(beacon.timing.stays_in.has_value())) out.natural(beacon.timing.next_slot(), kSlot);
   if (out.flag(beacon.timing.phase.has_value()))
     out.natural(beacon.timing.phase.value_or(0) / kPhaseUnit, kPhase);
+  if (out.flag(beacon.timing.shunned != 0)) out.bits(beacon.timing.shunned, kShunnedBits);
   out.natural(std::ssize(echoes), kEchoCount);
-  const bool crowded = out.flag(!std::ranges::all_of(echoes, &Echo::chosen));
   for (const Echo& echo : echoes) {
-    const std::int64_t received = divide_up(echo.received, kTimeUnit);
-    if (out.flag(echo.is_short)) {
+    const std::int64_t received = arrival_in(echo, format);
+    const bool usual =
+        echo.is_short && echo.need == Need::nothing && echo.holding != Holding::unknown && echo.chosen;
+    if (out.flag(usual)) {
+      out.flag(echo.holding == Holding::echoed);
+    } else {
+      out.bits(state_of(echo.need, echo.holding), kStateBits);
+      out.flag(echo.chosen);
+    }
+    if (usual || out.flag(echo.is_short)) {
       out.bits(tag_of(echo.device, low_sequence), kTagBits);
-      out.bits(static_cast<std::uint64_t>(received), format.short_time_bits);
+      out.bits(static_cast<std::uint64_t>(received >> format.echo_shift),
+               format.short_time_bits - format.echo_shift);
     } else {
       out.natural(echo.device, kDevice);
       write_offset(out, received - at, kEchoTime, format);
     }
     out.bits(echo.sequence, kEchoedBits);
-    out.bits(state_of(echo.need, echo.holding), kStateBits);
-    if (crowded) out.flag(echo.chosen);
   }
   return out;
 }
@@ -272,7 +297,7 @@ Held BeaconWriter::held_for(std::span<const Echo> echoes) const {
 }
 
 Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
-  const Rounded claim = rounded(beacon, format_);
+  Rounded claim = rounded(beacon, format_, !beacon.timing.in_turn && format_.frame_bytes < kRoomyFrame);
   const std::int64_t at = claim.reference.at;
   std::span<const Echo> echoes = beacon.echoes;
   Held held = held_for(echoes);
@@ -283,6 +308,11 @@ Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
   std::size_t room = format_.frame_bytes;
   while (beacon.timing.in_turn && !echoes.empty() &&
          bytes_with_macs(out.size() + content.size(), echoes) > room) {
+    if (!claim.thrifty) {
+      claim = rounded(beacon, format_, true);
+      content = content_of(beacon, claim, held, format_, scheme);
+      continue;
+    }
     const bool widens =
         echoes.size() <= kFewestEchoes + 1 && room < format_.frame_bytes + format_.second_frame_bytes;
     const bool hopeless = !widens && echoes.size() <= 1;
@@ -305,7 +335,7 @@ Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
   }
   Macs macs(body, covered);
   for (const Echo& echo : beacon.echoes) {
-    const std::uint64_t mac = macs.of(echo, divide_up(echo.received, kTimeUnit), scheme);
+    const std::uint64_t mac = macs.of(echo, arrival_in(echo, format_), scheme);
     for (std::size_t n = mac_bytes(echo.is_short); n-- > 0;)
       body.push_back(static_cast<std::uint8_t>(mac >> (8 * n)));
   }
