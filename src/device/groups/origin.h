@@ -7,6 +7,11 @@
 
 namespace meshtime {
 
+/// A device that gives a time saves its recall at each multiple of this.
+inline constexpr Nanos kRecallGap = 30 * kSecond;
+/// A disk that takes longer than this over it is an old one.
+inline constexpr Nanos kLongestWrite = 15 * kSecond;
+
 /// What a device last knew of mesh time, for after a blackout.
 struct Recall {
   std::optional<Counter> at;  ///< Absent if no calendar has carried it into this start.
@@ -21,13 +26,16 @@ struct Memory {
   Counter started;
   /// The calendar when the counter read 0, unless that has broken.
   std::optional<CalendarTime> calendar_zero;
-  std::optional<Recall> recall;       ///< In this era.
-  std::optional<double> natural_ppb;  ///< The last good measure of mesh time's rate.
+  std::optional<Recall> recall;             ///< In this era.
+  std::optional<double> natural_ppb;        ///< The last good measure of mesh time's rate.
+  std::optional<Interval<TrueTime>> truth;  ///< Its bounds now, though they be too rough to steer by.
 };
 
 /// Fills in `opinion` and `origin`. The situation must have its groups, its truth and its ceiling.
 void choose_origin(Situation& situation, const Memory& memory);
-/// The mean rate of the oscillators in reach, against this one.
+/// The rate of each oscillator in reach, this one among them, against this one.
+std::vector<double> rates_in_reach(const Neighbourhood& neighbourhood, Counter now);
+/// Their mean.
 double local_rate_ppb(const Neighbourhood& neighbourhood, Counter now);
 /// Mesh time is an average of oscillators, or true time. Any other rate was measured over bad links.
 bool plausible_rate(double ppb, const Ratings& ratings);
