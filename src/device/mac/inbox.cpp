@@ -7,6 +7,7 @@ namespace {
 
 // A battery device gives one neighbour a fifth of its time, and much more than that for a while.
 constexpr std::int64_t kShare = 5;
+constexpr std::int64_t kShareForNews = 25;  // Only records and rosters come in bulk. The rest costs more work.
 constexpr std::int64_t kStrangersShare = 20;
 constexpr Nanos kCredit = 60 * kSecond;
 constexpr Nanos kIgnored = kCredit + 2 * kSecond;  // One that takes no notice of refusals gets no answers.
@@ -62,7 +63,9 @@ Nanos Inbox::charge(const PieceFrame& piece, Station& sender, Uptime now) {
   if (!on_battery_) return 0;
   const bool proven = is_proven(sender, context_.pace, now);
   Uptime& paid_at = proven ? sender.paid_at : strangers_paid_at_;
-  const Nanos cost = context_.exchange_time(piece.bytes.size()) * (proven ? kShare : kStrangersShare);
+  const bool in_bulk = piece.kind == MessageKind::record || piece.kind == MessageKind::roster;
+  const Nanos cost = context_.exchange_time(piece.bytes.size()) *
+                     std::max(in_bulk ? kShare : kShareForNews, proven ? 0 : kStrangersShare);
   paid_at = std::min(std::max(paid_at, now) + cost, now + kIgnored + kSecond);
   return paid_at - now;
 }
