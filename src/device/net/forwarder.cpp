@@ -45,6 +45,7 @@ void Forwarder::on_message(DeviceId from, ByteView message) {
         packet.heading.rule == Rule::along && packet.heading.ahead.empty() && packet.behind.size() < 2;
     packet.priority = std::max(packet.priority, direct ? Priority::stamps : Priority::health);
     if (packet.topic == Topic::health) {
+      packet.behind = {*cause};
       arrived_.push_back(std::move(packet));
     } else if (contains(packet.behind, context_.self()) || contains(packet.heading.ahead, context_.self()) ||
                is_padded(packet)) {

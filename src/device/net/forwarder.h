@@ -23,6 +23,9 @@ class Forwarder {
   static constexpr Nanos kLongestWait = 60 * kSecond;
   static constexpr Nanos kLongestUrgentWait = 7 * kSecond;
 
+  /// The peer whose message made a packet wait, `kStrangers`, or absent for this device's own.
+  using Cause = std::optional<DeviceId>;
+
   /// `deliver` gets the packets that end here. It is called only from `run`.
   Forwarder(Context& context, Routes& routes, const Surroundings& surroundings,
             std::function<void(Packet)> deliver)
@@ -30,6 +33,8 @@ class Forwarder {
 
   /// For as long as `linger`, it goes only in the company of an earlier packet.
   void send(Packet packet, Nanos linger = 0);
+  /// The same, within the ration of its cause.
+  void send_for(Cause cause, Packet packet, Nanos linger = 0);
   /// Takes back a request of this device's, if it has not left.
   void cancel(std::uint8_t serial);
   /// Whether a request of this device's has yet to reach the first neighbour.
@@ -41,8 +46,6 @@ class Forwarder {
   [[nodiscard]] bool lacks_room() const { return lacks_room_; }
 
  private:
-  /// The peer whose message made a packet wait, `kStrangers`, or absent for this device's own.
-  using Cause = std::optional<DeviceId>;
   static constexpr DeviceId kStrangers = kMaxDevices;
 
   struct Waiting {
@@ -59,7 +62,6 @@ class Forwarder {
   void route(Waiting waiting);
   [[nodiscard]] std::optional<Step> next_step(const Waiting& waiting) const;
   [[nodiscard]] bool is_padded(const Packet& packet) const;
-  void send_for(Cause cause, Packet packet, Nanos linger = 0);
   [[nodiscard]] bool has_room(const Waiting& waiting) const;
   /// Whether it is an answer or a failure for this device, from a neighbour that was not given the request.
   [[nodiscard]] bool is_unasked(const Packet& packet, DeviceId from) const;

@@ -36,6 +36,7 @@ void HealthWave::on_round(const Route& route) {
 void HealthWave::plan_report(const Route& route) {
   overdue_at_ = route.heard + Routes::kOverdueAfter;
   seen_.clear();
+  brought_.clear();
   if (report_at_.is_set()) return;
   report_to_ = route.advert.gateway;
   // By then the rest of the round's adverts are in, and its turn can be worked out.
@@ -45,7 +46,7 @@ void HealthWave::plan_report(const Route& route) {
 void HealthWave::take(const Packet& packet) {
   const Route* route = context_.is_vehicle(context_.self()) ? nullptr : routes_.find(packet.heading.gateway);
   ReportBundle bundle = ReportBundle::decode(packet.body);
-  if (route == nullptr || held_bytes_ + bundle.reports.size() > kMaxHeldBytes) return;
+  if (route == nullptr || packet.behind.empty()) return;
   // Only a round's own hop counts are sure to lead inward.
   if (bundle.round != static_cast<std::uint8_t>(route->advert.round)) return;
   const bool sideways = packet.heading.lane.sideways;
@@ -58,19 +59,37 @@ void HealthWave::take(const Packet& packet) {
   });
   bundle.reports = unseen.take();
   if (bundle.reports.empty()) return;
+  const DeviceId from = packet.behind.front();
+  std::size_t& brought = brought_[from];
+  brought = std::min(brought + bundle.reports.size(), kSharedBytes + 1);
   // It can join this device's own packet if that goes inward anyway.
   const std::optional<Step> step = routes_.step(route->advert.gateway, lane_of(*route), {});
   // Reports that have missed this turn go on at once, to catch up with the wave.
   hold({route->advert.gateway,
         {lane_of(*route).number, sideways && step && step->sideways},
         std::move(bundle),
-        std::max(turn_in(*route), context_.now)});
+        std::max(turn_in(*route), context_.now),
+        brought > kSharedBytes ? Forwarder::Cause(from) : std::nullopt});
+  shed_excess();
+}
+
+void HealthWave::shed_excess() {
+  while (held_bytes_ > kMaxHeldBytes) {
+    std::map<Forwarder::Cause, std::size_t> bytes;
+    for (const Held& held : held_) bytes[held.cause] += held.bundle.reports.size();
+    const auto most = std::ranges::max_element(bytes, {}, &decltype(bytes)::value_type::second);
+    const auto first = std::ranges::find(held_, most->first, &Held::cause);
+    held_bytes_ -= first->bundle.reports.size();
+    held_.erase(first);
+  }
 }
 
 void HealthWave::hold(Held more) {
   const Bytes& reports = more.bundle.reports;
   held_bytes_ += reports.size();
-  const auto way = [](const Held& one) { return std::tie(one.gateway, one.lane.sideways, one.bundle.round); };
+  const auto way = [](const Held& one) {
+    return std::tie(one.gateway, one.lane.sideways, one.bundle.round, one.cause);
+  };
   for (Held& held : held_) {
     if (way(held) != way(more) || held.bundle.reports.size() + reports.size() > context_.usual_bytes())
       continue;
@@ -105,12 +124,12 @@ void HealthWave::send(const Held& held) {
                 .priority = Priority::health,
                 .heading = {.rule = Heading::Rule::inward, .gateway = held.gateway, .lane = held.lane},
                 .body = out.take()};
-  forwarder_.send(packet);
+  forwarder_.send_for(held.cause, packet);
   const std::optional<Step> step = routes_.step(held.gateway, held.lane, {});
   if (!step || !step->avoided) return;
   // This lane may not rest on that relay, so another gets the same. The copies soon meet, and become one.
   packet.behind = {step->to};
-  forwarder_.send(std::move(packet));
+  forwarder_.send_for(held.cause, std::move(packet));
 }
 
 void HealthWave::run(const std::function<Health()>& own) {

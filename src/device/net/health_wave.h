@@ -2,6 +2,7 @@
 // device's report, so a device sends one packet a round, however many it carries.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "device/net/forwarder.h"
@@ -21,13 +22,17 @@ class HealthWave {
  public:
   /// The whole reports of 5,000 devices, as at the last relay before a lone gateway.
   static constexpr std::size_t kMaxHeldBytes = 160'000;
+  /// So much of what a neighbour brings in a round shares packets with the rest. More goes by itself and
+  /// within that neighbour's ration, so a flood displaces only itself.
+  static constexpr std::size_t kSharedBytes = 2'000;
   static constexpr std::size_t kMaxSeen = 8192;
 
   HealthWave(Context& context, Routes& routes, Forwarder& forwarder)
       : context_(context), routes_(routes), forwarder_(forwarder) {}
 
   void on_round(const Route& route);
-  /// Takes reports to pass on, unless they are out of date or there is no room.
+  /// Takes reports to pass on, unless they are out of date. When too many are held, the neighbour that
+  /// brought most loses some.
   void take(const Packet& packet);
   /// `own` is asked only when a report is due.
   void run(const std::function<Health()>& own);
@@ -39,11 +44,13 @@ class HealthWave {
     Lane lane;
     ReportBundle bundle;
     Uptime send_at;
+    Forwarder::Cause cause;
   };
 
   [[nodiscard]] Uptime turn_in(const Route& route) const;
   void plan_report(const Route& route);
   void hold(Held more);
+  void shed_excess();
   void send(const Held& held);
   void report(const Route& route, Health health);
 
@@ -52,7 +59,8 @@ class HealthWave {
   Forwarder& forwarder_;
   std::list<Held> held_;
   std::size_t held_bytes_ = 0;
-  std::set<std::uint64_t> seen_;  ///< Digests of the reports that have come this round.
+  std::set<std::uint64_t> seen_;             ///< Digests of the reports that have come this round.
+  std::map<DeviceId, std::size_t> brought_;  ///< Their bytes, by neighbour.
   DeviceId report_to_ = 0;
   Deadline report_at_;
   Deadline overdue_at_;

@@ -74,7 +74,11 @@ class Relay : public testing::Test {
   Context context{{2, 1, test_key(2), roster()}, air, {}};
   Routes routes{context};
   Surroundings surroundings{context};
-  Forwarder forwarder{context, routes, surroundings, [this](const Packet&) { ++arrived; }};
+  Forwarder forwarder{context, routes, surroundings, [this](const Packet& packet) {
+                        ++arrived;
+                        if (packet.topic == Topic::health) wave.take(packet);
+                      }};
+  HealthWave wave{context, routes, forwarder};
   int arrived = 0;
 };
 
@@ -146,6 +150,50 @@ TEST_F(Relay, OneSendersPileIsSmallAndLeavesRoomForOthers) {
   }
   EXPECT_EQ(passed, Forwarder::kMaxPacketsOfOne);
   EXPECT_EQ(requests, 1U);
+}
+
+TEST_F(Relay, OneNeighboursFloodOfReportsDisplacesNoOthers) {
+  air.heard.push_back({4});
+  std::uint32_t mac = 0;
+  const auto bring = [&](DeviceId from, DeviceId about, int count) {
+    Writer reports;
+    for (int n = 0; n < count; ++n) {
+      reports.varint(about);
+      write_health(reports, {});
+      reports.word(++mac);
+    }
+    Writer body;
+    body.byte(1);
+    body.byte(3);
+    write_shortened(body, reports.view());
+    Writer out;
+    write_packet(
+        out, {.topic = Topic::health, .heading = {.rule = Heading::Rule::inward}, .body = body.take()}, true);
+    forwarder.on_message(from, out.view());
+    forwarder.run();
+  };
+  const auto flood = [&] {
+    for (const int count : {50, 1}) {
+      for (int n = 0; n < 1000; ++n) bring(3, 3, count);
+    }
+  };
+  const auto own = [] { return Health{}; };
+  flood();
+  bring(4, 4, 20);
+  flood();
+  context.now = context.now + kHealthPeriod;
+  wave.run(own);
+  // One that is late finds room too.
+  bring(4, 4, 20);
+  wave.run(own);
+  forwarder.run();
+  int sound = 0;
+  while (!air.waiting.empty()) {
+    for (const Packet& packet : deliver(1, true))
+      read_reports(ReportBundle::decode(packet.body).reports,
+                   [&](const Report& one) { sound += one.device == 4 ? 1 : 0; });
+  }
+  EXPECT_EQ(sound, 40);
 }
 
 TEST(Reports, ARelayHoldsThoseOfAWholeMine) {

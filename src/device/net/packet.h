@@ -44,7 +44,8 @@ struct Packet {
   std::uint8_t serial = 0;  ///< Pairs a request with its answer.
   /// A request has waited behind other records. Its answer says so too, and its sender then sends less.
   bool crowded = false;
-  /// Of a request, the devices that it has left, its sender first. Of health, relays to keep away from.
+  /// Of a request, the devices that it has left, its sender first. Of health, relays to keep away from, or
+  /// once it has arrived the neighbour that brought it.
   Path behind;
   Bytes body;
 
