@@ -1,5 +1,6 @@
 #include "firmware/board/board.h"
 
+#include <malloc.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -46,6 +47,8 @@ Memory peak_memory() {
   return {static_cast<std::size_t>(end - data_start), static_cast<std::size_t>(highest_heap_top - end),
           static_cast<std::size_t>(stack_top - deepest)};
 }
+
+std::size_t heap_in_use() { return mallinfo().uordblks; }
 
 extern "C" {
 

@@ -23,5 +23,7 @@ struct Memory {
   std::size_t stack = 0;
 };
 Memory peak_memory();
+/// The bytes of the heap that are in use now.
+std::size_t heap_in_use();
 
 }  // namespace meshtime::board

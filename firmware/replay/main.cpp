@@ -12,6 +12,8 @@
 namespace meshtime::tape {
 namespace {
 
+/// Holes, the stack and the growth of a hand-over come on top.
+constexpr std::ptrdiff_t kHeapBudget = 380'000;
 constexpr std::size_t kLongestCall = std::size_t{4} << 20U;
 
 template <class... Parts>
@@ -90,6 +92,7 @@ class Player {
   bool play(const Call& call) {
     if (call.kind == Kind::phase) return sum_up(call), true;
     work_done_ = Reader(call.work_done);
+    last_call_ = call.now;
     auto& cost = costs_.at(static_cast<std::size_t>(call.kind));
     const std::uint64_t before = scheme_.instructions();
     std::uint64_t spent = 0;
@@ -107,7 +110,29 @@ class Player {
     return same && work_done_.done();
   }
 
+  /// Asks for a stamp each millisecond, with a disk and neighbours that have stopped answering.
+  void flood() {
+    constexpr std::uint64_t kStamps = 20'000;
+    std::uint64_t refused = 0;
+    for (std::uint64_t ticket = 0; ticket < kStamps; ++ticket) {
+      const Counter now = last_call_ + static_cast<Nanos>(ticket) * kMillisecond;
+      device_->set_spare_memory(kHeapBudget - static_cast<std::ptrdiff_t>(board::heap_in_use()));
+      device_->stamp({.ticket = ticket, .at = now}, now);
+      if (device_->next_timer() <= now) device_->on_timer(now);
+      for (const StampResult& result : std::exchange(device_->output(), {}).stamps)
+        refused += result.error.starts_with("the device is short of memory") ? 1 : 0;
+    }
+    print("a flood of ", kStamps, " stamps: ", refused, " refused for want of memory\n");
+    print_memory();
+  }
+
  private:
+  static void print_memory() {
+    const auto [statics, heap, stack] = board::peak_memory();
+    print("  RAM so far: ", statics + heap + stack, " = ", statics, " static + ", heap, " heap + ", stack,
+          " stack\n");
+  }
+
   void give(const Call& call) {
     const auto token = static_cast<std::uint32_t>(call.number);
     switch (call.kind) {
@@ -167,10 +192,8 @@ class Player {
     row("signature", scheme_.signing);
     row("check", scheme_.checking);
     row("agreement", scheme_.agreeing);
-    const auto [statics, heap, stack] = board::peak_memory();
     if (ms >= 10'000) print("  instructions a second: ", total * 1000 / ms, "\n");
-    print("  RAM so far: ", statics + heap + stack, " = ", statics, " static + ", heap, " heap + ", stack,
-          " stack\n");
+    print_memory();
   }
 
   TimedScheme scheme_;
@@ -178,6 +201,7 @@ class Player {
   RosterPtr roster_;
   std::optional<Device> device_;
   Reader work_done_{{}};
+  Counter last_call_;
   Counter next_timer_;
   Answer answer_;
   Counter phase_began_;
@@ -201,6 +225,7 @@ int meshtime::board::run() {
     const ByteView length = take(file, sizeof(std::uint32_t));
     if (length.empty() && calls > 0) {
       print("all ", calls, " calls gave the same bytes\n");
+      player.flood();
       return 0;
     }
     const auto call = decode_call(take(file, Reader(length).word<std::uint32_t>()));

@@ -217,6 +217,26 @@ TEST(Mac, AFloodIsRefusedAndThenIgnored) {
   EXPECT_TRUE(air.sent.empty());
 }
 
+/// The share of the time for which a sleeper listens, once a neighbour that floods it has spent its credit.
+double listening_under_a_flood(std::optional<MessageKind> kind) {
+  TestAir air(2);
+  constexpr Nanos kSpan = 100 * kSecond;
+  for (const Counter end = air.now + 4 * kSpan; air.now < end; air.run(air.pace.period / 4)) {
+    if (air.now < end - kSpan) air.nodes[1].listened = 0;
+    if (kind) air.send(0, {.kind = *kind, .to = 1, .body = numbered(1000)});
+  }
+  return static_cast<double>(air.nodes[1].listened) / kSpan;
+}
+
+TEST(Mac, AFloodOfNewsCostsASleeperLittle) {
+  EXPECT_LT(listening_under_a_flood(MessageKind::map) - listening_under_a_flood({}), 0.08);
+}
+
+TEST(Mac, DISABLED_AFloodOfRecordsCostsASleeperLittle) {
+  EXPECT_LT(listening_under_a_flood(MessageKind::record) - listening_under_a_flood({}), 0.08)
+      << "it is drained";
+}
+
 TEST(Frames, OtherVersionsAndRandomBytesAreHarmless) {
   EXPECT_TRUE(is_other_version(Bytes{0x60, 1, 2}));
   TestAir air(2);

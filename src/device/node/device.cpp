@@ -1,4 +1,5 @@
 #include "device/node/device.h"
+#include "device/net/packet.h"
 
 #include <utility>
 
@@ -15,6 +16,20 @@ namespace {
 
 /// How long a new era waits for a slow disk.
 constexpr Nanos kLongestFlush = 5 * kSecond;
+
+constexpr const char* kMemoryLow = "the device is short of memory: try again when its backlog has cleared";
+
+/// The packets of a message that end some work. The senders of the rest try again, or elsewhere.
+Bytes replies_in(ByteView message) {
+  Writer out;
+  for (Reader in(message); !in.rest().empty();) {
+    const net::Packet packet = net::read_packet(in);
+    if (in.ok() &&
+        (packet.topic == net::Packet::Topic::answer || packet.topic == net::Packet::Topic::failure))
+      net::write_packet(out, packet, false);
+  }
+  return out.take();
+}
 
 template <class T>
 void move_all(std::vector<T>& from, std::vector<T>& to) {
@@ -208,6 +223,11 @@ void Device::follow_era(Counter now) {
   set_taps(taps_);
 }
 
+bool Device::memory_is_low() const {
+  constexpr std::ptrdiff_t kBytesForResult = 3'000;
+  return spare_memory_ <= kBytesForResult * static_cast<std::ptrdiff_t>(impl_->restarts.open_requests());
+}
+
 void Device::on_calendar(CalendarTime calendar, Counter now) {
   impl_->restarts.on_calendar(calendar, now);
   impl_->keeper.on_calendar(calendar, now);
@@ -237,11 +257,13 @@ void Device::on_frame(ByteView frame, Counter arrived, Counter now, std::uint8_t
   if (!message || (taps_.incoming && !taps_.incoming(message->from, message->kind, message->body))) {
     // Only the radio has anything to do.
   } else if (message->kind == MessageKind::roster) {
-    impl_->membership.on_message(message->body, now);
+    if (!memory_is_low()) impl_->membership.on_message(message->body, now);
     impl_->drain_membership();
   } else if (is_for_time(message->kind)) {
     impl_->into_keeper(
         [&] { impl_->keeper.on_message(message->kind, message->body, message->arrival, now); });
+  } else if (memory_is_low() && message->kind == MessageKind::record) {
+    impl_->log.on_message(message->from, message->kind, replies_in(message->body), impl_->clock.now());
   } else {
     impl_->log.on_message(message->from, message->kind, message->body, impl_->clock.now());
   }
@@ -296,25 +318,30 @@ Counter Device::defer_turn(Counter published, Counter now) {
 }
 
 void Device::stamp(const StampRequest& request, Counter now) {
-  if (impl_->membership.has_live_key()) {
+  const bool is_live = impl_->membership.has_live_key();
+  if (is_live && !memory_is_low()) {
     impl_->restarts.asked(request.ticket);
     impl_->log.stamp(request, impl_->enter(now));
   } else {
     // Nothing has looked its retry key up, so the event may be in the log.
-    impl_->output.stamps.push_back({.ticket = request.ticket,
-                                    .error = "this device has been revoked, or its key retired",
-                                    .in_doubt = request.retry_key.has_value()});
+    impl_->output.stamps.push_back(
+        {.ticket = request.ticket,
+         .error = is_live ? kMemoryLow : "this device has been revoked, or its key retired",
+         .in_doubt = request.retry_key.has_value()});
   }
   impl_->drain(now);
 }
 
 void Device::get(std::uint64_t ticket, const std::string& id, Counter now) {
+  if (memory_is_low())
+    return output_.stamps.push_back({.ticket = ticket, .error = kMemoryLow, .in_doubt = true});
   impl_->restarts.asked(ticket);
   impl_->log.get(ticket, id, impl_->enter(now));
   impl_->drain(now);
 }
 
 Checked<bool> Device::acknowledge(const Acknowledgement& acknowledgement, Counter now) {
+  if (memory_is_low()) return false;
   Checked<bool> taken = impl_->log.acknowledge(acknowledgement, impl_->enter(now));
   if (taken.value) impl_->drain(now);
   return taken;
@@ -330,6 +357,7 @@ void Device::flush(Counter now) {
 }
 
 Problem Device::offer_roster(ByteView updates, Counter now) {
+  if (memory_is_low()) return Problem(kMemoryLow);
   impl_->enter(now);
   if (Problem problem = impl_->membership.offer(updates, now)) return problem;
   impl_->drain_membership();

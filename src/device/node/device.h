@@ -80,6 +80,10 @@ class Device {
   /// Frees the space of records that an archive holds. It is refused unless a collector in the roster signed
   /// it. False if the device is too busy.
   Checked<bool> acknowledge(const Acknowledgement& acknowledgement, Counter now);
+  /// For a driver with a small heap: how much more the device may take, which may be negative. Memory is low
+  /// once that would not cover the records that it owes. It then keeps time and finishes what it has begun,
+  /// but refuses stamps, lookups and roster updates, and takes no new records or reports from neighbours.
+  void set_spare_memory(std::ptrdiff_t bytes) { spare_memory_ = bytes; }
   /// Prepares for a clean stop: a member of the datum has itself replaced. It goes on serving meanwhile.
   void begin_stop(Counter now);
   /// After `begin_stop`, whether nobody relies on it any more. It is true within `kLongestStop` in any case.
@@ -139,10 +143,12 @@ class Device {
   class Impl;
   /// Ends each call that can bring a newer roster: restarts if that begins an era.
   void follow_era(Counter now);
+  [[nodiscard]] bool memory_is_low() const;
 
   DeviceOutput output_;
   std::unique_ptr<Impl> impl_;
   Taps taps_;
+  std::ptrdiff_t spare_memory_ = PTRDIFF_MAX;
 };
 
 }  // namespace meshtime

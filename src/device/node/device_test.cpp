@@ -52,6 +52,8 @@ class Room {
     return last_;
   }
 
+  [[nodiscard]] const StampResult& last() const { return last_; }
+
   TestMine mine{kDevices};
   std::array<std::unique_ptr<Device>, kDevices> devices;
   std::array<TestDisk, kDevices> disks;
@@ -147,6 +149,34 @@ TEST(Device, AKeyThatIsRevokedWithANewEraIsShutOutWhileTheEraWaitsForForecasts) 
   EXPECT_EQ(std::ranges::count(device.report(room.now(0)).neighbours, 5U, &NeighbourReport::device), 0);
   const auto stamp = Verifier(next).verify(room.stamp(0).record).stamp();
   EXPECT_EQ(std::pair(stamp.answer.era, stamp.answer.status), std::pair(0U, Status::synchronized));
+}
+
+TEST(Device, WithLittleMemoryItKeepsTimeAndFinishesItsStampsButTakesOnNothing) {
+  Room room;
+  room.run(60 * kSecond);
+  Device& tight = *room.devices[0];
+  tight.stamp({.at = room.now(0)}, room.now(0));
+  tight.set_spare_memory(1'000);
+  tight.stamp({.ticket = 1, .at = room.now(0)}, room.now(0));
+  EXPECT_THAT(tight.output().stamps.at(0).error, testing::HasSubstr("short of memory"));
+  tight.set_spare_memory(0);
+  room.run(kSecond);
+  EXPECT_EQ(room.last().error, "");
+  EXPECT_EQ(room.last().copies, 3);
+  EXPECT_THAT(room.stamp(0).error, testing::HasSubstr("short of memory"));
+  EXPECT_THAT(tight.offer_roster({}, room.now(0)).why(), testing::HasSubstr("short of memory"));
+
+  const std::uint64_t copied = tight.log_report(room.now(0)).copy_bytes;
+  for (DeviceId other = 1; other < Room::kDevices; ++other) {
+    room.stamp(other);
+    room.run(10 * kSecond);
+    EXPECT_EQ(room.last().error, "") << other;
+    EXPECT_GE(room.last().copies, 3) << other;
+  }
+  EXPECT_EQ(tight.log_report(room.now(0)).copy_bytes, copied);
+  EXPECT_EQ(tight.answer(room.now(0)).status, Status::synchronized);
+  tight.set_spare_memory(1'000);
+  EXPECT_EQ(room.stamp(0).error, "");
 }
 
 TEST(Device, ARevokedDeviceRefusesToStampAndAssuresNothing) {

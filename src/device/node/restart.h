@@ -20,7 +20,8 @@ class Restarts {
   [[nodiscard]] const CopyLimits& limits() const { return limits_; }
 
   /// What to work under from now on, if anything. Credentials of a later era are kept for `restart`, which is
-  /// then `due`. This era's last roster serves until then, so that a key revoked with the new era is shut out.
+  /// then `due`. This era's last roster serves until then, so that a key revoked with the new era is shut
+  /// out.
   std::optional<Credentials> take(const Credentials& credentials);
   [[nodiscard]] bool due() const { return next_.has_value(); }
   /// Takes the next identity, and closes the last one's business in `output`.
@@ -28,6 +29,7 @@ class Restarts {
 
   void asked(std::uint64_t ticket) { open_tickets_.insert(ticket); }
   void answered(std::uint64_t ticket) { open_tickets_.erase(ticket); }
+  [[nodiscard]] std::size_t open_requests() const { return open_tickets_.size(); }
   /// True for the result of a request that was made before the last restart. Results come in order.
   bool is_stale(const DiskResult& result);
 
