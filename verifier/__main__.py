@@ -21,7 +21,7 @@ from .store import Store, stores_in
 from .wire import require
 
 
-def records_in(path: Path, roster: Roster) -> Iterator[tuple[bytes, list[Receipt], set[bytes]]]:
+def records_in(path: Path, roster: Roster) -> Iterator[tuple[bytes, list[Receipt], set[bytes] | None]]:
     """Each with its receipts, and the entries that were sealed before their issuers were revoked."""
     stores = stores_in(path)
     for store in map(Store, stores):
@@ -31,7 +31,7 @@ def records_in(path: Path, roster: Roster) -> Iterator[tuple[bytes, list[Receipt
         with path.open("rb") as file:
             record = file.read(MAX_RECORD + 1)
         beside = Path(f"{path.resolve()}.receipts")
-        yield record, read_receipts(beside.read_bytes()) if beside.exists() else [], set()
+        yield record, read_receipts(beside.read_bytes()) if beside.exists() else [], None
 
 
 def main() -> int:

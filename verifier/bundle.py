@@ -19,7 +19,7 @@ from .pages import Page
 from .seals import spared_entries
 from .store import Store
 from .timeline import Timeline, read_csv
-from .wire import Refused, require
+from .wire import SECOND, Refused, require
 
 CAUSES = {"Span": "span than the excerpt's", "Devices": "choice of devices than the excerpt's"}
 
@@ -80,6 +80,8 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> list[str
     WRITERS_LIST_ENDS.set(page.leap_list_ends)
     require(page.version > 2 or excerpt.manifest.version == 1, "the pages are of an earlier version than the manifest")
     excerpt.roster.mesh_time_dates = page.version < 3
+    if page.version < 3:
+        excerpt.disorder = 120 * SECOND
     excerpt.manifest.findings += excerpt.manifest.unread(by_path=page.version < 3)
     evidence = Evidence(excerpt, spared_entries(folder / "excerpt", excerpt.store, excerpt.roster), page.version)
     audit = Audit(excerpt, evidence, page.zone, page.facts["Span"])

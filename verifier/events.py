@@ -6,10 +6,11 @@ from typing import NamedTuple
 
 from .accusations import Accusations
 from .answer import Answer
+from .civil import show_time
 from .entry import Entry, Stamp, read_entry, read_envelope
 from .excerpt import Excerpt
 from .manifest import ALL_TIME, DOUBTS, Finding
-from .notes import Note, apply_note, moment_of, open_note, spans_relied_on
+from .notes import Note, apply_note, estimate, moment_of, open_note, spans_relied_on
 from .receipts import Place, Receipt, read_receipt, receipt_problem
 from .record import check_entry, check_stamp, is_anchored, require_unrefuted
 from .trails import Moment
@@ -37,6 +38,8 @@ class Event(NamedTuple):
     unbroken: Bounds | None
     """The stretch of its issuer's counter around it that is known to be unbroken."""
     rewound: bool
+    estimate: Bounds | None
+    """For a stamp with no time: when it was, if a counter that nobody watched was sound."""
 
     @property
     def id(self) -> str:
@@ -118,7 +121,7 @@ class Evidence:
                                                           "under the root")
             require(place.stream or self._judgement(place, index).keys().isdisjoint(DOUBTS),
                     f"a note on device {device} has a landmark that is in doubt")
-        require(self._is_unbroken(note),
+        require(note.unwatched or self._is_unbroken(note),
                 f"a note on device {device} relies on its counter while that was unwatched or accused")
         self.notes[note.issuer].append(note)
 
@@ -169,21 +172,25 @@ class Evidence:
                 continue
             neighbours, _ = check_stamp(entry, stamp, roster, receipts)
             against = neighbours.contradicting
-            denied = any(each.said.holder in against - self._flags.accused for each in receipts)
+            denied = len(against) > 1 or any(each.said.holder in against - self._flags.accused for each in receipts)
             try:
-                require_unrefuted(neighbours)
+                require_unrefuted(neighbours, roster)
             except Refused as why:
-                denied = True
                 self.faults.append(f"{name}: {why}")
             named = self._judgement(place, index)
             doubt = (forked or denied or not named.keys().isdisjoint(DOUBTS)
                      or len(self._flags.accusers(place.device, stamp.answer.interval)) > roster.terms.tolerated_faults)
             cautions = [*(f"{kind}: {detail}" for kind, detail in named.items()), self._key_cautions[entry.hash]]
             answer, landmarks = self._narrow(entry.issuer, stamp)
+            guess = None if answer.rough else estimate(self.notes.get(entry.issuer, []), entry.issuer, stamp, roster)
+            if guess:
+                cautions.append("its time is not proven: by its issuer's counter, which nobody watched then, it was "
+                                f"between {' and '.join(show_time(each, 'UTC', False) for each in guess)}")
+            likely = answer._replace(interval=guess or answer.interval)
             if self._version > 2:
-                cautions.append(roster.devices[place.device].place_caution(entry.roster_version, answer))
-            date = answer.date if self._version > 2 else stamp.answer.date
-            selected = any(map(self._excerpt.in_span, (answer.rough, answer.true_interval)))
+                cautions.append(roster.devices[place.device].place_caution(entry.roster_version, likely))
+            date = likely.date if self._version > 2 else stamp.answer.date
+            selected = any(map(self._excerpt.in_span, (answer.rough, answer.true_interval, guess)))
             if self._is_timeless(stamp.answer) and (selected or not self._is_timeless(answer)):
                 self.timeless[place.device] -= 1
             if self._excerpt.chosen(place.device) and selected:
@@ -195,4 +202,4 @@ class Evidence:
                                                        self._version == 1),
                     len(neighbours.vouching()), neighbours.most_backdated(), moment._replace(scales=neighbours.span()),
                     manifest.stretch(entry.issuer, stamp.counter) if self._version > 2 else ANY_READING,
-                    manifest.is_rewound(entry.issuer, stamp.counter)))
+                    manifest.is_rewound(entry.issuer, stamp.counter), guess))

@@ -9,7 +9,6 @@ from .store import Store
 from .wire import SECOND, Bounds, Reader, require
 
 DEEPEST = 48
-DISORDER = 120 * SECOND
 
 
 def _read_branch(reader: Reader, ends: list[Summary], depth: int = 0) -> Summary:
@@ -33,11 +32,13 @@ class Excerpt:
         self.devices = [cut.v() for _ in range(cut.v())]
         self.manifest, self.countersignature = Manifest(cut.take(cut.v())), cut.take(cut.v())
         self.may_be_sealed, self.overlooked = True, 0
+        self.disorder = 160 * SECOND
+        """How far out of order a log may be."""
         if unsealed := self._rows.get(b"S\0"):
             reader = Reader(unsealed)
             self.may_be_sealed, self.overlooked = bool(reader.u(8)), reader.v()
             self.manifest.findings += [each for each in Manifest(reader.take(reader.left())).findings
-                                       if each.kind in BLIND_SPOTS]
+                                       if each.kind != "key"]
         require(self.manifest.roster_digest == sha256(self.roster_file).hexdigest(),
                 "the manifest names another roster")
         self.proven: dict[int, set[bytes]] = defaultdict(set)
@@ -67,7 +68,7 @@ class Excerpt:
         return [each for each in self.manifest.findings
                 if each.kind in LOSSES + BLIND_SPOTS
                 and (each.journal or each.device == WHOLE_ARCHIVE or self.chosen(each.device))
-                and self.in_span(Bounds(each.when.earliest - DISORDER, each.when.latest + DISORDER))]
+                and self.in_span(Bounds(each.when.earliest - self.disorder, each.when.latest + self.disorder))]
 
     def check_complete(self) -> None:
         """Raises Refused unless it holds all that the root covers in its span, and nothing that the root does not."""

@@ -64,7 +64,7 @@ class Source(NamedTuple):
                 later.name, later.digest * (later.kind == "disk"))
         (kind, _, owner), (later_kind, _, later_owner) = self.kind.partition(" "), later.kind.partition(" ")
         if kind == "device" and owner:
-            return later_kind != "archive" and owner == later_owner
+            return later_kind in ("device", "disk") and owner == later_owner
         return (kind, self.name) == (later_kind, later.name) and (
             self.digest in ("", later.digest) if kind == "disk" else owner in ("", later_owner))
 
@@ -88,6 +88,9 @@ class Manifest:
         self.astray = False
         """Mesh time is known to have been far from true time."""
         self._sources: list[Source] = []
+        self._lines = {sha256(line[7:]).hexdigest(): Source(*line.decode(errors="replace").split("\t")[1:])
+                       for line in text.split(b"\n") if line.startswith(b"source\t") and line.count(b"\t") == 5}
+        """The sources, by the digests of their lines."""
         for line in lines:
             match line:
                 case ["source", taken, kind, digest, name, problem]:
@@ -115,8 +118,10 @@ class Manifest:
         for source in self._sources if by_path else sorted(self._sources, key=lambda each: each.taken):
             unread = [each for each in unread if not each.is_read_again(source, by_path)]
             unread += [source] if source.problem else []
+        settled = {self._lines.get(each.digest) for each in self._sources if each.kind == "settled"}
         return [Finding(WHOLE_ARCHIVE, 0, False, 0, 0, None, ALL_TIME, "unread",
-                        f"{each.name} was not read in full: {each.problem}") for each in unread]
+                        f"{each.name} was not read in full: {each.problem}")
+                for each in unread if each not in settled]
 
     def last_taken(self) -> str:
         """The date of its latest source, by the collecting host's clock."""

@@ -16,6 +16,7 @@ from .wire import Bounds, Reader, Start, require, signed_by
 
 TIMELINE_PPB = 480_000
 LATER_TRAIL = b"\1"
+UNWATCHED = b"meshtime note 2\n"
 
 
 class Origin(NamedTuple):
@@ -32,6 +33,8 @@ class Note(NamedTuple):
     span: Bounds
     landmarks: list[Moment]
     origins: list[Origin]
+    unwatched: bool
+    """Nobody watched the counter from landmark to stamp, so it only gives an estimate."""
 
 
 def moment_of(stamp: Stamp, answer: Answer) -> Moment:
@@ -59,13 +62,14 @@ def _open_landmark(data: bytes, issuer: Start, roster: Roster) -> tuple[Moment, 
 
 def open_note(data: bytes, roster: Roster) -> Note:
     reader = Reader(data)
-    require(reader.take(16) == b"meshtime note 1\n", "this is not a note of a known version")
+    label = reader.take(16)
+    require(label in (b"meshtime note 1\n", UNWATCHED), "this is not a note of a known version")
     issuer, span = Start(reader.v(), reader.u(64)), Bounds(reader.z(), reader.z())
     landmarks = [reader.take(reader.v()) for _ in range(reader.v(2))]
     require(signed_by([reader.take(32)], reader.since(0), reader.take(64)) and not reader.left(),
             "a note is damaged: its signature does not hold")
     opened = sorted((_open_landmark(each, issuer, roster) for each in landmarks), key=lambda each: each[0].counter)
-    return Note(issuer, span, [moment for moment, _ in opened], [origin for _, origin in opened])
+    return Note(issuer, span, [moment for moment, _ in opened], [origin for _, origin in opened], label == UNWATCHED)
 
 
 def _widening_ppb(roster: Roster) -> int:
@@ -97,15 +101,35 @@ def _narrowed(known: Bounds | None, marks: list[tuple[int, Bounds | None]], at: 
     return known
 
 
+def _covers(note: Note, issuer: Start, stamp: Stamp) -> bool:
+    within = note.span.earliest <= stamp.counter <= note.span.latest
+    return note.issuer == issuer and within and not stamp.own_clock_fault
+
+
+def _counted(landmarks: list[Moment], issuer: Start, at: int, known: tuple[Bounds | None, Bounds | None],
+             roster: Roster) -> tuple[Bounds | None, Bounds | None]:
+    """Mesh time and true time at a reading."""
+    terms, tick = roster.terms, roster.terms.tick_ns
+    return (_narrowed(known[0], [(each.counter, each.scales[0]) for each in landmarks], at,
+                      Freedom(_widening_ppb(roster), 0, 0), tick, False),
+            _narrowed(known[1], [(each.counter, each.scales[2]) for each in landmarks], at,
+                      freedom(terms, roster.devices[issuer.device].fixed, True), tick, True))
+
+
+def estimate(notes: list[Note], issuer: Start, stamp: Stamp, roster: Roster) -> Bounds | None:
+    """For a stamp with no time: all that any one landmark gives, if the counter was sound."""
+    counted = (_counted([each], issuer, stamp.counter, (None, None), roster)
+               for note in notes if note.unwatched and _covers(note, issuer, stamp) for each in note.landmarks)
+    edges = [edge for mesh, truth in counted if (bounds := truth or mesh) and 0 <= min(bounds) <= max(bounds) <= 2**62
+             for edge in bounds]
+    return Bounds(min(edges), max(edges)) if edges else None
+
+
 def apply_note(note: Note, issuer: Start, stamp: Stamp, answer: Answer, roster: Roster) -> Answer | None:
     """None unless the note covers the stamp, and agrees with it."""
-    if note.issuer != issuer or not note.span.earliest <= stamp.counter <= note.span.latest or stamp.own_clock_fault:
+    if note.unwatched or not _covers(note, issuer, stamp):
         return None
-    terms, tick = roster.terms, roster.terms.tick_ns
-    mesh = _narrowed(answer.interval, [(each.counter, each.scales[0]) for each in note.landmarks], stamp.counter,
-                     Freedom(_widening_ppb(roster), 0, 0), tick, False)
-    truth = _narrowed(answer.true_interval, [(each.counter, each.scales[2]) for each in note.landmarks], stamp.counter,
-                      freedom(terms, roster.devices[issuer.device].fixed, True), tick, True)
+    mesh, truth = _counted(note.landmarks, issuer, stamp.counter, (answer.interval, answer.true_interval), roster)
     if any(each and not each.unless_reversed() for each in (mesh, truth)):
         return None
     return answer._replace(interval=answer.interval if answer.status == SYNCHRONIZED else mesh,

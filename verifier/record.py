@@ -11,7 +11,12 @@ from .evidence import open_evidence
 from .neighbours import USUAL_AGE, Neighbours, at_stamp
 from .receipts import KEY_DATE_SLACK, Place, Receipt, Testimony, receipt_problem, too_early
 from .roster import Device, Roster
-from .wire import Refused, Start, counter, require, signed_by
+from .wire import SECOND, Refused, Start, counter, require, signed_by
+
+ERA_LEAD = 660 * SECOND
+MAY_FOLLOW_REVOCATION = ("by the mine's clock it was made after its key was revoked, and neither a seal nor its "
+                         "receipts place it before the update. So a thief may have made it, or that clock was ahead "
+                         "of UTC")
 
 
 class Verified(NamedTuple):
@@ -118,21 +123,40 @@ def check_stamp(entry: Entry, stamp: Stamp, roster: Roster,
     return neighbours, cautions
 
 
-def require_unrefuted(neighbours: Neighbours) -> None:
-    against = sorted(neighbours.contradicting)
+def require_unrefuted(neighbours: Neighbours, roster: Roster | None = None) -> None:
+    """With a `roster`, a revoked witness only puts the stamp in doubt, as a thief can give a receipt any date."""
+    against = sorted(each for each in neighbours.contradicting
+                     if not roster or roster.mesh_time_dates or not roster.devices[each].revoked)
     require(len(against) < 2, f"its time is contradicted by what devices {against} signed")
 
 
+def _may_follow_revocation(entry: Entry, holders: int, roster: Roster) -> bool:
+    """With no true time, only the receipts of neighbours that had not heard of it tell a record from a thief's."""
+    revoked = roster.devices[entry.issuer.device].revoked
+    if not revoked or revoked.signed is not None and revoked.signed < roster.eras[0].effective - KEY_DATE_SLACK:
+        return False
+    return holders <= roster.terms.tolerated_faults and any(
+        not stamp.answer.true_interval and stamp.answer.interval
+        and stamp.answer.interval.earliest - stamp.era * ERA_LEAD >= max(1, revoked.effective)
+        for stamp in entry.stamps)
+
+
 def verify(record: bytes, roster: Roster, event: bytes | None = None, receipts: Sequence[Receipt] = (),
-           spared: Container[bytes] = ()) -> Verified:
-    """Raises Refused unless the signatures hold, the evidence gives the stated answer and no two witnesses deny it."""
+           spared: Container[bytes] | None = None) -> Verified:
+    """Raises Refused unless the signatures hold, the evidence gives the stated answer and no two witnesses deny it.
+
+    `spared` has the entries of its archive that were sealed before a revocation. A record by itself has None.
+    """
     protected, unprotected, payload, signature = read_envelope(record)
     entry = read_entry(payload)
     require(protected == protected_header(entry.issuer.device), "the protected header is not the issuer's")
     name, stamp = choose_stamp(entry, unprotected)
-    about_key = check_entry(entry, payload, signature, roster, receipts, entry.hash in spared)
+    about_key = check_entry(entry, payload, signature, roster, receipts, entry.hash in (spared or ()))
     neighbours, cautions = check_stamp(entry, stamp, roster, receipts)
-    require_unrefuted(neighbours)
+    require_unrefuted(neighbours, roster)
+    if _may_follow_revocation(entry, len(neighbours.holders()), roster):
+        require(spared is not None, MAY_FOLLOW_REVOCATION)
+        cautions += [MAY_FOLLOW_REVOCATION] * (entry.hash not in (spared or ()))
     require(event is None or sha256(event).digest() == stamp.digest, "the event is not the one that was stamped")
     device = roster.devices[entry.issuer.device]
     caution = "; ".join(filter(None, [about_key, *cautions, device.place_caution(entry.roster_version, stamp.answer)]))

@@ -27,9 +27,13 @@ def _sealed(folder: Path, device: int, revoked_in: int) -> set[bytes]:
     return {item.digest for item in items} if items and _root(items) == manifest.shares.get(device) else set()
 
 
-def _was_sealed_before(cut: Excerpt, revoked: Change) -> bool:
-    return (cut.may_be_sealed and cut.manifest.roster_version < revoked.version
-            and (revoked.signed is None or cut.manifest.last_taken() <= show_time(revoked.signed, "UTC")))
+def _was_sealed_before(cut: Excerpt, revoked: Change, record: bytes) -> bool:
+    """No seal is older than its sources, or than what it covers."""
+    if not cut.may_be_sealed or cut.manifest.roster_version >= revoked.version:
+        return False
+    dates = (stamp.answer.true_interval for stamp in read_entry(read_envelope(record)[2]).stamps)
+    return revoked.signed is None or (cut.manifest.last_taken() <= show_time(revoked.signed, "UTC")
+                                      and all(each.earliest <= revoked.signed for each in dates if each))
 
 
 def spared_entries(path: Path, store: Store, roster: Roster) -> set[bytes]:
@@ -42,5 +46,5 @@ def spared_entries(path: Path, store: Store, roster: Roster) -> set[bytes]:
     keys = [each for each in cut.manifest.findings if each.kind == "key"] if cut else []
     return {read_entry(read_envelope(record)[2]).hash for place, record in store.records
             if place.device in revoked and (sha256(b"E" + record).digest() in sealed
-                                            or cut and _was_sealed_before(cut, revoked[place.device])
+                                            or cut and _was_sealed_before(cut, revoked[place.device], record)
                                             or any(each.covers(place.device, place.boot, place.seq) for each in keys))}

@@ -29,7 +29,7 @@ def _edges(earliest: str, latest: str, bounds: Bounds | None) -> dict[str, objec
 
 def _own_cells(event: Event, roster: Roster, zone: str) -> dict[str, object]:
     answer = event.answer
-    shown = answer.rough if answer.anchored else answer.true_interval or answer.rough
+    shown = answer.rough if answer.anchored else answer.true_interval or answer.rough or event.estimate
     proven = bool(shown and (answer.anchored or answer.true_interval) and not event.doubt
                   and utc_is_known(shown.latest))
     return {"id": event.id, "device": event.issuer.device, "name": roster.devices[event.issuer.device].name,
@@ -37,7 +37,7 @@ def _own_cells(event: Event, roster: Roster, zone: str) -> dict[str, object]:
             "time": shown and show_time(sum(shown) // 2, zone, proven),
             "half_width_ns": shown and (shown.latest - shown.earliest + 1) // 2,
             "status": ("unsynchronized", "holdover", "synchronized")[answer.status],
-            "reconciled": int(bool(event.landmarks)), "era": event.stamp.era,
+            "reconciled": int(bool(event.landmarks or event.estimate)), "era": event.stamp.era,
             "group": answer.group_interval and f"{answer.group:016x}",
             **_edges("earliest_ns", "latest_ns", answer.interval),
             **_edges("group_earliest_ns", "group_latest_ns", answer.group_interval),

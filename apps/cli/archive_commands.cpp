@@ -32,6 +32,7 @@ int run_reconcile(const Arguments& arguments) {
               .set("narrower", counts.narrower.load())
               .set("dated", counts.dated.load())
               .set("narrower_true", counts.narrower_true.load())
+              .set("estimated", counts.estimated.load())
               .set("withheld", counts.withheld.load())
               .set("signer", to_hex(key.public_key)));
     return kYes;
@@ -41,6 +42,9 @@ int run_reconcile(const Arguments& arguments) {
             fmt::format("of {} records, {} are narrower, and {} that had no interval now have one",
                         counts.records.load(), counts.narrower.load(), counts.dated.load()));
   print_row("True time", fmt::format("{} are narrower or newly bounded", counts.narrower_true.load()));
+  if (counts.estimated > 0)
+    print_row("Estimated", fmt::format("{} have a time that is not proven, as nobody watched their counters",
+                                       counts.estimated.load()));
   if (counts.withheld > 0)
     print_row("Withheld",
               fmt::format("{} notes, as their issuers' clocks were in doubt", counts.withheld.load()));
@@ -62,7 +66,8 @@ int export_record(const Archive& archive, const Arguments& arguments, const Dest
   (void)judge.check_entry(verifier, decode_record(bytes).entry);
   const VerifiedRecord record = verifier.verify(bytes, {}, true);
   std::vector<std::pair<Destination, Bytes>> files{{out, bytes}};
-  const NoteBook notes(judge, id.log.device, judge.dossier(id.log.device));
+  NoteBook notes(judge, id.log.device, judge.dossier(id.log.device));
+  notes.keep_whole_notes();
   Judgement judgement = judge.on(record);
   Timing timing = timing_of(record.entry, record.index);
   for (const OpenNote* note : notes.apply(timing, &judgement))

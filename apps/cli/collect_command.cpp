@@ -13,10 +13,8 @@
 #include "host/os/workers.h"
 #include "host/provision/folder.h"
 #include "host/store/raw_file.h"
-#include "host/store/recovery.h"
 #include "host/store/store.h"
-#include "inquiry/intake.h"
-#include "inquiry/inventory.h"
+#include "inquiry/archive_intake.h"
 #include "inquiry/live_source.h"
 #include "inquiry/seal.h"
 #include "output.h"
@@ -74,21 +72,35 @@ void ensure_archive(const Arguments& arguments, const std::set<fs::path>& source
   Archive::create(arguments.text("ARCHIVE"), *roster);
 }
 
+bool is_sealed(const fs::path& source) {
+  std::error_code unreadable;
+  return is_archive(source) && fs::exists(source / kSealsFolder, unreadable);
+}
+
+/// Sealed archives, then other archives, then the rest. A device may sign a checkpoint twice, and the one
+/// that a seal covers must be the one that is kept.
+std::vector<fs::path> in_order(const std::set<fs::path>& sources) {
+  std::vector<fs::path> ordered(sources.begin(), sources.end());
+  std::stable_partition(ordered.begin(), std::stable_partition(ordered.begin(), ordered.end(), is_archive),
+                        is_sealed);
+  return ordered;
+}
+
 class Collection {
  public:
   Collection(const Arguments& arguments, const SourceSearch& found)
       : arguments_(arguments),
         archive_(arguments.text("ARCHIVE")),
         intake_(archive_),
-        sources_(found.sources.begin(), found.sources.end()),
+        sources_(in_order(found.sources)),
         passed_over_(found.passed_over),
-        takes_its_place_(archive_.sources().empty() && std::ranges::count_if(sources_, is_archive) == 1),
+        is_new_(archive_.sources().empty()),
         failures_(sources_.size()),
         taken_(sources_.size()) {
     check_authority(arguments, *archive_.roster());
     archive_.keep_roster(given_roster(arguments));
     for (std::size_t each = 0; each < sources_.size(); ++each)
-      attempt(each, [&] { keep_roster_of(sources_[each], taken_[each]); });
+      attempt(each, [&] { keep_roster_of(sources_[each]); });
     if (arguments.has("--key")) collector_ = find_collector();
   }
 
@@ -98,14 +110,22 @@ class Collection {
         return fmt::format("{} of {} sources, {} new records", done_.load(), sources_.size(),
                            intake_.counts().records.load());
       });
-      run_jobs(jobs_of(arguments_), sources_.size(), [&](std::size_t each) {
+      const auto take_source = [&](std::size_t each) {
         if (failures_[each].empty()) attempt(each, [&] { take(sources_[each], taken_[each]); });
+        if (failures_[each].empty() && forked_.contains(sources_[each])) {
+          failures_[each] = fmt::format(
+              "{}: its roster is of another history. What was signed under that needs an archive of its own",
+              sources_[each].string());
+        }
         ++done_;
-      });
+      };
+      // Each archive has the threads to itself.
+      std::size_t first = 0;
+      for (; first < sources_.size() && is_archive(sources_[first]); ++first) take_source(first);
+      run_jobs(jobs_of(arguments_), sources_.size() - first,
+               [&](std::size_t job) { take_source(first + job); });
     }
-    std::vector<Provenance> taken;
-    for (const std::vector<Provenance>& each : taken_) taken.insert(taken.end(), each.begin(), each.end());
-    archive_.add_sources(taken);
+    list_sources();
     std::erase(failures_, "");
     failures_.insert(failures_.end(), passed_over_.begin(), passed_over_.end());
     show();
@@ -113,6 +133,21 @@ class Collection {
   }
 
  private:
+  void list_sources() {
+    std::vector<Provenance> lines;
+    for (std::size_t each = 0; each < sources_.size(); ++each) {
+      lines.insert(lines.end(), taken_[each].begin(), taken_[each].end());
+      if (is_archive(sources_[each])) continue;
+      for (const Provenance& line : taken_[each]) {
+        if (line.digest) digests_.insert(*line.digest);
+      }
+    }
+    std::vector<Provenance> all = archive_.sources();
+    all.insert(all.end(), lines.begin(), lines.end());
+    std::ranges::move(settlements(all, archives_, digests_), std::back_inserter(lines));
+    archive_.add_sources(lines);
+  }
+
   [[nodiscard]] Collector find_collector() const {
     const auto [device, key] = read_live_key(given_key_file(arguments_), *archive_.roster());
     if (!archive_.roster()->entry(device).value_or(RosterEntry{}).collector)
@@ -121,19 +156,14 @@ class Collection {
     return {device, key};
   }
 
-  /// A source whose roster the authority has signed another history of is not read, and the audit must say
-  /// so.
-  void keep_roster_of(const fs::path& source, std::vector<Provenance>& taken) {
+  /// A source with another history of this mine's roster may hold copies from both, so it is read too.
+  void keep_roster_of(const fs::path& source) {
     const RosterPtr roster = roster_in(source);
     try {
       archive_.keep_roster(roster);
-    } catch (const BadInput& error) {
-      if (roster && roster->authority() == archive_.roster()->authority()) {
-        taken.push_back(is_archive(source) ? taken_now("archive", source)
-                                           : taken_now("disk", source / kStoreFile));
-        taken.back().problem = error.what();
-      }
-      throw;
+    } catch (const BadInput&) {
+      if (!roster || !archive_.is_of_another_history(*roster)) throw;
+      forked_.insert(source);
     }
   }
 
@@ -146,7 +176,7 @@ class Collection {
   }
 
   void take(const fs::path& source, std::vector<Provenance>& taken) {
-    if (is_archive(source)) return take_archive(source, taken);
+    if (is_archive(source)) return take_other_archive(source, taken);
     Descriptor lock;
     try {
       lock = lock_folder(source, Hold::shared);
@@ -154,18 +184,27 @@ class Collection {
       if (!has_socket(source)) throw;
       return take_live(source, taken);
     }
-    const auto exists = [](const fs::path& file) { return fs::exists(file); };
-    if (std::ranges::none_of(files_of_store(source / kStoreFile), exists))
-      throw BadInput(fmt::format("there is no {}. If it was packed or renamed, undo that", kStoreFile));
-    for (const fs::path& file : store_files(source))
-      taken.push_back(taken_now("disk", file, digest_of_disk_file(file)));
-    if (taken.empty()) throw BadInput(fmt::format("{} is not a file", kStoreFile));
+    for (const fs::path& file : store_files(source)) taken.push_back(taken_now("disk", file));
+    if (taken.empty())
+      throw BadInput(fmt::format("there is no file {}. If it was packed or renamed, undo that", kStoreFile));
     noting_problem(taken.front(), [&] {
+      for (Provenance& file : taken) file.digest = digest_of_disk_file(file.name);
       StoredRows disk(source / kStoreFile, {}, StoreReader::Check::whole);
-      taken.front().kind = kind_of_source("disk", disk.owner());
-      intake_.take(disk, source);
-      if (!disk.breakage().empty()) throw BadInput(disk.breakage());
+      take_disk(disk, source, taken.front());
     });
+  }
+
+  void take_disk(StoredRows& disk, const fs::path& source, Provenance& line) {
+    const std::optional<DeviceId> owner = intake_.owner_of(disk);
+    line.kind = kind_of_source("disk", owner);
+    try {
+      intake_.take(disk, source);
+    } catch (const std::exception&) {
+      // If only the archive failed, the device still has it all, whatever it has written by the next reading.
+      if (owner && disk.is_sound()) line.kind = kind_of_source("device", owner);
+      throw;
+    }
+    if (!disk.breakage().empty()) throw BadInput(disk.breakage());
   }
 
   /// The archive remembers a source that was not read in full, for the audit to name.
@@ -178,27 +217,23 @@ class Collection {
     }
   }
 
-  void take_archive(const fs::path& source, std::vector<Provenance>& taken) {
+  void take_other_archive(const fs::path& source, std::vector<Provenance>& taken) {
     std::string damage;
-    const Archive other = open_source(source, damage);
-    taken = other.sources();
-    Provenance& whole = taken.emplace_back(taken_now(kind_of_archive(other.sources()), source));
-    noting_problem(whole, [&] {
-      // One archive has the threads to itself, as a rule.
-      const std::size_t threads = std::max<std::size_t>(1, jobs_of(arguments_) / sources_.size());
-      const Manifest manifest =
-          make_manifest(Judge(other, threads), threads,
-                        [&](DeviceId device, Rows& volume, const Inventory& /*items*/,
-                            const Dossier& /*dossier*/) { intake_.merge(volume, device, source); });
-      whole.digest = root_of(manifest);
-      if (takes_its_place_) copy_seals(other, archive_);
-      for (const auto& [device, share] : manifest.shares) {
-        for (const Finding& finding : share.findings) {
-          if (is_loss(finding.kind) && finding.log.boot == 0)
-            throw BadInput(fmt::format("{}: {}", finding.subject(), finding.detail));
-        }
+    TakenArchive whole;
+    taken = {taken_now("archive", source)};
+    noting_problem(taken[0], [&] {
+      const Archive other = open_source(source, damage);
+      whole = take_archive(intake_, other, jobs_of(arguments_));
+      if (is_new_ && !forked_.contains(source)) copy_seals(other, archive_);
+      const std::vector<std::string> kept = roots_of(archive_);
+      for (const std::string& root : roots_of(other)) {
+        if (std::ranges::count(kept, root) == 0) seals_left_.push_back(root);
       }
     });
+    taken = std::move(whole.lines);
+    archives_.push_back(std::move(whole.reading));
+    if (!whole.problem.empty()) throw BadInput(whole.problem);
+    if (const auto& root = taken.back().digest) digests_.insert(*root);
     if (!damage.empty()) throw BadInput(damage + ". All else in it was taken");
   }
 
@@ -217,7 +252,8 @@ class Collection {
     LiveSource device(source, *collector_);
     (void)device.logs();  // A device that refuses outright was never a source.
     std::vector<LogSpan> safe;
-    Provenance& read = taken.emplace_back(taken_now(kind_of_source("device", device.owner()), source));
+    Provenance& read =
+        taken.emplace_back(taken_now(kind_of_source("device", intake_.owner_of(device)), source));
     noting_problem(read, [&] { safe = intake_.take(device, source); });
     read.digest = device.digest();
     if (!arguments_.has("--free")) return;
@@ -232,6 +268,8 @@ class Collection {
     if (arguments_.json()) {
       Json failed = Json::array();
       for (const std::string& failure : failures_) failed.push(failure);
+      Json seals_left = Json::array();
+      for (const std::string& root : seals_left_) seals_left.push(root);
       return print(Json::object()
                        .set("sources", offered)
                        .set("failed", failed)
@@ -242,6 +280,7 @@ class Collection {
                        .set("known_entries", counts.known.load())
                        .set("set_aside", counts.damaged.load())
                        .set("other_mines_logs", counts.foreign.load())
+                       .set("seals_not_copied", seals_left)
                        .set("acknowledged_spans", acknowledged_.load())
                        .set("authority", authority));
     }
@@ -255,6 +294,8 @@ class Collection {
                 fmt::format("{} damaged or forged; see `meshtime audit`", counts.damaged.load()));
     if (counts.foreign > 0)
       print_row("Left out", fmt::format("{} logs of another mine", counts.foreign.load()));
+    for (const std::string& root : seals_left_)
+      print_row("Seal not copied", root + "; only a new archive takes over the seals of its sources");
     if (acknowledged_ > 0)
       print_row("Acknowledged", fmt::format("{} spans, which devices have freed", acknowledged_.load()));
     print_row("Authority", fmt::format("{}, roster version {}", authority, archive_.roster()->version()));
@@ -265,9 +306,13 @@ class Collection {
   Intake intake_;
   std::vector<fs::path> sources_;
   std::set<std::string> passed_over_;
-  bool takes_its_place_;               ///< A new archive is made from one other, and so keeps its seals.
-  std::vector<std::string> failures_;  ///< For each source; empty while it has none.
+  bool is_new_;
+  std::set<fs::path> forked_;
+  std::vector<std::string> failures_;           ///< For each source; empty while it has none.
   std::vector<std::vector<Provenance>> taken_;  ///< For each source.
+  std::vector<ArchiveReading> archives_;
+  std::set<Digest> digests_;  ///< Of the files that were read, and of the archives that were read in full.
+  std::vector<std::string> seals_left_;
   std::optional<Collector> collector_;
   std::atomic<std::size_t> done_ = 0;
   std::atomic<std::size_t> acknowledged_ = 0;

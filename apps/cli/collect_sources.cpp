@@ -8,6 +8,7 @@
 #include "host/ipc/protocol.h"
 #include "host/os/folder.h"
 #include "host/provision/folder.h"
+#include "host/store/recovery.h"
 #include "host/store/store.h"
 #include "inquiry/archive.h"
 
@@ -18,6 +19,46 @@ namespace fs = std::filesystem;
 
 /// Where the package puts a device's folder.
 constexpr const char* kInstalledFolder = "var/lib/meshtime";
+
+std::string ending_of(const fs::path& file) {
+  std::string ending = file.extension();
+  for (char& letter : ending) letter = static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
+  return ending;
+}
+
+/// It plainly holds other files.
+bool is_packed(const fs::path& file) {
+  static const std::set<std::string> endings{".7z",    ".cpio", ".dd",  ".e01",  ".img", ".iso",
+                                             ".qcow2", ".rar",  ".tar", ".tbz2", ".tgz", ".tzst",
+                                             ".vhd",   ".vhdx", ".txz", ".vmdk", ".zip"};
+  return endings.contains(ending_of(file)) || endings.contains(ending_of(file.stem()));
+}
+
+/// SQLite's index of a log, and a draft of a mended store, hold nothing that the store does not.
+bool is_renamed_store(const fs::path& file) {
+  const std::string name = file.filename();
+  return name.starts_with(kStoreFile) && !name.ends_with("-shm") &&
+         !name.starts_with(std::string(kStoreFile) + ".new");
+}
+
+/// On a disk that is mounted whole, only the system writes to these.
+bool is_the_systems(const fs::path& file, const fs::path& disk) {
+  static const std::set<fs::path> folders{"bin",  "boot", "lib",       "lib64",        "sbin",
+                                          "snap", "usr",  "var/cache", "var/lib/dpkg", "var/log"};
+  return !disk.empty() && std::ranges::any_of(folders, [&](const fs::path& each) {
+    const fs::path folder = disk / each;
+    return std::ranges::mismatch(folder, file).in1 == folder.end();
+  });
+}
+
+/// A store may have been put down among the folders of other devices. One that is in use has its key by it.
+bool is_among_disks(const fs::path& folder) {
+  std::error_code error;
+  if (fs::exists(folder / kKeyFile, error)) return false;
+  return std::ranges::any_of(fs::directory_iterator(folder, error), [](const fs::path& inner) {
+    return !inner.filename().string().starts_with("damaged") && is_device(inner);
+  });
+}
 
 /// Disks are packed and imaged under too many endings to list, so any file may be one unless it is plainly a
 /// document.
@@ -30,19 +71,29 @@ bool may_hold_a_disk(const fs::path& file) {
   std::error_code unknown;
   if (!file.has_extension())
     return file.filename() != kRosterFile && fs::file_size(file, unknown) >= kLeastImage;
-  std::string ending = file.extension();
-  for (char& letter : ending) letter = static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
-  return !documents.contains(ending);
+  return !documents.contains(ending_of(file));
+}
+
+/// For something that is no folder. Empty unless it may hold logs.
+std::string advice_on(const fs::directory_entry& file, bool among_disks, bool must_list,
+                      const fs::path& disk) {
+  if (is_renamed_store(file))
+    return fmt::format("if it is a store, put it in a folder of its own, unpacked, as {}", kStoreFile);
+  std::error_code error;
+  // A device's page is a link into memory, which no disk brings with it.
+  const bool dangles = !file.exists(error) && file.path().filename() != ipc::kPageFile;
+  const bool may_hold_logs = (is_packed(file) && !is_the_systems(file, disk)) ||
+                             (among_disks && may_hold_a_disk(file)) || (must_list && dangles);
+  return may_hold_logs ? "it is not a folder. If it holds a disk, unpack or mount it" : "";
 }
 
 }  // namespace
 
 std::set<fs::path> store_files(const fs::path& folder) {
   std::set<fs::path> files;
-  std::error_code unlisted;
-  for (const fs::directory_entry& file : fs::directory_iterator(folder, unlisted)) {
-    if (file.path().filename().string().starts_with(kStoreFile) && file.is_regular_file(unlisted))
-      files.insert(file);
+  std::error_code unreadable;
+  for (const fs::path& file : files_of_store(folder / kStoreFile)) {
+    if (fs::is_regular_file(file, unreadable)) files.insert(file);
   }
   return files;
 }
@@ -54,26 +105,21 @@ bool has_socket(const fs::path& folder) {
 
 bool is_device(const fs::path& folder) { return !store_files(folder).empty() || has_socket(folder); }
 
-bool is_archive(const fs::path& folder) {
-  std::error_code unreadable;
-  if (!fs::is_directory(folder, unreadable) || access(folder.c_str(), X_OK) != 0) return false;
-  // It may have lost the mark of its format.
-  return inquiry::Archive::exists(folder) || (fs::is_directory(folder / "logs", unreadable) &&
-                                              fs::is_regular_file(folder / "sources", unreadable));
-}
+bool is_archive(const fs::path& folder) { return inquiry::Archive::has_remains(folder); }
 
 void SourceSearch::add(const fs::path& named) {
   std::error_code unlisted;
   (void)fs::directory_iterator(named, unlisted);
-  if (!unlisted && search(named, true)) return;
-  throw BadInput(fmt::format("{} is neither a device's folder, nor an archive, nor a folder of them: {}",
-                             named.string(),
-                             unlisted ? unlisted.message() : fmt::format("there is no {}", kStoreFile)));
+  if (!unlisted && search(named, true, {})) return;
+  throw BadInput(fmt::format(
+      "{} is neither a device's folder, nor an archive, nor a folder of them: {}", named.string(),
+      unlisted ? unlisted.message()
+               : fmt::format("there is no {}. If that was packed or renamed, undo it", kStoreFile)));
 }
 
 /// Returns whether it found a source. In a folder that `holds_disks`, whatever gives none is passed over
-/// aloud. A device's folder, or a whole disk, has other things in it too.
-bool SourceSearch::search(const fs::path& given, bool holds_disks) {
+/// aloud. A device's folder, or a whole `disk`, has other things in it too, so there only what is packed is.
+bool SourceSearch::search(const fs::path& given, bool holds_disks, fs::path disk) {
   const fs::path folder = fs::canonical(given);
   if (std::ranges::mismatch(target_, folder).in1 == target_.end() || !searching_.insert(folder).second)
     return true;
@@ -82,26 +128,27 @@ bool SourceSearch::search(const fs::path& given, bool holds_disks) {
   if (found) sources.insert(folder);
   std::error_code error;
   const bool whole_disk = fs::exists(folder / kInstalledFolder, error);
-  holds_disks = holds_disks && !found && !whole_disk;
+  if (whole_disk) disk = folder;
+  holds_disks = holds_disks && !whole_disk && (!found || (!archive && is_among_disks(folder)));
+  const std::set<fs::path> store = store_files(folder);
   const bool must_list = holds_disks || found;
 
   std::set<std::string> barren;
+  std::set<std::string>& named = holds_disks ? barren : passed_over;
   for (const fs::directory_entry& inner : fs::directory_iterator(folder, error)) {
     const fs::path& path = inner.path();
-    if (inquiry::is_litter(path) || (archive && path.filename() == "logs")) continue;
+    if (inquiry::is_litter(path) || store.contains(path) || (archive && path.filename() == "logs")) continue;
     if (!inner.is_directory(error)) {
-      // A device's page is a link into memory, which no disk brings with it.
-      const bool dangles = !inner.exists(error) && path.filename() != ipc::kPageFile;
-      if ((holds_disks && may_hold_a_disk(path)) || (must_list && dangles))
-        barren.insert(
-            fmt::format("{}: it is not a folder. If it holds a disk, unpack or mount it", path.string()));
+      if (const std::string advice = advice_on(inner, holds_disks, must_list, disk); !advice.empty())
+        named.insert(fmt::format("{}: {}", path.string(), advice));
     } else if (access(path.c_str(), R_OK | X_OK) != 0) {
       if (must_list)
         passed_over.insert(fmt::format("{}: it cannot be read: {}", path.string(), errno_text()));
-    } else if ((must_list || !inner.is_symlink(error)) && search(path, holds_disks)) {
+    } else if ((must_list || !inner.is_symlink(error)) && search(path, holds_disks, disk)) {
       found = true;
     } else if (holds_disks) {
-      barren.insert(fmt::format("{}: there is no {} in it", path.string(), kStoreFile));
+      barren.insert(fmt::format("{}: there is no {} in it. If that was packed or renamed, undo it",
+                                path.string(), kStoreFile));
     }
   }
   if (found) passed_over.merge(barren);

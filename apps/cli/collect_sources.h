@@ -7,7 +7,7 @@
 
 namespace meshtime::cli {
 
-/// The store, its logs, and whatever else goes with it.
+/// Those that are there, of the files that a store is read from.
 std::set<std::filesystem::path> store_files(const std::filesystem::path& folder);
 bool has_socket(const std::filesystem::path& folder);
 bool is_device(const std::filesystem::path& folder);
@@ -25,7 +25,7 @@ class SourceSearch {
   std::set<std::string> passed_over;  ///< What may hold logs and gave none, each with the reason.
 
  private:
-  bool search(const std::filesystem::path& given, bool holds_disks);
+  bool search(const std::filesystem::path& given, bool holds_disks, std::filesystem::path disk);
 
   std::filesystem::path target_;
   std::set<std::filesystem::path> searching_;

@@ -48,7 +48,7 @@ Json to_json(const Party& party, const Exhibits& exhibits) {
       .set("device", party.timing.device)
       .set("name", exhibits.roster()->entry(party.timing.device).value_or(RosterEntry{}).name)
       .set("label", party.record.stamp().label)
-      .set("place", place_of(party.record.entry, party.timing.answer, *exhibits.roster()))
+      .set("place", place_of(party.record.entry, party.timing.likely(), *exhibits.roster()))
       .set("note_signers", signers);
 }
 
@@ -70,7 +70,7 @@ void print_party(std::string_view label, const Party& party, Basis basis, const 
   const Event event{.id = party.record.id(),
                     .timing = party.timing,
                     .label = party.record.stamp().label,
-                    .place = place_of(party.record.entry, party.timing.answer, *exhibits.roster())};
+                    .place = place_of(party.record.entry, party.timing.likely(), *exhibits.roster())};
   print_row(label, describe_event(event, *exhibits.roster()));
   print_range_used(party.timing, basis);
   print_row("", describe_witnessing(party.timing.witnessing));

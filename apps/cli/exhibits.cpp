@@ -117,8 +117,11 @@ VerifiedRecord Exhibits::verify(const std::string& name,
     archive_->volume(entry.log.device).walk({entry.log, entry.seq, entry.seq + 1}, {.on_receipt = add});
   std::erase_if(receipts,
                 [&](const Receipt& each) { return judge_ && judge_->flags().oversteps(each, entry); });
-  return Verifier(roster_).verify(file.bytes, receipts,
-                                  judge_ && judge_->custody().predates_revocation(entry));
+  VerifiedRecord record =
+      Verifier(roster_).verify(file.bytes, receipts, judge_ && judge_->custody().predates_revocation(entry));
+  // An archive keeps such a record, in doubt.
+  if (!judge_ && may_follow_revocation(entry, receipts, *roster_)) throw NotProven(kMayFollowRevocation);
+  return record;
 }
 
 VerifiedRecord Exhibits::open(const std::string& name) const {
@@ -158,7 +161,7 @@ Timed Exhibits::time(const VerifiedRecord& record, const std::vector<Bytes>& mor
 
 Answer Exhibits::best_answer(const VerifiedRecord& record) const {
   const bool noted = archive_ && !archive_->notes(record.entry.log.device).empty();
-  return noted ? time(record).timing.answer : record.stamp().answer;
+  return noted ? time(record).timing.likely() : record.stamp().answer;
 }
 
 std::string Exhibits::place(const VerifiedRecord& record) const {

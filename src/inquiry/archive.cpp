@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/file.h>
+#include <unistd.h>
 
 #include <charconv>
 #include <set>
@@ -29,14 +30,25 @@ constexpr const char* kLogsFolder = "logs";
 constexpr const char* kNotesFolder = "notes";
 constexpr const char* kSourcesFile = "sources";
 constexpr const char* kLockFile = "lock";
+constexpr const char* kWrittenFile = "written";
+constexpr std::size_t kWrittenBytes = sizeof(std::uint64_t);
 constexpr std::size_t kMaxSourcesBytes = std::size_t{1} << 30U;
 constexpr std::string_view kMark = "meshtime archive 1\n";
 
+/// Empty if it is gone or cannot be read.
+Bytes bytes_if_readable(const fs::path& file, std::size_t most) {
+  try {
+    const MappedFile read = map_file(file, most);
+    return {read.bytes.begin(), read.bytes.end()};
+  } catch (const BadInput&) {
+    return {};
+  }
+}
+
 /// False if it is damaged. Throws if it is a sound mark of another format.
 bool has_sound_mark(const fs::path& path) {
-  if (!fs::exists(path / kMarkFile) || fs::is_empty(path / kMarkFile)) return false;
-  const MappedFile file = map_file(path / kMarkFile, 4096);
-  const std::string_view mark = as_text(file.bytes);
+  const Bytes bytes = bytes_if_readable(path / kMarkFile, 4096);
+  const std::string_view mark = as_text(bytes);
   const std::string_view stem = kMark.substr(0, kMark.rfind(' ') + 1);
   if (mark != kMark && mark.starts_with(stem) && mark.ends_with('\n') &&
       parse_number<int>(mark.substr(stem.size(), mark.size() - stem.size() - 1)))
@@ -57,7 +69,7 @@ RosterPtr saved_roster(const fs::path& path, bool dispensable) {
 
 /// The records need neither the mark nor the saved roster, if there is another roster to judge them by.
 RosterPtr roster_of_folder(const fs::path& path, bool has_other) {
-  if (!Archive::exists(path))
+  if (!(has_other ? Archive::has_remains(path) : Archive::exists(path)))
     throw BadInput(fmt::format("{} is not an archive: make one with `meshtime collect`", path.string()));
   if (fs::exists(path / kMarkFile) && !has_sound_mark(path) &&
       !(has_other && fs::is_directory(path / kLogsFolder)))
@@ -149,20 +161,24 @@ void Archive::require_folder() const {
 }
 
 bool Archive::exists(const fs::path& path) {
-  // One that has lost its mark still has these.
-  return fs::exists(path / kMarkFile) ||
-         (fs::is_regular_file(path / kRosterFile) && fs::is_regular_file(path / kSourcesFile) &&
-          fs::is_regular_file(path / kLockFile) && fs::is_directory(path / kLogsFolder));
+  return fs::exists(path / kMarkFile) || (has_remains(path) && fs::is_regular_file(path / kRosterFile) &&
+                                          fs::is_regular_file(path / kLockFile));
+}
+
+bool Archive::has_remains(const fs::path& path) {
+  std::error_code error;
+  const auto has = [&](const char* name) { return fs::is_regular_file(path / name, error); };
+  if (!fs::is_directory(path / kLogsFolder, error)) return has(kMarkFile) && has(kRosterFile);
+  return has(kMarkFile) || has(kSourcesFile) || has(kWrittenFile);
 }
 
 bool Archive::owns(const fs::path& file) {
   static const std::set<fs::path> names{kMarkFile,   kRosterFile,  kKeyFile,     kSourcesFile, kLockFile,
-                                        kLogsFolder, kNotesFolder, kSealsFolder, kGatewayFile};
+                                        kLogsFolder, kNotesFolder, kSealsFolder, kGatewayFile, kWrittenFile};
   std::error_code error;
   for (fs::path part = file; part.has_relative_path(); part = part.parent_path()) {
     const fs::path folder = part.parent_path();
-    if (names.contains(part.filename()) && fs::exists(folder / kMarkFile, error) &&
-        fs::exists(folder / kLogsFolder, error))
+    if (names.contains(part.filename()) && has_remains(folder) && fs::exists(folder / kLogsFolder, error))
       return true;
   }
   return false;
@@ -183,11 +199,16 @@ void Archive::create(const fs::path& path, const Roster& roster) {
   publish_file(path / kMarkFile, bytes_of(kMark), Publish::replace);
 }
 
+bool Archive::is_of_another_history(const Roster& other) const {
+  const std::uint32_t shared = std::min(other.version(), roster_->version());
+  return other.authority() == roster_->authority() &&
+         other.at_version(shared)->head() != roster_->at_version(shared)->head();
+}
+
 void Archive::use_roster(const RosterPtr& other) {
   if (!other) return;
   if (roster_) {
-    const RosterPtr theirs = other->at_version(std::min(other->version(), roster_->version()));
-    if (theirs->head() != roster_->at_version(theirs->version())->head())
+    if (other->authority() != roster_->authority() || is_of_another_history(*other))
       throw BadInput(fmt::format("the roster is another mine's than that of {}", path_.string()));
     if (other->version() <= roster_->version()) return;
   }
@@ -248,10 +269,41 @@ std::vector<Provenance> Archive::sources() const {
   std::vector<Provenance> sources;
   if (excerpt_ || !fs::exists(path_ / kSourcesFile) || fs::is_empty(path_ / kSourcesFile)) return sources;
   const MappedFile list = map_file(path_ / kSourcesFile, kMaxSourcesBytes);
-  for (const std::string& line : split_text(as_text(list.bytes), '\n')) {
-    if (!line.empty()) sources.push_back(parse_source(line));
+  const std::vector<std::string> lines = split_text(as_text(list.bytes), '\n');
+  for (const std::string& line : lines) {
+    if (!line.empty()) sources.push_back(&line == &lines.back() ? damaged_source(line) : parse_source(line));
   }
   return sources;
+}
+
+std::map<DeviceId, std::uint64_t> Archive::written() const {
+  const Bytes bytes = bytes_if_readable(folder() / kWrittenFile, kMaxDevices * kWrittenBytes);
+  std::map<DeviceId, std::uint64_t> times;
+  Reader in(bytes);
+  for (DeviceId device = 0; device < roster_->size() && in.rest().size() >= kWrittenBytes; ++device) {
+    if (const auto time = in.word<std::uint64_t>(); time != 0) times[device] = time;
+  }
+  return times;
+}
+
+/// It only tells an older copy from a newer, so it is not synced, and where it cannot be kept it is given up.
+void Archive::note_write(DeviceId device) const {
+  const fs::path path = path_ / kWrittenFile;
+  try {
+    if (!fs::exists(path)) publish_file(path, {}, Publish::new_secret);
+  } catch (const BadInput&) {
+    // Another writer has made it, or it cannot be opened below.
+  }
+  const Descriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC));
+  const auto at = static_cast<off_t>(device * kWrittenBytes);
+  Bytes last(kWrittenBytes);
+  const bool read = file && pread(file.get(), last.data(), last.size(), at) >= 0;
+  const std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch();
+  Writer next;
+  next.word(std::max(Reader(last).word<std::uint64_t>() + 1, static_cast<std::uint64_t>(now.count())));
+  std::error_code ignored;
+  if (!read || pwrite(file.get(), next.view().data(), kWrittenBytes, at) != std::ssize(last))
+    fs::remove(path, ignored);
 }
 
 void Archive::add_sources(const std::vector<Provenance>& taken) const {
@@ -312,6 +364,7 @@ VolumeWriter Archive::writer(DeviceId device) const {
   Descriptor lock = lock_volume(device);
   const fs::path file = volume_file(device);
   if (!fs::exists(file)) publish_file(file, {}, Publish::new_secret);
+  note_write(device);
   return {file, roster_->scheme(), std::move(lock)};
 }
 

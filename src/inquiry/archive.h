@@ -26,6 +26,8 @@ class Archive {
   /// Makes an empty archive, closed to other users, unless the path is one already.
   static void create(const std::filesystem::path& path, const Roster& roster);
   static bool exists(const std::filesystem::path& path);
+  /// The same, or it is what is left of one that has lost its own files.
+  static bool has_remains(const std::filesystem::path& path);
   /// Whether an absolute path, new or old, is one that some archive above it keeps for itself.
   static bool owns(const std::filesystem::path& file);
 
@@ -44,11 +46,16 @@ class Archive {
   [[nodiscard]] bool lost_volume(DeviceId device) const;
   /// In the order that they were added.
   [[nodiscard]] std::vector<Provenance> sources() const;
+  /// For each volume, a number that every write raises: as a rule its time. Those that are not known are
+  /// left out.
+  [[nodiscard]] std::map<DeviceId, std::uint64_t> written() const;
   /// The bytes of each note about the device's stamps; see inquiry/note.h.
   [[nodiscard]] std::vector<Bytes> notes(DeviceId device) const;
   /// The record of a stamp, unverified. Throws NotProven if the archive lacks it.
   [[nodiscard]] Bytes record(const StampId& id) const;
 
+  /// Whether its authority has signed both that roster and another update in its place.
+  [[nodiscard]] bool is_of_another_history(const Roster& other) const;
   /// Throws if the folder has since been given a newer roster, so that its newest entries were misjudged.
   void require_current_roster() const;
 
@@ -79,6 +86,7 @@ class Archive {
 
  private:
   [[nodiscard]] std::filesystem::path notes_folder(DeviceId device) const;
+  void note_write(DeviceId device) const;
   void use_roster(const RosterPtr& other);
   void require_folder() const;
   void open_excerpt();

@@ -10,6 +10,7 @@
 #include "inquiry/selection.h"
 #include "inquiry/starts.h"
 #include "inquiry/suspicion.h"
+#include "inquiry/trail_book.h"
 #include "verify/standing.h"
 #include "verify/verify.h"
 
@@ -77,7 +78,8 @@ class LogCheck {
         log_(log),
         ending_(shared.endings[log]),
         dating_(roster_, log, shared.counters.of(log.boot), allowed_delay, shared.report),
-        suspicion_(shared.flags, shared.counters, shared.report) {}
+        suspicion_(shared.flags, shared.counters, shared.report),
+        unplaced_(shared.report) {}
 
   void run() {
     for (const Checkpoint& checkpoint : checkpoints_of(volume_, log_)) {
@@ -89,6 +91,7 @@ class LogCheck {
     volume_.blocks(log_, [&](const LogSpan& block) { take_block(block); });
     dating_.finish();
     suspicion_.finish();
+    unplaced_.flush();
   }
 
  private:
@@ -155,10 +158,14 @@ class LogCheck {
     const auto signed_by_issuer = [&](const Entry& each) { return shared_.genuine(each); };
     if (hashes.size() > 1 && std::count_if(held.entries.begin(), held.entries.end(), signed_by_issuer) > 1)
       shared_.find(log_, seq, seq, FindingKind::fork, "its issuer signed more than one entry for this place");
+    if (!is_indexed(volume_, entry))
+      shared_.find(log_, seq, seq, FindingKind::damaged, "the index of trails does not lead to it");
     whole_ = whole_ && linked && hashes.size() == 1;
     check_root(entry, hashes[0]);
     dating_.take(entry, linked, both_genuine);
     check_receipts(held, hashes);
+    if (may_follow_revocation(entry, held.receipts, roster_) && !shared_.custody.predates_revocation(entry))
+      unplaced_.add({log_, seq, seq, std::nullopt, FindingKind::disputed, kMayFollowRevocation});
     for (const Entry& each : held.entries) {
       suspicion_.take(each, held.receipts);
       shared_.starts.take(each);
@@ -188,17 +195,25 @@ class LogCheck {
            shared_.custody.counted_when_sealed(receipt, anchored);
   }
 
+  /// A thief can give a receipt any date.
+  [[nodiscard]] bool may_be_a_thiefs(const Receipt& receipt) const {
+    return revoked_by(roster_, receipt.holder, TrueTime::never()) &&
+           !shared_.custody.predates_revocation(receipt);
+  }
+
   /// The other half of the audit reports a receipt whose signature is bad.
   void check_receipts(Held& held, const std::vector<Digest>& hashes) {
     const Entry& entry = held.entries[0];
     std::set<DeviceId> others;
+    std::set<DeviceId> trusted;
     for (const Receipt& receipt : held.receipts) {
       if (std::count(hashes.begin(), hashes.end(), receipt.hash) > 0) continue;
       if (!may_testify(receipt, is_anchored(entry)) || !shared_.genuine(entry)) continue;
       others.insert(receipt.holder);
+      if (!may_be_a_thiefs(receipt)) trusted.insert(receipt.holder);
     }
     if (!others.empty()) {
-      const bool proven = others.size() > static_cast<std::size_t>(roster_.rules().tolerated_faults);
+      const bool proven = trusted.size() > static_cast<std::size_t>(roster_.rules().tolerated_faults);
       shared_.find(log_, entry.seq, entry.seq, proven ? FindingKind::rewritten : FindingKind::disputed,
                    fmt::format("{} of its neighbours, first {}, signed for another entry in this place",
                                others.size(), describe_device(roster_, *others.begin())));
@@ -213,8 +228,12 @@ class LogCheck {
     if (corroborate(entry, index, hash, held.receipts).contradicting.empty() || !shared_.genuine(entry))
       return;
     std::erase_if(held.receipts, [&](const Receipt& each) { return !may_testify(each, is_anchored(entry)); });
-    const Corroboration found = corroborate(entry, index, hash, held.receipts);
+    Corroboration found = corroborate(entry, index, hash, held.receipts);
     if (found.contradicting.empty() || shared_.flags.dismisses(found, entry)) return;
+    for (const Receipt& receipt : held.receipts) {
+      if (found.contradicting.contains(receipt.holder) && may_be_a_thiefs(receipt))
+        found.revoked.insert(receipt.holder);
+    }
     const FindingKind fault = found.postdated ? FindingKind::postdated : FindingKind::contradicted;
     shared_.report({log_, entry.seq, entry.seq, index, found.refutes() ? fault : FindingKind::disputed,
                     found.dispute(roster_)});
@@ -227,6 +246,7 @@ class LogCheck {
   Ending& ending_;
   Dating dating_;
   Suspicion suspicion_;
+  Runs unplaced_;
   std::multimap<Seq, Digest> roots_;
   MerkleTree tree_;
   Seq checked_ = 0;    ///< The size of the last checkpoint that held.
@@ -286,6 +306,7 @@ CounterBook check_continuity(const Archive& archive, const FlagBook& flags, cons
   check_endings(shared);
   shared.starts.report_overlaps(volume, report);
   if (archive.excerpt()) return counters;
+  shared.starts.hear(flags.readings());
   shared.starts.report_uncovered(flags.horizon(), report);
   if (archive.lost_volume(device))
     shared.find({device}, 0, 0, FindingKind::damaged, "its file in the archive is gone or empty");

@@ -1,5 +1,6 @@
 #include "inquiry/counters.h"
 
+#include "common/base/wide.h"
 #include "device/bounds/windows.h"
 #include "inquiry/landmarks.h"
 #include "inquiry/order.h"
@@ -17,6 +18,7 @@ constexpr Nanos kUsualSlip = kMillisecond;
 constexpr Nanos kLongestUntrailed = kTrailGap + 3 * kSecond;
 constexpr Nanos kLinksForm = 10 * kSecond;
 constexpr Nanos kSightingGap = 5 * kSecond;
+constexpr Seq kFirstEntries = 256;
 
 /// What one stamp or trail shows of its device's counter.
 struct Sighting {
@@ -73,6 +75,21 @@ void each_answer(Rows& volume, const Member& start,
              [&](const Entry& entry, std::size_t index) { visit(entry.stamps[index].answer, nullptr); });
 }
 
+/// A receipt tells a stamp's age only if its holder had a link to the issuer when it got the entry.
+Counter first_linked(Rows& volume, const Member& start) {
+  Wide linked = kMaxCounter;
+  std::optional<std::pair<Seq, Counter>> last;
+  const auto take = [&](const Entry& entry) {
+    if (!entry.stamps.empty()) last = {entry.seq, entry.stamps[0].answer.counter};
+  };
+  const auto hear = [&](const Receipt& receipt) {
+    if (last && last->first == receipt.seq && receipt.reading.age >= 0)
+      linked = std::min(linked, Wide{last->second.ns} + receipt.reading.age.value_or(0));
+  };
+  volume.walk(LogSpan{{start.device, start.boot}, 0, kFirstEntries}, {.on_entry = take, .on_receipt = hear});
+  return {static_cast<Nanos>(linked)};
+}
+
 class StartCheck {
  public:
   StartCheck(const FlagBook& flags, const Member& start, const Course& course)
@@ -96,7 +113,8 @@ class StartCheck {
     add(seen);
   }
 
-  Stretches finish(const Ratings& ratings) {
+  /// `linked` is a reading by which a neighbour had a link to the counter.
+  Stretches finish(const Ratings& ratings, Counter linked) {
     std::ranges::sort(found_.rewound, {}, &Interval<Counter>::earliest);
     std::ranges::stable_sort(seen_, {}, [](const Sighting& each) { return std::pair(each.at, each.kind); });
     const Sighting* last = nullptr;
@@ -113,9 +131,9 @@ class StartCheck {
         found_.unbroken.back().latest = seen.at;
         last = &seen;
       } else {
-        // A device is held to its promises from its start, though its first links take some seconds to form.
-        found_.unbroken.push_back(
-            {starting ? std::max(alone_until, seen.at - kLongestUnseen) : seen.at, seen.at});
+        // Nobody sees a step that comes before a start's first link.
+        const Counter since = std::min(seen.at, std::max({alone_until, linked, seen.at - kLongestUnseen}));
+        found_.unbroken.push_back({starting ? since : seen.at, seen.at});
         last = &seen;
       }
       starting = false;
@@ -174,8 +192,8 @@ CounterBook::CounterBook(const Archive& archive, const FlagBook& flags, DeviceId
     StartCheck check(flags, {device, boot}, course);
     each_answer(volume, {device, boot},
                 [&](const Answer& answer, const Trail* trail) { check.take(answer, trail); });
-    if (Stretches found = check.finish(archive.roster()->rules().ratings); found != Stretches())
-      stretches_[boot] = std::move(found);
+    Stretches found = check.finish(archive.roster()->rules().ratings, first_linked(volume, {device, boot}));
+    if (found != Stretches()) stretches_[boot] = std::move(found);
   }
 }
 

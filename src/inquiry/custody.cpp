@@ -69,14 +69,23 @@ bool is_late(const Manifest& manifest, const Roster& newest, DeviceId device) {
                              [&](const Provenance& each) { return each.taken > signed_at; });
 }
 
-/// Whether a revocation would void the entry, but for a seal.
+/// The same, or the entry's own bounds on true time show it, as no seal is older than what it covers.
+bool is_late(const Manifest& manifest, const Roster& newest, const Entry& entry) {
+  const auto signed_at =
+      revoked_by(newest, entry.log.device, TrueTime::never()).value_or(KeyTerm{}).end_signed;
+  const auto is_later = [&](const Stamp& stamp) { return earliest_instant(stamp.answer) > signed_at; };
+  return is_late(manifest, newest, entry.log.device) ||
+         (signed_at && std::ranges::any_of(entry.stamps, is_later));
+}
+
+/// Whether a revocation would void the entry, or put it in doubt, but for a seal.
 bool rests_on_seal(const Entry& entry, Rows& volume, const RosterPtr& roster) {
   std::vector<Receipt> receipts;
   volume.walk({entry.log, entry.seq, entry.seq + 1},
               {.on_receipt = [&](const Receipt& each) { receipts.push_back(each); }});
   try {
     require_standing(entry, Verifier(roster).check_signature(entry), receipts, *roster);
-    return false;
+    return may_follow_revocation(entry, receipts, *roster);
   } catch (const NotProven&) {
     return true;
   }
@@ -100,15 +109,25 @@ Custody::Custody(const Archive& archive) : archive_(archive), seals_(seals_of(ar
   }
 }
 
-bool Custody::counted_when_sealed(const Receipt& receipt, bool anchored) const {
-  const Roster& newest = *archive_.roster();
+bool Custody::is_sealed(const Receipt& receipt, const std::function<bool(const Manifest&)>& counts) const {
   return std::ranges::any_of(seals_, [&](const Seal& seal) {
     const auto root = items_in(seal.manifest, receipt.log.device);
-    if (!root || !seal.manifest || !seal.manifest->names(newest) ||
-        judge_receipt(receipt, *newest.at_version(seal.manifest->roster_version), anchored) != "")
+    if (!root || !seal.manifest || !seal.manifest->names(*archive_.roster()) || !counts(*seal.manifest))
       return false;
     const auto items = sealed_items(seal, receipt.log.device, *root);
     return items && std::ranges::count(*items, summary_of(receipt, {}).digest, &Summary::digest) > 0;
+  });
+}
+
+bool Custody::counted_when_sealed(const Receipt& receipt, bool anchored) const {
+  return is_sealed(receipt, [&](const Manifest& manifest) {
+    return judge_receipt(receipt, *archive_.roster()->at_version(manifest.roster_version), anchored) == "";
+  });
+}
+
+bool Custody::predates_revocation(const Receipt& receipt) const {
+  return is_sealed(receipt, [&](const Manifest& manifest) {
+    return revoked_since(manifest, *archive_.roster(), receipt.holder);
   });
 }
 
@@ -136,7 +155,7 @@ bool Custody::predates_revocation(const Entry& entry) const {
   if (!held || !cut->manifest.shares.contains(device)) return false;
   // An excerpt has no earlier seals, but its manifest says what they covered.
   return (cut->sealed != false && revoked_since(cut->manifest, *archive_.roster(), device) &&
-          !is_late(cut->manifest, *archive_.roster(), device)) ||
+          !is_late(cut->manifest, *archive_.roster(), entry)) ||
          std::ranges::any_of(cut->manifest.shares.at(device).findings, [&](const Finding& each) {
            return each.kind == FindingKind::key && each.log == entry.log && each.first <= entry.seq &&
                   entry.seq <= each.last;
@@ -154,7 +173,7 @@ void Custody::report_spared(DeviceId device, const Report& report) const {
     const Seal& seal = seals_[item->second];
     const std::string root = seal.folder.filename();
     Finding finding{entry.log, entry.seq, entry.seq, std::nullopt, FindingKind::key};
-    if (!seal.manifest || !is_late(*seal.manifest, *archive_.roster(), device)) {
+    if (!seal.manifest || !is_late(*seal.manifest, *archive_.roster(), entry)) {
       finding.detail = fmt::format("root {} covered it before its issuer was revoked", root);
       return runs.add(finding);
     }

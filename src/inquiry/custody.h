@@ -15,6 +15,8 @@ class Custody {
   void check_device(DeviceId device, const Report& report) const;
   /// Whether its issuer was revoked, and a root from before that update covers it.
   [[nodiscard]] bool predates_revocation(const Entry& entry) const;
+  /// The same for a receipt and its holder.
+  [[nodiscard]] bool predates_revocation(const Receipt& receipt) const;
   /// Whether a seal covers it, and it counted by the roster of that time.
   [[nodiscard]] bool counted_when_sealed(const Receipt& receipt, bool anchored) const;
   /// Whether the archive holds the entry with this digest, or an excerpt proves that its root does.
@@ -26,6 +28,9 @@ class Custody {
   [[nodiscard]] std::set<DeviceId> devices() const;
 
  private:
+  /// Whether a seal whose manifest `counts` covers the receipt.
+  [[nodiscard]] bool is_sealed(const Receipt& receipt,
+                               const std::function<bool(const Manifest&)>& counts) const;
   void report_spared(DeviceId device, const Report& report) const;
   void report_unwitnessing(DeviceId device, const std::vector<Summary>& gone, const Report& report) const;
   void check_proof(const Cut& cut, DeviceId device, const Report& report) const;

@@ -19,8 +19,7 @@ Bytes unsealed_key() { return key_after(table_key(kCutTable)); }
 
 Bytes unsealed_part(const Cut& cut) {
   Manifest findings;
-  for (const Finding& finding : cut.blind_spots)
-    findings.shares[finding.log.device].findings.push_back(finding);
+  for (const Finding& finding : cut.added) findings.shares[finding.log.device].findings.push_back(finding);
   Writer out;
   out.byte(cut.sealed.value_or(false) ? 1 : 0);
   out.varint(cut.overlooked);
@@ -34,8 +33,9 @@ void read_unsealed_part(ByteView bytes, Cut& cut) {
   cut.overlooked = in.varint(kMaxSeq);
   const Manifest findings = parse_manifest(as_text(in.rest()));
   for (const auto& [device, share] : findings.shares) {
-    std::ranges::copy_if(share.findings, std::back_inserter(cut.blind_spots),
-                         [](const Finding& each) { return is_blind_spot(each.kind); });
+    // A finding about a key may spare a record.
+    std::ranges::copy_if(share.findings, std::back_inserter(cut.added),
+                         [](const Finding& each) { return each.kind != FindingKind::key; });
   }
 }
 
@@ -54,6 +54,14 @@ Cut read_cut(ByteView bytes) {
 }
 
 }  // namespace
+
+std::vector<Finding> Cut::findings_on(DeviceId device) const {
+  std::vector<Finding> findings;
+  if (manifest.shares.contains(device)) findings = manifest.shares.at(device).findings;
+  std::ranges::copy_if(added, std::back_inserter(findings),
+                       [&](const Finding& each) { return each.log.device == device; });
+  return findings;
+}
 
 std::vector<Row> excerpt_header(const Roster& roster, const Cut& cut) {
   Writer header;

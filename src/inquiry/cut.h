@@ -15,7 +15,10 @@ struct Cut {
   std::optional<bool> sealed;
   // What a manifest of version 1 did not look for. No root covers these, and they can only add warnings.
   std::uint64_t overlooked = 0;  ///< Stamps that may belong in the span, beyond those that it counts.
-  std::vector<Finding> blind_spots;
+  std::vector<Finding> added;
+
+  /// Those of the manifest, and those that are added.
+  [[nodiscard]] std::vector<Finding> findings_on(DeviceId device) const;
 };
 
 std::vector<Row> excerpt_header(const Roster& roster, const Cut& cut);

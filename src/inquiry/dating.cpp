@@ -4,6 +4,7 @@
 
 #include "common/base/wide.h"
 #include "common/utc/utc.h"
+#include "device/wire/claim.h"
 #include "inquiry/order.h"
 #include "verify/standing.h"
 
@@ -92,9 +93,14 @@ void Dating::take(const std::vector<Receipt>& receipts) {
 void Dating::hear(const Receipt& receipt, Undated& entry) const {
   const auto held = in_range(receipt.interval) ? receipt.interval : std::nullopt;
   std::optional<Wide> delay;
-  if (first_ && receipt.reading.age) delay = Wide{first_->ns} - entry.reading.ns + *receipt.reading.age;
   if (held && entry.latest && receipt.era == entry.era)
-    delay = std::max(delay.value_or(0), Wide{held->earliest - *entry.latest});
+    delay = std::max<Nanos>(0, held->earliest - *entry.latest);
+  if (first_ && receipt.reading.age) {
+    const Wide until = std::clamp<Wide>(Wide{first_->ns} + *receipt.reading.age, -kMaxCounter, kMaxCounter);
+    const Wide counted = until - entry.reading.ns;
+    if (!delay || counter_.is_unbroken({entry.reading, {static_cast<Nanos>(until)}}))
+      delay = std::max(delay.value_or(counted), counted);
+  }
   // Before anybody has a time, there is no delay to tell of.
   if (!delay && !held && !entry.latest && first_) delay = Wide{first_->ns} - entry.reading.ns;
   if (!delay) return;

@@ -39,7 +39,7 @@ class DeviceEvents {
     if (!query_.selection.has(device_)) return std::move(found_);
     const Cut* cut = archive_.cut();
     const bool listed = cut != nullptr && cut->manifest.shares.contains(device_);
-    for (const Finding& finding : listed ? cut->manifest.shares.at(device_).findings : dossier_.findings()) {
+    for (const Finding& finding : cut != nullptr ? cut->findings_on(device_) : dossier_.findings()) {
       if (casts_doubt(finding.kind)) found_.doubted.insert(device_);
     }
     const NoteBook notes(judge_, device_, dossier_);
@@ -77,7 +77,7 @@ class DeviceEvents {
       event.timing = timing_of(entry, index, dossier_.counters().of(entry.log.boot));
       Judgement of_notes;
       event.reconciled = !notes.apply(event.timing, &of_notes).empty();
-      const bool selected = query_.selection.has(event.timing.answer);
+      const bool selected = query_.selection.has(event.timing);
       placed_ += is_timeless(stamp.answer) && (selected || !is_timeless(event.timing.answer)) ? 1U : 0U;
       if (!selected) {
         if (!is_dated(event.timing.answer, judge_.flags().is_astray()))
@@ -95,8 +95,8 @@ class DeviceEvents {
         verifier_.check_stamp(entry, index);
         event.timing.witnessing =
             witnessing_of(stamp.answer, corroborate(entry, index, signature->hash, receipts));
-        event.place = whereabouts_.of(entry, event.timing.answer);
-        of_notes.add(whereabouts_.caution(entry, event.timing.answer), false);
+        event.place = whereabouts_.of(entry, event.timing.likely());
+        of_notes.add(whereabouts_.caution(entry, event.timing.likely()), false);
         add(std::move(event), signature->caution, of_notes);
       } catch (const NotProven& failure) {
         found_.missing.push_back(

@@ -78,7 +78,7 @@ class Cutter {
     for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
       Timing timing = timing_of(entry, index);
       notes_.apply(timing);
-      if (selection_.has(timing.answer)) {
+      if (selection_.has(timing)) {
         selected = true;
       } else if (!is_dated(timing.answer, astray_) && rough_interval(entry.stamps[index].answer)) {
         ++overlooked_;
@@ -114,9 +114,9 @@ bool owns_up_to(const Manifest& manifest, const Finding& finding) {
   });
 }
 
-/// The releases that wrote version 1 had a looser rule for it, so the excerpt has it beside such a manifest.
+/// The releases that wrote version 1 had looser rules, so the excerpt has it beside such a manifest.
 bool is_new_to(const Manifest& manifest, const Finding& finding) {
-  return manifest.version == 1 && finding.kind == FindingKind::uncovered && !owns_up_to(manifest, finding);
+  return manifest.version == 1 && !owns_up_to(manifest, finding);
 }
 
 /// How a seal's manifest would mislead the reader of an excerpt, for whoever sealed the archive wrote it.
@@ -163,7 +163,7 @@ void adopt_seal(const Archive& archive, const std::vector<Finding>& bearing, Exc
     cut.countersignature = seal.countersignature;
     cut.sealed = true;
   }
-  std::ranges::copy_if(bearing, std::back_inserter(cut.blind_spots),
+  std::ranges::copy_if(bearing, std::back_inserter(cut.added),
                        [&](const Finding& each) { return is_new_to(cut.manifest, each); });
   if (cut.manifest.version > 1) cut.overlooked = 0;
 }
@@ -194,7 +194,8 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
     made.cut.manifest =
         make_manifest(judge, threads,
                       [&](DeviceId device, Rows& volume, const Inventory& inventory, const Dossier& dossier) {
-                        const NoteBook notes(judge, device, dossier);
+                        NoteBook notes(judge, device, dossier);
+                        notes.keep_whole_notes();
                         if (!notes.problems().empty())
                           throw NotProven(fmt::format("device {}: {}. Run `meshtime reconcile` again", device,
                                                       notes.problems()[0]));

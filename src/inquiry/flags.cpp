@@ -4,6 +4,7 @@
 
 #include "device/roster/signed_roster.h"
 #include "host/os/workers.h"
+#include "inquiry/order.h"
 #include "inquiry/spells.h"
 #include "verify/standing.h"
 
@@ -22,10 +23,24 @@ std::optional<std::uint64_t> era_of(const When& when) {
   return known ? std::optional(when.begin()->first.name) : std::nullopt;
 }
 
-/// What all of one device's journals hold.
+/// `Bounds` has a mine-wide interval and bounds on true time.
+template <class Bounds>
+bool is_far_from_true_time(const Bounds& bounds) {
+  const auto& [mesh, truth] = std::tie(bounds.interval, bounds.true_interval);
+  return mesh && truth && in_range(mesh) && in_range(truth) &&
+         !mesh->overlaps({{truth->earliest.ns - kSecond}, {truth->latest.ns + kSecond}});
+}
+
+bool is_far_from_true_time(const Entry& entry) {
+  const auto is_far = [](const auto& each) { return is_far_from_true_time(each.answer); };
+  return std::ranges::any_of(entry.stamps, is_far) || std::ranges::any_of(trails_in(entry), is_far);
+}
+
+/// What all of one device's logs tell of others.
 struct Diary {
   std::vector<LoggedSpell> spells;
   Nearness::Heard neighbours;
+  HeardReadings readings;
   std::set<LogId> linked;
   MeshTime end;
   bool astray = false;
@@ -35,16 +50,27 @@ struct Diary {
 Diary read_diary(const Archive& archive, const Custody& custody, DeviceId device) {
   Diary diary;
   StoredRows volume = archive.volume(device);
+  const bool has_true_time = archive.roster()->has_anchors();
+  const auto look = [&](const Entry& entry) { diary.astray = diary.astray || is_far_from_true_time(entry); };
+  const auto hear = [&](const Receipt& each) {
+    diary.astray = diary.astray || is_far_from_true_time(each.reading);
+  };
   for (const LogSpan& span : volume.logs(device)) {
-    if (span.log.stream != Stream::journal) continue;
+    if (span.log.stream == Stream::stamps) {
+      if (has_true_time && !diary.astray) volume.walk(span.log, {.on_entry = look, .on_receipt = hear});
+      continue;
+    }
     JournalSpells journal(archive, custody);
-    volume.walk(span.log, {.on_entry = [&](const Entry& entry) { journal.take(entry); }});
+    volume.walk(span.log, {.on_entry = [&](const Entry& entry) {
+                  journal.take(entry);
+                  look(entry);
+                }});
     std::ranges::move(journal.spells(), std::back_inserter(diary.spells));
     for (const auto& [neighbour, starts] : journal.heard())
       diary.neighbours[neighbour].insert(starts.begin(), starts.end());
+    for (const auto& [start, readings] : journal.readings()) take_in(diary.readings, start, readings);
     if (!journal.heard().empty()) diary.linked.insert({device, span.log.boot});
     diary.end = std::max(diary.end, journal.end());
-    diary.astray = diary.astray || journal.is_astray();
     ++diary.journals;
   }
   return diary;
@@ -61,6 +87,11 @@ bool is_discredited(const LoggedSpell& logged, const Nearness& nearness, const R
 }
 
 }  // namespace
+
+void take_in(HeardReadings& heard, const LogId& start, Interval<Counter> readings) {
+  Interval<Counter>& known = heard.try_emplace(start, readings).first->second;
+  known = known.hull(readings);
+}
 
 Occasion occasion_of(const Entry& entry) {
   Occasion occasion{.boot = entry.log.boot};
@@ -89,6 +120,7 @@ FlagBook::FlagBook(const Archive& archive, const Custody& custody, std::size_t t
   for (auto& [device, diary] : diaries) {
     nearness_.add(device, std::move(diary.neighbours));
     linked_.merge(diary.linked);
+    for (const auto& [start, readings] : diary.readings) take_in(readings_, start, readings);
   }
   std::vector<MeshTime> ends;
   for (const auto& [device, diary] : diaries) {

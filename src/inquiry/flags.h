@@ -30,6 +30,10 @@ Occasion occasion_of(const Entry& entry);
 /// What a start said at some readings, with what the rest of its `course` tells of them.
 Occasion occasion_in(const Course& course, BootId boot, Interval<Counter> readings, When stated);
 
+/// For each start, by the id of its log of stamps: its readings at which others had links to it.
+using HeardReadings = std::map<LogId, Interval<Counter>>;
+void take_in(HeardReadings& heard, const LogId& start, Interval<Counter> readings);
+
 struct FlagSpell {
   DeviceId accuser = 0;
   Verdict verdict = Verdict::bad_clock;
@@ -66,6 +70,7 @@ class FlagBook {
   [[nodiscard]] bool leaves_lone_witnesses_to_manifest() const { return excerpted_; }
   /// More devices' journals go on to this mesh time than can have been lying.
   [[nodiscard]] MeshTime horizon() const { return horizon_; }
+  [[nodiscard]] const HeardReadings& readings() const { return readings_; }
   /// Whether mesh time is known to have been over a second from true time. It then places nothing in a span.
   [[nodiscard]] bool is_astray() const { return astray_; }
   [[nodiscard]] std::size_t journals() const { return journals_; }
@@ -84,6 +89,7 @@ class FlagBook {
   std::map<DeviceId, std::vector<FlagSpell>> spells_;
   std::map<DeviceId, std::set<DeviceId>> unheeded_;
   Nearness nearness_;
+  HeardReadings readings_;
   std::set<LogId> linked_;  ///< The logs of stamps whose starts have trails with links.
   std::size_t journals_ = 0;
   MeshTime horizon_;

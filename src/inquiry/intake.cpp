@@ -5,6 +5,7 @@
 #include <set>
 
 #include "common/base/error.h"
+#include "inquiry/trail_book.h"
 #include "verify/verify.h"
 
 namespace meshtime::inquiry {
@@ -44,6 +45,18 @@ class Merge {
     }
   }
 
+  /// A log that the disk got back ends where its copies did, which shows nothing of where it had ended.
+  void note_own_disk(DeviceId owner, const std::vector<LogSpan>& spans) {
+    const std::vector<LogId> refilled = source_.refilled();
+    volume_.put_own_disk({{owner}});
+    for (const LogId& log : refilled) {
+      if (log.device == owner) volume_.put_own_disk({log});
+    }
+    for (const LogSpan& span : spans) {
+      if (span.log.device == owner && std::ranges::count(refilled, span.log) == 0) volume_.put_own_disk(span);
+    }
+  }
+
   VolumeWriter& volume() { return volume_; }
 
  private:
@@ -80,6 +93,7 @@ class Merge {
     const auto [first, end] = payloads_.equal_range(entry.seq);
     if (std::any_of(first, end, [&](const auto& held) { return held.second == payload; })) {
       ++counts_.known;
+      if (first->second == payload && !is_indexed(volume_, entry)) volume_.put(entry, false);
       return;
     }
     try {
@@ -139,6 +153,18 @@ bool is_another_mines(Rows& source, const LogSpan& span, const Roster& roster) {
 
 }  // namespace
 
+std::optional<DeviceId> Intake::owner_of(Rows& source) const {
+  const Roster& roster = *archive_.roster();
+  const std::optional<DiskOwner> owner = source.owner();
+  if (!owner || owner->authority.value_or(roster.authority()) != roster.authority()) return std::nullopt;
+  if (owner->authority) return owner->device;
+  // The store of an earlier release does not name its mine, so its logs must.
+  std::vector<LogSpan> logs = source.logs(owner->device);
+  if (logs.empty()) logs = source.logs();
+  const auto is_foreign = [&](const LogSpan& span) { return is_another_mines(source, span, roster); };
+  return logs.empty() || !std::ranges::all_of(logs, is_foreign) ? std::optional(owner->device) : std::nullopt;
+}
+
 std::vector<LogSpan> Intake::take(Rows& source, const std::string& name) {
   std::map<DeviceId, std::set<LogId>> logs;
   std::vector<LogSpan> spans = source.logs();
@@ -147,7 +173,7 @@ std::vector<LogSpan> Intake::take(Rows& source, const std::string& name) {
     if (is_another_mines(source, span, *archive_.roster())) foreign.insert(span.log);
   }
   std::erase_if(spans, [&](const LogSpan& span) { return foreign.contains(span.log); });
-  const std::optional<DeviceId> owner = source.owner();
+  const std::optional<DeviceId> owner = owner_of(source);
   for (const LogSpan& span : spans) logs[span.log.device].insert(span.log);
   walk_checkpoints(source.view(), [&](const Checkpoint& each) {
     if (!foreign.contains(each.log)) logs[each.log.device].insert(each.log);
@@ -164,10 +190,7 @@ std::vector<LogSpan> Intake::take(Rows& source, const std::string& name) {
     const std::lock_guard lock(volumes_.at(issuer % volumes_.size()));
     Merge merge(archive_, issuer, source, name, counts_);
     for (const LogId& log : its_logs) merge.take(log, safe);
-    if (owner == issuer) merge.volume().put_own_disk({{issuer}});
-    for (const LogSpan& span : spans) {
-      if (span.log.device == issuer && owner == issuer) merge.volume().put_own_disk(span);
-    }
+    if (owner == issuer) merge.note_own_disk(issuer, spans);
     merge.volume().commit();
   }
   counts_.foreign += foreign.size();

@@ -30,7 +30,10 @@ class Intake {
   /// may await. `name` labels its damage. May be called from several threads. Throws SourceLost and
   /// DatabaseError.
   std::vector<LogSpan> take(Rows& source, const std::string& name);
-  /// The same for a volume of another archive, with what that knows of damage and of whose disks were read.
+  /// The device of this mine whose own disk the source is, if any.
+  [[nodiscard]] std::optional<DeviceId> owner_of(Rows& source) const;
+  /// The same as `take` for a volume of another archive, with what that knows of damage and of whose disks
+  /// were read.
   void merge(Rows& volume, DeviceId device, const std::string& name);
   [[nodiscard]] const IntakeCounts& counts() const { return counts_; }
 

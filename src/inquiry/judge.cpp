@@ -4,6 +4,7 @@
 
 #include "inquiry/continuity.h"
 #include "inquiry/order.h"
+#include "inquiry/unread.h"
 
 namespace meshtime::inquiry {
 
@@ -57,10 +58,11 @@ CounterBook Judge::examine(DeviceId device, const Report& report) const {
   for (const Finding& finding : known) report(finding);
   return check_continuity(archive_, flags_, custody_, device, allowed_delay_, [&](Finding finding) {
     // An excerpt may join runs that the archive tells apart. With no notes of damage, it also takes a damaged
-    // entry for a missing one.
+    // entry for a missing one, and with no seals a refuted one for a disputed one.
     const auto tells_of_it = [&](const Finding& other) {
       return other.stamp == finding.stamp &&
-             (other.kind == finding.kind || (finding.kind == FindingKind::gap && is_loss(other.kind)));
+             (other.kind == finding.kind || (finding.kind == FindingKind::gap && is_loss(other.kind)) ||
+              (finding.kind == FindingKind::disputed && is_fault(other.kind) && casts_doubt(other.kind)));
     };
     // The receipts that date an entry may lie outside an excerpt.
     if (archive_.cut() != nullptr && finding.kind == FindingKind::unwitnessed &&
@@ -72,11 +74,9 @@ CounterBook Judge::examine(DeviceId device, const Report& report) const {
 
 std::vector<Finding> Judge::inherited(DeviceId device) const {
   const Cut* cut = archive_.cut();
-  if (cut == nullptr || !cut->manifest.shares.contains(device)) return {};
+  if (cut == nullptr) return {};
   const std::vector<LogSpan> held = archive_.volume(device).logs(device);
-  std::vector<Finding> findings = cut->manifest.shares.at(device).findings;
-  std::ranges::copy_if(cut->blind_spots, std::back_inserter(findings),
-                       [&](const Finding& each) { return each.log.device == device; });
+  std::vector<Finding> findings = cut->findings_on(device);
   std::erase_if(findings, [&](const Finding& finding) {
     return !cut->selection.may_miss(finding) &&
            std::none_of(held.begin(), held.end(), [&](const LogSpan& span) {
@@ -119,6 +119,8 @@ Judgement Judge::on(const VerifiedRecord& record) const {
   }
   judgement.add("the archive does not hold it", false);
   judgement.add(heard.lateness(), false);
+  if (may_follow_revocation(entry, heard.holders.size(), *archive_.roster()))
+    judgement.add(kMayFollowRevocation, true);
   const std::string accusation = flags_.case_against(entry.log.device, occasion_of(entry));
   if (!accusation.empty()) judgement.add("flagged: " + accusation, true);
   return judgement;

@@ -38,6 +38,16 @@ bool LiveSource::may_await_receipts(const Entry& entry) const {
   return entry.log == LogId{device_, began_.boot} && std::ranges::any_of(entry.stamps, recent);
 }
 
+std::vector<LogId> LiveSource::refilled() {
+  try {
+    return Rows::refilled();
+  } catch (const SourceLost& refusal) {
+    // The daemons of earlier releases keep no such rows.
+    if (std::string_view(refusal.what()).ends_with("not part of any log")) return {};
+    throw;
+  }
+}
+
 ipc::ReplyBody LiveSource::call(const ipc::RequestBody& request) {
   try {
     return connection_.call(request, kPatience);

@@ -18,7 +18,8 @@ class LiveSource final : public Rows {
   LiveSource(const std::filesystem::path& folder, const Collector& collector);
 
   std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged) override;
-  std::optional<DeviceId> owner() override { return device_; }
+  std::optional<DiskOwner> owner() override { return DiskOwner{device_}; }
+  std::vector<LogId> refilled() override;
   [[nodiscard]] bool may_await_receipts(const Entry& entry) const override;
   /// Of the rows that it has sent so far, in order. Absent if there were none.
   [[nodiscard]] const std::optional<Digest>& digest() const { return digest_; }

@@ -10,6 +10,7 @@ namespace meshtime::inquiry {
 namespace {
 
 constexpr std::string_view kLabel = "meshtime note 1\n";
+constexpr std::string_view kUnwatchedLabel = "meshtime note 2\n";
 constexpr std::uint8_t kLaterTrail = 1;  ///< No record starts with this.
 
 Answer open_landmark(ByteView bytes, OpenNote& note, Verifier& verifier) {
@@ -51,6 +52,33 @@ bool narrow_scale(std::optional<Interval<T>> Answer::*scale, Answer& answer,
   return true;
 }
 
+/// Mesh time is steered, so only its greatest rate is known. True time against a counter also bends slowly.
+bool narrow_by(const std::vector<Answer>& landmarks, const Roster& roster, DeviceId device, Answer& answer) {
+  const Ratings& ratings = roster.rules().ratings;
+  const bool vehicle = roster.entry(device).value_or(RosterEntry{.vehicle = true}).vehicle;
+  return narrow_scale(&Answer::interval, answer, landmarks, {widening_rate(ratings)}, ratings.tick_ns,
+                      false) &&
+         narrow_scale(&Answer::true_interval, answer, landmarks, against_true_time(ratings, vehicle),
+                      ratings.tick_ns, true);
+}
+
+/// It takes in what each landmark gives by itself, so that one step of the counter between two is allowed
+/// for.
+Narrowing estimate_by(const OpenNote& note, const Roster& roster, Timing& timing) {
+  if (rough_interval(timing.answer)) return Narrowing::not_covered;
+  Narrowing done = Narrowing::not_covered;
+  for (const Answer& landmark : note.landmarks) {
+    Answer counted{.counter = timing.answer.counter};
+    narrow_by({landmark}, roster, timing.device, counted);
+    if (counted.true_interval) counted.interval.reset();
+    const auto bounds = rough_interval(counted);
+    if (!bounds || bounds->earliest.ns < 0 || bounds->latest.ns > kMaxTime) continue;
+    timing.estimate = bounds->hull(timing.estimate.value_or(*bounds));
+    done = Narrowing::applied;
+  }
+  return done;
+}
+
 }  // namespace
 
 Bytes encode_landmark(const Entry& entry, std::size_t index) {
@@ -63,9 +91,9 @@ Bytes encode_landmark(const Entry& entry, std::size_t index) {
 }
 
 Bytes sign_note(const Member& issuer, Interval<Counter> span, const std::vector<Bytes>& landmarks,
-                const KeyPair& key) {
+                const KeyPair& key, bool unwatched) {
   Writer out;
-  out.raw(bytes_of(kLabel));
+  out.raw(bytes_of(unwatched ? kUnwatchedLabel : kLabel));
   out.varint(issuer.device);
   out.word(issuer.boot);
   out.zigzag(span.earliest.ns);
@@ -80,10 +108,12 @@ Bytes sign_note(const Member& issuer, Interval<Counter> span, const std::vector<
 OpenNote open_note(ByteView note, Verifier& verifier) {
   Reader in(note);
   const ByteView label = in.raw(kLabel.size());
-  if (as_text(label) != kLabel) throw NotProven("this is not a note of a known version");
+  const bool unwatched = as_text(label) == kUnwatchedLabel;
+  if (as_text(label) != kLabel && !unwatched) throw NotProven("this is not a note of a known version");
   OpenNote open{.bytes = {note.begin(), note.end()},
                 .issuer = {static_cast<DeviceId>(in.varint(kMaxDevices)), in.word<BootId>()},
-                .span = {{in.zigzag(kMaxCounter)}, {in.zigzag(kMaxCounter)}}};
+                .span = {{in.zigzag(kMaxCounter)}, {in.zigzag(kMaxCounter)}},
+                .unwatched = unwatched};
   std::vector<ByteView> landmarks(in.varint(kMaxLandmarks));
   for (ByteView& landmark : landmarks) landmark = in.sized();
   open.signer = in.array<32>();
@@ -105,18 +135,13 @@ Narrowing apply_note(const OpenNote& note, const Roster& roster, Timing& timing)
   Answer answer = timing.answer;
   if (note.issuer != Member{timing.device, answer.boot} || !note.span.contains(answer.counter))
     return Narrowing::not_covered;
-  const Ratings& ratings = roster.rules().ratings;
-  const bool vehicle = roster.entry(timing.device).value_or(RosterEntry{.vehicle = true}).vehicle;
-  // Mesh time is steered, so only its greatest rate is known. True time against a counter also bends slowly.
-  const bool agrees = answer.reason != Reason::own_clock_fault &&
-                      narrow_scale(&Answer::interval, answer, note.landmarks, {widening_rate(ratings)},
-                                   ratings.tick_ns, false) &&
-                      narrow_scale(&Answer::true_interval, answer, note.landmarks,
-                                   against_true_time(ratings, vehicle), ratings.tick_ns, true);
-  if (!agrees) return Narrowing::conflict;
+  if (answer.reason == Reason::own_clock_fault) return Narrowing::conflict;
+  if (note.unwatched || answer.counter < note.watched_from) return estimate_by(note, roster, timing);
+  if (!narrow_by(note.landmarks, roster, timing.device, answer)) return Narrowing::conflict;
   // A bound that was good at the time stays as its own evidence gave it.
   if (answer.status != Status::synchronized) timing.answer.interval = answer.interval;
   if (!answer.anchored) timing.answer.true_interval = answer.true_interval;
+  if (rough_interval(timing.answer)) timing.estimate.reset();
   timing.landmarks.insert(timing.landmarks.end(), note.landmarks.begin(), note.landmarks.end());
   return Narrowing::applied;
 }

@@ -23,6 +23,10 @@ struct OpenNote {
   Interval<Counter> span;         ///< The stamps that it is about.
   std::vector<Answer> landmarks;  ///< In the order of their counters.
   std::vector<LandmarkEntry> origins;
+  bool unwatched =
+      false;  ///< Nobody watched the counter from landmark to stamp, so it only gives an estimate.
+  /// Set by an archive for a note that starts before the counter was watched, as earlier releases wrote them.
+  std::optional<Counter> watched_from;
   /// It vouches only that it found no sign of a fault in the issuer's counter, from landmark to stamp.
   PublicKey signer{};
 };
@@ -30,13 +34,14 @@ struct OpenNote {
 /// The stamp of an entry that has this index, or the trail of a journal's entry.
 Bytes encode_landmark(const Entry& entry, std::size_t index);
 Bytes sign_note(const Member& issuer, Interval<Counter> span, const std::vector<Bytes>& landmarks,
-                const KeyPair& key);
+                const KeyPair& key, bool unwatched = false);
 /// Checks the note's signature and its landmarks. Throws NotProven.
 OpenNote open_note(ByteView note, Verifier& verifier);
 
 enum class Narrowing : std::uint8_t { not_covered, applied, conflict };
 
-/// Narrows the mine-wide and true-time bounds of a stamp. Changes nothing unless it returns `applied`.
+/// Narrows the mine-wide and true-time bounds of a stamp, or gives it an estimate. Changes nothing unless
+/// it returns `applied`.
 Narrowing apply_note(const OpenNote& note, const Roster& roster, Timing& timing);
 
 }  // namespace meshtime::inquiry

@@ -1,6 +1,9 @@
 #include "inquiry/note_book.h"
 
+#include <fmt/core.h>
+
 #include "common/base/error.h"
+#include "common/civil/civil.h"
 #include "device/bounds/windows.h"
 #include "verify/standing.h"
 
@@ -14,7 +17,9 @@ bool is_doubted(const OpenNote& note, const Judge& judge, const Dossier& dossier
     return revoked_by(*judge.archive().roster(), note.issuer.device, earliest_instant(landmark)).has_value();
   };
   if (std::ranges::any_of(note.landmarks, is_thiefs)) return true;
-  Interval<Counter> reach = note.span;
+  if (note.unwatched) return false;
+  const Counter first = note.watched_from.value_or(note.span.earliest);
+  Interval<Counter> reach{first, std::max(first, note.span.latest)};
   for (const Answer& landmark : note.landmarks) reach = reach.hull({landmark.counter, landmark.counter});
   const Cut* cut = judge.archive().cut();
   if (!judge.archive().excerpt() || (cut != nullptr && cut->manifest.version > 1))
@@ -46,8 +51,13 @@ NoteBook::NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier,
   // An excerpt need not hold a landmark, so only its manifest has the findings about one.
   const Cut* cut = archive.cut();
   const bool listed = cut != nullptr && cut->manifest.shares.contains(device);
-  const Dossier whole(listed ? cut->manifest.shares.at(device).findings : std::vector<Finding>(),
-                      dossier.counters());
+  for (OpenNote& note : notes_) {
+    const auto& stretches = dossier.counters().of(note.issuer.boot).unbroken;
+    if (!archive.excerpt() && !note.unwatched && !stretches.empty() &&
+        note.span.earliest < stretches[0].earliest)
+      note.watched_from = stretches[0].earliest;
+  }
+  const Dossier whole(listed ? cut->findings_on(device) : std::vector<Finding>(), dossier.counters());
   std::erase_if(notes_, [&](const OpenNote& note) {
     bool foreign = false;
     for (const LandmarkEntry& origin : note.origins) {
@@ -60,6 +70,10 @@ NoteBook::NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier,
   });
 }
 
+void NoteBook::keep_whole_notes() {
+  std::erase_if(notes_, [](const OpenNote& note) { return note.watched_from.has_value(); });
+}
+
 void NoteBook::open(const std::vector<Bytes>& notes) {
   Verifier verifier(roster_);
   for (const Bytes& note : notes) {
@@ -69,6 +83,8 @@ void NoteBook::open(const std::vector<Bytes>& notes) {
       problems_.emplace_back(failure.what());
     }
   }
+  // Only a stamp that no other note dates gets an estimate.
+  std::ranges::stable_sort(notes_, {}, &OpenNote::unwatched);
 }
 
 std::vector<const OpenNote*> NoteBook::apply(Timing& timing, Judgement* judgement) const {
@@ -78,6 +94,14 @@ std::vector<const OpenNote*> NoteBook::apply(Timing& timing, Judgement* judgemen
     if (apply_note(note, *roster_, timing) != Narrowing::applied) continue;
     applied.push_back(&note);
     for (const LandmarkEntry& origin : note.origins) covered = covered && !uncovered_.contains(origin.item);
+  }
+  if (timing.estimate && judgement != nullptr) {
+    judgement->add(
+        fmt::format("its time is not proven: by its issuer's counter, which nobody watched then, it "
+                    "was between {} and {}",
+                    Zone().format_unproven(timing.estimate->earliest.ns),
+                    Zone().format_unproven(timing.estimate->latest.ns)),
+        false);
   }
   if (!covered && judgement != nullptr)
     judgement->add("a note narrows it by a landmark that may have been made after the root", false);

@@ -7,8 +7,8 @@
 
 namespace meshtime::inquiry {
 
-/// Whether a landmark is in doubt or from after its key's revocation, or the issuer's counter is not known to
-/// be unbroken from the note's first instant to its last.
+/// Whether a landmark is in doubt or from after its key's revocation, or the note takes the issuer's counter
+/// to be unbroken, and it is not known to be, from the note's first instant to its last.
 bool is_doubted(const OpenNote& note, const Judge& judge, const Dossier& dossier);
 
 class NoteBook {
@@ -18,6 +18,9 @@ class NoteBook {
   /// The archive's notes on the device, and then `more`. It also leaves out those that are doubted, and those
   /// whose landmarks the archive lacks.
   NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier, const std::vector<Bytes>& more = {});
+
+  /// Leaves out the notes that prove only part of what they say, which must not be handed on.
+  void keep_whole_notes();
 
   /// Applies every note that covers the stamp, and returns those. Adds any caution to `judgement`.
   std::vector<const OpenNote*> apply(Timing& timing, Judgement* judgement = nullptr) const;

@@ -102,6 +102,12 @@ Witnessing witnessing_of(const Answer& stated, const Corroboration& heard) {
   return found;
 }
 
+Answer Timing::likely() const {
+  Answer likely = answer;
+  if (estimate) likely.interval = estimate;
+  return likely;
+}
+
 Timing timing_of(const Entry& entry, std::size_t index, const Stretches& counter) {
   const Answer& answer = entry.stamps.at(index).answer;
   return {.device = entry.log.device,

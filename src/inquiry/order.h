@@ -31,6 +31,12 @@ struct Timing {
   /// The stretch of the issuer's counter around it that is known to be unbroken.
   std::optional<Interval<Counter>> unbroken;
   bool rewound = false;  ///< The counter had that reading twice.
+  /// For a stamp with no time: when it was if its issuer's counter was sound, which nobody was there to see.
+  /// It proves nothing.
+  std::optional<Interval<MeshTime>> estimate;
+
+  /// With any estimate as its interval: for saying where its device was, and not for proving.
+  [[nodiscard]] Answer likely() const;
 };
 
 /// `counter` is what an archive shows of that start.

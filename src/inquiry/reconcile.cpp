@@ -72,6 +72,7 @@ class Reconciler {
                {"true", std::move(landmarks.truth), [](const Answer& each) { return !each.anchored; },
                 [](const Answer& each) { return !each.true_interval; }}};
     write_notes();
+    write_estimates();
     each_stamp(volume_, issuer_,
                [&](const Entry& entry, std::size_t index) { count(timing_of(entry, index)); });
     const std::vector<Landmark>& mesh = scales_[0].landmarks;
@@ -106,12 +107,61 @@ class Reconciler {
     each_stamp(volume_, issuer_,
                [&](const Entry& entry, std::size_t index) { try_notes(timing_of(entry, index)); });
     for (const Scale& scale : scales_) {
-      for (const auto& [key, run] : scale.runs) publish(scale, run);
+      for (const auto& [key, run] : scale.runs) publish(scale.name, run);
       counts_.withheld += scale.broken.size();
     }
   }
 
+  /// It has no time, and was made while nobody watched the counter.
+  [[nodiscard]] bool is_unwatched(const Answer& answer) const {
+    return !rough_interval(answer) && answer.reason != Reason::own_clock_fault &&
+           !counter_.around(answer.counter) && !counter_.is_rewound(answer.counter);
+  }
+
+  /// The record of the landmark at one end of a stretch: one of true time if there is any. Empty for none.
+  [[nodiscard]] Bytes landmark_at(Interval<Counter> stretch, Side end) const {
+    for (const Scale* scale : {&scales_.back(), &scales_.front()}) {
+      const std::size_t first = scale->run_of(stretch.earliest - 1);
+      const std::size_t last = scale->run_of(stretch.latest);
+      if (first == last) continue;
+      const StampId& id = scale->landmarks[end == Side::lower ? first : last - 1].place;
+      if (const auto entry = volume_.entry(id.log, id.seq)) return encode_landmark(*entry, id.index);
+    }
+    return {};
+  }
+
+  /// Ties the unwatched stamps between two unbroken stretches to the nearest landmark in each.
+  void write_estimates() {
+    const std::vector<Interval<Counter>>& stretches = counter_.unbroken;
+    std::map<std::size_t, std::pair<Interval<Counter>, std::uint64_t>> runs;  // By the next stretch.
+    each_stamp(volume_, issuer_, [&](const Entry& entry, std::size_t index) {
+      const Answer& answer = entry.stamps[index].answer;
+      if (!is_unwatched(answer)) return;
+      const auto next = std::ranges::lower_bound(stretches, answer.counter, {}, &Interval<Counter>::latest);
+      const Interval<Counter> instant{answer.counter, answer.counter};
+      auto& [span, stamps] =
+          runs.try_emplace(static_cast<std::size_t>(next - stretches.begin()), instant, 0).first->second;
+      span = span.hull(instant);
+      ++stamps;
+    });
+    for (const auto& [next, unwatched] : runs) {
+      std::vector<Bytes> records;
+      for (std::size_t each = std::max<std::size_t>(next, 1) - 1; each <= next && each < stretches.size();
+           ++each) {
+        if (Bytes record = landmark_at(stretches[each], each < next ? Side::upper : Side::lower);
+            !record.empty())
+          records.push_back(std::move(record));
+      }
+      if (records.empty()) continue;
+      Run run{unwatched.first};
+      sign(run, records, true);
+      publish("unwatched", run);
+      if (!run.doubted) counts_.estimated += unwatched.second;
+    }
+  }
+
   void join_run(const Answer& answer) {
+    if (is_unwatched(answer)) return;
     for (Scale& scale : scales_) {
       if (!scale.wants(answer) || scale.landmarks.empty()) continue;
       const std::size_t place = scale.run_of(answer.counter);
@@ -138,8 +188,12 @@ class Reconciler {
       if (const auto entry = volume_.entry(id.log, id.seq))
         records.push_back(encode_landmark(*entry, id.index));
     }
+    sign(run, records, false);
+  }
+
+  void sign(Run& run, const std::vector<Bytes>& landmarks, bool unwatched) {
     try {
-      run.note = open_note(sign_note(issuer_, run.span, records, key_), verifier_);
+      run.note = open_note(sign_note(issuer_, run.span, landmarks, key_, unwatched), verifier_);
       run.doubted = is_doubted(*run.note, judge_, dossier_);
     } catch (const NotProven&) {
       run.doubted = true;
@@ -167,10 +221,10 @@ class Reconciler {
     if (after.true_interval != before.true_interval) ++counts_.narrower_true;
   }
 
-  void publish(const Scale& scale, const Run& run) {
+  void publish(std::string_view kind, const Run& run) {
     ++(run.doubted ? counts_.withheld : counts_.notes);
     if (run.doubted || !run.note) return;
-    const std::string name = fmt::format("{}-{}-{}", to_hex(issuer_.boot), scale.name, run.span.earliest.ns);
+    const std::string name = fmt::format("{}-{}-{}", to_hex(issuer_.boot), kind, run.span.earliest.ns);
     archive_.put_note(issuer_.device, name, run.note->bytes);
   }
 

@@ -13,9 +13,18 @@ constexpr std::size_t kPageRows = 256;
 
 }  // namespace
 
-std::optional<DeviceId> Rows::owner() {
+std::optional<DiskOwner> Rows::owner() {
   const std::vector<Row> rows = view()(keys_under(table_key(Table::owner), 1));
-  return rows.empty() ? std::nullopt : std::optional(Reader(rows[0].value).word<DeviceId>());
+  return rows.empty() ? std::nullopt : decode_owner(rows[0].value);
+}
+
+std::vector<LogId> Rows::refilled() {
+  std::vector<LogId> logs;
+  scan(table_key(Table::refilled), [&](const Row& row) {
+    Reader in(ByteView(row.key).subspan(1));
+    logs.push_back(read_log_id(in));
+  });
+  return logs;
 }
 
 DiskView Rows::view() {
@@ -89,6 +98,7 @@ std::vector<Row> StoredRows::read(const KeyRange& range, std::vector<Bytes>& dam
   try {
     return reader_.read(range, damaged);
   } catch (const std::runtime_error& error) {
+    failed_ = true;
     throw SourceLost(error.what());
   }
 }

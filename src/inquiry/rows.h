@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "device/log/owner.h"
 #include "device/record/disk_reader.h"
 #include "host/os/descriptor.h"
 #include "host/store/reader.h"
@@ -21,7 +22,9 @@ class Rows {
   virtual std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged) = 0;
 
   /// The device whose own disk it says that it is.
-  virtual std::optional<DeviceId> owner();
+  virtual std::optional<DiskOwner> owner();
+  /// That device's logs which its disk had lost, and got back from their copies.
+  virtual std::vector<LogId> refilled();
   /// Whether the source may yet get receipts for an entry, or has some that it has not written.
   [[nodiscard]] virtual bool may_await_receipts(const Entry& /*entry*/) const { return false; }
 
@@ -51,10 +54,13 @@ class StoredRows final : public Rows {
   std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged) override;
   /// What was found wrong with the files, and what that may have cost; empty if nothing was.
   [[nodiscard]] std::string breakage() const;
+  /// No damage has been found, and no read has failed.
+  [[nodiscard]] bool is_sound() const { return !failed_ && reader_.damage().empty(); }
 
  private:
   Descriptor lock_;
   StoreReader reader_;
+  bool failed_ = false;
 };
 
 /// Thrown by a read that says nothing about the rows, as when a device stops answering. It is no

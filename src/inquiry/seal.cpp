@@ -66,6 +66,12 @@ Seal make_seal(const Archive& archive, std::size_t threads) {
         });
     items.commit();
   }
+  // A seal is dated by its sources, and a gateway's line is as old as its start.
+  if (!fs::exists(seals / to_hex(root_of(manifest))) &&
+      (fs::exists(archive.folder() / kGatewayFile) || is_fed_by_a_gateway(manifest.sources))) {
+    manifest.sources.push_back(taken_now("sealed", "all that its gateway had added"));
+    archive.add_sources({manifest.sources.back()});
+  }
   const Digest root = root_of(manifest);
   const fs::path folder = seals / to_hex(root);
   if (!fs::exists(folder)) {
@@ -91,7 +97,7 @@ std::vector<Seal> seals_of(const Archive& archive) {
 void copy_seals(const Archive& from, const Archive& to) {
   for (const Seal& seal : seals_of(from)) {
     const fs::path folder = to.folder() / kSealsFolder / seal.folder.filename();
-    if (!seal.manifest || fs::exists(folder)) continue;
+    if (fs::exists(folder)) continue;
     const Draft draft(folder.parent_path() / "draft");
     make_folder(draft.path());
     for (const char* name : {kManifestFile, kRequestFile, kReplyFile, kItemsFile}) {

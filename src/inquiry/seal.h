@@ -19,7 +19,7 @@ struct Seal {
 /// gives the seal that it has already.
 Seal make_seal(const Archive& archive, std::size_t threads);
 std::vector<Seal> seals_of(const Archive& archive);
-/// Those whose manifests are sound. `to` must hold all that `from` does.
+/// Damaged ones too, so that the audit goes on naming them. `to` must hold all that `from` does.
 void copy_seals(const Archive& from, const Archive& to);
 /// In hexadecimal: those of its seals, or the one that an excerpt was cut from.
 std::vector<std::string> roots_of(const Archive& archive);

@@ -1,5 +1,6 @@
 #include "inquiry/selection.h"
 
+#include "device/bounds/windows.h"
 #include "inquiry/order.h"
 #include "inquiry/volume.h"
 
@@ -7,7 +8,7 @@ namespace meshtime::inquiry {
 namespace {
 
 /// A stamp may be about a reading that was captured this long before, so a log is only roughly in order.
-constexpr Nanos kDisorder = 120 * kSecond;
+constexpr Nanos kDisorder = kHistory + 10 * kSecond;
 
 std::optional<Interval<MeshTime>> true_span(const Answer& answer) {
   const auto& truth = answer.true_interval;
@@ -26,6 +27,10 @@ bool Selection::has(const Answer& answer) const {
   const auto rough = rough_interval(answer);
   const auto truth = true_span(answer);
   return (rough && rough->overlaps(*during)) || (truth && truth->overlaps(*during));
+}
+
+bool Selection::has(const Timing& timing) const {
+  return has(timing.answer) || (during && timing.estimate && timing.estimate->overlaps(*during));
 }
 
 bool Selection::covers(const Selection& other) const {

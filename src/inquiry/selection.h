@@ -6,6 +6,7 @@
 #include "common/base/answer.h"
 #include "device/record/entry.h"
 #include "inquiry/findings.h"
+#include "inquiry/order.h"
 
 namespace meshtime::inquiry {
 
@@ -17,6 +18,8 @@ struct Selection {
 
   [[nodiscard]] bool has(DeviceId device) const;
   [[nodiscard]] bool has(const Answer& answer) const;
+  /// The same, or its estimate reaches into the span.
+  [[nodiscard]] bool has(const Timing& timing) const;
   /// Whether it takes in all that `other` does.
   [[nodiscard]] bool covers(const Selection& other) const;
   /// Whether a loss or a blind spot could hide one of its stamps, or a flag against one.

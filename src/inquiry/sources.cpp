@@ -1,29 +1,13 @@
 #include "inquiry/sources.h"
 
 #include <fmt/core.h>
-#include <algorithm>
 
 #include <chrono>
-#include <map>
 
 #include "common/base/codec.h"
 #include "common/utc/utc.h"
 
 namespace meshtime::inquiry {
-namespace {
-
-/// Other disks, devices and archives may be at the same path later, so a path alone serves only where nothing
-/// else is known.
-bool is_read_again(const Provenance& earlier, const Provenance& later) {
-  const std::vector<std::string> was = split_text(earlier.kind, ' ');
-  const std::vector<std::string> is = split_text(later.kind, ' ');
-  if (was[0] == "device" && was.size() > 1) return is.size() > 1 && is[0] != "archive" && is[1] == was[1];
-  if (was[0] != is[0] || earlier.name != later.name) return false;
-  if (was[0] == "disk") return !earlier.digest || earlier.digest == later.digest;
-  return was.size() == 1 || was == is;
-}
-
-}  // namespace
 
 std::string kind_of_source(std::string_view kind, std::optional<DeviceId> owner) {
   return owner ? fmt::format("{} {}", kind, *owner) : std::string(kind);
@@ -32,6 +16,14 @@ std::string kind_of_source(std::string_view kind, std::optional<DeviceId> owner)
 std::string kind_of_archive(const std::vector<Provenance>& sources) {
   if (sources.empty()) return "archive";
   return fmt::format("archive {}", to_hex(sha256(bytes_of(to_line(sources[0])))).substr(0, 8));
+}
+
+bool is_fed_by_a_gateway(const std::vector<Provenance>& sources) {
+  // The lines of an archive that was collected come before that archive's own.
+  bool fed = false;
+  for (const Provenance& source : sources)
+    fed = source.kind == "gateway" || (fed && !source.kind.starts_with("archive"));
+  return fed;
 }
 
 Provenance taken_now(std::string kind, std::string name, std::optional<Digest> digest) {
@@ -65,26 +57,17 @@ std::string to_line(const Provenance& source) {
       {source.taken, source.kind, source.digest ? to_hex(*source.digest) : "", source.name, source.problem});
 }
 
+Provenance damaged_source(std::string_view line) {
+  return {.name = join_fields({std::string(line)}), .problem = "this line of the list of sources is damaged"};
+}
+
 Provenance parse_source(std::string_view line) {
   const std::vector<std::string> fields = split_text(line, '\t');
   const auto digest = fields.size() == 5 ? from_hex(fields[2]) : std::nullopt;
-  if (!digest || (!digest->empty() && digest->size() != sizeof(Digest)))
-    return {.name = join_fields({std::string(line)}),
-            .problem = "this line of the list of sources is damaged"};
+  if (!digest || (!digest->empty() && digest->size() != sizeof(Digest))) return damaged_source(line);
   Provenance source{fields[0], fields[1], std::nullopt, fields[3], fields[4]};
   if (!digest->empty()) source.digest = Reader(*digest).array<sizeof(Digest)>();
   return source;
-}
-
-std::vector<Provenance> unread_sources(std::vector<Provenance> all) {
-  // A merged archive brings readings from before those that were listed already.
-  std::ranges::stable_sort(all, {}, &Provenance::taken);
-  std::vector<Provenance> unread;
-  for (const Provenance& source : all) {
-    std::erase_if(unread, [&](const Provenance& earlier) { return is_read_again(earlier, source); });
-    if (!source.problem.empty()) unread.push_back(source);
-  }
-  return unread;
 }
 
 }  // namespace meshtime::inquiry

@@ -14,7 +14,7 @@ namespace meshtime::inquiry {
 /// One file, running device or other archive, on one occasion.
 struct Provenance {
   std::string taken;  ///< UTC, by the collecting host's clock.
-  std::string kind;   ///< `disk`, `device`, `archive` or `gateway`. See `kind_of_source`.
+  std::string kind;   ///< docs/formats-archive.md lists the kinds.
   std::optional<Digest> digest;
   std::string name;
   std::string problem;  ///< Empty if it was read in full.
@@ -26,6 +26,8 @@ struct Provenance {
 std::string kind_of_source(std::string_view kind, std::optional<DeviceId> owner);
 /// As in `archive 9f3a6c01`. An archive is known by its first source, which stays as it grows or is copied.
 std::string kind_of_archive(const std::vector<Provenance>& sources);
+/// Whether a gateway adds to the archive that lists these, which it does without listing a source each time.
+bool is_fed_by_a_gateway(const std::vector<Provenance>& sources);
 Provenance taken_now(std::string kind, std::string name, std::optional<Digest> digest = std::nullopt);
 
 /// Fields with tabs between them, and no newline. Control characters in a field become spaces.
@@ -33,10 +35,8 @@ std::string join_fields(const std::vector<std::string>& fields);
 std::vector<std::string> split_text(std::string_view text, char separator);
 
 std::string to_line(const Provenance& source);
-/// A line that is malformed gives a source whose problem says so.
+/// Stands for a line that is malformed or cut short. It alone has no kind.
+Provenance damaged_source(std::string_view line);
 Provenance parse_source(std::string_view line);
-
-/// The sources that were not read in full, then or at a later reading.
-std::vector<Provenance> unread_sources(std::vector<Provenance> all);
 
 }  // namespace meshtime::inquiry

@@ -10,12 +10,6 @@ namespace {
 constexpr Nanos kFlagsAtOnce = 8;
 constexpr Nanos kFlagEvery = 300 * kSecond;
 
-bool is_far_from_true_time(const Answer& answer) {
-  const auto& [mesh, truth] = std::tie(answer.interval, answer.true_interval);
-  return mesh && truth && in_range(mesh) && in_range(truth) &&
-         !mesh->overlaps({{truth->earliest.ns - kSecond}, {truth->latest.ns + kSecond}});
-}
-
 }  // namespace
 
 void JournalSpells::take(const Entry& entry) {
@@ -23,8 +17,11 @@ void JournalSpells::take(const Entry& entry) {
     last_ = trail.answer.counter;
     if (!excerpted_) course_.add(last_, when_of(trail.answer));
     if (trail.answer.interval && in_range(trail.answer.interval)) end_ = trail.answer.interval->earliest;
-    astray_ = astray_ || is_far_from_true_time(trail.answer);
-    for (const TrailLink& link : trail.links) hear(link.neighbour);
+    for (const TrailLink& link : trail.links) {
+      hear(link.neighbour);
+      const Counter theirs{std::clamp(link.theirs, -kMaxCounter, kMaxCounter)};
+      take_in(readings_, {link.neighbour.device, link.neighbour.boot}, {theirs, theirs});
+    }
   }
   for (const Note& note : entry.notes) {
     const auto logged = note.kind == NoteKind::accusation ? decode_accusation(note.body) : std::nullopt;

@@ -23,10 +23,9 @@ class JournalSpells {
   [[nodiscard]] std::vector<LoggedSpell> spells() const;
   /// The starts of each device that its trails have links to.
   [[nodiscard]] const std::map<DeviceId, std::set<BootId>>& heard() const { return heard_; }
+  [[nodiscard]] const HeardReadings& readings() const { return readings_; }
   /// The last mesh time in it.
   [[nodiscard]] MeshTime end() const { return end_; }
-  /// Whether a trail has a mesh time that is far from its true time.
-  [[nodiscard]] bool is_astray() const { return astray_; }
 
  private:
   struct Raised {
@@ -48,11 +47,11 @@ class JournalSpells {
   std::map<DeviceId, std::size_t> open_;
   std::map<DeviceId, Counter> paid_at_;
   std::map<DeviceId, std::set<BootId>> heard_;
+  HeardReadings readings_;
   std::map<DeviceId, BootId> last_heard_;
   std::multimap<DeviceId, std::size_t> unheard_;  ///< Spells with no link to their accused since they began.
   Counter last_;
   MeshTime end_;
-  bool astray_ = false;
 };
 
 }  // namespace meshtime::inquiry

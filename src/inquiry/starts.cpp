@@ -35,12 +35,15 @@ bool Starts::was_on_own_disk(const LogSpan& span) const {
   });
 }
 
-/// A new or an old disk gets back the copies of a log of stamps, which may end before the log did, but never
-/// a journal.
-bool Starts::Start::was_restored() const {
-  const std::optional<Counter> written = last_trail ? last_trail : first_stamp;
-  return journal > journal_on_own_disk ||
-         (written && last_stamp && Wide{last_stamp->ns} - written->ns > kLongestSilence);
+/// Its journal, its stamps or its neighbours show that it ran on after the last that its disk had of it. A
+/// new or an old disk gets back the copies of a log of stamps, but never a journal.
+bool Starts::Start::outlived_its_disk() const {
+  std::optional<Counter> written = last_trail;
+  if (!written)
+    written = heard ? std::min(heard->earliest, first_stamp.value_or(heard->earliest)) : first_stamp;
+  const auto ran_until = std::max(last_stamp, heard ? std::optional(heard->latest) : std::nullopt);
+  return (journal > journal_on_own_disk && (on_own_disk || !last_private_trail)) ||
+         (written && ran_until && Wide{ran_until->ns} - written->ns > kLongestSilence);
 }
 
 /// A device may give a false time for a moment after a fault, and be restarted before it can mend.
@@ -51,7 +54,7 @@ bool Starts::is_settled(BootId boot, Counter reading) const {
 }
 
 bool Starts::Start::covered() const {
-  if (on_own_disk) return *on_own_disk >= entries && !was_restored();
+  if (on_own_disk || entries == 0) return on_own_disk.value_or(0) >= entries && !outlived_its_disk();
   if (!last_private_trail) return followed;
   return Wide{last_stamp.value_or(*last_private_trail).ns} - last_private_trail->ns <= 3 * Wide{kTrailGap};
 }
@@ -60,8 +63,10 @@ void Starts::take(const Entry& entry) {
   Start& start = starts_[entry.log.boot];
   const auto mark = [&](const Answer& answer) {
     if (answer.interval && in_range(answer.interval) &&
-        (!last_seen_ || answer.interval->earliest > last_seen_->interval.value_or(kAllTime).earliest))
+        (!last_seen_ || answer.interval->earliest > last_seen_->interval.value_or(kAllTime).earliest)) {
       last_seen_ = answer;
+      trails_since_ = 0;
+    }
     if (!answer.interval || !in_range(answer.interval) || !is_settled(entry.log.boot, answer.counter)) return;
     start.era = answer.era;
     if (!start.running_by || answer.interval->latest < start.running_by->time)
@@ -78,11 +83,19 @@ void Starts::take(const Entry& entry) {
   if (const auto dated = dated_span(entry, astray_); dated && !entry.stamps.empty())
     start.last_stamped = dated->earliest;
   for (const Trail& trail : trails_in(entry)) {
+    if (last_seen_ && last_seen_->boot == entry.log.boot && trail.answer.counter > last_seen_->counter)
+      ++trails_since_;
     mark(trail.answer);
     start.last_trail = std::max(start.last_trail, std::optional(trail.answer.counter));
     if (entry.version() == 1) start.last_private_trail = trail.answer.counter;
   }
   for (const Head& head : entry.follows) starts_[head.boot].followed = true;
+}
+
+void Starts::hear(const HeardReadings& readings) {
+  for (auto each = readings.lower_bound({device_}); each != readings.end() && each->first.device == device_;
+       ++each)
+    starts_[each->first.boot].heard = each->second;
 }
 
 void Starts::attest(BootId boot, Seq size) { starts_[boot].entries = std::max(starts_[boot].entries, size); }
@@ -125,7 +138,7 @@ void Starts::report_uncovered(MeshTime horizon, const Report& report) const {
   });
   bool reported = false;
   for (const auto& [boot, start] : starts_) {
-    if (start.covered() || start.entries == 0) continue;
+    if (start.covered() || (start.entries == 0 && (!disk || boot == 0))) continue;
     reported = true;
     Finding finding{{device_, boot}, start.entries, kMaxSeq};
     finding.kind = disk ? FindingKind::uncovered : FindingKind::missing_disk;
@@ -136,7 +149,10 @@ void Starts::report_uncovered(MeshTime horizon, const Report& report) const {
   }
   if (reported) return;
   if (disk) {
-    if (!last_seen_ || last_seen_->interval.value_or(kAllTime).earliest + kLongestSilence >= horizon) return;
+    if (!last_seen_) return;
+    // A device that is alone goes on leaving trails, with no time in them.
+    const MeshTime ran_until = last_seen_->interval.value_or(kAllTime).earliest + trails_since_ * kTrailGap;
+    if (ran_until + kLongestSilence >= horizon) return;
     const MeshTime last =
         (is_dated(*last_seen_, astray_) ? reach_of(*last_seen_) : std::nullopt).value_or(kAllTime).earliest;
     return report(

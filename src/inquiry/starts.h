@@ -18,6 +18,9 @@ class Starts {
   /// Somebody's signature shows that a log of stamps had this many entries.
   void attest(BootId boot, Seq size);
 
+  /// Notes the readings of its starts at which others had links to them.
+  void hear(const HeardReadings& readings);
+
   /// Whether the device's own disk had any of these places of a journal, which others get only in part.
   [[nodiscard]] bool was_on_own_disk(const LogSpan& span) const;
 
@@ -47,9 +50,10 @@ class Starts {
     Seq journal_on_own_disk = 0;  ///< Where it ended there,
     Seq journal = 0;              ///< and in the archive.
     std::optional<Counter> last_trail;
+    std::optional<Interval<Counter>> heard;
     bool followed = false;  ///< A later start named its head.
 
-    [[nodiscard]] bool was_restored() const;
+    [[nodiscard]] bool outlived_its_disk() const;
     [[nodiscard]] bool covered() const;
   };
 
@@ -62,6 +66,7 @@ class Starts {
   bool astray_;
   std::map<BootId, Start> starts_;
   std::optional<Answer> last_seen_;  ///< The latest in mesh time.
+  std::int64_t trails_since_ = 0;    ///< Of that start, after it.
 };
 
 }  // namespace meshtime::inquiry

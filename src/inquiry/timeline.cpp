@@ -208,7 +208,7 @@ std::optional<ShownTime> shown_time(const Timing& timing) {
   if (!answer.anchored && truth && in_range(truth))
     return ShownTime{{truth->earliest.ns, truth->latest.ns},
                      !timing.in_doubt && utc_is_known(truth->latest.ns)};
-  const auto mesh = rough_interval(answer);
+  const auto mesh = timing.estimate ? timing.estimate : rough_interval(answer);
   if (!mesh) return std::nullopt;
   return ShownTime{{mesh->earliest.ns, mesh->latest.ns},
                    answer.anchored && !timing.in_doubt && utc_is_known(mesh->latest.ns)};

@@ -38,10 +38,22 @@ void keep_sound_links(SignedTrail& trail, const Roster& roster) {
 
 }  // namespace
 
+bool is_indexed(Rows& volume, const Entry& entry) {
+  return std::ranges::all_of(trails_in(entry), [&](const Trail& trail) {
+    const Counter reading = trail.answer.counter;
+    const auto places = trails_beside(volume, {entry.log.device, entry.log.boot}, reading.ns, Side::upper, 1);
+    if (places.empty() || places[0].first != reading.ns) return false;
+    if (places[0].second == entry.seq) return true;
+    const auto other = volume.entry(entry.log, places[0].second);
+    return other && std::ranges::any_of(trails_in(*other),
+                                        [&](const Trail& each) { return each.answer.counter == reading; });
+  });
+}
+
 std::vector<SignedTrail> TrailBook::read(Rows& volume, const LogId& log, Seq seq) {
   const auto entry = volume.entry(log, seq);
   const auto role = archive_.roster()->entry(log.device);
-  if (!entry || !role || !is_signed(verifier_, *entry)) return {};
+  if (!entry || !role || (role->revoked && !heeds_revoked_) || !is_signed(verifier_, *entry)) return {};
   std::vector<SignedTrail> trails;
   for (Trail& trail : trails_in(*entry)) {
     if (trail.group == 0 || revoked_by(*archive_.roster(), log.device, earliest_instant(trail.answer)))

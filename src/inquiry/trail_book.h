@@ -13,10 +13,15 @@ struct SignedTrail : Trail {
   bool vehicle = false;
 };
 
+/// Whether the volume's index leads to each trail of an entry, or to another at the same reading.
+bool is_indexed(Rows& volume, const Entry& entry);
+
 /// Not thread-safe. The archive must outlive it.
 class TrailBook {
  public:
-  explicit TrailBook(const Archive& archive) : archive_(archive), verifier_(archive.roster()) {}
+  /// With `heeds_revoked`, a revoked key's trails count up to the date that its revocation reaches back to.
+  explicit TrailBook(const Archive& archive, bool heeds_revoked = true)
+      : archive_(archive), verifier_(archive.roster()), heeds_revoked_(heeds_revoked) {}
 
   /// Every device's trail of that round. Valid until the next call.
   const std::vector<SignedTrail>& round(std::int64_t number);
@@ -30,6 +35,7 @@ class TrailBook {
 
   const Archive& archive_;
   Verifier verifier_;
+  bool heeds_revoked_;
   std::map<std::int64_t, std::vector<SignedTrail>> rounds_;
 };
 

@@ -20,6 +20,7 @@ struct Corroboration {
   std::set<DeviceId> holders;        ///< Signed a receipt for this entry.
   std::set<DeviceId> vouching;       ///< Those of them that bear out every bound that the stamp states.
   std::set<DeviceId> contradicting;  ///< Signed something that cannot be true if the stamp is.
+  std::set<DeviceId> revoked;        ///< Those of them whose keys a thief may have used. The caller says.
   std::pair<DeviceId, std::string> first_objection;  ///< What one of those signed, for people.
   bool postdated = false;                            ///< One of them held the entry before its stated time.
   ReadingBounds bounds;                              ///< Without `age`.
@@ -28,8 +29,8 @@ struct Corroboration {
   std::optional<Nanos> most_backdated;
   std::size_t dating = 0;  ///< How many holders that figure is drawn from.
 
-  /// One witness may be the liar, so it takes two.
-  [[nodiscard]] bool refutes() const { return contradicting.size() > 1; }
+  /// One witness may be the liar, so it takes two. A revoked one can only put the stamp in doubt.
+  [[nodiscard]] bool refutes() const { return contradicting.size() > revoked.size() + 1; }
   /// Empty if nobody contradicts the stamp.
   [[nodiscard]] std::string dispute(const Roster& roster) const;
   /// Empty unless the stamp was first seen unusually late.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/base/error.h"
+#include "common/base/wide.h"
 #include "device/roster/signed_roster.h"
 #include "verify/standing.h"
 
@@ -34,12 +35,16 @@ void check_terms(const Terms& stated, const Roster& roster) {
   if (stated != terms) throw NotProven("the record's ratings are not the roster's");
 }
 
-/// With no true time, that is a hint and no proof.
-bool seems_to_follow_revocation(const Entry& entry, const Roster& newest) {
+/// A new era may start this far ahead of the last.
+constexpr Nanos kEraLead = 660 * kSecond;
+
+/// With no true time, that is a hint and no proof. `lead` is allowed for each era.
+bool seems_to_follow_revocation(const Entry& entry, const Roster& newest, Nanos lead) {
   return std::ranges::any_of(entry.stamps, [&](const Stamp& stamp) {
     const Answer& answer = stamp.answer;
-    return !answer.true_interval && answer.interval &&
-           revoked_by(newest, entry.log.device, TrueTime{answer.interval->earliest.ns});
+    if (answer.true_interval || !answer.interval) return false;
+    const Wide made = answer.interval->earliest.ns - Wide{answer.era} * lead;
+    return made > 0 && revoked_by(newest, entry.log.device, TrueTime{static_cast<Nanos>(made)});
   });
 }
 
@@ -90,6 +95,25 @@ void require_standing(const Entry& entry, const SignatureCheck& checked, std::sp
       "; that reaches back to this record, and neither a seal nor its receipts place it before the update");
 }
 
+bool may_follow_revocation(const Entry& entry, std::size_t holders, const Roster& newest) {
+  const auto last = revoked_by(newest, entry.log.device, TrueTime::never());
+  // The clock of an authority that signs before there was a roster dates nothing.
+  if (!last || (last->end_signed && *last->end_signed < newest.sealed() - kKeyDateSlack)) return false;
+  return std::cmp_less_equal(holders, newest.rules().tolerated_faults) &&
+         seems_to_follow_revocation(entry, newest, kEraLead);
+}
+
+bool may_follow_revocation(const Entry& entry, std::span<const Receipt> receipts, const Roster& newest) {
+  if (!may_follow_revocation(entry, 0, newest)) return false;
+  const Digest hash = entry_hash(encode_payload(entry), newest.scheme());
+  std::set<DeviceId> holders;
+  for (const Receipt& receipt : receipts) {
+    if (receipt.hash == hash && judge_receipt(receipt, newest, is_anchored(entry)) == "")
+      holders.insert(receipt.holder);
+  }
+  return may_follow_revocation(entry, holders.size(), newest);
+}
+
 RosterPtr Verifier::roster_of(const Entry& entry) const {
   if (entry.terms.authority != newest_->authority()) {
     throw NotProven("the record names another mine's authority than the roster's");
@@ -116,7 +140,7 @@ SignatureCheck Verifier::check_signature(const Entry& entry) const {
   std::string caution =
       judge_signature(*newest_, roster->version(), entry.log.device, signed_bytes(entry.log.device, payload),
                       entry.signature, made, made_by);
-  if (seems_to_follow_revocation(entry, *newest_))
+  if (seems_to_follow_revocation(entry, *newest_, 0))
     caution += "; by the mine's clock, which may be far from UTC, it was made after then";
   check_terms(entry.terms, *roster);
   if (entry.seq == 0 && entry.previous != Digest{}) throw NotProven("a log's first entry links to another");
@@ -165,6 +189,9 @@ VerifiedRecord Verifier::verify(ByteView record, std::span<const Receipt> receip
   VerifiedRecord verified{std::move(decoded), std::move(checked)};
   verified.corroboration = corroborate(verified.entry, verified.index, verified.hash,
                                        sound_receipts(verified, receipts, *newest_), claims);
+  for (const DeviceId witness : verified.corroboration.contradicting) {
+    if (revoked_by(*newest_, witness, TrueTime::never())) verified.corroboration.revoked.insert(witness);
+  }
   require_unrefuted(verified.corroboration, *newest_);
   return verified;
 }

@@ -23,6 +23,15 @@ struct SignatureCheck {
 void require_standing(const Entry& entry, const SignatureCheck& checked, std::span<const Receipt> receipts,
                       const Roster& newest);
 
+/// With no true time: whether the mine's clock puts an entry after its key's revocation, and fewer neighbours
+/// signed for it than show that they had not yet heard of that. Nothing then tells it from a thief's.
+bool may_follow_revocation(const Entry& entry, std::size_t holders, const Roster& newest);
+/// The same by its receipts, which are untrusted.
+bool may_follow_revocation(const Entry& entry, std::span<const Receipt> receipts, const Roster& newest);
+inline constexpr const char* kMayFollowRevocation =
+    "by the mine's clock it was made after its key was revoked, and neither a seal nor its receipts place it "
+    "before the update. So a thief may have made it, or that clock was ahead of UTC";
+
 struct VerifiedRecord : Record, SignatureCheck {
   Corroboration corroboration;
 };

@@ -2,12 +2,14 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "common/base/error.h"
 #include "device/record/accusation.h"
 #include "device/roster/builder.h"
 #include "host/provision/keys.h"
 #include "inquiry/events.h"
 #include "inquiry/excerpt.h"
 #include "inquiry/note_book.h"
+#include "inquiry/trace.h"
 #include "tests/inquiry/accident.h"
 
 namespace meshtime::inquiry {
@@ -95,6 +97,12 @@ class Tampering : public testing::Test {
       lie.signature = ed25519().sign(accident.key(lie.holder), signed_bytes(lie));
     }
     return lies;
+  }
+
+  /// As of long after the accident.
+  [[nodiscard]] RosterPtr with_revoked(const std::vector<DeviceId>& devices) const {
+    const TrueTime later{entries.back().stamps[0].answer.time.value().ns + 3600 * kSecond};
+    return RosterAuthority(accident.cast.authority(ed25519()), later).revoke(*accident.roster, devices);
   }
 
   [[nodiscard]] bool is_in_doubt() const {
@@ -294,6 +302,98 @@ TEST_F(Tampering, TwoKeysFromFarAwayDoNotRefuteAStampInAnArchive) {
   write_excerpt(*archive, {.devices = {log.device}}, folder.path / "excerpt", 2);
   archive = std::make_unique<Archive>(folder.path / "excerpt");
   EXPECT_FALSE(is_in_doubt());
+}
+
+TEST_F(Tampering, RevokedWitnessesCanOnlyPutAStampInDoubtUnlessTheyWereSealed) {
+  std::vector<DeviceId> stolen;
+  for (Receipt& lie : receipts) {
+    if (lie.seq != 20 || stolen.size() == 2) continue;
+    lie.interval = {lie.interval.value().earliest - kSecond, lie.interval.value().latest - kSecond};
+    lie.signature = ed25519().sign(accident.key(lie.holder), signed_bytes(lie));
+    stolen.push_back(lie.holder);
+  }
+  collect();
+  std::filesystem::copy(archive->path(), folder.path / "sealed", std::filesystem::copy_options::recursive);
+  make_seal(Archive(folder.path / "sealed"), 2);
+  const RosterPtr revoked = with_revoked(stolen);
+  std::erase_if(receipts, [](const Receipt& each) { return each.seq != 20; });
+  EXPECT_THROW(verify_record(encode_record(entries[20], 0), accident.roster, receipts), NotProven);
+  EXPECT_NO_THROW(verify_record(encode_record(entries[20], 0), revoked, receipts));
+  archive->keep_roster(revoked);
+  EXPECT_THAT(found(), ElementsAre("disputed 20 20"));
+
+  Archive sealed(folder.path / "sealed", revoked);
+  write_excerpt(sealed, {.devices = {log.device}}, folder.path / "excerpt", 2);
+  for (const char* name : {"sealed", "excerpt"}) {
+    archive = std::make_unique<Archive>(folder.path / name, revoked);
+    EXPECT_THAT(found(), ElementsAre("postdated 20 20")) << name;
+  }
+}
+
+TEST_F(Tampering, TheTrailsOfRevokedKeysDoNotContradictAStamp) {
+  const Record record{entries[20], 0};
+  std::set<DeviceId> near;
+  std::vector<Entry> journals;
+  for (const DeviceId device : accident.archive().devices()) {
+    StoredRows volume = accident.archive().volume(device);
+    for (const LogSpan& span : volume.logs(device)) {
+      if (span.log.stream == Stream::journal && device != log.device)
+        volume.walk(span.log, {.on_entry = [&](const Entry& entry) { journals.push_back(entry); }});
+    }
+  }
+  // The issuer's disk is lost, and its neighbours say that its counter ran 50 ms behind.
+  for (Entry& entry : journals) {
+    std::vector<Trail> trails = trails_in(entry);
+    if (!trails.empty()) entry.notes.clear();
+    for (Trail& trail : trails) {
+      for (TrailLink& link : trail.links) {
+        if (link.neighbour.device != log.device) continue;
+        link.theirs -= 50 * kMillisecond;
+        near.insert(entry.log.device);
+      }
+      entry.notes.push_back({NoteKind::trail, encode_trail(trail)});
+    }
+    const DeviceId author = entry.log.device;
+    entry.signature = ed25519().sign(accident.key(author), signed_bytes(author, encode_payload(entry)));
+    VolumeWriter volume = archive->writer(author);
+    volume.put(entry, false);
+    volume.commit();
+  }
+  const auto verdict = [&] {
+    const Judge judge(*archive, 2);
+    return verdict_of(Tracer(judge).trace(record));
+  };
+  ASSERT_EQ(verdict(), TraceVerdict::contradicted);
+  archive->keep_roster(with_revoked({near.begin(), near.end()}));
+  EXPECT_EQ(verdict(), TraceVerdict::not_enough_evidence);
+}
+
+TEST_F(Tampering, ATrailThatIsTakenOutOfTheIndexIsMissedAndCollectedAgain) {
+  archive = std::make_unique<Archive>(accident.collect(folder.path / "whole"));
+  const auto damage = [&] {
+    return std::ranges::count(Judge(*archive, 2).dossier(log.device).findings(), FindingKind::damaged,
+                              &Finding::kind);
+  };
+  ASSERT_EQ(damage(), 0);
+  {
+    VolumeWriter volume = archive->writer(log.device);
+    volume.put(Row{volume.view()(keys_under(table_key(kTrailsTable), 1)).at(0).key, {100}});
+    volume.commit();
+  }
+  EXPECT_EQ(damage(), 1);
+  StoredRows disk(accident.disk(4));
+  Intake(*archive).take(disk, "a disk");
+  EXPECT_EQ(damage(), 0);
+}
+
+TEST_F(Tampering, AnAgeThatIsCountedAcrossAStepDoesNotMakeAStampLate) {
+  for (Receipt& receipt : receipts) {
+    if (receipt.seq != last()) continue;
+    receipt.reading.age = receipt.reading.age.value() + 40 * kSecond;
+    receipt.signature = ed25519().sign(accident.key(receipt.holder), signed_bytes(receipt));
+  }
+  collect();
+  EXPECT_THAT(found(true), IsEmpty()) << "their own clocks show that they had it in time";
 }
 
 TEST_F(Tampering, DISABLED_TwoKeysFromFarAwayDoNotRefuteARecordByItself) {

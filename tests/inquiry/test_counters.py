@@ -1,15 +1,30 @@
 """A counter carries time only across a span with no fault, flag or unwitnessed gap."""
 
-from played import ANCHORS, Played, said
+from datetime import datetime
+
+from played import ANCHORS, SECOND, Played, Row, said, span
+
+TAI_LESS_UTC_S = 37
 
 
 class Counters(Played):
+    def assert_estimated(self, stamps: list[str], listed: dict[str, Row]) -> None:
+        """Each has a time that is right, and that is called no more than an estimate."""
+        for name in stamps:
+            row = listed[name]
+            self.assertIn("its time is not proven", row["caution"])
+            self.assertEqual((row["utc"], row["true_earliest_ns"], row["in_doubt"]), ("", "", "0"))
+            shown_s = datetime.fromisoformat(row["time"][:26] + "Z").timestamp() + TAI_LESS_UTC_S
+            self.assertAlmostEqual(shown_s, int(self.stamps[name]["true_ns"]) / SECOND,
+                                   delta=int(row["half_width_ns"]) / SECOND + 2e-6)
+
     def test_with_no_fault_every_stamp_is_dated_and_none_has_a_caution(self) -> None:
         self.play(ANCHORS + 'duration_s = 400\nevent = [{at_s = 100, do = "cut", where = ["drive@300"], for_s = 220}]',
                   devices=20, stamps_per_s=2)
         listed = self.assert_all_is_true()
         self.assertEqual({listed[each]["caution"] for each in self.made(60, 400)}, {""})
-        self.assertTrue(all(row["utc"] for row in listed.values()))
+        self.assertTrue(all(listed[each]["utc"] for each in self.made(20, 400)))
+        self.assert_estimated([name for name, row in listed.items() if not row["utc"]], listed)
         self.assertEqual(said("reconcile", self.archive)["withheld"], 0)
 
     def test_no_note_crosses_a_step_that_slow_links_hid(self) -> None:
@@ -26,7 +41,16 @@ class Counters(Played):
         self.play(ANCHORS + """duration_s = 560
             event = [{at_s = 100, do = "cut", where = ["drive@255"], for_s = 350},
                      {at_s = 280, do = "clock_fault", devices = [9], step_us = 8000, for_s = 1}]""")
-        self.assert_all_is_true()
+        self.assert_estimated(self.made(180, 440, 9), self.assert_all_is_true())
+
+    def test_a_device_that_stays_alone_has_its_stamps_estimated_and_listed(self) -> None:
+        self.play(ANCHORS + """duration_s = 600
+            event = [{at_s = 100, do = "cut", where = ["drive@255"]},
+                     {at_s = 300, do = "burst", devices = [9], stamps_each = 3, within_s = 10}]""", stamps_per_s=0)
+        self.assert_estimated(stamps := self.made(0, 600), self.assert_all_is_true())
+        self.assertEqual(self.assert_bundles(*span(290, 320)).keys(), set(stamps))
+        self.assertEqual(self.timeline(self.archive, *span(400, 500))[0]["timeless"], len(stamps))
+        self.assertEqual(said("audit", self.archive)["uncovered"], [], "its disk was read to its end")
 
     def test_no_note_crosses_a_step_in_a_pause(self) -> None:
         for step_us in (-50_000, -5000):

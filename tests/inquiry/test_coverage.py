@@ -117,6 +117,14 @@ class Coverage(Played):
         self.assertTrue(self.warnings_about(self.made(220, 350, 9)[0], *span(190, 360)))
         self.assertEqual(len(said("audit", self.archive)["uncovered"]), 1)
 
+    def test_nor_does_it_where_no_stamp_of_that_start_was_copied(self) -> None:
+        self.play(ANCHORS + """duration_s = 500
+            event = [{at_s = 260, do = "cut", where = ["drive@255"], for_s = 60},
+                     {at_s = 265, do = "burst", devices = [9], stamps_each = 1, within_s = 1},
+                     {at_s = 300, do = "kill", devices = [9], for_s = 40, disk = "empty"}]""", stamps_per_s=0)
+        self.assertTrue(self.warnings_about(self.made(260, 300, 9)[0], *span(260, 300)))
+        self.assertEqual(len(said("audit", self.archive)["uncovered"]), 1)
+
     def test_nor_does_an_old_disk(self) -> None:
         self.play(ANCHORS + """duration_s = 760
             event = [{at_s = 60, do = "burst", devices = [9], stamps_each = 20, within_s = 480},

@@ -18,14 +18,32 @@ def second_verdicts(path: Path, roster: Path) -> list[bool]:
 
 
 class Unanchored(MineTest):
-    def test_mesh_time_is_not_held_against_the_date_of_a_revocation(self) -> None:
-        record = self.folder / "shot.record"
+    def test_only_receipts_or_a_seal_tell_a_late_record_from_a_thiefs(self) -> None:
+        record, mine, roster = self.folder / "shot.record", self.mine.roster.parent, self.mine.roster
         text("--device", self.device, "stamp", self.write("shot"), "--out", record)
-        text("roster", "revoke", "post-0", "--effective", "2025-06-01", "--mine", self.mine.roster.parent)
         alone = Path(shutil.copy(record, self.folder / "alone.record"))
-        self.assertRegex(ask("verify", alone, "--roster", self.mine.roster)["caution"],
-                         "could have backdated this.*by the mine's clock.*made after then")
-        self.assertEqual(second_verdicts(alone, self.mine.roster), [True])
+        self.mine.stop(self.device)
+        witnessed, bare, sealed = (self.folder / name for name in ("witnessed", "bare", "sealed"))
+        for archive in (witnessed, bare):
+            text("collect", archive, self.device)
+        change_store(bare / "logs/0/store.db", "DELETE FROM item WHERE hex(key) LIKE ?", "45" + "_" * 36 + "02%")
+        text("seal", shutil.copytree(bare, sealed))
+        alive = [f"--alive=post-{each}" for each in range(1, len(self.mine.devices))]
+        text("roster", "revoke", "post-0", "--effective", "2025-06-01", "--mine", mine, *alive)
+
+        said = ask("verify", record, "--roster", roster)
+        self.assertRegex(said["caution"], "could have backdated this.*by the mine's clock.*made after then")
+        self.assertEqual((said["in_doubt"], second_verdicts(record, roster)), (False, [True]))
+        self.assertIn("a thief may have made it", text("verify", alone, "--roster", roster, code=1))
+        self.assertEqual(second_verdicts(alone, roster), [False])
+        # The mine's clock may be ahead of UTC, so an archive never drops such a record.
+        for archive, in_doubt in ((witnessed, False), (sealed, False), (bare, True)):
+            shutil.copy(roster, archive / "roster")
+            self.assertEqual(ask("verify", alone, "--archive", archive)["in_doubt"], in_doubt)
+            self.assertEqual(second_verdicts(archive, roster), [True])
+            text("bundle", archive, "--out", bundle := archive.with_suffix(".bundle"))
+            self.assertEqual([row["in_doubt"] for row in rows_of(bundle / "timeline.csv")], [str(int(in_doubt))])
+            self.assertEqual(check_bundle(bundle), (0, "VERIFIED"))
 
 
 class Revocation(FolderTest):

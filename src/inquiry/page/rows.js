@@ -57,7 +57,8 @@ function toRow(cells, index) {
     cell,
     device: cell('id').split('-')[0],
     label: cell('label'),
-    time: cell('time'),
+    // With no range it is an estimate, which the row's caution gives.
+    time: outer ? cell('time') : '',
     halfWidth,
     spans: {mine, ofGroup, truth},
     shown: [mine, truth, ofGroup].find((each) => each && Math.ceil(each.width / 2) === halfWidth) ?? null,

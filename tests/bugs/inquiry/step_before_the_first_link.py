@@ -15,5 +15,6 @@ def case(folder: Path) -> None:
     text("reconcile", archive)
     text("timeline", archive, "--csv", folder / "rows.csv")
     (row,) = rows(folder / "rows.csv")
+    require(row["utc"] or row["caution"], "it is neither proven nor called an estimate")
     require(not row["utc"] or int(row["true_earliest_ns"]) <= int(stamp["true_ns"]) <= int(row["true_latest_ns"]),
             f"its proven time is false: {row['utc']}")

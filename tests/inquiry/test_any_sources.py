@@ -1,0 +1,167 @@
+"""Seeded histories of collecting old, new and damaged copies of an archive, in any order and at any path.
+
+"Read in full" and SOUND each need evidence about all that was offered, and enough evidence earns them.
+MESHTIME_SEEDS=FIRST:END tries other seeds.
+"""
+
+import os
+import shutil
+from pathlib import Path
+from random import Random
+
+from case import Case, change_store, check_bundle, checksum, rows_of
+from mine import BUILD, ask, run, text
+from played import said
+
+SEEDS = range(*map(int, os.environ.get("MESHTIME_SEEDS", "1:9").split(":")))
+SPOILT_VOLUMES = ("cut short", "emptied", "file gone", "folder gone", "bad page")
+SPOILT_FILES = ("none", "sources", "format", "format and lock", "roster")
+
+
+def spoil_volume(volume: Path, how: str, random: Random) -> None:
+    store = volume / "store.db"
+    size = store.stat().st_size
+    if how == "folder gone":
+        shutil.rmtree(volume)
+    elif how == "file gone":
+        store.unlink()
+    elif how == "bad page":
+        with store.open("r+b") as file:
+            file.seek(random.randrange(size // 4096) * 4096)
+            file.write(random.randbytes(4096))
+    else:
+        os.truncate(store, 0 if how == "emptied" else random.randrange(size))
+
+
+def spoil_files(archive: Path, which: str, random: Random) -> None:
+    if which == "sources":
+        lines = (archive / "sources").read_bytes().splitlines(True)
+        kept = b"".join(lines[:random.randrange(1, len(lines) + 1)])
+        (archive / "sources").write_bytes(kept[:-random.randrange(1, 30)])
+    elif which != "none":
+        for name in which.split(" and "):
+            (archive / name).unlink()
+
+
+class AnySources(Case):
+    def collect(self, archive: Path, *sources: Path) -> bool:
+        """Whether it says that all were read in full."""
+        return run(BUILD / "bin/meshtime", "collect", archive, *sources, "--roster", self.roster, "--jobs",
+                   2).returncode == 0
+
+    def stamps_in(self, archive: Path) -> set[str]:
+        said("timeline", archive, "--csv", self.place("csv"), "--jobs", 2)
+        return {row["id"] for row in rows_of(self.place("csv"))}
+
+    def unread(self, archive: Path) -> list[str]:
+        return [each["detail"] for each in said("audit", archive, "--jobs", 2)["findings"] if each["kind"] == "unread"]
+
+    def grow(self, home: Path, disks: list[Path], by_a_gateway: bool) -> list[Path]:
+        """An archive as it was at two times. A gateway adds to one without listing a source."""
+        older, newer = home / "older", home / "newer"
+        self.collect(older, disks[0])
+        if by_a_gateway:
+            (older / "sources").write_text("2020-01-15T09:00:00Z\tgateway\t\tdevice 0\t\n")
+        self.collect(shutil.copytree(older, newer), *disks[1:])
+        if by_a_gateway:
+            shutil.copy(older / "sources", newer / "sources")
+        return [older, newer]
+
+    def check(self, seed: int) -> None:
+        random, home = Random(seed), self.place(str(seed))
+        disks, by_a_gateway = random.sample(sorted(self.disks.iterdir()), 3), seed % 2 == 0
+        copies = self.grow(home, disks, by_a_gateway)
+        held = [self.stamps_in(each) for each in copies]
+        archive, offered, taken, cannot_tell = home / "archive", set[str](), set[str](), False
+        for step in range(4):
+            age, damaged = (1, True) if step == 0 else (random.random() < 0.3, random.random() < 0.4)
+            mounted = home / random.choice(("mounted", "mounted", "elsewhere"))
+            shutil.rmtree(mounted, ignore_errors=True)
+            shutil.copytree(copies[age], mounted)
+            lost = random.choice(sorted(held[age] - held[0] or held[age])).split("-")[0] if damaged else None
+            if lost:
+                spoil_volume(mounted / "logs" / lost, random.choice(SPOILT_VOLUMES), random)
+                spoil_files(mounted, which := random.choice(SPOILT_FILES), random)
+                # The lines that are gone may have been those of a gateway's restart on an older copy.
+                cannot_tell |= by_a_gateway and which == "sources"
+            in_full, had = self.collect(archive, mounted), taken
+            offered, taken = offered | held[age], self.stamps_in(archive)
+            self.assertLessEqual(had | {each for each in held[age] if each.split("-")[0] != lost}, taken)
+            self.assertTrue(held[age] <= taken if in_full else damaged, f"step {step}")
+            self.assertTrue(offered <= taken or self.unread(archive), f"step {step} hides a loss")
+        self.assert_both_verifiers_agree(archive, home / "before")
+        self.assertTrue(self.collect(archive, copies[1]))
+        self.assertTrue(cannot_tell or not self.unread(archive), self.unread(archive))
+        self.assert_both_verifiers_agree(archive, home / "after")
+
+    def assert_both_verifiers_agree(self, archive: Path, bundle: Path) -> None:
+        sound = said("bundle", archive, "--out", bundle, "--jobs", 2)["sound"]
+        self.assertRegex(check_bundle(bundle)[1], "^VERIFIED$" if sound else "^VERIFIED, WITH FAULTS")
+
+    def test_no_loss_is_hidden_and_a_whole_copy_mends_all(self) -> None:
+        for seed in SEEDS:
+            with self.subTest(seed=seed):
+                self.check(seed)
+
+    def test_a_damaged_archive_is_mended_by_all_of_its_own_sources_and_by_no_fewer(self) -> None:
+        disks, broken, mended = [self.disks / each for each in "345"], self.place("broken"), self.place("mended")
+        self.collect(broken, *disks)
+        root = ask("seal", broken)["root"]
+        os.truncate(max(broken.glob("logs/*/store.db"), key=lambda each: each.stat().st_size), 1000)
+        self.assertFalse(self.collect(mended, broken, *disks[1:]))
+        self.assertTrue(self.unread(mended))
+        self.assertTrue(self.collect(mended, *disks))
+        self.assertEqual(self.unread(mended), [])
+        self.assertNotIn("left out", [each["kind"] for each in said("audit", mended, "--root", root)["findings"]])
+
+    def test_a_gateways_archive_is_not_mended_by_a_copy_that_a_gateway_has_started_on(self) -> None:
+        _, newer = self.grow(self.place("home"), [self.disks / each for each in "345"], True)
+        broken, archive = self.copy(newer), self.place("archive")
+        next(broken.glob("logs/*/store.db")).write_bytes(b"")
+        self.collect(archive, broken)
+        with (newer / "sources").open("a") as sources:
+            sources.write("2020-01-16T09:00:00Z\tgateway\t\tdevice 0\t\n")
+        self.collect(archive, newer)
+        self.assertTrue(self.unread(archive))
+
+    def test_no_seal_is_dropped_in_silence(self) -> None:
+        sealed, mended, grown = self.copy(self.archive), self.place("mended"), self.place("grown")
+        root = ask("seal", sealed)["root"]
+        self.collect(grown, self.disks / "3")
+        self.assertEqual(ask("collect", grown, sealed)["seals_not_copied"], [root])
+        (sealed / "seals" / root / "manifest").write_text("changed")
+        self.collect(mended, sealed)
+        self.assertIn("is missing or changed", text("audit", mended, code=1))
+
+    def test_what_is_packed_on_a_whole_disk_is_named_unless_it_is_the_systems(self) -> None:
+        card = self.place("card")
+        shutil.copytree(self.disks / "6", card / "var/lib/meshtime")
+        for name in ("home/me/archive.tar.gz", "var/lib/meshtime/old.ZIP", "usr/share/fonts.zip", "etc/issue.gz",
+                     "usr/include/format"):
+            (card / name).parent.mkdir(parents=True, exist_ok=True)
+            (card / name).write_text("packed")
+        failed = ask("collect", self.place("archive"), card, "--roster", self.roster, code=1)["failed"]
+        self.assertEqual(sorted(Path(each.split(": ")[0]).name for each in failed), ["archive.tar.gz", "old.ZIP"])
+
+    def test_a_store_under_another_name_is_named_and_is_not_listed_as_read(self) -> None:
+        disk, archive = self.copy(self.disks / "3"), self.place("archive")
+        shutil.copy(self.disks / "4/store.db", disk / "store.db.old")
+        self.assertIn("store.db.old: if it is a store", text("collect", archive, disk, "--roster", self.roster, code=1))
+        self.assertNotIn("store.db.old", (archive / "sources").read_text())
+
+    def test_a_disk_that_the_archive_could_not_take_is_mended_by_a_later_state_of_it(self) -> None:
+        disk, archive = self.copy(self.disks / "3"), self.place("archive")
+        self.collect(archive, self.disks / "19")
+        number = next(name.split("-")[0] for name, row in self.truth.items() if row["device"] == "3")
+        (archive / "logs" / number / "store.db").mkdir(parents=True)
+        self.assertFalse(self.collect(archive, disk))
+        shutil.rmtree(archive / "logs" / number)
+        self.assertTrue(self.unread(archive))
+        change_store(disk / "store.db", "INSERT INTO item VALUES(?, ?, ?)", b"Z", b"later", checksum(b"Z", b"later"))
+        self.assertTrue(self.collect(archive, disk))
+        self.assertEqual(self.unread(archive), [])
+
+    def test_no_table_is_written_over_an_archive_that_has_lost_its_mark(self) -> None:
+        archive = self.copy(self.archive)
+        (archive / "format").unlink()
+        self.assertIn("part of an archive", text("timeline", archive, "--csv", archive / "sources", code=2))
