@@ -185,8 +185,8 @@ class Saboteur {
   void lie_in_a_role() {
     at_s_ = dice_.real(60, 130);
     for_s_ = dice_.real(60, 300);
-    const char* who =
-        dice_.pick({"role = \"member\"", "role = \"member\"", "role = \"voter\"", "most_relied_on = 8"});
+    const char* central = scenario_.devices() < 8 ? "most_relied_on = 5" : "most_relied_on = 8";
+    const char* who = dice_.pick({"role = \"member\"", "role = \"member\"", "role = \"voter\"", central});
     if (budget_.make_anyone_faulty(at_s_, at_s_ + for_s_))
       add("lie", fmt::format("{}\ncount = 1\n{}", who, any_lie()));
   }
