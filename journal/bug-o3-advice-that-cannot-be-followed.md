@@ -5,22 +5,24 @@ one was told to enrol a new key, while `keygen` gives the old one again. Two com
 
 ## Cause
 
-Nobody had followed the advice. A clone is known only by a gateway that sees two boots take turns in the reports, which come every 40 s, and only one
-twin's report gets through in a round.
+Nobody had followed the advice. A clone was known only by a gateway that saw two boots take turns in the reports. A twin whose beacons nobody echoes has no peers, and so
+cannot report. Since R3 it went unnamed in 3 runs of 7.
 
 ## Fix
 
 The advice is rewritten: a revoked device is collected and emptied first.
 
-The clone stays open. It went unnamed for 80 to 100 s in 3 runs of 7, where 0.3 named it in 3 of 3, and in 2 of 3 for the reviewer. A twin whose beacons nobody echoes has no peers, and so
-cannot report: since R3 that may be commoner.
-A twin that hears a beacon under
-its own number and another boot could say so in its report. That has not been tried.
+Neighbours name a clone, as they open both twins' beacons even if they serve only one. Two starts run at once if each has echoed a beacon that was sent after the other was heard.
+No restart, delay or replay makes that so. The proof goes in the neighbour's report, and counts as an accusation does: unless its one author is known to be no neighbour.
+
+## Options
+
+A twin could report a beacon that it hears under its own number. But it cannot authenticate that, so a replay or a second mine would stop a blast.
 
 ## Test
 
-`tests/bugs/host/advice_for_a_revoked_device.py`; `tests/bugs/host/clone_is_named_soon.py`, which is expected to fail.
+`tests/bugs/host/advice_for_a_revoked_device.py`; `TwinWatch.*`; `MineViewTest.ATwinThatCannotReportIsNamedByItsNeighbours`; `tests/bugs/host/clone_is_named_soon.py`.
 
 ## Cost
 
-None.
+56 bytes for each contact. No traffic, unless there is a clone.

@@ -195,6 +195,8 @@ Opened Contact::receive(ByteView body, const Outline& outline, Arrival arrival, 
   Reference reference;
   const Opened opened = open(body, outline, echoed, self, now, beacon, reference);
   if (opened == Opened::unproven) overhear(frame, self.pace, random);
+  if (opened == Opened::sound && twins_.hear(reference.boot, echoed.sequence, sent.latest()))
+    ran_twice_ = now;
   if (opened == Opened::unproven || !is_news(reference, echoed)) return Opened::unproven;
   if (opened == Opened::absurd) return opened;
 

@@ -7,6 +7,7 @@
 #include "common/base/message.h"
 #include "common/base/random.h"
 #include "device/links/sent_log.h"
+#include "device/links/twin_watch.h"
 #include "device/mac/pace.h"
 #include "device/wire/beacon_reader.h"
 
@@ -70,6 +71,8 @@ class Contact {
   [[nodiscard]] bool ever_proven() const { return held_.has_value(); }
   /// Whether somebody has lately forged beacons in its name.
   [[nodiscard]] bool deceived(Counter now) const { return now < deceived_until_; }
+  /// When two units were last shown to run under its key.
+  [[nodiscard]] Counter ran_twice() const { return ran_twice_; }
 
   /// By how much its depth exceeded this device's, when that was last known. The order outlasts a group.
   std::int64_t deeper = 0;
@@ -113,6 +116,8 @@ class Contact {
   std::optional<Frame> turn_;     ///< The last that came in its turn, and is not yet echoed in this device's.
   std::int64_t rivals_ = 0;       ///< How many others have lately claimed to be that one.
   Counter deceived_until_{-kMaxCounter};
+  TwinWatch twins_;
+  Counter ran_twice_{-kMaxCounter};
 
   std::uint64_t echoed_ = 0;  ///< The latest of this device's beacons that it echoed,
   std::uint64_t holds_ = 0;   ///< and that it opened.

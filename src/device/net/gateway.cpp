@@ -66,6 +66,16 @@ Uptime Gateway::made_at(const Health& health, const Round& round) const {
              : std::min(round.began + after, context_.now);
 }
 
+void Gateway::date_rounds(Nanos date, const Health& own) {
+  for (Round& round : rounds_) {
+    if (round.own.status == Status::synchronized) continue;
+    // Too late a date only makes news seem older.
+    const Nanos ago = context_.now - round.began;
+    round.date = date - ago + ago / 1000;
+    round.own = own;
+  }
+}
+
 void Gateway::on_health(const Packet& packet) {
   const ReportBundle bundle = ReportBundle::decode(packet.body);
   for (Round& round : rounds_) {
@@ -84,6 +94,7 @@ std::optional<Advert> Gateway::run(const std::function<Health()>& own, const std
     Health health = own();
     health.cloned = context_.now < cloned_until_;
     table.add(context_.self(), health, context_.now);
+    if (health.status == Status::synchronized) date_rounds(date(), health);
     for (const Bytes& news : table.take_news()) peers.send_all(CablePeers::Topic::health, news);
   }
   return context_.now >= round_at_ ? std::optional(begin_round(date(), own())) : std::nullopt;

@@ -38,6 +38,8 @@ class Gateway {
 
   void hurry_round();
   Advert begin_round(Nanos date, const Health& own);
+  /// Those that began before this gateway had the time.
+  void date_rounds(Nanos date, const Health& own);
   [[nodiscard]] std::uint64_t last_number() const;
   /// The earliest that a report of this round can have been made.
   [[nodiscard]] Uptime made_at(const Health& health, const Round& round) const;

@@ -84,6 +84,17 @@ TEST(Gateway, NewsIsAgedFromWhenItWasMade) {
   EXPECT_EQ(unit.news_age(4), 25 * kSecond);
 }
 
+TEST(Gateway, NewsOfARoundThatBeganWithNoTimeIsAgedFromWhenItWasMade) {
+  Unit unit(0, 1, roster_of(6));
+  Health said = std::exchange(unit.health, {});
+  const Advert advert = unit.run(10 * kSecond).value_or(Advert{});
+  unit.health = said;
+  unit.run(36 * kSecond);
+  said.made = static_cast<std::uint8_t>((kDate + 44 * kSecond) / kReportUnit);
+  unit.take_report(advert, 2, said);
+  EXPECT_THAT(unit.news_age(2), testing::AllOf(testing::Ge(2 * kSecond), testing::Lt(3 * kSecond)));
+}
+
 TEST(Gateway, NewsDoesNotGrowYoungerOnTheCable) {
   Unit one(0, 1, roster_of(6));
   Unit other(1, 2, roster_of(6));

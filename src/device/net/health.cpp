@@ -17,6 +17,7 @@ constexpr unsigned kHasLost = 8;
 constexpr unsigned kBehind = 16;
 constexpr unsigned kOverdueCopies = 32;
 constexpr unsigned kHearsFork = 64;
+constexpr unsigned kHearsTwins = 128;
 constexpr std::uint8_t kAbsent = 255;
 
 /// A byte holds 0 to 15 exactly, and then eight steps to each doubling.
@@ -79,10 +80,12 @@ void write_health(Writer& out, const Health& health) {
   out.byte(static_cast<std::uint8_t>(
       (health.no_spare_voter ? kNoSpareVoter : 0) | (health.archive_failing ? kArchiveFailing : 0) |
       (health.cloned ? kCloned : 0) | (health.lost.empty() ? 0 : kHasLost) | (behind ? kBehind : 0) |
-      (health.overdue_copies ? kOverdueCopies : 0) | (health.hears_fork ? kHearsFork : 0)));
+      (health.overdue_copies ? kOverdueCopies : 0) | (health.hears_fork ? kHearsFork : 0) |
+      (health.twins.empty() ? 0 : kHearsTwins)));
   if (health.reason != Reason::none) out.byte(static_cast<std::uint8_t>(health.reason));
   if (!health.accuses.empty()) write_devices(out, health.accuses, kMaxAccusedInHealth);
   if (!health.lost.empty()) write_devices(out, health.lost, kMaxLostInHealth);
+  if (!health.twins.empty()) write_devices(out, health.twins, kMaxTwinsInHealth);
   if (!behind) return;
   out.natural(health.backlog_age / kSecond);
   out.byte(squeeze(health.unrefillable));
@@ -123,6 +126,7 @@ Health read_health(Reader& in) {
   if (describe(health.reason).empty()) health.reason = Reason::none;  // A later version may know more.
   if ((flags & kAccuses) != 0) health.accuses = read_devices(in, kMaxAccusedInHealth);
   if ((more & kHasLost) != 0) health.lost = read_devices(in, kMaxLostInHealth);
+  if ((more & kHearsTwins) != 0) health.twins = read_devices(in, kMaxTwinsInHealth);
   if ((more & kBehind) != 0) {
     health.backlog_age = in.natural(INT32_MAX) * kSecond;
     health.unrefillable = expand(in.byte());

@@ -21,6 +21,7 @@ inline constexpr Nanos kClonedFor = 6 * kHealthPeriod;
 inline constexpr Nanos kReportUnit = kSecond;
 inline constexpr std::size_t kMaxAccusedInHealth = 4;
 inline constexpr std::size_t kMaxLostInHealth = 4;
+inline constexpr std::size_t kMaxTwinsInHealth = 4;
 
 /// Sizes are rounded up by at most an eighth on their way.
 struct Health {
@@ -46,6 +47,7 @@ struct Health {
   std::uint32_t roster_version = 0;
   std::uint32_t roster_head = 0;  ///< See `head_tag`.
   std::vector<DeviceId> accuses;  ///< Neighbours that it has flagged.
+  std::vector<DeviceId> twins;    ///< Neighbours under whose keys it hears two units.
   std::vector<DeviceId> lost;     ///< Neighbours that it used to hear well, and no longer hears.
   std::array<std::optional<DeviceId>, 2> beside;  ///< Two of the neighbours that it hears well, in turn.
   std::uint8_t boot = 0;                          ///< Its low bits.

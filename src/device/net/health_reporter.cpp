@@ -29,9 +29,13 @@ void HealthReporter::follow(std::span<const NeighbourReport> neighbours) {
     const auto found = std::ranges::find(neighbours, device, &NeighbourReport::device);
     return found != neighbours.end() && found->verdict != Verdict::silent;
   };
+  const auto is_aloof = [&](DeviceId device) {
+    const auto found = std::ranges::find(neighbours, device, &NeighbourReport::device);
+    return found != neighbours.end() && found->aloof;
+  };
   std::erase_if(lost_, is_heard);
   for (const DeviceId device : heard_) {
-    if (!is_heard(device)) lost_.insert(lost_.begin(), device);
+    if (!is_heard(device) && !is_aloof(device)) lost_.insert(lost_.begin(), device);
   }
   // One that has new neighbours and none of its old ones has itself been moved, and has lost nobody.
   const auto speaks = [](const NeighbourReport& each) { return each.verdict != Verdict::silent; };

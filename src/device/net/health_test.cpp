@@ -70,6 +70,21 @@ TEST(HealthReporter, NamesItsGoodNeighboursInTurnAndThoseThatItHasLost) {
   EXPECT_THAT(report().lost, ElementsAre(3));
 }
 
+TEST(HealthReporter, OneOfACrowdThatHasChosenOthersIsNeitherLostNorNamed) {
+  HealthReporter reporter(1);
+  std::vector<NeighbourReport> neighbours;
+  for (const DeviceId device : {1U, 2U, 3U})
+    neighbours.push_back({.device = device, .verdict = Verdict::agrees, .heard_share = 1});
+  Health health;
+  reporter.complete(health, 0, neighbours, 0);
+  neighbours[0].verdict = neighbours[1].verdict = Verdict::silent;
+  neighbours[0].aloof = true;
+  health = {};
+  reporter.complete(health, 0, neighbours, 0);
+  EXPECT_THAT(health.lost, ElementsAre(2));
+  EXPECT_THAT(health.beside, ElementsAre(3, std::nullopt));
+}
+
 TEST(MineTable, TwoUnitsUnderOneKeyAreToldFromOneThatRestarts) {
   const TestMine mine(4);
   WholeAir air;

@@ -45,7 +45,7 @@ class Device::Impl {
         last_call(now),
         time(keeper, keeper.roster(), restarts.identity().device, last_call),
         log(restarts.identity(),
-            {time, mac, [this] { return health(); }, [this] { return keeper.neighbours(last_call); },
+            {time, mac, [this] { return health(); }, [this] { return neighbours(); },
              [this] { return restarts.calendar(last_call); }},
             clock.now(), restarts.limits()),
         output(out) {
@@ -152,6 +152,16 @@ class Device::Impl {
     return answer;
   }
 
+  [[nodiscard]] std::vector<NeighbourReport> neighbours() const {
+    std::vector<NeighbourReport> all = keeper.neighbours(last_call);
+    for (const DeviceId device : keeper.links().contacts().aloof(last_call)) {
+      auto known = std::ranges::find(all, device, &NeighbourReport::device);
+      if (known == all.end()) known = all.insert(known, {.device = device, .verdict = Verdict::silent});
+      known->aloof = true;
+    }
+    return all;
+  }
+
   [[nodiscard]] Health health() const {
     const KeeperReport report = keeper.report(last_call);
     const LogReport records = log.report(clock.now());
@@ -173,6 +183,7 @@ class Device::Impl {
     for (const NeighbourReport& neighbour : report.neighbours) {
       if (is_flag(neighbour.verdict)) health.accuses.push_back(neighbour.device);
     }
+    health.twins = keeper.links().contacts().twins(last_call - kSilentAfter);
     return health;
   }
 

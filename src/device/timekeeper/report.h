@@ -20,6 +20,7 @@ struct NeighbourReport {
   std::optional<Nanos> link_half_width;  ///< The bound on its counter, from here.
   std::optional<Nanos> offset;           ///< Its estimate of group time, less this device's.
   std::optional<double> drift_ppm;       ///< Its oscillator's rate, less this device's.
+  bool aloof = false;                    ///< For health: it is in a crowd, where its silence shows nothing.
 };
 
 /// Half-widths that the device will keep within for some time, even if no frame arrives again. That of the

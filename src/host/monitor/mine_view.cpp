@@ -100,6 +100,9 @@ class Judge {
         flagged.flagged_by.push_back(view->second.name);
         flagged.flagged_from_afar = flagged.flagged_by.size() == 1 && is_far(heard.device, accused);
       }
+      for (const DeviceId twin : heard.health.twins) {
+        if (!is_far(heard.device, twin)) twins_.insert(twin);
+      }
     }
     never_heard_ = std::ranges::count_if(views_, [](const auto& each) { return !each.second.heard; });
   }
@@ -305,7 +308,7 @@ class Judge {
     };
     const Health* health = view.health();
     // The rest of such a report is of either unit.
-    if (health != nullptr && health->cloned) {
+    if ((health != nullptr && health->cloned) || twins_.contains(view.device)) {
       return check(
           true, Problem::cloned, "two units run under the same key, as when a disk has been copied",
           "switch the copy off and collect its records; then empty its folder, and enrol it with a new key");
@@ -395,6 +398,7 @@ class Judge {
   MineView mine_;
   std::map<DeviceId, DeviceView> views_;
   std::set<DeviceId> expected_;
+  std::set<DeviceId> twins_;  ///< By their neighbours' word.
   std::ptrdiff_t never_heard_ = 0;
   std::vector<DeviceId> out_of_touch_;
   /// Devices with the same problem, in the same words, share a finding.

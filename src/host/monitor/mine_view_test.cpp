@@ -251,6 +251,13 @@ TEST_F(MineViewTest, OneLiarFarAwayStopsNoBlast) {
   EXPECT_FALSE(go({.names = {"portal"}}));
 }
 
+TEST_F(MineViewTest, ATwinThatCannotReportIsNamedByItsNeighbours) {
+  report.devices[2].health.twins = {1};
+  EXPECT_TRUE(view().has("cloned"));
+  EXPECT_FALSE(go({.names = {"post-10"}}));
+  EXPECT_TRUE(go({.names = {"post-9"}}));
+}
+
 TEST_F(MineViewTest, StampsThatLackCopiesAreNotHealthy) {
   report.devices[1].health.overdue_copies = true;
   EXPECT_TRUE(view().has("overdue_copies"));
