@@ -8,13 +8,32 @@ Two gateways lost their disks an hour apart, and 232 of 320 erased records were 
 
 ## Cause
 
-Only devices fill an archive, and they had erased those records.
+Only devices filled an archive, and they had erased those records.
 
 ## Fix
 
-Open: no fix has been tried. A gateway would have to read its archive for another, which neither the cable's messages nor the archive's interface
-allow. After the first loss the mine is not healthy, and `status` names the entries, so an operator can merge the other archive in.
+Each gateway sees to it that all it has is in one other archive. It passes over its archive when any archive's edition changes, when a gateway comes or goes, and every six hours.
+Of each log it asks what the others have, and sends its partner the rest, with receipts, forks and the latest checkpoint. It uses the request by which a batch already reaches a partner, so the
+cable's format is unchanged. The pass is in the core, where seeded tests reach it; the archive only lists and reads.
+
+A pass waits three minutes for a gateway that has gone. Without that, a rolling restart would copy each archive into the next.
+A gateway reports its archive as failing while no other will take its entries, or once it has been sending for ten seconds, so that nobody takes the second disk away too soon.
+
+## Options
+
+| who acts | why not |
+| --- | --- |
+| The issuer fetches its entries back, and sends them up again | All goes twice over the radio, needs the room that the erasing made, and fails for a dead issuer |
+| The emptied gateway asks for its share | It does not know what it had |
+
+## Limits
+
+Gateways need a cable between them. A gateway that lies about what it has is believed. What only `collect` adds (marks of whose disk was read, damage, notes, an entry of over 63 kB) is not passed on.
 
 ## Test
 
-In `src/device/log`: `ArchiveDebt.DISABLED_ArchivesThatAreLostInTurnCostNoErasedRecord`.
+`SecondArchiveTest.*`, `ArchiveDebt.ArchivesThatAreLostInTurnCostNoErasedRecord`, `KeptArchiveTest.ItGivesAnotherArchiveAllThatItHas`, `tests/bugs/host/archives_refill_each_other.py`
+
+## Cost
+
+After a gateway restarts, each reads its logs through once, and asks one question for each over the cable. Nothing goes over the radio.

@@ -1,6 +1,7 @@
 #include "inquiry/volume.h"
 
 #include "common/base/error.h"
+#include "device/record/archive_rows.h"
 #include "device/record/record.h"
 
 namespace meshtime::inquiry {
@@ -96,6 +97,25 @@ std::vector<Trail> trails_in(const Entry& entry) {
   return trails;
 }
 
+std::vector<Row> blobs_without_twins(Rows& volume, const LogId& log, std::size_t most) {
+  std::vector<Row> lone;
+  std::map<Tag, int> uses;  // In the block.
+  Bytes block;
+  volume.scan(log_key(Table::entries, log), [&](const Row& row) {
+    const auto place = parse_place(row.key);
+    const auto head = place && place->kind != RowPlace::Kind::receipt ? peek_packed(row.value) : std::nullopt;
+    if (!head || lone.size() >= most) return;
+    if (const Bytes its = block_key(log, head->seq); std::exchange(block, its) != its) uses.clear();
+    for (const Tag& tag : head->tags) {
+      const Bytes key = blob_key(log, head->seq, tag);
+      if (++uses[tag] != 2) continue;
+      if (std::vector<Row> held = volume.view()(keys_under(key, 2)); held.size() == 1 && held[0].key == key)
+        lone.push_back(std::move(held[0]));
+    }
+  });
+  return lone;
+}
+
 bool is_signed(const Verifier& verifier, const Entry& entry) {
   try {
     (void)verifier.check_signature(entry);
@@ -117,9 +137,7 @@ std::vector<Row> VolumeWriter::read(const KeyRange& range, std::vector<Bytes>& d
 }
 
 void VolumeWriter::put(const Entry& entry, bool fork) {
-  const auto terms = std::make_shared<const Bytes>(pack_terms(entry.terms));
-  std::vector<Blob> blobs{{tag_of(*terms, scheme_), terms}};
-  for (const SharedBytes& part : entry.parts) blobs.push_back({tag_of(*part, scheme_), part});
+  const std::vector<Blob> blobs = blobs_of(entry, scheme_);
   for (const Blob& blob : blobs) put_blob(entry, blob);
   put(Row{fork ? fork_key(entry.log, entry.seq, entry_hash(encode_payload(entry), scheme_))
                : entry_key(entry.log, entry.seq),
@@ -138,21 +156,18 @@ void VolumeWriter::put_blob(const Entry& entry, const Blob& blob) {
     if (!same && tag_of(held[0].value, scheme_) == blob.tag)
       throw NotProven("its evidence has the tag of other evidence");
     if (same && held[0].key == key) {
-      // A blob that entries share has a twin in another page, so that a bad page costs only its own rows.
-      // Readers take the first sound row under the blob's key.
-      if (held.size() == 1 && lock_) begin().put_apart({key_after(std::move(key)), *blob.bytes});
+      if (held.size() == 1 && lock_) put_twin(held[0]);
       return;
     }
   }
   put(Row{std::move(key), *blob.bytes});
 }
 
+// Readers take the first sound row under the blob's key.
+void VolumeWriter::put_twin(const Row& blob) { begin().put_apart({key_after(blob.key), blob.value}); }
+
 void VolumeWriter::put(const Receipt& receipt) {
-  // A holder may sign again for the same entry, as after a restart, and the earlier receipt must stay.
-  Writer key;
-  key.raw(receipt_key(receipt));
-  key.raw(ByteView(receipt.signature).first(sizeof(Tag)));
-  put(Row{key.take(), encode_receipt(receipt)});
+  put(Row{archived_receipt_key(receipt), encode_receipt(receipt)});
 }
 
 void VolumeWriter::put(const Checkpoint& checkpoint) {

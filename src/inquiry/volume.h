@@ -40,6 +40,9 @@ std::vector<std::pair<Nanos, Seq>> trails_beside(Rows& volume, const Member& mem
                                                  std::size_t most);
 /// The trails that an entry holds, if they are of that entry's start.
 std::vector<Trail> trails_in(const Entry& entry);
+/// About `most` of the blobs that entries share and that are stored once, as in a volume of an earlier
+/// release.
+std::vector<Row> blobs_without_twins(Rows& volume, const LogId& log, std::size_t most);
 
 /// Whether `Verifier::check_signature` passes.
 bool is_signed(const Verifier& verifier, const Entry& entry);
@@ -61,6 +64,8 @@ class VolumeWriter final : public Rows {
   void put(const LogId& log, const Damage& damage, ByteView offered);
   void put_own_disk(const LogSpan& span);
   void put(const Row& row);
+  /// Stores a blob that entries share in a second page, so that a bad page costs only its own rows.
+  void put_twin(const Row& blob);
   /// Durable on return, and leaves no write-ahead log.
   void commit();
 

@@ -142,6 +142,42 @@ TEST_F(KeptArchiveTest, ABadPageWithTheTermsOfABlockCostsOnlyItsOwnRows) {
   EXPECT_GT(held(recheck).value(), kStamps * 3 / 4);
 }
 
+TEST_F(KeptArchiveTest, AVolumeOfAnEarlierReleaseIsGivenItsTwins) {
+  kept.reset();
+  fs::remove_all(path / "logs/2");
+  fs::create_directory(path / "logs/2");
+  {
+    Database old(path / "logs/2" / kStoreFile, Database::Access::write);
+    old.begin();
+    for (const Row& row : first().rows) old.put(row);
+    old.commit();
+    old.empty_log();
+  }
+  open();
+  kept.value().inspect();
+  rot("event 0;");
+  EXPECT_GT(held(recheck).value(), kStamps * 3 / 4);
+}
+
+TEST_F(KeptArchiveTest, ItGivesAnotherArchiveAllThatItHas) {
+  ASSERT_EQ(held(second()), kStamps);
+  KeptArchive other(folder.path / "other", roster(), 1, inquiry::taken_now("gateway", "test"));
+  for (LogId log; true;) {
+    LogHolding owed = kept.value().read_for_another({.log = log, .next = true}).value();
+    if (std::exchange(log, owed.log) == owed.log) break;
+    while (!owed.held.empty()) {
+      const LogHolding part =
+          kept.value().read_for_another({.log = log, .fetch = owed.held.run_from(0)}).value();
+      ASSERT_FALSE(part.held.empty());
+      EXPECT_EQ(other.take({{.log = log, .rows = part.rows}}, roster()).value().at(0).held.end(),
+                part.held.end());
+      owed.held = owed.held - part.held;
+    }
+  }
+  for (const LogId& log : {first().log, second().log})
+    EXPECT_EQ(other.take({{.log = log}}, roster()).value().at(0).held.count(), kStamps);
+}
+
 TEST_F(KeptArchiveTest, AHeaderThatStatesTheOldPageSizeCostsNothing) {
   std::string bytes = folder.read(path / "logs/2" / kStoreFile);
   bytes[16] = 4;

@@ -66,19 +66,8 @@ void Archiver::on_request(net::Packet packet) {
   }
   if (pending.awaited.empty()) return;
   pending.awaited_until = context_.now + kPartnerPatience;
-  Writer out;
-  out.varint(batch.token);
-  out.varint(challenge.asker);
-  write_log_id(out, challenge.log);
-  out.word(challenge.digest);
-  out.varint(pending.from);
-  out.varint(batch.recheck.first);
-  out.varint(batch.recheck.end - batch.recheck.first);
-  for (const Row& row : batch.rows) {
-    out.sized(row.key);
-    out.sized(row.value);
-  }
-  for (const DeviceId partner : pending.awaited) peers_.send(partner, CableTopic::request, out.view());
+  const Bytes request = partner_request(challenge, pending.from, batch);
+  for (const DeviceId partner : pending.awaited) peers_.send(partner, CableTopic::request, request);
 }
 
 void Archiver::on_partner_request(DeviceId from, ByteView body) {
@@ -104,7 +93,9 @@ void Archiver::on_partner_request(DeviceId from, ByteView body) {
 
 void Archiver::on_partner_answer(DeviceId from, ByteView body) {
   Reader in(body);
-  const auto found = pending_.find(in.varint());
+  const std::uint64_t token = in.varint();
+  if (second_.awaits(token)) return second_.on_partner_answer(from, in);
+  const auto found = pending_.find(token);
   if (found == pending_.end() || std::erase(found->second.awaited, from) == 0) return;
   Writer& statements = found->second.statements;
   if (in.rest().empty()) peers_.pass_over(from);
@@ -115,6 +106,7 @@ void Archiver::on_partner_answer(DeviceId from, ByteView body) {
 }
 
 void Archiver::on_archived(std::uint64_t token, const std::optional<LogHolding>& holding) {
+  if (second_.awaits(token)) return second_.on_archived(holding);
   const auto found = pending_.find(token);
   if (found == pending_.end()) return;
   Pending& pending = found->second;
@@ -159,6 +151,7 @@ void Archiver::finish_if_done(std::uint64_t token) {
 }
 
 void Archiver::run() {
+  second_.run();
   for (auto next = pending_.begin(); next != pending_.end();) {
     auto& [token, pending] = *next++;
     if (!pending.awaited_until.due(context_.now)) continue;

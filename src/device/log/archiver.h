@@ -3,7 +3,7 @@
 #pragma once
 
 #include "device/log/holder.h"
-#include "device/net/cable_peers.h"
+#include "device/log/second_archive.h"
 
 namespace meshtime {
 
@@ -36,6 +36,8 @@ class Archiver {
   [[nodiscard]] Deadline next_timer() const;
   /// The entries that the archive has of the logs that it has been asked about.
   [[nodiscard]] std::uint64_t archived() const;
+  /// See `SecondArchive::is_behind`.
+  [[nodiscard]] bool is_behind() const { return second_.is_behind(); }
 
  private:
   struct Pending {
@@ -64,6 +66,7 @@ class Archiver {
   std::multiset<DeviceId> askers_;  ///< Of those.
   std::map<LogId, Seq> counts_;
   std::uint64_t last_token_ = context_.boot() / 2;
+  SecondArchive second_{context_, peers_, output_, last_token_};
   Uptime answered_at_;
 };
 

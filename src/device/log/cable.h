@@ -7,6 +7,7 @@
 #include "common/base/disk.h"
 #include "device/log/range_set.h"
 #include "device/net/cable_message.h"
+#include "device/record/disk_reader.h"
 #include "device/record/layout.h"
 
 namespace meshtime {
@@ -14,8 +15,9 @@ namespace meshtime {
 /// What a disk or an archive has of one log.
 struct LogHolding {
   LogId log;
-  RangeSet held;  ///< Whole and durable.
-  RangeSet thin;  ///< Those of an archive's entries of stamps that have fewer than two receipts.
+  RangeSet held;          ///< Whole and durable.
+  RangeSet thin;          ///< Those of an archive's entries of stamps that have fewer than two receipts.
+  std::vector<Row> rows;  ///< Only in answer to `ArchiveBatch::fetch`.
 };
 
 struct ArchiveBatch {
@@ -26,7 +28,18 @@ struct ArchiveBatch {
   std::vector<Row> rows;
   /// These may be erased on the answer, so they must be read from the archive itself, and not from memory.
   RangeSet::Range recheck;
+
+  // With either of these it brings no rows, and the archive is read for another gateway.
+  /// The answer is about the next log that the archive may have. If there is none, it is about this one.
+  bool next = false;
+  RangeSet::Range fetch;  ///< The answer is that of `fetch_from`.
+
+  [[nodiscard]] bool is_for_another() const { return next || fetch.first < fetch.end; }
 };
+
+/// The rows of as many of the first places of `batch.fetch` as suit one message. It passes over those that
+/// cannot be read, or fit in none. Not in the firmware.
+LogHolding fetch_from(const DiskView& archive, const ArchiveBatch& batch, const Scheme& scheme);
 
 /// Works out a `LogHolding` from an archive's entries and receipts, given in any order.
 class ArchiveTally {

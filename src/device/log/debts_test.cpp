@@ -259,7 +259,7 @@ TEST(ArchiveDebt, AFarHolderSendsForAUnitThatWasReplacedUnderItsNumber) {
   EXPECT_EQ(mesh.archived(29, issued), 5U);
 }
 
-TEST(ArchiveDebt, DISABLED_ArchivesThatAreLostInTurnCostNoErasedRecord) {
+TEST(ArchiveDebt, ArchivesThatAreLostInTurnCostNoErasedRecord) {
   LogMesh mesh(6, 1, {0, 5});
   for (LogMesh::Node& node : mesh.nodes) {
     node.limits = {.bytes_per_issuer = 50'000, .own_bytes = 50'000};

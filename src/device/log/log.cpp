@@ -128,7 +128,8 @@ struct Log::Parts {
     health.unrefillable = uplink.unrefillable;
     health.roster_version = context.roster().version();
     health.archive_failing =
-        network.gateway && (!cable_up || archive_faulty || context.now < refilling_until);
+        network.gateway &&
+        (!cable_up || archive_faulty || context.now < refilling_until || (archiver && archiver->is_behind()));
     // A vehicle's neighbours say nothing of where the mine is cut.
     const bool moves = context.is_vehicle(context.self());
     reporter.complete(health, uplink.archived, moves ? std::vector<NeighbourReport>() : owner.neighbours(),

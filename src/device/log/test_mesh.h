@@ -322,6 +322,15 @@ class LogMesh {
   }
 
   void archive(Node& node, ArchiveBatch batch) {
+    stirred_ = true;
+    if (batch.is_for_another()) {
+      const auto next = node.tallies.upper_bound(batch.log);
+      const LogHolding listed =
+          next == node.tallies.end() ? LogHolding{batch.log} : next->second.holding(next->first);
+      return node.log->on_archived(
+          batch.token, batch.next ? listed : fetch_from(node.archive.view(), batch, roster->scheme()),
+          node.now());
+    }
     if (node.refuses == batch.log.device) batch.rows.clear();
     if (node.verifies) std::erase_if(batch.rows, [&](const Row& row) { return is_forged(row); });
     if (!node.discards) node.archive.apply({.puts = batch.rows});
@@ -330,7 +339,6 @@ class LogMesh {
       node.entries_taken += place && place->kind == RowPlace::Kind::entry ? 1U : 0U;
     }
     node.log->on_archived(batch.token, node.tallies[batch.log].add(batch), node.now());
-    stirred_ = true;
   }
 
   /// A message arrives at once, and its two ends are then busy for as long as it would have taken. Returns

@@ -419,5 +419,66 @@ TEST(Upload, MangledPacketsPutNoFalseEntryInTheArchiveAndEraseNothing) {
   EXPECT_EQ(tunnel.on_own_disk(4, issued), 3);
 }
 
+/// Three gateways, of which the first two have the stamps of a device that is gone with all its copies.
+class SecondArchiveTest : public testing::Test {
+ protected:
+  SecondArchiveTest() {
+    mesh.run(60 * kSecond);
+    for (int turn = 0; turn < 10; ++turn) {
+      for (const StampResult& one : mesh.stamp_many(4, 8)) issued.push_back(one);
+      mesh.run(8 * kSecond);
+    }
+    for (const DeviceId device : {3U, 4U, 5U}) mesh.stop(device);
+    std::ranges::stable_sort(gateways, std::greater(),
+                             [&](DeviceId each) { return mesh.archived(each, issued); });
+    for (const DeviceId gateway : gateways) mesh.wipe(gateway);
+    mesh.run(60 * kSecond);
+  }
+  void lose_archive(DeviceId gateway) {
+    mesh.nodes[gateway].archive = {};
+    mesh.nodes[gateway].tallies.clear();
+    mesh.wipe(gateway);
+  }
+  [[nodiscard]] std::size_t copies() const {
+    return mesh.archived(0, issued) + mesh.archived(1, issued) + mesh.archived(2, issued);
+  }
+  [[nodiscard]] bool is_failing(DeviceId gateway) const {
+    const MineReport report = mesh.nodes[gateway].log->mine_report(mesh.nodes[gateway].now()).value();
+    return std::ranges::find(report.devices, gateway, &HeardDevice::device)->health.archive_failing;
+  }
+
+  LogMesh mesh{6, 1, {0, 1, 2}};
+  std::vector<DeviceId> gateways{0, 1, 2};  ///< Those with the stamps first.
+  std::vector<StampResult> issued;
+};
+
+TEST_F(SecondArchiveTest, ArchivesThatAreLostInTurnLoseNothing) {
+  for (std::size_t turn = 0; turn < 6; ++turn) {
+    lose_archive(gateways[turn % 3]);
+    mesh.run(30 * kSecond);
+    EXPECT_EQ(copies(), 2 * issued.size()) << turn;
+  }
+}
+
+TEST_F(SecondArchiveTest, ARestartCopiesNothingButAGatewayThatStaysAwayIsStoodInFor) {
+  mesh.stop(gateways[1]);
+  mesh.start(gateways[2]);
+  mesh.run(120 * kSecond);
+  EXPECT_EQ(mesh.archived(gateways[2], issued), 0U);
+  mesh.run(120 * kSecond);
+  EXPECT_EQ(mesh.archived(gateways[2], issued), issued.size());
+}
+
+TEST_F(SecondArchiveTest, WhatNoOtherArchiveTakesIsAnAlarmUntilOneDoes) {
+  mesh.nodes[gateways[1]].refuses = mesh.nodes[gateways[2]].refuses = 4;
+  lose_archive(gateways[1]);
+  mesh.run(200 * kSecond);
+  EXPECT_TRUE(is_failing(gateways[0]));
+  mesh.nodes[gateways[2]].refuses.reset();
+  mesh.run(500 * kSecond);
+  EXPECT_EQ(mesh.archived(gateways[2], issued), issued.size());
+  EXPECT_FALSE(is_failing(gateways[0]));
+}
+
 }  // namespace
 }  // namespace meshtime

@@ -88,9 +88,21 @@ std::vector<DeviceId> CablePeers::in_touch() const {
   return devices;
 }
 
+std::vector<DeviceId> CablePeers::able() const {
+  std::vector<DeviceId> devices = in_touch();
+  std::erase_if(devices, [&](DeviceId device) { return !peers_.at(device).archiving; });
+  return devices;
+}
+
+std::vector<DeviceId> CablePeers::all() const {
+  std::vector<DeviceId> devices;
+  devices.reserve(peers_.size());
+  for (const auto& [device, peer] : peers_) devices.push_back(device);
+  return devices;
+}
+
 std::optional<DeviceId> CablePeers::partner() const {
-  std::vector<DeviceId> able = in_touch();
-  std::erase_if(able, [&](DeviceId device) { return !peers_.at(device).archiving; });
+  const std::vector<DeviceId> able = this->able();
   // The next by number, so that the work is shared out.
   const auto rank = [&](DeviceId device) {
     return std::pair(context_.now < peers_.at(device).passed_over_until, device - context_.self());

@@ -32,6 +32,10 @@ class CablePeers {
   std::optional<Heard> hear(ByteView bytes);
 
   [[nodiscard]] std::vector<DeviceId> in_touch() const;
+  /// Those of them that are archiving.
+  [[nodiscard]] std::vector<DeviceId> able() const;
+  /// Every other gateway of the roster.
+  [[nodiscard]] std::vector<DeviceId> all() const;
   /// The gateway that should archive this one's batches too.
   [[nodiscard]] std::optional<DeviceId> partner() const;
   /// It has left a batch unanswered, so others go first for a while.

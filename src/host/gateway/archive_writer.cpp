@@ -109,6 +109,12 @@ void ArchiveWriter::write(std::vector<ArchiveBatch>& batches, const RosterPtr& r
     last_seen_ = now;
     archive.inspect();
   }
+  for (const ArchiveBatch& batch : batches) {
+    if (!batch.is_for_another()) continue;
+    const std::optional<LogHolding> read = archive.read_for_another(batch);
+    answer({batch}, read ? std::vector{*read} : std::vector<LogHolding>());
+  }
+  std::erase_if(batches, std::mem_fn(&ArchiveBatch::is_for_another));
   std::set<DeviceId> issuers;
   for (const ArchiveBatch& batch : batches) issuers.insert(batch.log.device);
   for (const DeviceId issuer : issuers) {

@@ -6,6 +6,8 @@
 
 #include "common/base/memory_rows.h"
 #include "common/base/text.h"
+#include "device/record/archive_rows.h"
+#include "device/record/record.h"
 #include "host/os/files.h"
 #include "inquiry/intake.h"
 
@@ -25,6 +27,14 @@ constexpr Nanos kScrubSlice = 100 * kMillisecond;
 /// Reading the archive through takes no more than one part in this many of its time.
 constexpr Nanos kScrubShare = 30;
 constexpr Nanos kBetweenScrubs = 30 * kSecond;
+/// A volume grows only while it is smaller than this many times the free space. So however many devices flood
+/// the archive, there is room for those that have less in it.
+constexpr std::uintmax_t kQuotaOverFree = 9;
+constexpr std::size_t kTwinsAtOnce = 4096;
+
+struct OverQuota : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
 
 /// The soundly signed rows of some batches. A relay or another gateway may have changed the rest, which
 /// would be no finding against their issuer.
@@ -35,24 +45,24 @@ class BatchRows final : public inquiry::Rows {
     for (const ArchiveBatch& batch : batches) {
       MemoryRows all;
       apply_request(all, {.puts = batch.rows});
-      const auto keep = [&](const Bytes& key) {
-        if (const auto row = all.find(memory_key(key)); row != all.end()) rows_[row->first] = row->second;
-      };
       const auto on_entry = [&](const Entry& entry) {
         if (!inquiry::is_signed(verifier, entry)) return;
-        keep(entry_key(entry.log, entry.seq));
-        keep(blob_key(entry.log, entry.seq, tag_of(pack_terms(entry.terms), roster->scheme())));
-        for (const SharedBytes& part : entry.parts)
-          keep(blob_key(entry.log, entry.seq, tag_of(*part, roster->scheme())));
+        const std::vector<Blob> blobs = blobs_of(entry, roster->scheme());
+        const Bytes packed = pack_entry(entry, blobs);
+        const Bytes key = entry_key(entry.log, entry.seq);
+        if (rows_.try_emplace(memory_key(key), packed).first->second != packed)
+          put(fork_key(entry.log, entry.seq, entry_hash(encode_payload(entry), roster->scheme())), packed);
+        for (const Blob& blob : blobs) put(blob_key(entry.log, entry.seq, blob.tag), *blob.bytes);
       };
       const auto on_receipt = [&](const Receipt& receipt) {
         if (receipt.log != batch.log || !verify_receipt(receipt, *roster)) return;
-        keep(receipt_key(receipt));
+        put(archived_receipt_key(receipt), encode_receipt(receipt));
         receipts.push_back(receipt);
       };
       walk_log([&](const KeyRange& range) { return read_range(all, range); }, {batch.log, 0, kMaxSeq + 1},
                {.on_entry = on_entry, .on_receipt = on_receipt});
-      keep(log_key(Table::checkpoints, batch.log));
+      for (const Row& row : read_range(all, keys_under(log_key(Table::checkpoints, batch.log), 1)))
+        put(row.key, row.value);
     }
   }
 
@@ -64,6 +74,8 @@ class BatchRows final : public inquiry::Rows {
   std::vector<Receipt> receipts;
 
  private:
+  void put(const Bytes& key, const Bytes& value) { rows_[memory_key(key)] = value; }
+
   MemoryRows rows_;
 };
 
@@ -133,6 +145,14 @@ void KeptArchive::require_room() const {
   fs::remove(archive_.path() / kProbeFile);
 }
 
+void KeptArchive::require_quota(DeviceId device) const {
+  const auto size = static_cast<std::uintmax_t>(FileMark::of(archive_.volume_file(device)).size);
+  const std::uintmax_t free = fs::space(archive_.path()).available;
+  if (size / kQuotaOverFree <= free) return;
+  throw OverQuota(fmt::format("they take {} kB, and the last {} kB of the archive's disk are kept for others",
+                              size / 1000, free / 1000));
+}
+
 bool KeptArchive::attempt(DeviceId device, const std::function<void()>& work) {
   try {
     work();
@@ -143,8 +163,9 @@ bool KeptArchive::attempt(DeviceId device, const std::function<void()>& work) {
     failure.busy = busy;
     failure.cause = error.what();
     if (busy) return false;
+    // What was read in part says nothing of the rest.
+    if (dynamic_cast<const OverQuota*>(&error) == nullptr) volumes_.erase(device);
   }
-  volumes_.erase(device);  // What was read in part says nothing of the rest.
   require_same();
   require_room();
   return false;
@@ -205,6 +226,29 @@ void KeptArchive::scrub(DeviceId device) {
   take_back_for(device);
 }
 
+void KeptArchive::add_twins(DeviceId device) try {
+  if (twinned_.contains(device)) return;
+  require_quota(device);
+  std::vector<Row> lone;
+  {
+    inquiry::StoredRows rows = archive_.volume(device);
+    for (const LogSpan& span : rows.logs(device)) {
+      if (lone.size() < kTwinsAtOnce)
+        std::ranges::move(inquiry::blobs_without_twins(rows, span.log, kTwinsAtOnce),
+                          std::back_inserter(lone));
+    }
+  }
+  if (!lone.empty()) {
+    inquiry::VolumeWriter writer = archive_.writer(device);
+    for (const Row& blob : lone) writer.put_twin(blob);
+    writer.commit();
+  }
+  if (lone.size() < kTwinsAtOnce) twinned_.insert(device);
+} catch (const std::exception& error) {
+  // The records are as safe as they were, and it is tried again at the next reading.
+  spdlog::debug("device {}'s volume gets no twins yet: {}", device, error.what());
+}
+
 void KeptArchive::take_back_for(DeviceId device) {
   for (auto next = to_take_back_.find(device); next != to_take_back_.end();
        next = to_take_back_.find(device)) {
@@ -221,8 +265,9 @@ void KeptArchive::scrub_some() {
     archive_.save_own_files(nullptr);
     to_scrub_ = archive_.devices();
   }
-  for (; !to_scrub_.empty() && host_now() - began < kScrubSlice; to_scrub_.pop_back())
-    attempt(to_scrub_.back(), [&] { scrub(to_scrub_.back()); });
+  for (; !to_scrub_.empty() && host_now() - began < kScrubSlice; to_scrub_.pop_back()) {
+    if (attempt(to_scrub_.back(), [&] { scrub(to_scrub_.back()); })) add_twins(to_scrub_.back());
+  }
   const Nanos rest = (host_now() - began) * kScrubShare;
   next_scrub_ = began + (to_scrub_.empty() ? std::max(rest, kBetweenScrubs) : rest);
 }
@@ -268,6 +313,7 @@ bool KeptArchive::read_for(const std::vector<ArchiveBatch>& batches, Volume& vol
 void KeptArchive::add(const std::vector<ArchiveBatch>& batches, Volume& volume) {
   BatchRows rows(batches, archive_.roster());
   if (rows.empty()) return;
+  require_quota(batches[0].log.device);
   for (const LogSpan& safe : inquiry::Intake(archive_).take(rows, name_)) {
     for (Seq seq = safe.first; seq < safe.end; ++seq) volume.logs[safe.log].add_entry(seq);
   }
@@ -305,6 +351,37 @@ std::vector<LogHolding> KeptArchive::take_or_mend(const std::vector<ArchiveBatch
   holdings.reserve(batches.size());
   for (const ArchiveBatch& batch : batches) holdings.push_back(logs[batch.log].holding(batch.log));
   return holdings;
+}
+
+LogId KeptArchive::log_after(const LogId& log) const {
+  if (fs::exists(archive_.volume_file(log.device))) {
+    for (const LogSpan& span : archive_.volume(log.device).logs(log.device)) {
+      if (span.log > log) return span.log;
+    }
+  }
+  for (DeviceId device = log.device + 1; device < archive_.roster()->size(); ++device) {
+    if (fs::exists(archive_.volume_file(device))) return {device};
+  }
+  return log;
+}
+
+std::optional<LogHolding> KeptArchive::read_for_another(const ArchiveBatch& batch) {
+  require_same();
+  LogHolding answer{batch.log};
+  const auto read = [&] {
+    if (batch.next) {
+      answer.log = log_after(batch.log);
+      if (answer.log.device == batch.log.device && answer.log != batch.log)
+        answer = take_or_mend({{.log = answer.log}}).at(0);
+      return;
+    }
+    inquiry::StoredRows rows = archive_.volume(batch.log.device);
+    answer = fetch_from(rows.view(), batch, archive_.roster()->scheme());
+    if (const auto all = inquiry::checkpoints_of(rows, batch.log); !all.empty())
+      answer.rows.push_back({log_key(Table::checkpoints, batch.log), encode_checkpoint(all.back())});
+  };
+  // A shared archive is every gateway's already.
+  return claim_.empty() || attempt(batch.log.device, read) ? std::optional(answer) : std::nullopt;
 }
 
 std::optional<std::vector<LogHolding>> KeptArchive::take(const std::vector<ArchiveBatch>& batches,

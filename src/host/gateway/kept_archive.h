@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "device/log/cable.h"
 #include "host/gateway/mending.h"
@@ -22,6 +23,8 @@ class KeptArchive {
   /// damaged is mended first. Empty if the volume fails, and nothing if it is busy and worth waiting for.
   std::optional<std::vector<LogHolding>> take(const std::vector<ArchiveBatch>& batches,
                                               const RosterPtr& roster);
+  /// Answers a batch that `is_for_another`. Nothing if the volume fails or is busy.
+  std::optional<LogHolding> read_for_another(const ArchiveBatch& batch);
   /// Throws if the folder is no longer the archive that was opened.
   void require_same() const;
   /// Looks for volumes that somebody else has changed, tries again those that failed, and reads a few more
@@ -61,6 +64,10 @@ class KeptArchive {
   /// Does work on one volume, and notes how it went. False if it failed.
   bool attempt(DeviceId device, const std::function<void()>& work);
   void require_room() const;
+  /// Throws if the device's volume has its fill of the disk.
+  void require_quota(DeviceId device) const;
+  /// The device's next log, or else a place before all of the next device's, or else `log` itself.
+  [[nodiscard]] LogId log_after(const LogId& log) const;
   /// Counts the volume's logs again, and forgets them if anything has gone. False if it is damaged.
   bool recount(DeviceId device, StoreReader::Check check);
   Volume& current(DeviceId device);
@@ -71,6 +78,8 @@ class KeptArchive {
   /// Reads the whole volume afresh, and mends it if it is damaged.
   void scrub(DeviceId device);
   void scrub_some();
+  /// Gives a volume of an earlier release the second copies of its shared blobs.
+  void add_twins(DeviceId device);
   /// Takes what is owed from the volume's earlier selves.
   void take_back_for(DeviceId device);
 
@@ -81,6 +90,7 @@ class KeptArchive {
   std::map<DeviceId, Failure> failures_;
   std::multimap<DeviceId, SetAside> to_take_back_;
   std::vector<DeviceId> to_scrub_;
+  std::set<DeviceId> twinned_;
   HostTime next_scrub_;
   std::string claim_;  ///< Empty if the archive is shared.
   bool changed_ = false;

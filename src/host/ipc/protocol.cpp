@@ -105,7 +105,7 @@ struct Fields<Health> {
     io(v.status, v.reason, v.anchored, v.too_thin, v.disk_failing, v.short_of_copies, v.half_width,
        v.group_half_width, v.group, v.backlog, v.disk_bytes, v.software, v.roster_version, v.accuses,
        v.no_spare_voter, v.archive_failing, v.cloned, v.backlog_age, v.unrefillable, v.lost, v.roster_head,
-       v.overdue_copies, v.hears_fork);
+       v.overdue_copies, v.hears_fork, v.twins);
   }
 };
 template <>

@@ -223,11 +223,12 @@ class Judge {
     if (!report_.archiving && views_.contains(gateway_) && std::ranges::count(failing, gateway_) == 0)
       failing.push_back(gateway_);
     for (const DeviceId gateway : failing) {
-      find_for_mine(
-          "archive_failing", {gateway},
-          fmt::format("the gateway {} cannot write to its archive, wholly or in part, or is filling it again",
-                      name_of(gateway)),
-          "`meshtime status` there gives the cause: free, mount or replace the archive's disk");
+      find_for_mine("archive_failing", {gateway},
+                    fmt::format("the gateway {} cannot write to its archive, wholly or in part, or is "
+                                "filling it or another again",
+                                name_of(gateway)),
+                    "`meshtime status` there gives the cause: free, mount or replace the archive's disk. If "
+                    "it gives none, ask the other gateways");
     }
     if (out_of_touch_.empty()) return;
     const Finding named = about(out_of_touch_);

@@ -278,8 +278,9 @@ TEST_F(MineViewTest, ItIsNeverHealthyWhileRecordsFailToReachAnArchive) {
   EXPECT_EQ(view().summary, "1 of 5 devices needs attention (1 with lost records).");
   health.unrefillable = 0;
   report.devices[4].health.archive_failing = true;
-  EXPECT_EQ(view().summary,
-            "The gateway far cannot write to its archive, wholly or in part, or is filling it again.");
+  EXPECT_EQ(
+      view().summary,
+      "The gateway far cannot write to its archive, wholly or in part, or is filling it or another again.");
 }
 
 TEST_F(MineViewTest, ItTellsOfTheLastVoterAndOfALostFeed) {

@@ -1,0 +1,26 @@
+# R100: One device can fill an archive
+
+Found by a reviewer of the records (a model), by reading, as a part of R12.
+
+## How it showed
+
+One device stamped more than the archive's disk could take. No other device's records were archived after that.
+
+## Cause
+
+An archive had no quota.
+
+## Fix
+
+A volume grows only while it is smaller than nine times the free space. So one device takes at most nine tenths of the room, and any number of them leave some for those that have less.
+Its records then wait on its disk, and the gateway names it.
+
+A fixed share of the disk for each device would refuse a busy, sound one while the disk was nearly empty.
+
+## Test
+
+`tests/bugs/host/one_device_floods_an_archive.py`
+
+## Cost
+
+An archive that is nearly all one device's refuses it when the disk is 90% full.

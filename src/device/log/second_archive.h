@@ -1,0 +1,87 @@
+// Sees to it that all in a gateway's archive is in another too. Devices erase what two archives have, so
+// after the loss of one, the other may hold the last copy.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "device/log/cable.h"
+#include "device/log/context.h"
+#include "device/log/messages.h"
+#include "device/net/cable_peers.h"
+
+namespace meshtime {
+
+/// It passes over the archive whenever another may have lost something. Of each log it asks what the others
+/// have, and sends its partner the rest. One request is out at a time.
+class SecondArchive {
+ public:
+  /// A gateway that cannot archive is waited for this long. Else a restart would have its share copied.
+  static constexpr Nanos kGrace = 180 * kSecond;
+  static constexpr Nanos kAgainAfterFailure = 120 * kSecond;
+  static constexpr Nanos kAgainAnyway = 6 * 3600 * kSecond;
+
+  /// `last_token` is shared with all else that asks the archive or a partner.
+  SecondArchive(Context& context, net::CablePeers& peers, std::vector<ArchiveBatch>& output,
+                std::uint64_t& last_token)
+      : context_(context), peers_(peers), output_(output), last_token_(last_token) {}
+
+  /// Call at least every few seconds.
+  void run();
+  [[nodiscard]] bool awaits(std::uint64_t token) const { return step_ != Step::none && token == token_; }
+  void on_archived(const std::optional<LogHolding>& holding);
+  /// Takes untrusted statements.
+  void on_partner_answer(DeviceId from, Reader in);
+  /// It has entries that no other archive would take, or has long been sending some.
+  [[nodiscard]] bool is_behind() const;
+
+ private:
+  enum class Step : std::uint8_t { none, listing, asking, fetching, sending };
+
+  void watch_peers();
+  void go_on();
+  void ask_archive(Step step, ArchiveBatch batch);
+  void ask_peers(Step step, const std::vector<DeviceId>& peers, std::vector<Row> rows);
+  void repeat_request();
+  void on_all_answers();
+  void end_pass();
+
+  Context& context_;
+  net::CablePeers& peers_;
+  std::vector<ArchiveBatch>& output_;
+  std::uint64_t& last_token_;
+
+  std::vector<DeviceId> able_;  ///< The other gateways that were archiving, at the last look.
+  std::optional<std::uint16_t> edition_;
+  std::map<DeviceId, Uptime> excused_;  ///< Those that have lately stopped, and until when.
+  Uptime look_at_;
+  Uptime pass_at_;
+  bool left_some_ = false;  ///< In the last pass.
+  Uptime sending_since_;
+  Uptime sent_at_;
+
+  // Of the pass.
+  bool passing_ = false;
+  bool failed_ = false;
+  bool unsent_ = false;
+  std::set<DeviceId> mute_;  ///< They have left a request unanswered, and are asked no more.
+  LogHolding here_;          ///< Of the log in hand, what is still to be asked about,
+  RangeSet owed_;            ///< and what is still to be sent.
+
+  // Of the request that is out.
+  Step step_ = Step::none;
+  std::uint64_t token_ = 0;
+  Challenge challenge_;
+  Bytes request_;
+  std::vector<DeviceId> awaited_;
+  int tries_ = 0;
+  Uptime overdue_at_;
+  RangeSet covered_;    ///< The places that it is about, and that every answer speaks of.
+  RangeSet held_;       ///< By any of those that have answered,
+  RangeSet witnessed_;  ///< and with two receipts.
+};
+
+/// The body of a request to another gateway. A statement that must be cut short begins at `from`.
+Bytes partner_request(const Challenge& challenge, Seq from, const ArchiveBatch& batch);
+
+}  // namespace meshtime
