@@ -8,15 +8,14 @@ Files were mapped, and `install` had to read the old file first.
 
 ## Fix
 
-`map_file` copies. `install`, and a running daemon's next save, move an unreadable roster to `roster.damaged`. A daemon that starts on a damaged
-roster still exits: it has no other copy of version 1.
+`map_file` copies. `install`, and a running daemon's next save, move an unreadable roster to `roster.damaged`. 
+A daemon keeps a second file, `roster.copy`, and starts from it if the first is damaged. The copy is removed before a newer roster is saved, so it is never
+the older of the two, and never takes the room that the save needs. It is not used if `roster` is missing, or names another authority: somebody meant that.
 
 ## Test
 
-`tests/bugs/host/daemon_is_never_held_up.py`.
-
-Partly open: the start on a damaged roster. `tests/bugs/host/start_on_a_damaged_roster.py` is expected to fail.
+`tests/bugs/host/daemon_is_never_held_up.py`. `tests/bugs/host/start_on_a_damaged_roster.py`.
 
 ## Cost
 
-Processes on one host do not share a roster's memory.
+Processes on one host do not share a roster's memory. Each device's folder holds the roster twice.

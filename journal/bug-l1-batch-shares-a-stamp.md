@@ -10,8 +10,9 @@ Each key was made of the one text and the digest.
 ## Fix
 
 Under `--out-dir` each file's key also covers its name. Before it stamps, the command looks up that key and then its other form, by an event whose
-capture is of no start, so keys that were already used find their stamps. If several files have that content, the plain key's stamp goes to the first
-whose label and capture fit it. The library leaves in doubt a second event of a batch that has another's key and digest but its own moment or label.
+capture is of no start, so keys that were already used find their stamps. If several files have that content, the plain key's stamp goes to the one
+that its label and capture fit, or else to the one whose record it is in the folder. If nothing shows whose it is, they are in doubt, and the message says how to settle that.
+Stamping both anew would give one event two stamps. The library leaves in doubt a second event of a batch that has another's key and digest but its own moment or label.
 An empty key is bad input.
 
 The second fix looked up only the other form. A tester of the fixes (a model) showed that it gave one file another's stamp, stamped twins again after
@@ -27,8 +28,8 @@ that captures again when it retries would stamp twice.
 
 The case starts the whole mine. A lone device with an empty disk leaves keyed events in doubt for ten minutes (R10), where the released programs stamped them.
 
-Partly open: the plain key names no file, so its stamp can go to a twin with no label or capture. `tests/bugs/host/plain_key_goes_to_a_twin.py` is expected to fail.
+`tests/bugs/host/plain_key_goes_to_a_twin.py` shows the doubt, and follows its advice.
 
 ## Cost
 
-An empty key is refused. A keyed command asks the daemon three times. A file that is renamed between two tries under `--out-dir` is a new event.
+An empty key is refused. A keyed command asks the daemon three times. A file that is renamed between two tries under `--out-dir` is a new event (L53).

@@ -1,8 +1,10 @@
 #include "keyed_files.h"
 
+#include <fmt/core.h>
+
+#include <algorithm>
 #include <map>
 #include <numeric>
-#include <set>
 
 #include "common/base/error.h"
 #include "device/record/record.h"
@@ -16,6 +18,22 @@ bool fits(const ipc::Stamped& stamp, const ipc::Event& event, bool has_twin) {
   if (!event.label.empty() && decode_record(stamp.record).stamp().label != event.label) return false;
   return !has_twin || !event.at ||
          (event.at->boot == stamp.answer.boot && event.at->counter == stamp.answer.counter);
+}
+
+/// Files that were captured at a stamp's own moment are all as good as its owner.
+std::optional<std::size_t> owner_among(const std::vector<std::size_t>& places, const std::string& id,
+                                       const std::vector<ipc::Event>& events, const CommandKey& key) {
+  const auto owner = std::ranges::find_if(places, [&](std::size_t place) { return key.recorded(place) == id; });
+  if (owner != places.end()) return *owner;
+  return places.size() == 1 || events[places[0]].at ? std::optional(places[0]) : std::nullopt;
+}
+
+client::Outcome in_doubt(const std::string& id) {
+  return {.fate = client::Fate::unknown,
+          .stamp = {.error = fmt::format(
+                        "this key has stamped this content as {}, and several of these files have it. Run this "
+                        "with only the file that it was, and then with all; or use another key if it was none",
+                        id)}};
 }
 
 }  // namespace
@@ -50,7 +68,8 @@ std::vector<client::Outcome> stamp_under_key(client::Client& device, std::vector
     }
   };
 
-  std::set<std::string> given;
+  // Those whom the stamp under a plain key fits, by its id.
+  std::map<std::string, std::vector<std::size_t>> claimants;
   for (const bool own : {true, false}) {
     const auto look_up = [&](std::size_t place) {
       return ipc::Event{.digest = events[place].digest,
@@ -61,9 +80,19 @@ std::vector<client::Outcome> stamp_under_key(client::Client& device, std::vector
       const client::Outcome& found = outcomes[place];
       if (found.fate != client::Fate::issued) return found.fate != client::Fate::refused;
       const bool has_twin = !own && of_content[events[place].digest] > 1;
-      return fits(found.stamp, events[place], has_twin) && given.insert(found.stamp.id).second;
+      if (!fits(found.stamp, events[place], has_twin)) return false;
+      if (has_twin) claimants[found.stamp.id].push_back(place);
+      return true;
     });
   }
+  for (const auto& [id, places] : claimants) {
+    const std::optional<std::size_t> owner = owner_among(places, id, events, key);
+    for (const std::size_t place : places) {
+      if (!owner) outcomes[place] = in_doubt(id);
+      if (owner && place != owner) open.push_back(place);
+    }
+  }
+  std::ranges::sort(open);
   const auto stamp = [&](std::size_t place) {
     ipc::Event event = events[place];
     event.at = event.at.value_or(now);

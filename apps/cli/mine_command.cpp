@@ -121,7 +121,7 @@ int mine(const Arguments& arguments) {
   const monitor::MineView& view = *judged;
   if (arguments.has("NAME") || arguments.has("--place")) {
     const monitor::Demand demand{arguments.list("NAME"),
-                                 arguments.has("--place") ? arguments.text("--place") : "", within,
+                                 arguments.has("--place") ? std::optional(arguments.text("--place")) : std::nullopt, within,
                                  arguments.has("--group")};
     return print_go(monitor::judge_readiness(view, demand), within, arguments.json());
   }

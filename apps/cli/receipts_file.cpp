@@ -5,6 +5,7 @@
 #include "common/base/error.h"
 #include "device/record/record.h"
 #include "host/os/files.h"
+#include "output.h"
 
 namespace meshtime::cli {
 
@@ -24,9 +25,24 @@ std::vector<Receipt> read_receipts_beside(const fs::path& record) {
   return !error && fs::exists(file, error) ? read_receipts(file) : std::vector<Receipt>();
 }
 
+/// A file that cannot be read is moved aside, as it may hold a receipt that nobody else has.
+static std::vector<Receipt> receipts_to_keep(const fs::path& record) {
+  try {
+    return read_receipts_beside(record);
+  } catch (const BadInput& error) {
+    const fs::path file = receipts_beside(fs::weakly_canonical(record));
+    if (!fs::is_regular_file(file)) throw;
+    fs::path aside = fs::path(file) += ".damaged";
+    for (int count = 2; fs::exists(aside); ++count) aside = fs::path(file) += fmt::format(".damaged-{}", count);
+    rename_durably(file, aside);
+    warn(fmt::format("{}, and is kept as {}", error.what(), aside.string()));
+    return {};
+  }
+}
+
 void save_receipts(const fs::path& record_file, ByteView record, ByteView fetched) {
   std::vector<Receipt> receipts = decode_receipts(fetched).value_or(std::vector<Receipt>{});
-  for (const Receipt& kept : read_receipts_beside(record_file)) {
+  for (const Receipt& kept : receipts_to_keep(record_file)) {
     const Entry entry = decode_record(record).entry;
     const bool known = std::find(receipts.begin(), receipts.end(), kept) != receipts.end();
     if (!known && kept.log == entry.log && kept.seq == entry.seq) receipts.push_back(kept);

@@ -62,14 +62,13 @@ class Seating {
     return devices;
   }
 
-  /// The time now, unless this computer's clock is plainly wrong. A key's end cannot be dated again.
+  /// The time now, as the device corrects it, unless this computer's clock is plainly wrong. A key's end cannot be dated again.
   TrueTime checked_now() {
     const TrueTime now =
         arguments_.has("--date") ? stated_date(arguments_) + (host_now() - began_) : calendar_now();
-    const Answer answer = device_ ? device_->now() : Answer{};
-    const auto& proven = answer.true_interval;
+    const TrueTime corrected = device_ ? device_->correct(now) : now;
     const bool too_early = now + kClockTolerance < mine.roster().sealed();
-    if (!too_early && (!proven || proven->widened(kClockTolerance).contains(now))) return now;
+    if (!too_early && std::abs(corrected - now) <= kClockTolerance) return corrected;
     throw BadInput(fmt::format("it cannot be {} now, {}: set this computer's clock, or give the right --date",
                                zone().format(now.ns),
                                too_early ? "before the roster was sealed" : "by the mine's anchor"));
@@ -114,9 +113,8 @@ class Seating {
   /// The stated date, moved into what the mine can prove of true time.
   TrueTime era_date(const Roster& roster) {
     const TrueTime stated = stated_date(arguments_);
-    const std::optional<Interval<TrueTime>> proven = device_ ? device_->now().true_interval : std::nullopt;
     const TrueTime date =
-        std::max(roster.sealed(), proven ? std::clamp(stated, proven->earliest, proven->latest) : stated);
+        std::max(roster.sealed(), device_ ? device_->correct(stated) : stated);
     if (std::abs(date - stated) < 60 * kSecond) return date;
     const std::string problem =
         fmt::format("it cannot be {} now: by {} it is {} {}", zone().format(stated.ns),
@@ -264,7 +262,7 @@ int run_revoke(const Arguments& arguments) {
   const std::vector<DeviceId> devices = named_devices(arguments, "DEVICE", mine.roster());
   const TrueTime effective = past_time(arguments, "--effective").value_or(seating.checked_now());
   const auto revoked = [&] {
-    return mine.authority(seating.checked_now(), effective).revoke(mine.roster(), devices);
+    return mine.authority(std::max(seating.checked_now(), effective), effective).revoke(mine.roster(), devices);
   };
   RosterPtr next = revoked();
   std::string what =

@@ -4,6 +4,7 @@
 #include "host/provision/device_list.h"
 #include "host/provision/keys.h"
 #include "roster_commands.h"
+#include "running_device.h"
 
 namespace meshtime::cli {
 namespace {
@@ -26,7 +27,8 @@ int run_place(const Arguments& arguments) {
   const DeviceId device = resolve_device(mine.roster(), arguments.text("DEVICE"));
   RosterEntry entry = mine.roster().entry(device).value_or(RosterEntry{});
   entry.place = parse_place(arguments.text("PLACE"));
-  mine.amend({{device, entry}}, calendar_now(), past_time(arguments, "--since"));
+  const auto running = RunningDevice::find(arguments.device(), mine.roster());
+  mine.amend({{device, entry}}, running ? running->correct(calendar_now()) : calendar_now(), past_time(arguments, "--since"));
   return report_change(
       arguments, mine,
       fmt::format("The place of {} is '{}'.", describe_device(mine.roster(), device), entry.place),

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "common/base/error.h"
@@ -75,6 +76,11 @@ CensusReport RunningDevice::census(const Mine& mine, TrueTime now) {
 }
 
 Answer RunningDevice::now() { return call<Answer>(ipc::Now{}); }
+
+TrueTime RunningDevice::correct(TrueTime time) {
+  const std::optional<Interval<TrueTime>> proven = now().true_interval;
+  return proven ? std::clamp(time, proven->earliest, proven->latest) : time;
+}
 
 Bytes RunningDevice::stamp(const Digest& digest) {
   return call<ipc::Stamped>(ipc::Stamp{{{.digest = digest, .label = "roster seats"}}}).record;

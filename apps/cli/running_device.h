@@ -24,6 +24,8 @@ class RunningDevice {
   /// seat.
   CensusReport census(const Mine& mine, TrueTime now);
   [[nodiscard]] Answer now();
+  /// `time`, moved into its bounds on true time if it has any.
+  [[nodiscard]] TrueTime correct(TrueTime time);
   /// A fresh record, or nothing if it cannot stamp just now.
   Bytes stamp(const Digest& digest);
 

@@ -242,10 +242,11 @@ int stamp(const Arguments& arguments) {
   const Nanos timeout = arguments.seconds("--timeout-s");
   client::Client device(arguments.device());
   const std::vector<Destination> places = destinations(arguments);
+  const auto recorded = [&](std::size_t place) { return id_of_record_at(places[place].path()); };
   const std::vector<client::Outcome> outcomes =
       arguments.has("--retry-key")
           ? stamp_under_key(device, events(arguments), arguments.list("FILE"),
-                            {arguments.text("--retry-key"), arguments.has("--out-dir")}, timeout)
+                            {arguments.text("--retry-key"), arguments.has("--out-dir"), recorded}, timeout)
           : device.stamp(events(arguments), timeout);
   if (arguments.has("--out")) return deliver_one(outcomes.front(), places.front(), arguments.json());
   return deliver_batch(outcomes, places, arguments);

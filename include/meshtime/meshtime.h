@@ -149,8 +149,7 @@ typedef struct meshtime_ticker {
 } meshtime_ticker;
 
 /* Sleeps until the next tick. A caller that is more than a period behind skips to the latest. It fails once
- * if the era has changed since the last. A ticker is for one thread at a time: start it again after changing
- * it. */
+ * if the era has changed since the last. A ticker is for one thread at a time. */
 MESHTIME_MUST_CHECK meshtime_result meshtime_tick(meshtime_client* client, meshtime_ticker* ticker,
                                                   const uint64_t* group, int64_t timeout_ns,
                                                   meshtime_wakeup* out);

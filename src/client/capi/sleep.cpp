@@ -41,11 +41,13 @@ meshtime_result meshtime_tick(meshtime_client* client, meshtime_ticker* ticker, 
   const meshtime::client::Ticks ticks{ticker->period_ns, ticker->phase_ns};
   const Answer now = client_of(client).now();
   const MeshTime coming = ticks.after(dial_of(group).read(now));
-  // A ticker has no field for its era, which is kept as how far `next_ns` lies past a tick.
-  const int64_t era = now.era % meshtime::kMicrosecond;
-  if (ticker->next_ns <= 0) ticker->next_ns = coming.ns + era;
-  const int64_t next = ticks.after({ticker->next_ns}).ns - ticks.period;
-  if (ticker->next_ns - next != era) {
+  // A ticker has no field for its era, which is kept in place of the last three digits of `next_ns`. No two
+  // ticks share a microsecond.
+  constexpr int64_t kUnit = meshtime::kMicrosecond;
+  const auto with_era = [&](MeshTime tick) { return tick.ns / kUnit * kUnit + now.era % kUnit; };
+  if (ticker->next_ns <= 0) ticker->next_ns = with_era(coming);
+  const int64_t next = ticks.after({ticker->next_ns / kUnit * kUnit - 1}).ns;
+  if (ticker->next_ns != with_era({ticker->next_ns})) {
     ticker->next_ns = 0;
     throw std::runtime_error(meshtime::client::kNewEra);
   }
@@ -53,7 +55,7 @@ meshtime_result meshtime_tick(meshtime_client* client, meshtime_ticker* ticker, 
   const meshtime_result result = meshtime_sleep_until(client, due, group, timeout_ns, out);
   if (result != MESHTIME_OK) return result;
   out->missed = (due - next) / ticks.period;
-  ticker->next_ns = ticks.after({due}).ns + era;
+  ticker->next_ns = with_era(ticks.after({due}));
   return MESHTIME_OK;
 } catch (const std::exception&) {
   return meshtime::capi::fail_by_exception();

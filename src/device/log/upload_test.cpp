@@ -179,11 +179,12 @@ TEST(Archive, WhatAnIssuerHasErasedIsFilledFromItsHoldersOrElseNamed) {
   }
 }
 
-TEST(Archive, WhatOnlyTheOtherArchiveStillHasIsNamed) {
+TEST(Archive, WhatOnlyTheOtherArchiveStillHasIsNamedUntilACableBringsIt) {
   Tunnel tunnel(8, {0, 7});
   const std::vector<StampResult> issued = tunnel.stamp_many(3, 20);
   tunnel.make_tight();
   EXPECT_EQ(tunnel.uplink(3).unrefillable, 0);
+  tunnel.nodes[0].cabled = false;
   tunnel.lose_archive(0);
   for (auto& node : tunnel.nodes) {
     if (node.device == 3) continue;
@@ -193,6 +194,10 @@ TEST(Archive, WhatOnlyTheOtherArchiveStillHasIsNamed) {
   tunnel.wait(300);
   EXPECT_EQ(tunnel.archived(7, issued), 20);
   EXPECT_EQ(tunnel.uplink(3).unrefillable, 20);
+  tunnel.nodes[0].cabled = true;
+  tunnel.wait(300);
+  EXPECT_EQ(tunnel.archived(0, issued), 20);
+  EXPECT_EQ(tunnel.uplink(3).unrefillable, 0);
 }
 
 TEST(Upload, NoOneRelayCanStopOrChangeRecordsOrMakeOthersSeemSilent) {

@@ -11,6 +11,7 @@ namespace {
 constexpr Nanos kFirstRoundAfter = 4 * kSecond;
 /// However fast its cable comes and goes, a gateway floods the mine no more often.
 constexpr Nanos kLeastRoundGap = kHealthPeriod / 2;
+constexpr Nanos kNewsIsIn = 2 * CablePeers::kPeriod;
 
 }  // namespace
 
@@ -88,6 +89,14 @@ void Gateway::on_health(const Packet& packet) {
   }
 }
 
+void Gateway::greet_peers() {
+  const std::vector<DeviceId> in_touch = peers.in_touch();
+  std::erase_if(met_, [&](const auto& each) { return !contains(in_touch, each.first); });
+  for (const DeviceId peer : in_touch) {
+    if (met_.try_emplace(peer, context_.now).second) table.repeat_news();
+  }
+}
+
 std::optional<Advert> Gateway::run(const std::function<Health()>& own, const std::function<Nanos()>& date) {
   if (context_.now >= share_at_) {
     share_at_ = context_.now + CablePeers::kPeriod;
@@ -95,6 +104,7 @@ std::optional<Advert> Gateway::run(const std::function<Health()>& own, const std
     health.cloned = context_.now < cloned_until_;
     table.add(context_.self(), health, context_.now);
     if (health.status == Status::synchronized) date_rounds(date(), health);
+    greet_peers();
     for (const Bytes& news : table.take_news()) peers.send_all(CablePeers::Topic::health, news);
   }
   return context_.now >= round_at_ ? std::optional(begin_round(date(), own())) : std::nullopt;
@@ -129,7 +139,10 @@ Advert Gateway::begin_round(Nanos date, const Health& own) {
 }
 
 MineReport Gateway::report(Uptime now) const {
-  return {table.listening_for(now), peers.archiving, peers.in_touch(), table.list(now)};
+  // Until a gateway's news is in, the silence of its devices shows nothing.
+  std::vector<DeviceId> in_touch = peers.in_touch();
+  std::erase_if(in_touch, [&](DeviceId peer) { return !met_.contains(peer) || now - met_.at(peer) < kNewsIsIn; });
+  return {table.listening_for(now), peers.archiving, in_touch, table.list(now)};
 }
 
 }  // namespace meshtime::net

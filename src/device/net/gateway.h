@@ -37,6 +37,7 @@ class Gateway {
   };
 
   void hurry_round();
+  void greet_peers();
   Advert begin_round(Nanos date, const Health& own);
   /// Those that began before this gateway had the time.
   void date_rounds(Nanos date, const Health& own);
@@ -48,6 +49,7 @@ class Gateway {
   MissingList missing_{context_, table};
   std::list<Round> rounds_;    ///< Those whose reports are still fresh, newest last.
   std::uint64_t outdone_ = 0;  ///< The highest number of an earlier start that it has heard.
+  std::map<DeviceId, Uptime> met_;  ///< When each gateway that is in touch came to be.
   Uptime cloned_until_;
   Uptime round_at_;
   Uptime share_at_;

@@ -110,6 +110,21 @@ TEST(Gateway, NewsDoesNotGrowYoungerOnTheCable) {
   EXPECT_THAT(other.news_age(2), testing::AllOf(testing::Ge(21 * kSecond), testing::Lt(26 * kSecond)));
 }
 
+TEST(Gateway, OneThatComesBackIsInTouchOnlyOnceItsNewsIsIn) {
+  Unit one(0, 1, roster_of(6));
+  Unit other(1, 2, roster_of(6));
+  for (Unit* unit : {&one, &other}) unit->run(10 * kSecond);
+  one.gateway.table.add(2, {}, one.context.now);
+  for (Unit* unit : {&one, &other}) unit->run(20 * kSecond);
+  for (Unit* unit : {&one, &other}) unit->context.cable.clear();
+  for (int n = 0; n < 20 && other.gateway.report(other.context.now).gateways_in_touch.empty(); ++n) {
+    for (Unit* unit : {&one, &other}) unit->run(kSecond);
+    one.send_cable(other);
+    other.send_cable(one);
+  }
+  EXPECT_TRUE(other.gateway.table.was_heard(2));
+}
+
 TEST(Gateway, ReplaysOnTheCableNameNoSenderAndPartNobody) {
   const RosterPtr roster = roster_of(6);
   std::array<Bytes, 2> kept;

@@ -73,6 +73,12 @@ std::vector<Bytes> MineTable::take_news() {
   return pieces;
 }
 
+void MineTable::repeat_news() {
+  for (auto& [device, known] : known_) {
+    if (known.gateway == context_.self() && std::exchange(known.to_share, 2) == 0) news_.push_back(device);
+  }
+}
+
 bool MineTable::is_missing(DeviceId device) const {
   if (const auto known = known_.find(device); known != known_.end())
     return context_.now - known->second.heard > kSilentAfter;

@@ -10,6 +10,23 @@
 
 namespace meshtime {
 
+struct SignalWitness::Impl {
+  asio::io_context context{1};
+  asio::signal_set signals{context, SIGINT, SIGTERM};
+  bool seen = false;
+};
+
+SignalWitness::SignalWitness() : impl_(std::make_unique<Impl>()) {
+  impl_->signals.async_wait([impl = impl_.get()](const asio::error_code& error, int /*signal*/) { impl->seen = !error; });
+}
+
+SignalWitness::~SignalWitness() = default;
+
+bool SignalWitness::saw_one() {
+  impl_->context.poll();
+  return impl_->seen;
+}
+
 class EventLoop::Impl {
  public:
   asio::io_context context{1};

@@ -8,6 +8,21 @@
 
 namespace meshtime {
 
+/// Remembers SIGINT and SIGTERM for as long as it lives, whether or not a loop gets to handle them.
+class SignalWitness {
+ public:
+  SignalWitness();
+  ~SignalWitness();
+  SignalWitness(const SignalWitness&) = delete;
+  SignalWitness& operator=(const SignalWitness&) = delete;
+
+  [[nodiscard]] bool saw_one();
+
+ private:
+  struct Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
 /// Only `post` may be called from another thread.
 class EventLoop {
  public:

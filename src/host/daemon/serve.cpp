@@ -326,11 +326,17 @@ class Daemon final : public Port {
 void serve(const std::filesystem::path& folder, Platform& platform) {
   const Descriptor lock = lock_folder(folder, Hold::exclusive);
   const DeviceFiles files = load_device(folder, platform.scheme());
+  SignalWitness signals;
+  try {
   Daemon(folder,
          {files.device, random_word(), files.key, files.roster, platform.on_battery(),
           platform.work_done_at(), platform.start_clocks(files.roster->rules())},
          files.next_key, platform)
       .run();
+  } catch (const CounterBroken&) {
+    // One that has been told to stop must not start again.
+    if (!signals.saw_one()) throw;
+  }
 }
 
 }  // namespace meshtime

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <atomic>
+#include <csignal>
 #include <deque>
 #include <future>
 
@@ -94,6 +95,27 @@ class FastDevice final : public TestDevice, public Platform {
   std::atomic<bool> halting_ = false;
   std::thread thread_;
 };
+
+/// Its host is suspended just as it is told to stop.
+class SuspendedHost final : public Platform {
+  Counter now() override {
+    if (signalled_) throw CounterBroken("suspended", {});
+    return {};
+  }
+  CalendarTime calendar() override { return {}; }
+  HostTime host_time(Counter /*at*/) override { return host_now(); }
+  void start(Port& /*port*/) override { signalled_ = std::raise(SIGTERM) == 0; }
+  void send(const OutgoingFrame& /*frame*/) override {}
+
+  bool signalled_ = false;
+};
+
+TEST(Serve, ADaemonThatIsToldToStopIsNotStartedAgainByASuspend) {
+  const TestMine mine(3, instant_radio);
+  const TestDevice device(*mine.roster, 0);
+  SuspendedHost host;
+  EXPECT_NO_THROW(serve(device.folder.path, host));
+}
 
 /// Holds up every sync of a file in one folder, for as long as it lives.
 class Stall {

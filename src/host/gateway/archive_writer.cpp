@@ -17,6 +17,8 @@ constexpr auto kLookEvery = std::chrono::seconds(3);
 constexpr auto kAwaitBusy = std::chrono::milliseconds(200);
 /// Somebody may be putting a backup in its place.
 constexpr auto kBeginAgainAfter = std::chrono::seconds(30);
+constexpr Nanos kLongestStep = 30 * kSecond;
+constexpr auto kStopPatience = std::chrono::seconds(5);
 
 /// 0 if there is no such path.
 std::uint64_t file_system_of(const std::filesystem::path& path) {
@@ -53,12 +55,28 @@ ArchiveWriter::ArchiveWriter(std::filesystem::path archive, std::filesystem::pat
 }
 
 ArchiveWriter::~ArchiveWriter() {
-  {
-    const std::lock_guard lock(mutex_);
-    stopping_ = true;
-  }
-  changed_.notify_one();
+  static_cast<void>(stop());
   thread_.join();
+}
+
+bool ArchiveWriter::stop() {
+  std::unique_lock lock(mutex_);
+  stopping_ = true;
+  changed_.notify_all();
+  return changed_.wait_for(lock, kStopPatience, [this] { return stopped_; });
+}
+
+void ArchiveWriter::look_for_stall() {
+  const bool stalled = host_now() - progress_.load() > kLongestStep;
+  if (std::exchange(stalled_, stalled) == stalled) return;
+  show_state();
+  stalled ? spdlog::error("{}", trouble_) : spdlog::info("the disk of {} answers again", path_.string());
+}
+
+void ArchiveWriter::show_state() {
+  trouble_ = stalled_ ? fmt::format("records wait in the mine, as the disk of {} has stalled", path_.string()) : told_;
+  port_.device().set_cable(up_ && !stalled_, platform_.now());
+  port_.device().set_archive_faulty(!trouble_.empty());
 }
 
 void ArchiveWriter::add(ArchiveBatch batch) {
@@ -122,6 +140,7 @@ void ArchiveWriter::write(std::vector<ArchiveBatch>& batches, const RosterPtr& r
     std::vector<ArchiveBatch> its;
     std::ranges::copy_if(batches, std::back_inserter(its), is_its);
     auto holdings = archive.take(its, roster);
+    progress_ = host_now();
     if (!holdings) continue;
     std::erase_if(batches, is_its);
     answer(std::move(its), std::move(*holdings));
@@ -135,9 +154,9 @@ void ArchiveWriter::tell(bool up, const std::string& problem) {
   problem.empty() ? spdlog::info("records go to the archive {}", path_.string())
                   : spdlog::error("{}", problem);
   mailbox_.post([this, up, problem] {
-    trouble_ = problem;
-    port_.device().set_cable(up, platform_.now());
-    port_.device().set_archive_faulty(!problem.empty());
+    up_ = up;
+    told_ = problem;
+    show_state();
   });
 }
 
@@ -145,7 +164,9 @@ void ArchiveWriter::work(DeviceId self) {
   const inquiry::Provenance source = inquiry::taken_now("gateway", "device " + std::to_string(self));
   std::vector<ArchiveBatch> batches;
   std::optional<std::string> told;
-  for (std::unique_lock lock(mutex_); !stopping_;) {
+  std::unique_lock lock(mutex_);
+  while (!stopping_) {
+    progress_ = host_now();
     // While the archive fails, the batches in hand are tried again by themselves, to learn when it is back.
     if (batches.empty() || (!failed_ && batches.size() < kMaxWaiting))
       std::ranges::move(std::exchange(waiting_, {}), std::back_inserter(batches));
@@ -167,6 +188,8 @@ void ArchiveWriter::work(DeviceId self) {
     changed_.wait_for(lock, awaiting ? kAwaitBusy : kLookEvery,
                       [&] { return stopping_ || (!failed_ && !awaiting && !waiting_.empty()); });
   }
+  stopped_ = true;
+  changed_.notify_all();
 }
 
 }  // namespace meshtime

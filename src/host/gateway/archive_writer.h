@@ -1,6 +1,7 @@
 // The thread that adds a gateway's batches to an archive, so that timekeeping never waits for it.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <filesystem>
 #include <thread>
@@ -32,6 +33,10 @@ class ArchiveWriter {
   ArchiveWriter& operator=(const ArchiveWriter&) = delete;
 
   void add(ArchiveBatch batch);
+  /// Call every few seconds. A disk that never answers must count as one that fails.
+  void look_for_stall();
+  /// False if the thread is stuck on the disk. This object must then never be destroyed.
+  [[nodiscard]] bool stop();
   /// Why some or all records cannot be archived. Empty if all can.
   [[nodiscard]] const std::string& trouble() const { return trouble_; }
 
@@ -40,6 +45,7 @@ class ArchiveWriter {
   void open(const RosterPtr& roster, DeviceId self, const inquiry::Provenance& source);
   /// Tells the device, and the log, how the archive stands.
   void tell(bool up, const std::string& problem);
+  void show_state();
   /// Answers each batch, but those that wait for a busy volume. If it throws, `batches` keeps the unanswered.
   void write(std::vector<ArchiveBatch>& batches, const RosterPtr& roster);
   /// With no holdings, the batches have failed.
@@ -50,7 +56,11 @@ class ArchiveWriter {
   Port& port_;
   Platform& platform_;
   Archived archived_;
+  bool up_ = false;  ///< As the thread last told,
+  std::string told_;  ///< with this problem.
+  bool stalled_ = false;
   std::string trouble_;
+  std::atomic<HostTime> progress_ = host_now();  ///< When the thread last finished a step.
   // The thread's own.
   std::optional<KeptArchive> archive_;
   bool opened_ = false;
@@ -62,6 +72,7 @@ class ArchiveWriter {
   std::vector<ArchiveBatch> waiting_;
   RosterPtr roster_;
   bool stopping_ = false;
+  bool stopped_ = false;
   std::thread thread_;
 };
 

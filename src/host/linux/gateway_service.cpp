@@ -16,16 +16,28 @@ constexpr Nanos kAddressLasts = 10 * kSecond;
 GatewayService::GatewayService(const GatewayConfig& config, Platform& platform)
     : config_(config), platform_(platform) {}
 
+GatewayService::~GatewayService() {
+  // Nothing can end a thread that waits for a disk, and the device must stop or start again without it.
+  if (writer_ && !writer_->stop()) std::ignore = writer_.release();
+}
+
 void GatewayService::start(Port& port) {
   port_ = &port;
-  on_wake();
+  follow_roster();
 }
 
 HostTime GatewayService::next_wake() const {
-  return port_->device().roster()->version() != roster_version_ ? HostTime{} : retry_at_;
+  return port_->device().roster()->version() != roster_version_ ? HostTime{} : std::min(retry_at_, look_at_);
 }
 
 void GatewayService::on_wake() {
+  if (port_->device().roster()->version() != roster_version_ || retry_at_ <= host_now()) follow_roster();
+  if (!writer_) return;
+  writer_->look_for_stall();
+  look_at_ = host_now() + kRetryPeriod;
+}
+
+void GatewayService::follow_roster() {
   const Roster& roster = *port_->device().roster();
   roster_version_ = roster.version();
   retry_at_ = HostTime::never();
@@ -34,7 +46,8 @@ void GatewayService::on_wake() {
       spdlog::warn("[gateway] has no effect until the roster lists this device as a gateway");
     return;
   }
-  if (!writer_) writer_.emplace(config_.archive, config_.mount_note, *port_, platform_);
+  if (!writer_) writer_ = std::make_unique<ArchiveWriter>(config_.archive, config_.mount_note, *port_, platform_);
+  look_at_ = host_now() + kRetryPeriod;
   const auto keep_trying = [this](Trouble& trouble, void (GatewayService::*step)()) {
     try {
       (this->*step)();

@@ -13,6 +13,9 @@ namespace meshtime {
 class GatewayService final : public Service {
  public:
   GatewayService(const GatewayConfig& config, Platform& platform);
+  ~GatewayService() override;
+  GatewayService(const GatewayService&) = delete;
+  GatewayService& operator=(const GatewayService&) = delete;
 
   void start(Port& port) override;
   [[nodiscard]] HostTime next_wake() const override;
@@ -28,6 +31,7 @@ class GatewayService final : public Service {
     HostTime at;
   };
 
+  void follow_roster();
   // These throw std::runtime_error.
   void open_cable();
   void renew_collector();
@@ -42,7 +46,8 @@ class GatewayService final : public Service {
       addresses_;  ///< Which of the configured peers each gateway was lately heard from.
   HostTime retry_at_ = HostTime::never();
   std::uint32_t roster_version_ = 0;  ///< The last that it has looked at.
-  std::optional<ArchiveWriter> writer_;
+  HostTime look_at_ = HostTime::never();
+  std::unique_ptr<ArchiveWriter> writer_;
   Trouble trouble_{"the cable to other gateways"};
   Trouble collector_trouble_{"the collector's key"};
 };

@@ -36,14 +36,14 @@ std::string obstacle_of(const DeviceView& view, const MineView& mine, const Dema
 }  // namespace
 
 Readiness judge_readiness(const MineView& mine, const Demand& demand) {
-  const Place question(demand.place);
+  const Place question(demand.place.value_or(""));
   const auto spells_out = [&](const DeviceView& view) { return Place(view.place).spells_out(question); };
   for (const std::string& name : demand.names) {
     if (std::ranges::count(mine.devices, name, &DeviceView::name) == 0)
       throw BadInput(fmt::format("the roster has no device '{}' in service", name));
   }
-  if ((!demand.place.empty() || demand.names.empty()) && std::ranges::none_of(mine.devices, spells_out))
-    throw BadInput(fmt::format("no device has '{}' in its place", demand.place));
+  if ((demand.place || demand.names.empty()) && std::ranges::none_of(mine.devices, spells_out))
+    throw BadInput(fmt::format("no device has '{}' in its place", demand.place.value_or("")));
 
   Readiness ready;
   const DeviceView* first = nullptr;
@@ -52,7 +52,7 @@ Readiness judge_readiness(const MineView& mine, const Demand& demand) {
     const Place place(view.place);
     std::string obstacle = obstacle_of(view, mine, demand);
     if (!place.could_be(question) && std::ranges::count(demand.names, view.name) == 0) {
-      if (!demand.place.empty() && !obstacle.empty()) left_out.emplace(place.likeness(question), &view);
+      if (demand.place && !obstacle.empty()) left_out.emplace(place.likeness(question), &view);
       continue;
     }
     if (demand.group && obstacle.empty()) {

@@ -10,7 +10,7 @@ inline constexpr Nanos kOldestGo = kHealthPeriod + 15 * kSecond;
 
 struct Demand {
   std::vector<std::string> names;
-  std::string place;  ///< Takes every device that it could mean. Empty for none.
+  std::optional<std::string> place;  ///< Takes every device that it could mean.
   Nanos within = kDefaultWithin;
   bool group = false;  ///< Their group intervals are judged, and must be of one group.
 };

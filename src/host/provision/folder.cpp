@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <fstream>
 #include <numeric>
 
@@ -61,6 +62,27 @@ RosterPtr sound_roster_or_none(const fs::path& file, const Roster& successor) {
   return load_roster(file);
 }
 
+RosterPtr roster_or_its_copy(const fs::path& folder, const Scheme& scheme) {
+  const fs::path file = folder / kRosterFile;
+  try {
+    return load_roster(file, scheme);
+  } catch (const BadInput&) {
+    if (!exists(file) || !exists(folder / kRosterCopyFile)) throw;
+    try {
+      RosterPtr copy = load_roster(folder / kRosterCopyFile, scheme);
+      if (!names_another_authority(file, *copy)) return copy;
+    } catch (const BadInput&) {  // NOLINT(bugprone-empty-catch): the first file's fault is the one to tell.
+    }
+    throw;
+  }
+}
+
+bool holds(const fs::path& file, const Roster& roster) try {
+  return std::ranges::equal(map_file(file, roster_format::kMaxFileBytes).bytes, roster_bytes(roster));
+} catch (const BadInput&) {
+  return false;
+}
+
 }  // namespace
 
 RosterPtr load_roster_or_draft(const fs::path& file, const Scheme& scheme) {
@@ -102,7 +124,7 @@ LiveKey read_live_key(const fs::path& file, const Roster& roster) {
 
 DeviceFiles load_device(const fs::path& folder, const Scheme& scheme) {
   read_key(folder / kKeyFile);  // The key is made first, so its lack is the first thing to tell.
-  const RosterPtr roster = load_roster(folder / kRosterFile, scheme);
+  const RosterPtr roster = roster_or_its_copy(folder, scheme);
   const auto [device, key] = read_live_key(folder / kKeyFile, *roster);
   return {device, key, roster, read_next_key(folder)};
 }
@@ -118,7 +140,16 @@ void update_folder(const fs::path& folder, const Roster& roster) {
   const fs::path file = folder / kRosterFile;
   const RosterPtr held = sound_roster_or_none(file, roster);
   if (held && !related(*held, roster)) refuse_as_foreign(file);
-  if (!held || held->version() < roster.version()) save_roster(file, roster);
+  if (!held || held->version() < roster.version()) {
+    // The copy is never older than the roster, and never takes the room that that needs.
+    std::error_code unwritable;
+    const bool had_copy = held ? remove(folder / kRosterCopyFile, unwritable) : exists(folder / kRosterCopyFile);
+    save_roster(file, roster);
+    try {
+      if (had_copy) save_roster(folder / kRosterCopyFile, roster);
+    } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): the daemon's next start tries again.
+    }
+  }
 
   const std::optional<KeyPair> next = read_next_key(folder);
   if (!next) return;
@@ -126,6 +157,14 @@ void update_folder(const fs::path& folder, const Roster& roster) {
   if (device && !is_live(roster, *device, key.public_key) && is_live(roster, *device, next->public_key)) {
     rename_durably(folder / kNextKeyFile, folder / kKeyFile);
   }
+}
+
+void keep_two_rosters(const fs::path& folder) {
+  const RosterPtr roster = roster_or_its_copy(folder, ed25519());
+  if (!holds(folder / kRosterFile, *roster)) return update_folder(folder, *roster);
+  if (holds(folder / kRosterCopyFile, *roster)) return;
+  const auto lock = lock_file(folder / kRosterLockFile);
+  save_roster(folder / kRosterCopyFile, *load_roster(folder / kRosterFile));
 }
 
 }  // namespace meshtime

@@ -11,6 +11,8 @@ inline constexpr const char* kKeyFile = "key";
 /// The key that a rotation will bring in. It becomes `key` once the old one is retired.
 inline constexpr const char* kNextKeyFile = "key.next";
 inline constexpr const char* kRosterFile = "roster";
+/// A daemon's second copy, from which it starts if the first is damaged.
+inline constexpr const char* kRosterCopyFile = "roster.copy";
 inline constexpr const char* kRosterLockFile = "roster.lock";
 
 /// Reads a roster file and checks it against the authority that it names. Refuses a draft.
@@ -44,5 +46,7 @@ KeyPair newest_key(const std::filesystem::path& folder);
 /// Brings a folder up to `roster`: saves it unless the folder's is as new, and drops a retired key for the
 /// next. Throws if the folder is another mine's.
 void update_folder(const std::filesystem::path& folder, const Roster& roster);
+/// Sees to it that the folder has two sound copies of the roster on which its device would start.
+void keep_two_rosters(const std::filesystem::path& folder);
 
 }  // namespace meshtime

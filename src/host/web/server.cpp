@@ -25,10 +25,16 @@ constexpr std::chrono::seconds kPatience{30};
 constexpr std::string_view kTooLong =
     "HTTP/1.1 431 Request Header Fields Too Large\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
 
+using Likeness = std::array<std::size_t, 3>;
+
 /// One request and its reply. A connection has no other, so the body of a refused one cannot pass for one.
 struct Exchange final : httplib::Stream {
   explicit Exchange(tcp::socket accepted)
-      : link(std::move(accepted)), timer(link.get_executor(), kPatience) {}
+      : link(std::move(accepted)), timer(link.get_executor(), kPatience) {
+    asio::error_code gone;
+    sender = link.remote_endpoint(gone).address().to_string();
+    mark({});
+  }
 
   /// True once the headers have come, and as much body as they state, if that can fit.
   [[nodiscard]] bool is_whole() const {
@@ -41,9 +47,12 @@ struct Exchange final : httplib::Stream {
     return body > kMaxRequestBytes || request.size() >= end + 4 + body;
   }
 
-  void note_path() {
-    const std::size_t start = request.find(' ') + 1;
-    path = request.substr(start, request.find_first_of(" ?", start) - start);
+  /// Call with nothing until the request is whole.
+  void mark(std::string_view whole) {
+    const std::size_t start = whole.find(' ') + 1;
+    const std::string_view path = whole.substr(start, whole.find_first_of(" ?", start) - start);
+    const std::hash<std::string> hash;
+    marks = {hash(sender), hash(fmt::format("{} {}", sender, path)), hash(fmt::format("{}\n{}", sender, whole))};
   }
 
   ssize_t read(char* into, std::size_t size) override {
@@ -65,7 +74,8 @@ struct Exchange final : httplib::Stream {
   asio::steady_timer timer;
   std::array<char, 4096> piece{};
   std::string request;
-  std::string path;  ///< Empty until the request is whole.
+  std::string sender;
+  Likeness marks{};  ///< Hashes of its sender, of that with its path, and of that with its words.
   std::size_t parsed = 0;
   std::string reply;  ///< A worker's, until `unsent` is set.
   std::size_t unsent = 0;
@@ -102,12 +112,18 @@ class Server::Impl final : public httplib::Server {
  private:
   using Held = std::shared_ptr<Exchange>;
 
-  /// How many open connections ask for what this one does. The most crowded give way first and are served
-  /// last, so that a flood of one request takes no other's place.
-  [[nodiscard]] std::function<std::size_t(const Held&)> crowding() const {
-    std::map<std::string, std::size_t> counts;
-    for (const Held& each : open_) ++counts[each->path];
-    return [counts = std::move(counts)](const Held& each) { return counts.at(each->path); };
+  /// How many open connections come from where this one does, how many of those ask for its path, and how many
+  /// in its very words. The most crowded give way first and are served last, so a flood takes nobody else's place.
+  [[nodiscard]] std::function<Likeness(const Held&)> crowding() const {
+    std::map<std::size_t, std::size_t> counts;
+    for (const Held& each : open_) {
+      for (const std::size_t mark : each->marks) ++counts[mark];
+    }
+    return [counts = std::move(counts)](const Held& each) {
+      Likeness crowds = each->marks;
+      for (std::size_t& crowd : crowds) crowd = counts.at(crowd);
+      return crowds;
+    };
   }
 
   void close(const Held& exchange) {
@@ -129,7 +145,7 @@ class Server::Impl final : public httplib::Server {
       }
       if (!exchange->is_whole()) return receive(exchange);
       if (!exchange->link.is_open()) return;
-      exchange->note_path();
+      exchange->mark(exchange->request);
       waiting_.push_back(exchange);
       dispatch();
     };

@@ -1,4 +1,4 @@
-"""One client asks a gateway for its page without waiting for replies. Another's `/metrics` is still answered."""
+"""One client asks a gateway for its page, or its metrics, without waiting for replies. Another's `/metrics` is still answered."""
 
 import collections
 import contextlib
@@ -14,14 +14,14 @@ from rig import Mine, require, until
 ADDRESS = ("127.0.0.1", 7625)
 
 
-def hurry() -> None:
+def hurry(path: bytes) -> None:
     held: collections.deque[socket.socket] = collections.deque()
     while True:
         with contextlib.suppress(OSError):
             for _ in range(16):
                 held.append(socket.create_connection(ADDRESS, 1))
                 held[-1].setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-                held[-1].send(b"GET / HTTP/1.1\r\nHost: localhost\r\nAccept-Encoding: gzip\r\n\r\n")
+                held[-1].send(b"GET %s HTTP/1.1\r\nHost: localhost\r\nAccept-Encoding: gzip\r\n\r\n" % path)
         while len(held) > 300:
             held.popleft().close()
         time.sleep(0.001)
@@ -39,9 +39,10 @@ def case(folder: Path) -> None:
     mine.settings[0]["http"] = {}
     mine.start()
     until(scraped, "the metrics")
-    hasty = multiprocessing.Process(target=hurry)
-    hasty.start()
-    time.sleep(0.5)
-    answered = sum(scraped() for _ in range(20))
-    hasty.kill()
-    require(answered >= 18, f"only {answered} of 20 scrapes were answered")
+    for path in (b"/", b"/metrics"):
+        hasty = multiprocessing.Process(target=hurry, args=(path,))
+        hasty.start()
+        time.sleep(0.5)
+        answered = sum(scraped() for _ in range(20))
+        hasty.kill()
+        require(answered >= 18, f"only {answered} of 20 scrapes were answered")

@@ -4,7 +4,7 @@ import json
 import os
 from pathlib import Path
 
-from rig import BUILD, Mine, ask, must, require
+from rig import BUILD, Mine, ask, must, require, run
 
 
 def case(folder: Path) -> None:
@@ -16,5 +16,11 @@ def case(folder: Path) -> None:
         Path(name).write_text("ALARM")
     stamp = ("--device", mine.devices[0], "stamp", "--retry-key", "upload")
     south = ask(*stamp, "south", "--out", "record")["id"]
-    said = must(BUILD / "bin/meshtime", "--json", *stamp, "north", "south", "--out-dir", "records")
-    require(json.loads(said)["stamps"][0]["id"] != south, "a file gets its twin's stamp")
+    batch = (BUILD / "bin/meshtime", "--json", *stamp, "--out-dir", "records")
+    unsure = run(*batch, "north", "south")
+    north = json.loads(unsure.stdout)["stamps"][0]
+    require(north.get("id") != south, "a file gets its twin's stamp")
+    require(unsure.returncode == 1 and south in north["error"], f"it does not say that it cannot tell: {north}")
+    must(*batch, "south")
+    ids = [each["id"] for each in json.loads(must(*batch, "north", "south"))["stamps"]]
+    require(ids[0] != south and ids[1] == south, "its advice does not settle the doubt")

@@ -38,7 +38,8 @@ def case(folder: Path) -> None:
         alone = ask("--device", mine.devices[0], "stamp", "b", "--out", "r", "--retry-key", key)["id"]
         require(stamp("b", "--retry-key", key)["b"] == alone, "one file and key get two stamps")
     own = stamp("a", "--retry-key", "mixed")["a"]
-    plain = ask("--device", mine.devices[0], "stamp", "b", "--out", "r", "--retry-key", "mixed")["id"]
+    plain = ask("--device", mine.devices[0], "stamp", "b", "--out", "records/b.record",
+                "--retry-key", "mixed")["id"]
     mixed = stamp(*alarms, "--retry-key", "mixed")
     require((mixed["a"], mixed["b"]) == (own, plain) and len(set(mixed.values())) == 3, "the forms of a key are mixed")
     labelled = stamp("a", "b", "--retry-key", "labels", "--label=north", "--label=south")

@@ -15,3 +15,4 @@ def case(folder: Path) -> None:
     daemon = mine.launch(0)
     until(lambda: daemon.poll() is not None or mine.answers(0), "the daemon")
     require(daemon.poll() is None, "the daemon does not start")
+    require((mine.devices[0] / "roster").read_bytes() == mine.roster.read_bytes(), "the roster is not mended")

@@ -1,0 +1,21 @@
+"""A destroyed device is revoked by a clock that is five minutes slow. Its last stamps still verify."""
+
+import datetime
+from pathlib import Path
+
+from rig import BUILD, Bridge, Mine, require, run, text, until
+
+
+def case(folder: Path) -> None:
+    mine, record = Mine(folder, 6, reach=5, anchors=[0, 1, 2]), folder / "fall.record"
+    with Bridge(mine.devices[0]), Bridge(mine.devices[1]), Bridge(mine.devices[2]):
+        mine.settle()
+        until(lambda: all(mine.client(number).now().anchored for number in mine.running), "an anchored mine")
+        text("--device", mine.devices[5], "stamp", "-", "--out", record, stdin="roof fall")
+        mine.stop(5)
+        text("verify", record, "--roster", mine.roster)
+        slow = datetime.datetime.now(datetime.timezone.utc) - datetime.timedelta(minutes=5)
+        text("roster", "revoke", "--mine", mine.authority, "post-5", "--device", mine.devices[0],
+             "--date", slow.strftime("%Y-%m-%dT%H:%M:%SZ"))
+    done = run(BUILD / "bin/meshtime", "verify", record, "--roster", mine.roster)
+    require(done.returncode == 0, f"a stamp from before the revocation is void: {done.stdout}{done.stderr}")
