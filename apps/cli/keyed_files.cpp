@@ -23,17 +23,19 @@ bool fits(const ipc::Stamped& stamp, const ipc::Event& event, bool has_twin) {
 /// Files that were captured at a stamp's own moment are all as good as its owner.
 std::optional<std::size_t> owner_among(const std::vector<std::size_t>& places, const std::string& id,
                                        const std::vector<ipc::Event>& events, const CommandKey& key) {
-  const auto owner = std::ranges::find_if(places, [&](std::size_t place) { return key.recorded(place) == id; });
+  const auto owner =
+      std::ranges::find_if(places, [&](std::size_t place) { return key.recorded(place) == id; });
   if (owner != places.end()) return *owner;
   return places.size() == 1 || events[places[0]].at ? std::optional(places[0]) : std::nullopt;
 }
 
 client::Outcome in_doubt(const std::string& id) {
-  return {.fate = client::Fate::unknown,
-          .stamp = {.error = fmt::format(
-                        "this key has stamped this content as {}, and several of these files have it. Run this "
-                        "with only the file that it was, and then with all; or use another key if it was none",
-                        id)}};
+  return {
+      .fate = client::Fate::unknown,
+      .stamp = {.error = fmt::format(
+                    "this key has stamped this content as {}, and several of these files have it. Run this "
+                    "with only the file that it was, and then with all; or use another key if it was none",
+                    id)}};
 }
 
 }  // namespace

@@ -120,9 +120,10 @@ int mine(const Arguments& arguments) {
   if (!judged) throw BadInput("this device is not a gateway, and only a gateway hears from the whole mine");
   const monitor::MineView& view = *judged;
   if (arguments.has("NAME") || arguments.has("--place")) {
-    const monitor::Demand demand{arguments.list("NAME"),
-                                 arguments.has("--place") ? std::optional(arguments.text("--place")) : std::nullopt, within,
-                                 arguments.has("--group")};
+    const monitor::Demand demand{
+        arguments.list("NAME"),
+        arguments.has("--place") ? std::optional(arguments.text("--place")) : std::nullopt, within,
+        arguments.has("--group")};
     return print_go(monitor::judge_readiness(view, demand), within, arguments.json());
   }
   if (arguments.has("--group"))

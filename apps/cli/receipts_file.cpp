@@ -33,7 +33,8 @@ static std::vector<Receipt> receipts_to_keep(const fs::path& record) {
     const fs::path file = receipts_beside(fs::weakly_canonical(record));
     if (!fs::is_regular_file(file)) throw;
     fs::path aside = fs::path(file) += ".damaged";
-    for (int count = 2; fs::exists(aside); ++count) aside = fs::path(file) += fmt::format(".damaged-{}", count);
+    for (int count = 2; fs::exists(aside); ++count)
+      aside = fs::path(file) += fmt::format(".damaged-{}", count);
     rename_durably(file, aside);
     warn(fmt::format("{}, and is kept as {}", error.what(), aside.string()));
     return {};

@@ -62,7 +62,8 @@ class Seating {
     return devices;
   }
 
-  /// The time now, as the device corrects it, unless this computer's clock is plainly wrong. A key's end cannot be dated again.
+  /// The time now, as the device corrects it, unless this computer's clock is plainly wrong. A key's end
+  /// cannot be dated again.
   TrueTime checked_now() {
     const TrueTime now =
         arguments_.has("--date") ? stated_date(arguments_) + (host_now() - began_) : calendar_now();
@@ -113,8 +114,7 @@ class Seating {
   /// The stated date, moved into what the mine can prove of true time.
   TrueTime era_date(const Roster& roster) {
     const TrueTime stated = stated_date(arguments_);
-    const TrueTime date =
-        std::max(roster.sealed(), device_ ? device_->correct(stated) : stated);
+    const TrueTime date = std::max(roster.sealed(), device_ ? device_->correct(stated) : stated);
     if (std::abs(date - stated) < 60 * kSecond) return date;
     const std::string problem =
         fmt::format("it cannot be {} now: by {} it is {} {}", zone().format(stated.ns),
@@ -262,7 +262,8 @@ int run_revoke(const Arguments& arguments) {
   const std::vector<DeviceId> devices = named_devices(arguments, "DEVICE", mine.roster());
   const TrueTime effective = past_time(arguments, "--effective").value_or(seating.checked_now());
   const auto revoked = [&] {
-    return mine.authority(std::max(seating.checked_now(), effective), effective).revoke(mine.roster(), devices);
+    return mine.authority(std::max(seating.checked_now(), effective), effective)
+        .revoke(mine.roster(), devices);
   };
   RosterPtr next = revoked();
   std::string what =

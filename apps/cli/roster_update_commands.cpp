@@ -28,7 +28,8 @@ int run_place(const Arguments& arguments) {
   RosterEntry entry = mine.roster().entry(device).value_or(RosterEntry{});
   entry.place = parse_place(arguments.text("PLACE"));
   const auto running = RunningDevice::find(arguments.device(), mine.roster());
-  mine.amend({{device, entry}}, running ? running->correct(calendar_now()) : calendar_now(), past_time(arguments, "--since"));
+  mine.amend({{device, entry}}, running ? running->correct(calendar_now()) : calendar_now(),
+             past_time(arguments, "--since"));
   return report_change(
       arguments, mine,
       fmt::format("The place of {} is '{}'.", describe_device(mine.roster(), device), entry.place),

@@ -141,7 +141,8 @@ Advert Gateway::begin_round(Nanos date, const Health& own) {
 MineReport Gateway::report(Uptime now) const {
   // Until a gateway's news is in, the silence of its devices shows nothing.
   std::vector<DeviceId> in_touch = peers.in_touch();
-  std::erase_if(in_touch, [&](DeviceId peer) { return !met_.contains(peer) || now - met_.at(peer) < kNewsIsIn; });
+  std::erase_if(in_touch,
+                [&](DeviceId peer) { return !met_.contains(peer) || now - met_.at(peer) < kNewsIsIn; });
   return {table.listening_for(now), peers.archiving, in_touch, table.list(now)};
 }
 

@@ -47,8 +47,8 @@ class Gateway {
 
   Context& context_;
   MissingList missing_{context_, table};
-  std::list<Round> rounds_;    ///< Those whose reports are still fresh, newest last.
-  std::uint64_t outdone_ = 0;  ///< The highest number of an earlier start that it has heard.
+  std::list<Round> rounds_;         ///< Those whose reports are still fresh, newest last.
+  std::uint64_t outdone_ = 0;       ///< The highest number of an earlier start that it has heard.
   std::map<DeviceId, Uptime> met_;  ///< When each gateway that is in touch came to be.
   Uptime cloned_until_;
   Uptime round_at_;

@@ -17,7 +17,8 @@ struct SignalWitness::Impl {
 };
 
 SignalWitness::SignalWitness() : impl_(std::make_unique<Impl>()) {
-  impl_->signals.async_wait([impl = impl_.get()](const asio::error_code& error, int /*signal*/) { impl->seen = !error; });
+  impl_->signals.async_wait(
+      [impl = impl_.get()](const asio::error_code& error, int /*signal*/) { impl->seen = !error; });
 }
 
 SignalWitness::~SignalWitness() = default;

@@ -74,7 +74,8 @@ void ArchiveWriter::look_for_stall() {
 }
 
 void ArchiveWriter::show_state() {
-  trouble_ = stalled_ ? fmt::format("records wait in the mine, as the disk of {} has stalled", path_.string()) : told_;
+  trouble_ = stalled_ ? fmt::format("records wait in the mine, as the disk of {} has stalled", path_.string())
+                      : told_;
   port_.device().set_cable(up_ && !stalled_, platform_.now());
   port_.device().set_archive_faulty(!trouble_.empty());
 }

@@ -56,7 +56,7 @@ class ArchiveWriter {
   Port& port_;
   Platform& platform_;
   Archived archived_;
-  bool up_ = false;  ///< As the thread last told,
+  bool up_ = false;   ///< As the thread last told,
   std::string told_;  ///< with this problem.
   bool stalled_ = false;
   std::string trouble_;

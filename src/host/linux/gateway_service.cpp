@@ -46,7 +46,8 @@ void GatewayService::follow_roster() {
       spdlog::warn("[gateway] has no effect until the roster lists this device as a gateway");
     return;
   }
-  if (!writer_) writer_ = std::make_unique<ArchiveWriter>(config_.archive, config_.mount_note, *port_, platform_);
+  if (!writer_)
+    writer_ = std::make_unique<ArchiveWriter>(config_.archive, config_.mount_note, *port_, platform_);
   look_at_ = host_now() + kRetryPeriod;
   const auto keep_trying = [this](Trouble& trouble, void (GatewayService::*step)()) {
     try {

@@ -218,7 +218,8 @@ TEST_F(MineViewTest, APlaceTakesEveryDeviceThatItCouldMeanAndShowsTheRest) {
     EXPECT_TRUE(takes("level 3", place)) << place;
   for (const char* place : {"level 30", "level 4, 3 m", "levels 4-12", "L2 - 40 m", "shaft 3", "portal", ""})
     EXPECT_FALSE(takes("level 3", place)) << place;
-  EXPECT_ANY_THROW(static_cast<void>(go({.names = {"portal"}, .place = ""}))) << "as from a variable that is unset";
+  EXPECT_ANY_THROW(static_cast<void>(go({.names = {"portal"}, .place = ""})))
+      << "as from a variable that is unset";
   EXPECT_TRUE(takes("L3", "level 3"));
   EXPECT_TRUE(takes("850 level", "level 3, 850 m"));
   EXPECT_TRUE(takes("No. 4 stope", "stope 4, 20 m"));

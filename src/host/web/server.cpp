@@ -29,8 +29,7 @@ using Likeness = std::array<std::size_t, 3>;
 
 /// One request and its reply. A connection has no other, so the body of a refused one cannot pass for one.
 struct Exchange final : httplib::Stream {
-  explicit Exchange(tcp::socket accepted)
-      : link(std::move(accepted)), timer(link.get_executor(), kPatience) {
+  explicit Exchange(tcp::socket accepted) : link(std::move(accepted)), timer(link.get_executor(), kPatience) {
     asio::error_code gone;
     sender = link.remote_endpoint(gone).address().to_string();
     mark({});
@@ -52,7 +51,8 @@ struct Exchange final : httplib::Stream {
     const std::size_t start = whole.find(' ') + 1;
     const std::string_view path = whole.substr(start, whole.find_first_of(" ?", start) - start);
     const std::hash<std::string> hash;
-    marks = {hash(sender), hash(fmt::format("{} {}", sender, path)), hash(fmt::format("{}\n{}", sender, whole))};
+    marks = {hash(sender), hash(fmt::format("{} {}", sender, path)),
+             hash(fmt::format("{}\n{}", sender, whole))};
   }
 
   ssize_t read(char* into, std::size_t size) override {
@@ -112,8 +112,9 @@ class Server::Impl final : public httplib::Server {
  private:
   using Held = std::shared_ptr<Exchange>;
 
-  /// How many open connections come from where this one does, how many of those ask for its path, and how many
-  /// in its very words. The most crowded give way first and are served last, so a flood takes nobody else's place.
+  /// How many open connections come from where this one does, how many of those ask for its path, and how
+  /// many in its very words. The most crowded give way first and are served last, so a flood takes nobody
+  /// else's place.
   [[nodiscard]] std::function<Likeness(const Held&)> crowding() const {
     std::map<std::size_t, std::size_t> counts;
     for (const Held& each : open_) {

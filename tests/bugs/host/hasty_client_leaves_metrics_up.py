@@ -1,4 +1,4 @@
-"""One client asks a gateway for its page, or its metrics, without waiting for replies. Another's `/metrics` is still answered."""
+"""One client floods a gateway with requests for its page, or its metrics. Another still gets `/metrics`."""
 
 import collections
 import contextlib
