@@ -6,16 +6,19 @@ import sys
 import threading
 import time
 import uuid
+from collections.abc import Iterator
 from pathlib import Path
 
 import meshtime
 
 LATE = "stamped after its arrival"
 PATIENCE_S = 100
+MOST_AT_ONCE = 1000
+Arrival = tuple[bytes, meshtime.Moment | None]
 
 device = meshtime.Client(sys.argv[1])
 out = Path(sys.argv[2])
-arrivals: queue.SimpleQueue[tuple[bytes, meshtime.Moment | None] | None] = queue.SimpleQueue()
+arrivals: queue.SimpleQueue[Arrival | None] = queue.SimpleQueue()
 
 
 def listen() -> None:
@@ -30,18 +33,39 @@ def listen() -> None:
         arrivals.put(None)
 
 
-def stamp_at_last(reading: bytes, at: meshtime.Moment | None) -> meshtime.Stamp | None:
-    key = str(uuid.uuid4())  # With a retry key, no number of tries stamps it twice.
+def batches() -> Iterator[list[Arrival]]:
+    """All that has arrived, each time. One stamp after another could not keep up with a quick sensor."""
+    batch = []
+    for arrival in iter(arrivals.get, None):
+        batch.append(arrival)
+        if arrivals.empty() or len(batch) == MOST_AT_ONCE:
+            yield batch
+            batch = []
+    yield batch
+
+
+def stamp_at_last(batch: list[Arrival]) -> dict[int, meshtime.Stamp]:
+    """The stamps that it got, by their places in the batch."""
+    key = uuid.uuid4()  # With a retry key for each, no number of tries stamps one twice.
+    owed, stamps = dict(enumerate(batch)), {}
     give_up = time.monotonic() + PATIENCE_S
-    while time.monotonic() < give_up:
+    while owed and time.monotonic() < give_up:
+        events = [meshtime.Event.of(reading, at, f"{key} {place}", "" if at else LATE)
+                  for place, (reading, at) in owed.items()]
         try:
-            return device.stamp(meshtime.Event.of(reading, at, key, "" if at else LATE))
+            for (place, (reading, at)), outcome in zip(list(owed.items()), device.stamp_all(events)):
+                if isinstance(outcome, meshtime.Stamp):
+                    stamps[place] = outcome
+                    del owed[place]
+                    continue
+                print(outcome, file=sys.stderr)
+                if isinstance(outcome, meshtime.Refused) and at and at.boot != device.capture().boot:
+                    owed[place] = reading, None  # It is in no log, and a restart of the daemon ends its captures.
         except (meshtime.Unreachable, meshtime.InDoubt, meshtime.Refused) as error:
             print(error, file=sys.stderr)
-            if isinstance(error, meshtime.Refused):
-                at = None  # It is in no log, and a restart of the daemon ends its captures.
+        if owed:
             time.sleep(1)
-    return None
+    return stamps
 
 
 def save(name: str, content: bytes) -> None:
@@ -53,11 +77,15 @@ def save(name: str, content: bytes) -> None:
 
 threading.Thread(target=listen, daemon=True).start()
 first = 1 + max((int(file.stem) for file in out.glob("*.reading") if file.stem.isdecimal()), default=-1)
-for number, (reading, at) in enumerate(iter(arrivals.get, None), first):
-    save(f"{number}.reading", reading)
-    if (stamp := stamp_at_last(reading, at)) is None:
-        print(f"reading {number} is kept with no record", file=sys.stderr)
-        continue
-    save(f"{number}.record", stamp.record)
-    save(f"{number}.record.receipts", stamp.receipts)
-    print(stamp.id, stamp.answer, flush=True)
+for batch in batches():
+    for number, (reading, _) in enumerate(batch, first):
+        save(f"{number}.reading", reading)
+    stamps = stamp_at_last(batch)
+    for number in range(first, first + len(batch)):
+        if (stamp := stamps.get(number - first)) is None:
+            print(f"reading {number} is kept with no record", file=sys.stderr)
+            continue
+        save(f"{number}.record", stamp.record)
+        save(f"{number}.record.receipts", stamp.receipts)
+        print(stamp.id, stamp.answer, flush=True)
+    first += len(batch)

@@ -9,8 +9,8 @@ Files were mapped, and `install` had to read the old file first.
 ## Fix
 
 `map_file` copies. `install`, and a running daemon's next save, move an unreadable roster to `roster.damaged`. 
-A daemon keeps a second file, `roster.copy`, and starts from it if the first is damaged. The copy is removed before a newer roster is saved, so it is never
-the older of the two, and never takes the room that the save needs. It is not used if `roster` is missing, or names another authority: somebody meant that.
+A daemon keeps a second file, `roster.copy`, and starts from it if the first is damaged. A copy that cannot be brought up to date is removed.
+ It is not used if `roster` is missing, or names another authority: somebody meant that.
 
 ## Test
 

@@ -13,7 +13,7 @@ Each earlier fix taught the matcher one more wording, and left out whatever it d
 ## Fix
 
 The burden is turned round: a device is taken if the question could mean it. A word matches its longer and shorter forms, a number matches a range, a place with no figure
-cannot deny one, and a place that says less than the question is taken. One exception is left: a distance, beside the question's own form with another number.
+cannot deny one, and a place that says less than the question is taken. A letter with no plain form, such as ł, matches any plain letters (a second tester of the clients, a model, found those). One exception is left: a distance, beside the question's own form with another number.
 
 No rule knows every name for a place. So the answer shows each device's place, and a GO lists every other device that is not ready.
 

@@ -25,6 +25,11 @@ def _program() -> str:
     return found
 
 
+def _with_integer_times(fields: dict[str, Any]) -> dict[str, Any]:
+    return {name: int(value) if name.endswith("_ns") and isinstance(value, str) else value
+            for name, value in fields.items()}
+
+
 def verify(record: Stamp | bytes, roster: str | os.PathLike[str], event: bytes | None = None,
            receipts: bytes = b"") -> dict[str, Any]:
     """What `meshtime verify --json` prints, with times as integers. Show its `caution`, if there is one.
@@ -42,8 +47,8 @@ def verify(record: Stamp | bytes, roster: str | os.PathLike[str], event: bytes |
             Path(folder, "event").write_bytes(event)
             words += ["--event", f"{folder}/event"]
         done = subprocess.run(words, capture_output=True, check=False)
-    found = json.loads(done.stdout or "{}")
+    found: dict[str, Any] = json.loads(done.stdout or "{}", object_hook=_with_integer_times)
     if done.returncode != 0:
         cause = found.get("error") or done.stderr.decode(errors="replace")
         raise NotVerified(cause) if done.returncode == 1 else BadInput(cause)
-    return {name: int(value) if name.endswith("_ns") and value else value for name, value in found.items()}
+    return found

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
 #include <regex>
 #include <sstream>
 
@@ -10,14 +11,18 @@
 namespace meshtime::monitor {
 namespace {
 
-/// As `l` and `lvl` are for `level`, and `level` is for `levels` and `sublevel`.
-bool is_short_for(std::string_view brief, std::string_view full) {
+bool is_ascii(char byte) { return static_cast<unsigned char>(byte) < 0x80; }
+
+/// As `l` and `lvl` are for `level`, and `level` is for `levels` and `sublevel`. Where `full` is in plain letters,
+/// any of them may stand for a letter that is not, as `o` or `oe` does for a slashed one.
+bool is_short_for(std::string brief, std::string_view full) {
   if (brief.size() > 2 && full.find(brief) != std::string_view::npos) return true;
-  if (brief[0] != full[0]) return false;
-  for (const char letter : full) {
-    if (brief.starts_with(letter)) brief.remove_prefix(1);
-  }
-  return brief.empty();
+  const bool is_plain = std::ranges::all_of(full, is_ascii);
+  if (brief[0] != full[0] && (is_ascii(brief[0]) || !is_plain)) return false;
+  if (is_plain) std::erase_if(brief, std::not_fn(is_ascii));
+  std::size_t found = 0;
+  for (const char letter : full) found += found < brief.size() && brief[found] == letter ? 1U : 0U;
+  return found == brief.size();
 }
 
 bool in_order(const std::string& low, const std::string& high) {

@@ -141,15 +141,11 @@ void update_folder(const fs::path& folder, const Roster& roster) {
   const RosterPtr held = sound_roster_or_none(file, roster);
   if (held && !related(*held, roster)) refuse_as_foreign(file);
   if (!held || held->version() < roster.version()) {
-    // The copy is never older than the roster, and never takes the room that that needs.
-    std::error_code unwritable;
-    const bool had_copy =
-        held ? remove(folder / kRosterCopyFile, unwritable) : exists(folder / kRosterCopyFile);
     save_roster(file, roster);
     try {
-      if (had_copy) save_roster(folder / kRosterCopyFile, roster);
-    } catch (
-        const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): the daemon's next start tries again.
+      if (exists(folder / kRosterCopyFile)) save_roster(folder / kRosterCopyFile, roster);
+    } catch (const std::runtime_error&) {
+      remove(folder / kRosterCopyFile);  // An old one is worse than none. The daemon's next start tries again.
     }
   }
 

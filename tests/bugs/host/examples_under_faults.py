@@ -40,6 +40,10 @@ def case(folder: Path) -> None:
     require(third - second < PAUSE_S * 10**9 / 2, "a reading is dated by when it was stamped")
     feed(mine, "gas_monitor.py", gas, "1.9\n")
     require((gas / "0.reading").read_text() == "0.4\n", "a second run overwrites the first's readings")
+    feed(mine, "gas_monitor.py", gas, "0.7\n" * 50)
+    entries = {ask("verify", gas / f"{number}.record", "--roster", mine.roster)["id"].rpartition("-")[0]
+               for number in range(60, 150, 3)}
+    require(len(entries) < 15, "readings that wait are stamped one at a time")
 
     feed(mine, "miniseed.py", quake, "7\n" * 100)
     starts = []
