@@ -220,7 +220,10 @@ TEST_F(MineViewTest, APlaceTakesEveryDeviceThatItCouldMeanAndShowsTheRest) {
     EXPECT_FALSE(takes("level 3", place)) << place;
   EXPECT_ANY_THROW(static_cast<void>(go({.names = {"portal"}, .place = ""})))
       << "as from a variable that is unset";
-  for (const auto& [one, other] : {std::pair("Pok\u0142ad 3", "Poklad 3"), {"\u00d8st 4", "Oest 4"}, {"Kaz\u0131 5", "KAZI 5"}, {"S\u00fcd", "Sued"}})
+  for (const auto& [one, other] : {std::pair("Pok\u0142ad 3", "Poklad 3"),
+                                   {"\u00d8st 4", "Oest 4"},
+                                   {"Kaz\u0131 5", "KAZI 5"},
+                                   {"S\u00fcd", "Sued"}})
     EXPECT_TRUE(takes(one, other) && takes(other, one)) << one;
   EXPECT_FALSE(takes("S\u00f8r 4", "Nord 4"));
   EXPECT_TRUE(takes("L3", "level 3"));

@@ -13,8 +13,8 @@ namespace {
 
 bool is_ascii(char byte) { return static_cast<unsigned char>(byte) < 0x80; }
 
-/// As `l` and `lvl` are for `level`, and `level` is for `levels` and `sublevel`. Where `full` is in plain letters,
-/// any of them may stand for a letter that is not, as `o` or `oe` does for a slashed one.
+/// As `l` and `lvl` are for `level`, and `level` is for `levels` and `sublevel`. Where `full` is in plain
+/// letters, any of them may stand for a letter that is not, as `o` or `oe` does for a slashed one.
 bool is_short_for(std::string brief, std::string_view full) {
   if (brief.size() > 2 && full.find(brief) != std::string_view::npos) return true;
   const bool is_plain = std::ranges::all_of(full, is_ascii);

@@ -145,7 +145,8 @@ void update_folder(const fs::path& folder, const Roster& roster) {
     try {
       if (exists(folder / kRosterCopyFile)) save_roster(folder / kRosterCopyFile, roster);
     } catch (const std::runtime_error&) {
-      remove(folder / kRosterCopyFile);  // An old one is worse than none. The daemon's next start tries again.
+      remove(folder /
+             kRosterCopyFile);  // An old one is worse than none. The daemon's next start tries again.
     }
   }
 
