@@ -218,6 +218,14 @@ TEST_F(MineViewTest, APlaceTakesEveryDeviceThatItCouldMeanAndShowsTheRest) {
     EXPECT_TRUE(takes("level 3", place)) << place;
   for (const char* place : {"level 30", "level 4, 3 m", "levels 4-12", "L2 - 40 m", "shaft 3", "portal", ""})
     EXPECT_FALSE(takes("level 3", place)) << place;
+  EXPECT_ANY_THROW(static_cast<void>(go({.names = {"portal"}, .place = ""})))
+      << "as from a variable that is unset";
+  for (const auto& [one, other] : {std::pair("Pok\u0142ad 3", "Poklad 3"),
+                                   {"\u00d8st 4", "Oest 4"},
+                                   {"Kaz\u0131 5", "KAZI 5"},
+                                   {"S\u00fcd", "Sued"}})
+    EXPECT_TRUE(takes(one, other) && takes(other, one)) << one;
+  EXPECT_FALSE(takes("S\u00f8r 4", "Nord 4"));
   EXPECT_TRUE(takes("L3", "level 3"));
   EXPECT_TRUE(takes("850 level", "level 3, 850 m"));
   EXPECT_TRUE(takes("No. 4 stope", "stope 4, 20 m"));
@@ -251,6 +259,13 @@ TEST_F(MineViewTest, OneLiarFarAwayStopsNoBlast) {
   EXPECT_FALSE(go({.names = {"portal"}}));
 }
 
+TEST_F(MineViewTest, ATwinThatCannotReportIsNamedByItsNeighbours) {
+  report.devices[2].health.twins = {1};
+  EXPECT_TRUE(view().has("cloned"));
+  EXPECT_FALSE(go({.names = {"post-10"}}));
+  EXPECT_TRUE(go({.names = {"post-9"}}));
+}
+
 TEST_F(MineViewTest, StampsThatLackCopiesAreNotHealthy) {
   report.devices[1].health.overdue_copies = true;
   EXPECT_TRUE(view().has("overdue_copies"));
@@ -271,8 +286,9 @@ TEST_F(MineViewTest, ItIsNeverHealthyWhileRecordsFailToReachAnArchive) {
   EXPECT_EQ(view().summary, "1 of 5 devices needs attention (1 with lost records).");
   health.unrefillable = 0;
   report.devices[4].health.archive_failing = true;
-  EXPECT_EQ(view().summary,
-            "The gateway far cannot write to its archive, wholly or in part, or is filling it again.");
+  EXPECT_EQ(
+      view().summary,
+      "The gateway far cannot write to its archive, wholly or in part, or is filling it or another again.");
 }
 
 TEST_F(MineViewTest, ItTellsOfTheLastVoterAndOfALostFeed) {
