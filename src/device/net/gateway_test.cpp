@@ -84,6 +84,17 @@ TEST(Gateway, NewsIsAgedFromWhenItWasMade) {
   EXPECT_EQ(unit.news_age(4), 25 * kSecond);
 }
 
+TEST(Gateway, NewsOfARoundThatBeganWithNoTimeIsAgedFromWhenItWasMade) {
+  Unit unit(0, 1, roster_of(6));
+  Health said = std::exchange(unit.health, {});
+  const Advert advert = unit.run(10 * kSecond).value_or(Advert{});
+  unit.health = said;
+  unit.run(36 * kSecond);
+  said.made = static_cast<std::uint8_t>((kDate + 44 * kSecond) / kReportUnit);
+  unit.take_report(advert, 2, said);
+  EXPECT_THAT(unit.news_age(2), testing::AllOf(testing::Ge(2 * kSecond), testing::Lt(3 * kSecond)));
+}
+
 TEST(Gateway, NewsDoesNotGrowYoungerOnTheCable) {
   Unit one(0, 1, roster_of(6));
   Unit other(1, 2, roster_of(6));
@@ -97,6 +108,21 @@ TEST(Gateway, NewsDoesNotGrowYoungerOnTheCable) {
   other.context.enter(one.context.now + 4 * kSecond);
   one.send_cable(other);
   EXPECT_THAT(other.news_age(2), testing::AllOf(testing::Ge(21 * kSecond), testing::Lt(26 * kSecond)));
+}
+
+TEST(Gateway, OneThatComesBackIsInTouchOnlyOnceItsNewsIsIn) {
+  Unit one(0, 1, roster_of(6));
+  Unit other(1, 2, roster_of(6));
+  for (Unit* unit : {&one, &other}) unit->run(10 * kSecond);
+  one.gateway.table.add(2, {}, one.context.now);
+  for (Unit* unit : {&one, &other}) unit->run(20 * kSecond);
+  for (Unit* unit : {&one, &other}) unit->context.cable.clear();
+  for (int n = 0; n < 20 && other.gateway.report(other.context.now).gateways_in_touch.empty(); ++n) {
+    for (Unit* unit : {&one, &other}) unit->run(kSecond);
+    one.send_cable(other);
+    other.send_cable(one);
+  }
+  EXPECT_TRUE(other.gateway.table.was_heard(2));
 }
 
 TEST(Gateway, ReplaysOnTheCableNameNoSenderAndPartNobody) {
