@@ -156,7 +156,8 @@ HolderWatch::Contact* HolderWatch::add(const Key& key, const net::Path& way, Upt
                                         .in_reach = context_.now,
                                         .ask_at = ask_at,
                                         .met = context_.now,
-                                        .vehicle = context_.is_vehicle(key.second), .checked = context_.now})
+                                        .vehicle = context_.is_vehicle(key.second),
+                                        .checked = context_.now})
               .first->second;
 }
 

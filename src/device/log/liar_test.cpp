@@ -197,6 +197,22 @@ TEST(OneLiar, AFarHolderThatAnswersAndKeepsNothingIsFoundOut) {
   EXPECT_GT(holders.back(), 15U) << "its word is never tested";
 }
 
+TEST(OneLiar, DISABLED_ForgedListsOfNeighboursBringNoHolderNearer) {
+  LogMesh mesh(21, 1, {}, 4);
+  mesh.run(30 * kSecond);
+  // In their names, it says that the furthest neighbours hear all the others, and the nearest none.
+  for (const DeviceId name : {6U, 7U, 8U, 9U, 11U, 12U, 13U, 14U}) {
+    Writer out;
+    out.byte(static_cast<std::uint8_t>(net::Notice::neighbours));
+    net::write_devices(out, name == 9 || name == 11 ? std::vector<DeviceId>{10}
+                                                    : std::vector<DeviceId>{6, 7, 8, 9, 10, 11, 12, 13, 14});
+    out.varint(0);
+    mesh.nodes[10].log->on_message(name, MessageKind::uplink, out.view(), mesh.nodes[10].now());
+  }
+  EXPECT_THAT(mesh.holders_of(mesh.await(mesh.stamp(10))), testing::ElementsAre(6, 10, 14))
+      << "its holders are nearer";
+}
+
 TEST(OneLiar, OneAskerCannotFillAllThePlacesOfASlowHolder) {
   LogMesh mesh(3);
   const StampResult first = mesh.await(mesh.stamp(2));
