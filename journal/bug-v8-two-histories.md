@@ -17,13 +17,24 @@ In part: the fork is found and named, but does not heal by itself.
 Both carry the head. Neighbours that differ trade updates backwards until each holds a signed one that contradicts its own, so a forged announcement proves nothing.
 `status` warns, and `mine` names the devices and gives no GO. docs/roster.md has a cure by hand that keeps every stamp.
 
-## Options
+`recover` also refuses a copy that is known to be old: if the running device holds a newer roster, or, on a gateway, if any device has reported one, by radio or over the cable.
 
-It cannot be prevented: `recover` cannot ask devices that are cut off, and a mine always has some that are dead.
+## Why it is open
 
-Each entry signs the head of its roster, so a device that changed sides would leave stamps that nothing verifies. To heal, the roster must embed the abandoned updates, and both
-verifiers, the log and the archive must look rosters up by head. Numbers of devices, seatings and eras can collide too. That has not been tried.
+**It cannot always be prevented.** A device that holds an update and is cut off looks exactly like one that is dead, and a mine always has some of those. A rule that waits for every device would never let a lost key
+be replaced. One that waits for a quorum misses an update that a minority holds, and would forbid the new era that cures a lost quorum.
+
+**It cannot safely heal with no operator.** Whichever side gives way may hold a revocation, which would then be undone unseen. And a thief of the old key could sign a fork at any old version.
+So the authority must sign the merge.
+
+**A signed merge** was designed, and not built. Each entry signs the head of its roster, so the stamps of the side that gives way verify only if the roster keeps the abandoned updates. It needs:
+
+- a change that holds them, in several parts, as one update can be longer than another's items;
+- both verifiers, the archive and seals to look rosters up by head;
+- the head in an entry's form on the air, which has only the version, so that old entries can still be copied;
+- a device to fetch the other branch whole, rewrite its saved updates, and restart in a new era, as seatings and eras of the two sides have the same numbers;
+- a rule for a device's number that the two sides gave to different keys, as logs are named by it.
 
 ## Test
 
-`Membership.TwoHistoriesAreProvenWhereTheyMeetAndCostLittle`, `tests/bugs/radio/two_histories.py`. Open: `Membership.DISABLED_TwoHistoriesBecomeOne`
+`Membership.TwoHistoriesAreProvenWhereTheyMeetAndCostLittle`, `tests/bugs/radio/two_histories.py`, `tests/bugs/host/recover_from_an_old_roster.py`. Open: `Membership.DISABLED_TwoHistoriesBecomeOne`

@@ -1,7 +1,10 @@
 // `meshtime roster rotate`, `place`, `gateway`, `calendar`, `spare` and `recover`.
 #include <fmt/format.h>
 
+#include "common/base/error.h"
+#include "host/monitor/ask_mine.h"
 #include "host/provision/device_list.h"
+#include "host/provision/folder.h"
 #include "host/provision/keys.h"
 #include "roster_commands.h"
 #include "running_device.h"
@@ -68,7 +71,27 @@ int run_spare(const Arguments& arguments) {
                        "Made a spare key, in place of any other. " + spare_advice(arguments.text("--out")));
 }
 
+/// To sign after a roster that lacks an installed update would give the mine two histories. A gateway also knows
+/// what devices beyond a cut hold, and what silent ones last held.
+void require_newest(const Roster& roster, const std::filesystem::path& folder) {
+  const auto running = RunningDevice::find(folder, roster);
+  if (!running) return;
+  running->require_follower_of(roster);
+  const auto mine = monitor::ask_mine(folder, monitor::kDefaultWithin, 30 * kSecond);
+  if (!mine) return;
+  std::vector<std::string> ahead;
+  for (const monitor::DeviceView& view : mine->devices) {
+    if (view.heard && view.heard->health.roster_version > roster.version()) ahead.push_back(view.name);
+  }
+  if (ahead.empty()) return;
+  throw NotProven(
+      fmt::format("these devices say that they hold a newer roster: {}. Recover from a copy of theirs; or, if that "
+                  "is false or they are gone for good, away from this gateway",
+                  fmt::join(ahead, ", ")));
+}
+
 int run_recover(const Arguments& arguments) {
+  require_newest(*load_roster(std::filesystem::path(arguments.text("--mine")) / kRosterFile), arguments.device());
   const Mine mine = Mine::recover(arguments.text("--mine"), arguments.text("--spare"), calendar_now());
   return report_change(arguments, mine,
                        fmt::format("A new {} signs from now on, and the old one no longer counts. The mine "
