@@ -277,6 +277,22 @@ TEST(ArchiveDebt, ANewGatewayIsFilledOnceTheOldIsRevokedOrGone) {
   }
 }
 
+TEST(ArchiveDebt, CollectedRecordsThatARevokedGatewayHadAreNamed) {
+  LogMesh mesh(6, 1, {0});
+  LogMesh::Node& node = mesh.nodes[3];
+  mesh.run(30 * kSecond);
+  mesh.stamp_many(3, 10);
+  mesh.run(30 * kSecond);
+  ASSERT_TRUE(node.log->acknowledge(LogMesh::acknowledgement({3, node.boot}, 10, 6), node.now()).value);
+  mesh.run(10 * kSecond);
+  EXPECT_EQ(node.log->uplink_report().unrefillable, 0U);
+  destroy(mesh, 0);
+  revoke(mesh, 0);
+  mesh.install(LogMesh::authority().set_gateways(*mesh.roster, {{5}}, true));
+  mesh.run(150 * kSecond);
+  EXPECT_EQ(node.log->uplink_report().unrefillable, 10U);
+}
+
 TEST(ArchiveDebt, AThirdGatewayTakesThePlaceOfOneThatIsDestroyed) {
   LogMesh mesh(12, 1, {0, 1, 11}, 3);
   mesh.run(30 * kSecond);

@@ -258,10 +258,11 @@ void HolderWatch::run() {
   company_.look();
   looked_at_ = context_.now;
   confirm_if_ready();
+  call_the_roll();
   settle_lacking();
   auto asking = static_cast<std::size_t>(
       std::ranges::count_if(contacts_, [](const auto& one) { return one.second.asking; }));
-  hurried_ = !context_.neighbours_asked || (!context_.head_confirmed && in_touch_since_);
+  hurried_ = !roll_called_ || (!context_.head_confirmed && in_touch_since_);
   look_at_ = context_.now + (hurried_ ? kSecond / 5 : kSecond);
   const bool sparing = context_.is_vehicle(context_.self()) && surroundings_.listened() > kVehicleHaste &&
                        restorer_.restored() == 0;
@@ -428,6 +429,19 @@ void HolderWatch::settle_lacking() {
   for (auto& [key, contact] : contacts_) {
     if (key.first == kNear && !contact.asking) contact.ask_at.no_later_than(past_.ask_at(key.second));
   }
+}
+
+void HolderWatch::call_the_roll() {
+  if (roll_called_ || !context_.neighbours_asked) return;
+  roll_ends_.no_later_than(context_.now + (kLongestRoll - kLongestWait));
+  const auto is_awaited = [&](const auto& one) {
+    const auto& [key, contact] = one;
+    if (key.first != kNear || contact.answered || context_.is_revoked(key.second)) return false;
+    if (contact.vehicle || context_.is_vehicle(context_.self())) return false;
+    return contact.heard != Uptime{} || !surroundings_.knows_all();
+  };
+  roll_called_ = roll_ends_.due(context_.now) ||
+                 static_cast<std::size_t>(std::ranges::count_if(contacts_, is_awaited)) < kWantedReceipts;
 }
 
 void HolderWatch::confirm_if_ready() {

@@ -15,6 +15,8 @@ class HolderWatch {
  public:
   /// Neighbours that do not answer, or do not deliver, hold the device up for no longer than this.
   static constexpr Nanos kLongestWait = 12 * kSecond;
+  /// Retry keys wait this long for neighbours that have been heard, and do not answer.
+  static constexpr Nanos kLongestRoll = 90 * kSecond;
   static constexpr Nanos kAskEvery = 3600 * kSecond;
   /// A neighbour is given up after so many questions in a row without its answer, or once it is gone. What it
   /// held is then copied again.
@@ -44,6 +46,8 @@ class HolderWatch {
   void run();
   [[nodiscard]] Deadline next_timer() const { return hurried_ && store_.loaded() ? look_at_ : Deadline(); }
 
+  /// Each stamp has two holders, so an old disk shows once at most one neighbour has yet to answer.
+  [[nodiscard]] bool has_called_the_roll() const { return roll_called_; }
   [[nodiscard]] bool is_due() const { return context_.now >= look_at_; }
 
   /// How many copies an entry of any log on this disk is known to have now, this one included.
@@ -108,6 +112,7 @@ class HolderWatch {
   void settle_lacking();
   void give_up(const Key& key);
   void confirm_if_ready();
+  void call_the_roll();
 
   Context& context_;
   LogStore& store_;
@@ -119,6 +124,8 @@ class HolderWatch {
   Uptime looked_at_;
   Uptime watched_until_;  ///< By a gateway.
   bool hurried_ = true;
+  bool roll_called_ = false;
+  Deadline roll_ends_;
   std::optional<Uptime> in_touch_since_;
   Uptime alone_at_;                   ///< When no neighbour was last in reach.
   bool listed_ = false;               ///< The holders that the index names have become contacts.

@@ -151,7 +151,8 @@ struct Log::Parts {
   }
 
   [[nodiscard]] bool keys_known() const {
-    return keys.is_whole() && context.neighbours_asked && !store.may_lack_entries() && !restorer.is_vital();
+    return keys.is_whole() && watch.has_called_the_roll() && !store.may_lack_entries() &&
+           !restorer.is_vital();
   }
 
   void run() {

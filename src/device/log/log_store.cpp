@@ -531,7 +531,10 @@ void LogStore::drop_unqualified() {
   };
   for (const auto& [log, state] : logs_) {
     for (std::size_t left = state.copies.size(); left > 0; --left) {
-      if (const Copy& copy = state.copies[left - 1]; !qualifies(copy)) note_copy(log, copy.with({}));
+      const Copy& copy = state.copies[left - 1];
+      if (qualifies(copy)) continue;
+      if (copy.kind >= Copy::Kind::archive) note_withdrawn(log, copy.held);
+      note_copy(log, copy.with({}));
     }
   }
 }

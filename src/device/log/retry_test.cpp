@@ -199,6 +199,23 @@ TEST(RetryKey, DISABLED_WaitsOnADiskThatShowsNoSignOfWhatItLacks) {
   EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(first.id, "")) << "stamped twice";
 }
 
+TEST(RetryKey, WaitsForNeighboursThatAreHeardButSlowToAnswerAnOldDisk) {
+  for (const bool they_answer : {true, false}) {
+    LogMesh mesh(4);
+    mesh.stamp_many(0, 1);
+    const TestDisk old = mesh.nodes[0].disk;
+    const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+    for (const Receipt& receipt : issued[0].receipts) mesh.nodes[receipt.holder].jammed = true;
+    mesh.nodes[0].disk = old;
+    mesh.start(0);
+    expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
+    for (LogMesh::Node& node : mesh.nodes) node.jammed = node.jammed && !they_answer;
+    mesh.run(70 * kSecond);
+    if (they_answer) expect_first_stamps(mesh, issued);
+    EXPECT_NE(mesh.stamp_batch(0, 1, 1)[0].id, "") << "they are not waited for without end";
+  }
+}
+
 TEST(RetryKey, GoesToNoNeighbourWhileTheDiskTakesNoWriteAtAll) {
   for (const bool restarts : {false, true}) {
     LogMesh mesh(4);
