@@ -71,8 +71,8 @@ int run_spare(const Arguments& arguments) {
                        "Made a spare key, in place of any other. " + spare_advice(arguments.text("--out")));
 }
 
-/// To sign after a roster that lacks an installed update would give the mine two histories. A gateway also knows
-/// what devices beyond a cut hold, and what silent ones last held.
+/// To sign after a roster that lacks an installed update would give the mine two histories. A gateway also
+/// knows what devices beyond a cut hold, and what silent ones last held.
 void require_newest(const Roster& roster, const std::filesystem::path& folder) {
   const auto running = RunningDevice::find(folder, roster);
   if (!running) return;
@@ -84,14 +84,15 @@ void require_newest(const Roster& roster, const std::filesystem::path& folder) {
     if (view.heard && view.heard->health.roster_version > roster.version()) ahead.push_back(view.name);
   }
   if (ahead.empty()) return;
-  throw NotProven(
-      fmt::format("these devices say that they hold a newer roster: {}. Recover from a copy of theirs; or, if that "
-                  "is false or they are gone for good, away from this gateway",
-                  fmt::join(ahead, ", ")));
+  throw NotProven(fmt::format(
+      "these devices say that they hold a newer roster: {}. Recover from a copy of theirs; or, if that "
+      "is false or they are gone for good, away from this gateway",
+      fmt::join(ahead, ", ")));
 }
 
 int run_recover(const Arguments& arguments) {
-  require_newest(*load_roster(std::filesystem::path(arguments.text("--mine")) / kRosterFile), arguments.device());
+  require_newest(*load_roster(std::filesystem::path(arguments.text("--mine")) / kRosterFile),
+                 arguments.device());
   const Mine mine = Mine::recover(arguments.text("--mine"), arguments.text("--spare"), calendar_now());
   return report_change(arguments, mine,
                        fmt::format("A new {} signs from now on, and the old one no longer counts. The mine "

@@ -21,7 +21,8 @@ typedef enum meshtime_result {
   MESHTIME_UNREACHABLE = 2, /* The daemon is not running or did not reply. Nothing was stamped. */
   MESHTIME_REFUSED = 3,     /* The daemon said no: a full disk, say. An event is in no log. */
   MESHTIME_IN_DOUBT = 4,    /* The event may be logged. Repeat it with the same retry key. */
-  MESHTIME_TIMED_OUT = 5    /* The time slept for had not come yet. */
+  MESHTIME_TIMED_OUT = 5,   /* The time slept for had not come yet. */
+  MESHTIME_ARCHIVED = 6 /* The retry key has its stamp, whose `id` is given. Only archives have the record. */
 } meshtime_result;
 
 /* Why this thread's last failed call failed. Valid until its next one. */

@@ -2,11 +2,12 @@
 
 from ._answer import (Answer, GroupInterval, Interval, Moment, Status, format_utc, from_posix, leap_table_expiry,
                       to_posix)
-from ._client import BadInput, Client, Error, Event, InDoubt, Refused, Stamp, Unreachable, Wakeup
+from ._client import Archived, BadInput, Client, Error, Event, InDoubt, Refused, Stamp, Unreachable, Wakeup
 from ._verify import NotVerified, verify
 
 __all__ = [
     "Answer",
+    "Archived",
     "BadInput",
     "Client",
     "Error",

@@ -25,6 +25,7 @@ meshtime::ipc::Event to_event(const meshtime_event& given) {
 meshtime_result result_of(Fate fate) {
   if (fate == Fate::issued) return MESHTIME_OK;
   if (fate == Fate::refused) return MESHTIME_REFUSED;
+  if (fate == Fate::archived) return MESHTIME_ARCHIVED;
   return fate == Fate::unsent ? MESHTIME_UNREACHABLE : MESHTIME_IN_DOUBT;
 }
 

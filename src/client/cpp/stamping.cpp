@@ -126,6 +126,8 @@ class Batch {
 
 Outcome outcome_of(ipc::Stamped reply) {
   if (reply.error.empty()) return {Fate::issued, std::move(reply)};
+  if (reply.copies == ipc::Stamped::kArchived)
+    return {Fate::archived, {.error = std::move(reply.error), .id = std::move(reply.id)}};
   return {reply.in_doubt ? Fate::unknown : Fate::refused, {.error = std::move(reply.error)}};
 }
 

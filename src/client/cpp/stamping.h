@@ -16,9 +16,10 @@ inline constexpr const char* kOutOfMemory = "out of memory";
 
 enum class Fate : std::uint8_t {
   issued,
-  refused,  ///< The event is in no log.
-  unsent,   ///< The daemon never saw the request.
-  unknown,  ///< No reply came, or the copies are not yet made. The event may be logged.
+  refused,   ///< The event is in no log.
+  unsent,    ///< The daemon never saw the request.
+  unknown,   ///< No reply came, or the copies are not yet made. The event may be logged.
+  archived,  ///< It was stamped before, and the device has since erased its record.
 };
 
 struct Outcome {

@@ -181,7 +181,7 @@ void FrontDesk::conclude(const Pending& pending, StampResult result) {
                               .error = std::move(result.error),
                               .id = std::move(result.id),
                               .answer = result.answer,
-                              .copies = result.copies,
+                              .copies = result.settled ? ipc::Stamped::kArchived : result.copies,
                               .record = pending.want_record ? std::move(result.record) : Bytes(),
                               .receipts = pending.want_record ? encode_receipts(result.receipts) : Bytes(),
                               .in_doubt = result.in_doubt});

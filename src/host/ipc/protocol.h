@@ -93,6 +93,9 @@ struct AskRoster {
 };
 
 struct Stamped {
+  /// As `copies`, with an error: the event was stamped as `id`, and only archives have its record.
+  static constexpr int kArchived = -1;
+
   std::uint32_t index = 0;  ///< The event's place in its batch.
   std::string error;        ///< Empty if the stamp was issued or found.
   std::string id;
