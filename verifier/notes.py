@@ -12,11 +12,11 @@ from .receipts import Place
 from .record import check_entry, check_stamp
 from .roster import Roster
 from .trails import Moment, trails_in
-from .wire import Bounds, Reader, Start, require, signed_by
+from .wire import SECOND, Bounds, Reader, Start, require, signed_by
 
 TIMELINE_PPB = 480_000
 LATER_TRAIL = b"\1"
-UNWATCHED = b"meshtime note 2\n"
+FIRST_LABEL, LABEL = b"meshtime note 1\n", b"meshtime note 2\n"
 
 
 class Origin(NamedTuple):
@@ -60,16 +60,23 @@ def _open_landmark(data: bytes, issuer: Start, roster: Roster) -> tuple[Moment, 
     return moment_of(stamp, stamp.answer), origin._replace(stamp=int(name.rpartition("-")[2]))
 
 
+def _widened(moment: Moment, slack: int) -> Moment:
+    mesh, group, truth = (each and Bounds(each.earliest - slack, each.latest + slack) for each in moment.scales)
+    return moment._replace(scales=(mesh, group, truth))
+
+
 def open_note(data: bytes, roster: Roster) -> Note:
     reader = Reader(data)
     label = reader.take(16)
-    require(label in (b"meshtime note 1\n", UNWATCHED), "this is not a note of a known version")
+    require(label in (FIRST_LABEL, LABEL), "this is not a note of a known version")
     issuer, span = Start(reader.v(), reader.u(64)), Bounds(reader.z(), reader.z())
+    unwatched, slack = (reader.v(1), reader.v(1000 * SECOND)) if label == LABEL else (0, 0)
     landmarks = [reader.take(reader.v()) for _ in range(reader.v(2))]
     require(signed_by([reader.take(32)], reader.since(0), reader.take(64)) and not reader.left(),
             "a note is damaged: its signature does not hold")
     opened = sorted((_open_landmark(each, issuer, roster) for each in landmarks), key=lambda each: each[0].counter)
-    return Note(issuer, span, [moment for moment, _ in opened], [origin for _, origin in opened], label == UNWATCHED)
+    return Note(issuer, span, [_widened(moment, slack) for moment, _ in opened], [origin for _, origin in opened],
+                bool(unwatched))
 
 
 def _widening_ppb(roster: Roster) -> int:

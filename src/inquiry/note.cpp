@@ -9,8 +9,9 @@
 namespace meshtime::inquiry {
 namespace {
 
-constexpr std::string_view kLabel = "meshtime note 1\n";
-constexpr std::string_view kUnwatchedLabel = "meshtime note 2\n";
+constexpr std::string_view kFirstLabel = "meshtime note 1\n";
+constexpr std::string_view kLabel = "meshtime note 2\n";
+constexpr Nanos kMaxSlack = 1000 * kSecond;
 constexpr std::uint8_t kLaterTrail = 1;  ///< No record starts with this.
 
 Answer open_landmark(ByteView bytes, OpenNote& note, Verifier& verifier) {
@@ -28,6 +29,16 @@ Answer open_landmark(ByteView bytes, OpenNote& note, Verifier& verifier) {
   if (entry.stamps.empty()) throw NotProven("a note's landmark holds neither a stamp nor a trail");
   verifier.check_stamp(entry, record.index);
   return record.stamp().answer;
+}
+
+Answer widened(Answer answer, Nanos slack) {
+  const auto widen = [&](auto& bounds) {
+    if (bounds && in_range(bounds)) bounds = {bounds->earliest - slack, bounds->latest + slack};
+  };
+  widen(answer.interval);
+  widen(answer.group_interval);
+  widen(answer.true_interval);
+  return answer;
 }
 
 /// Narrows one scale of `answer` by the same scale of the landmarks, which moves this freely against the
@@ -91,13 +102,15 @@ Bytes encode_landmark(const Entry& entry, std::size_t index) {
 }
 
 Bytes sign_note(const Member& issuer, Interval<Counter> span, const std::vector<Bytes>& landmarks,
-                const KeyPair& key, bool unwatched) {
+                const KeyPair& key, Watch watch) {
   Writer out;
-  out.raw(bytes_of(unwatched ? kUnwatchedLabel : kLabel));
+  out.raw(bytes_of(kLabel));
   out.varint(issuer.device);
   out.word(issuer.boot);
   out.zigzag(span.earliest.ns);
   out.zigzag(span.latest.ns);
+  out.byte(watch.unwatched ? 1 : 0);
+  out.varint(static_cast<std::uint64_t>(std::min(watch.slack, kMaxSlack)));
   out.varint(landmarks.size());
   for (const Bytes& landmark : landmarks) out.sized(landmark);
   out.raw(key.public_key);
@@ -108,12 +121,13 @@ Bytes sign_note(const Member& issuer, Interval<Counter> span, const std::vector<
 OpenNote open_note(ByteView note, Verifier& verifier) {
   Reader in(note);
   const ByteView label = in.raw(kLabel.size());
-  const bool unwatched = as_text(label) == kUnwatchedLabel;
-  if (as_text(label) != kLabel && !unwatched) throw NotProven("this is not a note of a known version");
+  const bool first_version = as_text(label) == kFirstLabel;
+  if (as_text(label) != kLabel && !first_version) throw NotProven("this is not a note of a known version");
   OpenNote open{.bytes = {note.begin(), note.end()},
                 .issuer = {static_cast<DeviceId>(in.varint(kMaxDevices)), in.word<BootId>()},
-                .span = {{in.zigzag(kMaxCounter)}, {in.zigzag(kMaxCounter)}},
-                .unwatched = unwatched};
+                .span = {{in.zigzag(kMaxCounter)}, {in.zigzag(kMaxCounter)}}};
+  open.unwatched = !first_version && in.varint(1) == 1;
+  const Nanos slack = first_version ? 0 : in.natural(kMaxSlack);
   std::vector<ByteView> landmarks(in.varint(kMaxLandmarks));
   for (ByteView& landmark : landmarks) landmark = in.sized();
   open.signer = in.array<32>();
@@ -122,7 +136,7 @@ OpenNote open_note(ByteView note, Verifier& verifier) {
     throw NotProven("a note is damaged: its signature does not hold");
   try {
     for (const ByteView landmark : landmarks)
-      open.landmarks.push_back(open_landmark(landmark, open, verifier));
+      open.landmarks.push_back(widened(open_landmark(landmark, open, verifier), slack));
   } catch (const BadInput& error) {
     throw NotProven(std::string("a note's landmark: ") + error.what());
   }

@@ -17,11 +17,17 @@ struct LandmarkEntry {
   Digest item{};  ///< Its digest in an archive's tree.
 };
 
+/// How closely neighbours watched a counter, from a note's first instant to its last.
+struct Watch {
+  bool unwatched = false;
+  Nanos slack = 0;  ///< A step of this size may have passed for the width of their links.
+};
+
 struct OpenNote {
   Bytes bytes;
   Member issuer;
   Interval<Counter> span;         ///< The stamps that it is about.
-  std::vector<Answer> landmarks;  ///< In the order of their counters.
+  std::vector<Answer> landmarks;  ///< In the order of their counters, each widened by the note's slack.
   std::vector<LandmarkEntry> origins;
   bool unwatched =
       false;  ///< Nobody watched the counter from landmark to stamp, so it only gives an estimate.
@@ -34,7 +40,7 @@ struct OpenNote {
 /// The stamp of an entry that has this index, or the trail of a journal's entry.
 Bytes encode_landmark(const Entry& entry, std::size_t index);
 Bytes sign_note(const Member& issuer, Interval<Counter> span, const std::vector<Bytes>& landmarks,
-                const KeyPair& key, bool unwatched = false);
+                const KeyPair& key, Watch watch = {});
 /// Checks the note's signature and its landmarks. Throws NotProven.
 OpenNote open_note(ByteView note, Verifier& verifier);
 

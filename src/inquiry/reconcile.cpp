@@ -60,6 +60,7 @@ class Reconciler {
         volume_(volume),
         issuer_(issuer),
         counter_(dossier.counters().of(issuer.boot)),
+        link_widths_(link_widths(volume, issuer)),
         counts_(counts) {}
 
   /// Narrows the stamps that lacked mesh time or an anchor, and adds the long spans without the former to
@@ -154,7 +155,7 @@ class Reconciler {
       }
       if (records.empty()) continue;
       Run run{unwatched.first};
-      sign(run, records, true);
+      sign(run, records, {.unwatched = true});
       publish("unwatched", run);
       if (!run.doubted) counts_.estimated += unwatched.second;
     }
@@ -181,19 +182,30 @@ class Reconciler {
 
   void draft(const Scale& scale, std::size_t place, Run& run) {
     std::vector<Bytes> records;
+    Interval<Counter> reach = run.span;
     for (std::size_t each = std::max<std::size_t>(place, 1) - 1;
          each <= place && each < scale.landmarks.size(); ++each) {
       if (!run.stretch.contains(scale.landmarks[each].counter)) continue;
+      reach = reach.hull({scale.landmarks[each].counter, scale.landmarks[each].counter});
       const StampId& id = scale.landmarks[each].place;
       if (const auto entry = volume_.entry(id.log, id.seq))
         records.push_back(encode_landmark(*entry, id.index));
     }
-    sign(run, records, false);
+    sign(run, records, {.slack = widest_links(reach)});
   }
 
-  void sign(Run& run, const std::vector<Bytes>& landmarks, bool unwatched) {
+  /// In the trails from the one before the span to the one after.
+  [[nodiscard]] Nanos widest_links(Interval<Counter> span) const {
+    Nanos widest = 0;
+    for (auto trail = link_widths_.lower_bound(span.earliest - kTrailGap);
+         trail != link_widths_.end() && trail->first <= span.latest + kTrailGap; ++trail)
+      widest = std::max(widest, trail->second);
+    return widest;
+  }
+
+  void sign(Run& run, const std::vector<Bytes>& landmarks, Watch watch) {
     try {
-      run.note = open_note(sign_note(issuer_, run.span, landmarks, key_, unwatched), verifier_);
+      run.note = open_note(sign_note(issuer_, run.span, landmarks, key_, watch), verifier_);
       run.doubted = is_doubted(*run.note, judge_, dossier_);
     } catch (const NotProven&) {
       run.doubted = true;
@@ -236,6 +248,7 @@ class Reconciler {
   Rows& volume_;
   Member issuer_;
   const Stretches& counter_;
+  std::map<Counter, Nanos> link_widths_;
   ReconcileCounts& counts_;
   std::vector<Scale> scales_;
 };

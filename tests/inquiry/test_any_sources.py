@@ -73,6 +73,7 @@ class AnySources(Case):
         copies = self.grow(home, disks, by_a_gateway)
         held = [self.stamps_in(each) for each in copies]
         archive, offered, taken, cannot_tell = home / "archive", set[str](), set[str](), False
+        nameless: set[Path] = set()
         for step in range(4):
             age, damaged = (1, True) if step == 0 else (random.random() < 0.3, random.random() < 0.4)
             mounted = home / random.choice(("mounted", "mounted", "elsewhere"))
@@ -84,13 +85,19 @@ class AnySources(Case):
                 spoil_files(mounted, which := random.choice(SPOILT_FILES), random)
                 # The lines that are gone may have been those of a gateway's restart on an older copy.
                 cannot_tell |= by_a_gateway and which == "sources"
+                nameless |= {mounted} if b"\n" not in (mounted / "sources").read_bytes() else set()
             in_full, had = self.collect(archive, mounted), taken
             offered, taken = offered | held[age], self.stamps_in(archive)
             self.assertLessEqual(had | {each for each in held[age] if each.split("-")[0] != lost}, taken)
             self.assertTrue(held[age] <= taken if in_full else damaged, f"step {step}")
             self.assertTrue(offered <= taken or self.unread(archive), f"step {step} hides a loss")
         self.assert_both_verifiers_agree(archive, home / "before")
-        self.assertTrue(self.collect(archive, copies[1]))
+        # One that has lost its first line of sources is known only by its path.
+        for whole in nameless or {copies[1]}:
+            if whole != copies[1]:
+                shutil.rmtree(whole)
+                shutil.copytree(copies[1], whole)
+            self.assertTrue(self.collect(archive, whole))
         self.assertTrue(cannot_tell or not self.unread(archive), self.unread(archive))
         self.assert_both_verifiers_agree(archive, home / "after")
 
@@ -119,9 +126,9 @@ class AnySources(Case):
         broken, archive = self.copy(newer), self.place("archive")
         next(broken.glob("logs/*/store.db")).write_bytes(b"")
         self.collect(archive, broken)
-        with (newer / "sources").open("a") as sources:
+        with (shutil.copytree(newer, broken, dirs_exist_ok=True) / "sources").open("a") as sources:
             sources.write("2020-01-16T09:00:00Z\tgateway\t\tdevice 0\t\n")
-        self.collect(archive, newer)
+        self.assertTrue(self.collect(archive, broken))
         self.assertTrue(self.unread(archive))
 
     def test_no_seal_is_dropped_in_silence(self) -> None:

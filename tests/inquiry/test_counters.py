@@ -37,6 +37,16 @@ class Counters(Played):
                       21, stamps_per_s=stamps_per_s)
             self.assert_all_is_true()
 
+    def test_a_note_allows_for_a_step_that_is_smaller_than_its_links_are_wide(self) -> None:
+        for step_us in (-300, -380):
+            self.play(ANCHORS + f"""duration_s = 330
+                event = [{{at_s = 100, do = "anchor_down", for_s = 120}},
+                         {{at_s = 160, do = "link", devices = [9], extra_delay_us = 400, for_s = 100}},
+                         {{at_s = 190, do = "burst", devices = [9], stamps_each = 20, within_s = 24}},
+                         {{at_s = 215, do = "clock_fault", devices = [9], step_us = {step_us}, for_s = 1}}]""",
+                      stamps_per_s=0)
+            self.assertEqual({row["reconciled"] for row in self.assert_all_is_true().values()}, {"1"})
+
     def test_no_note_crosses_a_step_that_nobody_was_there_to_see(self) -> None:
         self.play(ANCHORS + """duration_s = 560
             event = [{at_s = 100, do = "cut", where = ["drive@255"], for_s = 350},

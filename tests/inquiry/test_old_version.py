@@ -1,5 +1,6 @@
 """Archives, excerpts, bundles, rosters and disks that each release wrote, with what it said of them."""
 
+import hashlib
 import json
 import shutil
 import subprocess
@@ -95,9 +96,25 @@ class ThirdRelease(FolderTest):
         self.assertTrue(ask("bundle", archive, *span, "--out", bundle)["sealed"])
         whole, cut = (ask("timeline", path, *span, "--csv", self.folder / "new.csv")["timeless"]
                       for path in (archive, bundle / "excerpt"))
+        text("timeline", archive, "--csv", self.folder / "new.csv")
+        unreconciled = rows_of(self.folder / "new.csv")
         undated = [row for row in rows_of(self.folder / "archive.csv") if row["reconciled"] == "1" and row["group"]]
-        self.assertEqual((cut, bool(undated)), (whole, True))
+        self.assertEqual(cut, whole)
+        self.assertGreater(len(undated), 0)
+        self.assertEqual(whole, sum(not row["earliest_ns"] for row in unreconciled))
         self.assertEqual(check_bundle(bundle), (0, "VERIFIED"))
+
+    def test_an_excerpt_keeps_its_root_and_adds_a_doubt_that_it_did_not_look_for(self) -> None:
+        archive = Path(shutil.copytree(self.folder / "archive", self.folder / "lenient"))
+        [manifest] = archive.glob("seals/*/manifest")
+        manifest.write_text("".join(line for line in manifest.read_text().splitlines(True) if "\tflagged\t" not in line))
+        root = hashlib.sha256(manifest.read_bytes()).hexdigest()
+        manifest.parent.rename(manifest.parent.with_name(root))
+        self.assertEqual(ask("bundle", archive, "--out", bundle := self.folder / "stricter")["root"], root)
+        doubted = [{row["id"] for row in rows_of(table) if row["in_doubt"] == "1"}
+                   for table in (self.folder / "archive.csv", bundle / "timeline.csv")]
+        self.assertEqual((doubted[1], len(doubted[1])), (doubted[0], 7))
+        self.assertEqual(check_bundle(bundle, "--root", root), (0, "VERIFIED"))
 
     def test_its_bundle_verifies_and_a_new_one_keeps_its_root(self) -> None:
         [seal] = (self.folder / "archive/seals").iterdir()

@@ -15,3 +15,11 @@ def collected(folder: Path, duration_s: int, events: str) -> tuple[Path, list[di
     Simulation(folder / "mine.toml", folder / "mine", "--keep-disks")
     text("collect", folder / "archive", folder / "mine/devices", "--roster", folder / "mine/roster")
     return folder / "archive", [row for row in rows(folder / "mine/stamps.csv") if row["issued_ns"]]
+
+
+def false_times(archive: Path, stamps: list[dict[str, str]]) -> list[dict[str, str]]:
+    """The rows of its timeline that claim a UTC which misses the true time of their stamp."""
+    text("timeline", archive, "--csv", table := archive.with_suffix(".csv"))
+    truth = {stamp["id"]: int(stamp["true_ns"]) for stamp in stamps}
+    return [row for row in rows(table) if row["utc"] and row["id"] in truth
+            and not int(row["true_earliest_ns"]) <= truth[row["id"]] <= int(row["true_latest_ns"])]

@@ -2,19 +2,17 @@
 
 from pathlib import Path
 
-from _tunnel import collected
+from _tunnel import collected, false_times
 from rig import require, rows, text
 
 
 def case(folder: Path) -> None:
-    archive, (stamp,) = collected(folder, 180, """
+    archive, stamps = collected(folder, 180, """
         {at_s = 100, do = "kill", devices = [9], for_s = 10},
         {at_s = 105, do = "cut", where = ["drive@255"], for_s = 10},
         {at_s = 111, do = "burst", devices = [9], stamps_each = 1, within_s = 0.1},
         {at_s = 113, do = "clock_fault", devices = [9], step_us = 50_000, for_s = 1}""")
     text("reconcile", archive)
-    text("timeline", archive, "--csv", folder / "rows.csv")
-    (row,) = rows(folder / "rows.csv")
-    require(row["utc"] or row["caution"], "it is neither proven nor called an estimate")
-    require(not row["utc"] or int(row["true_earliest_ns"]) <= int(stamp["true_ns"]) <= int(row["true_latest_ns"]),
-            f"its proven time is false: {row['utc']}")
+    require(not false_times(archive, stamps), "its proven time is false")
+    (row,) = rows(archive.with_suffix(".csv"))
+    require(row["time"] and "not proven" in row["caution"], f"it has no estimate: {row}")
