@@ -107,7 +107,8 @@ class ThirdRelease(FolderTest):
     def test_an_excerpt_keeps_its_root_and_adds_a_doubt_that_it_did_not_look_for(self) -> None:
         archive = Path(shutil.copytree(self.folder / "archive", self.folder / "lenient"))
         [manifest] = archive.glob("seals/*/manifest")
-        manifest.write_text("".join(line for line in manifest.read_text().splitlines(True) if "\tflagged\t" not in line))
+        lines = manifest.read_text().splitlines(True)
+        manifest.write_text("".join(line for line in lines if "\tflagged\t" not in line))
         root = hashlib.sha256(manifest.read_bytes()).hexdigest()
         manifest.parent.rename(manifest.parent.with_name(root))
         self.assertEqual(ask("bundle", archive, "--out", bundle := self.folder / "stricter")["root"], root)

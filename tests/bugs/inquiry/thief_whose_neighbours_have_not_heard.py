@@ -1,4 +1,4 @@
-"""A device is revoked in a mine with no feed, and stamps before the update is installed. That record does not verify."""
+"""In a mine with no feed, a device is revoked, and stamps before the update is installed. That does not verify."""
 
 import time
 from pathlib import Path
