@@ -329,17 +329,14 @@ Counter Device::defer_turn(Counter published, Counter now) {
 }
 
 void Device::stamp(const StampRequest& request, Counter now) {
-  const bool is_live = impl_->membership.has_live_key();
-  if (is_live && !memory_is_low()) {
-    impl_->restarts.asked(request.ticket);
-    impl_->log.stamp(request, impl_->enter(now));
-  } else {
-    // Nothing has looked its retry key up, so the event may be in the log.
-    impl_->output.stamps.push_back(
-        {.ticket = request.ticket,
-         .error = is_live ? kMemoryLow : "this device has been revoked, or its key retired",
-         .in_doubt = request.retry_key.has_value()});
-  }
+  // Even to look a retry key up takes memory, so the event may be in the log.
+  if (memory_is_low())
+    return output_.stamps.push_back(
+        {.ticket = request.ticket, .error = kMemoryLow, .in_doubt = request.retry_key.has_value()});
+  impl_->restarts.asked(request.ticket);
+  StampRequest asked = request;
+  if (!impl_->membership.has_live_key()) asked.refusal = "this device has been revoked, or its key retired";
+  impl_->log.stamp(asked, impl_->enter(now));
   impl_->drain(now);
 }
 

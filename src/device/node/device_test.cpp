@@ -192,8 +192,11 @@ TEST(Device, ARevokedDeviceRefusesToStampAndAssuresNothing) {
   EXPECT_EQ(device.answer(now).reason, Reason::revoked);
   EXPECT_EQ(device.outlook(now).at(now).reason, Reason::revoked);
   EXPECT_THAT(device.report(now).forecast, testing::IsEmpty());
-  device.stamp({.at = now, .retry_key = RetryKey{}}, now);
-  EXPECT_TRUE(device.output().stamps.at(0).in_doubt) << "its key may be in the log";
+  device.stamp({.ticket = 7, .at = now, .retry_key = RetryKey{}}, now);
+  room.run(kSecond);
+  EXPECT_EQ(room.last().ticket, 7U);
+  EXPECT_THAT(room.last().error, testing::HasSubstr("revoked"));
+  EXPECT_FALSE(room.last().in_doubt) << "its key is known to be unused";
   room.run(200 * kSecond);
   EXPECT_EQ(device.answer(room.now(0)).reason, Reason::revoked);
 }
