@@ -55,6 +55,7 @@ class Link {
   struct Watched {
     Interval<Nanos> span;
     Slip slip;
+    Nanos surely_lost = 0;  ///< The least that it lost, where `slip` has the most.
   };
   /// From the pinned frames, which at first are the link's first, to the latest.
   [[nodiscard]] std::optional<Watched> since_pin() const;

@@ -23,6 +23,7 @@ struct Source {
   bool trusted = true;                   ///< A flagged neighbour is checked, but has no say.
   bool fresh = false;                    ///< Heard in the last round or two.
   bool recent = false;                   ///< Heard within `kTipWindow`.
+  bool overdue = false;                  ///< See `bounds_count_for`. It still speaks for its own counter.
   bool anchor = false;                   ///< The roster lists a feed at it.
   std::span<const DeviceId> neighbours;  ///< Those that it has named within `kSourceWindow`.
 

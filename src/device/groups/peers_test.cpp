@@ -91,13 +91,17 @@ TEST(Peers, NoVehicleReplayOrFlaggedNeighbourSecondsALine) {
   }
 }
 
-TEST(Peers, TheTwoMustSpeakWithinOneFault) {
-  for (const Nanos gap : {kSecond, 3 * kSecond, 21 * kSecond}) {
+TEST(Peers, TheTwoMustSpeakWithinOneFaultAndTheFirstMustStillBeHeard) {
+  for (const Nanos gap : {kSecond / 10, kSecond, 3 * kSecond, 21 * kSecond}) {
     Listener listener;
     listener.hear(Listener::neighbour(8), line_at(0));
     listener.now = {gap};
     listener.hear(Listener::neighbour(9), line_at(0));
-    EXPECT_EQ(listener.believes(line_at(0)), gap < 20 * kSecond);
+    EXPECT_FALSE(listener.believes(line_at(0))) << gap;
+    Neighbour first = Listener::neighbour(8);
+    first.beacon.payload = encode(News{});
+    EXPECT_TRUE(listener.peers.hear(first, std::array<const Datum*, 1>{&listener.datum}, *listener.mine.roster, listener.now));
+    EXPECT_EQ(listener.believes(line_at(0)), gap < 20 * kSecond) << gap;
   }
 }
 
@@ -107,7 +111,7 @@ TEST(Peers, DISABLED_TheLastWordsOfANeighbourThatIsGoneSecondNoLease) {
   Line forged = line_at(0, 2);
   forged.exact_until = kBorn + 3 * kSegment;
   listener.hear(Listener::neighbour(8), forged);
-  listener.now = {kSecond / 10};
+  listener.now = {kSecond / 100};
   listener.hear(Listener::neighbour(9), forged);
   EXPECT_FALSE(listener.believes(forged)) << "the last words of one second the other";
 }

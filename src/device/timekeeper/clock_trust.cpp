@@ -15,6 +15,7 @@ constexpr Nanos kCheckGap = 20 * kSecond;
 constexpr Nanos kVehicleCheckGap = 5 * kSecond;
 constexpr Nanos kLongestGrace = 4 * kSecond;
 constexpr Nanos kLargestSlip = kOneFaultWindow;
+constexpr Nanos kLargestLoss = kSecond;  // The windows have twice that to spare.
 constexpr Nanos kLongestCheck = 30 * kSecond;
 constexpr Nanos kJump = 5 * kMillisecond;  // Anything less is slewed away as soon.
 
@@ -88,6 +89,14 @@ std::optional<Slip> ClockTrust::check(std::span<Link* const> links, Counter now)
   witnessed_ = until;
   note(slip, now);
   return slip;
+}
+
+bool ClockTrust::fell_behind(std::span<Link* const> links) const {
+  const auto shows_it = [](const Link* link) {
+    const auto watched = link->since_pin();
+    return watched && watched->surely_lost > kLargestLoss;
+  };
+  return liars_ > 0 && std::cmp_greater(std::ranges::count_if(links, shows_it), liars_);
 }
 
 // The check stops a little short of the latest frames, so that most links have a say.

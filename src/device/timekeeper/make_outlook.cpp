@@ -29,16 +29,28 @@ std::optional<Band> true_band(const Bearing* truth, Interval<Counter> span) {
       drift(span.width() / 4 + 1, freedom.shock_ppb + drift(span.width(), freedom.wander_ppb_s)) + 2);
 }
 
-// Bounds step outward as their frames age, so a band must hold those of both ages from end to end.
+// Moves each edge out as far as it takes to hold a band of a part of its span.
+Band holding(Band band, const Band& part) {
+  for (const auto& [reading, bounds] : {std::pair(part.span.earliest, part.first), {part.span.latest, part.last}}) {
+    // A band's own rounding is outward.
+    const Interval<MeshTime> held = band.at(reading).widened(-1);
+    const Slip lacking{std::max<Nanos>(held.earliest - bounds.earliest, 0), std::max<Nanos>(bounds.latest - held.latest, 0)};
+    band = {band.span, lacking.widen(band.first), lacking.widen(band.last)};
+  }
+  return band;
+}
+
+// Bounds step outward as their frames age, so a band goes by the oldest, and also holds each younger stage
+// for as long as that lasts. Drawn any further, a stage would be far wider than the device will ever be.
 template <class BandOf>
 std::optional<Band> through_ageing(const std::shared_ptr<const Bearing>& bearing, Interval<Counter> span,
                                    BandOf band_of) {
-  std::optional<Band> band = bearing ? band_of(bearing) : std::nullopt;
-  const auto ageing = band ? bearing->next_ageing(span.earliest) : std::nullopt;
-  if (!ageing || *ageing > span.latest) return band;
-  for (const Counter age : {span.earliest, *ageing, span.latest}) {
-    if (const auto aged = band_of(std::make_shared<const Bearing>(as_of(*bearing, age))))
-      band = Band{span, band->first.hull(aged->first), band->last.hull(aged->last)};
+  if (!bearing) return std::nullopt;
+  const auto next_ageing = [&](Counter from) { return bearing->next_ageing(from).value_or(Counter::never()); };
+  if (next_ageing(span.earliest) > span.latest) return band_of(bearing, span);
+  std::optional<Band> band = band_of(std::make_shared<const Bearing>(as_of(*bearing, span.latest)), span);
+  for (Counter from = span.earliest; band && next_ageing(from) <= span.latest; from = next_ageing(from)) {
+    if (const auto stage = band_of(bearing, {from, next_ageing(from) - 1})) band = holding(*band, *stage);
   }
   return band;
 }
@@ -108,7 +120,7 @@ Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClo
   outlook.refuse_after = outlook.horizon + kRefuseAfterHorizon;
   const Interval<Counter> span{outlook.base, outlook.base + outlook.horizon};
   const auto truth = through_ageing(grounds.truth, span,
-                                    [&](const auto& bearing) { return true_band(bearing.get(), span); });
+                                    [](const auto& bearing, Interval<Counter> part) { return true_band(bearing.get(), part); });
   outlook.true_interval = corridor_of(truth);
 
   std::optional<Band> line =
@@ -118,8 +130,8 @@ Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClo
   bool nobody_later = false;
   for (const Footing* footing : {&grounds.group, &grounds.other}) {
     if (!*footing) continue;
-    const auto band = through_ageing(footing->bearing, span, [&](const auto& bearing) {
-      return Footing{footing->datum, bearing}.band(span);
+    const auto band = through_ageing(footing->bearing, span, [&](const auto& bearing, Interval<Counter> part) {
+      return Footing{footing->datum, bearing}.band(part);
     });
     if (!band) continue;
     if (footing == &grounds.group) {

@@ -22,6 +22,7 @@ class TestRoom {
     BootId boot = 0;
     Bytes disk;
     bool cut_off = false;
+    bool paused = false;
     bool read_only = false;
     Nanos feed_error = kFeedError;
     Nanos feed_caution = 0;  ///< How much more than its error its feed states.
@@ -122,6 +123,7 @@ class TestRoom {
   /// Returns when the device next needs serving.
   Nanos serve(DeviceId device) {
     Node& node = nodes[device];
+    if (node.paused) return now + kSecond;
     if (counter(device) >= node.keeper->next_timer()) node.keeper->on_timer(counter(device));
     KeeperOutput output = std::exchange(node.keeper->output(), {});
     if (output.save) {
@@ -135,7 +137,7 @@ class TestRoom {
         node.keeper->on_sent(message.stamp_token, counter(device), message.body.size());
       if (node.cut_off || (tap && !tap(device, message))) continue;
       for (DeviceId to = 0; to < nodes.size(); ++to) {
-        if (to != device && !nodes[to].cut_off) inject(to, message);
+        if (to != device && !nodes[to].cut_off && !nodes[to].paused) inject(to, message);
       }
     }
     return std::max<Nanos>(now, std::llround(node.clock.when(node.keeper->next_timer().ns))) +

@@ -209,6 +209,20 @@ TEST(Timekeeper, AVoterThatRestartsWhileAMemberAilsGrantsNoShorterLeaseThanItDid
   EXPECT_TRUE(std::ranges::is_sorted(ends));
 }
 
+TEST(Timekeeper, ACounterThatStepsBackInAPauseIsFoundOutAsSoonAsNeighboursAreHeard) {
+  TestRoom room(6, 0, 3);
+  room.run(70 * kSecond);
+  TestRoom::Node& node = room.nodes[5];
+  node.paused = true;
+  room.run(45 * kSecond);
+  node.clock.at_pivot -= 28 * kSecond;
+  node.paused = false;
+  room.run(5 * kSecond);
+  EXPECT_EQ(room.answer(5).reason, Reason::own_clock_fault);
+  Asker(room).run(60 * kSecond);
+  expect_all_synchronized(room);
+}
+
 TEST(Timekeeper, AFineFeedAndARoughOneAnchorTheMine) {
   TestRoom room(6, 2, 1);
   room.nodes[1].feed_error = 12 * kMillisecond;
@@ -264,6 +278,31 @@ TEST(Timekeeper, AnOutlookKeepsEveryForecastAndGivesNoTimeThatTheDeviceWithholds
     }
     EXPECT_GT(assured.size(), 1'000U);
     EXPECT_FALSE(room.answer(5).time);
+  }
+}
+
+TEST(Timekeeper, AnOutlookKeepsEveryForecastWhileTwoMembersFailInTurn) {
+  for (std::uint64_t seed = 1; seed <= 2; ++seed) {
+    TestRoom room(8, 0, seed, {.ratings = {.offset_ppb = 200 * kPpm, .shock_ppb = 5 * kPpm}});
+    room.jitter = 20 * kMicrosecond;
+    room.run(100 * kSecond + room.random.below(kSegment));
+    const Charter charter = room.nodes[0].keeper->datum()->charter;
+    std::vector<std::vector<std::pair<Counter, Nanos>>> assured(room.nodes.size());
+    for (std::size_t step = 0; step < 120; ++step, room.run(250 * kMillisecond)) {
+      if (step == 0 || step == 24) room.nodes[charter.members[step / 24].device].paused = true;
+      for (DeviceId device = 0; device < room.nodes.size(); ++device) {
+        if (charter.index_of({device, room.nodes[device].boot})) continue;
+        const Timekeeper& keeper = *room.nodes[device].keeper;
+        const Counter now = room.counter(device);
+        for (const Forecast& forecast : keeper.report(now).forecast) {
+          if (forecast.half_width) assured[device].emplace_back(now + forecast.after, *forecast.half_width);
+        }
+        const Counter read = now + 500 * kMillisecond;
+        const Nanos shown = keeper.outlook(now).at(read).interval.value().half_width();
+        for (const auto& [until, most] : assured[device])
+          ASSERT_TRUE(read > until || shown <= most) << seed << " " << step << ": " << shown << " for " << most;
+      }
+    }
   }
 }
 
