@@ -45,9 +45,11 @@ struct Log::Parts {
   void read_state() {
     state_at.clear();
     context.disk.read({keys_under(table_key(Table::keeper), 1)}, [this](DiskResult& result) {
-      if (result.rows.empty()) return void(state_at = context.now + DiskQueue::kRetryAfter);
+      const bool passed_over = result.skipped_rows && store.loaded();
+      if (result.rows.empty() && !passed_over) return void(state_at = context.now + DiskQueue::kRetryAfter);
       const Bytes absent = result.skipped_rows || result.losses > 0 ? Bytes{0} : Bytes();
-      std::exchange(on_state, {})(result.rows[0].empty() ? absent : result.rows[0][0].value);
+      std::exchange(on_state,
+                    {})(result.rows.empty() || result.rows[0].empty() ? absent : result.rows[0][0].value);
     });
   }
 
@@ -128,7 +130,8 @@ struct Log::Parts {
     health.unrefillable = uplink.unrefillable;
     health.roster_version = context.roster().version();
     health.archive_failing =
-        network.gateway && (!cable_up || archive_faulty || context.now < refilling_until);
+        network.gateway &&
+        (!cable_up || archive_faulty || context.now < refilling_until || (archiver && archiver->is_behind()));
     // A vehicle's neighbours say nothing of where the mine is cut.
     const bool moves = context.is_vehicle(context.self());
     reporter.complete(health, uplink.archived, moves ? std::vector<NeighbourReport>() : owner.neighbours(),

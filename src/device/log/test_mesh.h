@@ -74,6 +74,8 @@ class LogMesh {
     bool unreadable = false;
     bool stalled = false;
     std::uint32_t losses = 0;  ///< Of rows, since its start.
+    std::uint32_t losses_noted = 0;
+    bool unstarted = false;  ///< Its disk says that it has never had a row.
     KeyPair key = test_key(device);
     bool cut_off = false;
     bool deaf = false;
@@ -126,7 +128,7 @@ class LogMesh {
     Node& node = nodes[device];
     node.boot = random.next();
     node.started = now;
-    node.losses = 0;
+    node.losses = node.losses_noted = 0;
     node.air.waiting.clear();
     node.air.heard.clear();
     node.air.takes_bulk = true;
@@ -322,6 +324,15 @@ class LogMesh {
   }
 
   void archive(Node& node, ArchiveBatch batch) {
+    stirred_ = true;
+    if (batch.is_for_another()) {
+      const auto next = node.tallies.upper_bound(batch.log);
+      const LogHolding listed =
+          next == node.tallies.end() ? LogHolding{batch.log} : next->second.holding(next->first);
+      return node.log->on_archived(
+          batch.token, batch.next ? listed : fetch_from(node.archive.view(), batch, roster->scheme()),
+          node.now());
+    }
     if (node.refuses == batch.log.device) batch.rows.clear();
     if (node.verifies) std::erase_if(batch.rows, [&](const Row& row) { return is_forged(row); });
     if (!node.discards) node.archive.apply({.puts = batch.rows});
@@ -330,7 +341,6 @@ class LogMesh {
       node.entries_taken += place && place->kind == RowPlace::Kind::entry ? 1U : 0U;
     }
     node.log->on_archived(batch.token, node.tallies[batch.log].add(batch), node.now());
-    stirred_ = true;
   }
 
   /// A message arrives at once, and its two ends are then busy for as long as it would have taken. Returns
@@ -382,6 +392,8 @@ class LogMesh {
   static DiskResult apply(Node& node, DiskRequest& request) {
     DiskResult result = carry_out(node, request);
     result.losses = node.losses;
+    result.unstarted = node.unstarted;
+    node.losses_noted = std::max(node.losses_noted, request.losses_noted);
     if (node.capacity && writes(request))
       result.free_bytes = *node.capacity - std::min(*node.capacity, node.disk.bytes());
     return result;
