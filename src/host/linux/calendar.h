@@ -26,7 +26,6 @@ class Calendar {
   [[nodiscard]] CalendarTime at(RawTime now) const;
   /// Throws CounterBroken if the roster relies on a chip that has long been unreadable.
   void require(const MineRules& rules, RawTime now) const;
-  [[nodiscard]] static bool awaits_a_start(const MineRules& /*rules*/) { return false; }
   [[nodiscard]] const CalendarBase& base() const { return base_; }
   [[nodiscard]] bool outlasts_power_cuts() const { return outlasts_power_cuts_; }
 
