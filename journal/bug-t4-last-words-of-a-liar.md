@@ -12,15 +12,31 @@ Two tellers of a line, or two claims, may be up to 20 s apart. A cut can come be
 
 ## Fix
 
-Partly fixed. The whole cure for lines is that each teller has been heard since the other told it. That was built, and undone, as it costs a round at every hop and broke promise 7 in a calm mine:
+Partly fixed. A word is safe only if its teller is heard again after the second has spoken. So news can cross a hop no faster than A, B, A, and a sweep has only A, B. That holds for any word that is not signed by its source.
 
-| working-district, seed 1 | p99 half-width | time frames a second | devices left with no time |
-| --- | --- | --- | --- |
-| without | 170 µs | 3.1 | 0 |
-| with | 7,918 µs | 6.5 | 12 |
+| cure | working-district, seed 1 | kept |
+| --- | --- | --- |
+| none | p99 171 µs, most tight after 85 s | |
+| A line needs each teller to be heard since the other told it | 7,918 µs, twice the frames, and 12 devices with no time | only for a line that contradicts its member's last |
+| The same, with 700 ms of grace | 174 µs, 85 s | |
+| The same, with 90 ms | 174 µs, 88 s | yes, as an eighth of a round, which is 71 ms there |
+| Claims count until their sender has missed a turn | 172 µs, 85 s | yes, and so for bounds that are passed on |
+| Claims count for 200 ms | 173 µs, but 102 s | no. Until a sweep has formed, two sources need never speak that close |
 
-It is kept for lines that contradict their member's last, which no sound member states, so that costs nothing. The first case passes. Two such liars can still forge a lease, a turn within the notice, or a claim. No cure was tried for claims.
+So the window falls from 20 s to an eighth of a round for lines, and to a round and a quarter for claims. A gross lie in that one round contradicts the kept fix and is dropped, and the first liar has no say in the next.
+
+These were worked through, and not built:
+
+| idea | why not |
+| --- | --- |
+| Pair each claim with the other source's last but one | It is sound, but adds a round of age at each hop. That is about 6 µs a hop with shocks of 5 ppm, or 240 µs at 40 hops |
+| Pass news on at once, and believe it when a second wave confirms it | The confirmation is news too, and two more liars can forge it |
+| Three tellers | Two cuts make way for three liars |
+| Be strict only beside a known liar | The first can lie in its last beacon alone |
+| Members sign their lines | It is sound, but 64 bytes more in frames of 116, and does nothing for claims |
+
+A tip still rests on a neighbour's having been named within 20 s.
 
 ## Test
 
-`tests/bugs/time/liar_just_cut_off.toml`; for the rest, `Peers.DISABLED_TheLastWordsOfANeighbourThatIsGoneSecondNoLease`
+`tests/bugs/time/liar_just_cut_off.toml`, `Peers.TheTwoMustSpeakWithinOneFaultAndTheFirstMustStillBeHeard`, `Timekeeper.TheLastClaimsOfALiarThatIsCutOffSecondNoOtherARoundLater`; for the rest, `Peers.DISABLED_TheLastWordsOfANeighbourThatIsGoneSecondNoLease`

@@ -223,6 +223,46 @@ TEST(Timekeeper, ACounterThatStepsBackInAPauseIsFoundOutAsSoonAsNeighboursAreHea
   expect_all_synchronized(room);
 }
 
+TEST(Timekeeper, DISABLED_ADeviceWhoseCounterStoodStillGivesNoWrongAnswerAsItWakes) {
+  TestRoom room(6, 0, 3);
+  room.run(70 * kSecond);
+  room.nodes[5].paused = true;
+  room.run(100 * kSecond);
+  room.nodes[5].clock.at_pivot -= 100 * kSecond;
+  const auto interval = room.answer(5).interval;
+  EXPECT_TRUE(!interval || interval->overlaps(room.answer(0).interval.value())) << "it is behind by its sleep";
+}
+
+TEST(Timekeeper, TheLastClaimsOfALiarThatIsCutOffSecondNoOtherARoundLater) {
+  TestRoom room(7, 0, 3);
+  room.jitter = 100 * kMicrosecond;
+  room.run(100 * kSecond);
+  const DeviceId member = room.nodes[0].keeper->datum()->charter.members[0].device;
+  std::vector<DeviceId> others;
+  for (DeviceId device = 0; device < room.nodes.size(); ++device) {
+    if (!room.nodes[0].keeper->datum()->charter.index_of({device, room.nodes[device].boot})) others.push_back(device);
+  }
+  // It claims that every ruler is a millisecond further on, and that its news is the freshest.
+  const auto lie = [&](DeviceId liar) {
+    room.nodes[liar].keeper->links().set_editor([](Beacon& beacon) {
+      if (!beacon.claim.followed) return;
+      for (auto& ruler : beacon.claim.followed->rulers) {
+        if (ruler) *ruler = {{ruler->bounds.latest + kMillisecond, ruler->bounds.latest + kMillisecond}, ruler->origin + 200};
+      }
+    });
+  };
+  lie(others[0]);
+  room.run(600 * kMillisecond);
+  room.nodes[others[0]].cut_off = true;
+  room.run(kSecond);
+  lie(others[1]);
+  for (int step = 0; step < 100; ++step, room.run(100 * kMillisecond)) {
+    const auto interval = room.answer(others[2]).interval;
+    const auto members = room.answer(member).interval;
+    ASSERT_TRUE(interval && members && interval->overlaps(*members)) << step;
+  }
+}
+
 TEST(Timekeeper, AFineFeedAndARoughOneAnchorTheMine) {
   TestRoom room(6, 2, 1);
   room.nodes[1].feed_error = 12 * kMillisecond;
