@@ -130,7 +130,8 @@ std::optional<Link::Watched> Link::since_pin() const {
   };
   const Nanos lost = gain(last_lower, *upper.pinned);
   return Watched{{std::max(lower.pinned->y, upper.pinned->y), std::min(last_lower.y, last_upper.y)},
-                 {gain(*lower.pinned, last_upper), lost + drift(lost, ratings_.offset_ppb + kPpm)}, gain(last_upper, *lower.pinned)};
+                 {gain(*lower.pinned, last_upper), lost + drift(lost, ratings_.offset_ppb + kPpm)},
+                 gain(last_upper, *lower.pinned)};
 }
 
 void Link::clear() {

@@ -30,7 +30,8 @@ class Edges {
 std::optional<Interval<MeshTime>> told_by(const Peer& peer, const Situation& situation) {
   const Counter now = situation.now;
   const auto& told = peer.position.mine_wide;
-  if (!told || now - peer.heard > std::min(kTipWindow, bounds_count_for(Pace(situation.rules()).period))) return std::nullopt;
+  if (!told || now - peer.heard > std::min(kTipWindow, bounds_count_for(Pace(situation.rules()).period)))
+    return std::nullopt;
   const Neighbour* neighbour = situation.neighbourhood->find(peer.member.device);
   // It has a `link_width` only while it is a source.
   if (neighbour == nullptr || neighbour->member() != peer.member || !neighbour->link_width ||

@@ -100,7 +100,8 @@ TEST(Peers, TheTwoMustSpeakWithinOneFaultAndTheFirstMustStillBeHeard) {
     EXPECT_FALSE(listener.believes(line_at(0))) << gap;
     Neighbour first = Listener::neighbour(8);
     first.beacon.payload = encode(News{});
-    EXPECT_TRUE(listener.peers.hear(first, std::array<const Datum*, 1>{&listener.datum}, *listener.mine.roster, listener.now));
+    EXPECT_TRUE(listener.peers.hear(first, std::array<const Datum*, 1>{&listener.datum},
+                                    *listener.mine.roster, listener.now));
     EXPECT_EQ(listener.believes(line_at(0)), gap < 20 * kSecond) << gap;
   }
 }

@@ -31,10 +31,12 @@ std::optional<Band> true_band(const Bearing* truth, Interval<Counter> span) {
 
 // Moves each edge out as far as it takes to hold a band of a part of its span.
 Band holding(Band band, const Band& part) {
-  for (const auto& [reading, bounds] : {std::pair(part.span.earliest, part.first), {part.span.latest, part.last}}) {
+  for (const auto& [reading, bounds] :
+       {std::pair(part.span.earliest, part.first), {part.span.latest, part.last}}) {
     // A band's own rounding is outward.
     const Interval<MeshTime> held = band.at(reading).widened(-1);
-    const Slip lacking{std::max<Nanos>(held.earliest - bounds.earliest, 0), std::max<Nanos>(bounds.latest - held.latest, 0)};
+    const Slip lacking{std::max<Nanos>(held.earliest - bounds.earliest, 0),
+                       std::max<Nanos>(bounds.latest - held.latest, 0)};
     band = {band.span, lacking.widen(band.first), lacking.widen(band.last)};
   }
   return band;
@@ -46,7 +48,9 @@ template <class BandOf>
 std::optional<Band> through_ageing(const std::shared_ptr<const Bearing>& bearing, Interval<Counter> span,
                                    BandOf band_of) {
   if (!bearing) return std::nullopt;
-  const auto next_ageing = [&](Counter from) { return bearing->next_ageing(from).value_or(Counter::never()); };
+  const auto next_ageing = [&](Counter from) {
+    return bearing->next_ageing(from).value_or(Counter::never());
+  };
   if (next_ageing(span.earliest) > span.latest) return band_of(bearing, span);
   std::optional<Band> band = band_of(std::make_shared<const Bearing>(as_of(*bearing, span.latest)), span);
   for (Counter from = span.earliest; band && next_ageing(from) <= span.latest; from = next_ageing(from)) {
@@ -119,8 +123,9 @@ Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClo
   outlook.era = answer.era;
   outlook.refuse_after = outlook.horizon + kRefuseAfterHorizon;
   const Interval<Counter> span{outlook.base, outlook.base + outlook.horizon};
-  const auto truth = through_ageing(grounds.truth, span,
-                                    [](const auto& bearing, Interval<Counter> part) { return true_band(bearing.get(), part); });
+  const auto truth = through_ageing(grounds.truth, span, [](const auto& bearing, Interval<Counter> part) {
+    return true_band(bearing.get(), part);
+  });
   outlook.true_interval = corridor_of(truth);
 
   std::optional<Band> line =
@@ -130,9 +135,10 @@ Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClo
   bool nobody_later = false;
   for (const Footing* footing : {&grounds.group, &grounds.other}) {
     if (!*footing) continue;
-    const auto band = through_ageing(footing->bearing, span, [&](const auto& bearing, Interval<Counter> part) {
-      return Footing{footing->datum, bearing}.band(part);
-    });
+    const auto band =
+        through_ageing(footing->bearing, span, [&](const auto& bearing, Interval<Counter> part) {
+          return Footing{footing->datum, bearing}.band(part);
+        });
     if (!band) continue;
     if (footing == &grounds.group) {
       outlook.group = footing->group().name;

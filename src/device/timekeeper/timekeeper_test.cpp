@@ -230,7 +230,8 @@ TEST(Timekeeper, DISABLED_ADeviceWhoseCounterStoodStillGivesNoWrongAnswerAsItWak
   room.run(100 * kSecond);
   room.nodes[5].clock.at_pivot -= 100 * kSecond;
   const auto interval = room.answer(5).interval;
-  EXPECT_TRUE(!interval || interval->overlaps(room.answer(0).interval.value())) << "it is behind by its sleep";
+  EXPECT_TRUE(!interval || interval->overlaps(room.answer(0).interval.value()))
+      << "it is behind by its sleep";
 }
 
 TEST(Timekeeper, TheLastClaimsOfALiarThatIsCutOffSecondNoOtherARoundLater) {
@@ -240,14 +241,17 @@ TEST(Timekeeper, TheLastClaimsOfALiarThatIsCutOffSecondNoOtherARoundLater) {
   const DeviceId member = room.nodes[0].keeper->datum()->charter.members[0].device;
   std::vector<DeviceId> others;
   for (DeviceId device = 0; device < room.nodes.size(); ++device) {
-    if (!room.nodes[0].keeper->datum()->charter.index_of({device, room.nodes[device].boot})) others.push_back(device);
+    if (!room.nodes[0].keeper->datum()->charter.index_of({device, room.nodes[device].boot}))
+      others.push_back(device);
   }
   // It claims that every ruler is a millisecond further on, and that its news is the freshest.
   const auto lie = [&](DeviceId liar) {
     room.nodes[liar].keeper->links().set_editor([](Beacon& beacon) {
       if (!beacon.claim.followed) return;
       for (auto& ruler : beacon.claim.followed->rulers) {
-        if (ruler) *ruler = {{ruler->bounds.latest + kMillisecond, ruler->bounds.latest + kMillisecond}, ruler->origin + 200};
+        if (ruler)
+          *ruler = {{ruler->bounds.latest + kMillisecond, ruler->bounds.latest + kMillisecond},
+                    ruler->origin + 200};
       }
     });
   };
@@ -340,7 +344,8 @@ TEST(Timekeeper, AnOutlookKeepsEveryForecastWhileTwoMembersFailInTurn) {
         const Counter read = now + 500 * kMillisecond;
         const Nanos shown = keeper.outlook(now).at(read).interval.value().half_width();
         for (const auto& [until, most] : assured[device])
-          ASSERT_TRUE(read > until || shown <= most) << seed << " " << step << ": " << shown << " for " << most;
+          ASSERT_TRUE(read > until || shown <= most)
+              << seed << " " << step << ": " << shown << " for " << most;
       }
     }
   }
