@@ -12,11 +12,22 @@ Nobody watches a counter before its device has a link.
 
 ## Fix
 
-In part: a start's first stretch does not reach back past a trail that has no link. Open: a step in the seconds before the first link. Withholding every
-such note would leave undated whatever is stamped as the power returns, which is 416 of the 5,267 stamps of `field-tunnel.toml`. The receipts of such a
-stamp could bound it from above without the counter, but a note does not carry them.
+A start's first stretch begins only where something shows a link: a trail, a stamp with a time, or a receipt that tells an age. Before that, and while a device is alone,
+a stamp gets an estimate: a time with a caution, and no UTC or order. That also gives back what the fix of V1 took from a device that was alone.
+
+I first hoped that receipts would prove the early stamps. They do not: a holder counts back along its link, and so makes the same mistake. Bounds from the order of the log alone
+would be true, but a start has no earlier landmark and a buried device no later one, and those are the stamps that an inquiry wants.
+
+The second half reproduced too: a step of 300 us behind links of 400 us put a note 100 us out. A note now carries the widest that its links were, and its landmarks are widened by that.
+
+Cost: see the table below. In the sample of 0.3, 2 of 70 stamps become estimates, with the same times. Their notes still prove what they did of later stamps.
+
+COSTS
+
+Open: two steps, each too small to show, put a note 40 us out. Any number of them is a fault of rate that no link sees, and allowing one for each beacon would leave notes no narrower
+than the stamps. An excerpt under an earlier release's root knows of no stretch.
 
 ## Test
 
-`tests/inquiry/test_counters.py`: `test_no_note_crosses_a_step_of_a_device_that_started_alone`. The rest is
-`tests/bugs/inquiry/step_before_the_first_link.py`.
+`tests/bugs/inquiry/step_before_the_first_link.py`, and in `tests/inquiry/test_counters.py`, `test_a_note_allows_for_a_step_that_is_smaller_than_its_links_are_wide` and
+`test_a_device_that_stays_alone_has_its_stamps_estimated_and_listed`. The rest is `tests/bugs/inquiry/small_steps_add_up.py`.

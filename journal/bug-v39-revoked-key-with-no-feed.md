@@ -12,10 +12,19 @@ The fix of V2: only true time is held against the date of a revocation.
 
 ## Fix
 
-Open. The caution says when the mine's clock puts the record after the revocation. I kept the fix, as voiding a destroyed device's sound records is worse,
-and a thief could always get the same caution by backdating. To tell the two apart, a revocation would have to carry mesh time as well, which needs a new
-format of roster and a running device.
+There is one order that needs no clock: a neighbour signs no receipt once it has the update. So a record that the mine's clock puts after its key's revocation needs two receipts, or a seal.
+Without them it does not verify by itself. In an archive it is in doubt and keeps its row, since a sound device that was cut off looks the same if the mine's clock leads.
+A new era can start 11 minutes ahead, which is allowed for each. Both verifiers have the rule.
+
+Cost: in a mine whose first era leads UTC, a destroyed device's last records need their receipts, or the archive.
+
+I also worked out the order that the roster's version gives. An entry that names the revoking version was signed after it, but its trails can be two minutes older, so only the
+next entry dates the update's arrival. A stolen device has a time for only 54 s, so that would come too late to catch anything. Receipts name no version.
+
+Open: if two neighbours have not heard of the update, they sign. That record is the same, byte for byte, as one from before the update in a mine that leads. The same holds with a feed if
+the update has no date of signing. For that reason the first case of V6, which needs such a record to be void, cannot be set up. `test_revocation.py` has V6 with feeds.
 
 ## Test
 
-`tests/bugs/inquiry/revoked_key_with_no_feed.py`
+`tests/bugs/inquiry/revoked_key_with_no_feed.py`, and `test_only_receipts_or_a_seal_tell_a_late_record_from_a_thiefs` in `tests/inquiry/test_revocation.py`. That replaces a test which
+asserted that such a record verifies. The rest is `tests/bugs/inquiry/thief_whose_neighbours_have_not_heard.py`.

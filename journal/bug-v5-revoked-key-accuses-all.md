@@ -25,6 +25,12 @@ all be in the trails that an accident took. No receipt is set aside in `field-tu
 Still open: with no archive, two dishonest keys anywhere can refute a true record, and three can vouch for a false one. `verify` then has only the record
 and the roster, which say nothing of who is near whom. Two that are within two hops of the issuer, on either side of it, can do so even with one.
 
+A revoked key's receipts and trails counted if it dated them early enough, so two stolen neighbours could refute a sound record. Now a revoked witness only puts a stamp in doubt,
+unless its receipt was sealed in time, and `trace` contradicts a stamp only if it still does without such trails. An authority gains little by revoking honest witnesses: the stamp stays in doubt.
+The tests are `RevokedWitnessesCanOnlyPutAStampInDoubtUnlessTheyWereSealed` and `TheTrailsOfRevokedKeysDoNotContradictAStamp`.
+
+For the rest I considered counting only witnesses that the record's evidence names. That is the issuer's own account, so a liar would leave out those who refute it, and a forgery would be only in doubt.
+
 ## Test
 
 `tests/inquiry/tampering_test.cpp`: `AnAccusationFromFarAwayIsSetAside`, `ARevokedKeysAccusationFromAStartThatNobodyHeardIsSetAside` and

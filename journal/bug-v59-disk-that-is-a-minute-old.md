@@ -14,6 +14,9 @@ An old disk is known by its journal ending early, and a journal's last two minut
 
 Open. The device would have to mark a log that it fetched back, and it cannot know of stamps that only the lost disk had.
 
+With the fix of V76, any entry that comes back marks the log. What is left is a disk to which nothing comes back. It is the same, row for row, as that of a device which lost its power two minutes
+later without stamping, so to warn of it would be to warn of every power cut.
+
 ## Test
 
 `tests/bugs/inquiry/disk_that_is_a_minute_old.py`

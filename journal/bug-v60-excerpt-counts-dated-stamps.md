@@ -14,6 +14,9 @@ The count is under the root, and notes are not. An excerpt can take off only the
 
 Open. To prove the lower count it would have to hold each such stamp, and with it the whole log between. The count errs towards caution.
 
+I considered a count on its maker's word, beside the manifest. A forger could set that to zero and leave out a stamp that a note puts in the span, which is what the count is there to show.
+Holding those stamps would hand on events from outside the span.
+
 ## Test
 
 `tests/bugs/inquiry/excerpt_counts_dated_stamps.py`

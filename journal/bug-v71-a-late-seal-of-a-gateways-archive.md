@@ -12,7 +12,8 @@ A seal is dated by its sources, and a gateway's line is dated when its daemon st
 
 ## Fix
 
-Open: no fix has been tried. The sealed stamps' own true times could date it.
+`seal` adds a dated line to the sources of a gateway's archive, unless it is sealed as it stands. For seals that lack one, and for a wrong clock, a seal also counts as late for any entry whose
+own true time is after the signing: no seal is older than what it covers. Such a record is in doubt, and not void, because a backdated signing looks the same.
 
 ## Test
 

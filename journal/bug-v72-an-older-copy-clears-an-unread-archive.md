@@ -8,12 +8,12 @@ The audit was SOUND, with a stamp absent. Version 0.3 cleared the fault by its p
 
 ## Cause
 
-By reading: the fix of V53 undid the check of the root that V18's had added.
+The fix of V53 knew an archive by its first source, which every earlier state of it shares.
 
 ## Fix
 
-Open: no fix has been tried. 
+Only a copy that is shown to be no older settles an unread volume. See [decision-unread-parts.md](decision-unread-parts.md).
 
 ## Test
 
-`tests/bugs/inquiry/older_copy_clears_an_unread_archive.py`
+`tests/bugs/inquiry/older_copy_clears_an_unread_archive.py` and `tests/inquiry/test_any_sources.py`.

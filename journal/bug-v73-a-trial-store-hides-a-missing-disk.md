@@ -12,7 +12,8 @@ Intake takes a store's owner for a collected disk, and ignores the authority in 
 
 ## Fix
 
-Open: no fix has been tried. 
+A store stands for a device's disk only if it names this mine's authority. One of an earlier release names none, so its logs decide. The line of sources goes by the same answer, so such a store
+cannot clear the real device's `unread` either.
 
 ## Test
 

@@ -12,8 +12,9 @@ The errors of those small files escape before any log is merged.
 
 ## Fix
 
-Open: no fix has been tried. 
+Each part of an archive is read by itself. An unreadable `format` or `newest-row` counts as a damaged one. An unreadable `sources` is an unread part, and the lines that seals have kept are taken.
+The same mistake was in the volumes: one that could not be opened stopped all the others. An archive that has lost both `format` and `lock` is read too.
 
 ## Test
 
-`tests/bugs/inquiry/bad_sector_beside_a_sound_store.py`
+`tests/bugs/inquiry/bad_sector_beside_a_sound_store.py` and `tests/inquiry/test_any_sources.py`.

@@ -12,7 +12,9 @@ That the mine's clock is astray is learnt only from trails.
 
 ## Fix
 
-Open: no fix has been tried. 
+Stamps and receipts show it too. Cost: where the roster has an anchor, every command that opens an archive reads the logs of stamps once more.
+
+The margin by which a loss may hide a stamp in a span was 120 s, though a capture can wait 150 s. It is 160 s, and stays 120 s for earlier bundles.
 
 ## Test
 

@@ -13,7 +13,8 @@ start.
 
 ## Fix
 
-Open: no fix has been tried. 
+Only the device can know, so its disk keeps a row for each log of its own that it got back. `collect` does not count such a log as read from its own disk. If the original disk is
+collected too, that still covers it. Stores of earlier releases have no such row, and go by the old signs.
 
 ## Test
 

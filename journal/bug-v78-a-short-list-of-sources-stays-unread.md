@@ -12,8 +12,8 @@ The torn line becomes a source with no kind, which no later reading matches.
 
 ## Fix
 
-Open: no fix has been tried. 
+A damaged list is an unread part of its archive, and the torn line is not copied. A copy whose list goes on from the sound lines settles it. A last line with no newline counts as torn.
 
 ## Test
 
-`tests/bugs/inquiry/short_list_of_sources_stays_unread.py`
+`tests/bugs/inquiry/short_list_of_sources_stays_unread.py` and `tests/inquiry/test_any_sources.py`.

@@ -12,8 +12,9 @@ The store makes that folder a device's, in which other files are expected.
 
 ## Fix
 
-Open: no fix has been tried. 
+A store with no key beside it, among other devices' folders, leaves that a folder of disks. Everywhere else a file is named if its ending says that it is packed or an image.
+On a disk that is mounted whole, the operating system's folders are left out of that, or every such disk would fail.
 
 ## Test
 
-`tests/bugs/inquiry/stray_store_hides_packed_disks.py`
+`tests/bugs/inquiry/stray_store_hides_packed_disks.py`, and `test_what_is_packed_on_a_whole_disk_is_named_unless_it_is_the_systems` in `tests/inquiry/test_any_sources.py`.

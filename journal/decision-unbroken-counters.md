@@ -28,3 +28,5 @@ device has its time could be dated.
 
 The same tester asked that a device that was alone still have its stamps bounded, by the hull of the landmarks on both sides. That holds for one step. It does
 not for two of opposite sign, which the model allows, so those stamps stay undated.
+
+Both of those have since changed: such stamps get an estimate, and a note allows for the width of its links. See [V38](bug-v38-step-before-the-first-link.md).

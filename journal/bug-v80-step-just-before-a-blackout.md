@@ -1,0 +1,20 @@
+# V80: A step just before a blackout is in no doubt
+
+Found by a tester of the inquiry's fixes (a model).
+
+## How it showed
+
+A counter stepped 5 ms back, its device stamped twice, and the power failed 0.05 to 2 s later. Both stamps had a proven UTC that was 5 ms out.
+
+## Cause
+
+Nobody had flagged it yet. The holders work out the time of a reading from their links, which had not met the step, so their receipts agree with the stamp.
+
+## Fix
+
+Open. Nothing that survives differs from a sound stamp whose copies took 5 ms longer. To warn of it, every stamp of the last seconds before a power cut would need a caution, and those are an accident's.
+A step forward does show, as a receipt from before the stamp's time.
+
+## Test
+
+`tests/bugs/inquiry/step_just_before_a_blackout.py`

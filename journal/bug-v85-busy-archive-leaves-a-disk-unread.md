@@ -1,0 +1,19 @@
+# V85: A busy archive left a sound disk unread for good
+
+Found by an independent tester of the operator's tools (a model).
+
+## How it showed
+
+`collect` gave up on a disk as a reader held the volume. The device ran on, and was later read whole. The fault stayed.
+
+## Cause
+
+A disk's fault is cleared only by a file with the same digest, which is right only if the disk was damaged.
+
+## Fix
+
+If the disk gave every row that was asked for, it is listed as a device that was cut short, which any whole reading of that device clears.
+
+## Test
+
+`test_a_disk_that_the_archive_could_not_take_is_mended_by_a_later_state_of_it` in `tests/inquiry/test_any_sources.py`.
