@@ -3,6 +3,7 @@
 #include "device/log/archiver.h"
 #include "device/log/far_copies.h"
 #include "device/log/journal.h"
+#include "device/log/left_behind.h"
 #include "device/log/overdue_copies.h"
 #include "device/log/scrubber.h"
 #include "device/log/stamp_issuer.h"
@@ -76,6 +77,11 @@ struct Log::Parts {
     if (archiver) archiver->on_request(std::move(packet));
   }
 
+  void on_round(const net::Advert& advert) {
+    uploader.on_round(advert);
+    watch.on_round(advert);
+  }
+
   void on_shrunk(DeviceId neighbour) {
     watch.doubt(neighbour);
     near.on_shrunk(neighbour);
@@ -145,7 +151,8 @@ struct Log::Parts {
   }
 
   [[nodiscard]] bool keys_known() const {
-    return keys.is_whole() && context.neighbours_asked && !store.may_lack_entries() && !restorer.is_vital();
+    return keys.is_whole() && watch.has_called_the_roll() && !store.may_lack_entries() &&
+           !restorer.is_vital();
   }
 
   void run() {
@@ -163,6 +170,7 @@ struct Log::Parts {
     keys.run();
     scrubber.run();
     overdue.run();
+    left_behind.run();
     pruner.free_if_needed();
     network.forwarder.run();
   }
@@ -181,7 +189,7 @@ struct Log::Parts {
   LogStore store;
   net::Net network{context,
                    {.on_packet = [this](net::Packet packet) { on_packet(std::move(packet)); },
-                    .on_round = [this](const net::Advert& advert) { uploader.on_round(advert); },
+                    .on_round = [this](const net::Advert& advert) { on_round(advert); },
                     .health = [this] { return health(); },
                     .date = [this] { return date(); }}};
   Replicator replicator{context, store, network.forwarder};
@@ -198,10 +206,11 @@ struct Log::Parts {
                  .acquaintance = [this](DeviceId neighbour) { return watch.acquaintance(neighbour); }}};
   NearCopies near{context, store, replicator, network.surroundings, holder};
   OverdueCopies overdue{context, store};
+  LeftBehind left_behind{context, store};
   HolderWatch watch{context, store, replicator, restorer, network.surroundings};
-  FarCopies far{context,    store,
-                replicator, network.surroundings,
-                uploader,   [this] { return issuer.sign_checkpoint(); }};
+  FarCopies far{context, store, replicator, network.surroundings, uploader, watch, [this] {
+                  return issuer.sign_checkpoint();
+                }};
   Scrubber scrubber{context, store, restorer};
   Journal journal{context, store};
   StampIssuer issuer{context,
@@ -299,9 +308,7 @@ void Log::keep(KeeperOutput& output, std::function<void(bool durable)> saved, Up
         accusation, context.head_confirmed ? context.time.answer(context.time.counter()) : Answer{});
   }
   if (auto state = std::exchange(output.save, std::nullopt)) {
-    if (parts.store.loaded()) parts.store.save_owner();
-    context.disk.write({{table_key(Table::keeper), std::move(*state)}}, DiskQueue::OnFailure::drop,
-                       [saved = std::move(saved)](DiskResult& result) { saved(result.error.empty()); });
+    parts.store.save_state({table_key(Table::keeper), std::move(*state)}, std::move(saved));
   }
   finish();
 }
@@ -419,7 +426,7 @@ LogReport Log::report(Uptime now) const {
   for (const auto& [log, state] : parts.store.logs()) {
     report.damaged += state.damaged().count();
     if (log.device == parts.context.self() && log.stream == Stream::stamps)
-      report.short_of_copies += state.short_of_copies().count();
+      report.short_of_copies += (state.short_of_copies() | state.erased_by_holders()).count();
   }
   return report;
 }

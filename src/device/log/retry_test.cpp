@@ -199,6 +199,23 @@ TEST(RetryKey, DISABLED_WaitsOnADiskThatShowsNoSignOfWhatItLacks) {
   EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(first.id, "")) << "stamped twice";
 }
 
+TEST(RetryKey, WaitsForNeighboursThatAreHeardButSlowToAnswerAnOldDisk) {
+  for (const bool they_answer : {true, false}) {
+    LogMesh mesh(4);
+    mesh.stamp_many(0, 1);
+    const TestDisk old = mesh.nodes[0].disk;
+    const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+    for (const Receipt& receipt : issued[0].receipts) mesh.nodes[receipt.holder].jammed = true;
+    mesh.nodes[0].disk = old;
+    mesh.start(0);
+    expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
+    for (LogMesh::Node& node : mesh.nodes) node.jammed = node.jammed && !they_answer;
+    mesh.run(70 * kSecond);
+    if (they_answer) expect_first_stamps(mesh, issued);
+    EXPECT_NE(mesh.stamp_batch(0, 1, 1)[0].id, "") << "they are not waited for without end";
+  }
+}
+
 TEST(RetryKey, GoesToNoNeighbourWhileTheDiskTakesNoWriteAtAll) {
   for (const bool restarts : {false, true}) {
     LogMesh mesh(4);
@@ -418,6 +435,23 @@ TEST(Refusal, IsGivenForAKeyThatComesWithAnotherLabel) {
                     node.now());
   EXPECT_EQ(mesh.await(101).error, "");
   EXPECT_THAT(mesh.await(102).error, HasSubstr("another event"));
+}
+
+TEST(Refusal, ThatComesWithTheRequestIsGivenOnlyForAKeyThatIsUnused) {
+  LogMesh mesh(3);
+  LogMesh::Node& node = mesh.nodes[0];
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 2, true);
+  EXPECT_TRUE(node.log->acknowledge(LogMesh::acknowledgement({0, node.boot}, 1, 3), node.now()).value);
+  mesh.run(kSecond);
+  const auto ask = [&](int number) {
+    const RetryKey key = LogMesh::nth_key(number);
+    node.log->stamp({++mesh.last_ticket, sha256(key), node.counter(), key, {}, "", "revoked"}, node.now());
+    return mesh.await(mesh.last_ticket);
+  };
+  EXPECT_TRUE(ask(0).settled);
+  EXPECT_EQ(ask(1).record, issued[1].record);
+  EXPECT_EQ(ask(2).error, "revoked");
+  EXPECT_FALSE(ask(2).in_doubt);
 }
 
 }  // namespace
