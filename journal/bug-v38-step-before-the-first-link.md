@@ -22,7 +22,12 @@ The second half reproduced too: a step of 300 us behind links of 400 us put a no
 
 Cost: see the table below. In the sample of 0.3, 2 of 70 stamps become estimates, with the same times. Their notes still prove what they did of later stamps.
 
-COSTS
+| after `reconcile` | stamps | estimates | ordered against the row above, before and after |
+| --- | --- | --- | --- |
+| `field-tunnel.toml` | 5,267 | 23 | 5,226 and 5,208 |
+| `examples/accident.toml` | 964 | 6 | 929 and 924 |
+
+The median half-width of a narrowed stamp in the second went from 150.3 to 152.2 us.
 
 Open: two steps, each too small to show, put a note 40 us out. Any number of them is a fault of rate that no link sees, and allowing one for each beacon would leave notes no narrower
 than the stamps. An excerpt under an earlier release's root knows of no stretch.
