@@ -7,7 +7,7 @@
 
 namespace meshtime::lab {
 
-inline constexpr std::array<std::uint64_t, 2> kOpenSeeds{52, 88};
+inline constexpr std::array<std::uint64_t, 2> kOpenSeeds{52, 118};
 
 inline bool is_open_seed(std::uint64_t seed) { return std::ranges::count(kOpenSeeds, seed) > 0; }
 
