@@ -88,6 +88,7 @@ class Mac final : public Air {
   void overhear(const Frame& frame, Uptime came);
   std::optional<Incoming> on_turn(const TurnFrame& turn, Arrival arrival, std::uint8_t channel);
   void linger(Uptime came, Nanos answering, Nanos burst, std::uint8_t channel, Priority priority);
+  [[nodiscard]] bool is_strained() const;
   void greet(std::optional<DeviceId> to);
   /// When the work asked so far is done.
   Uptime ready();
@@ -114,6 +115,7 @@ class Mac final : public Air {
   std::optional<Arrival> awaits_middle_;
   Bytes message_;
   std::optional<Appointment> lingering_;
+  Uptime greets_at_;
   Uptime alert_until_;
   Uptime overheard_until_;
   std::vector<OutgoingFrame> frames_;
