@@ -16,6 +16,10 @@ A slow feed's pulse stays news until the next is due, for gaps of up to 33 s. Th
 
 Anchors that share no neighbour have no safe cure. Each may be its own neighbourhood's one fault, so both may be wrong together, and no run can tell that from two sound feeds. Such an anchor reports that nobody seconds it.
 
+To see that, take a run with two sound feeds and add an hour to both. Every frame is the same but for that hour, and no neighbourhood has more than one fault. A mine that is anchored in the first run is anchored an hour wrong in the second.
+The same holds for any number of anchors that are that far apart, so signing their pulses and carrying them to each other gains nothing. The roster's limit on faulty devices is for a random sample, which anchors are not.
+Trusting them would take a new assumption in the roster, and every record would have to name it.
+
 ## Test
 
 `Timekeeper.FeedsThatArePolledSlowlyAndOutOfStepAnchorTheMineSteadily` and `Timekeeper.AnAnchorSaysThatNoOtherFeedSecondsItsOwn`; open: `tests/bugs/time/anchors_apart.toml`

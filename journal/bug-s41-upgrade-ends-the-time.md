@@ -15,7 +15,9 @@ Earlier releases saved their instants against the wall clock, which anybody may 
 Partly fixed. The shared page names the host's raw clock, and holds the last bounds on mesh time. A daemon that is killed leaves it behind, and the next release takes it for its recall. The time then comes back by itself, as after any restart.
 
 A daemon that stops in good order removes its page. All that is left is dated by the wall clock. Trusting that turned time back 44 s in [T38](bug-t38-upgrade-believes-an-unwatched-calendar.md), and no file shows whether it was stepped.
-The last trail could bound the last time given, but the old release loses its trails at a stop. So such a mine needs a new era, and should wait ten minutes before it.
+The last trail could bound the last time given, but the old release loses its trails at a stop. So such a mine needs a new era, and should wait 11 minutes before it.
+
+An independent tester of the operator's tools (a model) found that a visit which runs over a ten-minute mark leaves two ceilings. The era starts on the earlier, and the later devices and their neighbours wait up to 11 minutes. The same wait before the era avoids that.
 
 ## Test
 

@@ -18,6 +18,8 @@ The ceiling is then at most 48 s past the last time given. A new era may start 3
 Within an era, a device waits for its ceiling after a reboot, unless its lease is exact and mesh time at its start was past its recall. A lease becomes exact over a minute after a blackout, which is longer than a recall can hide.
 So one device that reboots in a running mine waits no longer than before, and nor do daemons whose counters ran on.
 
+A first version also waited for a time that a broken counter had given, which could be a day ahead. A recall is marked when the counter is found broken. One that is saved, and loses power, in the seconds before that is still waited for.
+
 ## Cost
 
 - 2,880 writes of about 120 bytes a day, where there were 144. FLASH

@@ -63,7 +63,7 @@ std::optional<MeshTime> DurableState::last_time_given(const Saved& old) const {
 // itself.
 std::optional<MeshTime> DurableState::floor(MeshTime at_start, bool exact) const {
   const auto& recall = wanted_.recall;
-  if (!recall || remembered_) return std::nullopt;
+  if (!recall || remembered_ || wanted_.recall_in_doubt) return std::nullopt;
   const bool unproven = !exact && !wanted_.by_counter && wanted_.recall_is_brisk;
   return unproven || at_start < recall->bounds.earliest ? time_reached() : std::nullopt;
 }
@@ -127,6 +127,11 @@ void DurableState::on_rules(const MineRules& rules) {
 }
 
 void DurableState::on_clock_fault(Counter now) {
+  wanted_.recall_in_doubt = wanted_.recall_in_doubt || remembered_;
+  on_parting(now);
+}
+
+void DurableState::on_parting(Counter now) {
   calendar_zero_.reset();
   forget_instants(wanted_);
   dirty_ = dirty_ || wanted_.recall;
@@ -140,7 +145,7 @@ bool DurableState::on_calendar(CalendarTime zero, Counter now) {
   const bool astray = calendar_zero_ && std::abs(zero - *calendar_zero_) > calendar_tick() + kMillisecond;
   readings_astray_ = astray && has_battery() ? readings_astray_ + 1 : 0;
   const bool parted = readings_astray_ >= kReadingsToDoubt;
-  if (parted) on_clock_fault(now);
+  if (parted) on_parting(now);
   counter_strayed_ = counter_strayed_ || (astray && !has_battery());
   if (!calendar_zero_ || (astray && !has_battery())) calendar_zero_ = zero;
   if (readings_astray_ == 0 || parted) latest_zero_ = zero;
@@ -165,6 +170,7 @@ void DurableState::remember(const Recall& recall) {
   wanted_.ceiling.reset();
   wanted_.by_counter = false;
   wanted_.recall_is_brisk = true;
+  wanted_.recall_in_doubt = false;
   counter_strayed_ = false;
   const auto& saved = (writing_ ? *writing_ : on_disk_).recall;
   if (!std::exchange(remembered_, true) || !saved || !saved->at) {

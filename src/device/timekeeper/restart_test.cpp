@@ -1,7 +1,7 @@
 // Whole rooms that stop and start again: time comes back, and never earlier than it was.
 #include <gtest/gtest.h>
 
-#include "device/timekeeper/saved.h"
+#include "device/timekeeper/durable_state.h"
 #include "device/timekeeper/test_room.h"
 #include "device/wire/fields.h"
 
@@ -105,6 +105,20 @@ TEST(Restart, ThreeThatKeptRunningThroughAnOutageBringTheTimeBackToFourThatReboo
   for (DeviceId device = 3; device < room.nodes.size(); ++device) room.start(device, -3'600 * kSecond);
   ASSERT_GT(first_time(room, 200 * kSecond), given);
   EXPECT_TRUE(room.answer(5).interval.value().contains(given + (room.now - 60 * kSecond)));
+}
+
+TEST(Restart, ATimeThatABrokenCounterGaveIsNotWaitedFor) {
+  TestRoom room(6, 0, 3);
+  room.run(60 * kSecond);
+  const Recall sound = decode_saved(room.nodes[5].disk, {}, 0).recall.value();
+  DurableState durable({}, 0, {});
+  durable.restore(room.nodes[5].disk, {}, {});
+  const MeshTime wild = sound.guess + 86'400 * kSecond;
+  durable.remember({Counter{}, {wild, wild}, wild});
+  durable.on_clock_fault({});
+  room.nodes[5].disk = durable.poll({}).value();
+  room.start(5, 0);
+  EXPECT_TRUE(first_time(room, 30 * kSecond));
 }
 
 TEST(Restart, AFineFeedAndOneThatIsFarOutWithinItsErrorBringTheTimeBack) {

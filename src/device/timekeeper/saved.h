@@ -21,6 +21,7 @@ struct Saved {
   std::optional<MeshTime> ceiling;  ///< No time that the device gave in an earlier era was later.
   std::optional<Tie> tie;
   bool recall_is_brisk = false;  ///< It was renewed every half minute. Earlier releases took ten.
+  bool recall_in_doubt = false;  ///< The counter was found broken after it, so it may be far ahead.
 
   // The rest is not stored.
 
