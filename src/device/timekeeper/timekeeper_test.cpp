@@ -209,17 +209,19 @@ TEST(Timekeeper, AVoterThatRestartsWhileAMemberAilsGrantsNoShorterLeaseThanItDid
   EXPECT_TRUE(std::ranges::is_sorted(ends));
 }
 
+// Its group is lost meanwhile, so no ruler that it knows shows the step either.
 TEST(Timekeeper, ACounterThatStepsBackInAPauseIsFoundOutAsSoonAsNeighboursAreHeard) {
-  TestRoom room(6, 0, 3);
+  TestRoom room(7, 0, 3);
   room.run(70 * kSecond);
-  TestRoom::Node& node = room.nodes[5];
-  node.paused = true;
-  room.run(45 * kSecond);
-  node.clock.at_pivot -= 28 * kSecond;
-  node.paused = false;
-  room.run(5 * kSecond);
-  EXPECT_EQ(room.answer(5).reason, Reason::own_clock_fault);
-  Asker(room).run(60 * kSecond);
+  const std::vector<Member> members = room.nodes[0].keeper->datum()->charter.members;
+  const DeviceId broken = members[0].device;
+  for (const bool paused : {true, false}) {
+    for (const Member& member : std::span(members).first(3)) room.nodes[member.device].paused = paused;
+    if (!paused) room.nodes[broken].clock.at_pivot -= 28 * kSecond;
+    room.run((paused ? 45 : 5) * kSecond);
+  }
+  EXPECT_EQ(room.answer(broken).reason, Reason::own_clock_fault);
+  Asker(room).run(90 * kSecond);
   expect_all_synchronized(room);
 }
 
