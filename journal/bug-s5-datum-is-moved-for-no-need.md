@@ -16,7 +16,7 @@ First from the reviewer's sketch: members that gave way to a worse placed heir a
 
 The first move had no cause at all. Behind a bad link, a ruler's bounds are wide and their middle is off. A thin datum counted both against the member, which was sound. It counts the larger.
 
-The second move, back to the feeds, was the costly one. A datum of three has no line to spare, so if one is crowded out, pledges to it end in the cone of holdover. On small frames, a leased thin datum is not moved for its place. That alone left 1 seed of 80 wide, and the test's own seed. With both, SEEDS of 300 are.
+The second move, back to the feeds, was the costly one. A datum of three has no line to spare, so if one is crowded out, pledges to it end in the cone of holdover. On small frames, a leased thin datum is not moved for its place. That alone left 1 seed of 80 wide, and the test's own seed. With both, no hand-over is wide in 300 seeds. One of those is wide from its start, which is [S42](bug-s42-pledges-far-apart.md).
 
 ## Test
 

@@ -25,6 +25,16 @@ Partly fixed. A word is safe only if its teller is heard again after the second 
 
 So the window falls from 20 s to an eighth of a round for lines, and to a round and a quarter for claims. A gross lie in that one round contradicts the kept fix and is dropped, and the first liar has no say in the next.
 
+A poor radio pays more. `late_link_beside_a_liar.toml` before its liars begin, with 25% loss, as medians of 15 or 16 seeds:
+
+| rule | p99 | most tight after |
+| --- | --- | --- |
+| neither | 189 µs | 55 s |
+| lines alone | 191 µs | 76 s |
+| claims alone | 218 µs | 68 s |
+| claims alone, for a round more, which lets the lie through | 197 µs | 60 s |
+| both | 214 µs | 76 s |
+
 These were worked through, and not built:
 
 | idea | why not |

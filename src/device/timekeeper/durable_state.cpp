@@ -68,11 +68,16 @@ std::optional<MeshTime> DurableState::floor(MeshTime at_start, bool exact) const
   return unproven || at_start < recall->bounds.earliest ? time_reached() : std::nullopt;
 }
 
+// An earlier release went by the host's own clock, which is as fine as any rating.
+bool DurableState::is_rated(const Saved& saved) const {
+  return saved.outdated ? rules_.calendar == CalendarKind::battery : has_battery();
+}
+
 // An earlier release named none of its clocks, but its page did.
 void DurableState::take_last_word(Saved& saved) const {
   const auto& word = clocks_.calendar.last_word;
   if (!saved.outdated || saved.of_version_1 || !word || word->era != saved.era || !saved.recall) return;
-  if (has_battery() && saved.recall->at) return;
+  if (is_rated(saved) && saved.recall->at) return;
   forget_instants(saved);
   saved.recall = {word->at, word->bounds, word->time, saved.recall->ppb, saved.recall->past_truth};
   saved.by_counter = saved.recall_is_brisk = true;
@@ -99,7 +104,7 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   const auto ahead = [&](const auto& item) {
     return item && item->at > now + rules_.calendar_tick + 2 * longest_lease(rules_);
   };
-  if ((!has_battery() && !saved.by_counter) || !calendar_zero_ || ahead(saved.recall) ||
+  if ((!is_rated(saved) && !saved.by_counter) || !calendar_zero_ || ahead(saved.recall) ||
       ahead(saved.undertaking))
     forget_instants(saved);
   // The calendar was read to a tick at each of the two starts.

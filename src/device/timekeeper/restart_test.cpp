@@ -152,6 +152,13 @@ Bytes in_version_2(const Recall& recall) {
   return old.take();
 }
 
+TEST(Restart, AnEarlierReleasesFineCalendarCountsThoughTheChipIsCoarse) {
+  DurableState durable({.calendar = CalendarKind::battery, .calendar_tick = kMillisecond}, 0,
+                       {TestRoom::kEpoch + 50 * kSecond}, {.calendar = {.tick = kSecond}});
+  durable.restore(in_version_2({}), {}, {});
+  EXPECT_EQ(durable.carried().value_or(Mark{}).at, Counter{-5 * kSecond});
+}
+
 void upgrade_all(TestRoom& room, bool pages_are_left) {
   for (DeviceId device = 0; device < room.nodes.size(); ++device) {
     TestRoom::Node& node = room.nodes[device];
