@@ -173,7 +173,7 @@ TEST(NearDebt, WhatHoldersErasedOnABrieflyFullDiskIsCountedAndCopiedAgain) {
   EXPECT_EQ(mesh.report(0).short_of_copies, 20U);
   EXPECT_EQ(mesh.report(0).overdue_copies, 0U) << "two archives have them";
   mesh.nodes[1].capacity = 64 << 20;
-  mesh.run(150 * kSecond);
+  mesh.run(330 * kSecond);
   EXPECT_EQ(mesh.fewest_disks(issued), 3);
   EXPECT_EQ(mesh.report(0).short_of_copies, 0U);
 }
@@ -216,6 +216,17 @@ TEST(NearDebt, AStampJustAfterACutHealsHasThreeCopies) { EXPECT_EQ(stamp_as_a_cu
 
 TEST(NearDebt, DISABLED_AStampJustAfterACutHealsHasThreeCopiesThoughItsClientIsInAHurry) {
   EXPECT_EQ(stamp_as_a_cut_heals(0).copies, 3) << "it is issued short";
+}
+
+TEST(NearDebt, AStampAtAStartWaitsForANeighbourThatIsSlowToBeHeard) {
+  LogMesh mesh(3);
+  mesh.await(mesh.stamp(0));
+  mesh.nodes[2].cut_off = true;
+  mesh.start(0);
+  const std::uint64_t ticket = mesh.stamp(0);
+  mesh.run(7 * kSecond);
+  mesh.nodes[2].cut_off = false;
+  EXPECT_EQ(mesh.await(ticket).copies, 3);
 }
 
 TEST(NearDebt, ADeviceThatIsCutOffKeepsUpWithAClientThatAsksOneAfterAnother) {

@@ -76,13 +76,8 @@ const Copy* find_copy(std::span<const Copy> copies, const Copy& like) {
 }
 
 RangeSet LogState::spared_at(DeviceId device, Copy::Kind kind) const {
-  if (spared.empty()) return {};
-  if (const Copy* copy = copy_at(device, kind); copy != nullptr && kind == Copy::Kind::near)
-    return spared - copy->shown;
-  // A far holder has no receipts but those of the neighbours.
-  std::vector<Copy> shown;
-  for (const Copy& copy : copies) shown.push_back(copy.with(copy.shown));
-  return spared - held_twice(shown, Copy::Kind::near);
+  const Copy* copy = copy_at(device, kind);
+  return copy == nullptr ? spared : spared - copy->shown;
 }
 
 void LogState::spare(const RangeSet& places) {

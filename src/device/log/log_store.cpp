@@ -91,6 +91,16 @@ void owe_archives(LogState& state, RangeSet::Range place) {
   std::erase_if(state.copies, [](const Copy& copy) { return copy.held.empty(); });
 }
 
+/// A far holder has no receipts but those of the neighbours.
+void note_shown_afar(LogState& state) {
+  std::vector<Copy> shown;
+  for (const Copy& copy : state.copies) shown.push_back(copy.with(copy.shown));
+  const RangeSet twice = held_twice(shown, Copy::Kind::near);
+  for (Copy& copy : state.copies) {
+    if (copy.kind == Copy::Kind::far) copy.shown = copy.shown | (twice & copy.held);
+  }
+}
+
 bool is_due_to_be_saved(const LogState& state) { return state.unsaved * kRangesPerSave >= ranges_in(state); }
 
 }  // namespace
@@ -220,15 +230,17 @@ void LogStore::save_owner() {
 
 void LogStore::save_state(Row row, std::function<void(bool durable)> saved) {
   if (loaded_) save_owner();
-  auto done = [this, row, saved = std::move(saved), turn = ++states_saved_](DiskResult& result) {
-    if (result.error.empty() || turn != states_saved_) return saved(result.error.empty());
-    // A full disk may still change a row that it has. A disk with this row must not pass for a whole one.
-    std::vector<Row> rows{row};
-    if (may_lack_entries()) rows.push_back(owner());
-    context_.disk.write_alone({}, std::move(rows),
-                              [saved](DiskResult& alone) { saved(alone.error.empty()); });
+  const auto rows = [this, row = std::move(row)] {
+    // A disk that has this row alone would pass for a whole one.
+    return may_lack_entries() ? std::vector{row, owner()} : std::vector{row};
   };
-  context_.disk.write({std::move(row)}, DiskQueue::OnFailure::drop, std::move(done));
+  const auto done = [this, rows, saved = std::move(saved), turn = ++states_saved_](DiskResult& result) {
+    if (result.error.empty() || turn != states_saved_) return saved(result.error.empty());
+    // A full disk may still change the rows that it has.
+    owner_saved_ = false;
+    context_.disk.write_alone({}, rows(), [saved](DiskResult& alone) { saved(alone.error.empty()); });
+  };
+  context_.disk.write(rows(), DiskQueue::OnFailure::drop, done);
 }
 
 Row LogStore::owner() const {
@@ -468,14 +480,21 @@ void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receip
   const RangeSet::Range place{seq, seq + 1};
   // If the disk has no place for the receipts, the entry stays owed, and its holders will give them again.
   std::vector<DeviceId> saved;
+  std::size_t signers = 0;
+  std::size_t rows_left = kRowsPerPlace - 1 - (state(log).spared.contains(seq) ? 0 : kWantedReceipts);
+  rows_left -= std::min(rows_left, had.size());
   std::uint64_t bytes = 0;
   for (const Receipt& receipt : state(log).stored.contains(seq) ? receipts : std::vector<Receipt>()) {
-    if (adds_to(had, receipt)) {
+    const bool adds = adds_to(had, receipt);
+    if (adds && rows_left > 0) {
       const std::vector<Row> rows = receipt_rows({receipt});
       if (!context_.disk.write_lazily(rows[0], context_.now)) break;
       bytes += size_of(rows);
     }
-    saved.push_back(receipt.holder);
+    // More than one read takes would hide the first. The last rows are kept for first ones that come back.
+    if (!adds || rows_left > 0) saved.push_back(receipt.holder);
+    rows_left -= adds && rows_left > 0 ? 1 : 0;
+    ++signers;
   }
   const bool vehicle = context_.is_vehicle(context_.self());
   update(log, [&](LogState& changed) {
@@ -488,7 +507,7 @@ void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receip
     }
     if (bytes > 0 && collecting_) changed.uncollected.add(place);
     if (bytes > 0 && had.size() < kWantedReceipts) owe_archives(changed, place);
-    if (saved.size() < kWantedReceipts) return;
+    if (signers < kWantedReceipts) return;
     changed.copied.add(place);
     changed.released.remove(place);
   });
@@ -577,6 +596,7 @@ void LogStore::note_collected(const Acknowledgement& acknowledgement) {
   const RangeSet places(acknowledgement.first, acknowledgement.end);
   update(acknowledgement.log, [&](LogState& changed) {
     changed.spare(places & changed.unflushed);
+    note_shown_afar(changed);
     changed.collected = changed.collected | (places & RangeSet(0, changed.end));
     changed.erased = changed.erased | (changed.collected - changed.stored);
     changed.lost = changed.lost - places;

@@ -14,8 +14,10 @@ constexpr Nanos kMostPatience = 3 * kSecond;
 constexpr Nanos kAskLasts = 7 * kSecond;
 constexpr Nanos kAskAgainAfter = 50 * kMillisecond;
 constexpr Nanos kDeclineLasts = 5 * kSecond;
-constexpr Nanos kTightOnMains = 60 * kSecond;
-constexpr Nanos kTightOnBattery = 900 * kSecond;
+constexpr Nanos kShortestTight = 30 * kSecond;
+constexpr Nanos kLongestTight = 3600 * kSecond;
+/// After a start, a neighbour that the disk names may take this long to be heard on a lossy radio.
+constexpr Nanos kFoundWithin = 12 * kSecond;
 /// A client that asks again this soon after its answer is behind, and is not held up by listening.
 constexpr Nanos kInAHurry = 200 * kMillisecond;
 constexpr Nanos kMuteFor = 30 * kSecond;
@@ -116,7 +118,10 @@ bool NearCopies::is_mute(const Flight& flight, DeviceId holder) {
 
 Uptime NearCopies::listen_until(const Flight& flight) const {
   const Nanos round = context_.air.beacon_period() * 3 / 2;
-  if (flight.priority != Priority::stamps || peers_ >= most_peers_) return {};
+  if (flight.priority != Priority::stamps) return {};
+  if (most_peers_ == 1 && store_.neighbours().size() > 1 && surroundings_.listened() < kFoundWithin)
+    return context_.now + round;
+  if (peers_ >= most_peers_) return {};
   const bool hurried = flight.started >= issued_short_at_ && flight.started - issued_short_at_ < kInAHurry;
   return std::max(gained_at_, hurried ? Uptime{} : flight.started) + round;
 }
@@ -204,10 +209,12 @@ void NearCopies::on_outcome(Flight& flight, DeviceId holder, const Replicator::O
     last_receipt_at_ = context_.now;
     flight.receipts.push_back(*outcome.receipt);
     flight.air_failed = flight.air_failed || asked.failures > 0 || waited > kMuteAfter / 4;
-    record = {.tight_until = record.tight_until};
+    record = {.tight_until = record.tight_until, .tight_for = flight.archived ? 0 : record.tight_for};
   } else if (const Statement* said = outcome.by(holder); said != nullptr && said->no_room) {
+    const Nanos tight_for = std::clamp(2 * record.tight_for, kShortestTight, kLongestTight);
     if (!flight.archived) record = {true, context_.now + kDeclineLasts};
-    record.tight_until = context_.now + (context_.on_battery() ? kTightOnBattery : kTightOnMains);
+    record.tight_for = flight.archived ? tight_for : kShortestTight;
+    record.tight_until = context_.now + record.tight_for;
   } else {
     ++asked.failures;
   }

@@ -58,6 +58,7 @@ class NearCopies {
     Uptime slow_until;
     Uptime mute_until;
     Uptime tight_until;  ///< It has no room to spare for archived entries.
+    Nanos tight_for = 0;
   };
   struct Ask {
     DeviceId holder = 0;

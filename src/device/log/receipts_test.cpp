@@ -64,6 +64,26 @@ TEST(FirstReceipts, AreNotReplacedByThoseOfHoldersThatHaveLostTheirDisks) {
   EXPECT_THAT(receipts_on(mesh.nodes[0].disk), testing::UnorderedElementsAreArray(issued.receipts));
 }
 
+TEST(FirstReceipts, AreNotCrowdedOutByThoseOfManyLaterHolders) {
+  LogMesh mesh(14, 1, {1});
+  mesh.nodes[1].cut_off = true;
+  mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) == 0 && a + b < 12; };
+  mesh.run(30 * kSecond);
+  const StampResult issued = mesh.await(mesh.stamp(0));
+  mesh.is_parted = {};
+  for (int turn = 0; turn < 5; ++turn) {
+    for (const DeviceId holder : mesh.holders_of(issued)) {
+      if (holder == 0) continue;
+      mesh.stop(holder);
+      mesh.nodes[holder].disk = {};
+    }
+    mesh.run(700 * kSecond);
+  }
+  mesh.nodes[1].cut_off = false;
+  mesh.run(100 * kSecond);
+  EXPECT_THAT(receipts_on(mesh.nodes[1].archive), testing::IsSupersetOf(issued.receipts));
+}
+
 TEST(FirstReceipts, ReachTheArchivesThoughTheEntryIsThereAlready) {
   for (Nanos wait = 0; wait < 12 * kSecond; wait += kSecond / 2) {
     LogMesh mesh(4, 1, {0, 3});

@@ -153,15 +153,23 @@ void Store::try_to_salvage(const std::string& damage) {
   const bool noted = std::exchange(lacked_, shortfall()).has_value();
   if (!noted) note_loss();
   std::string found;
-  const fs::path aside = replace_store(
-      file_, true,
-      [&](Database& to) {
-        found = salvage(file_, to);
-        if (noted) note_loss();  // The new file may be in place even if the rest throws.
-      },
-      &held_);
-  lacked_.reset();
-  report_(fmt::format("{}; {}. The old files are in {}", damage, found, aside.string()));
+  const auto fill = [&](Database& to) {
+    found = salvage(file_, to);
+    newest_.show_loss();
+  };
+  const auto note_if_replaced = [&, old = inode_of(held_)] {
+    if (inode_of(held_) == old) return;
+    lacked_.reset();
+    if (noted) ++losses_;
+  };
+  try {
+    const fs::path aside = replace_store(file_, true, fill, &held_);
+    report_(fmt::format("{}; {}. The old files are in {}", damage, found, aside.string()));
+  } catch (const std::runtime_error&) {
+    note_if_replaced();
+    throw;
+  }
+  note_if_replaced();
 }
 
 /// Appends a result for every request, or for none.
