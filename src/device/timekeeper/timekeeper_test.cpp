@@ -209,6 +209,64 @@ TEST(Timekeeper, AVoterThatRestartsWhileAMemberAilsGrantsNoShorterLeaseThanItDid
   EXPECT_TRUE(std::ranges::is_sorted(ends));
 }
 
+TEST(Timekeeper, ACounterThatStepsBackInAPauseIsFoundOutAsSoonAsNeighboursAreHeard) {
+  TestRoom room(6, 0, 3);
+  room.run(70 * kSecond);
+  TestRoom::Node& node = room.nodes[5];
+  node.paused = true;
+  room.run(45 * kSecond);
+  node.clock.at_pivot -= 28 * kSecond;
+  node.paused = false;
+  room.run(5 * kSecond);
+  EXPECT_EQ(room.answer(5).reason, Reason::own_clock_fault);
+  Asker(room).run(60 * kSecond);
+  expect_all_synchronized(room);
+}
+
+TEST(Timekeeper, DISABLED_ADeviceWhoseCounterStoodStillGivesNoWrongAnswerAsItWakes) {
+  TestRoom room(6, 0, 3);
+  room.run(70 * kSecond);
+  room.nodes[5].paused = true;
+  room.run(100 * kSecond);
+  room.nodes[5].clock.at_pivot -= 100 * kSecond;
+  const auto interval = room.answer(5).interval;
+  EXPECT_TRUE(!interval || interval->overlaps(room.answer(0).interval.value()))
+      << "it is behind by its sleep";
+}
+
+TEST(Timekeeper, TheLastClaimsOfALiarThatIsCutOffSecondNoOtherARoundLater) {
+  TestRoom room(7, 0, 3);
+  room.jitter = 100 * kMicrosecond;
+  room.run(100 * kSecond);
+  const DeviceId member = room.nodes[0].keeper->datum()->charter.members[0].device;
+  std::vector<DeviceId> others;
+  for (DeviceId device = 0; device < room.nodes.size(); ++device) {
+    if (!room.nodes[0].keeper->datum()->charter.index_of({device, room.nodes[device].boot}))
+      others.push_back(device);
+  }
+  // It claims that every ruler is a millisecond further on, and that its news is the freshest.
+  const auto lie = [&](DeviceId liar) {
+    room.nodes[liar].keeper->links().set_editor([](Beacon& beacon) {
+      if (!beacon.claim.followed) return;
+      for (auto& ruler : beacon.claim.followed->rulers) {
+        if (ruler)
+          *ruler = {{ruler->bounds.latest + kMillisecond, ruler->bounds.latest + kMillisecond},
+                    ruler->origin + 200};
+      }
+    });
+  };
+  lie(others[0]);
+  room.run(600 * kMillisecond);
+  room.nodes[others[0]].cut_off = true;
+  room.run(kSecond);
+  lie(others[1]);
+  for (int step = 0; step < 100; ++step, room.run(100 * kMillisecond)) {
+    const auto interval = room.answer(others[2]).interval;
+    const auto members = room.answer(member).interval;
+    ASSERT_TRUE(interval && members && interval->overlaps(*members)) << step;
+  }
+}
+
 TEST(Timekeeper, AFineFeedAndARoughOneAnchorTheMine) {
   TestRoom room(6, 2, 1);
   room.nodes[1].feed_error = 12 * kMillisecond;
@@ -264,6 +322,32 @@ TEST(Timekeeper, AnOutlookKeepsEveryForecastAndGivesNoTimeThatTheDeviceWithholds
     }
     EXPECT_GT(assured.size(), 1'000U);
     EXPECT_FALSE(room.answer(5).time);
+  }
+}
+
+TEST(Timekeeper, AnOutlookKeepsEveryForecastWhileTwoMembersFailInTurn) {
+  for (std::uint64_t seed = 1; seed <= 2; ++seed) {
+    TestRoom room(8, 0, seed, {.ratings = {.offset_ppb = 200 * kPpm, .shock_ppb = 5 * kPpm}});
+    room.jitter = 20 * kMicrosecond;
+    room.run(100 * kSecond + room.random.below(kSegment));
+    const Charter charter = room.nodes[0].keeper->datum()->charter;
+    std::vector<std::vector<std::pair<Counter, Nanos>>> assured(room.nodes.size());
+    for (std::size_t step = 0; step < 120; ++step, room.run(250 * kMillisecond)) {
+      if (step == 0 || step == 24) room.nodes[charter.members[step / 24].device].paused = true;
+      for (DeviceId device = 0; device < room.nodes.size(); ++device) {
+        if (charter.index_of({device, room.nodes[device].boot})) continue;
+        const Timekeeper& keeper = *room.nodes[device].keeper;
+        const Counter now = room.counter(device);
+        for (const Forecast& forecast : keeper.report(now).forecast) {
+          if (forecast.half_width) assured[device].emplace_back(now + forecast.after, *forecast.half_width);
+        }
+        const Counter read = now + 500 * kMillisecond;
+        const Nanos shown = keeper.outlook(now).at(read).interval.value().half_width();
+        for (const auto& [until, most] : assured[device])
+          ASSERT_TRUE(read > until || shown <= most)
+              << seed << " " << step << ": " << shown << " for " << most;
+      }
+    }
   }
 }
 
