@@ -277,5 +277,24 @@ TEST(FullDisk, TakesTheTimekeepersStateThoughAStampIsHeldUp) {
   }
 }
 
+TEST(Salvage, TheLossOfSharedBlobsCostsNoBlockAlsoOnceSomeOfItIsFreed) {
+  LogMesh mesh(1);
+  LogMesh::Node& node = mesh.nodes[0];
+  mesh.stamp_many(0, 1);
+  const std::vector<Row> first = node.disk.read(keys_under(table_key(Table::blobs), 100));
+  mesh.stamp_many(0, 40);
+  mesh.run(kSecond);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 20);
+  EXPECT_TRUE(node.log->acknowledge(LogMesh::acknowledgement({0, node.boot}, 41, 1), node.now()).value);
+  mesh.run(kSecond);
+  mesh.salvage(0, [&](ByteView key) {
+    return std::ranges::any_of(first, [&](const Row& row) { return std::ranges::equal(row.key, key); });
+  });
+  EXPECT_EQ(mesh.on_disk(0, issued), issued.size());
+  EXPECT_TRUE(node.log->acknowledge(LogMesh::acknowledgement({0, node.boot}, 61, 1), node.now()).value);
+  mesh.run(kSecond);
+  EXPECT_THAT(node.disk.read(keys_under(table_key(Table::blobs), 100)), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace meshtime

@@ -351,7 +351,8 @@ void HolderWatch::ask_for_proof(const Key& key, const OpenedEntry& entry) {
                       if (said == nullptr) return on_silence(key);
                       contact.silences = 0;
                       // A neighbour sends the entry itself.
-                      const bool proven = said->proof == proof || (!outcome.supplied.empty() && outcome.supplied[0].parcel.seq == seq);
+                      const bool proven = said->proof == proof || (!outcome.supplied.empty() &&
+                                                                   outcome.supplied[0].parcel.seq == seq);
                       // One that has lost anything is asked about all its logs.
                       if (note_holdings(key, *said, false)) contact.ask_at = context_.now;
                       if (proven || said->logs.size() != 1 || !said->logs[0].held.contains(seq)) return;

@@ -10,6 +10,8 @@ namespace {
 
 constexpr std::size_t kMaxRecentLogs = 32;
 constexpr std::size_t kMaxRecentTags = 24;
+/// A page of the store.
+constexpr std::uint64_t kTwinsApart = 4096;
 constexpr std::size_t kRowsPerPlace = 8;
 constexpr std::size_t kMaxHeadsPerEntry = 4;
 /// A vehicle has more holders than it can list.
@@ -268,12 +270,7 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
   for (Row& row : receipt_rows(receipts)) rows.push_back(std::move(row));
   rows.push_back(
       {fork ? fork_key(log, entry.seq, entry.hash) : entry_key(log, entry.seq), *entry.packed.bytes});
-  const auto recent = put.repair ? recent_.end() : recent_.find(log);
-  for (const Blob& blob : entry.blobs) {
-    const bool there = recent != recent_.end() && recent->second.block == entry.seq / kBlockEntries &&
-                       net::contains(recent->second.tags, blob.tag);
-    (there ? put.left_out : rows).push_back({blob_key(log, entry.seq, blob.tag), *blob.bytes});
-  }
+  add_blobs(put, rows);
 
   put.bytes = put.repair ? 0 : size_of(rows);
   // The disk did not know of this entry, so the log may have gone on further than its copies do.
@@ -301,6 +298,25 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
                       [this, put = std::move(put), done = std::move(done)](DiskResult& result) mutable {
                         on_put(std::move(put), result, done);
                       });
+}
+
+// One bad page must not cost all the entries that share a blob, as the device's own may have no other copy.
+// Rows lie in the order of their writing, and readers take the first sound row under a blob's key.
+void LogStore::add_blobs(Put& put, std::vector<Row>& rows) {
+  const PackedEntry& entry = put.entry;
+  const auto recent = put.repair ? recent_.end() : recent_.find(entry.log);
+  const bool same_block = recent != recent_.end() && recent->second.block == entry.seq / kBlockEntries;
+  const std::span<HeldBlob> there = same_block ? recent->second.blobs : std::span<HeldBlob>();
+  for (const Blob& blob : entry.blobs) {
+    const Row row{blob_key(entry.log, entry.seq, blob.tag), *blob.bytes};
+    const auto held = std::ranges::find(there, blob.tag, &HeldBlob::tag);
+    (held == there.end() ? rows : put.left_out).push_back(row);
+    if (held == there.end() || entry.log.device != context_.self() || held->has_twin) continue;
+    // Other parts serve only for seconds, so most are gone before they need one.
+    const bool lasts = &blob == entry.blobs.data() || context_.time.is_common(row.value);
+    held->has_twin = held->followed_by >= (lasts ? 1 : 2) * kTwinsApart;
+    if (held->has_twin) rows.push_back({key_after(row.key), row.value});
+  }
 }
 
 void LogStore::on_put(Put put, DiskResult& result, const DiskQueue::Done& done) {
@@ -357,10 +373,15 @@ void LogStore::note_written(const Put& put) {
   if (recent_.size() >= kMaxRecentLogs && !recent_.contains(entry.log)) recent_.clear();
   Recent& recent = recent_[entry.log];
   if (recent.block != entry.seq / kBlockEntries) recent = {entry.seq / kBlockEntries};
+  for (HeldBlob& held : recent.blobs) held.followed_by += entry.packed.bytes->size();
   for (const Blob& blob : entry.blobs) {
-    std::erase(recent.tags, blob.tag);
-    if (recent.tags.size() == kMaxRecentTags) recent.tags.erase(recent.tags.begin());
-    recent.tags.push_back(blob.tag);
+    if (const auto held = std::ranges::find(recent.blobs, blob.tag, &HeldBlob::tag);
+        held != recent.blobs.end()) {
+      std::rotate(held, held + 1, recent.blobs.end());
+    } else {
+      if (recent.blobs.size() == kMaxRecentTags) recent.blobs.erase(recent.blobs.begin());
+      recent.blobs.push_back({blob.tag});
+    }
   }
 }
 

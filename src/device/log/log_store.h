@@ -150,10 +150,15 @@ class LogStore {
     std::uint64_t bytes = 0;
     std::size_t logs = 0;
   };
+  struct HeldBlob {
+    Tag tag{};
+    std::uint64_t followed_by = 0;  ///< Bytes of later entries.
+    bool has_twin = false;
+  };
   /// The blobs that a log's latest block is known to hold.
   struct Recent {
     Seq block = 0;
-    std::vector<Tag> tags;
+    std::vector<HeldBlob> blobs;
   };
 
   /// A write of an entry that is out, or held up.
@@ -172,6 +177,8 @@ class LogStore {
   void write_losses();
   void note_room(std::uint64_t free);
   void note_receipts_lost(const LogId& log, Seq seq);
+  /// Adds the rows of an entry's blobs that must be written with it.
+  void add_blobs(Put& put, std::vector<Row>& rows);
   void on_put(Put put, DiskResult& result, const DiskQueue::Done& done);
   void note_written(const Put& put);
   void update(const LogId& log, const std::function<void(LogState&)>& change);

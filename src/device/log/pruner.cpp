@@ -43,8 +43,10 @@ Erasable erasable(const RangeSet& archived, std::vector<Row>& entries, std::vect
       used.insert(head->tags.begin(), head->tags.end());
     }
   }
+  // A twin's key goes on past the tag.
+  const std::size_t tag_at = block_key({}, 0).size();
   for (Row& row : blobs) {
-    if (!used.contains(Reader(ByteView(row.key).last(sizeof(Tag))).array<sizeof(Tag)>())) found.add(row);
+    if (!used.contains(Reader(ByteView(row.key).subspan(tag_at)).array<sizeof(Tag)>())) found.add(row);
   }
   return found;
 }
