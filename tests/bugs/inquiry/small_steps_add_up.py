@@ -1,9 +1,13 @@
-"""A counter steps twice, each time by less than its links are wide. No note gives a false time."""
+"""A counter steps by less than its links are wide: once under version 0.3, and twice here. No note is false.
 
+Whether two steps show depends on the radio's luck. The archive of 0.3 always gives the same.
+"""
+
+import shutil
 from pathlib import Path
 
 from _tunnel import collected, false_times
-from rig import require, text
+from rig import require, rows, text
 
 
 def case(folder: Path) -> None:
@@ -13,5 +17,6 @@ def case(folder: Path) -> None:
         {at_s = 190, do = "burst", devices = [9], stamps_each = 10, within_s = 12},
         {at_s = 208, do = "clock_fault", devices = [9], step_us = -300, for_s = 1, every_s = 10, times = 2}""")
     text("reconcile", archive)
-    false = false_times(archive, stamps)
+    shutil.unpack_archive(Path(__file__).with_name("_small-step-of-0.3.tar.xz"), folder)
+    false = false_times(archive, stamps) + false_times(folder / "old", rows(folder / "stamps.csv"))
     require(not false, f"{len(false)} proven times are false, with no caution")
