@@ -12,7 +12,8 @@ enum Flag : unsigned {
   kHasUndertaking = 4,
   kHasCeiling = 8,
   kHasTie = 16,
-  kBrisk = 32, kInDoubt = 64
+  kBrisk = 32,
+  kInDoubt = 64
 };
 enum ClockFlag : unsigned { kByCalendar = 1, kByCounter = 2 };
 enum ItemFlag : unsigned { kHasInstant = 1, kHasTruth = 2, kSettled = 4, kUnanchored = 8, kWholeGroup = 16 };

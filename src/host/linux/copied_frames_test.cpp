@@ -11,7 +11,8 @@ namespace {
 
 void send_through_a_rule_that_copies() {
   // NOLINTNEXTLINE(cert-env33-c): the commands are literals.
-  if (std::system("ip link set lo up && nft 'add table ip t; add chain ip t c { type filter hook output priority 0; }; "
+  if (std::system("ip link set lo up && nft 'add table ip t; add chain ip t c { type filter hook output "
+                  "priority 0; }; "
                   "add rule ip t c ip protocol udp dup to 127.0.0.1 device lo'") != 0)
     GTEST_SKIP() << "nftables cannot copy frames here";
   ForeignClock wall(500 * kPpm);
@@ -24,7 +25,8 @@ void send_through_a_rule_that_copies() {
     ASSERT_EQ(poll(&ready, 1, 10'000), 1);
     receiver.receive([&](const Datagram& datagram) {
       if (datagram.bytes[0] != i) return;
-      EXPECT_GE(datagram.arrived.ns, sender.departure().any_copy.ns) << "a copy arrived before the frame left";
+      EXPECT_GE(datagram.arrived.ns, sender.departure().any_copy.ns)
+          << "a copy arrived before the frame left";
     });
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
