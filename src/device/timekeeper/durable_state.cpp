@@ -63,16 +63,21 @@ std::optional<MeshTime> DurableState::last_time_given(const Saved& old) const {
 // itself.
 std::optional<MeshTime> DurableState::floor(MeshTime at_start, bool exact) const {
   const auto& recall = wanted_.recall;
-  if (!recall || remembered_) return std::nullopt;
+  if (!recall || remembered_ || wanted_.recall_in_doubt) return std::nullopt;
   const bool unproven = !exact && !wanted_.by_counter && wanted_.recall_is_brisk;
   return unproven || at_start < recall->bounds.earliest ? time_reached() : std::nullopt;
+}
+
+// An earlier release went by the host's own clock, which is as fine as any rating.
+bool DurableState::is_rated(const Saved& saved) const {
+  return saved.outdated ? rules_.calendar == CalendarKind::battery : has_battery();
 }
 
 // An earlier release named none of its clocks, but its page did.
 void DurableState::take_last_word(Saved& saved) const {
   const auto& word = clocks_.calendar.last_word;
   if (!saved.outdated || saved.of_version_1 || !word || word->era != saved.era || !saved.recall) return;
-  if (has_battery() && saved.recall->at) return;
+  if (is_rated(saved) && saved.recall->at) return;
   forget_instants(saved);
   saved.recall = {word->at, word->bounds, word->time, saved.recall->ppb, saved.recall->past_truth};
   saved.by_counter = saved.recall_is_brisk = true;
@@ -99,7 +104,7 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   const auto ahead = [&](const auto& item) {
     return item && item->at > now + rules_.calendar_tick + 2 * longest_lease(rules_);
   };
-  if ((!has_battery() && !saved.by_counter) || !calendar_zero_ || ahead(saved.recall) ||
+  if ((!is_rated(saved) && !saved.by_counter) || !calendar_zero_ || ahead(saved.recall) ||
       ahead(saved.undertaking))
     forget_instants(saved);
   // The calendar was read to a tick at each of the two starts.
@@ -127,6 +132,11 @@ void DurableState::on_rules(const MineRules& rules) {
 }
 
 void DurableState::on_clock_fault(Counter now) {
+  wanted_.recall_in_doubt = wanted_.recall_in_doubt || remembered_;
+  on_parting(now);
+}
+
+void DurableState::on_parting(Counter now) {
   calendar_zero_.reset();
   forget_instants(wanted_);
   dirty_ = dirty_ || wanted_.recall;
@@ -140,7 +150,7 @@ bool DurableState::on_calendar(CalendarTime zero, Counter now) {
   const bool astray = calendar_zero_ && std::abs(zero - *calendar_zero_) > calendar_tick() + kMillisecond;
   readings_astray_ = astray && has_battery() ? readings_astray_ + 1 : 0;
   const bool parted = readings_astray_ >= kReadingsToDoubt;
-  if (parted) on_clock_fault(now);
+  if (parted) on_parting(now);
   counter_strayed_ = counter_strayed_ || (astray && !has_battery());
   if (!calendar_zero_ || (astray && !has_battery())) calendar_zero_ = zero;
   if (readings_astray_ == 0 || parted) latest_zero_ = zero;
@@ -165,6 +175,7 @@ void DurableState::remember(const Recall& recall) {
   wanted_.ceiling.reset();
   wanted_.by_counter = false;
   wanted_.recall_is_brisk = true;
+  wanted_.recall_in_doubt = false;
   counter_strayed_ = false;
   const auto& saved = (writing_ ? *writing_ : on_disk_).recall;
   if (!std::exchange(remembered_, true) || !saved || !saved->at) {
