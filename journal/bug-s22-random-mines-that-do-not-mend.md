@@ -2,7 +2,25 @@
 
 Found by the sweep, once mines with channels had to mend again (X1).
 
-Of the 200 fixed seeds, 52 and 88 fail as drawn. In 52, stamps are not issued, and on some builds there is no time at all, which looks like S1. In 88, some devices stay in
-holdover for minutes, which looks like S3. Neither was traced. The fixes of S1 to S5 mended seeds 11, 118 and 179.
+Of the 200 fixed seeds, 52 and 88 failed as drawn, and so did 14 of 1,500 others. We logged every frame of six.
+
+| seeds | cause | now |
+| --- | --- | --- |
+| 88 | Both channels for beacons had faded on a link | mended with S3 |
+| 52, and others on two channels | Plain loss was taken for a crowd | much better with S1, but near its limit |
+| 118, 9910379, 9910565, 9910249 | One channel of 250 kbit/s, a dozen neighbours or interference at twice the range. Half of the long frames collide. Lost beacons bring greetings, introductions and votes, which drown more | open |
+
+## Tried on one channel
+
+Three or four seeds of two mines each; single runs differ a great deal.
+
+| change | result |
+| --- | --- |
+| greet one neighbour in four rounds while the air is strained (kept) | of ten hard seeds, 8 failed before and 7 after |
+| ask before a long frame, in cells (kept) | a time on four seeds of four, against two |
+| votes and news wait two or four times as long | no time on nearly every seed |
+| stamps wait less | no time on most seeds |
+| keep quiet once 30 or 40% of the air is heard in use | no better: frames that collide are not heard |
+| shorter bursts, and wider lots | no better |
 
 Open. `Sweep.DISABLED_OpenSeedsMend` shows it, and docs/sweep.md has the share of new seeds that fail.

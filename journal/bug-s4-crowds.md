@@ -10,10 +10,19 @@ With 16 neighbours each, two groups stayed side by side. Sixty devices on one ch
 
 Partners were chosen blindly, so at the front nobody had two in the better group.
 
+Sixty beacons fill half of one channel. Messages queued among them, and each move to a better slot caused others.
+
 ## Fix
 
-In part. A device that hears of a better group from one neighbour takes up to four more partners. Sixty on one channel still have no time, at 5.2 mA; nothing more has been tried for that.
+A device that hears of a better group from one neighbour takes up to four more partners.
+
+A room whose beacons take over a third of the round is packed: any free slot will do, introductions go in turn, and messages keep to the end of the round and wait while the air is three quarters full.
+Sixty are tight after 110 to 150 s on four seeds, at 71 to 78 µs. The parts were not measured alone.
+
+## What failed
+
+Letting votes go first, as elsewhere on one channel, and asking before each. They filled what the beacons leave, and on one seed of four the lease ran out.
 
 ## Test
 
-`tests/bugs/radio/group_crosses_a_crowd.toml`. Open: `sixty_in_one_room.toml`
+`tests/bugs/radio/group_crosses_a_crowd.toml` and `sixty_in_one_room.toml`
