@@ -8,12 +8,38 @@ On `gateways.toml`, 14% of stamps took over 120 s to reach an archive. On the sl
 
 ## Cause
 
-Not found. A gateway's last hops carry all its records, and senders that are told of queues rest for long.
+Three rests, each meant for an overload, were taken at ordinary loads.
+
+- On mains, bulk rested longer once one frame in seven failed. Relays in a row lose that many to each other alone, so one way carried 3.7 kB a second, on a radio of 125. That is ten stamps, and the mine's busiest device issues eleven.
+- Among sleepers on one channel, bulk rested eight times its own air, though cells already space it out.
+- A sender with one batch out rested for twice any slow round trip, so an entry could wait three of them.
 
 ## Fix
 
-Open: no fix has been tried, and the whole mine has not been run again. The far copies of R5 take more of that air.
+The longer rest on mains begins at seven failures in ten. Sleepers on one channel rest four times their air. A sender rests only for what a round trip takes beyond 30 s.
+
+## What was tried
+
+"A level" is 215 devices on mains with one gateway, 7 stamps a second and an outage of five minutes. Its figure is the share that took over 120 s, of the stamps whose 120 s did not touch the outage.
+"Sleepers" is `records_are_prompt.toml`, and its figure is the share archived within 120 s. Each figure is one seed. All but the first row have the sender's shorter rest.
+
+| change | a level, late | sleepers, in time |
+| --- | --- | --- |
+| none | 27%, 27% | 67%, 77%, 61%, 72% |
+| the sender's rest alone | 25% | 99%, 88%, 99% |
+| on mains, a quarter of the longer rest | 8.7% | |
+| on mains, from 55% of failures | 1.4%, 0.9% | |
+| **on mains, from 70%** | 0, 0.5% | |
+| sleepers rest six times their air | | 100%, 99%, 98%, 97%, 100% |
+| **four times** | | 100% on four seeds |
+
+We guessed that far copies took the air. Without them sleepers had 82% in time, against 74%. Answers that wait 3 s for company gave 78%, and gathering entries for 50 s gave 72%.
 
 ## Test
 
-`tests/bugs/records/records_are_prompt.toml`
+`tests/bugs/records/records_are_prompt.toml`, `tests/bugs/host/a_busy_device_is_prompt.toml`
+
+## Cost
+
+Stamps share the air with more bulk. On a level on mains, a blast's stamps waited 2.3 s at p99, against 1.7 s, and the busiest device's 141 ms against 102. All were issued, and half-widths moved by at most 3 us.
+Sleepers at three times a gateway's load waited 4.5 s at p99, against 3.5 s.

@@ -13,6 +13,8 @@ constexpr Nanos kGatherOnBattery = 8 * kSecond;
 /// Behind this many entries, new ones and checkpoints go ahead.
 constexpr Seq kLongBacklog = 64;
 constexpr Nanos kLongestRest = 120 * kSecond;
+/// A round trip at the load that a gateway is said to take.
+constexpr Nanos kUsualQueues = 30 * kSecond;
 constexpr std::size_t kMaxEditions = 64;
 /// A gateway can start so many reviews at once, and one more each `kNoHurry`.
 constexpr Nanos kReviewsAtOnce = 4;
@@ -319,9 +321,8 @@ void Uploader::on_result(const LogId& log, const Archives::Result& result) {
   } else if (context_.now - result.round_trip >= slowed_at_) {
     // Those that left before it last slowed down say nothing new.
     slowed_at_ = context_.now;
-    if (window_ == 1)
-      rest(
-          std::min(result.round_trip * (result.round_trip > Archives::kLeastPatience ? 2 : 1), kLongestRest));
+    // A rest adds to the wait of every entry behind it, and queues that are only long still drain.
+    if (window_ == 1) rest(std::min(result.round_trip - kUsualQueues, kLongestRest));
     window_ = std::max<std::size_t>(1, window_ * 2 / 3);
   }
 }
