@@ -10,6 +10,8 @@ namespace {
 
 constexpr std::size_t kMaxRecentLogs = 32;
 constexpr std::size_t kMaxRecentTags = 24;
+/// A page of the store.
+constexpr std::uint64_t kTwinsApart = 4096;
 constexpr std::size_t kRowsPerPlace = 8;
 constexpr std::size_t kMaxHeadsPerEntry = 4;
 /// A vehicle has more holders than it can list.
@@ -89,6 +91,16 @@ void owe_archives(LogState& state, RangeSet::Range place) {
     if (copy.kind >= Copy::Kind::archive) copy.held.remove(place);
   }
   std::erase_if(state.copies, [](const Copy& copy) { return copy.held.empty(); });
+}
+
+/// A far holder has no receipts but those of the neighbours.
+void note_shown_afar(LogState& state) {
+  std::vector<Copy> shown;
+  for (const Copy& copy : state.copies) shown.push_back(copy.with(copy.shown));
+  const RangeSet twice = held_twice(shown, Copy::Kind::near);
+  for (Copy& copy : state.copies) {
+    if (copy.kind == Copy::Kind::far) copy.shown = copy.shown | (twice & copy.held);
+  }
 }
 
 bool is_due_to_be_saved(const LogState& state) { return state.unsaved * kRangesPerSave >= ranges_in(state); }
@@ -220,15 +232,17 @@ void LogStore::save_owner() {
 
 void LogStore::save_state(Row row, std::function<void(bool durable)> saved) {
   if (loaded_) save_owner();
-  auto done = [this, row, saved = std::move(saved), turn = ++states_saved_](DiskResult& result) {
-    if (result.error.empty() || turn != states_saved_) return saved(result.error.empty());
-    // A full disk may still change a row that it has. A disk with this row must not pass for a whole one.
-    std::vector<Row> rows{row};
-    if (may_lack_entries()) rows.push_back(owner());
-    context_.disk.write_alone({}, std::move(rows),
-                              [saved](DiskResult& alone) { saved(alone.error.empty()); });
+  const auto rows = [this, row = std::move(row)] {
+    // A disk that has this row alone would pass for a whole one.
+    return may_lack_entries() ? std::vector{row, owner()} : std::vector{row};
   };
-  context_.disk.write({std::move(row)}, DiskQueue::OnFailure::drop, std::move(done));
+  const auto done = [this, rows, saved = std::move(saved), turn = ++states_saved_](DiskResult& result) {
+    if (result.error.empty() || turn != states_saved_) return saved(result.error.empty());
+    // A full disk may still change the rows that it has.
+    owner_saved_ = false;
+    context_.disk.write_alone({}, rows(), [saved](DiskResult& alone) { saved(alone.error.empty()); });
+  };
+  context_.disk.write(rows(), DiskQueue::OnFailure::drop, done);
 }
 
 Row LogStore::owner() const {
@@ -256,12 +270,7 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
   for (Row& row : receipt_rows(receipts)) rows.push_back(std::move(row));
   rows.push_back(
       {fork ? fork_key(log, entry.seq, entry.hash) : entry_key(log, entry.seq), *entry.packed.bytes});
-  const auto recent = put.repair ? recent_.end() : recent_.find(log);
-  for (const Blob& blob : entry.blobs) {
-    const bool there = recent != recent_.end() && recent->second.block == entry.seq / kBlockEntries &&
-                       net::contains(recent->second.tags, blob.tag);
-    (there ? put.left_out : rows).push_back({blob_key(log, entry.seq, blob.tag), *blob.bytes});
-  }
+  add_blobs(put, rows);
 
   put.bytes = put.repair ? 0 : size_of(rows);
   // The disk did not know of this entry, so the log may have gone on further than its copies do.
@@ -289,6 +298,25 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
                       [this, put = std::move(put), done = std::move(done)](DiskResult& result) mutable {
                         on_put(std::move(put), result, done);
                       });
+}
+
+// One bad page must not cost all the entries that share a blob, as the device's own may have no other copy.
+// Rows lie in the order of their writing, and readers take the first sound row under a blob's key.
+void LogStore::add_blobs(Put& put, std::vector<Row>& rows) {
+  const PackedEntry& entry = put.entry;
+  const auto recent = put.repair ? recent_.end() : recent_.find(entry.log);
+  const bool same_block = recent != recent_.end() && recent->second.block == entry.seq / kBlockEntries;
+  const std::span<HeldBlob> there = same_block ? recent->second.blobs : std::span<HeldBlob>();
+  for (const Blob& blob : entry.blobs) {
+    const Row row{blob_key(entry.log, entry.seq, blob.tag), *blob.bytes};
+    const auto held = std::ranges::find(there, blob.tag, &HeldBlob::tag);
+    (held == there.end() ? rows : put.left_out).push_back(row);
+    if (held == there.end() || entry.log.device != context_.self() || held->has_twin) continue;
+    // Other parts serve only for seconds, so most are gone before they need one.
+    const bool lasts = &blob == entry.blobs.data() || context_.time.is_common(row.value);
+    held->has_twin = held->followed_by >= (lasts ? 1 : 2) * kTwinsApart;
+    if (held->has_twin) rows.push_back({key_after(row.key), row.value});
+  }
 }
 
 void LogStore::on_put(Put put, DiskResult& result, const DiskQueue::Done& done) {
@@ -345,10 +373,15 @@ void LogStore::note_written(const Put& put) {
   if (recent_.size() >= kMaxRecentLogs && !recent_.contains(entry.log)) recent_.clear();
   Recent& recent = recent_[entry.log];
   if (recent.block != entry.seq / kBlockEntries) recent = {entry.seq / kBlockEntries};
+  for (HeldBlob& held : recent.blobs) held.followed_by += entry.packed.bytes->size();
   for (const Blob& blob : entry.blobs) {
-    std::erase(recent.tags, blob.tag);
-    if (recent.tags.size() == kMaxRecentTags) recent.tags.erase(recent.tags.begin());
-    recent.tags.push_back(blob.tag);
+    if (const auto held = std::ranges::find(recent.blobs, blob.tag, &HeldBlob::tag);
+        held != recent.blobs.end()) {
+      std::rotate(held, held + 1, recent.blobs.end());
+    } else {
+      if (recent.blobs.size() == kMaxRecentTags) recent.blobs.erase(recent.blobs.begin());
+      recent.blobs.push_back({blob.tag});
+    }
   }
 }
 
@@ -468,14 +501,21 @@ void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receip
   const RangeSet::Range place{seq, seq + 1};
   // If the disk has no place for the receipts, the entry stays owed, and its holders will give them again.
   std::vector<DeviceId> saved;
+  std::size_t signers = 0;
+  std::size_t rows_left = kRowsPerPlace - 1 - (state(log).spared.contains(seq) ? 0 : kWantedReceipts);
+  rows_left -= std::min(rows_left, had.size());
   std::uint64_t bytes = 0;
   for (const Receipt& receipt : state(log).stored.contains(seq) ? receipts : std::vector<Receipt>()) {
-    if (adds_to(had, receipt)) {
+    const bool adds = adds_to(had, receipt);
+    if (adds && rows_left > 0) {
       const std::vector<Row> rows = receipt_rows({receipt});
       if (!context_.disk.write_lazily(rows[0], context_.now)) break;
       bytes += size_of(rows);
     }
-    saved.push_back(receipt.holder);
+    // More than one read takes would hide the first. The last rows are kept for first ones that come back.
+    if (!adds || rows_left > 0) saved.push_back(receipt.holder);
+    rows_left -= adds && rows_left > 0 ? 1 : 0;
+    ++signers;
   }
   const bool vehicle = context_.is_vehicle(context_.self());
   update(log, [&](LogState& changed) {
@@ -488,7 +528,7 @@ void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receip
     }
     if (bytes > 0 && collecting_) changed.uncollected.add(place);
     if (bytes > 0 && had.size() < kWantedReceipts) owe_archives(changed, place);
-    if (saved.size() < kWantedReceipts) return;
+    if (signers < kWantedReceipts) return;
     changed.copied.add(place);
     changed.released.remove(place);
   });
@@ -577,6 +617,7 @@ void LogStore::note_collected(const Acknowledgement& acknowledgement) {
   const RangeSet places(acknowledgement.first, acknowledgement.end);
   update(acknowledgement.log, [&](LogState& changed) {
     changed.spare(places & changed.unflushed);
+    note_shown_afar(changed);
     changed.collected = changed.collected | (places & RangeSet(0, changed.end));
     changed.erased = changed.erased | (changed.collected - changed.stored);
     changed.lost = changed.lost - places;
