@@ -17,6 +17,8 @@ cannot deny one, and a place that says less than the question is taken. A letter
 
 No rule knows every name for a place. So the answer shows each device's place, and a GO lists every other device that is not ready.
 
+This fix first took every `m` after a number for metres, and so left "level 3 M4" out of "M4". A tester of the fixes (a model) found that.
+
 ## Options
 
 - Every word, and no exception: "level 30" then takes a device at 30 m on each level, and `--group` fails in a mine that is split elsewhere.

@@ -17,9 +17,12 @@ Its records then wait on its disk, and the gateway names it.
 
 A fixed share of the disk for each device would refuse a busy, sound one while the disk was nearly empty.
 
+A tester of the fixes (a model) found two faults in the first form. A file system that counts no free space seemed full. And the gateway answered with a failure, which any relay can forge, so the device tried five ways to it
+before it turned to another, and its stamps took 150 s. The gateway states what it has instead, and a device that is refused so turns at once. A second copy that is refused holds up no new entry.
+
 ## Test
 
-`tests/bugs/host/one_device_floods_an_archive.py`
+`tests/bugs/host/one_device_floods_an_archive.py`, `tests/bugs/host/no_free_count.py`, `Upload.ADeviceThatItsNearestGatewayRefusesIsPromptAtTheNext`
 
 ## Cost
 

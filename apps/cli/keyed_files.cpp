@@ -22,11 +22,11 @@ bool fits(const ipc::Stamped& stamp, const ipc::Event& event, bool has_twin) {
 
 /// Files that were captured at a stamp's own moment are all as good as its owner.
 std::optional<std::size_t> owner_among(const std::vector<std::size_t>& places, const std::string& id,
-                                       const std::vector<ipc::Event>& events, const CommandKey& key) {
+                                       const CommandKey& key, bool share_its_moment) {
   const auto owner =
       std::ranges::find_if(places, [&](std::size_t place) { return key.recorded(place) == id; });
   if (owner != places.end()) return *owner;
-  return places.size() == 1 || events[places[0]].at ? std::optional(places[0]) : std::nullopt;
+  return places.size() == 1 || share_its_moment ? std::optional(places[0]) : std::nullopt;
 }
 
 client::Outcome in_doubt(const std::string& id) {
@@ -80,15 +80,17 @@ std::vector<client::Outcome> stamp_under_key(client::Client& device, std::vector
     };
     ask(look_up, [&](std::size_t place) {
       const client::Outcome& found = outcomes[place];
-      if (found.fate != client::Fate::issued) return found.fate != client::Fate::refused;
+      const bool is_issued = found.fate == client::Fate::issued;
+      if (!is_issued && found.fate != client::Fate::archived) return found.fate != client::Fate::refused;
       const bool has_twin = !own && of_content[events[place].digest] > 1;
-      if (!fits(found.stamp, events[place], has_twin)) return false;
+      if (is_issued && !fits(found.stamp, events[place], has_twin)) return false;
       if (has_twin) claimants[found.stamp.id].push_back(place);
       return true;
     });
   }
   for (const auto& [id, places] : claimants) {
-    const std::optional<std::size_t> owner = owner_among(places, id, events, key);
+    const std::optional<std::size_t> owner = owner_among(
+        places, id, key, events[places[0]].at && outcomes[places[0]].fate == client::Fate::issued);
     for (const std::size_t place : places) {
       if (!owner) outcomes[place] = in_doubt(id);
       if (owner && place != owner) open.push_back(place);

@@ -19,7 +19,8 @@ constexpr std::size_t kOfferBytes = std::size_t{64} << 10U;
 std::unique_ptr<RunningDevice> RunningDevice::find(const std::filesystem::path& folder,
                                                    const Roster& roster) {
   const std::filesystem::path file = folder / kRosterFile;
-  if (std::error_code denied; !exists(file, denied) || load_roster(file)->authority() != roster.authority())
+  if (std::error_code denied;
+      !exists(file, denied) || roster_or_its_copy(folder)->authority() != roster.authority())
     return nullptr;
   try {
     return std::make_unique<RunningDevice>(folder);

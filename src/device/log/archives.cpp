@@ -9,6 +9,9 @@ namespace {
 constexpr Nanos kPatienceWhenPrompt = 6 * kSecond;
 constexpr Nanos kCalmAfter = 300 * kSecond;
 
+/// Four lanes are tried to the nearest gateway, then two to the next, and so on in turn.
+bool is_for_the_next(unsigned attempt) { return attempt > 0 && (attempt - 1) % 6 >= 4; }
+
 }  // namespace
 
 std::vector<const net::Route*> Archives::usable() const {
@@ -17,8 +20,7 @@ std::vector<const net::Route*> Archives::usable() const {
   // A missed round is no reason to go the long way: failures show whether a gateway is gone.
   std::ranges::stable_sort(routes, {}, [](const net::Route* route) { return route->advert.hops; });
   routes.resize(std::min(routes.size(), net::Routes::kPassedOn));
-  // Four lanes are tried to the nearest gateway, then two to the next, and so on in turn.
-  if (attempt_ > 0 && (attempt_ - 1) % 6 >= 4) std::ranges::reverse(routes);
+  if (is_for_the_next(attempt_)) std::ranges::reverse(routes);
   return routes;
 }
 
@@ -49,6 +51,7 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
     Result result{.sent = outcome.sent,
                   .round_trip = outcome.round_trip,
                   .crowded = outcome.crowded || outcome.round_trip > kLeastPatience / 2 + 3 * calm};
+    result.is_spare = (outcome.sent - store_.state(log).archived()).empty();
     note(log, outcome, asks || in_order, result);
     const auto own = std::ranges::find(result.fresh, gateway, &Copy::device);
     if (const Statement* said = outcome.by(gateway); said != nullptr && own != result.fresh.end()) {
@@ -60,9 +63,11 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
       ++answers_;
       failures_ = 0;
       if (!outcome.sent.empty()) round_trip_ = outcome.round_trip;
-    } else if (attempt == attempt_) {
+    } else if (attempt == attempt_ && !(result.refused && result.is_spare)) {
       ++failures_;
-      ++attempt_;
+      const bool must_turn = result.refused && usable().size() > 1;
+      // A refusal is the gateway's own word, which no other way to it would change.
+      for (++attempt_; must_turn && is_for_the_next(attempt_) == is_for_the_next(attempt);) ++attempt_;
       calm_at_ = context_.now + kCalmAfter;
     }
     done(std::move(result));

@@ -17,6 +17,7 @@ class Archives {
     bool crowded = false;     ///< A relay says so, or it was slow.
     std::vector<Copy> fresh;  ///< What each archive has now, of the places that it spoke of.
     bool refused = false;     ///< The gateway answered, and has not taken what was sent.
+    bool is_spare = false;    ///< Some archive had all of it before.
     Seq until = kMaxSeq + 1;  ///< Some archive said nothing from here on, for want of room.
   };
   using Done = std::function<void(Result result)>;

@@ -200,6 +200,20 @@ TEST(Archive, WhatOnlyTheOtherArchiveStillHasIsNamedUntilACableBringsIt) {
   EXPECT_EQ(tunnel.uplink(3).unrefillable, 0);
 }
 
+TEST(Upload, ADeviceThatItsNearestGatewayRefusesIsPromptAtTheNext) {
+  for (const bool cabled : {true, false}) {
+    Tunnel tunnel(12, {0, 11});
+    tunnel.nodes[0].refuses = 2;
+    tunnel.nodes[0].cabled = cabled;
+    tunnel.wait(60);
+    for (int turn = 0; turn < 30; ++turn) {
+      const std::vector<StampResult> issued = tunnel.stamp_many(2, 2);
+      tunnel.wait(30);
+      ASSERT_EQ(tunnel.archived(11, issued), 2) << cabled << " " << turn;
+    }
+  }
+}
+
 TEST(Upload, NoOneRelayCanStopOrChangeRecordsOrMakeOthersSeemSilent) {
   for (DeviceId liar = 1; liar < 16; ++liar) {
     SCOPED_TRACE(liar);

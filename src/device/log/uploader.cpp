@@ -304,6 +304,12 @@ void Uploader::on_result(const LogId& log, const Archives::Result& result) {
   // A log that archives will not take must not keep the others waiting.
   if (const auto upload = uploads_.find(log); upload != uploads_.end() && !result.sent.empty()) {
     int& refusals = upload->second.refusals;
+    // Nor must a second copy that is refused keep the log's new entries from their first.
+    if (result.refused && result.is_spare) {
+      upload->second.second_end = 0;
+      upload->second.second_at = context_.now + kNoHurry;
+      return;
+    }
     refusals = result.answered ? 0 : refusals + (result.refused ? 1 : 0);
     if (result.refused && refusals > 1)
       upload->second.not_before = context_.now + kNoHurry / 16 * std::min(refusals, 16);

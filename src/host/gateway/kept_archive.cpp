@@ -9,6 +9,7 @@
 #include "device/record/archive_rows.h"
 #include "device/record/record.h"
 #include "host/os/files.h"
+#include "host/os/folder.h"
 #include "inquiry/intake.h"
 
 namespace meshtime {
@@ -147,10 +148,10 @@ void KeptArchive::require_room() const {
 
 void KeptArchive::require_quota(DeviceId device) const {
   const auto size = static_cast<std::uintmax_t>(FileMark::of(archive_.volume_file(device)).size);
-  const std::uintmax_t free = fs::space(archive_.path()).available;
-  if (size / kQuotaOverFree <= free) return;
+  const std::optional<DiskRoom> room = room_in(archive_.path());
+  if (!room || size / kQuotaOverFree <= room->bytes) return;
   throw OverQuota(fmt::format("they take {} kB, and the last {} kB of the archive's disk are kept for others",
-                              size / 1000, free / 1000));
+                              size / 1000, room->bytes / 1000));
 }
 
 bool KeptArchive::attempt(DeviceId device, const std::function<void()>& work) {
@@ -163,8 +164,9 @@ bool KeptArchive::attempt(DeviceId device, const std::function<void()>& work) {
     failure.busy = busy;
     failure.cause = error.what();
     if (busy) return false;
+    failure.over_quota = dynamic_cast<const OverQuota*>(&error) != nullptr;
     // What was read in part says nothing of the rest.
-    if (dynamic_cast<const OverQuota*>(&error) == nullptr) volumes_.erase(device);
+    if (!failure.over_quota) volumes_.erase(device);
   }
   require_same();
   require_room();
@@ -346,7 +348,11 @@ std::vector<LogHolding> KeptArchive::take_or_mend(const std::vector<ArchiveBatch
     if (!error.damage) throw;
     look_again();
   }
-  auto& logs = volumes_[device].logs;
+  return holdings_for(batches);
+}
+
+std::vector<LogHolding> KeptArchive::holdings_for(const std::vector<ArchiveBatch>& batches) {
+  auto& logs = volumes_[batches.at(0).log.device].logs;
   std::vector<LogHolding> holdings;
   holdings.reserve(batches.size());
   for (const ArchiveBatch& batch : batches) holdings.push_back(logs[batch.log].holding(batch.log));
@@ -391,6 +397,10 @@ std::optional<std::vector<LogHolding>> KeptArchive::take(const std::vector<Archi
   const DeviceId device = batches.at(0).log.device;
   std::vector<LogHolding> holdings;
   const bool taken = attempt(device, [&] { holdings = take_or_mend(batches); });
+  // A statement that lacks the batch shows its sender, as no failure could, that it must go to another
+  // gateway.
+  if (!taken && failures_.at(device).over_quota && !failures_.at(device).busy)
+    holdings = holdings_for(batches);
   for (const ArchiveBatch& batch : batches) {
     auto& logs = volumes_[device].logs;
     if (logs[batch.log].holding(batch.log).held.empty()) logs.erase(batch.log);

@@ -54,6 +54,7 @@ class KeptArchive {
   struct Failure {
     HostTime since;
     bool busy = false;
+    bool over_quota = false;
     std::string cause;
     std::vector<ArchiveBatch> sample;  ///< A batch that failed, by which to tell when the volume works.
 
@@ -75,6 +76,7 @@ class KeptArchive {
   bool read_for(const std::vector<ArchiveBatch>& batches, Volume& volume);
   void add(const std::vector<ArchiveBatch>& batches, Volume& volume);
   std::vector<LogHolding> take_or_mend(const std::vector<ArchiveBatch>& batches);
+  std::vector<LogHolding> holdings_for(const std::vector<ArchiveBatch>& batches);
   /// Reads the whole volume afresh, and mends it if it is damaged.
   void scrub(DeviceId device);
   void scrub_some();

@@ -37,7 +37,7 @@ Place::Place(std::string_view text) {
     const std::vector<std::string> all = words_of(phrase);
     for (std::size_t i = 0; i < all.size(); ++i) {
       Word word{all[i], false, i > 0 ? all[i - 1] : "", i + 1 < all.size() ? all[i + 1] : ""};
-      word.is_distance = word.is_number() && word.after == "m";
+      word.is_distance = word.is_number() && word.after == "m" && i + 2 == all.size();
       if (word.is_distance) ++i;
       words_.push_back(std::move(word));
     }
@@ -62,6 +62,8 @@ bool Place::gives_another_for(const Word& number) const {
 }
 
 bool Place::has_form_of(const Word& wanted) const {
+  // What was taken for metres may be a letter, as in `block 3 M`.
+  if (wanted.text == "m" && std::ranges::any_of(words_, &Word::is_distance)) return true;
   if (!wanted.is_number()) {
     return std::ranges::any_of(words_, [&](const Word& own) {
       return !own.is_number() && (is_short_for(own.text, wanted.text) || is_short_for(wanted.text, own.text));

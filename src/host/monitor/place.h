@@ -24,7 +24,7 @@ class Place {
  private:
   struct Word {
     std::string text;
-    bool is_distance = false;  ///< A number of metres.
+    bool is_distance = false;  ///< A number of metres, which ends its phrase.
     std::string before;        ///< The words beside it, up to a comma.
     std::string after;
 

@@ -62,21 +62,6 @@ RosterPtr sound_roster_or_none(const fs::path& file, const Roster& successor) {
   return load_roster(file);
 }
 
-RosterPtr roster_or_its_copy(const fs::path& folder, const Scheme& scheme) {
-  const fs::path file = folder / kRosterFile;
-  try {
-    return load_roster(file, scheme);
-  } catch (const BadInput&) {
-    if (!exists(file) || !exists(folder / kRosterCopyFile)) throw;
-    try {
-      RosterPtr copy = load_roster(folder / kRosterCopyFile, scheme);
-      if (!names_another_authority(file, *copy)) return copy;
-    } catch (const BadInput&) {  // NOLINT(bugprone-empty-catch): the first file's fault is the one to tell.
-    }
-    throw;
-  }
-}
-
 bool holds(const fs::path& file, const Roster& roster) try {
   return std::ranges::equal(map_file(file, roster_format::kMaxFileBytes).bytes, roster_bytes(roster));
 } catch (const BadInput&) {
@@ -120,6 +105,23 @@ LiveKey read_live_key(const fs::path& file, const Roster& roster) {
   }
   throw BadInput(fmt::format("the key of device {} in {} has been {}", *device, file.string(),
                              roster.keys(*device).front().revoked ? "revoked" : "retired"));
+}
+
+RosterPtr roster_or_its_copy(const fs::path& folder, const Scheme& scheme) {
+  const fs::path file = folder / kRosterFile;
+  try {
+    return load_roster(file, scheme);
+  } catch (const BadInput&) {
+    // It may have been moved aside, with no room or time to write it again.
+    const fs::path damaged = exists(file) ? file : fs::path(file) += ".damaged";
+    if (!exists(damaged) || !exists(folder / kRosterCopyFile)) throw;
+    try {
+      RosterPtr copy = load_roster(folder / kRosterCopyFile, scheme);
+      if (!names_another_authority(damaged, *copy)) return copy;
+    } catch (const BadInput&) {  // NOLINT(bugprone-empty-catch): the first file's fault is the one to tell.
+    }
+    throw;
+  }
 }
 
 DeviceFiles load_device(const fs::path& folder, const Scheme& scheme) {

@@ -22,6 +22,9 @@ RosterPtr load_roster_or_draft(const std::filesystem::path& file, const Scheme& 
 /// Replaces the file in one durable step.
 void save_roster(const std::filesystem::path& file, const Roster& roster);
 
+/// A device's roster, or its copy if that is damaged.
+RosterPtr roster_or_its_copy(const std::filesystem::path& folder, const Scheme& scheme = ed25519());
+
 struct DeviceFiles {
   DeviceId device = 0;
   KeyPair key;  ///< Live in `roster`.
