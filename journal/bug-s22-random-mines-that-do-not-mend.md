@@ -17,7 +17,7 @@ Three or four seeds of two mines each; single runs differ a great deal.
 | change | result |
 | --- | --- |
 | greet one neighbour in four rounds while the air is strained (kept) | of ten hard seeds, 8 failed before and 7 after |
-| ask before a long frame, in cells (kept) | a time on four seeds of four, against two |
+| ask before a long frame, in cells (kept), measured with two changes to the window | a time on four seeds of four, against two |
 | votes and news wait two or four times as long | no time on nearly every seed |
 | stamps wait less | no time on most seeds |
 | keep quiet once 30 or 40% of the air is heard in use | no better: frames that collide are not heard |

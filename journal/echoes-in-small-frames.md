@@ -13,7 +13,7 @@ With 16 neighbours a device chose only six partners, as no more fitted, and the 
 - A crowd chooses eight partners.
 - The check that names a new group has a salt. Without one, a founder could search for two groups with the same 48 bits. This was found by reading.
 
-The first three were measured only together with leaving out faded channels: on 131 devices with 25% loss, time frames fell from about 7 a second to 4.
+The first three were measured only together with leaving out faded channels: on 131 devices with 25% loss, time frames fell from about 6 a second to 4.
 
 | 193 devices with 16 neighbours, one seed | p99 half-width, µs |
 | --- | --- |
