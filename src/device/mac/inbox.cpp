@@ -7,7 +7,8 @@ namespace {
 
 // A battery device gives one neighbour a fifth of its time, and much more than that for a while.
 constexpr std::int64_t kShare = 5;
-constexpr std::int64_t kShareForNews = 25;  // Only records and rosters come in bulk. The rest costs more work.
+constexpr std::int64_t kShareForNews =
+    25;  // Only records and rosters come in bulk. The rest costs more work.
 constexpr std::int64_t kStrangersShare = 20;
 constexpr Nanos kCredit = 60 * kSecond;
 constexpr Nanos kIgnored = kCredit + 2 * kSecond;  // One that takes no notice of refusals gets no answers.
