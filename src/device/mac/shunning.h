@@ -32,11 +32,15 @@ class Shunning {
     if (run < (weight == kAtRadio ? 2 * kRun : kRun)) return;  // In a crowd the air is often busy.
     run = 0;
     int& marks = marks_.at(static_cast<std::size_t>(place));
-    marks = std::min(marks + weight, 2 * kAtRadio);
+    marks = std::min(marks + weight, kMostMarks);
+    if (weight != kAtRadio) return;
+    // A jam can move, so the latest is the worst.
+    for (int& each : marks_) each -= each > kAtRadio ? 1 : 0;
+    marks = kMostMarks;
   }
 
   /// Call once a turn. The channels with the fewest marks are used, so one that is shunned is tried again
-  /// only when another has done worse.
+  /// when another has done worse, or when its marks have faded.
   void review() {
     rested_ = std::min(rested_ + 1, kRest);
     std::optional<std::size_t> worst;  // Of those in use,
@@ -46,6 +50,7 @@ class Shunning {
       if (used && (!worst || marks_[place] > marks_[*worst])) worst = place;
       if (!used && (!best || marks_[place] < marks_[*best])) best = place;
     }
+    if (rested_ == kRest && ++age_ >= kTurnsToHalve) return fade(best);
     const bool spare = places_ - std::popcount(shunned_) > kFewestInUse;
     if (rested_ < kRest || !worst || !(spare || best) || marks_[*worst] <= (spare ? 0 : marks_[*best]))
       return;
@@ -69,11 +74,22 @@ class Shunning {
   [[nodiscard]] std::uint8_t shunned() const { return shunned_; }
 
  private:
+  void fade(std::optional<std::size_t> best) {
+    age_ = 0;
+    for (int& marks : marks_) marks /= 2;
+    if (!best || marks_[*best] > 0) return;
+    shunned_ ^= static_cast<std::uint8_t>(1U << *best);
+    rested_ = 0;
+  }
+
+  static constexpr int kMostMarks = 2 * kAtRadio;
+  static constexpr int kTurnsToHalve = 1024;       // About as long as a fade lasts.
   static constexpr std::int64_t kFewestInUse = 2;  // A neighbour that has lost one learns of it on the other.
   static constexpr std::uint8_t kRun = 5;          // Shorter ones come of ordinary loss.
 
   std::int64_t places_;
   int rested_ = 0;
+  int age_ = 0;
   std::uint8_t shunned_ = 0;
   std::array<int, Hopping::kRoundsInCycle> marks_{};
 };

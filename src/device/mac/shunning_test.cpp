@@ -21,7 +21,9 @@ struct Sender {
       const bool fails = (faded >> place & 1U) != 0 || random.unit() < loss;
       failed += fails ? 1 : 0;
       shunning.review();
-      shunning.note(place, fails, failures, Shunning::kOnLink);
+      // A jam drops each attempt at a turn.
+      for (int left = weight == Shunning::kAtRadio ? 3 : 1; left > 0; --left)
+        shunning.note(place, fails, failures, weight);
     }
     return failed;
   }
@@ -32,6 +34,7 @@ struct Sender {
   Failures failures{};
   Random random{1};
   Nanos time = 0;
+  int weight = Shunning::kOnLink;
 };
 
 TEST(Shunning, FindsTheTwoGoodChannelsAgainWhenTheFadesMove) {
@@ -41,6 +44,26 @@ TEST(Shunning, FindsTheTwoGoodChannelsAgainWhenTheFadesMove) {
     EXPECT_EQ(sender.shunning.shunned(), faded);
     EXPECT_EQ(sender.run(60, faded), 0);
   }
+}
+
+TEST(Shunning, LeavesAJamHoweverLongTheOtherChannelsWereJammedBefore) {
+  Sender sender;
+  sender.weight = Shunning::kAtRadio;
+  for (const unsigned jammed : {0b001111U, 0b110000U, 0b111111U, 0b111100U, 0b100111U, 0b011110U}) {
+    sender.run(jammed == 0b111111U ? 3000 : 400, jammed);
+    if (jammed != 0b111111U) {
+      EXPECT_EQ(sender.run(60, jammed), 0) << jammed;
+    }
+  }
+}
+
+TEST(Shunning, TakesEveryChannelBackInTheEnd) {
+  Sender sender;
+  sender.weight = Shunning::kAtRadio;
+  sender.run(400, 0b001111);
+  ASSERT_EQ(sender.shunning.shunned(), 0b001111);
+  sender.run(12'000, 0);
+  EXPECT_EQ(sender.shunning.shunned(), 0);
 }
 
 TEST(Shunning, PassesOverOrdinaryLoss) {
