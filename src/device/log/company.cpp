@@ -9,14 +9,10 @@ constexpr std::size_t kMaxFormer = 16;
 
 }  // namespace
 
-bool Company::is_silent_since(Uptime heard) const {
-  return context_.now - heard > std::max(3 * kSecond, 5 * context_.air.beacon_period());
-}
-
-void Company::note(Neighbour& neighbour, DeviceId former) const {
+void Company::note(Neighbour& neighbour, DeviceId former, bool vehicle) const {
   std::erase_if(neighbour.former, [&](const Sighting& old) { return old.device == former; });
   if (neighbour.former.size() == kMaxFormer) neighbour.former.erase(neighbour.former.begin());
-  neighbour.former.push_back({former, context_.now});
+  neighbour.former.push_back({former, context_.now, vehicle});
 }
 
 void Company::look() {
@@ -30,15 +26,34 @@ void Company::look() {
     const std::vector<DeviceId>* hears = surroundings_.heard_by(peer.device);
     if (hears == nullptr || *hears == neighbour.hears) continue;
     for (const DeviceId device : std::exchange(neighbour.hears, *hears)) {
-      if (!net::contains(*hears, device)) note(neighbour, device);
+      if (!net::contains(*hears, device)) note(neighbour, device, false);
     }
   }
-  for (const RadioPeer& peer : context_.peers()) {
-    if (!peer.vehicle || is_silent_since(peer.heard)) continue;
-    for (auto& [device, neighbour] : neighbours_) {
-      if (is_silent_since(neighbour.heard)) note(neighbour, peer.device);
-    }
+  for (const auto& [vehicle, issuer] : surroundings_.take_holdings()) {
+    if (const auto known = neighbours_.find(issuer); known != neighbours_.end())
+      note(known->second, vehicle, true);
   }
+}
+
+KnownNeighbour Company::to_save(DeviceId neighbour) const {
+  const auto known = neighbours_.find(neighbour);
+  if (known == neighbours_.end()) return {neighbour};
+  std::vector<DeviceId> company = known->second.hears;
+  for (const Sighting& former : known->second.former) {
+    if (!former.vehicle && context_.now - former.at < kGoneAfter) company.push_back(former.device);
+  }
+  std::erase(company, context_.self());
+  // Those that this device does not hear come first, as it will miss the others itself.
+  std::ranges::sort(company, {},
+                    [&](DeviceId device) { return std::pair(neighbours_.contains(device), device); });
+  company.erase(std::ranges::unique(company).begin(), company.end());
+  company.resize(std::min(company.size(), kMaxRememberedCompany));
+  return {neighbour, std::move(company)};
+}
+
+void Company::recall(const KnownNeighbour& saved) {
+  if (neighbours_.size() < kMaxNeighbours)
+    neighbours_.try_emplace(saved.device, Neighbour{context_.now, context_.now, saved.company});
 }
 
 void Company::tell(DeviceId neighbour, Acquaintance& acquaintance) const {
@@ -52,10 +67,7 @@ void Company::tell(DeviceId neighbour, Acquaintance& acquaintance) const {
       named.push_back(device);
   };
   for (const Sighting& former : known->second.former) {
-    // A vehicle that is still here, and that the neighbour cannot hear, is parked out of its reach.
-    const RadioPeer* peer = context_.peer(former.device);
-    const bool parked = peer != nullptr && peer->vehicle && !is_silent_since(peer->heard);
-    if (!parked && context_.now - former.at < kGoneAfter) name(former.device);
+    if (context_.now - former.at < kGoneAfter) name(former.device);
   }
   std::ranges::for_each(known->second.hears, name);
 }

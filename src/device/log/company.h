@@ -3,30 +3,34 @@
 
 #include "device/log/context.h"
 #include "device/log/messages.h"
+#include "device/log/owner.h"
 #include "device/net/surroundings.h"
 
 namespace meshtime {
 
-/// Those are the devices that the neighbour has said that it hears, and the vehicles that were near while it
-/// could not be heard itself. Only then would it have needed them.
+/// Those are the devices that the neighbour has said that it hears, and the vehicles that have said that they
+/// hold some.
 class Company {
  public:
   /// The one that has been silent longest makes room.
   static constexpr std::size_t kMaxNeighbours = 64;
 
-  Company(const Context& context, const net::Surroundings& surroundings)
+  Company(const Context& context, net::Surroundings& surroundings)
       : context_(context), surroundings_(surroundings) {}
 
   /// About once a second.
   void look();
+  /// Through a restart, which may well be everybody's.
+  [[nodiscard]] KnownNeighbour to_save(DeviceId neighbour) const;
+  void recall(const KnownNeighbour& saved);
   /// Adds what is known here, which outlasts any silence of the neighbour's.
   void tell(DeviceId neighbour, Acquaintance& acquaintance) const;
-  [[nodiscard]] bool is_silent_since(Uptime heard) const;
 
  private:
   struct Sighting {
     DeviceId device = 0;
     Uptime at;
+    bool vehicle = false;
   };
   struct Neighbour {
     Uptime met;
@@ -35,10 +39,10 @@ class Company {
     std::vector<Sighting> former;  ///< Those that have left its list, and vehicles. The latest is last.
   };
 
-  void note(Neighbour& neighbour, DeviceId former) const;
+  void note(Neighbour& neighbour, DeviceId former, bool vehicle) const;
 
   const Context& context_;
-  const net::Surroundings& surroundings_;
+  net::Surroundings& surroundings_;
   std::map<DeviceId, Neighbour> neighbours_;
 };
 

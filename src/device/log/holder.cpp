@@ -59,6 +59,7 @@ void Holder::on_request(net::Packet packet) {
     std::erase_if(askers_, [&](const auto& old) { return old.first == asker; });
     if (askers_.size() == kMaxRivals) askers_.erase(askers_.begin());
     askers_.emplace_back(asker, context_.now);
+    events_.on_asked(asker);
   }
   if (request.shrunk && direct) events_.on_shrunk(asker);
   in_hand_.insert(asker);

@@ -42,6 +42,8 @@ class Holder {
     /// A neighbour may have fewer copies than it had.
     std::function<void(DeviceId)> on_shrunk;
     std::function<Acquaintance(DeviceId)> acquaintance;
+    /// A neighbour has asked for a receipt.
+    std::function<void(DeviceId)> on_asked;
   };
 
   Holder(Context& context, LogStore& store, Pruner& pruner, net::Forwarder& forwarder, Events events)

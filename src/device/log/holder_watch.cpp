@@ -78,12 +78,16 @@ void HolderWatch::share(const Checkpoint& checkpoint) {
   }
 }
 
+bool HolderWatch::is_silent_since(Uptime heard) const {
+  return context_.now - heard > std::max(3 * kSecond, 5 * context_.air.beacon_period());
+}
+
 int HolderWatch::copies_of(const LogId& log, Seq seq) const {
   const auto is_there = [&](const Copy& copy) {
     const auto contact = contacts_.find({kNear, copy.device});
     const RadioPeer* peer = context_.peer(copy.device);
     return copy.kind == kNear && copy.held.contains(seq) && contact != contacts_.end() &&
-           contact->second.sure && peer != nullptr && !company_.is_silent_since(peer->heard);
+           contact->second.sure && peer != nullptr && !is_silent_since(peer->heard);
   };
   return 1 + static_cast<int>(std::min(std::ranges::count_if(store_.state(log).copies, is_there),
                                        std::ptrdiff_t{kWantedReceipts}));
@@ -96,7 +100,7 @@ Acquaintance HolderWatch::acquaintance(DeviceId neighbour) const {
     if (key.second == neighbour) {
       known.known_for = contact.from_disk ? kLongestAcquaintance
                                           : std::min(context_.now - contact.met, kLongestAcquaintance);
-    } else if (company_.is_silent_since(contact.heard) && context_.now - contact.in_reach < kGoneAfter &&
+    } else if (is_silent_since(contact.heard) && context_.now - contact.in_reach < kGoneAfter &&
                known.missed.size() < kMaxMissed && !contact.vehicle && !context_.is_revoked(key.second)) {
       known.missed.push_back(key.second);
     }
@@ -195,8 +199,9 @@ void HolderWatch::list_contacts() {
   for (const auto& [log, state] : store_.own_logs()) {
     for (const Copy& copy : state.copies) add_holder(copy);
   }
-  for (const DeviceId device : listed_ ? std::vector<DeviceId>() : store_.neighbours()) {
-    if (Contact* contact = add({kNear, device}, {device}, now)) contact->from_disk = true;
+  for (const KnownNeighbour& known : listed_ ? std::span<const KnownNeighbour>() : store_.neighbours()) {
+    company_.recall(known);
+    if (Contact* contact = add({kNear, known.device}, {known.device}, now)) contact->from_disk = true;
   }
   listed_ = true;
   for (auto next = contacts_.begin(); next != contacts_.end();) {
@@ -215,10 +220,10 @@ void HolderWatch::list_contacts() {
 }
 
 void HolderWatch::remember_neighbours() {
-  std::vector<DeviceId> neighbours;
+  std::vector<KnownNeighbour> neighbours;
   for (const auto& [key, contact] : contacts_) {
     const bool known = contact.answered || contact.from_disk;
-    if (key.first == kNear && known && !contact.vehicle) neighbours.push_back(key.second);
+    if (key.first == kNear && known && !contact.vehicle) neighbours.push_back(company_.to_save(key.second));
   }
   store_.set_neighbours(std::move(neighbours));
 }
@@ -422,6 +427,7 @@ void HolderWatch::settle_lacking() {
     if (key.first != kNear) continue;
     if (contact.answered) {
       roll.answered.insert(key.second);
+      roll.knows_the_place = roll.knows_the_place || !contact.vehicle;
     } else if (context_.peer(key.second) != nullptr || contact.page || contact.from_disk) {
       roll.unanswered.insert(key.second);
     }

@@ -25,7 +25,7 @@ class HolderWatch {
   static constexpr std::size_t kMaxContacts = 256;
 
   HolderWatch(Context& context, LogStore& store, Replicator& replicator, Restorer& restorer,
-              const net::Surroundings& surroundings)
+              net::Surroundings& surroundings)
       : context_(context),
         store_(store),
         replicator_(replicator),
@@ -109,6 +109,7 @@ class HolderWatch {
   std::optional<Place> any_that_depends_on(DeviceId far_holder);
   /// Whether a vehicle has stayed where it was at that time.
   [[nodiscard]] bool is_parked_since(Uptime then) const;
+  [[nodiscard]] bool is_silent_since(Uptime heard) const;
   void settle_lacking();
   void give_up(const Key& key);
   void confirm_if_ready();
@@ -118,7 +119,7 @@ class HolderWatch {
   LogStore& store_;
   Replicator& replicator_;
   Restorer& restorer_;
-  const net::Surroundings& surroundings_;
+  net::Surroundings& surroundings_;
   std::map<Key, Contact> contacts_;
   Uptime look_at_;
   Uptime looked_at_;

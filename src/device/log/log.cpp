@@ -203,7 +203,8 @@ struct Log::Parts {
                 pruner,
                 network.forwarder,
                 {.on_shrunk = [this](DeviceId neighbour) { on_shrunk(neighbour); },
-                 .acquaintance = [this](DeviceId neighbour) { return watch.acquaintance(neighbour); }}};
+                 .acquaintance = [this](DeviceId neighbour) { return watch.acquaintance(neighbour); },
+                 .on_asked = [this](DeviceId asker) { network.surroundings.on_holding(asker); }}};
   NearCopies near{context, store, replicator, network.surroundings, holder};
   OverdueCopies overdue{context, store};
   LeftBehind left_behind{context, store};
@@ -219,6 +220,7 @@ struct Log::Parts {
                      watch,
                      holder,
                      {.keys_known = [this] { return keys_known(); },
+                      .restored = [this] { return restorer.restored(); },
                       .on_damaged_key = [this] { keys.check(); },
                       .on_checkpoint = [this](const Checkpoint& checkpoint) { on_checkpoint(checkpoint); }}};
   std::optional<Archiver> archiver;

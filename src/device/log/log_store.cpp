@@ -219,7 +219,7 @@ void LogStore::set_past(Past past) {
   context_.disk.flush();
 }
 
-void LogStore::set_neighbours(std::vector<DeviceId> neighbours) {
+void LogStore::set_neighbours(std::vector<KnownNeighbour> neighbours) {
   neighbours.resize(std::min(neighbours.size(), kMaxRememberedNeighbours));
   if (std::exchange(neighbours_, neighbours) != neighbours) owner_saved_ = false;
 }

@@ -70,8 +70,8 @@ class LogStore {
     return shows_held_up_ || (was_lost_ && !context_.disk.has_written());
   }
   /// The device remembers its neighbours, so that it can tell who is missing after a power cut.
-  [[nodiscard]] const std::vector<DeviceId>& neighbours() const { return neighbours_; }
-  void set_neighbours(std::vector<DeviceId> neighbours);
+  [[nodiscard]] const std::vector<KnownNeighbour>& neighbours() const { return neighbours_; }
+  void set_neighbours(std::vector<KnownNeighbour> neighbours);
   /// Writes the timekeeper's row, even if the rows that would share its write do not fit.
   void save_state(Row row, std::function<void(bool durable)> saved);
   /// The largest that the store has had room to be. Absent if the disk has been full for as long as is known.
@@ -212,7 +212,7 @@ class LogStore {
   bool unstarted_ = false;
   bool was_lost_ = false;  ///< It was empty at the start, which shows until something is written.
   bool shows_held_up_ = false;
-  std::vector<DeviceId> neighbours_;
+  std::vector<KnownNeighbour> neighbours_;
   std::uint64_t capacity_ = 0;
   bool collecting_ = false;
   std::vector<Put> held_up_;

@@ -31,7 +31,7 @@ bool LostPast::has_heard_enough(const Roll& roll) const {
   DeviceId device = 0;
   while (device < context_.roster().size() && has_nothing_to_add(device)) ++device;
   if (device == context_.roster().size()) return true;
-  if (roll.answered.empty()) return false;
+  if (!roll.knows_the_place) return false;
   std::set<DeviceId> missing = roll.unanswered;
   if (is_known()) {
     // One neighbour may lie.

@@ -14,6 +14,7 @@ class LostPast {
   struct Roll {
     std::set<DeviceId> answered;
     std::set<DeviceId> unanswered;
+    bool knows_the_place = false;  ///< One that has answered is fixed. A vehicle cannot say who is missing.
   };
 
   LostPast(Context& context, LogStore& store, const Restorer& restorer, const net::Surroundings& surroundings)

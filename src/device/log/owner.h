@@ -1,11 +1,14 @@
 // The row that says whose disk this is.
 #pragma once
 
+#include <algorithm>
+
 #include "device/record/layout.h"
 
 namespace meshtime {
 
 inline constexpr std::size_t kMaxRememberedNeighbours = 64;
+inline constexpr std::size_t kMaxRememberedCompany = 16;
 
 /// What a disk knows of the device's earlier entries.
 enum class Past : std::uint8_t {
@@ -14,25 +17,37 @@ enum class Past : std::uint8_t {
   unknown,  ///< It was found empty, and no neighbour has answered since.
 };
 
+/// A fixed neighbour, and the fixed devices that it has lately heard.
+struct KnownNeighbour {
+  DeviceId device = 0;
+  std::vector<DeviceId> company;
+
+  friend bool operator==(const KnownNeighbour&, const KnownNeighbour&) = default;
+};
+
 struct DiskOwner {
   DeviceId device = 0;
   std::optional<PublicKey> authority;  ///< The mine's. Earlier versions did not save it.
   Past past = Past::whole;
-  std::uint64_t capacity = 0;        ///< The largest that the store has had room to be; 0 if not known.
-  std::vector<DeviceId> neighbours;  ///< Fixed ones.
+  std::uint64_t capacity = 0;  ///< The largest that the store has had room to be; 0 if not known.
+  std::vector<KnownNeighbour> neighbours;
 };
 
-/// Added to the `Past`.
-inline constexpr std::uint8_t kOwnerHasCapacity = 4;
+/// Added to the `Past`: the row has a capacity, and the company of each neighbour.
+inline constexpr std::uint8_t kOwnerHasMore = 4;
 
 inline Row owner_row(const DiskOwner& owner) {
   Writer out;
   out.reserve(64);
   out.word(owner.device);
   out.raw(owner.authority.value_or(PublicKey{}));
-  out.byte(static_cast<std::uint8_t>(owner.past) + kOwnerHasCapacity);
+  out.byte(static_cast<std::uint8_t>(owner.past) + kOwnerHasMore);
   out.word(owner.capacity);
-  for (const DeviceId neighbour : owner.neighbours) out.varint(neighbour);
+  for (const KnownNeighbour& neighbour : owner.neighbours) {
+    out.varint(neighbour.device);
+    out.varint(neighbour.company.size());
+    for (const DeviceId device : neighbour.company) out.varint(device);
+  }
   return {table_key(Table::owner), out.take()};
 }
 
@@ -42,11 +57,15 @@ inline std::optional<DiskOwner> decode_owner(ByteView value) {
   DiskOwner owner{in.word<DeviceId>()};
   if (in.done()) return owner;
   owner.authority = in.array<sizeof(PublicKey)>();
-  const std::uint64_t flags = in.varint(2 * kOwnerHasCapacity - 1);
-  owner.past = std::min(static_cast<Past>(flags % kOwnerHasCapacity), Past::unknown);
-  if (flags >= kOwnerHasCapacity) owner.capacity = in.word<std::uint64_t>();
-  while (!in.rest().empty() && owner.neighbours.size() < kMaxRememberedNeighbours)
-    owner.neighbours.push_back(static_cast<DeviceId>(in.varint(kMaxDevices)));
+  const std::uint64_t flags = in.varint(2 * kOwnerHasMore - 1);
+  owner.past = std::min(static_cast<Past>(flags % kOwnerHasMore), Past::unknown);
+  if (flags >= kOwnerHasMore) owner.capacity = in.word<std::uint64_t>();
+  const auto read_device = [&] { return static_cast<DeviceId>(in.varint(kMaxDevices)); };
+  while (!in.rest().empty() && owner.neighbours.size() < kMaxRememberedNeighbours) {
+    KnownNeighbour& neighbour = owner.neighbours.emplace_back(KnownNeighbour{read_device()});
+    neighbour.company.resize(flags >= kOwnerHasMore ? in.varint(kMaxRememberedCompany) : 0);
+    std::ranges::generate(neighbour.company, read_device);
+  }
   return in.done() ? std::optional(owner) : std::nullopt;
 }
 

@@ -124,6 +124,45 @@ TEST(RetryKey, WaitsForHoldersThatAreSlowToComeBackFromAPowerCut) {
   expect_first_stamps(mesh, issued);
 }
 
+TEST(RetryKey, WaitsAfterAPowerCutForHoldersThatNoOtherNeighbourHears) {
+  LogMesh mesh(8);
+  // Each of the others hears only the device, and one more.
+  mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) > 0 && (a + 1) / 2 != (b + 1) / 2; };
+  mesh.run(700 * kSecond);
+  save_states(mesh);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+  const std::vector<DeviceId> holders = mesh.holders_of(issued[0]);
+  for (DeviceId device = 1; device < 8; ++device) {
+    const auto is_beside = [&](DeviceId holder) { return !mesh.is_parted(holder, device) && holder != 0; };
+    std::ranges::any_of(holders, is_beside) ? mesh.stop(device) : mesh.start(device);
+  }
+  mesh.wipe(0);
+  expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
+  mesh.start(holders[1]);
+  expect_first_stamps(mesh, issued);
+}
+
+TEST(RetryKey, WaitsThoughAVehicleThatNeverMetTheDeviceAnswers) {
+  LogMesh mesh(5, 1, {}, kMaxDevices, {4});
+  mesh.stop(4);
+  mesh.stamp_many(0, 1, true);
+  for (DeviceId device = 1; device < 4; ++device) mesh.stop(device);
+  mesh.wipe(0);
+  mesh.wipe(4);
+  expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
+}
+
+TEST(RetryKey, DISABLED_OfAVehicleOutlastsAnEmptyDiskAwayFromItsHolders) {
+  LogMesh mesh(5, 1, {}, kMaxDevices, {0});
+  mesh.nodes[3].cut_off = mesh.nodes[4].cut_off = true;
+  mesh.run(30 * kSecond);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+  mesh.nodes[3].cut_off = mesh.nodes[4].cut_off = false;
+  mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) == 0 && a + b < 3; };
+  mesh.wipe(0);
+  EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(issued[0].id, "")) << "stamped twice";
+}
+
 TEST(RetryKey, ADeviceThatIsAloneStampsAtOnceOnASoundDiskAndInTheEndOnADamagedOne) {
   LogMesh mesh(4);
   save_states(mesh);
@@ -173,13 +212,15 @@ TEST(RetryKey, DISABLED_WaitsOverTenMinutesForHoldersThatAreAway) {
   EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(issued[0].id, "")) << "stamped twice";
 }
 
-TEST(RetryKey, WaitsForVehiclesOnlyIfTheyWereNearWhileTheDeviceWasCutOff) {
+TEST(RetryKey, WaitsForVehiclesOnlyIfTheyHoldItsEntries) {
   for (const bool cut : {true, false}) {
     LogMesh mesh(5, 1, {}, kMaxDevices, {1, 2});
     mesh.is_parted = [cut](DeviceId a, DeviceId b) { return cut && std::min(a, b) == 0 && a + b > 2; };
     mesh.run(20 * kSecond);
     const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
     mesh.is_parted = {};
+    mesh.stop(0);
+    mesh.run(20 * kSecond);
     mesh.nodes[1].cut_off = mesh.nodes[2].cut_off = true;
     mesh.wipe(0);
     EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].in_doubt, cut);
@@ -250,6 +291,15 @@ TEST(RetryKey, ADiskThatHasNeverHadARowWaitsForNobodyUnlessItReplacesAnother) {
     mesh.wipe(0);
     EXPECT_EQ(mesh.stamp_batch(0, 0, 1)[0].in_doubt, replaces);
   }
+}
+
+/// Nothing tells it from the device of `WaitsOverTenMinutesWhileAnEmptyDiskHasMetNobody`.
+TEST(RetryKey, DISABLED_IsStampedInTheEndByANewDeviceThatIsAloneAndHasNoMark) {
+  LogMesh mesh(4);
+  mesh.nodes[0].cut_off = true;
+  mesh.wipe(0);
+  mesh.run(1000 * kSecond);
+  EXPECT_EQ(mesh.stamp_batch(0, 0, 1)[0].error, "");
 }
 
 TEST(RetryKey, TheDiskHearsThatALossIsNotedOnlyOnceThatIsWritten) {

@@ -15,6 +15,8 @@ constexpr std::size_t kMostUnsynced = 8;
 /// An event is logged this soon, or the longer time while receipts are slow: only fewer entries help then.
 constexpr Nanos kLongestGather = kSecond;
 constexpr Nanos kLongestStrainedGather = 4 * kSecond;
+/// Keys that wait are looked up again this often, while entries come back.
+constexpr Nanos kLookUpEvery = 2 * kSecond;
 /// What a stamp adds to an entry on the air, about.
 constexpr std::size_t kStampBytes = 48;
 /// The most that one adds to a packed entry, but for its label.
@@ -142,12 +144,18 @@ void StampIssuer::on_looked_up(Pending pending, bool known, const DiskResult& re
 
 void StampIssuer::unpark() {
   const bool known = events_.keys_known();
+  const bool news = context_.now - looked_up_at_ >= kLookUpEvery && events_.restored() != restored_;
+  if (news) restored_ = events_.restored();
+  if (news) looked_up_at_ = context_.now;
   for (auto next = parked_.begin(); next != parked_.end();) {
     const auto pending = next++;
     const bool overdue = context_.now - pending->came >= kInDoubtAfter;
-    if (!known && !overdue) continue;
-    known ? look_up(std::move(*pending))
-          : answer(pending->request, unknown_key("the device is still fetching its records back"));
+    if (!known && !overdue && !news) continue;
+    known || !overdue ? look_up(std::move(*pending))
+                      : answer(pending->request,
+                               unknown_key(store_.past() == Past::unknown
+                                               ? "the device's disk was empty, and it has met no neighbour"
+                                               : "the device is still fetching its records back"));
     parked_.erase(pending);
   }
   unpark_at_ = parked_.empty() ? Deadline() : context_.now + kSecond / 20;

@@ -19,6 +19,8 @@ class StampIssuer {
   struct Events {
     /// False while the disk may yet get back the first stamp of a retry key.
     std::function<bool()> keys_known;
+    /// How many entries have come back, which may have brought keys.
+    std::function<std::uint64_t()> restored;
     std::function<void()> on_damaged_key;
     std::function<void(const Checkpoint&)> on_checkpoint;
   };
@@ -107,6 +109,8 @@ class StampIssuer {
   std::uint64_t in_doubt_ = 0;
   std::list<Pending> parked_;
   Deadline unpark_at_;
+  std::uint64_t restored_ = 0;  ///< When the parked keys were last looked up,
+  Uptime looked_up_at_;         ///< and when that was.
   Uptime paid_at_;  ///< Entries are rationed on a battery. From then on, the whole ration is there.
   double gather_share_ = 1;
   Deadline checkpoint_at_;

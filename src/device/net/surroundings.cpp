@@ -11,6 +11,8 @@ constexpr Nanos kForgetAfter = 20 * kSecond;
 constexpr Nanos kMayBeBackWithin = 4 * kSecond;
 constexpr Nanos kTellWithin = 3 * kSecond;
 constexpr int kTellings = 4;
+constexpr std::size_t kMaxHoldings = 8;
+constexpr Nanos kTellOfHoldingsFor = 600 * kSecond;
 
 // In the units of `overlap`.
 constexpr double kCostOfPoor = 8;
@@ -73,7 +75,19 @@ void Surroundings::refresh() {
   tell_soon();
 }
 
-/// Nobody needs a vehicle's list, which only serves to ask for others.
+void Surroundings::on_holding(DeviceId issuer) {
+  if (!vehicle_ || find(issuer) == nullptr) return;
+  const bool told = std::erase_if(holding_, [&](const auto& one) {
+                      return one.first == issuer && context_.now - one.second < kTellOfHoldingsFor;
+                    }) > 0;
+  if (holding_.size() == kMaxHoldings) holding_.erase(holding_.begin());
+  holding_.emplace_back(issuer, context_.now);
+  if (told) return;
+  tell();
+  tell_soon();
+}
+
+/// A vehicle's list only serves to ask for others, and to say whose entries it holds.
 void Surroundings::tell_soon() {
   trickle_.reset(kTellWithin, vehicle_ ? 1 : kTellings, context_.now, context_.random);
 }
@@ -101,7 +115,11 @@ void Surroundings::on_list(DeviceId from, ByteView list) {
   Reader in(list);
   std::vector<DeviceId> hears = read_devices(in, kMaxKnown);
   const std::uint64_t lacked = in.varint();
+  const std::vector<DeviceId> issuers = in.rest().empty() ? Path() : read_devices(in, kMaxHoldings);
   if (!in.done() || context_.peer(from) == nullptr) return;
+  for (const DeviceId issuer : issuers) {
+    if (context_.peer(from)->vehicle && told_.size() < kMaxKnown) told_.emplace_back(from, issuer);
+  }
   const auto place = static_cast<std::size_t>(std::ranges::find(hears, context_.self()) - hears.begin());
   if (place < hears.size() && (lacked >> place & 1U) != 0 && context_.now >= remind_at_) {
     remind_at_ = context_.now + kTellWithin;
@@ -112,7 +130,10 @@ void Surroundings::on_list(DeviceId from, ByteView list) {
 }
 
 void Surroundings::run() {
-  if (!trickle_.take(context_.now, context_.random)) return;
+  if (trickle_.take(context_.now, context_.random)) tell();
+}
+
+void Surroundings::tell() {
   Writer out;
   out.byte(static_cast<std::uint8_t>(Notice::neighbours));
   out.varint(known_.size());
@@ -122,7 +143,10 @@ void Surroundings::run() {
     lacked |= known_[i].hears ? 0 : std::uint64_t{1} << i;
   }
   out.varint(lacked);
-  if (vehicle_ && lacked == 0) return;
+  std::erase_if(holding_, [&](const auto& one) { return context_.now - one.second >= kTellOfHoldingsFor; });
+  if (vehicle_ && lacked == 0 && holding_.empty()) return;
+  if (!holding_.empty()) out.varint(holding_.size());
+  for (const auto& [issuer, since] : holding_) out.varint(issuer);
   if (!context_.air.send({.kind = MessageKind::uplink, .priority = Priority::health, .body = out.take()}))
     tell_soon();
 }

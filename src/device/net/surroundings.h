@@ -18,6 +18,11 @@ class Surroundings {
   /// Called at least once for each beacon, which shows whether the device has been frozen.
   void on_awake();
   void on_list(DeviceId from, ByteView list);
+  /// A vehicle has taken a copy for a fixed device. It tells those that it meets for a while, as it will not
+  /// be there to ask.
+  void on_holding(DeviceId issuer);
+  /// The vehicles that have said so since the last call, each with the issuer.
+  std::vector<std::pair<DeviceId, DeviceId>> take_holdings() { return std::exchange(told_, {}); }
   void run();
   [[nodiscard]] Deadline next_timer() const { return trickle_.next_timer(); }
 
@@ -56,10 +61,13 @@ class Surroundings {
   [[nodiscard]] const Known* find(DeviceId device) const;
   void refresh();
   void locate_all();
+  void tell();
   void tell_soon();
 
   Context& context_;
-  std::vector<Known> known_;  ///< The fixed neighbours.
+  std::vector<Known> known_;                          ///< The fixed neighbours.
+  std::vector<std::pair<DeviceId, Uptime>> holding_;  ///< The latest is last.
+  std::vector<std::pair<DeviceId, DeviceId>> told_;
   Trickle trickle_;
   Uptime listening_since_;
   Uptime awake_at_ = context_.now;

@@ -47,13 +47,14 @@ int read_once(sqlite3_file* file, void* data, int size, sqlite3_int64 offset) {
   const auto is_read = [](int code) { return code == SQLITE_OK || code == SQLITE_IOERR_SHORT_READ; };
   int code = pass<&sqlite3_io_methods::xRead>(file, data, size, offset);
   if (is_read(code)) return code;
+  sqlite3_int64 end = 0;
+  pass<&sqlite3_io_methods::xFileSize>(file, &end);
   const ReadOutcome reading = read_patiently(
       [&] { return is_read(code = pass<&sqlite3_io_methods::xRead>(file, data, size, offset)); },
-      [&] {
-        sqlite3_int64 end = 0;
+      static_cast<std::uint64_t>(end),
+      [&](std::uint64_t at) {
         std::uint8_t byte = 0;
-        return pass<&sqlite3_io_methods::xFileSize>(file, &end) == SQLITE_OK &&
-               is_read(pass<&sqlite3_io_methods::xRead>(file, &byte, 1, offset < end / 2 ? end - 1 : 0));
+        return is_read(pass<&sqlite3_io_methods::xRead>(file, &byte, 1, static_cast<sqlite3_int64>(at)));
       });
   if (reading != ReadOutcome::disk_fails) return code;
   ours(file).failing = true;

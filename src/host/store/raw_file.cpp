@@ -11,14 +11,18 @@
 
 namespace meshtime {
 
-ReadOutcome read_patiently(const std::function<bool()>& read, const std::function<bool()>& elsewhere) {
-  constexpr int kTries = 8;
-  bool alone = true;
+ReadOutcome read_patiently(const std::function<bool()>& read, std::uint64_t file_bytes,
+                           const std::function<bool(std::uint64_t offset)>& read_byte) {
+  constexpr int kTries = 10;
+  constexpr std::uint64_t kSteps = 7;
+  std::vector<std::uint64_t> sound;
+  for (std::uint64_t step = 0; step <= kSteps && file_bytes > 0; ++step)
+    sound.push_back((file_bytes - 1) * step / kSteps);
   for (int tries = 0; tries < kTries; ++tries) {
     if (read()) return ReadOutcome::done;
-    alone = alone && elsewhere();
+    std::erase_if(sound, [&](std::uint64_t offset) { return !read_byte(offset); });
   }
-  return alone ? ReadOutcome::bad_sector : ReadOutcome::disk_fails;
+  return sound.empty() ? ReadOutcome::disk_fails : ReadOutcome::bad_sector;
 }
 
 RawFile::RawFile(const std::filesystem::path& path)
@@ -44,10 +48,10 @@ std::optional<Bytes> RawFile::read_twice(std::uint64_t offset, std::size_t count
 Bytes RawFile::read_sector(std::uint64_t offset, std::size_t count) const {
   std::optional<Bytes> bytes;
   const ReadOutcome reading =
-      read_patiently([&] { return (bytes = read_twice(offset, count)).has_value(); },
-                     [&] {
+      read_patiently([&] { return (bytes = read_twice(offset, count)).has_value(); }, size_,
+                     [&](std::uint64_t at) {
                        posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
-                       return read_twice(offset < size_ / 2 ? size_ - 1 : 0, 1).has_value();
+                       return read_twice(at, 1).has_value();
                      });
   if (reading == ReadOutcome::disk_fails) throw_errno("cannot read " + path_.string());
   has_bad_sector_ = has_bad_sector_ || reading == ReadOutcome::bad_sector;

@@ -12,9 +12,9 @@ namespace meshtime {
 
 enum class ReadOutcome : std::uint8_t { done, bad_sector, disk_fails };
 
-/// Tries a read several times. A bad sector fails every time, while a read `elsewhere` in the file never
-/// does.
-ReadOutcome read_patiently(const std::function<bool()>& read, const std::function<bool()>& elsewhere);
+/// Tries a read several times. A bad sector fails every time, while some other byte of the file never does.
+ReadOutcome read_patiently(const std::function<bool()>& read, std::uint64_t file_bytes,
+                           const std::function<bool(std::uint64_t offset)>& read_byte);
 
 /// A file opened for reading. One that does not exist is empty.
 class RawFile {

@@ -221,6 +221,24 @@ TEST_F(StoreTest, ABadSectorCostsOnlyItsRows) {
   EXPECT_THAT(damage, ElementsAre(HasSubstr("are lost")));
 }
 
+TEST_F(StoreTest, BadSectorsAtBothEndsAndBetweenCostOnlyTheirRows) {
+  fill(300);
+  store.reset();
+  const auto last = static_cast<off64_t>(fs::file_size(folder.path / kStoreFile) / kPageBytes - 1);
+  const Descriptor worn(::open((folder.path / kStoreFile).c_str(), O_RDONLY | O_CLOEXEC));
+  const DiskHook disk([&](const DiskCall& call) {
+    const auto hits = [&](off64_t page) {
+      return call.offset < (page + 1) * off64_t{kPageBytes} &&
+             call.offset + std::ssize(call.data) > page * off64_t{kPageBytes};
+    };
+    const bool bad = call.kind == DiskCall::Kind::read && (hits(0) || hits(last / 4) || hits(last)) &&
+                     call.file() == DiskCall{.fd = worn.get()}.file();
+    return bad ? DiskCall::fail(EIO) : call.run();
+  });
+  open(folder.path);
+  EXPECT_GE(stored().size(), 300 - 2 * kPageBytes / 300);
+}
+
 TEST_F(StoreTest, SalvageNeverTakesBytesInAValueForARow) {
   const Row ghost{{'U', 1}, {2}};
   Writer cell;
