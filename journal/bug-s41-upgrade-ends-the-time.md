@@ -19,6 +19,9 @@ The last trail could bound the last time given, but the old release loses its tr
 
 An independent tester of the operator's tools (a model) found that a visit which runs over a ten-minute mark leaves two ceilings. The era starts on the earlier, and the later devices and their neighbours wait up to 11 minutes. The same wait before the era avoids that.
 
+A tester of this fix (a model) found that rated mines had become worse. Nothing lowered their old ceiling any more, so an era in the same visit leapt up to 440 s ahead of two sound feeds.
+The page is used for them too. With no page, a rated calendar that has run with no reboot brings the recall up to date.
+
 ## Test
 
-`Restart.AnUpgradeKeepsTheTimeByThePagesThatKilledDaemonsLeft`, `CalendarTest.APageThatIsLeftGivesItsLastBoundsOnThisStartsCounter`, and for blackouts `Restart.AnEraThatFollowsABlackoutAtOnceStartsOnTheCalendars`; open: `Restart.DISABLED_AnUpgradeKeepsTheTimeWithNoPage`
+`Restart.AnUpgradeKeepsTheTimeByThePagesThatKilledDaemonsLeft`, `Restart.AnEraAtAnUpgradeOfRatedCalendarsIsNotMinutesAhead`, `CalendarTest.APageThatIsLeftGivesItsLastBoundsOnThisStartsCounter`, and for blackouts `Restart.AnEraThatFollowsABlackoutAtOnceStartsOnTheCalendars`; open: `Restart.DISABLED_AnUpgradeKeepsTheTimeWithNoPage`

@@ -16,6 +16,8 @@ Mesh time came through the blackout by the calendars alone, and nothing held it 
 
 A device [waits for its disk's ceiling](saving-every-half-minute.md). With no reboot, the counter carries the time and the chip plays no part.
 
+A tester of this fix (a model) restarted a daemon while it waited. Its counter had run on, so it did not wait again, and went back. The disk says that the wait is still owed.
+
 An earlier release's instants do not count if its store or folder was last written in the future. That is so whenever the reboot took back more than the time that the daemon was stopped.
 
 ## What is left
@@ -23,6 +25,8 @@ An earlier release's instants do not count if its store or folder was last writt
 The time line is still shifted by the error, so a gap across the blackout is measured wrongly. Chips that were all set alike cannot be told from a shorter blackout. Allowing for the difference between each host's clock and its chip
 would cover `hwclock`, but a host that is 60 s from its chip would then widen the mine for two days after every power cut.
 
+A device that starts only when the shifted mine has an exact lease again sees what it would after any reboot of its own. It waits if mesh time is behind its recall, and can otherwise go back by the 30 s that a recall hides. Always waiting would cost every reboot up to 48 s.
+
 ## Test
 
-`Restart.CalendarsThatAreAllSetBackInABlackoutTurnNoTimeBack`, `CalendarTest.WhatAnEarlierReleaseSavedDoesNotCountIfItStoppedInTheFuture`; open: `Restart.DISABLED_CalendarsThatAreAllSetInABlackoutShiftNoInterval`
+`Restart.CalendarsThatAreAllSetBackInABlackoutTurnNoTimeBack`, `Restart.ADaemonThatStartsAgainWhileItWaitsForItsCeilingGoesOnWaiting`, `CalendarTest.WhatAnEarlierReleaseSavedDoesNotCountIfItStoppedInTheFuture`; open: `Restart.DISABLED_CalendarsThatAreAllSetInABlackoutShiftNoInterval`

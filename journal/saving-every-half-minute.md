@@ -22,6 +22,6 @@ A first version also waited for a time that a broken counter had given, which co
 
 ## Cost
 
-- 2,880 writes of about 120 bytes a day, where there were 144. FLASH
+- 2,880 writes of about 120 bytes a day, where there were 144. With their syncs, an idle daemon writes 84 to 114 MB a day (`bench/flash.py 240 1 1`), where it wrote 24 to 30. The simulated current is the same.
 - After a power cut of a few seconds, the first time comes up to 48 s after the cut.
 - A disk must save within 15 s, not 30, or it counts as an old one. One that has been full for a minute is sure to be old, where it had minutes of luck.

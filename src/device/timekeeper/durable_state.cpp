@@ -60,11 +60,11 @@ std::optional<MeshTime> DurableState::last_time_given(const Saved& old) const {
 
 // Mesh time comes through a blackout by calendars or feeds, which may all have been set back meanwhile. An
 // exact lease comes later than any time that a recall can hide, unless mesh time was behind the recall
-// itself.
+// itself. Only the first start after it can tell that.
 std::optional<MeshTime> DurableState::floor(MeshTime at_start, bool exact) const {
   const auto& recall = wanted_.recall;
   if (!recall || remembered_ || wanted_.recall_in_doubt) return std::nullopt;
-  const bool unproven = !exact && !wanted_.by_counter && wanted_.recall_is_brisk;
+  const bool unproven = wanted_.recall_is_brisk && wanted_.rebooted_since && (!exact || started_again_);
   return unproven || at_start < recall->bounds.earliest ? time_reached() : std::nullopt;
 }
 
@@ -73,21 +73,29 @@ bool DurableState::is_rated(const Saved& saved) const {
   return saved.outdated ? rules_.calendar == CalendarKind::battery : has_battery();
 }
 
-// An earlier release named none of its clocks, but its page did.
-void DurableState::take_last_word(Saved& saved) const {
-  const auto& word = clocks_.calendar.last_word;
-  if (!saved.outdated || saved.of_version_1 || !word || word->era != saved.era || !saved.recall) return;
-  if (is_rated(saved) && saved.recall->at) return;
-  forget_instants(saved);
-  saved.recall = {word->at, word->bounds, word->time, saved.recall->ppb, saved.recall->past_truth};
-  saved.by_counter = saved.recall_is_brisk = true;
+// An earlier release's recall may be ten minutes old, and names none of its clocks. Its page does better on
+// both counts. With no page, a calendar that has run with no reboot shows how far its time can have got.
+void DurableState::renew_old_recall(Saved& saved, Counter now) const {
+  auto& recall = saved.recall;
+  if (!saved.outdated || saved.of_version_1 || !recall) return;
+  const auto then = is_rated(saved) ? recall->at : std::nullopt;
+  if (const auto& word = clocks_.calendar.last_word; word && word->era == saved.era) {
+    if (!then) forget_instants(saved);
+    recall = {word->at, word->bounds, word->time, recall->ppb, recall->past_truth};
+    saved.by_counter = !then;
+    saved.recall_is_brisk = true;
+  } else if (then && *then <= now && now - *then < kEarlierRecallGap + kEarlierWrite) {
+    const Trend course{then->ns, recall->guess.ns, static_cast<double>(recall->ppb)};
+    recall = {now, Mark{*then, recall->bounds}.cone(now, rules_.ratings), {course.at(now.ns)}, recall->ppb, recall->past_truth};
+    saved.recall_is_brisk = true;
+  }
 }
 
 void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   Saved saved = decode_saved(bytes, calendar_zero_.value_or(CalendarTime{}), era.number, clocks_);
   // Its instants name no calendar, so they are put under this one now, or never believed again.
   dirty_ = dirty_ || saved.outdated;
-  take_last_word(saved);
+  renew_old_recall(saved, now);
   const bool of_last_era = saved.recall && saved.era + 1 == era.number;
   if (saved.of_version_1 && saved.recall &&
       (saved.era != era.number || rules_.calendar == CalendarKind::none)) {
@@ -113,6 +121,9 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   if (saved.recall) saved.recall->bounds = saved.recall->bounds.widened(tick);
   if (saved.undertaking) saved.undertaking->bounds = saved.undertaking->bounds.widened(tick);
   misread_ = 2 * tick;
+  started_again_ = saved.rebooted_since;
+  saved.rebooted_since = saved.recall && (saved.rebooted_since || !saved.by_counter);
+  dirty_ = dirty_ || saved.rebooted_since != started_again_;
   saved.ceiling_is_older = !of_last_era;
   saved.history = saved.history || wanted_.history;
   saved.ceiling = std::max(saved.ceiling, wanted_.ceiling);
@@ -175,7 +186,7 @@ void DurableState::remember(const Recall& recall) {
   wanted_.ceiling.reset();
   wanted_.by_counter = false;
   wanted_.recall_is_brisk = true;
-  wanted_.recall_in_doubt = false;
+  wanted_.recall_in_doubt = wanted_.rebooted_since = false;
   counter_strayed_ = false;
   const auto& saved = (writing_ ? *writing_ : on_disk_).recall;
   if (!std::exchange(remembered_, true) || !saved || !saved->at) {

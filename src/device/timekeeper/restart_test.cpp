@@ -54,6 +54,20 @@ TEST(Restart, CalendarsThatAreAllSetBackInABlackoutTurnNoTimeBack) {
   }
 }
 
+TEST(Restart, ADaemonThatStartsAgainWhileItWaitsForItsCeilingGoesOnWaiting) {
+  for (const Nanos behind : {45 * kSecond, 140 * kSecond}) {
+    TestRoom room(6, 0, 3, {.calendar = CalendarKind::battery});
+    start_all(room);
+    room.run(178 * kSecond);
+    const MeshTime given = room.answer(5).time.value();
+    for (TestRoom::Node& node : room.nodes) node.counter_base.name = 1;
+    start_all(room, -behind);
+    ASSERT_FALSE(first_time(room, behind - 22 * kSecond));
+    room.start(5, -behind);
+    EXPECT_GT(first_time(room, 80 * kSecond), given) << behind;
+  }
+}
+
 TEST(Restart, DISABLED_CalendarsThatAreAllSetInABlackoutShiftNoInterval) {
   TestRoom room(6, 0, 3, {.calendar = CalendarKind::battery});
   start_all(room);
@@ -156,7 +170,20 @@ TEST(Restart, AnEarlierReleasesFineCalendarCountsThoughTheChipIsCoarse) {
   DurableState durable({.calendar = CalendarKind::battery, .calendar_tick = kMillisecond}, 0,
                        {TestRoom::kEpoch + 50 * kSecond}, {.calendar = {.tick = kSecond}});
   durable.restore(in_version_2({}), {}, {});
-  EXPECT_EQ(durable.carried().value_or(Mark{}).at, Counter{-5 * kSecond});
+  EXPECT_TRUE(durable.carried().value_or(Mark{}).cone(Counter{}, {}).contains({5 * kSecond}));
+}
+
+TEST(Restart, AnEraAtAnUpgradeOfRatedCalendarsIsNotMinutesAhead) {
+  constexpr MeshTime kSaved{TestRoom::kEpoch};
+  constexpr MeshTime kLastGiven = kSaved + 95 * kSecond;
+  for (const bool page : {false, true}) {
+    HostClocks clocks;
+    if (page) clocks.calendar.last_word = {0, {-5 * kSecond}, {kLastGiven, kLastGiven}, kLastGiven};
+    DurableState next({.calendar = CalendarKind::battery}, 1, {TestRoom::kEpoch + 145 * kSecond}, clocks);
+    next.restore(in_version_2({{}, {kSaved, kSaved}, kSaved}), {.number = 1}, {});
+    EXPECT_GT(next.known().ceiling, kLastGiven);
+    EXPECT_LT(next.known().ceiling, kLastGiven + 60 * kSecond);
+  }
 }
 
 void upgrade_all(TestRoom& room, bool pages_are_left) {

@@ -13,7 +13,7 @@ enum Flag : unsigned {
   kHasCeiling = 8,
   kHasTie = 16,
   kBrisk = 32,
-  kInDoubt = 64
+  kInDoubt = 64, kRebooted = 128
 };
 enum ClockFlag : unsigned { kByCalendar = 1, kByCounter = 2 };
 enum ItemFlag : unsigned { kHasInstant = 1, kHasTruth = 2, kSettled = 4, kUnanchored = 8, kWholeGroup = 16 };
@@ -172,7 +172,7 @@ Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero
   out.varint(flag_if(saved.history, kHasHistory) | flag_if(saved.recall.has_value(), kHasRecall) |
              flag_if(saved.undertaking.has_value(), kHasUndertaking) |
              flag_if(saved.ceiling.has_value(), kHasCeiling) | flag_if(saved.tie.has_value(), kHasTie) |
-             flag_if(saved.recall_is_brisk, kBrisk) | flag_if(saved.recall_in_doubt, kInDoubt));
+             flag_if(saved.recall_is_brisk, kBrisk) | flag_if(saved.recall_in_doubt, kInDoubt) | flag_if(saved.rebooted_since, kRebooted));
   out.varint(saved.era);
   out.natural(saved.lead_s);
   write_clocks(out, calendar_zero, clocks);
@@ -194,7 +194,7 @@ Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, std::uint32_t era
     saved = read_version_1(in, carry);
   } else {
     if (version != 2 && version != kVersion) in.fail();
-    const std::uint64_t flags = in.varint(2 * kInDoubt - 1);
+    const std::uint64_t flags = in.varint(2 * kRebooted - 1);
     saved = {static_cast<std::uint32_t>(in.varint(UINT32_MAX)), (flags & kHasHistory) != 0,
              in.natural(kMaxLeadSeconds)};
     if (version == kVersion) carry = read_clocks(in, calendar_zero, clocks, saved);
@@ -204,6 +204,7 @@ Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, std::uint32_t era
     if ((flags & kHasTie) != 0) saved.tie = read_tie(in);
     saved.recall_is_brisk = (flags & kBrisk) != 0;
     saved.recall_in_doubt = (flags & kInDoubt) != 0;
+    saved.rebooted_since = (flags & kRebooted) != 0;
   }
   saved.outdated = version != kVersion;
   return in.done() ? saved : Saved{.era = era, .history = true};

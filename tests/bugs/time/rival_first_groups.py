@@ -6,4 +6,5 @@ from rig import SOURCE, Simulation
 
 
 def case(folder: Path) -> None:
-    Simulation(SOURCE / "tests/bugs/radio/datum_stays_put.toml", folder / "out", "--seed", 190).require_what_it_expects()
+    scenario = SOURCE / "tests/bugs/radio/datum_stays_put.toml"
+    Simulation(scenario, folder / "out", "--seed", 190).require_what_it_expects()
