@@ -13,6 +13,8 @@ constexpr Nanos kGatherOnBattery = 8 * kSecond;
 /// Behind this many entries, new ones and checkpoints go ahead.
 constexpr Seq kLongBacklog = 64;
 constexpr Nanos kLongestRest = 120 * kSecond;
+/// A round trip at the load that a gateway is said to take.
+constexpr Nanos kUsualQueues = 30 * kSecond;
 constexpr std::size_t kMaxEditions = 64;
 /// A gateway can start so many reviews at once, and one more each `kNoHurry`.
 constexpr Nanos kReviewsAtOnce = 4;
@@ -302,6 +304,12 @@ void Uploader::on_result(const LogId& log, const Archives::Result& result) {
   // A log that archives will not take must not keep the others waiting.
   if (const auto upload = uploads_.find(log); upload != uploads_.end() && !result.sent.empty()) {
     int& refusals = upload->second.refusals;
+    // Nor must a second copy that is refused keep the log's new entries from their first.
+    if (result.refused && result.is_spare) {
+      upload->second.second_end = 0;
+      upload->second.second_at = context_.now + kNoHurry;
+      return;
+    }
     refusals = result.answered ? 0 : refusals + (result.refused ? 1 : 0);
     if (result.refused && refusals > 1)
       upload->second.not_before = context_.now + kNoHurry / 16 * std::min(refusals, 16);
@@ -319,9 +327,8 @@ void Uploader::on_result(const LogId& log, const Archives::Result& result) {
   } else if (context_.now - result.round_trip >= slowed_at_) {
     // Those that left before it last slowed down say nothing new.
     slowed_at_ = context_.now;
-    if (window_ == 1)
-      rest(
-          std::min(result.round_trip * (result.round_trip > Archives::kLeastPatience ? 2 : 1), kLongestRest));
+    // A rest adds to the wait of every entry behind it, and queues that are only long still drain.
+    if (window_ == 1) rest(std::min(result.round_trip - kUsualQueues, kLongestRest));
     window_ = std::max<std::size_t>(1, window_ * 2 / 3);
   }
 }
