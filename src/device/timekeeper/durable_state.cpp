@@ -86,7 +86,11 @@ void DurableState::renew_old_recall(Saved& saved, Counter now) const {
     saved.recall_is_brisk = true;
   } else if (then && *then <= now && now - *then < kEarlierRecallGap + kEarlierWrite) {
     const Trend course{then->ns, recall->guess.ns, static_cast<double>(recall->ppb)};
-    recall = {now, Mark{*then, recall->bounds}.cone(now, rules_.ratings), {course.at(now.ns)}, recall->ppb, recall->past_truth};
+    recall = {now,
+              Mark{*then, recall->bounds}.cone(now, rules_.ratings),
+              {course.at(now.ns)},
+              recall->ppb,
+              recall->past_truth};
     saved.recall_is_brisk = true;
   }
 }

@@ -13,7 +13,8 @@ enum Flag : unsigned {
   kHasCeiling = 8,
   kHasTie = 16,
   kBrisk = 32,
-  kInDoubt = 64, kRebooted = 128
+  kInDoubt = 64,
+  kRebooted = 128
 };
 enum ClockFlag : unsigned { kByCalendar = 1, kByCounter = 2 };
 enum ItemFlag : unsigned { kHasInstant = 1, kHasTruth = 2, kSettled = 4, kUnanchored = 8, kWholeGroup = 16 };
@@ -172,7 +173,8 @@ Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero
   out.varint(flag_if(saved.history, kHasHistory) | flag_if(saved.recall.has_value(), kHasRecall) |
              flag_if(saved.undertaking.has_value(), kHasUndertaking) |
              flag_if(saved.ceiling.has_value(), kHasCeiling) | flag_if(saved.tie.has_value(), kHasTie) |
-             flag_if(saved.recall_is_brisk, kBrisk) | flag_if(saved.recall_in_doubt, kInDoubt) | flag_if(saved.rebooted_since, kRebooted));
+             flag_if(saved.recall_is_brisk, kBrisk) | flag_if(saved.recall_in_doubt, kInDoubt) |
+             flag_if(saved.rebooted_since, kRebooted));
   out.varint(saved.era);
   out.natural(saved.lead_s);
   write_clocks(out, calendar_zero, clocks);

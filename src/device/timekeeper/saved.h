@@ -22,7 +22,7 @@ struct Saved {
   std::optional<Tie> tie;
   bool recall_is_brisk = false;  ///< It was renewed every half minute. Earlier releases took ten.
   bool recall_in_doubt = false;  ///< The counter was found broken after it, so it may be far ahead.
-  bool rebooted_since = false;  ///< A start that no counter led to has followed it, and gave no time.
+  bool rebooted_since = false;   ///< A start that no counter led to has followed it, and gave no time.
 
   // The rest is not stored.
 
