@@ -12,10 +12,12 @@ Beside two threads that compute, 80 of 93 wake-ups whose `late` was within 200 u
 
 ## Fix
 
-`late` is read again as the last step, with an allowance for what follows. If those steps took longer, it is read again.
+`late` is read again as the last step. If what follows took over 30 us, it is read again.
 
 That alone left 11 of 20 wrong. Waits for the interpreter come in multiples of 5 ms, and so does the longest lead, so another thread's turn fell just after the return.
-A sleeper that has held the interpreter for nearly that long therefore counts the coming turn in `late`.
+A sleeper that has held the interpreter for nearly that long therefore lets that turn come first.
+
+Adding an allowance to `late` was tried, and made it disagree with `answer`, which an existing test holds it to.
 
 ## Test
 
@@ -23,4 +25,4 @@ A sleeper that has held the interpreter for nearly that long therefore counts th
 
 ## Cost
 
-In Python the late end of `late` is at least 15 us more. Nothing can cover a stall after the call has returned, in any language.
+In Python a wake-up comes some microseconds later. Nothing can cover a stall after the call has returned, in any language.
