@@ -18,8 +18,10 @@ The ceiling is then at most 48 s past the last time given. A new era may start 3
 Within an era, a device waits for its ceiling after a reboot, unless its lease is exact and mesh time at its start was past its recall. A lease becomes exact over a minute after a blackout, which is longer than a recall can hide.
 So one device that reboots in a running mine waits no longer than before, and nor do daemons whose counters ran on.
 
+A first version also waited for a time that a broken counter had given, which could be a day ahead. A recall is marked when the counter is found broken. One that is saved, and loses power, in the seconds before that is still waited for.
+
 ## Cost
 
-- 2,880 writes of about 120 bytes a day, where there were 144. FLASH
+- 2,880 writes of about 120 bytes a day, where there were 144. With their syncs, an idle daemon writes 84 to 114 MB a day (`bench/flash.py 240 1 1`), where it wrote 24 to 30. The simulated current is the same.
 - After a power cut of a few seconds, the first time comes up to 48 s after the cut.
 - A disk must save within 15 s, not 30, or it counts as an old one. One that has been full for a minute is sure to be old, where it had minutes of luck.
