@@ -46,7 +46,7 @@ KnownNeighbour Company::to_save(DeviceId neighbour) const {
   // Those that this device does not hear come first, as it will miss the others itself.
   std::ranges::sort(company, {},
                     [&](DeviceId device) { return std::pair(neighbours_.contains(device), device); });
-  company.erase(std::ranges::unique(company).begin(), company.end());
+  company.erase(std::unique(company.begin(), company.end()), company.end());
   company.resize(std::min(company.size(), kMaxRememberedCompany));
   return {neighbour, std::move(company)};
 }
