@@ -12,8 +12,11 @@ Seals are copied only if exactly one source is an archive.
 
 ## Fix
 
-A new archive takes over the seals of all its sources, and damaged ones too, so that mending hides nothing. Sealed archives are merged first, as a device may sign a checkpoint twice and only one is kept.
+A new archive takes over the seals of all its sources, and damaged ones too, so that mending hides nothing.
 An archive that has sources already names the seals that it left. It does not take them, since a seal from a stolen gateway could spare that key's records.
+
+A tester of the change (a model) found two faults in it. A damaged seal kept out its sound backup, which now mends it. And a device may sign a checkpoint again after a rotation, of which only one was kept,
+so two seals broke each other. I had merged sealed archives first, which serves only one. Both signings are kept, and `rotation_between_checkpoints.py` merges two seals.
 
 ## Test
 

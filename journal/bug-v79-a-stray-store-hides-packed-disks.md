@@ -15,6 +15,8 @@ The store makes that folder a device's, in which other files are expected.
 A store with no key beside it, among other devices' folders, leaves that a folder of disks. Everywhere else a file is named if its ending says that it is packed or an image.
 On a disk that is mounted whole, the operating system's folders are left out of that, or every such disk would fail.
 
+My first list of those was too short: Debian has `/initrd.img` and `/var/backups/alternatives.tar.0`, as a tester of the change (a model) showed. The test has both.
+
 ## Test
 
 `tests/bugs/inquiry/stray_store_hides_packed_disks.py`, and `test_what_is_packed_on_a_whole_disk_is_named_unless_it_is_the_systems` in `tests/inquiry/test_any_sources.py`.

@@ -14,6 +14,8 @@ A source whose roster was of another history was not read at all, though holders
 
 It is read, and each entry is judged by the archive's roster. `collect` names the other history and exits 1. Its seals are left.
 
+I first left the source's line with no problem, as each entry that is set aside is a fault. One by a device that only the other history enrolled is not, as a tester of the change (a model) showed. The line stays `unread`.
+
 ## Test
 
 `tests/bugs/inquiry/forked_holders_give_up_their_copies.py`

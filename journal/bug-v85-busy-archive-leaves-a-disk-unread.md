@@ -12,7 +12,9 @@ A disk's fault is cleared only by a file with the same digest, which is right on
 
 ## Fix
 
-If the disk gave every row that was asked for, it is listed as a device that was cut short, which any whole reading of that device clears.
+If the disk gave every row that was asked for, its line says how long each of its own logs was. A whole reading of a disk or device whose logs go as far settles it.
+
+I first let any whole reading of that device clear it. A tester of the change (a model) cleared it with a new unit's disk. A running device that was cut short had the same hole, and has the same cure.
 
 ## Test
 

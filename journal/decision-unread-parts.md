@@ -19,6 +19,9 @@ Tried on paper, and dropped:
 - A count in place of a time. If the file is lost, the count starts again, and an older backup looks newer.
 - Settling by the device's own disk. It may be an old image, and a buried device has none.
 
+A tester of the change (a model) found that an archive which was collected from the damaged one passed for a whole copy of it: it starts with the same lines, and is written later. So to copy an
+archive cleared its own fault. A copy that lists that part as unread now settles nothing, and a later write counts only if no source was listed since, as the same tester also topped up an old backup with `collect`. The property test had no such copies, and now has.
+
 Cost: a cut-short copy of a gateway's archive that 0.3 kept cannot be cleared by the whole copy, as nothing shows which is newer. The remedy is a new archive.
 An archive that is a source is read once more than before, to find its root.
 

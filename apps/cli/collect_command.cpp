@@ -34,7 +34,9 @@ SourceSearch find_sources(const Arguments& arguments) {
   if (is_device(target) || Archive::owns(target))
     throw BadInput(
         fmt::format("{} is evidence itself: an archive needs a folder of its own", target.string()));
-  if (search.sources.empty()) throw BadInput("an archive cannot be collected into itself");
+  if (search.sources.empty())
+    throw BadInput(search.passed_over.empty() ? "an archive cannot be collected into itself"
+                                              : *search.passed_over.begin());
   return search;
 }
 
@@ -72,18 +74,20 @@ void ensure_archive(const Arguments& arguments, const std::set<fs::path>& source
   Archive::create(arguments.text("ARCHIVE"), *roster);
 }
 
-bool is_sealed(const fs::path& source) {
-  std::error_code unreadable;
-  return is_archive(source) && fs::exists(source / kSealsFolder, unreadable);
-}
-
-/// Sealed archives, then other archives, then the rest. A device may sign a checkpoint twice, and the one
-/// that a seal covers must be the one that is kept.
+/// Archives first, as each has the threads to itself.
 std::vector<fs::path> in_order(const std::set<fs::path>& sources) {
   std::vector<fs::path> ordered(sources.begin(), sources.end());
-  std::stable_partition(ordered.begin(), std::stable_partition(ordered.begin(), ordered.end(), is_archive),
-                        is_sealed);
+  std::stable_partition(ordered.begin(), ordered.end(), is_archive);
   return ordered;
+}
+
+/// Those that were written there, and not got back from copies.
+std::vector<LogSpan> own_logs_of(Rows& source, std::optional<DeviceId> owner) {
+  if (!owner) return {};
+  std::vector<LogSpan> logs = source.logs(owner);
+  for (const LogId& log : source.refilled())
+    std::erase_if(logs, [&](const LogSpan& span) { return span.log == log; });
+  return logs;
 }
 
 class Collection {
@@ -112,14 +116,10 @@ class Collection {
       });
       const auto take_source = [&](std::size_t each) {
         if (failures_[each].empty()) attempt(each, [&] { take(sources_[each], taken_[each]); });
-        if (failures_[each].empty() && forked_.contains(sources_[each])) {
-          failures_[each] = fmt::format(
-              "{}: its roster is of another history. What was signed under that needs an archive of its own",
-              sources_[each].string());
-        }
+        if (failures_[each].empty() && forked_.contains(sources_[each]))
+          attempt(each, [&] { name_fork(each); });
         ++done_;
       };
-      // Each archive has the threads to itself.
       std::size_t first = 0;
       for (; first < sources_.size() && is_archive(sources_[first]); ++first) take_source(first);
       run_jobs(jobs_of(arguments_), sources_.size() - first,
@@ -139,12 +139,12 @@ class Collection {
       lines.insert(lines.end(), taken_[each].begin(), taken_[each].end());
       if (is_archive(sources_[each])) continue;
       for (const Provenance& line : taken_[each]) {
-        if (line.digest) digests_.insert(*line.digest);
+        if (line.digest) readings_.digests.insert(*line.digest);
       }
     }
     std::vector<Provenance> all = archive_.sources();
     all.insert(all.end(), lines.begin(), lines.end());
-    std::ranges::move(settlements(all, archives_, digests_), std::back_inserter(lines));
+    std::ranges::move(settlements(all, readings_), std::back_inserter(lines));
     archive_.add_sources(lines);
   }
 
@@ -165,6 +165,13 @@ class Collection {
       if (!roster || !archive_.is_of_another_history(*roster)) throw;
       forked_.insert(source);
     }
+  }
+
+  void name_fork(std::size_t source) {
+    noting_problem(is_archive(sources_[source]) ? taken_[source].back() : taken_[source].front(), [] {
+      throw BadInput(
+          "its roster is of another history. What was signed under that needs an archive of its own");
+    });
   }
 
   void attempt(std::size_t source, const std::function<void()>& step) {
@@ -197,14 +204,21 @@ class Collection {
   void take_disk(StoredRows& disk, const fs::path& source, Provenance& line) {
     const std::optional<DeviceId> owner = intake_.owner_of(disk);
     line.kind = kind_of_source("disk", owner);
+    const std::vector<LogSpan> own = own_logs_of(disk, owner);
     try {
       intake_.take(disk, source);
     } catch (const std::exception&) {
       // If only the archive failed, the device still has it all, whatever it has written by the next reading.
-      if (owner && disk.is_sound()) line.kind = kind_of_source("device", owner);
+      if (!own.empty() && disk.is_sound()) line.kind = kind_of_cut_short(own);
       throw;
     }
     if (!disk.breakage().empty()) throw BadInput(disk.breakage());
+    note_whole(own);
+  }
+
+  void note_whole(const std::vector<LogSpan>& own_logs) {
+    const std::lock_guard lock(mutex_);
+    readings_.own_logs.push_back(own_logs);
   }
 
   /// The archive remembers a source that was not read in full, for the audit to name.
@@ -224,16 +238,16 @@ class Collection {
     noting_problem(taken[0], [&] {
       const Archive other = open_source(source, damage);
       whole = take_archive(intake_, other, jobs_of(arguments_));
-      if (is_new_ && !forked_.contains(source)) copy_seals(other, archive_);
+      if (!forked_.contains(source)) copy_seals(other, archive_, is_new_);
       const std::vector<std::string> kept = roots_of(archive_);
       for (const std::string& root : roots_of(other)) {
         if (std::ranges::count(kept, root) == 0) seals_left_.push_back(root);
       }
     });
     taken = std::move(whole.lines);
-    archives_.push_back(std::move(whole.reading));
+    readings_.archives.push_back(std::move(whole.reading));
     if (!whole.problem.empty()) throw BadInput(whole.problem);
-    if (const auto& root = taken.back().digest) digests_.insert(*root);
+    if (const auto& root = taken.back().digest) readings_.digests.insert(*root);
     if (!damage.empty()) throw BadInput(damage + ". All else in it was taken");
   }
 
@@ -252,9 +266,15 @@ class Collection {
     LiveSource device(source, *collector_);
     (void)device.logs();  // A device that refuses outright was never a source.
     std::vector<LogSpan> safe;
-    Provenance& read =
-        taken.emplace_back(taken_now(kind_of_source("device", intake_.owner_of(device)), source));
-    noting_problem(read, [&] { safe = intake_.take(device, source); });
+    const std::optional<DeviceId> owner = intake_.owner_of(device);
+    Provenance& read = taken.emplace_back(taken_now(kind_of_source("device", owner), source));
+    noting_problem(read, [&] {
+      const std::vector<LogSpan> own = own_logs_of(device, owner);
+      if (!own.empty()) read.kind = kind_of_cut_short(own);
+      safe = intake_.take(device, source);
+      read.kind = kind_of_source("device", owner);
+      note_whole(own);
+    });
     read.digest = device.digest();
     if (!arguments_.has("--free")) return;
     device.free(safe);
@@ -310,8 +330,8 @@ class Collection {
   std::set<fs::path> forked_;
   std::vector<std::string> failures_;           ///< For each source; empty while it has none.
   std::vector<std::vector<Provenance>> taken_;  ///< For each source.
-  std::vector<ArchiveReading> archives_;
-  std::set<Digest> digests_;  ///< Of the files that were read, and of the archives that were read in full.
+  Readings readings_;
+  std::mutex mutex_;  ///< For `own_logs` in that.
   std::vector<std::string> seals_left_;
   std::optional<Collector> collector_;
   std::atomic<std::size_t> done_ = 0;

@@ -20,6 +20,10 @@ namespace fs = std::filesystem;
 /// Where the package puts a device's folder.
 constexpr const char* kInstalledFolder = "var/lib/meshtime";
 
+std::string no_store() {
+  return fmt::format("there is no {} in it. If that was packed or renamed, undo it", kStoreFile);
+}
+
 std::string ending_of(const fs::path& file) {
   std::string ending = file.extension();
   for (char& letter : ending) letter = static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
@@ -31,7 +35,8 @@ bool is_packed(const fs::path& file) {
   static const std::set<std::string> endings{".7z",    ".cpio", ".dd",  ".e01",  ".img", ".iso",
                                              ".qcow2", ".rar",  ".tar", ".tbz2", ".tgz", ".tzst",
                                              ".vhd",   ".vhdx", ".txz", ".vmdk", ".zip"};
-  return endings.contains(ending_of(file)) || endings.contains(ending_of(file.stem()));
+  static const std::set<std::string> compressed{".bz2", ".gz", ".lz4", ".xz", ".zst"};
+  return endings.contains(ending_of(compressed.contains(ending_of(file)) ? file.stem() : file));
 }
 
 /// SQLite's index of a log, and a draft of a mended store, hold nothing that the store does not.
@@ -43,8 +48,9 @@ bool is_renamed_store(const fs::path& file) {
 
 /// On a disk that is mounted whole, only the system writes to these.
 bool is_the_systems(const fs::path& file, const fs::path& disk) {
-  static const std::set<fs::path> folders{"bin",  "boot", "lib",       "lib64",        "sbin",
-                                          "snap", "usr",  "var/cache", "var/lib/dpkg", "var/log"};
+  static const std::set<fs::path> folders{
+      "bin", "boot",      "initrd.img",     "lib",          "lib64",  "sbin", "snap", "swap.img",
+      "usr", "var/cache", "var/lib/docker", "var/lib/dpkg", "var/log"};
   return !disk.empty() && std::ranges::any_of(folders, [&](const fs::path& each) {
     const fs::path folder = disk / each;
     return std::ranges::mismatch(folder, file).in1 == folder.end();
@@ -77,7 +83,7 @@ bool may_hold_a_disk(const fs::path& file) {
 /// For something that is no folder. Empty unless it may hold logs.
 std::string advice_on(const fs::directory_entry& file, bool among_disks, bool must_list,
                       const fs::path& disk) {
-  if (is_renamed_store(file))
+  if (is_renamed_store(file) && may_hold_a_disk(file))
     return fmt::format("if it is a store, put it in a folder of its own, unpacked, as {}", kStoreFile);
   std::error_code error;
   // A device's page is a link into memory, which no disk brings with it.
@@ -111,10 +117,10 @@ void SourceSearch::add(const fs::path& named) {
   std::error_code unlisted;
   (void)fs::directory_iterator(named, unlisted);
   if (!unlisted && search(named, true, {})) return;
-  throw BadInput(fmt::format(
-      "{} is neither a device's folder, nor an archive, nor a folder of them: {}", named.string(),
-      unlisted ? unlisted.message()
-               : fmt::format("there is no {}. If that was packed or renamed, undo it", kStoreFile)));
+  if (!unlisted && std::ranges::any_of(fs::directory_iterator(named), is_renamed_store))
+    return void(passed_over.insert(fmt::format("{}: {}", named.string(), no_store())));
+  throw BadInput(fmt::format("{} is neither a device's folder, nor an archive, nor a folder of them: {}",
+                             named.string(), unlisted ? unlisted.message() : no_store()));
 }
 
 /// Returns whether it found a source. In a folder that `holds_disks`, whatever gives none is passed over
@@ -147,8 +153,7 @@ bool SourceSearch::search(const fs::path& given, bool holds_disks, fs::path disk
     } else if ((must_list || !inner.is_symlink(error)) && search(path, holds_disks, disk)) {
       found = true;
     } else if (holds_disks) {
-      barren.insert(fmt::format("{}: there is no {} in it. If that was packed or renamed, undo it",
-                                path.string(), kStoreFile));
+      barren.insert(fmt::format("{}: {}", path.string(), no_store()));
     }
   }
   if (found) passed_over.merge(barren);

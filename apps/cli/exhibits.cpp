@@ -120,7 +120,8 @@ VerifiedRecord Exhibits::verify(const std::string& name,
   VerifiedRecord record =
       Verifier(roster_).verify(file.bytes, receipts, judge_ && judge_->custody().predates_revocation(entry));
   // An archive keeps such a record, in doubt.
-  if (!judge_ && may_follow_revocation(entry, receipts, *roster_)) throw NotProven(kMayFollowRevocation);
+  if (!judge_ && may_follow_revocation(entry, receipts, *roster_))
+    throw NotProven(std::string(kMayFollowRevocation) + ". Give its receipts, or --archive");
   return record;
 }
 

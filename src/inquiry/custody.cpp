@@ -213,6 +213,12 @@ void Custody::check_device(DeviceId device, const Report& report) const {
   std::set<Digest> held;
   StoredRows volume = archive_.volume(device);
   for (const Summary& item : inventory_of(volume, device).items) held.insert(item.digest);
+  // The archive that was sealed may have got two signings of one checkpoint in the other order.
+  volume.scan(device_key(Table::checkpoints, device), [&](const Row& row) {
+    const auto checkpoint = decode_checkpoint(row.value);
+    if (!checkpoint) return;
+    for (const Bytes& key : checkpoint_keys(*checkpoint)) held.insert(summary_of(Row{key, row.value}).digest);
+  });
   for (const Seal& seal : seals_) {
     const auto root = items_in(seal.manifest, device);
     if (!root) continue;

@@ -33,14 +33,16 @@ class Merge {
       }
       if (++blocks_ % kBlocksPerCommit == 0) volume_.commit();
     });
-    const std::vector<Checkpoint> held = checkpoints_of(volume_, log);
+    std::vector<Checkpoint> held = checkpoints_of(volume_, log);
     for (const Checkpoint& checkpoint : checkpoints_of(source_, log)) {
-      // Its issuer may sign it again with a new key, and a seal may cover the first.
-      const auto same = [&](const Checkpoint& each) {
-        return each.size == checkpoint.size && each.root == checkpoint.root;
-      };
+      const auto same = [&](const Checkpoint& each) { return each.signature == checkpoint.signature; };
       if (std::ranges::any_of(held, same) || !verify_checkpoint(checkpoint, roster_)) continue;
-      volume_.put(checkpoint);
+      // Its issuer may sign it again with a new key, and a seal may cover either.
+      const bool again = std::ranges::any_of(held, [&](const Checkpoint& each) {
+        return each.size == checkpoint.size && each.root == checkpoint.root;
+      });
+      volume_.put(Row{checkpoint_keys(checkpoint).at(again ? 1 : 0), encode_checkpoint(checkpoint)});
+      held.push_back(checkpoint);
       ++counts_.checkpoints;
     }
   }

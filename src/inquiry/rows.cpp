@@ -103,6 +103,16 @@ std::vector<Row> StoredRows::read(const KeyRange& range, std::vector<Bytes>& dam
   }
 }
 
+std::array<Bytes, 2> checkpoint_keys(const Checkpoint& checkpoint) {
+  Writer key;
+  key.raw(log_key(Table::checkpoints, checkpoint.log));
+  key.word(std::uint64_t{checkpoint.size});
+  key.raw(checkpoint.root);
+  Bytes first(key.view().begin(), key.view().end());
+  key.raw(ByteView(checkpoint.signature).first(sizeof(Tag)));
+  return {std::move(first), key.take()};
+}
+
 std::string StoredRows::breakage() const { return fmt::format("{}", fmt::join(reader_.damage(), "; ")); }
 
 }  // namespace meshtime::inquiry

@@ -63,6 +63,10 @@ class StoredRows final : public Rows {
   bool failed_ = false;
 };
 
+/// Where a volume keeps a checkpoint: under the first key, or under the second if its issuer had signed the
+/// same with another key, and that came first.
+std::array<Bytes, 2> checkpoint_keys(const Checkpoint& checkpoint);
+
 /// Thrown by a read that says nothing about the rows, as when a device stops answering. It is no
 /// std::runtime_error, which `walk_log` would take for damage.
 class SourceLost : public std::exception {

@@ -36,6 +36,23 @@ Seal read_seal(const fs::path& folder) {
   return seal;
 }
 
+bool is_whole(const Seal& seal) {
+  return seal.manifest && std::ranges::all_of(seal.manifest->shares, [&](const auto& each) {
+           return !each.second.items || sealed_items(seal, each.first, *each.second.items);
+         });
+}
+
+void copy_file_of(const Seal& seal, const char* name, const fs::path& folder) {
+  if (const auto bytes = read_if_sound(seal.folder / name, ~std::size_t{0}))
+    publish_file(folder / name, *bytes, Publish::replace);
+}
+
+void mend_seal(const Seal& seal, const Seal& copy) {
+  if (seal.countersignature.empty()) copy_file_of(copy, kReplyFile, seal.folder);
+  if (is_whole(seal) || !is_whole(copy)) return;
+  for (const char* name : {kManifestFile, kRequestFile, kItemsFile}) copy_file_of(copy, name, seal.folder);
+}
+
 void put_items(VolumeWriter& file, DeviceId device, std::span<const Summary> items) {
   for (std::size_t first = 0; first < items.size(); first += kItemsInRow) {
     Writer key;
@@ -67,7 +84,10 @@ Seal make_seal(const Archive& archive, std::size_t threads) {
     items.commit();
   }
   // A seal is dated by its sources, and a gateway's line is as old as its start.
-  if (!fs::exists(seals / to_hex(root_of(manifest))) &&
+  const auto is_same = [&](const Seal& seal) {
+    return seal.manifest && seal.manifest->covers_the_same_as(manifest);
+  };
+  if (std::ranges::none_of(seals_of(archive), is_same) &&
       (fs::exists(archive.folder() / kGatewayFile) || is_fed_by_a_gateway(manifest.sources))) {
     manifest.sources.push_back(taken_now("sealed", "all that its gateway had added"));
     archive.add_sources({manifest.sources.back()});
@@ -94,16 +114,15 @@ std::vector<Seal> seals_of(const Archive& archive) {
   return seals;
 }
 
-void copy_seals(const Archive& from, const Archive& to) {
+void copy_seals(const Archive& from, const Archive& to, bool all) {
   for (const Seal& seal : seals_of(from)) {
     const fs::path folder = to.folder() / kSealsFolder / seal.folder.filename();
-    if (fs::exists(folder)) continue;
+    if (fs::exists(folder)) mend_seal(read_seal(folder), seal);
+    if (fs::exists(folder) || !all) continue;
     const Draft draft(folder.parent_path() / "draft");
     make_folder(draft.path());
-    for (const char* name : {kManifestFile, kRequestFile, kReplyFile, kItemsFile}) {
-      if (const auto bytes = read_if_sound(seal.folder / name, ~std::size_t{0}))
-        publish_file(draft.path() / name, *bytes, Publish::replace);
-    }
+    for (const char* name : {kManifestFile, kRequestFile, kReplyFile, kItemsFile})
+      copy_file_of(seal, name, draft.path());
     rename_durably(draft.path(), folder);
   }
 }

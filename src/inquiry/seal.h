@@ -19,8 +19,9 @@ struct Seal {
 /// gives the seal that it has already.
 Seal make_seal(const Archive& archive, std::size_t threads);
 std::vector<Seal> seals_of(const Archive& archive);
-/// Damaged ones too, so that the audit goes on naming them. `to` must hold all that `from` does.
-void copy_seals(const Archive& from, const Archive& to);
+/// Mends the seals that `to` has. With `all` it takes the rest, and damaged ones too, so that the audit goes
+/// on naming them. It must hold all that `from` does.
+void copy_seals(const Archive& from, const Archive& to, bool all);
 /// In hexadecimal: those of its seals, or the one that an excerpt was cut from.
 std::vector<std::string> roots_of(const Archive& archive);
 

@@ -53,13 +53,22 @@ bool has_all_of(const ArchiveReading& copy, const Part& part, const std::string&
   if (!copy.whole_list || listed.size() < part.lines || tag_of(listed.first(part.lines)) != part.tag ||
       (part.lines == 0 && copy.name != name))
     return false;
-  if (!part.volume) return listed.size() > part.lines;
+  // An archive that was collected from that one starts with the same lines, and lacks what it could not read.
+  const Lines later = listed.subspan(part.lines);
+  const auto is_about_it = [&](const Provenance& line) {
+    const auto other = part_of(line);
+    return other && other->volume == part.volume;
+  };
+  if (std::ranges::any_of(unread_sources({later.begin(), later.end()}), is_about_it)) return false;
+  if (!part.volume) return !later.empty();
   if (copy.problems.contains(*part.volume)) return false;
   if (part.as_listed) return true;
-  // A gateway that has started since may have been given an older copy.
   const auto written = copy.written.find(*part.volume);
-  return part.written != 0 && written != copy.written.end() && written->second >= part.written &&
-         std::ranges::none_of(listed.subspan(part.lines), is_gateway);
+  if (part.written == 0 || written == copy.written.end()) return false;
+  // An older copy is written later too, if `collect` adds to it or a gateway starts on it.
+  const auto adds_nothing = [](const Provenance& line) { return line.kind == "sealed"; };
+  return written->second == part.written ||
+         (written->second > part.written && std::ranges::all_of(later, adds_nothing));
 }
 
 /// An archive that no gateway fed holds nothing but what its own sources did.
@@ -67,9 +76,25 @@ bool are_all_read_again(Lines lines, const std::set<Digest>& digests) {
   const bool fed = std::ranges::any_of(lines, is_gateway);
   return std::ranges::all_of(lines, [&](const Provenance& line) {
     const std::string sort = sort_of(line);
-    const bool held_logs = sort.empty() || sort == "disk" || sort == "device" || (sort == "archive" && fed);
+    const bool held_logs =
+        sort.empty() || sort == "disk" || sort == "device" || sort == "logs" || (sort == "archive" && fed);
     return !held_logs || (line.digest && digests.contains(*line.digest));
   });
+}
+
+std::string name_of(const LogId& log) {
+  return fmt::format("{}-{}-{}", log.device, to_hex(log.boot), static_cast<int>(log.stream));
+}
+
+/// A new unit or an older image has the device's number too, but not all that its logs had come to.
+bool goes_as_far(const std::vector<LogSpan>& own_logs, const Provenance& cut_short) {
+  const std::vector<std::string> words = split_text(cut_short.kind, ' ');
+  return words[0] == "logs" && std::all_of(words.begin() + 1, words.end(), [&](const std::string& word) {
+           const std::vector<std::string> log = split_text(word, ':');
+           return std::ranges::any_of(own_logs, [&](const LogSpan& span) {
+             return name_of(span.log) == log[0] && span.end >= parse_number<Seq>(log.back());
+           });
+         });
 }
 
 /// Other disks, devices and archives may be at the same path later, so a path alone serves only where nothing
@@ -102,17 +127,26 @@ std::vector<Provenance> unread_parts(const ArchiveReading& reading) {
   return parts;
 }
 
-std::vector<Provenance> settlements(const std::vector<Provenance>& all,
-                                    const std::vector<ArchiveReading>& archives,
-                                    const std::set<Digest>& digests) {
+std::string kind_of_cut_short(const std::vector<LogSpan>& own_logs) {
+  std::string kind = "logs";
+  for (const LogSpan& span : own_logs) kind += fmt::format(" {}:{}", name_of(span.log), span.end);
+  return kind;
+}
+
+std::vector<Provenance> settlements(const std::vector<Provenance>& all, const Readings& readings) {
+  const auto is_made_good = [&](const Provenance& unread) {
+    const auto part = part_of(unread);
+    if (!part)
+      return std::ranges::any_of(readings.own_logs,
+                                 [&](const auto& own) { return goes_as_far(own, unread); });
+    const auto has_it = [&](const ArchiveReading& copy) { return has_all_of(copy, *part, unread.name); };
+    return std::ranges::any_of(readings.archives, has_it) ||
+           (part->as_listed &&
+            are_all_read_again({all.begin(), std::ranges::find(all, unread)}, readings.digests));
+  };
   std::vector<Provenance> settled;
   for (const Provenance& unread : unread_sources(all)) {
-    const auto part = part_of(unread);
-    if (!part) continue;
-    const auto has_it = [&](const ArchiveReading& copy) { return has_all_of(copy, *part, unread.name); };
-    if (std::ranges::any_of(archives, has_it) ||
-        (part->as_listed && are_all_read_again({all.begin(), std::ranges::find(all, unread)}, digests)))
-      settled.push_back(taken_now("settled", unread.name, digest_of(unread)));
+    if (is_made_good(unread)) settled.push_back(taken_now("settled", unread.name, digest_of(unread)));
   }
   return settled;
 }

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "device/record/disk_reader.h"
 #include "inquiry/sources.h"
 
 namespace meshtime::inquiry {
@@ -22,11 +23,20 @@ struct ArchiveReading {
 /// A line for each of its volumes that was not read in full, and for its list of sources if that is damaged.
 std::vector<Provenance> unread_parts(const ArchiveReading& reading);
 
-/// A line for each unread part in `all` that one collection has made good. It read these archives, and the
-/// files and whole archives that have these digests.
-std::vector<Provenance> settlements(const std::vector<Provenance>& all,
-                                    const std::vector<ArchiveReading>& archives,
-                                    const std::set<Digest>& digests);
+/// The kind of a line for a device whose own logs, of which there must be some, were listed and then not
+/// taken in full.
+std::string kind_of_cut_short(const std::vector<LogSpan>& own_logs);
+
+/// What one collection read.
+struct Readings {
+  std::vector<ArchiveReading> archives;
+  std::set<Digest> digests;  ///< Of its files, and of the archives that it read in full.
+  /// For each disk or running device that it read in full, the logs that were written there.
+  std::vector<std::vector<LogSpan>> own_logs;
+};
+
+/// A line for each unread part or device in `all` that the readings have made good.
+std::vector<Provenance> settlements(const std::vector<Provenance>& all, const Readings& readings);
 
 /// The sources and parts that were not read in full, then or at a later reading.
 std::vector<Provenance> unread_sources(std::vector<Provenance> all);

@@ -4,6 +4,8 @@
 MESHTIME_SEEDS=FIRST:END tries other seeds.
 """
 
+import hashlib
+import itertools
 import os
 import shutil
 from pathlib import Path
@@ -72,7 +74,7 @@ class AnySources(Case):
         disks, by_a_gateway = random.sample(sorted(self.disks.iterdir()), 3), seed % 2 == 0
         copies = self.grow(home, disks, by_a_gateway)
         held = [self.stamps_in(each) for each in copies]
-        archive, offered, taken, cannot_tell = home / "archive", set[str](), set[str](), False
+        archive, offered, taken = home / "archive", set[str](), set[str]()
         nameless: set[Path] = set()
         for step in range(4):
             age, damaged = (1, True) if step == 0 else (random.random() < 0.3, random.random() < 0.4)
@@ -82,23 +84,26 @@ class AnySources(Case):
             lost = random.choice(sorted(held[age] - held[0] or held[age])).split("-")[0] if damaged else None
             if lost:
                 spoil_volume(mounted / "logs" / lost, random.choice(SPOILT_VOLUMES), random)
-                spoil_files(mounted, which := random.choice(SPOILT_FILES), random)
-                # The lines that are gone may have been those of a gateway's restart on an older copy.
-                cannot_tell |= by_a_gateway and which == "sources"
+                spoil_files(mounted, random.choice(SPOILT_FILES), random)
                 nameless |= {mounted} if b"\n" not in (mounted / "sources").read_bytes() else set()
+            passed_on = step > 0 and random.random() < 0.4
+            if passed_on:
+                self.collect(home / "go-between", mounted)
+                shutil.rmtree(mounted)
+                (home / "go-between").rename(mounted)
             in_full, had = self.collect(archive, mounted), taken
             offered, taken = offered | held[age], self.stamps_in(archive)
             self.assertLessEqual(had | {each for each in held[age] if each.split("-")[0] != lost}, taken)
-            self.assertTrue(held[age] <= taken if in_full else damaged, f"step {step}")
+            self.assertTrue(passed_on or (held[age] <= taken if in_full else damaged), f"step {step}")
             self.assertTrue(offered <= taken or self.unread(archive), f"step {step} hides a loss")
+        self.collect(home / "copied", archive)
+        self.assertEqual(self.unread(home / "copied"), self.unread(archive), "copying it is no evidence")
         self.assert_both_verifiers_agree(archive, home / "before")
         # One that has lost its first line of sources is known only by its path.
-        for whole in nameless or {copies[1]}:
-            if whole != copies[1]:
-                shutil.rmtree(whole)
-                shutil.copytree(copies[1], whole)
-            self.assertTrue(self.collect(archive, whole))
-        self.assertTrue(cannot_tell or not self.unread(archive), self.unread(archive))
+        for path, whole in itertools.product(nameless or {home / "whole"}, copies):
+            shutil.rmtree(path, ignore_errors=True)
+            self.assertTrue(self.collect(archive, shutil.copytree(whole, path)))
+        self.assertEqual(self.unread(archive), [])
         self.assert_both_verifiers_agree(archive, home / "after")
 
     def assert_both_verifiers_agree(self, archive: Path, bundle: Path) -> None:
@@ -121,30 +126,36 @@ class AnySources(Case):
         self.assertEqual(self.unread(mended), [])
         self.assertNotIn("left out", [each["kind"] for each in said("audit", mended, "--root", root)["findings"]])
 
-    def test_a_gateways_archive_is_not_mended_by_a_copy_that_a_gateway_has_started_on(self) -> None:
-        _, newer = self.grow(self.place("home"), [self.disks / each for each in "345"], True)
-        broken, archive = self.copy(newer), self.place("archive")
-        next(broken.glob("logs/*/store.db")).write_bytes(b"")
+    def test_a_gateways_archive_is_mended_by_a_later_copy_unless_a_gateway_has_started_on_that(self) -> None:
+        older, newer = self.grow(self.place("home"), [self.disks / each for each in "345"], True)
+        broken, archive, listed = self.copy(older), self.place("archive"), (newer / "sources").read_text()
+        for store in broken.glob("logs/*/store.db"):
+            store.write_bytes(b"")
         self.collect(archive, broken)
-        with (shutil.copytree(newer, broken, dirs_exist_ok=True) / "sources").open("a") as sources:
-            sources.write("2020-01-16T09:00:00Z\tgateway\t\tdevice 0\t\n")
-        self.assertTrue(self.collect(archive, broken))
-        self.assertTrue(self.unread(archive))
+        shutil.copytree(newer, broken, dirs_exist_ok=True)
+        for restarts in (1, 0):
+            (broken / "sources").write_text(listed + "2020-01-16T09:00:00Z\tgateway\t\tdevice 0\t\n" * restarts)
+            self.assertTrue(self.collect(archive, broken))
+            self.assertEqual(bool(self.unread(archive)), bool(restarts))
 
     def test_no_seal_is_dropped_in_silence(self) -> None:
         sealed, mended, grown = self.copy(self.archive), self.place("mended"), self.place("grown")
         root = ask("seal", sealed)["root"]
         self.collect(grown, self.disks / "3")
         self.assertEqual(ask("collect", grown, sealed)["seals_not_copied"], [root])
+        backup = self.copy(sealed, "backup")
         (sealed / "seals" / root / "manifest").write_text("changed")
         self.collect(mended, sealed)
         self.assertIn("is missing or changed", text("audit", mended, code=1))
+        self.collect(mended, backup)
+        text("audit", mended, "--root", root)
 
     def test_what_is_packed_on_a_whole_disk_is_named_unless_it_is_the_systems(self) -> None:
         card = self.place("card")
         shutil.copytree(self.disks / "6", card / "var/lib/meshtime")
         for name in ("home/me/archive.tar.gz", "var/lib/meshtime/old.ZIP", "usr/share/fonts.zip", "etc/issue.gz",
-                     "usr/include/format"):
+                     "usr/include/format", "initrd.img", "initrd.img.old", "var/backups/alternatives.tar.0",
+                     "var/lib/meshtime/store.db.sha256"):
             (card / name).parent.mkdir(parents=True, exist_ok=True)
             (card / name).write_text("packed")
         failed = ask("collect", self.place("archive"), card, "--roster", self.roster, code=1)["failed"]
@@ -155,6 +166,19 @@ class AnySources(Case):
         shutil.copy(self.disks / "4/store.db", disk / "store.db.old")
         self.assertIn("store.db.old: if it is a store", text("collect", archive, disk, "--roster", self.roster, code=1))
         self.assertNotIn("store.db.old", (archive / "sources").read_text())
+        for file in disk.glob("store.db*"):
+            file.rename(f"{file}.gz")
+        self.assertGreater(ask("collect", archive, disk, self.disks / "19", code=1)["new_entries"], 0)
+
+    def test_a_gateways_archive_is_dated_when_it_is_sealed_and_not_again_until_it_grows(self) -> None:
+        _, archive = self.grow(self.place("home"), [self.disks / each for each in "34"], True)
+        manifest = Path(ask("seal", archive)["manifest"])
+        self.assertEqual((listed := (archive / "sources").read_text()).count("\tsealed\t"), 1)
+        # As another version might have worded it.
+        manifest.write_text(manifest.read_text().replace("its own disk", "its disk"))
+        manifest.parent.rename(manifest.parent.with_name(hashlib.sha256(manifest.read_bytes()).hexdigest()))
+        text("seal", archive)
+        self.assertEqual((archive / "sources").read_text(), listed)
 
     def test_a_disk_that_the_archive_could_not_take_is_mended_by_a_later_state_of_it(self) -> None:
         disk, archive = self.copy(self.disks / "3"), self.place("archive")
@@ -163,6 +187,10 @@ class AnySources(Case):
         (archive / "logs" / number / "store.db").mkdir(parents=True)
         self.assertFalse(self.collect(archive, disk))
         shutil.rmtree(archive / "logs" / number)
+        self.assertTrue(self.unread(archive))
+        another_unit = self.copy(disk, "another")
+        change_store(another_unit / "store.db", "DELETE FROM item WHERE hex(key) LIKE ?", f"45{int(number):08X}%")
+        self.collect(archive, another_unit)
         self.assertTrue(self.unread(archive))
         change_store(disk / "store.db", "INSERT INTO item VALUES(?, ?, ?)", b"Z", b"later", checksum(b"Z", b"later"))
         self.assertTrue(self.collect(archive, disk))

@@ -21,3 +21,5 @@ def case(folder: Path) -> None:
     done = run(BUILD / "bin/meshtime", "collect", folder / "archive", *mine.devices[:5], "--roster", mine.roster)
     require("roof fall" in archived(folder / "archive"), f"the stamp is stranded: {done.stdout}{done.stderr}")
     require(done.returncode == 1 and "another history" in done.stderr, f"the other history is not named: {done.stderr}")
+    audit = run(BUILD / "bin/meshtime", "audit", folder / "archive").stdout
+    require("was not read in full: its roster is of another history" in audit, f"the archive forgets it: {audit}")

@@ -13,6 +13,7 @@ def case(folder: Path) -> None:
     mine, archive = Mine(folder, 5, reach=4), folder / "archive"
     mine.settle()
     client = mine.client(1)
+    mine.stamp(1, "shift begins")  # It shows that the counter is watched from here on.
     captured = client.capture()
     time.sleep(LONG_AFTER_S)
     (sound,) = mine.stamp(1, "shot")

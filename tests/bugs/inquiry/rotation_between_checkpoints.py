@@ -28,3 +28,10 @@ def case(folder: Path) -> None:
     text("collect", archive, *mine.devices[:5], "--key", mine.collector)
     done = run(BUILD / "bin/meshtime", "audit", archive, "--root", root)
     require(done.returncode == 0, f"the seal is broken: {done.stdout}")
+
+    other, both = folder / "other", folder / "both"
+    text("collect", other, mine.devices[0], *mine.devices[2:], "--key", mine.collector)
+    text("seal", other)
+    text("collect", both, archive, other)
+    done = run(BUILD / "bin/meshtime", "audit", both, "--root", root)
+    require(done.returncode == 0, f"two seals break each other: {done.stdout}")
