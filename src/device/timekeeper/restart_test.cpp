@@ -1,7 +1,7 @@
 // Whole rooms that stop and start again: time comes back, and never earlier than it was.
 #include <gtest/gtest.h>
 
-#include "device/timekeeper/saved.h"
+#include "device/timekeeper/durable_state.h"
 #include "device/timekeeper/test_room.h"
 #include "device/wire/fields.h"
 
@@ -51,6 +51,20 @@ TEST(Restart, CalendarsThatAreAllSetBackInABlackoutTurnNoTimeBack) {
       start_all(room, -behind);
       EXPECT_GT(first_time(room, 200 * kSecond), given) << new_era << " " << behind;
     }
+  }
+}
+
+TEST(Restart, ADaemonThatStartsAgainWhileItWaitsForItsCeilingGoesOnWaiting) {
+  for (const Nanos behind : {45 * kSecond, 140 * kSecond}) {
+    TestRoom room(6, 0, 3, {.calendar = CalendarKind::battery});
+    start_all(room);
+    room.run(178 * kSecond);
+    const MeshTime given = room.answer(5).time.value();
+    for (TestRoom::Node& node : room.nodes) node.counter_base.name = 1;
+    start_all(room, -behind);
+    ASSERT_FALSE(first_time(room, behind - 22 * kSecond));
+    room.start(5, -behind);
+    EXPECT_GT(first_time(room, 80 * kSecond), given) << behind;
   }
 }
 
@@ -107,6 +121,20 @@ TEST(Restart, ThreeThatKeptRunningThroughAnOutageBringTheTimeBackToFourThatReboo
   EXPECT_TRUE(room.answer(5).interval.value().contains(given + (room.now - 60 * kSecond)));
 }
 
+TEST(Restart, ATimeThatABrokenCounterGaveIsNotWaitedFor) {
+  TestRoom room(6, 0, 3);
+  room.run(60 * kSecond);
+  const Recall sound = decode_saved(room.nodes[5].disk, {}, 0).recall.value();
+  DurableState durable({}, 0, {});
+  durable.restore(room.nodes[5].disk, {}, {});
+  const MeshTime wild = sound.guess + 86'400 * kSecond;
+  durable.remember({Counter{}, {wild, wild}, wild});
+  durable.on_clock_fault({});
+  room.nodes[5].disk = durable.poll({}).value();
+  room.start(5, 0);
+  EXPECT_TRUE(first_time(room, 30 * kSecond));
+}
+
 TEST(Restart, AFineFeedAndOneThatIsFarOutWithinItsErrorBringTheTimeBack) {
   TestRoom room(6, 2, 1);
   room.nodes[1].feed_ahead = 100 * kMillisecond;
@@ -136,6 +164,26 @@ Bytes in_version_2(const Recall& recall) {
   write_interval(old, recall.bounds, recall.guess);
   old.zigzag(recall.ppb);
   return old.take();
+}
+
+TEST(Restart, AnEarlierReleasesFineCalendarCountsThoughTheChipIsCoarse) {
+  DurableState durable({.calendar = CalendarKind::battery, .calendar_tick = kMillisecond}, 0,
+                       {TestRoom::kEpoch + 50 * kSecond}, {.calendar = {.tick = kSecond}});
+  durable.restore(in_version_2({}), {}, {});
+  EXPECT_TRUE(durable.carried().value_or(Mark{}).cone(Counter{}, {}).contains({5 * kSecond}));
+}
+
+TEST(Restart, AnEraAtAnUpgradeOfRatedCalendarsIsNotMinutesAhead) {
+  constexpr MeshTime kSaved{TestRoom::kEpoch};
+  constexpr MeshTime kLastGiven = kSaved + 95 * kSecond;
+  for (const bool page : {false, true}) {
+    HostClocks clocks;
+    if (page) clocks.calendar.last_word = {0, {-5 * kSecond}, {kLastGiven, kLastGiven}, kLastGiven};
+    DurableState next({.calendar = CalendarKind::battery}, 1, {TestRoom::kEpoch + 145 * kSecond}, clocks);
+    next.restore(in_version_2({{}, {kSaved, kSaved}, kSaved}), {.number = 1}, {});
+    EXPECT_GT(next.known().ceiling, kLastGiven);
+    EXPECT_LT(next.known().ceiling, kLastGiven + 60 * kSecond);
+  }
 }
 
 void upgrade_all(TestRoom& room, bool pages_are_left) {
