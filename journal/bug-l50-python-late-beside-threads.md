@@ -12,12 +12,12 @@ Beside two threads that compute, 80 of 93 wake-ups whose `late` was within 200 u
 
 ## Fix
 
-`late` is read again as the last step. If what follows took over 30 us, it is read again.
+The last step reads the time again. If over 150 us have passed since the reading that `late` came from, that reading is replaced.
 
-That alone left 11 of 20 wrong. Waits for the interpreter come in multiples of 5 ms, and so does the longest lead, so another thread's turn fell just after the return.
-A sleeper that has held the interpreter for nearly that long therefore lets that turn come first.
+## What failed
 
-Adding an allowance to `late` was tried, and made it disagree with `answer`, which an existing test holds it to.
+The tester's case still failed after that, so we guessed that another thread's turn fell just after the return, and added an allowance to `late`. That made it disagree with `answer`, which an existing test holds it to.
+The delay was the case's own: it asked the device for the true lateness, which gives the interpreter up. It reads the host's clock instead.
 
 ## Test
 
@@ -25,4 +25,4 @@ Adding an allowance to `late` was tried, and made it disagree with `answer`, whi
 
 ## Cost
 
-In Python a wake-up comes some microseconds later. Nothing can cover a stall after the call has returned, in any language.
+One more reading of the time. Nothing can cover a stall after the call has returned, in any language.

@@ -16,7 +16,7 @@ Three rests, each meant for an overload, were taken at ordinary loads.
 
 ## Fix
 
-The longer rest on mains begins at seven failures in ten. Sleepers on one channel rest four times their air. A sender rests only for what a round trip takes beyond 30 s.
+The longer rest on mains begins at seven failures in ten. Sleepers on one channel rest four times their air, unless most of their frames fail. A sender rests only for what a round trip takes beyond 30 s.
 
 ## What was tried
 
@@ -33,6 +33,8 @@ The longer rest on mains begins at seven failures in ten. Sleepers on one channe
 | sleepers rest six times their air | | 100%, 99%, 98%, 97%, 100% |
 | **four times** | | 100% on four seeds |
 
+With four times even in a crowd, a burst of seven stamps a second left 8 unissued on one seed of eight. As it stands none is, and the slowest stamp of that burst reaches the archive in 358 to 546 s, against 682 to 814.
+
 We guessed that far copies took the air. Without them sleepers had 82% in time, against 74%. Answers that wait 3 s for company gave 78%, and gathering entries for 50 s gave 72%.
 
 ## Test
@@ -42,4 +44,3 @@ We guessed that far copies took the air. Without them sleepers had 82% in time, 
 ## Cost
 
 Stamps share the air with more bulk. On a level on mains, a blast's stamps waited 2.3 s at p99, against 1.7 s, and the busiest device's 141 ms against 102. All were issued, and half-widths moved by at most 3 us.
-Sleepers at three times a gateway's load waited 4.5 s at p99, against 3.5 s.

@@ -64,12 +64,14 @@ class Seating {
 
   /// The time now, as the device corrects it, unless this computer's clock is plainly wrong. A key's end
   /// cannot be dated again.
+  /// It is the latest that any clock here says: stamps and seals that were made before must not seem later.
   TrueTime checked_now() {
     const TrueTime now =
         arguments_.has("--date") ? stated_date(arguments_) + (host_now() - began_) : calendar_now();
     const TrueTime corrected = device_ ? device_->correct(now) : now;
     const bool too_early = now + kClockTolerance < mine.roster().sealed();
-    if (!too_early && std::abs(corrected - now) <= kClockTolerance) return corrected;
+    if (!too_early && std::abs(corrected - now) <= kClockTolerance)
+      return std::max({now, corrected, by_the_mines_clock(now)});
     throw BadInput(fmt::format("it cannot be {} now, {}: set this computer's clock, or give the right --date",
                                zone().format(now.ns),
                                too_early ? "before the roster was sealed" : "by the mine's anchor"));
@@ -111,6 +113,13 @@ class Seating {
   Mine mine;
 
  private:
+  /// Stamps that have no true time are judged by it. `now` if it is of no help.
+  TrueTime by_the_mines_clock(TrueTime now) {
+    const Answer answer = device_ ? device_->now() : Answer{};
+    const TrueTime read{answer.interval && !answer.true_interval ? answer.interval->latest.ns : now.ns};
+    return read - now <= kClockTolerance ? read : now;
+  }
+
   /// The stated date, moved into what the mine can prove of true time.
   TrueTime era_date(const Roster& roster) {
     const TrueTime stated = stated_date(arguments_);

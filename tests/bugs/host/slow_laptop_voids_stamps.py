@@ -17,5 +17,9 @@ def case(folder: Path) -> None:
         slow = datetime.datetime.now(datetime.timezone.utc) - datetime.timedelta(minutes=5)
         text("roster", "revoke", "--mine", mine.authority, "post-5", "--device", mine.devices[0],
              "--date", slow.strftime("%Y-%m-%dT%H:%M:%SZ"))
+        fast = (slow + datetime.timedelta(minutes=10)).strftime("%Y-%m-%dT%H:%M:10")
+        said = text("roster", "revoke", "--mine", mine.authority, "collector", "--device", mine.devices[0],
+                    "--date", fast + "Z")
     done = run(BUILD / "bin/meshtime", "verify", record, "--roster", mine.roster)
     require(done.returncode == 0, f"a stamp from before the revocation is void: {done.stdout}{done.stderr}")
+    require(fast[:-3] in said, f"a fast clock is moved back, to before the seals that it has dated: {said}")
