@@ -42,9 +42,9 @@ bool ClockTrust::went_back(Counter now) {
   return back;
 }
 
-std::optional<Counter> ClockTrust::lapsed(Counter now) {
-  if (at(now) != Trust::unwitnessed) return std::nullopt;
-  const Counter from = std::exchange(witnessed_, now) + kLongestUnwitnessed;
+std::optional<Counter> ClockTrust::lapsed(Counter now, bool nothing_to_lose) {
+  if (at(now) != Trust::unwitnessed && !(bound_to_lapse_ && nothing_to_lose)) return std::nullopt;
+  const Counter from = std::min(now, std::exchange(witnessed_, now) + kLongestUnwitnessed);
   doubt_from(from);
   return from;
 }
@@ -64,6 +64,7 @@ void ClockTrust::doubt_from(Counter reading) {
 }
 
 std::optional<Slip> ClockTrust::check(std::span<Link* const> links, Counter now) {
+  bound_to_lapse_ = false;
   if (liars_ == 0) return std::nullopt;
   std::vector<Link::Watched> watched;
   for (const Link* link : links) {
@@ -78,10 +79,11 @@ std::optional<Slip> ClockTrust::check(std::span<Link* const> links, Counter now)
     measuring_ = watched.size() > liars_ || now.ns - watched[0].span.earliest > pace_.silence;
     return std::nullopt;
   }
-  std::erase_if(watched, [&](const auto& each) { return each.span.earliest > witnessed_.ns; });
+  const auto newer = std::erase_if(watched, [&](const auto& each) { return each.span.earliest > witnessed_.ns; });
   // Neighbours that restart in turn take their links with them, so what the last of those showed is kept.
   const bool bereft = watched.empty();
   if (const Finding found = finding(watched); found.until > witnessed_) found_ = found;
+  bound_to_lapse_ = bereft && !found_ && newer > 0;
   if (!found_ || (!bereft && now - witnessed_ < check_gap_)) return std::nullopt;
   const auto [until, slip] = *found_;
   found_.reset();

@@ -121,6 +121,15 @@ TEST(Restart, ThreeThatKeptRunningThroughAnOutageBringTheTimeBackToFourThatReboo
   EXPECT_TRUE(room.answer(5).interval.value().contains(given + (room.now - 60 * kSecond)));
 }
 
+TEST(Restart, AMemberWhoseNeighboursAllStartedJustAfterItDoesNotDropOutAMinuteLater) {
+  TestRoom room(3, 0, 3);
+  room.run(4 * kSecond);
+  for (const DeviceId device : {1U, 2U}) room.start(device, 0);
+  room.run(45 * kSecond);
+  for (int step = 0; step < 900; ++step, room.run(100 * kMillisecond))
+    ASSERT_LT(room.answer(0).interval.value_or(Interval<MeshTime>{{}, {kSecond}}).half_width(), kMillisecond) << step;
+}
+
 TEST(Restart, ATimeThatABrokenCounterGaveIsNotWaitedFor) {
   TestRoom room(6, 0, 3);
   room.run(60 * kSecond);
@@ -206,6 +215,14 @@ TEST(Restart, AnUpgradeKeepsTheTimeByThePagesThatKilledDaemonsLeft) {
   const Interval<MeshTime> interval = room.answer(5).interval.value();
   EXPECT_TRUE(interval.widened(since / 2'000).contains(given + since));
   EXPECT_LT(interval.half_width(), 100 * kMillisecond);
+}
+
+TEST(Restart, DISABLED_FeedsThatAreMendedDuringAnUpgradeTurnNoTimeBack) {
+  constexpr MeshTime kSaved{TestRoom::kEpoch};
+  DurableState next({}, 0, {});
+  next.restore(in_version_2({{}, {kSaved, kSaved}, kSaved}), {}, {});
+  const MeshTime last_given = kSaved + 300 * kSecond;
+  EXPECT_GT(next.floor(last_given - 40 * kSecond, false), last_given) << "it may give an earlier time";
 }
 
 TEST(Restart, DISABLED_AnUpgradeKeepsTheTimeWithNoPage) {

@@ -269,6 +269,16 @@ TEST(Timekeeper, TheLastClaimsOfALiarThatIsCutOffSecondNoOtherARoundLater) {
   }
 }
 
+TEST(Timekeeper, DISABLED_ADatumOfThreeStaysTightOnCrystalsAtBothEndsOfTheWidestRating) {
+  TestRoom room(3, 0, 1, {.ratings = {.offset_ppb = 200 * kPpm}});
+  for (DeviceId device = 0; device < room.nodes.size(); ++device) {
+    room.nodes[device].clock = {.ppb = device == 0 ? 150e3L : -150e3L};
+    room.start(device, 0);
+  }
+  room.run(200 * kSecond);
+  EXPECT_LT(room.answer(1).group_interval.value().half_width(), 200 * kMicrosecond) << "a line cannot keep up";
+}
+
 TEST(Timekeeper, AFineFeedAndARoughOneAnchorTheMine) {
   TestRoom room(6, 2, 1);
   room.nodes[1].feed_error = 12 * kMillisecond;
