@@ -79,7 +79,8 @@ std::optional<Slip> ClockTrust::check(std::span<Link* const> links, Counter now)
     measuring_ = watched.size() > liars_ || now.ns - watched[0].span.earliest > pace_.silence;
     return std::nullopt;
   }
-  const auto newer = std::erase_if(watched, [&](const auto& each) { return each.span.earliest > witnessed_.ns; });
+  const auto newer =
+      std::erase_if(watched, [&](const auto& each) { return each.span.earliest > witnessed_.ns; });
   // Neighbours that restart in turn take their links with them, so what the last of those showed is kept.
   const bool bereft = watched.empty();
   if (const Finding found = finding(watched); found.until > witnessed_) found_ = found;

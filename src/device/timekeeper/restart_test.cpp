@@ -127,7 +127,8 @@ TEST(Restart, AMemberWhoseNeighboursAllStartedJustAfterItDoesNotDropOutAMinuteLa
   for (const DeviceId device : {1U, 2U}) room.start(device, 0);
   room.run(45 * kSecond);
   for (int step = 0; step < 900; ++step, room.run(100 * kMillisecond))
-    ASSERT_LT(room.answer(0).interval.value_or(Interval<MeshTime>{{}, {kSecond}}).half_width(), kMillisecond) << step;
+    ASSERT_LT(room.answer(0).interval.value_or(Interval<MeshTime>{{}, {kSecond}}).half_width(), kMillisecond)
+        << step;
 }
 
 TEST(Restart, ATimeThatABrokenCounterGaveIsNotWaitedFor) {

@@ -276,7 +276,8 @@ TEST(Timekeeper, DISABLED_ADatumOfThreeStaysTightOnCrystalsAtBothEndsOfTheWidest
     room.start(device, 0);
   }
   room.run(200 * kSecond);
-  EXPECT_LT(room.answer(1).group_interval.value().half_width(), 200 * kMicrosecond) << "a line cannot keep up";
+  EXPECT_LT(room.answer(1).group_interval.value().half_width(), 200 * kMicrosecond)
+      << "a line cannot keep up";
 }
 
 TEST(Timekeeper, AFineFeedAndARoughOneAnchorTheMine) {
