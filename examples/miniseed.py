@@ -48,11 +48,12 @@ def record(number: int, answer: meshtime.Answer | None, host_ns: int, samples: l
 def listen(device: meshtime.Client, blocks: "queue.SimpleQueue[Block | None]") -> None:
     """It does nothing but read and capture, so that no sample waits undated behind the daemon or the disk."""
     try:
-        for line in sys.stdin:
+        samples = filter(str.strip, sys.stdin)
+        for line in samples:
             moment, host_ns = None, time.time_ns()
             with contextlib.suppress(meshtime.Error):
                 moment = device.capture()
-            blocks.put(([line, *itertools.islice(sys.stdin, SAMPLES_PER_RECORD - 1)], moment, host_ns))
+            blocks.put(([line, *itertools.islice(samples, SAMPLES_PER_RECORD - 1)], moment, host_ns))
     finally:
         blocks.put(None)
 

@@ -14,6 +14,8 @@ It asked for one stamp at a time. It also gave up a reading's capture on any ref
 
 It stamps all that has arrived in one batch, and gives up a capture only once the daemon has restarted.
 
+The same tester saw `miniseed.py` die on a blank line, and drop that block. It passes over such lines.
+
 ## Test
 
 `tests/bugs/host/examples_under_faults.py`

@@ -28,11 +28,11 @@ A gateway reports its archive as failing while no other will take its entries, o
 
 ## Limits
 
-Gateways need a cable between them. A gateway that lies about what it has is believed. What only `collect` adds (marks of whose disk was read, damage, notes, an entry of over 63 kB) is not passed on.
+It stays open for gateways with no cable between them: nothing carries entries from one to the other by radio, and `mine` is never healthy in such a mine. A gateway that lies about what it has is believed. What only `collect` adds (marks of whose disk was read, damage, notes, an entry of over 63 kB) is not passed on.
 
 ## Test
 
-`SecondArchiveTest.*`, `ArchiveDebt.ArchivesThatAreLostInTurnCostNoErasedRecord`, `KeptArchiveTest.ItGivesAnotherArchiveAllThatItHas`, `tests/bugs/host/archives_refill_each_other.py`
+`SecondArchiveTest.*`, `ArchiveDebt.ArchivesThatAreLostInTurnCostNoErasedRecord`, `KeptArchiveTest.ItGivesAnotherArchiveAllThatItHas`, `tests/bugs/host/archives_refill_each_other.py`. Open: `SecondArchiveTest.DISABLED_GatewaysWithNoCableRefillEachOther`
 
 ## Cost
 

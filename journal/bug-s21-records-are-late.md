@@ -37,9 +37,15 @@ With four times even in a crowd, a burst of seven stamps a second left 8 unissue
 
 We guessed that far copies took the air. Without them sleepers had 82% in time, against 74%. Answers that wait 3 s for company gave 78%, and gathering entries for 50 s gave 72%.
 
+## What is left
+
+Among sleepers on sixteen channels, one tunnel carries about four stamps a second to a gateway, where eight are promised. So the busiest devices of `working-district.toml` fall behind: 69%, 77% and 83% of its stamps are in time.
+In the small case, 51% and 69% are. A window of 16 batches, a round trip of 22 s before a sender slows down, and ignoring the relays' marks gave 41% to 75%, alone or together, so the limit is in the air and not in the sender.
+Each entry would have to be smaller, or the gateway's last hops better used.
+
 ## Test
 
-`tests/bugs/records/records_are_prompt.toml`, `tests/bugs/host/a_busy_device_is_prompt.toml`
+`tests/bugs/records/records_are_prompt.toml`, `tests/bugs/host/a_busy_device_is_prompt.toml`. Open: `tests/bugs/host/a_busy_sleeper_is_prompt.toml`
 
 ## Cost
 

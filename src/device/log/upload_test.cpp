@@ -479,6 +479,15 @@ TEST_F(SecondArchiveTest, ArchivesThatAreLostInTurnLoseNothing) {
   }
 }
 
+TEST_F(SecondArchiveTest, DISABLED_GatewaysWithNoCableRefillEachOther) {
+  for (LogMesh::Node& node : mesh.nodes) node.cabled = false;
+  for (const DeviceId gateway : gateways) {
+    lose_archive(gateway);
+    mesh.run(900 * kSecond);
+  }
+  EXPECT_GE(copies(), issued.size()) << "erased records are in no archive";
+}
+
 TEST_F(SecondArchiveTest, ARestartCopiesNothingButAGatewayThatStaysAwayIsStoodInFor) {
   mesh.stop(gateways[1]);
   mesh.start(gateways[2]);

@@ -34,9 +34,11 @@ bool names_another_authority(const fs::path& file, const Roster& roster) {
   constexpr std::size_t kAuthorityAt = kMagicBytes + 1 + sizeof(std::uint32_t);
   std::string start(kAuthorityAt + sizeof(PublicKey), '\0');
   std::ifstream(file, std::ios::binary).read(start.data(), std::ssize(start));
+  // Zeros are what a bad sector or a short file leaves, and name nobody.
+  const auto differs = [](std::uint8_t wanted, std::uint8_t found) { return found != wanted && found != 0; };
   const auto differing = [&](std::size_t at, ByteView expected) {
     return std::inner_product(expected.begin(), expected.end(), bytes_of(start).subspan(at).begin(),
-                              std::size_t{0}, std::plus(), std::not_equal_to());
+                              std::size_t{0}, std::plus(), differs);
   };
   return differing(0, ByteView(roster_bytes(roster)).first(kMagicBytes)) <= 1 &&
          differing(kAuthorityAt, roster.authority()) > sizeof(PublicKey) / 2;

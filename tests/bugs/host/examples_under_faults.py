@@ -45,7 +45,7 @@ def case(folder: Path) -> None:
                for number in range(60, 150, 3)}
     require(len(entries) < 15, "readings that wait are stamped one at a time")
 
-    feed(mine, "miniseed.py", quake, "7\n" * 100)
+    feed(mine, "miniseed.py", quake, "\n" + "7\n" * 100)
     starts = []
     for at in (512, 1024):
         year, day, *clock, tenths = struct.unpack_from(">HHBBBxH", quake.read_bytes(), at + 20)

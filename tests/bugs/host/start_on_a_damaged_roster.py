@@ -16,3 +16,8 @@ def case(folder: Path) -> None:
     until(lambda: daemon.poll() is not None or mine.answers(0), "the daemon")
     require(daemon.poll() is None, "the daemon does not start")
     require((mine.devices[0] / "roster").read_bytes() == mine.roster.read_bytes(), "the roster is not mended")
+    mine.stop(0)
+    (mine.devices[0] / "roster").write_bytes(damaged[:8].ljust(len(damaged), b"\0"))
+    daemon = mine.launch(0)
+    until(lambda: daemon.poll() is not None or mine.answers(0), "the daemon")
+    require(daemon.poll() is None, "zeros are taken for another mine's roster")
