@@ -96,6 +96,8 @@ class StartCheck {
       : flags_(flags), start_(start), course_(course) {}
 
   void take(const Answer& answer, const Trail* trail) {
+    // It says only that the device had forgotten that reading by the time that it was asked.
+    if (trail == nullptr && answer.reason == Reason::before_history && when_of(answer).empty()) return;
     const bool admits = trail == nullptr && answer.reason == Reason::own_clock_fault;
     // A stamp may be about an earlier reading than the one before it, but a trail never is.
     std::optional<Counter>& newest = trail != nullptr ? last_trail_ : newest_stamp_;
