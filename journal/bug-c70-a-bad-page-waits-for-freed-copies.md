@@ -12,8 +12,9 @@ The device waits to fetch back entries that nobody has any more.
 
 ## Fix
 
-Open: no fix has been tried. 
+Once the neighbours have said what they hold, only entries that one of them lists are waited for. The rest count as erased again. Their keys are then lost, as
+in R36.
 
 ## Test
 
-`tests/bugs/records/bad_page_waits_for_freed_copies.py`
+`tests/bugs/records/bad_page_waits_for_freed_copies.py`, and in `src/device/log`: `RetryKey.ANewOneDoesNotWaitForErasedEntriesThatTheHoldersHaveLostToo`.

@@ -9,12 +9,23 @@ lost records are worse.
 
 ## Cause
 
-By reading: each try to salvage counts as a loss, even one that fails for want of room, and the log reads its index again at once after any loss.
+Each try to salvage counts as a loss, even one that fails for want of room, and the log reads its index again at once after any loss.
 
 ## Fix
 
-Open: no fix has been tried. 
+Damage counts as one loss when it is found, and as one more when a salvage has replaced the file. A salvage that found no room is tried again only once there is
+more.
+
+That alone did not bring the time back. The bad page was one of SQLite's index, and also held the keys of the owner's row and of the timekeeper's, so the whole
+disk seemed to fail. A result now says when its error is lasting damage to one part. That part is passed over after 30 s, and a saved state in it counts as
+lost, as after a salvage.
+
+Reading from a salvaged copy in memory was considered. It would serve `get` too, but a store can be larger than the memory.
 
 ## Test
 
-`tests/bugs/records/bad_page_on_a_full_disk.py`
+`tests/bugs/records/bad_page_on_a_full_disk.py`, and in `src/host/store`: `FullDisk.ABadPageCountsAsOneLossUntilThereIsRoomToSalvage`.
+
+## Cost
+
+The time comes 30 s later than it did in 0.3.

@@ -13,8 +13,18 @@ A first start cannot be told from a disk that was lost.
 
 ## Fix
 
-Open: no fix has been tried. `roster keygen` could leave a mark that the first start removes, so that a key which has never signed need ask nobody.
+`roster keygen` leaves a mark with a folder's first key, and the store removes it before its first commit. A folder with the mark has no past.
+
+A backup of the fresh folder would bring the mark back. So the mark names its own inode and time of birth, which no copy of a file has. Its time of change would
+not do, as `chown` moves that. An image of the whole disk keeps both. Such a device still asks the neighbours that it hears, as after any start. A key that is
+not its number's first has that number's past, whatever the mark says.
+
+**Still open:** a new device with no valid mark. Its folder was copied into place, its key was made by 0.3, it takes over a number, or its file system keeps no
+times of birth. It is the same, byte for byte, as a device that has lost its disk, and R67 asks that one to wait. So it waits until it meets a neighbour, where
+it waited ten minutes before. Events with no key are stamped at once.
 
 ## Test
 
-`tests/bugs/records/keyed_stamp_at_a_first_start.py`
+`tests/bugs/records/keyed_stamp_at_a_first_start.py`, `StoreTest.OnlyTheMarkThatWasMadeWithTheKeyShowsThatThereHasBeenNoStore` and
+`RetryKey.ADiskThatHasNeverHadARowWaitsForNobodyUnlessItReplacesAnother`. What is left is in
+`RetryKey.DISABLED_IsStampedInTheEndByANewDeviceThatIsAloneAndHasNoMark`.

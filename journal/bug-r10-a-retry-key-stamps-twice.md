@@ -21,12 +21,9 @@ The first version had four wrong guesses, which the tester showed. It kept an en
 restart lost it. It wanted two neighbours to miss each holder. It took a disk with no entries for an empty one. And it waited without end when alone,
 so such a device never stamped a keyed event.
 
-The cost: a device with an empty disk that is out of reach, even at its very first start, leaves keyed events in doubt for ten minutes. Events with no
-key are stamped at once.
-
-**Still open:** holders that are away for longer, or that only the empty disk cannot reach, and a disk that takes no write at all when it leaves an
-entry with the neighbours. So is an old disk that starts out of reach with no sign of its age.
+Holders that were up, but that only the empty disk could not reach, were missed by nobody. Neighbours therefore also remember whom the device heard: see [who
+may hold a retry key](who-may-hold-a-retry-key.md). What is left is R36, R67, R68 and R84.
 
 ## Test
 
-In `src/device/log`: `RetryKey.*`. What is left is in `RetryKey.DISABLED_WaitsForHoldersThatOnlyTheEmptyDiskCannotReach`.
+In `src/device/log`: `RetryKey.*`.

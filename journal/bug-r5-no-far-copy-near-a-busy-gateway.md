@@ -29,6 +29,18 @@ Far copies take the air that the backlog needs. Each row adds to the one before.
 Sending them in the class of health did little (43, 97). At six times a gateway's capacity, in `BusyRadio`, 27 devices' reports were overdue at some
 time, against 1 with no far copies. None was called dead, but two of the variants tried did call some so.
 
+At a dead end, the copy was then tried towards the gateway, as the only way out. These are five seeds each:
+
+| tried | old stamps lost at the dead end | longest wait |
+| --- | --- | --- |
+| no such copy | about 500 | 544 to 799 s |
+| copy again what stopped a hop short | 360 to 621 | 848 to 897 s |
+| or two hops short | 320 to 509 | 803 to 906 s |
+
+It hardly helps, as any copy must cross the same stretch of tunnel as the uploads. The 20 devices make 2.7 stamps a second, and such a tunnel was seen to carry
+about 1.5 to its gateway. Only a faster radio, or entries that take less air, can cure that. Resting longer between far copies, holding back those of archived
+entries, and leaving out checkpoints left the longest wait at 603 to 901 s over ten seeds.
+
 ## Test
 
 `tests/bugs/records/fall_near_a_busy_gateway.py`. What is left is in `fall_near_a_busy_gateway_and_dead_end.py`.

@@ -12,10 +12,14 @@ A full disk kept keys in a quarter of its store, which had just been freed. This
 
 ## Fix
 
-It goes by the most room that it has had since the start. A device that starts on a disk which other files have filled can still drop all but 4,096.
+It goes by the most room that it has ever had, which the owner's row saves. The first version kept that in memory, so a start on a full disk still dropped all
+but 4,096. A full disk says nothing of its size, so a store that has never seen room, as after an upgrade, drops none.
 
 ## Test
 
-What is still open is in `RetryKeys.DISABLED_ThoseOfErasedStampsStayThroughAStartOnADiskThatOtherFilesFill`.
+In `src/device/log`: `RetryKeys.ThoseOfErasedStampsStayWhileOtherFilesFillALargeDisk` and
+`RetryKeys.ThoseOfErasedStampsStayThroughAStartOnADiskThatOtherFilesFill`.
 
-In `src/device/log`: `RetryKeys.ThoseOfErasedStampsStayWhileOtherFilesFillALargeDisk`.
+## Cost
+
+A store that is moved to a far smaller disk still keeps 65,536 keys, about 8 MB.

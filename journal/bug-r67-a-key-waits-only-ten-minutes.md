@@ -12,9 +12,14 @@ It stops waiting for neighbours after ten minutes.
 
 ## Fix
 
-Open. Waiting without end was tried, and a device that first started out of reach then never stamped a keyed event (R60). An empty disk cannot tell a
-first start from a lost past. A mark that is made when the device's key is would tell them apart.
+An empty disk that has met nobody waits without end, and saves that. R60 had ruled this out, as a first start looked the same. The mark of L40 now tells most of
+them apart.
+
+**Still open:** once a neighbour has answered, holders that are away are waited for ten minutes. Nothing tells them from destroyed ones, and to wait for those
+would stop keyed stamps after a fall until somebody revokes them. An old or salvaged store that is alone waits ten minutes too. A power cut behind a fall can
+cost a page, and that device must not stop stamping for good.
 
 ## Test
 
-In `src/device/log`: `RetryKey.DISABLED_WaitsOverTenMinutesWhileAnEmptyDiskHasMetNobody`.
+In `src/device/log`: `RetryKey.WaitsOverTenMinutesWhileAnEmptyDiskHasMetNobody`. What is left is in
+`RetryKey.DISABLED_WaitsOverTenMinutesForHoldersThatAreAway`.

@@ -12,7 +12,14 @@ Nothing on such a disk tells it from a sound one.
 
 ## Fix
 
-Open: no fix has been tried. Waiting after every start would stop keyed stamps on each sound device that restarts behind a fall.
+A disk that took no writes is mended, as R71.
+
+**Still open:** a whole folder that was put back. Take two devices that restart out of reach, one on its own disk and one on a backup from before its last
+stamp. Every byte that they can read is the same as in some sound history, so any rule makes both wait or both stamp. Waiting would stop keyed stamps on each
+sound device that restarts behind a fall.
+
+The files' times of birth would show a backup that was copied to new files, but not an image, or files that were overwritten. They would also put every folder
+that is moved in doubt. That was not tried.
 
 ## Test
 

@@ -12,8 +12,12 @@ Neighbours never name a vehicle as missed, so nobody is found to be missing.
 
 ## Fix
 
-Open: no fix has been tried. 
+A vehicle that is asked for a receipt by a fixed device says so at once in its list of neighbours, and to those that it meets for ten minutes. They name it to
+that device if it loses its disk. See [who may hold a retry key](who-may-hold-a-retry-key.md).
+
+The first version named every vehicle that passed while the device was unheard. An independent tester of these fixes (a model) showed that two vehicles passing
+a device that was off for a new disk then kept its keys in doubt for 601 s. It is 4 s again.
 
 ## Test
 
-`tests/bugs/records/vehicle_holders_drive_off.py`
+`tests/bugs/records/vehicle_holders_drive_off.py`, and in `src/device/log`: `RetryKey.WaitsForVehiclesOnlyIfTheyHoldItsEntries`.
