@@ -20,11 +20,16 @@ That alone did not bring the time back. The bad page was one of SQLite's index, 
 disk seemed to fail. A result now says when its error is lasting damage to one part. That part is passed over after 30 s, and a saved state in it counts as
 lost, as after a salvage.
 
+That caused a worse bug, which an independent tester of these fixes (a model) showed. The device ran on with an empty index even after every row was salvaged. Its
+earlier stamps reached no archive, and it told a neighbour that it held nothing. An index that was passed over is therefore read again, each 30 s and after a
+salvage, and until it is whole the device lists its copies to nobody.
+
 Reading from a salvaged copy in memory was considered. It would serve `get` too, but a store can be larger than the memory.
 
 ## Test
 
 `tests/bugs/records/bad_page_on_a_full_disk.py`, and in `src/host/store`: `FullDisk.ABadPageCountsAsOneLossUntilThereIsRoomToSalvage`.
+In `src/device/log`: `Salvage.AnIndexThatWasPassedOverDeniesNothingAndIsReadOnceItCanBe`.
 
 ## Cost
 

@@ -296,5 +296,29 @@ TEST(Salvage, TheLossOfSharedBlobsCostsNoBlockAlsoOnceSomeOfItIsFreed) {
   EXPECT_THAT(node.disk.read(keys_under(table_key(Table::blobs), 100)), testing::IsEmpty());
 }
 
+TEST(Salvage, AnIndexThatWasPassedOverDeniesNothingAndIsReadOnceItCanBe) {
+  LogMesh mesh(4, 1, {3});
+  mesh.stop(3);
+  mesh.run(20 * kSecond);
+  const std::vector<StampResult> own = mesh.stamp_many(0, 5);
+  const StampResult held = mesh.stamp_batch(1, 0, 1)[0];
+  mesh.stop(1);
+  mesh.stop(2);
+  mesh.nodes[0].bad_index = true;
+  mesh.start(0);
+  mesh.run(40 * kSecond);
+  EXPECT_EQ(mesh.await(mesh.stamp(0)).error, "");
+  mesh.wipe(1);
+  EXPECT_TRUE(mesh.stamp_batch(1, 0, 1)[0].in_doubt);
+  mesh.nodes[0].bad_index = false;
+  ++mesh.nodes[0].losses;
+  mesh.start(3);
+  mesh.run(100 * kSecond);
+  EXPECT_EQ(mesh.stamp_batch(1, 0, 1)[0].record, held.record);
+  EXPECT_EQ(mesh.archived(3, own), own.size());
+  EXPECT_EQ(mesh.fewest_disks(own), 3);
+  EXPECT_EQ(mesh.report(0).disk_error, "");
+}
+
 }  // namespace
 }  // namespace meshtime

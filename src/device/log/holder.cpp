@@ -62,6 +62,7 @@ void Holder::on_request(net::Packet packet) {
     events_.on_asked(asker);
   }
   if (request.shrunk && direct) events_.on_shrunk(asker);
+  task->busy = request.inventory && !store_.lists_all();
   in_hand_.insert(asker);
   for (StoredEntry& entry : task->entries) {
     std::erase_if(entry.receipts,

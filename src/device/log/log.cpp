@@ -151,8 +151,8 @@ struct Log::Parts {
   }
 
   [[nodiscard]] bool keys_known() const {
-    return keys.is_whole() && watch.has_called_the_roll() && !store.may_lack_entries() &&
-           !restorer.is_vital();
+    return keys.is_whole() && !store.is_rereading() && watch.has_called_the_roll() &&
+           !store.may_lack_entries() && !restorer.is_vital();
   }
 
   void run() {

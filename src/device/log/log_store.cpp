@@ -103,6 +103,16 @@ void note_shown_afar(LogState& state) {
   }
 }
 
+/// Adds what the disk has to a log that was written to while that could not be read.
+void take_in(LogState& state, const LogState& read) {
+  if (read.end > state.end) state.head = read.head;
+  state.end = std::max(state.end, read.end);
+  state.bytes = std::max(state.bytes, read.bytes);
+  state.stored = state.stored | (read.stored - state.erased - state.lost);
+  state.spared = state.spared | read.spared;
+  state.keys_in_doubt = state.keys_in_doubt || state.keys > 0 || read.keys > 0 || read.keys_in_doubt;
+}
+
 bool is_due_to_be_saved(const LogState& state) { return state.unsaved * kRangesPerSave >= ranges_in(state); }
 
 }  // namespace
@@ -120,22 +130,40 @@ void LogStore::open() {
   });
 }
 
-void LogStore::on_index(DiskIndex index) {
-  logs_ = std::move(index.logs);
-  if (index.whole) index_error_.clear();
-  for (const auto& [log, state] : logs_) {
-    last_order_ = std::max(last_order_, state.order);
-    count_in(log, state, true);
-  }
-  for (const auto& [log, state] : logs_) {
-    // Its row has been made afresh.
-    if (state.order == 0) update(log, [this](LogState& changed) { changed.order = ++last_order_; });
-  }
-  for (auto& [log, state] : logs_) {
+void LogStore::take_logs(LogIndex logs) {
+  for (const auto& [log, read] : logs) last_order_ = std::max(last_order_, read.order);
+  for (auto& [log, read] : logs) {
     // Receipts wait in memory, where a power cut takes them.
-    if (is_own_stamps(log)) state.spared = state.spared | (state.stored - state.copied);
-    if (std::exchange(state.may_be_cut, false)) save(log, state);
+    if (is_own_stamps(log)) read.spared = read.spared | (read.stored - read.copied);
+    const bool afresh = std::exchange(read.may_be_cut, false) || read.order == 0;
+    if (read.order == 0) read.order = ++last_order_;
+    if (const auto [found, added] = logs_.try_emplace(log, read); added) {
+      count_in(log, read, true);
+      if (afresh) save(log, found->second);
+    } else if (log.boot != context_.boot()) {
+      update(log, [&older = read](LogState& changed) { take_in(changed, older); });
+    }
   }
+}
+
+void LogStore::read_again() {
+  reread_at_.clear();
+  rereading_ = true;
+  read_index(context_, [this, losses = losses_](DiskIndex index) {
+    if (losses != losses_) return read_again();
+    rereading_ = false;
+    if (!index.whole) return void(reread_at_ = context_.now + kPassOverAfter);
+    index_error_.clear();
+    take_logs(std::move(index.logs));
+    drop_unqualified();
+    events_.on_loaded();
+    for (const auto& [log, state] : own_logs()) events_.on_entry(log);
+  });
+}
+
+void LogStore::on_index(DiskIndex index) {
+  take_logs(std::move(index.logs));
+  index.whole ? index_error_.clear() : void(reread_at_ = context_.now + kPassOverAfter);
   has_rows_ = index.owner || index.has_state || !logs_.empty();
   // A unit that replaces another has a new key, and its number's past.
   const bool is_new = unstarted_ && context_.roster().keys(context_.self()).size() == 1;
@@ -171,6 +199,7 @@ void LogStore::write_losses() {
 
 void LogStore::run() {
   if (note_at_.due(context_.now)) write_losses();
+  if (reread_at_.due(context_.now)) read_again();
   if (!retry_at_.due(context_.now)) return;
   retry_at_.clear();
   if (!loaded_) return open();
@@ -207,6 +236,7 @@ bool LogStore::note_losses(const DiskResult& result) {
   for (auto& [log, state] : logs_) ++state.unsaved;
   save_all();
   note_at_ = context_.now;
+  if (reread_at_.is_set()) reread_at_ = context_.now;
   return true;
 }
 

@@ -46,11 +46,14 @@ class LogStore {
   /// Reads the index, as often as it takes. No copy may be taken and no stamp logged until `loaded`.
   void open();
   [[nodiscard]] bool loaded() const { return loaded_; }
+  /// False while a part of the index is passed over, so that a log may be on the disk and not be listed.
+  [[nodiscard]] bool lists_all() const { return loaded_ && index_error_.empty(); }
+  [[nodiscard]] bool is_rereading() const { return rereading_; }
   /// Why the index, or some entry, cannot be read; empty if all can.
   [[nodiscard]] std::string_view read_trouble() const;
   /// Reads again what could not be read.
   void run();
-  [[nodiscard]] Deadline next_timer() const { return std::min(retry_at_, note_at_); }
+  [[nodiscard]] Deadline next_timer() const { return std::min({retry_at_, note_at_, reread_at_}); }
   /// Takes every result before the disk's queue does. True if the disk has just lost rows.
   bool note_losses(const DiskResult& result);
   [[nodiscard]] bool has_lost_rows() const { return losses_ > 0; }
@@ -172,6 +175,8 @@ class LogStore {
   };
 
   void on_index(DiskIndex index);
+  void take_logs(LogIndex logs);
+  void read_again();
   /// Lets the owner's row share the next write, if it has changed.
   void save_owner();
   void write_losses();
@@ -203,6 +208,8 @@ class LogStore {
   std::string index_error_;
   Deadline pass_over_at_;
   Deadline retry_at_;
+  Deadline reread_at_;  ///< When an index that was passed over in part is tried again.
+  bool rereading_ = false;
   Deadline note_at_;  ///< When the disk is next told what follows from its losses.
   std::set<LogId> with_unread_;
   std::uint32_t losses_ = 0;

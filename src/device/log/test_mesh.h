@@ -72,6 +72,7 @@ class LogMesh {
     bool full = false;  ///< It takes no row at all. At its `capacity`, it still changes those that it has.
     std::optional<std::size_t> capacity;  ///< In bytes of keys and values.
     bool unreadable = false;
+    bool bad_index = false;  ///< Reads of the index fail, on damage that cannot be salvaged yet.
     bool stalled = false;
     std::uint32_t losses = 0;  ///< Of rows, since its start.
     std::uint32_t losses_noted = 0;
@@ -401,6 +402,12 @@ class LogMesh {
 
   static DiskResult carry_out(Node& node, DiskRequest& request) {
     if (node.unreadable) return {request.token, "input/output error"};
+    const auto is_of_index = [](const KeyRange& range) {
+      return range.descending || range.from == table_key(Table::index) ||
+             range.from == table_key(Table::owner);
+    };
+    if (node.bad_index && std::ranges::any_of(request.reads, is_of_index))
+      return {.token = request.token, .error = "it is damaged", .skipped_rows = true};
     const bool adds = std::ranges::any_of(
         request.puts, [&](const Row& row) { return !node.disk.rows.contains(memory_key(row.key)); });
     if (node.full ? !request.puts.empty() : adds && node.capacity && node.disk.bytes() >= *node.capacity)
