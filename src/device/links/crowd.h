@@ -32,9 +32,14 @@ class Crowd {
   }
 
   [[nodiscard]] bool dense() const { return dense_; }
+  /// Whether it needs so many of a round's slots that it must pack them. A smaller one needs the gaps.
+  [[nodiscard]] bool fills(std::int64_t slots) const {
+    return std::ssize(voices_) * 100 > slots * kFullPercent;
+  }
   [[nodiscard]] std::span<const Voice> voices() const { return voices_; }
 
  private:
+  static constexpr std::int64_t kFullPercent = 46;
   static constexpr std::size_t kMaxVoices = 96;
   static constexpr Nanos kRemembered = 3'600 * kSecond;  // A sleeper hears the others only in its scans.
 

@@ -5,15 +5,16 @@
 namespace meshtime {
 namespace {
 
-constexpr int kMostSpread = 3;  // Cells,
+constexpr int kMostSpread = 3;  // Cells.
+constexpr int kMostSpreadOnOneChannel = 8;
 constexpr int kMostAlertSpread = 4;
 
 // Senders that aim at one cell cannot sense each other. So after failures each uses only one cell in so
 // many, drawn by lot. A wait would not do: all that end during the beacons would meet in the next free cell.
-std::int64_t spread(const Station& station, bool alert, bool crowded) {
+std::int64_t spread(const Station& station, bool alert, bool crowded, bool meek) {
   const int failures = station.failures + station.drops / 2;
   return alert ? std::min(1 + failures + (crowded ? 1 : 0), kMostAlertSpread)
-               : std::min(1 + failures / 2, kMostSpread);
+               : std::min(1 + failures / 2, meek ? kMostSpreadOnOneChannel : kMostSpread);
 }
 
 }  // namespace
@@ -49,7 +50,8 @@ Chance Aim::next_cell(const Station& station, Uptime from, Nanos length, bool cr
   const Uptime first{next_phase(clock, phase, gap, from.ns)};
   Uptime cell = first;
   const auto channel = [&] { return context_.hopping.cell_channel(station.device, clock.at(cell.ns)); };
-  const std::int64_t one_in = spread(station, gap < context_.pace.cell_gap, crowded);
+  const std::int64_t one_in =
+      spread(station, gap < context_.pace.cell_gap, crowded, context_.must_not_insist());
   const auto is_drawn = [&] {
     const auto number = static_cast<std::uint64_t>(divide_down(clock.at(cell.ns) - phase + gap / 2, gap));
     return mix(number << 20U ^ context_.device) % static_cast<std::uint64_t>(one_in) == 0;
