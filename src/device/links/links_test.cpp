@@ -213,8 +213,8 @@ TEST(Links, InACrowdEachKeepsUpWithAFewAndAllAreJoinedToTheDatum) {
   tunnel.run(60 * kSecond);
   for (DeviceId device = 0; device < 60; ++device) {
     const std::size_t partners = tunnel.around(device).count_sound(tunnel.counter(device));
-    EXPECT_GE(partners, 6U) << device;
-    EXPECT_LE(partners, 10U) << device;
+    EXPECT_GE(partners, 8U) << device;
+    EXPECT_LE(partners, 12U) << device;
     EXPECT_NE(tunnel.nodes[device].links->depth(), kUnknownDepth) << device;
   }
 }
