@@ -23,7 +23,8 @@ struct Log::Parts {
                .on_entry = [this](const LogId& log) { on_entry(log); },
                .on_damage = [this](const LogId& log) { on_damage(log); },
                .on_erased = [this](const LogId& log) { watch.tell(log.device); },
-               .on_copy_lost = [this] { on_copy_lost(); }}) {}
+               .on_copy_lost = [this] { on_copy_lost(); },
+               .on_copy_found = [this] { near.wake(); }}) {}
 
   void on_loaded() {
     keys.check();

@@ -80,6 +80,12 @@ RangeSet LogState::spared_at(DeviceId device, Copy::Kind kind) const {
   return copy == nullptr ? spared : spared - copy->shown;
 }
 
+RangeSet LogState::unshown_at(DeviceId neighbour) const {
+  const Copy* copy = spared.empty() ? nullptr : copy_at(neighbour, Copy::Kind::near);
+  return copy == nullptr ? RangeSet()
+                         : ((spared - copy->shown) & copy->held & copied & sendable()) - collected;
+}
+
 void LogState::spare(const RangeSet& places) {
   spared = spared | places;
   for (Copy& copy : copies) copy.shown = copy.shown - places;

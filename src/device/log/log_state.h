@@ -69,6 +69,7 @@ struct LogState {
   RangeSet uncollected;        ///< Their receipts came after the last collector began to read.
   RangeSet unflushed;          ///< The disk would not take their receipts for that collector.
   RangeSet rewitnessed;        ///< They have gained receipts since they were last read for an archive.
+  RangeSet bettered;           ///< Those of them that an archive is owed even if it has two receipts.
   RangeSet oversize;           ///< Too long for any message.
   bool keys_in_doubt = false;  ///< Its row was made afresh, so `keys` may be too small.
   bool may_be_cut = false;     ///< Its row is of version 3, which forgot ranges, and `stored` has many.
@@ -98,6 +99,8 @@ struct LogState {
   }
   /// The places that a holder keeps though a collector has them from this disk.
   [[nodiscard]] RangeSet spared_at(DeviceId device, Copy::Kind kind) const;
+  /// Those of them that are here, and that a neighbour has its receipt for.
+  [[nodiscard]] RangeSet unshown_at(DeviceId neighbour) const;
   /// This disk may have lost the receipts of these.
   void spare(const RangeSet& places);
   [[nodiscard]] const Copy* copy_at(DeviceId device, Copy::Kind kind) const {

@@ -56,6 +56,15 @@ bool adds_to(const std::vector<Receipt>& had, const Receipt& receipt) {
   return old == had.end() || (!old->interval && !old->reading.age && *old != receipt);
 }
 
+/// Whether one of these is earlier than the second that a disk has.
+bool betters(const std::vector<Receipt>& had, const std::vector<Receipt>& receipts) {
+  return had.size() >= kWantedReceipts && std::ranges::any_of(receipts, [&](const Receipt& receipt) {
+           const auto is_no_later = [&](const Receipt& old) { return held_by(old) <= held_by(receipt); };
+           return adds_to(had, receipt) &&
+                  std::cmp_less(std::ranges::count_if(had, is_no_later), kWantedReceipts);
+         });
+}
+
 std::uint64_t size_of(const std::vector<Row>& rows) {
   std::uint64_t bytes = 0;
   for (const Row& row : rows) bytes += stored_size(row.key.size(), row.value.size());
@@ -130,7 +139,7 @@ void LogStore::open() {
   });
 }
 
-void LogStore::take_logs(LogIndex logs) {
+void LogStore::take_logs(LogIndex& logs) {
   for (const auto& [log, read] : logs) last_order_ = std::max(last_order_, read.order);
   for (auto& [log, read] : logs) {
     // Receipts wait in memory, where a power cut takes them.
@@ -154,7 +163,7 @@ void LogStore::read_again() {
     rereading_ = false;
     if (!index.whole) return void(reread_at_ = context_.now + kPassOverAfter);
     index_error_.clear();
-    take_logs(std::move(index.logs));
+    take_logs(index.logs);
     drop_unqualified();
     events_.on_loaded();
     for (const auto& [log, state] : own_logs()) events_.on_entry(log);
@@ -162,7 +171,7 @@ void LogStore::read_again() {
 }
 
 void LogStore::on_index(DiskIndex index) {
-  take_logs(std::move(index.logs));
+  take_logs(index.logs);
   index.whole ? index_error_.clear() : void(reread_at_ = context_.now + kPassOverAfter);
   has_rows_ = index.owner || index.has_state || !logs_.empty();
   // A unit that replaces another has a new key, and its number's past.
@@ -548,16 +557,21 @@ void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receip
     ++signers;
   }
   const bool vehicle = context_.is_vehicle(context_.self());
+  const bool bettered = betters(had, receipts);
   update(log, [&](LogState& changed) {
     changed.awaited.remove(place);
     changed.bytes += bytes;
     for (const Receipt& receipt : receipts) {
-      Copy& copy = add_copy(changed, {receipt.holder}, vehicle);
-      copy.held.add(place);
-      if (changed.spared.contains(seq) && net::contains(saved, receipt.holder)) copy.shown.add(place);
+      add_copy(changed, {receipt.holder}, vehicle).held.add(place);
+    }
+    for (Copy& copy : changed.copies) {
+      const bool here =
+          net::contains(saved, copy.device) || std::ranges::count(had, copy.device, &Receipt::holder) > 0;
+      if (here && copy.kind == Copy::Kind::near && changed.spared.contains(seq)) copy.shown.add(place);
     }
     if (bytes > 0 && collecting_) changed.uncollected.add(place);
-    if (bytes > 0 && had.size() < kWantedReceipts) owe_archives(changed, place);
+    if (bytes > 0 && bettered) changed.bettered.add(place);
+    if (bytes > 0 && (bettered || had.size() < kWantedReceipts)) owe_archives(changed, place);
     if (signers < kWantedReceipts) return;
     changed.copied.add(place);
     changed.released.remove(place);
@@ -566,12 +580,15 @@ void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receip
 }
 
 void LogStore::note_sending(const LogId& log, Seq seq) {
-  if (logs_.contains(log)) logs_[log].rewitnessed.remove({seq, seq + 1});
+  if (!logs_.contains(log)) return;
+  logs_[log].rewitnessed.remove({seq, seq + 1});
+  logs_[log].bettered.remove({seq, seq + 1});
 }
 
 void LogStore::note_copy(const LogId& log, Copy copy) {
   const Copy* known = find_copy(state(log).copies, copy);
   copy.held = copy.held & RangeSet(0, state(log).end);
+  if (copy.kind >= Copy::Kind::archive) copy.held = copy.held - (state(log).bettered & state(log).stored);
   if (known == nullptr
           ? copy.held.empty()
           : known->held == copy.held && known->way == copy.way && known->short_by == copy.short_by)
@@ -589,6 +606,7 @@ void LogStore::note_copy(const LogId& log, Copy copy) {
     if (copy.kind == Copy::Kind::far) changed.far = changed.far - gone;
   });
   if (!gone.empty()) events_.on_copy_lost();
+  if (copy.kind == Copy::Kind::near && !state(log).unshown_at(copy.device).empty()) events_.on_copy_found();
 }
 
 void LogStore::drop_unqualified() {

@@ -24,6 +24,8 @@ class LogStore {
     std::function<void(const LogId&)> on_erased;
     /// Another device no longer has entries that it had.
     std::function<void()> on_copy_lost;
+    /// A neighbour turns out to have receipts that this disk may lack.
+    std::function<void()> on_copy_found;
   };
 
   struct Logs {
@@ -175,7 +177,7 @@ class LogStore {
   };
 
   void on_index(DiskIndex index);
-  void take_logs(LogIndex logs);
+  void take_logs(LogIndex& logs);
   void read_again();
   /// Lets the owner's row share the next write, if it has changed.
   void save_owner();

@@ -158,7 +158,8 @@ bool NearCopies::advance(Flights::iterator flight) {
     // One that has the entry already has the best receipt.
     const Copy* copy = store_.state(flight->open.parcel.log).copy_at(peer->device, Copy::Kind::near);
     if (copy != nullptr && copy->held.contains(flight->open.parcel.seq) && failures == 0)
-      return -kCostOfFailure;
+      return -kCostOfFailure *
+             (std::ranges::count(flight->open.receipts, peer->device, &Receipt::holder) > 0 ? 1 : 2);
     return surroundings_.cost(*peer, hoped.empty() ? peer->device : hoped[0]) + kCostOfFailure * failures +
            (context_.now < record.slow_until ? kCostOfSlow : 0);
   };
@@ -295,6 +296,24 @@ std::optional<Place> NearCopies::next_archived() const {
   return std::nullopt;
 }
 
+std::optional<Place> NearCopies::next_unshown() const {
+  if (!context_.disk.trouble(context_.now).empty()) return std::nullopt;
+  for (const RadioPeer* peer : willing(false)) {
+    for (const auto& [log, state] : store_.own_logs()) {
+      if (const RangeSet places = state.unshown_at(peer->device); !places.empty())
+        return Place{log, places.first()};
+    }
+  }
+  return std::nullopt;
+}
+
+bool NearCopies::has_unshown(const Place& place, DeviceId neighbour) const {
+  const LogState& state = store_.state(place.log);
+  const Copy* copy = state.copy_at(neighbour, Copy::Kind::near);
+  return copy != nullptr && copy->held.contains(place.seq) && state.spared.contains(place.seq) &&
+         !copy->shown.contains(place.seq);
+}
+
 void NearCopies::catch_up() {
   catch_up_at_.clear();
   if (context_.now < context_.strained_until) return wake();
@@ -314,6 +333,8 @@ void NearCopies::catch_up() {
   }
   cursor_ = next ? Place{next->log, next->seq + 1} : Place{};
   if (!urgent) next = next_archived();
+  if (!next) next = next_unshown();
+  any = any || next;
   if (next && !reach.empty() && context_.neighbours_asked) return catch_up_on(*next);
   cursor_ = {};
   if (any) rest();
@@ -321,15 +342,18 @@ void NearCopies::catch_up() {
 
 void NearCopies::catch_up_on(const Place& place) {
   catching_up_ = true;
-  const auto go_on = [this, place, started = context_.now](const OpenedEntry&, const Copied& copied) {
+  const auto go_on = [this, place, started = context_.now,
+                      was_copied = store_.state(place.log).copied.contains(place.seq)](const OpenedEntry&,
+                                                                                       const Copied& copied) {
     catching_up_ = false;
     const LogState& state = store_.state(place.log);
-    if (state.copied.contains(place.seq)) rest_ = 0;
-    const bool in_vain = state.erased_by_holders().contains(place.seq) && last_receipt_at_ < started;
+    const bool in_vain = (state.erased_by_holders().contains(place.seq) && last_receipt_at_ < started) ||
+                         (was_copied && next_unshown() == place);
+    if (state.copied.contains(place.seq) && !in_vain) rest_ = 0;
     copied.in_doubt || in_vain ? rest() : void(catch_up_at_ = context_.now + kMillisecond);
   };
   store_.load(place.log, {place.seq, place.seq + 1}, Check::none,
-              [this, go_on](Seq, std::optional<StoredEntry> stored) {
+              [this, go_on, place](Seq, std::optional<StoredEntry> stored) {
                 if (!stored) return go_on({}, {});
                 // A receipt counts only while its holder still says that it has the entry.
                 std::vector<Receipt> receipts = stored->receipts;
@@ -337,6 +361,13 @@ void NearCopies::catch_up_on(const Place& place) {
                   const Copy* copy = store_.state(receipt.log).copy_at(receipt.holder, Copy::Kind::near);
                   return copy == nullptr || !copy->held.contains(receipt.seq);
                 });
+                // One more is asked for, if it may be a first one.
+                const auto is_unshown = [&](const RadioPeer& peer) {
+                  return has_unshown(place, peer.device) &&
+                         !std::ranges::count(receipts, peer.device, &Receipt::holder);
+                };
+                if (receipts.size() >= kWantedReceipts && std::ranges::any_of(context_.peers(), is_unshown))
+                  receipts.resize(1);
                 start(*stored, std::move(receipts), Priority::bulk, go_on);
               });
 }

@@ -97,6 +97,9 @@ class NearCopies {
                                       const std::vector<const RadioPeer*>& reach) const;
   /// The next entry that holders have erased, and that a neighbour may have room to spare for.
   [[nodiscard]] std::optional<Place> next_archived() const;
+  /// The next entry for which a neighbour in reach has a receipt that this disk may lack.
+  [[nodiscard]] std::optional<Place> next_unshown() const;
+  [[nodiscard]] bool has_unshown(const Place& place, DeviceId neighbour) const;
   void catch_up();
   void catch_up_on(const Place& place);
   void rest();

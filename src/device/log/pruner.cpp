@@ -106,7 +106,7 @@ void Pruner::on_survey(const LogId& log, const RangeSet& asked, const Archives::
   surveying_ = false;
   const LogState& state = store_.state(log);
   const RangeSet safe = safely_archived(result.fresh);
-  const RangeSet going = (safe & asked) - state.awaited - state.unwritten;
+  const RangeSet going = (safe & asked) - state.awaited - state.unwritten - state.bettered;
   if (!going.empty() && log.device != context_.self()) made_room_until_ = context_.now + kMadeRoomLasts;
   if (!going.empty()) add({log, going});
   // Next comes whatever else the archives have. Failing that it rests, and starts again from the oldest.

@@ -54,6 +54,39 @@ TEST(FirstReceipts, OutlastAFreeingAfterTheIssuerHasLostThem) {
   }
 }
 
+/// The issuer and one holder lose power, and a late receipt goes to the archives in place of that holder's.
+void expect_a_late_holders_receipt_to_be_kept(bool issuer_is_there) {
+  LogMesh mesh(6, 1, {4, 5});
+  mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) == 0 && a + b > 2; };
+  mesh.run(30 * kSecond);
+  const StampResult issued = mesh.await(mesh.stamp(0));
+  mesh.stop(0);
+  mesh.stop(2);
+  mesh.is_parted = {};
+  mesh.run(20 * kSecond);
+  mesh.start(0);
+  mesh.run(100 * kSecond);
+  ASSERT_EQ(receipts_on(mesh.nodes[4].archive).size(), 2U);
+  if (!issuer_is_there) mesh.stop(0);
+  mesh.start(2);
+  mesh.run(20 * kSecond);
+  mesh.nodes[2].limits.bytes_per_issuer = 1;
+  mesh.start(2);
+  mesh.run(400 * kSecond);
+  ASSERT_EQ(mesh.on_disk(2, {issued}), 0U);
+  for (const DeviceId gateway : {4U, 5U})
+    EXPECT_THAT(receipts_on(mesh.nodes[gateway].archive), testing::IsSupersetOf(issued.receipts))
+        << "a first receipt is lost";
+}
+
+TEST(FirstReceipts, AreFetchedFromAHolderThatComesBackLate) {
+  expect_a_late_holders_receipt_to_be_kept(true);
+}
+
+TEST(FirstReceipts, DISABLED_AreNotErasedByAHolderThatComesBackAfterItsIssuerHasGone) {
+  expect_a_late_holders_receipt_to_be_kept(false);
+}
+
 TEST(FirstReceipts, AreNotReplacedByThoseOfHoldersThatHaveLostTheirDisks) {
   LogMesh mesh(3);
   const StampResult issued = mesh.await(mesh.stamp(0));

@@ -402,9 +402,8 @@ class LogMesh {
 
   static DiskResult carry_out(Node& node, DiskRequest& request) {
     if (node.unreadable) return {request.token, "input/output error"};
-    const auto is_of_index = [](const KeyRange& range) {
-      return range.descending || range.from == table_key(Table::index) ||
-             range.from == table_key(Table::owner);
+    const auto is_of_index = [](const KeyRange& keys) {
+      return keys.descending || keys.from == table_key(Table::index) || keys.from == table_key(Table::owner);
     };
     if (node.bad_index && std::ranges::any_of(request.reads, is_of_index))
       return {.token = request.token, .error = "it is damaged", .skipped_rows = true};
