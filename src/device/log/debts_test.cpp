@@ -173,7 +173,7 @@ TEST(NearDebt, WhatHoldersErasedOnABrieflyFullDiskIsCountedAndCopiedAgain) {
   EXPECT_EQ(mesh.report(0).short_of_copies, 20U);
   EXPECT_EQ(mesh.report(0).overdue_copies, 0U) << "two archives have them";
   mesh.nodes[1].capacity = 64 << 20;
-  mesh.run(330 * kSecond);
+  mesh.run(150 * kSecond);
   EXPECT_EQ(mesh.fewest_disks(issued), 3);
   EXPECT_EQ(mesh.report(0).short_of_copies, 0U);
 }

@@ -4,6 +4,7 @@
 #include "device/log/messages.h"
 #include "device/log/test_mesh.h"
 #include "device/net/packet.h"
+#include "device/record/record.h"
 
 namespace meshtime {
 namespace {
@@ -93,6 +94,7 @@ TEST(OneLiar, LogsThatAreInventedAnewEachSecondDoNotKeepRetryKeysWaiting) {
     EXPECT_EQ(mesh.results[ticket].copies, 3) << turn << mesh.results[ticket].error;
   }
   EXPECT_LT(fetches, 50);
+  EXPECT_LT(mesh.questions, 300) << "a neighbour that has answered is asked again at most once a second";
 }
 
 TEST(OneLiar, AGatewayThatOwnsOnlyToTheLastBatchOnlyDelays) {
@@ -161,16 +163,18 @@ TEST(OneLiar, ACopyThatArchivesRefuseKeepsNoOtherRecordFromASecondArchive) {
   EXPECT_EQ(mesh.archived(0, issued) + mesh.archived(4, issued), 10U);
 }
 
-TEST(OneLiar, AFarHolderThatAnswersAndKeepsNothingIsFoundOut) {
+/// Whether an entry gets another far holder, once the first answers with this added to each proof.
+bool replaces_a_far_holder(std::uint64_t error) {
   LogMesh mesh(30, 1, {}, 4);
   mesh.run(20 * kSecond);
   const StampResult first = mesh.await(mesh.stamp(0));
   mesh.run(20 * kSecond);
   const DeviceId liar = mesh.holders_of(first).back();
-  ASSERT_GT(liar, 20U);
+  EXPECT_GT(liar, 20U);
   mesh.run(300 * kSecond);
-  ASSERT_EQ(mesh.disks_with(first), 4) << "a sound holder is not replaced";
-  // It answers each question in good form, but can only guess at the proof.
+  EXPECT_EQ(mesh.disks_with(first), 4) << "a sound holder is not replaced";
+  const Record record = decode_record(first.record);
+  int answers = 0;
   mesh.nodes[liar].on_packet = [&](Bytes& message) {
     Reader in(message);
     net::Packet packet = net::read_packet(in);
@@ -181,7 +185,10 @@ TEST(OneLiar, AFarHolderThatAnswersAndKeepsNothingIsFoundOut) {
     LogMesh::Node& node = mesh.nodes[liar];
     Context context({.device = liar, .key = node.key, .roster = mesh.roster}, node, node.air, node.now());
     Statement claim = statement_of(liar, {*request->log, {0, 1}}, 0);
-    claim.proof = 0;
+    claim.proof = proof_of({{}, record.entry, encode_payload(record.entry)}, request->nonce.value_or(0),
+                           context.scheme()) +
+                  error;
+    ++answers;
     Writer body = start_reply(Reply::statements);
     write_statement(body, claim, Challenge::of(0, *request->log, packet.body, context.scheme()), context.macs,
                     context);
@@ -192,9 +199,15 @@ TEST(OneLiar, AFarHolderThatAnswersAndKeepsNothingIsFoundOut) {
     return false;
   };
   mesh.run(200 * kSecond);
+  EXPECT_GT(answers, 0) << "its word is never tested";
   std::vector<DeviceId> holders = mesh.holders_of(first);
   std::erase(holders, liar);
-  EXPECT_GT(holders.back(), 15U) << "its word is never tested";
+  return holders.back() > 15;
+}
+
+TEST(OneLiar, AFarHolderThatAnswersAndKeepsNothingIsFoundOut) {
+  EXPECT_TRUE(replaces_a_far_holder(1));
+  EXPECT_FALSE(replaces_a_far_holder(0)) << "the same answers with the right proof";
 }
 
 TEST(OneLiar, DISABLED_ForgedListsOfNeighboursBringNoHolderNearer) {

@@ -102,6 +102,12 @@ void owe_archives(LogState& state, RangeSet::Range place) {
   std::erase_if(state.copies, [](const Copy& copy) { return copy.held.empty(); });
 }
 
+void note_shown(LogState& state, const std::vector<DeviceId>& holders, RangeSet::Range place) {
+  for (Copy& copy : state.copies) {
+    if (copy.kind == Copy::Kind::near && net::contains(holders, copy.device)) copy.shown.add(place);
+  }
+}
+
 /// A far holder has no receipts but those of the neighbours.
 void note_shown_afar(LogState& state) {
   std::vector<Copy> shown;
@@ -539,7 +545,8 @@ void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receip
                              const std::vector<Receipt>& had) {
   const RangeSet::Range place{seq, seq + 1};
   // If the disk has no place for the receipts, the entry stays owed, and its holders will give them again.
-  std::vector<DeviceId> saved;
+  std::vector<DeviceId> saved(had.size());
+  std::ranges::transform(had, saved.begin(), &Receipt::holder);
   std::size_t signers = 0;
   std::size_t rows_left = kRowsPerPlace - 1 - (state(log).spared.contains(seq) ? 0 : kWantedReceipts);
   rows_left -= std::min(rows_left, had.size());
@@ -561,14 +568,8 @@ void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receip
   update(log, [&](LogState& changed) {
     changed.awaited.remove(place);
     changed.bytes += bytes;
-    for (const Receipt& receipt : receipts) {
-      add_copy(changed, {receipt.holder}, vehicle).held.add(place);
-    }
-    for (Copy& copy : changed.copies) {
-      const bool here =
-          net::contains(saved, copy.device) || std::ranges::count(had, copy.device, &Receipt::holder) > 0;
-      if (here && copy.kind == Copy::Kind::near && changed.spared.contains(seq)) copy.shown.add(place);
-    }
+    for (const Receipt& receipt : receipts) add_copy(changed, {receipt.holder}, vehicle).held.add(place);
+    if (changed.spared.contains(seq)) note_shown(changed, saved, place);
     if (bytes > 0 && collecting_) changed.uncollected.add(place);
     if (bytes > 0 && bettered) changed.bettered.add(place);
     if (bytes > 0 && (bettered || had.size() < kWantedReceipts)) owe_archives(changed, place);

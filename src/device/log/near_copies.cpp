@@ -15,7 +15,8 @@ constexpr Nanos kAskLasts = 7 * kSecond;
 constexpr Nanos kAskAgainAfter = 50 * kMillisecond;
 constexpr Nanos kDeclineLasts = 5 * kSecond;
 constexpr Nanos kShortestTight = 30 * kSecond;
-constexpr Nanos kLongestTight = 3600 * kSecond;
+constexpr Nanos kLongestTightOnMains = 100 * kSecond;
+constexpr Nanos kLongestTightOnBattery = 3600 * kSecond;
 /// After a start, a neighbour that the disk names may take this long to be heard on a lossy radio.
 constexpr Nanos kFoundWithin = 12 * kSecond;
 /// A client that asks again this soon after its answer is behind, and is not held up by listening.
@@ -126,6 +127,19 @@ Uptime NearCopies::listen_until(const Flight& flight) const {
   return std::max(gained_at_, hurried ? Uptime{} : flight.started) + round;
 }
 
+double NearCopies::cost_of(const Flight& flight, const RadioPeer& peer, const std::vector<DeviceId>& hoped) {
+  const Record& record = record_of(peer.device);
+  const auto asked = std::ranges::find(flight.asks, peer.device, &Ask::holder);
+  const int failures = (asked == flight.asks.end() ? 0 : asked->failures) + (record.full ? 2 : 0);
+  // One that has the entry already has the best receipt, above all if this disk lacks that.
+  const Copy* copy = store_.state(flight.open.parcel.log).copy_at(peer.device, Copy::Kind::near);
+  if (copy != nullptr && copy->held.contains(flight.open.parcel.seq) && failures == 0)
+    return -kCostOfFailure *
+           (std::ranges::count(flight.open.receipts, peer.device, &Receipt::holder) > 0 ? 1 : 2);
+  return surroundings_.cost(peer, hoped.empty() ? peer.device : hoped[0]) + kCostOfFailure * failures +
+         (context_.now < record.slow_until ? kCostOfSlow : 0);
+}
+
 bool NearCopies::advance(Flights::iterator flight) {
   std::vector<const RadioPeer*> left = willing(flight->archived);
   std::erase_if(left, [&](const RadioPeer* peer) {
@@ -151,18 +165,7 @@ bool NearCopies::advance(Flights::iterator flight) {
       std::erase_if(left, [&](const RadioPeer* peer) { return peer->device == asked.holder; });
   }
   look_at_.no_later_than(next);
-  const auto cost = [&](const RadioPeer* peer) {
-    const Record& record = record_of(peer->device);
-    const auto asked = std::ranges::find(flight->asks, peer->device, &Ask::holder);
-    const int failures = (asked == flight->asks.end() ? 0 : asked->failures) + (record.full ? 2 : 0);
-    // One that has the entry already has the best receipt.
-    const Copy* copy = store_.state(flight->open.parcel.log).copy_at(peer->device, Copy::Kind::near);
-    if (copy != nullptr && copy->held.contains(flight->open.parcel.seq) && failures == 0)
-      return -kCostOfFailure *
-             (std::ranges::count(flight->open.receipts, peer->device, &Receipt::holder) > 0 ? 1 : 2);
-    return surroundings_.cost(*peer, hoped.empty() ? peer->device : hoped[0]) + kCostOfFailure * failures +
-           (context_.now < record.slow_until ? kCostOfSlow : 0);
-  };
+  const auto cost = [&](const RadioPeer* peer) { return cost_of(*flight, *peer, hoped); };
   while (hoped.size() < kWantedReceipts && !left.empty()) {
     const auto best = std::ranges::min_element(left, {}, cost);
     ask(flight, hoped.emplace_back((*best)->device));
@@ -212,7 +215,8 @@ void NearCopies::on_outcome(Flight& flight, DeviceId holder, const Replicator::O
     flight.air_failed = flight.air_failed || asked.failures > 0 || waited > kMuteAfter / 4;
     record = {.tight_until = record.tight_until, .tight_for = flight.archived ? 0 : record.tight_for};
   } else if (const Statement* said = outcome.by(holder); said != nullptr && said->no_room) {
-    const Nanos tight_for = std::clamp(2 * record.tight_for, kShortestTight, kLongestTight);
+    const Nanos tight_for = std::clamp(2 * record.tight_for, kShortestTight,
+                                       context_.on_battery() ? kLongestTightOnBattery : kLongestTightOnMains);
     if (!flight.archived) record = {true, context_.now + kDeclineLasts};
     record.tight_for = flight.archived ? tight_for : kShortestTight;
     record.tight_until = context_.now + record.tight_for;

@@ -88,6 +88,8 @@ class NearCopies {
   [[nodiscard]] Uptime listen_until(const Flight& flight) const;
   /// False once the flight has nothing more to wait for.
   bool advance(Flights::iterator flight);
+  /// Of asking this neighbour beside those that are hoped for.
+  double cost_of(const Flight& flight, const RadioPeer& peer, const std::vector<DeviceId>& hoped);
   bool is_mute(const Flight& flight, DeviceId holder);
   void ask(Flights::iterator flight, DeviceId holder);
   void on_outcome(Flight& flight, DeviceId holder, const Replicator::Outcome& outcome);
