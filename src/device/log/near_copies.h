@@ -88,6 +88,8 @@ class NearCopies {
   [[nodiscard]] Uptime listen_until(const Flight& flight) const;
   /// False once the flight has nothing more to wait for.
   bool advance(Flights::iterator flight);
+  /// Of asking this neighbour beside those that are hoped for.
+  double cost_of(const Flight& flight, const RadioPeer& peer, const std::vector<DeviceId>& hoped);
   bool is_mute(const Flight& flight, DeviceId holder);
   void ask(Flights::iterator flight, DeviceId holder);
   void on_outcome(Flight& flight, DeviceId holder, const Replicator::Outcome& outcome);
@@ -97,6 +99,9 @@ class NearCopies {
                                       const std::vector<const RadioPeer*>& reach) const;
   /// The next entry that holders have erased, and that a neighbour may have room to spare for.
   [[nodiscard]] std::optional<Place> next_archived() const;
+  /// The next entry for which a neighbour in reach has a receipt that this disk may lack.
+  [[nodiscard]] std::optional<Place> next_unshown() const;
+  [[nodiscard]] bool has_unshown(const Place& place, DeviceId neighbour) const;
   void catch_up();
   void catch_up_on(const Place& place);
   void rest();
