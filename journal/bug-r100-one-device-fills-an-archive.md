@@ -19,10 +19,11 @@ A fixed share of the disk for each device would refuse a busy, sound one while t
 
 A tester of the fixes (a model) found two faults in the first form. A file system that counts no free space seemed full. And the gateway answered with a failure, which any relay can forge, so the device tried five ways to it
 before it turned to another, and its stamps took 150 s. The gateway states what it has instead, and a device that is refused so turns at once. A second copy that is refused holds up no new entry.
+A second tester (a model) showed that such a gateway then stayed its neighbour's partner for good. To another gateway it still answers with a failure.
 
 ## Test
 
-`tests/bugs/host/one_device_floods_an_archive.py`, `tests/bugs/host/no_free_count.py`, `Upload.ADeviceThatItsNearestGatewayRefusesIsPromptAtTheNext`
+`tests/bugs/host/one_device_floods_an_archive.py`, `tests/bugs/host/no_free_count.py`, `Upload.ADeviceThatItsNearestGatewayRefusesIsPromptAtTheNext`, `Upload.APartnerThatRefusesADeviceIsPassedOver`
 
 ## Cost
 

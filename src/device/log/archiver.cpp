@@ -86,6 +86,10 @@ void Archiver::on_partner_request(DeviceId from, ByteView body) {
   }
   if (!in.ok() || challenge.log.device >= context_.roster().size() || !has_place_for(challenge.asker)) return;
   pending_[last_token_] = {.challenge = challenge, .partner = std::pair(from, token), .from = stated_from};
+  for (const Row& row : batch.rows) {
+    if (const auto place = parse_place(row.key); place && place->kind == RowPlace::Kind::entry)
+      pending_[last_token_].offered.add({place->seq, place->seq + 1});
+  }
   askers_.insert(challenge.asker);
   if (!peers_.archiving) return on_archived(last_token_, std::nullopt);
   output_.push_back(std::move(batch));
@@ -113,7 +117,8 @@ void Archiver::on_archived(std::uint64_t token, const std::optional<LogHolding>&
   pending.archived = true;
   // This gateway's own statement goes first, where no partner's bytes can spoil it.
   Writer own;
-  if (holding) {
+  // A partner cannot read a statement that is made for a device. It turns to another only on a failure.
+  if (holding && (pending.offered.empty() || !(pending.offered & holding->held).empty())) {
     Statement statement = statement_of(context_.self(), *holding, pending.from);
     write_statement(own, statement, pending.challenge, context_.macs, context_);
     if (collector_ && is_collector()) {

@@ -44,7 +44,8 @@ class Archiver {
     Challenge challenge;
     net::Packet packet;                                         ///< From the mine,
     std::optional<std::pair<DeviceId, std::uint64_t>> partner;  ///< or else a partner's, under its token.
-    Seq from = 0;  ///< Where a statement that is cut short begins.
+    Seq from = 0;      ///< Where a statement that is cut short begins.
+    RangeSet offered;  ///< The entries that a partner has sent.
     bool archived = false;
     std::vector<DeviceId> awaited;
     Deadline awaited_until;

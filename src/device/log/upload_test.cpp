@@ -214,6 +214,17 @@ TEST(Upload, ADeviceThatItsNearestGatewayRefusesIsPromptAtTheNext) {
   }
 }
 
+TEST(Upload, APartnerThatRefusesADeviceIsPassedOver) {
+  Tunnel tunnel(12, {0, 10, 11});
+  tunnel.nodes[10].refuses = 2;
+  tunnel.wait(60);
+  tunnel.stamp_many(2, 2);
+  tunnel.wait(20);
+  const std::vector<StampResult> issued = tunnel.stamp_many(2, 2);
+  tunnel.wait(20);
+  EXPECT_EQ(tunnel.archived(11, issued), 2);
+}
+
 TEST(Upload, NoOneRelayCanStopOrChangeRecordsOrMakeOthersSeemSilent) {
   for (DeviceId liar = 1; liar < 16; ++liar) {
     SCOPED_TRACE(liar);

@@ -267,8 +267,10 @@ void KeptArchive::scrub_some() {
     archive_.save_own_files(nullptr);
     to_scrub_ = archive_.devices();
   }
-  for (; !to_scrub_.empty() && host_now() - began < kScrubSlice; to_scrub_.pop_back()) {
+  // However slow the disk, each turn reads at least one.
+  for (bool has_time = true; has_time && !to_scrub_.empty(); to_scrub_.pop_back()) {
     if (attempt(to_scrub_.back(), [&] { scrub(to_scrub_.back()); })) add_twins(to_scrub_.back());
+    has_time = host_now() - began < kScrubSlice;
   }
   const Nanos rest = (host_now() - began) * kScrubShare;
   next_scrub_ = began + (to_scrub_.empty() ? std::max(rest, kBetweenScrubs) : rest);
