@@ -26,9 +26,7 @@ that captures again when it retries would stamp twice.
 
 `tests/bugs/host/stamp_command.py`; `ClientTest.TwoEventsOfABatchNeverShareAStamp`.
 
-The case starts the whole mine. A lone device with an empty disk leaves keyed events in doubt for ten minutes (R10), where the released programs stamped them.
-
-`tests/bugs/host/plain_key_goes_to_a_twin.py` shows the doubt, and follows its advice. A tester of the fixes (a model) showed that a stamp whose record was freed still went to every twin:
+`tests/bugs/host/plain_key_goes_to_a_twin.py` shows the doubt, and follows its advice. A tester of the fixes (a model) showed that a stamp whose record was freed still went to every twin. Its label cannot be read, so it goes only to a file that has its record, or to a lone one with no label:
 `tests/bugs/host/freed_key_swallows_another_event.py`.
 
 ## Cost

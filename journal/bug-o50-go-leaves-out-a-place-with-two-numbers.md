@@ -18,6 +18,7 @@ cannot deny one, and a place that says less than the question is taken. A letter
 No rule knows every name for a place. So the answer shows each device's place, and a GO lists every other device that is not ready.
 
 This fix first took every `m` after a number for metres, and so left "level 3 M4" out of "M4". A tester of the fixes (a model) found that.
+Taking it so only at the end of a phrase left out "level three, 40 m inbye", as another found. So both readings are tried.
 
 ## Options
 

@@ -20,22 +20,26 @@ bool fits(const ipc::Stamped& stamp, const ipc::Event& event, bool has_twin) {
          (event.at->boot == stamp.answer.boot && event.at->counter == stamp.answer.counter);
 }
 
-/// Files that were captured at a stamp's own moment are all as good as its owner.
-std::optional<std::size_t> owner_among(const std::vector<std::size_t>& places, const std::string& id,
-                                       const CommandKey& key, bool share_its_moment) {
+/// Which of the files that claim a stamp made under the plain key is its own, if anything shows that.
+std::optional<std::size_t> owner_among(const std::vector<std::size_t>& places, const client::Outcome& found,
+                                       const ipc::Event& first, const CommandKey& key) {
   const auto owner =
-      std::ranges::find_if(places, [&](std::size_t place) { return key.recorded(place) == id; });
+      std::ranges::find_if(places, [&](std::size_t place) { return key.recorded(place) == found.stamp.id; });
   if (owner != places.end()) return *owner;
-  return places.size() == 1 || share_its_moment ? std::optional(places[0]) : std::nullopt;
+  // Files that were captured at its very moment are all as good as its owner. A freed one shows no label or
+  // moment.
+  const bool is_plain = found.fate == client::Fate::issued ? places.size() == 1 || first.at
+                                                           : places.size() == 1 && first.label.empty();
+  return is_plain ? std::optional(places[0]) : std::nullopt;
 }
 
 client::Outcome in_doubt(const std::string& id) {
-  return {
-      .fate = client::Fate::unknown,
-      .stamp = {.error = fmt::format(
-                    "this key has stamped this content as {}, and several of these files have it. Run this "
-                    "with only the file that it was, and then with all; or use another key if it was none",
-                    id)}};
+  return {.fate = client::Fate::unknown,
+          .stamp = {.error = fmt::format("this key has stamped this content as {}, and nothing shows for "
+                                         "which file. Put its record in the "
+                                         "folder as that file's, with `meshtime get` or `export`, and run "
+                                         "this again; or use another key if it was none of these",
+                                         id)}};
 }
 
 }  // namespace
@@ -84,13 +88,12 @@ std::vector<client::Outcome> stamp_under_key(client::Client& device, std::vector
       if (!is_issued && found.fate != client::Fate::archived) return found.fate != client::Fate::refused;
       const bool has_twin = !own && of_content[events[place].digest] > 1;
       if (is_issued && !fits(found.stamp, events[place], has_twin)) return false;
-      if (has_twin) claimants[found.stamp.id].push_back(place);
+      if (!own) claimants[found.stamp.id].push_back(place);
       return true;
     });
   }
   for (const auto& [id, places] : claimants) {
-    const std::optional<std::size_t> owner = owner_among(
-        places, id, key, events[places[0]].at && outcomes[places[0]].fate == client::Fate::issued);
+    const std::optional<std::size_t> owner = owner_among(places, outcomes[places[0]], events[places[0]], key);
     for (const std::size_t place : places) {
       if (!owner) outcomes[place] = in_doubt(id);
       if (owner && place != owner) open.push_back(place);

@@ -64,17 +64,19 @@ class Seating {
 
   /// The time now, as the device corrects it, unless this computer's clock is plainly wrong. A key's end
   /// cannot be dated again.
-  /// It is the latest that any clock here says: stamps and seals that were made before must not seem later.
   TrueTime checked_now() {
-    const TrueTime now =
-        arguments_.has("--date") ? stated_date(arguments_) + (host_now() - began_) : calendar_now();
+    const TrueTime now = stated_now();
     const TrueTime corrected = device_ ? device_->correct(now) : now;
     const bool too_early = now + kClockTolerance < mine.roster().sealed();
-    if (!too_early && std::abs(corrected - now) <= kClockTolerance)
-      return std::max({now, corrected, by_the_mines_clock(now)});
+    if (!too_early && std::abs(corrected - now) <= kClockTolerance) return by_the_mines_clock(corrected);
     throw BadInput(fmt::format("it cannot be {} now, {}: set this computer's clock, or give the right --date",
                                zone().format(now.ns),
                                too_early ? "before the roster was sealed" : "by the mine's anchor"));
+  }
+
+  /// By this computer's clock, or by --date.
+  [[nodiscard]] TrueTime stated_now() const {
+    return arguments_.has("--date") ? stated_date(arguments_) + (host_now() - began_) : calendar_now();
   }
 
   /// Gives the roster to the running device. False if there is none.
@@ -271,7 +273,8 @@ int run_revoke(const Arguments& arguments) {
   const std::vector<DeviceId> devices = named_devices(arguments, "DEVICE", mine.roster());
   const TrueTime effective = past_time(arguments, "--effective").value_or(seating.checked_now());
   const auto revoked = [&] {
-    return mine.authority(std::max(seating.checked_now(), effective), effective)
+    // A seal that this computer has just made, by a clock that is fast, must not seem the later.
+    return mine.authority(std::max({seating.checked_now(), seating.stated_now(), effective}), effective)
         .revoke(mine.roster(), devices);
   };
   RosterPtr next = revoked();

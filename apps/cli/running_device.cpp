@@ -18,9 +18,9 @@ constexpr std::size_t kOfferBytes = std::size_t{64} << 10U;
 
 std::unique_ptr<RunningDevice> RunningDevice::find(const std::filesystem::path& folder,
                                                    const Roster& roster) {
-  const std::filesystem::path file = folder / kRosterFile;
-  if (std::error_code denied;
-      !exists(file, denied) || roster_or_its_copy(folder)->authority() != roster.authority())
+  std::error_code denied;
+  if ((!exists(folder / kRosterFile, denied) && !exists(folder / kRosterCopyFile, denied)) ||
+      roster_or_its_copy(folder)->authority() != roster.authority())
     return nullptr;
   try {
     return std::make_unique<RunningDevice>(folder);

@@ -227,6 +227,9 @@ TEST_F(MineViewTest, APlaceTakesEveryDeviceThatItCouldMeanAndShowsTheRest) {
     EXPECT_TRUE(takes(one, other) && takes(other, one)) << one;
   EXPECT_FALSE(takes("S\u00f8r 4", "Nord 4"));
   EXPECT_TRUE(takes("M4", "level 3 M4") && takes("M block", "L2 M block") && takes("block M", "block 3 M"));
+  EXPECT_TRUE(takes("east drive level 3", "level 3, 40 m east") &&
+              takes("level 3", "level three, 40 m inbye"));
+  EXPECT_TRUE(takes("level 3", "levels 2-4 M block"));
   EXPECT_TRUE(takes("L3", "level 3"));
   EXPECT_TRUE(takes("850 level", "level 3, 850 m"));
   EXPECT_TRUE(takes("No. 4 stope", "stope 4, 20 m"));

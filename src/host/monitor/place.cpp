@@ -31,18 +31,19 @@ bool in_order(const std::string& low, const std::string& high) {
 
 }  // namespace
 
-Place::Place(std::string_view text) {
+Place::Place(std::string_view text, Metres metres) {
   std::istringstream phrases(fold_case(text));
   for (std::string phrase; std::getline(phrases, phrase, ',');) {
     const std::vector<std::string> all = words_of(phrase);
     for (std::size_t i = 0; i < all.size(); ++i) {
       Word word{all[i], false, i > 0 ? all[i - 1] : "", i + 1 < all.size() ? all[i + 1] : ""};
-      word.is_distance = word.is_number() && word.after == "m" && i + 2 == all.size();
+      word.is_distance =
+          word.is_number() && word.after == "m" && (metres == Metres::anywhere || i + 2 == all.size());
       if (word.is_distance) ++i;
       words_.push_back(std::move(word));
     }
     static const std::regex kRange(
-        "([a-z]*) *0*([0-9]+) *(?:-|\u2013|to) *(?:\\1 *)?0*([0-9]+)(?![0-9]| *m\\b)");
+        "([a-z]*) *0*([0-9]+) *(?:-|\u2013|to) *(?:\\1 *)?0*([0-9]+)(?![0-9]| *m *$)");
     for (std::sregex_iterator found(phrase.begin(), phrase.end(), kRange), end; found != end; ++found)
       ranges_.emplace_back((*found)[2], (*found)[3]);
   }

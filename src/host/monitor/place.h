@@ -2,6 +2,7 @@
 // yes.
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -11,8 +12,11 @@ namespace meshtime::monitor {
 /// A place, or a question about one.
 class Place {
  public:
+  /// Where a number and `m` are read as a distance. In mid-phrase they may be `40 m east`, or `3 M4`.
+  enum class Metres : std::uint8_t { anywhere, at_an_end };
+
   /// Throws BadInput if the text is not UTF-8.
-  explicit Place(std::string_view text);
+  Place(std::string_view text, Metres metres);
 
   /// It has every word of the question, as that spells it.
   [[nodiscard]] bool spells_out(const Place& question) const;
@@ -24,7 +28,7 @@ class Place {
  private:
   struct Word {
     std::string text;
-    bool is_distance = false;  ///< A number of metres, which ends its phrase.
+    bool is_distance = false;  ///< A number of metres.
     std::string before;        ///< The words beside it, up to a comma.
     std::string after;
 

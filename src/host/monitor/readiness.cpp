@@ -11,6 +11,19 @@
 namespace meshtime::monitor {
 namespace {
 
+using Readings = std::array<Place, 2>;
+
+Readings readings_of(std::string_view text) {
+  return {Place(text, Place::Metres::anywhere), Place(text, Place::Metres::at_an_end)};
+}
+
+bool in_some_reading(const Readings& place, bool (Place::*fits)(const Place&) const,
+                     const Readings& question) {
+  return std::ranges::any_of(place, [&](const Place& one) {
+    return std::ranges::any_of(question, [&](const Place& other) { return (one.*fits)(other); });
+  });
+}
+
 std::string obstacle_of(const DeviceView& view, const MineView& mine, const Demand& demand) {
   if (view.silent) return "it is silent";
   if (!view.heard || view.heard->news_age() > kOldestGo) return "there is no fresh news of it";
@@ -36,8 +49,10 @@ std::string obstacle_of(const DeviceView& view, const MineView& mine, const Dema
 }  // namespace
 
 Readiness judge_readiness(const MineView& mine, const Demand& demand) {
-  const Place question(demand.place.value_or(""));
-  const auto spells_out = [&](const DeviceView& view) { return Place(view.place).spells_out(question); };
+  const Readings question = readings_of(demand.place.value_or(""));
+  const auto spells_out = [&](const DeviceView& view) {
+    return in_some_reading(readings_of(view.place), &Place::spells_out, question);
+  };
   for (const std::string& name : demand.names) {
     if (std::ranges::count(mine.devices, name, &DeviceView::name) == 0)
       throw BadInput(fmt::format("the roster has no device '{}' in service", name));
@@ -49,10 +64,11 @@ Readiness judge_readiness(const MineView& mine, const Demand& demand) {
   const DeviceView* first = nullptr;
   std::multimap<std::size_t, const DeviceView*, std::greater<>> left_out;
   for (const DeviceView& view : mine.devices) {
-    const Place place(view.place);
+    const Readings place = readings_of(view.place);
     std::string obstacle = obstacle_of(view, mine, demand);
-    if (!place.could_be(question) && std::ranges::count(demand.names, view.name) == 0) {
-      if (demand.place && !obstacle.empty()) left_out.emplace(place.likeness(question), &view);
+    if (!in_some_reading(place, &Place::could_be, question) &&
+        std::ranges::count(demand.names, view.name) == 0) {
+      if (demand.place && !obstacle.empty()) left_out.emplace(place[0].likeness(question[0]), &view);
       continue;
     }
     if (demand.group && obstacle.empty()) {

@@ -29,7 +29,7 @@ def feed(mine: Mine, example: str, out: Path, lines: str) -> None:
 
 def case(folder: Path) -> None:
     mine = Mine(folder, 3)
-    mine.start()
+    mine.start(0)
     gas, quake = folder / "gas/readings", folder / "quake/out.mseed"
     gas.mkdir(parents=True)
     quake.parent.mkdir()

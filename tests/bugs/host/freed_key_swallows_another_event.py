@@ -26,4 +26,7 @@ def case(folder: Path) -> None:
     done = run(BUILD / "bin/meshtime", "--json", *stamp, "--out-dir", "records", "north", "south",
                "--label", "north", "--label", "south")
     north = json.loads(done.stdout)["stamps"][0]
-    require(south not in str(north), f"an event that was never stamped is told that it has its twin's stamp: {north}")
+    require(north.get("id") not in (None, south), f"an event that was never stamped gets no stamp: {north}")
+    Path("east").write_text("ALARM")
+    alone = run(BUILD / "bin/meshtime", *stamp, "--out-dir", "records", "east", "--label", "east")
+    require("nothing shows for which file" in alone.stderr, f"a lone event is given another's stamp: {alone.stderr}")

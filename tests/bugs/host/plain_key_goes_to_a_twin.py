@@ -21,6 +21,6 @@ def case(folder: Path) -> None:
     north = json.loads(unsure.stdout)["stamps"][0]
     require(north.get("id") != south, "a file gets its twin's stamp")
     require(unsure.returncode == 1 and south in north["error"], f"it does not say that it cannot tell: {north}")
-    must(*batch, "south")
+    ask("--device", mine.devices[0], "get", south, "--out", "records/south.record")
     ids = [each["id"] for each in json.loads(must(*batch, "north", "south"))["stamps"]]
     require(ids[0] != south and ids[1] == south, "its advice does not settle the doubt")

@@ -7,13 +7,12 @@ from pathlib import Path
 
 from rig import Mine, require
 
-LIMIT_NS = 200_000
 FAR_NS = 3_000_000
 RAW = time.CLOCK_MONOTONIC_RAW  # Asking the device would give the interpreter up.
 
 
-def compute(until: float) -> None:
-    while time.monotonic() < until:
+def compute(done: threading.Event) -> None:
+    while not done.is_set():
         pass
 
 
@@ -22,16 +21,18 @@ def case(folder: Path) -> None:
     mine.settle()
     device = mine.client(0)
     origin = min(-device.now().moment.counter_ns + time.clock_gettime_ns(RAW) for _ in range(100))
-    end = time.monotonic() + 12
+
+    def shoot() -> tuple[int, int]:
+        """How long after its reading the call returned, and `late`."""
+        woke = device.sleep_until((device.now().time_ns or 0) + random.randint(50, 70) * 1_000_000)
+        return time.clock_gettime_ns(RAW) - origin - woke.answer.moment.counter_ns, woke.late.latest_ns
+
+    require(any(shoot()[1] <= FAR_NS for _ in range(100)), "with no other thread, it is never on time")
+    done = threading.Event()
     for _ in range(2):
-        threading.Thread(target=compute, args=(end,), daemon=True).start()
-    fired: list[tuple[int, int]] = []
-    while time.monotonic() < end - 1:
-        target = (device.now().time_ns or 0) + random.randint(50, 70) * 1_000_000
-        woke = device.sleep_until(target)
-        if woke.late.latest_ns <= LIMIT_NS:  # The test that docs/library.md makes before it fires.
-            fired.append((time.clock_gettime_ns(RAW) - origin - woke.answer.moment.counter_ns, woke.late.latest_ns))
-    wrong = sorted(each for each in fired if each[0] > FAR_NS)
-    print(f"{len(wrong)} of {len(fired)} shots were over 3 ms late")
-    require(len(wrong) <= max(2, len(fired) // 20),
-            f"{len(wrong)} of {len(fired)} shots that `late` allowed came over 3 ms late; (truth, late): {wrong[-3:]}")
+        threading.Thread(target=compute, args=(done,), daemon=True).start()
+    shots = [shoot() for _ in range(150)]
+    done.set()
+    wrong = sorted(shot for shot in shots if shot[0] > FAR_NS)
+    print(f"{len(wrong)} of {len(shots)} shots were over 3 ms later than they said")
+    require(len(wrong) <= len(shots) // 10, f"{len(wrong)} shots came over 3 ms after `late` was read: {wrong[-3:]}")

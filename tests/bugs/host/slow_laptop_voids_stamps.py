@@ -3,7 +3,7 @@
 import datetime
 from pathlib import Path
 
-from rig import BUILD, Bridge, Mine, require, run, text, until
+from rig import BUILD, Bridge, Mine, ask, require, run, text, until
 
 
 def case(folder: Path) -> None:
@@ -18,8 +18,10 @@ def case(folder: Path) -> None:
         text("roster", "revoke", "--mine", mine.authority, "post-5", "--device", mine.devices[0],
              "--date", slow.strftime("%Y-%m-%dT%H:%M:%SZ"))
         fast = (slow + datetime.timedelta(minutes=10)).strftime("%Y-%m-%dT%H:%M:10")
-        said = text("roster", "revoke", "--mine", mine.authority, "collector", "--device", mine.devices[0],
-                    "--date", fast + "Z")
+        text("roster", "revoke", "--mine", mine.authority, "collector", "--device", mine.devices[0],
+             "--date", fast + "Z")
     done = run(BUILD / "bin/meshtime", "verify", record, "--roster", mine.roster)
     require(done.returncode == 0, f"a stamp from before the revocation is void: {done.stdout}{done.stderr}")
-    require(fast[:-3] in said, f"a fast clock is moved back, to before the seals that it has dated: {said}")
+    last = ask("roster", "show", mine.roster)["history"][-1]
+    require(int(last["signed_ns"]) - int(last["effective_ns"]) > 200e9,
+            f"a fast clock puts a revocation off, or signs it before the seals that it has dated: {last}")

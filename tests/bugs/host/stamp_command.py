@@ -11,7 +11,7 @@ from rig import BUILD, Mine, ask, must, require, run
 
 def case(folder: Path) -> None:
     mine = Mine(folder, 3)
-    mine.start()
+    mine.start(0)
     os.chdir(folder)
     Path("records").mkdir()
 
