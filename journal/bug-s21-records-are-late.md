@@ -49,4 +49,7 @@ Each entry would have to be smaller, or the gateway's last hops better used.
 
 ## Cost
 
+On `working-district.toml`, seeds 1 to 3, with the other fixes of the same day: in an archive within 120 s, 70%, 69% and 78% before, and 69%, 77% and 83% after. Stamps waited 965, 935 and 1,048 ms at p99 before,
+and 993, 946 and 1,016 after. The median current stayed at 0.93 to 0.95 mA.
+
 Stamps share the air with more bulk. On a level on mains, a blast's stamps waited 2.3 s at p99, against 1.7 s, and the busiest device's 141 ms against 102. All were issued, and half-widths moved by at most 3 us.

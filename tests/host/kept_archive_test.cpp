@@ -149,7 +149,11 @@ TEST_F(KeptArchiveTest, AVolumeOfAnEarlierReleaseIsGivenItsTwins) {
   {
     Database old(path / "logs/2" / kStoreFile, Database::Access::write);
     old.begin();
-    for (const Row& row : first().rows) old.put(row);
+    // A device stores a shared blob again and again, under longer keys. Such a volume had it once.
+    const std::size_t plain_key = blob_key(first().log, 0, {}).size();
+    for (const Row& row : first().rows) {
+      if (parse_place(row.key) || row.key.size() == plain_key) old.put(row);
+    }
     old.commit();
     old.empty_log();
   }
