@@ -39,7 +39,7 @@ class Crowd {
   [[nodiscard]] std::span<const Voice> voices() const { return voices_; }
 
  private:
-  static constexpr std::int64_t kFullPercent = 40;
+  static constexpr std::int64_t kFullPercent = 44;
   static constexpr std::size_t kMaxVoices = 96;
   static constexpr Nanos kRemembered = 3'600 * kSecond;  // A sleeper hears the others only in its scans.
 
