@@ -19,5 +19,6 @@ and a few bytes in the answers to an empty disk.
 | a backup from a sound disk, with no holder in reach | it stamps, or no device could after a power cut behind a fall | R68 |
 | holders that are away from ones that are destroyed | it stamps after ten minutes | R67 |
 | an unmarked new folder from a lost disk, with nobody in reach | it waits | L40 |
+| vehicles that took copies unheard | it stamps | R73 |
 | where a vehicle with an empty disk has been | it stamps | R84 |
 | a key of which every copy in the mine is erased | it stamps | R36 |

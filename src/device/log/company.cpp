@@ -9,10 +9,10 @@ constexpr std::size_t kMaxFormer = 16;
 
 }  // namespace
 
-void Company::note(Neighbour& neighbour, DeviceId former, bool vehicle) const {
+void Company::note(Neighbour& neighbour, DeviceId former) const {
   std::erase_if(neighbour.former, [&](const Sighting& old) { return old.device == former; });
   if (neighbour.former.size() == kMaxFormer) neighbour.former.erase(neighbour.former.begin());
-  neighbour.former.push_back({former, context_.now, vehicle});
+  neighbour.former.push_back({former, context_.now});
 }
 
 void Company::look() {
@@ -26,12 +26,11 @@ void Company::look() {
     const std::vector<DeviceId>* hears = surroundings_.heard_by(peer.device);
     if (hears == nullptr || *hears == neighbour.hears) continue;
     for (const DeviceId device : std::exchange(neighbour.hears, *hears)) {
-      if (!net::contains(*hears, device)) note(neighbour, device, false);
+      if (!net::contains(*hears, device)) note(neighbour, device);
     }
   }
   for (const auto& [vehicle, issuer] : surroundings_.take_holdings()) {
-    if (const auto known = neighbours_.find(issuer); known != neighbours_.end())
-      note(known->second, vehicle, true);
+    if (const auto known = neighbours_.find(issuer); known != neighbours_.end()) note(known->second, vehicle);
   }
 }
 
@@ -40,7 +39,7 @@ KnownNeighbour Company::to_save(DeviceId neighbour) const {
   if (known == neighbours_.end()) return {neighbour};
   std::vector<DeviceId> company = known->second.hears;
   for (const Sighting& former : known->second.former) {
-    if (!former.vehicle && context_.now - former.at < kGoneAfter) company.push_back(former.device);
+    if (context_.now - former.at < kGoneAfter) company.push_back(former.device);
   }
   std::erase(company, context_.self());
   // Those that this device does not hear come first, as it will miss the others itself.

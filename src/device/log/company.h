@@ -30,7 +30,6 @@ class Company {
   struct Sighting {
     DeviceId device = 0;
     Uptime at;
-    bool vehicle = false;
   };
   struct Neighbour {
     Uptime met;
@@ -39,7 +38,7 @@ class Company {
     std::vector<Sighting> former;  ///< Those that have left its list, and vehicles. The latest is last.
   };
 
-  void note(Neighbour& neighbour, DeviceId former, bool vehicle) const;
+  void note(Neighbour& neighbour, DeviceId former) const;
 
   const Context& context_;
   net::Surroundings& surroundings_;

@@ -17,7 +17,7 @@ enum class Past : std::uint8_t {
   unknown,  ///< It was found empty, and no neighbour has answered since.
 };
 
-/// A fixed neighbour, and the fixed devices that it has lately heard.
+/// A fixed neighbour, and the devices that may hold its entries.
 struct KnownNeighbour {
   DeviceId device = 0;
   std::vector<DeviceId> company;

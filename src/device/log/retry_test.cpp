@@ -229,6 +229,33 @@ TEST(RetryKey, WaitsForVehiclesOnlyIfTheyHoldItsEntries) {
   }
 }
 
+/// Two vehicles take a stamp of a device that is cut off, and leave. It then loses its disk in a power cut.
+StampResult retry_after_vehicles_have_left(bool neighbours_hear_them) {
+  LogMesh mesh(5, 1, {}, kMaxDevices, {1, 2});
+  mesh.is_parted = [=](DeviceId a, DeviceId b) {
+    return std::max(a, b) > 2 && std::min(a, b) < (neighbours_hear_them ? 1U : 3U);
+  };
+  mesh.run(20 * kSecond);
+  mesh.stamp_many(0, 1, true);
+  mesh.run(5 * kSecond);
+  save_states(mesh);
+  mesh.is_parted = {};
+  mesh.stop(1);
+  mesh.stop(2);
+  mesh.start(3);
+  mesh.start(4);
+  mesh.wipe(0);
+  return mesh.stamp_batch(0, 0, 1)[0];
+}
+
+TEST(RetryKey, WaitsAfterAPowerCutForVehiclesThatHoldItsEntries) {
+  expect_in_doubt(retry_after_vehicles_have_left(true));
+}
+
+TEST(RetryKey, DISABLED_WaitsForVehiclesThatNoNeighbourHeardTakeItsEntries) {
+  EXPECT_TRUE(retry_after_vehicles_have_left(false).in_doubt) << "stamped twice";
+}
+
 TEST(RetryKey, DISABLED_WaitsOnADiskThatShowsNoSignOfWhatItLacks) {
   LogMesh mesh(4);
   mesh.stamp_many(0, 1);
