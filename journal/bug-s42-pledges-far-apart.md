@@ -19,8 +19,8 @@ Dropping the pledges of a group that never had a lease would avoid the margin. B
 
 ## Cost
 
-The mine is as wide as the gap, which closes by 0.4 ms a second. That can happen with no fault, and is still open. In one cold start of 300 in a thin mine, the feeds came through just as a group on the calendars began to ask. Both took pledges, 3.2 s apart.
+The mine is as wide as the gap, which closes by 0.4 ms a second. That can happen with no fault, and is still open. In one cold start of 300 of `datum_stays_put.toml`, the feeds came through just as a group on the calendars began to ask. Both took pledges, 3.2 s apart.
 
 ## Test
 
-`Restart.VotersWhosePledgesAreFarApartGrantALeaseThatCoversThemAll`; open: `tests/bugs/time/rival_first_groups.py`
+`Restart.VotersWhosePledgesAreFarApartGrantALeaseThatCoversThemAll`; open: `Restart.DISABLED_PledgesThatAreFarApartLeaveTheMineTight`

@@ -35,6 +35,9 @@ A poor radio pays more. `late_link_beside_a_liar.toml` before its liars begin, w
 | claims alone, for a round more, which lets the lie through | 197 µs | 60 s |
 | both | 214 µs | 76 s |
 
+Beside liars it was far worse. With one in each thin neighbourhood and a quarter of the channels faded, holdover went from 4% to 33% on one seed, and from 49% to 70% on another. There a device has just two sources, and seldom hears both in one round.
+But a flagged neighbour is the neighbourhood's one fault, so beside one the old 20 s stand. The first seed is then at 5%. To use that window takes three liars and two cuts.
+
 These were worked through, and not built:
 
 | idea | why not |

@@ -106,15 +106,35 @@ TEST(Peers, TheTwoMustSpeakWithinOneFaultAndTheFirstMustStillBeHeard) {
   }
 }
 
-TEST(Peers, DISABLED_TheLastWordsOfANeighbourThatIsGoneSecondNoLease) {
+bool believes_a_lease_from_two_that_spoke_apart(Nanos gap) {
   Listener listener;
   listener.datum.lines[0] = line_at(0);
   Line forged = line_at(0, 2);
   forged.exact_until = kBorn + 3 * kSegment;
   listener.hear(Listener::neighbour(8), forged);
-  listener.now = {kSecond / 100};
+  listener.now = {gap};
   listener.hear(Listener::neighbour(9), forged);
-  EXPECT_FALSE(listener.believes(forged)) << "the last words of one second the other";
+  return listener.believes(forged);
+}
+
+TEST(Peers, TheLastWordsOfANeighbourSecondNoLeaseATenthOfASecondLater) {
+  EXPECT_FALSE(believes_a_lease_from_two_that_spoke_apart(kSecond / 10));
+}
+
+TEST(Peers, DISABLED_TheLastWordsOfANeighbourThatIsGoneSecondNoLease) {
+  EXPECT_FALSE(believes_a_lease_from_two_that_spoke_apart(kSecond / 100))
+      << "the last words of one second the other";
+}
+
+TEST(Peers, BesideAFlaggedNeighbourTheOtherTwoNeedNotSpeakTogether) {
+  Listener listener;
+  Neighbour liar = Listener::neighbour(7);
+  liar.flag = Verdict{};
+  listener.hear(liar, line_at(0, 2));
+  listener.hear(Listener::neighbour(8), line_at(0));
+  listener.now = {3 * kSecond};
+  listener.hear(Listener::neighbour(9), line_at(0));
+  EXPECT_TRUE(listener.believes(line_at(0)));
 }
 
 TEST(Peers, AVehicleNeedsThreeThatWereInReachTogetherThoughOneIsTheMember) {

@@ -155,6 +155,16 @@ TEST(Restart, AFineFeedAndOneThatIsFarOutWithinItsErrorBringTheTimeBack) {
   EXPECT_GT(first_time(room, 200 * kSecond), given);
 }
 
+TEST(Restart, DISABLED_PledgesThatAreFarApartLeaveTheMineTight) {
+  TestRoom room(6, 0, 3, {.calendar = CalendarKind::battery, .calendar_tick = kMicrosecond});
+  start_all(room);
+  room.run(60 * kSecond);
+  for (DeviceId device = 0; device < room.nodes.size(); ++device)
+    room.start(device, device % 2 * 10 * kSecond);
+  room.run(330 * kSecond);
+  EXPECT_LT(room.answer(5).interval.value().half_width(), 200 * kMicrosecond) << "it is as wide as the gap";
+}
+
 TEST(Restart, VotersWhosePledgesAreFarApartGrantALeaseThatCoversThemAll) {
   TestRoom room(6, 0, 3, {.calendar = CalendarKind::battery});
   start_all(room);

@@ -209,6 +209,20 @@ TEST(Timekeeper, AVoterThatRestartsWhileAMemberAilsGrantsNoShorterLeaseThanItDid
   EXPECT_TRUE(std::ranges::is_sorted(ends));
 }
 
+TEST(Timekeeper, ACounterThatStepsBackInAPauseIsFoundOutWhileItsGroupLivesOn) {
+  TestRoom room(6, 0, 3);
+  room.run(70 * kSecond);
+  TestRoom::Node& node = room.nodes[5];
+  node.paused = true;
+  room.run(45 * kSecond);
+  node.clock.at_pivot -= 28 * kSecond;
+  node.paused = false;
+  room.run(5 * kSecond);
+  EXPECT_EQ(room.answer(5).reason, Reason::own_clock_fault);
+  Asker(room).run(60 * kSecond);
+  expect_all_synchronized(room);
+}
+
 // Its group is lost meanwhile, so no ruler that it knows shows the step either.
 TEST(Timekeeper, ACounterThatStepsBackInAPauseIsFoundOutAsSoonAsNeighboursAreHeard) {
   TestRoom room(7, 0, 3);
