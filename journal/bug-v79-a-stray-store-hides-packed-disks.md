@@ -17,6 +17,8 @@ On a disk that is mounted whole, the operating system's folders are left out of 
 
 My first list of those was too short: Debian has `/initrd.img` and `/var/backups/alternatives.tar.0`, as a tester of the change (a model) showed. The test has both.
 
+Narrowing the endings for that let `x.7z.001` pass in silence, so those two files are listed by name.
+
 ## Test
 
 `tests/bugs/inquiry/stray_store_hides_packed_disks.py`, and `test_what_is_packed_on_a_whole_disk_is_named_unless_it_is_the_systems` in `tests/inquiry/test_any_sources.py`.

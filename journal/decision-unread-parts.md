@@ -22,6 +22,9 @@ Tried on paper, and dropped:
 A tester of the change (a model) found that an archive which was collected from the damaged one passed for a whole copy of it: it starts with the same lines, and is written later. So to copy an
 archive cleared its own fault. A copy that lists that part as unread now settles nothing, and a later write counts only if no source was listed since, as the same tester also topped up an old backup with `collect`. The property test had no such copies, and now has.
 
+A second tester (a model) found two more ways for `collect` to make an archive look newer: by making a lost volume anew, and by being killed before it listed its sources. Both came of taking "later" for
+"has all". The mark now says whether only a gateway's adding lies between two states, and nothing else that is later counts. So a newer copy to which `collect` has added that device's logs settles nothing.
+
 Cost: a cut-short copy of a gateway's archive that 0.3 kept cannot be cleared by the whole copy, as nothing shows which is newer. The remedy is a new archive.
 An archive that is a source is read once more than before, to find its root.
 

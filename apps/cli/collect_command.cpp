@@ -102,6 +102,7 @@ class Collection {
         failures_(sources_.size()),
         taken_(sources_.size()) {
     check_authority(arguments, *archive_.roster());
+    archive_.begin_collecting();
     archive_.keep_roster(given_roster(arguments));
     for (std::size_t each = 0; each < sources_.size(); ++each)
       attempt(each, [&] { keep_roster_of(sources_[each]); });
@@ -142,10 +143,23 @@ class Collection {
         if (line.digest) readings_.digests.insert(*line.digest);
       }
     }
+    readings_.own_disk = [&](DeviceId device) { return own_disk_of(device); };
     std::vector<Provenance> all = archive_.sources();
     all.insert(all.end(), lines.begin(), lines.end());
     std::ranges::move(settlements(all, readings_), std::back_inserter(lines));
     archive_.add_sources(lines);
+  }
+
+  /// Empty if its volume cannot be read, which settles nothing.
+  [[nodiscard]] std::vector<LogSpan> own_disk_of(DeviceId device) const {
+    try {
+      std::vector<LogSpan> spans;
+      archive_.volume(device).scan(device_key(kOwnDiskTable, device),
+                                   [&](const Row& row) { spans.push_back(own_disk_span(row)); });
+      return spans;
+    } catch (const std::exception&) {
+      return {};
+    }
   }
 
   [[nodiscard]] Collector find_collector() const {
@@ -213,12 +227,6 @@ class Collection {
       throw;
     }
     if (!disk.breakage().empty()) throw BadInput(disk.breakage());
-    note_whole(own);
-  }
-
-  void note_whole(const std::vector<LogSpan>& own_logs) {
-    const std::lock_guard lock(mutex_);
-    readings_.own_logs.push_back(own_logs);
   }
 
   /// The archive remembers a source that was not read in full, for the audit to name.
@@ -273,7 +281,6 @@ class Collection {
       if (!own.empty()) read.kind = kind_of_cut_short(own);
       safe = intake_.take(device, source);
       read.kind = kind_of_source("device", owner);
-      note_whole(own);
     });
     read.digest = device.digest();
     if (!arguments_.has("--free")) return;
@@ -331,7 +338,6 @@ class Collection {
   std::vector<std::string> failures_;           ///< For each source; empty while it has none.
   std::vector<std::vector<Provenance>> taken_;  ///< For each source.
   Readings readings_;
-  std::mutex mutex_;  ///< For `own_logs` in that.
   std::vector<std::string> seals_left_;
   std::optional<Collector> collector_;
   std::atomic<std::size_t> done_ = 0;

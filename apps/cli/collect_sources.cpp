@@ -35,8 +35,7 @@ bool is_packed(const fs::path& file) {
   static const std::set<std::string> endings{".7z",    ".cpio", ".dd",  ".e01",  ".img", ".iso",
                                              ".qcow2", ".rar",  ".tar", ".tbz2", ".tgz", ".tzst",
                                              ".vhd",   ".vhdx", ".txz", ".vmdk", ".zip"};
-  static const std::set<std::string> compressed{".bz2", ".gz", ".lz4", ".xz", ".zst"};
-  return endings.contains(ending_of(compressed.contains(ending_of(file)) ? file.stem() : file));
+  return endings.contains(ending_of(file)) || endings.contains(ending_of(file.stem()));
 }
 
 /// SQLite's index of a log, and a draft of a mended store, hold nothing that the store does not.
@@ -49,8 +48,9 @@ bool is_renamed_store(const fs::path& file) {
 /// On a disk that is mounted whole, only the system writes to these.
 bool is_the_systems(const fs::path& file, const fs::path& disk) {
   static const std::set<fs::path> folders{
-      "bin", "boot",      "initrd.img",     "lib",          "lib64",  "sbin", "snap", "swap.img",
-      "usr", "var/cache", "var/lib/docker", "var/lib/dpkg", "var/log"};
+      "bin", "boot",      "initrd.img",     "initrd.img.old", "var/backups/alternatives.tar.0",
+      "lib", "lib64",     "sbin",           "snap",           "swap.img",
+      "usr", "var/cache", "var/lib/docker", "var/lib/dpkg",   "var/log"};
   return !disk.empty() && std::ranges::any_of(folders, [&](const fs::path& each) {
     const fs::path folder = disk / each;
     return std::ranges::mismatch(folder, file).in1 == folder.end();
@@ -88,7 +88,7 @@ std::string advice_on(const fs::directory_entry& file, bool among_disks, bool mu
   std::error_code error;
   // A device's page is a link into memory, which no disk brings with it.
   const bool dangles = !file.exists(error) && file.path().filename() != ipc::kPageFile;
-  const bool may_hold_logs = (is_packed(file) && !is_the_systems(file, disk)) ||
+  const bool may_hold_logs = (is_packed(file) && may_hold_a_disk(file) && !is_the_systems(file, disk)) ||
                              (among_disks && may_hold_a_disk(file)) || (must_list && dangles);
   return may_hold_logs ? "it is not a folder. If it holds a disk, unpack or mount it" : "";
 }

@@ -32,6 +32,8 @@ constexpr const char* kSourcesFile = "sources";
 constexpr const char* kLockFile = "lock";
 constexpr const char* kWrittenFile = "written";
 constexpr std::size_t kWrittenBytes = sizeof(std::uint64_t);
+/// The low bits of a mark, which stay the same while a gateway adds to a volume.
+constexpr std::uint64_t kRunBits = (1U << 20U) - 1;
 constexpr std::size_t kMaxSourcesBytes = std::size_t{1} << 30U;
 constexpr std::string_view kMark = "meshtime archive 1\n";
 
@@ -108,6 +110,10 @@ bool is_half_made(const fs::path& folder) {
 }
 
 }  // namespace
+
+bool has_only_grown(std::uint64_t earlier, std::uint64_t later) {
+  return later >= earlier && (later & kRunBits) == (earlier & kRunBits);
+}
 
 bool is_litter(const fs::path& path) {
   static const std::set<std::string> names{"lost+found",  "Thumbs.db",    "desktop.ini",
@@ -287,7 +293,7 @@ std::map<DeviceId, std::uint64_t> Archive::written() const {
 }
 
 /// It only tells an older copy from a newer, so it is not synced, and where it cannot be kept it is given up.
-void Archive::note_write(DeviceId device) const {
+void Archive::note_write(DeviceId device, bool only_adds) const {
   const fs::path path = path_ / kWrittenFile;
   try {
     if (!fs::exists(path)) publish_file(path, {}, Publish::new_secret);
@@ -299,8 +305,11 @@ void Archive::note_write(DeviceId device) const {
   Bytes last(kWrittenBytes);
   const bool read = file && pread(file.get(), last.data(), last.size(), at) >= 0;
   const std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch();
+  const auto time = static_cast<std::uint64_t>(now.count());
+  const auto was = Reader(last).word<std::uint64_t>();
+  const std::uint64_t run = only_adds && was != 0 ? was : was + 1 + time % kRunBits;
   Writer next;
-  next.word(std::max(Reader(last).word<std::uint64_t>() + 1, static_cast<std::uint64_t>(now.count())));
+  next.word((std::max(was + kRunBits + 1, time) & ~kRunBits) | (run & kRunBits));
   std::error_code ignored;
   if (!read || pwrite(file.get(), next.view().data(), kWrittenBytes, at) != std::ssize(last))
     fs::remove(path, ignored);
@@ -363,8 +372,8 @@ Descriptor Archive::lock_volume(DeviceId device) const {
 VolumeWriter Archive::writer(DeviceId device) const {
   Descriptor lock = lock_volume(device);
   const fs::path file = volume_file(device);
+  note_write(device, !collecting_ && !lost_volume(device));
   if (!fs::exists(file)) publish_file(file, {}, Publish::new_secret);
-  note_write(device);
   return {file, roster_->scheme(), std::move(lock)};
 }
 

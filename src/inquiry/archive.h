@@ -46,8 +46,7 @@ class Archive {
   [[nodiscard]] bool lost_volume(DeviceId device) const;
   /// In the order that they were added.
   [[nodiscard]] std::vector<Provenance> sources() const;
-  /// For each volume, a number that every write raises: as a rule its time. Those that are not known are
-  /// left out.
+  /// For each volume, a mark that every write raises; see `has_only_grown`. Those not known are left out.
   [[nodiscard]] std::map<DeviceId, std::uint64_t> written() const;
   /// The bytes of each note about the device's stamps; see inquiry/note.h.
   [[nodiscard]] std::vector<Bytes> notes(DeviceId device) const;
@@ -73,6 +72,8 @@ class Archive {
   [[nodiscard]] Descriptor lock_volume(DeviceId device) const;
   /// From now on, reads and writes alike throw VolumeBusy after waiting this long. Not thread-safe.
   void set_patience(std::chrono::milliseconds patience) { patience_ = patience; }
+  /// From now on, writes are marked as not a gateway's. Not thread-safe.
+  void begin_collecting() { collecting_ = true; }
   /// Held by whoever changes the files at the top of the folder.
   [[nodiscard]] std::shared_ptr<const void> lock() const;
   /// Adds those that it does not list yet.
@@ -86,7 +87,7 @@ class Archive {
 
  private:
   [[nodiscard]] std::filesystem::path notes_folder(DeviceId device) const;
-  void note_write(DeviceId device) const;
+  void note_write(DeviceId device, bool only_adds) const;
   void use_roster(const RosterPtr& other);
   void require_folder() const;
   void open_excerpt();
@@ -95,8 +96,12 @@ class Archive {
   bool excerpt_;
   RosterPtr roster_;
   std::optional<Cut> cut_;
+  bool collecting_ = false;
   std::optional<std::chrono::milliseconds> patience_;
 };
+
+/// Whether nothing but a gateway's adding to a volume lies between two of its marks in `Archive::written`.
+bool has_only_grown(std::uint64_t earlier, std::uint64_t later);
 
 /// What a file system or a file manager leaves on a disk.
 bool is_litter(const std::filesystem::path& path);

@@ -184,7 +184,11 @@ std::vector<LogSpan> Intake::take(Rows& source, const std::string& name) {
   if (owner) logs[*owner];  // It may have none yet.
 
   std::vector<LogSpan> safe;
-  for (const auto& [issuer, its_logs] : logs) {
+  // The owner's come last, so that no disk is marked as read before all of it is.
+  std::vector<std::pair<DeviceId, std::set<LogId>>> ordered(logs.begin(), logs.end());
+  std::stable_partition(ordered.begin(), ordered.end(),
+                        [&](const auto& each) { return each.first != owner; });
+  for (const auto& [issuer, its_logs] : ordered) {
     if (!archive_.roster()->entry(issuer)) {
       ++counts_.damaged;
       continue;

@@ -42,13 +42,21 @@ bool is_whole(const Seal& seal) {
          });
 }
 
+bool is_countersigned(const Seal& seal) {
+  try {
+    return to_hex(read_countersignature(seal.countersignature).digest) == seal.folder.filename();
+  } catch (const NotProven&) {
+    return false;
+  }
+}
+
 void copy_file_of(const Seal& seal, const char* name, const fs::path& folder) {
   if (const auto bytes = read_if_sound(seal.folder / name, ~std::size_t{0}))
     publish_file(folder / name, *bytes, Publish::replace);
 }
 
 void mend_seal(const Seal& seal, const Seal& copy) {
-  if (seal.countersignature.empty()) copy_file_of(copy, kReplyFile, seal.folder);
+  if (!is_countersigned(seal) && is_countersigned(copy)) copy_file_of(copy, kReplyFile, seal.folder);
   if (is_whole(seal) || !is_whole(copy)) return;
   for (const char* name : {kManifestFile, kRequestFile, kItemsFile}) copy_file_of(copy, name, seal.folder);
 }

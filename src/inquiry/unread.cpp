@@ -6,6 +6,7 @@
 #include <span>
 
 #include "common/base/text.h"
+#include "inquiry/archive.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -13,7 +14,7 @@ namespace {
 using Lines = std::span<const Provenance>;
 
 constexpr const char* kList = "sources";
-/// In place of the time of a volume's last write, where the archive's sources account for all that it held.
+/// Says that the archive's sources account for all that it held.
 constexpr const char* kAsListed = "listed";
 
 std::string sort_of(const Provenance& source) { return split_text(source.kind, ' ')[0]; }
@@ -42,9 +43,9 @@ struct Part {
 
 std::optional<Part> part_of(const Provenance& source) {
   const std::vector<std::string> words = split_text(source.kind, ' ');
-  if (words.size() != 5 || words[0] != "part") return std::nullopt;
+  if (words.size() < 5 || words[0] != "part") return std::nullopt;
   return Part{parse_number<DeviceId>(words[1]), parse_number<std::size_t>(words[2]).value_or(0), words[3],
-              words[4] == kAsListed, parse_number<std::uint64_t>(words[4]).value_or(0)};
+              words.back() == kAsListed, parse_number<std::uint64_t>(words[4]).value_or(0)};
 }
 
 /// Whether it is a copy of the same archive that is no older, in which that part is whole.
@@ -62,13 +63,12 @@ bool has_all_of(const ArchiveReading& copy, const Part& part, const std::string&
   if (std::ranges::any_of(unread_sources({later.begin(), later.end()}), is_about_it)) return false;
   if (!part.volume) return !later.empty();
   if (copy.problems.contains(*part.volume)) return false;
-  if (part.as_listed) return true;
+  // A gateway that has started since may have been given an older copy, and so may `collect`.
+  const bool no_new_source =
+      std::ranges::all_of(later, [](const Provenance& line) { return line.kind == "sealed"; });
   const auto written = copy.written.find(*part.volume);
-  if (part.written == 0 || written == copy.written.end()) return false;
-  // An older copy is written later too, if `collect` adds to it or a gateway starts on it.
-  const auto adds_nothing = [](const Provenance& line) { return line.kind == "sealed"; };
-  return written->second == part.written ||
-         (written->second > part.written && std::ranges::all_of(later, adds_nothing));
+  if (part.written == 0 || written == copy.written.end()) return part.as_listed && no_new_source;
+  return written->second == part.written || (has_only_grown(part.written, written->second) && no_new_source);
 }
 
 /// An archive that no gateway fed holds nothing but what its own sources did.
@@ -86,15 +86,24 @@ std::string name_of(const LogId& log) {
   return fmt::format("{}-{}-{}", log.device, to_hex(log.boot), static_cast<int>(log.stream));
 }
 
-/// A new unit or an older image has the device's number too, but not all that its logs had come to.
-bool goes_as_far(const std::vector<LogSpan>& own_logs, const Provenance& cut_short) {
+/// The device was read in full later. A new unit or an older image has its number too, so the archive must
+/// also have each log from its own disk, as far as it had come.
+bool was_read_as_far(const Provenance& cut_short, Lines all, const Readings& readings) {
   const std::vector<std::string> words = split_text(cut_short.kind, ' ');
-  return words[0] == "logs" && std::all_of(words.begin() + 1, words.end(), [&](const std::string& word) {
-           const std::vector<std::string> log = split_text(word, ':');
-           return std::ranges::any_of(own_logs, [&](const LogSpan& span) {
-             return name_of(span.log) == log[0] && span.end >= parse_number<Seq>(log.back());
-           });
-         });
+  if (words[0] != "logs" || words.size() < 2) return false;
+  const auto device = parse_number<DeviceId>(split_text(words[1], '-')[0]);
+  const auto is_later_reading = [&](const Provenance& line) {
+    return line.problem.empty() && line.taken > cut_short.taken &&
+           (line.kind == kind_of_source("disk", device) || line.kind == kind_of_source("device", device));
+  };
+  if (!device || std::ranges::none_of(all, is_later_reading)) return false;
+  const std::vector<LogSpan> held = readings.own_disk(*device);
+  return std::all_of(words.begin() + 1, words.end(), [&](const std::string& word) {
+    const std::vector<std::string> log = split_text(word, ':');
+    return std::ranges::any_of(held, [&](const LogSpan& span) {
+      return name_of(span.log) == log[0] && span.end >= parse_number<Seq>(log.back());
+    });
+  });
 }
 
 /// Other disks, devices and archives may be at the same path later, so a path alone serves only where nothing
@@ -121,7 +130,9 @@ std::vector<Provenance> unread_parts(const ArchiveReading& reading) {
   if (!reading.whole_list) add(kList, "0", "its list of sources is damaged");
   for (const auto& [device, problem] : reading.problems) {
     const std::uint64_t written = reading.written.contains(device) ? reading.written.at(device) : 0;
-    add(std::to_string(device), holds_only_what_it_lists(reading) ? kAsListed : std::to_string(written),
+    add(std::to_string(device),
+        holds_only_what_it_lists(reading) ? fmt::format("{} {}", written, kAsListed)
+                                          : std::to_string(written),
         fmt::format("device {}: {}", device, problem));
   }
   return parts;
@@ -136,9 +147,7 @@ std::string kind_of_cut_short(const std::vector<LogSpan>& own_logs) {
 std::vector<Provenance> settlements(const std::vector<Provenance>& all, const Readings& readings) {
   const auto is_made_good = [&](const Provenance& unread) {
     const auto part = part_of(unread);
-    if (!part)
-      return std::ranges::any_of(readings.own_logs,
-                                 [&](const auto& own) { return goes_as_far(own, unread); });
+    if (!part) return was_read_as_far(unread, all, readings);
     const auto has_it = [&](const ArchiveReading& copy) { return has_all_of(copy, *part, unread.name); };
     return std::ranges::any_of(readings.archives, has_it) ||
            (part->as_listed &&

@@ -2,6 +2,7 @@
 // here. See docs/formats-archive.md.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -31,8 +32,8 @@ std::string kind_of_cut_short(const std::vector<LogSpan>& own_logs);
 struct Readings {
   std::vector<ArchiveReading> archives;
   std::set<Digest> digests;  ///< Of its files, and of the archives that it read in full.
-  /// For each disk or running device that it read in full, the logs that were written there.
-  std::vector<std::vector<LogSpan>> own_logs;
+  /// The spans of a device's logs that the archive now has from its own disk.
+  std::function<std::vector<LogSpan>(DeviceId)> own_disk;
 };
 
 /// A line for each unread part or device in `all` that the readings have made good.

@@ -67,6 +67,9 @@ class AnySources(Case):
         self.collect(shutil.copytree(older, newer), *disks[1:])
         if by_a_gateway:
             shutil.copy(older / "sources", newer / "sources")
+            was, now = ((each / "written").read_bytes() for each in (older, newer))
+            marks = [(int.from_bytes(was[at:at + 8]), now[at:at + 8]) for at in range(0, len(now), 8)]
+            (newer / "written").write_bytes(b"".join((old + 2**20).to_bytes(8) if old else new for old, new in marks))
         return [older, newer]
 
     def check(self, seed: int) -> None:
@@ -138,12 +141,30 @@ class AnySources(Case):
             self.assertTrue(self.collect(archive, broken))
             self.assertEqual(bool(self.unread(archive)), bool(restarts))
 
+    def test_nor_is_any_archive_by_what_collect_has_since_made_of_it(self) -> None:
+        for by_a_gateway in (False, True):
+            home = self.place(f"home{by_a_gateway}")
+            _, broken = self.grow(home, [self.disks / each for each in "345"], by_a_gateway)
+            listed = (broken / "sources").read_text()
+            for store in broken.glob("logs/*/store.db"):
+                store.unlink()
+            self.collect(home / "archive", broken)
+            unread = [each for each in self.unread(home / "archive") if "gone or empty" in each]
+            self.collect(broken, self.disks / "4")
+            (broken / "sources").write_text(listed)  # As if it had been killed.
+            self.collect(home / "archive", broken)
+            self.assertLessEqual(set(unread), set(self.unread(home / "archive")))
+
     def test_no_seal_is_dropped_in_silence(self) -> None:
         sealed, mended, grown = self.copy(self.archive), self.place("mended"), self.place("grown")
         root = ask("seal", sealed)["root"]
         self.collect(grown, self.disks / "3")
         self.assertEqual(ask("collect", grown, sealed)["seals_not_copied"], [root])
-        backup = self.copy(sealed, "backup")
+        backup, spared = self.copy(sealed, "backup"), self.copy(sealed, "spared")
+        (sealed / "seals" / root / "manifest.tsr").write_text("cut short")
+        self.collect(spared, sealed)
+        text("audit", spared, "--root", root)
+        (sealed / "seals" / root / "manifest.tsr").unlink()
         (sealed / "seals" / root / "manifest").write_text("changed")
         self.collect(mended, sealed)
         self.assertIn("is missing or changed", text("audit", mended, code=1))
@@ -153,13 +174,13 @@ class AnySources(Case):
     def test_what_is_packed_on_a_whole_disk_is_named_unless_it_is_the_systems(self) -> None:
         card = self.place("card")
         shutil.copytree(self.disks / "6", card / "var/lib/meshtime")
-        for name in ("home/me/archive.tar.gz", "var/lib/meshtime/old.ZIP", "usr/share/fonts.zip", "etc/issue.gz",
+        for name in ("home/me/archive.tar.gz", "var/lib/meshtime/old.ZIP.001", "usr/share/fonts.zip", "etc/issue.gz",
                      "usr/include/format", "initrd.img", "initrd.img.old", "var/backups/alternatives.tar.0",
                      "var/lib/meshtime/store.db.sha256"):
             (card / name).parent.mkdir(parents=True, exist_ok=True)
             (card / name).write_text("packed")
         failed = ask("collect", self.place("archive"), card, "--roster", self.roster, code=1)["failed"]
-        self.assertEqual(sorted(Path(each.split(": ")[0]).name for each in failed), ["archive.tar.gz", "old.ZIP"])
+        self.assertEqual(sorted(Path(each.split(": ")[0]).name for each in failed), ["archive.tar.gz", "old.ZIP.001"])
 
     def test_a_store_under_another_name_is_named_and_is_not_listed_as_read(self) -> None:
         disk, archive = self.copy(self.disks / "3"), self.place("archive")
@@ -193,7 +214,8 @@ class AnySources(Case):
         self.collect(archive, another_unit)
         self.assertTrue(self.unread(archive))
         change_store(disk / "store.db", "INSERT INTO item VALUES(?, ?, ?)", b"Z", b"later", checksum(b"Z", b"later"))
-        self.assertTrue(self.collect(archive, disk))
+        self.assertTrue(self.collect(self.place("elsewhere"), disk))
+        self.assertTrue(self.collect(archive, self.place("elsewhere")))
         self.assertEqual(self.unread(archive), [])
 
     def test_no_table_is_written_over_an_archive_that_has_lost_its_mark(self) -> None:
