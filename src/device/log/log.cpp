@@ -23,7 +23,8 @@ struct Log::Parts {
                .on_entry = [this](const LogId& log) { on_entry(log); },
                .on_damage = [this](const LogId& log) { on_damage(log); },
                .on_erased = [this](const LogId& log) { watch.tell(log.device); },
-               .on_copy_lost = [this] { on_copy_lost(); }}) {}
+               .on_copy_lost = [this] { on_copy_lost(); },
+               .on_copy_found = [this] { near.wake(); }}) {}
 
   void on_loaded() {
     keys.check();
@@ -151,8 +152,8 @@ struct Log::Parts {
   }
 
   [[nodiscard]] bool keys_known() const {
-    return keys.is_whole() && watch.has_called_the_roll() && !store.may_lack_entries() &&
-           !restorer.is_vital();
+    return keys.is_whole() && !store.is_rereading() && watch.has_called_the_roll() &&
+           !store.may_lack_entries() && !restorer.is_vital();
   }
 
   void run() {

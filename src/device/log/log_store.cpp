@@ -56,6 +56,15 @@ bool adds_to(const std::vector<Receipt>& had, const Receipt& receipt) {
   return old == had.end() || (!old->interval && !old->reading.age && *old != receipt);
 }
 
+/// Whether one of these is earlier than the second that a disk has.
+bool betters(const std::vector<Receipt>& had, const std::vector<Receipt>& receipts) {
+  return had.size() >= kWantedReceipts && std::ranges::any_of(receipts, [&](const Receipt& receipt) {
+           const auto is_no_later = [&](const Receipt& old) { return held_by(old) <= held_by(receipt); };
+           return adds_to(had, receipt) &&
+                  std::cmp_less(std::ranges::count_if(had, is_no_later), kWantedReceipts);
+         });
+}
+
 std::uint64_t size_of(const std::vector<Row>& rows) {
   std::uint64_t bytes = 0;
   for (const Row& row : rows) bytes += stored_size(row.key.size(), row.value.size());
@@ -93,6 +102,12 @@ void owe_archives(LogState& state, RangeSet::Range place) {
   std::erase_if(state.copies, [](const Copy& copy) { return copy.held.empty(); });
 }
 
+void note_shown(LogState& state, const std::vector<DeviceId>& holders, RangeSet::Range place) {
+  for (Copy& copy : state.copies) {
+    if (copy.kind == Copy::Kind::near && net::contains(holders, copy.device)) copy.shown.add(place);
+  }
+}
+
 /// A far holder has no receipts but those of the neighbours.
 void note_shown_afar(LogState& state) {
   std::vector<Copy> shown;
@@ -101,6 +116,16 @@ void note_shown_afar(LogState& state) {
   for (Copy& copy : state.copies) {
     if (copy.kind == Copy::Kind::far) copy.shown = copy.shown | (twice & copy.held);
   }
+}
+
+/// Adds what the disk has to a log that was written to while that could not be read.
+void take_in(LogState& state, const LogState& read) {
+  if (read.end > state.end) state.head = read.head;
+  state.end = std::max(state.end, read.end);
+  state.bytes = std::max(state.bytes, read.bytes);
+  state.stored = state.stored | (read.stored - state.erased - state.lost);
+  state.spared = state.spared | read.spared;
+  state.keys_in_doubt = state.keys_in_doubt || state.keys > 0 || read.keys > 0 || read.keys_in_doubt;
 }
 
 bool is_due_to_be_saved(const LogState& state) { return state.unsaved * kRangesPerSave >= ranges_in(state); }
@@ -120,22 +145,40 @@ void LogStore::open() {
   });
 }
 
-void LogStore::on_index(DiskIndex index) {
-  logs_ = std::move(index.logs);
-  if (index.whole) index_error_.clear();
-  for (const auto& [log, state] : logs_) {
-    last_order_ = std::max(last_order_, state.order);
-    count_in(log, state, true);
-  }
-  for (const auto& [log, state] : logs_) {
-    // Its row has been made afresh.
-    if (state.order == 0) update(log, [this](LogState& changed) { changed.order = ++last_order_; });
-  }
-  for (auto& [log, state] : logs_) {
+void LogStore::take_logs(LogIndex& logs) {
+  for (const auto& [log, read] : logs) last_order_ = std::max(last_order_, read.order);
+  for (auto& [log, read] : logs) {
     // Receipts wait in memory, where a power cut takes them.
-    if (is_own_stamps(log)) state.spared = state.spared | (state.stored - state.copied);
-    if (std::exchange(state.may_be_cut, false)) save(log, state);
+    if (is_own_stamps(log)) read.spared = read.spared | (read.stored - read.copied);
+    const bool afresh = std::exchange(read.may_be_cut, false) || read.order == 0;
+    if (read.order == 0) read.order = ++last_order_;
+    if (const auto [found, added] = logs_.try_emplace(log, read); added) {
+      count_in(log, read, true);
+      if (afresh) save(log, found->second);
+    } else if (log.boot != context_.boot()) {
+      update(log, [&older = read](LogState& changed) { take_in(changed, older); });
+    }
   }
+}
+
+void LogStore::read_again() {
+  reread_at_.clear();
+  rereading_ = true;
+  read_index(context_, [this, losses = losses_](DiskIndex index) {
+    if (losses != losses_) return read_again();
+    rereading_ = false;
+    if (!index.whole) return void(reread_at_ = context_.now + kPassOverAfter);
+    index_error_.clear();
+    take_logs(index.logs);
+    drop_unqualified();
+    events_.on_loaded();
+    for (const auto& [log, state] : own_logs()) events_.on_entry(log);
+  });
+}
+
+void LogStore::on_index(DiskIndex index) {
+  take_logs(index.logs);
+  index.whole ? index_error_.clear() : void(reread_at_ = context_.now + kPassOverAfter);
   has_rows_ = index.owner || index.has_state || !logs_.empty();
   // A unit that replaces another has a new key, and its number's past.
   const bool is_new = unstarted_ && context_.roster().keys(context_.self()).size() == 1;
@@ -171,6 +214,7 @@ void LogStore::write_losses() {
 
 void LogStore::run() {
   if (note_at_.due(context_.now)) write_losses();
+  if (reread_at_.due(context_.now)) read_again();
   if (!retry_at_.due(context_.now)) return;
   retry_at_.clear();
   if (!loaded_) return open();
@@ -207,6 +251,7 @@ bool LogStore::note_losses(const DiskResult& result) {
   for (auto& [log, state] : logs_) ++state.unsaved;
   save_all();
   note_at_ = context_.now;
+  if (reread_at_.is_set()) reread_at_ = context_.now;
   return true;
 }
 
@@ -500,7 +545,8 @@ void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receip
                              const std::vector<Receipt>& had) {
   const RangeSet::Range place{seq, seq + 1};
   // If the disk has no place for the receipts, the entry stays owed, and its holders will give them again.
-  std::vector<DeviceId> saved;
+  std::vector<DeviceId> saved(had.size());
+  std::ranges::transform(had, saved.begin(), &Receipt::holder);
   std::size_t signers = 0;
   std::size_t rows_left = kRowsPerPlace - 1 - (state(log).spared.contains(seq) ? 0 : kWantedReceipts);
   rows_left -= std::min(rows_left, had.size());
@@ -518,16 +564,15 @@ void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receip
     ++signers;
   }
   const bool vehicle = context_.is_vehicle(context_.self());
+  const bool bettered = betters(had, receipts);
   update(log, [&](LogState& changed) {
     changed.awaited.remove(place);
     changed.bytes += bytes;
-    for (const Receipt& receipt : receipts) {
-      Copy& copy = add_copy(changed, {receipt.holder}, vehicle);
-      copy.held.add(place);
-      if (changed.spared.contains(seq) && net::contains(saved, receipt.holder)) copy.shown.add(place);
-    }
+    for (const Receipt& receipt : receipts) add_copy(changed, {receipt.holder}, vehicle).held.add(place);
+    if (changed.spared.contains(seq)) note_shown(changed, saved, place);
     if (bytes > 0 && collecting_) changed.uncollected.add(place);
-    if (bytes > 0 && had.size() < kWantedReceipts) owe_archives(changed, place);
+    if (bytes > 0 && bettered) changed.bettered.add(place);
+    if (bytes > 0 && (bettered || had.size() < kWantedReceipts)) owe_archives(changed, place);
     if (signers < kWantedReceipts) return;
     changed.copied.add(place);
     changed.released.remove(place);
@@ -536,12 +581,15 @@ void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receip
 }
 
 void LogStore::note_sending(const LogId& log, Seq seq) {
-  if (logs_.contains(log)) logs_[log].rewitnessed.remove({seq, seq + 1});
+  if (!logs_.contains(log)) return;
+  logs_[log].rewitnessed.remove({seq, seq + 1});
+  logs_[log].bettered.remove({seq, seq + 1});
 }
 
 void LogStore::note_copy(const LogId& log, Copy copy) {
   const Copy* known = find_copy(state(log).copies, copy);
   copy.held = copy.held & RangeSet(0, state(log).end);
+  if (copy.kind >= Copy::Kind::archive) copy.held = copy.held - (state(log).bettered & state(log).stored);
   if (known == nullptr
           ? copy.held.empty()
           : known->held == copy.held && known->way == copy.way && known->short_by == copy.short_by)
@@ -559,6 +607,7 @@ void LogStore::note_copy(const LogId& log, Copy copy) {
     if (copy.kind == Copy::Kind::far) changed.far = changed.far - gone;
   });
   if (!gone.empty()) events_.on_copy_lost();
+  if (copy.kind == Copy::Kind::near && !state(log).unshown_at(copy.device).empty()) events_.on_copy_found();
 }
 
 void LogStore::drop_unqualified() {
