@@ -56,6 +56,15 @@ bool adds_to(const std::vector<Receipt>& had, const Receipt& receipt) {
   return old == had.end() || (!old->interval && !old->reading.age && *old != receipt);
 }
 
+/// Whether one of these is earlier than the second that a disk has.
+bool betters(const std::vector<Receipt>& had, const std::vector<Receipt>& receipts) {
+  return had.size() >= kWantedReceipts && std::ranges::any_of(receipts, [&](const Receipt& receipt) {
+           const auto is_no_later = [&](const Receipt& old) { return held_by(old) <= held_by(receipt); };
+           return adds_to(had, receipt) &&
+                  std::cmp_less(std::ranges::count_if(had, is_no_later), kWantedReceipts);
+         });
+}
+
 std::uint64_t size_of(const std::vector<Row>& rows) {
   std::uint64_t bytes = 0;
   for (const Row& row : rows) bytes += stored_size(row.key.size(), row.value.size());
@@ -91,6 +100,12 @@ void owe_archives(LogState& state, RangeSet::Range place) {
     if (copy.kind >= Copy::Kind::archive) copy.held.remove(place);
   }
   std::erase_if(state.copies, [](const Copy& copy) { return copy.held.empty(); });
+}
+
+void note_shown(LogState& state, const std::vector<DeviceId>& holders, RangeSet::Range place) {
+  for (Copy& copy : state.copies) {
+    if (copy.kind == Copy::Kind::near && net::contains(holders, copy.device)) copy.shown.add(place);
+  }
 }
 
 /// A far holder has no receipts but those of the neighbours.
@@ -130,7 +145,7 @@ void LogStore::open() {
   });
 }
 
-void LogStore::take_logs(LogIndex logs) {
+void LogStore::take_logs(LogIndex& logs) {
   for (const auto& [log, read] : logs) last_order_ = std::max(last_order_, read.order);
   for (auto& [log, read] : logs) {
     // Receipts wait in memory, where a power cut takes them.
@@ -154,7 +169,7 @@ void LogStore::read_again() {
     rereading_ = false;
     if (!index.whole) return void(reread_at_ = context_.now + kPassOverAfter);
     index_error_.clear();
-    take_logs(std::move(index.logs));
+    take_logs(index.logs);
     drop_unqualified();
     events_.on_loaded();
     for (const auto& [log, state] : own_logs()) events_.on_entry(log);
@@ -162,7 +177,7 @@ void LogStore::read_again() {
 }
 
 void LogStore::on_index(DiskIndex index) {
-  take_logs(std::move(index.logs));
+  take_logs(index.logs);
   index.whole ? index_error_.clear() : void(reread_at_ = context_.now + kPassOverAfter);
   has_rows_ = index.owner || index.has_state || !logs_.empty();
   // A unit that replaces another has a new key, and its number's past.
@@ -530,7 +545,8 @@ void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receip
                              const std::vector<Receipt>& had) {
   const RangeSet::Range place{seq, seq + 1};
   // If the disk has no place for the receipts, the entry stays owed, and its holders will give them again.
-  std::vector<DeviceId> saved;
+  std::vector<DeviceId> saved(had.size());
+  std::ranges::transform(had, saved.begin(), &Receipt::holder);
   std::size_t signers = 0;
   std::size_t rows_left = kRowsPerPlace - 1 - (state(log).spared.contains(seq) ? 0 : kWantedReceipts);
   rows_left -= std::min(rows_left, had.size());
@@ -548,16 +564,15 @@ void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receip
     ++signers;
   }
   const bool vehicle = context_.is_vehicle(context_.self());
+  const bool bettered = betters(had, receipts);
   update(log, [&](LogState& changed) {
     changed.awaited.remove(place);
     changed.bytes += bytes;
-    for (const Receipt& receipt : receipts) {
-      Copy& copy = add_copy(changed, {receipt.holder}, vehicle);
-      copy.held.add(place);
-      if (changed.spared.contains(seq) && net::contains(saved, receipt.holder)) copy.shown.add(place);
-    }
+    for (const Receipt& receipt : receipts) add_copy(changed, {receipt.holder}, vehicle).held.add(place);
+    if (changed.spared.contains(seq)) note_shown(changed, saved, place);
     if (bytes > 0 && collecting_) changed.uncollected.add(place);
-    if (bytes > 0 && had.size() < kWantedReceipts) owe_archives(changed, place);
+    if (bytes > 0 && bettered) changed.bettered.add(place);
+    if (bytes > 0 && (bettered || had.size() < kWantedReceipts)) owe_archives(changed, place);
     if (signers < kWantedReceipts) return;
     changed.copied.add(place);
     changed.released.remove(place);
@@ -566,12 +581,15 @@ void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receip
 }
 
 void LogStore::note_sending(const LogId& log, Seq seq) {
-  if (logs_.contains(log)) logs_[log].rewitnessed.remove({seq, seq + 1});
+  if (!logs_.contains(log)) return;
+  logs_[log].rewitnessed.remove({seq, seq + 1});
+  logs_[log].bettered.remove({seq, seq + 1});
 }
 
 void LogStore::note_copy(const LogId& log, Copy copy) {
   const Copy* known = find_copy(state(log).copies, copy);
   copy.held = copy.held & RangeSet(0, state(log).end);
+  if (copy.kind >= Copy::Kind::archive) copy.held = copy.held - (state(log).bettered & state(log).stored);
   if (known == nullptr
           ? copy.held.empty()
           : known->held == copy.held && known->way == copy.way && known->short_by == copy.short_by)
@@ -589,6 +607,7 @@ void LogStore::note_copy(const LogId& log, Copy copy) {
     if (copy.kind == Copy::Kind::far) changed.far = changed.far - gone;
   });
   if (!gone.empty()) events_.on_copy_lost();
+  if (copy.kind == Copy::Kind::near && !state(log).unshown_at(copy.device).empty()) events_.on_copy_found();
 }
 
 void LogStore::drop_unqualified() {
