@@ -225,6 +225,17 @@ TEST(Upload, APartnerThatRefusesADeviceIsPassedOver) {
   EXPECT_EQ(tunnel.archived(11, issued), 2);
 }
 
+TEST(Upload, DISABLED_ADeviceThatItsTwoNearestGatewaysRefuseIsPromptAtAThird) {
+  Tunnel tunnel(12, {0, 4, 11});
+  tunnel.nodes[0].refuses = tunnel.nodes[4].refuses = 2;
+  tunnel.wait(60);
+  for (int turn = 0; turn < 15; ++turn) {
+    const std::vector<StampResult> issued = tunnel.stamp_many(2, 2);
+    tunnel.wait(120);
+    ASSERT_EQ(tunnel.archived(11, issued), 2) << "its stamps are in no archive";
+  }
+}
+
 TEST(Upload, NoOneRelayCanStopOrChangeRecordsOrMakeOthersSeemSilent) {
   for (DeviceId liar = 1; liar < 16; ++liar) {
     SCOPED_TRACE(liar);

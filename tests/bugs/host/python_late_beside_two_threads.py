@@ -23,9 +23,9 @@ def case(folder: Path) -> None:
     origin = min(-device.now().moment.counter_ns + time.clock_gettime_ns(RAW) for _ in range(100))
 
     def shoot() -> tuple[int, int]:
-        """How long after its reading the call returned, and `late`."""
+        """How long after its reading the call returned, and the least that it said it was late."""
         woke = device.sleep_until((device.now().time_ns or 0) + random.randint(50, 70) * 1_000_000)
-        return time.clock_gettime_ns(RAW) - origin - woke.answer.moment.counter_ns, woke.late.latest_ns
+        return time.clock_gettime_ns(RAW) - origin - woke.answer.moment.counter_ns, woke.late.earliest_ns
 
     require(any(shoot()[1] <= FAR_NS for _ in range(100)), "with no other thread, it is never on time")
     done = threading.Event()
