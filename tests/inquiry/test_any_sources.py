@@ -150,6 +150,7 @@ class AnySources(Case):
                 store.unlink()
             self.collect(home / "archive", broken)
             unread = [each for each in self.unread(home / "archive") if "gone or empty" in each]
+            self.assertTrue(unread)
             self.collect(broken, self.disks / "4")
             (broken / "sources").write_text(listed)  # As if it had been killed.
             self.collect(home / "archive", broken)
@@ -176,11 +177,12 @@ class AnySources(Case):
         shutil.copytree(self.disks / "6", card / "var/lib/meshtime")
         for name in ("home/me/archive.tar.gz", "var/lib/meshtime/old.ZIP.001", "usr/share/fonts.zip", "etc/issue.gz",
                      "usr/include/format", "initrd.img", "initrd.img.old", "var/backups/alternatives.tar.0",
-                     "var/lib/meshtime/store.db.sha256"):
+                     "var/lib/meshtime/store.db.sha256", "var/lib/meshtime/old.ZIP"):
             (card / name).parent.mkdir(parents=True, exist_ok=True)
             (card / name).write_text("packed")
         failed = ask("collect", self.place("archive"), card, "--roster", self.roster, code=1)["failed"]
-        self.assertEqual(sorted(Path(each.split(": ")[0]).name for each in failed), ["archive.tar.gz", "old.ZIP.001"])
+        self.assertEqual(sorted(Path(each.split(": ")[0]).name for each in failed),
+                         ["archive.tar.gz", "old.ZIP", "old.ZIP.001"])
 
     def test_a_store_under_another_name_is_named_and_is_not_listed_as_read(self) -> None:
         disk, archive = self.copy(self.disks / "3"), self.place("archive")
@@ -215,8 +217,9 @@ class AnySources(Case):
         self.assertTrue(self.unread(archive))
         change_store(disk / "store.db", "INSERT INTO item VALUES(?, ?, ?)", b"Z", b"later", checksum(b"Z", b"later"))
         self.assertTrue(self.collect(self.place("elsewhere"), disk))
-        self.assertTrue(self.collect(archive, self.place("elsewhere")))
-        self.assertEqual(self.unread(archive), [])
+        for mended, source in ((self.copy(archive, "direct"), disk), (archive, self.place("elsewhere"))):
+            self.assertTrue(self.collect(mended, source))
+            self.assertEqual(self.unread(mended), [])
 
     def test_no_table_is_written_over_an_archive_that_has_lost_its_mark(self) -> None:
         archive = self.copy(self.archive)
