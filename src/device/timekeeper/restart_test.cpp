@@ -40,6 +40,17 @@ TEST(Restart, FeedsThatWereAheadAlikeAndAreMendedTurnNoTimeBack) {
   }
 }
 
+TEST(Restart, DISABLED_TimeComesBackWhenFeedsAreMendedInARestartThatTheCountersRanThrough) {
+  TestRoom room(6, 2, 1);
+  for (TestRoom::Node& node : room.nodes) node.counter_base.name = 1;
+  for (const Nanos ahead : {25 * kSecond, Nanos{0}}) {
+    room.nodes[0].feed_ahead = room.nodes[1].feed_ahead = ahead;
+    start_all(room);
+    room.run(ahead > 0 ? 100 * kSecond : 290 * kSecond);
+    EXPECT_TRUE(room.answer(5).time) << (ahead > 0 ? "it never had a time" : "the time does not come back");
+  }
+}
+
 TEST(Restart, CalendarsThatAreAllSetBackInABlackoutTurnNoTimeBack) {
   for (const bool new_era : {false, true}) {
     for (const Nanos behind : {28 * kSecond, 100 * kSecond}) {
