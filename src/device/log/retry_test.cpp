@@ -256,6 +256,20 @@ TEST(RetryKey, DISABLED_WaitsForVehiclesThatNoNeighbourHeardTakeItsEntries) {
   EXPECT_TRUE(retry_after_vehicles_have_left(false).in_doubt) << "stamped twice";
 }
 
+TEST(RetryKey, DISABLED_WaitsForVehiclesThatHaveTakenItsEntriesForOverTenMinutes) {
+  LogMesh mesh(5, 1, {}, kMaxDevices, {1, 2});
+  mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) == 0 && a + b > 2; };
+  for (int turn = 0; turn < 35; ++turn) {
+    mesh.run(20 * kSecond);
+    mesh.stamp_batch(0, turn, 1);
+  }
+  mesh.is_parted = {};
+  mesh.stop(1);
+  mesh.stop(2);
+  mesh.wipe(0);
+  EXPECT_TRUE(mesh.stamp_batch(0, 34, 1)[0].in_doubt) << "stamped twice";
+}
+
 TEST(RetryKey, DISABLED_WaitsOnADiskThatShowsNoSignOfWhatItLacks) {
   LogMesh mesh(4);
   mesh.stamp_many(0, 1);
