@@ -16,8 +16,8 @@ Sixty beacons fill half of one channel. Messages queued among them, and each mov
 
 A device that hears of a better group from one neighbour takes up to four more partners.
 
-A room whose beacons take over a third of the round is packed: any free slot will do, introductions go in turn, and messages keep to the end of the round and wait while the air is three quarters full.
-Sixty are tight after 110 to 150 s on four seeds, at 71 to 78 µs. The parts were not measured alone.
+A room whose beacons take over 44% of the round is packed: any free slot will do, introductions go in turn, and messages keep to the end of the round and wait while the air is three quarters full.
+Sixty are tight after 120 to 220 s on four seeds, at 70 to 80 µs, but on one of them the lease then runs out. Packing from 42% or less kept it on all four, and cost a smaller room its lease: see S63. The parts were not measured alone.
 
 ## What failed
 
@@ -25,4 +25,4 @@ Letting votes go first, as elsewhere on one channel, and asking before each. The
 
 ## Test
 
-`tests/bugs/radio/group_crosses_a_crowd.toml` and `sixty_in_one_room.toml`
+`tests/bugs/radio/group_crosses_a_crowd.toml` and `sixty_in_one_room.toml`. Open: `sixty_on_another_seed.py`

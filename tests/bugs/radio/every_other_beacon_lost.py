@@ -1,8 +1,9 @@
 """On a few links, some of the channels for beacons have faded. The mine is tight on each of many seeds."""
 
+import csv
 from pathlib import Path
 
-from rig import Simulation
+from rig import Simulation, require
 
 # On four channels, seeds 5 and 8 draw a link that has faded on all of them. In 5 that leaves one device as
 # the only way. Seed 8 is dead_link_in_a_thin_tunnel.py.
@@ -15,3 +16,9 @@ def case(folder: Path) -> None:
             Simulation(Path(__file__).with_name("_every_other_beacon_lost.toml"), folder / f"{channels}-{seed}",
                        "--seed", seed, "--set", f"radio.channels={channels}",
                        "--set", f"radio.faded_share={faded}").require_what_it_expects()
+    cut_off = Simulation(Path(__file__).with_name("_every_other_beacon_lost.toml"), folder / "4-5", "--seed", 5)
+    cut_off.require_promises()
+    with (cut_off.out / "answers.csv").open() as answers:
+        last = {row["device"]: row for row in csv.DictReader(answers)}
+    require(len({last[str(device)]["group"] for device in range(7)}) == 1 and last["0"]["group"] != "",
+            "the devices before the single way share no group")
