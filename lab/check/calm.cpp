@@ -24,13 +24,26 @@ bool unsettles(const Event& event, Nanos at) {
          (event.to_ns && in_wake_of(*event.to_ns, restarts(event) ? kMending : kHandOver, at));
 }
 
+/// Whether the feeds that have been up for long enough are too few to outvote a liar, as others are down.
+bool feeds_are_down(const Index& index, Nanos at) {
+  int up = 0;
+  bool any_down = false;
+  for (Device device = 0; device < index.setup().sites.size(); ++device) {
+    if (!index.setup().sites[device].anchor) continue;
+    const bool down = std::ranges::any_of(index.outcome().events, [&](const Event& event) {
+      return event.action == "anchor_down" && chose(event, device) && lasts_into(event, at - kMending, at);
+    });
+    any_down = any_down || down;
+    up += down ? 0 : 1;
+  }
+  return any_down && up <= index.setup().tolerated_faults;
+}
+
 /// After a blackout with no calendars, only the feeds know the time, and none is owed until they are back.
 bool awaits_feeds(const Index& index, Nanos at) {
-  return index.setup().calendar != "battery" &&
-         std::ranges::any_of(index.outcome().events,
-                             [&](const Event& event) {
-                               return event.action == "anchor_down" && lasts_into(event, at - kMending, at);
-                             }) &&
+  const auto cut_power = [&](const Event& event) { return event.action == "kill" && event.from_ns <= at; };
+  return index.setup().calendar != "battery" && feeds_are_down(index, at) &&
+         std::ranges::any_of(index.outcome().events, cut_power) && !three_kept_the_time(index) &&
          wide_since_a_blackout(index, at);
 }
 

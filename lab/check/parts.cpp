@@ -92,18 +92,26 @@ bool wide_since_a_blackout(const Index& index, Nanos at) {
   });
 }
 
-bool time_was_lost(const Index& index) {
-  const Setup& setup = index.setup();
+namespace {
+
+/// The sound answers of the last round before anything restarted.
+std::vector<const Observation*> before_restarts(const Index& index) {
   const std::vector<Event>& events = index.outcome().events;
   const auto first = std::ranges::find_if(events, restarts);
-  if (setup.calendar == "battery" || first == events.end()) return false;
-  const auto before = index.rounds(setup.start_ns, first->from_ns);
-  if (before.empty()) return true;
-  const auto feeds = std::ranges::count_if(
-      index.rounds().back().sound, [&](const Observation* seen) { return setup.sites[seen->device].anchor; });
+  const auto before =
+      index.rounds(index.setup().start_ns, first == events.end() ? index.end_ns() : first->from_ns);
+  if (before.empty()) return {};
+  return {before.back().sound.begin(), before.back().sound.end()};
+}
+
+}  // namespace
+
+bool three_kept_the_time(const Index& index) {
+  const std::vector<Event>& events = index.outcome().events;
+  const auto first = std::ranges::find_if(events, restarts);
+  if (first == events.end()) return true;
   std::set<Device> survivors;
-  for (const Observation* seen : before.back().sound) {
-    if (seen->answer.anchored && feeds > setup.tolerated_faults) return false;
+  for (const Observation* seen : before_restarts(index)) {
     const auto stops = [&](const Event& event) {
       const bool frozen =
           event.action == "pause" && event.to_ns.value_or(index.end_ns()) - event.from_ns > kLongPause;
@@ -113,10 +121,20 @@ bool time_was_lost(const Index& index) {
         !index.exempt(seen->device, first->from_ns, index.end_ns()))
       survivors.insert(seen->device);
   }
-  return std::ranges::none_of(survivors, [&](Device device) {
-    return std::ranges::count_if(setup.sites[device].neighbours,
+  return std::ranges::any_of(survivors, [&](Device device) {
+    return std::ranges::count_if(index.setup().sites[device].neighbours,
                                  [&](Device other) { return survivors.contains(other); }) >= 2;
   });
+}
+
+bool time_was_lost(const Index& index) {
+  const Setup& setup = index.setup();
+  if (setup.calendar == "battery" || three_kept_the_time(index)) return false;
+  const auto anchored = [](const Observation* seen) { return seen->answer.anchored; };
+  if (std::ranges::none_of(before_restarts(index), anchored)) return true;
+  const auto feeds = std::ranges::count_if(
+      index.rounds().back().sound, [&](const Observation* seen) { return setup.sites[seen->device].anchor; });
+  return feeds <= setup.tolerated_faults;
 }
 
 }  // namespace meshtime::check

@@ -27,8 +27,10 @@ std::vector<bool> well_linked(const Index& index, const Round& round);
 /// Whether, since the mine was last tight, so many voters have restarted that the rest are no quorum.
 bool wide_since_a_blackout(const Index& index, Nanos at);
 
-/// Whether restarts left neither calendars, nor feeds that the mine's time had been tied to, nor three sound
-/// neighbours that knew the time and never stopped.
+/// Whether three sound neighbours knew the time before any restart, and never stopped.
+bool three_kept_the_time(const Index& index);
+
+/// Whether restarts left neither calendars, nor feeds that the mine's time had been tied to, nor those three.
 /// Only a new era is then sure to give the mine a time again.
 bool time_was_lost(const Index& index);
 

@@ -421,15 +421,23 @@ TEST(Promise7, OnlyARestartExcusesTheTimeForMoreThanTwoMinutes) {
 }
 
 TEST(Promise7, AfterABlackoutWithNoCalendarsTheTimeMayWaitForTheFeeds) {
-  for (const auto& [calendar, feeds_back_s, allowed] :
-       {std::tuple{"saved", 700, true}, {"saved", 200, false}, {"battery", 700, false}}) {
+  const auto excused = [](const char* calendar, const Event& feeds, const Event& outage) {
     Outcome run = timeless_run(100, 900);
     run.setup.calendar = calendar;
-    run.setup.sites[0].anchor = run.setup.sites[1].anchor = true;
+    run.setup.sites[0].anchor = run.setup.sites[1].anchor = run.setup.sites[2].anchor = true;
     during(run, 0, 100, [](Observation& seen) { seen.answer.anchored = true; });
-    run.events = {{"anchor_down", at(90), at(feeds_back_s)}, {"kill", at(100), at(110), {0, 1, 2}, "kept"}};
-    EXPECT_EQ(std::ranges::count(broken(run), "no_time"), allowed ? 0 : 1) << calendar << feeds_back_s;
-  }
+    run.events = {feeds, outage};
+    return std::ranges::count(broken(run), "no_time") == 0;
+  };
+  const std::vector<Device> all{0, 1, 2, 3, 4, 5, 6, 7, 8, 9};
+  const Event two_down{"anchor_down", at(90), at(700), {0, 1}};
+  const Event blackout{"kill", at(100), at(110), all, "kept"};
+  EXPECT_TRUE(excused("saved", two_down, blackout));
+  EXPECT_FALSE(excused("battery", two_down, blackout));
+  EXPECT_FALSE(excused("saved", {"anchor_down", at(90), at(200), {0, 1}}, blackout));
+  EXPECT_FALSE(excused("saved", {"anchor_down", at(90), at(700), {0}}, blackout));
+  EXPECT_FALSE(excused("saved", two_down, {"stop", at(100), at(110), all}));
+  EXPECT_FALSE(excused("saved", two_down, {"kill", at(100), at(110), {0, 1, 2}, "kept"}));
 }
 
 TEST(Promise6, AnAnchorThatReturnsExcusesOnlyTheMineWideWidthOfItsSlew) {
