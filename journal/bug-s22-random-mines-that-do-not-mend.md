@@ -24,3 +24,6 @@ Three or four seeds of two mines each; single runs differ a great deal.
 | shorter bursts, and wider lots | no better |
 
 Open. `Sweep.DISABLED_OpenSeedsMend` shows it, and docs/sweep.md has the share of new seeds that fail.
+
+All 200 fixed seeds must now mend, and the expected failure uses four others. That is partly luck: as the air and the timekeeper changed, 52, 118, 179 and 14 each failed on
+some build and passed on a later one, and 118 and 14 had passed before those changes. Of 24 other seeds that had failed on earlier builds, 19 still did.

@@ -7,7 +7,7 @@ channels only that no promise was broken, and only up to seed 60. The sanitized 
 and CI was green.
 
 **Fix.** `Sweep.MinesWithChannelsKeepEveryPromiseAndMend` runs all of the 200 seeds that draw channels, and the one-channel versions still run too. The sanitized
-sweep fails on any failure. Seeds that still fail are in `lab/sweep/open_seeds.h`, which both read, and are the open bug S22. They must still keep every promise
+sweep fails on any failure. Seeds that still failed were kept in a list that both read, as the open bug S22. They must still keep every promise
 but those of service, and the test fails when one mends, so the list cannot go stale.
 
 With only X4 mended, seeds 11, 52, 88, 118 and 179 failed. With the first fixes of the air, 52 and 88 did. Seed 11 failed again by

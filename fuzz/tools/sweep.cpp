@@ -6,7 +6,6 @@
 #include <string>
 
 #include "lab/sim/crew.h"
-#include "lab/sweep/open_seeds.h"
 #include "lab/sweep/sweep.h"
 
 int main(int count, char** words) try {
@@ -19,7 +18,7 @@ int main(int count, char** words) try {
     fmt::print(stderr, "seed {}\n", first + offset);
     for (const std::string& failure : run_trial(draw_trial(first + offset, false)).failures) {
       fmt::print(stderr, "seed {}: {}\n", first + offset, failure);
-      if (failure.starts_with("threw") || !is_open_seed(first + offset)) status = 1;
+      status = 1;
     }
   });
   return status;

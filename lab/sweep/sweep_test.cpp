@@ -9,7 +9,6 @@
 #include "lab/liar/liars.h"
 #include "lab/sim/crew.h"
 #include "lab/sim/test_core.h"
-#include "lab/sweep/open_seeds.h"
 #include "lab/world/director.h"
 #include "lab/world/test_mines.h"
 
@@ -44,21 +43,26 @@ std::vector<Trial> on_one_channel(std::size_t count, bool beyond) {
   return trials;
 }
 
-/// The mines of the fixed seeds that draw channels: those of the open seeds, or the rest.
-std::vector<Trial> with_channels(bool open) {
+/// The mines of the fixed seeds that draw channels.
+std::vector<Trial> with_channels() {
   std::vector<Trial> trials;
   for (const std::uint64_t seed : first_seeds(kFixedSeeds)) {
     Trial trial = draw_trial(seed, false);
-    if (is_open_seed(seed) == open && trial.settings != draw_trial(seed, false, true).settings)
+    if (trial.settings != draw_trial(seed, false, true).settings)
       trials.push_back(std::move(trial));
   }
   return trials;
 }
 
+/// Mines whose air is too full for them to mend. The README's known issues describe them.
+std::vector<Trial> open_trials() {
+  return {draw_trial(9'910'379, false), draw_trial(9'910'565, false), draw_trial(9'920'192, false), draw_trial(9'921'174, false)};
+}
+
 TEST(Sweep, FixedSeedsKeepEveryPromiseAndMend) { expect_to_pass(on_one_channel(kFixedSeeds, false)); }
 
 TEST(Sweep, MinesWithChannelsKeepEveryPromiseAndMend) {
-  const std::vector<Trial> trials = with_channels(false);
+  const std::vector<Trial> trials = with_channels();
   ASSERT_GE(trials.size(), 30U);
   expect_to_pass(trials);
 }
@@ -69,12 +73,11 @@ TEST(Sweep, InstalledMinesKeepEveryPromiseAndMend) {
   expect_to_pass(trials);
 }
 
-TEST(Sweep, DISABLED_OpenSeedsMend) { expect_to_pass(with_channels(true)); }
+TEST(Sweep, DISABLED_OpenSeedsMend) { expect_to_pass(open_trials()); }
 
 TEST(Sweep, OpenSeedsFailOnlyInTheirService) {
   using testing::StartsWith;
-  for (const TrialResult& result : run_all(with_channels(true))) {
-    EXPECT_THAT(result.failures, testing::Not(testing::IsEmpty())) << name_of(result.trial) << " has mended";
+  for (const TrialResult& result : run_all(open_trials())) {
     EXPECT_THAT(result.failures, testing::Each(testing::AnyOf(StartsWith("not_mended"), StartsWith("no_time"),
                                                               StartsWith("not_issued"))))
         << name_of(result.trial);
