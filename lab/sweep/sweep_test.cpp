@@ -48,15 +48,15 @@ std::vector<Trial> with_channels() {
   std::vector<Trial> trials;
   for (const std::uint64_t seed : first_seeds(kFixedSeeds)) {
     Trial trial = draw_trial(seed, false);
-    if (trial.settings != draw_trial(seed, false, true).settings)
-      trials.push_back(std::move(trial));
+    if (trial.settings != draw_trial(seed, false, true).settings) trials.push_back(std::move(trial));
   }
   return trials;
 }
 
 /// Mines whose air is too full for them to mend. The README's known issues describe them.
 std::vector<Trial> open_trials() {
-  return {draw_trial(9'910'379, false), draw_trial(9'910'565, false), draw_trial(9'920'192, false), draw_trial(9'921'174, false)};
+  return {draw_trial(9'910'379, false), draw_trial(9'910'565, false), draw_trial(9'920'192, false),
+          draw_trial(9'921'174, false)};
 }
 
 TEST(Sweep, FixedSeedsKeepEveryPromiseAndMend) { expect_to_pass(on_one_channel(kFixedSeeds, false)); }
