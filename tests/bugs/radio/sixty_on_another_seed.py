@@ -6,4 +6,5 @@ from rig import Simulation
 
 
 def case(folder: Path) -> None:
-    Simulation(Path(__file__).with_name("sixty_in_one_room.toml"), folder / "out", "--seed", 4).require_what_it_expects()
+    scenario = Path(__file__).with_name("sixty_in_one_room.toml")
+    Simulation(scenario, folder / "out", "--seed", 4).require_what_it_expects()
