@@ -7,7 +7,7 @@ Of the 200 fixed seeds, 52 and 88 failed as drawn, and so did 14 of 1,500 others
 | seeds | cause | now |
 | --- | --- | --- |
 | 88 | Both channels for beacons had faded on a link | mended with S3 |
-| 52, and others on two channels | Plain loss was taken for a crowd | much better with S1, but near its limit |
+| 52, and others on two channels | Plain loss was taken for a crowd | 52 is mended with S1, but is near its limit |
 | 9910379, 9910565, 9910249 | One channel of 250 kbit/s, a dozen neighbours or interference at twice the range. Half of the long frames collide. Lost beacons bring greetings, introductions and votes, which drown more | open |
 
 ## Tried on one channel
@@ -24,5 +24,7 @@ Three or four seeds of two mines each; single runs differ a great deal.
 | shorter bursts, and wider lots | no better |
 
 Seed 118 passed before the fixes of S1, failed after them together with those of the time, and passes again since S63's. Such mines are at the edge, and any change can tip one.
+
+All of the first 200 seeds now mend. Of the 18 others that had failed, 13 still do: seven only leave a stamp unissued. No new seeds were drawn.
 
 Open. `Sweep.DISABLED_OpenSeedsMend` shows it, and docs/sweep.md has the share of new seeds that fail.
