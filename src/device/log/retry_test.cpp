@@ -124,7 +124,7 @@ TEST(RetryKey, WaitsForHoldersThatAreSlowToComeBackFromAPowerCut) {
   expect_first_stamps(mesh, issued);
 }
 
-TEST(RetryKey, WaitsAfterAPowerCutForHoldersThatNoOtherNeighbourHears) {
+void expect_to_wait_after_a_power_cut(Nanos time_off) {
   LogMesh mesh(8);
   // Each of the others hears only the device, and one more.
   mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) > 0 && (a + 1) / 2 != (b + 1) / 2; };
@@ -132,6 +132,12 @@ TEST(RetryKey, WaitsAfterAPowerCutForHoldersThatNoOtherNeighbourHears) {
   save_states(mesh);
   const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
   const std::vector<DeviceId> holders = mesh.holders_of(issued[0]);
+  if (time_off > 0) {
+    mesh.nodes[0].cut_off = true;
+    mesh.run(time_off);
+    save_states(mesh);
+    mesh.nodes[0].cut_off = false;
+  }
   for (DeviceId device = 1; device < 8; ++device) {
     const auto is_beside = [&](DeviceId holder) { return !mesh.is_parted(holder, device) && holder != 0; };
     std::ranges::any_of(holders, is_beside) ? mesh.stop(device) : mesh.start(device);
@@ -140,6 +146,14 @@ TEST(RetryKey, WaitsAfterAPowerCutForHoldersThatNoOtherNeighbourHears) {
   expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
   mesh.start(holders[1]);
   expect_first_stamps(mesh, issued);
+}
+
+TEST(RetryKey, WaitsAfterAPowerCutForHoldersThatNoOtherNeighbourHears) {
+  expect_to_wait_after_a_power_cut(0);
+}
+
+TEST(RetryKey, DISABLED_WaitsAfterAPowerCutThoughTheDeviceWasOffForOverTenMinutes) {
+  expect_to_wait_after_a_power_cut(700 * kSecond);
 }
 
 TEST(RetryKey, WaitsThoughAVehicleThatNeverMetTheDeviceAnswers) {
