@@ -41,6 +41,10 @@ It hardly helps, as any copy must cross the same stretch of tunnel as the upload
 about 1.5 to its gateway. Only a faster radio, or entries that take less air, can cure that. Resting longer between far copies, holding back those of archived
 entries, and leaving out checkpoints left the longest wait at 603 to 901 s over ten seeds.
 
+Once uploads rested less (S21), `fall_near_a_busy_gateway.py` lost 18. On crowded air one way had ended short in the middle of the tunnel, and two devices took that
+for a dead end, and made no far copy again. A dead end now takes two short ways in a row, and the entries of the first go again. That seed then lost none.
+Other seeds still do, as a far copy can take 90 s on such air: 0, 0, 25, 8, 0, 13, 3, 0, 0, 0, 7 and 0 over twelve. Before that change to uploads it was at most 2 over ten.
+
 ## Test
 
 `tests/bugs/records/fall_near_a_busy_gateway.py`. What is left is in `fall_near_a_busy_gateway_and_dead_end.py`.

@@ -86,7 +86,12 @@ bool FarCopies::is_near_a_gateway() const {
 /// A second journey towards a busy gateway would only slow the first. So what it has yet to take goes the
 /// other way, once, unless that soon ends.
 RangeSet FarCopies::at_risk(const LogState& state, const RangeSet& places) const {
-  return dead_end_ ? RangeSet() : places - state.archived() - held_once(state.copies, Copy::Kind::far);
+  if (is_at_a_dead_end()) return {};
+  RangeSet left = places - state.archived();
+  for (const Copy& copy : state.copies) {
+    if (copy.kind == Copy::Kind::far && copy.short_by < kWorthAnotherCopy) left = left - copy.held;
+  }
+  return left;
 }
 
 void FarCopies::run() {
@@ -114,7 +119,7 @@ void FarCopies::run() {
   }
   if (!next) return;
   const std::optional<DeviceId> away_from =
-      hops && failures_ == 0 && !dead_end_ ? uploader_.first_relay() : avoided_;
+      hops && failures_ == 0 && !is_at_a_dead_end() ? uploader_.first_relay() : avoided_;
   const auto first_hop =
       surroundings_.knows_places() ? surroundings_.furthest(away_from, {}, detour_) : std::nullopt;
   if (!first_hop) {
@@ -190,7 +195,7 @@ void FarCopies::on_outcome(const LogId& log, DeviceId first_hop, const Replicato
   store_.note_far(log, said.short_by == 0 ? held : outcome.sent & held & again);
   for (const auto& [own, state] : store_.own_logs())
     store_.owe_far(own, stopped_short(state, said.short_by + kWorthAnotherCopy - 1));
-  dead_end_ = said.short_by >= kWorthAnotherCopy;
+  short_ways_ = said.short_by >= kWorthAnotherCopy ? std::min(short_ways_ + 1, kShortWaysOfADeadEnd) : 0;
   if (said.short_by > 0) wake();
   if (said.short_by > 0) avoided_ = first_hop;
 }
