@@ -42,8 +42,17 @@ about 1.5 to its gateway. Only a faster radio, or entries that take less air, ca
 entries, and leaving out checkpoints left the longest wait at 603 to 901 s over ten seeds.
 
 Once uploads rested less (S21), `fall_near_a_busy_gateway.py` lost 18. On crowded air one way had ended short in the middle of the tunnel, and two devices took that
-for a dead end, and made no far copy again. A dead end now takes two short ways in a row, and the entries of the first go again. That seed then lost none.
-Other seeds still do, as a far copy can take 90 s on such air: 0, 0, 25, 8, 0, 13, 3, 0, 0, 0, 7 and 0 over twelve. Before that change to uploads it was at most 2 over ten.
+for a dead end, and made no far copy again. A side on which an earlier copy went the whole way is now no dead end.
+
+| tried | old stamps lost | archived in 120 s, in `records_are_prompt.toml` |
+| --- | --- | --- |
+| a dead end takes two short ways in a row | 0 | 81%, as true dead ends send more |
+| not if that very first hop has led the whole way | 20 | over 97% |
+| nor if one on that side has (kept) | 0 | 99.9% |
+| and two batches at once | 11 | 99.0% |
+
+Those are one seed each, of nine variants in all, so chance has a share in the choice. A far copy can take 90 s on such air, and other seeds still lose old
+stamps: up to 25 with the first row, in five seeds of twelve.
 
 ## Test
 

@@ -25,6 +25,8 @@ constexpr Nanos kBetweenProbesOnMains = 60 * kSecond;
 constexpr Nanos kBetweenProbesOnBattery = 600 * kSecond;
 /// In quarters of the range: a way must lead this much further to be worth another copy.
 constexpr std::size_t kWorthAnotherCopy = 4;
+/// In the units of `Surroundings::overlap`.
+constexpr double kOnTheSameSide = 2;
 
 }  // namespace
 
@@ -86,12 +88,7 @@ bool FarCopies::is_near_a_gateway() const {
 /// A second journey towards a busy gateway would only slow the first. So what it has yet to take goes the
 /// other way, once, unless that soon ends.
 RangeSet FarCopies::at_risk(const LogState& state, const RangeSet& places) const {
-  if (is_at_a_dead_end()) return {};
-  RangeSet left = places - state.archived();
-  for (const Copy& copy : state.copies) {
-    if (copy.kind == Copy::Kind::far && copy.short_by < kWorthAnotherCopy) left = left - copy.held;
-  }
-  return left;
+  return dead_end_ ? RangeSet() : places - state.archived() - held_once(state.copies, Copy::Kind::far);
 }
 
 void FarCopies::run() {
@@ -119,7 +116,7 @@ void FarCopies::run() {
   }
   if (!next) return;
   const std::optional<DeviceId> away_from =
-      hops && failures_ == 0 && !is_at_a_dead_end() ? uploader_.first_relay() : avoided_;
+      hops && failures_ == 0 && !dead_end_ ? uploader_.first_relay() : avoided_;
   const auto first_hop =
       surroundings_.knows_places() ? surroundings_.furthest(away_from, {}, detour_) : std::nullopt;
   if (!first_hop) {
@@ -195,7 +192,13 @@ void FarCopies::on_outcome(const LogId& log, DeviceId first_hop, const Replicato
   store_.note_far(log, said.short_by == 0 ? held : outcome.sent & held & again);
   for (const auto& [own, state] : store_.own_logs())
     store_.owe_far(own, stopped_short(state, said.short_by + kWorthAnotherCopy - 1));
-  short_ways_ = said.short_by >= kWorthAnotherCopy ? std::min(short_ways_ + 1, kShortWaysOfADeadEnd) : 0;
+  // On crowded air a relay can lose its next hop for a moment, which ends a way short but makes no dead end.
+  const auto went_the_whole_way = [&](const Copy& copy) {
+    return copy.kind == Copy::Kind::far && copy.short_by == 0 && !copy.way.empty() &&
+           (copy.way[0] == first_hop || surroundings_.overlap(copy.way[0], first_hop) >= kOnTheSameSide);
+  };
+  dead_end_ = said.short_by >= kWorthAnotherCopy &&
+              std::ranges::none_of(store_.state(log).copies, went_the_whole_way);
   if (said.short_by > 0) wake();
   if (said.short_by > 0) avoided_ = first_hop;
 }

@@ -13,7 +13,6 @@ class FarCopies {
   /// In quarters of the range: five hops, of which two may be short. A first holder lies one more the other
   /// way, and where the tunnel ends sooner than that, the batch goes a little further.
   static constexpr std::size_t kDistance = 18;
-  static constexpr int kShortWaysOfADeadEnd = 2;
 
   FarCopies(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
             const Uploader& uploader, const HolderWatch& watch, std::function<Checkpoint()> sign_checkpoint)
@@ -38,8 +37,6 @@ class FarCopies {
  private:
   [[nodiscard]] RangeSet owed(const LogId& log, const LogState& state) const;
   [[nodiscard]] bool is_near_a_gateway() const;
-  /// One way may end short only because a relay on crowded air has lost its next hop for a moment.
-  [[nodiscard]] bool is_at_a_dead_end() const { return short_ways_ >= kShortWaysOfADeadEnd; }
   [[nodiscard]] RangeSet at_risk(const LogState& state, const RangeSet& places) const;
   [[nodiscard]] bool is_lopsided(const LogState& state, Seq seq) const;
   /// The entries that count as copied, though no copy has come within `short_by` of the whole way.
@@ -65,7 +62,7 @@ class FarCopies {
   Seq ripening_ = 0;                 ///< and those before this once a gateway has had its chance.
   std::optional<DeviceId> avoided_;  ///< The first hop of a way that led nowhere.
   std::optional<Checkpoint> checkpoint_;
-  int short_ways_ = 0;  ///< In a row, that ended a hop short or more.
+  bool dead_end_ = false;  ///< The last way ended well short.
   std::uint8_t detour_ = 0;
   std::size_t out_ = 0;
   std::size_t window_ = 1;
