@@ -5,8 +5,9 @@ import threading
 import time
 from pathlib import Path
 
-from rig import Mine, require
+from rig import Mine, require, until
 
+LIMIT_NS = 200_000
 FAR_NS = 3_000_000
 RAW = time.CLOCK_MONOTONIC_RAW  # Asking the device would give the interpreter up.
 
@@ -23,11 +24,12 @@ def case(folder: Path) -> None:
     origin = min(-device.now().moment.counter_ns + time.clock_gettime_ns(RAW) for _ in range(100))
 
     def shoot() -> tuple[int, int]:
-        """How long after its reading the call returned, and the least that it said it was late."""
+        """How long after its reading the call returned, and `late`."""
         woke = device.sleep_until((device.now().time_ns or 0) + random.randint(50, 70) * 1_000_000)
-        return time.clock_gettime_ns(RAW) - origin - woke.answer.moment.counter_ns, woke.late.earliest_ns
+        return time.clock_gettime_ns(RAW) - origin - woke.answer.moment.counter_ns, woke.late.latest_ns
 
-    require(any(shoot()[1] <= FAR_NS for _ in range(100)), "with no other thread, it is never on time")
+    until(lambda: (span := device.now().interval) and span.latest_ns - span.earliest_ns < LIMIT_NS, "a tight bound")
+    require(any(shoot()[1] <= LIMIT_NS for _ in range(100)), "with no other thread, it is never on time")
     done = threading.Event()
     for _ in range(2):
         threading.Thread(target=compute, args=(done,), daemon=True).start()
@@ -35,4 +37,4 @@ def case(folder: Path) -> None:
     done.set()
     wrong = sorted(shot for shot in shots if shot[0] > FAR_NS)
     print(f"{len(wrong)} of {len(shots)} shots were over 3 ms later than they said")
-    require(len(wrong) <= len(shots) // 10, f"{len(wrong)} shots came over 3 ms after `late` was read: {wrong[-3:]}")
+    require(len(wrong) <= len(shots) // 20, f"{len(wrong)} shots came over 3 ms after `late` was read: {wrong[-3:]}")

@@ -18,8 +18,10 @@ def case(folder: Path) -> None:
     mine.authority.mkdir()
     recover = ("--device", mine.devices[0], "roster", "recover", "--mine", mine.authority, "--spare", spare)
     shutil.copy(mine.devices[0] / "roster", mine.roster)
-    (mine.devices[0] / "roster").rename(mine.devices[0] / "roster.damaged")  # As on a full disk.
-    refused = run(BUILD / "bin/meshtime", *recover)
-    require(refused.returncode == 1 and "post-3" in refused.stderr, f"it signs a second history: {refused}")
+    for aside in (False, True):
+        if aside:
+            (mine.devices[0] / "roster").rename(mine.devices[0] / "roster.damaged")  # As on a full disk.
+        refused = run(BUILD / "bin/meshtime", *recover)
+        require(refused.returncode == 1 and "post-3" in refused.stderr, f"it signs a second history: {refused}")
     shutil.copy(mine.devices[3] / "roster", mine.roster)
     text(*recover)
