@@ -1,4 +1,4 @@
-"""The room of sixty_in_one_room.toml keeps its time on another seed too."""
+"""The room of sixty_in_one_room.toml keeps its time on other seeds too."""
 
 from pathlib import Path
 
@@ -7,4 +7,5 @@ from rig import Simulation
 
 def case(folder: Path) -> None:
     scenario = Path(__file__).with_name("sixty_in_one_room.toml")
-    Simulation(scenario, folder / "out", "--seed", 4).require_what_it_expects()
+    for seed in (4, 7):
+        Simulation(scenario, folder / str(seed), "--seed", seed).require_what_it_expects()
