@@ -12,8 +12,8 @@ The fix of R73 tells the neighbours at the first copy, and whenever the vehicle 
 
 ## Fix
 
-Open. It should tell them again each minute for as long as it takes copies.
+It tells them again each minute for as long as it takes copies.
 
 ## Test
 
-In `src/device/log`: `RetryKey.DISABLED_WaitsForVehiclesThatHaveTakenItsEntriesForOverTenMinutes`.
+In `src/device/log`: `RetryKey.WaitsForVehiclesThatHaveTakenItsEntriesForOverTenMinutes`.

@@ -256,7 +256,7 @@ TEST(RetryKey, DISABLED_WaitsForVehiclesThatNoNeighbourHeardTakeItsEntries) {
   EXPECT_TRUE(retry_after_vehicles_have_left(false).in_doubt) << "stamped twice";
 }
 
-TEST(RetryKey, DISABLED_WaitsForVehiclesThatHaveTakenItsEntriesForOverTenMinutes) {
+TEST(RetryKey, WaitsForVehiclesThatHaveTakenItsEntriesForOverTenMinutes) {
   LogMesh mesh(5, 1, {}, kMaxDevices, {1, 2});
   mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) == 0 && a + b > 2; };
   for (int turn = 0; turn < 35; ++turn) {

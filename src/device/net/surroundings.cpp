@@ -12,6 +12,7 @@ constexpr Nanos kMayBeBackWithin = 4 * kSecond;
 constexpr Nanos kTellWithin = 3 * kSecond;
 constexpr int kTellings = 4;
 constexpr std::size_t kMaxHoldings = 8;
+constexpr Nanos kTellOfHoldingsEvery = 60 * kSecond;
 constexpr Nanos kTellOfHoldingsFor = 600 * kSecond;
 
 // In the units of `overlap`.
@@ -82,7 +83,8 @@ void Surroundings::on_holding(DeviceId issuer) {
                     }) > 0;
   if (holding_.size() == kMaxHoldings) holding_.erase(holding_.begin());
   holding_.emplace_back(issuer, context_.now);
-  if (told) return;
+  if (told && context_.now - told_at_ < kTellOfHoldingsEvery) return;
+  told_at_ = context_.now;
   tell();
   tell_soon();
 }

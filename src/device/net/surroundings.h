@@ -68,6 +68,7 @@ class Surroundings {
   std::vector<Known> known_;                          ///< The fixed neighbours.
   std::vector<std::pair<DeviceId, Uptime>> holding_;  ///< The latest is last.
   std::vector<std::pair<DeviceId, DeviceId>> told_;
+  Uptime told_at_;  ///< Of holdings.
   Trickle trickle_;
   Uptime listening_since_;
   Uptime awake_at_ = context_.now;
