@@ -212,6 +212,14 @@ class RecordsLock {
   Descriptor held_;
 };
 
+/// Another command's record is absent for a moment as it makes way, so even a look needs the lock.
+template <class Look>
+auto look_at_records(const Arguments& arguments, const Look& look) {
+  std::optional<RecordsLock> alone;
+  if (arguments.has("--out-dir")) alone.emplace(arguments.text("--out-dir"));
+  return look();
+}
+
 int deliver_batch(const std::vector<client::Outcome>& outcomes, const std::vector<Destination>& places,
                   const Arguments& arguments) {
   std::optional<RecordsLock> alone(std::in_place, arguments.text("--out-dir"));
@@ -241,8 +249,10 @@ int deliver_batch(const std::vector<client::Outcome>& outcomes, const std::vecto
 int stamp(const Arguments& arguments) {
   const Nanos timeout = arguments.seconds("--timeout-s");
   client::Client device(arguments.device());
-  const std::vector<Destination> places = destinations(arguments);
-  const auto recorded = [&](std::size_t place) { return id_of_record_at(places[place].path()); };
+  const std::vector<Destination> places = look_at_records(arguments, [&] { return destinations(arguments); });
+  const auto recorded = [&](std::size_t place) {
+    return look_at_records(arguments, [&] { return id_of_record_at(places[place].path()); });
+  };
   const std::vector<client::Outcome> outcomes =
       arguments.has("--retry-key")
           ? stamp_under_key(device, events(arguments), arguments.list("FILE"),
