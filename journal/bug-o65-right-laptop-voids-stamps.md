@@ -1,0 +1,9 @@
+# O65: right laptop voids stamps
+
+Found by an independent tester of the fixes (a model).
+
+`roster revoke` and `retire` move a right date back to the clock of a slow mine, which can void earlier stamps and receipts.
+
+Caused by a fix: `roster_seat_commands.cpp` takes an unanchored mine's time even where that is earlier.
+
+Open. `tests/bugs/host/right_laptop_voids_stamps.py` shows it.
