@@ -6,4 +6,4 @@ Found by an independent tester of the fixes (a model).
 
 Caused by a fix: `roster_seat_commands.cpp` takes an unanchored mine's time even where that is earlier.
 
-Open. `tests/bugs/host/right_laptop_voids_stamps.py` shows it.
+Open, with no test yet.

@@ -6,4 +6,4 @@ Reading a device's empty replacement disk can clear the `unread` fault of its ol
 
 Caused by a fix: `unread.cpp` joins any later reading with the spans of an earlier one.
 
-Open. `tests/bugs/inquiry/empty_disk_clears_unread.py` shows it.
+Open, with no test yet.

@@ -1,4 +1,4 @@
-"""A stopped device's roster is moved out of its folder, as docs/roster.md says for two histories. Roster commands still work.
+"""A stopped device's roster is moved out of its folder, as for two histories. Roster commands still work.
 
 `MOVE=0` is the control.
 """

@@ -30,7 +30,8 @@ def case(folder: Path) -> None:
     shutil.copytree(archive, copy)
     Path("tsa.conf").write_text(CONFIG)
     Path("serial").write_text("01\n")
-    must("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=test",
+    must("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-subj",
+         "/CN=test",
          "-addext", "extendedKeyUsage=critical,timeStamping", "-keyout", "tsa.key", "-out", "tsa.pem")
     must("openssl", "ts", "-reply", "-config", "tsa.conf", "-queryfile", copy / "seals" / root / "manifest.tsq",
          "-inkey", "tsa.key", "-signer", "tsa.pem", "-out", "reply.tsr")
@@ -43,8 +44,9 @@ def case(folder: Path) -> None:
         reply.write_bytes(data)
     text("collect", archive, copy)
     text("collect", archive, "sound copy")
-    kept, sound = (Path(each, "seals", root, "manifest.tsr").read_bytes() for each in (archive, "sound copy"))
+    kept, sound = (Path(str(each, "seals", root, "manifest.tsr")).read_bytes() for each in (archive, "sound copy"))
     done = run(BUILD / "bin/meshtime", "audit", archive, "--root", root)
-    checked = run("openssl", "ts", "-verify", "-digest", root, "-in", archive / "seals" / root / "manifest.tsr", "-CAfile", "tsa.pem")
+    checked = run("openssl", "ts", "-verify", "-digest", root, "-in", archive / "seals" / root / "manifest.tsr",
+                  "-CAfile", "tsa.pem")
     require(kept == sound, f"the archive keeps the damaged countersignature: openssl exits {checked.returncode}, "
             f"audit {done.returncode}\n{done.stdout}")
