@@ -44,7 +44,7 @@ def case(folder: Path) -> None:
         reply.write_bytes(data)
     text("collect", archive, copy)
     text("collect", archive, "sound copy")
-    kept, sound = (Path(str(each, "seals", root, "manifest.tsr")).read_bytes() for each in (archive, "sound copy"))
+    kept, sound = (Path(str(each), "seals", root, "manifest.tsr").read_bytes() for each in (archive, "sound copy"))
     done = run(BUILD / "bin/meshtime", "audit", archive, "--root", root)
     checked = run("openssl", "ts", "-verify", "-digest", root, "-in", archive / "seals" / root / "manifest.tsr",
                   "-CAfile", "tsa.pem")
