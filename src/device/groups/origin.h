@@ -19,6 +19,7 @@ struct Recall {
   MeshTime guess;
   std::int64_t ppb = 0;
   std::optional<Nanos> past_truth;  ///< How far the guess was ahead of true time.
+  GroupName group = 0;              ///< The leased group that it followed, or 0.
 };
 
 /// What a device has to go by besides groups and feeds.
@@ -29,6 +30,7 @@ struct Memory {
   std::optional<Recall> recall;             ///< In this era.
   std::optional<double> natural_ppb;        ///< The last good measure of mesh time's rate.
   std::optional<Interval<TrueTime>> truth;  ///< Its bounds now, though they be too rough to steer by.
+  Nanos ceiling_doubt = 0;  ///< How far an earlier release's disk may have put the ceiling past its last time.
 };
 
 /// Fills in `opinion` and `origin`. The situation must have its groups, its truth and its ceiling.

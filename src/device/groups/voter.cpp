@@ -9,7 +9,7 @@ constexpr Nanos kMemoriesDiffer = 50 * kMillisecond;
 // After a term, it may be as far off as calendars are, which costs a margin for up to two hours.
 constexpr Nanos kTerm = 100 * kSecond;
 // Each further term without a pledge allows this many times more, as a wide time is better than none.
-constexpr Nanos kGrowthInATerm = 8;
+constexpr Nanos kGrowthInATerm = 10;
 
 }  // namespace
 
@@ -19,25 +19,38 @@ bool Voter::has_forgotten(GroupId group) const {
   return forgotten_ && !(saved && saved->group == group && saved->settled);
 }
 
+Interval<MeshTime> Voter::possible(const Band& band, Counter now) const {
+  const Mark end{band.span.latest, band.last};
+  return (now <= end.at ? band.at(now) : end.cone(now, rules_.ratings)).widened(band.last.width());
+}
+
+// A margin allows for only the best of its bounds on what it forgot. Where those contradict each other it
+// cannot tell which is wrong, so it counts as pledged to both.
+void Voter::keep_both_sides(const Grounds& grounds, Counter now) {
+  const std::vector<Band> bands = bounds_on_forgotten(grounds, now);
+  if (bands.empty()) return;
+  const Band behind = std::ranges::min(bands, {}, [&](const Band& each) { return possible(each, now).latest; });
+  const Band ahead = std::ranges::max(bands, {}, [&](const Band& each) { return possible(each, now).earliest; });
+  if (possible(ahead, now).earliest - possible(behind, now).latest <= kCalendarsDiffer) return;
+  for (const Band& band : {behind, ahead}) pledges_.push_back({.course = band});
+  forgotten_.reset();
+}
+
 // Granting any other time would only put a margin on every later lease.
 bool Voter::rules_out(const Footing& group, const Grounds& grounds, Counter now) {
   const auto time = group.time(now);
   if (!time) return false;
-  const auto possible = [&](const Band& band) {
-    const Mark end{band.span.latest, band.last};
-    return (now <= end.at ? band.at(now) : end.cone(now, rules_.ratings)).widened(band.last.width());
-  };
+  const bool second_term = refusal_ && refusal_->allowed > kCalendarsDiffer;
+  if (second_term && has_forgotten(group.group())) keep_both_sides(grounds, now);
   std::vector<Interval<MeshTime>> held;
-  if (has_forgotten(group.group()))
-    std::ranges::transform(bounds_on_forgotten(grounds, now), std::back_inserter(held), possible);
-  // The margin allows for only one of those, so none may be in doubt.
-  const bool consistent = std::ranges::all_of(
-      held, [&](const auto& each) { return each.widened(kCalendarsDiffer).overlaps(held.front()); });
+  if (has_forgotten(group.group())) {
+    for (const Band& band : bounds_on_forgotten(grounds, now)) held.push_back(possible(band, now));
+  }
   for (const Pledge& pledge : pledges_) {
-    if (pledge.group != group.group()) held.push_back(possible(pledge.course));
+    if (pledge.group != group.group()) held.push_back(possible(pledge.course, now));
   }
   Nanos allowed = kMemoriesDiffer;
-  if (refusal_ && now - refusal_->since > kTerm) allowed = consistent ? refusal_->allowed : kCalendarsDiffer;
+  if (refusal_ && now - refusal_->since > kTerm) allowed = refusal_->allowed;
   if (std::ranges::all_of(held, [&](const auto& each) { return time->overlaps(each.widened(allowed)); }))
     return false;
   if (!refusal_) refusal_ = {now, now + kTerm, kCalendarsDiffer};
@@ -128,7 +141,7 @@ Offer Voter::consider(const Footing& group, MeshTime until, const Grounds& groun
     if (terms->exact_from == MeshTime{}) continue;
     terms->until = until;
     offer.grant = stricter(offer.grant, *terms);
-    if (earlier.group == group.datum->charter.parent) offer.parent_until = earlier.until;
+    if (earlier.group != 0 && earlier.group == group.datum->charter.parent) offer.parent_until = earlier.until;
     ++binding;
   }
   if (binding > 1) offer.parent_until.reset();

@@ -55,6 +55,9 @@ class Voter {
   };
 
   [[nodiscard]] bool has_forgotten(GroupId group) const;
+  /// Where a time line that kept to `band` can be now.
+  [[nodiscard]] Interval<MeshTime> possible(const Band& band, Counter now) const;
+  void keep_both_sides(const Grounds& grounds, Counter now);
   void drop_overtaken(const Footing& group, Counter now);
   [[nodiscard]] std::vector<Band> bounds_on_forgotten(const Grounds& grounds, Counter now) const;
   Obstacle weigh_forgotten(Grant& grant, const Footing& group, const Grounds& grounds, Counter now);

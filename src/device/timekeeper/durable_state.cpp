@@ -58,14 +58,20 @@ std::optional<MeshTime> DurableState::last_time_given(const Saved& old) const {
   return std::max(last, old.ceiling.value_or(last));
 }
 
-// Mesh time comes through a blackout by calendars or feeds, which may all have been set back meanwhile. An
-// exact lease comes later than any time that a recall can hide, unless mesh time was behind the recall
-// itself. Only the first start after it can tell that.
-std::optional<MeshTime> DurableState::floor(MeshTime at_start, bool exact) const {
+// Mesh time comes through a blackout by calendars or feeds, which may all have been set back meanwhile. So the
+// ceiling stands unless the time is seen to have run on: in the group that it recalls, or by its own counter.
+std::optional<MeshTime> DurableState::floor(MeshTime latest, const Datum* followed, Counter now) const {
   const auto& recall = wanted_.recall;
   if (!recall || remembered_ || wanted_.recall_in_doubt) return std::nullopt;
-  const bool unproven = wanted_.recall_is_brisk && wanted_.rebooted_since && (!exact || started_again_);
-  return unproven || at_start < recall->bounds.earliest ? time_reached() : std::nullopt;
+  const bool in_group = followed != nullptr && recall->group != 0 && latest >= recall->bounds.earliest &&
+                        (followed->group.name == recall->group || followed->charter.parent.name == recall->group);
+  const bool by_counter = !wanted_.rebooted_since && recall->at &&
+                          latest >= Mark{*recall->at, recall->bounds}.cone(now, rules_.ratings).earliest;
+  return in_group || by_counter ? std::nullopt : time_reached();
+}
+
+Nanos DurableState::ceiling_doubt() const {
+  return wanted_.ceiling_is_rough ? kEarlierRecallGap + kEarlierWrite : 0;
 }
 
 // An earlier release went by the host's own clock, which is as fine as any rating.
@@ -109,7 +115,9 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
     dirty_ = true;
   }
   if (saved.era != era.number) {
-    saved = {.era = era.number, .ceiling = ceiling_is_latest_ ? saved.ceiling : last_time_given(saved)};
+    saved = {.era = era.number,
+             .ceiling = ceiling_is_latest_ ? saved.ceiling : last_time_given(saved),
+             .ceiling_is_rough = saved.recall ? !saved.recall_is_brisk : saved.ceiling_is_rough};
     dirty_ = dirty_ || saved.ceiling;
   }
   // No calendar runs backward, so one that seems to have was reset.
@@ -125,9 +133,7 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   if (saved.recall) saved.recall->bounds = saved.recall->bounds.widened(tick);
   if (saved.undertaking) saved.undertaking->bounds = saved.undertaking->bounds.widened(tick);
   misread_ = 2 * tick;
-  started_again_ = saved.rebooted_since;
-  saved.rebooted_since = saved.recall && (saved.rebooted_since || !saved.by_counter);
-  dirty_ = dirty_ || saved.rebooted_since != started_again_;
+  if (saved.recall && !saved.by_counter) dirty_ = !std::exchange(saved.rebooted_since, true) || dirty_;
   saved.ceiling_is_older = !of_last_era;
   saved.history = saved.history || wanted_.history;
   saved.ceiling = std::max(saved.ceiling, wanted_.ceiling);
@@ -190,7 +196,7 @@ void DurableState::remember(const Recall& recall) {
   wanted_.ceiling.reset();
   wanted_.by_counter = false;
   wanted_.recall_is_brisk = true;
-  wanted_.recall_in_doubt = wanted_.rebooted_since = false;
+  wanted_.recall_in_doubt = wanted_.rebooted_since = wanted_.ceiling_is_rough = false;
   counter_strayed_ = false;
   const auto& saved = (writing_ ? *writing_ : on_disk_).recall;
   if (!std::exchange(remembered_, true) || !saved || !saved->at) {

@@ -40,15 +40,18 @@ TEST(Restart, FeedsThatWereAheadAlikeAndAreMendedTurnNoTimeBack) {
   }
 }
 
-TEST(Restart, DISABLED_TimeComesBackWhenFeedsAreMendedInARestartThatTheCountersRanThrough) {
+TEST(Restart, TimeComesBackWhenFeedsAreMendedInARestartThatTheCountersRanThrough) {
   TestRoom room(6, 2, 1);
   for (TestRoom::Node& node : room.nodes) node.counter_base.name = 1;
   for (const Nanos ahead : {25 * kSecond, Nanos{0}}) {
     room.nodes[0].feed_ahead = room.nodes[1].feed_ahead = ahead;
     start_all(room);
     room.run(ahead > 0 ? 100 * kSecond : 290 * kSecond);
-    EXPECT_TRUE(room.answer(5).time) << (ahead > 0 ? "it never had a time" : "the time does not come back");
+    ASSERT_TRUE(room.answer(5).time) << (ahead > 0 ? "it never had a time" : "the time does not come back");
   }
+  const MeshTime by_counters{TestRoom::kEpoch + room.now + 25 * kSecond};
+  for (DeviceId device = 0; device < room.nodes.size(); ++device)
+    EXPECT_TRUE(room.answer(device).interval.value().widened(drift(room.now, kTimelinePpb)).contains(by_counters));
 }
 
 TEST(Restart, CalendarsThatAreAllSetBackInABlackoutTurnNoTimeBack) {
@@ -76,6 +79,33 @@ TEST(Restart, ADaemonThatStartsAgainWhileItWaitsForItsCeilingGoesOnWaiting) {
     ASSERT_FALSE(first_time(room, behind - 22 * kSecond));
     room.start(5, -behind);
     EXPECT_GT(first_time(room, 80 * kSecond), given) << behind;
+  }
+}
+
+TEST(Restart, ADeviceThatStartsLateInAShiftedMineTurnsNoTimeBack) {
+  constexpr Nanos kBehind = 140 * kSecond;
+  for (const bool rebooted : {true, false}) {
+    TestRoom room(7, 0, 3, {.calendar = CalendarKind::battery, .calendar_tick = kMicrosecond});
+    room.nodes[5].counter_base.name = rebooted ? 0 : 1;
+    start_all(room);
+    room.run(118 * kSecond);
+    const MeshTime given = room.answer(5).time.value();
+    room.nodes[5].paused = true;
+    for (const DeviceId device : {0U, 1U, 2U, 3U, 4U, 6U}) room.start(device, -kBehind);
+    room.run(kBehind - 22 * kSecond);
+    room.nodes[5].paused = false;
+    room.start(5, -kBehind);
+    EXPECT_GT(first_time(room, 80 * kSecond), given) << rebooted;
+  }
+}
+
+TEST(Restart, ADeviceThatRebootsInItsOwnGroupDoesNotWaitForItsCeiling) {
+  for (DeviceId device = 0; device < 6; ++device) {
+    TestRoom room(6, 0, 3);
+    room.run(92 * kSecond);
+    room.start(device, 0);
+    room.run(15 * kSecond);
+    EXPECT_TRUE(room.answer(device).time) << device;
   }
 }
 
@@ -239,12 +269,47 @@ TEST(Restart, AnUpgradeKeepsTheTimeByThePagesThatKilledDaemonsLeft) {
   EXPECT_LT(interval.half_width(), 100 * kMillisecond);
 }
 
-TEST(Restart, DISABLED_FeedsThatAreMendedDuringAnUpgradeTurnNoTimeBack) {
-  constexpr MeshTime kSaved{TestRoom::kEpoch};
-  DurableState next({}, 0, {});
-  next.restore(in_version_2({{}, {kSaved, kSaved}, kSaved}), {}, {});
-  const MeshTime last_given = kSaved + 300 * kSecond;
-  EXPECT_GT(next.floor(last_given - 40 * kSecond, false), last_given) << "it may give an earlier time";
+/// An earlier release saved its recall only at multiples of ten minutes.
+void stop_an_earlier_release(TestRoom& room) {
+  room.run(100 * kSecond);
+  for (TestRoom::Node& node : room.nodes) {
+    const Saved saved = decode_saved(node.disk, {}, 0);
+    const MeshTime then{saved.recall.value().guess.ns / (600 * kSecond) * (600 * kSecond)};
+    node.disk = encode_saved({.history = true,
+                              .recall = Recall{{}, {then, then}, then, 0, saved.recall.value().past_truth},
+                              .undertaking = saved.undertaking},
+                             std::nullopt);
+    // Version 2 lacks only the clocks.
+    node.disk.front() = 2;
+    node.disk.erase(node.disk.begin() + 4);
+  }
+}
+
+TEST(Restart, FeedsThatAreMendedDuringAnUpgradeTurnNoTimeBack) {
+  TestRoom room(6, 2, 1);
+  for (TestRoom::Node& node : room.nodes) node.clock = {};
+  room.nodes[0].feed_ahead = room.nodes[1].feed_ahead = 490 * kSecond;
+  start_all(room);
+  stop_an_earlier_release(room);
+  const MeshTime given = room.answer(5).time.value();
+  room.nodes[0].feed_ahead = room.nodes[1].feed_ahead = 390 * kSecond;
+  start_all(room);
+  ASSERT_FALSE(first_time(room, 70 * kSecond));
+  const Nanos wait = room.nodes[5].keeper->report(room.counter(5)).reason_lasts.value();
+  EXPECT_GT(first_time(room, wait + 5 * kSecond), given);
+}
+
+TEST(Restart, AnEraThatFollowsAnUpgradeAtOnceWaitsForTheCalendars) {
+  constexpr Nanos kAhead = 300 * kSecond;
+  TestRoom room(6, 0, 3);
+  for (TestRoom::Node& node : room.nodes) node.clock = {};
+  start_all(room, kAhead);
+  stop_an_earlier_release(room);
+  sign_an_era(room, kAhead);
+  for (int start = 0; start < 2; ++start, room.run(20 * kSecond)) start_all(room, kAhead);
+  EXPECT_GT(room.nodes[5].keeper->report(room.counter(5)).reason_lasts, 180 * kSecond);
+  const MeshTime first = first_time(room, 260 * kSecond).value();
+  EXPECT_LT(std::abs(first.ns - TestRoom::kEpoch - kAhead - room.now), kSecond);
 }
 
 TEST(Restart, DISABLED_AnUpgradeKeepsTheTimeWithNoPage) {

@@ -14,9 +14,11 @@ enum Flag : unsigned {
   kHasTie = 16,
   kBrisk = 32,
   kInDoubt = 64,
-  kRebooted = 128
+  kRebooted = 128,
+  kRoughCeiling = 256
 };
 enum ClockFlag : unsigned { kByCalendar = 1, kByCounter = 2 };
+constexpr unsigned kHasGroup = 4;  // In a recall.
 enum ItemFlag : unsigned { kHasInstant = 1, kHasTruth = 2, kSettled = 4, kUnanchored = 8, kWholeGroup = 16 };
 
 // What to add to a saved instant, for a reading of this start's counter.
@@ -68,22 +70,25 @@ Carry read_clocks(Reader& in, CalendarTime calendar_zero, const HostClocks& cloc
 MeshTime read_time(Reader& in) { return {in.zigzag(kMaxTime)}; }
 
 void write_recall(Writer& out, const Recall& recall) {
-  out.varint(flag_if(recall.at.has_value(), kHasInstant) | flag_if(recall.past_truth.has_value(), kHasTruth));
+  out.varint(flag_if(recall.at.has_value(), kHasInstant) | flag_if(recall.past_truth.has_value(), kHasTruth) |
+             flag_if(recall.group != 0, kHasGroup));
   if (recall.at) out.zigzag(recall.at->ns);
   out.zigzag(recall.guess.ns);
   write_interval(out, recall.bounds, recall.guess);
   out.zigzag(recall.ppb);
   if (recall.past_truth) out.zigzag(*recall.past_truth);
+  if (recall.group != 0) out.word(recall.group);
 }
 
 void read_recall(Reader& in, Carry carry, Saved& saved) {
-  const std::uint64_t flags = in.varint(kHasInstant | kHasTruth);
+  const std::uint64_t flags = in.varint(kHasInstant | kHasTruth | kHasGroup);
   Recall& recall = saved.recall.emplace();
   if ((flags & kHasInstant) != 0) recall.at = read_instant(in, carry);
   recall.guess = read_time(in);
   recall.bounds = read_interval(in, recall.guess);
   recall.ppb = in.zigzag(kMaxRatePpb);
   if ((flags & kHasTruth) != 0) recall.past_truth = in.zigzag(kMaxTime / 2);
+  if ((flags & kHasGroup) != 0) recall.group = in.word<GroupName>();
 }
 
 void write_undertaking(Writer& out, const Undertaking& undertaking) {
@@ -174,7 +179,7 @@ Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero
              flag_if(saved.undertaking.has_value(), kHasUndertaking) |
              flag_if(saved.ceiling.has_value(), kHasCeiling) | flag_if(saved.tie.has_value(), kHasTie) |
              flag_if(saved.recall_is_brisk, kBrisk) | flag_if(saved.recall_in_doubt, kInDoubt) |
-             flag_if(saved.rebooted_since, kRebooted));
+             flag_if(saved.rebooted_since, kRebooted) | flag_if(saved.ceiling_is_rough, kRoughCeiling));
   out.varint(saved.era);
   out.natural(saved.lead_s);
   write_clocks(out, calendar_zero, clocks);
@@ -196,7 +201,7 @@ Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, std::uint32_t era
     saved = read_version_1(in, carry);
   } else {
     if (version != 2 && version != kVersion) in.fail();
-    const std::uint64_t flags = in.varint(2 * kRebooted - 1);
+    const std::uint64_t flags = in.varint(2 * kRoughCeiling - 1);
     saved = {static_cast<std::uint32_t>(in.varint(UINT32_MAX)), (flags & kHasHistory) != 0,
              in.natural(kMaxLeadSeconds)};
     if (version == kVersion) carry = read_clocks(in, calendar_zero, clocks, saved);
@@ -207,6 +212,7 @@ Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, std::uint32_t era
     saved.recall_is_brisk = (flags & kBrisk) != 0;
     saved.recall_in_doubt = (flags & kInDoubt) != 0;
     saved.rebooted_since = (flags & kRebooted) != 0;
+    saved.ceiling_is_rough = (flags & kRoughCeiling) != 0;
   }
   saved.outdated = version != kVersion;
   return in.done() ? saved : Saved{.era = era, .history = true};

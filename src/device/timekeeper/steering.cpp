@@ -24,6 +24,13 @@ std::optional<Trend> target_at(const Situation& situation, const MineWide& mine,
                                                                                          : std::nullopt;
 }
 
+// A lease's margin may be so wide that mesh time is known to be far from the group's, and takes hours to reach it.
+std::optional<Trend> beside_leased_group(const Situation& situation, const MineWide& mine) {
+  const GroupView* view = situation.leading();
+  if (view == nullptr || !view->leased() || mine.time_line.contains(view->time())) return std::nullopt;
+  return Trend{situation.now.ns, mine.time_line.middle().ns, view->natural_ppb};
+}
+
 // An error in the first setting can only be slewed away, so it is worth waiting about as long as that would
 // take.
 bool known_well_enough(const Situation& situation, const MineWide& mine, Nanos waited, Nanos bounded_for) {
@@ -78,11 +85,13 @@ std::optional<Trend> Steering::steer(const Situation& situation, const std::opti
       aim = std::clamp(aim, ahead->interval.earliest, ahead->interval.latest);
     clock_.steer(now, meet_at, forecasts.confine(aim, meet_at));
     if (mine) floor_.review(*time - mine->time_line.earliest, caps, now);
-  } else if (!clock_.is_set() && mine && target &&
+  } else if (!clock_.is_set() && mine &&
              known_well_enough(situation, *mine, first.waited, now - bounded_since_.value_or(now))) {
-    const MeshTime start{target->at(now.ns)};
+    const auto course = target ? target : beside_leased_group(situation, *mine);
+    if (!course) return target;
+    const MeshTime start{course->at(now.ns)};
     if (start >= floor_.last_possible(mine->time_line, first.waited, caps) && start > first.ceiling)
-      clock_.set(now, start, target->ppb);
+      clock_.set(now, start, course->ppb);
   }
   return target;
 }
