@@ -216,7 +216,7 @@ Interval<MeshTime> Mark::cone(Interval<Nanos> counter, const Ratings& ratings) c
 
 bool well_formed(const Line& line, const Ratings& ratings) {
   return line.after > 0 && line.after <= kSegment && line.before <= kSegment &&
-         std::max(std::abs(line.slope_ppb), std::abs(line.slope_before_ppb)) <= steering_limit(ratings);
+         std::max(std::abs(line.slope_ppb), std::abs(line.slope_before_ppb)) <= steepest_line(ratings);
 }
 
 RulerBounds Footing::member_times(Counter reading) const {

@@ -190,7 +190,9 @@ TEST(Line, TheSteepestOnTheWorstCounterKeepsToTheRateOfMeshTime) {
       EXPECT_LE(std::abs(rate - 1) * 1e9L, kTimelinePpb);
       for (const auto field : {&Line::slope_ppb, &Line::slope_before_ppb}) {
         Line steeper = line;
-        steeper.*field = line.slope_ppb + way;
+        steeper.*field = way * steepest_line(ratings);
+        EXPECT_TRUE(well_formed(steeper, ratings));
+        steeper.*field += way;
         EXPECT_FALSE(well_formed(steeper, ratings));
       }
     }

@@ -47,6 +47,7 @@ class LineWriter {
   [[nodiscard]] double wander_ppb(const Situation& situation, Counter until) const;
   [[nodiscard]] Aim aim_of(const GroupView& view, const Situation& situation, const Trend& at_knee,
                            Nanos span) const;
+  [[nodiscard]] Interval<std::int64_t> within_notices(Interval<std::int64_t> slopes) const;
   [[nodiscard]] Line next_piece(const GroupView& view, const Situation& situation);
   void give_notice(Line& line, double wanted_ppb, const Situation& situation);
   [[nodiscard]] std::optional<Grant> terms_as_heir(const GroupView& view, const Situation& situation);

@@ -75,6 +75,7 @@ class Members {
     Situation situation{
         .roster = &roster(),
         .neighbourhood = &neighbourhood_,
+        .grounds = &grounds_,
         .self = datum.charter.members[m],
         .now = counter(m),
         .uptime = now,
@@ -145,6 +146,7 @@ class Members {
   TestMine mine_;
   TestGroup group_;
   Neighbourhood neighbourhood_;
+  Grounds grounds_;
 };
 
 TEST(LineWriter, KeepsEveryPromiseWhileFeedsComeGoAndJump) {

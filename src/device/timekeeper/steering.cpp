@@ -1,6 +1,6 @@
 #include "device/timekeeper/steering.h"
 
-#include "common/base/extremes.h"
+#include "device/groups/headroom.h"
 
 namespace meshtime {
 namespace {
@@ -41,30 +41,6 @@ bool known_well_enough(const Situation& situation, const MineWide& mine, Nanos w
   const bool kept = view->summary.settled();
   const bool near = mine.time_line.width() < kWorthSlewing;
   return view->leased() || (kept && near) || ((kept || near) && bounded_for > kWaitForLease);
-}
-
-// No sound member is outside its rating, so a counter that gains on two is that far above its own slowest.
-Headroom headroom_of(const Situation& situation) {
-  const GroupView* view = situation.leading();
-  if (view == nullptr || !view->live) return {};
-  const Bearing& bearing = *view->footing.bearing;
-  Highest<std::int64_t> gains(0);
-  Highest<std::int64_t> losses(0);
-  for (std::size_t m = 0; m < kMaxMembers; ++m) {
-    const auto& bounds = bearing.bounds[m];
-    const auto& baseline = bearing.baselines[m];
-    if (!bounds || !baseline || bearing.at <= baseline->x || situation.now.ns - baseline->x > kOneFaultWindow)
-      continue;
-    const Nanos span = bearing.at - baseline->x;
-    const auto proven = [&](Nanos ahead) {
-      const std::int64_t mean = scale_down(std::clamp<Nanos>(ahead, 0, span), kSecond, span);
-      return mean - mean / 1000 - bearing.freedom.shock_ppb -
-             drift(kOneFaultWindow, bearing.freedom.wander_ppb_s);
-    };
-    gains.add(proven(span - (bounds->latest - baseline->y.earliest)));
-    losses.add(proven(bounds->earliest - baseline->y.latest - span));
-  }
-  return {gains.without(situation.liars()), losses.without(situation.liars())};
 }
 
 }  // namespace

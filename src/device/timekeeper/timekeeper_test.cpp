@@ -283,7 +283,7 @@ TEST(Timekeeper, TheLastClaimsOfALiarThatIsCutOffSecondNoOtherARoundLater) {
   }
 }
 
-TEST(Timekeeper, DISABLED_ADatumOfThreeStaysTightOnCrystalsAtBothEndsOfTheWidestRating) {
+TEST(Timekeeper, ADatumOfThreeStaysTightOnCrystalsAtBothEndsOfTheWidestRating) {
   TestRoom room(3, 0, 1, {.ratings = {.offset_ppb = 200 * kPpm}});
   for (DeviceId device = 0; device < room.nodes.size(); ++device) {
     room.nodes[device].clock = {.ppb = device == 0 ? 150e3L : -150e3L};
