@@ -45,6 +45,7 @@ struct RadioPeer {
   bool vehicle = false;
   bool flagged = false;
   int success_percent = 100;  ///< Of recent frames sent to it, those that it acknowledged.
+  BootId boot = 0;            ///< In its latest authenticated beacon.
 };
 
 /// Messages arrive whole, and seldom twice or out of order. Their sender's number is only its claim.
