@@ -82,7 +82,8 @@ void StampIssuer::stamp(const StampRequest& request) {
     pending.refusal = request.refusal;
   } else if (request.boot.value_or(context_.boot()) != context_.boot()) {
     pending.refusal = "the counter was captured before the device last started";
-  } else if (request.at > context_.time.counter() || request.at < Counter{}) {
+  } else if (request.at > context_.time.counter() ||
+             (request.at < Counter{} && context_.time.counter() >= Counter{})) {
     pending.refusal = "the counter has never had that reading since the device started";
   } else if (is_overloaded()) {
     pending.refusal =
