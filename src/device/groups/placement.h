@@ -7,6 +7,7 @@ namespace meshtime {
 
 /// A first rate is worth founding a group again for if it is further than this from the oscillators' mean.
 inline constexpr std::int64_t kFirstTurnPpb = 5 * kPpm;
+bool needs_first_turn(const Summary& summary);
 
 /// A first group may yet be moved, and its rate put right. Any other heir would spoil that. It ends in 160
 /// rounds.
