@@ -368,6 +368,23 @@ TEST(Promise7, AMineStartsOnATimeThatSoundDevicesKnew) {
   }
 }
 
+TEST(Promise7, AnEraAfterARestartLeapsNoFurtherThanADiskCanLag) {
+  for (const Nanos leap : {50 * kSecond, 660 * kSecond}) {
+    Outcome run = calm_run();
+    run.setup.roster_date_ns = kStart;
+    add_lie(run, 4, "found", 0, 0, 30);
+    run.events.push_back({"kill", at(100), at(101), {0}, "kept"});
+    run.events.push_back({"new_era", at(101)});
+    during(run, 102, 200, [&](Observation& seen) {
+      seen.answer.era = 1;
+      seen.answer.boot += 1;
+      seen.answer.group = 2;
+      place(seen, leap);
+    });
+    EXPECT_EQ(std::ranges::count(broken(run), "chosen_start"), leap > 60 * kSecond ? 1 : 0) << leap;
+  }
+}
+
 /// The last two devices die at 100 s, and a cut takes the one before them. The rest are in holdover for a
 /// while.
 Outcome bereaved_run(double seconds) {

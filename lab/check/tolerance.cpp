@@ -23,7 +23,7 @@ constexpr double kFirstRatePpm = 6;
 constexpr double kCrystalsSampled = 100;
 /// An era starts no further past the last one's time than this, or than the other where only disks know it.
 constexpr Nanos kPastLastEra = 10 * kSecond;
-constexpr Nanos kPastLastEraOnDisk = 1'500 * kSecond;
+constexpr Nanos kPastLastEraOnDisk = 60 * kSecond;
 
 /// How fast a clock ran against its own crystal between two answers, if no anchor can have set its rate.
 double steering_ppm(const Answer& first, const Answer& last) {
