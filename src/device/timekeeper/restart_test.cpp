@@ -196,6 +196,27 @@ TEST(Restart, AFineFeedAndOneThatIsFarOutWithinItsErrorBringTheTimeBack) {
   EXPECT_GT(first_time(room, 200 * kSecond), given);
 }
 
+TEST(Restart, ACutAsTheFirstFeedsComeUpLeavesNoPledgesToTwoTimes) {
+  constexpr DeviceId kHalf = 5;
+  for (const std::uint64_t seed : {1U, 2U, 3U}) {
+    TestRoom room(2 * kHalf, 2, seed);
+    room.feeds = false;
+    start_all(room, -4 * kSecond);
+    room.run(45 * kSecond);
+    room.feeds = true;
+    room.tap = [&](DeviceId from, const Message& message) {
+      for (DeviceId to = 0; to < room.nodes.size(); ++to) {
+        if (to != from && to / kHalf == from / kHalf) room.inject(to, message);
+      }
+      return false;
+    };
+    room.run(25 * kSecond);
+    room.tap = {};
+    ASSERT_TRUE(first_time(room, 60 * kSecond)) << seed;
+    EXPECT_LT(room.answer(5).interval.value().half_width(), 50 * kMillisecond) << seed;
+  }
+}
+
 TEST(Restart, DISABLED_PledgesThatAreFarApartLeaveTheMineTight) {
   TestRoom room(6, 0, 3, {.calendar = CalendarKind::battery, .calendar_tick = kMicrosecond});
   start_all(room);

@@ -294,6 +294,20 @@ TEST(Timekeeper, ADatumOfThreeStaysTightOnCrystalsAtBothEndsOfTheWidestRating) {
       << "a line cannot keep up";
 }
 
+TEST(Timekeeper, TheSuccessorOfADatumOfThreeIsSoonTightAtTheWidestRating) {
+  for (const Nanos ran : {83 * kSecond, 90 * kSecond, 97 * kSecond}) {
+    TestRoom room(3, 0, 1, {.ratings = {.offset_ppb = 200 * kPpm}});
+    for (DeviceId device = 0; device < room.nodes.size(); ++device) {
+      room.nodes[device].clock = {.ppb = device * 60e3L};
+      room.start(device, 0);
+    }
+    room.run(ran);
+    room.start(0, 0);
+    room.run(90 * kSecond);
+    EXPECT_LT(room.answer(1).interval.value().half_width(), 200 * kMicrosecond) << ran;
+  }
+}
+
 TEST(Timekeeper, AFineFeedAndARoughOneAnchorTheMine) {
   TestRoom room(6, 2, 1);
   room.nodes[1].feed_error = 12 * kMillisecond;
