@@ -73,8 +73,8 @@ inline constexpr Nanos kAnchorTolerance = 20 * kMillisecond;
 constexpr std::int64_t steering_limit(const Ratings& ratings) {
   return kTimelinePpb - ratings.offset_ppb - 5 * kPpm;
 }
-/// Under a wide rating that is less than two sound counters can differ by, so a member that proves its counter to
-/// be far from the other end of the rating may go as far as this.
+/// Under a wide rating that is less than two sound counters can differ by, so a member that proves its
+/// counter to be far from the other end of the rating may go as far as this.
 constexpr std::int64_t steepest_line(const Ratings& ratings) {
   return std::max(steering_limit(ratings), 2 * ratings.offset_ppb + 25 * kPpm);
 }

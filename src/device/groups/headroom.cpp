@@ -33,7 +33,8 @@ Interval<std::int64_t> slopes_allowed(const Situation& situation) {
   const Ratings& ratings = situation.rules().ratings;
   const std::int64_t later = 2 * ratings.shock_ppb + drift(kTwoFaultWindow, ratings.wander_ppb_s);
   const auto limit = [&](std::int64_t room) {
-    return std::min(steering_limit(ratings) + std::max<std::int64_t>(room - later, 0), steepest_line(ratings));
+    return std::min(steering_limit(ratings) + std::max<std::int64_t>(room - later, 0),
+                    steepest_line(ratings));
   };
   const Headroom headroom = headroom_of(situation);
   return {-limit(headroom.above_ppb), limit(headroom.below_ppb)};

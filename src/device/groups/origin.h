@@ -30,7 +30,8 @@ struct Memory {
   std::optional<Recall> recall;             ///< In this era.
   std::optional<double> natural_ppb;        ///< The last good measure of mesh time's rate.
   std::optional<Interval<TrueTime>> truth;  ///< Its bounds now, though they be too rough to steer by.
-  Nanos ceiling_doubt = 0;  ///< How far an earlier release's disk may have put the ceiling past its last time.
+  Nanos ceiling_doubt =
+      0;  ///< How far an earlier release's disk may have put the ceiling past its last time.
 };
 
 /// Fills in `opinion` and `origin`. The situation must have its groups, its truth and its ceiling.

@@ -29,8 +29,10 @@ Interval<MeshTime> Voter::possible(const Band& band, Counter now) const {
 void Voter::keep_both_sides(const Grounds& grounds, Counter now) {
   const std::vector<Band> bands = bounds_on_forgotten(grounds, now);
   if (bands.empty()) return;
-  const Band behind = std::ranges::min(bands, {}, [&](const Band& each) { return possible(each, now).latest; });
-  const Band ahead = std::ranges::max(bands, {}, [&](const Band& each) { return possible(each, now).earliest; });
+  const Band behind =
+      std::ranges::min(bands, {}, [&](const Band& each) { return possible(each, now).latest; });
+  const Band ahead =
+      std::ranges::max(bands, {}, [&](const Band& each) { return possible(each, now).earliest; });
   if (possible(ahead, now).earliest - possible(behind, now).latest <= kCalendarsDiffer) return;
   for (const Band& band : {behind, ahead}) pledges_.push_back({.course = band});
   forgotten_.reset();
@@ -141,7 +143,8 @@ Offer Voter::consider(const Footing& group, MeshTime until, const Grounds& groun
     if (terms->exact_from == MeshTime{}) continue;
     terms->until = until;
     offer.grant = stricter(offer.grant, *terms);
-    if (earlier.group != 0 && earlier.group == group.datum->charter.parent) offer.parent_until = earlier.until;
+    if (earlier.group != 0 && earlier.group == group.datum->charter.parent)
+      offer.parent_until = earlier.until;
     ++binding;
   }
   if (binding > 1) offer.parent_until.reset();

@@ -58,13 +58,15 @@ std::optional<MeshTime> DurableState::last_time_given(const Saved& old) const {
   return std::max(last, old.ceiling.value_or(last));
 }
 
-// Mesh time comes through a blackout by calendars or feeds, which may all have been set back meanwhile. So the
-// ceiling stands unless the time is seen to have run on: in the group that it recalls, or by its own counter.
+// Mesh time comes through a blackout by calendars or feeds, which may all have been set back meanwhile. So
+// the ceiling stands unless the time is seen to have run on: in the group that it recalls, or by its own
+// counter.
 std::optional<MeshTime> DurableState::floor(MeshTime latest, const Datum* followed, Counter now) const {
   const auto& recall = wanted_.recall;
   if (!recall || remembered_ || wanted_.recall_in_doubt) return std::nullopt;
-  const bool in_group = followed != nullptr && recall->group != 0 && latest >= recall->bounds.earliest &&
-                        (followed->group.name == recall->group || followed->charter.parent.name == recall->group);
+  const bool in_group =
+      followed != nullptr && recall->group != 0 && latest >= recall->bounds.earliest &&
+      (followed->group.name == recall->group || followed->charter.parent.name == recall->group);
   const bool by_counter = !wanted_.rebooted_since && recall->at &&
                           latest >= Mark{*recall->at, recall->bounds}.cone(now, rules_.ratings).earliest;
   return in_group || by_counter ? std::nullopt : time_reached();

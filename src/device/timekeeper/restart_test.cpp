@@ -51,7 +51,8 @@ TEST(Restart, TimeComesBackWhenFeedsAreMendedInARestartThatTheCountersRanThrough
   }
   const MeshTime by_counters{TestRoom::kEpoch + room.now + 25 * kSecond};
   for (DeviceId device = 0; device < room.nodes.size(); ++device)
-    EXPECT_TRUE(room.answer(device).interval.value().widened(drift(room.now, kTimelinePpb)).contains(by_counters));
+    EXPECT_TRUE(
+        room.answer(device).interval.value().widened(drift(room.now, kTimelinePpb)).contains(by_counters));
 }
 
 TEST(Restart, CalendarsThatAreAllSetBackInABlackoutTurnNoTimeBack) {

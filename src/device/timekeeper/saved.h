@@ -20,9 +20,9 @@ struct Saved {
   std::optional<Undertaking> undertaking;
   std::optional<MeshTime> ceiling;  ///< No time that the device gave in an earlier era was later.
   std::optional<Tie> tie;
-  bool recall_is_brisk = false;  ///< It was renewed every half minute. Earlier releases took ten.
-  bool recall_in_doubt = false;  ///< The counter was found broken after it, so it may be far ahead.
-  bool rebooted_since = false;   ///< A start that no counter led to has followed it, and gave no time.
+  bool recall_is_brisk = false;   ///< It was renewed every half minute. Earlier releases took ten.
+  bool recall_in_doubt = false;   ///< The counter was found broken after it, so it may be far ahead.
+  bool rebooted_since = false;    ///< A start that no counter led to has followed it, and gave no time.
   bool ceiling_is_rough = false;  ///< It came of a recall that was not brisk.
 
   // The rest is not stored.

@@ -24,7 +24,8 @@ std::optional<Trend> target_at(const Situation& situation, const MineWide& mine,
                                                                                          : std::nullopt;
 }
 
-// A lease's margin may be so wide that mesh time is known to be far from the group's, and takes hours to reach it.
+// A lease's margin may be so wide that mesh time is known to be far from the group's, and takes hours to
+// reach it.
 std::optional<Trend> beside_leased_group(const Situation& situation, const MineWide& mine) {
   const GroupView* view = situation.leading();
   if (view == nullptr || !view->leased() || mine.time_line.contains(view->time())) return std::nullopt;
