@@ -7,7 +7,7 @@ namespace meshtime {
 // No sound member is outside its rating, so a counter that gains on two is that far above its own slowest.
 Headroom headroom_of(const Situation& situation) {
   const GroupView* view = situation.leading();
-  if (view == nullptr || !view->live) return {};
+  if (view == nullptr || !view->live || !view->footing) return {};
   const Bearing& bearing = *view->footing.bearing;
   Highest<std::int64_t> gains(0);
   Highest<std::int64_t> losses(0);
