@@ -210,7 +210,7 @@ TEST(OneLiar, AFarHolderThatAnswersAndKeepsNothingIsFoundOut) {
   EXPECT_FALSE(replaces_a_far_holder(0)) << "the same answers with the right proof";
 }
 
-TEST(OneLiar, DISABLED_ForgedListsOfNeighboursBringNoHolderNearer) {
+TEST(OneLiar, ForgedListsOfNeighboursBringNoHolderNearer) {
   LogMesh mesh(21, 1, {}, 4);
   mesh.run(30 * kSecond);
   // In their names, it says that the furthest neighbours hear all the others, and the nearest none.
@@ -219,11 +219,38 @@ TEST(OneLiar, DISABLED_ForgedListsOfNeighboursBringNoHolderNearer) {
     out.byte(static_cast<std::uint8_t>(net::Notice::neighbours));
     net::write_devices(out, name == 9 || name == 11 ? std::vector<DeviceId>{10}
                                                     : std::vector<DeviceId>{6, 7, 8, 9, 10, 11, 12, 13, 14});
-    out.varint(0);
+    // It lacks no list, its edition is a later one, and it holds nothing.
+    for (const std::uint64_t field : {0U, 100U, 0U}) out.varint(field);
+    out.raw(Signature{});
     mesh.nodes[10].log->on_message(name, MessageKind::uplink, out.view(), mesh.nodes[10].now());
   }
   EXPECT_THAT(mesh.holders_of(mesh.await(mesh.stamp(10))), testing::ElementsAre(6, 10, 14))
       << "its holders are nearer";
+}
+
+TEST(OneLiar, ReplayedListsOfNeighboursBringNoHolderNearer) {
+  for (const std::vector<DeviceId>& restarted : {std::vector<DeviceId>{}, {9, 11}, {10}}) {
+    LogMesh mesh(21, 1, {}, 4);
+    // For a while the nearest neighbours hear no other, as if they were far away.
+    mesh.is_parted = [](DeviceId a, DeviceId b) {
+      return a != 10 && b != 10 && (a == 9 || a == 11 || b == 9 || b == 11);
+    };
+    mesh.run(60 * kSecond);
+    std::map<DeviceId, Bytes> lists;
+    for (const auto& [from, parcel] : mesh.sent) {
+      if (parcel.kind == MessageKind::uplink && (from == 9 || from == 11)) lists[from] = parcel.body;
+    }
+    ASSERT_EQ(lists.size(), 2U);
+    mesh.is_parted = {};
+    mesh.run(100 * kSecond);
+    for (const DeviceId device : restarted) mesh.start(device);
+    for (int turn = 0; turn < 300; ++turn) {
+      mesh.run(kSecond / 10);
+      for (const auto& [from, list] : lists)
+        mesh.nodes[10].log->on_message(from, MessageKind::uplink, list, mesh.nodes[10].now());
+    }
+    EXPECT_THAT(mesh.holders_of(mesh.await(mesh.stamp(10))), testing::ElementsAre(6, 10, 14));
+  }
 }
 
 TEST(OneLiar, OneAskerCannotFillAllThePlacesOfASlowHolder) {

@@ -31,6 +31,7 @@ class LogMesh {
       return {Status::synchronized, Reason::none, at, boot, 0, time, around, false, 77, around};
     }
     [[nodiscard]] std::optional<Answer> answer_for(Member neighbour, Counter theirs) const override {
+      if (neighbour.boot != mesh.nodes[neighbour.device].boot) return std::nullopt;
       return answer(theirs + (mesh.nodes[neighbour.device].started - started));
     }
     [[nodiscard]] Evidence evidence(Counter at) const override {
@@ -285,7 +286,7 @@ class LogMesh {
         if (!linked(node, other) || node.deaf) continue;
         auto peer = std::ranges::lower_bound(heard, other.device, {}, &RadioPeer::device);
         if (peer == heard.end() || peer->device != other.device) peer = heard.insert(peer, {other.device});
-        *peer = {other.device, node.now(), vehicles_.contains(other.device), other.flagged};
+        *peer = {other.device, node.now(), vehicles_.contains(other.device), other.flagged, 100, other.boot};
       }
       std::erase_if(heard, [&](const RadioPeer& peer) { return node.now() - peer.heard > 8 * kSecond; });
       if (node.log) node.log->on_timer(node.now());

@@ -18,8 +18,16 @@ constexpr Nanos kTellOfHoldingsFor = 600 * kSecond;
 // In the units of `overlap`.
 constexpr double kCostOfPoor = 8;
 constexpr double kCostOfLeftBehind = 2;
-/// Only breaks ties, as anybody can forge a list.
+/// Only breaks ties, as a liar can pad its list.
 constexpr double kWorthOfBeyond = 0.05;
+
+Bytes signed_list(BootId boot, ByteView list) {
+  Writer out;
+  out.raw(bytes_of("meshtime neighbours"));
+  out.word(boot);
+  out.raw(list);
+  return out.take();
+}
 
 }  // namespace
 
@@ -64,14 +72,19 @@ void Surroundings::refresh() {
   for (const RadioPeer& peer : context_.peers()) {
     if (const auto known = std::ranges::find(known_, peer.device, &Known::device); known != known_.end()) {
       known->in_reach = now;
+      if (std::exchange(known->boot, peer.boot) == peer.boot) continue;
+      // It has forgotten this device's list, and could be given an old one.
+      known->edition = 0;
+      if (!vehicle_) tell_soon();
     } else if (!peer.vehicle && known_.size() < kMaxKnown) {
-      known_.push_back({peer.device, now});
+      known_.push_back({.device = peer.device, .in_reach = now, .boot = peer.boot});
       changed = true;
     }
   }
   const Nanos keep = vehicle_ ? 0 : kForgetAfter;
   if (std::erase_if(known_, [&](const Known& known) { return now - known.in_reach > keep; }) == 0 && !changed)
     return;
+  ++edition_;
   locate_all();
   tell_soon();
 }
@@ -117,18 +130,31 @@ void Surroundings::on_list(DeviceId from, ByteView list) {
   Reader in(list);
   std::vector<DeviceId> hears = read_devices(in, kMaxKnown);
   const std::uint64_t lacked = in.varint();
-  const std::vector<DeviceId> issuers = in.rest().empty() ? Path() : read_devices(in, kMaxHoldings);
-  if (!in.done() || context_.peer(from) == nullptr) return;
-  for (const DeviceId issuer : issuers) {
-    if (context_.peer(from)->vehicle && told_.size() < kMaxKnown) told_.emplace_back(from, issuer);
-  }
+  const RadioPeer* peer = context_.peer(from);
+  if (!in.ok() || peer == nullptr) return;
   const auto place = static_cast<std::size_t>(std::ranges::find(hears, context_.self()) - hears.begin());
   if (place < hears.size() && (lacked >> place & 1U) != 0 && context_.now >= remind_at_) {
     remind_at_ = context_.now + kTellWithin;
     trickle_.reset(kTellWithin / 2, 1, context_.now, context_.random);
   }
+  const std::uint64_t edition = in.varint();
+  const std::vector<DeviceId> issuers = read_devices(in, kMaxHoldings);
+  const ByteView said = list.first(list.size() - in.rest().size());
+  const Signature signature = in.array<sizeof(Signature)>();
   const auto known = std::ranges::find(known_, from, &Known::device);
-  if (known != known_.end() && std::exchange(known->hears, hears) != hears) locate_all();
+  const bool is_news = peer->vehicle
+                           ? !issuers.empty()
+                           : known != known_.end() && known->boot == peer->boot && edition > known->edition;
+  if (!in.done() || !is_news || !context_.roster().verify(from, signed_list(peer->boot, said), signature))
+    return;
+  if (peer->vehicle) {
+    for (const DeviceId issuer : issuers) {
+      if (told_.size() < kMaxKnown) told_.emplace_back(from, issuer);
+    }
+    return;
+  }
+  known->edition = edition;
+  if (std::exchange(known->hears, hears) != hears) locate_all();
 }
 
 void Surroundings::run() {
@@ -147,8 +173,12 @@ void Surroundings::tell() {
   out.varint(lacked);
   std::erase_if(holding_, [&](const auto& one) { return context_.now - one.second >= kTellOfHoldingsFor; });
   if (vehicle_ && lacked == 0 && holding_.empty()) return;
-  if (!holding_.empty()) out.varint(holding_.size());
-  for (const auto& [issuer, since] : holding_) out.varint(issuer);
+  if (!vehicle_ || !holding_.empty()) {
+    out.varint(edition_);
+    out.varint(holding_.size());
+    for (const auto& [issuer, since] : holding_) out.varint(issuer);
+    out.raw(context_.sign(signed_list(context_.boot(), out.view().subspan(1))));
+  }
   if (!context_.air.send({.kind = MessageKind::uplink, .priority = Priority::health, .body = out.take()}))
     tell_soon();
 }

@@ -7,8 +7,8 @@
 namespace meshtime::net {
 
 /// The fewer of this device's neighbours another one hears, the further away it is, and two that hear
-/// different ones lie on different sides. So each fixed device tells the others whom it hears. The lists are
-/// not signed, and only guide choices.
+/// different ones lie on different sides. So each fixed device tells the others whom it hears. A list is
+/// signed for its sender's present start and numbered, so a liar can falsify only its own.
 class Surroundings {
  public:
   static constexpr std::size_t kMaxKnown = 64;
@@ -56,6 +56,8 @@ class Surroundings {
     std::optional<std::vector<DeviceId>> hears;
     std::uint64_t shared = 0;  ///< A bit for each neighbour that it hears too, and for itself.
     int beyond = 0;            ///< How many of its neighbours cannot be heard here.
+    BootId boot = 0;
+    std::uint64_t edition = 0;  ///< Of its list, if that is from this boot.
   };
 
   [[nodiscard]] const Known* find(DeviceId device) const;
@@ -68,7 +70,8 @@ class Surroundings {
   std::vector<Known> known_;                          ///< The fixed neighbours.
   std::vector<std::pair<DeviceId, Uptime>> holding_;  ///< The latest is last.
   std::vector<std::pair<DeviceId, DeviceId>> told_;
-  Uptime told_at_;  ///< Of holdings.
+  Uptime told_at_;             ///< Of holdings.
+  std::uint64_t edition_ = 1;  ///< Grows as `known_` changes.
   Trickle trickle_;
   Uptime listening_since_;
   Uptime awake_at_ = context_.now;
