@@ -15,10 +15,16 @@ The fix of R70 guards only what a collector frees. An archive says whether it ha
 
 The issuer asks any neighbour that has a spared entry for its receipt. One that is earlier than its second goes to the archives.
 
-**Still open:** a holder that erases before it meets the issuer again. It would have to send every receipt up before it erases, or learn from the archives whose
-they have. Neither was tried.
+That left a holder which erases before it meets the issuer again. A receipt that stands in for a lost one is signed after the issuer's restart, so it cannot date the
+counter's reading. An archive counts only receipts that do. It therefore calls such an entry thin, and a holder already sends its receipt for a thin entry before it counts
+that archive. One more fault came to light: a holder sent nothing if the thin entry was its log's last, and so could not make room.
+
+Sending every receipt before erasing would have tripled the uploads of a mine with full disks. Having the archives say whose receipts they have needs a set for each holder.
 
 ## Test
 
-In `src/device/log`: `FirstReceipts.AreFetchedFromAHolderThatComesBackLate`. What is left is in
-`FirstReceipts.DISABLED_AreNotErasedByAHolderThatComesBackAfterItsIssuerHasGone`.
+In `src/device/log`: `FirstReceipts.AreFetchedFromAHolderThatComesBackLate` and `.AreNotErasedByAHolderThatComesBackAfterItsIssuerHasGone`.
+
+## Cost
+
+An entry that no neighbour could date, such as one copied over two minutes late, goes up once more from each holder that erases it or stands in for its issuer.

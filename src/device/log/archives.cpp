@@ -90,6 +90,7 @@ void Archives::note(const LogId& log, const Replicator::Outcome& outcome, bool r
     const RangeSet before = known == nullptr ? RangeSet() : known->held;
     // An entry that came from another device without its receipts is still owed from here, once.
     const RangeSet unsent = (statement.logs[0].thin & state.stored) - before - outcome.sent;
+    result.unsent = result.unsent | unsent;
     const RangeSet covered = statement.covers(log);
     const Copy& copy = result.fresh.emplace_back(holder.with((statement.logs[0].held & covered) - unsent));
     store_.note_copy(log, holder.with(copy.held | (replace ? before - covered : before)));

@@ -19,6 +19,7 @@ class Archives {
     bool refused = false;     ///< The gateway answered, and has not taken what was sent.
     bool is_spare = false;    ///< Some archive had all of it before.
     Seq until = kMaxSeq + 1;  ///< Some archive said nothing from here on, for want of room.
+    RangeSet unsent;          ///< Some archive has these, and may lack receipts that are here.
   };
   using Done = std::function<void(Result result)>;
 

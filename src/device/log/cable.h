@@ -16,7 +16,7 @@ namespace meshtime {
 struct LogHolding {
   LogId log;
   RangeSet held;          ///< Whole and durable.
-  RangeSet thin;          ///< Those of an archive's entries of stamps that have fewer than two receipts.
+  RangeSet thin;          ///< Those of an archive's entries of stamps that fewer than two receipts date.
   std::vector<Row> rows;  ///< Only in answer to `ArchiveBatch::fetch`.
 };
 
@@ -45,7 +45,11 @@ LogHolding fetch_from(const DiskView& archive, const ArchiveBatch& batch, const 
 class ArchiveTally {
  public:
   void add_entry(Seq seq) { held_.add({seq, seq + 1}); }
-  void add_receipt(Seq seq, DeviceId holder) {
+  /// One that does not date its entry may stand in for a first one that its holder still has.
+  void add_receipt(const Receipt& receipt) {
+    const Seq seq = receipt.seq;
+    const DeviceId holder = receipt.holder;
+    if (!receipt.reading.age && receipt.version > 1) return;
     if (witnessed_.contains(seq) || first_witness_.try_emplace(seq, holder).first->second == holder) return;
     first_witness_.erase(seq);
     witnessed_.add({seq, seq + 1});
@@ -57,7 +61,7 @@ class ArchiveTally {
       if (place && place->kind == RowPlace::Kind::entry) add_entry(place->seq);
       if (const auto receipt =
               place && place->kind == RowPlace::Kind::receipt ? decode_receipt(row.value) : std::nullopt)
-        add_receipt(receipt->seq, receipt->holder);
+        add_receipt(*receipt);
     }
     return holding(batch.log);
   }

@@ -83,7 +83,7 @@ TEST(FirstReceipts, AreFetchedFromAHolderThatComesBackLate) {
   expect_a_late_holders_receipt_to_be_kept(true);
 }
 
-TEST(FirstReceipts, DISABLED_AreNotErasedByAHolderThatComesBackAfterItsIssuerHasGone) {
+TEST(FirstReceipts, AreNotErasedByAHolderThatComesBackAfterItsIssuerHasGone) {
   expect_a_late_holders_receipt_to_be_kept(false);
 }
 

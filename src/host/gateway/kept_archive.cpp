@@ -82,7 +82,7 @@ class BatchRows final : public inquiry::Rows {
 
 LogVisitor counting(ArchiveTally& tally) {
   return {.on_entry = [&](const Entry& entry) { tally.add_entry(entry.seq); },
-          .on_receipt = [&](const Receipt& receipt) { tally.add_receipt(receipt.seq, receipt.holder); }};
+          .on_receipt = [&](const Receipt& receipt) { tally.add_receipt(receipt); }};
 }
 
 std::string claim_on(const fs::path& archive) {
@@ -321,8 +321,7 @@ void KeptArchive::add(const std::vector<ArchiveBatch>& batches, Volume& volume) 
   for (const LogSpan& safe : inquiry::Intake(archive_).take(rows, name_)) {
     for (Seq seq = safe.first; seq < safe.end; ++seq) volume.logs[safe.log].add_entry(seq);
   }
-  for (const Receipt& receipt : rows.receipts)
-    volume.logs[receipt.log].add_receipt(receipt.seq, receipt.holder);
+  for (const Receipt& receipt : rows.receipts) volume.logs[receipt.log].add_receipt(receipt);
   volume.mark = FileMark::of(archive_.volume_file(batches[0].log.device));
 }
 
