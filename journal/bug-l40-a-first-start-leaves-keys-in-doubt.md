@@ -23,6 +23,9 @@ not its number's first has that number's past, whatever the mark says.
 times of birth. It is the same, byte for byte, as a device that has lost its disk, and R67 asks that one to wait. So it waits until it meets a neighbour, where
 it waited ten minutes before. Events with no key are stamped at once.
 
+No mark can do better. A folder that is copied into place at a first start, and the same folder put on a new disk later, are the same bytes. So a rule that lets the first
+stamp lets the second stamp twice. To wait is the side with no wrong answer.
+
 ## Test
 
 `tests/bugs/records/keyed_stamp_at_a_first_start.py`, `StoreTest.OnlyTheMarkThatWasMadeWithTheKeyShowsThatThereHasBeenNoStore` and

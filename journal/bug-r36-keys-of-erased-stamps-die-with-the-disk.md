@@ -12,14 +12,30 @@ Holders erase the entries that sign the keys, and nothing fetches keys from an a
 
 ## Fix
 
-Open. Holders would have to keep the keys of what they erase, and give them back by a new exchange. That was designed, and not built:
+A holder keeps the keys of the copies that it erases, in rows of about 48, and a disk that may lack entries fetches them after the entries. An earlier design was put aside
+for two reasons, and each has an answer:
 
-- Without its entry a key is unsigned. One lying holder could then have an event that it can foresee called stamped, and so lose it. Two would have to agree, so both would have to survive.
-- 65,536 keys take about 8 MB for each issuer, on disks that were freed because they were full.
+| doubt | answer |
+| --- | --- |
+| Without its entry a key is unsigned, so a liar could have an event that it foresees called stamped | Only a disk that has its own reason for doubt asks. One holder's word leaves that key in doubt, and it takes two to call it archived |
+| 65,536 keys take 8 MB for each issuer, on disks that were full | That was with a row for each key. Packed, they take 1.2 MB, and all issuers' together at most a sixteenth of the disk |
 
-Asking an archive for each new key needs a gateway in reach, and a collector's archive never is. To wait for that would stop keyed stamps for good after any
-lost disk.
+These were considered, and not built:
+
+- Listing erased places in every inventory would also expose a whole backup. But a liar could then make a sound device doubt keys at any start.
+- Asking the holders about each new key needs no transfer, but ties every later stamp to those holders.
+- Logging the keys again in a signed entry would send up to 2 MB after each `collect`, as that entry is erased in its turn.
+- An archive may never be in reach.
+
+The same exchange brings back the keys of erased entries that a bad page takes. A device skips the rows of places that it knows, so a full disk and a restart cost a question or
+two for each log.
+
+Holders do not pass these rows on. If both lose their disks and then the issuer does, nobody has the key, which is a part of R68.
 
 ## Test
 
-In `src/device/log`: `RetryKey.DISABLED_OfAFreedStampOutlastsAnEmptyDisk`.
+`ErasedKeys` in `src/device/log`, and `tests/bugs/records/freed_key_after_a_new_disk.py`.
+
+## Cost
+
+A holder takes one more write for each block that it erases, if that has keys. After a lost disk, new keys wait for one exchange with a holder for each 48 erased keys.

@@ -15,11 +15,18 @@ It stops waiting for neighbours after ten minutes.
 An empty disk that has met nobody waits without end, and saves that. R60 had ruled this out, as a first start looked the same. The mark of L40 now tells most of
 them apart.
 
-**Still open:** once a neighbour has answered, holders that are away are waited for ten minutes. Nothing tells them from destroyed ones, and to wait for those
-would stop keyed stamps after a fall until somebody revokes them. An old or salvaged store that is alone waits ten minutes too. A power cut behind a fall can
-cost a page, and that device must not stop stamping for good.
+An empty disk also waits without end for holders that are away, through its own and its neighbours' restarts. Somebody has just changed that disk, and can revoke the holders
+if they are destroyed, so the error names them. What only one of several neighbours says still lapses after ten minutes, or a liar could stop keyed stamps for good.
+
+**Still open:** an old or salvaged store waits ten minutes. Here two promises conflict, as nothing tells holders that are away from ones that are destroyed. A power cut behind
+a fall can cost a page, with nobody there to act. To wait would leave all that device's keyed events unlogged, and those cannot be made again. Not to wait can stamp twice
+the few keys that the page took and that a client repeats, and both entries then sign the same key.
 
 ## Test
 
-In `src/device/log`: `RetryKey.WaitsOverTenMinutesWhileAnEmptyDiskHasMetNobody`. What is left is in
-`RetryKey.DISABLED_WaitsOverTenMinutesForHoldersThatAreAway`.
+In `src/device/log`: `RetryKey.WaitsOverTenMinutesWhileAnEmptyDiskHasMetNobody` and `.WaitsWithoutLimitAndThroughRestartsForHoldersThatAreAway`. What is left is in
+`RetryKey.DISABLED_WaitsOverTenMinutesOnAStoreThatIsFoundOld`.
+
+## Cost
+
+A unit that replaces a destroyed one stamps no keyed events until all but one of the others that fell with it are revoked or replaced. That is listed under L40.

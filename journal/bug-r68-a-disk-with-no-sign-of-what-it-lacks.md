@@ -21,6 +21,8 @@ sound device that restarts behind a fall.
 The files' times of birth would show a backup that was copied to new files, but not an image, or files that were overwritten. They would also put every folder
 that is moved in doubt. That was not tried.
 
+R84 and the remainders of R36 and R73 are the same limit, and are listed with it: all that the device can read or hear is the same as in a history where the key is new.
+
 ## Test
 
-In `src/device/log`: `RetryKey.DISABLED_WaitsOnADiskThatShowsNoSignOfWhatItLacks`.
+In `src/device/log`: `RetryKey.DISABLED_WaitsWhereNobodyInReachKnowsOfItsHolders`.

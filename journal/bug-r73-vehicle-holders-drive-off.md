@@ -18,11 +18,11 @@ that device if it loses its disk. See [who may hold a retry key](who-may-hold-a-
 The first version named every vehicle that passed while the device was unheard. An independent tester of these fixes (a model) showed that two vehicles passing
 a device that was off for a new disk then kept its keys in doubt for 601 s. It is 4 s again.
 
-**Still open:** vehicles that take the copies where no neighbour hears them, and do not come back. The first version covered those that had passed on their way
+**Still open, under R68:** vehicles that take the copies where no neighbour hears them, and do not come back. The first version covered those that had passed on their way
 there. But to the neighbours they are the same as vehicles that pass a device which is off, and that is every change of a disk on a haulage road.
 
 ## Test
 
 `tests/bugs/records/vehicle_holders_drive_off.py`, and in `src/device/log`: `RetryKey.WaitsForVehiclesOnlyIfTheyHoldItsEntries`.
 A second tester (a model) showed that a restart forgot the vehicles: `RetryKey.WaitsAfterAPowerCutForVehiclesThatHoldItsEntries`. What is left is in
-`RetryKey.DISABLED_WaitsForVehiclesThatNoNeighbourHeardTakeItsEntries`.
+`RetryKey.DISABLED_WaitsWhereNobodyInReachKnowsOfItsHolders`.

@@ -12,9 +12,9 @@ Its holders can be anywhere that it has been, and those that it meets know nothi
 
 ## Fix
 
-Open, and not tried. No number of answers shows that it has heard them all. A wait of ten minutes would help only if it drove past them meanwhile, and would
-stop keyed stamps on every vehicle with a new disk.
+None is possible, and it is listed under R68. No number of answers shows that a vehicle has heard all its holders, so the only safe rule would stop its keyed stamps for good
+after a new disk. The design's assumptions leave it out: a vehicle's reach is no neighbourhood.
 
 ## Test
 
-In `src/device/log`: `RetryKey.DISABLED_OfAVehicleOutlastsAnEmptyDiskAwayFromItsHolders`.
+In `src/device/log`: `RetryKey.DISABLED_WaitsWhereNobodyInReachKnowsOfItsHolders`.

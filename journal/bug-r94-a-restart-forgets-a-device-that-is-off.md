@@ -12,8 +12,9 @@ The fix of R81 saves whom a neighbour hears only while that neighbour is a conta
 
 ## Fix
 
-Open: no fix has been tried. The owner's row should keep those that are gone too, marked so that the device does not wait for them itself.
+The owner's row keeps those that are gone too, marked so that the device does not wait for them itself. What a neighbour remembers of a device also ages only while that device
+is heard and sound. See [who may hold a retry key](who-may-hold-a-retry-key.md).
 
 ## Test
 
-In `src/device/log`: `RetryKey.DISABLED_WaitsAfterAPowerCutThoughTheDeviceWasOffForOverTenMinutes`.
+In `src/device/log`: `RetryKey.WaitsAfterAPowerCutThoughTheDeviceWasOffForOverTenMinutes`.

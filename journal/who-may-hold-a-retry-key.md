@@ -14,11 +14,14 @@ The last was first guessed from whom the neighbours missed themselves. But holde
 are just the ones that nobody misses. Each device already tells its neighbours whom it hears, so they keep that, and the only new traffic is a vehicle's word,
 and a few bytes in the answers to an empty disk.
 
-| nothing can know | so | open as |
+The later bugs were all something that lapsed by the clock while nobody had answered: the wait itself (R67), a neighbour's memory of the device (R94), and the keys of erased
+entries (R36). So there is one rule. **Only an answer or a revocation takes a device off the list of those that an empty disk waits for**, and an answer includes the keys of what
+was erased. A neighbour's memory ages only while the device is heard and says that it lacks nothing, as only then is it replacing the holders that it has lost.
+
+Three limits are left. In each, two histories look the same to the device, and need opposite answers.
+
+| nothing can tell | so | open as |
 | --- | --- | --- |
-| a backup from a sound disk, with no holder in reach | it stamps, or no device could after a power cut behind a fall | R68 |
-| holders that are away from ones that are destroyed | it stamps after ten minutes | R67 |
-| an unmarked new folder from a lost disk, with nobody in reach | it waits | L40 |
-| vehicles that took copies unheard | it stamps | R73 |
-| where a vehicle with an empty disk has been | it stamps | R84 |
-| a key of which every copy in the mine is erased | it stamps | R36 |
+| a key that is new from one whose holders nobody in reach knows of: a whole backup, a vehicle's new disk, vehicles that took copies unheard, holders that have lost their disks too | it stamps, or no device could after a power cut behind a fall, and no vehicle after a new disk | R68 |
+| for a damaged store, holders that are away from ones that are destroyed | it stamps after ten minutes, as nobody may be there to revoke them | R67 |
+| for an empty disk, the same; and an unmarked new folder from a lost disk | it waits | L40 |

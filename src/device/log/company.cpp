@@ -6,16 +6,20 @@ namespace meshtime {
 namespace {
 
 constexpr std::size_t kMaxFormer = 16;
+/// A disk that still lacks entries says so again sooner than this.
+constexpr Nanos kLackingLasts = 300 * kSecond;
 
 }  // namespace
 
-void Company::note(Neighbour& neighbour, DeviceId former) const {
+void Company::note(Neighbour& neighbour, DeviceId former) {
   std::erase_if(neighbour.former, [&](const Sighting& old) { return old.device == former; });
   if (neighbour.former.size() == kMaxFormer) neighbour.former.erase(neighbour.former.begin());
-  neighbour.former.push_back({former, context_.now});
+  neighbour.former.push_back({former, neighbour.sound_for});
 }
 
 void Company::look() {
+  const Nanos since =
+      std::min(context_.now - std::exchange(looked_at_, context_.now), surroundings_.listened());
   for (const RadioPeer& peer : context_.peers()) {
     if (peer.vehicle) continue;
     if (neighbours_.size() == kMaxNeighbours && !neighbours_.contains(peer.device))
@@ -23,6 +27,9 @@ void Company::look() {
           std::ranges::min_element(neighbours_, {}, [](const auto& one) { return one.second.heard; }));
     Neighbour& neighbour = neighbours_.try_emplace(peer.device, Neighbour{context_.now}).first->second;
     neighbour.heard = peer.heard;
+    neighbour.sound_for += context_.now >= neighbour.lacking_until ? since : 0;
+    std::erase_if(neighbour.former,
+                  [&](const Sighting& old) { return neighbour.sound_for - old.at >= kGoneAfter; });
     const std::vector<DeviceId>* hears = surroundings_.heard_by(peer.device);
     if (hears == nullptr || *hears == neighbour.hears) continue;
     for (const DeviceId device : std::exchange(neighbour.hears, *hears)) {
@@ -38,9 +45,7 @@ KnownNeighbour Company::to_save(DeviceId neighbour) const {
   const auto known = neighbours_.find(neighbour);
   if (known == neighbours_.end()) return {neighbour};
   std::vector<DeviceId> company = known->second.hears;
-  for (const Sighting& former : known->second.former) {
-    if (context_.now - former.at < kGoneAfter) company.push_back(former.device);
-  }
+  for (const Sighting& former : known->second.former) company.push_back(former.device);
   std::erase(company, context_.self());
   // Those that this device does not hear come first, as it will miss the others itself.
   std::ranges::sort(company, {},
@@ -50,14 +55,25 @@ KnownNeighbour Company::to_save(DeviceId neighbour) const {
   return {neighbour, std::move(company)};
 }
 
-void Company::recall(const KnownNeighbour& saved) {
-  if (neighbours_.size() < kMaxNeighbours)
-    neighbours_.try_emplace(saved.device, Neighbour{context_.now, context_.now, saved.company});
+void Company::add_the_gone(std::vector<KnownNeighbour>& saved) const {
+  for (const auto& [device, neighbour] : neighbours_) {
+    if (context_.is_revoked(device) || std::ranges::count(saved, device, &KnownNeighbour::device) > 0)
+      continue;
+    saved.push_back(to_save(device));
+    saved.back().gone = true;
+  }
 }
 
-void Company::tell(DeviceId neighbour, Acquaintance& acquaintance) const {
+void Company::recall(const KnownNeighbour& saved) {
+  if (neighbours_.size() < kMaxNeighbours)
+    neighbours_.try_emplace(saved.device,
+                            Neighbour{context_.now - kLongestAcquaintance, context_.now, saved.company});
+}
+
+void Company::tell(DeviceId neighbour, Acquaintance& acquaintance) {
   const auto known = neighbours_.find(neighbour);
   if (known == neighbours_.end()) return;
+  known->second.lacking_until = context_.now + kLackingLasts;
   acquaintance.known_for =
       std::max(acquaintance.known_for, std::min(context_.now - known->second.met, kLongestAcquaintance));
   std::vector<DeviceId>& named = acquaintance.missed;
@@ -65,9 +81,7 @@ void Company::tell(DeviceId neighbour, Acquaintance& acquaintance) const {
     if (device != context_.self() && named.size() < kMaxMissed && !net::contains(named, device))
       named.push_back(device);
   };
-  for (const Sighting& former : known->second.former) {
-    if (context_.now - former.at < kGoneAfter) name(former.device);
-  }
+  for (const Sighting& former : known->second.former) name(former.device);
   std::ranges::for_each(known->second.hears, name);
 }
 

@@ -9,7 +9,7 @@
 namespace meshtime {
 
 /// Those are the devices that the neighbour has said that it hears, and the vehicles that have said that they
-/// hold some.
+/// hold some. One is forgotten only once the neighbour has had ten minutes in which to replace it.
 class Company {
  public:
   /// The one that has been silent longest makes room.
@@ -22,27 +22,32 @@ class Company {
   void look();
   /// Through a restart, which may well be everybody's.
   [[nodiscard]] KnownNeighbour to_save(DeviceId neighbour) const;
+  /// Adds the neighbours that these leave out.
+  void add_the_gone(std::vector<KnownNeighbour>& saved) const;
   void recall(const KnownNeighbour& saved);
   /// Adds what is known here, which outlasts any silence of the neighbour's.
-  void tell(DeviceId neighbour, Acquaintance& acquaintance) const;
+  void tell(DeviceId neighbour, Acquaintance& acquaintance);
 
  private:
   struct Sighting {
     DeviceId device = 0;
-    Uptime at;
+    Nanos at = 0;  ///< By `sound_for`.
   };
   struct Neighbour {
     Uptime met;
     Uptime heard;
     std::vector<DeviceId> hears;   ///< By its latest list.
     std::vector<Sighting> former;  ///< Those that have left its list, and vehicles. The latest is last.
+    Nanos sound_for = 0;           ///< How long it has been heard, and has not said that it may lack entries.
+    Uptime lacking_until;
   };
 
-  void note(Neighbour& neighbour, DeviceId former) const;
+  static void note(Neighbour& neighbour, DeviceId former);
 
   const Context& context_;
   net::Surroundings& surroundings_;
   std::map<DeviceId, Neighbour> neighbours_;
+  Uptime looked_at_;
 };
 
 }  // namespace meshtime

@@ -218,6 +218,17 @@ TEST(NearDebt, DISABLED_AStampJustAfterACutHealsHasThreeCopiesThoughItsClientIsI
   EXPECT_EQ(stamp_as_a_cut_heals(0).copies, 3) << "it is issued short";
 }
 
+TEST(NearDebt, AStampThatWasIssuedShortIsCopiedAsSoonAsTheNeighboursAreHeard) {
+  LogMesh mesh(4);
+  mesh.nodes[0].cut_off = true;
+  mesh.run(30 * kSecond);
+  const StampResult issued = mesh.await(mesh.stamp(0));
+  mesh.run(70 * kSecond);
+  mesh.nodes[0].cut_off = false;
+  mesh.run(2 * kSecond);
+  EXPECT_EQ(mesh.disks_with(issued), 3);
+}
+
 TEST(NearDebt, AStampAtAStartWaitsForANeighbourThatIsSlowToBeHeard) {
   LogMesh mesh(3);
   mesh.await(mesh.stamp(0));

@@ -71,6 +71,8 @@ class Holder {
     std::optional<Receipt> receipt;
     bool stored_receipt = false;  ///< It was signed for an earlier request.
     std::optional<std::uint64_t> proof;
+    std::optional<Row> keys;
+    bool keys_unread = false;
     Thread thread;
     Writer supplied;
   };
@@ -80,6 +82,7 @@ class Holder {
   void keep(const TaskPtr& task, const StoredEntry& entry, bool fork);
   [[nodiscard]] Receipt sign_for(const OpenedEntry& open) const;
   void free(const TaskPtr& task);
+  void find_keys(const TaskPtr& task);
   void supply(const TaskPtr& task);
   void prove(const TaskPtr& task);
   void release(const TaskPtr& task);

@@ -93,7 +93,7 @@ int HolderWatch::copies_of(const LogId& log, Seq seq) const {
                                        std::ptrdiff_t{kWantedReceipts}));
 }
 
-Acquaintance HolderWatch::acquaintance(DeviceId neighbour) const {
+Acquaintance HolderWatch::acquaintance(DeviceId neighbour) {
   Acquaintance known;
   for (const auto& [key, contact] : contacts_) {
     if (key.first != kNear) continue;
@@ -201,6 +201,7 @@ void HolderWatch::list_contacts() {
   }
   for (const KnownNeighbour& known : listed_ ? std::span<const KnownNeighbour>() : store_.neighbours()) {
     company_.recall(known);
+    if (known.gone) continue;
     if (Contact* contact = add({kNear, known.device}, {known.device}, now)) contact->from_disk = true;
   }
   listed_ = true;
@@ -225,6 +226,7 @@ void HolderWatch::remember_neighbours() {
     const bool known = contact.answered || contact.from_disk;
     if (key.first == kNear && known && !contact.vehicle) neighbours.push_back(company_.to_save(key.second));
   }
+  company_.add_the_gone(neighbours);
   store_.set_neighbours(std::move(neighbours));
 }
 
@@ -398,7 +400,10 @@ void HolderWatch::on_answer(const Key& key, const Statement& statement, bool inv
   const Acknowledgement* told = inventory ? nullptr : notice_for(key);
   const bool lost = note_holdings(key, statement, inventory);
   if (inventory && key.first == kNear) restorer_.note(statement);
-  if (statement.acquaintance && key.first == kNear) past_.note(key.second, *statement.acquaintance);
+  if (statement.acquaintance && key.first == kNear) {
+    past_.note(key.second, *statement.acquaintance);
+    recall_.note(key.second, statement.acquaintance->keeps_keys);
+  }
   contact.silences = 0;
   contact.losses = lost ? contact.losses + 1 : contact.page ? contact.losses : 0;
   const bool more = inventory && statement.until && statement.until->log.device == context_.self() &&
@@ -421,14 +426,20 @@ void HolderWatch::on_answer(const Key& key, const Statement& statement, bool inv
 }
 
 void HolderWatch::settle_lacking() {
+  std::vector<DeviceId> listed;
+  for (const auto& [key, contact] : contacts_) {
+    if (key.first == kNear && contact.sure) listed.push_back(key.second);
+  }
+  recall_.run(listed);
   if (!store_.may_lack_entries()) return;
   LostPast::Roll roll;
   for (const auto& [key, contact] : contacts_) {
     if (key.first != kNear) continue;
-    if (contact.answered) {
+    if (recall_.has_heard(key.second)) {
       roll.answered.insert(key.second);
       roll.knows_the_place = roll.knows_the_place || !contact.vehicle;
-    } else if (context_.peer(key.second) != nullptr || contact.page || contact.from_disk) {
+    } else if (context_.peer(key.second) != nullptr || contact.page || contact.from_disk ||
+               (contact.answered && !contact.vehicle)) {
       roll.unanswered.insert(key.second);
     }
   }

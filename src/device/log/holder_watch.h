@@ -25,11 +25,12 @@ class HolderWatch {
   static constexpr std::size_t kMaxContacts = 256;
 
   HolderWatch(Context& context, LogStore& store, Replicator& replicator, Restorer& restorer,
-              net::Surroundings& surroundings)
+              KeyRecall& recall, net::Surroundings& surroundings)
       : context_(context),
         store_(store),
         replicator_(replicator),
         restorer_(restorer),
+        recall_(recall),
         surroundings_(surroundings) {}
 
   /// The neighbour may have lost copies, or has failed to supply what it said that it has.
@@ -56,7 +57,9 @@ class HolderWatch {
   [[nodiscard]] bool is_distrusted(DeviceId far_holder) const {
     return net::contains(distrusted_, far_holder);
   }
-  [[nodiscard]] Acquaintance acquaintance(DeviceId neighbour) const;
+  /// For a neighbour whose disk may lack entries.
+  Acquaintance acquaintance(DeviceId neighbour);
+  [[nodiscard]] const LostPast& past() const { return past_; }
 
  private:
   struct Contact {
@@ -119,6 +122,7 @@ class HolderWatch {
   LogStore& store_;
   Replicator& replicator_;
   Restorer& restorer_;
+  KeyRecall& recall_;
   net::Surroundings& surroundings_;
   std::map<Key, Contact> contacts_;
   Uptime look_at_;
@@ -132,7 +136,7 @@ class HolderWatch {
   bool listed_ = false;               ///< The holders that the index names have become contacts.
   std::vector<DeviceId> distrusted_;  ///< The latest is last.
   Company company_{context_, surroundings_};
-  LostPast past_{context_, store_, restorer_, surroundings_};
+  LostPast past_{context_, store_, restorer_, recall_, surroundings_};
   Uptime stranger_at_;  ///< When a vehicle may next ask a neighbour that holds nothing, as far as it knows.
 };
 

@@ -17,10 +17,13 @@ std::uint64_t size_of_a_key() { return stored_size(1 + sizeof(RetryKey), sizeof(
 
 }  // namespace
 
-std::optional<KeyBook::Age> KeyBook::Tally::age_of(const StampId& id, const LogStore& store) const {
-  const auto log = logs.find(id.log);
-  if (log == logs.end() || !store.state(id.log).erased.contains(id.seq)) return std::nullopt;
-  return Age{log->second.order, id.seq / kEntriesOfAnAge};
+std::optional<KeyBook::Age> KeyBook::Tally::age_of(const Row& row, const LogStore& store) const {
+  if (const std::optional<RecalledKey> key = decode_recalled(row.value))
+    return Age{0, key->id.seq / kEntriesOfAnAge};
+  const std::optional<StampId> id = decode_retry(row.value);
+  const auto log = id ? logs.find(id->log) : logs.end();
+  if (!id || log == logs.end() || !store.state(id->log).erased.contains(id->seq)) return std::nullopt;
+  return Age{log->second.order, id->seq / kEntriesOfAnAge};
 }
 
 void KeyBook::check() {
@@ -47,6 +50,7 @@ std::uint64_t KeyBook::most_kept() const {
 
 void KeyBook::run() {
   if (busy_ || stage_ == Stage::unopened) return;
+  erased_keys_ += recall_.recalled() - std::exchange(recalled_, recall_.recalled());
   // Rows that are held up cannot be counted, and may need the room of old keys.
   const bool held_up = stage_ == Stage::recount && !context_.disk.blockage().empty();
   if (const std::uint64_t kept = most_kept();
@@ -84,9 +88,8 @@ void KeyBook::count(std::function<void(const TallyPtr&)> then) {
       const std::optional<StampId> id = decode_retry(row.value);
       const auto log = id ? tally->logs.find(id->log) : tally->logs.end();
       // The keys of entries that come meanwhile must not make up for missing ones.
-      if (!id || log == tally->logs.end() || !log->second.places.contains(id->seq)) continue;
-      ++log->second.found;
-      if (const std::optional<Age> age = tally->age_of(*id, store_)) {
+      if (id && log != tally->logs.end() && log->second.places.contains(id->seq)) ++log->second.found;
+      if (const std::optional<Age> age = tally->age_of(row, store_)) {
         ++tally->erased[*age];
         ++erased_keys_;
       }
@@ -106,7 +109,7 @@ bool KeyBook::may_come_back(const LogId& log) const {
   const RangeSet copied = log.boot == context_.boot() || told
                               ? held_once(state.copies, Copy::Kind::near) | state.awaited
                               : state.lost;
-  return !(state.lost & copied).empty();
+  return !(state.lost & copied).empty() || recall_.is_awaited(log);
 }
 
 void KeyBook::on_count(const Tally& tally) {
@@ -117,7 +120,10 @@ void KeyBook::on_count(const Tally& tally) {
   for (const auto& [log, counted] : tally.logs) {
     const LogState& state = store_.state(log);
     const bool lacks = counted.found < counted.expected;
-    if (lacks && stage_ == Stage::recount && !refetched_) store_.want_back(log);
+    if (lacks && stage_ == Stage::recount && !refetched_) {
+      if (!state.erased.empty()) recall_.doubt(log);
+      store_.want_back(log);
+    }
     if (stage_ == Stage::count ? lacks || state.keys_in_doubt : lacks && patient && may_come_back(log)) {
       short_.push_back(log);
     } else {
@@ -187,11 +193,11 @@ void KeyBook::forget_oldest(const TallyPtr& tally, std::uint64_t kept) {
     std::vector<Bytes> keys;
     std::map<LogId, std::uint64_t> going;
     for (const Row& row : rows) {
-      const std::optional<StampId> id = decode_retry(row.value);
-      const std::optional<Age> age = id ? tally->age_of(*id, store_) : std::nullopt;
-      if (!id || !age || *age > newest_going) continue;
+      const std::optional<Age> age = tally->age_of(row, store_);
+      if (!age || *age > newest_going) continue;
       keys.push_back(row.key);
-      ++going[id->log];
+      // No log counts a key that came back without its entry.
+      ++going[decode_retry(row.value).value_or(StampId{}).log];
     }
     if (keys.empty()) return;
     context_.disk.write_alone(std::move(keys), {}, [this, going](DiskResult& result) {

@@ -2,7 +2,7 @@
 // entries do not fill the disk.
 #pragma once
 
-#include "device/log/restorer.h"
+#include "device/log/key_recall.h"
 
 namespace meshtime {
 
@@ -15,8 +15,8 @@ class KeyBook {
   static constexpr std::uint64_t kKeysKept = 65'536;
   static constexpr std::uint64_t kFewestKeysKept = 4096;
 
-  KeyBook(Context& context, LogStore& store, Restorer& restorer)
-      : context_(context), store_(store), restorer_(restorer) {}
+  KeyBook(Context& context, LogStore& store, Restorer& restorer, KeyRecall& recall)
+      : context_(context), store_(store), restorer_(restorer), recall_(recall) {}
 
   /// Once the store is open, and whenever it may have lost rows.
   void check();
@@ -41,8 +41,8 @@ class KeyBook {
     std::map<Age, std::uint64_t> erased;
     bool whole = false;  ///< No read failed.
 
-    /// Absent unless the key is of an erased entry.
-    [[nodiscard]] std::optional<Age> age_of(const StampId& id, const LogStore& store) const;
+    /// Absent unless the key is of an erased entry. Those that came back without one are the oldest.
+    [[nodiscard]] std::optional<Age> age_of(const Row& row, const LogStore& store) const;
   };
   using TallyPtr = std::shared_ptr<Tally>;
 
@@ -61,6 +61,7 @@ class KeyBook {
   Context& context_;
   LogStore& store_;
   Restorer& restorer_;
+  KeyRecall& recall_;
   Stage stage_ = Stage::unopened;
   bool busy_ = false;  ///< A read is out.
   Deadline due_;
@@ -72,6 +73,7 @@ class KeyBook {
   Uptime repair_at_;
   Uptime sweep_at_;
   std::uint64_t erased_keys_ = 0;  ///< At most.
+  std::uint64_t recalled_ = 0;     ///< How many of those that came back are counted in that.
 };
 
 }  // namespace meshtime

@@ -197,8 +197,10 @@ struct Log::Parts {
   Archives archives{context, store, replicator, network.routes};
   Uploader uploader{context, store, replicator, archives, network.routes};
   Restorer restorer{context, store, replicator, [this](DeviceId neighbour) { watch.doubt(neighbour); }};
-  KeyBook keys{context, store, restorer};
-  Pruner pruner{context, store, archives, uploader, keys};
+  KeyRecall recall{context, store, replicator, restorer};
+  KeyBook keys{context, store, restorer, recall};
+  ErasedKeys erased_keys{context, store, [this] { return date(); }};
+  Pruner pruner{context, store, archives, uploader, keys, erased_keys};
   Holder holder{context,
                 store,
                 pruner,
@@ -209,7 +211,7 @@ struct Log::Parts {
   NearCopies near{context, store, replicator, network.surroundings, holder};
   OverdueCopies overdue{context, store};
   LeftBehind left_behind{context, store};
-  HolderWatch watch{context, store, replicator, restorer, network.surroundings};
+  HolderWatch watch{context, store, replicator, restorer, recall, network.surroundings};
   FarCopies far{context, store, replicator, network.surroundings, uploader, watch, [this] {
                   return issuer.sign_checkpoint();
                 }};
@@ -221,7 +223,8 @@ struct Log::Parts {
                      watch,
                      holder,
                      {.keys_known = [this] { return keys_known(); },
-                      .restored = [this] { return restorer.restored(); },
+                      .keys_awaited = [this] { return watch.past().awaited(); },
+                      .restored = [this] { return restorer.restored() + recall.recalled(); },
                       .on_damaged_key = [this] { keys.check(); },
                       .on_checkpoint = [this](const Checkpoint& checkpoint) { on_checkpoint(checkpoint); }}};
   std::optional<Archiver> archiver;

@@ -157,7 +157,7 @@ void LogStore::on_index(DiskIndex index) {
     neighbours_ = index.owner->neighbours;
     capacity_ = index.owner->capacity;
   }
-  if (losses_ > 0 || !index.whole) set_past(std::max(past_, Past::partial));
+  if (losses_ > 0 || !index.whole) doubt_past();
   if (losses_ > 0) note_at_ = context_.now;
   loaded_ = true;
   drop_unqualified();
@@ -224,7 +224,9 @@ bool LogStore::note_losses(const DiskResult& result) {
 }
 
 void LogStore::set_past(Past past) {
-  if (std::exchange(past_, past) == past) return;
+  if (past_ == past) return;
+  doubts_ += loaded_ && past_ == Past::whole ? 1 : 0;
+  past_ = past;
   owner_saved_ = false;
   // An empty disk needs no row to say that it is.
   if (!has_rows_) return;
@@ -311,6 +313,11 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
                       [this, put = std::move(put), done = std::move(done)](DiskResult& result) mutable {
                         on_put(std::move(put), result, done);
                       });
+}
+
+void LogStore::put_keys(std::vector<Row> rows, DiskQueue::Done done) {
+  save_owner();
+  context_.disk.write(std::move(rows), DiskQueue::OnFailure::drop, std::move(done));
 }
 
 // One bad page must not cost all the entries that share a blob, as the device's own may have no other copy.

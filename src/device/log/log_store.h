@@ -69,7 +69,11 @@ class LogStore {
   /// since.
   [[nodiscard]] bool may_lack_entries() const { return past_ != Past::whole; }
   [[nodiscard]] Past past() const { return past_; }
-  void set_past(Past past);
+  void doubt_past() { set_past(std::max(past_, Past::partial)); }
+  /// How often it has come to lack entries since it was opened.
+  [[nodiscard]] std::uint32_t doubts() const { return doubts_; }
+  /// The neighbours have given back all that can be had.
+  void settle_past() { set_past(Past::whole); }
   /// Whether a later start would know that entries which are held up may be with the neighbours.
   [[nodiscard]] bool shows_held_up() const {
     return shows_held_up_ || (was_lost_ && !context_.disk.has_written());
@@ -88,6 +92,8 @@ class LogStore {
   /// device's own entries are written again until they stay. A `fork` goes beside the entry already in its
   /// place.
   void put(const OpenedEntry& open, const std::vector<Receipt>& receipts, bool fork, DiskQueue::Done done);
+  /// Stores rows of retry keys that have no entry here.
+  void put_keys(std::vector<Row> rows, DiskQueue::Done done);
   /// Notes any damage that it meets on the way, and any entry that proves whole after all.
   void load(const LogId& log, RangeSet::Range span, Check check, Loaded then);
   /// Keeps a verified checkpoint, if it is the largest so far of a log that is here.
@@ -176,6 +182,7 @@ class LogStore {
     bool repair = false;
   };
 
+  void set_past(Past past);
   void on_index(DiskIndex index);
   void take_logs(LogIndex& logs);
   void read_again();
@@ -218,6 +225,7 @@ class LogStore {
   bool has_rows_ = false;
   bool owner_saved_ = false;
   Past past_ = Past::whole;
+  std::uint32_t doubts_ = 0;
   bool unstarted_ = false;
   bool was_lost_ = false;  ///< It was empty at the start, which shows until something is written.
   bool shows_held_up_ = false;

@@ -1,24 +1,25 @@
 // Decides when a disk that was empty, old or damaged has heard enough of the device's past.
 #pragma once
 
-#include "device/log/restorer.h"
+#include "device/log/key_recall.h"
 
 namespace meshtime {
 
 /// Each stamp has two holders, so all come back if at most one neighbour is missing. An empty disk does not
-/// know who its neighbours were, but those that answer say who may be among them. Nobody is waited for once
-/// it is gone.
+/// know who its neighbours were, but those that answer say who may be among them. It waits for those without
+/// limit. A disk that is only damaged waits ten minutes, as the fall that damaged it may have destroyed them.
 class LostPast {
  public:
-  /// The neighbours that have listed all that they hold, and those that are known of and have not.
+  /// The neighbours that have given back all that they hold, and those that are known of and have not.
   struct Roll {
     std::set<DeviceId> answered;
     std::set<DeviceId> unanswered;
     bool knows_the_place = false;  ///< One that has answered is fixed. A vehicle cannot say who is missing.
   };
 
-  LostPast(Context& context, LogStore& store, const Restorer& restorer, const net::Surroundings& surroundings)
-      : context_(context), store_(store), restorer_(restorer), surroundings_(surroundings) {}
+  LostPast(Context& context, LogStore& store, const Restorer& restorer, const KeyRecall& recall,
+           const net::Surroundings& surroundings)
+      : context_(context), store_(store), restorer_(restorer), recall_(recall), surroundings_(surroundings) {}
 
   void note(DeviceId neighbour, const Acquaintance& said);
   /// Tells the store once it lacks nothing that can be had. Only while it `may_lack_entries`.
@@ -27,17 +28,24 @@ class LostPast {
   [[nodiscard]] bool is_known() const { return remembered_ || restorer_.restored() > 0; }
   /// When the neighbour should be asked whom it misses.
   [[nodiscard]] Deadline ask_at(DeviceId neighbour) const;
+  /// What keeps new retry keys waiting, for a client.
+  [[nodiscard]] std::string awaited() const;
 
  private:
-  [[nodiscard]] bool has_heard_enough(const Roll& roll) const;
+  [[nodiscard]] bool has_nothing_to_add(DeviceId device) const;
+  /// Those who may hold entries, and have not been heard. Absent if it is too soon to tell.
+  [[nodiscard]] std::optional<std::set<DeviceId>> missing(const Roll& roll) const;
 
   Context& context_;
   LogStore& store_;
   const Restorer& restorer_;
+  const KeyRecall& recall_;
   const net::Surroundings& surroundings_;
   bool remembered_ = false;
   std::map<DeviceId, std::vector<DeviceId>> missed_;  ///< By each neighbour.
-  Deadline give_up_at_;
+  Deadline patient_until_;
+  bool knows_the_place_ = false;  ///< At the last look,
+  std::set<DeviceId> missing_;    ///< and who was missing then.
 };
 
 }  // namespace meshtime

@@ -33,6 +33,8 @@ struct Request {
   bool lacking = false;
   /// Two archives have the entries, so they are worth only room that is to spare.
   bool archived = false;
+  /// A neighbour sends its next row of the sender's erased keys, from that which the log and the span name.
+  bool wants_keys = false;
   std::optional<std::uint64_t> nonce;
   /// With a nonce. A neighbour sends these entries back, a holder further away proves that it has the first,
   /// and an archive reads them again before it answers. A statement that is cut short begins at its first
@@ -60,6 +62,7 @@ struct Acquaintance {
   /// Devices that may hold the asker's entries: fixed neighbours of its own that have lately fallen silent,
   /// and the asker's `Company`.
   std::vector<DeviceId> missed;
+  bool keeps_keys = false;  ///< Of the asker's entries that it has erased.
 };
 
 /// What a device has now. Only the asker can check it.
@@ -76,6 +79,7 @@ struct Statement {
   /// It says nothing of places before the first, which is in the request's log, nor from the second on.
   Place from;
   std::optional<Place> until;
+  std::optional<Row> keys;  ///< See `KeyRun`.
 
   /// Adds what there is room for of a log from `first` on, and sets `until` if that is not all. Logs are
   /// added in order.

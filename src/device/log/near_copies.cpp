@@ -120,7 +120,8 @@ bool NearCopies::is_mute(const Flight& flight, DeviceId holder) {
 Uptime NearCopies::listen_until(const Flight& flight) const {
   const Nanos round = context_.air.beacon_period() * 3 / 2;
   if (flight.priority != Priority::stamps) return {};
-  if (most_peers_ == 1 && store_.neighbours().size() > 1 && surroundings_.listened() < kFoundWithin)
+  if (most_peers_ == 1 && surroundings_.listened() < kFoundWithin &&
+      std::ranges::count(store_.neighbours(), false, &KnownNeighbour::gone) > 1)
     return context_.now + round;
   if (peers_ >= most_peers_) return {};
   const bool hurried = flight.started >= issued_short_at_ && flight.started - issued_short_at_ < kInAHurry;
@@ -245,7 +246,12 @@ void NearCopies::settle(Flights::iterator flight, bool in_doubt) {
 
 void NearCopies::run() {
   if (const std::size_t peers = std::min(context_.peers().size(), kWantedReceipts); peers != peers_) {
-    if (peers > std::exchange(peers_, peers)) gained_at_ = context_.now;
+    if (peers > std::exchange(peers_, peers)) {
+      gained_at_ = context_.now;
+      // What was issued short is owed at once, however long the attempts have been resting.
+      if (catch_up_at_.is_set()) catch_up_at_ = context_.now;
+      rest_ = 0;
+    }
     most_peers_ = std::max(most_peers_, peers);
   }
   if (look_at_.due(context_.now)) {

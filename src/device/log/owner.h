@@ -14,13 +14,14 @@ inline constexpr std::size_t kMaxRememberedCompany = 16;
 enum class Past : std::uint8_t {
   whole,
   partial,  ///< Neighbours may hold entries that it knows nothing of.
-  unknown,  ///< It was found empty, and no neighbour has answered since.
+  unknown,  ///< It was found empty, and those who may hold its entries have yet to be heard.
 };
 
 /// A fixed neighbour, and the devices that may hold its entries.
 struct KnownNeighbour {
   DeviceId device = 0;
   std::vector<DeviceId> company;
+  bool gone = false;  ///< It is kept only for its own sake, and is not waited for.
 
   friend bool operator==(const KnownNeighbour&, const KnownNeighbour&) = default;
 };
@@ -35,6 +36,8 @@ struct DiskOwner {
 
 /// Added to the `Past`: the row has a capacity, and the company of each neighbour.
 inline constexpr std::uint8_t kOwnerHasMore = 4;
+/// Added to the size of its company.
+inline constexpr std::size_t kNeighbourIsGone = kMaxRememberedCompany + 1;
 
 inline Row owner_row(const DiskOwner& owner) {
   Writer out;
@@ -45,7 +48,7 @@ inline Row owner_row(const DiskOwner& owner) {
   out.word(owner.capacity);
   for (const KnownNeighbour& neighbour : owner.neighbours) {
     out.varint(neighbour.device);
-    out.varint(neighbour.company.size());
+    out.varint(neighbour.company.size() + (neighbour.gone ? kNeighbourIsGone : 0));
     for (const DeviceId device : neighbour.company) out.varint(device);
   }
   return {table_key(Table::owner), out.take()};
@@ -63,7 +66,9 @@ inline std::optional<DiskOwner> decode_owner(ByteView value) {
   const auto read_device = [&] { return static_cast<DeviceId>(in.varint(kMaxDevices)); };
   while (!in.rest().empty() && owner.neighbours.size() < kMaxRememberedNeighbours) {
     KnownNeighbour& neighbour = owner.neighbours.emplace_back(KnownNeighbour{read_device()});
-    neighbour.company.resize(flags >= kOwnerHasMore ? in.varint(kMaxRememberedCompany) : 0);
+    const std::size_t size = flags >= kOwnerHasMore ? in.varint(2 * kNeighbourIsGone - 1) : 0;
+    neighbour.gone = size >= kNeighbourIsGone;
+    neighbour.company.resize(size % kNeighbourIsGone);
     std::ranges::generate(neighbour.company, read_device);
   }
   return in.done() ? std::optional(owner) : std::nullopt;

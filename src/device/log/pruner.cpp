@@ -127,7 +127,8 @@ void Pruner::on_survey(const LogId& log, const RangeSet& asked, const Archives::
       store_.note_copy(log, copy.with(copy.held - blocked));
   }
   // Its issuer has gone on past them, so it is left to this holder.
-  if (log.device != context_.self() && blocked.first() < held_once(result.fresh, Copy::Kind::archive).end())
+  if (log.device != context_.self() &&
+      blocked.first() < (held_once(result.fresh, Copy::Kind::archive) | result.unsent).end())
     uploader_.adopt(log);
 }
 
@@ -163,6 +164,7 @@ void Pruner::erase_block(Seq first, std::uint64_t order, DiskResult& block) {
   const bool grew = store_.state(job.log).order != order;
   const bool all_archived = job.places.gap_from(first).first >= job.from;
   if (block.rows[0].size() == kMaxBlockRows) block.rows[0].clear();
+  job.keys = erased_keys_.rows_for(job.log, job.places, block.rows[0], block.rows[1]);
   if (((grew || block.skipped_rows) && !all_archived) || block.rows[0].empty()) block.rows[1].clear();
   store_.forget_blobs(job.log);
   Erasable going = erasable(job.places, block.rows[0], block.rows[1]);
@@ -181,6 +183,7 @@ void Pruner::erase(const std::vector<Bytes>& keys, const RangeSet& places, std::
         error_ = result.error;
         store_.note_erased(log, error_.empty() ? places : RangeSet(), error_.empty() ? bytes : 0);
         if (error_.empty()) keys_.note_erased(log, places.count());
+        if (error_.empty()) erased_keys_.keep(std::move(queue_.front().keys));
         find_block();
       });
 }

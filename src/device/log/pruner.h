@@ -14,8 +14,14 @@ class Pruner {
  public:
   static constexpr std::size_t kMaxQueued = 1024;
 
-  Pruner(Context& context, LogStore& store, Archives& archives, Uploader& uploader, KeyBook& keys)
-      : context_(context), store_(store), archives_(archives), uploader_(uploader), keys_(keys) {}
+  Pruner(Context& context, LogStore& store, Archives& archives, Uploader& uploader, KeyBook& keys,
+         ErasedKeys& erased_keys)
+      : context_(context),
+        store_(store),
+        archives_(archives),
+        uploader_(uploader),
+        keys_(keys),
+        erased_keys_(erased_keys) {}
 
   /// Takes a collector's verified acknowledgement, and erases its entries now, but for those `spared`. False
   /// if too much is waiting to be erased. Otherwise `done`, if given, is called later.
@@ -34,6 +40,7 @@ class Pruner {
     RangeSet places;
     std::function<void()> done;
     Seq from = 0;
+    std::vector<Row> keys;  ///< What stays of the block in hand.
   };
 
   /// Of a log that needs room.
@@ -58,6 +65,7 @@ class Pruner {
   Archives& archives_;
   Uploader& uploader_;
   KeyBook& keys_;
+  ErasedKeys& erased_keys_;
   std::map<LogId, Turn> turns_;
   bool surveying_ = false;
   std::list<Job> queue_;  ///< The first is being worked on.

@@ -142,7 +142,7 @@ void Restorer::on_outcome(Tasks::iterator task, const Replicator::Outcome& outco
     if (!wanted(*task).contains(entry.parcel.seq)) continue;
     if (!store_.state(entry.parcel.log).lost.contains(entry.parcel.seq)) {
       ++restored_;
-      if (task->log.stream == Stream::stamps) store_.set_past(Past::partial);
+      if (task->log.stream == Stream::stamps) store_.doubt_past();
     }
     ++fetching_;
     store_.put(entry, entry.receipts, false, [this](DiskResult&) { --fetching_; });

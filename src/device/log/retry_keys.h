@@ -22,10 +22,35 @@ inline Bytes encode_retry(const StampId& id) {
   return out.take();
 }
 
+inline StampId read_retry(Reader& in) {
+  return {read_log_id(in), in.varint(kMaxSeq), in.varint(kMaxStamps - 1)};
+}
+
 inline std::optional<StampId> decode_retry(ByteView value) {
   Reader in(value);
-  const StampId id{read_log_id(in), in.varint(kMaxSeq), in.varint(kMaxStamps - 1)};
+  const StampId id = read_retry(in);
   return in.done() ? std::optional(id) : std::nullopt;
+}
+
+/// The row of a key that came back from holders without its entry.
+struct RecalledKey {
+  StampId id;
+  std::optional<DeviceId> teller;  ///< Absent once two have said the same.
+};
+
+inline Bytes encode_recalled(const RecalledKey& key) {
+  Writer out;
+  out.raw(encode_retry(key.id));
+  out.varint(key.teller ? *key.teller + 1 : 0);
+  return out.take();
+}
+
+inline std::optional<RecalledKey> decode_recalled(ByteView value) {
+  Reader in(value);
+  RecalledKey key{read_retry(in)};
+  if (const std::uint64_t teller = in.varint(kMaxDevices + 1); teller > 0)
+    key.teller = static_cast<DeviceId>(teller - 1);
+  return in.done() ? std::optional(key) : std::nullopt;
 }
 
 /// Adds a key to the entry's note, for the stamp that is added next.
@@ -36,14 +61,25 @@ inline void note_retry_key(Entry& entry, const RetryKey& key) {
   body.insert(body.end(), key.begin(), key.end());
 }
 
-inline std::vector<Row> retry_rows(const Entry& entry) {
-  std::vector<Row> rows;
+struct KeyedStamp {
+  RetryKey key{};
+  StampId id;
+};
+
+inline std::vector<KeyedStamp> keyed_stamps(const Entry& entry) {
+  std::vector<KeyedStamp> stamps;
   for (const Note& note : entry.notes) {
     for (Reader in(note.body); note.kind == NoteKind::retry_keys && in.rest().size() > sizeof(RetryKey);) {
       const StampId id{entry.log, entry.seq, in.byte()};
-      rows.push_back({retry_row_key(in.array<sizeof(RetryKey)>()), encode_retry(id)});
+      stamps.push_back({in.array<sizeof(RetryKey)>(), id});
     }
   }
+  return stamps;
+}
+
+inline std::vector<Row> retry_rows(const Entry& entry) {
+  std::vector<Row> rows;
+  for (const auto& [key, id] : keyed_stamps(entry)) rows.push_back({retry_row_key(key), encode_retry(id)});
   return rows;
 }
 

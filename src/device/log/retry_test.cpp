@@ -59,7 +59,7 @@ TEST(RetryKey, WaitsWhileAnEmptyDiskHasMetNobody) { expect_to_wait_alone(500 * k
 
 TEST(RetryKey, WaitsOverTenMinutesWhileAnEmptyDiskHasMetNobody) { expect_to_wait_alone(1000 * kSecond); }
 
-TEST(RetryKey, WaitsForHoldersThatOtherNeighboursMissButNotForEver) {
+TEST(RetryKey, WaitsForHoldersThatOtherNeighboursMissUntilOneIsRevoked) {
   for (const bool they_return : {true, false}) {
     LogMesh mesh(8);
     const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
@@ -71,7 +71,7 @@ TEST(RetryKey, WaitsForHoldersThatOtherNeighboursMissButNotForEver) {
       mesh.start(holders[1]);
       expect_first_stamps(mesh, issued);
     }
-    mesh.run(they_return ? 0 : 600 * kSecond);
+    if (!they_return) mesh.install(LogMesh::authority().revoke(*mesh.roster, {{holders[1]}}));
     EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].copies, 3);
   }
 }
@@ -93,6 +93,7 @@ TEST(RetryKey, WaitsThroughAPowerCutSoonAfterTheDiskWasFoundOld) {
 /// The timekeeper saves its state, as it does once it has a time.
 void save_states(LogMesh& mesh) {
   for (LogMesh::Node& node : mesh.nodes) {
+    if (!node.log) continue;
     KeeperOutput output{.save = Bytes{1}};
     node.log->keep(
         output, [](bool) {}, node.now());
@@ -152,7 +153,7 @@ TEST(RetryKey, WaitsAfterAPowerCutForHoldersThatNoOtherNeighbourHears) {
   expect_to_wait_after_a_power_cut(0);
 }
 
-TEST(RetryKey, DISABLED_WaitsAfterAPowerCutThoughTheDeviceWasOffForOverTenMinutes) {
+TEST(RetryKey, WaitsAfterAPowerCutThoughTheDeviceWasOffForOverTenMinutes) {
   expect_to_wait_after_a_power_cut(700 * kSecond);
 }
 
@@ -164,17 +165,6 @@ TEST(RetryKey, WaitsThoughAVehicleThatNeverMetTheDeviceAnswers) {
   mesh.wipe(0);
   mesh.wipe(4);
   expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
-}
-
-TEST(RetryKey, DISABLED_OfAVehicleOutlastsAnEmptyDiskAwayFromItsHolders) {
-  LogMesh mesh(5, 1, {}, kMaxDevices, {0});
-  mesh.nodes[3].cut_off = mesh.nodes[4].cut_off = true;
-  mesh.run(30 * kSecond);
-  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
-  mesh.nodes[3].cut_off = mesh.nodes[4].cut_off = false;
-  mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) == 0 && a + b < 3; };
-  mesh.wipe(0);
-  EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(issued[0].id, "")) << "stamped twice";
 }
 
 TEST(RetryKey, ADeviceThatIsAloneStampsAtOnceOnASoundDiskAndInTheEndOnADamagedOne) {
@@ -217,13 +207,47 @@ TEST(RetryKey, WaitsForHoldersThatItHeardBeforeALongTimeOff) {
   expect_first_stamps(mesh, issued);
 }
 
-TEST(RetryKey, DISABLED_WaitsOverTenMinutesForHoldersThatAreAway) {
+TEST(RetryKey, WaitsWithoutLimitAndThroughRestartsForHoldersThatAreAway) {
   LogMesh mesh(8);
   const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
-  for (const DeviceId device : mesh.holders_of(issued[0])) mesh.stop(device);
+  const std::vector<DeviceId> holders = mesh.holders_of(issued[0]);
+  for (const DeviceId device : holders) mesh.stop(device);
   mesh.wipe(0);
+  for (int turn = 0; turn < 3; ++turn) {
+    mesh.run(1500 * kSecond);
+    EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].error,
+                HasSubstr("devices " + std::to_string(holders[1]) + ", " + std::to_string(holders[2])));
+    save_states(mesh);
+    for (const LogMesh::Node& node : mesh.nodes) {
+      if (node.log) mesh.start(node.device);
+    }
+  }
+  mesh.start(holders[1]);
+  expect_first_stamps(mesh, issued);
+  EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].copies, 3);
+}
+
+TEST(RetryKey, DISABLED_WaitsOverTenMinutesOnAStoreThatIsFoundOld) {
+  LogMesh mesh(4);
+  mesh.stamp_many(0, 1);
+  const TestDisk old = mesh.nodes[0].disk;
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+  mesh.nodes[0].cut_off = true;
+  mesh.nodes[0].disk = old;
+  mesh.start(0);
+  mesh.nodes[0].losses = 1;
   mesh.run(700 * kSecond);
   EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(issued[0].id, "")) << "stamped twice";
+}
+
+TEST(RetryKey, DoesNotWaitForNeighboursThatWereReplacedBeforeTheDiskWasLost) {
+  LogMesh mesh(8);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+  for (const Receipt& receipt : issued[0].receipts) mesh.stop(receipt.holder);
+  mesh.run(1000 * kSecond);
+  mesh.wipe(0);
+  expect_first_stamps(mesh, issued);
+  EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].copies, 3);
 }
 
 TEST(RetryKey, WaitsForVehiclesOnlyIfTheyHoldItsEntries) {
@@ -266,10 +290,6 @@ TEST(RetryKey, WaitsAfterAPowerCutForVehiclesThatHoldItsEntries) {
   expect_in_doubt(retry_after_vehicles_have_left(true));
 }
 
-TEST(RetryKey, DISABLED_WaitsForVehiclesThatNoNeighbourHeardTakeItsEntries) {
-  EXPECT_TRUE(retry_after_vehicles_have_left(false).in_doubt) << "stamped twice";
-}
-
 TEST(RetryKey, WaitsForVehiclesThatHaveTakenItsEntriesForOverTenMinutes) {
   LogMesh mesh(5, 1, {}, kMaxDevices, {1, 2});
   mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) == 0 && a + b > 2; };
@@ -284,15 +304,32 @@ TEST(RetryKey, WaitsForVehiclesThatHaveTakenItsEntriesForOverTenMinutes) {
   EXPECT_TRUE(mesh.stamp_batch(0, 34, 1)[0].in_doubt) << "stamped twice";
 }
 
-TEST(RetryKey, DISABLED_WaitsOnADiskThatShowsNoSignOfWhatItLacks) {
+StampResult retry_on_a_backup_out_of_reach() {
   LogMesh mesh(4);
   mesh.stamp_many(0, 1);
   const TestDisk old = mesh.nodes[0].disk;
-  const StampResult first = mesh.stamp_batch(0, 0, 1)[0];
+  mesh.stamp_many(0, 1, true);
   mesh.nodes[0].disk = old;
   mesh.nodes[0].cut_off = true;
   mesh.start(0);
-  EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(first.id, "")) << "stamped twice";
+  return mesh.stamp_batch(0, 0, 1)[0];
+}
+
+StampResult retry_on_a_vehicle_that_has_left_its_holders() {
+  LogMesh mesh(5, 1, {}, kMaxDevices, {0});
+  mesh.nodes[3].cut_off = mesh.nodes[4].cut_off = true;
+  mesh.run(30 * kSecond);
+  mesh.stamp_many(0, 1, true);
+  mesh.nodes[3].cut_off = mesh.nodes[4].cut_off = false;
+  mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) == 0 && a + b < 3; };
+  mesh.wipe(0);
+  return mesh.stamp_batch(0, 0, 1)[0];
+}
+
+TEST(RetryKey, DISABLED_WaitsWhereNobodyInReachKnowsOfItsHolders) {
+  EXPECT_TRUE(retry_on_a_backup_out_of_reach().in_doubt) << "stamped twice on a backup";
+  EXPECT_TRUE(retry_on_a_vehicle_that_has_left_its_holders().in_doubt) << "stamped twice on a vehicle";
+  EXPECT_TRUE(retry_after_vehicles_have_left(false).in_doubt) << "stamped twice after vehicles took it";
 }
 
 TEST(RetryKey, WaitsForNeighboursThatAreHeardButSlowToAnswerAnOldDisk) {
@@ -371,16 +408,6 @@ TEST(RetryKey, TheDiskHearsThatALossIsNotedOnlyOnceThatIsWritten) {
   EXPECT_EQ(node.losses_noted, 1U);
   mesh.start(0);
   expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
-}
-
-TEST(RetryKey, DISABLED_OfAFreedStampOutlastsAnEmptyDisk) {
-  LogMesh mesh(3);
-  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
-  LogMesh::Node& node = mesh.nodes[0];
-  ASSERT_TRUE(node.log->acknowledge(LogMesh::acknowledgement({0, node.boot}, 1, 3), node.now()).value);
-  mesh.run(10 * kSecond);
-  mesh.wipe(0);
-  EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(issued[0].id, "")) << "stamped twice";
 }
 
 TEST(RetryKey, ANewOneDoesNotWaitOnASoundDiskNorForOneMissingNeighbour) {
@@ -532,14 +559,16 @@ TEST(Refusal, IsNotGivenForABurstWhenNoNeighbourAnswers) {
   for (const StampResult& result : mesh.stamp_batch(0, 0, 200)) ASSERT_EQ(result.copies, 1) << result.error;
 }
 
-TEST(Refusal, IsGivenForAKeyThatComesWithAnotherLabel) {
+TEST(Refusal, IsNotGivenForAKeyThatComesWithAnotherLabel) {
   LogMesh mesh(3);
   LogMesh::Node& node = mesh.nodes[0];
   for (const std::uint64_t ticket : {101U, 102U})
     node.log->stamp({ticket, {}, node.counter(), RetryKey{1}, std::nullopt, std::to_string(ticket)},
                     node.now());
   EXPECT_EQ(mesh.await(101).error, "");
-  EXPECT_THAT(mesh.await(102).error, HasSubstr("another event"));
+  const StampResult second = mesh.await(102);
+  EXPECT_THAT(second.error, HasSubstr("another label"));
+  EXPECT_TRUE(second.in_doubt);
 }
 
 TEST(Refusal, ThatComesWithTheRequestIsGivenOnlyForAKeyThatIsUnused) {

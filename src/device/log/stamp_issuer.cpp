@@ -57,6 +57,21 @@ StampResult unknown_key(const std::string& cause) {
           .in_doubt = true};
 }
 
+constexpr std::string_view kArchived = "is now in the archive";
+
+/// The event is logged, so this is no refusal.
+StampResult gone(const StampId& id, std::string_view where) {
+  return {.error = "this was stamped as " + to_string(id) + ", whose record " + std::string(where),
+          .id = to_string(id),
+          .in_doubt = true,
+          .settled = where == kArchived};
+}
+
+StampResult hearsay_of(DeviceId teller, const StampId& id) {
+  return unknown_key("the device has only device " + std::to_string(teller) +
+                     "'s word that an archive has this as " + to_string(id));
+}
+
 /// Neighbours date all the stamps of an entry or none, so it has only those that are alike in this.
 auto datability(const Answer& answer, Counter now) {
   return std::tuple(answer.interval.has_value(), answer.group_interval.has_value(),
@@ -134,6 +149,8 @@ void StampIssuer::on_looked_up(Pending pending, bool known, const DiskResult& re
     return answer(request, unknown_key("the device cannot read its disk (" + result.error + ")"));
   const std::vector<Row>& rows = result.rows[0];
   if (const auto id = rows.empty() ? std::nullopt : decode_retry(rows[0].value)) return reissue(request, *id);
+  if (const auto key = rows.empty() ? std::nullopt : decode_recalled(rows[0].value))
+    return answer(request, key->teller ? hearsay_of(*key->teller, key->id) : gone(key->id, kArchived));
   const bool damaged = !rows.empty() || result.skipped_rows;
   if (known && !damaged) return admit(std::move(pending));
   if (known && std::exchange(pending.rechecked, true))
@@ -153,10 +170,7 @@ void StampIssuer::unpark() {
     const bool overdue = context_.now - pending->came >= kInDoubtAfter;
     if (!known && !overdue && !news) continue;
     known || !overdue ? look_up(std::move(*pending))
-                      : answer(pending->request,
-                               unknown_key(store_.past() == Past::unknown
-                                               ? "the device's disk was empty, and it has met no neighbour"
-                                               : "the device is still fetching its records back"));
+                      : answer(pending->request, unknown_key(events_.keys_awaited()));
     parked_.erase(pending);
   }
   unpark_at_ = parked_.empty() ? Deadline() : context_.now + kSecond / 20;
@@ -167,18 +181,20 @@ void StampIssuer::reissue(const StampRequest& request, const StampId& id) {
       id.log, {id.seq, id.seq + 1}, Check::signature,
       [this, request, id](Seq, std::optional<StoredEntry> stored) {
         if (!stored || id.index >= stored->entry.stamps.size()) {
-          // The event is logged, so this is no refusal.
-          const char* where = !context_.disk.read_failure().empty()          ? "cannot be read just now"
-                              : store_.state(id.log).erased.contains(id.seq) ? "is now in the archive"
-                                                                             : "is no longer whole here";
-          return answer(request, {.error = "this was stamped as " + to_string(id) + ", whose record " + where,
-                                  .id = to_string(id),
-                                  .in_doubt = true,
-                                  .settled = store_.state(id.log).erased.contains(id.seq)});
+          return answer(request,
+                        gone(id, store_.state(id.log).erased.contains(id.seq) ? kArchived
+                                 : !context_.disk.read_failure().empty()      ? "cannot be read just now"
+                                                                              : "is no longer whole here"));
         }
-        if (const Stamp& first = stored->entry.stamps[id.index];
-            first.digest != request.digest || (!request.label.empty() && first.label != request.label)) {
+        const Stamp& first = stored->entry.stamps[id.index];
+        if (first.digest != request.digest)
           return fail(request, "this retry key was used for another event, stamped as " + to_string(id));
+        if (!request.label.empty() && first.label != request.label) {
+          return answer(request,
+                        {.error = "this retry key and content were stamped as " + to_string(id) +
+                                  ", with another label. If that is the same event, ask with its label or "
+                                  "none. If this is another event, use another key",
+                         .in_doubt = true});
         }
         const int copies = watch_.copies_of(id.log, id.seq);
         // Neighbours take nothing from a device that may not stamp.

@@ -19,7 +19,9 @@ class StampIssuer {
   struct Events {
     /// False while the disk may yet get back the first stamp of a retry key.
     std::function<bool()> keys_known;
-    /// How many entries have come back, which may have brought keys.
+    /// Why not, for a client.
+    std::function<std::string()> keys_awaited;
+    /// Grows as entries and keys come back.
     std::function<std::uint64_t()> restored;
     std::function<void()> on_damaged_key;
     std::function<void(const Checkpoint&)> on_checkpoint;

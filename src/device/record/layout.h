@@ -18,7 +18,8 @@ enum class Table : std::uint8_t {
   refilled = 'F',  ///< A row for each log of the device's own stamps that its disk had lost, and got back.
   index = 'I',
   keeper = 'K',
-  owner = 'O',  ///< One row: the device whose disk this is, as a `u32`.
+  owner = 'O',        ///< One row: the device whose disk this is, as a `u32`.
+  erased_keys = 'Q',  ///< The retry keys of copies that have been erased.
   retries = 'R',
 };
 

@@ -1,0 +1,147 @@
+// The retry key of a stamp that has been erased outlasts its issuer's disk.
+#include "device/log/erased_keys.h"
+
+#include <gmock/gmock.h>
+
+#include "device/log/test_mesh.h"
+
+namespace meshtime {
+namespace {
+
+using testing::HasSubstr;
+
+void free_all(LogMesh& mesh) {
+  LogMesh::Node& node = mesh.nodes[0];
+  const auto collector = static_cast<DeviceId>(mesh.nodes.size());
+  node.log->flush(node.now());
+  mesh.run(kSecond);
+  const Acknowledgement all = LogMesh::acknowledgement({0, node.boot}, mesh.report(0).entries, collector);
+  ASSERT_TRUE(node.log->acknowledge(all, node.now()).value);
+  mesh.run(10 * kSecond);
+}
+
+void expect_archived(LogMesh& mesh, int first, const std::vector<StampResult>& issued) {
+  const std::vector<StampResult> again = mesh.stamp_batch(0, first, static_cast<int>(issued.size()));
+  for (std::size_t i = 0; i < issued.size(); ++i) {
+    ASSERT_EQ(again[i].id, issued[i].id) << i << again[i].error;
+    ASSERT_TRUE(again[i].settled) << i << again[i].error;
+  }
+}
+
+std::vector<Row> kept_by(const LogMesh::Node& node) {
+  return node.disk.read(keys_under(table_key(Table::erased_keys), 100'000));
+}
+
+TEST(ErasedKeys, OutlastAnEmptyDiskAndRestarts) {
+  LogMesh mesh(6);
+  const std::vector<StampResult> lone = mesh.stamp_many(0, 300, true);
+  free_all(mesh);
+  mesh.start(0);
+  const std::vector<StampResult> batch = mesh.stamp_batch(0, 1000, 500);
+  free_all(mesh);
+  ASSERT_EQ(mesh.disks_with(lone[0]) + mesh.disks_with(batch[0]), 0);
+  for (DeviceId device = 1; device < 6; ++device) mesh.start(device);
+  for (const bool wipes : {true, false, true}) {
+    wipes ? mesh.wipe(0) : mesh.start(0);
+    mesh.run(10 * kSecond);
+    expect_archived(mesh, 0, lone);
+    expect_archived(mesh, 1000, batch);
+  }
+  EXPECT_EQ(mesh.stamp_batch(0, 9999, 1)[0].copies, 3);
+}
+
+TEST(ErasedKeys, AreWaitedForThroughACutAndARestart) {
+  LogMesh mesh(3);
+  const std::vector<StampResult> issued = mesh.stamp_batch(0, 0, 2000);
+  free_all(mesh);
+  mesh.wipe(0);
+  while (mesh.nodes[0].disk.read(keys_under(table_key(Table::retries), 1)).empty() &&
+         mesh.now < 100 * kSecond)
+    mesh.run(kMillisecond);
+  mesh.nodes[0].cut_off = true;
+  mesh.start(0);
+  mesh.run(700 * kSecond);
+  EXPECT_TRUE(mesh.stamp_batch(0, 1999, 1)[0].in_doubt) << "stamped twice";
+  mesh.nodes[0].cut_off = false;
+  mesh.run(20 * kSecond);
+  expect_archived(mesh, 0, issued);
+}
+
+TEST(ErasedKeys, OutlastAStoreThatIsOldOrHasLostTheirRows) {
+  for (const bool old_store : {true, false}) {
+    LogMesh mesh(4);
+    mesh.stamp_batch(0, 1000, 100);
+    const TestDisk old = mesh.nodes[0].disk;
+    const std::vector<StampResult> issued = mesh.stamp_many(0, 100, true);
+    free_all(mesh);
+    if (old_store) mesh.nodes[0].disk = old;
+    if (old_store) mesh.start(0);
+    mesh.salvage(0, [&](ByteView key) { return !old_store && key[0] == table_key(Table::retries)[0]; });
+    mesh.stamp_batch(0, 0, 1);
+    mesh.run(10 * kSecond);
+    expect_archived(mesh, 0, issued);
+    EXPECT_EQ(mesh.stamp_batch(0, 9999, 1)[0].copies, 3);
+  }
+}
+
+TEST(ErasedKeys, OutlastErasingForRoom) {
+  LogMesh mesh(5, 1, {3, 4});
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 20, true);
+  for (DeviceId device = 1; device < 5; ++device) {
+    mesh.nodes[device].limits.bytes_per_issuer = 1;
+    mesh.start(device);
+  }
+  mesh.run(400 * kSecond);
+  ASSERT_EQ(mesh.disks_with(issued[0]), 1);
+  mesh.wipe(0);
+  mesh.run(10 * kSecond);
+  expect_archived(mesh, 0, issued);
+}
+
+TEST(ErasedKeys, OneHoldersWordSettlesNothing) {
+  LogMesh mesh(4);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+  free_all(mesh);
+  const DeviceId away = issued[0].receipts[0].holder;
+  mesh.stop(away);
+  mesh.wipe(0);
+  const StampResult again = mesh.stamp_batch(0, 0, 1)[0];
+  EXPECT_TRUE(again.in_doubt && !again.settled && again.id.empty());
+  EXPECT_THAT(again.error, HasSubstr(issued[0].id));
+  EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].copies, 3);
+  mesh.start(away);
+  mesh.run(10 * kSecond);
+  expect_archived(mesh, 0, issued);
+}
+
+TEST(ErasedKeys, AreNotTakenFromALiarByASoundDisk) {
+  LogMesh mesh(4);
+  mesh.stamp_many(0, 1);
+  Bytes value(10);
+  std::ranges::copy(LogMesh::nth_key(7), std::back_inserter(value));
+  const Row invented{key_run_key({0, 99}, 0, 1), value};
+  ASSERT_TRUE(decode_key_run(invented));
+  mesh.nodes[1].disk.apply({.puts = {invented}});
+  mesh.run(LogMesh::kUntilAllIsWritten);
+  mesh.start(0);
+  EXPECT_EQ(mesh.stamp_batch(0, 7, 1)[0].copies, 3);
+}
+
+TEST(ErasedKeys, TakeASmallShareOfAHoldersDiskAndTheLatestStay) {
+  LogMesh mesh(3);
+  for (LogMesh::Node& node : mesh.nodes) node.capacity = node.device == 0 ? 64 << 20 : 1 << 20;
+  std::vector<StampResult> latest;
+  for (int turn = 0; turn < 12; ++turn) {
+    latest = mesh.stamp_batch(0, 1000 * turn, 1000);
+    free_all(mesh);
+  }
+  std::size_t bytes = 0;
+  for (const Row& row : kept_by(mesh.nodes[1])) bytes += row.value.size();
+  EXPECT_LT(bytes, (1U << 20) / 12);
+  mesh.wipe(0);
+  mesh.run(10 * kSecond);
+  expect_archived(mesh, 11'000, latest);
+}
+
+}  // namespace
+}  // namespace meshtime
