@@ -1,32 +1,26 @@
 # What clears an unread source
 
-The rule: what was not read is a debt, and only evidence that all of it is here settles it. Damage in one part of a source costs no other part.
+The rule: a failed reading says what it may have missed, as places in logs. It stays a fault until the archive holds all of them. No date, path, device number or likeness between sources decides.
 
-Three fixes in turn had tried to know an archive by something: its path, its root, its first source. The path let another archive clear a fault, the root let nothing
-clear it, and the first source let an older backup do so. The question is not which archive it is, but whether it is at least as new.
+Six fixes in turn had tried to tell whether a later source was the same as the failed one, and no older: by its path, its root, its first source, a mark in a file `written`, the lines listed since, and
+the collectors' dates. Each of three testers (models) broke the latest, with a backup, a copy of a copy, a remade volume, a killed `collect` or a new disk. The question was wrong. What matters is what the archive now holds.
 
-`collect` now writes a `part` line for each volume that it could not read, with how far that archive had got, and a `settled` line when it sees the evidence. The audit and the
-second verifier only match those lines, so the reasoning is in one place, and does not rest on the order of collectors' clocks.
+- A running device or a sound disk lists its logs before the reading can fail.
+- A damaged volume cannot say what it held, so an archive keeps that apart, in `contents/N`. A volume that is restored with its list clears nothing, as the list was copied into the fault.
+  One that is restored without it shows as a `lost tail`.
+- A log of stamps needs only its last entry, as the audit names any gap. A device erases its own journal from the start, so that needs only a reading of its own disk that goes as far.
+- Where nothing tells what a source held, only its very bytes, read in full, clear it. Otherwise the fault says to start a new archive.
 
-- An archive that only `collect` added to holds what its list of sources says, and that list only grows. A copy whose list starts the same is no older. All of its
-  sources, read again by their digests, will do as well.
-- A gateway adds without listing anything. So each write raises a number in the file `written`. It is one unsynced write of 8 bytes for each batch.
+A list is marked as incomplete, with a sync, before each commit, and written after it. So a kill or a power cut can leave it unknown, but never too short. An unknown list is made again at the next write.
 
 Tried on paper, and dropped:
 
-- Comparing what can still be read. In the tester's case only the damaged volume differed.
-- The damaged file as a prefix of the whole one. In write-ahead mode SQLite's first page need not change between two states.
-- A count in place of a time. If the file is lost, the count starts again, and an older backup looks newer.
-- Settling by the device's own disk. It may be an old image, and a buried device has none.
+- A random name for each write, kept inside the volume and outside. It is exact for receipts too, but only a copy of the same archive could clear a fault, and not the devices or the other gateway. It adds a row to each commit.
+- Writing the list before the commit. A commit that fails on a full disk would leave a debt that no copy can pay.
+- Counts of receipts. A retry after a kill counts twice, and sets of places do not.
+- Every run of receipts. The list is rewritten at each commit, so its size must not grow with the log. It keeps 64 runs for each holder and log.
 
-A tester of the change (a model) found that an archive which was collected from the damaged one passed for a whole copy of it: it starts with the same lines, and is written later. So to copy an
-archive cleared its own fault. A copy that lists that part as unread now settles nothing, and a later write counts only if no source was listed since, as the same tester also topped up an old backup with `collect`. The property test had no such copies, and now has.
+Costs: one more sync for each commit that adds to a volume, and one reading of each volume of an earlier release at its first write. A damaged volume of version 0.3, which has no list, cannot be cleared by a whole copy,
+and a device that 0.3 failed to read cannot be cleared by this version. Nothing tells those from an older backup or a new disk.
 
-A second tester (a model) found two more ways for `collect` to make an archive look newer: by making a lost volume anew, and by being killed before it listed its sources. Both came of taking "later" for
-"has all". The mark now says whether only a gateway's adding lies between two states, and nothing else that is later counts. So a newer copy to which `collect` has added that device's logs settles nothing.
-
-Cost: a cut-short copy of a gateway's archive that 0.3 kept cannot be cleared by the whole copy, as nothing shows which is newer. The remedy is a new archive.
-An archive that is a source is read once more than before, to find its root.
-
-`tests/inquiry/test_any_sources.py` tests the rule on seeded histories. On the code before, 7 of its 8 seeds fail. Of 40 further seeds, one failed, by the test's own mistake:
-a copy that has lost its first line is known only by its path, and the whole one was offered at another.
+`tests/inquiry/test_unread.py` tests the rule on seeded histories. On the code before, 16 of 20 seeds fail: one is SOUND with a stamp absent, one keeps a gap that no fault had explained, nine stay NOT SOUND after whole readings, and five name no cure.

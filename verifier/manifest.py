@@ -59,14 +59,15 @@ class Source(NamedTuple):
     problem: str
 
     def is_read_again(self, later: "Source", by_path: bool) -> bool:
+        """Only for the lines of versions up to 0.3, whose kinds are one word."""
         if by_path:
             return (self.name, self.digest * (self.kind == "disk")) == (
                 later.name, later.digest * (later.kind == "disk"))
-        (kind, _, owner), (later_kind, _, later_owner) = self.kind.partition(" "), later.kind.partition(" ")
-        if kind == "device" and owner:
-            return later_kind in ("device", "disk") and owner == later_owner
-        return (kind, self.name) == (later_kind, later.name) and (
-            self.digest in ("", later.digest) if kind == "disk" else owner in ("", later_owner))
+        if not self.kind or " " in self.kind or self.name != later.name:
+            return False
+        if self.kind == "disk":
+            return later.kind.startswith("disk") and self.digest == later.digest
+        return self.kind == later.kind
 
 
 class Manifest:
@@ -115,13 +116,14 @@ class Manifest:
     def unread(self, by_path: bool) -> list[Finding]:
         """`by_path`: as a bundle of version 2 or less had them."""
         unread: list[Source] = []
-        for source in self._sources if by_path else sorted(self._sources, key=lambda each: each.taken):
+        for source in self._sources:
             unread = [each for each in unread if not each.is_read_again(source, by_path)]
             unread += [source] if source.problem else []
         settled = {self._lines.get(each.digest) for each in self._sources if each.kind == "settled"}
-        return [Finding(WHOLE_ARCHIVE, 0, False, 0, 0, None, ALL_TIME, "unread",
-                        f"{each.name} was not read in full: {each.problem}")
-                for each in unread if each not in settled]
+        found = [Finding(WHOLE_ARCHIVE, 0, False, 0, 0, None, ALL_TIME, "unread",
+                         f"{each.name} was not read in full: {each.problem}")
+                 for each in unread if each not in settled]
+        return found if by_path else list(dict.fromkeys(found))
 
     def last_taken(self) -> str:
         """The date of its latest source, by the collecting host's clock."""

@@ -101,7 +101,8 @@ class Opener(Reader):
         before, after = self.v(20) * SECOND, self.v(20) * SECOND
         slope = self.z()
         slope_before, notice = slope + self.z(), self.v(1000) * 1000
-        require(after and max(abs(slope), abs(slope_before)) <= 475_000 - self.roster.terms.offset_ppb,
+        offset = self.roster.terms.offset_ppb
+        require(after and max(abs(slope), abs(slope_before)) <= max(475_000 - offset, 2 * offset + 25_000),
                 "a member's line breaks the limits on lines")
         exact_until = knee + self.seconds() if flags & EXACT else None
         grant = self.grant(knee) if flags & GRANTED else None

@@ -1,5 +1,6 @@
 // The command that gathers logs into an archive.
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <set>
 
@@ -12,6 +13,7 @@
 #include "host/os/folder.h"
 #include "host/os/workers.h"
 #include "host/provision/folder.h"
+#include "host/store/newest_row.h"
 #include "host/store/raw_file.h"
 #include "host/store/store.h"
 #include "inquiry/archive_intake.h"
@@ -55,10 +57,34 @@ Digest digest_of_disk_file(const fs::path& path) {
   return digest;
 }
 
+/// Of a store's files as they lie, for when their bytes cannot be read.
+Digest identity_unread(const std::set<fs::path>& files) {
+  std::string marks;
+  for (const fs::path& file : files) {
+    struct stat found {};
+    (void)stat(file.c_str(), &found);
+    marks += fmt::format("{} {} {} {}\n", found.st_ino, found.st_size, found.st_mtim.tv_sec,
+                         found.st_mtim.tv_nsec);
+  }
+  return sha256(bytes_of(marks));
+}
+
+/// Of their bytes, and those of the file that shows whether the store has lost its end.
+Digest identity_read(const fs::path& source, const std::vector<Provenance>& files) {
+  std::string marks;
+  for (const Provenance& file : files) marks += to_hex(file.digest.value_or(Digest{}));
+  try {
+    marks += to_hex(digest_of_disk_file(source / kNewestRowFile));
+  } catch (const std::runtime_error&) {
+    marks += "unreadable";
+  }
+  return sha256(bytes_of(marks));
+}
+
 /// Null if it has none that can be read, which leaves its logs to be checked against the archive's.
 RosterPtr roster_in(const fs::path& source) {
   try {
-    return load_roster(source / kRosterFile);
+    return roster_or_its_copy(source);
   } catch (const BadInput&) {
     return nullptr;
   }
@@ -81,14 +107,11 @@ std::vector<fs::path> in_order(const std::set<fs::path>& sources) {
   return ordered;
 }
 
-/// Those that were written there, and not got back from copies.
-std::vector<LogSpan> own_logs_of(Rows& source, std::optional<DeviceId> owner) {
-  if (!owner) return {};
-  std::vector<LogSpan> logs = source.logs(owner);
-  for (const LogId& log : source.refilled())
-    std::erase_if(logs, [&](const LogSpan& span) { return span.log == log; });
-  return logs;
-}
+/// What became of one source.
+struct Reading {
+  std::vector<Provenance> lines;
+  std::set<Digest> identities;  ///< Of what was read in full.
+};
 
 class Collection {
  public:
@@ -102,7 +125,6 @@ class Collection {
         failures_(sources_.size()),
         taken_(sources_.size()) {
     check_authority(arguments, *archive_.roster());
-    archive_.begin_collecting();
     archive_.keep_roster(given_roster(arguments));
     for (std::size_t each = 0; each < sources_.size(); ++each)
       attempt(each, [&] { keep_roster_of(sources_[each]); });
@@ -117,8 +139,6 @@ class Collection {
       });
       const auto take_source = [&](std::size_t each) {
         if (failures_[each].empty()) attempt(each, [&] { take(sources_[each], taken_[each]); });
-        if (failures_[each].empty() && forked_.contains(sources_[each]))
-          attempt(each, [&] { name_fork(each); });
         ++done_;
       };
       std::size_t first = 0;
@@ -136,30 +156,15 @@ class Collection {
  private:
   void list_sources() {
     std::vector<Provenance> lines;
-    for (std::size_t each = 0; each < sources_.size(); ++each) {
-      lines.insert(lines.end(), taken_[each].begin(), taken_[each].end());
-      if (is_archive(sources_[each])) continue;
-      for (const Provenance& line : taken_[each]) {
-        if (line.digest) readings_.digests.insert(*line.digest);
-      }
+    std::set<Digest> read;
+    for (Reading& each : taken_) {
+      lines.insert(lines.end(), each.lines.begin(), each.lines.end());
+      read.merge(each.identities);
     }
-    readings_.own_disk = [&](DeviceId device) { return own_disk_of(device); };
     std::vector<Provenance> all = archive_.sources();
     all.insert(all.end(), lines.begin(), lines.end());
-    std::ranges::move(settlements(all, readings_), std::back_inserter(lines));
+    std::ranges::move(settlements(all, archive_, read), std::back_inserter(lines));
     archive_.add_sources(lines);
-  }
-
-  /// Empty if its volume cannot be read, which settles nothing.
-  [[nodiscard]] std::vector<LogSpan> own_disk_of(DeviceId device) const {
-    try {
-      std::vector<LogSpan> spans;
-      archive_.volume(device).scan(device_key(kOwnDiskTable, device),
-                                   [&](const Row& row) { spans.push_back(own_disk_span(row)); });
-      return spans;
-    } catch (const std::exception&) {
-      return {};
-    }
   }
 
   [[nodiscard]] Collector find_collector() const {
@@ -181,11 +186,10 @@ class Collection {
     }
   }
 
-  void name_fork(std::size_t source) {
-    noting_problem(is_archive(sources_[source]) ? taken_[source].back() : taken_[source].front(), [] {
+  void require_same_history(const fs::path& source) const {
+    if (forked_.contains(source))
       throw BadInput(
           "its roster is of another history. What was signed under that needs an archive of its own");
-    });
   }
 
   void attempt(std::size_t source, const std::function<void()>& step) {
@@ -196,67 +200,76 @@ class Collection {
     }
   }
 
-  void take(const fs::path& source, std::vector<Provenance>& taken) {
+  void take(const fs::path& source, Reading& taken) {
     if (is_archive(source)) return take_other_archive(source, taken);
     Descriptor lock;
     try {
       lock = lock_folder(source, Hold::shared);
     } catch (const BadInput&) {
       if (!has_socket(source)) throw;
-      return take_live(source, taken);
+      return take_live(source, taken.lines);
     }
-    for (const fs::path& file : store_files(source)) taken.push_back(taken_now("disk", file));
-    if (taken.empty())
+    const std::set<fs::path> files = store_files(source);
+    for (const fs::path& file : files) taken.lines.push_back(taken_now("disk", file));
+    if (files.empty())
       throw BadInput(fmt::format("there is no file {}. If it was packed or renamed, undo that", kStoreFile));
-    noting_problem(taken.front(), [&] {
-      for (Provenance& file : taken) file.digest = digest_of_disk_file(file.name);
-      StoredRows disk(source / kStoreFile, {}, StoreReader::Check::whole);
-      take_disk(disk, source, taken.front());
+    Missed missed{.identity = identity_unread(files)};
+    std::set<Digest> identities{identity_unread(files)};
+    noting_problem(taken.lines.front(), missed, [&] {
+      for (Provenance& file : taken.lines) file.digest = digest_of_disk_file(file.name);
+      identities.insert(missed.identity.emplace(identity_read(source, taken.lines)));
+      take_disk(source, taken.lines.front(), missed);
     });
+    taken.identities = std::move(identities);
   }
 
-  void take_disk(StoredRows& disk, const fs::path& source, Provenance& line) {
-    const std::optional<DeviceId> owner = intake_.owner_of(disk);
-    line.kind = kind_of_source("disk", owner);
-    const std::vector<LogSpan> own = own_logs_of(disk, owner);
+  void take_disk(const fs::path& source, Provenance& line, Missed& missed) {
+    StoredRows disk(source / kStoreFile, {}, StoreReader::Check::whole);
+    line.kind = kind_of_source("disk", intake_.owner_of(disk));
     try {
       intake_.take(disk, source);
     } catch (const std::exception&) {
-      // If only the archive failed, the device still has it all, whatever it has written by the next reading.
-      if (!own.empty() && disk.is_sound()) line.kind = kind_of_cut_short(own);
+      require_same_history(source);
+      Contents contents = disk.is_sound() ? intake_.contents_of(disk) : Contents();
+      if (disk.is_sound()) missed.contents = std::move(contents);
       throw;
     }
     if (!disk.breakage().empty()) throw BadInput(disk.breakage());
+    require_same_history(source);
   }
 
-  /// The archive remembers a source that was not read in full, for the audit to name.
-  static void noting_problem(Provenance& source, const std::function<void()>& read) {
+  /// The archive remembers a source that was not read in full, for the audit to name. `read` may add to what
+  /// is known of it.
+  void noting_problem(Provenance& source, const Missed& missed, const std::function<void()>& read) const {
     try {
       read();
     } catch (const std::exception& error) {
-      source.problem = error.what();
+      mark_unread(source, error.what(), missed, archive_);
       throw;
     }
   }
 
-  void take_other_archive(const fs::path& source, std::vector<Provenance>& taken) {
+  void take_other_archive(const fs::path& source, Reading& taken) {
     std::string damage;
+    std::optional<Archive> other;
     TakenArchive whole;
-    taken = {taken_now("archive", source)};
-    noting_problem(taken[0], [&] {
-      const Archive other = open_source(source, damage);
-      whole = take_archive(intake_, other, jobs_of(arguments_));
-      if (!forked_.contains(source)) copy_seals(other, archive_, is_new_);
-      const std::vector<std::string> kept = roots_of(archive_);
-      for (const std::string& root : roots_of(other)) {
-        if (std::ranges::count(kept, root) == 0) seals_left_.push_back(root);
-      }
+    taken.lines = {taken_now("archive", source)};
+    noting_problem(taken.lines[0], {}, [&] {
+      whole = take_archive(intake_, other.emplace(open_source(source, damage)), jobs_of(arguments_));
     });
-    taken = std::move(whole.lines);
-    readings_.archives.push_back(std::move(whole.reading));
+    taken = {std::move(whole.lines), std::move(whole.identities)};
+    if (other) take_seals(*other, !forked_.contains(source));
+    noting_problem(taken.lines.back(), {}, [&] { require_same_history(source); });
     if (!whole.problem.empty()) throw BadInput(whole.problem);
-    if (const auto& root = taken.back().digest) readings_.digests.insert(*root);
     if (!damage.empty()) throw BadInput(damage + ". All else in it was taken");
+  }
+
+  void take_seals(const Archive& other, bool same_history) {
+    if (same_history) copy_seals(other, archive_, is_new_);
+    const std::vector<std::string> kept = roots_of(archive_);
+    for (const std::string& root : roots_of(other)) {
+      if (std::ranges::count(kept, root) == 0) seals_left_.push_back(root);
+    }
   }
 
   /// If its own roster or the mark of its format is damaged, this archive's roster stands in.
@@ -272,15 +285,14 @@ class Collection {
   void take_live(const fs::path& source, std::vector<Provenance>& taken) {
     if (!collector_) throw BadInput("the device is running, so it needs a collector's --key");
     LiveSource device(source, *collector_);
-    (void)device.logs();  // A device that refuses outright was never a source.
+    // A device that refuses outright was never a source.
+    Missed missed{outline_of(device.logs(), device.device())};
     std::vector<LogSpan> safe;
-    const std::optional<DeviceId> owner = intake_.owner_of(device);
-    Provenance& read = taken.emplace_back(taken_now(kind_of_source("device", owner), source));
-    noting_problem(read, [&] {
-      const std::vector<LogSpan> own = own_logs_of(device, owner);
-      if (!own.empty()) read.kind = kind_of_cut_short(own);
+    Provenance& read = taken.emplace_back(taken_now(kind_of_source("device", device.device()), source));
+    noting_problem(read, missed, [&] {
+      missed.contents = intake_.contents_of(device);
       safe = intake_.take(device, source);
-      read.kind = kind_of_source("device", owner);
+      require_same_history(source);
     });
     read.digest = device.digest();
     if (!arguments_.has("--free")) return;
@@ -335,9 +347,8 @@ class Collection {
   std::set<std::string> passed_over_;
   bool is_new_;
   std::set<fs::path> forked_;
-  std::vector<std::string> failures_;           ///< For each source; empty while it has none.
-  std::vector<std::vector<Provenance>> taken_;  ///< For each source.
-  Readings readings_;
+  std::vector<std::string> failures_;  ///< For each source; empty while it has none.
+  std::vector<Reading> taken_;         ///< For each source.
   std::vector<std::string> seals_left_;
   std::optional<Collector> collector_;
   std::atomic<std::size_t> done_ = 0;

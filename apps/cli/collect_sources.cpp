@@ -35,7 +35,11 @@ bool is_packed(const fs::path& file) {
   static const std::set<std::string> endings{".7z",    ".cpio", ".dd",  ".e01",  ".img", ".iso",
                                              ".qcow2", ".rar",  ".tar", ".tbz2", ".tgz", ".tzst",
                                              ".vhd",   ".vhdx", ".txz", ".vmdk", ".zip"};
-  return endings.contains(ending_of(file)) || endings.contains(ending_of(file.stem()));
+  // It may then have been compressed, encrypted and split, as in `x.tar.gz.gpg.001`.
+  for (fs::path name = file.filename(); name.has_extension(); name = name.stem()) {
+    if (endings.contains(ending_of(name))) return true;
+  }
+  return false;
 }
 
 /// SQLite's index of a log, and a draft of a mended store, hold nothing that the store does not.

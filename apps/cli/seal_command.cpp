@@ -20,10 +20,9 @@ Seal countersign(const Archive& archive, const Arguments& arguments) {
   for (Seal& seal : seals_of(archive)) {
     if (!seal.manifest || seal.folder.filename() != root) continue;
     check_countersignature(reply, root_of(*seal.manifest), arguments.text("--ca"));
-    if (!seal.countersignature.empty() && seal.countersignature != reply)
+    if (seal.countersignature != reply && reply_is_intact(seal) != Intact::no)
       throw BadInput("that root has a countersignature already, and the earlier one is kept");
-    publish_file(seal.folder / kReplyFile, reply, Publish::replace);
-    seal.countersignature = reply;
+    keep_reply(seal, reply);
     return std::move(seal);
   }
   throw NotProven(fmt::format("the reply is for {}, and this archive has no seal with that root", root));
@@ -38,6 +37,8 @@ int run_seal(const Arguments& arguments) {
   if (!seal.manifest)
     throw NotProven(fmt::format("the manifest in {} is missing or changed", seal.folder.string()));
   const std::string root = seal.folder.filename();
+  if (!seal.countersignature.empty() && reply_is_intact(seal) == Intact::no)
+    throw NotProven(fmt::format("root {}: {}", root, kReplyIsDamaged));
   const std::string manifest = seal.folder / kManifestFile;
   const std::string request = seal.folder / kRequestFile;
   const auto dated = seal.countersignature.empty()

@@ -5,7 +5,6 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include <charconv>
 #include <set>
 #include <thread>
 
@@ -30,10 +29,7 @@ constexpr const char* kLogsFolder = "logs";
 constexpr const char* kNotesFolder = "notes";
 constexpr const char* kSourcesFile = "sources";
 constexpr const char* kLockFile = "lock";
-constexpr const char* kWrittenFile = "written";
-constexpr std::size_t kWrittenBytes = sizeof(std::uint64_t);
-/// The low bits of a mark, which stay the same while a gateway adds to a volume.
-constexpr std::uint64_t kRunBits = (1U << 20U) - 1;
+constexpr const char* kContentsFolder = "contents";
 constexpr std::size_t kMaxSourcesBytes = std::size_t{1} << 30U;
 constexpr std::string_view kMark = "meshtime archive 1\n";
 
@@ -45,6 +41,14 @@ Bytes bytes_if_readable(const fs::path& file, std::size_t most) {
   } catch (const BadInput&) {
     return {};
   }
+}
+
+Bytes bytes_of_state(const ListState& state) {
+  Writer out;
+  out.word(std::uint64_t{state.lines});
+  out.raw(state.digest);
+  out.raw(sha256(out.view()));
+  return out.take();
 }
 
 /// False if it is damaged. Throws if it is a sound mark of another format.
@@ -111,10 +115,6 @@ bool is_half_made(const fs::path& folder) {
 
 }  // namespace
 
-bool has_only_grown(std::uint64_t earlier, std::uint64_t later) {
-  return later >= earlier && (later & kRunBits) == (earlier & kRunBits);
-}
-
 bool is_litter(const fs::path& path) {
   static const std::set<std::string> names{"lost+found",  "Thumbs.db",    "desktop.ini",
                                            "Desktop.ini", "$RECYCLE.BIN", "System Volume Information",
@@ -175,12 +175,13 @@ bool Archive::has_remains(const fs::path& path) {
   std::error_code error;
   const auto has = [&](const char* name) { return fs::is_regular_file(path / name, error); };
   if (!fs::is_directory(path / kLogsFolder, error)) return has(kMarkFile) && has(kRosterFile);
-  return has(kMarkFile) || has(kSourcesFile) || has(kWrittenFile);
+  return has(kMarkFile) || has(kSourcesFile) || fs::is_directory(path / kContentsFolder, error);
 }
 
 bool Archive::owns(const fs::path& file) {
-  static const std::set<fs::path> names{kMarkFile,   kRosterFile,  kKeyFile,     kSourcesFile, kLockFile,
-                                        kLogsFolder, kNotesFolder, kSealsFolder, kGatewayFile, kWrittenFile};
+  static const std::set<fs::path> names{kMarkFile,    kRosterFile,    kKeyFile,     kSourcesFile,
+                                        kLockFile,    kLogsFolder,    kNotesFolder, kSealsFolder,
+                                        kGatewayFile, kContentsFolder};
   std::error_code error;
   for (fs::path part = file; part.has_relative_path(); part = part.parent_path()) {
     const fs::path folder = part.parent_path();
@@ -248,12 +249,15 @@ std::vector<DeviceId> Archive::devices() const {
     for (const LogSpan& span : StoredRows(path_).logs()) devices.insert(span.log.device);
     return {devices.begin(), devices.end()};
   }
-  for (const fs::directory_entry& folder : fs::directory_iterator(path_ / kLogsFolder)) {
-    const std::string name = folder.path().filename();
-    DeviceId device = 0;
-    std::from_chars(name.data(), name.data() + name.size(), device);
-    if (std::to_string(device) == name) devices.insert(device);
-  }
+  const auto add_those_in = [&](const fs::path& folder) {
+    for (const fs::path& each : fs::directory_iterator(folder)) {
+      const std::string name = each.filename();
+      if (const auto device = parse_number<DeviceId>(name); device && std::to_string(*device) == name)
+        devices.insert(*device);
+    }
+  };
+  if (fs::is_directory(path_ / kContentsFolder)) add_those_in(path_ / kContentsFolder);
+  if (devices.empty() || fs::exists(path_ / kLogsFolder)) add_those_in(path_ / kLogsFolder);
   return {devices.begin(), devices.end()};
 }
 
@@ -267,7 +271,8 @@ StoredRows Archive::volume(DeviceId device, StoreReader::Check check) const {
 
 bool Archive::lost_volume(DeviceId device) const {
   const fs::path file = volume_file(device);
-  return fs::exists(file.parent_path()) && (!fs::exists(file) || fs::is_empty(file));
+  return (fs::exists(file.parent_path()) || fs::exists(contents_file(device))) &&
+         (!fs::exists(file) || fs::is_empty(file));
 }
 
 std::vector<Provenance> Archive::sources() const {
@@ -282,37 +287,15 @@ std::vector<Provenance> Archive::sources() const {
   return sources;
 }
 
-std::map<DeviceId, std::uint64_t> Archive::written() const {
-  const Bytes bytes = bytes_if_readable(folder() / kWrittenFile, kMaxDevices * kWrittenBytes);
-  std::map<DeviceId, std::uint64_t> times;
+std::optional<ListState> Archive::state_of_sources() const {
+  const Bytes bytes = bytes_if_readable(folder() / kContentsFolder / kSourcesFile, 4096);
   Reader in(bytes);
-  for (DeviceId device = 0; device < roster_->size() && in.rest().size() >= kWrittenBytes; ++device) {
-    if (const auto time = in.word<std::uint64_t>(); time != 0) times[device] = time;
-  }
-  return times;
+  const ListState state{in.word<std::uint64_t>(), in.array<sizeof(Digest)>()};
+  return bytes_of_state(state) == bytes ? std::optional(state) : std::nullopt;
 }
 
-/// It only tells an older copy from a newer, so it is not synced, and where it cannot be kept it is given up.
-void Archive::note_write(DeviceId device, bool only_adds) const {
-  const fs::path path = path_ / kWrittenFile;
-  try {
-    if (!fs::exists(path)) publish_file(path, {}, Publish::new_secret);
-  } catch (const BadInput&) {
-    // Another writer has made it, or it cannot be opened below.
-  }
-  const Descriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC));
-  const auto at = static_cast<off_t>(device * kWrittenBytes);
-  Bytes last(kWrittenBytes);
-  const bool read = file && pread(file.get(), last.data(), last.size(), at) >= 0;
-  const std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch();
-  const auto time = static_cast<std::uint64_t>(now.count());
-  const auto was = Reader(last).word<std::uint64_t>();
-  const std::uint64_t run = only_adds && was != 0 ? was : was + 1 + time % kRunBits;
-  Writer next;
-  next.word((std::max(was + kRunBits + 1, time) & ~kRunBits) | (run & kRunBits));
-  std::error_code ignored;
-  if (!read || pwrite(file.get(), next.view().data(), kWrittenBytes, at) != std::ssize(last))
-    fs::remove(path, ignored);
+ContentsList Archive::contents(DeviceId device) const {
+  return excerpt_ ? ContentsList{} : ContentsList::read(contents_file(device));
 }
 
 void Archive::add_sources(const std::vector<Provenance>& taken) const {
@@ -321,10 +304,19 @@ void Archive::add_sources(const std::vector<Provenance>& taken) const {
   all.insert(all.end(), taken.begin(), taken.end());
   std::set<std::string> listed;
   std::string text;
+  ListState state;
   for (const Provenance& source : all) {
-    if (const auto [line, fresh] = listed.insert(to_line(source)); fresh) text += *line + '\n';
+    const auto [line, fresh] = listed.insert(to_line(source));
+    if (!fresh) continue;
+    text += *line + '\n';
+    state = state.after(source);
   }
+  // The state must never be that of an earlier list.
+  const fs::path stated = path_ / kContentsFolder / kSourcesFile;
+  make_folder(stated.parent_path(), Owner::of_parent);
+  if (fs::remove(stated)) sync_folder(stated.parent_path());
   publish_file(path_ / kSourcesFile, bytes_of(text), Publish::replace);
+  publish_file(stated, bytes_of_state(state), Publish::replace);
 }
 
 std::shared_ptr<const void> Archive::lock_notes() const {
@@ -372,9 +364,8 @@ Descriptor Archive::lock_volume(DeviceId device) const {
 VolumeWriter Archive::writer(DeviceId device) const {
   Descriptor lock = lock_volume(device);
   const fs::path file = volume_file(device);
-  note_write(device, !collecting_ && !lost_volume(device));
   if (!fs::exists(file)) publish_file(file, {}, Publish::new_secret);
-  return {file, roster_->scheme(), std::move(lock)};
+  return {file, roster_->scheme(), std::move(lock), Listing{device, contents_file(device)}};
 }
 
 void Archive::put_note(DeviceId device, const std::string& name, ByteView note) const {
@@ -398,6 +389,10 @@ KeyPair Archive::own_key() const {
 
 fs::path Archive::volume_file(DeviceId device) const {
   return path_ / kLogsFolder / std::to_string(device) / kStoreFile;
+}
+
+fs::path Archive::contents_file(DeviceId device) const {
+  return path_ / kContentsFolder / std::to_string(device);
 }
 
 fs::path Archive::notes_folder(DeviceId device) const {

@@ -37,17 +37,19 @@ class Archive {
   /// Null unless it is an excerpt that states its selection and origin, as those of version 1 do not.
   [[nodiscard]] const Cut* cut() const { return cut_ ? &*cut_ : nullptr; }
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
-  /// Those whose logs it holds, in order.
+  /// Those whose logs it holds or has lost, in order.
   [[nodiscard]] std::vector<DeviceId> devices() const;
   /// Waits for any writer of the same device, and keeps writers out for as long as it lives.
   [[nodiscard]] StoredRows volume(DeviceId device,
                                   StoreReader::Check check = StoreReader::Check::quick) const;
-  /// It has a folder for the device's logs, with nothing in it.
+  /// It has a folder for the device's logs, or a list of them, and no logs.
   [[nodiscard]] bool lost_volume(DeviceId device) const;
   /// In the order that they were added.
   [[nodiscard]] std::vector<Provenance> sources() const;
-  /// For each volume, a mark that every write raises; see `has_only_grown`. Those not known are left out.
-  [[nodiscard]] std::map<DeviceId, std::uint64_t> written() const;
+  /// What `sources` was when it was last added to, from a file of its own. Absent if that is not known.
+  [[nodiscard]] std::optional<ListState> state_of_sources() const;
+  /// All that the device's volume has ever held. An excerpt keeps no such list.
+  [[nodiscard]] ContentsList contents(DeviceId device) const;
   /// The bytes of each note about the device's stamps; see inquiry/note.h.
   [[nodiscard]] std::vector<Bytes> notes(DeviceId device) const;
   /// The record of a stamp, unverified. Throws NotProven if the archive lacks it.
@@ -72,8 +74,6 @@ class Archive {
   [[nodiscard]] Descriptor lock_volume(DeviceId device) const;
   /// From now on, reads and writes alike throw VolumeBusy after waiting this long. Not thread-safe.
   void set_patience(std::chrono::milliseconds patience) { patience_ = patience; }
-  /// From now on, writes are marked as not a gateway's. Not thread-safe.
-  void begin_collecting() { collecting_ = true; }
   /// Held by whoever changes the files at the top of the folder.
   [[nodiscard]] std::shared_ptr<const void> lock() const;
   /// Adds those that it does not list yet.
@@ -87,7 +87,7 @@ class Archive {
 
  private:
   [[nodiscard]] std::filesystem::path notes_folder(DeviceId device) const;
-  void note_write(DeviceId device, bool only_adds) const;
+  [[nodiscard]] std::filesystem::path contents_file(DeviceId device) const;
   void use_roster(const RosterPtr& other);
   void require_folder() const;
   void open_excerpt();
@@ -96,12 +96,8 @@ class Archive {
   bool excerpt_;
   RosterPtr roster_;
   std::optional<Cut> cut_;
-  bool collecting_ = false;
   std::optional<std::chrono::milliseconds> patience_;
 };
-
-/// Whether nothing but a gateway's adding to a volume lies between two of its marks in `Archive::written`.
-bool has_only_grown(std::uint64_t earlier, std::uint64_t later);
 
 /// What a file system or a file manager leaves on a disk.
 bool is_litter(const std::filesystem::path& path);

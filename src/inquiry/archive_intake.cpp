@@ -1,5 +1,7 @@
 #include "inquiry/archive_intake.h"
 
+#include <fmt/core.h>
+
 #include "common/base/error.h"
 #include "host/os/workers.h"
 #include "inquiry/inventory.h"
@@ -7,57 +9,74 @@
 namespace meshtime::inquiry {
 namespace {
 
-/// Returns every sound line, and where the list is damaged those that its seals have kept.
-std::vector<Provenance> read_list(const Archive& other, ArchiveReading& reading) {
-  std::vector<Provenance> lines;
+/// Something in an archive that was not read in full.
+struct Part {
+  std::string problem;
+  Missed missed;
+};
+
+/// Takes every sound line, and where the list is damaged those that its seals have kept.
+std::optional<Part> take_list(const Archive& other, TakenArchive& taken) {
+  const std::optional<ListState> stated = other.state_of_sources();
+  ListState state;
+  bool whole = true;
   try {
     for (const Provenance& source : other.sources()) {
-      reading.whole_list = reading.whole_list && !source.kind.empty();
-      if (reading.whole_list) reading.listed.push_back(source);
-      if (!source.kind.empty()) lines.push_back(source);
+      whole = whole && !source.kind.empty();
+      if (whole) taken.identities.insert((state = state.after(source)).digest);
+      if (!source.kind.empty()) taken.lines.push_back(source);
     }
   } catch (const BadInput&) {
-    reading.whole_list = false;
+    whole = false;
   }
-  for (const Seal& seal : reading.whole_list ? std::vector<Seal>() : seals_of(other)) {
+  if (whole && (!stated || state.lines >= stated->lines)) return std::nullopt;
+  for (const Seal& seal : seals_of(other)) {
     if (seal.manifest)
-      lines.insert(lines.end(), seal.manifest->sources.begin(), seal.manifest->sources.end());
+      taken.lines.insert(taken.lines.end(), seal.manifest->sources.begin(), seal.manifest->sources.end());
   }
-  return lines;
+  Part part{"its list of sources is damaged"};
+  if (stated && state.lines < stated->lines) part.missed.identity = stated->digest;
+  return part;
 }
 
-/// Returns why it was not read in full, or nothing.
-std::string take_volume(Intake& intake, const Archive& other, DeviceId device) {
+std::optional<Part> take_volume(Intake& intake, const Archive& other, DeviceId device) {
+  std::string problem;
+  std::optional<ContentsList> list;
   try {
     StoredRows volume = other.volume(device, StoreReader::Check::whole);
+    list = other.contents(device);
     intake.merge(volume, device, other.path());
-    return other.lost_volume(device) ? "its file in the archive is gone or empty" : volume.breakage();
+    problem = other.lost_volume(device) ? "its file in the archive is gone or empty" : volume.breakage();
+    const auto is_lost = [&](const LogSpan& last) { return !volume.entry(last.log, last.first); };
+    if (problem.empty() && std::ranges::any_of(list->contents.last_stamps(), is_lost))
+      problem = "it has lost stamps that it once had";
   } catch (const std::exception& error) {
-    return error.what();
+    problem = error.what();
   }
-}
-
-void take_volumes(Intake& intake, const Archive& other, std::size_t threads, ArchiveReading& reading) {
-  const std::vector<DeviceId> devices = other.devices();
-  std::vector<std::string> problems(devices.size());
-  run_jobs(threads, devices.size(),
-           [&](std::size_t job) { problems[job] = take_volume(intake, other, devices[job]); });
-  for (std::size_t each = 0; each < devices.size(); ++each) {
-    if (!problems[each].empty()) reading.problems[devices[each]] = problems[each];
+  if (problem.empty()) return std::nullopt;
+  if (!list) list = other.contents(device);
+  if (list->complete) return Part{problem, {list->contents}};
+  try {
+    // The fault may be that of the archive which takes it.
+    StoredRows volume = other.volume(device, StoreReader::Check::whole);
+    list->contents.add(contents_of_volume(volume, device, other.roster()->scheme()));
+    if (volume.is_sound() && !other.lost_volume(device)) return Part{problem, {list->contents}};
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): then its contents are unknown.
   }
-  for (const auto& [device, time] : reading.written) {
-    if (!std::ranges::binary_search(devices, device))
-      reading.problems[device] = "its folder in the archive is gone";
-  }
+  return Part{problem};
 }
 
 /// Returns its root. What its seals cover and it lacks was not read either.
-Digest hold_against_seals(const Archive& other, std::size_t threads, ArchiveReading& reading) {
+Digest hold_against_seals(const Archive& other, std::size_t threads, std::map<DeviceId, Part>& parts) {
   const Manifest manifest =
       make_manifest(Judge(other, threads), threads, [](DeviceId, Rows&, const Inventory&, const Dossier&) {});
   for (const auto& [device, share] : manifest.shares) {
     for (const Finding& finding : share.findings) {
-      if (is_loss(finding.kind) && finding.log.boot == 0) reading.problems.emplace(device, finding.detail);
+      if (!is_loss(finding.kind) || finding.log.boot != 0 || finding.detail.ends_with(kItemsAreDamaged))
+        continue;
+      const ContentsList list = other.contents(device);
+      const bool is_listed = list.complete && !lacking(other, list.contents).empty();
+      parts.emplace(device, Part{finding.detail, {is_listed ? std::optional(list.contents) : std::nullopt}});
     }
   }
   return root_of(manifest);
@@ -66,21 +85,30 @@ Digest hold_against_seals(const Archive& other, std::size_t threads, ArchiveRead
 }  // namespace
 
 TakenArchive take_archive(Intake& intake, const Archive& other, std::size_t threads) {
-  TakenArchive taken{{.name = other.path(),
-                      .has_gateway = std::filesystem::exists(other.path() / kGatewayFile),
-                      .written = other.written()}};
-  taken.lines = read_list(other, taken.reading);
-  Provenance itself = taken_now(kind_of_archive(taken.reading.listed), other.path());
-  take_volumes(intake, other, threads, taken.reading);
-  try {
-    itself.digest = hold_against_seals(other, threads, taken.reading);
-  } catch (const std::exception& error) {
-    taken.problem = error.what();
+  TakenArchive taken;
+  const std::optional<Part> list = take_list(other, taken);
+  Provenance itself = taken_now(kind_of_archive(taken.lines), other.path());
+  const std::vector<DeviceId> devices = other.devices();
+  std::vector<std::optional<Part>> volumes(devices.size());
+  run_jobs(threads, devices.size(),
+           [&](std::size_t job) { volumes[job] = take_volume(intake, other, devices[job]); });
+  std::map<DeviceId, Part> parts;
+  for (std::size_t each = 0; each < devices.size(); ++each) {
+    if (const auto& part = volumes[each]) parts.emplace(devices[each], *part);
   }
-  const std::vector<Provenance> parts = unread_parts(taken.reading);
-  if (parts.empty()) itself.problem = taken.problem;
-  if (!parts.empty()) taken.problem = parts[0].problem;
-  taken.lines.insert(taken.lines.end(), parts.begin(), parts.end());
+  const auto mark = [&](const std::string& what, const std::string& problem, const Missed& missed) {
+    if (taken.problem.empty()) taken.problem = problem;
+    mark_unread(taken.lines.emplace_back(taken_now("part " + what, other.path())), problem, missed,
+                intake.archive());
+  };
+  if (list) mark("sources", list->problem, list->missed);
+  try {
+    itself.digest = hold_against_seals(other, threads, parts);
+  } catch (const std::exception& error) {
+    if (parts.empty() && !list) mark("seals", error.what(), {});
+  }
+  for (const auto& [device, part] : parts)
+    mark(std::to_string(device), fmt::format("device {}: {}", device, part.problem), part.missed);
   taken.lines.push_back(std::move(itself));
   return taken;
 }

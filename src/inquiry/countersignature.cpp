@@ -82,6 +82,20 @@ Owned<STACK_OF(X509)> certificates_in(const std::filesystem::path& path) {
   return all;
 }
 
+/// Leaves the cause of a failure in OpenSSL's queue of errors.
+bool verifies(ByteView reply, const Countersignature& said, STACK_OF(X509) * trusted) {
+  const auto token = token_of(reply);
+  const Owned<X509_STORE> store(X509_STORE_new(), X509_STORE_free);
+  ensure(store != nullptr, "OpenSSL builds a store");
+  for (int each = 0; each < sk_X509_num(trusted); ++each)
+    X509_STORE_add_cert(store.get(), sk_X509_value(trusted, each));
+  X509_STORE_set_purpose(store.get(), X509_PURPOSE_TIMESTAMP_SIGN);
+  X509_STORE_set_flags(store.get(), X509_V_FLAG_PARTIAL_CHAIN);
+  X509_VERIFY_PARAM_set_time(X509_STORE_get0_param(store.get()), said.unix_seconds);
+  ERR_clear_error();
+  return CMS_verify(token.get(), trusted, store.get(), nullptr, nullptr, CMS_BINARY | CMS_CADES) == 1;
+}
+
 }  // namespace
 
 Bytes countersignature_request(const Digest& root) {
@@ -141,21 +155,24 @@ Countersignature read_countersignature(ByteView reply) {
   return found;
 }
 
+Intact is_intact(ByteView reply, const Digest& root) try {
+  const Countersignature said = read_countersignature(reply);
+  if (!std::ranges::equal(said.digest, root)) return Intact::no;
+  const auto token = token_of(reply);
+  const Owned<STACK_OF(X509)> own(CMS_get1_certs(token.get()), free_certificates);
+  if (verifies(reply, said, own.get())) return Intact::by_itself;
+  if (CMS_set1_signers_certs(token.get(), nullptr, 0) < 1) return Intact::unknown;
+  const int is_signed =
+      CMS_verify(token.get(), nullptr, nullptr, nullptr, nullptr, CMS_BINARY | CMS_NO_SIGNER_CERT_VERIFY);
+  return is_signed == 1 ? Intact::unknown : Intact::no;
+} catch (const NotProven&) {
+  return Intact::no;
+}
+
 void check_countersignature(ByteView reply, const Digest& root, const std::filesystem::path& trusted) {
   const Countersignature said = read_countersignature(reply);
   if (!std::ranges::equal(said.digest, root)) throw NotProven("the countersignature is for another root");
-  const auto certificates = certificates_in(trusted);
-  const auto token = token_of(reply);
-  const Owned<X509_STORE> store(X509_STORE_new(), X509_STORE_free);
-  ensure(store != nullptr, "OpenSSL builds a store");
-  for (int each = 0; each < sk_X509_num(certificates.get()); ++each)
-    X509_STORE_add_cert(store.get(), sk_X509_value(certificates.get(), each));
-  X509_STORE_set_purpose(store.get(), X509_PURPOSE_TIMESTAMP_SIGN);
-  X509_STORE_set_flags(store.get(), X509_V_FLAG_PARTIAL_CHAIN);
-  X509_VERIFY_PARAM_set_time(X509_STORE_get0_param(store.get()), said.unix_seconds);
-  ERR_clear_error();
-  if (CMS_verify(token.get(), certificates.get(), store.get(), nullptr, nullptr, CMS_BINARY | CMS_CADES) == 1)
-    return;
+  if (verifies(reply, said, certificates_in(trusted).get())) return;
   const char* detail = "";
   const char* cause = ERR_reason_error_string(ERR_peek_last_error_data(&detail, nullptr));
   throw NotProven(fmt::format("the countersignature does not verify: {}. {}",

@@ -28,6 +28,15 @@ struct Countersignature {
 Bytes as_reply(ByteView sent);
 /// What a reply says, unverified. Throws NotProven if it is none, or the authority refused.
 Countersignature read_countersignature(ByteView reply);
+/// How far a reply is known to be as its authority sent it, from worst to best.
+enum class Intact : std::uint8_t {
+  no,
+  unknown,  ///< It does not carry all the certificates that it needs.
+  by_itself,
+  as_checked,  ///< The very bytes that passed `check_countersignature`.
+};
+/// By the certificates in the reply, which anybody may have made. So it finds damage, and no forgery.
+Intact is_intact(ByteView reply, const Digest& root);
 /// Throws NotProven unless it is for this root, by a time-stamping authority that a certificate in the file
 /// (PEM or DER) vouched for at the countersignature's own time.
 void check_countersignature(ByteView reply, const Digest& root, const std::filesystem::path& trusted);

@@ -198,7 +198,10 @@ void Custody::check_whole(const Report& report) const {
   if (const Cut* cut = archive_.cut()) check_manifest(archive_, cut->manifest, cut->countersignature, report);
   for (const Seal& seal : seals_) {
     if (seal.manifest) {
-      check_manifest(archive_, *seal.manifest, seal.countersignature, report);
+      check_manifest(archive_, *seal.manifest, {}, report);
+      if (seal.countersignature.empty() || reply_is_intact(seal) != Intact::no) continue;
+      report(left_out(kWholeArchive,
+                      fmt::format("root {}: {}", seal.folder.filename().string(), kReplyIsDamaged)));
     } else {
       report(left_out(kWholeArchive,
                       fmt::format("the manifest in {} is missing or changed", seal.folder.string())));
@@ -224,7 +227,7 @@ void Custody::check_device(DeviceId device, const Report& report) const {
     if (!root) continue;
     const std::string name = seal.folder.filename();
     const auto items = sealed_items(seal, device, *root);
-    if (!items) return report(left_out({device}, fmt::format("root {}: its list of items is damaged", name)));
+    if (!items) return report(left_out({device}, fmt::format("root {}: {}", name, kItemsAreDamaged)));
     std::vector<Summary> gone = *items;
     std::erase_if(gone, [&](const Summary& item) { return held.contains(item.digest); });
     if (gone.empty()) continue;

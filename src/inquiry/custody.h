@@ -5,6 +5,9 @@
 
 namespace meshtime::inquiry {
 
+/// Ends a finding about a seal, which shows no loss from the logs.
+inline constexpr std::string_view kItemsAreDamaged = "its list of items is damaged";
+
 /// Safe from any thread. The archive must outlive it.
 class Custody {
  public:

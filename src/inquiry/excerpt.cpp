@@ -160,7 +160,7 @@ void adopt_seal(const Archive& archive, const std::vector<Finding>& bearing, Exc
       continue;
     }
     cut.manifest = *seal.manifest;
-    cut.countersignature = seal.countersignature;
+    if (reply_is_intact(seal) != Intact::no) cut.countersignature = seal.countersignature;
     cut.sealed = true;
   }
   std::ranges::copy_if(bearing, std::back_inserter(cut.added),

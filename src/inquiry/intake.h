@@ -19,6 +19,10 @@ struct IntakeCounts {
   std::atomic<std::uint64_t> foreign;  ///< Copies of logs of another mine, which are left out.
 };
 
+/// The most that a source with these logs can hold. A log of stamps needs only its length, as the audit names
+/// any gap in it. A device erases its own journal from the start, so that needs a reading which goes as far.
+Contents outline_of(const std::vector<LogSpan>& spans, std::optional<DeviceId> owner);
+
 /// Takes only what is soundly signed, so that a forged copy cannot take a true one's place. Everything else
 /// is set aside for the audit. It only ever adds, so it can be stopped at any point and run again.
 class Intake {
@@ -28,13 +32,17 @@ class Intake {
 
   /// Returns the spans of the source's logs that the archive now holds durably, with the receipts that they
   /// may await. `name` labels its damage. May be called from several threads. Throws SourceLost and
-  /// DatabaseError.
+  /// DatabaseError, and in the end BadInput if the roster lacks the issuer of some log.
   std::vector<LogSpan> take(Rows& source, const std::string& name);
+  /// As `outline_of`, with what is in the last place of each log of stamps, and in others' journals. Throws
+  /// SourceLost.
+  [[nodiscard]] Contents contents_of(Rows& source) const;
   /// The device of this mine whose own disk the source is, if any.
   [[nodiscard]] std::optional<DeviceId> owner_of(Rows& source) const;
   /// The same as `take` for a volume of another archive, with what that knows of damage and of whose disks
   /// were read.
   void merge(Rows& volume, DeviceId device, const std::string& name);
+  [[nodiscard]] const Archive& archive() const { return archive_; }
   [[nodiscard]] const IntakeCounts& counts() const { return counts_; }
 
  private:

@@ -21,6 +21,7 @@ class LiveSource final : public Rows {
   std::optional<DiskOwner> owner() override { return DiskOwner{device_}; }
   std::vector<LogId> refilled() override;
   [[nodiscard]] bool may_await_receipts(const Entry& entry) const override;
+  [[nodiscard]] DeviceId device() const { return device_; }
   /// Of the rows that it has sent so far, in order. Absent if there were none.
   [[nodiscard]] const std::optional<Digest>& digest() const { return digest_; }
   /// Has the device free these spans, which must be durable in the archive, and waits until it has.

@@ -3,7 +3,6 @@
 #include "common/base/error.h"
 #include "common/base/text.h"
 #include "host/os/files.h"
-#include "inquiry/countersignature.h"
 #include "inquiry/draft.h"
 #include "inquiry/inventory.h"
 
@@ -13,6 +12,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kItemsFile = "items.db";
+constexpr const char* kReplySumFile = "manifest.tsr.sha256";
 constexpr std::size_t kMaxManifestBytes = std::size_t{1} << 30U;
 constexpr std::size_t kItemsInRow = 1024;
 
@@ -42,12 +42,10 @@ bool is_whole(const Seal& seal) {
          });
 }
 
-bool is_countersigned(const Seal& seal) {
-  try {
-    return to_hex(read_countersignature(seal.countersignature).digest) == seal.folder.filename();
-  } catch (const NotProven&) {
-    return false;
-  }
+/// As `sha256sum` writes it.
+Bytes sum_of(ByteView reply) {
+  const std::string line = to_hex(sha256(reply)) + "  " + kReplyFile + '\n';
+  return {line.begin(), line.end()};
 }
 
 void copy_file_of(const Seal& seal, const char* name, const fs::path& folder) {
@@ -56,7 +54,10 @@ void copy_file_of(const Seal& seal, const char* name, const fs::path& folder) {
 }
 
 void mend_seal(const Seal& seal, const Seal& copy) {
-  if (!is_countersigned(seal) && is_countersigned(copy)) copy_file_of(copy, kReplyFile, seal.folder);
+  if (reply_is_intact(seal) < reply_is_intact(copy)) {
+    fs::remove(seal.folder / kReplySumFile);
+    for (const char* name : {kReplyFile, kReplySumFile}) copy_file_of(copy, name, seal.folder);
+  }
   if (is_whole(seal) || !is_whole(copy)) return;
   for (const char* name : {kManifestFile, kRequestFile, kItemsFile}) copy_file_of(copy, name, seal.folder);
 }
@@ -74,6 +75,22 @@ void put_items(VolumeWriter& file, DeviceId device, std::span<const Summary> ite
 }
 
 }  // namespace
+
+Intact reply_is_intact(const Seal& seal) {
+  const Digest root =
+      Reader(from_hex(seal.folder.filename().string()).value_or(Bytes())).array<sizeof(Digest)>();
+  const Intact by_itself = is_intact(seal.countersignature, root);
+  const auto sum = read_if_sound(seal.folder / kReplySumFile, 4096);
+  if (!sum || by_itself == Intact::no) return by_itself;
+  return sum == sum_of(seal.countersignature) ? Intact::as_checked : Intact::no;
+}
+
+void keep_reply(Seal& seal, const Bytes& reply) {
+  fs::remove(seal.folder / kReplySumFile);
+  publish_file(seal.folder / kReplyFile, reply, Publish::replace);
+  publish_file(seal.folder / kReplySumFile, sum_of(reply), Publish::replace);
+  seal.countersignature = reply;
+}
 
 Seal make_seal(const Archive& archive, std::size_t threads) {
   const fs::path seals = archive.folder() / kSealsFolder;
@@ -129,7 +146,7 @@ void copy_seals(const Archive& from, const Archive& to, bool all) {
     if (fs::exists(folder) || !all) continue;
     const Draft draft(folder.parent_path() / "draft");
     make_folder(draft.path());
-    for (const char* name : {kManifestFile, kRequestFile, kReplyFile, kItemsFile})
+    for (const char* name : {kManifestFile, kRequestFile, kReplyFile, kReplySumFile, kItemsFile})
       copy_file_of(seal, name, draft.path());
     rename_durably(draft.path(), folder);
   }

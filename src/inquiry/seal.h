@@ -2,6 +2,7 @@
 #pragma once
 
 #include "inquiry/archive.h"
+#include "inquiry/countersignature.h"
 
 namespace meshtime::inquiry {
 
@@ -9,11 +10,18 @@ inline constexpr const char* kManifestFile = "manifest";
 inline constexpr const char* kRequestFile = "manifest.tsq";
 inline constexpr const char* kReplyFile = "manifest.tsr";
 
+inline constexpr const char* kReplyIsDamaged =
+    "its countersignature is damaged. Collect a sound copy, or give `seal` the reply again";
+
 struct Seal {
   std::filesystem::path folder;      ///< Named for its root.
   std::optional<Manifest> manifest;  ///< Absent if it cannot be read, or does not have that root.
   Bytes countersignature;            ///< An RFC 3161 reply; empty if there is none.
 };
+
+Intact reply_is_intact(const Seal& seal);
+/// It must have passed `check_countersignature`.
+void keep_reply(Seal& seal, const Bytes& reply);
 
 /// Writes the manifest, its items, and a request for a countersignature. An archive that has not changed
 /// gives the seal that it has already.

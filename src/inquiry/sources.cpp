@@ -14,8 +14,8 @@ std::string kind_of_source(std::string_view kind, std::optional<DeviceId> owner)
 }
 
 std::string kind_of_archive(const std::vector<Provenance>& sources) {
-  if (sources.empty()) return "archive";
-  return fmt::format("archive {}", to_hex(sha256(bytes_of(to_line(sources[0])))).substr(0, 8));
+  const std::string first = sources.empty() ? "" : to_line(sources[0]);
+  return fmt::format("archive {}", to_hex(sha256(bytes_of(first))).substr(0, 8));
 }
 
 bool is_fed_by_a_gateway(const std::vector<Provenance>& sources) {
@@ -55,6 +55,10 @@ std::vector<std::string> split_text(std::string_view text, char separator) {
 std::string to_line(const Provenance& source) {
   return join_fields(
       {source.taken, source.kind, source.digest ? to_hex(*source.digest) : "", source.name, source.problem});
+}
+
+ListState ListState::after(const Provenance& line) const {
+  return {lines + 1, sha256(bytes_of(to_hex(digest) + to_line(line)))};
 }
 
 Provenance damaged_source(std::string_view line) {

@@ -1,45 +1,32 @@
-// What an archive has not read of its sources. That stays a fault until something shows that all of it is
-// here. See docs/formats-archive.md.
+// What an archive has not read of its sources. A failed reading says what it may have missed, and stays a
+// fault until the archive holds all of that. No date, path or device number decides. See
+// docs/formats-archive.md.
 #pragma once
 
-#include <functional>
-#include <map>
 #include <set>
 
-#include "device/record/disk_reader.h"
-#include "inquiry/sources.h"
+#include "inquiry/archive.h"
 
 namespace meshtime::inquiry {
 
-/// What was found in another archive.
-struct ArchiveReading {
-  std::string name;
-  std::vector<Provenance> listed;  ///< Its sources, up to any damage in their list.
-  bool whole_list = true;
-  bool has_gateway = false;                   ///< One has claimed it.
-  std::map<DeviceId, std::uint64_t> written;  ///< See `Archive::written`.
-  std::map<DeviceId, std::string> problems;   ///< Of each volume that was not read in full.
+/// What is known of a source that was not read in full. With neither, nothing can make it good.
+struct Missed {
+  std::optional<Contents> contents;  ///< All that it held.
+  std::optional<Digest> identity;    ///< Of its very bytes, which a whole reading may show again.
 };
 
-/// A line for each of its volumes that was not read in full, and for its list of sources if that is damaged.
-std::vector<Provenance> unread_parts(const ArchiveReading& reading);
+/// Makes a line of sources that of a failed reading, which says what is missing and what would cure that.
+void mark_unread(Provenance& line, const std::string& problem, const Missed& missed, const Archive& archive);
 
-/// The kind of a line for a device whose own logs, of which there must be some, were listed and then not
-/// taken in full.
-std::string kind_of_cut_short(const std::vector<LogSpan>& own_logs);
+/// What the archive does not hold of them, or cannot read.
+Contents lacking(const Archive& archive, Contents contents);
 
-/// What one collection read.
-struct Readings {
-  std::vector<ArchiveReading> archives;
-  std::set<Digest> digests;  ///< Of its files, and of the archives that it read in full.
-  /// The spans of a device's logs that the archive now has from its own disk.
-  std::function<std::vector<LogSpan>(DeviceId)> own_disk;
-};
+/// A line for each failed reading in `all` that is now made good. `read` has the identities of whatever has
+/// just been read in full.
+std::vector<Provenance> settlements(const std::vector<Provenance>& all, const Archive& archive,
+                                    const std::set<Digest>& read);
 
-/// A line for each unread part or device in `all` that the readings have made good.
-std::vector<Provenance> settlements(const std::vector<Provenance>& all, const Readings& readings);
-
-/// The sources and parts that were not read in full, then or at a later reading.
-std::vector<Provenance> unread_sources(std::vector<Provenance> all);
+/// The failed readings that have not been made good, each told once.
+std::vector<Provenance> unread_sources(const std::vector<Provenance>& all);
 
 }  // namespace meshtime::inquiry

@@ -125,8 +125,12 @@ bool is_signed(const Verifier& verifier, const Entry& entry) {
   }
 }
 
-VolumeWriter::VolumeWriter(const std::filesystem::path& file, const Scheme& scheme, Descriptor lock)
-    : lock_(std::move(lock)), scheme_(scheme), database_(file, Database::Access::write) {}
+VolumeWriter::VolumeWriter(const std::filesystem::path& file, const Scheme& scheme, Descriptor lock,
+                           std::optional<Listing> listing)
+    : lock_(std::move(lock)),
+      listing_(std::move(listing)),
+      scheme_(scheme),
+      database_(file, Database::Access::write) {}
 
 std::vector<Row> VolumeWriter::read(const KeyRange& range, std::vector<Bytes>& damaged) {
   try {
@@ -139,9 +143,10 @@ std::vector<Row> VolumeWriter::read(const KeyRange& range, std::vector<Bytes>& d
 void VolumeWriter::put(const Entry& entry, bool fork) {
   const std::vector<Blob> blobs = blobs_of(entry, scheme_);
   for (const Blob& blob : blobs) put_blob(entry, blob);
-  put(Row{fork ? fork_key(entry.log, entry.seq, entry_hash(encode_payload(entry), scheme_))
-               : entry_key(entry.log, entry.seq),
+  const Digest hash = entry_hash(encode_payload(entry), scheme_);
+  put(Row{fork ? fork_key(entry.log, entry.seq, hash) : entry_key(entry.log, entry.seq),
           pack_entry(entry, blobs)});
+  if (listing_) added_.add(entry.log, entry.seq, hash);
   for (const Trail& trail : fork ? std::vector<Trail>() : trails_in(entry)) {
     Writer seq;
     seq.varint(entry.seq);
@@ -168,11 +173,12 @@ void VolumeWriter::put_twin(const Row& blob) { begin().put_apart({key_after(blob
 
 void VolumeWriter::put(const Receipt& receipt) {
   put(Row{archived_receipt_key(receipt), encode_receipt(receipt)});
+  if (listing_) added_.add(receipt);
 }
 
-void VolumeWriter::put(const Checkpoint& checkpoint) {
-  put(Row{numbered_key(Table::checkpoints, checkpoint.log, checkpoint.size, checkpoint.root),
-          encode_checkpoint(checkpoint)});
+void VolumeWriter::put(const Checkpoint& checkpoint, bool again) {
+  put(Row{checkpoint_keys(checkpoint).at(again ? 1 : 0), encode_checkpoint(checkpoint)});
+  if (listing_) added_.add_length(checkpoint.log, checkpoint.size);
 }
 
 void VolumeWriter::put(const LogId& log, const Damage& damage, ByteView offered) {
@@ -197,8 +203,24 @@ Database& VolumeWriter::begin() {
 void VolumeWriter::put(const Row& row) { begin().put(row); }
 
 void VolumeWriter::commit() {
+  // A list must never pass for complete while the volume has more.
+  ContentsList list = listing_ ? ContentsList::read(listing_->file) : ContentsList{};
+  const bool lists = listing_ && (!added_.empty() || !list.complete);
+  if (lists && list.complete) ContentsList::mark_incomplete(listing_->file);
   if (std::exchange(writing_, false)) database_.commit();
   database_.empty_log();
+  if (lists) extend_list(std::move(list), *listing_);
+}
+
+void VolumeWriter::extend_list(ContentsList list, const Listing& listing) try {
+  list.contents.add(std::exchange(added_, {}));
+  if (!list.complete) {
+    database_.check_structure();
+    list.contents.add(contents_of_volume(*this, listing.device, scheme_));
+  }
+  list.contents.shorten();
+  ContentsList::write(listing.file, list.contents);
+} catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): a damaged volume's list stays incomplete.
 }
 
 }  // namespace meshtime::inquiry

@@ -7,7 +7,7 @@
 
 #include "device/evidence/trail.h"
 #include "device/record/layout.h"
-#include "inquiry/rows.h"
+#include "inquiry/contents.h"
 #include "verify/verify.h"
 
 namespace meshtime::inquiry {
@@ -47,19 +47,27 @@ std::vector<Row> blobs_without_twins(Rows& volume, const LogId& log, std::size_t
 /// Whether `Verifier::check_signature` passes.
 bool is_signed(const Verifier& verifier, const Entry& entry);
 
+/// Where an archive keeps the `ContentsList` of a device's volume.
+struct Listing {
+  DeviceId device = 0;
+  std::filesystem::path file;
+};
+
 /// Adds to a volume, and checks no signature. What is not committed is dropped. Calls may throw
 /// DatabaseError.
 class VolumeWriter final : public Rows {
  public:
-  /// `lock` is that of an archive's volume. An excerpt has none.
-  VolumeWriter(const std::filesystem::path& file, const Scheme& scheme, Descriptor lock = {});
+  /// `lock` and `listing` are those of an archive's volume. An excerpt has neither.
+  VolumeWriter(const std::filesystem::path& file, const Scheme& scheme, Descriptor lock = {},
+               std::optional<Listing> listing = {});
 
   std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged) override;
   /// With `fork`, the place already holds another entry. Throws NotProven if storing its evidence would
   /// replace another entry's.
   void put(const Entry& entry, bool fork);
   void put(const Receipt& receipt);
-  void put(const Checkpoint& checkpoint);
+  /// With `again`, it holds the same signed with another key.
+  void put(const Checkpoint& checkpoint, bool again = false);
   /// `offered` is the entry as a record, if it could be read at all.
   void put(const LogId& log, const Damage& damage, ByteView offered);
   void put_own_disk(const LogSpan& span);
@@ -72,8 +80,11 @@ class VolumeWriter final : public Rows {
  private:
   Database& begin();
   void put_blob(const Entry& entry, const Blob& blob);
+  void extend_list(ContentsList list, const Listing& listing);
 
   Descriptor lock_;
+  std::optional<Listing> listing_;
+  Contents added_;  ///< Since the last commit.
   const Scheme& scheme_;
   Database database_;
   bool writing_ = false;

@@ -101,6 +101,23 @@ class Countersignature(FolderTest):
         self.assertIn("does not verify", self.offer(granted(self.token().replace(b"0607", b"0507")), code=1))
         self.assertIn("refused", self.offer(granted(b"", b"\2"), code=1))
 
+    def test_a_flipped_bit_is_a_fault_which_a_sound_copy_or_the_reply_mends(self) -> None:
+        sound, reply = self.folder / "archive", granted(self.token())
+        self.offer(reply)
+        for at in range(len(reply) - 5, 0, -len(reply) // 8):
+            with self.subTest(at):
+                damaged, taker = self.folder / f"damaged{at}", self.folder / f"taker{at}"
+                kept = shutil.copytree(sound, damaged) / "seals" / self.root / "manifest.tsr"
+                kept.write_bytes(reply[:at] + bytes([reply[at] ^ 1]) + reply[at + 1:])
+                if at == len(reply) - 5:
+                    kept.with_suffix(".tsr.sha256").unlink()  # As in a seal of version 0.3.
+                text("collect", taker, damaged)
+                self.assertIn("countersignature is damaged", text("audit", taker, code=1))
+                text("collect", taker, sound)
+                text("collect", taker, damaged)
+                text("seal", damaged, "--reply", self.folder / "reply", "--ca", self.folder / "top.pem")
+                self.assertEqual({kept.read_bytes(), (taker / kept.relative_to(damaged)).read_bytes()}, {reply})
+
     def test_the_covers_command_accepts_it_and_its_date_cannot_be_changed(self) -> None:
         self.offer(granted(self.token()))
         bundle = self.bundle("covered")

@@ -74,16 +74,15 @@ class Sources(Case):
         text("collect", archive, shutil.copytree(self.archive, copy, dirs_exist_ok=True))
         text("audit", archive)
 
-    def test_a_device_that_was_cut_short_is_cleared_only_by_reading_that_device(self) -> None:
-        archive = self.place("archive")
+    def test_a_reading_that_version_0_3_cut_short_is_cleared_by_no_reading_of_today(self) -> None:
+        archive, disk = self.place("archive"), self.copy(self.disks / "3", "disk")
         text("collect", archive, self.disks / "15", "--roster", self.roster)
-        number = next(name.split("-")[0] for name, row in self.truth.items() if row["device"] == "3")
         with (archive / "sources").open("a") as sources:
-            sources.write(f"2020-01-15T09:00:00Z\tdevice {number}\t\t/var/lib/meshtime\tit stopped\n"
-                          f"2020-01-08T09:00:00Z\tdevice {number}\t{'0' * 64}\t/var/lib/meshtime\t\n"
-                          f"2020-01-15T09:01:00Z\tdevice {int(number) + 1}\t{'0' * 64}\t/var/lib/meshtime\t\n")
+            sources.write(f"2020-01-15T09:00:00Z\tdevice\t\t{disk}\tit stopped\n")
+        text("collect", archive, disk)
         self.assertIn("it stopped", text("audit", archive, code=1))
-        text("collect", archive, self.copy(self.disks / "3", "disk"))
+        with (archive / "sources").open("a") as sources:
+            sources.write(f"2020-01-08T09:00:00Z\tdevice\t{'0' * 64}\t{disk}\t\n")
         self.assertNotIn("unread", [each["kind"] for each in said("audit", archive)["findings"]])
 
     def test_a_bundle_of_a_damaged_log_is_true_to_its_evidence(self) -> None:

@@ -1,0 +1,68 @@
+// What a source holds, in few words: enough to tell later whether an archive has all of it. See
+// docs/formats-archive.md.
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "device/log/range_set.h"
+#include "inquiry/rows.h"
+
+namespace meshtime::inquiry {
+
+class Contents {
+ public:
+  void add(const LogId& log, Seq seq, const std::optional<Digest>& hash);
+  void add(const Receipt& receipt);
+  void add_entries(const LogSpan& span);
+  /// Something shows that the log had this many entries.
+  void add_length(const LogId& log, Seq size);
+  /// Its issuer's own disk had the log this far.
+  void add_own_disk(const LogId& log, Seq end);
+  void add(const Contents& other);
+  /// Bounds its size. It keeps the latest runs of each kind of item, and the hashes in each log's last place,
+  /// which link to all before it.
+  void shorten();
+  /// Takes out whatever the device's volume holds. Throws SourceLost.
+  void strike_out(Rows& volume, DeviceId device, const Scheme& scheme);
+
+  [[nodiscard]] bool empty() const { return places_.empty(); }
+  [[nodiscard]] std::vector<DeviceId> devices() const;
+  /// The last entry of each log of stamps that it has one of.
+  [[nodiscard]] std::vector<LogSpan> last_stamps() const;
+  /// For people.
+  [[nodiscard]] std::string description() const;
+  /// Words, with a space before each.
+  [[nodiscard]] std::string text() const;
+  /// Absent if it is malformed.
+  static std::optional<Contents> parse(std::string_view text);
+
+  friend bool operator==(const Contents&, const Contents&) = default;
+
+ private:
+  /// A log, and one kind of item in it.
+  using Track = std::pair<LogId, std::string>;
+
+  void strike(const Track& track, RangeSet::Range range);
+  void strike_out(Rows& volume, const LogId& log, const Scheme& scheme);
+
+  std::map<Track, RangeSet> places_;
+};
+
+/// All that the device's volume holds. Throws SourceLost.
+Contents contents_of_volume(Rows& volume, DeviceId device, const Scheme& scheme);
+
+/// All that a volume has ever held, in a file that outlives damage to the volume. The volume's lock guards
+/// it.
+struct ContentsList {
+  Contents contents;
+  bool complete = false;  ///< Otherwise it is missing or damaged, or a write may have added more.
+
+  static ContentsList read(const std::filesystem::path& file);
+  /// Durable on return. Throws BadInput if the file can be neither changed nor removed.
+  static void mark_incomplete(const std::filesystem::path& file);
+  /// It is not synced, and a failure only leaves the list incomplete.
+  static void write(const std::filesystem::path& file, const Contents& contents);
+};
+
+}  // namespace meshtime::inquiry

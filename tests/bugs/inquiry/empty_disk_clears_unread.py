@@ -1,0 +1,34 @@
+"""The last holder of a stamp cannot be collected. A reading of the empty disk that replaces its own clears nothing."""
+
+import shutil
+import signal
+from pathlib import Path
+
+from rig import BUILD, Mine, archived, require, run, text
+
+
+def case(folder: Path) -> None:
+    mine, archive, old_disk = Mine(folder, 3), folder / "archive", folder / "old disk"
+    mine.settle()
+    mine.stamp(1, "shift begins")
+    text("collect", archive, *mine.devices, "--key", mine.collector)
+    assert mine.stamp(1, "roof fall")[0].copies == 3
+    mine.stop()
+    shutil.copytree(mine.devices[2], old_disk, ignore=lambda _, names: [each for each in names if "store" not in each])
+    volume = archive / "logs/1"
+    volume.rename(folder / "aside")
+    volume.touch()
+    text("collect", archive, mine.devices[2], code=1)
+    volume.unlink()
+    (folder / "aside").rename(volume)
+
+    mine.wipe(2)
+    mine.start(2)
+    mine.stamp(2, "new disk")
+    mine.stop(2, how=signal.SIGTERM)
+    text("collect", archive, mine.devices[2])
+    assert "roof fall" not in archived(archive)
+    done = run(BUILD / "bin/meshtime", "audit", archive)
+    require("unread" in done.stdout, f"the old disk was never read, but audit exits {done.returncode}\n{done.stdout}")
+    text("collect", archive, old_disk)
+    require(run(BUILD / "bin/meshtime", "audit", archive).returncode == 0, "the old disk clears nothing")

@@ -1,0 +1,208 @@
+"""Seeded histories of collecting disks and archives that are damaged, old, empty, restored, copied and merged.
+
+An archive is SOUND only if it has every stamp that any source had held, and honest whole readings make it so again.
+MESHTIME_SEEDS=FIRST:END tries other seeds.
+"""
+
+import contextlib
+import os
+import shutil
+import sqlite3
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from random import Random
+
+from case import check_bundle
+from mine import BUILD, FolderTest, run, text
+from played import said
+
+SEEDS = range(*map(int, os.environ.get("MESHTIME_SEEDS", "1:13").split(":")))
+DEVICES, AGES_S = 4, (70, 76, 110)
+SPOILT_VOLUMES = ("cut short", "emptied", "file gone", "folder gone", "bad page", "restored")
+SPOILT_FILES = ("none", "none", "sources", "format", "format and lock", "roster")
+Places = set[bytes]
+
+
+def stamps_in(folder: Path) -> Places:
+    """The keys of the entries of stamps in the sound stores under a folder, read with none of the product's code."""
+    places = Places()
+    for store in folder.rglob("store.db"):
+        with contextlib.closing(sqlite3.connect(f"file:{store}?immutable=1", uri=True)) as rows:
+            if store.stat().st_size > 4096:
+                places |= {key for key, in rows.execute("SELECT key FROM item")
+                           if key[:1] == b"E" and len(key) == 20 and key[13] == key[19] == 0}
+    return places
+
+
+@dataclass
+class Kept:
+    """An archive, what it owes, and the sound sources that would make it whole."""
+
+    path: Path
+    owed: Places = field(default_factory=set)
+    whole: list[Path] = field(default_factory=list)
+    curable: bool = True
+    backups: list["Kept"] = field(default_factory=list)
+
+    def copy(self, path: Path) -> "Kept":
+        return Kept(shutil.copytree(self.path, path), set(self.owed), list(self.whole), self.curable)
+
+
+class History:
+    def __init__(self, home: Path, disks: list[list[Path]], roster: Path, seed: int) -> None:
+        self.home, self.disks, self.roster, self.random = home, disks, roster, Random(seed)
+        self.kept = [Kept(home / name) for name in "abc"]
+        self.told: list[str] = []
+        self.copies = 0
+        for each in self.kept:
+            self.take_a_disk(each, "sound")
+
+    def fresh(self) -> Path:
+        self.copies += 1
+        return self.home / f"copy{self.copies}"
+
+    def mounted(self) -> Path:
+        """Whatever is collected comes to the same path."""
+        shutil.rmtree(self.home / "mounted", ignore_errors=True)
+        return self.home / "mounted"
+
+    def collect(self, into: Kept, *sources: Path) -> bool:
+        """Whether it says that all were read in full. The collector's clock is days out."""
+        shift = f"{self.random.randint(-9, 9):+}d"
+        return run("env", "ASAN_OPTIONS=verify_asan_link_order=0", "faketime", "--exclude-monotonic", "-f", shift,
+                   BUILD / "bin/meshtime", "collect", into.path, *sources, "--roster", self.roster, "--jobs",
+                   2).returncode == 0
+
+    @contextlib.contextmanager
+    def failing(self, archive: Kept) -> Iterator[None]:
+        """One of its volumes cannot be opened for a while."""
+        volume = self.random.choice(sorted((archive.path / "logs").iterdir()))
+        aside = volume.rename(self.fresh())
+        volume.touch()
+        yield
+        volume.unlink()
+        aside.rename(volume)
+
+    def take_a_disk(self, into: Kept, how: str) -> None:
+        disk = self.random.choice(self.random.choice(self.disks))
+        self.told.append(f"{into.path.name} takes {disk.relative_to(self.home.parent)}: {how}")
+        mounted = shutil.copytree(disk, self.mounted())
+        if how == "damaged":
+            os.truncate(mounted / "store.db", self.random.randrange(1, (mounted / "store.db").stat().st_size))
+        with self.failing(into) if how == "failing" else contextlib.nullcontext():
+            self.collect(into, mounted)
+        into.owed |= stamps_in(disk)
+        into.whole.append(disk)
+        into.curable &= how != "damaged"
+
+    def spoil(self, copy: Path, original: Kept) -> str:
+        volume = self.random.choice(sorted(each.parent for each in copy.glob("logs/*/store.db")))
+        how, store = self.random.choice(SPOILT_VOLUMES), volume / "store.db"
+        size = store.stat().st_size
+        if how in ("folder gone", "restored"):
+            shutil.rmtree(volume)
+            older = self.random.choice(original.backups or [original]).path / "logs" / volume.name
+            if how == "restored" and older.exists():
+                shutil.copytree(older, volume)
+        elif how == "file gone":
+            store.unlink()
+        elif how == "bad page":
+            with store.open("r+b") as file:
+                file.seek(self.random.randrange(size // 4096) * 4096)
+                file.write(self.random.randbytes(4096))
+        else:
+            os.truncate(store, 0 if how == "emptied" else self.random.randrange(size))
+        files = self.random.choice(SPOILT_FILES)
+        if files == "sources":
+            os.truncate(copy / files, self.random.randrange((copy / files).stat().st_size))
+        elif files != "none":
+            for name in files.split(" and "):
+                (copy / name).unlink()
+        return f"{volume.name} {how}, {files}"
+
+    def take_an_archive(self, into: Kept, how: str) -> None:
+        original = self.random.choice([each for each in self.kept if each is not into])
+        state = self.random.choice(original.backups) if how == "old" and original.backups else original
+        whole, mounted = state.copy(self.fresh()), state.copy(self.mounted())
+        if how.startswith("damaged"):
+            how += f" ({self.spoil(mounted.path, original)})"
+        if "topped up" in how and (mounted.path / "format").exists() and how.endswith("none)"):
+            self.collect(mounted, self.random.choice(self.disks[0]))
+        self.told.append(f"{into.path.name} takes {state.path.name}: {how}")
+        with self.failing(into) if how == "failing" else contextlib.nullcontext():
+            self.collect(into, mounted.path)
+        into.owed |= whole.owed
+        into.whole += [whole.path, *whole.whole]
+        into.curable &= whole.curable
+
+    def step(self) -> Kept:
+        into = self.random.choice(self.kept)
+        into.backups.append(into.copy(self.fresh()))
+        if self.random.random() < 0.45:
+            self.take_a_disk(into, self.random.choices(("sound", "failing", "damaged"), (5, 4, 1))[0])
+        else:
+            self.take_an_archive(into, self.random.choice(
+                ("sound", "old", "old", "failing", "damaged", "damaged", "damaged and topped up")))
+        return into
+
+
+class Unread(FolderTest):
+    disks: list[list[Path]]
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        """One mine after a power cut at three ages, and later with disks that replaced those, empty."""
+        super().setUpClass()
+        (cls.folder / "drive.csv").write_text(f"tunnel,from,to,length_m\ndrive,portal,,{30 * (DEVICES - 1)}\n")
+        cls.disks = []
+        for seconds in (*AGES_S, 150):
+            emptied = '{at_s = 110, do = "kill", for_s = 2, disk = "empty"}, ' * (seconds > AGES_S[-1])
+            (cls.folder / "mine.toml").write_text(
+                f'layout = "drive.csv"\nduration_s = {seconds + 1}\nsettle_s = 60\n'
+                f'load = {{stamps_per_s = 1, zipf = 0}}\nevent = [{emptied}{{at_s = {seconds}, do = "kill", for_s = 100}}]')
+            run(BUILD / "bin/meshtime-lab", "sim", cls.folder / "mine.toml", "--keep-disks", "--threads", 1, "--out",
+                cls.folder / f"at{seconds}")
+            cls.disks.append(sorted((cls.folder / f"at{seconds}/devices").iterdir()))
+
+    def faults(self, archive: Kept) -> list[str]:
+        found = said("audit", archive.path, "--jobs", 2)
+        return [f"{each['kind']}: {each['detail']}" for each in found["findings"] if each["fault"]]
+
+    def assert_both_verifiers_agree(self, archive: Kept, bundle: Path) -> None:
+        sound = said("bundle", archive.path, "--out", bundle, "--jobs", 2)["sound"]
+        self.assertRegex(check_bundle(bundle)[1], "^VERIFIED$" if sound else "^VERIFIED, WITH FAULTS")
+
+    def check(self, seed: int) -> None:
+        history = History(self.folder / str(seed), self.disks, self.folder / f"at{AGES_S[0]}/roster", seed)
+        for _ in range(8):
+            archive = history.step()
+            self.assertTrue(archive.owed <= stamps_in(archive.path) or self.faults(archive), history.told)
+        self.assert_both_verifiers_agree(archive, history.fresh())
+        for archive in history.kept:
+            for source in history.random.sample(sources := sorted(set(archive.whole)), len(sources)):
+                history.collect(archive, source)
+            self.assertLessEqual(archive.owed, stamps_in(archive.path))
+            faults = self.faults(archive)
+            if archive.curable:
+                self.assertEqual(faults, [], history.told)
+            else:
+                self.assertTrue(all("start a new archive" in each for each in faults if "unread" in each), faults)
+        self.assert_both_verifiers_agree(archive, history.fresh())
+        shutil.rmtree(history.home)
+
+    def test_sound_only_with_every_stamp_and_again_after_whole_readings(self) -> None:
+        for seed in SEEDS:
+            with self.subTest(seed=seed):
+                self.check(seed)
+
+    def test_a_failed_reading_says_what_is_missing_and_any_source_of_that_clears_it(self) -> None:
+        archive, roster = self.folder / "archive", self.folder / f"at{AGES_S[0]}/roster"
+        text("collect", archive, *self.disks[0], "--roster", roster)
+        text("collect", broken := self.folder / "broken", *self.disks[2], "--roster", roster)
+        (broken / "logs/1/store.db").write_bytes(b"")
+        text("collect", archive, broken, code=1)
+        text("collect", archive, *self.disks[1])
+        self.assertRegex(text("audit", archive, code=1), "unread: .*all that it had: stamps of device 1")
+        text("collect", archive, *self.disks[2])
+        text("audit", archive)
