@@ -160,7 +160,8 @@ class Unread(FolderTest):
             emptied = '{at_s = 110, do = "kill", for_s = 2, disk = "empty"}, ' * (seconds > AGES_S[-1])
             (cls.folder / "mine.toml").write_text(
                 f'layout = "drive.csv"\nduration_s = {seconds + 1}\nsettle_s = 60\n'
-                f'load = {{stamps_per_s = 1, zipf = 0}}\nevent = [{emptied}{{at_s = {seconds}, do = "kill", for_s = 100}}]')
+                f'load = {{stamps_per_s = 1, zipf = 0}}\n'
+                f'event = [{emptied}{{at_s = {seconds}, do = "kill", for_s = 100}}]')
             run(BUILD / "bin/meshtime-lab", "sim", cls.folder / "mine.toml", "--keep-disks", "--threads", 1, "--out",
                 cls.folder / f"at{seconds}")
             cls.disks.append(sorted((cls.folder / f"at{seconds}/devices").iterdir()))
