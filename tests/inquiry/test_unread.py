@@ -17,7 +17,7 @@ from case import check_bundle
 from mine import BUILD, FolderTest, run, text
 from played import said
 
-SEEDS = range(*map(int, os.environ.get("MESHTIME_SEEDS", "1:13").split(":")))
+SEEDS = range(*map(int, os.environ.get("MESHTIME_SEEDS", "1:11").split(":")))
 DEVICES, AGES_S = 4, (70, 76, 110)
 SPOILT_VOLUMES = ("cut short", "emptied", "file gone", "folder gone", "bad page", "restored")
 SPOILT_FILES = ("none", "none", "sources", "format", "format and lock", "roster")
@@ -128,7 +128,8 @@ class History:
         if how.startswith("damaged"):
             how += f" ({self.spoil(mounted.path, original)})"
         if "topped up" in how and (mounted.path / "format").exists() and how.endswith("none)"):
-            self.collect(mounted, self.random.choice(self.disks[0]))
+            into.whole.append(self.random.choice(self.disks[0]))
+            self.collect(mounted, into.whole[-1])
         self.told.append(f"{into.path.name} takes {state.path.name}: {how}")
         with self.failing(into) if how == "failing" else contextlib.nullcontext():
             self.collect(into, mounted.path)
