@@ -46,6 +46,17 @@ void RateEnsemble::update(const Sighting& sighting, Nanos elapsed) {
   regional_ppb_ = mean + (input - mean) * share(elapsed, kRegionSeconds);
 }
 
+void RateEnsemble::resume(std::int64_t predicted_ppb) {
+  enrol_afresh();
+  predicted_ppb_ = static_cast<double>(predicted_ppb);
+  enrolled_for_ = kEnrolment;
+}
+
+std::optional<std::int64_t> RateEnsemble::prediction_ppb() const {
+  if (enrolled_for_ < kEnrolment || !predicted_ppb_) return std::nullopt;
+  return std::clamp<std::int64_t>(std::llround(*predicted_ppb_), -kMaxRatePpb, kMaxRatePpb);
+}
+
 std::optional<std::int64_t> RateEnsemble::regional_ppb(std::uint32_t map) const {
   if (enrolled_for_ < kEnrolment || map != map_) return std::nullopt;
   return std::clamp<std::int64_t>(std::llround(regional_ppb_), -kMaxTurnPpb, kMaxTurnPpb);

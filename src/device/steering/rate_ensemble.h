@@ -30,6 +30,10 @@ class RateEnsemble {
   void update(const Sighting& sighting, Nanos elapsed);
   /// Starts again as a newcomer, which leaves the mean where it is.
   void enrol_afresh() { *this = {}; }
+  /// Takes up the prediction of an earlier start, so that a rate which young links mismeasure is put right.
+  void resume(std::int64_t predicted_ppb);
+  /// Absent until it is made.
+  [[nodiscard]] std::optional<std::int64_t> prediction_ppb() const;
   /// With the turns of the groups on that map. Absent until the prediction is made.
   [[nodiscard]] std::optional<std::int64_t> regional_ppb(std::uint32_t map) const;
 

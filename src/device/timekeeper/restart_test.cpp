@@ -17,10 +17,10 @@ void sign_an_era(TestRoom& room, Nanos dated_ahead = 0) {
                     .new_era(*room.roster, std::array{0U, 1U, 2U, 3U, 4U, 5U});
 }
 
-/// The first time that the last device gives, if that is within `span`.
-std::optional<MeshTime> first_time(TestRoom& room, Nanos span) {
+/// The first time that a device gives, if that is within `span`.
+std::optional<MeshTime> first_time(TestRoom& room, Nanos span, DeviceId device = 5) {
   for (const Nanos end = room.now + span; room.now < end; room.run(100 * kMillisecond)) {
-    if (const auto time = room.answer(5).time) return time;
+    if (const auto time = room.answer(device).time) return time;
   }
   return std::nullopt;
 }
@@ -171,6 +171,38 @@ TEST(Restart, AMemberWhoseNeighboursAllStartedJustAfterItDoesNotDropOutAMinuteLa
   for (int step = 0; step < 900; ++step, room.run(100 * kMillisecond))
     ASSERT_LT(room.answer(0).interval.value_or(Interval<MeshTime>{{}, {kSecond}}).half_width(), kMillisecond)
         << step;
+}
+
+/// How much faster than the first device's counter its time runs, over the next 40 s.
+double rate_ppm(TestRoom& room) {
+  const Answer first = room.answer(0);
+  room.run(40 * kSecond);
+  const Answer last = room.answer(0);
+  const auto span = static_cast<double>(last.counter - first.counter);
+  return (static_cast<double>(last.time.value() - first.time.value()) / span - 1) * 1e6;
+}
+
+TEST(Restart, NoNumberOfRestartsMovesTheRate) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    // A young mine has no rate of its own yet, but that of crystals which are all alike.
+    const bool young = seed % 2 == 0;
+    TestRoom room(5, 0, seed, {.ratings = {.offset_ppb = 200 * kPpm, .shock_ppb = 5 * kPpm}});
+    room.jitter = 300 * kMicrosecond;
+    for (DeviceId device = 0; device < room.nodes.size(); ++device) {
+      room.nodes[device].clock = {.ppb = young ? 0 : device * 10e3L};
+      room.nodes[device].counter_base.name = 1;
+    }
+    start_all(room);
+    if (!young) room.run(150 * kSecond);
+    const double before = young ? 0 : rate_ppm(room);
+    for (int restart = 0; restart < 4; ++restart) {
+      ASSERT_TRUE(first_time(room, 100 * kSecond, 0));
+      room.run(2 * kSecond);
+      start_all(room);
+    }
+    room.run(240 * kSecond);
+    EXPECT_NEAR(rate_ppm(room), before, 2) << seed;
+  }
 }
 
 TEST(Restart, ATimeThatABrokenCounterGaveIsNotWaitedFor) {

@@ -18,8 +18,8 @@ enum Flag : unsigned {
   kRoughCeiling = 256
 };
 enum ClockFlag : unsigned { kByCalendar = 1, kByCounter = 2 };
-constexpr unsigned kHasGroup = 4;  // In a recall.
 enum ItemFlag : unsigned { kHasInstant = 1, kHasTruth = 2, kSettled = 4, kUnanchored = 8, kWholeGroup = 16 };
+enum RecallFlag : unsigned { kHasGroup = 4, kHasPrediction = 8 };
 
 // What to add to a saved instant, for a reading of this start's counter.
 using Carry = std::optional<Nanos>;
@@ -71,17 +71,18 @@ MeshTime read_time(Reader& in) { return {in.zigzag(kMaxTime)}; }
 
 void write_recall(Writer& out, const Recall& recall) {
   out.varint(flag_if(recall.at.has_value(), kHasInstant) | flag_if(recall.past_truth.has_value(), kHasTruth) |
-             flag_if(recall.group != 0, kHasGroup));
+             flag_if(recall.group != 0, kHasGroup) | flag_if(recall.predicted_ppb.has_value(), kHasPrediction));
   if (recall.at) out.zigzag(recall.at->ns);
   out.zigzag(recall.guess.ns);
   write_interval(out, recall.bounds, recall.guess);
   out.zigzag(recall.ppb);
   if (recall.past_truth) out.zigzag(*recall.past_truth);
   if (recall.group != 0) out.word(recall.group);
+  if (recall.predicted_ppb) out.zigzag(*recall.predicted_ppb);
 }
 
 void read_recall(Reader& in, Carry carry, Saved& saved) {
-  const std::uint64_t flags = in.varint(kHasInstant | kHasTruth | kHasGroup);
+  const std::uint64_t flags = in.varint(2 * kHasPrediction - 1);
   Recall& recall = saved.recall.emplace();
   if ((flags & kHasInstant) != 0) recall.at = read_instant(in, carry);
   recall.guess = read_time(in);
@@ -89,6 +90,7 @@ void read_recall(Reader& in, Carry carry, Saved& saved) {
   recall.ppb = in.zigzag(kMaxRatePpb);
   if ((flags & kHasTruth) != 0) recall.past_truth = in.zigzag(kMaxTime / 2);
   if ((flags & kHasGroup) != 0) recall.group = in.word<GroupName>();
+  if ((flags & kHasPrediction) != 0) recall.predicted_ppb = in.zigzag(kMaxRatePpb);
 }
 
 void write_undertaking(Writer& out, const Undertaking& undertaking) {

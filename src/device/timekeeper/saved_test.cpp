@@ -54,6 +54,13 @@ TEST(Saved, ComesBackWhole) {
   EXPECT_EQ(encode_saved(decode_saved(bytes, kZero, 0), kZero), bytes);
 }
 
+TEST(Saved, SoDoARecallsGroupAndPredictionAndARoughCeiling) {
+  const Saved saved = decode_saved(
+      encode_saved({.recall = Recall{.group = 77, .predicted_ppb = -5}, .ceiling_is_rough = true}, kZero), kZero, 0);
+  EXPECT_EQ(std::tuple(saved.recall.value().group, saved.recall.value().predicted_ppb, saved.ceiling_is_rough),
+            std::tuple(77U, std::optional<std::int64_t>(-5), true));
+}
+
 TEST(Saved, BytesCutShortStillSayThatThereWasATime) {
   const Bytes bytes = encode_saved(full(), kZero);
   EXPECT_FALSE(decode_saved({}, kZero, 0).history);

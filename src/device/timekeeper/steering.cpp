@@ -46,6 +46,13 @@ bool known_well_enough(const Situation& situation, const MineWide& mine, Nanos w
 
 }  // namespace
 
+void Steering::restore(std::int64_t lead_s, const std::optional<Recall>& recall) {
+  floor_.restore(lead_s);
+  if (!recall) return;
+  saved_prediction_ = recall->predicted_ppb;
+  young_ = !recall->predicted_ppb && !recall->past_truth;
+}
+
 std::optional<Trend> Steering::steer(const Situation& situation, const std::optional<MineWide>& mine,
                                      const Forecasts& forecasts, const LeadCaps& caps,
                                      const FirstTime& first) {
@@ -90,7 +97,7 @@ std::optional<double> Steering::find_astray(const GroupView& view, const Situati
 void Steering::take_part(const Situation& situation, bool steady, Nanos elapsed) {
   const auto& view = situation.followed;
   const bool was_astray = std::exchange(astray_ppb_, std::nullopt).has_value();
-  if (view && view->summary.guessed() && !clock_.is_set()) guessed_at_ = situation.now;
+  if (view && (young_ || view->summary.guessed()) && !clock_.is_set()) guessed_at_ = situation.now;
   if (situation.truth) guessed_at_.reset();
   if (!view || !view->live || !steady || !plausible_rate(view->natural_ppb, rules_.ratings)) return;
   // A device that keeps mesh time does not take the rate of a group that has only guessed at it.
@@ -98,6 +105,7 @@ void Steering::take_part(const Situation& situation, bool steady, Nanos elapsed)
   natural_ppb_ = view->natural_ppb;
   // Until the mine has a time, groups and their rates come and go.
   if (!view->summary.settled()) return;
+  if (const auto saved = std::exchange(saved_prediction_, std::nullopt)) ensemble_.resume(*saved);
   astray_ppb_ = find_astray(*view, situation, was_astray);
   if (astray_ppb_) return ensemble_.enrol_afresh();
   std::array<double, kMaxNeighbours> regions{};
@@ -122,6 +130,8 @@ void Steering::on_clock_fault() {
   natural_ppb_.reset();
   bounded_since_.reset();
   guessed_at_.reset();
+  saved_prediction_.reset();
+  young_ = false;
   astray_ppb_.reset();
 }
 

@@ -21,7 +21,7 @@ class Steering {
     std::optional<MeshTime> ceiling;
   };
 
-  void restore(std::int64_t lead_s) { floor_.restore(lead_s); }
+  void restore(std::int64_t lead_s, const std::optional<Recall>& recall);
   /// Call each round. Sets the clock if it may, and otherwise steers it. Returns what it steered by.
   std::optional<Trend> steer(const Situation& situation, const std::optional<MineWide>& mine,
                              const Forecasts& forecasts, const LeadCaps& caps, const FirstTime& first);
@@ -37,6 +37,10 @@ class Steering {
   [[nodiscard]] const RateEnsemble& ensemble() const { return ensemble_; }
   /// The last good measure of mesh time's rate against the counter.
   [[nodiscard]] std::optional<double> natural_ppb() const { return natural_ppb_; }
+  /// What the next start should resume with.
+  [[nodiscard]] std::optional<std::int64_t> prediction_ppb() const {
+    return saved_prediction_ ? saved_prediction_ : ensemble_.prediction_ppb();
+  }
   /// As in `Situation`.
   [[nodiscard]] std::optional<double> astray_ppb() const { return astray_ppb_; }
 
@@ -50,6 +54,8 @@ class Steering {
   RateEnsemble ensemble_;
   std::optional<double> natural_ppb_;
   std::optional<Counter> guessed_at_;  ///< When it last followed a group whose rate was only a first measure.
+  std::optional<std::int64_t> saved_prediction_;  ///< Until it follows a group that has had a lease.
+  bool young_ = false;  ///< Its last start ended before it had a prediction, or true time.
   std::optional<double> astray_ppb_;
   std::optional<Counter> bounded_since_;  ///< When it first had bounds on mesh time.
 };
