@@ -15,6 +15,7 @@ constexpr std::int64_t kSilencesInReach = 2;
 constexpr std::int64_t kRoundsForEcho = 4;
 constexpr std::int64_t kRoundsForSign = 5;
 constexpr std::int64_t kSignsOfCongestion = 3;
+constexpr Nanos kLongestDelay = 16 * kMillisecond;
 constexpr Nanos kNoticeable = 40 * kMicrosecond;
 
 }  // namespace
@@ -54,9 +55,24 @@ bool NeighbourTable::observe(Station& station, const Sighting& sighting) {
   if (!before.known()) return true;
   const Nanos waited =
       centred(before.uptime().at(sighting.at.ns) - sighting.uptime, context_.hopping.cycle());
+  if (!sighting.exact)
+    station.usual_wait += (std::clamp<Nanos>(waited, 0, pace.lateness) - station.usual_wait) / 16;
   if (std::abs(waited) > pace.period / 8) note_congestion(sighting.at);
   const Nanos moved = station.rhythm.distance(before, context_.rounds, pace, context_.hopping);
   return moved > kNoticeable + context_.hopping.phase_unit();
+}
+
+// A new link is wide for a while, and a liar's whenever it likes. Listening early for either would cost other
+// neighbours' beacons. So more than the usual delay is believed step by step, and only beside a second such
+// link.
+void NeighbourTable::note_width(Station& station, std::optional<Nanos> width) const {
+  Nanos elsewhere = 0;
+  for (const Station& other : stations_) {
+    if (&other != &station) elsewhere = std::max(elsewhere, other.most_delay);
+  }
+  const Nanos step = std::min(std::min(station.most_delay, elsewhere) * 5 / 4, kLongestDelay);
+  const Nanos believed = std::max(kUsualDelay, context_.ratings.timed_frames ? step : 0);
+  station.most_delay = std::min(width.value_or(std::max(kUsualDelay, station.most_delay)), believed);
 }
 
 void NeighbourTable::note_congestion(Uptime now) {
@@ -94,6 +110,15 @@ bool NeighbourTable::is_expected(const Station& station, Uptime now) const {
 
 bool NeighbourTable::in_step(const Station& station) const {
   return std::abs(station.rhythm.lag(context_.rounds, context_.pace)) < context_.pace.lateness / 2;
+}
+
+Nanos NeighbourTable::usual_wait(Uptime now) const {
+  std::vector<Nanos> waits;
+  for (const Station& each : stations_) {
+    if (each.proven(context_.pace.silence, now)) waits.push_back(each.usual_wait);
+  }
+  std::ranges::sort(waits);
+  return waits.empty() ? 0 : waits[(waits.size() - 1) / 2];
 }
 
 bool NeighbourTable::needs_cells(Uptime now) const {
