@@ -30,8 +30,7 @@ Nanos Aim::cell_gap(const Station& station, Uptime at) const {
 Nanos Aim::guess_delay(const Station& station) const {
   // A slow link's delay is mostly all one way, or else alike both ways.
   constexpr std::array<Nanos, 5> kHalves{0, 2, 0, 2, 1};
-  if (station.most_delay > 3 * kUsualDelay / 2 &&
-      (!station.delay || station.failures >= 2 * kFailuresToDoubt))
+  if (station.most_delay > kUsualDelay && (!station.delay || station.failures >= 2 * kFailuresToDoubt))
     return station.most_delay * kHalves.at(static_cast<std::size_t>(station.failures) % kHalves.size()) / 2;
   if (station.failures < (station.delay ? 2 * kFailuresToDoubt : kFailuresToDoubt / 2))
     return station.delay.value_or(0);

@@ -15,6 +15,7 @@ constexpr std::int64_t kSilencesInReach = 2;
 constexpr std::int64_t kRoundsForEcho = 4;
 constexpr std::int64_t kRoundsForSign = 5;
 constexpr std::int64_t kSignsOfCongestion = 3;
+constexpr int kBeaconsOfASlowLink = 12;
 constexpr Nanos kLongestDelay = 16 * kMillisecond;
 constexpr Nanos kNoticeable = 40 * kMicrosecond;
 
@@ -63,16 +64,14 @@ bool NeighbourTable::observe(Station& station, const Sighting& sighting) {
 }
 
 // A new link is wide for a while, and a liar's whenever it likes. Listening early for either would cost other
-// neighbours' beacons. So more than the usual delay is believed step by step, and only beside a second such
-// link.
+// neighbours' beacons. So more than the usual delay is believed only once it has lasted, on two links.
 void NeighbourTable::note_width(Station& station, std::optional<Nanos> width) const {
-  Nanos elsewhere = 0;
-  for (const Station& other : stations_) {
-    if (&other != &station) elsewhere = std::max(elsewhere, other.most_delay);
-  }
-  const Nanos step = std::min(std::min(station.most_delay, elsewhere) * 5 / 4, kLongestDelay);
-  const Nanos believed = std::max(kUsualDelay, context_.ratings.timed_frames ? step : 0);
-  station.most_delay = std::min(width.value_or(std::max(kUsualDelay, station.most_delay)), believed);
+  const auto is_slow = [](const Station& each) { return each.wide_beacons == kBeaconsOfASlowLink; };
+  if (width && context_.ratings.timed_frames)
+    station.wide_beacons = *width > kUsualDelay ? std::min(station.wide_beacons + 1, kBeaconsOfASlowLink) : 0;
+  const bool believed = is_slow(station) && std::ranges::count_if(stations_, is_slow) > 1;
+  station.most_delay =
+      std::min(width.value_or(station.delay_allowed()), believed ? kLongestDelay : kUsualDelay);
 }
 
 void NeighbourTable::note_congestion(Uptime now) {
