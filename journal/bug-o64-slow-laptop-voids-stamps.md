@@ -15,7 +15,7 @@ A destroyed device was revoked from a computer that was five minutes slow. Its l
 `revoke`, `retire` and `place` move their date into those bounds. With no anchor, the first two take the mine's own time if that is up to ten minutes later. With no running device, nothing can check the clock.
 
 The first fix also moved a fast clock back. A tester of the fixes (a model) showed that a seal which the same computer had just made then seemed later than the revocation.
-Leaving it fast let a thief's next stamps through, as another showed. So a revocation takes effect at the corrected time, and is signed at the later of the two.
+Leaving it fast let a thief's next stamps through, as another showed. So a revocation takes effect at the corrected time, and [notes the computer's clock too](a-revocation-has-a-date-on-each-clock.md).
 
 ## Test
 

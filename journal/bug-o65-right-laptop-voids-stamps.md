@@ -1,9 +1,23 @@
-# O65: right laptop voids stamps
+# O65: A right date is moved back to a slow mine's clock
 
 Found by an independent tester of the fixes (a model).
 
-`roster revoke` and `retire` move a right date back to the clock of a slow mine, which can void earlier stamps and receipts.
+## How it showed
 
-Caused by a fix: `roster_seat_commands.cpp` takes an unanchored mine's time even where that is earlier.
+In a mine whose clock was an hour slow, `roster revoke` and `retire` took effect an hour before they were asked for. That voided earlier stamps and receipts that had bounds on true time.
 
-Open, with no test yet.
+## Cause
+
+The fix of V91 took an unanchored mine's time if it was at most ten minutes later than the computer's, and a later change dropped the test that it was later at all.
+
+## Fix
+
+A date is never moved back to the mine's clock, which has [a field of its own](a-revocation-has-a-date-on-each-clock.md). `enrol` and `rotate`, which checked no clock, correct theirs by the anchor as `place` does.
+
+## Test
+
+`tests/bugs/host/revocation_on_three_clocks.py`, `tests/bugs/host/fast_laptop_dates_a_new_key.py`
+
+## Cost
+
+See that entry.

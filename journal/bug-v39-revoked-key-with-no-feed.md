@@ -21,10 +21,12 @@ Cost: in a mine whose first era leads UTC, a destroyed device's last records nee
 I also worked out the order that the roster's version gives. An entry that names the revoking version was signed after it, but its trails can be two minutes older, so only the
 next entry dates the update's arrival. A stolen device has a time for only 54 s, so that would come too late to catch anything. Receipts name no version.
 
-Open: if two neighbours have not heard of the update, they sign. That record is the same, byte for byte, as one from before the update in a mine that leads. The same holds with a feed if
+A revocation that is signed beside a running device [says what the mine's clock read](a-revocation-has-a-date-on-each-clock.md), and no receipt helps a record from after that.
+
+Open for other revocations: if two neighbours have not heard of the update, they sign. That record is the same, byte for byte, as one from before the update in a mine that leads. The same holds with a feed if
 the update has no date of signing. For that reason the first case of V6, which needs such a record to be void, cannot be set up. `test_revocation.py` has V6 with feeds.
 
 ## Test
 
 `tests/bugs/inquiry/revoked_key_with_no_feed.py`, and `test_only_receipts_or_a_seal_tell_a_late_record_from_a_thiefs` in `tests/inquiry/test_revocation.py`. That replaces a test which
-asserted that such a record verifies. The rest is `tests/bugs/inquiry/thief_whose_neighbours_have_not_heard.py`.
+asserted that such a record verifies. `tests/bugs/host/revocation_on_three_clocks.py` has a running device. The rest is `tests/bugs/inquiry/thief_whose_neighbours_have_not_heard.py`.

@@ -12,8 +12,10 @@ The fix of V39. That record and roster are the same as those of V39's thief, so 
 
 ## Fix
 
-Open. I kept the fix: to say "not verified", and why, proves nothing false, 0.3 did the same, and an archive still lists the stamp, in doubt.
+A revocation that is signed beside a running device [says what the mine's clock read](a-revocation-has-a-date-on-each-clock.md), and the record is held against that.
+
+Open for other revocations. I kept the fix of V39: to say "not verified", and why, proves nothing false, 0.3 did the same, and an archive still lists the stamp, in doubt.
 
 ## Test
 
-`tests/bugs/inquiry/lone_record_in_a_mine_that_leads.py`
+`tests/bugs/host/revocation_on_three_clocks.py`. Open: `tests/bugs/inquiry/lone_record_in_a_mine_that_leads.py`

@@ -79,8 +79,7 @@ def check_entry(entry: Entry, payload: bytes, signature: bytes, roster: Roster, 
         words = f"device {number}'s key was revoked from {show_time(revoked.effective, 'UTC')}" + (
             "" if revoked.signed is None else f", by an update signed at {show_time(revoked.signed, 'UTC')}")
         hint = "; by the mine's clock, which may be far from UTC, it was made after then" * any(
-            not answer.true_interval and answer.interval and answer.interval.earliest >= revoked.effective
-            for answer in (stamp.answer for stamp in entry.stamps) if not roster.mesh_time_dates)
+            revoked.seems_in_effect(stamp.answer, stamp.era, 0) for stamp in entry.stamps if not roster.mesh_time_dates)
         if all(date.earliest < revoked.effective for date in dates):
             return (early or f"{words}; whoever holds it could have backdated this, so rely on it only with a "
                              "neighbour's receipt or an archive from before then") + hint
@@ -133,12 +132,12 @@ def require_unrefuted(neighbours: Neighbours, roster: Roster | None = None) -> N
 def _may_follow_revocation(entry: Entry, holders: int, roster: Roster) -> bool:
     """With no true time, only the receipts of neighbours that had not heard of it tell a record from a thief's."""
     revoked = roster.devices[entry.issuer.device].revoked
+    if revoked and any(revoked.precedes(stamp.answer, stamp.era) for stamp in entry.stamps):
+        return True
     if not revoked or revoked.signed is not None and revoked.signed < roster.eras[0].effective - KEY_DATE_SLACK:
         return False
     return holders <= roster.terms.tolerated_faults and any(
-        not stamp.answer.true_interval and stamp.answer.interval
-        and stamp.answer.interval.earliest - stamp.era * ERA_LEAD >= max(1, revoked.effective)
-        for stamp in entry.stamps)
+        revoked.seems_in_effect(stamp.answer, stamp.era, ERA_LEAD) for stamp in entry.stamps)
 
 
 def verify(record: bytes, roster: Roster, event: bytes | None = None, receipts: Sequence[Receipt] = (),

@@ -12,6 +12,7 @@ VEHICLE, ANCHOR, COLLECTOR, GATEWAY = 1, 2, 4, 8
 ENROL, ROTATE, RETIRE, REVOKE, RESEAT, NEW_ERA, CALENDAR, PLACE, SET_GATEWAY, SPARE, SUCCESSOR = range(1, 12)
 FORMATS = (1, 2, 3, 4)
 MAX_DEVICES = 1_000_000
+NEVER = 2**63 - 1
 
 
 class Terms(NamedTuple):
@@ -28,10 +29,32 @@ class Terms(NamedTuple):
     max_frame_bytes: int
 
 
+class OtherDates(NamedTuple):
+    """By the signer's own clock, and by the mine's in one era. `NEVER` is a mesh time that was not known."""
+
+    by_signer: int = 0
+    era: int = 0
+    effective: int = NEVER
+    signed: int = NEVER
+
+
 class Change(NamedTuple):
     version: int
     effective: int
     signed: int | None = None
+    other: OtherDates = OtherDates()
+
+    def precedes(self, answer: Answer, era: int) -> bool:
+        """Whether it was signed before that answer was given, by the mine's clock."""
+        return answer.interval is not None and era == self.other.era and answer.interval.earliest > self.other.signed
+
+    def seems_in_effect(self, answer: Answer, era: int, lead: int) -> bool:
+        """For an answer with no true time. Without a date in its era, `lead` is allowed for each era."""
+        if answer.true_interval or not answer.interval:
+            return False
+        if era == self.other.era and self.other.effective != NEVER:
+            return answer.interval.earliest >= self.other.effective
+        return answer.interval.earliest - era * lead >= max(1, self.effective)
 
 
 @dataclass
@@ -248,10 +271,12 @@ def _read_update(roster: Roster, head: bytes, reader: Reader) -> bytes:
     start = reader.place
     roster.version += 1
     magic, form = reader.take(4), reader.u(8)
-    require(magic == b"MTRU" and form in FORMATS and reader.u(32) == roster.version <= 200_000
+    require(magic == b"MTRU" and form in (*FORMATS, 5) and reader.u(32) == roster.version <= 200_000
             and reader.take(32) == head,
             f"version {roster.version} of the roster does not follow from the one before")
-    change, kind = Change(roster.version, reader.i64(), reader.i64() if form > 2 else None), reader.u(8)
+    change = Change(roster.version, reader.i64(), reader.i64() if form > 2 else None,
+                    OtherDates(reader.i64(), reader.u(32), reader.i64(), reader.i64()) if form == 5 else OtherDates())
+    kind = reader.u(8)
     items = Reader(reader.take(reader.u(16)))
     key = roster.spare if kind == SUCCESSOR else roster.signer
     require(key and signed_by([key], reader.since(start), reader.take(64)),

@@ -31,9 +31,12 @@ def _was_sealed_before(cut: Excerpt, revoked: Change, record: bytes) -> bool:
     """No seal is older than its sources, or than what it covers."""
     if not cut.may_be_sealed or cut.manifest.roster_version >= revoked.version:
         return False
-    dates = (stamp.answer.true_interval for stamp in read_entry(read_envelope(record)[2]).stamps)
-    return revoked.signed is None or (cut.manifest.last_taken() <= show_time(revoked.signed, "UTC")
-                                      and all(each.earliest <= revoked.signed for each in dates if each))
+    stamps = read_entry(read_envelope(record)[2]).stamps
+    dates = (stamp.answer.true_interval for stamp in stamps)
+    return revoked.signed is None or (
+        cut.manifest.last_taken() <= show_time(max(revoked.signed, revoked.other.by_signer), "UTC")
+        and all(each.earliest <= revoked.signed for each in dates if each)
+        and not any(revoked.precedes(stamp.answer, stamp.era) for stamp in stamps))
 
 
 def spared_entries(path: Path, store: Store, roster: Roster) -> set[bytes]:

@@ -27,6 +27,14 @@ Parameter mine_parameter() {
 
 TrueTime calendar_now() { return {tai_from_posix(read_clock(CLOCK_REALTIME))}; }
 
+TrueTime corrected_now(const Arguments& arguments, const Mine& mine) try {
+  const auto running = mine.is_draft() ? nullptr : RunningDevice::find(arguments.device(), mine.roster());
+  return running ? running->correct(calendar_now()) : calendar_now();
+} catch (const std::runtime_error& error) {
+  warn(fmt::format("this computer's clock is not checked: {}", error.what()));
+  return calendar_now();
+}
+
 Parameter date_parameter() {
   return {"--date", Parameter::optional, "The time now, if this computer's clock is not to be trusted"};
 }

@@ -9,6 +9,7 @@
 #include "device/roster/rules.h"
 #include "host/os/files.h"
 #include "host/os/host_clock.h"
+#include "key_dates.h"
 #include "output.h"
 #include "roster_commands.h"
 #include "verify/verify.h"
@@ -17,7 +18,6 @@ namespace meshtime::cli {
 namespace {
 
 constexpr Nanos kCensusLasts = 300 * kSecond;
-constexpr Nanos kClockTolerance = 600 * kSecond;
 /// With nobody to ask, a device whose old key was retired this lately may have been silenced by it.
 constexpr Nanos kRetirementInDoubt = 86'400 * kSecond;
 
@@ -62,21 +62,31 @@ class Seating {
     return devices;
   }
 
-  /// The time now, as the device corrects it, unless this computer's clock is plainly wrong. A key's end
-  /// cannot be dated again.
-  TrueTime checked_now() {
-    const TrueTime now = stated_now();
-    const TrueTime corrected = device_ ? device_->correct(now) : now;
-    const bool too_early = now + kClockTolerance < mine.roster().sealed();
-    if (!too_early && std::abs(corrected - now) <= kClockTolerance) return by_the_mines_clock(corrected);
+  /// Now, by this computer's clock or --date, and by the device. Throws if the first is plainly wrong.
+  Moment checked_now() {
+    const Moment now{.answer = device_ ? device_->now() : Answer{}, .stated = stated_now()};
+    const bool too_early = now.stated + kClockTolerance < mine.roster().sealed();
+    if (!too_early && std::abs(now.corrected() - now.stated) <= kClockTolerance) return now;
     throw BadInput(fmt::format("it cannot be {} now, {}: set this computer's clock, or give the right --date",
-                               zone().format(now.ns),
+                               zone().format(now.stated.ns),
                                too_early ? "before the roster was sealed" : "by the mine's anchor"));
   }
 
-  /// By this computer's clock, or by --date.
-  [[nodiscard]] TrueTime stated_now() const {
-    return arguments_.has("--date") ? stated_date(arguments_) + (host_now() - began_) : calendar_now();
+  /// The roster after a revocation that is signed now. It reaches back to `since`, or to the start of the
+  /// command. Does not save the result.
+  RosterPtr with_revocation(std::span<const DeviceId> devices, std::optional<TrueTime> since) {
+    const Moment now = checked_now();
+    const Nanos waited = host_now() - began_;
+    TrueTime effective = since.value_or(now.date() - waited);
+    if (now.answer.true_interval) effective = std::min(effective, now.date());
+    const OtherDates other{now.stated, now.answer.era,
+                           since ? now.mesh_time_at(*since) : now.mesh_time_before(waited),
+                           now.mesh_time_before(0)};
+    const TrueTime date = std::max(now.date(), effective);
+    if (device_ && device_->reads_other_dates())
+      return mine.authority(date, effective).revoke(mine.roster(), devices, other);
+    // A seal that this computer has just made, by a clock that is fast, must not seem the later.
+    return mine.authority(std::max(date, now.stated), effective).revoke(mine.roster(), devices);
   }
 
   /// Gives the roster to the running device. False if there is none.
@@ -115,11 +125,8 @@ class Seating {
   Mine mine;
 
  private:
-  /// Stamps that have no true time are judged by it. `now` if it is of no help.
-  TrueTime by_the_mines_clock(TrueTime now) {
-    const Answer answer = device_ ? device_->now() : Answer{};
-    const TrueTime read{answer.interval && !answer.true_interval ? answer.interval->latest.ns : now.ns};
-    return read - now <= kClockTolerance ? read : now;
+  [[nodiscard]] TrueTime stated_now() const {
+    return arguments_.has("--date") ? stated_date(arguments_) + (host_now() - began_) : calendar_now();
   }
 
   /// The stated date, moved into what the mine can prove of true time.
@@ -257,7 +264,9 @@ int run_retire(const Arguments& arguments) {
   Mine& mine = seating.mine;
   const std::vector<DeviceId> devices = named_devices(arguments, "DEVICE", mine.roster());
   // A census can take minutes, so the update that is kept is signed after it.
-  const auto retired = [&] { return mine.authority(seating.checked_now()).retire(mine.roster(), devices); };
+  const auto retired = [&] {
+    return mine.authority(seating.checked_now().date()).retire(mine.roster(), devices);
+  };
   guard_quorum(seating, *retired(), devices,
                "A voter counts once it is heard to use its new key, five minutes after the rotation reaches "
                "it: wait, or retire fewer");
@@ -271,23 +280,19 @@ int run_revoke(const Arguments& arguments) {
   Seating seating(arguments);
   Mine& mine = seating.mine;
   const std::vector<DeviceId> devices = named_devices(arguments, "DEVICE", mine.roster());
-  const TrueTime effective = past_time(arguments, "--effective").value_or(seating.checked_now());
-  const auto revoked = [&] {
-    // A seal that this computer has just made, by a clock that is fast, must not seem the later.
-    return mine.authority(std::max({seating.checked_now(), seating.stated_now(), effective}), effective)
-        .revoke(mine.roster(), devices);
-  };
-  RosterPtr next = revoked();
-  std::string what =
-      fmt::format("Revoked {} from {}.", describe_devices(*next, devices), zone().format(effective.ns));
+  const std::optional<TrueTime> since = past_time(arguments, "--effective");
+  RosterPtr next = seating.with_revocation(devices, since);
   const bool new_era = arguments.has("--new-era");
   if (new_era) {
     next = seating.with_new_era(*next);
-    what = fmt::format("{}\n{}", what, describe_era(*next));
   } else {
     guard_quorum(seating, *next, devices, "Revoke fewer and reseat in between, or add --new-era");
-    next = revoked();
+    next = seating.with_revocation(devices, since);
   }
+  const TrueTime effective = next->keys(devices.front()).front().ended.value_or(TrueTime{});
+  const std::string what =
+      fmt::format("Revoked {} from {}.{}", describe_devices(*next, devices), zone().format(effective.ns),
+                  new_era ? fmt::format("\n{}", describe_era(*next)) : "");
   mine.commit(std::move(next));
   if (new_era) mine.note_seats_fair();
   return report_change(arguments, mine, what, devices, new_era && seating.install());

@@ -25,6 +25,7 @@ struct Step {
   std::vector<DeviceId> devices;  ///< Those changed; for a change of seats, the new voters.
   TrueTime effective;
   std::optional<TrueTime> signed_at;
+  std::optional<OtherDates> other_dates;
 };
 
 Step step_to(const Roster& roster, std::uint32_t version) {
@@ -34,7 +35,11 @@ Step step_to(const Roster& roster, std::uint32_t version) {
                                                     "gateway", "spare",  "recover"};
   Reader section(roster.section(version));
   const roster_format::Update update = roster_format::read_update(section).or_throw<BadInput>();
-  Step step{kNames.at(static_cast<std::size_t>(update.change) - 1), {}, update.effective, update.signed_at};
+  Step step{kNames.at(static_cast<std::size_t>(update.change) - 1),
+            {},
+            update.effective,
+            update.signed_at,
+            update.other_dates};
   DeviceId enrolled = roster.at_version(version - 1)->size();
   for (Reader in(update.items);
        !in.rest().empty() && update.change != Change::calendar && update.change < Change::spare;) {
@@ -90,6 +95,14 @@ void print_json(const Roster& roster, bool due) {
                     .set("effective_ns", Json::nanos(step.effective.ns))
                     .set("change", step.change)
                     .set("devices", to_json(step.devices));
+    if (const auto& other = step.other_dates) {
+      json.set("signer_clock_ns", Json::nanos(other->by_signer.ns));
+      if (other->signed_at != MeshTime::never()) {
+        json.set("mesh_era", other->era)
+            .set("mesh_effective_ns", Json::nanos(other->effective.ns))
+            .set("mesh_signed_ns", Json::nanos(other->signed_at.ns));
+      }
+    }
     history.push(step.signed_at ? json.set("signed_ns", Json::nanos(step.signed_at->ns)) : json);
   }
   print(Json::object()

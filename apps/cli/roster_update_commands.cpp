@@ -16,7 +16,7 @@ int run_rotate(const Arguments& arguments) {
   Mine mine(arguments.text("--mine"));
   const NewKey next{resolve_device(mine.roster(), arguments.text("DEVICE")),
                     parse_public_key(arguments.text("KEY"))};
-  mine.commit(mine.authority(calendar_now()).rotate(mine.roster(), {&next, 1}));
+  mine.commit(mine.authority(corrected_now(arguments, mine)).rotate(mine.roster(), {&next, 1}));
   return report_change(
       arguments, mine,
       fmt::format("There are two live keys for {}. End the old one with `meshtime roster retire` "
@@ -30,9 +30,7 @@ int run_place(const Arguments& arguments) {
   const DeviceId device = resolve_device(mine.roster(), arguments.text("DEVICE"));
   RosterEntry entry = mine.roster().entry(device).value_or(RosterEntry{});
   entry.place = parse_place(arguments.text("PLACE"));
-  const auto running = RunningDevice::find(arguments.device(), mine.roster());
-  mine.amend({{device, entry}}, running ? running->correct(calendar_now()) : calendar_now(),
-             past_time(arguments, "--since"));
+  mine.amend({{device, entry}}, corrected_now(arguments, mine), past_time(arguments, "--since"));
   return report_change(
       arguments, mine,
       fmt::format("The place of {} is '{}'.", describe_device(mine.roster(), device), entry.place),

@@ -7,6 +7,7 @@
 
 #include "common/base/error.h"
 #include "host/provision/folder.h"
+#include "key_dates.h"
 
 namespace meshtime::cli {
 namespace {
@@ -14,19 +15,28 @@ namespace {
 constexpr Nanos kPatience = 30 * kSecond;
 constexpr std::size_t kOfferBytes = std::size_t{64} << 10U;
 
+std::unique_ptr<RunningDevice> connect(const std::filesystem::path& folder) try {
+  return std::make_unique<RunningDevice>(folder);
+} catch (const ipc::Unreachable&) {
+  return nullptr;
+}
+
 }  // namespace
 
 std::unique_ptr<RunningDevice> RunningDevice::find(const std::filesystem::path& folder,
                                                    const Roster& roster) {
   std::error_code denied;
-  if ((!exists(folder / kRosterFile, denied) && !exists(folder / kRosterCopyFile, denied)) ||
-      roster_or_its_copy(folder)->authority() != roster.authority())
-    return nullptr;
+  const bool has_roster = exists(folder / kRosterFile, denied);
+  if (!has_roster && !exists(folder / kRosterCopyFile, denied)) return nullptr;
   try {
-    return std::make_unique<RunningDevice>(folder);
-  } catch (const ipc::Unreachable&) {
+    const RosterPtr held = has_roster ? roster_or_its_copy(folder) : load_roster(folder / kRosterCopyFile);
+    if (held->authority() != roster.authority()) return nullptr;
+  } catch (const BadInput&) {
+    // The files of a device that is not running do not matter, whatever state they are in.
+    if (connect(folder)) throw;
     return nullptr;
   }
+  return connect(folder);
 }
 
 template <class Reply>
@@ -78,9 +88,11 @@ CensusReport RunningDevice::census(const Mine& mine, TrueTime now) {
 
 Answer RunningDevice::now() { return call<Answer>(ipc::Now{}); }
 
-TrueTime RunningDevice::correct(TrueTime time) {
-  const std::optional<Interval<TrueTime>> proven = now().true_interval;
-  return proven ? std::clamp(time, proven->earliest, proven->latest) : time;
+TrueTime RunningDevice::correct(TrueTime time) { return Moment{now(), time}.corrected(); }
+
+bool RunningDevice::reads_other_dates() const {
+  // The two came in one release. An earlier daemon hangs up after it refuses, so it is asked apart.
+  return std::holds_alternative<ipc::RosterBytes>(ipc::Connection(folder_).call(ipc::AskRoster{}, kPatience));
 }
 
 Bytes RunningDevice::stamp(const Digest& digest) {

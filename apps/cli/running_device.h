@@ -14,7 +14,7 @@ class RunningDevice {
  public:
   /// Null unless a daemon of the roster's mine runs in that folder.
   static std::unique_ptr<RunningDevice> find(const std::filesystem::path& folder, const Roster& roster);
-  explicit RunningDevice(const std::filesystem::path& folder) : daemon_(folder) {}
+  explicit RunningDevice(const std::filesystem::path& folder) : folder_(folder), daemon_(folder) {}
 
   /// Hands over the updates that it lacks, and returns the version that it then holds.
   std::uint32_t offer(const Roster& roster);
@@ -26,6 +26,8 @@ class RunningDevice {
   [[nodiscard]] Answer now();
   /// `time`, moved into its bounds on true time if it has any.
   [[nodiscard]] TrueTime correct(TrueTime time);
+  /// Whether it takes an update that has `OtherDates`.
+  [[nodiscard]] bool reads_other_dates() const;
   /// A fresh record, or nothing if it cannot stamp just now.
   Bytes stamp(const Digest& digest);
 
@@ -33,6 +35,7 @@ class RunningDevice {
   template <class Reply>
   Reply call(ipc::RequestBody request);
 
+  std::filesystem::path folder_;
   ipc::Connection daemon_;
 };
 

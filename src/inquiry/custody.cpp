@@ -64,17 +64,18 @@ bool revoked_since(const Manifest& manifest, const Roster& newest, DeviceId devi
 bool is_late(const Manifest& manifest, const Roster& newest, DeviceId device) {
   const auto revoked = revoked_by(newest, device, TrueTime::never());
   if (!revoked || !revoked->end_signed) return false;
-  const std::string signed_at = format_utc(revoked->end_signed->ns);
+  const std::string signed_at =
+      format_utc(std::max(*revoked->end_signed, revoked->other_dates.value_or(OtherDates{}).by_signer).ns);
   return std::ranges::any_of(manifest.sources,
                              [&](const Provenance& each) { return each.taken > signed_at; });
 }
 
-/// The same, or the entry's own bounds on true time show it, as no seal is older than what it covers.
+/// The same, or the entry's own bounds show it, as no seal is older than what it covers.
 bool is_late(const Manifest& manifest, const Roster& newest, const Entry& entry) {
-  const auto signed_at =
-      revoked_by(newest, entry.log.device, TrueTime::never()).value_or(KeyTerm{}).end_signed;
+  const KeyTerm last = revoked_by(newest, entry.log.device, TrueTime::never()).value_or(KeyTerm{});
+  const auto& signed_at = last.end_signed;
   const auto is_later = [&](const Stamp& stamp) { return earliest_instant(stamp.answer) > signed_at; };
-  return is_late(manifest, newest, entry.log.device) ||
+  return is_late(manifest, newest, entry.log.device) || mesh_time_follows_signing(entry, last) ||
          (signed_at && std::ranges::any_of(entry.stamps, is_later));
 }
 

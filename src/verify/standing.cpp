@@ -74,6 +74,14 @@ std::optional<KeyTerm> revoked_by(const Roster& newest, DeviceId device, std::op
   return held.front();
 }
 
+bool mesh_time_follows_signing(const Entry& entry, const KeyTerm& last) {
+  const std::optional<OtherDates>& dates = last.other_dates;
+  return dates && std::ranges::any_of(entry.stamps, [&](const Stamp& stamp) {
+           const Answer& answer = stamp.answer;
+           return answer.interval && answer.era == dates->era && answer.interval->earliest > dates->signed_at;
+         });
+}
+
 std::string describe_revocation(const KeyTerm& last, DeviceId device) {
   return fmt::format("device {}'s key was revoked from {}{}", device,
                      format_utc(last.ended.value_or(TrueTime{}).ns),

@@ -31,6 +31,8 @@ std::string judge_signature(const Roster& newest, std::uint32_t version, DeviceI
 /// The device's last key, if its revocation reaches back to `made`. What it signed then counts only if
 /// something else shows that it existed before the revocation did.
 std::optional<KeyTerm> revoked_by(const Roster& newest, DeviceId device, std::optional<TrueTime> made);
+/// Whether the entry's mesh time is after that at which its issuer's revocation was signed.
+bool mesh_time_follows_signing(const Entry& entry, const KeyTerm& last);
 /// As in `device 3's key was revoked from T, by an update signed at S`.
 std::string describe_revocation(const KeyTerm& last, DeviceId device);
 

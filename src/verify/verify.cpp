@@ -38,11 +38,15 @@ void check_terms(const Terms& stated, const Roster& roster) {
 /// A new era may start this far ahead of the last.
 constexpr Nanos kEraLead = 660 * kSecond;
 
-/// With no true time, that is a hint and no proof. `lead` is allowed for each era.
+/// With no true time, that is a hint and no proof. Where the revocation has no date in the stamp's era,
+/// `lead` is allowed for each era.
 bool seems_to_follow_revocation(const Entry& entry, const Roster& newest, Nanos lead) {
+  const auto dates = revoked_by(newest, entry.log.device, TrueTime::never()).value_or(KeyTerm{}).other_dates;
   return std::ranges::any_of(entry.stamps, [&](const Stamp& stamp) {
     const Answer& answer = stamp.answer;
     if (answer.true_interval || !answer.interval) return false;
+    if (dates && dates->era == answer.era && dates->effective != MeshTime::never())
+      return answer.interval->earliest >= dates->effective;
     const Wide made = answer.interval->earliest.ns - Wide{answer.era} * lead;
     return made > 0 && revoked_by(newest, entry.log.device, TrueTime{static_cast<Nanos>(made)});
   });
@@ -97,6 +101,7 @@ void require_standing(const Entry& entry, const SignatureCheck& checked, std::sp
 
 bool may_follow_revocation(const Entry& entry, std::size_t holders, const Roster& newest) {
   const auto last = revoked_by(newest, entry.log.device, TrueTime::never());
+  if (last && mesh_time_follows_signing(entry, *last)) return true;
   // The clock of an authority that signs before there was a roster dates nothing.
   if (!last || (last->end_signed && *last->end_signed < newest.sealed() - kKeyDateSlack)) return false;
   return std::cmp_less_equal(holders, newest.rules().tolerated_faults) &&

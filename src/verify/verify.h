@@ -25,6 +25,7 @@ void require_standing(const Entry& entry, const SignatureCheck& checked, std::sp
 
 /// With no true time: whether the mine's clock puts an entry after its key's revocation, and fewer neighbours
 /// signed for it than show that they had not yet heard of that. Nothing then tells it from a thief's.
+/// No receipt helps one whose mesh time is after that of the signing.
 bool may_follow_revocation(const Entry& entry, std::size_t holders, const Roster& newest);
 /// The same by its receipts, which are untrusted.
 bool may_follow_revocation(const Entry& entry, std::span<const Receipt> receipts, const Roster& newest);

@@ -51,7 +51,8 @@ class RosterAuthority {
   [[nodiscard]] RosterPtr rotate(const Roster& roster, std::span<const NewKey> keys) const;
   /// Ends a rotation: the older key no longer counts.
   [[nodiscard]] RosterPtr retire(const Roster& roster, std::span<const DeviceId> devices) const;
-  [[nodiscard]] RosterPtr revoke(const Roster& roster, std::span<const DeviceId> devices) const;
+  [[nodiscard]] RosterPtr revoke(const Roster& roster, std::span<const DeviceId> devices,
+                                 const std::optional<OtherDates>& other_dates = {}) const;
   /// The caller must first have seen that a quorum has voted in the roster's present seating.
   [[nodiscard]] RosterPtr reseat(const Roster& roster, std::span<const DeviceId> voters) const;
   /// Starts mine-wide time afresh from `effective`, with voters that need not overlap the last.
@@ -68,7 +69,8 @@ class RosterAuthority {
   [[nodiscard]] RosterPtr name_successor(const Roster& roster, const PublicKey& successor) const;
 
  private:
-  [[nodiscard]] RosterPtr sign(const Roster& roster, roster_format::Change change, ByteView items) const;
+  [[nodiscard]] RosterPtr sign(const Roster& roster, roster_format::Change change, ByteView items,
+                               const std::optional<OtherDates>& other_dates = {}) const;
 
   KeyPair key_;
   TrueTime now_;

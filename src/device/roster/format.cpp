@@ -21,6 +21,8 @@ constexpr std::uint8_t kPlainFormat = 2;
 constexpr std::uint8_t kRatedFormat = 3;
 /// From this format on, an update says when it was signed.
 constexpr std::uint8_t kDatedFormat = 3;
+/// An update with `OtherDates`. Earlier programs would read format 4 as format 3.
+constexpr std::uint8_t kScaledFormat = 5;
 
 /// A later rating goes at the end, and a list that stops short leaves the rest at their defaults.
 using FurtherRatings = std::array<std::int64_t, 4>;
@@ -47,11 +49,11 @@ std::string read_text(ByteView padded) {
 }
 
 /// Returns the format.
-Checked<std::uint8_t> expect_start(Reader& in, const Magic& magic, const char* what) {
+Checked<std::uint8_t> expect_start(Reader& in, const Magic& magic, std::uint8_t newest, const char* what) {
   if (in.array<4>() != magic) return Problem("not a meshtime ", what);
   const std::uint8_t format = in.byte();
-  if (in.ok() && (format == 0 || format > kFormat)) {
-    return Problem("the ", what, " has format ", format, ", and this program reads 1 to ", kFormat);
+  if (in.ok() && (format == 0 || format > newest)) {
+    return Problem("the ", what, " has format ", format, ", and this program reads 1 to ", newest);
   }
   return format;
 }
@@ -106,7 +108,7 @@ void write_header(Writer& out, const Header& header) {
 }
 
 Checked<Header> read_header(Reader& in) {
-  const auto [format, unknown] = expect_start(in, kFoundingMagic, "roster");
+  const auto [format, unknown] = expect_start(in, kFoundingMagic, kFormat, "roster");
   if (unknown) return unknown;
   Header header;
   header.version = in.word<std::uint32_t>();
@@ -174,24 +176,32 @@ std::string read_place(ByteView item) { return read_text(item.subspan(sizeof(Dev
 
 void write_update(Writer& out, const Update& update) {
   out.raw(kUpdateMagic);
-  out.byte(update.signed_at ? kDatedFormat : kPlainFormat);
+  out.byte(update.other_dates ? kScaledFormat : update.signed_at ? kDatedFormat : kPlainFormat);
   out.word(update.version);
   out.raw(update.previous);
   write_signed(out, update.effective.ns);
   if (update.signed_at) write_signed(out, update.signed_at->ns);
+  if (const auto& other = update.other_dates) {
+    write_signed(out, other->by_signer.ns);
+    out.word(other->era);
+    write_signed(out, other->effective.ns);
+    write_signed(out, other->signed_at.ns);
+  }
   out.byte(static_cast<std::uint8_t>(update.change));
   out.word(static_cast<std::uint16_t>(update.items.size()));
   out.raw(update.items);
 }
 
 Checked<Update> read_update(Reader& in) {
-  const auto [format, unknown] = expect_start(in, kUpdateMagic, "roster update");
+  const auto [format, unknown] = expect_start(in, kUpdateMagic, kScaledFormat, "roster update");
   if (unknown) return unknown;
   Update update;
   update.version = in.word<std::uint32_t>();
   update.previous = in.array<sizeof(Digest)>();
   update.effective = {read_signed(in)};
   if (format >= kDatedFormat) update.signed_at = {read_signed(in)};
+  if (format == kScaledFormat)
+    update.other_dates = {{read_signed(in)}, in.word<std::uint32_t>(), {read_signed(in)}, {read_signed(in)}};
   update.change = static_cast<Change>(in.byte());
   update.items = in.raw(in.word<std::uint16_t>());
   if (in.rest().size() < sizeof(Signature)) return Problem("a roster update is cut short");

@@ -50,8 +50,9 @@ struct Update {
   Digest previous{};
   TrueTime effective;
   Change change = Change::enrol;
-  ByteView items;                     ///< A whole number of items, each of `item_bytes(change)`.
-  std::optional<TrueTime> signed_at;  ///< Absent before format 3.
+  ByteView items;                         ///< A whole number of items, each of `item_bytes(change)`.
+  std::optional<TrueTime> signed_at;      ///< Absent before format 3.
+  std::optional<OtherDates> other_dates;  ///< Only in format 5.
 };
 
 /// 0 for a value that is no change.

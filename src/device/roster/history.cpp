@@ -279,8 +279,12 @@ std::vector<KeyTerm> RosterHistory::keys(DeviceId device, std::uint32_t version)
       held[1].end_signed = event.signed_at;
     } else {
       for (KeyTerm& term : held) {
-        term = {term.key, std::min(term.ended.value_or(event.effective), event.effective), true, term.began,
-                term.ended ? term.end_signed : event.signed_at};
+        term = {term.key,
+                std::min(term.ended.value_or(event.effective), event.effective),
+                true,
+                term.began,
+                term.ended ? term.end_signed : event.signed_at,
+                update_of(event.version).other_dates};
       }
     }
   }

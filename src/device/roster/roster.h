@@ -31,6 +31,16 @@ struct RosterEntry {
   std::string place;     ///< Optional: where it is, in at most `kMaxPlaceBytes` of UTF-8.
 };
 
+/// A revocation's dates by the clocks that may be any distance from true time. A time is held only against a
+/// date on its own scale.
+struct OtherDates {
+  TrueTime by_signer;     ///< What the signing computer's clock read, as that dates its seals too.
+  std::uint32_t era = 0;  ///< That of the mesh times.
+  /// The latest that mesh time can have been when it took effect, and at its signing. `never()` if unknown.
+  MeshTime effective = MeshTime::never();
+  MeshTime signed_at = MeshTime::never();
+};
+
 /// One of the keys that a device has held.
 struct KeyTerm {
   PublicKey key{};
@@ -41,6 +51,8 @@ struct KeyTerm {
   std::optional<TrueTime> began;
   /// When the update that ended it was signed, if that says. A revocation may reach back before then.
   std::optional<TrueTime> end_signed;
+  /// Of the device's revocation, if that was signed beside a running device.
+  std::optional<OtherDates> other_dates;
 };
 
 /// A change of place that the authority entered afterwards.

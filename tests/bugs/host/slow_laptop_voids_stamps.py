@@ -23,5 +23,5 @@ def case(folder: Path) -> None:
     done = run(BUILD / "bin/meshtime", "verify", record, "--roster", mine.roster)
     require(done.returncode == 0, f"a stamp from before the revocation is void: {done.stdout}{done.stderr}")
     last = ask("roster", "show", mine.roster)["history"][-1]
-    require(int(last["signed_ns"]) - int(last["effective_ns"]) > 200e9,
+    require(int(last["signer_clock_ns"]) - int(last["signed_ns"]) > 200e9,
             f"a fast clock puts a revocation off, or signs it before the seals that it has dated: {last}")

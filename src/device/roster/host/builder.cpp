@@ -158,8 +158,9 @@ RosterPtr RosterAuthority::retire(const Roster& roster, std::span<const DeviceId
   return sign(roster, Change::retire, device_list(devices));
 }
 
-RosterPtr RosterAuthority::revoke(const Roster& roster, std::span<const DeviceId> devices) const {
-  return sign(roster, Change::revoke, device_list(devices));
+RosterPtr RosterAuthority::revoke(const Roster& roster, std::span<const DeviceId> devices,
+                                  const std::optional<OtherDates>& other_dates) const {
+  return sign(roster, Change::revoke, device_list(devices), other_dates);
 }
 
 RosterPtr RosterAuthority::reseat(const Roster& roster, std::span<const DeviceId> voters) const {
@@ -206,14 +207,15 @@ RosterPtr RosterAuthority::name_successor(const Roster& roster, const PublicKey&
   return sign(roster, Change::successor, successor);
 }
 
-RosterPtr RosterAuthority::sign(const Roster& roster, Change change, ByteView items) const {
+RosterPtr RosterAuthority::sign(const Roster& roster, Change change, ByteView items,
+                                const std::optional<OtherDates>& other_dates) const {
   const bool by_spare = change == Change::successor;
   if (key_.public_key != (by_spare ? roster.spare() : roster.signer()))
     throw BadInput(by_spare ? "that key is not this roster's spare"
                             : "that key is not this roster's authority");
   const std::size_t each = roster_format::item_bytes(change);
   const std::size_t most = roster_format::kMaxPayloadBytes / each * each;
-  roster_format::Update update{roster.version(), roster.head(), effective_, change, {}, now_};
+  roster_format::Update update{roster.version(), roster.head(), effective_, change, {}, now_, other_dates};
   Writer all;
   for (; !items.empty(); items = items.subspan(update.items.size())) {
     ++update.version;
