@@ -105,6 +105,11 @@ int print_go(const monitor::Readiness& ready, Nanos within, bool json) {
                            format_span(within), oldest_s,
                            ready.go ? ", so run `meshtime wait` on each just before it acts" : ""));
     print_table(rows);
+    if (ready.may_be_elsewhere) {
+      print_line(
+          "Every place that yours could mean is taken. To leave out a device that is elsewhere, name the "
+          "devices instead, or use fewer words.");
+    }
     if (ready.go && !others.empty()) {
       print_line(fmt::format("Taken to be elsewhere, and not ready: {}. Name any that is at this place.",
                              ready.left_out.size()));

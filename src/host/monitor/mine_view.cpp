@@ -127,7 +127,8 @@ class Judge {
   void judge_roster() {
     const auto hearing = reporting([](const Health& health) { return health.hears_fork; });
     if (!hearing.empty())
-      find_for_mine("forked_roster", hearing, "the roster has two histories, which meet here",
+      find_for_mine("forked_roster", hearing,
+                    "the roster has two histories, which have met here in the last 20 minutes",
                     std::string(kForkRemedy));
     mine_.roster_in_doubt =
         std::ssize(reporting([&](const Health& health) { return !era_of(health, roster_); })) >
@@ -212,9 +213,10 @@ class Judge {
       std::vector<DeviceId> anchors(expected_.begin(), expected_.end());
       std::erase_if(anchors,
                     [&](DeviceId each) { return !roster_.entry(each).value_or(RosterEntry{}).anchor; });
-      find_for_mine(
-          "no_feed", anchors, "no feed holds the mine to true time, so it may be drifting from UTC",
-          "run `meshtime status` on these anchors, and mend their feeds; order within the mine still holds");
+      find_for_mine("no_feed", anchors,
+                    "no device is anchored to true time, so the mine may be drifting from UTC",
+                    "after a restart or a split, allow six minutes. Then run `meshtime status` on these "
+                    "anchors, and mend only a feed that it warns of; order within the mine still holds");
     }
   }
 

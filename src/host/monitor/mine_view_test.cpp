@@ -4,6 +4,7 @@
 
 #include "device/roster/test_mine.h"
 #include "host/monitor/metrics.h"
+#include "host/monitor/place.h"
 #include "host/monitor/readiness.h"
 #include "host/monitor/silence.h"
 
@@ -212,11 +213,33 @@ TEST_F(MineViewTest, APlaceTakesEveryDeviceThatItCouldMeanAndShowsTheRest) {
     EXPECT_EQ(ready.left_out.size(), ready.go ? 1U : 0U);
     return !ready.go;
   };
-  for (const char* place :
-       {"Shaft 2 level no. 3", "level 2, 3", "2 level #3", "east-L3", "Lvl. 03, 40 m", "3rd level",
-        "sublevel 3", "ramp, levels 2-4", "ramp L4 to L2", "level three", "Level III, 40 m"})
+  for (const char* place : {"Shaft 2 level no. 3",
+                            "level 2, 3",
+                            "2 level #3",
+                            "east-L3",
+                            "Lvl. 03, 40 m",
+                            "3rd level",
+                            "sublevel 3",
+                            "ramp, levels 2-4",
+                            "ramp L4 to L2",
+                            "level three",
+                            "Level III, 40 m",
+                            "shaft 3",
+                            "Shaft 2 level three",
+                            "level three, sublevel 2",
+                            "third level, 5 east",
+                            "between level 2 and level 4",
+                            "level 2 hasta 4",
+                            "levels 2\u20144",
+                            "levels 2..4",
+                            "level 1, 2-4",
+                            "level 2 and 3 M block",
+                            "level 3,120 m",
+                            "level 3, 100-140 m",
+                            "2/3"})
     EXPECT_TRUE(takes("level 3", place)) << place;
-  for (const char* place : {"level 30", "level 4, 3 m", "levels 4-12", "L2 - 40 m", "shaft 3", "portal", ""})
+  for (const char* place : {"level 30", "level 4, 3 m", "levels 4-12", "L2 - 40 m", "east-L5 at 600 m",
+                            "LEVEL 2, 120 M", "level 70, 0-40 m east", "ramp 9", "portal", ""})
     EXPECT_FALSE(takes("level 3", place)) << place;
   EXPECT_ANY_THROW(static_cast<void>(go({.names = {"portal"}, .place = ""})))
       << "as from a variable that is unset";
@@ -225,7 +248,9 @@ TEST_F(MineViewTest, APlaceTakesEveryDeviceThatItCouldMeanAndShowsTheRest) {
                                    {"Kaz\u0131 5", "KAZI 5"},
                                    {"S\u00fcd", "Sued"}})
     EXPECT_TRUE(takes(one, other) && takes(other, one)) << one;
-  EXPECT_FALSE(takes("S\u00f8r 4", "Nord 4"));
+  EXPECT_FALSE(takes("S\u00f8r 4", "Nord 5"));
+  EXPECT_TRUE(takes("levels 2-4", "level 3 east drive") && takes("level 4 to level 2", "3 east"));
+  EXPECT_FALSE(takes("levels 2-4", "level 5 east drive") || takes("level 3, 40 m", "level 5"));
   EXPECT_TRUE(takes("M4", "level 3 M4") && takes("M block", "L2 M block") && takes("block M", "block 3 M"));
   EXPECT_TRUE(takes("east drive level 3", "level 3, 40 m east") &&
               takes("level 3", "level three, 40 m inbye"));
@@ -234,10 +259,34 @@ TEST_F(MineViewTest, APlaceTakesEveryDeviceThatItCouldMeanAndShowsTheRest) {
   EXPECT_TRUE(takes("850 level", "level 3, 850 m"));
   EXPECT_TRUE(takes("No. 4 stope", "stope 4, 20 m"));
   EXPECT_TRUE(takes("east drive level 3", "level 3, 40 m"));
-  EXPECT_FALSE(takes("east drive level 3", "west drive level 3"));
-  EXPECT_FALSE(takes("east ramp 200 m", "east ramp, 180 m"));
+  EXPECT_TRUE(takes("east drive level 3", "level 3 pump station"));
+  EXPECT_TRUE(takes("east drive level 50", "level 50, 100-140 m"));
+  EXPECT_FALSE(takes("east drive level 3", "east drive level 4"));
+  EXPECT_TRUE(takes("1200 level", "1,200 level") && takes("1 200 level", "1200 level"));
+  EXPECT_FALSE(takes("850 m level", "900 m level"));
+  EXPECT_TRUE(takes("east ramp 200 m", "east ramp 100-300 m") && takes("east ramp 200 m", "east ramp 1"));
+  EXPECT_FALSE(takes("east ramp 200 m", "east ramp 180 m"));
   EXPECT_ANY_THROW(static_cast<void>(go({.place = "east ramp 200 m nroth"})))
       << "a slip must not narrow the question";
+}
+
+TEST(Place, NothingThatIsWrittenAroundAPlaceRulesItOut) {
+  const std::vector<std::string> parts{"level",   "L", "4", "2",  "120",  "m east",
+                                       "M block", "-", ",", "to", "east", "no."};
+  Random random(1);
+  const auto noise = [&] {
+    std::string text;
+    for (auto left = random.below(5); left > 0; --left)
+      text += " " + parts.at(static_cast<std::size_t>(random.below(std::ssize(parts))));
+    return text;
+  };
+  for (int turn = 0; turn < 3'000; ++turn) {
+    for (const std::string here : {"level 3", "L3", "levels 2-4", "3rd level", "level three"}) {
+      const std::string place = noise() + " " + here + noise();
+      ASSERT_TRUE(Place(place).could_be(Place("level 3"))) << place;
+      ASSERT_TRUE(Place(place).could_be(Place("east drive level 3"))) << place;
+    }
+  }
 }
 
 TEST_F(MineViewTest, AReportThatWasLongOnItsWayGivesNoGo) {
@@ -307,6 +356,8 @@ TEST_F(MineViewTest, ItTellsOfTheLastVoterAndOfALostFeed) {
   EXPECT_THAT(to_prometheus(metrics), HasSubstr(R"(meshtime_mine_finding{kind="no_spare_voter"} 1)"));
   EXPECT_THAT(to_prometheus(metrics), HasSubstr(R"(meshtime_mine_finding{kind="no_feed"} 1)"));
   EXPECT_THAT(view().findings.at(1).devices, ElementsAre("portal"));
+  EXPECT_THAT(view().findings.at(1).remedy, HasSubstr("mend only a feed that it warns of"))
+      << "no report says whether a feed is at fault";
 }
 
 }  // namespace

@@ -11,6 +11,9 @@
 namespace meshtime::monitor {
 namespace {
 
+using Word = Place::Word;
+using Reading = Place::Reading;
+
 bool is_ascii(char byte) { return static_cast<unsigned char>(byte) < 0x80; }
 
 /// As `l` and `lvl` are for `level`, and `level` is for `levels` and `sublevel`. Where `full` is in plain
@@ -25,81 +28,99 @@ bool is_short_for(std::string brief, std::string_view full) {
   return found == brief.size();
 }
 
-bool in_order(const std::string& low, const std::string& high) {
-  return strverscmp(low.c_str(), high.c_str()) <= 0;
+bool is_number(const Word& word) { return word.text[0] >= '0' && word.text[0] <= '9'; }
+bool is_name(const Word& word) { return !word.text.empty() && !is_number(word); }
+
+bool are_alike(const Word& one, const Word& other) {
+  return is_name(one) && is_name(other) &&
+         (is_short_for(one.text, other.text) || is_short_for(other.text, one.text));
+}
+
+/// It begins and ends with a comma.
+Reading read(const std::string& text) {
+  // Within a phrase a capital M may be a name, as in `levels 2 and 3 M block`.
+  static const std::regex kMetres("((?:[0-9.]+(?:-|\u2013))?[0-9][0-9.]*) ?(?:m(?= |[)]|$)|M *$)");
+  Reading words{{}};
+  const auto add = [&](const std::string& part, bool in_metres) {
+    for (std::string& word : words_of(part)) words.push_back({std::move(word), in_metres});
+  };
+  std::istringstream phrases(text);
+  for (std::string rest; std::getline(phrases, rest, ','); words.emplace_back()) {
+    for (std::smatch found; std::regex_search(rest, found, kMetres); rest = found.suffix().str()) {
+      add(found.prefix(), false);
+      add(found[1], true);
+    }
+    add(rest, false);
+  }
+  return words;
+}
+
+/// Whether the place's numbers are neither all above the question's, nor all below. Metres count only where
+/// the question is about metres.
+bool reaches(const Reading& place, const Reading& question, bool in_metres) {
+  bool from_below = false;
+  bool from_above = false;
+  for (const Word& asked : question) {
+    for (const Word& own : place) {
+      if (!is_number(asked) || !is_number(own) || asked.in_metres != in_metres ||
+          (own.in_metres && !in_metres))
+        continue;
+      const int order = strverscmp(own.text.c_str(), asked.text.c_str());
+      from_below = from_below || order <= 0;
+      from_above = from_above || order >= 0;
+    }
+  }
+  return from_below && from_above;
+}
+
+bool has_in_common(const Reading& place, const Word& asked) {
+  return !asked.text.empty() && std::ranges::any_of(place, [&](const Word& own) {
+    return own.text == asked.text || are_alike(own, asked) || (own.in_metres && asked.text == "m");
+  });
+}
+
+/// Whether the place has the word that goes with the question's number, and always with a number in that
+/// one's stead.
+bool is_numbered_alike(const Reading& place, Reading::const_iterator number) {
+  const int side = is_name(number[-1]) ? -1 : 1;
+  bool has_word = false;
+  for (auto own = place.begin(); own != place.end(); ++own) {
+    if (!are_alike(*own, number[side])) continue;
+    if (!is_number(own[-side]) || own[-side].in_metres != number->in_metres) return false;
+    has_word = true;
+  }
+  return has_word;
+}
+
+bool could_mean(const Reading& question, const Reading& place) {
+  for (auto word = question.begin(); word != question.end(); ++word) {
+    if (is_number(*word) && is_numbered_alike(place, word) && !reaches(place, question, word->in_metres))
+      return false;
+  }
+  return reaches(place, question, false) || reaches(place, question, true) ||
+         std::ranges::any_of(question, [&](const Word& asked) { return has_in_common(place, asked); });
 }
 
 }  // namespace
 
-Place::Place(std::string_view text, Metres metres) {
-  std::istringstream phrases(fold_case(text));
-  for (std::string phrase; std::getline(phrases, phrase, ',');) {
-    const std::vector<std::string> all = words_of(phrase);
-    for (std::size_t i = 0; i < all.size(); ++i) {
-      Word word{all[i], false, i > 0 ? all[i - 1] : "", i + 1 < all.size() ? all[i + 1] : ""};
-      word.is_distance =
-          word.is_number() && word.after == "m" && (metres == Metres::anywhere || i + 2 == all.size());
-      if (word.is_distance) ++i;
-      words_.push_back(std::move(word));
-    }
-    static const std::regex kRange(
-        "([a-z]*) *0*([0-9]+) *(?:-|\u2013|to) *(?:\\1 *)?0*([0-9]+)(?![0-9]| *m *$)");
-    for (std::sregex_iterator found(phrase.begin(), phrase.end(), kRange), end; found != end; ++found)
-      ranges_.emplace_back((*found)[2], (*found)[3]);
-  }
-}
-
-/// Only a distance is ever passed over, and only beside the question's own form with another number:
-/// `level 30` is not `level 39, 30 m`.
-bool Place::gives_another_for(const Word& number) const {
-  const auto is_it = [&](const Word& own) { return own.text == number.text && !own.is_distance; };
-  const auto is_in_its_role = [&](const Word& own) {
-    return own.is_number() && !own.is_distance &&
-           ((!own.before.empty() && own.before == number.before) ||
-            (!own.after.empty() && own.after == number.after));
-  };
-  return !number.is_distance && std::ranges::none_of(words_, is_it) &&
-         std::ranges::any_of(words_, is_in_its_role);
-}
-
-bool Place::has_form_of(const Word& wanted) const {
-  // What was taken for metres may be a letter, as in `block 3 M`.
-  if (wanted.text == "m" && std::ranges::any_of(words_, &Word::is_distance)) return true;
-  if (!wanted.is_number()) {
-    return std::ranges::any_of(words_, [&](const Word& own) {
-      return !own.is_number() && (is_short_for(own.text, wanted.text) || is_short_for(wanted.text, own.text));
-    });
-  }
-  const auto holds_it = [&](const auto& range) {
-    return in_order(range.first, wanted.text) == in_order(wanted.text, range.second);
-  };
-  return std::ranges::any_of(ranges_, holds_it) ||
-         (std::ranges::count(words_, wanted.text, &Word::text) > 0 && !gives_another_for(wanted));
+Place::Place(std::string_view text) : spelling_(words_of(text)) {
+  static const std::regex kThousands("([0-9])(?:[ ,.']|\u00a0|\u202f)(?=[0-9]{3}(?![0-9]))");
+  const std::string apart(text);
+  const std::string joined = std::regex_replace(apart, kThousands, "$1");
+  readings_.push_back(read(apart));
+  if (joined != apart) readings_.push_back(read(joined));
 }
 
 bool Place::spells_out(const Place& question) const {
-  return !question.words_.empty() && std::ranges::all_of(question.words_, [&](const Word& wanted) {
-    return std::ranges::count(words_, wanted.text, &Word::text) > 0 && has_form_of(wanted);
-  });
-}
-
-std::size_t Place::likeness(const Place& question) const {
-  return static_cast<std::size_t>(
-      std::ranges::count_if(question.words_, [&](const Word& wanted) { return has_form_of(wanted); }));
+  return !question.spelling_.empty() && std::ranges::all_of(question.spelling_, [&](const std::string& word) {
+    return std::ranges::count(spelling_, word) > 0;
+  }) && could_be(question);
 }
 
 bool Place::could_be(const Place& question) const {
-  if (likeness(question) == 0) return false;
-  // `level three` has no figure by which to tell it from `level 3`.
-  const bool is_numbered =
-      std::ranges::any_of(words_, [](const Word& own) { return own.is_number() && !own.is_distance; });
-  const bool has_all = std::ranges::all_of(question.words_, [&](const Word& wanted) {
-    return has_form_of(wanted) || (wanted.is_number() && !wanted.is_distance && !is_numbered);
+  return std::ranges::any_of(question.readings_, [&](const Reading& asked) {
+    return std::ranges::any_of(readings_, [&](const Reading& own) { return could_mean(asked, own); });
   });
-  const bool asks_distance = std::ranges::any_of(question.words_, &Word::is_distance);
-  return has_all || std::ranges::all_of(words_, [&](const Word& own) {
-           return question.has_form_of(own) || (own.is_distance && !asks_distance);
-         });
 }
 
 }  // namespace meshtime::monitor

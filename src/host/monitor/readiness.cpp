@@ -3,26 +3,12 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <map>
 
 #include "common/base/error.h"
 #include "host/monitor/place.h"
 
 namespace meshtime::monitor {
 namespace {
-
-using Readings = std::array<Place, 2>;
-
-Readings readings_of(std::string_view text) {
-  return {Place(text, Place::Metres::anywhere), Place(text, Place::Metres::at_an_end)};
-}
-
-bool in_some_reading(const Readings& place, bool (Place::*fits)(const Place&) const,
-                     const Readings& question) {
-  return std::ranges::any_of(place, [&](const Place& one) {
-    return std::ranges::any_of(question, [&](const Place& other) { return (one.*fits)(other); });
-  });
-}
 
 std::string obstacle_of(const DeviceView& view, const MineView& mine, const Demand& demand) {
   if (view.silent) return "it is silent";
@@ -49,10 +35,8 @@ std::string obstacle_of(const DeviceView& view, const MineView& mine, const Dema
 }  // namespace
 
 Readiness judge_readiness(const MineView& mine, const Demand& demand) {
-  const Readings question = readings_of(demand.place.value_or(""));
-  const auto spells_out = [&](const DeviceView& view) {
-    return in_some_reading(readings_of(view.place), &Place::spells_out, question);
-  };
+  const Place question(demand.place.value_or(""));
+  const auto spells_out = [&](const DeviceView& view) { return Place(view.place).spells_out(question); };
   for (const std::string& name : demand.names) {
     if (std::ranges::count(mine.devices, name, &DeviceView::name) == 0)
       throw BadInput(fmt::format("the roster has no device '{}' in service", name));
@@ -62,13 +46,11 @@ Readiness judge_readiness(const MineView& mine, const Demand& demand) {
 
   Readiness ready;
   const DeviceView* first = nullptr;
-  std::multimap<std::size_t, const DeviceView*, std::greater<>> left_out;
   for (const DeviceView& view : mine.devices) {
-    const Readings place = readings_of(view.place);
     std::string obstacle = obstacle_of(view, mine, demand);
-    if (!in_some_reading(place, &Place::could_be, question) &&
-        std::ranges::count(demand.names, view.name) == 0) {
-      if (demand.place && !obstacle.empty()) left_out.emplace(place[0].likeness(question[0]), &view);
+    const bool is_named = std::ranges::count(demand.names, view.name) > 0;
+    if (!is_named && !(demand.place && Place(view.place).could_be(question))) {
+      if (demand.place && !obstacle.empty()) ready.left_out.push_back(&view);
       continue;
     }
     if (demand.group && obstacle.empty()) {
@@ -78,9 +60,9 @@ Readiness judge_readiness(const MineView& mine, const Demand& demand) {
     }
     if (view.heard) ready.oldest_news = std::max(ready.oldest_news, view.heard->news_age());
     ready.go = ready.go && obstacle.empty();
+    if (!obstacle.empty() && !is_named && !spells_out(view)) ready.may_be_elsewhere = true;
     ready.devices.emplace_back(&view, std::move(obstacle));
   }
-  for (const auto& [likeness, view] : left_out) ready.left_out.push_back(view);
   return ready;
 }
 

@@ -20,8 +20,9 @@ struct Readiness {
   Nanos oldest_news = 0;
   /// Each with why it is not ready, which is empty if it is. They point into the view.
   std::vector<std::pair<const DeviceView*, std::string>> devices;
-  /// The others that are not ready, if a place was given. Those whose places are most like it come first.
+  /// The others that are not ready, if a place was given.
   std::vector<const DeviceView*> left_out;
+  bool may_be_elsewhere = false;  ///< One that is not ready was taken for a part of the place's words.
 };
 
 /// Throws BadInput if a name or the place matches no device.
