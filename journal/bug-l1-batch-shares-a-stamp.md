@@ -9,7 +9,7 @@ Each key was made of the one text and the digest.
 
 ## Fix
 
-Under `--out-dir` each file's key also covers its name. Before it stamps, the command looks up that key and then its other form, by an event whose
+L53 has since changed which files' keys cover their names. At first, under `--out-dir` each file's key also covered its name. Before it stamps, the command looks up that key and then its other form, by an event whose
 capture is of no start, so keys that were already used find their stamps. If several files have that content, the plain key's stamp goes to the one
 that its label and capture fit, or else to the one whose record it is in the folder. If nothing shows whose it is, they are in doubt, and the message says how to settle that.
 Stamping both anew would give one event two stamps. The library leaves in doubt a second event of a batch that has another's key and digest but its own moment or label.
@@ -31,4 +31,4 @@ that captures again when it retries would stamp twice.
 
 ## Cost
 
-An empty key is refused. A keyed command asks the daemon three times. A file that is renamed between two tries under `--out-dir` is a new event (L53).
+An empty key is refused. A keyed command asks the daemon three times.

@@ -1,6 +1,6 @@
 # L53: A file that is renamed between two tries is stamped twice
 
-Found by an independent tester of the clients (a model). It came with the fix of L1, and is open.
+Found by an independent tester of the clients (a model). It came with the fix of L1.
 
 ## How it showed
 
@@ -10,12 +10,38 @@ Found by an independent tester of the clients (a model). It came with the fix of
 
 Under `--out-dir` the key covers the file's name.
 
-## Why it is open
+## Fix
 
-A second alarm with the same text, in a spool that is always stamped under one key, makes exactly the same two commands. One of the two must get the wrong answer.
-A second stamp leaves the first in the log, with the true time. A borrowed stamp leaves the second event in no log, under a time that is not its own. So the name counts.
-`--out`, and the libraries, go by the key and the content alone.
+The key and the content name an event, as in version 0.3 and the libraries. So the first file of each content is stamped under the plain key, which any later try finds. Only its twins' keys cover their names.
+A file with no stamp gets a new one only if every stamp that is known under the key is shown to be another's: by a record under the name of another file of the batch, or by another label or moment. The command reads the folder's records for that, as each signs its key.
+
+A second alarm with the same text, in a spool that is always stamped under one key, makes exactly the same command as a renamed file. If the first one's record is in the folder under the other name, that is in doubt, and nothing is stamped.
+If it is not, the first try got no reply, which is what a key is for, and the file gets the stamp.
+
+The plain key is stamped last, and only if all its twins have their stamps. So several files that all find it cannot be the rest of a try that was cut short: they were renamed, or are new, and are in doubt.
+
+The same reading settles two leads of a tester of the fixes (a model) on freed stamps, whose labels the device no longer has. A labelled stamp that is retried with `--out` is told that it is archived,
+and a twin is not given the id of a freed stamp whose record is in the folder under another name.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| Always give the first stamp, as 0.3 did | A second alarm takes the first one's time with exit 0, though the folder shows that it may be another |
+| Number the twins' keys, in place of names | After a try that was cut short, nothing says which files have their stamps |
+| Put the name in the key's last bytes, and look keys up by their start | Then every renamed retry is in doubt, even one that never got a reply, which 0.3 served |
+| Tell a rename by the file's times | A spool that moves each file to a working folder looks the same |
 
 ## Test
 
-`tests/bugs/host/renamed_file_stamps_twice.py`, which is expected to fail.
+`tests/bugs/host/renamed_file_stamps_twice.py`, `tests/bugs/host/freed_key_swallows_another_event.py`
+
+## Cost
+
+A script that repeats a try that succeeded, under a new name, gets exit 1 and the record's path, where 0.3 wrote that record again. A program that uses one key for separate commands with equal content, and moves the records away,
+gets the first stamp, as in 0.3 and with `--out`. A batch with twins waits for two entries in turn. A retry that finds a stamp with no record under its name reads every record in the folder.
+
+## Still open
+
+If a try with twins is cut short before its last step, no record of it is in the folder, and the files are then renamed, nothing finds their keys. The same goes for one twin that is renamed and tried alone, with the records gone: it takes the first one's stamp, unless its label differs.
+`tests/bugs/host/renamed_twins_with_no_records.py` is expected to fail.

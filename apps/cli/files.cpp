@@ -59,9 +59,12 @@ Digest digest_file(const std::string& file) {
 Destination::Destination(const fs::path& file, Content content) {
   if (!file.has_filename()) throw BadInput(fmt::format("'{}' is not a file's name", file.string()));
   std::error_code error;
-  if (fs::exists(file, error) && !fs::is_regular_file(file, error))
+  // Another command may move the file aside at any moment, so no step relies on an earlier look at it.
+  if (const fs::file_status found = fs::status(file, error); fs::exists(found) && !fs::is_regular_file(found))
     refuse("write", file, "it is not a regular file");
-  path_ = fs::weakly_canonical(fs::absolute(file), error);
+  const fs::path whole = fs::absolute(file);
+  path_ = fs::is_symlink(whole, error) ? fs::weakly_canonical(whole, error)
+                                       : fs::weakly_canonical(whole.parent_path(), error) / whole.filename();
   if (error) refuse("write", file, error.message());
   if (access((path_.parent_path() / ".").c_str(), W_OK | X_OK) != 0) refuse("write", file, errno_text());
   protect_evidence(content);

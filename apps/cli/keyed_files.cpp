@@ -5,109 +5,248 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <set>
 
 #include "common/base/error.h"
-#include "device/record/record.h"
+#include "device/log/retry_keys.h"
 
 namespace meshtime::cli {
 namespace {
 
-/// Whether a stamp that a key has found can be this event's. Among twins, one that was captured must have its
-/// own reading.
-bool fits(const ipc::Stamped& stamp, const ipc::Event& event, bool has_twin) {
-  if (!event.label.empty() && decode_record(stamp.record).stamp().label != event.label) return false;
-  return !has_twin || !event.at ||
-         (event.at->boot == stamp.answer.boot && event.at->counter == stamp.answer.counter);
+using client::Fate;
+using client::Outcome;
+using Places = std::vector<std::size_t>;
+
+bool is_found(const Outcome& outcome) {
+  return outcome.fate == Fate::issued || outcome.fate == Fate::archived;
 }
 
-/// Which of the files that claim a stamp made under the plain key is its own, if anything shows that.
-std::optional<std::size_t> owner_among(const std::vector<std::size_t>& places, const client::Outcome& found,
-                                       const ipc::Event& first, const CommandKey& key) {
-  const auto owner =
-      std::ranges::find_if(places, [&](std::size_t place) { return key.recorded(place) == found.stamp.id; });
-  if (owner != places.end()) return *owner;
-  // Files that were captured at its very moment are all as good as its owner. A freed one shows no label or
-  // moment.
-  const bool is_plain = found.fate == client::Fate::issued ? places.size() == 1 || first.at
-                                                           : places.size() == 1 && first.label.empty();
-  return is_plain ? std::optional(places[0]) : std::nullopt;
+bool has_label_of(const Record& record, const ipc::Event& event) {
+  return event.label.empty() || record.stamp().label == event.label;
 }
 
-client::Outcome in_doubt(const std::string& id) {
-  return {.fate = client::Fate::unknown,
-          .stamp = {.error = fmt::format("this key has stamped this content as {}, and nothing shows for "
-                                         "which file. Put its record in the "
-                                         "folder as that file's, with `meshtime get` or `export`, and run "
-                                         "this again; or use another key if it was none of these",
-                                         id)}};
+/// Whether nothing that was given for the event tells it from the record's.
+bool fits(const Record& record, const ipc::Event& event) {
+  return has_label_of(record, event) && (!event.at || (event.at->boot == record.entry.log.boot &&
+                                                       event.at->counter == record.stamp().answer.counter));
 }
+
+Outcome in_doubt(std::string why) { return {.fate = Fate::unknown, .stamp = {.error = std::move(why)}}; }
+
+Outcome in_doubt_beside(const FiledRecord& filed) {
+  return in_doubt(
+      fmt::format("this key has stamped this content as {}, under the name '{}', and nothing shows whether "
+                  "this is the same "
+                  "event. If it is, its record is {}. If not, use another key",
+                  to_string(filed.record.id()), filed.name, filed.path.string()));
+}
+
+Outcome in_doubt_among_twins(const std::string& id) {
+  return in_doubt(
+      fmt::format("this key has stamped this content as {}, and nothing shows for which file. If they were "
+                  "renamed, give them "
+                  "their first names. Else put its record in the folder as that file's, with `meshtime get` "
+                  "or `export`, and "
+                  "run this again; or use another key if it was none of these",
+                  id));
+}
+
+class KeyedBatch {
+ public:
+  KeyedBatch(client::Client& device, std::vector<ipc::Event> events, const std::vector<std::string>& files,
+             const CommandKey& key, Nanos timeout)
+      : device_(device),
+        events_(std::move(events)),
+        key_(key),
+        left_(timeout),
+        now_(device.capture(timeout)) {
+    for (const std::string& file : files) names_.push_back(std::filesystem::path(file).filename());
+    for (const ipc::Event& event : events_) ++of_content_[event.digest];
+  }
+
+  std::vector<Outcome> run() && {
+    Places all(events_.size());
+    std::iota(all.begin(), all.end(), 0);
+    std::map<Digest, Places> unstamped;
+    const Places unnamed = look_up_names(all);
+    ask(unnamed, Form::plain, ipc::Captured{.boot = ipc::kNoBoot});
+    for (const std::size_t place : unnamed) {
+      if (outcomes_[place].fate != Fate::unknown) unstamped[events_[place].digest].push_back(place);
+    }
+    for (const auto& [digest, twins] : unstamped) settle(twins);
+    ask(by_name_, Form::named);
+    // The plain key goes last, and only if every twin has its stamp. So a retry that finds it misses no
+    // others.
+    Places after_a_failure;
+    for (const std::size_t twin : by_name_) {
+      const auto twins = unstamped.find(events_[twin].digest);
+      if (is_found(outcomes_[twin]) || twins == unstamped.end()) continue;
+      const std::size_t first = twins->second.front();
+      if (!is_found(outcomes_[first]) && std::erase(plainly_, first) > 0) after_a_failure.push_back(first);
+    }
+    ask(after_a_failure, Form::named);
+    ask(plainly_, Form::plain);
+    return std::move(outcomes_);
+  }
+
+ private:
+  enum class Form : std::uint8_t { plain, named };
+
+  [[nodiscard]] RetryKey named_key(const std::string& name, const Digest& digest) const {
+    return client::retry_key(key_.text + '\0' + name, digest);
+  }
+
+  /// Each event has its own moment, unless `at` is given.
+  void ask(Places places, Form form, std::optional<ipc::Captured> at = {}) {
+    if (places.empty()) return;
+    std::ranges::sort(places);
+    std::vector<ipc::Event> requests;
+    for (const std::size_t place : places) {
+      ipc::Event& event = requests.emplace_back(at ? ipc::Event{events_[place].digest, at} : events_[place]);
+      event.at = event.at.value_or(now_);
+      event.retry_key = form == Form::named ? named_key(names_[place], event.digest)
+                                            : client::retry_key(key_.text, event.digest);
+    }
+    const HostTime began = host_now();
+    std::vector<Outcome> replies = device_.stamp(std::move(requests), left_);
+    left_ = std::max<Nanos>(left_ - (host_now() - began), 0);
+    for (std::size_t i = 0; i < places.size(); ++i) outcomes_[places[i]] = std::move(replies[i]);
+  }
+
+  /// Returns those that are known to have no stamp under their names.
+  Places look_up_names(const Places& places) {
+    ask(places, Form::named, ipc::Captured{.boot = ipc::kNoBoot});
+    Places unused;
+    for (const std::size_t place : places) {
+      const Outcome& found = outcomes_[place];
+      if (found.fate == Fate::refused) unused.push_back(place);
+      // The daemon says why it is in doubt.
+      if (found.fate == Fate::issued && !has_label_of(decode_record(found.stamp.record), events_[place]))
+        by_name_.push_back(place);
+    }
+    return unused;
+  }
+
+  /// For files of one content that have no stamps under their names, and whose plain key has been looked up.
+  void settle(Places twins) {
+    // Another command may have used the key between two of the look-ups.
+    const auto found =
+        std::ranges::find_if(twins, [&](std::size_t each) { return is_found(outcomes_[each]); });
+    if (found == twins.end()) {
+      plainly_.push_back(twins.front());
+      by_name_.insert(by_name_.end(), twins.begin() + 1, twins.end());
+      return;
+    }
+    const Outcome plain = outcomes_[*found];
+    if (!key_.recorded) return give(plain, twins.front());
+    const std::optional<std::size_t> owner = recorded_owner(twins, plain.stamp.id);
+    if (owner) {
+      give(plain, *owner);
+      std::erase(twins, *owner);
+      if (twins.empty()) return;
+    }
+    const Digest& digest = events_[twins.front()].digest;
+    std::vector<const FiledRecord*> others = filed_under_key(digest);
+    const auto is_plain = [&](const FiledRecord* each) {
+      return to_string(each->record.id()) == plain.stamp.id;
+    };
+    if (owner) std::erase_if(others, is_plain);
+    if (!owner && std::ranges::none_of(others, is_plain)) return settle_unclaimed(twins, plain, others);
+    for (const std::size_t place : twins) {
+      if (const FiledRecord* rival = first_fit(others, place)) {
+        outcomes_[place] = in_doubt_beside(*rival);
+      } else {
+        by_name_.push_back(place);
+      }
+    }
+  }
+
+  /// The folder does not say whose the plain key's stamp is, as after a try that got no reply.
+  void settle_unclaimed(const Places& twins, const Outcome& plain,
+                        const std::vector<const FiledRecord*>& others) {
+    const std::size_t first = twins.front();
+    const ipc::Event& event = events_[first];
+    // A freed record shows no label. A lone file may have been captured again for its retry.
+    const bool is_its_own = plain.fate == Fate::archived ? event.label.empty()
+                                                         : of_content_.at(event.digest) == 1 ||
+                                                               fits(decode_record(plain.stamp.record), event);
+    if (twins.size() == 1 && is_its_own && first_fit(others, first) == nullptr) return give(plain, first);
+    for (const std::size_t place : twins) {
+      const FiledRecord* rival = first_fit(others, place);
+      outcomes_[place] = rival != nullptr ? in_doubt_beside(*rival) : in_doubt_among_twins(plain.stamp.id);
+    }
+  }
+
+  void give(const Outcome& plain, std::size_t place) {
+    outcomes_[place] = plain;
+    if (plain.fate == Fate::issued && !has_label_of(decode_record(plain.stamp.record), events_[place]))
+      plainly_.push_back(place);  // The daemon says why it is in doubt.
+  }
+
+  /// Version 0.3 wrote one record for every twin, so one that it fits comes first.
+  [[nodiscard]] std::optional<std::size_t> recorded_owner(const Places& twins, const std::string& id) const {
+    std::optional<std::size_t> owner;
+    for (const std::size_t place : twins) {
+      const std::optional<Record> record = key_.recorded(place);
+      if (!record || to_string(record->id()) != id) continue;
+      if (fits(*record, events_[place])) return place;
+      owner = owner.value_or(place);
+    }
+    return owner;
+  }
+
+  [[nodiscard]] const FiledRecord* first_fit(const std::vector<const FiledRecord*>& filed,
+                                             std::size_t place) const {
+    const auto found = std::ranges::find_if(
+        filed, [&](const FiledRecord* each) { return fits(each->record, events_[place]); });
+    return found == filed.end() ? nullptr : *found;
+  }
+
+  /// The folder's records of this content and key, but for those of the batch's own files.
+  std::vector<const FiledRecord*> filed_under_key(const Digest& digest) {
+    if (!filed_) {
+      const std::set<std::string> own(names_.begin(), names_.end());
+      filed_.emplace();
+      key_.each_filed([&](FiledRecord each) {
+        const Digest content = each.record.stamp().digest;
+        if (of_content_.contains(content) && !own.contains(each.name) && is_under_key(each))
+          filed_->emplace(content, std::move(each));
+      });
+    }
+    std::vector<const FiledRecord*> found;
+    for (auto [each, end] = filed_->equal_range(digest); each != end; ++each) found.push_back(&each->second);
+    return found;
+  }
+
+  [[nodiscard]] bool is_under_key(const FiledRecord& filed) const {
+    const Digest& digest = filed.record.stamp().digest;
+    const Bytes id = encode_retry(filed.record.id());
+    return std::ranges::any_of(retry_rows(filed.record.entry), [&](const Row& row) {
+      return row.value == id && (row.key == retry_row_key(client::retry_key(key_.text, digest)) ||
+                                 row.key == retry_row_key(named_key(filed.name, digest)));
+    });
+  }
+
+  client::Client& device_;
+  std::vector<ipc::Event> events_;
+  const CommandKey& key_;
+  Nanos left_;
+  ipc::Captured now_;
+  std::vector<std::string> names_;
+  std::map<Digest, int> of_content_;
+  std::vector<Outcome> outcomes_ = std::vector<Outcome>(events_.size());
+  Places by_name_;  ///< To be stamped under the key that covers the name,
+  Places plainly_;  ///< and under the plain one.
+  std::optional<std::multimap<Digest, FiledRecord>> filed_;
+};
 
 }  // namespace
 
-std::vector<client::Outcome> stamp_under_key(client::Client& device, std::vector<ipc::Event> events,
-                                             const std::vector<std::string>& files, const CommandKey& key,
-                                             Nanos timeout) {
+std::vector<Outcome> stamp_under_key(client::Client& device, std::vector<ipc::Event> events,
+                                     const std::vector<std::string>& files, const CommandKey& key,
+                                     Nanos timeout) {
   if (key.text.empty()) throw BadInput("--retry-key must not be empty");
-  const HostTime deadline = host_now() + timeout;
-  const ipc::Captured now = device.capture(timeout);
-  const auto key_of = [&](std::size_t place, bool by_name) {
-    const std::string name = std::filesystem::path(files[place]).filename();
-    return client::retry_key(by_name ? key.text + '\0' + name : key.text, events[place].digest);
-  };
-  std::map<Digest, int> of_content;
-  for (const ipc::Event& event : events) ++of_content[event.digest];
-
-  std::vector<client::Outcome> outcomes(events.size());
-  std::vector<std::size_t> open(events.size());
-  std::iota(open.begin(), open.end(), 0);
-  // Sends a request for each event that is still open, and closes those that the reply settles.
-  const auto ask = [&](const auto& request, const auto& settles) {
-    if (open.empty()) return;
-    std::vector<ipc::Event> requests(open.size());
-    std::ranges::transform(open, requests.begin(), request);
-    std::vector<client::Outcome> replies =
-        device.stamp(std::move(requests), std::max<Nanos>(deadline - host_now(), 0));
-    const std::vector<std::size_t> asked = std::exchange(open, {});
-    for (std::size_t i = 0; i < asked.size(); ++i) {
-      outcomes[asked[i]] = std::move(replies[i]);
-      if (!settles(asked[i])) open.push_back(asked[i]);
-    }
-  };
-
-  // Those whom the stamp under a plain key fits, by its id.
-  std::map<std::string, std::vector<std::size_t>> claimants;
-  for (const bool own : {true, false}) {
-    const auto look_up = [&](std::size_t place) {
-      return ipc::Event{.digest = events[place].digest,
-                        .at = ipc::Captured{.boot = ipc::kNoBoot},
-                        .retry_key = key_of(place, own == key.by_name)};
-    };
-    ask(look_up, [&](std::size_t place) {
-      const client::Outcome& found = outcomes[place];
-      const bool is_issued = found.fate == client::Fate::issued;
-      if (!is_issued && found.fate != client::Fate::archived) return found.fate != client::Fate::refused;
-      const bool has_twin = !own && of_content[events[place].digest] > 1;
-      if (is_issued && !fits(found.stamp, events[place], has_twin)) return false;
-      if (!own) claimants[found.stamp.id].push_back(place);
-      return true;
-    });
-  }
-  for (const auto& [id, places] : claimants) {
-    const std::optional<std::size_t> owner = owner_among(places, outcomes[places[0]], events[places[0]], key);
-    for (const std::size_t place : places) {
-      if (!owner) outcomes[place] = in_doubt(id);
-      if (owner && place != owner) open.push_back(place);
-    }
-  }
-  std::ranges::sort(open);
-  const auto stamp = [&](std::size_t place) {
-    ipc::Event event = events[place];
-    event.at = event.at.value_or(now);
-    event.retry_key = key_of(place, key.by_name);
-    return event;
-  };
-  ask(stamp, [](std::size_t /*place*/) { return true; });
-  return outcomes;
+  return KeyedBatch(device, std::move(events), files, key, timeout).run();
 }
 
 }  // namespace meshtime::cli

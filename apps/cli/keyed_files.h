@@ -4,20 +4,29 @@
 #include <functional>
 
 #include "client/cpp/client.h"
+#include "device/record/record.h"
 
 namespace meshtime::cli {
 
-struct CommandKey {
-  std::string text;
-  /// Files of equal content in a batch are different events, so there each file's key covers its name.
-  bool by_name = false;
-  /// The id of the record that lies where a file's is to go.
-  std::function<std::optional<std::string>(std::size_t place)> recorded;
+/// A record in the folder of a batch.
+struct FiledRecord {
+  std::string name;  ///< Of the file that it was made for.
+  std::filesystem::path path;
+  Record record;
 };
 
-/// A file's key does not depend on the other files. One that has no stamp under it, but has one under the
-/// other form of the key, gets that. Of several that fit it, the one whose record it was does. If nothing
-/// shows which that is, they are in doubt.
+struct CommandKey {
+  std::string text;
+  /// The record that lies where a file's is to go. Unset unless the command has a folder.
+  std::function<std::optional<Record>(std::size_t place)> recorded;
+  /// Visits every record in that folder.
+  std::function<void(const std::function<void(FiledRecord)>&)> each_filed;
+};
+
+/// The key and the content name an event, as in the libraries, and so the first file of each content is
+/// stamped under that plain key. Its twins are stamped under keys that cover their names too. A file that has
+/// no stamp is given a new one only if each that is known under the key is shown to be another's. Else it is
+/// in doubt.
 std::vector<client::Outcome> stamp_under_key(client::Client& device, std::vector<ipc::Event> events,
                                              const std::vector<std::string>& files, const CommandKey& key,
                                              Nanos timeout);

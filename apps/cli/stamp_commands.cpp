@@ -74,13 +74,34 @@ std::vector<Destination> destinations(const Arguments& arguments) {
   return places;
 }
 
-std::optional<std::string> id_of_record_at(const fs::path& file) {
+std::optional<Record> record_at(const fs::path& file) {
   if (!fs::exists(file) || fs::is_empty(file) || fs::file_size(file) > kMaxRecordBytes) return std::nullopt;
   const MappedFile held = map_file(file, kMaxRecordBytes);
   try {
-    return to_string(decode_record(held.bytes).id());
+    return decode_record(held.bytes);
   } catch (const std::runtime_error&) {
     return std::nullopt;
+  }
+}
+
+/// For a look without the folder's lock, for which no stamp may wait. A record may make way meanwhile, or be
+/// another user's, and then shows nothing.
+std::optional<Record> readable_record_at(const fs::path& file) try {
+  return fs::is_regular_file(file) ? record_at(file) : std::nullopt;
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
+void each_record_in(const fs::path& folder, const std::function<void(FiledRecord)>& visit) {
+  std::error_code unlisted;
+  for (const fs::directory_entry& file : fs::directory_iterator(folder, unlisted)) {
+    if (file.path().extension() != ".record") continue;
+    std::optional<Record> record = readable_record_at(file);
+    if (!record || record->entry.stamps.empty()) continue;
+    // One that has made way is NAME.ID.record.
+    const fs::path stem = file.path().stem();
+    const bool is_aside = stem.extension() == fmt::format(".{}", to_string(record->id()));
+    visit({is_aside ? stem.stem() : stem, file, std::move(*record)});
   }
 }
 
@@ -107,8 +128,8 @@ std::vector<ipc::Event> events(const Arguments& arguments) {
 
 /// The id of another stamp whose record lies where this one's is to go.
 std::optional<std::string> in_the_way(const Destination& place, const ipc::Stamped& stamp) {
-  const std::optional<std::string> older = id_of_record_at(place.path());
-  return older == stamp.id ? std::nullopt : older;
+  const std::optional<Record> older = record_at(place.path());
+  return older && to_string(older->id()) != stamp.id ? std::optional(to_string(older->id())) : std::nullopt;
 }
 
 /// For a name that the command has chosen, and not the user.
@@ -126,13 +147,16 @@ void make_way(const Destination& place, const ipc::Stamped& stamp) {
                    aside.path().string()));
 }
 
-/// Writes the record and its receipts. Throws if there is none, or if that fails.
-void save(const client::Outcome& outcome, const Destination& place, bool keep_older) {
+/// Writes the record and its receipts. Throws if there is none, or if that fails. Returns the id of any other
+/// record that it replaces.
+std::optional<std::string> save(const client::Outcome& outcome, const Destination& place, bool keep_older) {
   if (outcome.fate != client::Fate::issued) throw std::runtime_error(outcome.stamp.error);
   try {
     if (keep_older) make_way(place, outcome.stamp);
+    std::optional<std::string> replaced = in_the_way(place, outcome.stamp);
     place.write(outcome.stamp.record);
     save_receipts(place.path(), outcome.stamp.record, outcome.stamp.receipts);
+    return replaced;
   } catch (const BadInput& error) {
     throw BadInput(fmt::format("{}; the device keeps the stamp: fetch it with `meshtime get {}`",
                                error.what(), outcome.stamp.id));
@@ -151,8 +175,7 @@ Json to_json(const ipc::Stamped& stamp, const Destination& place) {
 }
 
 int deliver_one(const client::Outcome& outcome, const Destination& place, bool json) {
-  const std::optional<std::string> older = in_the_way(place, outcome.stamp);
-  save(outcome, place, false);
+  const std::optional<std::string> older = save(outcome, place, false);
   if (json) {
     print(older ? to_json(outcome.stamp, place).set("replaced", *older) : to_json(outcome.stamp, place));
     return kYes;
@@ -212,14 +235,6 @@ class RecordsLock {
   Descriptor held_;
 };
 
-/// Another command's record is absent for a moment as it makes way, so even a look needs the lock.
-template <class Look>
-auto look_at_records(const Arguments& arguments, const Look& look) {
-  std::optional<RecordsLock> alone;
-  if (arguments.has("--out-dir")) alone.emplace(arguments.text("--out-dir"));
-  return look();
-}
-
 int deliver_batch(const std::vector<client::Outcome>& outcomes, const std::vector<Destination>& places,
                   const Arguments& arguments) {
   std::optional<RecordsLock> alone(std::in_place, arguments.text("--out-dir"));
@@ -246,18 +261,22 @@ int deliver_batch(const std::vector<client::Outcome>& outcomes, const std::vecto
   return failed == 0 ? kYes : kNo;
 }
 
+CommandKey key_of(const Arguments& arguments, const std::vector<Destination>& places) {
+  CommandKey key{arguments.text("--retry-key")};
+  if (!arguments.has("--out-dir")) return key;
+  key.recorded = [&](std::size_t place) { return readable_record_at(places[place].path()); };
+  key.each_filed = [&](const auto& visit) { each_record_in(arguments.text("--out-dir"), visit); };
+  return key;
+}
+
 int stamp(const Arguments& arguments) {
   const Nanos timeout = arguments.seconds("--timeout-s");
   client::Client device(arguments.device());
-  const std::vector<Destination> places = look_at_records(arguments, [&] { return destinations(arguments); });
-  const auto recorded = [&](std::size_t place) {
-    return look_at_records(arguments, [&] { return id_of_record_at(places[place].path()); });
-  };
+  const std::vector<Destination> places = destinations(arguments);
   const std::vector<client::Outcome> outcomes =
-      arguments.has("--retry-key")
-          ? stamp_under_key(device, events(arguments), arguments.list("FILE"),
-                            {arguments.text("--retry-key"), arguments.has("--out-dir"), recorded}, timeout)
-          : device.stamp(events(arguments), timeout);
+      arguments.has("--retry-key") ? stamp_under_key(device, events(arguments), arguments.list("FILE"),
+                                                     key_of(arguments, places), timeout)
+                                   : device.stamp(events(arguments), timeout);
   if (arguments.has("--out")) return deliver_one(outcomes.front(), places.front(), arguments.json());
   return deliver_batch(outcomes, places, arguments);
 }

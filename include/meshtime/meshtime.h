@@ -163,7 +163,8 @@ MESHTIME_MUST_CHECK meshtime_result meshtime_tick(meshtime_client* client, mesht
 typedef struct meshtime_event {
   uint8_t digest[MESHTIME_DIGEST_SIZE]; /* SHA-256 of whatever describes the event. */
   const meshtime_moment* at;            /* When it happened, at most two minutes ago. NULL means now. */
-  /* The same key and digest get the first stamp again, even after a restart. NULL for none; not "". */
+  /* The same key and digest get the first stamp again, even after a restart. NULL for none; not "".
+   * With another label they may be another event, which is in doubt. */
   const char* retry_key;
 } meshtime_event;
 

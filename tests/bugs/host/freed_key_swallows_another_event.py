@@ -28,5 +28,11 @@ def case(folder: Path) -> None:
     north = json.loads(done.stdout)["stamps"][0]
     require(north.get("id") not in (None, south), f"an event that was never stamped gets no stamp: {north}")
     Path("east").write_text("ALARM")
-    alone = run(BUILD / "bin/meshtime", *stamp, "--out-dir", "records", "east", "--label", "east")
+    east = ask(*stamp, "--out-dir", "records", "east", "--label", "east")["stamps"][0]["id"]
+    require(east not in (south, north["id"]), "a lone event is given another's stamp")
+    Path("west").write_text("ALARM")
+    bare = run(BUILD / "bin/meshtime", *stamp, "--out-dir", "records", "west")
+    require("nothing shows whether" in bare.stderr, f"an event with no label is given another's stamp: {bare.stderr}")
+    Path("elsewhere").mkdir()
+    alone = run(BUILD / "bin/meshtime", *stamp, "--out-dir", "elsewhere", "west", "--label", "west")
     require("nothing shows for which file" in alone.stderr, f"a lone event is given another's stamp: {alone.stderr}")

@@ -1,18 +1,60 @@
-"""A file is stamped into a folder under a key, renamed, and tried again. It gets its first stamp."""
+"""Files are stamped under a key, renamed, and tried again. None is stamped twice, and none gets another's stamp."""
 
+import json
 import os
+import shutil
 from pathlib import Path
+from typing import Any
 
-from rig import Mine, ask, require
+from rig import BUILD, Mine, ask, require, run
 
 
 def case(folder: Path) -> None:
     mine = Mine(folder, 3)
-    mine.start()
+    mine.start(0)
     os.chdir(folder)
-    Path("records").mkdir()
-    stamp = ("--device", mine.devices[0], "stamp", "--retry-key", "upload", "--out-dir", "records")
-    Path("alarm").write_text("ALARM")
-    first = ask(*stamp, "alarm")["stamps"][0]["id"]
-    Path("alarm").rename("alarm.1")
-    require(ask(*stamp, "alarm.1")["stamps"][0]["id"] == first, "the event is stamped twice")
+    records = Path("records")
+    records.mkdir()
+    for name in "abcxyz":
+        Path(name).write_text("ALARM")
+    device = ("--device", mine.devices[0])
+
+    def stamp(key: str, *words: str) -> list[dict[str, Any]]:
+        done = run(BUILD / "bin/meshtime", "--json", *device, "stamp", "--retry-key", key, "--out-dir", records, *words)
+        return list(json.loads(done.stdout)["stamps"])
+
+    def ids(key: str, *words: str) -> list[str | None]:
+        return [each.get("id") for each in stamp(key, *words)]
+
+    def lose_the_replies() -> None:
+        shutil.rmtree(records)
+        records.mkdir()
+
+    first = ids("one", "a")
+    (again,) = stamp("one", "x")
+    require("id" not in again and "records/a.record" in again["error"],
+            f"a renamed file, or a second alarm, is not left in doubt beside the first one's record: {again}")
+    require(ids("another", "a") != first and ids("one", "x") == [None], "a record that has made way is overlooked")
+    lose_the_replies()
+    require(ids("one", "x") == first, "a retry under another name does not get the first stamp")
+    require([ask(*device, "stamp", "y", "--retry-key", "one", "--out", "r")["id"]] == first, "--out stamps it again")
+    lose_the_replies()
+    require(ids("one", "x", "--label=late") == [None], "a retry with a label is stamped again")
+
+    for key, labels in (("twins", ()), ("labelled", ("--label=north", "--label=south", "--label=east"))):
+        twins = ids(key, "a", "b", "c", *labels)
+        require(len(set(twins) - {None}) == 3, f"{key}: events share a stamp")
+        require(ids(key, "x", "y", "z", *labels) == [None] * 3, f"{key}: renamed, they are not in doubt")
+        require(ids(key, "y", *labels[1:2]) == [None], f"{key}: one of them, renamed, is not in doubt")
+        lose_the_replies()
+        require(ids(key, "x", "y", "z", *labels) == [None] * 3, f"{key}: with no records, they are not in doubt")
+        require(ids(key, "c", "b", "a", *reversed(labels)) == twins[::-1], f"{key}: their first names do not find them")
+
+    spool = [ids("spool", name, f"--label={name}")[0] for name in "abc"]
+    spool += [ids("spool", name, "--at", ask(*device, "capture")["at"])[0] for name in "xyz"]
+    require(len(set(spool) - {None}) == 6, f"alarms with their own labels or moments lack stamps of their own: {spool}")
+    now = ask(*device, "capture")["at"]
+    sound, stale = ids("stale", "a", "b", "--at", now, "--at", "0123456789abcdef:1")
+    require(sound and not stale, "an event waits for a twin that is refused")
+    retried = ids("stale", "a", "b", "--at", now)
+    require(retried[0] == sound and retried[1] not in (None, sound), f"the refused twin's retry goes wrong: {retried}")

@@ -37,15 +37,21 @@ def case(folder: Path) -> None:
     for key in ("upload", "alone"):
         alone = ask("--device", mine.devices[0], "stamp", "b", "--out", "r", "--retry-key", key)["id"]
         require(stamp("b", "--retry-key", key)["b"] == alone, "one file and key get two stamps")
-    own = stamp("a", "--retry-key", "mixed")["a"]
     plain = ask("--device", mine.devices[0], "stamp", "b", "--out", "records/b.record",
                 "--retry-key", "mixed")["id"]
     mixed = stamp(*alarms, "--retry-key", "mixed")
-    require((mixed["a"], mixed["b"]) == (own, plain) and len(set(mixed.values())) == 3, "the forms of a key are mixed")
+    require(mixed["b"] == plain and len(set(mixed.values())) == 3, "the forms of a key are mixed")
+    again = ask("--device", mine.devices[0], "stamp", "a", "--out", "r", "--retry-key", "mixed")["id"]
+    require(again == mixed["a"], "--out gives a file of a batch its twin's stamp")
     labelled = stamp("a", "b", "--retry-key", "labels", "--label=north", "--label=south")
     require(len(set(labelled.values())) == 2, "twins with labels share a stamp")
     empty = run(BUILD / "bin/meshtime", "--device", mine.devices[0], "stamp", "a", "--out", "r", "--retry-key", "")
     require(empty.returncode == 2, "an empty key is taken for a key")
+
+    Path("r").chmod(0)
+    unreadable = run("setpriv", "--bounding-set=-dac_override,-dac_read_search", BUILD / "bin/meshtime",
+                     "--device", mine.devices[0], "stamp", "a", "--out", "r")
+    require("meshtime get 0-" in unreadable.stderr, f"a stamp is issued, and its id is not told: {unreadable}")
 
     for name in ("[roof fall]", "roof fall", "++"):
         Path(name).write_text(name)
