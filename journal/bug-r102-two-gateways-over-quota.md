@@ -1,6 +1,6 @@
 # R102: A device that two gateways refuse is slow to a third
 
-Found by an independent tester of the records' fixes (a model). It came with the quota of R100, and is open.
+Found by an independent tester of the records' fixes (a model). It came with the quota of R100.
 
 ## How it showed
 
@@ -10,10 +10,14 @@ Three gateways had a cable, and the two nearest had no more room for one device.
 
 A device knows the ways to only two gateways. Each passes its batch on to the third, but the device counts a batch that the gateway itself lacks as refused, and waits ever longer before the next.
 
-## What would mend it
+## Fix
 
-A batch should count as taken if any archive's statement has it. Before the quota such a device filled both disks, and then no device's records went through those gateways.
+A first copy counts as taken if any archive's statement has it. A second copy does not: the partner that has it may be where the first is, and it would be sent for ever.
 
 ## Test
 
-`Upload.DISABLED_ADeviceThatItsTwoNearestGatewaysRefuseIsPromptAtAThird`
+`Upload.ADeviceThatItsTwoNearestGatewaysRefuseIsPromptAtAThird`
+
+## Cost
+
+None.

@@ -59,6 +59,7 @@ void Archiver::on_request(net::Packet packet) {
   askers_.insert(challenge.asker);
   const ArchiveBatch& batch =
       output_.emplace_back(ArchiveBatch{last_token_, challenge.log, rows_of(*opened), opened->request.span});
+  pending.has_rows = !batch.rows.empty();
   if (opened->request.everywhere && batch.rows.empty()) {
     pending.awaited = peers_.in_touch();
   } else if (const std::optional<DeviceId> partner = peers_.partner(); partner) {
@@ -102,7 +103,7 @@ void Archiver::on_partner_answer(DeviceId from, ByteView body) {
   const auto found = pending_.find(token);
   if (found == pending_.end() || std::erase(found->second.awaited, from) == 0) return;
   Writer& statements = found->second.statements;
-  if (in.rest().empty()) peers_.pass_over(from);
+  if (in.rest().empty()) pass_over(from, found->second);
   if (in.rest().size() <= kMaxPartnerBytes &&
       statements.view().size() + 2 * kMaxPartnerBytes < net::kMaxBodyBytes)
     statements.raw(in.rest());
@@ -110,6 +111,7 @@ void Archiver::on_partner_answer(DeviceId from, ByteView body) {
 }
 
 void Archiver::on_archived(std::uint64_t token, const std::optional<LogHolding>& holding) {
+  if (token == SecondArchive::kUnasked && holding) return second_.suspect(holding->log.device);
   if (second_.awaits(token)) return second_.on_archived(holding);
   const auto found = pending_.find(token);
   if (found == pending_.end()) return;
@@ -133,6 +135,11 @@ void Archiver::on_archived(std::uint64_t token, const std::optional<LogHolding>&
   }
   pending.statements = std::move(own);
   finish_if_done(token);
+}
+
+void Archiver::pass_over(DeviceId partner, const Pending& pending) {
+  peers_.pass_over(partner);
+  if (pending.has_rows) second_.suspect(pending.challenge.log.device);
 }
 
 void Archiver::finish_if_done(std::uint64_t token) {
@@ -161,7 +168,7 @@ void Archiver::run() {
     auto& [token, pending] = *next++;
     if (!pending.awaited_until.due(context_.now)) continue;
     pending.awaited_until.clear();
-    for (const DeviceId partner : std::exchange(pending.awaited, {})) peers_.pass_over(partner);
+    for (const DeviceId partner : std::exchange(pending.awaited, {})) pass_over(partner, pending);
     finish_if_done(token);
   }
 }

@@ -16,8 +16,12 @@ class Archiver {
   static constexpr Nanos kPartnerPatience = 4 * kSecond;
 
   Archiver(Context& context, net::CablePeers& peers, net::Forwarder& forwarder,
-           std::vector<ArchiveBatch>& output)
-      : context_(context), peers_(peers), forwarder_(forwarder), output_(output) {}
+           std::vector<ArchiveBatch>& output, RadioPartners by_radio)
+      : context_(context),
+        peers_(peers),
+        forwarder_(forwarder),
+        output_(output),
+        second_(context, peers, std::move(by_radio), output, last_token_) {}
 
   /// With the key of a collector in the roster, this gateway's word is enough by itself.
   void set_collector(DeviceId collector, const KeyPair& key) {
@@ -46,6 +50,7 @@ class Archiver {
     std::optional<std::pair<DeviceId, std::uint64_t>> partner;  ///< or else a partner's, under its token.
     Seq from = 0;      ///< Where a statement that is cut short begins.
     RangeSet offered;  ///< The entries that a partner has sent.
+    bool has_rows = false;
     bool archived = false;
     std::vector<DeviceId> awaited;
     Deadline awaited_until;
@@ -54,6 +59,8 @@ class Archiver {
 
   [[nodiscard]] bool is_collector() const;
   [[nodiscard]] bool has_place_for(DeviceId asker) const;
+  /// It has not taken what it was sent.
+  void pass_over(DeviceId partner, const Pending& pending);
   void finish_if_done(std::uint64_t token);
 
   Context& context_;
@@ -67,7 +74,7 @@ class Archiver {
   std::multiset<DeviceId> askers_;  ///< Of those.
   std::map<LogId, Seq> counts_;
   std::uint64_t last_token_ = context_.boot() / 2;
-  SecondArchive second_{context_, peers_, output_, last_token_};
+  SecondArchive second_;
   Uptime answered_at_;
 };
 

@@ -56,8 +56,13 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
     const auto own = std::ranges::find(result.fresh, gateway, &Copy::device);
     if (const Statement* said = outcome.by(gateway); said != nullptr && own != result.fresh.end()) {
       const RangeSet covered = said->covers(log);
-      result.refused = !outcome.sent.empty() && (outcome.sent & own->held).empty();
-      result.answered = !result.refused && ((due & covered) - own->held).empty();
+      // A first copy is as good in a partner's archive. For a second, that may be where the first is.
+      RangeSet taken = own->held;
+      for (const Copy& copy : result.fresh) {
+        if (!result.is_spare) taken = taken | (copy.held & outcome.sent);
+      }
+      result.refused = !outcome.sent.empty() && (outcome.sent & taken).empty();
+      result.answered = !result.refused && ((due & covered) - taken).empty();
     }
     if (result.answered) {
       ++answers_;

@@ -99,7 +99,9 @@ struct Log::Parts {
     if (!context.is_gateway(context.self())) archiver.reset();
     network.follow_roster();
     if (!network.gateway) return;
-    if (!archiver) archiver.emplace(context, network.gateway->peers, network.forwarder, output.archive);
+    if (!archiver)
+      archiver.emplace(context, network.gateway->peers, network.forwarder, output.archive,
+                       RadioPartners(context, replicator, network.routes));
     network.gateway->set_archiving(cable_up);
     if (collector) archiver->set_collector(collector->first, collector->second);
   }
@@ -118,7 +120,7 @@ struct Log::Parts {
       report = {routes[0]->advert.gateway, routes[0]->advert.hops};
     for (const auto& [log, state] : store.own_logs()) {
       if (log.stream != Stream::stamps || !mine_has_gateways()) continue;
-      report.backlog += (state.stored - state.archived()).count();
+      report.backlog += (state.stored - state.archived() - uploader.of_another_history(log)).count();
       report.archived += state.archived().count();
       const RangeSet gone = uploader.has_heard_a_gateway() ? state.unrefillable() : RangeSet();
       report.unrefillable += gone.count();

@@ -25,6 +25,7 @@ const Statement* Replicator::Outcome::by(DeviceId signer) const {
 Replicator::Ticket Replicator::start(Job job, Done done, const OpenedEntry* entry) {
   const Ticket ticket = ++last_ticket_;
   Exchange& exchange = open_[ticket] = {std::move(job), std::move(done)};
+  exchange.entries = std::move(exchange.job.given);
   if (entry != nullptr) exchange.entries.push_back({*entry});
   exchange.places = exchange.job.owed;
   if (open_.size() > kMaxOpen) {

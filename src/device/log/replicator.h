@@ -24,6 +24,8 @@ class Replicator {
     /// Only an entry of so many stamps or more takes its receipts along.
     std::size_t receipts_from = 0;
     Nanos patience = 0;
+    std::vector<StoredEntry>
+        given;  ///< Entries that are not read from the store, to go in place of any owed.
   };
 
   /// Everything in it is verified.

@@ -179,25 +179,27 @@ TEST(Archive, WhatAnIssuerHasErasedIsFilledFromItsHoldersOrElseNamed) {
   }
 }
 
-TEST(Archive, WhatOnlyTheOtherArchiveStillHasIsNamedUntilACableBringsIt) {
-  Tunnel tunnel(8, {0, 7});
-  const std::vector<StampResult> issued = tunnel.stamp_many(3, 20);
-  tunnel.make_tight();
-  EXPECT_EQ(tunnel.uplink(3).unrefillable, 0);
-  tunnel.nodes[0].cabled = false;
-  tunnel.lose_archive(0);
-  for (auto& node : tunnel.nodes) {
-    if (node.device == 3) continue;
-    node.disk = {};
-    tunnel.start(node.device);
+TEST(Archive, WhatOnlyTheOtherArchiveStillHasIsNamedUntilACableOrTheRadioBringsIt) {
+  for (const bool cabled : {true, false}) {
+    Tunnel tunnel(8, {0, 7});
+    const std::vector<StampResult> issued = tunnel.stamp_many(3, 20);
+    tunnel.make_tight();
+    EXPECT_EQ(tunnel.uplink(3).unrefillable, 0);
+    tunnel.nodes[0].cabled = false;
+    tunnel.lose_archive(0);
+    for (auto& node : tunnel.nodes) {
+      if (node.device == 3) continue;
+      node.disk = {};
+      tunnel.start(node.device);
+    }
+    tunnel.wait(170);
+    EXPECT_EQ(tunnel.archived(7, issued), 20);
+    EXPECT_EQ(tunnel.uplink(3).unrefillable, 20);
+    tunnel.nodes[0].cabled = cabled;
+    tunnel.wait(300);
+    EXPECT_EQ(tunnel.archived(0, issued), 20);
+    EXPECT_EQ(tunnel.uplink(3).unrefillable, 0);
   }
-  tunnel.wait(300);
-  EXPECT_EQ(tunnel.archived(7, issued), 20);
-  EXPECT_EQ(tunnel.uplink(3).unrefillable, 20);
-  tunnel.nodes[0].cabled = true;
-  tunnel.wait(300);
-  EXPECT_EQ(tunnel.archived(0, issued), 20);
-  EXPECT_EQ(tunnel.uplink(3).unrefillable, 0);
 }
 
 TEST(Upload, ADeviceThatItsNearestGatewayRefusesIsPromptAtTheNext) {
@@ -225,7 +227,7 @@ TEST(Upload, APartnerThatRefusesADeviceIsPassedOver) {
   EXPECT_EQ(tunnel.archived(11, issued), 2);
 }
 
-TEST(Upload, DISABLED_ADeviceThatItsTwoNearestGatewaysRefuseIsPromptAtAThird) {
+TEST(Upload, ADeviceThatItsTwoNearestGatewaysRefuseIsPromptAtAThird) {
   Tunnel tunnel(12, {0, 4, 11});
   tunnel.nodes[0].refuses = tunnel.nodes[4].refuses = 2;
   tunnel.wait(60);
@@ -501,13 +503,46 @@ TEST_F(SecondArchiveTest, ArchivesThatAreLostInTurnLoseNothing) {
   }
 }
 
-TEST_F(SecondArchiveTest, DISABLED_GatewaysWithNoCableRefillEachOther) {
+TEST(Upload, ABatchThatTheCableLosesSoonReachesASecondArchiveWithoutItsIssuer) {
+  Tunnel tunnel(12, {0, 11});
+  tunnel.wait(60);
+  tunnel.nodes[11].cabled = false;
+  const std::vector<StampResult> issued = tunnel.stamp_many(1, 2);
+  tunnel.wait(3);
+  tunnel.nodes[11].cabled = true;
+  ASSERT_EQ(tunnel.archived(0, issued), 2);
+  ASSERT_EQ(tunnel.archived(11, issued), 0);
+  tunnel.wait(30);
+  EXPECT_EQ(tunnel.archived(11, issued), 2);
+}
+
+TEST_F(SecondArchiveTest, GatewaysWithNoCableRefillEachOther) {
   for (LogMesh::Node& node : mesh.nodes) node.cabled = false;
-  for (const DeviceId gateway : gateways) {
-    lose_archive(gateway);
+  for (std::size_t turn = 0; turn < 6; ++turn) {
+    lose_archive(gateways[turn % 3]);
     mesh.run(900 * kSecond);
+    EXPECT_EQ(copies(), 2 * issued.size()) << "erased records are not in two archives, in turn " << turn;
   }
-  EXPECT_GE(copies(), issued.size()) << "erased records are in no archive";
+}
+
+TEST(Upload, GatewaysWithNoCableRefillEachOtherAlongALossyTunnelWithReceipts) {
+  Tunnel tunnel(24, {0, 23});
+  for (auto& node : tunnel.nodes) node.cabled = false;
+  std::vector<StampResult> issued;
+  for (int turn = 0; turn < 20; ++turn) {
+    for (const StampResult& one : tunnel.stamp_many(10, 10)) issued.push_back(one);
+  }
+  tunnel.wait(700);
+  const std::size_t receipts = tunnel.receipts_in(0, 10);
+  for (DeviceId device = 1; device < 23; ++device) tunnel.wipe(device);
+  for (auto& node : tunnel.nodes) node.on_packet = [&](Bytes&) { return tunnel.random.unit() >= 0.03; };
+  for (const DeviceId gateway : {23U, 0U}) {
+    tunnel.lose_archive(gateway);
+    tunnel.wipe(gateway);
+    tunnel.wait(1'200);
+    EXPECT_EQ(tunnel.archived(gateway, issued), issued.size());
+    EXPECT_EQ(tunnel.receipts_in(gateway, 10), receipts);
+  }
 }
 
 TEST_F(SecondArchiveTest, ARestartCopiesNothingButAGatewayThatStaysAwayIsStoodInFor) {

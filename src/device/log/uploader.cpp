@@ -83,6 +83,8 @@ bool Uploader::has_lost_a_gateway() {
 }
 
 void Uploader::on_roster() {
+  // An entry may only have been ahead of the roster.
+  for (auto& [log, upload] : uploads_) upload.foreign_from = kMaxSeq + 1;
   // The unit that signed with a key that has ended may be gone, though its number lives on.
   for (auto next = store_.logs().begin(); next != store_.logs().end();) {
     const DeviceId issuer = next->first.device;
@@ -178,8 +180,27 @@ void Uploader::on_checkpoint(const Checkpoint& checkpoint) {
   if (!editions_.empty()) look_at_ = context_.now;
 }
 
+RangeSet Uploader::of_another_history(const LogId& log) const {
+  const auto upload = uploads_.find(log);
+  return upload == uploads_.end() ? RangeSet() : RangeSet(upload->second.foreign_from, kMaxSeq + 1);
+}
+
+void Uploader::check_history(const LogId& log, Seq refused) {
+  if (log.device != context_.self() || log.boot == context_.boot()) return;
+  store_.load(log, {refused, refused + 1}, Check::signature,
+              [this, log](Seq seq, std::optional<StoredEntry> stored) {
+                if (!stored || !stored->entry.terms.binding) return;
+                const Terms& terms = stored->entry.terms;
+                const RosterPtr named = context_.roster().at_version(terms.roster_version);
+                // A device changes sides only between two starts, so the rest of the log is of that history
+                // too.
+                Seq& from = upload_of(log).foreign_from;
+                if (!named || named->head() != terms.binding->digest) from = std::min(from, seq);
+              });
+}
+
 RangeSet Uploader::unarchived(const LogId& log) const {
-  return store_.state(log).sendable() - store_.state(log).archived();
+  return store_.state(log).sendable() - store_.state(log).archived() - of_another_history(log);
 }
 
 Uploader::Choice Uploader::choose_for(const LogId& log, Upload& upload,
@@ -207,8 +228,8 @@ Uploader::Choice Uploader::choose_for(const LogId& log, Upload& upload,
 Uploader::Choice Uploader::choose_second_archive(const LogId& log, Upload& upload, const RangeSet& in_flight,
                                                  const std::vector<const net::Route*>& routes) {
   const LogState& state = store_.state(log);
-  const RangeSet once =
-      state.sendable() - held_twice(state.copies, Copy::Kind::archive) - unarchived(log) - in_flight;
+  const RangeSet once = state.sendable() - held_twice(state.copies, Copy::Kind::archive) - unarchived(log) -
+                        of_another_history(log) - in_flight;
   if (upload.second_at.due(context_.now)) upload.second_end = state.end;
   if (once.empty() || upload.second_at.due(context_.now)) upload.second_at.clear();
   if (!once.empty()) upload.second_at.no_later_than(context_.now + kNoHurry);
@@ -303,6 +324,7 @@ void Uploader::on_result(const LogId& log, const Archives::Result& result) {
   look_at_ = context_.now;
   // A log that archives will not take must not keep the others waiting.
   if (const auto upload = uploads_.find(log); upload != uploads_.end() && !result.sent.empty()) {
+    if (result.refused) check_history(log, result.sent.first());
     int& refusals = upload->second.refusals;
     // Nor must a second copy that is refused keep the log's new entries from their first.
     if (result.refused && result.is_spare) {

@@ -33,6 +33,9 @@ class Uploader {
   [[nodiscard]] Deadline next_timer() const;
 
   [[nodiscard]] bool has_heard_a_gateway() const { return !editions_.empty(); }
+  /// The places of one of its own logs that no archive of this mine would take: it signed them under another
+  /// history of the roster, before it changed sides. They stay on its disk.
+  [[nodiscard]] RangeSet of_another_history(const LogId& log) const;
   /// Relays on the way to the gateway have lately had queues.
   [[nodiscard]] bool is_crowded() const;
   /// The neighbour through which entries now go to a gateway.
@@ -51,7 +54,8 @@ class Uploader {
     Seq ripe = 0;       ///< Entries before this have had time to gather.
     Seq live_from = 0;  ///< Behind a long backlog, entries from here on go first.
     Deadline second_at;
-    Seq second_end = 0;  ///< Entries before this are owed to a second archive.
+    Seq second_end = 0;              ///< Entries before this are owed to a second archive.
+    Seq foreign_from = kMaxSeq + 1;  ///< See `of_another_history`.
   };
   struct Choice {
     int urgency = 0;  ///< 0 for none.
@@ -90,6 +94,7 @@ class Uploader {
                                const std::vector<const net::Route*>& routes);
   Choice choose_for(const LogId& log, Upload& upload, const std::vector<const net::Route*>& routes);
   bool start_next();
+  void check_history(const LogId& log, Seq refused);
   void on_result(const LogId& log, const Archives::Result& result);
   void rest(Nanos span) { rest_until_ = std::max(rest_until_, context_.now + span); }
 

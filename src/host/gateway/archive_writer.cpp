@@ -8,6 +8,7 @@
 #include <set>
 
 #include "common/base/text.h"
+#include "device/log/second_archive.h"
 #include "host/os/files.h"
 
 namespace meshtime {
@@ -145,6 +146,11 @@ void ArchiveWriter::write(std::vector<ArchiveBatch>& batches, const RosterPtr& r
     if (!holdings) continue;
     std::erase_if(batches, is_its);
     answer(std::move(its), std::move(*holdings));
+  }
+  for (const DeviceId issuer : archive.take_touched()) {
+    mailbox_.post([this, issuer] {
+      port_.device().on_archived(SecondArchive::kUnasked, LogHolding{{issuer}}, platform_.now());
+    });
   }
   const bool changed = archive.take_change();
   if (std::exchange(failed_, false) || changed)

@@ -114,6 +114,13 @@ KeptArchive::KeptArchive(const fs::path& path, const RosterPtr& roster, std::opt
   if (owner) claim(*owner);
   archive_.add_sources({source});
   for (SetAside& old : volumes_set_aside(archive_)) to_take_back_.emplace(old.device, std::move(old));
+  for (const DeviceId device : archive_.devices()) is_touched(device);
+}
+
+bool KeptArchive::is_touched(DeviceId device) {
+  const FileMark mark = FileMark::of(archive_.volume_file(device));
+  // A shared archive is every gateway's already.
+  return std::exchange(marks_[device], mark) != mark && !claim_.empty();
 }
 
 /// Devices erase what two gateways have, so two must never speak for one archive.
@@ -294,6 +301,9 @@ void KeptArchive::inspect() {
     attempt(device, look);
   }
   scrub_some();
+  for (const DeviceId device : archive_.devices()) {
+    if (is_touched(device)) touched_.insert(device);
+  }
 }
 
 bool KeptArchive::read_for(const std::vector<ArchiveBatch>& batches, Volume& volume) {
@@ -398,7 +408,10 @@ std::optional<std::vector<LogHolding>> KeptArchive::take(const std::vector<Archi
   if (roster->version() > archive_.roster()->version()) archive_.keep_roster(roster);
   const DeviceId device = batches.at(0).log.device;
   std::vector<LogHolding> holdings;
+  if (is_touched(device)) touched_.insert(device);
   const bool taken = attempt(device, [&] { holdings = take_or_mend(batches); });
+  // One that was busy is being written to by somebody else.
+  if (taken) is_touched(device);
   // A statement that lacks the batch shows its sender, as no failure could, that it must go to another
   // gateway.
   if (!taken && failures_.at(device).over_quota && !failures_.at(device).busy)

@@ -32,6 +32,8 @@ class KeptArchive {
   void inspect();
   /// Whether anything may have been lost, or has come to work again, since the last call.
   bool take_change() { return std::exchange(changed_, false); }
+  /// The devices whose volumes somebody else has written to since the last call.
+  std::set<DeviceId> take_touched() { return std::exchange(touched_, {}); }
   /// Why some device's records cannot be archived. Empty if all can.
   [[nodiscard]] std::string trouble() const;
   [[nodiscard]] std::size_t logs_remembered() const;
@@ -64,6 +66,8 @@ class KeptArchive {
   void claim(DeviceId self);
   /// Does work on one volume, and notes how it went. False if it failed.
   bool attempt(DeviceId device, const std::function<void()>& work);
+  /// Whether the volume has been written to since the last call.
+  bool is_touched(DeviceId device);
   void require_room() const;
   /// Throws if the device's volume has its fill of the disk.
   void require_quota(DeviceId device) const;
@@ -89,6 +93,8 @@ class KeptArchive {
   inquiry::Archive archive_;
   FileMark identity_;
   std::map<DeviceId, Volume> volumes_;
+  std::map<DeviceId, FileMark> marks_;  ///< Of every volume, even one of which nothing is remembered.
+  std::set<DeviceId> touched_;
   std::map<DeviceId, Failure> failures_;
   std::multimap<DeviceId, SetAside> to_take_back_;
   std::vector<DeviceId> to_scrub_;
