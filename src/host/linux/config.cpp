@@ -19,6 +19,7 @@ namespace {
 
 constexpr std::size_t kMaxFileBytes = 16U << 10U;
 constexpr std::size_t kMaxLinks = 32;
+constexpr std::size_t kMaxGateways = 64;
 /// Set aside for experiments by RFC 4727. No router forwards it, and it needs no address on the interface.
 constexpr const char* kDefaultGroup = "224.0.0.254";
 
@@ -58,12 +59,12 @@ class Section {
     return text_of(key, *table_.get(key));
   }
 
-  [[nodiscard]] std::vector<std::string> texts(std::string_view key) const {
+  [[nodiscard]] std::vector<std::string> texts(std::string_view key, std::size_t most = kMaxLinks) const {
     std::vector<std::string> items;
     if (!has(key)) return items;
     const toml::array* list = table_[key].as_array();
     if (list == nullptr) fail(key, fmt::format("{} must be a list, as in [\"...\"]", key));
-    if (list->size() > kMaxLinks) fail(key, fmt::format("{} may have at most {} items", key, kMaxLinks));
+    if (list->size() > most) fail(key, fmt::format("{} may have at most {} items", key, most));
     for (const toml::node& item : *list) {
       items.push_back(text_of(key, item));
       if (std::count(items.begin(), items.end(), items.back()) > 1)
@@ -114,11 +115,11 @@ bool is_ipv4_multicast(const Address& address) {
 }
 
 /// Fills in `listen` and `peers`.
-void read_peers(const Section& section, std::uint16_t port, auto& config) {
+void read_peers(const Section& section, std::uint16_t port, std::size_t most, auto& config) {
   section.only_with("peers", "listen");
   section.only_with("listen", "peers");
   if (section.has("listen")) config.listen = section.address("listen", section.text("listen"), port);
-  for (const std::string& written : section.texts("peers")) {
+  for (const std::string& written : section.texts("peers", most)) {
     config.peers.push_back(section.address("peers", written, port));
     if (config.peers.back().storage.ss_family != config.listen->storage.ss_family)
       section.fail("peers", fmt::format("{} and listen must both be IPv4, or both IPv6", written));
@@ -131,7 +132,7 @@ GatewayConfig read_gateway(const std::optional<Section>& gateway, const std::fil
   if (!gateway) return config;
   if (gateway->has("archive")) config.archive = folder / gateway->text("archive");
   if (gateway->has("collector_key")) config.collector_key = folder / gateway->text("collector_key");
-  read_peers(*gateway, kCablePort, config);
+  read_peers(*gateway, kCablePort, kMaxGateways, config);
   // So that all gateways can share one list.
   if (config.listen) std::erase(config.peers, *config.listen);
   return config;
@@ -160,7 +161,7 @@ RadioConfig read_radio(const Section& radio) {
     radio.fail("timestamps", R"(timestamps must be "kernel" or "hardware")");
   }
 
-  read_peers(radio, kMeshPort, config);
+  read_peers(radio, kMeshPort, kMaxLinks, config);
   if (config.listen && std::count(config.peers.begin(), config.peers.end(), *config.listen) > 0)
     radio.fail("peers", fmt::format("{} is this device's own address", config.listen->text()));
   if (config.interfaces.empty() && config.peers.empty()) {

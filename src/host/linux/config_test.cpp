@@ -41,6 +41,13 @@ TEST_F(ConfigTest, ReadsAFileSavedWithAByteOrderMarkAndCarriageReturns) {
   EXPECT_EQ(config.ntp_listen.value().text(), "127.0.0.2:123");
 }
 
+TEST_F(ConfigTest, TakesTheGatewaysOfALargeMineOnOneCable) {
+  std::string text = minimal + "[gateway]\nlisten = \"127.0.2.1\"\npeers = [";
+  for (int host = 1; host <= 64; ++host) text.append("\"127.0.2.").append(std::to_string(host)).append("\",");
+  EXPECT_NO_THROW(load(text + "]"));
+  EXPECT_THAT([&] { load(text + "\"127.0.2.65\"]"); }, ThrowsMessage<BadInput>(HasSubstr("at most 64")));
+}
+
 TEST_F(ConfigTest, NamesTheLineAndCauseOfEachMistake) {
   const std::vector<std::pair<std::string, std::string>> mistakes{
       {"", "d.toml is empty"},
