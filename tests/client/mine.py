@@ -86,6 +86,16 @@ def free_ports(count: int) -> list[int]:
     return list(itertools.islice(filter(reserve, range(24_000, 32_000)), count))
 
 
+@contextlib.contextmanager
+def paused(daemon: "subprocess.Popen[bytes]") -> Iterator[None]:
+    daemon.send_signal(signal.SIGSTOP)
+    os.waitpid(daemon.pid, os.WUNTRACED)
+    try:
+        yield
+    finally:
+        daemon.send_signal(signal.SIGCONT)
+
+
 class HostMine:
     """Real `meshtimed` daemons that all hear each other, provisioned as an operator would."""
 
@@ -143,15 +153,8 @@ class HostMine:
         daemon.send_signal(signal.SIGINT)  # A second signal cuts a hand-over short.
         daemon.wait()
 
-    @contextlib.contextmanager
-    def paused(self, device: Path) -> Iterator[None]:
-        daemon = self._running[device]
-        daemon.send_signal(signal.SIGSTOP)
-        os.waitpid(daemon.pid, os.WUNTRACED)
-        try:
-            yield
-        finally:
-            daemon.send_signal(signal.SIGCONT)
+    def paused(self, device: Path) -> contextlib.AbstractContextManager[None]:
+        return paused(self._running[device])
 
     @contextlib.contextmanager
     def unable_to_write(self, device: Path) -> Iterator[None]:
