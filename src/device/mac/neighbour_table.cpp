@@ -15,6 +15,8 @@ constexpr std::int64_t kSilencesInReach = 2;
 constexpr std::int64_t kRoundsForEcho = 4;
 constexpr std::int64_t kRoundsForSign = 5;
 constexpr std::int64_t kSignsOfCongestion = 3;
+constexpr int kBeaconsOfASlowLink = 12;
+constexpr Nanos kLongestDelay = 16 * kMillisecond;
 constexpr Nanos kNoticeable = 40 * kMicrosecond;
 
 }  // namespace
@@ -54,9 +56,22 @@ bool NeighbourTable::observe(Station& station, const Sighting& sighting) {
   if (!before.known()) return true;
   const Nanos waited =
       centred(before.uptime().at(sighting.at.ns) - sighting.uptime, context_.hopping.cycle());
+  if (!sighting.exact)
+    station.usual_wait += (std::clamp<Nanos>(waited, 0, pace.lateness) - station.usual_wait) / 16;
   if (std::abs(waited) > pace.period / 8) note_congestion(sighting.at);
   const Nanos moved = station.rhythm.distance(before, context_.rounds, pace, context_.hopping);
   return moved > kNoticeable + context_.hopping.phase_unit();
+}
+
+// A new link is wide for a while, and a liar's whenever it likes. Listening early for either would cost other
+// neighbours' beacons. So more than the usual delay is believed only once it has lasted, on two links.
+void NeighbourTable::note_width(Station& station, std::optional<Nanos> width) const {
+  const auto is_slow = [](const Station& each) { return each.wide_beacons == kBeaconsOfASlowLink; };
+  if (width && context_.ratings.timed_frames)
+    station.wide_beacons = *width > kUsualDelay ? std::min(station.wide_beacons + 1, kBeaconsOfASlowLink) : 0;
+  const bool believed = is_slow(station) && std::ranges::count_if(stations_, is_slow) > 1;
+  station.most_delay =
+      std::min(width.value_or(station.delay_allowed()), believed ? kLongestDelay : kUsualDelay);
 }
 
 void NeighbourTable::note_congestion(Uptime now) {
@@ -94,6 +109,15 @@ bool NeighbourTable::is_expected(const Station& station, Uptime now) const {
 
 bool NeighbourTable::in_step(const Station& station) const {
   return std::abs(station.rhythm.lag(context_.rounds, context_.pace)) < context_.pace.lateness / 2;
+}
+
+Nanos NeighbourTable::usual_wait(Uptime now) const {
+  std::vector<Nanos> waits;
+  for (const Station& each : stations_) {
+    if (each.proven(context_.pace.silence, now)) waits.push_back(each.usual_wait);
+  }
+  std::ranges::sort(waits);
+  return waits.empty() ? 0 : waits[(waits.size() - 1) / 2];
 }
 
 bool NeighbourTable::needs_cells(Uptime now) const {
