@@ -294,7 +294,9 @@ TEST(Restart, AnEraAtAnUpgradeOfRatedCalendarsIsNotMinutesAhead) {
   for (const bool page : {false, true}) {
     HostClocks clocks;
     if (page) clocks.calendar.last_word = {0, {-5 * kSecond}, {kLastGiven, kLastGiven}, kLastGiven};
-    DurableState next({.calendar = CalendarKind::battery}, 1, {TestRoom::kEpoch + 145 * kSecond}, clocks);
+    // With a page, it does not matter how late the calendar is.
+    const CalendarTime zero{TestRoom::kEpoch + (page ? 845 : 145) * kSecond};
+    DurableState next({.calendar = CalendarKind::battery}, 1, zero, clocks);
     next.restore(in_version_2({{}, {kSaved, kSaved}, kSaved}), {.number = 1}, {});
     EXPECT_GT(next.known().ceiling, kLastGiven);
     EXPECT_LT(next.known().ceiling, kLastGiven + 60 * kSecond);

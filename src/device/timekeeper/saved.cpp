@@ -71,7 +71,8 @@ MeshTime read_time(Reader& in) { return {in.zigzag(kMaxTime)}; }
 
 void write_recall(Writer& out, const Recall& recall) {
   out.varint(flag_if(recall.at.has_value(), kHasInstant) | flag_if(recall.past_truth.has_value(), kHasTruth) |
-             flag_if(recall.group != 0, kHasGroup) | flag_if(recall.predicted_ppb.has_value(), kHasPrediction));
+             flag_if(recall.group != 0, kHasGroup) |
+             flag_if(recall.predicted_ppb.has_value(), kHasPrediction));
   if (recall.at) out.zigzag(recall.at->ns);
   out.zigzag(recall.guess.ns);
   write_interval(out, recall.bounds, recall.guess);
