@@ -19,6 +19,12 @@ Both carry the head. Neighbours that differ trade updates backwards until each h
 
 `recover` also refuses a copy that is known to be old: if the running device holds a newer roster, or, on a gateway, if any device has reported one, by radio or over the cable.
 
+Following that cure on real daemons, with a gateway on each side, showed two faults:
+
+- A device that had changed sides fetched its old entries back from its holders, and offered them to an archive that can never take them. The mine stayed unhealthy for good, with a backlog and the wrong advice.
+  When an archive refuses one of its own earlier entries, a device looks at the roster that it names. If that is not of its present history, the rest of that log waits for no archive. It stays on the disk.
+- A stop could leave an older roster in the folder than the device's last stamps name (R132).
+
 ## Why it is open
 
 **It cannot always be prevented.** A device that holds an update and is cut off looks exactly like one that is dead, and a mine always has some of those. A rule that waits for every device would never let a lost key
@@ -27,7 +33,8 @@ be replaced. One that waits for a quorum misses an update that a minority holds,
 **It cannot safely heal with no operator.** Whichever side gives way may hold a revocation, which would then be undone unseen. And a thief of the old key could sign a fork at any old version.
 So the authority must sign the merge.
 
-**A signed merge** was designed, and not built. Each entry signs the head of its roster, so the stamps of the side that gives way verify only if the roster keeps the abandoned updates. It needs:
+**A signed merge** was designed, and not built. A smaller form, in which the authority only signs that a head is abandoned and its devices change sides by themselves, was rejected: they would leave
+behind the only roster that verifies their stamps, with nobody there to collect them. A full one is not small. Each entry signs the head of its roster, so the stamps of the side that gives way verify only if the roster keeps the abandoned updates. It needs:
 
 - a change that holds them, in several parts, as one update can be longer than another's items;
 - both verifiers, the archive and seals to look rosters up by head;
@@ -37,4 +44,4 @@ So the authority must sign the merge.
 
 ## Test
 
-`Membership.TwoHistoriesAreProvenWhereTheyMeetAndCostLittle`, `tests/bugs/radio/two_histories.py`, `tests/bugs/host/recover_from_an_old_roster.py`. Open: `Membership.DISABLED_TwoHistoriesBecomeOne`
+`Membership.TwoHistoriesAreProvenWhereTheyMeetAndCostLittle`, `tests/bugs/radio/two_histories.py`, `tests/bugs/host/two_histories_are_cured.py`, `tests/bugs/host/recover_from_an_old_roster.py`. Open: `Membership.DISABLED_TwoHistoriesBecomeOne`

@@ -22,6 +22,12 @@ RosterSaver::RosterSaver(std::filesystem::path folder, EventLoop& loop, DiskThre
       platform_(platform),
       saved_(device.roster()->version()) {}
 
+void RosterSaver::finish() {
+  not_before_ = platform_.now();
+  saving_ = false;
+  check();
+}
+
 void RosterSaver::check() {
   if (saving_ || (saved_ == device_.roster()->version() && !in_doubt_) || platform_.now() < not_before_)
     return;

@@ -16,6 +16,8 @@ class RosterSaver {
 
   /// Call after anything that may have changed the device's roster. Cheap if nothing has.
   void check();
+  /// Saves at once what would have waited: `collect` judges a stopped device's entries by the file.
+  void finish();
   /// Somebody may have written over the file, so it is looked at again.
   void doubt() { in_doubt_ = true; }
 

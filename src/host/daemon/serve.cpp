@@ -65,6 +65,7 @@ class Daemon final : public Port {
       throw;
     }
     stopping_ = true;
+    roster_saver_.finish();
     write_everything(platform_.now());
     settle();
   }
