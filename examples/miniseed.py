@@ -48,7 +48,7 @@ def record(number: int, answer: meshtime.Answer | None, host_ns: int, samples: l
 def listen(device: meshtime.Client, blocks: "queue.SimpleQueue[Block | None]") -> None:
     """It does nothing but read and capture, so that no sample waits undated behind the daemon or the disk."""
     try:
-        samples = filter(str.strip, sys.stdin)
+        samples = filter(str.strip, open(0, encoding="utf-8-sig", errors="replace", closefd=False))
         for line in samples:
             moment, host_ns = None, time.time_ns()
             with contextlib.suppress(meshtime.Error):

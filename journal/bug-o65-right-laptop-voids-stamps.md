@@ -12,11 +12,11 @@ The fix of V91 took an unanchored mine's time if it was at most ten minutes late
 
 ## Fix
 
-A date is never moved back to the mine's clock, which has [a field of its own](a-revocation-has-a-date-on-each-clock.md). `enrol` and `rotate`, which checked no clock, correct theirs by the anchor as `place` does.
+A date is never moved back to the mine's clock, which has [a field of its own](a-revocation-has-a-date-on-each-clock.md).
 
 ## Test
 
-`tests/bugs/host/revocation_on_three_clocks.py`, `tests/bugs/host/fast_laptop_dates_a_new_key.py`
+`tests/bugs/host/revocation_on_three_clocks.py`
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # O66: GO leaves out a place that gives a stretch
 
-Found by an independent tester of the fixes (a model). It was the seventh wording to slip through.
+Found by an independent tester of the fixes (a model). Two more testers (models) then found other dashes, "1,200", and a range in the question.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ A device was taken only if its place had all that the question had, or nothing m
 
 ## Fix
 
-Anything in common is reason enough to take a device, and only numbers can rule one out: the place must always give the question's word another number, and all its numbers must be on one side of the question's.
+Anything in common is reason enough to take a device, and only numbers can rule one out: the place must always give the question's word another number, and all its numbers must be on one side of all the question's.
 So more words in a place can never drop it, if it has the number or spans it. There is no grammar of ranges: any two numbers may be one, in any language. The one thing that is read is a distance in metres, and to miss one only takes more devices.
 
 ## Options

@@ -134,17 +134,24 @@ std::optional<std::string> in_the_way(const Destination& place, const ipc::Stamp
 
 /// For a name that the command has chosen, and not the user.
 void make_way(const Destination& place, const ipc::Stamped& stamp) {
-  const std::optional<std::string> older = in_the_way(place, stamp);
-  if (!older) return;
+  if (!fs::exists(place.path()) || fs::is_empty(place.path())) return;
+  const std::optional<Record> older = record_at(place.path());
+  if (older && to_string(older->id()) == stamp.id) return;
   constexpr std::size_t kLongestStem = 150;
   const std::string stem = place.path().stem();
-  const Destination aside(place.path().parent_path() /
-                          fmt::format("{}{}.record", stem.size() > kLongestStem ? "" : stem + ".", *older));
+  const auto named = [&](std::string_view mark) {
+    return place.path().parent_path() /
+           fmt::format("{}{}.record", stem.size() > kLongestStem ? "" : stem + ".", mark);
+  };
+  // A damaged one may yet be mended.
+  fs::path name = named(older ? to_string(older->id()) : "damaged");
+  for (int count = 2; !older && fs::exists(name); ++count) name = named(fmt::format("damaged-{}", count));
+  const Destination aside(name);
   if (fs::exists(receipts_beside(place.path())))
     rename_durably(receipts_beside(place.path()), receipts_beside(aside.path()));
   rename_durably(place.path(), aside.path());
-  warn(fmt::format("{} held another event's record, which is now {}", place.path().string(),
-                   aside.path().string()));
+  warn(fmt::format("{} held {} record, which is now {}", place.path().string(),
+                   older ? "another event's" : "a damaged", aside.path().string()));
 }
 
 /// Writes the record and its receipts. Throws if there is none, or if that fails. Returns the id of any other

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "common/base/error.h"
+#include "common/base/text.h"
 #include "device/roster/signed_roster.h"
 #include "host/provision/keys.h"
 #include "host/provision/sheet.h"
@@ -265,10 +266,14 @@ ListChanges list_changes(const Roster& roster, std::span<const ListedDevice> lis
 
 DeviceId resolve_device(const Roster& roster, std::string_view text) {
   const Bytes key = from_hex(text).value_or(Bytes{});
+  // A revoked device's name is free again, but must not come to mean the device of that number.
+  const auto number = parse_number<DeviceId>(text);
+  const bool is_a_number = number && *number < roster.size() && text == std::to_string(*number);
   std::vector<DeviceId> matches;
   for (DeviceId device = 0; device < roster.size(); ++device) {
     const RosterEntry entry = roster.entry(device).value_or(RosterEntry{});
-    bool match = text == std::to_string(device) || (!text.empty() && !entry.revoked && text == entry.name);
+    bool match = (is_a_number && device == number) ||
+                 (!text.empty() && (!entry.revoked || is_a_number) && text == entry.name);
     for (const KeyTerm& term : roster.keys(device)) {
       match = match || std::equal(key.begin(), key.end(), term.key.begin(), term.key.end());
     }

@@ -144,6 +144,8 @@ TEST(DeviceList, ANameThatIsAlsoANumberIsNotGuessedAt) {
   EXPECT_EQ(resolve_device(*roster, "0"), 0U);
   EXPECT_EQ(resolve_device(*roster, hex_key(1)), 1U);
   EXPECT_THAT([&] { resolve_device(*roster, "1"); }, refusal("could be"));
+  const RosterPtr revoked = RosterAuthority(mine.authority, {}).revoke(*roster, {{2}});
+  EXPECT_THAT([&] { resolve_device(*revoked, "1"); }, refusal("could be"));
   EXPECT_THAT([&] { resolve_device(*roster, ""); }, refusal("no device"));
 }
 

@@ -12,13 +12,13 @@ from rig import SOURCE, Mine, ask, require, until
 PAUSE_S = 3
 
 
-def feed(mine: Mine, example: str, out: Path, lines: str) -> None:
+def feed(mine: Mine, example: str, out: Path, lines: str, first_encoding: str = "utf-8") -> None:
     """Gives it the lines three times: the last two at the start of a pause of the daemon."""
     child = subprocess.Popen([sys.executable, SOURCE / "examples" / example, mine.devices[0], out],
                              stdin=subprocess.PIPE, bufsize=0)
     assert child.stdin is not None
     before = sum(file.stat().st_size for file in out.parent.rglob("*") if file.is_file())
-    child.stdin.write(lines.encode())
+    child.stdin.write(lines.encode(first_encoding))
     until(lambda: sum(file.stat().st_size for file in out.parent.rglob("*") if file.is_file()) > before, example)
     with mine.paused(0):
         child.stdin.write(lines.encode() * 2)
@@ -45,7 +45,7 @@ def case(folder: Path) -> None:
                for number in range(60, 150, 3)}
     require(len(entries) < 15, "readings that wait are stamped one at a time")
 
-    feed(mine, "miniseed.py", quake, "\n" + "7\n" * 100)
+    feed(mine, "miniseed.py", quake, "\n" + "7\n" * 100, "utf-8-sig")
     starts = []
     for at in (512, 1024):
         year, day, *clock, tenths = struct.unpack_from(">HHBBBxH", quake.read_bytes(), at + 20)

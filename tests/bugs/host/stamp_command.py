@@ -64,6 +64,12 @@ def case(folder: Path) -> None:
         run(BUILD / "bin/meshtime", "--device", mine.devices[0], "stamp", name, "--out-dir", "records")
     require(any(verifies(record, "roof fall") for record in Path("records").glob("roof*.record")),
             "the first event's record was replaced")
+    damaged = Path("records/c.record").read_bytes() + b"\n"
+    for _ in range(2):
+        Path("records/c.record").write_bytes(damaged)
+        stamp("c")
+    require([kept.read_bytes() for kept in Path("records").glob("c.damaged*.record")] == [damaged] * 2
+            and Path("records/c.damaged.record.receipts").exists(), "a damaged record is written over")
     before = len(list(Path("records").glob("*.record")))
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(lambda _: run(BUILD / "bin/meshtime", "--device", mine.devices[0], "stamp", "a",
