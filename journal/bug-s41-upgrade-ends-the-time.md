@@ -15,13 +15,17 @@ Earlier releases saved their instants against the wall clock, which anybody may 
 Partly fixed. The shared page names the host's raw clock, and holds the last bounds on mesh time. A daemon that is killed leaves it behind, and the next release takes it for its recall. The time then comes back by itself, as after any restart.
 
 A daemon that stops in good order removes its page. All that is left is dated by the wall clock. Trusting that turned time back 44 s in [T38](bug-t38-upgrade-believes-an-unwatched-calendar.md), and no file shows whether it was stepped.
-The last trail could bound the last time given, but the old release loses its trails at a stop. So such a mine needs a new era, and should wait 11 minutes before it.
+The last trail could bound the last time given, but the old release loses its trails at a stop. So such a mine needs a new era.
+Nothing can know better: a stop of 60 s, and one of 100 s with every clock set back by 40 s, leave the same files and clocks. The only proven bound is the host's uptime, and a margin of days is no time at all.
 
-An independent tester of the operator's tools (a model) found that a visit which runs over a ten-minute mark leaves two ceilings. The era starts on the earlier, and the later devices and their neighbours wait up to 11 minutes. The same wait before the era avoids that.
+An era that followed at once started on the old ceiling, up to 11 minutes ahead, for good. The disk says that its ceiling is that rough, and the era waits until the calendars or feeds come near it, as it does for the usual half minute.
+There is no time for as long, and `status` says how long.
+
+An independent tester of the operator's tools (a model) found that a visit which runs over a ten-minute mark leaves two ceilings. The era starts on the earlier, and the later devices and their neighbours wait up to 11 minutes.
 
 A tester of this fix (a model) found that rated mines had become worse. Nothing lowered their old ceiling any more, so an era in the same visit leapt up to 440 s ahead of two sound feeds.
 The page is used for them too. With no page, a rated calendar that has run with no reboot brings the recall up to date.
 
 ## Test
 
-`Restart.AnUpgradeKeepsTheTimeByThePagesThatKilledDaemonsLeft`, `Restart.AnEraAtAnUpgradeOfRatedCalendarsIsNotMinutesAhead`, `CalendarTest.APageThatIsLeftGivesItsLastBoundsOnThisStartsCounter`, and for blackouts `Restart.AnEraThatFollowsABlackoutAtOnceStartsOnTheCalendars`; open: `Restart.DISABLED_AnUpgradeKeepsTheTimeWithNoPage`
+`Restart.AnUpgradeKeepsTheTimeByThePagesThatKilledDaemonsLeft`, `Restart.AnEraAtAnUpgradeOfRatedCalendarsIsNotMinutesAhead`, `CalendarTest.APageThatIsLeftGivesItsLastBoundsOnThisStartsCounter`, `Restart.AnEraThatFollowsAnUpgradeAtOnceWaitsForTheCalendars`, and for blackouts `Restart.AnEraThatFollowsABlackoutAtOnceStartsOnTheCalendars`; open: `Restart.DISABLED_AnUpgradeKeepsTheTimeWithNoPage`

@@ -14,6 +14,9 @@ On a host with no calendar chip no clock runs in a suspend, and the kernel count
 
 Open. The device is in the very state that it was in before it slept, so no rule can tell the two apart. It finds out from the kernel's count, or from the first frames of two neighbours.
 
+A counter that stands still, or steps back, is outside its rating. So the device is its neighbourhood's one fault, and the promises are owed to everybody else, who keep them.
+Its own could be kept only by asking a neighbour before every answer, and a sleep can fall between that reply and the answer too.
+
 ## Test
 
 `Timekeeper.DISABLED_ADeviceWhoseCounterStoodStillGivesNoWrongAnswerAsItWakes`
