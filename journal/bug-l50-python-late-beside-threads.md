@@ -12,7 +12,9 @@ Beside two threads that compute, 80 of 93 wake-ups whose `late` was within 200 u
 
 ## Fix
 
-The last step reads the time again. If over 150 us have passed since the reading that `late` came from, that reading is replaced.
+The last step reads the time again. If over 25 us have passed since the reading that `late` came from, that reading is replaced, and the next is allowed half as much again.
+
+It was 150 us at first, which let the first, cold pass through Python stand. In two runs of 200 wake-ups each, 25 us made the median reading 57 and 61 us fresher, and moved the median return by 2 and 20 us, on a loaded machine.
 
 ## What failed
 
