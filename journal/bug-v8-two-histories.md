@@ -19,6 +19,9 @@ Both carry the head. Neighbours that differ trade updates backwards until each h
 
 `recover` also refuses a copy that is known to be old: if the running device holds a newer roster, or, on a gateway, if any device has reported one, by radio or over the cable.
 
+A tester of that (a model) showed that a user who may not open the device's folder was taken to have no device. `recover` refuses then, also compares a stopped device's file, and warns of every device that it could not check.
+Every other update is refused beside a running device that is ahead, which covers an authority that is restored from a backup.
+
 Following that cure on real daemons, with a gateway on each side, showed two faults:
 
 - A device that had changed sides fetched its old entries back from its holders, and offered them to an archive that can never take them. The mine stayed unhealthy for good, with a backlog and the wrong advice.

@@ -27,11 +27,15 @@ Parameter mine_parameter() {
 
 TrueTime calendar_now() { return {tai_from_posix(read_clock(CLOCK_REALTIME))}; }
 
-TrueTime corrected_now(const Arguments& arguments, const Mine& mine) try {
+TrueTime checked_date(const Arguments& arguments, const Mine& mine) try {
   const auto running = mine.is_draft() ? nullptr : RunningDevice::find(arguments.device(), mine.roster());
-  return running ? running->correct(calendar_now()) : calendar_now();
+  if (!running) return calendar_now();
+  running->require_follower_of(mine.roster());
+  return running->correct(calendar_now());
+} catch (const NotProven&) {
+  throw;
 } catch (const std::runtime_error& error) {
-  warn(fmt::format("this computer's clock is not checked: {}", error.what()));
+  warn(fmt::format("no device checks the roster or the clock: {}", error.what()));
   return calendar_now();
 }
 

@@ -19,8 +19,9 @@ void add_roster_show_command(Commands& commands);
 Parameter mine_parameter();
 /// This host's calendar, as TAI.
 TrueTime calendar_now();
-/// That, moved into the bounds on true time of the running device, if there is one that has any.
-TrueTime corrected_now(const Arguments& arguments, const Mine& mine);
+/// That, moved into the running device's bounds on true time, for an update that needs no device. Throws if
+/// the device shows that the update would give the mine two histories.
+TrueTime checked_date(const Arguments& arguments, const Mine& mine);
 /// `--date` if it is given, else this host's calendar.
 TrueTime stated_date(const Arguments& arguments);
 /// A time that has come, if the parameter is given.

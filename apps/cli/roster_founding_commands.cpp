@@ -137,11 +137,11 @@ int run_enrol(const Arguments& arguments) {
   for (const auto& [device, entry] : amended)
     also += fmt::format("{} is now: {}, at '{}'.\n", describe_device(mine.roster(), device), role_of(entry),
                         entry.place);
-  if (!amended.empty()) mine.amend(amended, corrected_now(arguments, mine));
+  if (!amended.empty()) mine.amend(amended, checked_date(arguments, mine));
   if (entries.empty()) return report_change(arguments, mine, also + "No device is new.");
   std::vector<DeviceId> numbers(entries.size());
   std::iota(numbers.begin(), numbers.end(), mine.roster().size());
-  mine.enrol(entries, corrected_now(arguments, mine));
+  mine.enrol(entries, checked_date(arguments, mine));
   const std::string what = numbers.size() == 1
                                ? fmt::format("Enrolled {}.", describe_devices(mine.roster(), numbers))
                                : fmt::format("Enrolled devices {} to {}.", numbers.front(), numbers.back());

@@ -6,6 +6,7 @@
 #include "host/provision/device_list.h"
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
+#include "output.h"
 #include "roster_commands.h"
 #include "running_device.h"
 
@@ -16,7 +17,7 @@ int run_rotate(const Arguments& arguments) {
   Mine mine(arguments.text("--mine"));
   const NewKey next{resolve_device(mine.roster(), arguments.text("DEVICE")),
                     parse_public_key(arguments.text("KEY"))};
-  mine.commit(mine.authority(corrected_now(arguments, mine)).rotate(mine.roster(), {&next, 1}));
+  mine.commit(mine.authority(checked_date(arguments, mine)).rotate(mine.roster(), {&next, 1}));
   return report_change(
       arguments, mine,
       fmt::format("There are two live keys for {}. End the old one with `meshtime roster retire` "
@@ -30,7 +31,7 @@ int run_place(const Arguments& arguments) {
   const DeviceId device = resolve_device(mine.roster(), arguments.text("DEVICE"));
   RosterEntry entry = mine.roster().entry(device).value_or(RosterEntry{});
   entry.place = parse_place(arguments.text("PLACE"));
-  mine.amend({{device, entry}}, corrected_now(arguments, mine), past_time(arguments, "--since"));
+  mine.amend({{device, entry}}, checked_date(arguments, mine), past_time(arguments, "--since"));
   return report_change(
       arguments, mine,
       fmt::format("The place of {} is '{}'.", describe_device(mine.roster(), device), entry.place),
@@ -46,7 +47,7 @@ int run_gateway(const Arguments& arguments) {
     wanted[device] = mine.roster().entry(device).value_or(RosterEntry{});
     wanted[device].gateway = gateway;
   }
-  mine.amend(wanted, calendar_now());
+  mine.amend(wanted, checked_date(arguments, mine));
   return report_change(arguments, mine,
                        fmt::format("{} a gateway: {}.", gateway ? "Now" : "No longer",
                                    describe_devices(mine.roster(), devices)),
@@ -56,7 +57,7 @@ int run_gateway(const Arguments& arguments) {
 int run_calendar(const Arguments& arguments) {
   Mine mine(arguments.text("--mine"));
   mine.rate_calendar(parse_calendar(arguments.text("KIND")), calendar_tick_from(arguments, "--tick-ms"),
-                     calendar_now());
+                     checked_date(arguments, mine));
   return report_change(arguments, mine,
                        fmt::format("Rated the calendars as {}, with a tick of {} ms.", arguments.text("KIND"),
                                    arguments.text("--tick-ms")));
@@ -64,19 +65,39 @@ int run_calendar(const Arguments& arguments) {
 
 int run_spare(const Arguments& arguments) {
   Mine mine(arguments.text("--mine"));
-  mine.make_spare(arguments.text("--out"), calendar_now());
+  mine.make_spare(arguments.text("--out"), checked_date(arguments, mine));
   return report_change(arguments, mine,
                        "Made a spare key, in place of any other. " + spare_advice(arguments.text("--out")));
+}
+
+/// Absent if the folder has no roster of this mine that can be read.
+std::optional<std::uint32_t> version_saved_in(const std::filesystem::path& folder, const Roster& roster) try {
+  const RosterPtr saved = roster_or_its_copy(folder);
+  return saved->authority() == roster.authority() ? std::optional(saved->version()) : std::nullopt;
+} catch (const std::runtime_error&) {
+  return std::nullopt;
 }
 
 /// To sign after a roster that lacks an installed update would give the mine two histories. A gateway also
 /// knows what devices beyond a cut hold, and what silent ones last held.
 void require_newest(const Roster& roster, const std::filesystem::path& folder) {
+  if (RunningDevice::is_closed_to_user(folder)) {
+    throw BadInput(
+        fmt::format("this user may not ask the device in {} whether the roster is the newest: use sudo",
+                    folder.string()));
+  }
   const auto running = RunningDevice::find(folder, roster);
-  if (!running) return;
-  running->require_follower_of(roster);
-  const auto mine = monitor::ask_mine(folder, monitor::kDefaultWithin, 30 * kSecond);
-  if (!mine) return;
+  if (running) running->require_follower_of(roster);
+  if (version_saved_in(folder, roster) > roster.version())
+    throw NotProven(fmt::format("{} holds a newer roster: recover from a copy of that", folder.string()));
+  const auto mine = running ? monitor::ask_mine(folder, monitor::kDefaultWithin, 30 * kSecond) : std::nullopt;
+  const auto unchecked = [](const std::string& who) {
+    warn(fmt::format("nothing here shows which roster {} hold. If any has a newer one, do not install this",
+                     who));
+  };
+  if (!mine) return unchecked("the mine's devices");
+  if (const auto unheard = std::ranges::count_if(mine->devices, [](const auto& view) { return !view.heard; }))
+    unchecked(fmt::format("{} of the devices", unheard));
   std::vector<std::string> ahead;
   for (const monitor::DeviceView& view : mine->devices) {
     if (view.heard && view.heard->health.roster_version > roster.version()) ahead.push_back(view.name);

@@ -8,6 +8,7 @@
 #include "common/base/error.h"
 #include "host/provision/folder.h"
 #include "key_dates.h"
+#include "output.h"
 
 namespace meshtime::cli {
 namespace {
@@ -23,8 +24,16 @@ std::unique_ptr<RunningDevice> connect(const std::filesystem::path& folder) try 
 
 }  // namespace
 
+bool RunningDevice::is_closed_to_user(const std::filesystem::path& folder) {
+  std::error_code error;
+  return !exists(folder / kRosterFile, error) && error == std::errc::permission_denied;
+}
+
 std::unique_ptr<RunningDevice> RunningDevice::find(const std::filesystem::path& folder,
                                                    const Roster& roster) {
+  if (is_closed_to_user(folder))
+    warn(fmt::format("this user may not look into {}, so no device checks the roster or the clock",
+                     folder.string()));
   std::error_code denied;
   const bool has_roster = exists(folder / kRosterFile, denied);
   if (!has_roster && !exists(folder / kRosterCopyFile, denied)) return nullptr;

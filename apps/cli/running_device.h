@@ -14,6 +14,7 @@ class RunningDevice {
  public:
   /// Null unless a daemon of the roster's mine runs in that folder.
   static std::unique_ptr<RunningDevice> find(const std::filesystem::path& folder, const Roster& roster);
+  static bool is_closed_to_user(const std::filesystem::path& folder);
   explicit RunningDevice(const std::filesystem::path& folder) : folder_(folder), daemon_(folder) {}
 
   /// Hands over the updates that it lacks, and returns the version that it then holds.

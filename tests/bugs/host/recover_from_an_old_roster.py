@@ -23,5 +23,19 @@ def case(folder: Path) -> None:
             (mine.devices[0] / "roster").rename(mine.devices[0] / "roster.damaged")  # As on a full disk.
         refused = run(BUILD / "bin/meshtime", *recover)
         require(refused.returncode == 1 and "post-3" in refused.stderr, f"it signs a second history: {refused}")
+    mine.stop(3)
+    refused = run(BUILD / "bin/meshtime", "--device", mine.devices[3], *recover[2:])
+    require(refused.returncode == 1, f"it signs beside a stopped device that has a newer roster: {refused}")
+    mine.devices[0].chmod(0)
+    refused = run("setpriv", "--bounding-set=-dac_override,-dac_read_search", BUILD / "bin/meshtime", *recover)
+    require(refused.returncode == 2 and "sudo" in refused.stderr, f"it takes a closed folder for no device: {refused}")
+    mine.devices[0].chmod(0o750)
     shutil.copy(mine.devices[3] / "roster", mine.roster)
     text(*recover)
+
+    backup = shutil.copytree(mine.authority, folder / "backup")
+    text("roster", "place", "--mine", mine.authority, "post-1", "ramp")
+    mine.install(2)
+    for words in (("place", "post-1", "face"), ("gateway", "post-1"), ("calendar", "saved")):
+        refused = run(BUILD / "bin/meshtime", "--device", mine.devices[2], "roster", *words, "--mine", backup)
+        require(refused.returncode == 1, f"a restored authority signs a second history: {refused}")
