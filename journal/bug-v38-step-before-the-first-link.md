@@ -29,10 +29,22 @@ Cost: see the table below. In the sample of 0.3, 2 of 70 stamps become estimates
 
 The median half-width of a narrowed stamp in the second went from 150.3 to 152.2 us.
 
-Open: two steps, each too small to show, put a note 40 us out. Any number of them is a fault of rate that no link sees, and allowing one for each beacon would leave notes no narrower
-than the stamps. An excerpt under an earlier release's root knows of no stretch.
+Two steps, each too small to show, still put a note 40 us out. Allowing one for each beacon would leave notes no narrower than the stamps, and one for each trail would add about 7 ppm to every note.
+But the trails show how far the counter bent against each neighbour's, and one of the two was sound. So a note is now widened by that bend, links' width included. The note's format is the same.
+
+| 300 seeded tunnels, 240 of them with 2 to 6 steps under their links' width | before | after |
+| --- | --- | --- |
+| mines with a false time | 6 | 0 |
+| false times, and the worst | 57, and 832 us | 0 |
+| median half-width of a narrowed stamp, with no step and links up to 800 us slow | 436 us | 519 us |
+| the same in three mines with good links | 127, 91 and 90 us | 136, 94 and 92 us |
+
+An archive widens a note of an earlier release in the same way, if that is by over 200 us. To widen them all would change every narrowed row of every old archive, and keep all their notes out of excerpts.
+
+Open: an excerpt that an earlier release cut. It need not hold the trails out to its landmarks, and knows of no stretch, so nothing in it tells a false note from a true one. Cut it again.
 
 ## Test
 
 `tests/bugs/inquiry/step_before_the_first_link.py`, and in `tests/inquiry/test_counters.py`, `test_a_note_allows_for_a_step_that_is_smaller_than_its_links_are_wide` and
-`test_a_device_that_stays_alone_has_its_stamps_estimated_and_listed`. The rest is `tests/bugs/inquiry/small_steps_add_up.py`.
+`test_a_device_that_stays_alone_has_its_stamps_estimated_and_listed`. For several steps, `tests/bugs/inquiry/small_steps_add_up.py` and
+`test_a_note_allows_for_many_steps_that_are_each_too_small_to_show`. The rest is `tests/bugs/inquiry/old_excerpt_crosses_a_step.py`.

@@ -76,7 +76,7 @@ class Device:
         """Not empty if the place turns on the date of a move, and there is no true time to hold against that."""
         moved = any(change.version > version and change.signed is not None and change.effective < change.signed
                     for change, _ in self.moves)
-        by_mesh = self.place(version, answer.interval and answer.interval.earliest) != self.place(version, None)
+        by_mesh = any(self.place(version, edge) != self.place(version, None) for edge in answer.interval or [2**62])
         unsure = not answer.true_interval and (moved or by_mesh)
         return "its device was moved, and with no true time it may have been at either place" * unsure
 

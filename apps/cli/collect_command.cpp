@@ -214,6 +214,8 @@ class Collection {
     if (files.empty())
       throw BadInput(fmt::format("there is no file {}. If it was packed or renamed, undo that", kStoreFile));
     Missed missed{.identity = identity_unread(files)};
+    const ContentsList listed = ContentsList::read(source / kContentsName);
+    if (listed.complete) missed.contents = listed.contents;
     std::set<Digest> identities{identity_unread(files)};
     noting_problem(taken.lines.front(), missed, [&] {
       for (Provenance& file : taken.lines) file.digest = digest_of_disk_file(file.name);

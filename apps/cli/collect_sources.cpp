@@ -4,10 +4,13 @@
 #include <unistd.h>
 
 #include "common/base/error.h"
+#include "common/base/text.h"
 #include "host/ipc/page.h"
 #include "host/ipc/protocol.h"
 #include "host/os/folder.h"
 #include "host/provision/folder.h"
+#include "host/store/page_sums.h"
+#include "host/store/raw_file.h"
 #include "host/store/recovery.h"
 #include "host/store/store.h"
 #include "inquiry/archive.h"
@@ -49,6 +52,21 @@ bool is_renamed_store(const fs::path& file) {
          !name.starts_with(std::string(kStoreFile) + ".new");
 }
 
+/// By its first page, whatever its name.
+bool is_a_store(const fs::path& file) {
+  constexpr std::string_view kTable = "CREATE TABLE item(key BLOB";
+  std::error_code unknown;
+  if (file.filename().string().starts_with(std::string(kStoreFile) + ".new") || !fs::is_regular_file(file, unknown) || fs::file_size(file, unknown) % 512 != 0)
+    return false;
+  try {
+    const Bytes page = RawFile(file).read(0, kPageBytes);
+    return as_text(page).starts_with("SQLite format 3") && as_text(page).find(kTable) != std::string::npos &&
+           !inquiry::is_excerpt(file);
+  } catch (const std::exception&) {
+    return false;
+  }
+}
+
 /// On a disk that is mounted whole, only the system writes to these.
 bool is_the_systems(const fs::path& file, const fs::path& disk) {
   static const std::set<fs::path> folders{
@@ -87,7 +105,7 @@ bool may_hold_a_disk(const fs::path& file) {
 /// For something that is no folder. Empty unless it may hold logs.
 std::string advice_on(const fs::directory_entry& file, bool among_disks, bool must_list,
                       const fs::path& disk) {
-  if (is_renamed_store(file) && may_hold_a_disk(file))
+  if ((is_renamed_store(file) && may_hold_a_disk(file)) || (!is_the_systems(file, disk) && is_a_store(file)))
     return fmt::format("if it is a store, put it in a folder of its own, unpacked, as {}", kStoreFile);
   std::error_code error;
   // A device's page is a link into memory, which no disk brings with it.
@@ -127,11 +145,22 @@ void SourceSearch::add(const fs::path& named) {
                              named.string(), unlisted ? unlisted.message() : no_store()));
 }
 
+/// A hidden folder may be a device's, and a check of a file system puts what it finds in `lost+found`.
+bool SourceSearch::search_litter(const fs::path& path, const fs::path& disk) {
+  std::error_code unknown;
+  if (!fs::is_directory(fs::symlink_status(path, unknown)) || access(path.c_str(), R_OK | X_OK) != 0) return false;
+  const std::set<std::string> named = passed_over;
+  const bool found = search(path, false, disk);
+  if (path.filename() != "lost+found") passed_over = named;
+  return found;
+}
+
 /// Returns whether it found a source. In a folder that `holds_disks`, whatever gives none is passed over
 /// aloud. A device's folder, or a whole `disk`, has other things in it too, so there only what is packed is.
 bool SourceSearch::search(const fs::path& given, bool holds_disks, fs::path disk) {
   const fs::path folder = fs::canonical(given);
-  if (std::ranges::mismatch(target_, folder).in1 == target_.end() || !searching_.insert(folder).second)
+  const bool is_inside = std::ranges::mismatch(target_, folder).in1 == target_.end();
+  if (folder == target_ || (is_inside && inquiry::Archive::owns(folder)) || !searching_.insert(folder).second)
     return true;
   const bool archive = is_archive(folder);
   bool found = archive || is_device(folder);
@@ -143,12 +172,17 @@ bool SourceSearch::search(const fs::path& given, bool holds_disks, fs::path disk
   const std::set<fs::path> store = store_files(folder);
   const bool must_list = holds_disks || found;
 
+  const auto is_the_archives = [&](const fs::path& part) {
+    return archive && (part.filename() == "logs" || part.filename() == inquiry::kSealsFolder);
+  };
   std::set<std::string> barren;
   std::set<std::string>& named = holds_disks ? barren : passed_over;
   for (const fs::directory_entry& inner : fs::directory_iterator(folder, error)) {
     const fs::path& path = inner.path();
-    if (inquiry::is_litter(path) || store.contains(path) || (archive && path.filename() == "logs")) continue;
-    if (!inner.is_directory(error)) {
+    if (store.contains(path) || is_the_archives(path)) continue;
+    if (inquiry::is_litter(path)) {
+      found = search_litter(path, disk) || found;
+    } else if (!inner.is_directory(error)) {
       if (const std::string advice = advice_on(inner, holds_disks, must_list, disk); !advice.empty())
         named.insert(fmt::format("{}: {}", path.string(), advice));
     } else if (access(path.c_str(), R_OK | X_OK) != 0) {

@@ -15,7 +15,7 @@ bool is_archive(const std::filesystem::path& folder);
 
 class SourceSearch {
  public:
-  /// Nothing inside `target`, an absolute path, is a source.
+  /// `target`, an absolute path, is no source, and is not looked into.
   explicit SourceSearch(std::filesystem::path target) : target_(std::move(target)) {}
 
   /// Throws BadInput if there is no source in it.
@@ -26,6 +26,7 @@ class SourceSearch {
 
  private:
   bool search(const std::filesystem::path& given, bool holds_disks, std::filesystem::path disk);
+  bool search_litter(const std::filesystem::path& path, const std::filesystem::path& disk);
 
   std::filesystem::path target_;
   std::set<std::filesystem::path> searching_;

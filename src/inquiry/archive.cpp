@@ -29,7 +29,6 @@ constexpr const char* kLogsFolder = "logs";
 constexpr const char* kNotesFolder = "notes";
 constexpr const char* kSourcesFile = "sources";
 constexpr const char* kLockFile = "lock";
-constexpr const char* kContentsFolder = "contents";
 constexpr std::size_t kMaxSourcesBytes = std::size_t{1} << 30U;
 constexpr std::string_view kMark = "meshtime archive 1\n";
 
@@ -175,13 +174,13 @@ bool Archive::has_remains(const fs::path& path) {
   std::error_code error;
   const auto has = [&](const char* name) { return fs::is_regular_file(path / name, error); };
   if (!fs::is_directory(path / kLogsFolder, error)) return has(kMarkFile) && has(kRosterFile);
-  return has(kMarkFile) || has(kSourcesFile) || fs::is_directory(path / kContentsFolder, error);
+  return has(kMarkFile) || has(kSourcesFile) || fs::is_directory(path / kContentsName, error);
 }
 
 bool Archive::owns(const fs::path& file) {
   static const std::set<fs::path> names{kMarkFile,    kRosterFile,    kKeyFile,     kSourcesFile,
                                         kLockFile,    kLogsFolder,    kNotesFolder, kSealsFolder,
-                                        kGatewayFile, kContentsFolder};
+                                        kGatewayFile, kContentsName};
   std::error_code error;
   for (fs::path part = file; part.has_relative_path(); part = part.parent_path()) {
     const fs::path folder = part.parent_path();
@@ -256,7 +255,7 @@ std::vector<DeviceId> Archive::devices() const {
         devices.insert(*device);
     }
   };
-  if (fs::is_directory(path_ / kContentsFolder)) add_those_in(path_ / kContentsFolder);
+  if (fs::is_directory(path_ / kContentsName)) add_those_in(path_ / kContentsName);
   if (devices.empty() || fs::exists(path_ / kLogsFolder)) add_those_in(path_ / kLogsFolder);
   return {devices.begin(), devices.end()};
 }
@@ -288,7 +287,7 @@ std::vector<Provenance> Archive::sources() const {
 }
 
 std::optional<ListState> Archive::state_of_sources() const {
-  const Bytes bytes = bytes_if_readable(folder() / kContentsFolder / kSourcesFile, 4096);
+  const Bytes bytes = bytes_if_readable(folder() / kContentsName / kSourcesFile, 4096);
   Reader in(bytes);
   const ListState state{in.word<std::uint64_t>(), in.array<sizeof(Digest)>()};
   return bytes_of_state(state) == bytes ? std::optional(state) : std::nullopt;
@@ -296,6 +295,11 @@ std::optional<ListState> Archive::state_of_sources() const {
 
 ContentsList Archive::contents(DeviceId device) const {
   return excerpt_ ? ContentsList{} : ContentsList::read(contents_file(device));
+}
+
+void Archive::copy_contents(DeviceId device, const fs::path& beside) const {
+  if (const ContentsList list = contents(device); list.complete && !fs::exists(beside / kContentsName))
+    ContentsList::write(beside / kContentsName, list.contents);
 }
 
 void Archive::add_sources(const std::vector<Provenance>& taken) const {
@@ -312,7 +316,7 @@ void Archive::add_sources(const std::vector<Provenance>& taken) const {
     state = state.after(source);
   }
   // The state must never be that of an earlier list.
-  const fs::path stated = path_ / kContentsFolder / kSourcesFile;
+  const fs::path stated = path_ / kContentsName / kSourcesFile;
   make_folder(stated.parent_path(), Owner::of_parent);
   if (fs::remove(stated)) sync_folder(stated.parent_path());
   publish_file(path_ / kSourcesFile, bytes_of(text), Publish::replace);
@@ -392,7 +396,7 @@ fs::path Archive::volume_file(DeviceId device) const {
 }
 
 fs::path Archive::contents_file(DeviceId device) const {
-  return path_ / kContentsFolder / std::to_string(device);
+  return path_ / kContentsName / std::to_string(device);
 }
 
 fs::path Archive::notes_folder(DeviceId device) const {

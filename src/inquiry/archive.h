@@ -11,6 +11,9 @@ inline constexpr const char* kSealsFolder = "seals";
 /// Names the one gateway that adds to the archive.
 inline constexpr const char* kGatewayFile = "gateway";
 
+/// A folder in an archive, or a file beside a volume that has been set aside.
+inline constexpr const char* kContentsName = "contents";
+
 /// Another program has the volume open. Nothing is wrong with it.
 struct VolumeBusy : SourceLost {
   using SourceLost::SourceLost;
@@ -50,6 +53,8 @@ class Archive {
   [[nodiscard]] std::optional<ListState> state_of_sources() const;
   /// All that the device's volume has ever held. An excerpt keeps no such list.
   [[nodiscard]] ContentsList contents(DeviceId device) const;
+  /// Puts that list beside a copy of the volume, unless one is there. The caller holds the volume's lock.
+  void copy_contents(DeviceId device, const std::filesystem::path& beside) const;
   /// The bytes of each note about the device's stamps; see inquiry/note.h.
   [[nodiscard]] std::vector<Bytes> notes(DeviceId device) const;
   /// The record of a stamp, unverified. Throws NotProven if the archive lacks it.

@@ -16,9 +16,8 @@ struct Part {
 };
 
 /// Takes every sound line, and where the list is damaged those that its seals have kept.
-std::optional<Part> take_list(const Archive& other, TakenArchive& taken) {
+std::optional<Part> take_list(const Archive& other, TakenArchive& taken, ListState& state) {
   const std::optional<ListState> stated = other.state_of_sources();
-  ListState state;
   bool whole = true;
   try {
     for (const Provenance& source : other.sources()) {
@@ -86,8 +85,9 @@ Digest hold_against_seals(const Archive& other, std::size_t threads, std::map<De
 
 TakenArchive take_archive(Intake& intake, const Archive& other, std::size_t threads) {
   TakenArchive taken;
-  const std::optional<Part> list = take_list(other, taken);
-  Provenance itself = taken_now(kind_of_archive(taken.lines), other.path());
+  ListState state;
+  const std::optional<Part> list = take_list(other, taken, state);
+  Provenance itself = taken_now(kind_of_archive(state), other.path());
   const std::vector<DeviceId> devices = other.devices();
   std::vector<std::optional<Part>> volumes(devices.size());
   run_jobs(threads, devices.size(),

@@ -139,7 +139,7 @@ std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::ve
     }
     if (sealed.version > 1 ? share.timeless != truth.timeless : share.timeless > truth.timeless)
       return fmt::format("miscounts the stamps of device {} that have no time", device);
-    if (share.unheeded != truth.unheeded || (sealed.version > 1 && share.stretches != truth.stretches))
+    if (sealed.version > 1 && (share.unheeded != truth.unheeded || share.stretches != truth.stretches))
       return fmt::format("gives another account of the counter of device {}", device);
   }
   return {};

@@ -1,7 +1,5 @@
 #include "inquiry/landmarks.h"
 
-#include "common/base/wide.h"
-
 namespace meshtime::inquiry {
 namespace {
 
@@ -52,23 +50,6 @@ Landmarks find_landmarks(Rows& volume, const Member& issuer) {
     std::stable_sort(each->begin(), each->end(),
                      [](const Landmark& a, const Landmark& b) { return a.counter < b.counter; });
   }
-  return found;
-}
-
-std::map<Counter, Nanos> link_widths(Rows& volume, const Member& issuer) {
-  std::map<Counter, Nanos> found;
-  const auto take = [&](const Entry& entry) {
-    for (const Trail& trail : trails_in(entry)) {
-      std::vector<Nanos> widths;
-      for (const TrailLink& link : trail.links) {
-        widths.push_back(static_cast<Nanos>(
-            std::clamp<Wide>(Wide{link.when.latest} - link.when.earliest, 0, kMaxCounter)));
-      }
-      std::ranges::sort(widths);
-      if (!widths.empty()) found[trail.answer.counter] = widths[widths.size() > 1 ? 1 : 0];
-    }
-  };
-  volume.walk(LogId{issuer.device, issuer.boot, Stream::journal}, {.on_entry = take});
   return found;
 }
 

@@ -18,8 +18,6 @@ struct Landmarks {
 };
 
 Landmarks find_landmarks(Rows& volume, const Member& issuer);
-/// By the reading of each trail that has links: the width of its second narrowest, or of its only one.
-std::map<Counter, Nanos> link_widths(Rows& volume, const Member& issuer);
 /// The last landmark before each span of mesh time, and the first after it.
 std::vector<Landmark> landmarks_around(const std::vector<Landmark>& all,
                                        const std::vector<Interval<MeshTime>>& spans);

@@ -4,6 +4,7 @@
 
 #include "common/base/error.h"
 #include "device/roster/format.h"
+#include "inquiry/findings.h"
 #include "inquiry/sources.h"
 #include "verify/standing.h"
 
@@ -69,8 +70,11 @@ std::string Whereabouts::caution(const Entry& entry, const Answer& answer) const
   const auto moved_since = [&](const Placing& each) {
     return each.moved && each.version > entry.terms.roster_version;
   };
-  if (answer.true_interval ||
-      (std::ranges::none_of(placings_, moved_since) && of(entry, answer) == of(entry, {})))
+  // One with no time at all may be from after any move.
+  const MeshTime latest = answer.interval ? answer.interval->latest : kAllTime.latest;
+  const std::string unmoved = of(entry, {});
+  if (answer.true_interval || (std::ranges::none_of(placings_, moved_since) && of(entry, answer) == unmoved &&
+                               of(entry, {.interval = {{latest, latest}}}) == unmoved))
     return {};
   return "its device was moved, and with no true time it may have been at either place";
 }

@@ -31,16 +31,6 @@ Answer open_landmark(ByteView bytes, OpenNote& note, Verifier& verifier) {
   return record.stamp().answer;
 }
 
-Answer widened(Answer answer, Nanos slack) {
-  const auto widen = [&](auto& bounds) {
-    if (bounds && in_range(bounds)) bounds = {bounds->earliest - slack, bounds->latest + slack};
-  };
-  widen(answer.interval);
-  widen(answer.group_interval);
-  widen(answer.true_interval);
-  return answer;
-}
-
 /// Narrows one scale of `answer` by the same scale of the landmarks, which moves this freely against the
 /// counter.
 template <class T>
@@ -126,6 +116,7 @@ OpenNote open_note(ByteView note, Verifier& verifier) {
   OpenNote open{.bytes = {note.begin(), note.end()},
                 .issuer = {static_cast<DeviceId>(in.varint(kMaxDevices)), in.word<BootId>()},
                 .span = {{in.zigzag(kMaxCounter)}, {in.zigzag(kMaxCounter)}}};
+  open.allows_for_steps = !first_version;
   open.unwatched = !first_version && in.varint(1) == 1;
   const Nanos slack = first_version ? 0 : in.natural(kMaxSlack);
   std::vector<ByteView> landmarks(in.varint(kMaxLandmarks));
@@ -135,14 +126,25 @@ OpenNote open_note(ByteView note, Verifier& verifier) {
   if (!in.done() || !ed25519().verify(open.signer, note.first(note.size() - signature.size()), signature))
     throw NotProven("a note is damaged: its signature does not hold");
   try {
-    for (const ByteView landmark : landmarks)
-      open.landmarks.push_back(widened(open_landmark(landmark, open, verifier), slack));
+    for (const ByteView landmark : landmarks) open.landmarks.push_back(open_landmark(landmark, open, verifier));
   } catch (const BadInput& error) {
     throw NotProven(std::string("a note's landmark: ") + error.what());
   }
   std::sort(open.landmarks.begin(), open.landmarks.end(),
             [](const Answer& a, const Answer& b) { return a.counter < b.counter; });
+  widen_landmarks(open, slack);
   return open;
+}
+
+void widen_landmarks(OpenNote& note, Nanos slack) {
+  const auto widen = [&](auto& bounds) {
+    if (bounds && in_range(bounds)) bounds = {bounds->earliest - slack, bounds->latest + slack};
+  };
+  for (Answer& landmark : note.landmarks) {
+    widen(landmark.interval);
+    widen(landmark.group_interval);
+    widen(landmark.true_interval);
+  }
 }
 
 Narrowing apply_note(const OpenNote& note, const Roster& roster, Timing& timing) {

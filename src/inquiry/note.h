@@ -20,7 +20,7 @@ struct LandmarkEntry {
 /// How closely neighbours watched a counter, from a note's first instant to its last.
 struct Watch {
   bool unwatched = false;
-  Nanos slack = 0;  ///< A step of this size may have passed for the width of their links.
+  Nanos slack = 0;  ///< Steps that add up to this may have passed unseen.
 };
 
 struct OpenNote {
@@ -33,6 +33,8 @@ struct OpenNote {
       false;  ///< Nobody watched the counter from landmark to stamp, so it only gives an estimate.
   /// Set by an archive for a note that starts before the counter was watched, as earlier releases wrote them.
   std::optional<Counter> watched_from;
+  bool allows_for_steps = true;  ///< Those of earlier releases do not.
+  bool amended = false;          ///< An archive has shown that it proves less than it says.
   /// It vouches only that it found no sign of a fault in the issuer's counter, from landmark to stamp.
   PublicKey signer{};
 };
@@ -43,6 +45,8 @@ Bytes sign_note(const Member& issuer, Interval<Counter> span, const std::vector<
                 const KeyPair& key, Watch watch = {});
 /// Checks the note's signature and its landmarks. Throws NotProven.
 OpenNote open_note(ByteView note, Verifier& verifier);
+
+void widen_landmarks(OpenNote& note, Nanos slack);
 
 enum class Narrowing : std::uint8_t { not_covered, applied, conflict };
 

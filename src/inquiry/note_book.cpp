@@ -5,9 +5,42 @@
 #include "common/base/error.h"
 #include "common/civil/civil.h"
 #include "device/bounds/windows.h"
+#include "inquiry/unseen_steps.h"
 #include "verify/standing.h"
 
 namespace meshtime::inquiry {
+namespace {
+
+/// A note of an earlier release says what it always did, unless its links could have hidden more than this.
+constexpr Nanos kUsualSteps = 200 * kMicrosecond;
+
+/// The readings over which it takes the counter to be sound.
+Interval<Counter> reach_of(const OpenNote& note) {
+  const Counter first = note.watched_from.value_or(note.span.earliest);
+  Interval<Counter> reach{first, std::max(first, note.span.latest)};
+  for (const Answer& landmark : note.landmarks) reach = reach.hull({landmark.counter, landmark.counter});
+  return reach;
+}
+
+/// Makes the notes of earlier releases allow for what `reconcile` does today.
+void amend(std::vector<OpenNote>& notes, const Archive& archive, const CounterBook& counters) {
+  std::map<BootId, UnseenSteps> steps;
+  for (OpenNote& note : notes) {
+    const auto& stretches = counters.of(note.issuer.boot).unbroken;
+    if (!note.unwatched && !stretches.empty() && note.span.earliest < stretches[0].earliest) {
+      note.watched_from = stretches[0].earliest;
+      note.amended = true;
+    }
+    if (note.allows_for_steps) continue;
+    StoredRows volume = archive.volume(note.issuer.device);
+    const Nanos slack = steps.try_emplace(note.issuer.boot, volume, note.issuer).first->second.within(reach_of(note));
+    if (slack <= kUsualSteps) continue;
+    widen_landmarks(note, slack);
+    note.amended = true;
+  }
+}
+
+}  // namespace
 
 bool is_doubted(const OpenNote& note, const Judge& judge, const Dossier& dossier) {
   if (std::ranges::any_of(note.origins,
@@ -18,9 +51,7 @@ bool is_doubted(const OpenNote& note, const Judge& judge, const Dossier& dossier
   };
   if (std::ranges::any_of(note.landmarks, is_thiefs)) return true;
   if (note.unwatched) return false;
-  const Counter first = note.watched_from.value_or(note.span.earliest);
-  Interval<Counter> reach{first, std::max(first, note.span.latest)};
-  for (const Answer& landmark : note.landmarks) reach = reach.hull({landmark.counter, landmark.counter});
+  const Interval<Counter> reach = reach_of(note);
   const Cut* cut = judge.archive().cut();
   if (!judge.archive().excerpt() || (cut != nullptr && cut->manifest.version > 1))
     return !dossier.counters().of(note.issuer.boot).is_unbroken(reach);
@@ -51,12 +82,7 @@ NoteBook::NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier,
   // An excerpt need not hold a landmark, so only its manifest has the findings about one.
   const Cut* cut = archive.cut();
   const bool listed = cut != nullptr && cut->manifest.shares.contains(device);
-  for (OpenNote& note : notes_) {
-    const auto& stretches = dossier.counters().of(note.issuer.boot).unbroken;
-    if (!archive.excerpt() && !note.unwatched && !stretches.empty() &&
-        note.span.earliest < stretches[0].earliest)
-      note.watched_from = stretches[0].earliest;
-  }
+  if (!archive.excerpt()) amend(notes_, archive, dossier.counters());
   const Dossier whole(listed ? cut->findings_on(device) : std::vector<Finding>(), dossier.counters());
   std::erase_if(notes_, [&](const OpenNote& note) {
     bool foreign = false;
@@ -71,7 +97,7 @@ NoteBook::NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier,
 }
 
 void NoteBook::keep_whole_notes() {
-  std::erase_if(notes_, [](const OpenNote& note) { return note.watched_from.has_value(); });
+  std::erase_if(notes_, [](const OpenNote& note) { return note.amended; });
 }
 
 void NoteBook::open(const std::vector<Bytes>& notes) {

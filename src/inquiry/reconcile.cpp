@@ -6,6 +6,7 @@
 #include "host/os/workers.h"
 #include "inquiry/landmarks.h"
 #include "inquiry/note_book.h"
+#include "inquiry/unseen_steps.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -60,7 +61,7 @@ class Reconciler {
         volume_(volume),
         issuer_(issuer),
         counter_(dossier.counters().of(issuer.boot)),
-        link_widths_(link_widths(volume, issuer)),
+        unseen_steps_(volume, issuer),
         counts_(counts) {}
 
   /// Narrows the stamps that lacked mesh time or an anchor, and adds the long spans without the former to
@@ -191,16 +192,7 @@ class Reconciler {
       if (const auto entry = volume_.entry(id.log, id.seq))
         records.push_back(encode_landmark(*entry, id.index));
     }
-    sign(run, records, {.slack = widest_links(reach)});
-  }
-
-  /// In the trails from the one before the span to the one after.
-  [[nodiscard]] Nanos widest_links(Interval<Counter> span) const {
-    Nanos widest = 0;
-    for (auto trail = link_widths_.lower_bound(span.earliest - kTrailGap);
-         trail != link_widths_.end() && trail->first <= span.latest + kTrailGap; ++trail)
-      widest = std::max(widest, trail->second);
-    return widest;
+    sign(run, records, {.slack = unseen_steps_.within(reach)});
   }
 
   void sign(Run& run, const std::vector<Bytes>& landmarks, Watch watch) {
@@ -248,7 +240,7 @@ class Reconciler {
   Rows& volume_;
   Member issuer_;
   const Stretches& counter_;
-  std::map<Counter, Nanos> link_widths_;
+  UnseenSteps unseen_steps_;
   ReconcileCounts& counts_;
   std::vector<Scale> scales_;
 };

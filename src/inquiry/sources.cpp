@@ -13,11 +13,6 @@ std::string kind_of_source(std::string_view kind, std::optional<DeviceId> owner)
   return owner ? fmt::format("{} {}", kind, *owner) : std::string(kind);
 }
 
-std::string kind_of_archive(const std::vector<Provenance>& sources) {
-  const std::string first = sources.empty() ? "" : to_line(sources[0]);
-  return fmt::format("archive {}", to_hex(sha256(bytes_of(first))).substr(0, 8));
-}
-
 bool is_fed_by_a_gateway(const std::vector<Provenance>& sources) {
   // The lines of an archive that was collected come before that archive's own.
   bool fed = false;

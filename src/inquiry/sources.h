@@ -24,8 +24,6 @@ struct Provenance {
 
 /// As in `disk 17`, if it is known whose it is.
 std::string kind_of_source(std::string_view kind, std::optional<DeviceId> owner);
-/// As in `archive 9f3a6c01`. An archive is known by its first source, which stays as it grows or is copied.
-std::string kind_of_archive(const std::vector<Provenance>& sources);
 /// Whether a gateway adds to the archive that lists these, which it does without listing a source each time.
 bool is_fed_by_a_gateway(const std::vector<Provenance>& sources);
 Provenance taken_now(std::string kind, std::string name, std::optional<Digest> digest = std::nullopt);

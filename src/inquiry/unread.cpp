@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::string_view kLacks = " lacks";
 constexpr std::string_view kIs = " is ";
+constexpr const char* kArchive = "archive ";
 constexpr const char* kSettled = "settled";
 
 Digest digest_of(const Provenance& source) { return sha256(bytes_of(to_line(source))); }
@@ -39,6 +40,8 @@ std::vector<Provenance> unsettled(const std::vector<Provenance>& all) {
 }
 
 }  // namespace
+
+std::string kind_of_archive(const ListState& read) { return kArchive + to_hex(read.digest); }
 
 Contents lacking(const Archive& archive, Contents contents) {
   for (const DeviceId device : contents.devices()) {
@@ -71,6 +74,9 @@ std::vector<Provenance> settlements(const std::vector<Provenance>& all, const Ar
                                     const std::set<Digest>& read) {
   std::set<std::optional<std::string>> identities;
   for (const Digest& each : read) identities.insert(to_hex(each));
+  for (const Provenance& line : all) {
+    if (line.kind.starts_with(kArchive)) identities.insert(after(kArchive, line));
+  }
   const auto is_made_good = [&](const Provenance& line) {
     const auto words = after(kLacks, line);
     const auto contents = words ? Contents::parse(*words) : std::nullopt;

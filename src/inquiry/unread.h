@@ -18,6 +18,9 @@ struct Missed {
 /// Makes a line of sources that of a failed reading, which says what is missing and what would cure that.
 void mark_unread(Provenance& line, const std::string& problem, const Missed& missed, const Archive& archive);
 
+/// The kind of the line for an archive whose list of sources was read this far.
+std::string kind_of_archive(const ListState& read);
+
 /// What the archive does not hold of them, or cannot read.
 Contents lacking(const Archive& archive, Contents contents);
 

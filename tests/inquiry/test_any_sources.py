@@ -113,6 +113,10 @@ class AnySources(Case):
         shutil.copy(self.disks / "4/store.db", disk / "store.db.old")
         self.assertIn("store.db.old: if it is a store", text("collect", archive, disk, "--roster", self.roster, code=1))
         self.assertNotIn("store.db.old", (archive / "sources").read_text())
+        (disk / "store.db.old").rename(disk / "Copy (1).bak")
+        text("export", archive, "--from", "2027-01-15", "--out", disk / "an excerpt.db")
+        [failed] = ask("collect", archive, disk, code=1)["failed"]
+        self.assertIn("Copy (1).bak: if it is a store", failed)
         for file in disk.glob("store.db*"):
             file.rename(f"{file}.gz")
         self.assertGreater(ask("collect", archive, disk, self.disks / "19", code=1)["new_entries"], 0)

@@ -47,6 +47,16 @@ class Counters(Played):
                       stamps_per_s=0)
             self.assertEqual({row["reconciled"] for row in self.assert_all_is_true().values()}, {"1"})
 
+    def test_a_note_allows_for_many_steps_that_are_each_too_small_to_show(self) -> None:
+        again = "every_s = 20, times = 5"
+        self.play(ANCHORS + f"""duration_s = 530
+            event = [{{at_s = 100, do = "anchor_down", for_s = 300}},
+                     {{at_s = 105, do = "burst", devices = [9], stamps_each = 30, within_s = 179}},
+                     {{at_s = 110, do = "link", devices = [9], extra_delay_us = 800, for_s = 340}},
+                     {{at_s = 286, do = "clock_fault", devices = [9], step_us = -764, for_s = 1, {again}}}]""",
+                  seed=147, stamps_per_s=0)
+        self.assert_all_is_true()
+
     def test_no_note_crosses_a_step_that_nobody_was_there_to_see(self) -> None:
         self.play(ANCHORS + """duration_s = 560
             event = [{at_s = 100, do = "cut", where = ["drive@255"], for_s = 350},

@@ -17,8 +17,11 @@ class Sources(Case):
         shutil.copytree(self.disks / "6", disks / "level 2/card/var/lib/meshtime")
         (disks / "level 2/card/var/log").mkdir()
         shutil.copytree(self.disks / "12", disks / "gateway/damaged-1")
-        self.assertEqual(ask("collect", self.place("found"), disks, "--roster", self.roster)["sources"], 4)
-        named = [self.disks / each for each in ("0", "19", "6", "12")]
+        shutil.copytree(self.disks / "3", disks / "level 2/card/lost+found/#1234")
+        self.assertEqual(ask("collect", self.place("found"), disks, "--roster", self.roster)["sources"], 5)
+        inside = shutil.copytree(self.disks / "4", self.place("found") / "recovered")
+        self.assertEqual(ask("collect", self.place("found"), inside, self.disks / "3")["sources"], 2)
+        named = [self.disks / each for each in ("0", "19", "6", "12", "3", "4")]
         self.assertEqual(ask("collect", self.place("found"), *named)["new_entries"], 0)
 
     def test_what_gives_no_source_is_named(self) -> None:

@@ -38,6 +38,8 @@ class Damage(Case):
         archive = self.copy(self.archive)
         os.truncate(archive / "logs/3/store.db", 0)
         self.assertIn("device 3", text("audit", archive, code=1))
+        shutil.rmtree(archive / "logs/3")
+        self.assertIn("lost tail: 3-", text("audit", archive, code=1))
         for volume in (archive / "logs").iterdir():
             shutil.rmtree(volume)
         self.assertIn("holds no log at all", text("audit", archive, code=1))

@@ -185,11 +185,12 @@ class Unread(FolderTest):
             for source in history.random.sample(sources := sorted(set(archive.whole)), len(sources)):
                 history.collect(archive, source)
             self.assertLessEqual(archive.owed, stamps_in(archive.path))
-            faults = self.faults(archive)
-            if archive.curable:
-                self.assertEqual(faults, [], history.told)
-            else:
-                self.assertTrue(all("start a new archive" in each for each in faults if "unread" in each), faults)
+            unread = [each for each in self.faults(archive) if each.startswith("unread")]
+            self.assertTrue(all("start a new archive" in each and not archive.curable for each in unread),
+                            (unread, history.told))
+            # A holder has only some of a log, which leaves gaps.
+            history.collect(archive, *self.disks[-2], *self.disks[-1])
+            self.assertEqual(self.faults(archive), unread, history.told)
         self.assert_both_verifiers_agree(archive, history.fresh())
         shutil.rmtree(history.home)
 

@@ -56,6 +56,9 @@ TEST(Civil, WhatCouldBeMisreadIsRefusedWithItsCause) {
   EXPECT_THAT(refusal("2027-01-15 08:04 PM"), HasSubstr("not a time zone"));
   for (const char* zone : {"CET", "EST", "WET", "EST5EDT", "Etc/GMT+10", "right/UTC", "localtime", "Factory"})
     EXPECT_THAT(refusal(std::string("2027-07-15 12:00 ") + zone), HasSubstr("only one way")) << zone;
+  for (const char* text : {"2027/01/15-18:03", "2027-01-15-08:03", "20270115-0803", "2027-01-15-08"})
+    EXPECT_THAT(refusal(text), HasSubstr("hyphen")) << text;
+  EXPECT_EQ(refusal("2027-01-15 -08:00"), "accepted");
   EXPECT_THAT(refusal("08:04Z"), HasSubstr("its date"));
   EXPECT_THAT(refusal("1969-12-31"), HasSubstr("1970"));
   for (const char* text : {"", "Z", "15/01/2027", "2027-01-15T08", "-5"})
