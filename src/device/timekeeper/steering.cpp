@@ -1,6 +1,6 @@
 #include "device/timekeeper/steering.h"
 
-#include "common/base/extremes.h"
+#include "device/groups/headroom.h"
 
 namespace meshtime {
 namespace {
@@ -24,6 +24,14 @@ std::optional<Trend> target_at(const Situation& situation, const MineWide& mine,
                                                                                          : std::nullopt;
 }
 
+// A lease's margin may be so wide that mesh time is known to be far from the group's, and takes hours to
+// reach it.
+std::optional<Trend> beside_leased_group(const Situation& situation, const MineWide& mine) {
+  const GroupView* view = situation.leading();
+  if (view == nullptr || !view->leased() || mine.time_line.contains(view->time())) return std::nullopt;
+  return Trend{situation.now.ns, mine.time_line.middle().ns, view->natural_ppb};
+}
+
 // An error in the first setting can only be slewed away, so it is worth waiting about as long as that would
 // take.
 bool known_well_enough(const Situation& situation, const MineWide& mine, Nanos waited, Nanos bounded_for) {
@@ -34,30 +42,6 @@ bool known_well_enough(const Situation& situation, const MineWide& mine, Nanos w
   const bool kept = view->summary.settled();
   const bool near = mine.time_line.width() < kWorthSlewing;
   return view->leased() || (kept && near) || ((kept || near) && bounded_for > kWaitForLease);
-}
-
-// No sound member is outside its rating, so a counter that gains on two is that far above its own slowest.
-Headroom headroom_of(const Situation& situation) {
-  const GroupView* view = situation.leading();
-  if (view == nullptr || !view->live) return {};
-  const Bearing& bearing = *view->footing.bearing;
-  Highest<std::int64_t> gains(0);
-  Highest<std::int64_t> losses(0);
-  for (std::size_t m = 0; m < kMaxMembers; ++m) {
-    const auto& bounds = bearing.bounds[m];
-    const auto& baseline = bearing.baselines[m];
-    if (!bounds || !baseline || bearing.at <= baseline->x || situation.now.ns - baseline->x > kOneFaultWindow)
-      continue;
-    const Nanos span = bearing.at - baseline->x;
-    const auto proven = [&](Nanos ahead) {
-      const std::int64_t mean = scale_down(std::clamp<Nanos>(ahead, 0, span), kSecond, span);
-      return mean - mean / 1000 - bearing.freedom.shock_ppb -
-             drift(kOneFaultWindow, bearing.freedom.wander_ppb_s);
-    };
-    gains.add(proven(span - (bounds->latest - baseline->y.earliest)));
-    losses.add(proven(bounds->earliest - baseline->y.latest - span));
-  }
-  return {gains.without(situation.liars()), losses.without(situation.liars())};
 }
 
 }  // namespace
@@ -78,11 +62,13 @@ std::optional<Trend> Steering::steer(const Situation& situation, const std::opti
       aim = std::clamp(aim, ahead->interval.earliest, ahead->interval.latest);
     clock_.steer(now, meet_at, forecasts.confine(aim, meet_at));
     if (mine) floor_.review(*time - mine->time_line.earliest, caps, now);
-  } else if (!clock_.is_set() && mine && target &&
+  } else if (!clock_.is_set() && mine &&
              known_well_enough(situation, *mine, first.waited, now - bounded_since_.value_or(now))) {
-    const MeshTime start{target->at(now.ns)};
+    const auto course = target ? target : beside_leased_group(situation, *mine);
+    if (!course) return target;
+    const MeshTime start{course->at(now.ns)};
     if (start >= floor_.last_possible(mine->time_line, first.waited, caps) && start > first.ceiling)
-      clock_.set(now, start, target->ppb);
+      clock_.set(now, start, course->ppb);
   }
   return target;
 }

@@ -283,7 +283,7 @@ TEST(Timekeeper, TheLastClaimsOfALiarThatIsCutOffSecondNoOtherARoundLater) {
   }
 }
 
-TEST(Timekeeper, DISABLED_ADatumOfThreeStaysTightOnCrystalsAtBothEndsOfTheWidestRating) {
+TEST(Timekeeper, ADatumOfThreeStaysTightOnCrystalsAtBothEndsOfTheWidestRating) {
   TestRoom room(3, 0, 1, {.ratings = {.offset_ppb = 200 * kPpm}});
   for (DeviceId device = 0; device < room.nodes.size(); ++device) {
     room.nodes[device].clock = {.ppb = device == 0 ? 150e3L : -150e3L};
@@ -292,6 +292,20 @@ TEST(Timekeeper, DISABLED_ADatumOfThreeStaysTightOnCrystalsAtBothEndsOfTheWidest
   room.run(200 * kSecond);
   EXPECT_LT(room.answer(1).group_interval.value().half_width(), 200 * kMicrosecond)
       << "a line cannot keep up";
+}
+
+TEST(Timekeeper, TheSuccessorOfADatumOfThreeIsSoonTightAtTheWidestRating) {
+  for (const Nanos ran : {83 * kSecond, 90 * kSecond, 97 * kSecond}) {
+    TestRoom room(3, 0, 1, {.ratings = {.offset_ppb = 200 * kPpm}});
+    for (DeviceId device = 0; device < room.nodes.size(); ++device) {
+      room.nodes[device].clock = {.ppb = device * 60e3L};
+      room.start(device, 0);
+    }
+    room.run(ran);
+    room.start(0, 0);
+    room.run(90 * kSecond);
+    EXPECT_LT(room.answer(1).interval.value().half_width(), 200 * kMicrosecond) << ran;
+  }
 }
 
 TEST(Timekeeper, AFineFeedAndARoughOneAnchorTheMine) {
