@@ -56,7 +56,8 @@ bool is_renamed_store(const fs::path& file) {
 bool is_a_store(const fs::path& file) {
   constexpr std::string_view kTable = "CREATE TABLE item(key BLOB";
   std::error_code unknown;
-  if (file.filename().string().starts_with(std::string(kStoreFile) + ".new") || !fs::is_regular_file(file, unknown) || fs::file_size(file, unknown) % 512 != 0)
+  if (file.filename().string().starts_with(std::string(kStoreFile) + ".new") ||
+      !fs::is_regular_file(file, unknown) || fs::file_size(file, unknown) % 512 != 0)
     return false;
   try {
     const Bytes page = RawFile(file).read(0, kPageBytes);
@@ -148,7 +149,8 @@ void SourceSearch::add(const fs::path& named) {
 /// A hidden folder may be a device's, and a check of a file system puts what it finds in `lost+found`.
 bool SourceSearch::search_litter(const fs::path& path, const fs::path& disk) {
   std::error_code unknown;
-  if (!fs::is_directory(fs::symlink_status(path, unknown)) || access(path.c_str(), R_OK | X_OK) != 0) return false;
+  if (!fs::is_directory(fs::symlink_status(path, unknown)) || access(path.c_str(), R_OK | X_OK) != 0)
+    return false;
   const std::set<std::string> named = passed_over;
   const bool found = search(path, false, disk);
   if (path.filename() != "lost+found") passed_over = named;

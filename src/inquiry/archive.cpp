@@ -178,9 +178,8 @@ bool Archive::has_remains(const fs::path& path) {
 }
 
 bool Archive::owns(const fs::path& file) {
-  static const std::set<fs::path> names{kMarkFile,    kRosterFile,    kKeyFile,     kSourcesFile,
-                                        kLockFile,    kLogsFolder,    kNotesFolder, kSealsFolder,
-                                        kGatewayFile, kContentsName};
+  static const std::set<fs::path> names{kMarkFile,   kRosterFile,  kKeyFile,     kSourcesFile, kLockFile,
+                                        kLogsFolder, kNotesFolder, kSealsFolder, kGatewayFile, kContentsName};
   std::error_code error;
   for (fs::path part = file; part.has_relative_path(); part = part.parent_path()) {
     const fs::path folder = part.parent_path();

@@ -126,7 +126,8 @@ OpenNote open_note(ByteView note, Verifier& verifier) {
   if (!in.done() || !ed25519().verify(open.signer, note.first(note.size() - signature.size()), signature))
     throw NotProven("a note is damaged: its signature does not hold");
   try {
-    for (const ByteView landmark : landmarks) open.landmarks.push_back(open_landmark(landmark, open, verifier));
+    for (const ByteView landmark : landmarks)
+      open.landmarks.push_back(open_landmark(landmark, open, verifier));
   } catch (const BadInput& error) {
     throw NotProven(std::string("a note's landmark: ") + error.what());
   }

@@ -33,7 +33,8 @@ void amend(std::vector<OpenNote>& notes, const Archive& archive, const CounterBo
     }
     if (note.allows_for_steps) continue;
     StoredRows volume = archive.volume(note.issuer.device);
-    const Nanos slack = steps.try_emplace(note.issuer.boot, volume, note.issuer).first->second.within(reach_of(note));
+    const Nanos slack =
+        steps.try_emplace(note.issuer.boot, volume, note.issuer).first->second.within(reach_of(note));
     if (slack <= kUsualSteps) continue;
     widen_landmarks(note, slack);
     note.amended = true;

@@ -12,8 +12,8 @@ UnseenSteps::UnseenSteps(Rows& volume, const Member& start) {
     for (const Trail& trail : trails_in(entry)) {
       for (const TrailLink& link : trail.links) {
         const Wide theirs = bounded(link.theirs);
-        trails_[trail.answer.counter][{link.neighbour.device, link.neighbour.boot}] = {theirs, bounded(link.when.earliest) - theirs,
-                                                         bounded(link.when.latest) - theirs};
+        trails_[trail.answer.counter][{link.neighbour.device, link.neighbour.boot}] = {
+            theirs, bounded(link.when.earliest) - theirs, bounded(link.when.latest) - theirs};
       }
     }
   };
@@ -32,7 +32,8 @@ Wide UnseenSteps::bend(const Start& neighbour, Trails::const_iterator first, Tra
   const Link& from = first->second.at(neighbour);
   const Link& to = last->second.at(neighbour);
   const Wide run = std::max<Wide>(to.theirs - from.theirs, 1);
-  const Wide rise = std::clamp((to.least_lead + to.most_lead - from.least_lead - from.most_lead) / 2, -run, run);
+  const Wide rise =
+      std::clamp((to.least_lead + to.most_lead - from.least_lead - from.most_lead) / 2, -run, run);
   Wide least = from.least_lead;
   Wide most = from.most_lead;
   for (auto trail = first; trail != std::next(last); ++trail) {

@@ -154,7 +154,8 @@ Interval<Nanos> parse_time(const std::string& text, const Zone& zone, const Defa
   }
   if (!std::regex_match(text, parts, civil) || (!parts[year].matched && !parts[hour].matched))
     refuse(text, "write it as in 2027-01-15, 2027-01-15T08:04Z or 2027-01-15T18:04:23.5+10:00");
-  if (!parts[hour].matched && parts[zone_name].first == parts[Field::day].second && parts[zone_name].str().starts_with('-'))
+  if (!parts[hour].matched && parts[zone_name].first == parts[Field::day].second &&
+      parts[zone_name].str().starts_with('-'))
     refuse(text, "a time of day or an offset may follow that hyphen. Put a space after the date");
   const cctz::time_zone where = zone_in(parts, zone);
   const cctz::civil_day date =
