@@ -16,7 +16,7 @@ See below.
 | --- | --- |
 | An envelope's length is outside its MAC, so padding backdates a beacon | Shown, and fixed. The receiver counts only the beacon's own bytes, and the sender moves its timestamp past the rest. No format changes |
 | An empty disk goes back in a new era that another part founded | Neighbours warned it only once they followed a group that was far behind. They warn until they see a leased one that is not. See [T8](bug-t8-assurances-are-broken.md) |
-| About 2^32 digests give two groups one `group` | Open. The field has 64 bits in records, the page and the library, and the founder chooses enough of the charter to search. It needs a wider field in all of those. Two charters that differ only in the second half of their parent had one name with no search at all. That is fixed, as a member draws no line for a name twice |
+| About 2^32 digests give two groups one `group` | Open. The field has 64 bits in records, the page and the library, and the founder chooses enough of the charter to search. It needs a wider field in all of those. A fresh number from each member in the charter would not do, as one graphics card finds such a pair within an invitation's 5 s. Nor would members' ids in the name, which leave fewer bits to search. Two charters that differ only in the second half of their parent had one name with no search at all. That is fixed, as a member draws no line for a name twice |
 | A suspend without systemd | Open, as [T56](bug-t56-counter-stands-still.md) |
 | A host that duplicates frames | Open, as [T58](bug-t58-frames-that-the-host-copies.md) |
 

@@ -38,11 +38,32 @@ A poor radio pays more. `late_link_beside_a_liar.toml` before its liars begin, w
 Beside liars it was far worse. With one in each thin neighbourhood and a quarter of the channels faded, holdover went from 4% to 33% on one seed, and from 49% to 70% on another. There a device has just two sources, and seldom hears both in one round.
 But a flagged neighbour is the neighbourhood's one fault, so beside one the old 20 s stand. The first seed is then at 5%. To use that window takes three liars and two cuts.
 
+### The wide cure
+
+It was built, as [a patch](../experiments/last-words/README.md). A line needs each teller to be heard since the other told it. A device surveys from the claims of the last round, and only of neighbours that it has heard since. There are no tips, and no exception beside a flag.
+Bounds on mesh time that are passed on after a blackout would need the same, and were left. The open test passes with it.
+
+| working-district, seed 1, 620 s, no steady stamping | p99 | tight | time frames a second | promises |
+| --- | --- | --- | --- | --- |
+| without | 148 µs | 100% | 2.08 | kept |
+| lines alone | 408 µs | 70% | 2.88 | 4 calm devices are left with no lease for 34 to 37 s of 315 |
+| claims and tips alone | 1,126 µs | 13% | 2.07 | kept |
+| both | 1,333 µs | 13% | 2.89 | 3 such devices |
+
+Of the sweep's first 100 small mines, one loses its time. Eight of the fault tests' scenarios of liars fail, six of them as the rate moves by over 1 ppm.
+
+So it was undone. It costs more than width: lines cross a hop in a round, and the far end of a mine hears of a lease too late. It gives up 200 µs in every district, always, against two liars that time their words to a cut within a round.
+
+Nor is it a whole cure, and there is none. A radio receives one frame at a time. Let two liars be cut off and healed in turn, so that each is in reach only while it sends, or is sent to.
+They are never neighbours at one instant, and the device gets exactly the frames that two sound neighbours would send. So does any number of them. A device that is right in that run believes nobody in the other, and has no time.
+Any rule must assume that a neighbour stays one for some while after it is heard. The windows above are that while, and the wide cure only trades it for the assumption that no cut heals within a round.
+
 These were worked through, and not built:
 
 | idea | why not |
 | --- | --- |
-| Pair each claim with the other source's last but one | It is sound, but adds a round of age at each hop. That is about 6 µs a hop with shocks of 5 ppm, or 240 µs at 40 hops |
+| A finer pairing of claims than the patch has | It still adds a round of age at each hop. That is about 6 µs a hop with shocks of 5 ppm, or 240 µs at 40 hops |
+| The wide cure in small mines only | It is cheap where all hear the members themselves, and there it cures little |
 | Pass news on at once, and believe it when a second wave confirms it | The confirmation is news too, and two more liars can forge it |
 | Three tellers | Two cuts make way for three liars |
 | Be strict only beside a known liar | The first can lie in its last beacon alone |

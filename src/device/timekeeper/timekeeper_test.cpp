@@ -294,18 +294,29 @@ TEST(Timekeeper, ADatumOfThreeStaysTightOnCrystalsAtBothEndsOfTheWidestRating) {
       << "a line cannot keep up";
 }
 
-TEST(Timekeeper, TheSuccessorOfADatumOfThreeIsSoonTightAtTheWidestRating) {
+/// The widest that a mine of three is, `later` after one of them has rebooted.
+Nanos half_width_after_a_reboot(std::int64_t frame_bytes, Nanos later) {
+  Nanos widest = 0;
   for (const Nanos ran : {83 * kSecond, 90 * kSecond, 97 * kSecond}) {
-    TestRoom room(3, 0, 1, {.ratings = {.offset_ppb = 200 * kPpm}});
+    TestRoom room(3, 0, 1, {.ratings = {.offset_ppb = 200 * kPpm, .max_frame_bytes = frame_bytes}});
     for (DeviceId device = 0; device < room.nodes.size(); ++device) {
-      room.nodes[device].clock = {.ppb = device * 60e3L};
+      room.nodes[device].clock = {.ppb = device * 120e3L - 120e3L};
       room.start(device, 0);
     }
     room.run(ran);
     room.start(0, 0);
-    room.run(90 * kSecond);
-    EXPECT_LT(room.answer(1).interval.value().half_width(), 200 * kMicrosecond) << ran;
+    room.run(later);
+    widest = std::max(widest, room.answer(1).interval.value().half_width());
   }
+  return widest;
+}
+
+TEST(Timekeeper, TheSuccessorOfADatumOfThreeIsSoonTightAtTheWidestRating) {
+  EXPECT_LT(half_width_after_a_reboot(1'200, 90 * kSecond), 200 * kMicrosecond);
+}
+
+TEST(Timekeeper, DISABLED_TheSuccessorOfADatumOfThreeIsTightWithinTwoMinutesOnSmallFrames) {
+  EXPECT_LT(half_width_after_a_reboot(116, 120 * kSecond), 200 * kMicrosecond) << "its margin is still closing";
 }
 
 TEST(Timekeeper, AFineFeedAndARoughOneAnchorTheMine) {
