@@ -238,7 +238,7 @@ TEST_F(MineViewTest, APlaceTakesEveryDeviceThatItCouldMeanAndShowsTheRest) {
                             "level 3, 100-140 m",
                             "2/3"})
     EXPECT_TRUE(takes("level 3", place)) << place;
-  for (const char* place : {"level 30", "level 4, 3 m", "levels 4-12", "L2 - 40 m", "east-L5 at 600 m",
+  for (const char* place : {"level 30", "level 4, 3 m", "levels 4-12", "L2, 40 m", "east-L5 at 600 m",
                             "LEVEL 2, 120 M", "level 70, 0-40 m east", "ramp 9", "portal", ""})
     EXPECT_FALSE(takes("level 3", place)) << place;
   EXPECT_ANY_THROW(static_cast<void>(go({.names = {"portal"}, .place = ""})))
@@ -263,6 +263,8 @@ TEST_F(MineViewTest, APlaceTakesEveryDeviceThatItCouldMeanAndShowsTheRest) {
   EXPECT_TRUE(takes("east drive level 50", "level 50, 100-140 m"));
   EXPECT_FALSE(takes("east drive level 3", "east drive level 4"));
   EXPECT_TRUE(takes("1200 level", "1,200 level") && takes("1 200 level", "1200 level"));
+  for (const char* place : {"level 800 to 900 m east", "level 800 - 900 m", "level 800 and 850 m block"})
+    EXPECT_TRUE(takes("level 850", place) && takes(place, "level 850")) << place;
   EXPECT_FALSE(takes("850 m level", "900 m level"));
   EXPECT_TRUE(takes("east ramp 200 m", "east ramp 100-300 m") && takes("east ramp 200 m", "east ramp 1"));
   EXPECT_FALSE(takes("east ramp 200 m", "east ramp 180 m"));

@@ -42,7 +42,9 @@ Reading read(const std::string& text) {
   static const std::regex kMetres("((?:[0-9.]+(?:-|\u2013))?[0-9][0-9.]*) ?(?:m(?= |[)]|$)|M *$)");
   Reading words{{}};
   const auto add = [&](const std::string& part, bool in_metres) {
-    for (std::string& word : words_of(part)) words.push_back({std::move(word), in_metres});
+    const auto last = std::ranges::find_if(words.rbegin(), words.rend(), std::not_fn(is_name));
+    const bool is_aside = in_metres && (last->text.empty() || words.back().text == "at");
+    for (std::string& word : words_of(part)) words.push_back({std::move(word), in_metres, is_aside});
   };
   std::istringstream phrases(text);
   for (std::string rest; std::getline(phrases, rest, ','); words.emplace_back()) {
@@ -55,16 +57,14 @@ Reading read(const std::string& text) {
   return words;
 }
 
-/// Whether the place's numbers are neither all above the question's, nor all below. Metres count only where
-/// the question is about metres.
+/// Whether the place's numbers are neither all above the question's, nor all below. Metres that stand aside
+/// count only `in_metres`.
 bool reaches(const Reading& place, const Reading& question, bool in_metres) {
   bool from_below = false;
   bool from_above = false;
   for (const Word& asked : question) {
     for (const Word& own : place) {
-      if (!is_number(asked) || !is_number(own) || asked.in_metres != in_metres ||
-          (own.in_metres && !in_metres))
-        continue;
+      if (!is_number(asked) || !is_number(own) || (!in_metres && (asked.is_aside || own.is_aside))) continue;
       const int order = strverscmp(own.text.c_str(), asked.text.c_str());
       from_below = from_below || order <= 0;
       from_above = from_above || order >= 0;
@@ -97,7 +97,7 @@ bool could_mean(const Reading& question, const Reading& place) {
     if (is_number(*word) && is_numbered_alike(place, word) && !reaches(place, question, word->in_metres))
       return false;
   }
-  return reaches(place, question, false) || reaches(place, question, true) ||
+  return reaches(place, question, std::ranges::any_of(question, &Word::in_metres)) ||
          std::ranges::any_of(question, [&](const Word& asked) { return has_in_common(place, asked); });
 }
 

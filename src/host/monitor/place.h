@@ -23,6 +23,7 @@ class Place {
   struct Word {
     std::string text;  ///< Empty for a comma.
     bool in_metres = false;
+    bool is_aside = false;  ///< Metres that cannot be the end of a range, as they are in `800 to 900 m`.
   };
   using Reading = std::vector<Word>;
 
