@@ -27,7 +27,7 @@ MeshTime Moment::mesh_time_before(Nanos ago) const {
 }
 
 MeshTime Moment::mesh_time_at(TrueTime past) const {
-  const MeshTime by_age = mesh_time_before(std::max<Nanos>(corrected() - past, 0));
+  const MeshTime by_age = mesh_time_before(std::max<Nanos>(date() - past, 0));
   // With no anchor, `past` may as well have been read off the mine's clock as off this computer's.
   return answer.true_interval ? by_age : std::clamp(MeshTime{past.ns}, by_age, mesh_time_before(0));
 }

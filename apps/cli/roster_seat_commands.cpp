@@ -79,7 +79,7 @@ class Seating {
     const Nanos waited = host_now() - began_;
     TrueTime effective = since.value_or(now.date() - waited);
     if (now.answer.true_interval) effective = std::min(effective, now.date());
-    const OtherDates other{now.stated, now.answer.era,
+    const OtherDates other{calendar_now(), now.answer.era,
                            since ? now.mesh_time_at(*since) : now.mesh_time_before(waited),
                            now.mesh_time_before(0)};
     const TrueTime date = std::max(now.date(), effective);

@@ -8,7 +8,8 @@ import time
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
-from rig import BUILD, SOURCE, Mine, ask, require, run, text
+import meshtime
+from rig import BUILD, SOURCE, Mine, ask, require, run, text, until
 
 
 def verifies(record: Path, roster: Path) -> bool:
@@ -20,7 +21,7 @@ def verifies(record: Path, roster: Path) -> bool:
 
 
 def case(folder: Path) -> None:
-    mine = Mine(folder, 7, reach=6, voters=range(4))
+    mine = Mine(folder, 8, reach=7, voters=range(4))
     mine.settle()
     for number, ahead_s in ((4, -300), (5, 300), (6, 86_400)):
         before, after = folder / f"before-{number}", folder / f"after-{number}"
@@ -40,3 +41,13 @@ def case(folder: Path) -> None:
         require(effective / 1e9 > date.timestamp() - 5, f"{ahead_s} s: the date is moved back to the mine's clock")
         require(verifies(before, mine.roster), f"{ahead_s} s: a record from before the revocation is void")
         require(not verifies(after, mine.roster), f"{ahead_s} s: a record from after the revocation verifies")
+
+    stolen = datetime.now(timezone.utc)
+    until(lambda: (read := mine.client(7).now().interval) and read.earliest_ns > meshtime.from_posix(
+        int(stolen.timestamp() + 1) * 10**9), "the mine's clock to pass the theft")
+    (folder / "forged").write_bytes(mine.stamp(7, "all clear")[0].record)
+    slow = datetime.now(timezone.utc) - timedelta(seconds=300)
+    text("roster", "revoke", "--mine", mine.authority, "post-7", "--device", mine.devices[0],
+         "--date", slow.isoformat(timespec="seconds"), "--effective", stolen.isoformat(timespec="seconds"),
+         *(f"--alive=post-{each}" for each in range(4)))
+    require(not verifies(folder / "forged", mine.roster), "a slow computer moves a right --effective later")
