@@ -18,7 +18,11 @@ A file with no stamp gets a new one only if every stamp that is known under the 
 A second alarm with the same text, in a spool that is always stamped under one key, makes exactly the same command as a renamed file. If the first one's record is in the folder under the other name, that is in doubt, and nothing is stamped.
 If it is not, the first try got no reply, which is what a key is for, and the file gets the stamp.
 
-The plain key is stamped last, and only if all its twins have their stamps. So several files that all find it cannot be the rest of a try that was cut short: they were renamed, or are new, and are in doubt.
+The plain key goes to the twin with the least name, and is sent after the others. So several files that all find it are hardly the rest of a try that was cut short: they were renamed, or are new, and are in doubt.
+So is a file whose `--at` is not the stamp's, unless the folder has its record: it may have been captured again, or be a second alarm whose first is still waiting for its copies.
+
+The first form of this fix sent the plain keys only once the twins were issued, gave that key to the first file listed, and let a lone file have any `--at`. A tester of the fixes (a model) showed that this kept a batch out of the log
+for seconds, stamped racing twins twice, and gave an overlapping alarm another's stamp.
 
 The same reading settles two leads of a tester of the fixes (a model) on freed stamps, whose labels the device no longer has. A labelled stamp that is retried with `--out` is told that it is archived,
 and a twin is not given the id of a freed stamp whose record is in the folder under another name.
@@ -39,9 +43,10 @@ and a twin is not given the id of a freed stamp whose record is in the folder un
 ## Cost
 
 A script that repeats a try that succeeded, under a new name, gets exit 1 and the record's path, where 0.3 wrote that record again. A program that uses one key for separate commands with equal content, and moves the records away,
-gets the first stamp, as in 0.3 and with `--out`. A batch with twins waits for two entries in turn. A retry that finds a stamp with no record under its name reads every record in the folder.
+gets the first stamp, as in 0.3 and with `--out`. A retry into a folder that captures again, after a try with no reply, is in doubt, where 0.3 gave the first stamp. A retry that finds a stamp with no record under its name reads every record in the folder.
 
 ## Still open
 
-If a try with twins is cut short before its last step, no record of it is in the folder, and the files are then renamed, nothing finds their keys. The same goes for one twin that is renamed and tried alone, with the records gone: it takes the first one's stamp, unless its label differs.
+With no record in the folder, and no label or moment to tell them apart, a renamed twin that is tried alone, or a second event under the same key, takes the first one's stamp. That is the same command as the retry which must be served.
+And twins that are renamed after a try that was cut short before the plain key are stamped twice, as nothing finds their keys.
 `tests/bugs/host/renamed_twins_with_no_records.py` is expected to fail.

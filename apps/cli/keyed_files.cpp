@@ -25,10 +25,19 @@ bool has_label_of(const Record& record, const ipc::Event& event) {
   return event.label.empty() || record.stamp().label == event.label;
 }
 
+bool has_moment_of(const Answer& answer, const ipc::Event& event) {
+  return !event.at || (event.at->boot == answer.boot && event.at->counter == answer.counter);
+}
+
+bool has_another_moment(const Outcome& found, const ipc::Event& event) {
+  return found.fate == Fate::issued && !has_moment_of(found.stamp.answer, event);
+}
+
 /// Whether nothing that was given for the event tells it from the record's.
 bool fits(const Record& record, const ipc::Event& event) {
-  return has_label_of(record, event) && (!event.at || (event.at->boot == record.entry.log.boot &&
-                                                       event.at->counter == record.stamp().answer.counter));
+  Answer answer = record.stamp().answer;
+  answer.boot = record.entry.log.boot;
+  return has_label_of(record, event) && has_moment_of(answer, event);
 }
 
 Outcome in_doubt(std::string why) { return {.fate = Fate::unknown, .stamp = {.error = std::move(why)}}; }
@@ -39,6 +48,13 @@ Outcome in_doubt_beside(const FiledRecord& filed) {
                   "this is the same "
                   "event. If it is, its record is {}. If not, use another key",
                   to_string(filed.record.id()), filed.name, filed.path.string()));
+}
+
+Outcome in_doubt_of_moment(const std::string& id) {
+  return in_doubt(
+      fmt::format("this key has stamped this content as {}, at another moment. If that is the same event, "
+                  "run this again without --at. If not, use another key",
+                  id));
 }
 
 Outcome in_doubt_among_twins(const std::string& id) {
@@ -69,23 +85,12 @@ class KeyedBatch {
     std::iota(all.begin(), all.end(), 0);
     std::map<Digest, Places> unstamped;
     const Places unnamed = look_up_names(all);
-    ask(unnamed, Form::plain, ipc::Captured{.boot = ipc::kNoBoot});
+    look_up(unnamed, Form::plain);
     for (const std::size_t place : unnamed) {
       if (outcomes_[place].fate != Fate::unknown) unstamped[events_[place].digest].push_back(place);
     }
     for (const auto& [digest, twins] : unstamped) settle(twins);
-    ask(by_name_, Form::named);
-    // The plain key goes last, and only if every twin has its stamp. So a retry that finds it misses no
-    // others.
-    Places after_a_failure;
-    for (const std::size_t twin : by_name_) {
-      const auto twins = unstamped.find(events_[twin].digest);
-      if (is_found(outcomes_[twin]) || twins == unstamped.end()) continue;
-      const std::size_t first = twins->second.front();
-      if (!is_found(outcomes_[first]) && std::erase(plainly_, first) > 0) after_a_failure.push_back(first);
-    }
-    ask(after_a_failure, Form::named);
-    ask(plainly_, Form::plain);
+    stamp();
     return std::move(outcomes_);
   }
 
@@ -96,33 +101,58 @@ class KeyedBatch {
     return client::retry_key(key_.text + '\0' + name, digest);
   }
 
-  /// Each event has its own moment, unless `at` is given.
-  void ask(Places places, Form form, std::optional<ipc::Captured> at = {}) {
+  [[nodiscard]] RetryKey key_of(std::size_t place, Form form) const {
+    const Digest& digest = events_[place].digest;
+    return form == Form::named ? named_key(names_[place], digest) : client::retry_key(key_.text, digest);
+  }
+
+  template <class Request>
+  void ask(const Places& places, const Request& request_for) {
     if (places.empty()) return;
-    std::ranges::sort(places);
-    std::vector<ipc::Event> requests;
-    for (const std::size_t place : places) {
-      ipc::Event& event = requests.emplace_back(at ? ipc::Event{events_[place].digest, at} : events_[place]);
-      event.at = event.at.value_or(now_);
-      event.retry_key = form == Form::named ? named_key(names_[place], event.digest)
-                                            : client::retry_key(key_.text, event.digest);
-    }
+    std::vector<ipc::Event> requests(places.size());
+    std::ranges::transform(places, requests.begin(), request_for);
     const HostTime began = host_now();
     std::vector<Outcome> replies = device_.stamp(std::move(requests), left_);
     left_ = std::max<Nanos>(left_ - (host_now() - began), 0);
     for (std::size_t i = 0; i < places.size(); ++i) outcomes_[places[i]] = std::move(replies[i]);
   }
 
+  void look_up(const Places& places, Form form) {
+    ask(places, [&](std::size_t place) {
+      return ipc::Event{events_[place].digest, ipc::Captured{.boot = ipc::kNoBoot}, key_of(place, form)};
+    });
+  }
+
+  void stamp() {
+    // A plain key goes after its twins, so that a try which is cut short does not leave it alone.
+    Places places;
+    for (const auto& [place, form] : to_stamp_) places.push_back(place);
+    std::stable_partition(places.begin(), places.end(), [&](std::size_t place) {
+      return to_stamp_.at(place) == Form::named || of_content_.at(events_[place].digest) == 1;
+    });
+    ask(places, [&](std::size_t place) {
+      ipc::Event event = events_[place];
+      event.at = event.at.value_or(now_);
+      event.retry_key = key_of(place, to_stamp_.at(place));
+      return event;
+    });
+    // Another command may have used the key since it was looked up.
+    for (const auto& [place, form] : to_stamp_) {
+      if (key_.recorded && form == Form::plain && has_another_moment(outcomes_[place], events_[place]))
+        outcomes_[place] = in_doubt_of_moment(outcomes_[place].stamp.id);
+    }
+  }
+
   /// Returns those that are known to have no stamp under their names.
   Places look_up_names(const Places& places) {
-    ask(places, Form::named, ipc::Captured{.boot = ipc::kNoBoot});
+    look_up(places, Form::named);
     Places unused;
     for (const std::size_t place : places) {
       const Outcome& found = outcomes_[place];
       if (found.fate == Fate::refused) unused.push_back(place);
       // The daemon says why it is in doubt.
       if (found.fate == Fate::issued && !has_label_of(decode_record(found.stamp.record), events_[place]))
-        by_name_.push_back(place);
+        to_stamp_[place] = Form::named;
     }
     return unused;
   }
@@ -133,8 +163,9 @@ class KeyedBatch {
     const auto found =
         std::ranges::find_if(twins, [&](std::size_t each) { return is_found(outcomes_[each]); });
     if (found == twins.end()) {
-      plainly_.push_back(twins.front());
-      by_name_.insert(by_name_.end(), twins.begin() + 1, twins.end());
+      // Commands that race must agree on this, in whatever order they list the files.
+      const std::size_t first = std::ranges::min(twins, {}, [&](std::size_t each) { return names_[each]; });
+      for (const std::size_t place : twins) to_stamp_[place] = place == first ? Form::plain : Form::named;
       return;
     }
     const Outcome plain = outcomes_[*found];
@@ -156,7 +187,7 @@ class KeyedBatch {
       if (const FiledRecord* rival = first_fit(others, place)) {
         outcomes_[place] = in_doubt_beside(*rival);
       } else {
-        by_name_.push_back(place);
+        to_stamp_[place] = Form::named;
       }
     }
   }
@@ -166,11 +197,13 @@ class KeyedBatch {
                         const std::vector<const FiledRecord*>& others) {
     const std::size_t first = twins.front();
     const ipc::Event& event = events_[first];
-    // A freed record shows no label. A lone file may have been captured again for its retry.
-    const bool is_its_own = plain.fate == Fate::archived ? event.label.empty()
-                                                         : of_content_.at(event.digest) == 1 ||
-                                                               fits(decode_record(plain.stamp.record), event);
-    if (twins.size() == 1 && is_its_own && first_fit(others, first) == nullptr) return give(plain, first);
+    const bool has_no_rival = twins.size() == 1 && first_fit(others, first) == nullptr;
+    if (has_no_rival && has_another_moment(plain, event)) {
+      outcomes_[first] = in_doubt_of_moment(plain.stamp.id);
+      return;
+    }
+    // A freed record shows no label.
+    if (has_no_rival && (plain.fate == Fate::issued || event.label.empty())) return give(plain, first);
     for (const std::size_t place : twins) {
       const FiledRecord* rival = first_fit(others, place);
       outcomes_[place] = rival != nullptr ? in_doubt_beside(*rival) : in_doubt_among_twins(plain.stamp.id);
@@ -180,7 +213,7 @@ class KeyedBatch {
   void give(const Outcome& plain, std::size_t place) {
     outcomes_[place] = plain;
     if (plain.fate == Fate::issued && !has_label_of(decode_record(plain.stamp.record), events_[place]))
-      plainly_.push_back(place);  // The daemon says why it is in doubt.
+      to_stamp_[place] = Form::plain;  // The daemon says why it is in doubt.
   }
 
   /// Version 0.3 wrote one record for every twin, so one that it fits comes first.
@@ -235,8 +268,7 @@ class KeyedBatch {
   std::vector<std::string> names_;
   std::map<Digest, int> of_content_;
   std::vector<Outcome> outcomes_ = std::vector<Outcome>(events_.size());
-  Places by_name_;  ///< To be stamped under the key that covers the name,
-  Places plainly_;  ///< and under the plain one.
+  std::map<std::size_t, Form> to_stamp_;
   std::optional<std::multimap<Digest, FiledRecord>> filed_;
 };
 

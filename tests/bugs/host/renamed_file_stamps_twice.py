@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -40,6 +41,13 @@ def case(folder: Path) -> None:
     require([ask(*device, "stamp", "y", "--retry-key", "one", "--out", "r")["id"]] == first, "--out stamps it again")
     lose_the_replies()
     require(ids("one", "x", "--label=late") == [None], "a retry with a label is stamped again")
+
+    require(ids("one", "x", "--at", ask(*device, "capture")["at"]) == [None], "it gets a stamp of another moment")
+    with ThreadPoolExecutor(2) as pool:
+        for turn in range(20):
+            one, other = pool.map(lambda names: ids(f"race {turn}", *names), ("ab", "ba"))
+            require(all(len({*pair} - {None}) <= 1 for pair in zip(one, other[::-1])),
+                    f"commands that race give a file two stamps: {one}, {other}")
 
     for key, labels in (("twins", ()), ("labelled", ("--label=north", "--label=south", "--label=east"))):
         twins = ids(key, "a", "b", "c", *labels)

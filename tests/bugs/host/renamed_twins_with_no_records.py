@@ -1,20 +1,19 @@
-"""One of two files of equal content gets its stamp. Its record is lost, both are renamed, and they are tried again."""
+"""Two files of equal content are stamped. Their records are lost, and the second is renamed and tried alone."""
 
 import json
 import os
 from pathlib import Path
 
-from rig import BUILD, Mine, ask, require, run
+from rig import BUILD, Mine, require, run
 
 
 def case(folder: Path) -> None:
     mine = Mine(folder, 3)
     mine.start(0)
     os.chdir(folder)
-    for name in "abxy":
+    for name in "aby":
         Path(name).write_text("ALARM")
     device = ("--device", mine.devices[0])
-    now = ask(*device, "capture")["at"]
 
     def ids(records: str, *words: str) -> list[str | None]:
         Path(records).mkdir()
@@ -22,6 +21,6 @@ def case(folder: Path) -> None:
                    *words)
         return [each.get("id") for each in json.loads(done.stdout)["stamps"]]
 
-    first, refused = ids("lost", "a", "b", "--at", now, "--at", "0123456789abcdef:1")
-    assert first and not refused
-    require(ids("records", "x", "y", "--at", now)[0] in (first, None), "a renamed twin is stamped twice")
+    first, second = ids("lost", "a", "b")
+    assert first and second
+    require(ids("records", "y")[0] in (second, None), "a renamed twin takes another's stamp")
