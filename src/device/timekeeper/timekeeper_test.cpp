@@ -316,7 +316,8 @@ TEST(Timekeeper, TheSuccessorOfADatumOfThreeIsSoonTightAtTheWidestRating) {
 }
 
 TEST(Timekeeper, DISABLED_TheSuccessorOfADatumOfThreeIsTightWithinTwoMinutesOnSmallFrames) {
-  EXPECT_LT(half_width_after_a_reboot(116, 120 * kSecond), 200 * kMicrosecond) << "its margin is still closing";
+  EXPECT_LT(half_width_after_a_reboot(116, 120 * kSecond), 200 * kMicrosecond)
+      << "its margin is still closing";
 }
 
 TEST(Timekeeper, AFineFeedAndARoughOneAnchorTheMine) {
