@@ -14,6 +14,7 @@ struct Chance {
   Uptime at = Uptime::never();
   std::uint8_t channel = 0;
   Waiting waits_for = Waiting::nothing;
+  bool follows_beacons = false;  ///< It is the first moment after some, which others wait for too.
 };
 
 class Aim {
