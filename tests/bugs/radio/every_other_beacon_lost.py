@@ -6,8 +6,9 @@ from pathlib import Path
 from rig import Simulation, require
 
 # On four channels, seeds 5 and 8 draw a link that has faded on all of them. In 5 that leaves one device as
-# the only way. Seed 8 is dead_link_in_a_thin_tunnel.py.
-WORLDS = {(4, 0.05): (1, 2, 3, 4, 6, 7, 9, 10), (8, 0.1): range(1, 9)}
+# the only way. Seed 8 is dead_link_in_a_thin_tunnel.py, and so is seed 1 of eight channels, in which two
+# links have faded on four of the six for beacons.
+WORLDS = {(4, 0.05): (1, 2, 3, 4, 6, 7, 9, 10), (8, 0.1): range(2, 12)}
 
 
 def case(folder: Path) -> None:
