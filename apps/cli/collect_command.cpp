@@ -214,8 +214,6 @@ class Collection {
     if (files.empty())
       throw BadInput(fmt::format("there is no file {}. If it was packed or renamed, undo that", kStoreFile));
     Missed missed{.identity = identity_unread(files)};
-    const ContentsList listed = ContentsList::read(source / kContentsName);
-    if (listed.complete) missed.contents = listed.contents;
     std::set<Digest> identities{identity_unread(files)};
     noting_problem(taken.lines.front(), missed, [&] {
       for (Provenance& file : taken.lines) file.digest = digest_of_disk_file(file.name);
@@ -230,13 +228,15 @@ class Collection {
     line.kind = kind_of_source("disk", intake_.owner_of(disk));
     try {
       intake_.take(disk, source);
+      if (!disk.breakage().empty()) throw BadInput(disk.breakage());
     } catch (const std::exception&) {
       require_same_history(source);
-      Contents contents = disk.is_sound() ? intake_.contents_of(disk) : Contents();
-      if (disk.is_sound()) missed.contents = std::move(contents);
+      if (disk.is_sound()) missed.contents = intake_.contents_of(disk);
+      if (!disk.is_sound()) missed.contents = contents_by_keys(source / kStoreFile);
+      if (const ContentsList listed = ContentsList::read(source / kContentsName); listed.complete)
+        missed.contents = listed.contents;
       throw;
     }
-    if (!disk.breakage().empty()) throw BadInput(disk.breakage());
     require_same_history(source);
   }
 

@@ -316,10 +316,13 @@ void Archive::add_sources(const std::vector<Provenance>& taken) const {
   }
   // The state must never be that of an earlier list.
   const fs::path stated = path_ / kContentsName / kSourcesFile;
-  make_folder(stated.parent_path(), Owner::of_parent);
-  if (fs::remove(stated)) sync_folder(stated.parent_path());
+  if (fs::is_regular_file(stated) && fs::remove(stated)) sync_folder(stated.parent_path());
   publish_file(path_ / kSourcesFile, bytes_of(text), Publish::replace);
-  publish_file(stated, bytes_of_state(state), Publish::replace);
+  try {
+    make_folder(stated.parent_path(), Owner::of_parent);
+    publish_file(stated, bytes_of_state(state), Publish::replace);
+  } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): it is unknown until the next source.
+  }
 }
 
 std::shared_ptr<const void> Archive::lock_notes() const {

@@ -48,7 +48,7 @@ std::optional<Part> take_volume(Intake& intake, const Archive& other, DeviceId d
     problem = other.lost_volume(device) ? "its file in the archive is gone or empty" : volume.breakage();
     const auto is_lost = [&](const LogSpan& last) { return !volume.entry(last.log, last.first); };
     if (problem.empty() && std::ranges::any_of(list->contents.last_stamps(), is_lost))
-      problem = "it has lost stamps that it once had";
+      return Part{"it has lost stamps that it once had", {list->complete ? std::optional(list->contents) : std::nullopt}};
   } catch (const std::exception& error) {
     problem = error.what();
   }
@@ -56,10 +56,13 @@ std::optional<Part> take_volume(Intake& intake, const Archive& other, DeviceId d
   if (!list) list = other.contents(device);
   if (list->complete) return Part{problem, {list->contents}};
   try {
-    // The fault may be that of the archive which takes it.
     StoredRows volume = other.volume(device, StoreReader::Check::whole);
-    list->contents.add(contents_of_volume(volume, device, other.roster()->scheme()));
-    if (volume.is_sound() && !other.lost_volume(device)) return Part{problem, {list->contents}};
+    std::optional<Contents> held = contents_of_volume(volume, device, other.roster()->scheme());
+    if (!volume.is_sound()) held = contents_by_keys(other.volume_file(device));
+    if (held && !other.lost_volume(device)) {
+      held->add(list->contents);
+      return Part{problem, {held}};
+    }
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): then its contents are unknown.
   }
   return Part{problem};

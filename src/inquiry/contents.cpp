@@ -8,6 +8,9 @@
 #include "common/base/text.h"
 #include "device/record/record.h"
 #include "host/os/files.h"
+#include "host/store/newest_row.h"
+#include "host/store/old_formats.h"
+#include "host/store/recovery.h"
 #include "inquiry/sources.h"
 #include "inquiry/volume.h"
 
@@ -27,6 +30,21 @@ std::string short_hex(const Digest& digest) { return to_hex(ByteView(digest).fir
 std::string kind_of(const Digest& entry) { return kHash + short_hex(entry); }
 std::string kind_of(const Receipt& receipt) { return fmt::format("r{}", receipt.holder); }
 Digest hash_of(const Entry& entry, const Scheme& scheme) { return entry_hash(encode_payload(entry), scheme); }
+
+/// A lookup that meets the damage shows no more than a store with no such file does.
+bool has_lost_its_end(const fs::path& store, Database& database) try {
+  return !missing_newest_row(store, &database).empty();
+} catch (const DatabaseError&) {
+  return false;
+}
+
+void add_key(Contents& contents, const Bytes& key) {
+  const auto place = parse_place(key);
+  if (!place) return;
+  if (place->kind != RowPlace::Kind::receipt) return contents.add(place->log, place->seq, std::nullopt);
+  Reader holder(ByteView(key).subspan(entry_key(place->log, place->seq).size()));
+  contents.add(Receipt{.log = place->log, .seq = place->seq, .holder = holder.word<DeviceId>()});
+}
 
 }  // namespace
 
@@ -182,6 +200,24 @@ Contents contents_of_volume(Rows& volume, DeviceId device, const Scheme& scheme)
     for (const Checkpoint& each : checkpoints_of(volume, log)) contents.add_length(log, each.size);
   }
   return contents;
+}
+
+std::optional<Contents> contents_by_keys(const fs::path& store) try {
+  if (!is_whole_by_itself(store)) return std::nullopt;
+  Database database(store, Database::Access::read);
+  if (database.version() == kLoggedVersion || has_lost_its_end(store, database)) return std::nullopt;
+  std::optional<Contents> contents;
+  for (const bool from_index : {true, false}) {
+    try {
+      const std::vector<Bytes> keys = database.keys(from_index);
+      if (!contents) contents.emplace();
+      for (const Bytes& key : keys) add_key(*contents, key);
+    } catch (const DatabaseError&) {  // NOLINT(bugprone-empty-catch): the other may be whole.
+    }
+  }
+  return contents;
+} catch (const std::runtime_error&) {
+  return std::nullopt;
 }
 
 ContentsList ContentsList::read(const fs::path& file) try {

@@ -52,6 +52,9 @@ class Contents {
 /// All that the device's volume holds. Throws SourceLost.
 Contents contents_of_volume(Rows& volume, DeviceId device, const Scheme& scheme);
 
+/// All that a damaged store held, if either its table or its index is whole, as each names every row.
+std::optional<Contents> contents_by_keys(const std::filesystem::path& store);
+
 /// All that a volume has ever held, in a file that outlives damage to the volume. The volume's lock guards
 /// it.
 struct ContentsList {

@@ -9,6 +9,8 @@ namespace {
 
 constexpr std::string_view kLacks = " lacks";
 constexpr std::string_view kIs = " is ";
+/// A reading may have failed because a writer that is stuck has the volume.
+constexpr std::chrono::seconds kPatience(5);
 constexpr const char* kArchive = "archive ";
 constexpr const char* kSettled = "settled";
 
@@ -43,7 +45,8 @@ std::vector<Provenance> unsettled(const std::vector<Provenance>& all) {
 
 std::string kind_of_archive(const ListState& read) { return kArchive + to_hex(read.digest); }
 
-Contents lacking(const Archive& archive, Contents contents) {
+Contents lacking(Archive archive, Contents contents) {
+  archive.set_patience(kPatience);
   for (const DeviceId device : contents.devices()) {
     try {
       StoredRows volume = archive.volume(device);

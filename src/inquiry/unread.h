@@ -22,7 +22,7 @@ void mark_unread(Provenance& line, const std::string& problem, const Missed& mis
 std::string kind_of_archive(const ListState& read);
 
 /// What the archive does not hold of them, or cannot read.
-Contents lacking(const Archive& archive, Contents contents);
+Contents lacking(Archive archive, Contents contents);
 
 /// A line for each failed reading in `all` that is now made good. `read` has the identities of whatever has
 /// just been read in full.

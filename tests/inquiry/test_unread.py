@@ -90,11 +90,18 @@ class History:
         mounted = shutil.copytree(disk, self.mounted())
         if how == "damaged":
             os.truncate(mounted / "store.db", self.random.randrange(1, (mounted / "store.db").stat().st_size))
+        elif how == "bad page":
+            self.spoil_page(mounted / "store.db", 1)
         with self.failing(into) if how == "failing" else contextlib.nullcontext():
             self.collect(into, mounted)
         into.owed |= stamps_in(disk)
         into.whole.append(disk)
         into.curable &= how != "damaged"
+
+    def spoil_page(self, store: Path, first: int) -> None:
+        with store.open("r+b") as file:
+            file.seek(self.random.randrange(first, store.stat().st_size // 4096) * 4096)
+            file.write(self.random.randbytes(4096))
 
     def spoil(self, copy: Path, original: Kept) -> str:
         volume = self.random.choice(sorted(each.parent for each in copy.glob("logs/*/store.db")))
@@ -108,9 +115,7 @@ class History:
         elif how == "file gone":
             store.unlink()
         elif how == "bad page":
-            with store.open("r+b") as file:
-                file.seek(self.random.randrange(size // 4096) * 4096)
-                file.write(self.random.randbytes(4096))
+            self.spoil_page(store, 0)
         else:
             os.truncate(store, 0 if how == "emptied" else self.random.randrange(size))
         files = self.random.choice(SPOILT_FILES)
@@ -141,7 +146,7 @@ class History:
         into = self.random.choice(self.kept)
         into.backups.append(into.copy(self.fresh()))
         if self.random.random() < 0.45:
-            self.take_a_disk(into, self.random.choices(("sound", "failing", "damaged"), (5, 4, 1))[0])
+            self.take_a_disk(into, self.random.choices(("sound", "failing", "bad page", "damaged"), (4, 4, 3, 1))[0])
         else:
             self.take_an_archive(into, self.random.choice(
                 ("sound", "old", "old", "failing", "damaged", "damaged", "damaged and topped up")))
