@@ -13,6 +13,11 @@ the collectors' dates. Each of three testers (models) broke the latest, with a b
 
 A list is marked as incomplete, with a sync, before each commit, and written after it. So a kill or a power cut can leave it unknown, but never too short. An unknown list is made again at the next write.
 
+A tester of the change (a model) still got a list that was too short, in two ways: by copying a running gateway's archive in the order of its names, and by adding to one with version 0.3.
+So the list is also kept beside the volume, where it is copied just after it. It names the size and date of the volume's file, so that the next write makes it whole. And no list is trusted once `sources` has lines that no program of this version wrote.
+
+A damaged store with no list is bounded by its keys, as its table and its index each name every row. Without that, one bad sector on any device would leave every archive that read it unsound for good.
+
 Tried on paper, and dropped:
 
 - A random name for each write, kept inside the volume and outside. It is exact for receipts too, but only a copy of the same archive could clear a fault, and not the devices or the other gateway. It adds a row to each commit.
@@ -20,7 +25,7 @@ Tried on paper, and dropped:
 - Counts of receipts. A retry after a kill counts twice, and sets of places do not.
 - Every run of receipts. The list is rewritten at each commit, so its size must not grow with the log. It keeps 64 runs for each holder and log.
 
-Costs: one more sync for each commit that adds to a volume, and one reading of each volume of an earlier release at its first write. A damaged volume of version 0.3, which has no list, cannot be cleared by a whole copy,
+Costs: one more sync, and two small writes, for each commit that adds to a volume, and one reading of each volume of an earlier release at its first write. A damaged volume of version 0.3, which has no list, cannot be cleared by a whole copy,
 and a device that 0.3 failed to read cannot be cleared by this version. Nothing tells those from an older backup or a new disk.
 
 `tests/inquiry/test_unread.py` tests the rule on seeded histories. On the code before, 16 of 20 seeds fail: one is SOUND with a stamp absent, one keeps a gap that no fault had explained, nine stay NOT SOUND after whole readings, and five name no cure.

@@ -269,7 +269,7 @@ StoredRows Archive::volume(DeviceId device, StoreReader::Check check) const {
 
 bool Archive::lost_volume(DeviceId device) const {
   const fs::path file = volume_file(device);
-  return (fs::exists(file.parent_path()) || fs::exists(contents_file(device))) &&
+  return (fs::exists(file.parent_path()) || fs::exists(listing(device).apart)) &&
          (!fs::exists(file) || fs::is_empty(file));
 }
 
@@ -292,17 +292,26 @@ std::optional<ListState> Archive::state_of_sources() const {
   return bytes_of_state(state) == bytes ? std::optional(state) : std::nullopt;
 }
 
+bool Archive::has_unlisted_sources() const try {
+  const std::optional<ListState> stated = state_of_sources();
+  return stated && sources().size() > stated->lines;
+} catch (const BadInput&) {
+  return false;
+}
+
 ContentsList Archive::contents(DeviceId device) const {
-  return excerpt_ ? ContentsList{} : ContentsList::read(contents_file(device));
+  return excerpt_ ? ContentsList{} : listing(device).read();
 }
 
 void Archive::copy_contents(DeviceId device, const fs::path& beside) const {
   if (const ContentsList list = contents(device); list.complete && !fs::exists(beside / kContentsName))
-    ContentsList::write(beside / kContentsName, list.contents);
+    list.write(beside / kContentsName);
 }
 
 void Archive::add_sources(const std::vector<Provenance>& taken) const {
   const auto alone = lock();
+  for (const DeviceId device : has_unlisted_sources() ? devices() : std::vector<DeviceId>())
+    ContentsList::mark_incomplete(listing(device).apart);
   std::vector<Provenance> all = sources();
   all.insert(all.end(), taken.begin(), taken.end());
   std::set<std::string> listed;
@@ -371,7 +380,7 @@ VolumeWriter Archive::writer(DeviceId device) const {
   Descriptor lock = lock_volume(device);
   const fs::path file = volume_file(device);
   if (!fs::exists(file)) publish_file(file, {}, Publish::new_secret);
-  return {file, roster_->scheme(), std::move(lock), Listing{device, contents_file(device)}};
+  return {file, roster_->scheme(), std::move(lock), listing(device)};
 }
 
 void Archive::put_note(DeviceId device, const std::string& name, ByteView note) const {
@@ -397,8 +406,8 @@ fs::path Archive::volume_file(DeviceId device) const {
   return path_ / kLogsFolder / std::to_string(device) / kStoreFile;
 }
 
-fs::path Archive::contents_file(DeviceId device) const {
-  return path_ / kContentsName / std::to_string(device);
+Listing Archive::listing(DeviceId device) const {
+  return {device, volume_file(device), path_ / kContentsName / std::to_string(device)};
 }
 
 fs::path Archive::notes_folder(DeviceId device) const {

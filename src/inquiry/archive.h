@@ -51,6 +51,8 @@ class Archive {
   [[nodiscard]] std::vector<Provenance> sources() const;
   /// What `sources` was when it was last added to, from a file of its own. Absent if that is not known.
   [[nodiscard]] std::optional<ListState> state_of_sources() const;
+  /// Whether an earlier release, which keeps no lists of contents, has added the last of them.
+  [[nodiscard]] bool has_unlisted_sources() const;
   /// All that the device's volume has ever held. An excerpt keeps no such list.
   [[nodiscard]] ContentsList contents(DeviceId device) const;
   /// Puts that list beside a copy of the volume, unless one is there. The caller holds the volume's lock.
@@ -92,7 +94,7 @@ class Archive {
 
  private:
   [[nodiscard]] std::filesystem::path notes_folder(DeviceId device) const;
-  [[nodiscard]] std::filesystem::path contents_file(DeviceId device) const;
+  [[nodiscard]] Listing listing(DeviceId device) const;
   void use_roster(const RosterPtr& other);
   void require_folder() const;
   void open_excerpt();

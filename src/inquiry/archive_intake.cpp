@@ -38,7 +38,8 @@ std::optional<Part> take_list(const Archive& other, TakenArchive& taken, ListSta
   return part;
 }
 
-std::optional<Part> take_volume(Intake& intake, const Archive& other, DeviceId device) {
+/// With `stale`, its list of contents may be too short.
+std::optional<Part> take_volume(Intake& intake, const Archive& other, DeviceId device, bool stale) {
   std::string problem;
   std::optional<ContentsList> list;
   try {
@@ -48,13 +49,13 @@ std::optional<Part> take_volume(Intake& intake, const Archive& other, DeviceId d
     problem = other.lost_volume(device) ? "its file in the archive is gone or empty" : volume.breakage();
     const auto is_lost = [&](const LogSpan& last) { return !volume.entry(last.log, last.first); };
     if (problem.empty() && std::ranges::any_of(list->contents.last_stamps(), is_lost))
-      return Part{"it has lost stamps that it once had", {list->complete ? std::optional(list->contents) : std::nullopt}};
+      return Part{"it has lost stamps that it once had", {list->complete && !stale ? std::optional(list->contents) : std::nullopt}};
   } catch (const std::exception& error) {
     problem = error.what();
   }
   if (problem.empty()) return std::nullopt;
   if (!list) list = other.contents(device);
-  if (list->complete) return Part{problem, {list->contents}};
+  if (list->complete && !stale) return Part{problem, {list->contents}};
   try {
     StoredRows volume = other.volume(device, StoreReader::Check::whole);
     std::optional<Contents> held = contents_of_volume(volume, device, other.roster()->scheme());
@@ -77,7 +78,7 @@ Digest hold_against_seals(const Archive& other, std::size_t threads, std::map<De
       if (!is_loss(finding.kind) || finding.log.boot != 0 || finding.detail.ends_with(kItemsAreDamaged))
         continue;
       const ContentsList list = other.contents(device);
-      const bool is_listed = list.complete && !lacking(other, list.contents).empty();
+      const bool is_listed = list.complete && !other.has_unlisted_sources() && !lacking(other, list.contents).empty();
       parts.emplace(device, Part{finding.detail, {is_listed ? std::optional(list.contents) : std::nullopt}});
     }
   }
@@ -93,8 +94,9 @@ TakenArchive take_archive(Intake& intake, const Archive& other, std::size_t thre
   Provenance itself = taken_now(kind_of_archive(state), other.path());
   const std::vector<DeviceId> devices = other.devices();
   std::vector<std::optional<Part>> volumes(devices.size());
+  const bool stale = other.has_unlisted_sources();
   run_jobs(threads, devices.size(),
-           [&](std::size_t job) { volumes[job] = take_volume(intake, other, devices[job]); });
+           [&](std::size_t job) { volumes[job] = take_volume(intake, other, devices[job], stale); });
   std::map<DeviceId, Part> parts;
   for (std::size_t each = 0; each < devices.size(); ++each) {
     if (const auto& part = volumes[each]) parts.emplace(devices[each], *part);

@@ -1,13 +1,9 @@
 #include "inquiry/contents.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
-#include "common/base/error.h"
 #include "common/base/text.h"
 #include "device/record/record.h"
-#include "host/os/files.h"
 #include "host/store/newest_row.h"
 #include "host/store/old_formats.h"
 #include "host/store/recovery.h"
@@ -24,10 +20,8 @@ constexpr const char* kLength = "n";
 constexpr const char* kOwnDisk = "w";
 constexpr char kHash = 'h';
 constexpr std::size_t kMostRuns = 64;
-constexpr std::size_t kMaxListBytes = std::size_t{1} << 28U;
 
-std::string short_hex(const Digest& digest) { return to_hex(ByteView(digest).first(sizeof(Tag))); }
-std::string kind_of(const Digest& entry) { return kHash + short_hex(entry); }
+std::string kind_of(const Digest& entry) { return kHash + to_hex(ByteView(entry).first(sizeof(Tag))); }
 std::string kind_of(const Receipt& receipt) { return fmt::format("r{}", receipt.holder); }
 Digest hash_of(const Entry& entry, const Scheme& scheme) { return entry_hash(encode_payload(entry), scheme); }
 
@@ -218,35 +212,6 @@ std::optional<Contents> contents_by_keys(const fs::path& store) try {
   return contents;
 } catch (const std::runtime_error&) {
   return std::nullopt;
-}
-
-ContentsList ContentsList::read(const fs::path& file) try {
-  const MappedFile bytes = map_file(file, kMaxListBytes);
-  const std::vector<std::string> lines = split_text(as_text(bytes.bytes), '\n');
-  if (lines.size() != 3 || lines[1] != short_hex(sha256(bytes_of(lines[0])))) return {};
-  auto contents = Contents::parse(lines[0]);
-  return contents ? ContentsList{std::move(*contents), lines[2].empty()} : ContentsList{};
-} catch (const BadInput&) {
-  return {};
-}
-
-void ContentsList::mark_incomplete(const fs::path& file) {
-  const Descriptor list(open(file.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC | O_NOFOLLOW));
-  if (list && ::write(list.get(), "+", 1) == 1 && fdatasync(list.get()) == 0) return;
-  if (unlink(file.c_str()) != 0 && errno != ENOENT && errno != ENOTDIR && errno != EISDIR)
-    throw BadInput(fmt::format("cannot change {}: {}", file.string(), errno_text()));
-}
-
-void ContentsList::write(const fs::path& file, const Contents& contents) try {
-  std::string text = contents.text();
-  text += fmt::format("\n{}\n", short_hex(sha256(bytes_of(text))));
-  const Descriptor list(open(file.c_str(), O_WRONLY | O_CLOEXEC | O_NOFOLLOW));
-  if (list && ::write(list.get(), text.data(), text.size()) == std::ssize(text) &&
-      ftruncate(list.get(), std::ssize(text)) == 0)
-    return;
-  make_folder(file.parent_path(), Owner::of_parent);
-  publish_file(file, bytes_of(text), Publish::replace);
-} catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): the next write makes it again.
 }
 
 }  // namespace meshtime::inquiry

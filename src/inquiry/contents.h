@@ -55,17 +55,4 @@ Contents contents_of_volume(Rows& volume, DeviceId device, const Scheme& scheme)
 /// All that a damaged store held, if either its table or its index is whole, as each names every row.
 std::optional<Contents> contents_by_keys(const std::filesystem::path& store);
 
-/// All that a volume has ever held, in a file that outlives damage to the volume. The volume's lock guards
-/// it.
-struct ContentsList {
-  Contents contents;
-  bool complete = false;  ///< Otherwise it is missing or damaged, or a write may have added more.
-
-  static ContentsList read(const std::filesystem::path& file);
-  /// Durable on return. Throws BadInput if the file can be neither changed nor removed.
-  static void mark_incomplete(const std::filesystem::path& file);
-  /// It is not synced, and a failure only leaves the list incomplete.
-  static void write(const std::filesystem::path& file, const Contents& contents);
-};
-
 }  // namespace meshtime::inquiry

@@ -129,6 +129,7 @@ VolumeWriter::VolumeWriter(const std::filesystem::path& file, const Scheme& sche
                            std::optional<Listing> listing)
     : lock_(std::move(lock)),
       listing_(std::move(listing)),
+      list_(listing_ ? listing_->read_to_extend() : ContentsList{}),
       scheme_(scheme),
       database_(file, Database::Access::write) {}
 
@@ -146,7 +147,7 @@ void VolumeWriter::put(const Entry& entry, bool fork) {
   const Digest hash = entry_hash(encode_payload(entry), scheme_);
   put(Row{fork ? fork_key(entry.log, entry.seq, hash) : entry_key(entry.log, entry.seq),
           pack_entry(entry, blobs)});
-  if (listing_) added_.add(entry.log, entry.seq, hash);
+  if (listing_) listed().add(entry.log, entry.seq, hash);
   for (const Trail& trail : fork ? std::vector<Trail>() : trails_in(entry)) {
     Writer seq;
     seq.varint(entry.seq);
@@ -173,12 +174,12 @@ void VolumeWriter::put_twin(const Row& blob) { begin().put_apart({key_after(blob
 
 void VolumeWriter::put(const Receipt& receipt) {
   put(Row{archived_receipt_key(receipt), encode_receipt(receipt)});
-  if (listing_) added_.add(receipt);
+  if (listing_) listed().add(receipt);
 }
 
 void VolumeWriter::put(const Checkpoint& checkpoint, bool again) {
   put(Row{checkpoint_keys(checkpoint).at(again ? 1 : 0), encode_checkpoint(checkpoint)});
-  if (listing_) added_.add_length(checkpoint.log, checkpoint.size);
+  if (listing_) listed().add_length(checkpoint.log, checkpoint.size);
 }
 
 void VolumeWriter::put(const LogId& log, const Damage& damage, ByteView offered) {
@@ -202,24 +203,28 @@ Database& VolumeWriter::begin() {
 
 void VolumeWriter::put(const Row& row) { begin().put(row); }
 
-void VolumeWriter::commit() {
-  // A list must never pass for complete while the volume has more.
-  ContentsList list = listing_ ? ContentsList::read(listing_->file) : ContentsList{};
-  const bool lists = listing_ && (!added_.empty() || !list.complete);
-  if (lists && list.complete) ContentsList::mark_incomplete(listing_->file);
-  if (std::exchange(writing_, false)) database_.commit();
-  database_.empty_log();
-  if (lists) extend_list(std::move(list), *listing_);
+Contents& VolumeWriter::listed() {
+  adds_ = true;
+  return list_.contents;
 }
 
-void VolumeWriter::extend_list(ContentsList list, const Listing& listing) try {
-  list.contents.add(std::exchange(added_, {}));
-  if (!list.complete) {
+void VolumeWriter::commit() {
+  // A list must never pass for complete while the volume has more.
+  if (listing_ && std::exchange(adds_, false)) ContentsList::mark_incomplete(listing_->apart);
+  const bool wrote = std::exchange(writing_, false);
+  if (wrote) database_.commit();
+  database_.empty_log();
+  if (listing_ && (wrote || !list_.complete)) extend_list(*listing_);
+}
+
+void VolumeWriter::extend_list(const Listing& listing) try {
+  if (!list_.complete) {
     database_.check_structure();
-    list.contents.add(contents_of_volume(*this, listing.device, scheme_));
+    list_.contents.add(contents_of_volume(*this, listing.device, scheme_));
+    list_.complete = true;
   }
-  list.contents.shorten();
-  ContentsList::write(listing.file, list.contents);
+  list_.contents.shorten();
+  listing.write(list_.contents);
 } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): a damaged volume's list stays incomplete.
 }
 

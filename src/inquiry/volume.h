@@ -7,7 +7,7 @@
 
 #include "device/evidence/trail.h"
 #include "device/record/layout.h"
-#include "inquiry/contents.h"
+#include "inquiry/contents_list.h"
 #include "verify/verify.h"
 
 namespace meshtime::inquiry {
@@ -47,12 +47,6 @@ std::vector<Row> blobs_without_twins(Rows& volume, const LogId& log, std::size_t
 /// Whether `Verifier::check_signature` passes.
 bool is_signed(const Verifier& verifier, const Entry& entry);
 
-/// Where an archive keeps the `ContentsList` of a device's volume.
-struct Listing {
-  DeviceId device = 0;
-  std::filesystem::path file;
-};
-
 /// Adds to a volume, and checks no signature. What is not committed is dropped. Calls may throw
 /// DatabaseError.
 class VolumeWriter final : public Rows {
@@ -80,11 +74,13 @@ class VolumeWriter final : public Rows {
  private:
   Database& begin();
   void put_blob(const Entry& entry, const Blob& blob);
-  void extend_list(ContentsList list, const Listing& listing);
+  Contents& listed();
+  void extend_list(const Listing& listing);
 
   Descriptor lock_;
   std::optional<Listing> listing_;
-  Contents added_;  ///< Since the last commit.
+  ContentsList list_;  ///< With what is not committed yet.
+  bool adds_ = false;  ///< Something that the list tells of is not committed yet.
   const Scheme& scheme_;
   Database database_;
   bool writing_ = false;

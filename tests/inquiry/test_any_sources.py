@@ -65,6 +65,32 @@ class AnySources(Case):
             self.collect(archive, broken, self.archive)
             self.assertRegex(self.unread(archive)[0], "start a new archive")
 
+    def test_nor_by_an_older_copy_if_its_list_is_older_than_its_logs(self) -> None:
+        older, newer = self.grow(self.place("home"), [self.disks / each for each in "345"], False)
+        for way in ("copied in use", "added to by version 0.3", "and then by this one"):
+            broken, archive = self.copy(newer, f"broken {way}"), self.place(way)
+            shutil.copytree(older / "contents", broken / "contents", dirs_exist_ok=True)
+            if way == "copied in use":
+                (broken / "contents/sources").unlink()
+            for beside in broken.glob("logs/*/store.list") if way != "copied in use" else ():
+                beside.unlink()
+            if way == "and then by this one":
+                self.collect(broken, self.disks / "3")
+            number = next(name.split("-")[0] for name, row in self.truth.items() if row["device"] == "4")
+            os.truncate(broken / "logs" / number / "store.db", 100)
+            self.collect(archive, broken, older)
+            self.assertTrue(self.unread(archive), way)
+
+    def test_a_disk_with_a_bad_page_is_mended_by_whatever_has_its_rows(self) -> None:
+        disk, archive = self.copy(self.disks / "3"), self.place("archive")
+        pages = (disk / "store.db").read_bytes()
+        at = next(at for at in range(len(pages) - 4096, 0, -4096) if pages[at] == 0x0D)
+        (disk / "store.db").write_bytes(pages[:at] + bytes(4096) + pages[at + 4096:])
+        self.assertFalse(self.collect(archive, disk))
+        self.assertRegex(self.unread(archive)[0], "other sources with all that it had")
+        self.assertTrue(self.collect(archive, self.archive))
+        self.assertEqual(self.unread(archive), [])
+
     def test_nor_is_any_archive_by_what_collect_has_since_made_of_it(self) -> None:
         for by_a_gateway in (False, True):
             home = self.place(f"home{by_a_gateway}")
