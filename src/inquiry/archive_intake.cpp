@@ -49,7 +49,8 @@ std::optional<Part> take_volume(Intake& intake, const Archive& other, DeviceId d
     problem = other.lost_volume(device) ? "its file in the archive is gone or empty" : volume.breakage();
     const auto is_lost = [&](const LogSpan& last) { return !volume.entry(last.log, last.first); };
     if (problem.empty() && std::ranges::any_of(list->contents.last_stamps(), is_lost))
-      return Part{"it has lost stamps that it once had", {list->complete && !stale ? std::optional(list->contents) : std::nullopt}};
+      return Part{"it has lost stamps that it once had",
+                  {list->complete && !stale ? std::optional(list->contents) : std::nullopt}};
   } catch (const std::exception& error) {
     problem = error.what();
   }
@@ -78,7 +79,8 @@ Digest hold_against_seals(const Archive& other, std::size_t threads, std::map<De
       if (!is_loss(finding.kind) || finding.log.boot != 0 || finding.detail.ends_with(kItemsAreDamaged))
         continue;
       const ContentsList list = other.contents(device);
-      const bool is_listed = list.complete && !other.has_unlisted_sources() && !lacking(other, list.contents).empty();
+      const bool is_listed =
+          list.complete && !other.has_unlisted_sources() && !lacking(other, list.contents).empty();
       parts.emplace(device, Part{finding.detail, {is_listed ? std::optional(list.contents) : std::nullopt}});
     }
   }

@@ -18,7 +18,9 @@ namespace fs = std::filesystem;
 constexpr const char* kBesideFile = "store.list";
 constexpr std::size_t kMaxListBytes = std::size_t{1} << 28U;
 
-std::string sum_of(const std::string& text) { return to_hex(sha256(bytes_of(text))).substr(0, 2 * sizeof(Tag)); }
+std::string sum_of(const std::string& text) {
+  return to_hex(sha256(bytes_of(text))).substr(0, 2 * sizeof(Tag));
+}
 
 std::string size_and_date(const fs::path& file) {
   struct stat found {};
