@@ -4,6 +4,6 @@ Found by an independent tester of the operator's tools (a model).
 
 `collect` reads the damaged file that the gateway set aside, and nothing could clear that fault. The gateway now puts the volume's list of contents beside it, so the fault is cleared once the archive holds those.
 
-A store that a device set aside has no such list, and may have held the only copy of anything. It stays a fault, which says to start a new archive without it.
+A store that a device set aside has no such list. Its keys say what it held, if its table or its index is whole. What was only there stays a fault.
 
 Test: `tests/bugs/inquiry/mended_archive_merges.py`.

@@ -39,6 +39,8 @@ But the trails show how far the counter bent against each neighbour's, and one o
 | median half-width of a narrowed stamp, with no step and links up to 800 us slow | 436 us | 519 us |
 | the same in three mines with good links | 127, 91 and 90 us | 136, 94 and 92 us |
 
+In `examples/accident.toml` the median went from 153.3 to 156.7 us, and 924 rows are ordered as before.
+
 An archive widens a note of an earlier release in the same way, if that is by over 200 us. To widen them all would change every narrowed row of every old archive, and keep all their notes out of excerpts.
 
 Open: an excerpt that an earlier release cut. It need not hold the trails out to its landmarks, and knows of no stretch, so nothing in it tells a false note from a true one. Cut it again.

@@ -17,6 +17,8 @@ Open. The device would have to mark a log that it fetched back, and it cannot kn
 With the fix of V76, any entry that comes back marks the log. What is left is a disk to which nothing comes back. It is the same, row for row, as that of a device which lost its power two minutes
 later without stamping, so to warn of it would be to warn of every power cut.
 
+I also considered warning only where the disk's last trail had no link. The case's disk is from before the device was cut off, so it would miss that, and warn of every restart of a device that was alone.
+
 ## Test
 
 `tests/bugs/inquiry/disk_that_is_a_minute_old.py`

@@ -17,6 +17,9 @@ Open. To prove the lower count it would have to hold each such stamp, and with i
 I considered a count on its maker's word, beside the manifest. A forger could set that to zero and leave out a stamp that a note puts in the span, which is what the count is there to show.
 Holding those stamps would hand on events from outside the span.
 
+A manifest could give the counters of those stamps, and the excerpt a note that covers them. But that hands on the note's landmarks, which may be stamps from outside the span, of devices that have none in it.
+It also fails wherever a start needs several notes. I did not build it.
+
 ## Test
 
 `tests/bugs/inquiry/excerpt_counts_dated_stamps.py`

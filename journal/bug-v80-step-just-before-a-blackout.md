@@ -15,6 +15,9 @@ Nobody had flagged it yet. The holders work out the time of a reading from their
 Open. Nothing that survives differs from a sound stamp whose copies took 5 ms longer. To warn of it, every stamp of the last seconds before a power cut would need a caution, and those are an accident's.
 A step forward does show, as a receipt from before the stamp's time.
 
+A second look found no more. The bend of a counter against its neighbours', which mends V38, needs a trail after the step, and there is none. Nor can a caution be kept to the last seconds:
+a power cut takes up to two minutes of trails with it, so the archive does not say when it came. The receipts' bound, `witnessed_within_ns`, is all that holds of such a stamp.
+
 ## Test
 
 `tests/bugs/inquiry/step_just_before_a_blackout.py`

@@ -14,6 +14,8 @@ A flag with no clearing after it looks the same as one that is still up. Trails 
 
 Open. Doubt is the safe side, and the finding says that one accuser is alone.
 
+A later receipt from the accuser does not tell either: version 0.3 signed receipts for flagged neighbours as for any other.
+
 ## Test
 
 `tests/bugs/inquiry/clearing_that_was_never_logged.py`, on an archive that 0.3 wrote.

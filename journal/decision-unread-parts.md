@@ -28,4 +28,7 @@ Tried on paper, and dropped:
 Costs: one more sync, and two small writes, for each commit that adds to a volume, and one reading of each volume of an earlier release at its first write. A damaged volume of version 0.3, which has no list, cannot be cleared by a whole copy,
 and a device that 0.3 failed to read cannot be cleared by this version. Nothing tells those from an older backup or a new disk.
 
-`tests/inquiry/test_unread.py` tests the rule on seeded histories. On the code before, 16 of 20 seeds fail: one is SOUND with a stamp absent, one keeps a gap that no fault had explained, nine stay NOT SOUND after whole readings, and five name no cure.
+To collect `examples/accident.toml` into a new archive takes 1,368 syncs for 1,129, and 1.5 to 1.9 s for 1.3 to 1.6 s, in three runs on a loaded machine. A gateway's rate was not measured.
+
+`tests/inquiry/test_unread.py` tests the rule on seeded histories. On the code before, with its first form, 15 of 20 seeds fail: one is SOUND with a stamp absent, nine stay NOT SOUND after whole readings, and five name no cure.
+The test itself was wrong twice: it forgot that a disk which tops up a copy is owed too, and took the gaps in a holder's copies for faults of the rule.
