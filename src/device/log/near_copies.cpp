@@ -91,7 +91,9 @@ Nanos NearCopies::patience(const Flight& flight) const {
 }
 
 Nanos NearCopies::wait_for(const Flight& flight, const Ask& asked) const {
-  if (!asked.ticket) return std::max(kAskAgainAfter << std::min(asked.failures, 5), round_trip_);
+  // The pause leaves time to ask again before the stamp is in doubt, as the crowd may have gone by then.
+  const Nanos pause = std::min(round_trip_, (flight.started + kInDoubtAfter - asked.at) / 3);
+  if (!asked.ticket) return std::max(kAskAgainAfter << std::min(asked.failures, 5), pause);
   if (!replicator_.is_held_up(*asked.ticket)) return patience(flight);
   // One that alone cannot be reached is busy or in a fade, and another will be quicker. Otherwise it is a
   // crowd.
