@@ -1,13 +1,12 @@
 #include "inquiry/contents.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
-#include "common/base/error.h"
 #include "common/base/text.h"
 #include "device/record/record.h"
-#include "host/os/files.h"
+#include "host/store/newest_row.h"
+#include "host/store/old_formats.h"
+#include "host/store/recovery.h"
 #include "inquiry/sources.h"
 #include "inquiry/volume.h"
 
@@ -21,12 +20,25 @@ constexpr const char* kLength = "n";
 constexpr const char* kOwnDisk = "w";
 constexpr char kHash = 'h';
 constexpr std::size_t kMostRuns = 64;
-constexpr std::size_t kMaxListBytes = std::size_t{1} << 28U;
 
-std::string short_hex(const Digest& digest) { return to_hex(ByteView(digest).first(sizeof(Tag))); }
-std::string kind_of(const Digest& entry) { return kHash + short_hex(entry); }
+std::string kind_of(const Digest& entry) { return kHash + to_hex(ByteView(entry).first(sizeof(Tag))); }
 std::string kind_of(const Receipt& receipt) { return fmt::format("r{}", receipt.holder); }
 Digest hash_of(const Entry& entry, const Scheme& scheme) { return entry_hash(encode_payload(entry), scheme); }
+
+/// A lookup that meets the damage shows no more than a store with no such file does.
+bool has_lost_its_end(const fs::path& store, Database& database) try {
+  return !missing_newest_row(store, &database).empty();
+} catch (const DatabaseError&) {
+  return false;
+}
+
+void add_key(Contents& contents, const Bytes& key) {
+  const auto place = parse_place(key);
+  if (!place) return;
+  if (place->kind != RowPlace::Kind::receipt) return contents.add(place->log, place->seq, std::nullopt);
+  Reader holder(ByteView(key).subspan(entry_key(place->log, place->seq).size()));
+  contents.add(Receipt{.log = place->log, .seq = place->seq, .holder = holder.word<DeviceId>()});
+}
 
 }  // namespace
 
@@ -184,33 +196,22 @@ Contents contents_of_volume(Rows& volume, DeviceId device, const Scheme& scheme)
   return contents;
 }
 
-ContentsList ContentsList::read(const fs::path& file) try {
-  const MappedFile bytes = map_file(file, kMaxListBytes);
-  const std::vector<std::string> lines = split_text(as_text(bytes.bytes), '\n');
-  if (lines.size() != 3 || lines[1] != short_hex(sha256(bytes_of(lines[0])))) return {};
-  auto contents = Contents::parse(lines[0]);
-  return contents ? ContentsList{std::move(*contents), lines[2].empty()} : ContentsList{};
-} catch (const BadInput&) {
-  return {};
-}
-
-void ContentsList::mark_incomplete(const fs::path& file) {
-  const Descriptor list(open(file.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC | O_NOFOLLOW));
-  if (list && ::write(list.get(), "+", 1) == 1 && fdatasync(list.get()) == 0) return;
-  if (unlink(file.c_str()) != 0 && errno != ENOENT && errno != ENOTDIR && errno != EISDIR)
-    throw BadInput(fmt::format("cannot change {}: {}", file.string(), errno_text()));
-}
-
-void ContentsList::write(const fs::path& file, const Contents& contents) try {
-  std::string text = contents.text();
-  text += fmt::format("\n{}\n", short_hex(sha256(bytes_of(text))));
-  const Descriptor list(open(file.c_str(), O_WRONLY | O_CLOEXEC | O_NOFOLLOW));
-  if (list && ::write(list.get(), text.data(), text.size()) == std::ssize(text) &&
-      ftruncate(list.get(), std::ssize(text)) == 0)
-    return;
-  make_folder(file.parent_path(), Owner::of_parent);
-  publish_file(file, bytes_of(text), Publish::replace);
-} catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): the next write makes it again.
+std::optional<Contents> contents_by_keys(const fs::path& store) try {
+  if (!is_whole_by_itself(store)) return std::nullopt;
+  Database database(store, Database::Access::read);
+  if (database.version() == kLoggedVersion || has_lost_its_end(store, database)) return std::nullopt;
+  std::optional<Contents> contents;
+  for (const bool from_index : {true, false}) {
+    try {
+      const std::vector<Bytes> keys = database.keys(from_index);
+      if (!contents) contents.emplace();
+      for (const Bytes& key : keys) add_key(*contents, key);
+    } catch (const DatabaseError&) {  // NOLINT(bugprone-empty-catch): the other may be whole.
+    }
+  }
+  return contents;
+} catch (const std::runtime_error&) {
+  return std::nullopt;
 }
 
 }  // namespace meshtime::inquiry
