@@ -16,12 +16,16 @@ A device that has lost neighbours listens for a beacon and a half before it issu
 if it hears only one of those that its disk names.
 
 **Still open:** a client that asks within 0.2 s of its last answer is not held up. If it were, a device behind a fall would serve such a client about one stamp
-a second, and events would be lost while it fell behind. The stamp's count is true, and its copies are made within seconds.
+a second, and events would be lost while it fell behind. The stamp's count is true.
+
+No rule can close that. Before its first beacon, a healed cut looks like a cut, so the only safe answer is to listen after every request, and that is the wait which such a client cannot
+afford. The stamps of the half second before the heal have one copy in any case. What can be done is to shorten the time for which both are at risk. Attempts to copy them rested
+for up to 30 s during the cut, and that rest now ends when a neighbour is heard.
 
 ## Test
 
 In `src/device/log`: `NearDebt.AStampJustAfterACutHealsHasThreeCopies`, `.AStampAtAStartWaitsForANeighbourThatIsSlowToBeHeard` and
-`.ADeviceThatIsCutOffKeepsUpWithAClientThatAsksOneAfterAnother`. What is left is in
+`.ADeviceThatIsCutOffKeepsUpWithAClientThatAsksOneAfterAnother`, and `.AStampThatWasIssuedShortIsCopiedAsSoonAsTheNeighboursAreHeard`. What is left is in
 `NearDebt.DISABLED_AStampJustAfterACutHealsHasThreeCopiesThoughItsClientIsInAHurry`.
 
 ## Cost

@@ -27,6 +27,13 @@ constexpr Nanos kBetweenProbesOnBattery = 600 * kSecond;
 constexpr std::size_t kWorthAnotherCopy = 4;
 /// In the units of `Surroundings::overlap`.
 constexpr double kOnTheSameSide = 2;
+/// One batch in so many sees whether a dead end is still one.
+constexpr int kBatchesPerRetry = 16;
+/// On slow air, entries that an archive has rest for so many times their round trip.
+constexpr Nanos kRestPerArchivedTrip = 20;
+/// Uploads give way to batches that take longer than this, unless so many are owed that it would not help.
+constexpr Nanos kSlowTrip = 5 * kSecond;
+constexpr Seq kPastCatchingUp = 48;
 
 }  // namespace
 
@@ -85,10 +92,46 @@ bool FarCopies::is_near_a_gateway() const {
   return uploader_.flowing().value_or(net::kMaxHops) <= kNoFurtherHops;
 }
 
-/// A second journey towards a busy gateway would only slow the first. So what it has yet to take goes the
-/// other way, once, unless that soon ends.
-RangeSet FarCopies::at_risk(const LogState& state, const RangeSet& places) const {
-  return dead_end_ ? RangeSet() : places - state.archived() - held_once(state.copies, Copy::Kind::far);
+bool FarCopies::ends_short(const LogState& state, DeviceId first_hop, std::size_t by) const {
+  bool any = false;
+  for (const Copy& copy : state.copies) {
+    if (copy.kind != Copy::Kind::far || copy.way.empty() ||
+        (copy.way[0] != first_hop && surroundings_.overlap(copy.way[0], first_hop) < kOnTheSameSide))
+      continue;
+    // On crowded air a relay can lose its next hop for a moment, which ends a way short but makes no dead
+    // end.
+    if (copy.short_by < by) return false;
+    any = true;
+  }
+  return any;
+}
+
+std::optional<DeviceId> FarCopies::choose_way(const LogState& state, RangeSet& places) {
+  const auto away_from = [&](std::optional<DeviceId> side) {
+    return surroundings_.furthest(side, {}, detour_);
+  };
+  // So near a busy gateway, a copy towards it would only slow the upload that makes the same journey.
+  if (uploader_.is_crowded() && uploader_.flowing().value_or(net::kMaxHops) <= kFarHops && failures_ <= 1) {
+    const std::optional<DeviceId> outward = away_from(uploader_.first_relay());
+    places = places - held_once(state.copies, Copy::Kind::far);
+    const bool worth_it = outward && !places.empty() && !ends_short(state, *outward, kWorthAnotherCopy);
+    return worth_it ? outward : std::nullopt;
+  }
+  // What has stopped short on one side goes the other way, and only what has.
+  const RangeSet tried = held_once(state.copies, Copy::Kind::far) - held_twice(state.copies, Copy::Kind::far);
+  const auto first_try = std::ranges::find_if(state.copies, [&](const Copy& copy) {
+    return copy.kind == Copy::Kind::far && !copy.way.empty() && (copy.held & tried).contains(places.first());
+  });
+  const bool again = first_try != state.copies.end();
+  places = places - (again ? tried - first_try->held : tried);
+  if (failures_ > 1) return away_from(avoided_);
+  if (again) return away_from(first_try->way[0]);
+  if (!uploader_.flowing()) return away_from(avoided_);
+  // The way to a gateway is the busiest, so it is taken only from a dead end.
+  const std::optional<DeviceId> outward = away_from(uploader_.first_relay());
+  return outward && ends_short(state, *outward, 1) && context_.random.below(kBatchesPerRetry) != 0
+             ? away_from(outward)
+             : outward;
 }
 
 void FarCopies::run() {
@@ -109,25 +152,23 @@ void FarCopies::run() {
     RangeSet places = owed(log, state);
     if (!places.empty()) due_ = rest_until_;
     if (log == current) places = places & RangeSet(0, ripe_);
-    if (is_near_a_gateway() && (uploader_.is_crowded() || !(places - state.archived()).empty()))
-      places = at_risk(state, places);
-    if (context_.now < archived_at_) places = places - state.archived();
+    const RangeSet at_risk = places - state.archived();
+    if (context_.now < archived_at_ || (is_near_a_gateway() && (uploader_.is_crowded() || !at_risk.empty())))
+      places = at_risk;
     if (!places.empty() && (!next || log == current)) next = {log, std::move(places)};
   }
   if (!next) return;
-  const std::optional<DeviceId> away_from =
-      hops && failures_ == 0 && !dead_end_ ? uploader_.first_relay() : avoided_;
   const auto first_hop =
-      surroundings_.knows_places() ? surroundings_.furthest(away_from, {}, detour_) : std::nullopt;
+      surroundings_.knows_places() ? choose_way(store_.state(next->first), next->second) : std::nullopt;
   if (!first_hop) {
-    due_ = rest_until_ = context_.now + (surroundings_.listened() < kLookAgain ? kGather : kLookAgain);
+    const bool soon = surroundings_.listened() < kLookAgain || next->second.empty();
+    due_ = rest_until_ = context_.now + (soon ? kGather : kLookAgain);
     return;
   }
   send(next->first, next->second, *first_hop);
   // What one archive has already is in no hurry.
-  archived_at_ = (next->second - store_.state(next->first).archived()).empty()
-                     ? context_.now + 3 * kGatewaysChance
-                     : Uptime{};
+  if ((next->second - store_.state(next->first).archived()).empty())
+    archived_at_ = context_.now + 3 * kGatewaysChance;
   due_ = context_.now + 50 * kMillisecond;
 }
 
@@ -136,6 +177,8 @@ void FarCopies::send(const LogId& log, const RangeSet& places, DeviceId first_ho
   const RangeSet ends = places.empty() ? state.far : places;
   const bool lopsided = is_lopsided(state, ends.first()) || is_lopsided(state, ends.end() - 1);
   const Nanos calm = 10 * context_.air.hop_time(context_.usual_bytes());
+  // Among a gateway's queues a batch can be lost, and a sleeper's usual wait for that would be over a minute.
+  const bool hurried = failures_ == 0 && is_near_a_gateway() && !(places - state.archived()).empty();
   const net::Heading heading{
       net::Heading::Rule::away, {first_hop}, 0, kDistance + (lopsided ? kFurtherIfLopsided : 0), {detour_}};
   Replicator::Job job{
@@ -144,7 +187,8 @@ void FarCopies::send(const LogId& log, const RangeSet& places, DeviceId first_ho
       .owed = places,
       .receipts_from = context_.on_battery() ? kStampsWorthReceipts : 0,
       // A batch that is only slow must not be sent again: that would slow the rest.
-      .patience = std::max((15 * kSecond + 6 * calm) * (context_.on_battery() ? 3 : 1), 4 * round_trip_)};
+      .patience =
+          std::max((15 * kSecond + 6 * calm) * (context_.on_battery() && !hurried ? 3 : 1), 4 * round_trip_)};
   // If the entries behind these are buried, a checkpoint shows that they existed.
   if (places.count() > 1 && log == LogId{context_.self(), context_.boot()}) {
     if (!checkpoint_ || checkpoint_->size < state.end) checkpoint_ = sign_checkpoint_();
@@ -154,6 +198,22 @@ void FarCopies::send(const LogId& log, const RangeSet& places, DeviceId first_ho
   replicator_.start(std::move(job), [this, log, first_hop](const Replicator::Outcome& outcome) {
     on_outcome(log, first_hop, outcome);
   });
+}
+
+/// Where the air cannot carry all, it goes first to the entries that one fall would take.
+void FarCopies::make_room(const LogId& log, const Replicator::Outcome& outcome) {
+  const LogState& state = store_.state(log);
+  if (outcome.sent.empty()) return;
+  if ((outcome.sent - state.archived()).empty()) {
+    const Nanos rest = std::min(kRestPerArchivedTrip * outcome.round_trip, 2 * kLongestRest);
+    archived_at_ = std::max(archived_at_, context_.now + rest);
+    return;
+  }
+  // A copy that stops short is worth less than an upload, and silence may be a cut or a liar.
+  const bool went_the_whole_way = !outcome.statements.empty() && outcome.statements[0].short_by == 0;
+  if (went_the_whole_way && outcome.round_trip > kSlowTrip &&
+      (owed(log, state) - state.archived()).count() < kPastCatchingUp)
+    uploader_.give_way(log);
 }
 
 void FarCopies::on_outcome(const LogId& log, DeviceId first_hop, const Replicator::Outcome& outcome) {
@@ -168,14 +228,14 @@ void FarCopies::on_outcome(const LogId& log, DeviceId first_hop, const Replicato
   const bool quick = !outcome.crowded &&
                      outcome.round_trip < 2 * kSecond + 10 * context_.air.hop_time(context_.usual_bytes());
   // Slow air is shared with others who are sending theirs.
-  const Nanos rest = quick || !context_.on_battery() || is_near_a_gateway()
-                         ? 0
-                         : std::min(3 * outcome.round_trip, kLongestRest);
+  const bool rests = !quick && context_.on_battery() && !is_near_a_gateway() && !uploader_.is_crowded();
+  const Nanos rest = rests ? std::min(3 * outcome.round_trip, kLongestRest) : 0;
   due_ = context_.now + rest;
+  if (!quick) make_room(log, outcome);
   if (!kept) {
     avoided_ = first_hop;
     window_ = 1;
-    if (++failures_ > 1)
+    if (++failures_ > 1 || is_near_a_gateway())
       detour_ = static_cast<std::uint8_t>(1 + context_.random.below(net::Lane::kCount - 1));
     due_ = context_.now + std::clamp(kSecond << std::min(failures_, 10), rest, kLongestRest);
     return;
@@ -192,13 +252,6 @@ void FarCopies::on_outcome(const LogId& log, DeviceId first_hop, const Replicato
   store_.note_far(log, said.short_by == 0 ? held : outcome.sent & held & again);
   for (const auto& [own, state] : store_.own_logs())
     store_.owe_far(own, stopped_short(state, said.short_by + kWorthAnotherCopy - 1));
-  // On crowded air a relay can lose its next hop for a moment, which ends a way short but makes no dead end.
-  const auto went_the_whole_way = [&](const Copy& copy) {
-    return copy.kind == Copy::Kind::far && copy.short_by == 0 && !copy.way.empty() &&
-           (copy.way[0] == first_hop || surroundings_.overlap(copy.way[0], first_hop) >= kOnTheSameSide);
-  };
-  dead_end_ = said.short_by >= kWorthAnotherCopy &&
-              std::ranges::none_of(store_.state(log).copies, went_the_whole_way);
   if (said.short_by > 0) wake();
   if (said.short_by > 0) avoided_ = first_hop;
 }

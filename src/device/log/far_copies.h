@@ -15,7 +15,7 @@ class FarCopies {
   static constexpr std::size_t kDistance = 18;
 
   FarCopies(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
-            const Uploader& uploader, const HolderWatch& watch, std::function<Checkpoint()> sign_checkpoint)
+            Uploader& uploader, const HolderWatch& watch, std::function<Checkpoint()> sign_checkpoint)
       : context_(context),
         store_(store),
         replicator_(replicator),
@@ -37,7 +37,10 @@ class FarCopies {
  private:
   [[nodiscard]] RangeSet owed(const LogId& log, const LogState& state) const;
   [[nodiscard]] bool is_near_a_gateway() const;
-  [[nodiscard]] RangeSet at_risk(const LogState& state, const RangeSet& places) const;
+  /// Whether all the copies that went to that side stopped short, by so much or more.
+  [[nodiscard]] bool ends_short(const LogState& state, DeviceId first_hop, std::size_t by) const;
+  /// The first hop for the first of these. Those that must go another way are taken out.
+  std::optional<DeviceId> choose_way(const LogState& state, RangeSet& places);
   [[nodiscard]] bool is_lopsided(const LogState& state, Seq seq) const;
   /// The entries that count as copied, though no copy has come within `short_by` of the whole way.
   [[nodiscard]] static RangeSet stopped_short(const LogState& state, std::size_t short_by);
@@ -45,13 +48,14 @@ class FarCopies {
   void probe();
   /// With no places, it only learns where the way ends.
   void send(const LogId& log, const RangeSet& places, DeviceId first_hop);
+  void make_room(const LogId& log, const Replicator::Outcome& outcome);
   void on_outcome(const LogId& log, DeviceId first_hop, const Replicator::Outcome& outcome);
 
   Context& context_;
   LogStore& store_;
   Replicator& replicator_;
   const net::Surroundings& surroundings_;
-  const Uploader& uploader_;
+  Uploader& uploader_;
   const HolderWatch& watch_;
   std::function<Checkpoint()> sign_checkpoint_;
   Deadline due_;
@@ -62,7 +66,6 @@ class FarCopies {
   Seq ripening_ = 0;                 ///< and those before this once a gateway has had its chance.
   std::optional<DeviceId> avoided_;  ///< The first hop of a way that led nowhere.
   std::optional<Checkpoint> checkpoint_;
-  bool dead_end_ = false;  ///< The last way ended well short.
   std::uint8_t detour_ = 0;
   std::size_t out_ = 0;
   std::size_t window_ = 1;

@@ -216,6 +216,19 @@ TEST(Upload, ADeviceThatItsNearestGatewayRefusesIsPromptAtTheNext) {
   }
 }
 
+TEST(Upload, ADeviceThatWasRefusedForLongIsPromptOnceTheArchiveHasRoom) {
+  for (const Nanos refused_for : {900, 1000, 1100}) {
+    Tunnel tunnel(4, {0});
+    tunnel.nodes[0].refuses = 2;
+    const std::vector<StampResult> issued = tunnel.stamp_many(2, 2);
+    tunnel.wait(refused_for);
+    tunnel.nodes[0].refuses.reset();
+    tunnel.nodes[0].log->on_archive_changed(tunnel.nodes[0].now());
+    tunnel.wait(70);
+    EXPECT_EQ(tunnel.archived(0, issued), 2) << refused_for;
+  }
+}
+
 TEST(Upload, APartnerThatRefusesADeviceIsPassedOver) {
   Tunnel tunnel(12, {0, 10, 11});
   tunnel.nodes[10].refuses = 2;

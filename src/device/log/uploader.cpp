@@ -15,6 +15,9 @@ constexpr Seq kLongBacklog = 64;
 constexpr Nanos kLongestRest = 120 * kSecond;
 /// A round trip at the load that a gateway is said to take.
 constexpr Nanos kUsualQueues = 30 * kSecond;
+/// Behind so many entries, it rests for this long after each far copy that is slow.
+constexpr Seq kSomeBacklog = 4;
+constexpr Nanos kGivesWayFor = 90 * kSecond;
 constexpr std::size_t kMaxEditions = 64;
 /// A gateway can start so many reviews at once, and one more each `kNoHurry`.
 constexpr Nanos kReviewsAtOnce = 4;
@@ -42,6 +45,8 @@ void Uploader::review(const LogId& log) {
   Upload& upload = upload_of(log);
   upload.again = upload.surveying || upload.survey_from > 0;
   upload.surveyed = false;
+  // An archive that has changed may take what it refused.
+  upload.not_before = {};
 }
 
 void Uploader::review_all() {
@@ -343,6 +348,8 @@ void Uploader::on_result(const LogId& log, const Archives::Result& result) {
     return rest(context_.random.below(kSecond << std::min(archives_.failures() + 1, 6)));
   }
   if (result.sent.empty()) return;
+  if (log == LogId{context_.self(), context_.boot()} && unarchived(log).count() < kSomeBacklog)
+    left_waiting_ = 0;
   partnered_ = (result.sent - held_twice(result.fresh, Copy::Kind::archive)).empty();
   if (!result.crowded) {
     window_ = std::min(window_ + (was_full ? 1 : 0), kWidestWindow);
@@ -370,6 +377,20 @@ void Uploader::run() {
 Deadline Uploader::next_timer() const {
   const std::optional<Uptime> due = std::min(look_at_, ripen_at_).when();
   return due ? std::max({*due, rest_until_, context_.background_at}) : Deadline();
+}
+
+// Far copies alone can keep the air slow, so uploads get their turn again, and keep it while they keep up.
+void Uploader::give_way(const LogId& log) {
+  const Seq backlog = unarchived(log).count();
+  if (!is_crowded() || backlog < kSomeBacklog) return;
+  if (context_.now >= gives_way_until_) {
+    if (backlog < left_waiting_ + kSomeBacklog) return;
+    // Neighbours must not all take their turns at once.
+    gives_way_until_ = context_.now + kNoHurry + context_.random.below(2 * kNoHurry);
+  }
+  left_waiting_ = backlog;
+  slowed_at_ = context_.now;
+  rest(std::min(kGivesWayFor, gives_way_until_ - context_.now));
 }
 
 bool Uploader::is_crowded() const {

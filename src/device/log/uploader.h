@@ -29,6 +29,8 @@ class Uploader {
   void hurry_journal() { journal_hurried_until_ = context_.now + kHealthPeriod; }
   /// Sends up this device's copy of another's log, until the archives have that.
   void adopt(const LogId& log);
+  /// Far copies of this log need the air more, if the gateway is not keeping up with it.
+  void give_way(const LogId& log);
   void run();
   [[nodiscard]] Deadline next_timer() const;
 
@@ -117,6 +119,8 @@ class Uploader {
   Uptime ripened_;
   Uptime rest_until_;
   Uptime slowed_at_;
+  Uptime gives_way_until_;  ///< At the most.
+  Seq left_waiting_ = 0;    ///< The backlog when it last gave way; 0 once that is cleared.
   Uptime survey_at_;
   unsigned rounds_since_review_ = 0;
   Uptime journals_at_;

@@ -108,7 +108,11 @@ std::optional<Step> Forwarder::next_step(const Waiting& waiting) const {
     return std::nullopt;
   Path not_to = waiting.tried;
   not_to.insert(not_to.end(), packet.behind.begin(), packet.behind.end());
-  return routes_.step(heading.gateway, heading.lane, not_to);
+  if (packet.priority != Priority::bulk || heading.lane.number != 0)
+    return routes_.step(heading.gateway, heading.lane, not_to);
+  // Records take the longest step, so that those of two neighbours go on side by side.
+  return routes_.step(heading.gateway, heading.lane, not_to,
+                      [&](DeviceId relay) { return surroundings_.overlap(relay, relay); });
 }
 
 void Forwarder::route(Waiting waiting) {

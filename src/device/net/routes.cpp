@@ -127,7 +127,8 @@ std::vector<const Route*> Routes::ranked() const {
   return live;
 }
 
-std::optional<Step> Routes::step(DeviceId gateway, Lane lane, std::span<const DeviceId> not_to) const {
+std::optional<Step> Routes::step(DeviceId gateway, Lane lane, std::span<const DeviceId> not_to,
+                                 const std::function<double(DeviceId)>& nearness) const {
   if (context_.is_vehicle(context_.self())) return step_from_vehicle(lane, not_to);
   const Route* route = find(gateway);
   if (route == nullptr) return std::nullopt;
@@ -143,9 +144,10 @@ std::optional<Step> Routes::step(DeviceId gateway, Lane lane, std::span<const De
   const auto avoided = [&](const Route::Neighbour& each) {
     return each.device != gateway && lane.avoids(each.device);
   };
-  // All prefer the same few relays, so that reports merge.
+  // Otherwise all prefer the same few relays, so that reports merge.
   const auto rank = [&](const Route::Neighbour& each) {
-    return std::tuple(each.failed, avoided(each), each.hops, -each.parents, mix(each.device));
+    return std::tuple(each.failed, avoided(each), each.hops, nearness ? nearness(each.device) : 0,
+                      -each.parents, mix(each.device));
   };
   std::sort(able.begin(), able.end(), [&](const auto& a, const auto& b) { return rank(a) < rank(b); });
   // Where the lane would avoid them all, it at least avoids the one that the other lane takes. After a step

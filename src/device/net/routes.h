@@ -1,6 +1,7 @@
 // The ways from this device to its nearest gateways, learned from their adverts, which it passes on.
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "device/net/advert.h"
@@ -65,8 +66,10 @@ class Routes {
   [[nodiscard]] const Route* find(DeviceId gateway) const;
   /// The best first. The pointers last until the next call that is not const.
   [[nodiscard]] std::vector<const Route*> ranked() const;
-  /// The next relay towards a gateway, other than those in `not_to`.
-  [[nodiscard]] std::optional<Step> step(DeviceId gateway, Lane lane, std::span<const DeviceId> not_to) const;
+  /// The next relay towards a gateway, other than those in `not_to`. Given their `nearness`, it is the
+  /// furthest of those that are equally good.
+  [[nodiscard]] std::optional<Step> step(DeviceId gateway, Lane lane, std::span<const DeviceId> not_to,
+                                         const std::function<double(DeviceId)>& nearness = {}) const;
   [[nodiscard]] bool is_sideways(DeviceId gateway, DeviceId neighbour) const;
   /// The neighbour did not take a packet, so others go first until the next round.
   void note_failure(DeviceId neighbour);
