@@ -10,12 +10,13 @@ namespace {
 /// A row ends with the entry that brings it to so many, so that it suits one message.
 constexpr std::size_t kKeysInARow = 48;
 constexpr std::size_t kPageRows = 64;
+constexpr Nanos kBetweenLooks = 10 * kSecond;
 /// For a store that has been full for as long as is known.
 constexpr std::uint64_t kAssumedCapacity = 1 << 20;
 
 Row row_of(const KeyRun& run) {
   Writer out;
-  out.word(static_cast<std::uint64_t>(run.erased_at));
+  out.word(static_cast<std::uint64_t>(run.date));
   for (const auto& [key, id] : run.keys) {
     out.byte(static_cast<std::uint8_t>(id.seq - run.places.first));
     out.byte(static_cast<std::uint8_t>(id.index));
@@ -28,34 +29,32 @@ std::uint64_t cost_of(const Row& row) {
   return std::max<std::uint64_t>(stored_size(row.key.size(), row.value.size()), ErasedKeys::kLeastRowBytes);
 }
 
-std::vector<KeyedStamp> keys_of(const Row& packed, const std::vector<Row>& blobs) {
+std::optional<Entry> entry_of(const Row& packed, const std::vector<Row>& blobs) {
   const std::optional<PackedHead> head = peek_packed(packed.value);
-  if (!head) return {};
+  if (!head) return std::nullopt;
   std::vector<std::vector<Row>> found;
   for (const KeyRange& read : blob_reads(*head)) {
     const auto blob = std::ranges::lower_bound(blobs, read.from, {}, &Row::key);
     found.push_back(blob != blobs.end() && blob->key < read.to ? std::vector{*blob} : std::vector<Row>());
   }
-  const std::optional<Entry> entry = unpack_entry(packed.value, blobs_from(*head, found));
-  return entry ? keyed_stamps(*entry) : std::vector<KeyedStamp>();
+  return unpack_entry(packed.value, blobs_from(*head, found));
 }
 
 struct Kept {
   Bytes key;
   DeviceId issuer = 0;
-  Nanos erased_at = 0;
+  Nanos date = 0;
   std::uint64_t bytes = 0;
   std::uint64_t depth = 0;  ///< Its bytes, and those of its issuer's later rows.
 };
 
-std::vector<Bytes> beyond(std::vector<Kept>& rows, std::uint64_t most_bytes) {
+/// The keys of those that must go, whose size it takes from `bytes`.
+std::vector<Bytes> beyond(std::vector<Kept>& rows, std::uint64_t& bytes, std::uint64_t most_bytes) {
   std::ranges::reverse(rows);
-  std::ranges::stable_sort(rows, std::greater(), &Kept::erased_at);
+  std::ranges::stable_sort(rows, std::greater(), &Kept::date);
   std::map<DeviceId, std::uint64_t> depths;
   for (Kept& row : rows) row.depth = depths[row.issuer] += row.bytes;
   std::ranges::stable_sort(rows, std::greater(), &Kept::depth);
-  std::uint64_t bytes = 0;
-  for (const auto& [issuer, depth] : depths) bytes += depth;
   std::vector<Bytes> keys;
   for (Kept& row : rows) {
     if (bytes <= most_bytes && row.depth <= ErasedKeys::kMostBytesOfOne) break;
@@ -105,7 +104,11 @@ std::vector<Row> ErasedKeys::rows_for(const LogId& log, const RangeSet& places,
     if (runs.empty() || runs.back().places.end != place->seq || runs.back().keys.size() >= kKeysInARow)
       runs.push_back({log, {place->seq}, date_()});
     runs.back().places.end = place->seq + 1;
-    std::ranges::copy(keys_of(row, blobs), std::back_inserter(runs.back().keys));
+    const std::optional<Entry> entry = entry_of(row, blobs);
+    if (!entry) continue;
+    std::ranges::copy(keyed_stamps(*entry), std::back_inserter(runs.back().keys));
+    for (const Stamp& stamp : entry->stamps)
+      runs.back().date = stamp.answer.time.value_or(MeshTime{runs.back().date}).ns;
   }
   std::vector<Row> rows;
   for (const KeyRun& run : runs) {
@@ -115,29 +118,45 @@ std::vector<Row> ErasedKeys::rows_for(const LogId& log, const RangeSet& places,
 }
 
 std::uint64_t ErasedKeys::most_bytes() const {
-  return std::min(kMostBytes, store_.capacity().value_or(kAssumedCapacity) / 16);
+  const std::uint64_t free =
+      context_.disk.free_bytes().value_or(context_.disk.is_full(context_.now) ? 0 : 4 * kMostBytes);
+  const std::uint64_t room_now = store_.own_bytes() + store_.copy_bytes() + kept_ + free;
+  return std::min({kMostBytes, store_.capacity().value_or(kAssumedCapacity) / 16, room_now / 4});
 }
 
-void ErasedKeys::keep(std::vector<Row> rows) {
+void ErasedKeys::keep(std::vector<Row> rows, bool written) {
   if (rows.empty()) return;
-  for (const Row& row : rows) added_ += cost_of(row);
+  for (const Row& row : rows) {
+    added_ += cost_of(row);
+    kept_ += cost_of(row);
+  }
+  if (written) return sweep();
   context_.disk.write_alone({}, std::move(rows), [this](DiskResult&) { sweep(); });
 }
 
+void ErasedKeys::give_way_if_full() {
+  if (!context_.disk.is_full(context_.now) || context_.now < look_at_) return;
+  look_at_ = context_.now + kBetweenLooks;
+  if (kept_ > most_bytes()) added_ = kMostBytes;
+  sweep();
+}
+
 void ErasedKeys::sweep() {
-  if (sweeping_ || added_ < std::min(most_bytes(), kMostBytesOfOne) / 8) return;
+  if (sweeping_ || added_ <= std::min(most_bytes(), kMostBytesOfOne) / 8) return;
   sweeping_ = true;
   added_ = 0;
   const auto kept = std::make_shared<std::vector<Kept>>();
   const auto visit = [kept](const std::vector<Row>& rows) {
     for (const Row& row : rows) {
       const KeyRun run = decode_key_run(row).value_or(KeyRun{});
-      kept->push_back({row.key, run.log.device, run.erased_at, cost_of(row)});
+      kept->push_back({row.key, run.log.device, run.date, cost_of(row)});
     }
     return true;
   };
   scan_rows(context_.disk, keys_under(table_key(Table::erased_keys), kPageRows), visit, [this, kept](bool) {
-    if (std::vector<Bytes> going = beyond(*kept, most_bytes()); !going.empty())
+    kept_ = 0;
+    for (const Kept& row : *kept) kept_ += row.bytes;
+    if (std::vector<Bytes> going = beyond(*kept, kept_, most_bytes()); !going.empty())
       context_.disk.write_alone(std::move(going), {}, [](DiskResult&) {});
     sweeping_ = false;
     sweep();

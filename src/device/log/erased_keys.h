@@ -10,7 +10,7 @@ namespace meshtime {
 struct KeyRun {
   LogId log;
   RangeSet::Range places;
-  Nanos erased_at = 0;  ///< By the holder's best guess of the date. The oldest go first.
+  Nanos date = 0;  ///< Of its last stamp that has a time, or else of its erasure. The oldest go first.
   std::vector<KeyedStamp> keys;
 };
 
@@ -23,7 +23,8 @@ class ErasedKeys {
  public:
   /// Enough for the keys that an issuer keeps itself.
   static constexpr std::uint64_t kMostBytesOfOne = 2 << 20;
-  /// Of all issuers. They take no more than a sixteenth of the most room that the store has had.
+  /// Of all issuers. They take no more than a sixteenth of the most room that the store has had, or a quarter
+  /// of what it has now.
   static constexpr std::uint64_t kMostBytes = 16 << 20;
   /// A shorter row counts as this long, which bounds their number.
   static constexpr std::uint64_t kLeastRowBytes = 512;
@@ -35,8 +36,10 @@ class ErasedKeys {
   [[nodiscard]] std::vector<Row> rows_for(const LogId& log, const RangeSet& places,
                                           const std::vector<Row>& entries,
                                           const std::vector<Row>& blobs) const;
-  /// Follows the erase, which makes room for them.
-  void keep(std::vector<Row> rows);
+  /// Follows the erase. If that could not take them along, it has made room for them.
+  void keep(std::vector<Row> rows, bool written);
+  /// Something else may have taken the disk.
+  void give_way_if_full();
 
  private:
   [[nodiscard]] std::uint64_t most_bytes() const;
@@ -47,6 +50,8 @@ class ErasedKeys {
   const LogStore& store_;
   std::function<Nanos()> date_;
   std::uint64_t added_ = kMostBytes;  ///< Since the last sweep, of which earlier starts may have owed one.
+  std::uint64_t kept_ = 0;            ///< At most, as far as this start knows.
+  Uptime look_at_;
   bool sweeping_ = false;
 };
 

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "device/log/key_book.h"
 #include "device/log/test_mesh.h"
 
 namespace meshtime {
@@ -84,6 +85,23 @@ TEST(ErasedKeys, OutlastAStoreThatIsOldOrHasLostTheirRows) {
   }
 }
 
+TEST(ErasedKeys, OutlastAPowerCutAsTheyAreErased) {
+  LogMesh mesh(3);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+  LogMesh::Node& node = mesh.nodes[0];
+  ASSERT_TRUE(node.log->acknowledge(LogMesh::acknowledgement({0, node.boot}, 1, 3), node.now()).value);
+  while ((mesh.nodes[1].log || mesh.nodes[2].log) && mesh.now < 100 * kSecond) {
+    mesh.run(LogMesh::kSync / 4);
+    for (const DeviceId holder : {1U, 2U}) {
+      if (mesh.on_disk(holder, issued) == 0) mesh.stop(holder);
+    }
+  }
+  for (const DeviceId holder : {1U, 2U}) mesh.start(holder);
+  mesh.wipe(0);
+  mesh.run(10 * kSecond);
+  expect_archived(mesh, 0, issued);
+}
+
 TEST(ErasedKeys, OutlastErasingForRoom) {
   LogMesh mesh(5, 1, {3, 4});
   const std::vector<StampResult> issued = mesh.stamp_many(0, 20, true);
@@ -141,6 +159,57 @@ TEST(ErasedKeys, TakeASmallShareOfAHoldersDiskAndTheLatestStay) {
   mesh.wipe(0);
   mesh.run(10 * kSecond);
   expect_archived(mesh, 11'000, latest);
+}
+
+TEST(ErasedKeys, GiveWayToCopiesOnceSomethingElseHasFilledTheDisk) {
+  for (const bool restarts : {false, true}) {
+    LogMesh mesh(3);
+    for (LogMesh::Node& node : mesh.nodes) node.capacity = 64 << 20;
+    mesh.stamp_batch(0, 0, 4000);
+    free_all(mesh);
+    for (const DeviceId holder : {1U, 2U}) {
+      mesh.nodes[holder].capacity = mesh.nodes[holder].disk.bytes();
+      if (restarts) mesh.start(holder);
+    }
+    mesh.stamp_many(0, 1);
+    mesh.run(30 * kSecond);
+    EXPECT_EQ(mesh.await(mesh.stamp(0)).copies, 3);
+    EXPECT_FALSE(kept_by(mesh.nodes[1]).empty());
+  }
+}
+
+TEST(ErasedKeys, OfTheLatestStampsStayWhicheverLogIsFreedFirst) {
+  LogMesh mesh(3);
+  for (LogMesh::Node& node : mesh.nodes) node.capacity = node.device == 0 ? 64 << 20 : 2 << 20;
+  LogMesh::Node& node = mesh.nodes[0];
+  for (int turn = 0; turn < 6; ++turn) mesh.stamp_batch(0, 1000 * turn, 1000);
+  const Acknowledgement earlier = LogMesh::acknowledgement({0, node.boot}, mesh.report(0).entries, 3);
+  mesh.run(LogMesh::kUntilAllIsWritten);
+  mesh.start(0);
+  const std::vector<StampResult> latest = mesh.stamp_batch(0, 6000, 1000);
+  free_all(mesh);
+  ASSERT_TRUE(node.log->acknowledge(earlier, node.now()).value);
+  mesh.run(20 * kSecond);
+  ASSERT_LT(kept_by(mesh.nodes[1]).size(), 7000U / kMaxStamps) << "some had to go";
+  mesh.wipe(0);
+  mesh.run(10 * kSecond);
+  expect_archived(mesh, 6000, latest);
+}
+
+TEST(ErasedKeys, ThatCameBackAreForgottenOldestFirst) {
+  LogMesh mesh(3);
+  LogMesh::Node& node = mesh.nodes[0];
+  mesh.stop(0);
+  // The places of two starts run side by side.
+  for (Seq n = 0; n < 2 * KeyBook::kKeysKept; ++n) {
+    const bool late = n >= KeyBook::kKeysKept;
+    const RecalledKey key{{{0, late ? 1U : 2U}, n % KeyBook::kKeysKept}, static_cast<Nanos>(n)};
+    node.disk.apply({.puts = {{retry_row_key(LogMesh::nth_key(static_cast<int>(n))), encode_recalled(key)}}});
+  }
+  mesh.start(0);
+  mesh.run(10 * kSecond);
+  EXPECT_EQ(node.disk.read(keys_under(table_key(Table::retries), 200'000)).size(), KeyBook::kKeysKept);
+  EXPECT_TRUE(mesh.stamp_batch(0, KeyBook::kKeysKept, 1)[0].settled) << "stamped twice";
 }
 
 }  // namespace

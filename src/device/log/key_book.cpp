@@ -19,7 +19,7 @@ std::uint64_t size_of_a_key() { return stored_size(1 + sizeof(RetryKey), sizeof(
 
 std::optional<KeyBook::Age> KeyBook::Tally::age_of(const Row& row, const LogStore& store) const {
   if (const std::optional<RecalledKey> key = decode_recalled(row.value))
-    return Age{0, key->id.seq / kEntriesOfAnAge};
+    return Age{0, static_cast<Seq>(key->date)};
   const std::optional<StampId> id = decode_retry(row.value);
   const auto log = id ? logs.find(id->log) : logs.end();
   if (!id || log == logs.end() || !store.state(id->log).erased.contains(id->seq)) return std::nullopt;

@@ -28,7 +28,8 @@ class KeyBook {
 
  private:
   enum class Stage : std::uint8_t { unopened, count, rewrite, recount, await_repairs, whole };
-  /// Orders erased entries by age, a few at a time: their log's `order`, and their place in it.
+  /// Orders erased entries by age, a few at a time: their log's `order`, and their place in it, or else 0 and
+  /// their date.
   using Age = std::pair<std::uint64_t, Seq>;
   struct Count {
     RangeSet places;  ///< Known when the count began.

@@ -14,7 +14,7 @@ std::optional<RecalledKey> merged(const std::vector<Row>& had, const RecalledKey
   if (had.empty()) return told;
   const std::optional<RecalledKey> first = decode_recalled(had[0].value);
   const bool agrees = first && first->id == told.id && first->teller && first->teller != told.teller;
-  return agrees ? std::optional(RecalledKey{told.id}) : std::nullopt;
+  return agrees ? std::optional(RecalledKey{told.id, told.date}) : std::nullopt;
 }
 
 }  // namespace
@@ -84,7 +84,7 @@ void KeyRecall::take(DeviceId neighbour, const SourcePtr& source, KeyRun run) {
     if (had.rows.size() != run.keys.size()) return fail(*source);
     std::vector<Row> rows;
     for (std::size_t i = 0; i < run.keys.size(); ++i) {
-      if (const std::optional<RecalledKey> key = merged(had.rows[i], {run.keys[i].id, neighbour}))
+      if (const std::optional<RecalledKey> key = merged(had.rows[i], {run.keys[i].id, run.date, neighbour}))
         rows.push_back({retry_row_key(run.keys[i].key), encode_recalled(*key)});
     }
     if (rows.empty()) return go_past(neighbour, source, run);

@@ -175,6 +175,7 @@ struct Log::Parts {
     overdue.run();
     left_behind.run();
     pruner.free_if_needed();
+    if (store.loaded()) erased_keys.give_way_if_full();
     network.forwarder.run();
   }
 

@@ -168,22 +168,23 @@ void Pruner::erase_block(Seq first, std::uint64_t order, DiskResult& block) {
   if (((grew || block.skipped_rows) && !all_archived) || block.rows[0].empty()) block.rows[1].clear();
   store_.forget_blobs(job.log);
   Erasable going = erasable(job.places, block.rows[0], block.rows[1]);
-  erase(going.keys, going.places, going.bytes, store_.logs().contains(job.log) && !going.places.empty());
+  erase(going.keys, going.places, going.bytes, job.keys.empty() ? With::index : With::index_and_keys);
 }
 
-void Pruner::erase(const std::vector<Bytes>& keys, const RangeSet& places, std::uint64_t bytes,
-                   bool with_index) {
+void Pruner::erase(const std::vector<Bytes>& keys, const RangeSet& places, std::uint64_t bytes, With with) {
   const LogId log = queue_.front().log;
-  std::vector<Row> with;
-  if (with_index) with.push_back(store_.row_without(log, places, bytes));
+  std::vector<Row> rows = with == With::index_and_keys ? queue_.front().keys : std::vector<Row>();
+  if (with != With::nothing && store_.logs().contains(log) && !places.empty())
+    rows.push_back(store_.row_without(log, places, bytes));
+  const bool alone = rows.empty();
   context_.disk.write_alone(
-      keys, std::move(with), [this, keys, log, places, bytes, with_index](DiskResult& result) {
-        // A full disk may take an erase alone.
-        if (!result.error.empty() && with_index) return erase(keys, places, bytes, false);
+      keys, std::move(rows), [this, keys, log, places, bytes, with, alone](DiskResult& result) {
+        if (!result.error.empty() && !alone)
+          return erase(keys, places, bytes, with == With::index_and_keys ? With::index : With::nothing);
         error_ = result.error;
         store_.note_erased(log, error_.empty() ? places : RangeSet(), error_.empty() ? bytes : 0);
         if (error_.empty()) keys_.note_erased(log, places.count());
-        if (error_.empty()) erased_keys_.keep(std::move(queue_.front().keys));
+        if (error_.empty()) erased_keys_.keep(std::move(queue_.front().keys), with == With::index_and_keys);
         find_block();
       });
 }

@@ -43,6 +43,10 @@ class Pruner {
     std::vector<Row> keys;  ///< What stays of the block in hand.
   };
 
+  /// What is saved in the same step as an erase, so that no power cut makes entries seem lost or loses their
+  /// keys. A full disk may take only less.
+  enum class With : std::uint8_t { nothing, index, index_and_keys };
+
   /// Of a log that needs room.
   struct Turn {
     Seq from = 0;
@@ -56,8 +60,7 @@ class Pruner {
   void find_block();
   void read_block(Seq first);
   void erase_block(Seq first, std::uint64_t order, DiskResult& block);
-  /// `with_index` saves the index in the same step, so that no power cut makes these seem lost.
-  void erase(const std::vector<Bytes>& keys, const RangeSet& places, std::uint64_t bytes, bool with_index);
+  void erase(const std::vector<Bytes>& keys, const RangeSet& places, std::uint64_t bytes, With with);
   void end();
 
   Context& context_;

@@ -35,19 +35,21 @@ inline std::optional<StampId> decode_retry(ByteView value) {
 /// The row of a key that came back from holders without its entry.
 struct RecalledKey {
   StampId id;
+  Nanos date = 0;                  ///< As the holder has it. The oldest are forgotten first.
   std::optional<DeviceId> teller;  ///< Absent once two have said the same.
 };
 
 inline Bytes encode_recalled(const RecalledKey& key) {
   Writer out;
   out.raw(encode_retry(key.id));
+  out.word(static_cast<std::uint64_t>(key.date));
   out.varint(key.teller ? *key.teller + 1 : 0);
   return out.take();
 }
 
 inline std::optional<RecalledKey> decode_recalled(ByteView value) {
   Reader in(value);
-  RecalledKey key{read_retry(in)};
+  RecalledKey key{read_retry(in), static_cast<Nanos>(in.word<std::uint64_t>())};
   if (const std::uint64_t teller = in.varint(kMaxDevices + 1); teller > 0)
     key.teller = static_cast<DeviceId>(teller - 1);
   return in.done() ? std::optional(key) : std::nullopt;
