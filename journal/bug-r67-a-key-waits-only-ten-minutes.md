@@ -16,7 +16,7 @@ An empty disk that has met nobody waits without end, and saves that. R60 had rul
 them apart.
 
 An empty disk also waits without end for holders that are away, through its own and its neighbours' restarts. Somebody has just changed that disk, and can revoke the holders
-if they are destroyed, so the error names them. What only one of several neighbours says still lapses after ten minutes, or a liar could stop keyed stamps for good.
+if they are destroyed, so the error names them. For what only one neighbour says, see R111.
 
 **Still open:** an old or salvaged store waits ten minutes. Here two promises conflict, as nothing tells holders that are away from ones that are destroyed. A power cut behind
 a fall can cost a page, with nobody there to act. To wait would leave all that device's keyed events unlogged, and those cannot be made again. Not to wait can stamp twice

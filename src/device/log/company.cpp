@@ -30,8 +30,8 @@ void Company::look() {
     neighbour.sound_for += context_.now >= neighbour.lacking_until ? since : 0;
     std::erase_if(neighbour.former,
                   [&](const Sighting& old) { return neighbour.sound_for - old.at >= kGoneAfter; });
-    const std::vector<DeviceId>* hears = surroundings_.heard_by(peer.device);
-    if (hears == nullptr || *hears == neighbour.hears) continue;
+    const std::optional<std::vector<DeviceId>> hears = surroundings_.named_by(peer.device);
+    if (!hears || *hears == neighbour.hears) continue;
     for (const DeviceId device : std::exchange(neighbour.hears, *hears)) {
       if (!net::contains(*hears, device)) note(neighbour, device);
     }

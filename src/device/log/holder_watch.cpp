@@ -21,6 +21,8 @@ constexpr Nanos kAskVehiclesFor = 60 * kSecond;
 constexpr Nanos kBackWithin = 60 * kSecond;
 /// A holder that has not been heard since the start is given up after this long.
 constexpr Nanos kGoneAfterAStart = 180 * kSecond;
+/// The neighbours that the disk names are sought for this long after a start.
+constexpr Nanos kSeekFor = 40 * kSecond;
 constexpr Nanos kCheckFarEvery = 120 * kSecond;
 constexpr Nanos kCheckWatchedOnBattery = 900 * kSecond;
 constexpr Nanos kFarPatience = 30 * kSecond;
@@ -222,10 +224,13 @@ void HolderWatch::list_contacts() {
 
 void HolderWatch::remember_neighbours() {
   std::vector<KnownNeighbour> neighbours;
+  std::vector<DeviceId> vehicles;
   for (const auto& [key, contact] : contacts_) {
+    if (key.first == kNear && contact.vehicle && holds_any(key)) vehicles.push_back(key.second);
     const bool known = contact.answered || contact.from_disk;
     if (key.first == kNear && known && !contact.vehicle) neighbours.push_back(company_.to_save(key.second));
   }
+  surroundings_.set_holders(std::move(vehicles));
   company_.add_the_gone(neighbours);
   store_.set_neighbours(std::move(neighbours));
 }
@@ -267,6 +272,7 @@ void HolderWatch::run() {
   confirm_if_ready();
   call_the_roll();
   settle_lacking();
+  seek_holders();
   auto asking = static_cast<std::size_t>(
       std::ranges::count_if(contacts_, [](const auto& one) { return one.second.asking; }));
   hurried_ = !roll_called_ || (!context_.head_confirmed && in_touch_since_);
@@ -447,6 +453,16 @@ void HolderWatch::settle_lacking() {
   for (auto& [key, contact] : contacts_) {
     if (key.first == kNear && !contact.asking) contact.ask_at.no_later_than(past_.ask_at(key.second));
   }
+}
+
+void HolderWatch::seek_holders() {
+  std::vector<DeviceId> sought = past_.to_seek();
+  for (const auto& [key, contact] : contacts_) {
+    if (contact.from_disk && key.first == kNear && surroundings_.listened() < kSeekFor &&
+        (!contact.answered || restorer_.is_vital()))
+      sought.push_back(key.second);
+  }
+  context_.air.seek(std::move(sought));
 }
 
 void HolderWatch::call_the_roll() {

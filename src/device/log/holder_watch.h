@@ -114,6 +114,8 @@ class HolderWatch {
   [[nodiscard]] bool is_parked_since(Uptime then) const;
   [[nodiscard]] bool is_silent_since(Uptime heard) const;
   void settle_lacking();
+  /// In a crowd, the neighbours that hold its entries may not be those that the radio has chosen since.
+  void seek_holders();
   void give_up(const Key& key);
   void confirm_if_ready();
   void call_the_roll();

@@ -7,14 +7,19 @@ namespace {
 
 constexpr Nanos kAskAgainAfter = 10 * kSecond;
 constexpr Nanos kAskAgainInTheEnd = 120 * kSecond;
+constexpr std::size_t kSoughtAtOnce = 6;
+constexpr Nanos kSoughtForRounds = 20;
 
 }  // namespace
 
 void LostPast::note(DeviceId neighbour, const Acquaintance& said) {
   const Nanos uptime = context_.now.ns;
-  remembered_ = remembered_ || said.known_for > uptime + uptime / 1000 + kSecond;
+  const bool remembers = said.known_for > uptime + uptime / 1000 + kSecond;
+  remembered_ = remembered_ || remembers;
+  if (remembers && !context_.is_vehicle(neighbour)) acquainted_.insert(neighbour);
   // Any sooner, those that fell with this device might not yet seem silent.
-  if (surroundings_.knows_all() && store_.may_lack_entries()) missed_[neighbour] = said.missed;
+  if (surroundings_.knows_all() && store_.may_lack_entries())
+    missed_[neighbour] = {said.missed.begin(), said.missed.end()};
 }
 
 Deadline LostPast::ask_at(DeviceId neighbour) const {
@@ -38,20 +43,17 @@ std::optional<std::set<DeviceId>> LostPast::missing(const Roll& roll) const {
   if (!roll.knows_the_place) return std::nullopt;
   const bool patient = !patient_until_.due(context_.now);
   std::set<DeviceId> missing = patient || is_known() ? roll.unanswered : std::set<DeviceId>();
-  // One neighbour may lie, so what it alone says holds nothing up for long.
-  const std::size_t enough = std::min(kWantedReceipts, roll.answered.size());
-  if (is_known() && missed_.size() < std::max(enough, roll.answered.size() / 2)) return std::nullopt;
-  std::map<DeviceId, std::set<DeviceId>> namers;
-  std::set<DeviceId> all_namers;
+  if (is_known() &&
+      missed_.size() < std::max(std::min(kWantedReceipts, roll.answered.size()), roll.answered.size() / 2))
+    return std::nullopt;
+  // One may lie either way. So its word alone lapses, but only if two others knew the device and do not bear
+  // it out.
+  const std::size_t enough = !patient && acquainted_.size() > kWantedReceipts ? kWantedReceipts : 1;
+  std::map<DeviceId, std::size_t> namers;
   for (const auto& [neighbour, missed] : missed_) {
     for (const DeviceId device : missed) {
-      if (!is_known() || is_done(device) || !(patient || roll.answered.contains(neighbour))) continue;
-      namers[device].insert(neighbour);
-      all_namers.insert(neighbour);
+      if (is_known() && !context_.is_revoked(neighbour) && ++namers[device] >= enough) missing.insert(device);
     }
-  }
-  for (const auto& [device, its_namers] : namers) {
-    if ((patient ? all_namers : its_namers).size() >= enough) missing.insert(device);
   }
   std::erase_if(missing, is_done);
   return missing;
@@ -62,13 +64,31 @@ void LostPast::settle(const Roll& roll) {
   if (!was_empty || roll.knows_the_place) patient_until_.no_later_than(context_.now + kGoneAfter);
   const std::optional<std::set<DeviceId>> awaited = missing(roll);
   knows_the_place_ = roll.knows_the_place || !roll.unanswered.empty();
-  missing_ = awaited.value_or(std::set<DeviceId>());
+  missing_ = awaited.value_or(roll.unanswered);
   const bool heard_enough = awaited && awaited->size() < kWantedReceipts;
   const bool gives_up = !was_empty && patient_until_.due(context_.now);
   if (!context_.neighbours_asked || !(heard_enough || gives_up) || restorer_.is_vital()) return;
   store_.settle_past();
   patient_until_.clear();
   missed_.clear();
+  missing_.clear();
+}
+
+std::vector<DeviceId> LostPast::to_seek() {
+  std::vector<DeviceId> sought;
+  std::vector<DeviceId> unheard;
+  for (const DeviceId device : missing_)
+    (context_.peer(device) != nullptr ? sought : unheard).push_back(device);
+  // None is done with until the entries are back, so each would add to the peers.
+  if (restorer_.is_vital() || unheard.empty()) return sought;
+  std::rotate(unheard.begin(), std::ranges::lower_bound(unheard, seek_from_), unheard.end());
+  unheard.resize(std::min(unheard.size(), kSoughtAtOnce));
+  sought.insert(sought.end(), unheard.begin(), unheard.end());
+  if (context_.now >= turn_ends_) {
+    turn_ends_ = context_.now + kSoughtForRounds * context_.air.beacon_period();
+    seek_from_ = unheard.back() + 1;
+  }
+  return sought;
 }
 
 std::string LostPast::awaited() const {

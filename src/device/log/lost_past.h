@@ -28,6 +28,8 @@ class LostPast {
   [[nodiscard]] bool is_known() const { return remembered_ || restorer_.restored() > 0; }
   /// When the neighbour should be asked whom it misses.
   [[nodiscard]] Deadline ask_at(DeviceId neighbour) const;
+  /// Those of the missing that the radio should take as peers, a few in turn.
+  std::vector<DeviceId> to_seek();
   /// What keeps new retry keys waiting, for a client.
   [[nodiscard]] std::string awaited() const;
 
@@ -42,8 +44,11 @@ class LostPast {
   const KeyRecall& recall_;
   const net::Surroundings& surroundings_;
   bool remembered_ = false;
-  std::map<DeviceId, std::vector<DeviceId>> missed_;  ///< By each neighbour.
+  std::set<DeviceId> acquainted_;                  ///< The fixed neighbours that knew it before this start.
+  std::map<DeviceId, std::set<DeviceId>> missed_;  ///< By each neighbour.
   Deadline patient_until_;
+  DeviceId seek_from_ = 0;
+  Uptime turn_ends_;
   bool knows_the_place_ = false;  ///< At the last look,
   std::set<DeviceId> missing_;    ///< and who was missing then.
 };

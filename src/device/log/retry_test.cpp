@@ -191,6 +191,29 @@ TEST(RetryKey, WaitsForHoldersThatOnlyTheEmptyDiskCannotReach) {
   EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(issued[0].id, "")) << "stamped twice";
 }
 
+/// Once the crowd has come, the first three are no longer its partners, unless it seeks them.
+TEST(RetryKey, SeeksHoldersThatACrowdHasDisplaced) {
+  for (const bool empty : {true, false}) {
+    LogMesh mesh(24);
+    mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) == 0 && a + b < 21; };
+    mesh.run(700 * kSecond);
+    mesh.stamp_many(0, 1);
+    const TestDisk old = mesh.nodes[0].disk;
+    const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+    mesh.is_parted = [&](DeviceId a, DeviceId b) {
+      return std::min(a, b) == 0 && a + b > 4 && !net::contains(mesh.nodes[0].air.sought, a + b);
+    };
+    mesh.run(40 * kSecond);
+    mesh.nodes[0].disk = empty ? TestDisk() : old;
+    mesh.start(0);
+    mesh.run(30 * kSecond);
+    expect_first_stamps(mesh, issued);
+    EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].copies, 3);
+    mesh.run(30 * kSecond);
+    EXPECT_THAT(mesh.nodes[0].air.sought, testing::IsEmpty());
+  }
+}
+
 TEST(RetryKey, WaitsForHoldersThatItHeardBeforeALongTimeOff) {
   LogMesh mesh(8);
   const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
@@ -238,6 +261,22 @@ TEST(RetryKey, DISABLED_WaitsOverTenMinutesOnAStoreThatIsFoundOld) {
   mesh.nodes[0].losses = 1;
   mesh.run(700 * kSecond);
   EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(issued[0].id, "")) << "stamped twice";
+}
+
+TEST(RetryKey, WaitsOnOneNeighboursWordThoughAStrangerKnowsNothing) {
+  for (const std::set<DeviceId>& vehicles : {std::set<DeviceId>{4}, {}}) {
+    LogMesh mesh(5, 1, {}, kMaxDevices, vehicles);
+    mesh.stop(4);
+    mesh.run(700 * kSecond);
+    for (const DeviceId device : mesh.holders_of(mesh.stamp_many(0, 1, true)[0])) mesh.stop(device);
+    mesh.wipe(0);
+    mesh.wipe(4);
+    for (int turn = 0; turn < 2; ++turn) {
+      mesh.run(700 * kSecond);
+      EXPECT_TRUE(mesh.stamp_batch(0, 0, 1)[0].in_doubt) << "stamped twice";
+      mesh.start(0);
+    }
+  }
 }
 
 TEST(RetryKey, DoesNotWaitForNeighboursThatWereReplacedBeforeTheDiskWasLost) {
@@ -288,6 +327,19 @@ StampResult retry_after_vehicles_have_left(bool neighbours_hear_them) {
 
 TEST(RetryKey, WaitsAfterAPowerCutForVehiclesThatHoldItsEntries) {
   expect_in_doubt(retry_after_vehicles_have_left(true));
+}
+
+TEST(RetryKey, WaitsForVehiclesThatHaveBeenParkedWithItsEntries) {
+  LogMesh mesh(5, 1, {}, kMaxDevices, {1, 2});
+  mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) == 0 && a + b > 2; };
+  mesh.run(20 * kSecond);
+  mesh.stamp_many(0, 1, true);
+  mesh.is_parted = {};
+  mesh.run(2000 * kSecond);
+  mesh.stop(1);
+  mesh.stop(2);
+  mesh.wipe(0);
+  EXPECT_TRUE(mesh.stamp_batch(0, 0, 1)[0].in_doubt) << "stamped twice";
 }
 
 TEST(RetryKey, WaitsForVehiclesThatHaveTakenItsEntriesForOverTenMinutes) {

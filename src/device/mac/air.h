@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "common/base/deadline.h"
 #include "common/base/ids.h"
@@ -63,6 +64,9 @@ class Air {
   [[nodiscard]] virtual std::size_t room(Priority priority) const = 0;
   /// While a class is refused, neighbours keep their parcels of it, and so their own queues push back.
   virtual void set_accepting(Priority priority, bool accepting) = 0;
+  /// These should be peers if they are in range, even in a crowd that has chosen others. It replaces the
+  /// last.
+  virtual void seek(std::vector<DeviceId> devices) = 0;
 
   /// The one table of neighbours. Valid until the device's next call.
   [[nodiscard]] virtual std::span<const RadioPeer> peers() const = 0;

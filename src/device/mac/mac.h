@@ -36,6 +36,8 @@ class Mac final : public Air {
   [[nodiscard]] bool send(Parcel parcel) override;
   void cancel(std::uint64_t token) override { outbox_.cancel(token); }
   [[nodiscard]] std::size_t room(Priority priority) const override { return outbox_.room(priority); }
+  void seek(std::vector<DeviceId> devices) override { sought_ = std::move(devices); }
+  [[nodiscard]] const std::vector<DeviceId>& sought() const { return sought_; }
   void set_accepting(Priority priority, bool accepting) override {
     inbox_.set_accepting(priority, accepting);
   }
@@ -120,6 +122,7 @@ class Mac final : public Air {
   Uptime overheard_until_;
   std::vector<OutgoingFrame> frames_;
   mutable std::vector<RadioPeer> peers_;
+  std::vector<DeviceId> sought_;
   int rounds_since_move_ = 0;
   bool redraw_ = true;
   bool replan_ = false;

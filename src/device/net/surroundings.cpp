@@ -60,9 +60,19 @@ const Surroundings::Known* Surroundings::find(DeviceId device) const {
   return found == known_.end() ? nullptr : &*found;
 }
 
-const std::vector<DeviceId>* Surroundings::heard_by(DeviceId neighbour) const {
+std::optional<std::vector<DeviceId>> Surroundings::named_by(DeviceId neighbour) const {
   const Known* known = find(neighbour);
-  return known != nullptr && known->hears ? &*known->hears : nullptr;
+  if (known == nullptr || !known->hears) return std::nullopt;
+  std::vector<DeviceId> named = known->holders;
+  named.insert(named.end(), known->hears->begin(), known->hears->end());
+  return named;
+}
+
+void Surroundings::set_holders(std::vector<DeviceId> vehicles) {
+  vehicles.resize(std::min(vehicles.size(), kMaxHoldings));
+  if (std::exchange(holders_, vehicles) == vehicles) return;
+  ++edition_;
+  tell_soon();
 }
 
 void Surroundings::refresh() {
@@ -138,22 +148,23 @@ void Surroundings::on_list(DeviceId from, ByteView list) {
     trickle_.reset(kTellWithin / 2, 1, context_.now, context_.random);
   }
   const std::uint64_t edition = in.varint();
-  const std::vector<DeviceId> issuers = read_devices(in, kMaxHoldings);
+  const std::vector<DeviceId> others = read_devices(in, kMaxHoldings);
   const ByteView said = list.first(list.size() - in.rest().size());
   const Signature signature = in.array<sizeof(Signature)>();
   const auto known = std::ranges::find(known_, from, &Known::device);
   const bool is_news = peer->vehicle
-                           ? !issuers.empty()
+                           ? !others.empty()
                            : known != known_.end() && known->boot == peer->boot && edition > known->edition;
   if (!in.done() || !is_news || !context_.roster().verify(from, signed_list(peer->boot, said), signature))
     return;
   if (peer->vehicle) {
-    for (const DeviceId issuer : issuers) {
+    for (const DeviceId issuer : others) {
       if (told_.size() < kMaxKnown) told_.emplace_back(from, issuer);
     }
     return;
   }
   known->edition = edition;
+  known->holders = others;
   if (std::exchange(known->hears, hears) != hears) locate_all();
 }
 
@@ -175,8 +186,9 @@ void Surroundings::tell() {
   if (vehicle_ && lacked == 0 && holding_.empty()) return;
   if (!vehicle_ || !holding_.empty()) {
     out.varint(edition_);
-    out.varint(holding_.size());
-    for (const auto& [issuer, since] : holding_) out.varint(issuer);
+    std::vector<DeviceId> others = holders_;
+    for (const auto& [issuer, since] : holding_) others.push_back(issuer);
+    write_devices(out, others);
     out.raw(context_.sign(signed_list(context_.boot(), out.view().subspan(1))));
   }
   if (!context_.air.send({.kind = MessageKind::uplink, .priority = Priority::health, .body = out.take()}))

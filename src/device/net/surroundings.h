@@ -23,6 +23,8 @@ class Surroundings {
   void on_holding(DeviceId issuer);
   /// The vehicles that have said so since the last call, each with the issuer.
   std::vector<std::pair<DeviceId, DeviceId>> take_holdings() { return std::exchange(told_, {}); }
+  /// A fixed device names the vehicles that hold its entries, for as long as it counts on them.
+  void set_holders(std::vector<DeviceId> vehicles);
   void run();
   [[nodiscard]] Deadline next_timer() const { return trickle_.next_timer(); }
 
@@ -35,8 +37,8 @@ class Surroundings {
   /// It has had time to learn where they lie.
   [[nodiscard]] bool knows_places() const;
 
-  /// Whom a neighbour last said that it hears; null if it has not.
-  [[nodiscard]] const std::vector<DeviceId>* heard_by(DeviceId neighbour) const;
+  /// Whom a neighbour last said that it hears, and the vehicles that it named; absent if it has not said.
+  [[nodiscard]] std::optional<std::vector<DeviceId>> named_by(DeviceId neighbour) const;
   /// The share of the neighbours that hear both of these, times eight. An accident that takes those is the
   /// least that could take this device and the two.
   [[nodiscard]] double overlap(DeviceId one, DeviceId other) const;
@@ -58,6 +60,7 @@ class Surroundings {
     int beyond = 0;            ///< How many of its neighbours cannot be heard here.
     BootId boot = 0;
     std::uint64_t edition = 0;  ///< Of its list, if that is from this boot.
+    std::vector<DeviceId> holders;
   };
 
   [[nodiscard]] const Known* find(DeviceId device) const;
@@ -70,8 +73,9 @@ class Surroundings {
   std::vector<Known> known_;                          ///< The fixed neighbours.
   std::vector<std::pair<DeviceId, Uptime>> holding_;  ///< The latest is last.
   std::vector<std::pair<DeviceId, DeviceId>> told_;
-  Uptime told_at_;             ///< Of holdings.
-  std::uint64_t edition_ = 1;  ///< Grows as `known_` changes.
+  Uptime told_at_;  ///< Of holdings.
+  std::vector<DeviceId> holders_;
+  std::uint64_t edition_ = 1;  ///< Grows as `known_` and `holders_` change.
   Trickle trickle_;
   Uptime listening_since_;
   Uptime awake_at_ = context_.now;

@@ -34,6 +34,7 @@ class WholeAir final : public Air {
     for (const Waiting& one : waiting) bytes += one.parcel.priority == priority ? one.parcel.body.size() : 0;
     return bytes == 0 ? kMaxMessageBytes : 8192 - std::min<std::size_t>(bytes, 8192);
   }
+  void seek(std::vector<DeviceId> devices) override { sought = std::move(devices); }
   void set_accepting(Priority priority, bool accepting) override {
     if (priority == Priority::bulk) takes_bulk = accepting;
   }
@@ -46,6 +47,7 @@ class WholeAir final : public Air {
 
   std::list<Waiting> waiting;  ///< The highest class first.
   std::vector<RadioPeer> heard;
+  std::vector<DeviceId> sought;
   std::size_t payload = 1000;
   Nanos byte_time = kMicrosecond;
   bool takes_bulk = true;

@@ -86,6 +86,7 @@ class Device::Impl {
 
   void drain_keeper(Counter now) {
     Links& links = keeper.links();
+    links.seek(mac.sought());
     KeeperOutput& asked = keeper.output();
     if (std::exchange(asked.roster_doubt, false)) membership.on_doubt(now);
     if (const auto heard = links.take_heard()) mac.on_heard(*heard);
