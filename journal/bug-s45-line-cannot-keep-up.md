@@ -30,4 +30,4 @@ Verifiers of 0.3 refuse a record that rests on such a line.
 
 ## Test
 
-`Timekeeper.ADatumOfThreeStaysTightOnCrystalsAtBothEndsOfTheWidestRating`
+`Timekeeper.ADatumOfThreeStaysTightOnCrystalsAtBothEndsOfTheWidestRating`. `Headroom.NoLiarLetsASoundMembersLineLeaveTheRateOfMeshTime` holds such lines against true time, and the tests of footings draw them, for liars too.

@@ -29,8 +29,7 @@ struct View {
     const Nanos by = either_way(kSecond, random) >> random.below(24);
     Line& line = line_of(m);
     line.counter += random.below(2) * by;
-    line.slope_ppb =
-        random.below(2) == 0 ? line.slope_ppb : either_way(steering_limit(rules.ratings), random);
+    line.slope_ppb = random.below(2) == 0 ? line.slope_ppb : either_way(steepest_line(rules.ratings), random);
     line.notice_ppb *= random.below(2);
     if (auto& ruler = bearing.bounds[m]; ruler && random.below(3) == 0)
       ruler = {ruler->latest + by, ruler->latest + by};

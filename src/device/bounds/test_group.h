@@ -100,18 +100,22 @@ class TestGroup {
     const auto counter_at = [&](MeshTime time) {
       return clocks[m].at(kTestStart + (time.ns - course.at(kTestStart)) / (1 + course.ppb * 1e-9L));
     };
-    const std::int64_t limit = steering_limit(rules.ratings);
+    // Its clock is near one end of its rating, so it has headroom towards the other.
+    const std::int64_t usual = steering_limit(rules.ratings);
+    const std::int64_t steepest = steepest_line(rules.ratings);
+    const Interval<std::int64_t> limits{clocks[m].ppb > 0 ? -steepest : -usual,
+                                        clocks[m].ppb > 0 ? usual : steepest};
     Line line{.knee = blank.charter.born, .after = kSegment, .notice_ppb = course.notice_ppb};
     line.counter = std::llround(counter_at(line.knee));
     for (; line.knee.ns < course.at(kTestEnd); line.knee = line.until()) {
-      Interval<std::int64_t> allowed{-limit, limit};
+      Interval<std::int64_t> allowed = limits;
       for (const Line& earlier : lines[m]) {
         if (line.knee >= earlier.knee + notice_span(rules)) continue;
         allowed = {std::max(allowed.earliest, earlier.slope_ppb - earlier.notice_ppb),
                    std::min(allowed.latest, earlier.slope_ppb + earlier.notice_ppb)};
       }
       std::int64_t wanted = std::llround((kSegment / (counter_at(line.until()) - line.counter) - 1) * 1e9L);
-      if (course.wild && !lines[m].empty()) wanted = random.below(2) == 0 ? -limit : limit;
+      if (course.wild && !lines[m].empty()) wanted = random.below(2) == 0 ? limits.earliest : limits.latest;
       line.slope_ppb = std::clamp(wanted, allowed.earliest, allowed.latest);
       line.slope_before_ppb = lines[m].empty() ? line.slope_ppb : lines[m].back().slope_ppb;
       line.unanchored_until = line.knee + notice_span(rules);

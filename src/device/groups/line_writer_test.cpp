@@ -106,7 +106,7 @@ class Members {
   Line lie() {
     Line line = stated[1].back();
     line.counter = std::llround(group_.clocks[0].at(line.knee.ns - kAhead - kSecond));
-    line.slope_ppb = line.slope_before_ppb = steering_limit(group_.rules.ratings);
+    line.slope_ppb = line.slope_before_ppb = steepest_line(group_.rules.ratings);
     line.turn_ppb = line.leeway_ppb = kMaxRatePpb;
     line.exact_until = line.knee + 3'600 * kSecond;
     return line;
