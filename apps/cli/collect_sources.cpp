@@ -146,14 +146,23 @@ void SourceSearch::add(const fs::path& named) {
                              named.string(), unlisted ? unlisted.message() : no_store()));
 }
 
-/// A hidden folder may be a device's, and a check of a file system puts what it finds in `lost+found`.
+/// A hidden folder may be a device's, and a check of a file system puts what it finds in `lost+found`. What
+/// was deleted may be a bad copy, so that is only named.
 bool SourceSearch::search_litter(const fs::path& path, const fs::path& disk) {
   std::error_code unknown;
   if (!fs::is_directory(fs::symlink_status(path, unknown)) || access(path.c_str(), R_OK | X_OK) != 0)
     return false;
-  const std::set<std::string> named = passed_over;
-  const bool found = search(path, false, disk);
-  if (path.filename() != "lost+found") passed_over = named;
+  SourceSearch inner(target_);
+  inner.searching_ = searching_;
+  const bool found = inner.search(path, false, disk);
+  const std::string name = path.filename();
+  if (name.starts_with(".Trash") || name == "$RECYCLE.BIN") {
+    for (const fs::path& each : inner.sources)
+      passed_over.insert(fmt::format("{}: it is in the trash. Put it back, or empty that", each.string()));
+    return false;
+  }
+  sources.merge(inner.sources);
+  if (name == "lost+found") passed_over.merge(inner.passed_over);
   return found;
 }
 
