@@ -10,8 +10,8 @@ are never moved back to the mine's clock.
 | --- | --- |
 | A record whose mesh time is after the signing is in doubt in an archive, and not dropped | The date is one device's word, and one device may be faulty |
 | `--effective` becomes a mesh time by its age, less 500 ppm | Mesh time cannot have run slower, so no earlier record is caught |
-| With no anchor, it is the later of that and the same date read on the mine's clock | Nothing says which of the two clocks the operator read, or which is right. The later one voids nothing. The age is counted from the date of signing: at first it was by the computer's clock, and a tester (a model) showed that one 40 s slow gave a thief 40 s |
-| The signer's clock is the computer's own, even with `--date` | That is what dated its seals |
+| With no anchor, it is the later of that and the same date read on the mine's clock | Nothing says which of the two clocks the operator read, or which is right. The age is counted from the date of signing, so a mine that leads by up to ten minutes is taken to be right (V130) |
+| The signer's clock is the computer's own, even with `--date` | That is what dated its seals. A seal that is in time only by that clock protects its records, but is not said to have come first |
 | The format is 5, not 4 | Earlier programs accept a 4 in an update, and would misread it. They refuse a 5 by name |
 | Beside a daemon of an earlier release it writes format 3 | That daemon could not install the revocation |
 

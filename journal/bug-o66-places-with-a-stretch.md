@@ -15,6 +15,7 @@ A device was taken only if its place had all that the question had, or nothing m
 Anything in common is reason enough to take a device, and only numbers can rule one out: the place must always give the question's word another number, and all its numbers must be on one side of all the question's.
 So more words in a place can never drop it, if it has the number or spans it. There is no grammar of ranges: any two numbers may be one, in any language. The one thing that is read is a distance in metres after a comma or "at", and to miss one only takes more devices.
 At first every distance was passed over. A tester of the fixes (a model) showed that this left "level 800 to 900 m" out of "level 850".
+Another showed the same of "levels 800, 850, 900 m", "ramp 100, down to 300 m" and "RL -50 to +50". "levels 800, 900 m" is still read as 900 m along level 800.
 
 ## Options
 

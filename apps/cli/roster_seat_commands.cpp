@@ -281,6 +281,12 @@ int run_revoke(const Arguments& arguments) {
   Mine& mine = seating.mine;
   const std::vector<DeviceId> devices = named_devices(arguments, "DEVICE", mine.roster());
   const std::optional<TrueTime> since = past_time(arguments, "--effective");
+  if (const Moment now = seating.checked_now();
+      since && !now.answer.true_interval && now.date() - now.stated > kSecond) {
+    warn(fmt::format(
+        "the mine's clock is {} s ahead of this computer's, and --effective is read on the mine's",
+        (now.date() - now.stated) / kSecond));
+  }
   RosterPtr next = seating.with_revocation(devices, since);
   const bool new_era = arguments.has("--new-era");
   if (new_era) {

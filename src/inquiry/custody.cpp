@@ -59,15 +59,18 @@ bool revoked_since(const Manifest& manifest, const Roster& newest, DeviceId devi
          !revoked_in(*newest.at_version(manifest.roster_version));
 }
 
+bool has_source_after(const Manifest& manifest, TrueTime date) {
+  return std::ranges::any_of(
+      manifest.sources, [text = format_utc(date.ns)](const Provenance& each) { return each.taken > text; });
+}
+
 /// A stolen device's roster never has its revocation, so only the dates of a seal's sources show that it came
 /// after the update.
 bool is_late(const Manifest& manifest, const Roster& newest, DeviceId device) {
   const auto revoked = revoked_by(newest, device, TrueTime::never());
   if (!revoked || !revoked->end_signed) return false;
-  const std::string signed_at =
-      format_utc(std::max(*revoked->end_signed, revoked->other_dates.value_or(OtherDates{}).by_signer).ns);
-  return std::ranges::any_of(manifest.sources,
-                             [&](const Provenance& each) { return each.taken > signed_at; });
+  return has_source_after(
+      manifest, std::max(*revoked->end_signed, revoked->other_dates.value_or(OtherDates{}).by_signer));
 }
 
 /// The same, or the entry's own bounds show it, as no seal is older than what it covers.
@@ -174,14 +177,16 @@ void Custody::report_spared(DeviceId device, const Report& report) const {
     const Seal& seal = seals_[item->second];
     const std::string root = seal.folder.filename();
     Finding finding{entry.log, entry.seq, entry.seq, std::nullopt, FindingKind::key};
-    if (!seal.manifest || !is_late(*seal.manifest, *archive_.roster(), entry)) {
-      finding.detail = fmt::format("root {} covered it before its issuer was revoked", root);
-      return runs.add(finding);
-    }
+    const bool late = seal.manifest && is_late(*seal.manifest, *archive_.roster(), entry);
+    // One that is in time only by the signer's own clock may have been made by another.
+    const auto signed_at =
+        revoked_by(*archive_.roster(), device, TrueTime::never()).value_or(KeyTerm{}).end_signed;
     finding.detail =
-        fmt::format("root {} covers it, under a roster in which its issuer was not revoked", root);
+        late || (seal.manifest && signed_at && has_source_after(*seal.manifest, *signed_at))
+            ? fmt::format("root {} covers it, under a roster in which its issuer was not revoked", root)
+            : fmt::format("root {} covered it before its issuer was revoked", root);
     runs.add(finding);
-    if (!rests_on_seal(entry, volume, archive_.roster())) return;
+    if (!late || !rests_on_seal(entry, volume, archive_.roster())) return;
     finding.kind = FindingKind::disputed;
     finding.detail =
         "its key was revoked, and its seal was made later than that update says it was signed. So a "

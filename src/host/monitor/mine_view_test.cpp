@@ -265,6 +265,8 @@ TEST_F(MineViewTest, APlaceTakesEveryDeviceThatItCouldMeanAndShowsTheRest) {
   EXPECT_TRUE(takes("1200 level", "1,200 level") && takes("1 200 level", "1200 level"));
   for (const char* place : {"level 800 to 900 m east", "level 800 - 900 m", "level 800 and 850 m block"})
     EXPECT_TRUE(takes("level 850", place) && takes(place, "level 850")) << place;
+  EXPECT_TRUE(takes("level 900", "levels 800, 850, 900 m") && takes("ramp 200", "ramp 100, down to 300 m"));
+  EXPECT_TRUE(takes("RL 20", "RL -50 to +50") && !takes("RL -20", "RL -50, 10 m"));
   EXPECT_FALSE(takes("850 m level", "900 m level"));
   EXPECT_TRUE(takes("east ramp 200 m", "east ramp 100-300 m") && takes("east ramp 200 m", "east ramp 1"));
   EXPECT_FALSE(takes("east ramp 200 m", "east ramp 180 m"));

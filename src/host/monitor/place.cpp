@@ -36,14 +36,22 @@ bool are_alike(const Word& one, const Word& other) {
          (is_short_for(one.text, other.text) || is_short_for(other.text, one.text));
 }
 
+/// Whether it comes after `at`, or after a comma that does not go on with a list, as in `levels 800, 850, 900
+/// m`.
+bool next_stands_aside(const Reading& words) {
+  if (!words.back().text.empty()) return words.back().text == "at";
+  const bool follows_a_bare_number =
+      words.size() > 3 && is_number(words.end()[-2]) && words.end()[-3].text.empty();
+  return !follows_a_bare_number;
+}
+
 /// It begins and ends with a comma.
 Reading read(const std::string& text) {
   // Within a phrase a capital M may be a name, as in `levels 2 and 3 M block`.
   static const std::regex kMetres("((?:[0-9.]+(?:-|\u2013))?[0-9][0-9.]*) ?(?:m(?= |[)]|$)|M *$)");
   Reading words{{}};
   const auto add = [&](const std::string& part, bool in_metres) {
-    const auto last = std::ranges::find_if(words.rbegin(), words.rend(), std::not_fn(is_name));
-    const bool is_aside = in_metres && (last->text.empty() || words.back().text == "at");
+    const bool is_aside = in_metres && next_stands_aside(words);
     for (std::string& word : words_of(part)) words.push_back({std::move(word), in_metres, is_aside});
   };
   std::istringstream phrases(text);
@@ -54,6 +62,11 @@ Reading read(const std::string& text) {
     }
     add(rest, false);
   }
+  // Signs are not read, so `-50 to 50` is given what lies between.
+  static const std::regex kMinus("(?:^|[ (,])(?:-|\u2013|\u2212)[0-9]");
+  const auto counts = [](const Word& word) { return is_number(word) && !word.is_aside; };
+  if (std::regex_search(text, kMinus) && std::ranges::count_if(words, counts) > 1)
+    words.insert(words.end(), {{"0"}, {}});
   return words;
 }
 

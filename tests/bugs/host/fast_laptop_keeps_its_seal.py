@@ -24,3 +24,7 @@ def case(folder: Path) -> None:
     done = run(BUILD / "bin/meshtime", "--json", "verify", stamp.id, "--archive", archive, "--roster", mine.roster)
     require(done.returncode == 0 and not json.loads(done.stdout)["in_doubt"],
             f"a stamp that was sealed before the revocation is in doubt: {json.loads(done.stdout).get('caution')}")
+    (archive / "roster").write_bytes(mine.roster.read_bytes())
+    said = run(BUILD / "bin/meshtime", "audit", archive).stdout
+    require("covers it, under a roster" in said and "before its issuer was revoked" not in said,
+            f"a seal that only the signer's clock puts first is said to be first: {said}")
