@@ -48,5 +48,6 @@ gets the first stamp, as in 0.3 and with `--out`. A retry into a folder that cap
 ## Still open
 
 With no record in the folder, and no label or moment to tell them apart, a renamed twin that is tried alone, or a second event under the same key, takes the first one's stamp. That is the same command as the retry which must be served.
+`--out` looks at no folder, as a retry may well name another record there, so it does that even beside the first one's record. The fix of L1 had given such a file its own stamp, if the first was made by `--out-dir`.
 And twins that are renamed after a try that was cut short before the plain key are stamped twice, as nothing finds their keys.
 `tests/bugs/host/renamed_twins_with_no_records.py` is expected to fail.

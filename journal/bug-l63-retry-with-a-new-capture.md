@@ -9,7 +9,7 @@ Found by an independent tester of the fixes (a model). It came with the fix of L
 ## Why it is open
 
 The plain key does not say for which name it was used. So this is the same command, on the same folder, as a second alarm with its own moment while the first still waits for its copies. The same tester showed that one
-taking the first alarm's time, with exit 0. A doubt that names the stamp, and that a retry with no `--at` settles, is the safe side. `--out` and the libraries give the first stamp. Another label is in doubt everywhere (L61).
+taking the first alarm's time, with exit 0. A doubt that names the stamp, and that a retry with no `--at` settles, is the safe side. `--out` and the libraries give the first stamp. Another label is in doubt everywhere (L61), and so is another name beside the first record (L53).
 
 To put the name in the key, as before L53, serves this retry, but stamps a renamed one twice. A note of each try in the folder would serve both, but leaves a file behind for each event that fails.
 

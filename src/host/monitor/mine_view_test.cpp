@@ -274,6 +274,16 @@ TEST_F(MineViewTest, APlaceTakesEveryDeviceThatItCouldMeanAndShowsTheRest) {
       << "a slip must not narrow the question";
 }
 
+TEST(Place, DISABLED_OneThatOnlyAPersonCanSeeIsElsewhereIsLeftOut) {
+  for (const auto& [asked, place] : {std::pair("level 3", "shaft 3"),
+                                     {"level 3", "L2 - 40 m"},
+                                     {"level 3", "level 2 bay 9"},
+                                     {"S\u00f8r 4", "Nord 4"},
+                                     {"east drive level 3", "west drive level 3"},
+                                     {"east ramp 200 m", "east ramp, 180 m"}})
+    EXPECT_FALSE(Place(place).could_be(Place(asked))) << "a place that is elsewhere is taken: " << place;
+}
+
 TEST(Place, NothingThatIsWrittenAroundAPlaceRulesItOut) {
   const std::vector<std::string> parts{"level",   "L", "4", "2",  "120",  "m east",
                                        "M block", "-", ",", "to", "east", "no."};

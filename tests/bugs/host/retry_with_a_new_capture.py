@@ -1,4 +1,4 @@
-"""A file is stamped into a folder under a key, and its record is lost. The retry captures again, and gets the stamp."""
+"""A file is stamped into a folder under a key, and tried again under a new name, then with a new capture."""
 
 import os
 from pathlib import Path
@@ -14,7 +14,10 @@ def case(folder: Path) -> None:
     device = ("--device", mine.devices[0])
     stamp = (*device, "stamp", "alarm", "--retry-key", "alarm 1", "--out-dir", ".")
     first = ask(*stamp, "--at", ask(*device, "capture")["at"])["stamps"][0]["id"]
+    Path("alarm.1").write_text("ALARM")
+    renamed = run(BUILD / "bin/meshtime", *device, "stamp", "alarm.1", "--retry-key", "alarm 1", "--out-dir", ".")
     Path("alarm.record").unlink()
     again = run(BUILD / "bin/meshtime", *stamp, "--at", ask(*device, "capture")["at"])
     assert ask(*stamp)["stamps"][0]["id"] == first
-    require(again.returncode == 0, f"the retry gets no record: {again.stderr}")
+    require(renamed.returncode == again.returncode == 0,
+            f"the retry gets no record: {renamed.stderr.strip()} {again.stderr}")

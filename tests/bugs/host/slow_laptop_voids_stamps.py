@@ -3,7 +3,7 @@
 import datetime
 from pathlib import Path
 
-from rig import BUILD, Bridge, Mine, ask, require, run, text, until
+from rig import BUILD, Bridge, Mine, ask, must, require, run, text, until
 
 
 def case(folder: Path) -> None:
@@ -17,11 +17,10 @@ def case(folder: Path) -> None:
         slow = datetime.datetime.now(datetime.timezone.utc) - datetime.timedelta(minutes=5)
         text("roster", "revoke", "--mine", mine.authority, "post-5", "--device", mine.devices[0],
              "--date", slow.strftime("%Y-%m-%dT%H:%M:%SZ"))
-        fast = (slow + datetime.timedelta(minutes=10)).strftime("%Y-%m-%dT%H:%M:10")
-        text("roster", "revoke", "--mine", mine.authority, "collector", "--device", mine.devices[0],
-             "--date", fast + "Z")
+        must("faketime", "--exclude-monotonic", "-f", "+300s", BUILD / "bin/meshtime", "roster", "revoke",
+             "--mine", mine.authority, "collector", "--device", mine.devices[0])
     done = run(BUILD / "bin/meshtime", "verify", record, "--roster", mine.roster)
     require(done.returncode == 0, f"a stamp from before the revocation is void: {done.stdout}{done.stderr}")
     last = ask("roster", "show", mine.roster)["history"][-1]
-    require(int(last["signer_clock_ns"]) - int(last["signed_ns"]) > 200e9,
+    require(all(int(last["signer_clock_ns"]) - int(last[date]) > 200e9 for date in ("effective_ns", "signed_ns")),
             f"a fast clock puts a revocation off, or signs it before the seals that it has dated: {last}")
