@@ -265,11 +265,23 @@ TEST_F(MineViewTest, APlaceTakesEveryDeviceThatItCouldMeanAndShowsTheRest) {
   EXPECT_TRUE(takes("1200 level", "1,200 level") && takes("1 200 level", "1200 level"));
   for (const char* place : {"level 800 to 900 m east", "level 800 - 900 m", "level 800 and 850 m block"})
     EXPECT_TRUE(takes("level 850", place) && takes(place, "level 850")) << place;
+  EXPECT_TRUE(takes("level 900", "levels 800, 850, 900 m") && takes("ramp 200", "ramp 100, down to 300 m"));
+  EXPECT_TRUE(takes("RL 20", "RL -50 to +50") && !takes("RL -20", "RL -50, 10 m"));
   EXPECT_FALSE(takes("850 m level", "900 m level"));
   EXPECT_TRUE(takes("east ramp 200 m", "east ramp 100-300 m") && takes("east ramp 200 m", "east ramp 1"));
   EXPECT_FALSE(takes("east ramp 200 m", "east ramp 180 m"));
   EXPECT_ANY_THROW(static_cast<void>(go({.place = "east ramp 200 m nroth"})))
       << "a slip must not narrow the question";
+}
+
+TEST(Place, DISABLED_OneThatOnlyAPersonCanSeeIsElsewhereIsLeftOut) {
+  for (const auto& [asked, place] : {std::pair("level 3", "shaft 3"),
+                                     {"level 3", "L2 - 40 m"},
+                                     {"level 3", "level 2 bay 9"},
+                                     {"S\u00f8r 4", "Nord 4"},
+                                     {"east drive level 3", "west drive level 3"},
+                                     {"east ramp 200 m", "east ramp, 180 m"}})
+    EXPECT_FALSE(Place(place).could_be(Place(asked))) << "a place that is elsewhere is taken: " << place;
 }
 
 TEST(Place, NothingThatIsWrittenAroundAPlaceRulesItOut) {
