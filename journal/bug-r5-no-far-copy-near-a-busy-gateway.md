@@ -13,7 +13,7 @@ Within 8 hops of a busy gateway no far copy was made, as the gateway was to take
 ## Fix
 
 What a busy gateway has not taken gets one far copy, in the other direction, with no wait for the gateway and no rest between batches. Where that way
-ends a hop short or more, none is made, so **the bug stays open at a dead end**.
+ended a hop short or more, none was made. [Far copies first](#far-copies-first) has what came after.
 
 Far copies take the air that the backlog needs. Each row adds to the one before. The wait is the longest for an archive in
 `Surface.AGatewayAtHalfItsCapacityClearsABacklog`, over four or five seeds. That test allows 800 s.
@@ -53,6 +53,35 @@ for a dead end, and made no far copy again. A side on which an earlier copy went
 
 Those are one seed each, of nine variants in all, so chance has a share in the choice. A far copy can take 90 s on such air, and other seeds still lose old
 stamps: up to 25 with the first row, in five seeds of twelve.
+
+## Far copies first
+
+A trace of every batch showed that the air was not yet the limit. Uploads stood 60 to 110 s in queues, and far copies waited among them. Devices near the gateway sent far copies
+of entries that were archived already. Those at a dead end tried it again with every other batch, and some counted two short copies on one side as the best that could be had. So:
+
+- While a far copy takes over 5 s and uploads are behind, those rest. Archived entries rest for 20 round trips.
+- A device remembers which side ends short, and a second try always goes the other way.
+- Near a gateway a lost batch is given up after about 20 s, not 60, and the next takes a detour.
+- Uploads take the furthest relay, so that neighbours' records go side by side.
+
+Each row is old stamps lost, at the dead end for three to ten seeds, and mid-tunnel as seeds of twenty that lost any. The backlog is the longest wait in the surface's test, which allows 800 s.
+The last column is a tunnel of 30 at two stamps a second, which its gateway can take, after a burst: the share that was archived in 120 s. The radio changed meanwhile.
+
+| tried | dead end | mid-tunnel | backlog, s | within capacity |
+| --- | --- | --- | --- | --- |
+| before | 420 to 573 | 6 | 413 to 546 | 91 to 98% |
+| all but the rest of the uploads | 270 to 415 | 7 | | 92% |
+| uploads rest at 5 s, without limit | 0 to 55 | | | 56 to 57%, and some never |
+| at 8 s | 0 to 8 | 0 | 552 to 874 | 62%, for good |
+| only behind full batches | 4 to 94 | | | 86% |
+| at 8 s, for 5 minutes, then while they keep up | 41 to 182 | 3, and 6 with the shorter patience | 427 to 814 | 76 to 85% |
+| for 5 to 15 minutes, and no copy towards a gateway within five hops | 77 to 548 | 1 | 452 to 591 | 74 to 83% |
+| the same at 5 s (kept) | 85 to 554 | 1 | 540 to 593 | 70 to 81% |
+
+So the dead end can be cured, but only by giving far copies nearly all of its air. They then keep each other slow at a load that the gateway could take, and records stop
+reaching it. The kept rule lets uploads return. It halves the loss at the dead end on most seeds, and **the bug stays open there**.
+
+Batches three times as large made more fail, and lost 156 to 373. Putting far copies ahead in the relays' queues changed little. A rest in proportion to the upload's own round trip lost 100 to 260.
 
 ## Test
 

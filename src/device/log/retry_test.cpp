@@ -378,10 +378,23 @@ StampResult retry_on_a_vehicle_that_has_left_its_holders() {
   return mesh.stamp_batch(0, 0, 1)[0];
 }
 
+StampResult retry_after_all_three_disks_are_lost_in_turn() {
+  LogMesh mesh(3);
+  mesh.stamp_many(0, 1, true);
+  LogMesh::Node& node = mesh.nodes[0];
+  EXPECT_TRUE(node.log->acknowledge(LogMesh::acknowledgement({0, node.boot}, 1, 3), node.now()).value);
+  for (const DeviceId device : {1U, 2U, 0U}) {
+    mesh.run(100 * kSecond);
+    mesh.wipe(device);
+  }
+  return mesh.stamp_batch(0, 0, 1)[0];
+}
+
 TEST(RetryKey, DISABLED_WaitsWhereNobodyInReachKnowsOfItsHolders) {
   EXPECT_TRUE(retry_on_a_backup_out_of_reach().in_doubt) << "stamped twice on a backup";
   EXPECT_TRUE(retry_on_a_vehicle_that_has_left_its_holders().in_doubt) << "stamped twice on a vehicle";
   EXPECT_TRUE(retry_after_vehicles_have_left(false).in_doubt) << "stamped twice after vehicles took it";
+  EXPECT_TRUE(retry_after_all_three_disks_are_lost_in_turn().in_doubt) << "stamped twice once it was erased";
 }
 
 TEST(RetryKey, WaitsForNeighboursThatAreHeardButSlowToAnswerAnOldDisk) {
@@ -444,6 +457,14 @@ TEST(RetryKey, DISABLED_IsStampedInTheEndByANewDeviceThatIsAloneAndHasNoMark) {
   mesh.wipe(0);
   mesh.run(1000 * kSecond);
   EXPECT_EQ(mesh.stamp_batch(0, 0, 1)[0].error, "");
+
+  LogMesh fall(8);
+  fall.stamp_many(0, 1);
+  fall.stop(1);
+  fall.stop(2);
+  fall.wipe(0);
+  fall.run(1000 * kSecond);
+  EXPECT_EQ(fall.stamp_batch(0, 0, 1)[0].error, "") << "beside two that are destroyed, and not revoked";
 }
 
 TEST(RetryKey, TheDiskHearsThatALossIsNotedOnlyOnceThatIsWritten) {
