@@ -19,4 +19,4 @@ and the rest are within 9 ppm. Those that had been held back get their first tim
 
 ## Test
 
-`tests/bugs/lab/first_rate_in_a_thin_tunnel.py`: three of its twelve mines were out without the fix.
+`tests/bugs/lab/first_rate_in_a_thin_tunnel.py`: three of its twelve mines were out without the fix. `wormholes_move_the_rate.py` is the seed that first showed it.
