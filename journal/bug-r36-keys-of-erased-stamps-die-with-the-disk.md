@@ -32,10 +32,11 @@ two for each log.
 
 Holders do not pass these rows on. If both lose their disks and then the issuer does, nobody has the key, which is a part of R68.
 
-An independent tester of this fix (a model) found three holes in its first form:
+An independent tester of this fix (a model) found four holes in its first form:
 
 - The rows were written just after the erase, and a kill of both holders between the two lost them in 4 tries of 32. They go in the same step, unless the disk is too full for that.
 - Past its limit, a new disk forgot the low places of every start, and holders the logs that were freed first. Both go by the stamps' own times.
+- After a restart, a key that one holder had given was never settled by the second. A client that asks for such a key makes the device ask again.
 - Their share was of the most room that the store had ever had. Once another program had filled the disk they took all of it, and stamps got one copy. They also keep to a quarter of the present room.
 
 ## Test

@@ -127,7 +127,10 @@ TEST(ErasedKeys, OneHoldersWordSettlesNothing) {
   EXPECT_TRUE(again.in_doubt && !again.settled && again.id.empty());
   EXPECT_THAT(again.error, HasSubstr(issued[0].id));
   EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].copies, 3);
+  mesh.run(LogMesh::kUntilAllIsWritten);
+  mesh.start(0);
   mesh.start(away);
+  mesh.stamp_batch(0, 0, 1);
   mesh.run(10 * kSecond);
   expect_archived(mesh, 0, issued);
 }

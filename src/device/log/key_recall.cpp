@@ -44,7 +44,7 @@ void KeyRecall::run(const std::vector<DeviceId>& listed) {
   if (std::exchange(doubts_, store_.doubts()) != store_.doubts()) sources_.clear();
   // The keys come last, as a holder may erase an entry before that is fetched. A second holder is worth
   // asking at any time.
-  if ((!store_.may_lack_entries() && recalled_ == 0) || restorer_.is_vital()) return;
+  if ((!store_.may_lack_entries() && recalled_ == 0 && !wants_a_second_) || restorer_.is_vital()) return;
   for (const DeviceId neighbour : listed) {
     const SourcePtr source = source_of(neighbour);
     source->done = source->done || !source->keeps_keys;

@@ -18,6 +18,8 @@ class KeyRecall {
   [[nodiscard]] bool is_awaited(const LogId& log) const {
     return store_.may_lack_entries() && doubted_.contains(log);
   }
+  /// A client has asked for a key that only one holder has given, so a second is worth asking at any time.
+  void want_a_second() { wants_a_second_ = true; }
   /// The neighbour has said whether it keeps any.
   void note(DeviceId neighbour, bool keeps_keys);
   /// About once a second, with the neighbours whose lists of entries are up to date.
@@ -54,6 +56,7 @@ class KeyRecall {
   std::map<DeviceId, SourcePtr> sources_;
   std::set<LogId> doubted_;
   std::uint32_t doubts_ = 0;  ///< The store's, at the last look.
+  bool wants_a_second_ = false;
   std::uint64_t writes_ = 0;
   std::uint64_t recalled_ = 0;
 };

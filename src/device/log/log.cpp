@@ -229,6 +229,7 @@ struct Log::Parts {
                       .keys_awaited = [this] { return watch.past().awaited(); },
                       .restored = [this] { return restorer.restored() + recall.recalled(); },
                       .on_damaged_key = [this] { keys.check(); },
+                      .on_hearsay = [this] { recall.want_a_second(); },
                       .on_checkpoint = [this](const Checkpoint& checkpoint) { on_checkpoint(checkpoint); }}};
   std::optional<Archiver> archiver;
   HealthReporter reporter{context.boot()};

@@ -149,8 +149,10 @@ void StampIssuer::on_looked_up(Pending pending, bool known, const DiskResult& re
     return answer(request, unknown_key("the device cannot read its disk (" + result.error + ")"));
   const std::vector<Row>& rows = result.rows[0];
   if (const auto id = rows.empty() ? std::nullopt : decode_retry(rows[0].value)) return reissue(request, *id);
-  if (const auto key = rows.empty() ? std::nullopt : decode_recalled(rows[0].value))
+  if (const auto key = rows.empty() ? std::nullopt : decode_recalled(rows[0].value)) {
+    if (key->teller) events_.on_hearsay();
     return answer(request, key->teller ? hearsay_of(*key->teller, key->id) : gone(key->id, kArchived));
+  }
   const bool damaged = !rows.empty() || result.skipped_rows;
   if (known && !damaged) return admit(std::move(pending));
   if (known && std::exchange(pending.rechecked, true))

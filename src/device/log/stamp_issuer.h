@@ -24,6 +24,8 @@ class StampIssuer {
     /// Grows as entries and keys come back.
     std::function<std::uint64_t()> restored;
     std::function<void()> on_damaged_key;
+    /// A key that is asked for rests on one holder's word.
+    std::function<void()> on_hearsay;
     std::function<void(const Checkpoint&)> on_checkpoint;
   };
 
