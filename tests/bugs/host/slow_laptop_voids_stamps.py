@@ -17,6 +17,11 @@ def case(folder: Path) -> None:
         slow = datetime.datetime.now(datetime.timezone.utc) - datetime.timedelta(minutes=5)
         text("roster", "revoke", "--mine", mine.authority, "post-5", "--device", mine.devices[0],
              "--date", slow.strftime("%Y-%m-%dT%H:%M:%SZ"))
+        fast = slow + datetime.timedelta(minutes=10)
+        text("roster", "revoke", "--mine", mine.authority, "post-4", "--device", mine.devices[0],
+             "--date", fast.strftime("%Y-%m-%dT%H:%M:%SZ"))
+        effective_s = int(ask("roster", "show", mine.roster)["history"][-1]["effective_ns"]) / 1e9
+        require(fast.timestamp() - effective_s > 200, "a fast --date puts a revocation off")
         must("faketime", "--exclude-monotonic", "-f", "+300s", BUILD / "bin/meshtime", "roster", "revoke",
              "--mine", mine.authority, "collector", "--device", mine.devices[0])
     done = run(BUILD / "bin/meshtime", "verify", record, "--roster", mine.roster)
