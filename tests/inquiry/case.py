@@ -44,6 +44,17 @@ def place_key(stamp: str) -> bytes:
     return b"E" + int(device).to_bytes(4, "big") + bytes.fromhex(boot) + b"\0" + int(seq).to_bytes(5, "big") + b"\0"
 
 
+def stamps_in(folder: Path) -> set[bytes]:
+    """The keys of the entries of stamps in the sound stores under a folder, read with none of the product's code."""
+    places = set[bytes]()
+    for store in folder.rglob("store.db"):
+        with contextlib.closing(sqlite3.connect(f"file:{store}?immutable=1", uri=True)) as rows:
+            if store.stat().st_size > 4096:
+                places |= {key for key, in rows.execute("SELECT key FROM item")
+                           if key[:1] == b"E" and len(key) == 20 and key[13] == key[19] == 0}
+    return places
+
+
 def check_bundle(folder: Path, *words: str) -> tuple[int, str]:
     """With nothing but the folder and Debian's Python."""
     done = subprocess.run(["/usr/bin/python3", "-B", "-m", "verifier.bundle", ".", *words], cwd=folder,

@@ -5,7 +5,7 @@ import os
 import shutil
 from pathlib import Path
 
-from case import Case, change_store, checksum
+from case import Case, change_store, checksum, stamps_in
 from mine import BUILD, ask, run, text
 from played import said
 
@@ -96,6 +96,7 @@ class AnySources(Case):
             home = self.place(f"home{by_a_gateway}")
             _, broken = self.grow(home, [self.disks / each for each in "345"], by_a_gateway)
             listed = (broken / "sources").read_text()
+            held = {each.name: stamps_in(each) for each in (broken / "logs").iterdir()}
             for store in broken.glob("logs/*/store.db"):
                 store.unlink()
             self.collect(home / "archive", broken)
@@ -104,7 +105,10 @@ class AnySources(Case):
             self.collect(broken, self.disks / "4")
             (broken / "sources").write_text(listed)  # As if it had been killed.
             self.collect(home / "archive", broken)
-            self.assertTrue(set(unread) & set(self.unread(home / "archive")))
+            left = set(unread) & set(self.unread(home / "archive"))
+            self.assertTrue(left)
+            for device, stamps in held.items():
+                self.assertTrue(stamps <= stamps_in(home / "archive") or f"device {device}:" in "".join(left))
 
     def test_no_seal_is_dropped_in_silence(self) -> None:
         sealed, mended, grown = self.copy(self.archive), self.place("mended"), self.place("grown")

@@ -7,13 +7,13 @@ MESHTIME_SEEDS=FIRST:END tries other seeds.
 import contextlib
 import os
 import shutil
-import sqlite3
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from hashlib import sha256
 from pathlib import Path
 from random import Random
 
-from case import check_bundle
+from case import check_bundle, stamps_in
 from mine import BUILD, FolderTest, run, text
 from played import said
 
@@ -24,15 +24,13 @@ SPOILT_FILES = ("none", "none", "sources", "format", "format and lock", "roster"
 Places = set[bytes]
 
 
-def stamps_in(folder: Path) -> Places:
-    """The keys of the entries of stamps in the sound stores under a folder, read with none of the product's code."""
-    places = Places()
-    for store in folder.rglob("store.db"):
-        with contextlib.closing(sqlite3.connect(f"file:{store}?immutable=1", uri=True)) as rows:
-            if store.stat().st_size > 4096:
-                places |= {key for key, in rows.execute("SELECT key FROM item")
-                           if key[:1] == b"E" and len(key) == 20 and key[13] == key[19] == 0}
-    return places
+def make_a_gateways(archive: Path) -> None:
+    """Its list of sources tells nothing of what it holds."""
+    line = "2020-01-15T09:00:00Z\tgateway\t\tdevice 0\t"
+    state = (1).to_bytes(8, "big") + sha256(("00" * 32 + line).encode()).digest()
+    (archive / "sources").write_text(line + "\n")
+    (archive / "contents/sources").write_bytes(state + sha256(state).digest())
+    (archive / "gateway").write_text("0\n")
 
 
 @dataclass
@@ -57,6 +55,8 @@ class History:
         self.copies = 0
         for each in self.kept:
             self.take_a_disk(each, "sound")
+        if seed % 2 == 0:
+            make_a_gateways(self.kept[0].path)
 
     def fresh(self) -> Path:
         self.copies += 1
@@ -84,6 +84,15 @@ class History:
         volume.unlink()
         aside.rename(volume)
 
+    def offer(self, into: Kept, source: Path, how: str, held: Places, spared: Places) -> None:
+        """`held` is all that the source had, and `spared` what no damage has touched."""
+        had = stamps_in(into.path)
+        with self.failing(into) if how == "failing" else contextlib.nullcontext():
+            in_full = self.collect(into, source)
+        has = stamps_in(into.path)
+        assert had | (set() if how == "failing" else spared) <= has, ("something sound was left", self.told)
+        assert held <= has if in_full else how not in ("sound", "old"), ("its exit code is wrong", self.told)
+
     def take_a_disk(self, into: Kept, how: str) -> None:
         disk = self.random.choice(self.random.choice(self.disks))
         self.told.append(f"{into.path.name} takes {disk.relative_to(self.home.parent)}: {how}")
@@ -92,8 +101,7 @@ class History:
             os.truncate(mounted / "store.db", self.random.randrange(1, (mounted / "store.db").stat().st_size))
         elif how == "bad page":
             self.spoil_page(mounted / "store.db", 1)
-        with self.failing(into) if how == "failing" else contextlib.nullcontext():
-            self.collect(into, mounted)
+        self.offer(into, mounted, how, stamps_in(disk), stamps_in(disk) if how == "sound" else set())
         into.owed |= stamps_in(disk)
         into.whole.append(disk)
         into.curable &= how != "damaged"
@@ -130,14 +138,15 @@ class History:
         original = self.random.choice([each for each in self.kept if each is not into])
         state = self.random.choice(original.backups) if how == "old" and original.backups else original
         whole, mounted = state.copy(self.fresh()), state.copy(self.mounted())
+        held = spared = stamps_in(whole.path)
         if how.startswith("damaged"):
-            how += f" ({self.spoil(mounted.path, original)})"
+            how += f" ({(damage := self.spoil(mounted.path, original))})"
+            spared = held - stamps_in(whole.path / "logs" / damage.split()[0])
         if "topped up" in how and (mounted.path / "format").exists() and how.endswith("none)"):
             into.whole.append(self.random.choice(self.disks[0]))
             self.collect(mounted, into.whole[-1])
         self.told.append(f"{into.path.name} takes {state.path.name}: {how}")
-        with self.failing(into) if how == "failing" else contextlib.nullcontext():
-            self.collect(into, mounted.path)
+        self.offer(into, mounted.path, how, held, spared)
         into.owed |= whole.owed
         into.whole += [whole.path, *whole.whole]
         into.curable &= whole.curable
@@ -176,6 +185,9 @@ class Unread(FolderTest):
         found = said("audit", archive.path, "--jobs", 2)
         return [f"{each['kind']}: {each['detail']}" for each in found["findings"] if each["fault"]]
 
+    def unread(self, archive: Kept) -> list[str]:
+        return [each for each in self.faults(archive) if each.startswith("unread")]
+
     def assert_both_verifiers_agree(self, archive: Kept, bundle: Path) -> None:
         sound = said("bundle", archive.path, "--out", bundle, "--jobs", 2)["sound"]
         self.assertRegex(check_bundle(bundle)[1], "^VERIFIED$" if sound else "^VERIFIED, WITH FAULTS")
@@ -184,13 +196,17 @@ class Unread(FolderTest):
         history = History(self.folder / str(seed), self.disks, self.folder / f"at{AGES_S[0]}/roster", seed)
         for _ in range(8):
             archive = history.step()
-            self.assertTrue(archive.owed <= stamps_in(archive.path) or self.faults(archive), history.told)
+            self.assertTrue(archive.owed <= stamps_in(archive.path) or self.unread(archive), history.told)
+        # Any `collect` settles what the archive held already, but could not read when a source failed.
+        history.collect(archive, archive.whole[0])
+        self.assertTrue(history.collect(copied := Kept(history.fresh()), archive.path))
+        self.assertEqual(self.unread(copied), self.unread(archive), "copying it is no evidence")
         self.assert_both_verifiers_agree(archive, history.fresh())
         for archive in history.kept:
             for source in history.random.sample(sources := sorted(set(archive.whole)), len(sources)):
-                history.collect(archive, source)
+                self.assertTrue(history.collect(archive, source), history.told)
             self.assertLessEqual(archive.owed, stamps_in(archive.path))
-            unread = [each for each in self.faults(archive) if each.startswith("unread")]
+            unread = self.unread(archive)
             self.assertTrue(all("start a new archive" in each and not archive.curable for each in unread),
                             (unread, history.told))
             # A holder has only some of a log, which leaves gaps.
