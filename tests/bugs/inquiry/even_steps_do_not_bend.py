@@ -1,17 +1,19 @@
-"""A counter steps by less than its links are wide, at even gaps, from landmark to landmark. No note is false."""
+"""A counter steps by less than its links are wide, at even gaps, from landmark to landmark. No note is false.
 
+The archive is of a simulated tunnel, in which one device's links were 400 us slow and it stepped -150 us every 5 s.
+"""
+
+import shutil
 from pathlib import Path
 
-from _tunnel import collected, false_times
-from rig import require, text
+from _tunnel import false_times
+from rig import require, rows, text
 
 
 def case(folder: Path) -> None:
-    archive, stamps = collected(folder, 330, """
-        {at_s = 70, do = "link", devices = [9], extra_delay_us = 400, for_s = 250},
-        {at_s = 75, do = "clock_fault", devices = [9], step_us = -150, for_s = 1, every_s = 5, times = 45},
-        {at_s = 100, do = "anchor_down", for_s = 120},
-        {at_s = 120, do = "burst", devices = [9], stamps_each = 30, within_s = 95}""")
+    shutil.unpack_archive(Path(__file__).with_name("_even-steps.tar.xz"), folder)
+    archive, stamps = folder / "archive", rows(folder / "stamps.csv")
+    assert not false_times(archive, stamps)
     text("reconcile", archive)
     false = false_times(archive, stamps)
     require(not false, f"{len(false)} proven times are false")
