@@ -17,6 +17,8 @@ In part, from the reviewer's sketch. A device listens early by the link's width,
 The open case is as wide as its links allow. Beside the liar a device has two ways left, one of them the late link, and it must take the worse: 250 to 380 µs, against 50 before.
 It could take the better one while its neighbourhood's one fault is flagged. That was not built, as one false flag, or a second liar, would then give a tight wrong answer.
 
+Mute liars in 81 devices, for half an hour, cost one lapse as they begin, and none after. That run still fails its check, as the three furthest devices are over the 364 µs allowed for a tenth of the time.
+
 ## What failed
 
 The sketch sent every missed line to each neighbour by itself, in calm too. `experiments/crowds/small.toml` then took 3.96 time frames a second, against 2.28. Waiting 2, 3 or 5 rounds first gave 2.78, 2.49 and 2.27, but with 5 everywhere two scenarios with liars failed. So it waits only where there are tellers to spare.

@@ -31,3 +31,29 @@ Open. `Sweep.DISABLED_OpenSeedsMend` shows it, and docs/sweep.md has the share o
 
 All 200 fixed seeds must now mend, and the expected failure uses four others. That is partly luck: as the air and the timekeeper changed, 52, 118, 179 and 14 each failed on
 some build and passed on a later one, and 118 and 14 had passed before those changes. Of 24 other seeds that had failed on earlier builds, 19 still did.
+
+## A second look
+
+On 600 new seeds, 5 failed, so the share had not grown. The commonest cause was not the air at all: see [S90](bug-s90-no-stamps-below-zero.md).
+
+Nearly all the rest have one or two slow channels, and interference that reaches further than a sender can sense. Such a mine has two states. In the bad one it has no lease, so votes go by two carriers and news is
+repeated, and those drown the beacons that a lease needs. Single runs say nothing, so we drew each setting at random for each run, on five hard mines without faults, and fitted the effects.
+Each row is from 130 to 300 runs, in points of percentage, with one standard error.
+
+| change | time synchronized | stamps not issued |
+| --- | --- | --- |
+| frames that waited for the sweep start at random after it (kept) | +3 ± 3, +1 ± 4 | -7 ± 3, -1 ± 3 |
+| an answer narrows the window to 80%, not 60% | +12 ± 4, +14 ± 4, +17 ± 5 | +1, +2, -5 |
+| the same, only while the time is in unrest | +8 ± 6 | -6 ± 4 |
+| a failure widens it by half, not a quarter | +7 ± 4, +6 ± 3 | 0, +7 |
+| stamps wait half as long | -11 ± 4 | -1 ± 2 |
+| bulk rests three times as long | +5 ± 4, +3 ± 3 | -3 ± 2 |
+| ten slots kept clear of beacons, not six | -1 ± 4 | +6 ± 2 |
+| a rest after each message for all | -7 ± 3 | +4 ± 3 |
+| an aside goes to each of up to eight readers | -9 ± 3 | +10 ± 3 |
+| votes never go by two carriers | +7 ± 4 | -4 ± 3 |
+
+The slower window is the one clear gain, and we could not keep it. Always on, it left 37% of `records_are_prompt.toml` in time, against all. Only in unrest, a fall beside a busy gateway lost 79 old stamps
+on eight seeds, against 27 without it. That count has a long tail, but a loss is worse than holdover.
+
+On two channels, stamps now wait a tenth of the window, not a quarter. The worst p99 of twelve seeds went from 3.4 to 2.3 s, and the mean from 1.96 to 1.87.

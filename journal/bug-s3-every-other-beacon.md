@@ -24,7 +24,11 @@ A unit test then found that a device first known by a message was never greeted,
 
 We had taken the two seeds that stay split on four channels for a fault of the schedule. Counting frames showed a link that has faded on all four in each.
 In seed 5 it is from 6 to 8, so 7 is the only way, and no time is owed. In seed 8 it is from 11 to 12. Two ways lead round it, but 12 has only 10 behind it and 13 only 11,
-and one source looks exactly like a liar. They would have to vouch for each other before either knows anything. That was not tried.
+and one source looks exactly like a liar. They would have to vouch for each other before either knows anything.
+
+No rule can allow that. Take another mine, in which 10 and 11 are liars that are not neighbours, each at the end of a tunnel of its own. No sound device there has both in reach, so the assumptions hold.
+They can send 12 and 13 every byte that the sound ones would, on a time of their choice, and further liars out of reach can sign whatever 9 or 8 would. So 12 and 13 cannot tell the two mines apart, and a
+time given in one is wrong in the other. The split is the safe side.
 
 ## Test
 

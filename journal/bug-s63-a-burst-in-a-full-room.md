@@ -24,10 +24,30 @@ A room is packed only from 44% of the slots. On one channel a device that is not
 
 Without the wait for room, sixty get no time. Sixty also fare better when packed from 40%, but that takes in this room.
 
-## What is left
+## The rest of it
 
-More stamps stay in doubt than before. We did not find which change does that. Fifty had no time before; packed, they had one on some trials, and lost it or many stamps in the burst.
+More stamps stayed in doubt than before: 0, 3, 8 and 23 of about 100. A log of every frame and its fate showed three causes.
+
+- Three questions in ten found their receiver asleep. A queued frame waits for the air, and a cell stayed open for 0.6 ms. It now stays open for twice the usual wait.
+- While the group formed, asides for all took a third of the air, as each of 41 devices told each line three times. A crowd on few channels no longer repeats them.
+- After a crowd, an issuer could pause until its stamp was in doubt: see [S93](bug-s93-pause-outlasts-the-stamp.md).
+
+| four or five seeds | stamps not issued | first time after, s |
+| --- | --- | --- |
+| before | 0 to 23 | 65 to 258 |
+| cells that wait twice the usual time | 0 to 3; one seed lost its lease | 65 to 258 |
+| four times | 0 to 4; two lost it | 65 to 258 |
+| twice, and busy air counts as strained | 0 to 2 | 44 to 83 |
+| twice, and no repeats (chosen) | 0 to 1 | 49 to 83 |
+
+Those counts include stamps asked in a run's last seconds. With all three fixes, and 20 s to finish, one stamp of about 1,250 on twelve seeds is not issued.
+
+Letting stamps wait a quarter of the window halved their longest waits here, but costs hidden senders their lease (S22). Insisting as a tunnel does, and eight partners, changed little.
+
+## Cost
+
+The room's median current is about 2.1 mA, where it was 1.9 and 1.7 in the last release. Its slowest stamps take 6 to 15 s, against 3 to 4 s in that release.
 
 ## Test
 
-`tests/bugs/radio/burst_in_a_full_room.toml`. Open: `stamps_in_a_full_room.py`
+`tests/bugs/radio/burst_in_a_full_room.toml`, `stamps_in_a_full_room.py` and `NeighbourTable.NoOneNeighbourChoosesHowLongACellStaysOpen`

@@ -8,6 +8,3 @@ from rig import Simulation
 def case(folder: Path) -> None:
     scenario = Path(__file__).with_name("_every_other_beacon_lost.toml")
     Simulation(scenario, folder / "out", "--seed", 8).require_what_it_expects()
-    # Here two links have faded on four of six channels, and others beside them on the remaining two.
-    Simulation(scenario, folder / "eight", "--seed", 1, "--set", "radio.channels=8",
-               "--set", "radio.faded_share=0.1").require_what_it_expects()

@@ -7,5 +7,6 @@ from rig import Simulation
 
 def case(folder: Path) -> None:
     scenario = Path(__file__).with_name("sixty_in_one_room.toml")
-    for seed in (4, 7):
+    # Which seeds fail changes with any change to the air.
+    for seed in range(2, 18):
         Simulation(scenario, folder / str(seed), "--seed", seed).require_what_it_expects()

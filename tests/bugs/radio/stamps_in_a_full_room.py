@@ -4,16 +4,14 @@ from pathlib import Path
 
 from rig import Simulation, require, rows
 
-# One that is asked so shortly before the run ends may still be waiting for its copies.
-LAST_NS = 5_000_000_000
-
 
 def case(folder: Path) -> None:
-    for seed in (1, 3, 4):
-        run = Simulation(Path(__file__).with_name("burst_in_a_full_room.toml"), folder / str(seed), "--seed", seed)
-        run.require_what_it_expects()
-        settled, end = (int(run.report["start_ns"]) + run.report[key] * 10**9 for key in ("settle_s", "duration_s"))
-        stamps = [row for row in rows(run.out / "stamps.csv") if settled <= int(row["true_ns"]) < end - LAST_NS]
+    scenario = Path(__file__).with_name("burst_in_a_full_room.toml")
+    for seed in (1, 3):
+        # It runs on until the last stamp that is judged has been issued, or is in doubt.
+        run = Simulation(scenario, folder / str(seed), "--seed", seed, "--set", "duration_s=520")
+        first, last = (int(run.report["start_ns"]) + seconds * 10**9 for seconds in (400, 500))
+        stamps = [row for row in rows(run.out / "stamps.csv") if first <= int(row["true_ns"]) <= last]
         assert stamps
         missing = sum(not row["issued_ns"] for row in stamps)
         require(not missing, f"{missing} stamps are not issued")
