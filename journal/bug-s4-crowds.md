@@ -23,6 +23,26 @@ Sixty are tight after 120 to 220 s on four seeds, at 70 to 80 µs, but on one of
 
 Letting votes go first, as elsewhere on one channel, and asking before each. They filled what the beacons leave, and on one seed of four the lease ran out.
 
+## Maps that filled the room
+
+Later changes, which we did not tell apart, left sixty their time on only 5 seeds of 12. Counting frames showed 50 to 100 maps a second for minutes, beside 10 of votes. Each device kept its lower classes to a ninth of its time,
+which is no limit among sixty. Votes that are late then go by two carriers, which the room cannot hold. So in a packed room on one channel, those classes rest in proportion to the slots that are packed.
+
+| | sixty, idle: keep their time | first time after, s | fifty, after a burst: keep it |
+| --- | --- | --- | --- |
+| before the later changes | 9 of 10 | 115 to 256 | not run |
+| after them | 5 of 12 | 116 to 286 | 0 of 4 |
+| maps for all wait for room | 3 of 5 | | |
+| rest 4 times their air for each slot | 3 of 8 | 96 to 295 | 0 of 2 |
+| 10 times | 7 of 8 | 72 to 128 | 2 of 2 |
+| 16 times (chosen) | 14 of 15 | 48 to 88 | 4 of 4 |
+
+The price is that each device there sends a frame of health, far copies or uploads only every few seconds. A liar that makes up a crowd slows its neighbours' records as much, as it could by jamming.
+
+## What is left
+
+Sixty that also stamp, at half a stamp a second or in a burst, lose their time, and none of their stamps reaches an archive within 120 s. That is as it was. One seed of fifty's four left 47 of 92 stamps unissued.
+
 ## Test
 
-`tests/bugs/radio/group_crosses_a_crowd.toml` and `sixty_in_one_room.toml`. Open: `sixty_on_another_seed.py`
+`tests/bugs/radio/group_crosses_a_crowd.toml`, `sixty_in_one_room.toml`, `sixty_on_another_seed.py` and `burst_in_a_packed_room.py`. Open: `sixty_in_a_burst.py`
