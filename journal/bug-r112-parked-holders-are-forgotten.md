@@ -14,6 +14,8 @@ A vehicle says for ten minutes that it holds a device's entries. That is when th
 
 The device names such vehicles in its own signed list of neighbours, for as long as it counts on them.
 
+Another tester (a model) showed that a power cut 10 s later still made the neighbours forget, as their lists waited to share a write. A new vehicle's name is written at once.
+
 ## Test
 
-In `src/device/log`: `RetryKey.WaitsForVehiclesThatHaveBeenParkedWithItsEntries`.
+In `src/device/log`: `RetryKey.WaitsForVehiclesThatHaveBeenParkedWithItsEntries` and `.WaitsAfterAPowerCutForVehiclesThatHoldItsEntries`.

@@ -39,6 +39,9 @@ An independent tester of this fix (a model) found four holes in its first form:
 - After a restart, a key that one holder had given was never settled by the second. A client that asks for such a key makes the device ask again.
 - Their share was of the most room that the store had ever had. Once another program had filled the disk they took all of it, and stamps got one copy. They also keep to a quarter of the present room.
 
+Another (a model) showed that they stayed on a holder that declined copies before any write failed, and that a disk which was full for seconds dropped most of them at once. A refusal starts
+the sweep too, and it takes a quarter each 10 s. Those that go are lost for good, which is a part of R68: a new stamp's copy is worth more than an archived one's key.
+
 ## Test
 
 `ErasedKeys` in `src/device/log`, and `tests/bugs/records/freed_key_after_a_new_disk.py`.

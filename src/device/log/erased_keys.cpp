@@ -121,7 +121,9 @@ std::uint64_t ErasedKeys::most_bytes() const {
   const std::uint64_t free =
       context_.disk.free_bytes().value_or(context_.disk.is_full(context_.now) ? 0 : 4 * kMostBytes);
   const std::uint64_t room_now = store_.own_bytes() + store_.copy_bytes() + kept_ + free;
-  return std::min({kMostBytes, store_.capacity().value_or(kAssumedCapacity) / 16, room_now / 4});
+  // The disk may be full only for a moment, so they go a quarter at a time.
+  return std::min(
+      {kMostBytes, store_.capacity().value_or(kAssumedCapacity) / 16, std::max(room_now / 4, kept_ / 4 * 3)});
 }
 
 void ErasedKeys::keep(std::vector<Row> rows, bool written) {
@@ -134,8 +136,8 @@ void ErasedKeys::keep(std::vector<Row> rows, bool written) {
   context_.disk.write_alone({}, std::move(rows), [this](DiskResult&) { sweep(); });
 }
 
-void ErasedKeys::give_way_if_full() {
-  if (!context_.disk.is_full(context_.now) || context_.now < look_at_) return;
+void ErasedKeys::give_way_if_full(bool declining_copies) {
+  if (!(declining_copies || context_.disk.is_full(context_.now)) || context_.now < look_at_) return;
   look_at_ = context_.now + kBetweenLooks;
   if (kept_ > most_bytes()) added_ = kMostBytes;
   sweep();

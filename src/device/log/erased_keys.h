@@ -39,7 +39,7 @@ class ErasedKeys {
   /// Follows the erase. If that could not take them along, it has made room for them.
   void keep(std::vector<Row> rows, bool written);
   /// Something else may have taken the disk.
-  void give_way_if_full();
+  void give_way_if_full(bool declining_copies);
 
  private:
   [[nodiscard]] std::uint64_t most_bytes() const;

@@ -181,6 +181,18 @@ TEST(ErasedKeys, GiveWayToCopiesOnceSomethingElseHasFilledTheDisk) {
   }
 }
 
+TEST(ErasedKeys, GiveWayOnAHolderThatDeclinesCopiesBeforeAnyWriteFails) {
+  LogMesh mesh(3);
+  for (LogMesh::Node& node : mesh.nodes) node.capacity = 64 << 20;
+  mesh.stamp_batch(0, 0, 4000);
+  free_all(mesh);
+  mesh.run(LogMesh::kUntilAllIsWritten);
+  for (const DeviceId holder : {1U, 2U}) mesh.nodes[holder].capacity = mesh.nodes[holder].disk.bytes() + 1;
+  mesh.stamp_many(0, 2);
+  mesh.run(30 * kSecond);
+  EXPECT_EQ(mesh.await(mesh.stamp(0)).copies, 3);
+}
+
 TEST(ErasedKeys, OfTheLatestStampsStayWhicheverLogIsFreedFirst) {
   LogMesh mesh(3);
   for (LogMesh::Node& node : mesh.nodes) node.capacity = node.device == 0 ? 64 << 20 : 2 << 20;

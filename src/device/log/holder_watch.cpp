@@ -204,6 +204,7 @@ void HolderWatch::list_contacts() {
   for (const KnownNeighbour& known : listed_ ? std::span<const KnownNeighbour>() : store_.neighbours()) {
     company_.recall(known);
     if (known.gone) continue;
+    past_.recall(known.device);
     if (Contact* contact = add({kNear, known.device}, {known.device}, now)) contact->from_disk = true;
   }
   listed_ = true;
@@ -231,8 +232,21 @@ void HolderWatch::remember_neighbours() {
     if (key.first == kNear && known && !contact.vehicle) neighbours.push_back(company_.to_save(key.second));
   }
   surroundings_.set_holders(std::move(vehicles));
+  const std::set<DeviceId> awaited = past_.to_save();
+  for (const DeviceId device : awaited) {
+    if (std::ranges::count(neighbours, device, &KnownNeighbour::device) == 0)
+      neighbours.push_back(company_.to_save(device));
+  }
   company_.add_the_gone(neighbours);
-  store_.set_neighbours(std::move(neighbours));
+  // Nobody else may know of these after a power cut.
+  std::set<DeviceId> vital = awaited;
+  for (const KnownNeighbour& neighbour : neighbours) {
+    std::ranges::copy_if(neighbour.company, std::inserter(vital, vital.end()),
+                         [&](DeviceId device) { return context_.is_vehicle(device); });
+  }
+  const bool at_once = !std::ranges::includes(vital_, vital);
+  vital_ = std::move(vital);
+  store_.set_neighbours(std::move(neighbours), at_once);
 }
 
 /// A fixed device that has lost the first hop to a far holder has lost that holder, and finds so by asking.

@@ -137,6 +137,7 @@ class HolderWatch {
   Uptime alone_at_;                   ///< When no neighbour was last in reach.
   bool listed_ = false;               ///< The holders that the index names have become contacts.
   std::vector<DeviceId> distrusted_;  ///< The latest is last.
+  std::set<DeviceId> vital_;          ///< The names that were worth a write of their own.
   Company company_{context_, surroundings_};
   LostPast past_{context_, store_, restorer_, recall_, surroundings_};
   Uptime stranger_at_;  ///< When a vehicle may next ask a neighbour that holds nothing, as far as it knows.

@@ -175,7 +175,7 @@ struct Log::Parts {
     overdue.run();
     left_behind.run();
     pruner.free_if_needed();
-    if (store.loaded()) erased_keys.give_way_if_full();
+    if (store.loaded()) erased_keys.give_way_if_full(holder.is_declining());
     network.forwarder.run();
   }
 

@@ -234,9 +234,12 @@ void LogStore::set_past(Past past) {
   context_.disk.flush();
 }
 
-void LogStore::set_neighbours(std::vector<KnownNeighbour> neighbours) {
+void LogStore::set_neighbours(std::vector<KnownNeighbour> neighbours, bool at_once) {
   neighbours.resize(std::min(neighbours.size(), kMaxRememberedNeighbours));
   if (std::exchange(neighbours_, neighbours) != neighbours) owner_saved_ = false;
+  if (!at_once || owner_saved_) return;
+  save_owner();
+  context_.disk.flush();
 }
 
 void LogStore::save_owner() {

@@ -80,7 +80,7 @@ class LogStore {
   }
   /// The device remembers its neighbours, so that it can tell who is missing after a power cut.
   [[nodiscard]] const std::vector<KnownNeighbour>& neighbours() const { return neighbours_; }
-  void set_neighbours(std::vector<KnownNeighbour> neighbours);
+  void set_neighbours(std::vector<KnownNeighbour> neighbours, bool at_once);
   /// Writes the timekeeper's row, even if the rows that would share its write do not fit.
   void save_state(Row row, std::function<void(bool durable)> saved);
   /// The largest that the store has had room to be. Absent if the disk has been full for as long as is known.

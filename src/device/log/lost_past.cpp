@@ -18,8 +18,21 @@ void LostPast::note(DeviceId neighbour, const Acquaintance& said) {
   remembered_ = remembered_ || remembers;
   if (remembers && !context_.is_vehicle(neighbour)) acquainted_.insert(neighbour);
   // Any sooner, those that fell with this device might not yet seem silent.
-  if (surroundings_.knows_all() && store_.may_lack_entries())
-    missed_[neighbour] = {said.missed.begin(), said.missed.end()};
+  if (!surroundings_.knows_all() || !store_.may_lack_entries()) return;
+  std::set<DeviceId>& missed = missed_[neighbour] = {};
+  // A vehicle misses all those that it has left behind, and knows the device only as it was when it passed.
+  if (!context_.is_vehicle(neighbour)) missed.insert(said.missed.begin(), said.missed.end());
+}
+
+std::set<DeviceId> LostPast::to_save() const {
+  if (store_.past() != Past::unknown) return {};
+  std::set<DeviceId> awaited = saved_;
+  if (is_known() && !missed_.empty()) awaited.insert(missing_.begin(), missing_.end());
+  return awaited;
+}
+
+void LostPast::recall(DeviceId saved) {
+  if (store_.past() == Past::unknown) saved_.insert(saved);
 }
 
 Deadline LostPast::ask_at(DeviceId neighbour) const {
@@ -49,6 +62,7 @@ std::optional<std::set<DeviceId>> LostPast::missing(const Roll& roll) const {
   // One may lie either way. So its word alone lapses, but only if two others knew the device and do not bear
   // it out.
   const std::size_t enough = !patient && acquainted_.size() > kWantedReceipts ? kWantedReceipts : 1;
+  missing.insert(saved_.begin(), saved_.end());
   std::map<DeviceId, std::size_t> namers;
   for (const auto& [neighbour, missed] : missed_) {
     for (const DeviceId device : missed) {
@@ -72,6 +86,7 @@ void LostPast::settle(const Roll& roll) {
   patient_until_.clear();
   missed_.clear();
   missing_.clear();
+  saved_.clear();
 }
 
 std::vector<DeviceId> LostPast::to_seek() {

@@ -22,6 +22,9 @@ class LostPast {
       : context_(context), store_(store), restorer_(restorer), recall_(recall), surroundings_(surroundings) {}
 
   void note(DeviceId neighbour, const Acquaintance& said);
+  /// Those that an empty disk waits for, which a restart must not forget.
+  [[nodiscard]] std::set<DeviceId> to_save() const;
+  void recall(DeviceId saved);
   /// Tells the store once it lacks nothing that can be had. Only while it `may_lack_entries`.
   void settle(const Roll& roll);
   /// Whether the device is known to have run before its disk was lost.
@@ -44,7 +47,8 @@ class LostPast {
   const KeyRecall& recall_;
   const net::Surroundings& surroundings_;
   bool remembered_ = false;
-  std::set<DeviceId> acquainted_;                  ///< The fixed neighbours that knew it before this start.
+  std::set<DeviceId> saved_;       ///< By an earlier start. Those that it has met since know no better.
+  std::set<DeviceId> acquainted_;  ///< The fixed neighbours that knew it before this start.
   std::map<DeviceId, std::set<DeviceId>> missed_;  ///< By each neighbour.
   Deadline patient_until_;
   DeviceId seek_from_ = 0;

@@ -279,6 +279,35 @@ TEST(RetryKey, WaitsOnOneNeighboursWordThoughAStrangerKnowsNothing) {
   }
 }
 
+TEST(RetryKey, WaitsThroughARestartThoughTheOnlyNeighbourThatKnewIsAway) {
+  LogMesh mesh(5);
+  mesh.stop(4);
+  mesh.run(700 * kSecond);
+  for (const DeviceId device : mesh.holders_of(mesh.stamp_many(0, 1, true)[0])) mesh.stop(device);
+  mesh.wipe(0);
+  mesh.wipe(4);
+  mesh.run(20 * kSecond);
+  for (DeviceId device = 1; device < 4; ++device) mesh.stop(device);
+  mesh.wipe(4);
+  mesh.start(0);
+  mesh.run(700 * kSecond);
+  EXPECT_TRUE(mesh.stamp_batch(0, 0, 1)[0].in_doubt) << "stamped twice";
+}
+
+TEST(RetryKey, DoesNotWaitForThoseThatAVehicleHasLeftBehind) {
+  LogMesh mesh(6, 1, {}, kMaxDevices, {1});
+  DeviceId vehicle_is_at = 4;
+  const auto place = [&](DeviceId device) { return (device == 1 ? vehicle_is_at : device) / 4; };
+  mesh.is_parted = [&](DeviceId a, DeviceId b) { return place(a) != place(b); };
+  mesh.run(1000 * kSecond);
+  mesh.stamp_many(0, 1, true);
+  mesh.stamp_many(1, 1);
+  vehicle_is_at = 0;
+  mesh.run(10 * kSecond);
+  mesh.wipe(0);
+  EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].error, "");
+}
+
 TEST(RetryKey, DoesNotWaitForNeighboursThatWereReplacedBeforeTheDiskWasLost) {
   LogMesh mesh(8);
   const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
@@ -315,7 +344,6 @@ StampResult retry_after_vehicles_have_left(bool neighbours_hear_them) {
   mesh.run(20 * kSecond);
   mesh.stamp_many(0, 1, true);
   mesh.run(5 * kSecond);
-  save_states(mesh);
   mesh.is_parted = {};
   mesh.stop(1);
   mesh.stop(2);
@@ -390,11 +418,28 @@ StampResult retry_after_all_three_disks_are_lost_in_turn() {
   return mesh.stamp_batch(0, 0, 1)[0];
 }
 
+StampResult retry_after_the_holders_were_full() {
+  LogMesh mesh(3);
+  for (LogMesh::Node& node : mesh.nodes) node.capacity = 64 << 20;
+  mesh.stamp_batch(0, 0, 4000);
+  LogMesh::Node& node = mesh.nodes[0];
+  EXPECT_TRUE(
+      node.log->acknowledge(LogMesh::acknowledgement({0, node.boot}, mesh.report(0).entries, 3), node.now())
+          .value);
+  mesh.run(10 * kSecond);
+  for (const DeviceId holder : {1U, 2U}) mesh.nodes[holder].capacity = mesh.nodes[holder].disk.bytes();
+  mesh.stamp_many(0, 1);
+  mesh.run(30 * kSecond);
+  mesh.wipe(0);
+  return mesh.stamp_batch(0, 0, 1)[0];
+}
+
 TEST(RetryKey, DISABLED_WaitsWhereNobodyInReachKnowsOfItsHolders) {
   EXPECT_TRUE(retry_on_a_backup_out_of_reach().in_doubt) << "stamped twice on a backup";
   EXPECT_TRUE(retry_on_a_vehicle_that_has_left_its_holders().in_doubt) << "stamped twice on a vehicle";
   EXPECT_TRUE(retry_after_vehicles_have_left(false).in_doubt) << "stamped twice after vehicles took it";
   EXPECT_TRUE(retry_after_all_three_disks_are_lost_in_turn().in_doubt) << "stamped twice once it was erased";
+  EXPECT_TRUE(retry_after_the_holders_were_full().in_doubt) << "stamped twice once its key had made room";
 }
 
 TEST(RetryKey, WaitsForNeighboursThatAreHeardButSlowToAnswerAnOldDisk) {
