@@ -45,4 +45,4 @@ Sixty that also stamp, at half a stamp a second or in a burst, lose their time, 
 
 ## Test
 
-`tests/bugs/radio/group_crosses_a_crowd.toml`, `sixty_in_one_room.toml`, `sixty_on_another_seed.py` and `burst_in_a_packed_room.py`. Open: `sixty_in_a_burst.py`
+`tests/bugs/radio/group_crosses_a_crowd.toml`, `sixty_in_one_room.toml`, `sixty_on_another_seed.py` and `burst_in_a_packed_room.toml`. Open: `sixty_in_a_burst.py`
