@@ -99,3 +99,11 @@ hurried from any distance.
 | 603 | 422, 452 | 93%, 84% | 0.90, 0.95 | 914, 1,152 |
 
 For 100 devices on mains, after five minutes without their gateway, the longest wait for the archive went from 676 s to 904. Hurrying only within 8 hops made it 716.
+
+This is the same scenario just before and after far copies were put first.
+
+| seed | archived in 120 s | median current, mA | stamp wait, p99, ms |
+| --- | --- | --- | --- |
+| 701 | 73%, 76% | 0.94, 0.95 | 955, 976 |
+| 702 | 75%, 70% | 0.96, 0.96 | 970, 930 |
+| 703 | 73%, 62% | 0.93, 0.94 | 949, 989 |
