@@ -5,6 +5,7 @@ Found by a reviewer of the tests (a model). It is the price of the fix of O66, a
 ## How it showed
 
 "east drive level 3" takes "west drive level 3", so a dead device there gives NO GO. Version 0.3 gave GO.
+A tester of the fixes (a model) showed two more: a stretch below the datum reaches up to it, as signs are not read, and metres after a word may end a range.
 
 ## Why it is open
 

@@ -276,6 +276,8 @@ TEST_F(MineViewTest, APlaceTakesEveryDeviceThatItCouldMeanAndShowsTheRest) {
 
 TEST(Place, DISABLED_OneThatOnlyAPersonCanSeeIsElsewhereIsLeftOut) {
   for (const auto& [asked, place] : {std::pair("level 3", "shaft 3"),
+                                     {"RL -100", "RL -500 to -450"},
+                                     {"level 7", "level 2, east drive 40 m"},
                                      {"level 3", "L2 - 40 m"},
                                      {"level 3", "level 2 bay 9"},
                                      {"S\u00f8r 4", "Nord 4"},
