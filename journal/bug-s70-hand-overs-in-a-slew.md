@@ -1,6 +1,6 @@
 # S70: Hand-overs in a fast slew widen the mine
 
-Found by the sweep, seed 151. Its scenario passes on 29 other seeds of 30.
+Found by the sweep, seed 151. That is one of its fixed seeds, and it passed at 9ee84148, before later fixes shifted its draws. The bug is older: of 41 seeds of its scenario, seed 14 fails so at 9ee84148, and seed 151 since.
 
 ## How it showed
 
