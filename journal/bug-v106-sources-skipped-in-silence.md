@@ -4,6 +4,7 @@ Found by an independent tester of the operator's tools (a model).
 
 `collect` looked into no litter, and took anything under its target for the target. It now searches `lost+found` and hidden folders, and reads a named folder that is not one of the archive's own.
 A tester of that fix (a model) found that it then read a bad copy from the trash, which spoilt a new archive. A source there is now only named.
+Another found that this missed a home folder's trash, so it goes by any folder on the way.
 
 Other testers had read that it ignored a disk's `roster.copy`. It now uses that where the daemon would.
 

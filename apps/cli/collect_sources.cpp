@@ -33,6 +33,11 @@ std::string ending_of(const fs::path& file) {
   return ending;
 }
 
+bool is_trash(const fs::path& folder) {
+  static const std::set<fs::path> names{"Trash", "$RECYCLE.BIN", "$Recycle.Bin", "#recycle"};
+  return names.contains(folder) || folder.string().starts_with(".Trash");
+}
+
 /// It plainly holds other files.
 bool is_packed(const fs::path& file) {
   static const std::set<std::string> endings{".7z",    ".cpio", ".dd",  ".e01",  ".img", ".iso",
@@ -139,15 +144,28 @@ bool is_archive(const fs::path& folder) { return inquiry::Archive::has_remains(f
 void SourceSearch::add(const fs::path& named) {
   std::error_code unlisted;
   (void)fs::directory_iterator(named, unlisted);
-  if (!unlisted && search(named, true, {})) return;
+  const std::set<fs::path> known = sources;
+  if (!unlisted && search(named, true, {})) {
+    // What was deleted may be a bad copy, so it is read only if it is named.
+    for (const fs::path& each : std::set(sources)) {
+      const std::string advice =
+          fmt::format("{}: it is in the trash. Put it back, or empty that", each.string());
+      passed_over.erase(advice);
+      if (known.contains(each) ||
+          std::ranges::none_of(each.lexically_relative(fs::canonical(named)), is_trash))
+        continue;
+      sources.erase(each);
+      passed_over.insert(advice);
+    }
+    return;
+  }
   if (!unlisted && std::ranges::any_of(fs::directory_iterator(named), is_renamed_store))
     return void(passed_over.insert(fmt::format("{}: {}", named.string(), no_store())));
   throw BadInput(fmt::format("{} is neither a device's folder, nor an archive, nor a folder of them: {}",
                              named.string(), unlisted ? unlisted.message() : no_store()));
 }
 
-/// A hidden folder may be a device's, and a check of a file system puts what it finds in `lost+found`. What
-/// was deleted may be a bad copy, so that is only named.
+/// A hidden folder may be a device's, and a check of a file system puts what it finds in `lost+found`.
 bool SourceSearch::search_litter(const fs::path& path, const fs::path& disk) {
   std::error_code unknown;
   if (!fs::is_directory(fs::symlink_status(path, unknown)) || access(path.c_str(), R_OK | X_OK) != 0)
@@ -155,14 +173,8 @@ bool SourceSearch::search_litter(const fs::path& path, const fs::path& disk) {
   SourceSearch inner(target_);
   inner.searching_ = searching_;
   const bool found = inner.search(path, false, disk);
-  const std::string name = path.filename();
-  if (name.starts_with(".Trash") || name == "$RECYCLE.BIN") {
-    for (const fs::path& each : inner.sources)
-      passed_over.insert(fmt::format("{}: it is in the trash. Put it back, or empty that", each.string()));
-    return false;
-  }
   sources.merge(inner.sources);
-  if (name == "lost+found") passed_over.merge(inner.passed_over);
+  if (path.filename() == "lost+found") passed_over.merge(inner.passed_over);
   return found;
 }
 

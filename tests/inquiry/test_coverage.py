@@ -33,12 +33,13 @@ class Sources(Case):
             file.unlink()
         (disks / "not mounted").mkdir()
         shutil.copytree(self.disks / "3", disks / ".Trash-1000/files/deleted")
+        shutil.copytree(self.disks / "3", disks / ".local/share/Trash/files/thrown out")
         (disks / "0/archive").symlink_to("on another disk")
         (disks / "3.E01").write_text("packed")
         (disks / "list.txt").write_text("five disks")
         failed = ask("collect", self.place("archive"), disks, "--roster", self.roster, code=1)["failed"]
         self.assertEqual(sorted(Path(each.split(": ")[0]).name for each in failed),
-                         ["1", "3.E01", "archive", "deleted", "not mounted"])
+                         ["1", "3.E01", "archive", "deleted", "not mounted", "thrown out"])
 
     def test_an_archive_that_has_lost_its_mark_is_taken_whole(self) -> None:
         archive = self.copy(self.archive)
