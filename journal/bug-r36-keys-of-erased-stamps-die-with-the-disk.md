@@ -27,8 +27,9 @@ These were considered, and not built:
 - Logging the keys again in a signed entry would send up to 2 MB after each `collect`, as that entry is erased in its turn.
 - An archive may never be in reach.
 
-The same exchange brings back the keys of erased entries that a bad page takes. A device skips the rows of places that it knows, so a full disk and a restart cost a question or
-two for each log.
+The same exchange brings back the keys of erased entries that a bad page takes. A device skips the rows of places that it has, or has erased for room. At first it skipped collected ones too. An
+independent tester (a model) showed that `collect --free` on a new disk then hid keys that it had never had, and they stamped twice: `tests/bugs/records/collect_hides_erased_keys.py`.
+So after a salvage, or a restart with an entry unwritten, the keys of collected stamps are all fetched again.
 
 Holders do not pass these rows on. If both lose their disks and then the issuer does, nobody has the key, which is a part of R68.
 

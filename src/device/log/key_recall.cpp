@@ -101,8 +101,9 @@ void KeyRecall::take(DeviceId neighbour, const SourcePtr& source, KeyRun run) {
 
 void KeyRecall::go_past(DeviceId neighbour, const SourcePtr& source, const KeyRun& run) {
   const LogState& state = store_.state(run.log);
-  // The disk has the keys of the entries that it knows of.
-  const Seq known = doubted_.contains(run.log) ? 0 : (state.stored | state.erased).gap_from(0).first;
+  // The disk has the keys of the entries that it has had. A collector's word may cover others too.
+  const RangeSet had = state.stored | (state.erased - state.collected);
+  const Seq known = doubted_.contains(run.log) ? 0 : had.gap_from(0).first;
   const Seq last = run.places.end - 1;
   source->log = run.log;
   source->from = known > last ? RangeSet::Range{known, known}
