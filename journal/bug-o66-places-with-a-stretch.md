@@ -33,3 +33,7 @@ Another showed the same of "levels 800, 850, 900 m", "ramp 100, down to 300 m" a
 
 A question takes more than version 0.3 did: "east drive" takes "west drive", and "level 3" takes "level 2 bay 9". That stops a blast only if such a device is not ready, and the answer then says to name the devices.
 A place that shares nothing with the question ("the deeps"), or says in words that it goes on ("level 2 and below"), is still left out, and a GO lists it if it is not ready.
+
+## A sign with no space before it
+
+An independent tester of the fixes (a model) saw by reading that `RL-50 to +50` and `RL +50/-50` were left out of `RL 20`, and a unit test bore that out. A dash also counts as a sign after a stroke, or if `to` follows its number. That can only take more devices.

@@ -267,6 +267,8 @@ TEST_F(MineViewTest, APlaceTakesEveryDeviceThatItCouldMeanAndShowsTheRest) {
     EXPECT_TRUE(takes("level 850", place) && takes(place, "level 850")) << place;
   EXPECT_TRUE(takes("level 900", "levels 800, 850, 900 m") && takes("ramp 200", "ramp 100, down to 300 m"));
   EXPECT_TRUE(takes("RL 20", "RL -50 to +50") && !takes("RL -20", "RL -50, 10 m"));
+  for (const char* place : {"RL-50 to +50", "RL-50m to 50m", "RL +50/-50"})
+    EXPECT_TRUE(takes("RL 20", place)) << place;
   EXPECT_FALSE(takes("850 m level", "900 m level"));
   EXPECT_TRUE(takes("east ramp 200 m", "east ramp 100-300 m") && takes("east ramp 200 m", "east ramp 1"));
   EXPECT_FALSE(takes("east ramp 200 m", "east ramp 180 m"));

@@ -63,7 +63,7 @@ Reading read(const std::string& text) {
     add(rest, false);
   }
   // Signs are not read, so `-50 to 50` is given what lies between.
-  static const std::regex kMinus("(?:^|[ (,])(?:-|\u2013|\u2212)[0-9]");
+  static const std::regex kMinus("(?:^|[ (,/])(?:-|\u2013|\u2212)[0-9]|(?:-|\u2013|\u2212)[0-9.]+ ?m? to ");
   const auto counts = [](const Word& word) { return is_number(word) && !word.is_aside; };
   if (std::regex_search(text, kMinus) && std::ranges::count_if(words, counts) > 1)
     words.insert(words.end(), {{"0"}, {}});
