@@ -18,7 +18,7 @@ class Opinions : public testing::Test, protected TestScene {
     peers.clear();
     DeviceId device = 10;
     for (const auto& [pedigree, ahead] : opinions)
-      speakers[device++].position.opinion = {pedigree, kAhead + ahead};
+      speakers[device++].position = {.era = their_era, .opinion = Opinion{pedigree, kAhead + ahead}};
     run(5 * kSecond);
     Situation situation{.roster = &roster(),
                         .neighbourhood = &neighbourhood,
@@ -34,9 +34,17 @@ class Opinions : public testing::Test, protected TestScene {
   [[nodiscard]] Nanos furthest(const Origin& origin) const {
     return std::abs(origin.course.at(now.ns) - time().ns) + origin.doubt;
   }
+
+  std::uint32_t their_era = 0;
 };
 
 TEST_F(Opinions, AloneItHasNone) { EXPECT_FALSE(among({})); }
+
+TEST_F(Opinions, ThoseOfAnotherEraCountForNothing) {
+  const std::pair kept(Pedigree::kept, -kHour);
+  EXPECT_TRUE(among({kept, kept, kept}));
+  for (their_era = 1; their_era < 4; ++their_era) EXPECT_FALSE(among({kept, kept, kept})) << their_era;
+}
 
 TEST_F(Opinions, OneLiarMovesItNoFurtherThanSoundCalendarsDiffer) {
   for (const Pedigree boast : {Pedigree::calendar, Pedigree::disk, Pedigree::kept}) {

@@ -13,11 +13,11 @@ constexpr Nanos kFurthestBehind = kWorthWaiting + kMostAhead;
 enum class Word : std::uint8_t { any, of_this_group };
 
 bool neighbours_carry_on(const Situation& situation, Word word) {
-  const bool odd_era = situation.roster->era().number % 2 != 0;
+  const std::uint32_t era = situation.roster->era().number;
   const auto& view = situation.followed;
   return std::ranges::count_if(situation.peers->all(),
                                [&](const Peer& peer) {
-                                 return peer.position.carries_on && peer.position.odd_era == odd_era &&
+                                 return peer.position.carries_on && peer.position.era == era &&
                                         !peer.vehicle &&
                                         (word == Word::any || (view && peer.followed == view->datum().group));
                                }) >
@@ -98,8 +98,8 @@ std::optional<MeshTime> LastEra::ceiling(const Situation& situation, const Saved
   if (left_) return saved.ceiling;
   const std::uint32_t era = situation.roster->era().number;
   // A neighbour in another era may be about to bring a roster that this device once had.
-  const bool others = std::ranges::any_of(
-      situation.peers->all(), [&](const Peer& peer) { return peer.position.odd_era != (era % 2 != 0); });
+  const bool others =
+      std::ranges::any_of(situation.peers->all(), [&](const Peer& peer) { return peer.position.era != era; });
   if (era == 0 || saved.recall)
     return std::max(saved.ceiling, others ? std::optional(at_start + kFurthestBehind) : std::nullopt);
   // With only one earlier era, two that saw its time carry on outvote a warning.

@@ -18,9 +18,9 @@ class NewEra : public testing::Test, protected TestScene {
     round();
     return {.roster = &roster(), .peers = &peers, .now = now};
   }
-  void says_it_carries_on(DeviceId device, bool odd_era = true) {
+  void says_it_carries_on(DeviceId device, std::uint32_t era = 1) {
     speakers[device].position.carries_on = true;
-    speakers[device].position.odd_era = odd_era;
+    speakers[device].position.era = era;
   }
 
   LastEra last;
@@ -30,7 +30,7 @@ class NewEra : public testing::Test, protected TestScene {
 
 TEST_F(NewEra, ADeviceThatWasOffKeepsToItsDiskUnlessTwoNeighboursOfThisEraKnowBetter) {
   says_it_carries_on(1);
-  says_it_carries_on(2, false);
+  says_it_carries_on(2, 0);
   EXPECT_EQ(last.reached(situation(), saved), on_disk);
   EXPECT_EQ(last.ceiling(situation(), saved, time()), on_disk);
   says_it_carries_on(2);
@@ -60,7 +60,7 @@ TEST_F(NewEra, AnEmptyDiskWaitsAsLongAsTheNewTimeCanBeBehind) {
 
 TEST_F(NewEra, ADiskThatMayBeOldWaitsForOneNeighboursWordOfAnEarlierEra) {
   const MeshTime far = time() + 86'400 * kSecond;
-  speakers[1].position = {.odd_era = true, .earlier_era = EarlierEra{far.ns / kSecond}};
+  speakers[1].position = {.era = 1, .earlier_era = EarlierEra{far.ns / kSecond}};
   EXPECT_GT(last.ceiling(situation(), {.era = 1, .ceiling_is_older = true}, time()), far);
   EXPECT_GT(last.ceiling(situation(), saved, time()), far);
   EXPECT_FALSE(last.ceiling(situation(), {.era = 1, .recall = Recall{}}, time())) << "it has passed them all";

@@ -8,6 +8,7 @@ namespace {
 
 enum Flag : unsigned {
   kHistory = 1,
+  kLaterEra = 2,
   kRegional = 4,
   kOrphan = 8,
   kOddEra = 16,
@@ -39,18 +40,20 @@ Serials read_serials(Reader& in) {
 }
 
 void write_position(Writer& out, const Position& position) {
-  out.varint(
-      flag_if(position.history, kHistory) | flag_if(position.regional_ppb.has_value(), kRegional) |
-      flag_if(position.orphan, kOrphan) | flag_if(position.odd_era, kOddEra) |
-      flag_if(position.former.has_value(), kFormer) | flag_if(position.lead_s != kUsualLeadSeconds, kLead) |
-      flag_if(position.carries_on, kCarriesOn) | flag_if(position.earlier_era.has_value(), kEarlierEra) |
-      flag_if(position.opinion.has_value(), kOpinion) | flag_if(position.mine_wide.has_value(), kMineWide) |
-      flag_if(position.mine_wide && position.mine_wide->carried, kCarried));
+  out.varint(flag_if(position.history, kHistory) | flag_if(position.regional_ppb.has_value(), kRegional) |
+             flag_if(position.orphan, kOrphan) | flag_if(position.era % 2 != 0, kOddEra) |
+             flag_if(position.era > 1, kLaterEra) | flag_if(position.former.has_value(), kFormer) |
+             flag_if(position.lead_s != kUsualLeadSeconds, kLead) | flag_if(position.carries_on, kCarriesOn) |
+             flag_if(position.earlier_era.has_value(), kEarlierEra) |
+             flag_if(position.opinion.has_value(), kOpinion) |
+             flag_if(position.mine_wide.has_value(), kMineWide) |
+             flag_if(position.mine_wide && position.mine_wide->carried, kCarried));
   out.byte(position.rank);
   write_serials(out, position.followed);
   if (position.former) write_serials(out, *position.former);
   out.natural(position.distance);
   out.byte(position.reach);
+  if (position.era > 1) out.varint(position.era / 2);
   if (position.lead_s != kUsualLeadSeconds) out.natural(position.lead_s);
   if (position.regional_ppb) out.zigzag(*position.regional_ppb);
   if (const auto& earlier = position.earlier_era)
@@ -73,13 +76,14 @@ Position read_position(Reader& in) {
   const std::uint64_t flags = in.varint(2 * kCarried - 1);
   Position position{.orphan = (flags & kOrphan) != 0,
                     .history = (flags & kHistory) != 0,
-                    .odd_era = (flags & kOddEra) != 0,
+                    .era = (flags & kOddEra) != 0 ? 1U : 0U,
                     .carries_on = (flags & kCarriesOn) != 0,
                     .rank = in.byte(),
                     .followed = read_serials(in)};
   if ((flags & kFormer) != 0) position.former = read_serials(in);
   position.distance = in.natural(kUnknownDistance);
   position.reach = in.byte();
+  if ((flags & kLaterEra) != 0) position.era += 2 * static_cast<std::uint32_t>(in.varint(UINT32_MAX / 2));
   if ((flags & kLead) != 0) position.lead_s = in.natural(kMaxLeadSeconds);
   if ((flags & kRegional) != 0) position.regional_ppb = in.zigzag(kMaxRatePpb);
   if ((flags & kEarlierEra) != 0) {

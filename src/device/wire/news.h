@@ -42,7 +42,7 @@ struct ToldMark {
 struct Position {
   bool orphan = true;    ///< It follows no live group, or only a pair.
   bool history = false;  ///< It knows that this era has had a time.
-  bool odd_era = false;
+  std::uint32_t era = 0;
   /// It has lately seen, or heard from two, that this era's time is not far behind the last one's.
   bool carries_on = false;
   std::optional<EarlierEra> earlier_era;

@@ -159,6 +159,12 @@ TEST(Line, IsReadAtAnyCounterThatABeaconCanCarry) {
   EXPECT_TRUE(in.done());
 }
 
+TEST(News, TheEraComesBackWholeAndTheFirstTwoTakeNoRoom) {
+  for (const std::uint32_t era : {0U, 1U, 2U, 3U, 300U, UINT32_MAX})
+    EXPECT_EQ(decode_news(encode(News{{.era = era}})).value().position.era, era);
+  EXPECT_EQ(encode(News{{.era = 1}}).size() + 1, encode(News{{.era = 2}}).size());
+}
+
 TEST(News, BoundsOnMeshTimeComeBackNoNarrower) {
   Random random(1);
   for (int round = 0; round < 1'000; ++round) {
