@@ -12,14 +12,29 @@ The firewall copies a frame before any timestamp is taken, and sends the copy fi
 
 ## Fix
 
-Open.
+Partly fixed. The firewall sends its copy within the call that sends the frame, and anybody may read how many packets the host has sent. The daemon reads that count before and after.
+Unless it rose by exactly one, the frame is timed in user space, before the call.
+
+| cost, on a busy 32-core virtual machine | |
+| --- | --- |
+| Each reading of the count, twice for a beacon | 50 µs of CPU |
+| A frame that leaves together with another packet | its timestamp is 28 µs earlier |
+| Eight daemons that share one loopback, two runs each: median half-width | 44 and 46 µs before, 45 and 45 after |
+| The same, p99 | 82 and 84 µs before, 81 and 90 after |
+
+A host that sends tens of thousands of packets a second, or a tunnel that is counted twice, will pay the 28 µs on most frames. That was not measured.
+
+## What is left
+
+A tcx program, or a `dup` rule in a `netdev` table, copies at the interface, below that count. That is after the link layer's timestamp, which holds, but before the driver's. In the test the copy arrived 1 µs before that. Any wait in the queue adds to it.
 
 | cure | why not |
 | --- | --- |
-| Time every frame in user space | It is sound, but widens every link of every mine by the system call, those 16 µs among them, for a rule that the manual forbids |
-| Look for the kernel's modules that copy | They may be built in |
+| Never use a driver's or a card's timestamp | It is sound, but ends hardware timestamps, and adds every wait in a queue to every link, for a rule that the manual forbids |
+| Count each interface's packets | They are counted as they leave its queue, which may be long after the call |
+| Look for the kernel's modules that copy | They may be built in, and tcx needs none |
 | The receiver takes the later of two copies | The original may be lost |
 
 ## Test
 
-`StampedSocket.DISABLED_NoCopyThatAFirewallMakesLeavesBeforeItsTimestamp`
+`StampedSocket.NoCopyThatAFirewallMakesLeavesBeforeItsTimestamp`, `StampedSocket.NorDoesOneOverIpv6`, `StampedSocket.AFrameThatNobodyCopiesHasTheDriversTimestamp`; open: `StampedSocket.DISABLED_NoCopyThatIsMadeAtAnInterfaceLeavesBeforeItsTimestamp`

@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <cstring>
 
+#include "host/linux/packet_count.h"
 #include "host/os/host_clock.h"
 
 namespace meshtime {
@@ -138,13 +139,20 @@ bool StampedSocket::send_stamped(ByteView bytes, const Address& to, bool ask_dri
   int wanted = SOF_TIMESTAMPING_TX_SCHED;
   if (ask_driver) wanted |= card_ ? SOF_TIMESTAMPING_TX_HARDWARE : SOF_TIMESTAMPING_TX_SOFTWARE;
   sent_.assign(bytes.begin(), bytes.end());
+  const auto packets = packets_sent(to.storage.ss_family);
   if (card_) card_->sample();
   before_send_ = wall_.sample().raw.latest;
   departure_ = {before_send_, before_send_};
   const bool sent = send_with(fd(), bytes, to, SOL_SOCKET, SO_TIMESTAMPING, wanted);
   awaiting_driver_ = sent && ask_driver;
-  if (sent) collect_departure(true);
-  return sent;
+  if (!sent) return false;
+  collect_departure(true);
+  // A firewall sends its copy within the call, before any timestamp is taken.
+  if (!packets || packets_sent(to.storage.ss_family) != *packets + 1) {
+    departure_ = {before_send_, before_send_};
+    awaiting_driver_ = false;
+  }
+  return true;
 }
 
 RawTime StampedSocket::earliest_departure(ForeignClock& clock, Nanos stamp) const {
