@@ -1,6 +1,7 @@
 // A retry key gets a new stamp only once its first is known not to exist, and a refused event is in no log.
 #include <gmock/gmock.h>
 
+#include "device/log/retry_keys.h"
 #include "device/log/test_mesh.h"
 #include "device/record/record.h"
 
@@ -40,6 +41,29 @@ TEST(RetryKey, WaitsThroughACutInTheMiddleOfARestore) {
     expect_first_stamps(mesh, issued);
     EXPECT_EQ(mesh.stamp_batch(0, 999, 1)[0].copies, 3);
   }
+}
+
+TEST(RetryKey, EitherOfTwoFindsTheStampAndNeitherIsSignedTwice) {
+  constexpr int kEvents = 100;
+  LogMesh mesh(4);
+  mesh.stamp_many(0, 1);
+  const auto ask = [&](int first, std::optional<int> second = {}) {
+    auto& node = mesh.nodes[0];
+    node.log->stamp({.ticket = ++mesh.last_ticket,
+                     .at = node.counter(),
+                     .retry_key = LogMesh::nth_key(first),
+                     .second_key = second ? std::optional(LogMesh::nth_key(*second)) : std::nullopt},
+                    node.now());
+    return mesh.last_ticket;
+  };
+  for (int n = 0; n < kEvents; ++n) ask(n, kEvents + n);
+  const std::uint64_t first = mesh.last_ticket + 1 - kEvents;
+  expect_in_doubt(mesh.await(ask(900, kEvents)));
+  const StampResult last = mesh.await(first + kEvents - 1);
+  EXPECT_LE(keyed_stamps(decode_record(mesh.await(first + 1).record).entry).size(), kMaxStamps);
+  EXPECT_EQ(mesh.await(ask(900, 2 * kEvents - 1)).id, last.id);
+  mesh.wipe(0);
+  for (const int key : {kEvents - 1, 2 * kEvents - 1}) EXPECT_EQ(mesh.await(ask(key)).id, last.id);
 }
 
 void expect_to_wait_alone(Nanos span) {

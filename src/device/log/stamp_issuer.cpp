@@ -72,6 +72,12 @@ StampResult hearsay_of(DeviceId teller, const StampId& id) {
                      "'s word that an archive has this as " + to_string(id));
 }
 
+std::vector<RetryKey> keys_of(const StampRequest& request) {
+  if (!request.retry_key) return {};
+  if (!request.second_key || request.second_key == request.retry_key) return {*request.retry_key};
+  return {*request.retry_key, *request.second_key};
+}
+
 /// Neighbours date all the stamps of an entry or none, so it has only those that are alike in this.
 auto datability(const Answer& answer, Counter now) {
   return std::tuple(answer.interval.has_value(), answer.group_interval.has_value(),
@@ -133,8 +139,9 @@ void StampIssuer::take_up(Pending pending) {
 }
 
 void StampIssuer::look_up(Pending pending) {
-  const Bytes key = retry_row_key(pending.request.retry_key.value_or(RetryKey{}));
-  context_.disk.read({keys_under(key, 1)},
+  std::vector<KeyRange> reads;
+  for (const RetryKey& key : keys_of(pending.request)) reads.push_back(keys_under(retry_row_key(key), 1));
+  context_.disk.read(std::move(reads),
                      [this, known = events_.keys_known(), pending = std::move(pending)](DiskResult& result) {
                        on_looked_up(pending, known && events_.keys_known(), result);
                      });
@@ -142,12 +149,14 @@ void StampIssuer::look_up(Pending pending) {
 
 void StampIssuer::on_looked_up(Pending pending, bool known, const DiskResult& result) {
   const StampRequest& request = pending.request;
-  const Row* blocked = context_.disk.blocked_row(retry_row_key(request.retry_key.value_or(RetryKey{})));
-  if (const auto id = blocked == nullptr ? std::nullopt : decode_retry(blocked->value))
-    return leave_in_doubt(request, *id, disk_doubt(context_.disk.blockage()));
+  for (const RetryKey& key : keys_of(request)) {
+    const Row* blocked = context_.disk.blocked_row(retry_row_key(key));
+    if (const auto id = blocked == nullptr ? std::nullopt : decode_retry(blocked->value))
+      return leave_in_doubt(request, *id, disk_doubt(context_.disk.blockage()));
+  }
   if (result.rows.empty())
     return answer(request, unknown_key("the device cannot read its disk (" + result.error + ")"));
-  const std::vector<Row>& rows = result.rows[0];
+  const std::vector<Row>& rows = result.rows[0].empty() ? result.rows.back() : result.rows[0];
   if (const auto id = rows.empty() ? std::nullopt : decode_retry(rows[0].value)) return reissue(request, *id);
   if (const auto key = rows.empty() ? std::nullopt : decode_recalled(rows[0].value)) {
     if (key->teller) events_.on_hearsay();
@@ -240,6 +249,8 @@ void StampIssuer::admit(Pending pending) {
   if (const std::string_view cause = context_.disk.blockage(); !cause.empty()) {
     return fail(request, disk_error(cause));
   }
+  if (request.second_key && !second_keys_.try_emplace(*request.second_key, request.ticket).second)
+    return answer(request, unknown_key("the device has another request for this event in hand"));
   if (unsealed_.empty()) {
     // Devices that felt the same blast must not all stop gathering at the same instant.
     gather_share_ = 1 - context_.random.unit() / 4;
@@ -256,6 +267,8 @@ void StampIssuer::put_out(std::uint64_t ticket, StampResult result) {
 }
 
 void StampIssuer::answer(const StampRequest& request, StampResult result) {
+  const auto second = request.second_key ? second_keys_.find(*request.second_key) : second_keys_.end();
+  if (second != second_keys_.end() && second->second == request.ticket) second_keys_.erase(second);
   const auto key = request.retry_key ? keys_in_progress_.find(*request.retry_key) : keys_in_progress_.end();
   if (key == keys_in_progress_.end()) return put_out(request.ticket, std::move(result));
   put_out(request.ticket, result);
@@ -358,8 +371,12 @@ void StampIssuer::seal() {
   Entry entry{.follows = store_.take_unlinked_heads()};
   std::vector<Blob> parts;
   std::size_t bytes = 0;
+  std::size_t keys = 0;
   for (; !unsealed_.empty() && entry.stamps.size() < kMaxStamps; unsealed_.pop_front()) {
     Pending& pending = unsealed_.front();
+    // What counts and keeps keys allows an entry no more.
+    keys += keys_of(pending.request).size();
+    if (keys > kMaxStamps) break;
     chooser_.share(pending.backed, unsealed_.back().backed.evidence);
     const Counter now = context_.time.counter();
     if (!entry.stamps.empty() &&
@@ -376,7 +393,7 @@ void StampIssuer::seal() {
       if (find_blob(parts, blob.tag) == nullptr) parts.push_back(blob);
       stamp.parts.push_back(static_cast<std::uint8_t>(find_blob(parts, blob.tag) - parts.data()));
     }
-    if (const auto& key = pending.request.retry_key) note_retry_key(entry, *key);
+    for (const RetryKey& key : keys_of(pending.request)) note_retry_key(entry, key);
     entry.stamps.push_back(std::move(stamp));
     batch->requests.push_back(pending.request);
   }

@@ -107,8 +107,9 @@ class StampIssuer {
   std::list<Pending> unsealed_;
   /// For each retry key in progress, the later requests with the same key.
   std::map<RetryKey, std::list<Pending>> keys_in_progress_;
-  std::size_t unsynced_ = 0;    ///< Entries.
-  std::list<Uptime> uncopied_;  ///< When each was sealed.
+  std::map<RetryKey, std::uint64_t> second_keys_;  ///< Those being given a stamp, with the request's ticket.
+  std::size_t unsynced_ = 0;                       ///< Entries.
+  std::list<Uptime> uncopied_;                     ///< When each was sealed.
   std::uint64_t issued_short_ = 0;
   std::uint64_t in_doubt_ = 0;
   std::list<Pending> parked_;
