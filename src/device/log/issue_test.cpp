@@ -225,6 +225,21 @@ TEST(Issue, RefusesReadingsThatCannotBeAndAReusedKey) {
   EXPECT_THAT(mesh.await(103).error, HasSubstr("another event"));
 }
 
+TEST(Issue, TakesAReadingBelowZeroOnlyIfTheCounterHasBeenThere) {
+  LogMesh mesh(3);
+  LogMesh::Node& node = mesh.nodes[0];
+  const auto error_at = [&](Counter reading) {
+    node.log->stamp({++mesh.last_ticket, {}, reading}, node.now());
+    return mesh.await(mesh.last_ticket).error;
+  };
+  EXPECT_THAT(error_at({-kSecond}), HasSubstr("never had that reading"));
+  node.step = -node.now().ns - 3 * kSecond;
+  const Counter captured = node.counter();
+  mesh.run(10 * kSecond);
+  EXPECT_EQ(error_at(captured), "");
+  EXPECT_THAT(error_at({-3600 * kSecond}), HasSubstr("never had that reading"));
+}
+
 TEST(Issue, AnIdleDeviceSendsAndSyncsNothing) {
   LogMesh mesh(4);
   mesh.run(90 * kSecond);

@@ -255,6 +255,7 @@ Log::~Log() = default;
 Log::Parts& Log::begin(Uptime now) {
   parts_->context.enter(now);
   parts_->network.surroundings.on_awake();
+  parts_->issuer.note_counter();
   return *parts_;
 }
 

@@ -94,6 +94,12 @@ std::string disk_error(std::string_view cause) {
 
 }  // namespace
 
+void StampIssuer::note_counter() {
+  // It may have stepped there at any time since the start.
+  if (const Counter now = context_.time.counter(); now < Counter{})
+    lowest_ = std::min(lowest_, now - context_.now.ns);
+}
+
 void StampIssuer::stamp(const StampRequest& request) {
   if (const std::string_view problem = label_problem(request.label); !problem.empty()) {
     return context_.refuse(request.ticket, std::string(problem));
@@ -103,8 +109,7 @@ void StampIssuer::stamp(const StampRequest& request) {
     pending.refusal = request.refusal;
   } else if (request.boot.value_or(context_.boot()) != context_.boot()) {
     pending.refusal = "the counter was captured before the device last started";
-  } else if (request.at > context_.time.counter() ||
-             (request.at < Counter{} && context_.time.counter() >= Counter{})) {
+  } else if (request.at > context_.time.counter() || request.at < lowest_) {
     pending.refusal = "the counter has never had that reading since the device started";
   } else if (is_overloaded()) {
     pending.refusal =

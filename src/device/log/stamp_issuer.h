@@ -39,6 +39,9 @@ class StampIssuer {
         events_(std::move(events)),
         writer_(context, Stream::stamps) {}
 
+  /// At each call. A counter that has stepped below zero has had negative readings, even once it is past
+  /// them.
+  void note_counter();
   void stamp(const StampRequest& request);
   void get(std::uint64_t ticket, const std::string& id);
   /// Of this start's log, as far as it is on the disk.
@@ -101,6 +104,7 @@ class StampIssuer {
   MerkleTree tree_;
   std::list<Digest> leaves_;  ///< Of the entries that follow the tree's.
   RangeSet withheld_;         ///< Places that go to no neighbour until the disk has taken them.
+  Counter lowest_;            ///< The counter has never read less.
   std::size_t waiting_ = 0;
   /// The tickets of requests that will get no new stamp, and so do not count as waiting.
   std::multiset<std::uint64_t> only_looking_;

@@ -47,7 +47,7 @@ class LogMesh {
       return aged;
     }
     [[nodiscard]] bool is_common(ByteView bytes) const override { return bytes[0] == 0; }
-    [[nodiscard]] Counter counter() const override { return {mesh.now - started}; }
+    [[nodiscard]] Counter counter() const override { return {mesh.now - started + step}; }
     [[nodiscard]] Uptime now() const { return {mesh.now - started}; }
 
     static SharedBytes part(SharedBytes& last, Nanos seed, std::uint8_t kind, std::size_t size) {
@@ -64,6 +64,7 @@ class LogMesh {
     DeviceId device;
     BootId boot = 0;
     Nanos started = 0;
+    Nanos step = 0;  ///< Of its counter.
     WholeAir air;
     std::unique_ptr<Log> log;
     TestDisk disk;
