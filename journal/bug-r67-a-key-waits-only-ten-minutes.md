@@ -24,8 +24,8 @@ the few keys that the page took and that a client repeats, and both entries then
 
 ## Test
 
-In `src/device/log`: `RetryKey.WaitsOverTenMinutesWhileAnEmptyDiskHasMetNobody` and `.WaitsWithoutLimitAndThroughRestartsForHoldersThatAreAway`. What is left is in
-`RetryKey.DISABLED_WaitsOverTenMinutesOnAStoreThatIsFoundOld`.
+In `src/device/log`: `RetryKey.WaitsOverTenMinutesWhileAnEmptyDiskHasMetNobody` and `.WaitsWithoutLimitAndThroughRestartsForHoldersThatAreAway`. The lapse of one neighbour's word is in
+`.OneNeighboursWordLapsesOnlyIfTwoOthersKnewTheDevice`. What is left, of both kinds, is in `RetryKey.DISABLED_WaitsOverTenMinutesOnAStoreThatIsFoundOld`.
 
 ## Cost
 

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Nanos kAskAgainAfter = 10 * kSecond;
 constexpr Nanos kAskAgainInTheEnd = 120 * kSecond;
+/// Once one neighbour has said whom it misses, the others have this long.
+constexpr Nanos kAllMayAnswerFor = 15 * kSecond;
 constexpr std::size_t kSoughtAtOnce = 6;
 constexpr Nanos kSoughtForRounds = 20;
 
@@ -19,6 +21,7 @@ void LostPast::note(DeviceId neighbour, const Acquaintance& said) {
   if (remembers && !context_.is_vehicle(neighbour)) acquainted_.insert(neighbour);
   // Any sooner, those that fell with this device might not yet seem silent.
   if (!surroundings_.knows_all() || !store_.may_lack_entries()) return;
+  if (missed_.empty()) first_told_at_ = context_.now;
   std::set<DeviceId>& missed = missed_[neighbour] = {};
   // A vehicle misses all those that it has left behind, and knows the device only as it was when it passed.
   if (!context_.is_vehicle(neighbour)) missed.insert(said.missed.begin(), said.missed.end());
@@ -56,9 +59,12 @@ std::optional<std::set<DeviceId>> LostPast::missing(const Roll& roll) const {
   if (!roll.knows_the_place) return std::nullopt;
   const bool patient = !patient_until_.due(context_.now);
   std::set<DeviceId> missing = patient || is_known() ? roll.unanswered : std::set<DeviceId>();
-  if (is_known() &&
-      missed_.size() < std::max(std::min(kWantedReceipts, roll.answered.size()), roll.answered.size() / 2))
-    return std::nullopt;
+  // The last to answer may be the only one that knows.
+  const std::size_t all = roll.answered.size();
+  const std::size_t to_tell = context_.now - first_told_at_ < kAllMayAnswerFor
+                                  ? all
+                                  : std::max(std::min(kWantedReceipts, all), all / 2);
+  if (is_known() && missed_.size() < to_tell) return std::nullopt;
   // One may lie either way. So its word alone lapses, but only if two others knew the device and do not bear
   // it out.
   const std::size_t enough = !patient && acquainted_.size() > kWantedReceipts ? kWantedReceipts : 1;

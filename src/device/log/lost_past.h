@@ -50,6 +50,7 @@ class LostPast {
   std::set<DeviceId> saved_;       ///< By an earlier start. Those that it has met since know no better.
   std::set<DeviceId> acquainted_;  ///< The fixed neighbours that knew it before this start.
   std::map<DeviceId, std::set<DeviceId>> missed_;  ///< By each neighbour.
+  Uptime first_told_at_;
   Deadline patient_until_;
   DeviceId seek_from_ = 0;
   Uptime turn_ends_;

@@ -274,6 +274,37 @@ TEST(RetryKey, WaitsWithoutLimitAndThroughRestartsForHoldersThatAreAway) {
   EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].copies, 3);
 }
 
+/// Devices 4 and 5 take a stamp while the old neighbours below 3 are off, so only 3 can name them afterwards.
+std::vector<StampResult> lose_disk_with_one_witness(LogMesh& mesh, const std::vector<DeviceId>& were_off) {
+  for (DeviceId device = 1; device < 6; ++device) {
+    if (device != 3 && !net::contains(were_off, device)) mesh.stop(device);
+  }
+  mesh.run(1500 * kSecond);
+  save_states(mesh);
+  for (const DeviceId device : were_off) mesh.stop(device);
+  mesh.nodes[3].flagged = true;
+  mesh.start(4);
+  mesh.start(5);
+  mesh.run(60 * kSecond);
+  std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+  EXPECT_THAT(mesh.holders_of(issued[0]), testing::ElementsAre(0, 4, 5));
+  for (const DeviceId device : {0U, 4U, 5U}) mesh.stop(device);
+  for (const DeviceId device : were_off) mesh.start(device);
+  mesh.wipe(0);
+  return issued;
+}
+
+TEST(RetryKey, OneNeighboursWordLapsesOnlyIfTwoOthersKnewTheDevice) {
+  for (const std::vector<DeviceId>& others : {std::vector<DeviceId>{1}, {1, 2}}) {
+    LogMesh mesh(6);
+    lose_disk_with_one_witness(mesh, others);
+    mesh.run(500 * kSecond);
+    expect_in_doubt(mesh.stamp_batch(0, 1, 1)[0]);
+    mesh.run(300 * kSecond);
+    EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].in_doubt, others.size() < 2);
+  }
+}
+
 TEST(RetryKey, DISABLED_WaitsOverTenMinutesOnAStoreThatIsFoundOld) {
   LogMesh mesh(4);
   mesh.stamp_many(0, 1);
@@ -285,6 +316,11 @@ TEST(RetryKey, DISABLED_WaitsOverTenMinutesOnAStoreThatIsFoundOld) {
   mesh.nodes[0].losses = 1;
   mesh.run(700 * kSecond);
   EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(issued[0].id, "")) << "stamped twice";
+
+  LogMesh empty(6);
+  const std::string first = lose_disk_with_one_witness(empty, {1, 2})[0].id;
+  empty.run(800 * kSecond);
+  EXPECT_THAT(empty.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(first, "")) << "stamped twice on one's word";
 }
 
 TEST(RetryKey, WaitsOnOneNeighboursWordThoughAStrangerKnowsNothing) {
