@@ -68,6 +68,39 @@ TEST(ErasedKeys, AreWaitedForThroughACutAndARestart) {
   expect_archived(mesh, 0, issued);
 }
 
+TEST(ErasedKeys, OutlastACollectorThatComesAtAnyMomentOfARestore) {
+  for (const std::vector<DeviceId>& visited : {std::vector<DeviceId>{0}, {1, 2}, {0, 1, 2}}) {
+    for (const std::uint64_t restored : {0U, 1U, 2U, 20U}) {
+      LogMesh mesh(3);
+      const std::vector<StampResult> issued = mesh.stamp_many(0, 40, true);
+      const Acknowledgement all = LogMesh::acknowledgement({0, mesh.nodes[0].boot}, 40, 3);
+      mesh.wipe(0);
+      while (!mesh.report(0).restoring || mesh.report(0).restored < restored) mesh.run(kMillisecond);
+      for (const DeviceId device : visited)
+        ASSERT_TRUE(mesh.nodes[device].log->acknowledge(all, mesh.nodes[device].now()).value);
+      mesh.run(60 * kSecond);
+      const std::vector<StampResult> again = mesh.stamp_batch(0, 0, 41);
+      for (std::size_t i = 0; i < issued.size(); ++i)
+        ASSERT_EQ(again[i].id, issued[i].id) << visited.size() << ' ' << restored << again[i].error;
+      EXPECT_EQ(again.back().copies, 3);
+    }
+  }
+}
+
+TEST(ErasedKeys, ComeBackFromHoldersThatHaveYetToHearOfACollector) {
+  LogMesh mesh(3);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 40, true);
+  mesh.nodes[0].cut_off = true;
+  free_all(mesh);
+  mesh.run(LogMesh::kUntilAllIsWritten);
+  mesh.salvage(0, [](ByteView key) { return key[0] == static_cast<std::uint8_t>(Table::retries); });
+  mesh.await(mesh.stamp(0));
+  mesh.nodes[0].cut_off = false;
+  mesh.run(60 * kSecond);
+  const std::vector<StampResult> again = mesh.stamp_batch(0, 0, 40);
+  for (std::size_t i = 0; i < issued.size(); ++i) ASSERT_EQ(again[i].id, issued[i].id) << again[i].error;
+}
+
 TEST(ErasedKeys, OutlastAStoreThatIsOldOrHasLostTheirRows) {
   for (const bool old_store : {true, false}) {
     LogMesh mesh(4);

@@ -28,9 +28,12 @@ constexpr Nanos kCheckWatchedOnBattery = 900 * kSecond;
 constexpr Nanos kFarPatience = 30 * kSecond;
 constexpr std::size_t kMaxDistrusted = 8;
 
-/// No more ranges than a request can list.
-RangeSet spared_of(const LogState& state, const std::pair<Copy::Kind, DeviceId>& holder) {
-  RangeSet spared = state.spared_at(holder.second, holder.first);
+/// A holder frees only what this disk has freed, and does not want back. No more ranges than a request can
+/// list.
+RangeSet spared_of(const LogState& state, const Acknowledgement& notice,
+                   const std::pair<Copy::Kind, DeviceId>& holder) {
+  const RangeSet freed = state.collected - state.lost - state.spared_at(holder.second, holder.first);
+  RangeSet spared = RangeSet(notice.first, notice.end) - freed;
   if (spared.ranges().size() > kMaxStatedRanges)
     spared.add({spared.ranges()[kMaxStatedRanges - 1].first, spared.end()});
   return spared;
@@ -143,7 +146,7 @@ const Acknowledgement* HolderWatch::notice_for(const Key& key) const {
     const Copy* copy = state.copy_at(key.second, key.first);
     for (const Acknowledgement& notice : state.notices) {
       if (copy != nullptr &&
-          !((copy->held & RangeSet(notice.first, notice.end)) - spared_of(state, key)).empty())
+          !((copy->held & RangeSet(notice.first, notice.end)) - spared_of(state, notice, key)).empty())
         return &notice;
     }
   }
@@ -325,7 +328,7 @@ void HolderWatch::ask(const Key& key, Contact& contact) {
                                       : kFarPatience};
   if (notice != nullptr) {
     job.request.acknowledgement = encode_acknowledgement(*notice);
-    job.request.spared = spared_of(store_.state(notice->log), key);
+    job.request.spared = spared_of(store_.state(notice->log), *notice, key);
   }
   contact.asking = true;
   const bool tells = std::exchange(contact.to_tell, false);
@@ -422,7 +425,12 @@ void HolderWatch::on_answer(const Key& key, const Statement& statement, bool inv
   if (inventory && key.first == kNear) restorer_.note(statement);
   if (statement.acquaintance && key.first == kNear) {
     past_.note(key.second, *statement.acquaintance);
-    recall_.note(key.second, statement.acquaintance->keeps_keys);
+    // A collector may free what it holds at any time.
+    const auto is_earlier = [&](const LogHolding& holding) {
+      return holding.log.boot != context_.boot() && !holding.held.empty();
+    };
+    recall_.note(key.second,
+                 statement.acquaintance->keeps_keys || std::ranges::any_of(statement.logs, is_earlier));
   }
   contact.silences = 0;
   contact.losses = lost ? contact.losses + 1 : contact.page ? contact.losses : 0;

@@ -32,7 +32,10 @@ KeyRecall::SourcePtr KeyRecall::source_of(DeviceId neighbour) {
   return sources_[neighbour] = std::make_shared<Source>(Source{.log = {context_.self()}});
 }
 
-void KeyRecall::note(DeviceId neighbour, bool keeps_keys) { source_of(neighbour)->keeps_keys = keeps_keys; }
+void KeyRecall::note(DeviceId neighbour, bool may_keep_keys) {
+  std::optional<bool>& known = source_of(neighbour)->may_keep_keys;
+  known = known.value_or(false) || may_keep_keys;
+}
 
 bool KeyRecall::has_heard(DeviceId neighbour) const {
   const auto known = sources_.find(neighbour);
@@ -47,7 +50,7 @@ void KeyRecall::run(const std::vector<DeviceId>& listed) {
   if ((!store_.may_lack_entries() && recalled_ == 0 && !wants_a_second_) || restorer_.is_vital()) return;
   for (const DeviceId neighbour : listed) {
     const SourcePtr source = source_of(neighbour);
-    source->done = source->done || !source->keeps_keys;
+    source->done = source->done || !source->may_keep_keys.value_or(true);
     if (!source->done && !source->asking && context_.now >= source->not_before &&
         context_.peer(neighbour) != nullptr)
       ask(neighbour, source);

@@ -20,8 +20,8 @@ class KeyRecall {
   }
   /// A client has asked for a key that only one holder has given, so a second is worth asking at any time.
   void want_a_second() { wants_a_second_ = true; }
-  /// The neighbour has said whether it keeps any.
-  void note(DeviceId neighbour, bool keeps_keys);
+  /// The neighbour has shown whether it may keep any.
+  void note(DeviceId neighbour, bool may_keep_keys);
   /// About once a second, with the neighbours whose lists of entries are up to date.
   void run(const std::vector<DeviceId>& listed);
 
@@ -32,7 +32,7 @@ class KeyRecall {
 
  private:
   struct Source {
-    bool keeps_keys = true;
+    std::optional<bool> may_keep_keys;  ///< By any of its answers.
     bool done = false;
     bool asking = false;
     LogId log;  ///< With `from`, the least key of its next row.

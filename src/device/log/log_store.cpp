@@ -640,8 +640,7 @@ void LogStore::note_oversize(const LogId& log, Seq seq) {
   if (logs_.contains(log)) logs_[log].oversize.add({seq, seq + 1});
 }
 
-void LogStore::note_collected(const Acknowledgement& acknowledgement) {
-  const RangeSet places(acknowledgement.first, acknowledgement.end);
+void LogStore::note_collected(const Acknowledgement& acknowledgement, const RangeSet& places) {
   update(acknowledgement.log, [&](LogState& changed) {
     changed.spare(places & changed.unflushed);
     note_shown_afar(changed);
@@ -650,7 +649,7 @@ void LogStore::note_collected(const Acknowledgement& acknowledgement) {
     changed.lost = changed.lost - places;
     if (acknowledgement.log.device != context_.self()) return;
     std::erase_if(changed.notices, [&](const Acknowledgement& old) {
-      return (RangeSet(old.first, old.end) - places).empty();
+      return acknowledgement.first <= old.first && old.end <= acknowledgement.end;
     });
     if (changed.notices.size() == kMaxNotices) changed.notices.erase(changed.notices.begin());
     changed.notices.push_back(acknowledgement);
@@ -675,8 +674,7 @@ void LogStore::note_erased(const LogId& log, const RangeSet& places, std::uint64
 }
 
 void LogStore::want_back(const LogId& log) {
-  const RangeSet places =
-      (state(log).erased & held_once(state(log).copies, Copy::Kind::near)) - state(log).collected;
+  const RangeSet places = state(log).erased & held_once(state(log).copies, Copy::Kind::near);
   if (places.empty()) return;
   update(log, [&](LogState& changed) {
     changed.erased = changed.erased - places;

@@ -122,8 +122,9 @@ class LogStore {
   void owe_far(const LogId& log, const RangeSet& places);
   void note_far(const LogId& log, const RangeSet& places);
   void note_oversize(const LogId& log, Seq seq);
-  /// Takes a collector's verified acknowledgement, and keeps it for the holders of an own log.
-  void note_collected(const Acknowledgement& acknowledgement);
+  /// Takes these places of a collector's verified acknowledgement, and keeps it for the holders of an own
+  /// log.
+  void note_collected(const Acknowledgement& acknowledgement, const RangeSet& places);
   /// The row of the index that would be true once these places were erased.
   [[nodiscard]] Row row_without(const LogId& log, const RangeSet& places, std::uint64_t bytes) const;
   void note_erased(const LogId& log, const RangeSet& places, std::uint64_t bytes);

@@ -61,12 +61,15 @@ void Pruner::add(Job job) {
 bool Pruner::free(const Acknowledgement& acknowledgement, const RangeSet& spared,
                   std::function<void()> done) {
   if (queue_.size() >= kMaxQueued) return false;
-  store_.note_collected(acknowledgement);
+  const LogId& log = acknowledgement.log;
+  const LogState& state = store_.state(log);
+  RangeSet places(acknowledgement.first, acknowledgement.end);
+  // An archive may have more than this disk. Until the disk has their retry keys, those must still come back.
+  if (log.device == context_.self() && log.stream == Stream::stamps)
+    places = places & (state.stored | state.erased | (keys_.is_whole() ? state.lost : RangeSet()));
+  store_.note_collected(acknowledgement, places);
   // The collector cannot have receipts that came after it began to read, or have yet to come.
-  const LogState& state = store_.state(acknowledgement.log);
-  add({acknowledgement.log,
-       RangeSet(acknowledgement.first, acknowledgement.end) - spared - state.awaited - state.uncollected,
-       std::move(done)});
+  add({log, places - spared - state.awaited - state.uncollected, std::move(done)});
   return true;
 }
 
