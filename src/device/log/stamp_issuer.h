@@ -39,6 +39,9 @@ class StampIssuer {
         events_(std::move(events)),
         writer_(context, Stream::stamps) {}
 
+  /// At each call. A counter that has stepped below zero has had negative readings, even once it is past
+  /// them.
+  void note_counter();
   void stamp(const StampRequest& request);
   void get(std::uint64_t ticket, const std::string& id);
   /// Of this start's log, as far as it is on the disk.
@@ -101,14 +104,16 @@ class StampIssuer {
   MerkleTree tree_;
   std::list<Digest> leaves_;  ///< Of the entries that follow the tree's.
   RangeSet withheld_;         ///< Places that go to no neighbour until the disk has taken them.
+  Counter lowest_;            ///< The counter has never read less.
   std::size_t waiting_ = 0;
   /// The tickets of requests that will get no new stamp, and so do not count as waiting.
   std::multiset<std::uint64_t> only_looking_;
   std::list<Pending> unsealed_;
   /// For each retry key in progress, the later requests with the same key.
   std::map<RetryKey, std::list<Pending>> keys_in_progress_;
-  std::size_t unsynced_ = 0;    ///< Entries.
-  std::list<Uptime> uncopied_;  ///< When each was sealed.
+  std::map<RetryKey, std::uint64_t> second_keys_;  ///< Those being given a stamp, with the request's ticket.
+  std::size_t unsynced_ = 0;                       ///< Entries.
+  std::list<Uptime> uncopied_;                     ///< When each was sealed.
   std::uint64_t issued_short_ = 0;
   std::uint64_t in_doubt_ = 0;
   std::list<Pending> parked_;
