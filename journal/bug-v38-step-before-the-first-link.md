@@ -41,12 +41,21 @@ But the trails show how far the counter bent against each neighbour's, and one o
 
 In `examples/accident.toml` the median went from 153.3 to 156.7 us, and 924 rows are ordered as before.
 
-An archive widens a note of an earlier release in the same way, if that is by over 200 us. To widen them all would change every narrowed row of every old archive, and keep all their notes out of excerpts.
+## Notes of earlier releases
 
-Open: an excerpt that an earlier release cut. It need not hold the trails out to its landmarks, and knows of no stretch, so nothing in it tells a false note from a true one. Cut it again.
+At first an archive widened those only if that was by over 200 us, and an excerpt or a file not at all. Now one rule holds: a note counts only as far as the logs at hand bear it out.
+
+- An archive holds every note, of any version, to what `reconcile` would allow today.
+- An excerpt works out stretches and steps from the logs that it holds. Where they do not reach from stamp to landmark, an old note gives only an estimate. So does one in a file.
+- To leave amended notes out of excerpts would have taken all narrowing from a bundle of an old archive. They are signed again, by a key that is used only then, as the archive may be read-only.
+- An old bundle's `timeline.csv` cannot be changed. The second verifier still checks it by its own release's rules, and says which rows are not proven.
+
+I considered keeping the old figures with a caution. The `utc` column would then have been false, or empty for every sound note too.
+
+Cost: the narrowed rows of old archives are wider, by under 500 us in the stored samples, and keep their orders. Each command reads the journal once more for each start that has notes.
 
 ## Test
 
 `tests/bugs/inquiry/step_before_the_first_link.py`, and in `tests/inquiry/test_counters.py`, `test_a_note_allows_for_a_step_that_is_smaller_than_its_links_are_wide` and
 `test_a_device_that_stays_alone_has_its_stamps_estimated_and_listed`. For several steps, `tests/bugs/inquiry/small_steps_add_up.py` and
-`test_a_note_allows_for_many_steps_that_are_each_too_small_to_show`. The rest is `tests/bugs/inquiry/old_excerpt_crosses_a_step.py`.
+`test_a_note_allows_for_many_steps_that_are_each_too_small_to_show`. For earlier releases, `tests/bugs/inquiry/old_excerpt_crosses_a_step.py`.

@@ -106,6 +106,9 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> list[str
     page.check_cover(text("README.html"), f"{len(rows)}, with {doubted} in doubt", dated)
     on_word = sum(row.get("order_witnessed") == "0" for row in rows)
     print(f"Timeline: {len(rows)} events, {doubted} of them in doubt; its times and orders hold if issuers were honest")
+    if unproven := sum(any(not note.allows_for_steps for note in event.notes) for event in events):
+        print(f"CAUTION: the times and orders of {unproven} rows are not proven, as notes of an early release narrow "
+              "them, and allow for no step of a counter. `meshtime timeline excerpt` gives what is proven")
     if not old:
         print(f"Rows whose order against the row above is an issuer's word: {on_word}")
     if excerpt.manifest.version == 1:

@@ -28,7 +28,8 @@ class Event(NamedTuple):
     answer: Answer
     """The stamp's, narrowed by any notes."""
     moment: Moment
-    landmarks: list[Moment]
+    notes: list[Note]
+    """Those that narrow it."""
     doubt: bool
     caution: str
     place: str
@@ -40,6 +41,10 @@ class Event(NamedTuple):
     rewound: bool
     estimate: Bounds | None
     """For a stamp with no time: when it was, if a counter that nobody watched was sound."""
+
+    @property
+    def landmarks(self) -> list[Moment]:
+        return [each for note in self.notes for each in note.landmarks]
 
     @property
     def id(self) -> str:
@@ -146,13 +151,13 @@ class Evidence:
         details = {kind: detail for _, _, detail, kind in named}
         return {kind: details[kind] for kind in (*DOUBTS, "unwitnessed") if kind in details}
 
-    def _narrow(self, issuer: Start, stamp: Stamp) -> tuple[Answer, list[Moment]]:
-        answer, landmarks = stamp.answer, []
+    def _narrow(self, issuer: Start, stamp: Stamp) -> tuple[Answer, list[Note]]:
+        answer, applied = stamp.answer, []
         for note in self.notes.get(issuer, []):
             if narrowed := apply_note(note, issuer, stamp, answer, self._excerpt.roster):
                 answer = narrowed
-                landmarks += note.landmarks
-        return answer, landmarks
+                applied.append(note)
+        return answer, applied
 
     def _take_stamps(self, place: Place, entry: Entry) -> None:
         roster, manifest = self._excerpt.roster, self._excerpt.manifest
@@ -181,7 +186,7 @@ class Evidence:
             doubt = (forked or denied or not named.keys().isdisjoint(DOUBTS)
                      or len(self._flags.accusers(place.device, stamp.answer.interval)) > roster.terms.tolerated_faults)
             cautions = [*(f"{kind}: {detail}" for kind, detail in named.items()), self._key_cautions[entry.hash]]
-            answer, landmarks = self._narrow(entry.issuer, stamp)
+            answer, notes = self._narrow(entry.issuer, stamp)
             guess = None if answer.rough else estimate(self.notes.get(entry.issuer, []), entry.issuer, stamp, roster)
             if guess:
                 cautions.append("its time is not proven: by its issuer's counter, which nobody watched then, it was "
@@ -196,7 +201,7 @@ class Evidence:
             if self._excerpt.chosen(place.device) and selected:
                 moment = moment_of(stamp, answer)
                 self.events.append(Event(
-                    entry.issuer, place.seq, index, stamp, answer, moment, landmarks, doubt,
+                    entry.issuer, place.seq, index, stamp, answer, moment, notes, doubt,
                     "; ".join(filter(None, cautions)),
                     roster.devices[place.device].place(entry.roster_version, date and date.earliest,
                                                        self._version == 1),

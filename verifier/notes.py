@@ -10,12 +10,13 @@ from .carry import LOWER, UPPER, Freedom, Point, Sample, drift, freedom
 from .entry import Stamp, choose_stamp, read_entry, read_envelope, write_record
 from .receipts import Place
 from .record import check_entry, check_stamp
-from .roster import Roster
+from .roster import Roster, Terms
 from .trails import Moment, trails_in
 from .wire import SECOND, Bounds, Reader, Start, require, signed_by
 
 TIMELINE_PPB = 480_000
 LATER_TRAIL = b"\1"
+UNWATCHED, HAS_EXCESS = 1, 2
 FIRST_LABEL, LABEL = b"meshtime note 1\n", b"meshtime note 2\n"
 
 
@@ -35,6 +36,9 @@ class Note(NamedTuple):
     origins: list[Origin]
     unwatched: bool
     """Nobody watched the counter from landmark to stamp, so it only gives an estimate."""
+    excess: int
+    """How far outside its rating the counter's rate may have been, in ppb."""
+    allows_for_steps: bool
 
 
 def moment_of(stamp: Stamp, answer: Answer) -> Moment:
@@ -70,24 +74,25 @@ def open_note(data: bytes, roster: Roster) -> Note:
     label = reader.take(16)
     require(label in (FIRST_LABEL, LABEL), "this is not a note of a known version")
     issuer, span = Start(reader.v(), reader.u(64)), Bounds(reader.z(), reader.z())
-    unwatched, slack = (reader.v(1), reader.v(1000 * SECOND)) if label == LABEL else (0, 0)
+    flags, slack = (reader.v(UNWATCHED | HAS_EXCESS), reader.v(1000 * SECOND)) if label == LABEL else (0, 0)
+    excess = reader.v(1_000_000) if flags & HAS_EXCESS else 0
     landmarks = [reader.take(reader.v()) for _ in range(reader.v(2))]
     require(signed_by([reader.take(32)], reader.since(0), reader.take(64)) and not reader.left(),
             "a note is damaged: its signature does not hold")
     opened = sorted((_open_landmark(each, issuer, roster) for each in landmarks), key=lambda each: each[0].counter)
     return Note(issuer, span, [_widened(moment, slack) for moment, _ in opened], [origin for _, origin in opened],
-                bool(unwatched))
+                bool(flags & UNWATCHED), excess, label == LABEL)
 
 
-def _widening_ppb(roster: Roster) -> int:
-    return TIMELINE_PPB + roster.terms.offset_ppb + 1000
+def _widening_ppb(terms: Terms) -> int:
+    return TIMELINE_PPB + terms.offset_ppb + 1000
 
 
 def spans_relied_on(note: Note, roster: Roster) -> Iterator[Bounds | None]:
     """When the issuer's counter must have been sound, going by each landmark. None for one with no time."""
     readings = [*note.span, *(each.counter for each in note.landmarks)]
     first, last = min(readings), max(readings)
-    margin = FLAG_DELAY + drift(last - first, _widening_ppb(roster))
+    margin = FLAG_DELAY + drift(last - first, _widening_ppb(roster.terms))
     for counter, _, _, (mesh, group, truth) in note.landmarks:
         around = mesh or truth or group
         yield around and Bounds(around.earliest + first - counter - margin, around.latest + last - counter + margin)
@@ -113,19 +118,19 @@ def _covers(note: Note, issuer: Start, stamp: Stamp) -> bool:
     return note.issuer == issuer and within and not stamp.own_clock_fault
 
 
-def _counted(landmarks: list[Moment], issuer: Start, at: int, known: tuple[Bounds | None, Bounds | None],
+def _counted(landmarks: list[Moment], note: Note, at: int, known: tuple[Bounds | None, Bounds | None],
              roster: Roster) -> tuple[Bounds | None, Bounds | None]:
     """Mesh time and true time at a reading."""
-    terms, tick = roster.terms, roster.terms.tick_ns
+    terms, tick = roster.terms._replace(offset_ppb=roster.terms.offset_ppb + note.excess), roster.terms.tick_ns
     return (_narrowed(known[0], [(each.counter, each.scales[0]) for each in landmarks], at,
-                      Freedom(_widening_ppb(roster), 0, 0), tick, False),
+                      Freedom(_widening_ppb(terms), 0, 0), tick, False),
             _narrowed(known[1], [(each.counter, each.scales[2]) for each in landmarks], at,
-                      freedom(terms, roster.devices[issuer.device].fixed, True), tick, True))
+                      freedom(terms, roster.devices[note.issuer.device].fixed, True), tick, True))
 
 
 def estimate(notes: list[Note], issuer: Start, stamp: Stamp, roster: Roster) -> Bounds | None:
     """For a stamp with no time: all that any one landmark gives, if the counter was sound."""
-    counted = (_counted([each], issuer, stamp.counter, (None, None), roster)
+    counted = (_counted([each], note, stamp.counter, (None, None), roster)
                for note in notes if note.unwatched and _covers(note, issuer, stamp) for each in note.landmarks)
     edges = [edge for mesh, truth in counted if (bounds := truth or mesh) and 0 <= min(bounds) <= max(bounds) <= 2**62
              for edge in bounds]
@@ -136,7 +141,7 @@ def apply_note(note: Note, issuer: Start, stamp: Stamp, answer: Answer, roster: 
     """None unless the note covers the stamp, and agrees with it."""
     if note.unwatched or not _covers(note, issuer, stamp):
         return None
-    mesh, truth = _counted(note.landmarks, issuer, stamp.counter, (answer.interval, answer.true_interval), roster)
+    mesh, truth = _counted(note.landmarks, note, stamp.counter, (answer.interval, answer.true_interval), roster)
     if any(each and not each.unless_reversed() for each in (mesh, truth)):
         return None
     return answer._replace(interval=answer.interval if answer.status == SYNCHRONIZED else mesh,

@@ -42,8 +42,11 @@ def _counted(start: Moment, end: Moment, terms: Terms) -> Bounds:
 
 def _by_notes(first: Event, second: Event, terms: Terms) -> Gaps:
     """From the first to a landmark by its counter, across by a shared scale, and on to the second."""
-    outs = [(each, _counted(first.moment, each, terms)) for each in first.landmarks]
-    backs = [(each, _counted(each, second.moment, terms)) for each in second.landmarks]
+    out_terms, back_terms = (
+        terms._replace(offset_ppb=terms.offset_ppb + max((note.excess for note in each.notes), default=0))
+        for each in (first, second))
+    outs = [(each, _counted(first.moment, each, out_terms)) for each in first.landmarks]
+    backs = [(each, _counted(each, second.moment, back_terms)) for each in second.landmarks]
     ways = [(out, back) for out in outs for back in [(second.moment, Bounds(0, 0)), *backs]]
     ways += [((first.moment, Bounds(0, 0)), back) for back in backs]
     return [(Bounds(out[0] + across[0] + back[0], out[1] + across[1] + back[1]), "notes")

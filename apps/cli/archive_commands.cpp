@@ -67,7 +67,7 @@ int export_record(const Archive& archive, const Arguments& arguments, const Dest
   const VerifiedRecord record = verifier.verify(bytes, {}, true);
   std::vector<std::pair<Destination, Bytes>> files{{out, bytes}};
   NoteBook notes(judge, id.log.device, judge.dossier(id.log.device));
-  notes.keep_whole_notes();
+  notes.sign_amendments();
   Judgement judgement = judge.on(record);
   Timing timing = timing_of(record.entry, record.index);
   for (const OpenNote* note : notes.apply(timing, &judgement))

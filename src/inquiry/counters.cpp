@@ -178,6 +178,16 @@ class StartCheck {
 
 }  // namespace
 
+Stretches find_stretches(const Roster& roster, const FlagBook& flags, const Member& start, Rows& volume,
+                         Course& course) {
+  if (flags.ever_accused(start.device))
+    each_answer(volume, start,
+                [&](const Answer& answer, const Trail*) { course.add(answer.counter, when_of(answer)); });
+  StartCheck check(flags, start, course);
+  each_answer(volume, start, [&](const Answer& answer, const Trail* trail) { check.take(answer, trail); });
+  return check.finish(roster.rules().ratings, first_linked(volume, start));
+}
+
 CounterBook::CounterBook(const Archive& archive, const FlagBook& flags, DeviceId device, Rows& volume) {
   if (const Cut* cut = archive.cut()) {
     if (cut->manifest.shares.contains(device)) stretches_ = cut->manifest.shares.at(device).stretches;
@@ -186,15 +196,7 @@ CounterBook::CounterBook(const Archive& archive, const FlagBook& flags, DeviceId
   std::set<BootId> boots;
   for (const LogSpan& span : volume.logs(device)) boots.insert(span.log.boot);
   for (const BootId boot : boots) {
-    Course& course = courses_[boot];
-    if (flags.ever_accused(device)) {
-      each_answer(volume, {device, boot},
-                  [&](const Answer& answer, const Trail*) { course.add(answer.counter, when_of(answer)); });
-    }
-    StartCheck check(flags, {device, boot}, course);
-    each_answer(volume, {device, boot},
-                [&](const Answer& answer, const Trail* trail) { check.take(answer, trail); });
-    Stretches found = check.finish(archive.roster()->rules().ratings, first_linked(volume, {device, boot}));
+    Stretches found = find_stretches(*archive.roster(), flags, {device, boot}, volume, courses_[boot]);
     if (found != Stretches()) stretches_[boot] = std::move(found);
   }
 }

@@ -195,7 +195,7 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
         make_manifest(judge, threads,
                       [&](DeviceId device, Rows& volume, const Inventory& inventory, const Dossier& dossier) {
                         NoteBook notes(judge, device, dossier);
-                        notes.keep_whole_notes();
+                        notes.sign_amendments();
                         if (!notes.problems().empty())
                           throw NotProven(fmt::format("device {}: {}. Run `meshtime reconcile` again", device,
                                                       notes.problems()[0]));

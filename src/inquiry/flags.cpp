@@ -82,7 +82,7 @@ bool is_discredited(const LoggedSpell& logged, const Nearness& nearness, const R
   const FlagSpell& spell = logged.spell;
   if (logged.sealed || !revoked_by(roster, spell.accuser, TrueTime::never())) return false;
   const auto truth = spell.began.find({Timescale::true_time});
-  return !nearness.was_heard(spell.accuser, logged.boot) ||
+  return nearness.hearers(spell.accuser, logged.boot).empty() ||
          (truth != spell.began.end() && revoked_by(roster, spell.accuser, TrueTime{truth->second.earliest}));
 }
 

@@ -70,6 +70,7 @@ class FlagBook {
   [[nodiscard]] bool leaves_lone_witnesses_to_manifest() const { return excerpted_; }
   /// More devices' journals go on to this mesh time than can have been lying.
   [[nodiscard]] MeshTime horizon() const { return horizon_; }
+  [[nodiscard]] const Nearness& nearness() const { return nearness_; }
   [[nodiscard]] const HeardReadings& readings() const { return readings_; }
   /// Whether mesh time is known to have been over a second from true time. It then places nothing in a span.
   [[nodiscard]] bool is_astray() const { return astray_; }

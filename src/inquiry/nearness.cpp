@@ -9,10 +9,12 @@ const Nearness::Heard& Nearness::heard_by(DeviceId device) const {
   return heard_.contains(device) ? heard_.at(device) : nobody;
 }
 
-bool Nearness::was_heard(DeviceId device, BootId boot) const {
-  return std::ranges::any_of(heard_, [&](const auto& other) {
-    return other.first != device && other.second.contains(device) && other.second.at(device).contains(boot);
-  });
+std::vector<DeviceId> Nearness::hearers(DeviceId device, BootId boot) const {
+  std::vector<DeviceId> others;
+  for (const auto& [other, heard] : heard_) {
+    if (other != device && heard.contains(device) && heard.at(device).contains(boot)) others.push_back(other);
+  }
+  return others;
 }
 
 bool Nearness::is_stranger(DeviceId witness, DeviceId about) const {

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <set>
+#include <vector>
 
 #include "common/base/ids.h"
 
@@ -16,8 +17,8 @@ class Nearness {
 
   void add(DeviceId device, Heard heard) { heard_[device] = std::move(heard); }
 
-  /// Whether any other device had a link to that start.
-  [[nodiscard]] bool was_heard(DeviceId device, BootId boot) const;
+  /// The other devices that had a link to that start.
+  [[nodiscard]] std::vector<DeviceId> hearers(DeviceId device, BootId boot) const;
   /// Whether `about` has trails, and they and all others put the witness more than two hops from it.
   [[nodiscard]] bool is_stranger(DeviceId witness, DeviceId about) const;
   /// Whether it and some other device have links to each other.

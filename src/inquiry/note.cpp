@@ -12,6 +12,8 @@ namespace {
 constexpr std::string_view kFirstLabel = "meshtime note 1\n";
 constexpr std::string_view kLabel = "meshtime note 2\n";
 constexpr Nanos kMaxSlack = 1000 * kSecond;
+constexpr std::uint8_t kUnwatched = 1;
+constexpr std::uint8_t kHasExcess = 2;
 constexpr std::uint8_t kLaterTrail = 1;  ///< No record starts with this.
 
 Answer open_landmark(ByteView bytes, OpenNote& note, Verifier& verifier) {
@@ -54,9 +56,11 @@ bool narrow_scale(std::optional<Interval<T>> Answer::*scale, Answer& answer,
 }
 
 /// Mesh time is steered, so only its greatest rate is known. True time against a counter also bends slowly.
-bool narrow_by(const std::vector<Answer>& landmarks, const Roster& roster, DeviceId device, Answer& answer) {
-  const Ratings& ratings = roster.rules().ratings;
-  const bool vehicle = roster.entry(device).value_or(RosterEntry{.vehicle = true}).vehicle;
+bool narrow_by(const std::vector<Answer>& landmarks, const OpenNote& note, const Roster& roster,
+               Answer& answer) {
+  Ratings ratings = roster.rules().ratings;
+  ratings.offset_ppb += note.watch.excess_ppb;
+  const bool vehicle = roster.entry(note.issuer.device).value_or(RosterEntry{.vehicle = true}).vehicle;
   return narrow_scale(&Answer::interval, answer, landmarks, {widening_rate(ratings)}, ratings.tick_ns,
                       false) &&
          narrow_scale(&Answer::true_interval, answer, landmarks, against_true_time(ratings, vehicle),
@@ -70,7 +74,7 @@ Narrowing estimate_by(const OpenNote& note, const Roster& roster, Timing& timing
   Narrowing done = Narrowing::not_covered;
   for (const Answer& landmark : note.landmarks) {
     Answer counted{.counter = timing.answer.counter};
-    narrow_by({landmark}, roster, timing.device, counted);
+    narrow_by({landmark}, note, roster, counted);
     if (counted.true_interval) counted.interval.reset();
     const auto bounds = rough_interval(counted);
     if (!bounds || bounds->earliest.ns < 0 || bounds->latest.ns > kMaxTime) continue;
@@ -99,8 +103,9 @@ Bytes sign_note(const Member& issuer, Interval<Counter> span, const std::vector<
   out.word(issuer.boot);
   out.zigzag(span.earliest.ns);
   out.zigzag(span.latest.ns);
-  out.byte(watch.unwatched ? 1 : 0);
+  out.byte((watch.unwatched ? kUnwatched : 0) | (watch.excess_ppb > 0 ? kHasExcess : 0));
   out.varint(static_cast<std::uint64_t>(std::min(watch.slack, kMaxSlack)));
+  if (watch.excess_ppb > 0) out.varint(static_cast<std::uint64_t>(watch.excess_ppb));
   out.varint(landmarks.size());
   for (const Bytes& landmark : landmarks) out.sized(landmark);
   out.raw(key.public_key);
@@ -117,27 +122,36 @@ OpenNote open_note(ByteView note, Verifier& verifier) {
                 .issuer = {static_cast<DeviceId>(in.varint(kMaxDevices)), in.word<BootId>()},
                 .span = {{in.zigzag(kMaxCounter)}, {in.zigzag(kMaxCounter)}}};
   open.allows_for_steps = !first_version;
-  open.unwatched = !first_version && in.varint(1) == 1;
-  const Nanos slack = first_version ? 0 : in.natural(kMaxSlack);
-  std::vector<ByteView> landmarks(in.varint(kMaxLandmarks));
-  for (ByteView& landmark : landmarks) landmark = in.sized();
+  const std::uint64_t flags = first_version ? 0 : in.varint(kUnwatched | kHasExcess);
+  const Watch watch{(flags & kUnwatched) != 0, first_version ? 0 : in.natural(kMaxSlack),
+                    (flags & kHasExcess) != 0 ? in.natural(kMaxExcessPpb) : 0};
+  open.records.resize(in.varint(kMaxLandmarks));
+  for (Bytes& record : open.records) {
+    const ByteView bytes = in.sized();
+    record.assign(bytes.begin(), bytes.end());
+  }
   open.signer = in.array<32>();
   const Signature signature = in.array<64>();
   if (!in.done() || !ed25519().verify(open.signer, note.first(note.size() - signature.size()), signature))
     throw NotProven("a note is damaged: its signature does not hold");
   try {
-    for (const ByteView landmark : landmarks)
+    for (const Bytes& landmark : open.records)
       open.landmarks.push_back(open_landmark(landmark, open, verifier));
   } catch (const BadInput& error) {
     throw NotProven(std::string("a note's landmark: ") + error.what());
   }
   std::sort(open.landmarks.begin(), open.landmarks.end(),
             [](const Answer& a, const Answer& b) { return a.counter < b.counter; });
-  widen_landmarks(open, slack);
+  allow_for(open, watch);
+  open.amended = false;
   return open;
 }
 
-void widen_landmarks(OpenNote& note, Nanos slack) {
+void allow_for(OpenNote& note, Watch watch) {
+  watch = {watch.unwatched || note.watch.unwatched, std::clamp(watch.slack, note.watch.slack, kMaxSlack),
+           std::max(watch.excess_ppb, note.watch.excess_ppb)};
+  const Nanos slack = watch.slack - note.watch.slack;
+  note.amended = std::exchange(note.watch, watch) != watch || note.amended;
   const auto widen = [&](auto& bounds) {
     if (bounds && in_range(bounds)) bounds = {bounds->earliest - slack, bounds->latest + slack};
   };
@@ -148,17 +162,31 @@ void widen_landmarks(OpenNote& note, Nanos slack) {
   }
 }
 
+std::vector<Bytes> sign_again(const OpenNote& note, const KeyPair& key) {
+  std::vector<Bytes> notes;
+  const auto add = [&](Interval<Counter> span, bool unwatched) {
+    Watch watch = note.watch;
+    watch.unwatched = unwatched;
+    if (span.earliest <= span.latest) notes.push_back(sign_note(note.issuer, span, note.records, key, watch));
+  };
+  const Counter from = note.watched_from.value_or(note.span.earliest);
+  add({note.span.earliest, std::min(from - 1, note.span.latest)}, true);
+  add({from, note.span.latest}, note.watch.unwatched);
+  return notes;
+}
+
 Narrowing apply_note(const OpenNote& note, const Roster& roster, Timing& timing) {
   Answer answer = timing.answer;
   if (note.issuer != Member{timing.device, answer.boot} || !note.span.contains(answer.counter))
     return Narrowing::not_covered;
   if (answer.reason == Reason::own_clock_fault) return Narrowing::conflict;
-  if (note.unwatched || answer.counter < note.watched_from) return estimate_by(note, roster, timing);
-  if (!narrow_by(note.landmarks, roster, timing.device, answer)) return Narrowing::conflict;
+  if (note.watch.unwatched || answer.counter < note.watched_from) return estimate_by(note, roster, timing);
+  if (!narrow_by(note.landmarks, note, roster, answer)) return Narrowing::conflict;
   // A bound that was good at the time stays as its own evidence gave it.
   if (answer.status != Status::synchronized) timing.answer.interval = answer.interval;
   if (!answer.anchored) timing.answer.true_interval = answer.true_interval;
   if (rough_interval(timing.answer)) timing.estimate.reset();
+  timing.excess_ppb = std::max(timing.excess_ppb, note.watch.excess_ppb);
   timing.landmarks.insert(timing.landmarks.end(), note.landmarks.begin(), note.landmarks.end());
   return Narrowing::applied;
 }

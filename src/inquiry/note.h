@@ -9,6 +9,7 @@
 namespace meshtime::inquiry {
 
 inline constexpr std::size_t kMaxLandmarks = 2;
+inline constexpr std::int64_t kMaxExcessPpb = 1000 * kPpm;
 inline constexpr std::size_t kMaxSignedNoteBytes = kMaxLandmarks * kMaxRecordBytes + 256;
 
 /// The entry that a landmark was taken from.
@@ -19,8 +20,11 @@ struct LandmarkEntry {
 
 /// How closely neighbours watched a counter, from a note's first instant to its last.
 struct Watch {
-  bool unwatched = false;
-  Nanos slack = 0;  ///< Steps that add up to this may have passed unseen.
+  bool unwatched = false;       ///< Nobody did, so the note only gives an estimate.
+  Nanos slack = 0;              ///< Steps that add up to this may have passed unseen.
+  std::int64_t excess_ppb = 0;  ///< Beside those, its rate may have been this far outside its rating.
+
+  friend bool operator==(const Watch&, const Watch&) = default;
 };
 
 struct OpenNote {
@@ -29,8 +33,8 @@ struct OpenNote {
   Interval<Counter> span;         ///< The stamps that it is about.
   std::vector<Answer> landmarks;  ///< In the order of their counters, each widened by the note's slack.
   std::vector<LandmarkEntry> origins;
-  bool unwatched =
-      false;  ///< Nobody watched the counter from landmark to stamp, so it only gives an estimate.
+  std::vector<Bytes> records;  ///< Of the landmarks.
+  Watch watch;
   /// Set by an archive for a note that starts before the counter was watched, as earlier releases wrote them.
   std::optional<Counter> watched_from;
   bool allows_for_steps = true;  ///< Those of earlier releases do not.
@@ -46,7 +50,10 @@ Bytes sign_note(const Member& issuer, Interval<Counter> span, const std::vector<
 /// Checks the note's signature and its landmarks. Throws NotProven.
 OpenNote open_note(ByteView note, Verifier& verifier);
 
-void widen_landmarks(OpenNote& note, Nanos slack);
+/// Amends the note, unless it allows for as much already.
+void allow_for(OpenNote& note, Watch watch);
+/// Notes that say what an amended one proves.
+std::vector<Bytes> sign_again(const OpenNote& note, const KeyPair& key);
 
 enum class Narrowing : std::uint8_t { not_covered, applied, conflict };
 

@@ -5,14 +5,12 @@
 #include "common/base/error.h"
 #include "common/civil/civil.h"
 #include "device/bounds/windows.h"
+#include "host/provision/keys.h"
 #include "inquiry/unseen_steps.h"
 #include "verify/standing.h"
 
 namespace meshtime::inquiry {
 namespace {
-
-/// A note of an earlier release says what it always did, unless its links could have hidden more than this.
-constexpr Nanos kUsualSteps = 200 * kMicrosecond;
 
 /// The readings over which it takes the counter to be sound.
 Interval<Counter> reach_of(const OpenNote& note) {
@@ -22,22 +20,31 @@ Interval<Counter> reach_of(const OpenNote& note) {
   return reach;
 }
 
-/// Makes the notes of earlier releases allow for what `reconcile` does today.
-void amend(std::vector<OpenNote>& notes, const Archive& archive, const CounterBook& counters) {
-  std::map<BootId, UnseenSteps> steps;
+/// Makes a note allow for all that the logs show, as `reconcile` would. An excerpt may hold too little of
+/// them, so there a note that allows for steps is taken at its word, and any other counts only where the logs
+/// bear it out.
+void amend(std::vector<OpenNote>& notes, const Judge& judge, const CounterBook& counters) {
+  const Archive& archive = judge.archive();
+  std::map<BootId, std::pair<Stretches, UnseenSteps>> starts;
   for (OpenNote& note : notes) {
-    const auto& stretches = counters.of(note.issuer.boot).unbroken;
-    if (!note.unwatched && !stretches.empty() && note.span.earliest < stretches[0].earliest) {
-      note.watched_from = stretches[0].earliest;
+    if (note.watch.unwatched || (archive.excerpt() && note.allows_for_steps)) continue;
+    if (!starts.contains(note.issuer.boot)) {
+      StoredRows volume = archive.volume(note.issuer.device);
+      Course course;
+      starts.try_emplace(note.issuer.boot,
+                         archive.excerpt()
+                             ? find_stretches(*archive.roster(), judge.flags(), note.issuer, volume, course)
+                             : counters.of(note.issuer.boot),
+                         UnseenSteps(judge, volume, note.issuer));
+    }
+    auto& [counter, steps] = starts.at(note.issuer.boot);
+    if (!counter.unbroken.empty() && note.span.earliest < counter.unbroken[0].earliest) {
+      note.watched_from = counter.unbroken[0].earliest;
       note.amended = true;
     }
-    if (note.allows_for_steps) continue;
-    StoredRows volume = archive.volume(note.issuer.device);
-    const Nanos slack =
-        steps.try_emplace(note.issuer.boot, volume, note.issuer).first->second.within(reach_of(note));
-    if (slack <= kUsualSteps) continue;
-    widen_landmarks(note, slack);
-    note.amended = true;
+    Watch watch = steps.within(reach_of(note));
+    watch.unwatched = archive.excerpt() && !counter.is_unbroken(reach_of(note));
+    allow_for(note, watch);
   }
 }
 
@@ -51,7 +58,7 @@ bool is_doubted(const OpenNote& note, const Judge& judge, const Dossier& dossier
     return revoked_by(*judge.archive().roster(), note.issuer.device, earliest_instant(landmark)).has_value();
   };
   if (std::ranges::any_of(note.landmarks, is_thiefs)) return true;
-  if (note.unwatched) return false;
+  if (note.watch.unwatched) return false;
   const Interval<Counter> reach = reach_of(note);
   const Cut* cut = judge.archive().cut();
   if (!judge.archive().excerpt() || (cut != nullptr && cut->manifest.version > 1))
@@ -71,6 +78,8 @@ bool is_doubted(const OpenNote& note, const Judge& judge, const Dossier& dossier
 
 NoteBook::NoteBook(const std::vector<Bytes>& notes, const RosterPtr& roster) : roster_(roster) {
   open(notes);
+  for (OpenNote& note : notes_) allow_for(note, {.unwatched = !note.allows_for_steps});
+  put_estimates_last();
 }
 
 NoteBook::NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier,
@@ -83,7 +92,8 @@ NoteBook::NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier,
   // An excerpt need not hold a landmark, so only its manifest has the findings about one.
   const Cut* cut = archive.cut();
   const bool listed = cut != nullptr && cut->manifest.shares.contains(device);
-  if (!archive.excerpt()) amend(notes_, archive, dossier.counters());
+  amend(notes_, judge, dossier.counters());
+  put_estimates_last();
   const Dossier whole(listed ? cut->findings_on(device) : std::vector<Finding>(), dossier.counters());
   std::erase_if(notes_, [&](const OpenNote& note) {
     bool foreign = false;
@@ -97,8 +107,16 @@ NoteBook::NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier,
   });
 }
 
-void NoteBook::keep_whole_notes() {
-  std::erase_if(notes_, [](const OpenNote& note) { return note.amended; });
+void NoteBook::sign_amendments() {
+  const KeyPair key = generate_key();
+  for (OpenNote& note : std::exchange(notes_, {})) {
+    if (note.amended || !note.allows_for_steps) {
+      open(sign_again(note, key));
+    } else {
+      notes_.push_back(std::move(note));
+    }
+  }
+  put_estimates_last();
 }
 
 void NoteBook::open(const std::vector<Bytes>& notes) {
@@ -110,8 +128,11 @@ void NoteBook::open(const std::vector<Bytes>& notes) {
       problems_.emplace_back(failure.what());
     }
   }
-  // Only a stamp that no other note dates gets an estimate.
-  std::ranges::stable_sort(notes_, {}, &OpenNote::unwatched);
+}
+
+/// Only a stamp that no other note dates gets an estimate.
+void NoteBook::put_estimates_last() {
+  std::ranges::stable_sort(notes_, {}, [](const OpenNote& note) { return note.watch.unwatched; });
 }
 
 std::vector<const OpenNote*> NoteBook::apply(Timing& timing, Judgement* judgement) const {

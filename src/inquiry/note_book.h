@@ -13,14 +13,16 @@ bool is_doubted(const OpenNote& note, const Judge& judge, const Dossier& dossier
 
 class NoteBook {
  public:
-  /// With no archive, a note rests on its signer's word. One that does not verify is left out.
+  /// With no archive, a note rests on its signer's word, and one that allows for no step gives only an
+  /// estimate. One that does not verify is left out.
   NoteBook(const std::vector<Bytes>& notes, const RosterPtr& roster);
   /// The archive's notes on the device, and then `more`. It also leaves out those that are doubted, and those
   /// whose landmarks the archive lacks.
   NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier, const std::vector<Bytes>& more = {});
 
-  /// Leaves out the notes that prove only part of what they say, which must not be handed on.
-  void keep_whole_notes();
+  /// A note that proves less than it says must not be handed on. This puts notes that say no more in its
+  /// place, signed by a key that is then forgotten.
+  void sign_amendments();
 
   /// Applies every note that covers the stamp, and returns those. Adds any caution to `judgement`.
   std::vector<const OpenNote*> apply(Timing& timing, Judgement* judgement = nullptr) const;
@@ -30,6 +32,7 @@ class NoteBook {
 
  private:
   void open(const std::vector<Bytes>& notes);
+  void put_estimates_last();
 
   RosterPtr roster_;
   std::vector<OpenNote> notes_;

@@ -22,7 +22,8 @@ Gap stretched(Gap gap, std::int64_t ppb) {
 }
 
 /// The true time between two readings of one counter.
-Gap counted(Counter from, Counter to, const Ratings& ratings) {
+Gap counted(Counter from, Counter to, Ratings ratings, std::int64_t excess_ppb = 0) {
+  ratings.offset_ppb += excess_ppb;
   return stretched({to - from - ratings.tick_ns, to - from + ratings.tick_ns},
                    against_true_time(ratings, false).slope_ppb);
 }
@@ -70,15 +71,16 @@ class Tally {
 /// Goes from the first event to a landmark by its counter, across by a shared scale, and on to the second.
 void add_landmarks(Tally& tally, const Timing& first, const Timing& second) {
   for (const Answer& from : first.landmarks) {
-    const Gap out = counted(first.answer.counter, from.counter, first.ratings);
+    const Gap out = counted(first.answer.counter, from.counter, first.ratings, first.excess_ppb);
     tally.add_scales(from, second.answer, out);
     for (const Answer& to : second.landmarks) {
-      const Gap back = counted(to.counter, second.answer.counter, second.ratings);
+      const Gap back = counted(to.counter, second.answer.counter, second.ratings, second.excess_ppb);
       tally.add_scales(from, to, Gap{out.earliest + back.earliest, out.latest + back.latest});
     }
   }
   for (const Answer& to : second.landmarks)
-    tally.add_scales(first.answer, to, counted(to.counter, second.answer.counter, second.ratings));
+    tally.add_scales(first.answer, to,
+                     counted(to.counter, second.answer.counter, second.ratings, second.excess_ppb));
 }
 
 bool witnessed_before(const Timing& earlier, const Timing& later) {

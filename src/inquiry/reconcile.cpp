@@ -61,7 +61,7 @@ class Reconciler {
         volume_(volume),
         issuer_(issuer),
         counter_(dossier.counters().of(issuer.boot)),
-        unseen_steps_(volume, issuer),
+        unseen_steps_(judge, volume, issuer),
         counts_(counts) {}
 
   /// Narrows the stamps that lacked mesh time or an anchor, and adds the long spans without the former to
@@ -192,7 +192,7 @@ class Reconciler {
       if (const auto entry = volume_.entry(id.log, id.seq))
         records.push_back(encode_landmark(*entry, id.index));
     }
-    sign(run, records, {.slack = unseen_steps_.within(reach)});
+    sign(run, records, unseen_steps_.within(reach));
   }
 
   void sign(Run& run, const std::vector<Bytes>& landmarks, Watch watch) {

@@ -38,6 +38,16 @@ void keep_sound_links(SignedTrail& trail, const Roster& roster) {
 
 }  // namespace
 
+std::vector<SignedTrail> linked_trails(const Entry& entry, const Roster& roster) {
+  std::vector<SignedTrail> trails;
+  const bool vehicle = roster.entry(entry.log.device).value_or(RosterEntry{}).vehicle;
+  for (Trail& trail : trails_in(entry)) {
+    trails.push_back({std::move(trail), {entry.log.device, entry.log.boot}, vehicle});
+    keep_sound_links(trails.back(), roster);
+  }
+  return trails;
+}
+
 bool is_indexed(Rows& volume, const Entry& entry) {
   return std::ranges::all_of(trails_in(entry), [&](const Trail& trail) {
     const Counter reading = trail.answer.counter;
@@ -55,12 +65,11 @@ std::vector<SignedTrail> TrailBook::read(Rows& volume, const LogId& log, Seq seq
   const auto role = archive_.roster()->entry(log.device);
   if (!entry || !role || (role->revoked && !heeds_revoked_) || !is_signed(verifier_, *entry)) return {};
   std::vector<SignedTrail> trails;
-  for (Trail& trail : trails_in(*entry)) {
+  for (SignedTrail& trail : linked_trails(*entry, *archive_.roster())) {
     if (trail.group == 0 || revoked_by(*archive_.roster(), log.device, earliest_instant(trail.answer)))
       continue;
     if (!role->anchor) trail.pulse.reset();
-    trails.push_back({std::move(trail), {log.device, log.boot}, role->vehicle});
-    keep_sound_links(trails.back(), *archive_.roster());
+    trails.push_back(std::move(trail));
   }
   return trails;
 }

@@ -13,6 +13,9 @@ struct SignedTrail : Trail {
   bool vehicle = false;
 };
 
+/// The trails of an entry, with the links that make sense. Its signature is not checked.
+std::vector<SignedTrail> linked_trails(const Entry& entry, const Roster& roster);
+
 /// Whether the volume's index leads to each trail of an entry, or to another at the same reading.
 bool is_indexed(Rows& volume, const Entry& entry);
 

@@ -1,23 +1,61 @@
 #include "inquiry/unseen_steps.h"
 
+#include "inquiry/trail_book.h"
+
 namespace meshtime::inquiry {
 namespace {
 
-Wide bounded(Nanos reading) { return std::clamp(reading, -kMaxCounter, kMaxCounter); }
+constexpr Nanos kSameRound = kTrailGap / 2;
 
 }  // namespace
 
-UnseenSteps::UnseenSteps(Rows& volume, const Member& start) {
+UnseenSteps::UnseenSteps(const Judge& judge, Rows& volume, const Member& start)
+    : judge_(judge), start_(start) {
   const auto take = [&](const Entry& entry) {
-    for (const Trail& trail : trails_in(entry)) {
+    for (const Trail& trail : linked_trails(entry, *judge_.archive().roster())) {
       for (const TrailLink& link : trail.links) {
-        const Wide theirs = bounded(link.theirs);
-        trails_[trail.answer.counter][{link.neighbour.device, link.neighbour.boot}] = {
-            theirs, bounded(link.when.earliest) - theirs, bounded(link.when.latest) - theirs};
+        const Wide theirs = link.theirs;
+        own_[trail.answer.counter][{link.neighbour.device, link.neighbour.boot}] = {
+            theirs, link.when.earliest - theirs, link.when.latest - theirs};
       }
     }
   };
   volume.walk(LogId{start.device, start.boot, Stream::journal}, {.on_entry = take});
+}
+
+bool UnseenSteps::lacks_trails(Interval<Counter> span) const {
+  Counter last = span.earliest;
+  for (auto trail = own_.upper_bound(last - kTrailGap);
+       trail != own_.end() && trail->first - last <= kTrailGap + kSameRound; ++trail) {
+    last = trail->first;
+    if (last >= span.latest) return false;
+  }
+  return true;
+}
+
+const UnseenSteps::Trails& UnseenSteps::with_neighbours() {
+  if (with_neighbours_) return *with_neighbours_;
+  Trails& all = with_neighbours_.emplace(own_);
+  const auto take = [&](const Entry& entry) {
+    for (const Trail& trail : linked_trails(entry, *judge_.archive().roster())) {
+      for (const TrailLink& link : trail.links) {
+        if (link.neighbour != start_) continue;
+        const Counter ours{link.theirs};
+        const auto round = all.lower_bound(ours - kSameRound);
+        const Counter at = round != all.end() && round->first <= ours + kSameRound ? round->first : ours;
+        const auto [earliest, latest] = link.when;
+        if (!own_.contains(at))
+          all[at][{entry.log.device, entry.log.boot}] = {earliest, ours.ns - latest, ours.ns - earliest};
+      }
+    }
+  };
+  for (const DeviceId neighbour : judge_.flags().nearness().hearers(start_.device, start_.boot)) {
+    StoredRows volume = judge_.archive().volume(neighbour);
+    for (const LogSpan& span : volume.logs(neighbour)) {
+      if (span.log.stream == Stream::journal) volume.walk(span.log, {.on_entry = take});
+    }
+  }
+  return all;
 }
 
 /// It takes two links to show a step.
@@ -45,13 +83,43 @@ Wide UnseenSteps::bend(const Start& neighbour, Trails::const_iterator first, Tra
   return most - least;
 }
 
-Nanos UnseenSteps::within(Interval<Counter> span) const {
-  const auto begin = trails_.lower_bound(span.earliest - kTrailGap);
-  const auto end = trails_.upper_bound(span.latest + kTrailGap);
+/// Steps at even gaps do not bend it. But a counter that keeps between two sound ones keeps its rating.
+Watch UnseenSteps::outrun(int sign, Trails::const_iterator first, Trails::const_iterator last) {
+  const auto least = [&](const Link& link) { return sign > 0 ? link.least_lead : -link.most_lead; };
+  const auto most = [&](const Link& link) { return sign > 0 ? link.most_lead : -link.least_lead; };
+  Links both = first->second;
+  std::erase_if(both, [&](const auto& each) { return !last->second.contains(each.first); });
+  Wide rate = kMaxExcessPpb;
+  for (const auto& [neighbour, from] : both) {
+    const Link& to = last->second.at(neighbour);
+    rate = std::clamp<Wide>((least(to) - most(from)) * kSecond / std::max<Wide>(to.theirs - from.theirs, 1),
+                            0, rate);
+  }
+  Wide slack = kMaxCounter;
+  for (const auto& [neighbour, from] : both) {
+    Wide lowest = least(from);
+    Wide gain = 0;
+    for (auto trail = first; trail != std::next(last); ++trail) {
+      if (!trail->second.contains(neighbour)) continue;
+      const Link& link = trail->second.at(neighbour);
+      const Wide steady = rate * (link.theirs - from.theirs) / kSecond;
+      lowest = std::min(lowest, least(link) - steady);
+      gain = std::max(gain, most(link) - steady - lowest);
+    }
+    slack = std::min(slack, gain);
+  }
+  return {.slack = static_cast<Nanos>(slack), .excess_ppb = static_cast<std::int64_t>(rate)};
+}
+
+Watch UnseenSteps::within(Interval<Counter> span) {
+  const Trails& trails = lacks_trails(span) ? with_neighbours() : own_;
+  const auto begin = trails.lower_bound(span.earliest - kTrailGap);
+  const auto end = trails.upper_bound(span.latest + kTrailGap);
   Wide one_step = 0;
   for (auto trail = begin; trail != end; ++trail) one_step = std::max(one_step, width_of(trail->second));
   // Neighbours come and go, so each part of the span is held against those that stay for longest.
   Wide bends = 0;
+  std::int64_t excess_ppb = 0;
   for (auto first = begin; first != end && std::next(first) != end;) {
     Links staying = first->second;
     auto last = first;
@@ -62,10 +130,15 @@ Nanos UnseenSteps::within(Interval<Counter> span) const {
     }
     Wide least = kMaxCounter;
     for (const auto& [neighbour, link] : staying) least = std::min(least, bend(neighbour, first, last));
+    for (const Watch& side : {outrun(1, first, last), outrun(-1, first, last)}) {
+      least = std::max<Wide>(least, side.slack);
+      excess_ppb = std::max(excess_ppb, side.excess_ppb);
+    }
     bends += least;
     first = last == first ? std::next(first) : last;
   }
-  return static_cast<Nanos>(std::min<Wide>(std::max(one_step, bends), kMaxCounter));
+  return {.slack = static_cast<Nanos>(std::min<Wide>(std::max(one_step, bends), kMaxCounter)),
+          .excess_ppb = excess_ppb};
 }
 
 }  // namespace meshtime::inquiry

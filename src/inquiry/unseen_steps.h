@@ -1,18 +1,21 @@
-// How far a device's counter can have stepped without anybody noticing, by the links in its trails.
+// How far a device's counter can have stepped without anybody noticing, by the links in its trails, or where
+// those are lost, in its neighbours'.
 #pragma once
 
 #include "common/base/wide.h"
-#include "inquiry/volume.h"
+#include "inquiry/judge.h"
+#include "inquiry/note.h"
 
 namespace meshtime::inquiry {
 
 /// Nothing in the trails has been verified.
 class UnseenSteps {
  public:
-  UnseenSteps(Rows& volume, const Member& start);
+  /// The judge must outlive it.
+  UnseenSteps(const Judge& judge, Rows& volume, const Member& start);
 
-  /// The most that any steps within the span can add up to, if some neighbour's counter was sound meanwhile.
-  [[nodiscard]] Nanos within(Interval<Counter> span) const;
+  /// What a note must allow for within the span, if either this counter or all its neighbours' were sound.
+  [[nodiscard]] Watch within(Interval<Counter> span);
 
  private:
   /// When a neighbour's counter was `theirs`, this one was ahead of it by so much.
@@ -25,11 +28,18 @@ class UnseenSteps {
   using Links = std::map<Start, Link>;
   using Trails = std::map<Counter, Links>;
 
+  [[nodiscard]] bool lacks_trails(Interval<Counter> span) const;
+  const Trails& with_neighbours();
   static Wide width_of(const Links& links);
   /// How far the counter is from a steady rate against one neighbour, in the trails from `first` to `last`.
   static Wide bend(const Start& neighbour, Trails::const_iterator first, Trails::const_iterator last);
+  /// How far it ran ahead of every neighbour's, or with a `sign` of -1 behind: steadily, and beside that.
+  static Watch outrun(int sign, Trails::const_iterator first, Trails::const_iterator last);
 
-  Trails trails_;  ///< Those that have links.
+  const Judge& judge_;
+  Member start_;
+  Trails own_;  ///< Those that have links.
+  std::optional<Trails> with_neighbours_;
 };
 
 }  // namespace meshtime::inquiry

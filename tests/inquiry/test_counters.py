@@ -1,7 +1,9 @@
 """A counter carries time only across a span with no fault, flag or unwitnessed gap."""
 
+import shutil
 from datetime import datetime
 
+from mine import text
 from played import ANCHORS, SECOND, Played, Row, said, span
 
 TAI_LESS_UTC_S = 37
@@ -56,6 +58,18 @@ class Counters(Played):
                      {{at_s = 286, do = "clock_fault", devices = [9], step_us = -764, for_s = 1, {again}}}]""",
                   seed=147, stamps_per_s=0)
         self.assert_all_is_true()
+
+    def test_a_note_allows_for_a_step_by_neighbours_trails_where_the_devices_own_are_lost(self) -> None:
+        self.play(ANCHORS + """duration_s = 540
+            event = [{at_s = 180, do = "burst", devices = [9], stamps_each = 250, within_s = 350},
+                     {at_s = 200, do = "anchor_down", for_s = 120},
+                     {at_s = 359, do = "link", devices = [9], extra_delay_us = 200, for_s = 45},
+                     {at_s = 384, do = "clock_fault", devices = [9], step_us = -102, for_s = 1}]""",
+                  seed=22, stamps_per_s=0)
+        shutil.rmtree(self.archive)
+        shutil.rmtree(self.disks / "9")
+        text("collect", self.archive, self.disks, "--roster", self.home / "mine/roster", "--jobs", 2)
+        self.assertGreater(sum(row["reconciled"] == "1" for row in self.assert_all_is_true().values()), 50)
 
     def test_no_note_crosses_a_step_that_nobody_was_there_to_see(self) -> None:
         self.play(ANCHORS + """duration_s = 560

@@ -7,7 +7,7 @@ import shutil
 from pathlib import Path
 
 from _tunnel import false_times
-from rig import require, rows, text
+from rig import BUILD, require, rows, run, text
 
 
 def case(folder: Path) -> None:
@@ -17,3 +17,7 @@ def case(folder: Path) -> None:
     text("reconcile", archive)
     false = false_times(archive, stamps)
     require(not false, f"{len(false)} proven times are false")
+    require(sum(row["reconciled"] == "1" for row in rows(archive.with_suffix(".csv"))) >= 15, "the notes are withheld")
+    run(BUILD / "bin/meshtime", "bundle", archive, "--out", folder / "bundle")
+    done = run("env", "-C", folder / "bundle", "/usr/bin/python3", "-B", "-m", "verifier.bundle", ".")
+    require("\nVERIFIED" in done.stdout, f"the second verifier disagrees: {done.stdout}")
