@@ -1,6 +1,8 @@
 #include "collect_sources.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "common/base/error.h"
@@ -22,9 +24,18 @@ namespace fs = std::filesystem;
 
 /// Where the package puts a device's folder.
 constexpr const char* kInstalledFolder = "var/lib/meshtime";
+constexpr const char* kLostAndFound = "lost+found";
 
 std::string no_store() {
   return fmt::format("there is no {} in it. If that was packed or renamed, undo it", kStoreFile);
+}
+
+std::string store_advice() {
+  return fmt::format("if it is a store, put it in a folder of its own, unpacked, as {}", kStoreFile);
+}
+
+std::string unreadable(const fs::path& folder) {
+  return fmt::format("{}: it cannot be read: {}", folder.string(), errno_text());
 }
 
 std::string ending_of(const fs::path& file) {
@@ -36,6 +47,23 @@ std::string ending_of(const fs::path& file) {
 bool is_trash(const fs::path& folder) {
   static const std::set<fs::path> names{"Trash", "$RECYCLE.BIN", "$Recycle.Bin", "#recycle"};
   return names.contains(folder) || folder.string().starts_with(".Trash");
+}
+
+/// Nobody puts a disk in such a folder to keep it.
+bool is_kept_by_a_desktop(const fs::path& folder) {
+  static const std::set<fs::path> names{".cache",          ".DocumentRevisions-V100",  ".fseventsd",
+                                        ".Spotlight-V100", ".TemporaryItems",          "@eaDir",
+                                        "__MACOSX",        "System Volume Information"};
+  return is_trash(folder) || names.contains(folder);
+}
+
+/// Nothing was ever put in the folder, as is usual for `lost+found`, which only root can read.
+bool is_as_it_was_made(const fs::path& folder) {
+  struct statx found {};
+  return statx(AT_FDCWD, folder.c_str(), 0, STATX_BTIME | STATX_MTIME | STATX_NLINK, &found) == 0 &&
+         (found.stx_mask & STATX_BTIME) != 0 && found.stx_nlink <= 2 &&
+         found.stx_btime.tv_sec == found.stx_mtime.tv_sec &&
+         found.stx_btime.tv_nsec == found.stx_mtime.tv_nsec;
 }
 
 /// It plainly holds other files.
@@ -112,7 +140,7 @@ bool may_hold_a_disk(const fs::path& file) {
 std::string advice_on(const fs::directory_entry& file, bool among_disks, bool must_list,
                       const fs::path& disk) {
   if ((is_renamed_store(file) && may_hold_a_disk(file)) || (!is_the_systems(file, disk) && is_a_store(file)))
-    return fmt::format("if it is a store, put it in a folder of its own, unpacked, as {}", kStoreFile);
+    return store_advice();
   std::error_code error;
   // A device's page is a link into memory, which no disk brings with it.
   const bool dangles = !file.exists(error) && file.path().filename() != ipc::kPageFile;
@@ -166,15 +194,28 @@ void SourceSearch::add(const fs::path& named) {
 }
 
 /// A hidden folder may be a device's, and a check of a file system puts what it finds in `lost+found`.
-bool SourceSearch::search_litter(const fs::path& path, const fs::path& disk) {
+bool SourceSearch::search_litter(const fs::path& path, bool must_list, const fs::path& disk) {
   std::error_code unknown;
-  if (!fs::is_directory(fs::symlink_status(path, unknown)) || access(path.c_str(), R_OK | X_OK) != 0)
+  if (!fs::is_directory(fs::symlink_status(path, unknown))) {
+    if (!is_the_systems(path, disk) && is_a_store(path))
+      passed_over.insert(fmt::format("{}: {}", path.string(), store_advice()));
     return false;
+  }
+  if (access(path.c_str(), R_OK | X_OK) != 0) {
+    const std::string advice = unreadable(path);
+    if ((must_list || path.filename() == kLostAndFound) && !is_kept_by_a_desktop(path.filename()) &&
+        !is_as_it_was_made(path))
+      passed_over.insert(advice);
+    return false;
+  }
   SourceSearch inner(target_);
   inner.searching_ = searching_;
   const bool found = inner.search(path, false, disk);
   sources.merge(inner.sources);
-  if (path.filename() == "lost+found") passed_over.merge(inner.passed_over);
+  for (const std::string& advice : inner.passed_over) {
+    if (std::ranges::none_of(fs::path(advice).lexically_relative(path.parent_path()), is_kept_by_a_desktop))
+      passed_over.insert(advice);
+  }
   return found;
 }
 
@@ -204,13 +245,12 @@ bool SourceSearch::search(const fs::path& given, bool holds_disks, fs::path disk
     const fs::path& path = inner.path();
     if (store.contains(path) || is_the_archives(path)) continue;
     if (inquiry::is_litter(path)) {
-      found = search_litter(path, disk) || found;
+      found = search_litter(path, must_list, disk) || found;
     } else if (!inner.is_directory(error)) {
       if (const std::string advice = advice_on(inner, holds_disks, must_list, disk); !advice.empty())
         named.insert(fmt::format("{}: {}", path.string(), advice));
     } else if (access(path.c_str(), R_OK | X_OK) != 0) {
-      if (must_list)
-        passed_over.insert(fmt::format("{}: it cannot be read: {}", path.string(), errno_text()));
+      if (must_list) passed_over.insert(unreadable(path));
     } else if ((must_list || !inner.is_symlink(error)) && search(path, holds_disks, disk)) {
       found = true;
     } else if (holds_disks) {

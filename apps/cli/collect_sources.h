@@ -26,7 +26,7 @@ class SourceSearch {
 
  private:
   bool search(const std::filesystem::path& given, bool holds_disks, std::filesystem::path disk);
-  bool search_litter(const std::filesystem::path& path, const std::filesystem::path& disk);
+  bool search_litter(const std::filesystem::path& path, bool must_list, const std::filesystem::path& disk);
 
   std::filesystem::path target_;
   std::set<std::filesystem::path> searching_;

@@ -28,6 +28,7 @@ constexpr const char* kMarkFile = "format";
 constexpr const char* kLogsFolder = "logs";
 constexpr const char* kNotesFolder = "notes";
 constexpr const char* kSourcesFile = "sources";
+constexpr const char* kOldGatewaysFolder = "old-gateways";
 constexpr const char* kLockFile = "lock";
 constexpr std::size_t kMaxSourcesBytes = std::size_t{1} << 30U;
 constexpr std::string_view kMark = "meshtime archive 1\n";
@@ -120,6 +121,14 @@ bool is_litter(const fs::path& path) {
                                            "__MACOSX",    "@eaDir"};
   const std::string name = path.filename();
   return name.starts_with('.') || names.contains(name);
+}
+
+std::set<fs::path> files_in(const fs::path& folder) {
+  std::error_code error;
+  const fs::directory_iterator first(folder, error);
+  if (error && error != std::errc::no_such_file_or_directory && error != std::errc::not_a_directory)
+    throw BadInput(fmt::format("cannot read {}: {}", folder.string(), error.message()));
+  return {first, {}};
 }
 
 bool is_vacant(const fs::path& folder) {
@@ -292,15 +301,42 @@ std::optional<ListState> Archive::state_of_sources() const {
   return bytes_of_state(state) == bytes ? std::optional(state) : std::nullopt;
 }
 
-bool Archive::has_unlisted_sources() const try {
-  const std::optional<ListState> stated = state_of_sources();
-  return stated && sources().size() > stated->lines;
+std::vector<Provenance> Archive::unlisted_sources() const try {
+  std::vector<Provenance> all = sources();
+  if (const std::optional<ListState> stated = state_of_sources()) {
+    all.erase(all.begin(), all.begin() + static_cast<std::ptrdiff_t>(std::min(stated->lines, all.size())));
+  } else {
+    // This release's gateway leaves its mark before its line.
+    std::erase_if(all, [&, marked = fs::exists(path_ / kGatewayFile)](const Provenance& each) {
+      return marked || !is_a_gateway(each);
+    });
+  }
+  return all;
 } catch (const BadInput&) {
-  return false;
+  return {};
+}
+
+bool Archive::has_unlisted_writes() const {
+  return !files_in(path_ / kContentsName / kOldGatewaysFolder).empty() || !unlisted_sources().empty();
 }
 
 ContentsList Archive::contents(DeviceId device) const {
-  return excerpt_ ? ContentsList{} : listing(device).read();
+  if (excerpt_) return {};
+  ContentsList list = listing(device).read();
+  // A gateway's archive is copied while it is in use, so only the list beside a volume is as new as that.
+  list.complete = list.complete && !has_unlisted_writes() &&
+                  (ContentsList::read(listing(device).beside()).complete || !is_a_gateways());
+  return list;
+}
+
+bool Archive::is_a_gateways() const try {
+  return fs::exists(path_ / kGatewayFile) || is_fed_by_a_gateway(sources());
+} catch (const BadInput&) {
+  return true;
+}
+
+Contents Archive::listed(DeviceId device) const {
+  return excerpt_ ? Contents{} : listing(device).read().contents;
 }
 
 void Archive::copy_contents(DeviceId device, const fs::path& beside) const {
@@ -308,10 +344,27 @@ void Archive::copy_contents(DeviceId device, const fs::path& beside) const {
     list.write(beside / kContentsName);
 }
 
+/// A gateway lists itself only when it starts, so one of an earlier release may run until it starts as this
+/// one.
+void Archive::note_old_gateways(const Provenance* starting) const {
+  const fs::path folder = path_ / kContentsName / kOldGatewaysFolder;
+  const auto mark_of = [&](const Provenance& gateway) {
+    return folder / to_hex(sha256(bytes_of(gateway.name)));
+  };
+  if (starting != nullptr && fs::exists(path_ / kGatewayFile)) return void(fs::remove_all(folder));
+  for (const Provenance& line : unlisted_sources()) {
+    if (!is_a_gateway(line)) continue;
+    make_folder(folder, Owner::of_parent);
+    publish_file(mark_of(line), {}, Publish::replace);
+  }
+  if (starting != nullptr && fs::is_directory(folder)) fs::remove(mark_of(*starting));
+}
+
 void Archive::add_sources(const std::vector<Provenance>& taken) const {
   const auto alone = lock();
-  for (const DeviceId device : has_unlisted_sources() ? devices() : std::vector<DeviceId>())
+  for (const DeviceId device : has_unlisted_writes() ? devices() : std::vector<DeviceId>())
     ContentsList::mark_incomplete(listing(device).apart);
+  note_old_gateways(taken.size() == 1 && is_a_gateway(taken[0]) ? taken.data() : nullptr);
   std::vector<Provenance> all = sources();
   all.insert(all.end(), taken.begin(), taken.end());
   std::set<std::string> listed;
@@ -345,9 +398,7 @@ std::vector<Bytes> Archive::notes(DeviceId device) const {
   if (excerpt()) {
     volume(device).scan(device_key(kNotesTable, device), [&](const Row& row) { notes.push_back(row.value); });
   } else {
-    std::error_code none;
-    const std::set<fs::path> files(fs::directory_iterator(notes_folder(device), none), {});
-    for (const fs::path& file : files) {
+    for (const fs::path& file : files_in(notes_folder(device))) {
       if (file.extension() != ".note" || is_litter(file)) continue;
       try {
         const MappedFile note = map_file(file, kMaxSignedNoteBytes);
@@ -390,7 +441,7 @@ void Archive::put_note(DeviceId device, const std::string& name, ByteView note) 
 
 void Archive::drop_notes(DeviceId device) const {
   std::error_code none;
-  for (const fs::path& file : std::set<fs::path>(fs::directory_iterator(notes_folder(device), none), {})) {
+  for (const fs::path& file : files_in(notes_folder(device))) {
     if (file.extension() == ".note" && !is_litter(file)) fs::remove(file);
   }
   fs::remove(notes_folder(device), none);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <set>
 
 #include "inquiry/cut.h"
 
@@ -49,12 +50,15 @@ class Archive {
   [[nodiscard]] bool lost_volume(DeviceId device) const;
   /// In the order that they were added.
   [[nodiscard]] std::vector<Provenance> sources() const;
+  /// Whether a gateway may add to it, which it does without listing a source each time.
+  [[nodiscard]] bool is_a_gateways() const;
   /// What `sources` was when it was last added to, from a file of its own. Absent if that is not known.
   [[nodiscard]] std::optional<ListState> state_of_sources() const;
-  /// Whether an earlier release, which keeps no lists of contents, has added the last of them.
-  [[nodiscard]] bool has_unlisted_sources() const;
-  /// All that the device's volume has ever held. An excerpt keeps no such list.
+  /// All that the device's volume has ever held. An excerpt keeps no such list. It is not complete if a write
+  /// may have passed it by.
   [[nodiscard]] ContentsList contents(DeviceId device) const;
+  /// What that list names, whether or not it is complete.
+  [[nodiscard]] Contents listed(DeviceId device) const;
   /// Puts that list beside a copy of the volume, unless one is there. The caller holds the volume's lock.
   void copy_contents(DeviceId device, const std::filesystem::path& beside) const;
   /// The bytes of each note about the device's stamps; see inquiry/note.h.
@@ -95,6 +99,12 @@ class Archive {
  private:
   [[nodiscard]] std::filesystem::path notes_folder(DeviceId device) const;
   [[nodiscard]] Listing listing(DeviceId device) const;
+  /// The lines of `sources` that an earlier release, which keeps no lists of contents, has added since this
+  /// one.
+  [[nodiscard]] std::vector<Provenance> unlisted_sources() const;
+  /// Whether such a release may have written since the lists were, or may yet.
+  [[nodiscard]] bool has_unlisted_writes() const;
+  void note_old_gateways(const Provenance* starting) const;
   void use_roster(const RosterPtr& other);
   void require_folder() const;
   void open_excerpt();
@@ -108,6 +118,8 @@ class Archive {
 
 /// What a file system or a file manager leaves on a disk.
 bool is_litter(const std::filesystem::path& path);
+/// Empty if there is no such folder. Throws BadInput if it cannot be listed.
+std::set<std::filesystem::path> files_in(const std::filesystem::path& folder);
 /// Nothing is there, or a folder with nothing but litter in it.
 bool is_vacant(const std::filesystem::path& folder);
 

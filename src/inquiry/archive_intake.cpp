@@ -38,31 +38,29 @@ std::optional<Part> take_list(const Archive& other, TakenArchive& taken, ListSta
   return part;
 }
 
-/// With `stale`, its list of contents may be too short.
-std::optional<Part> take_volume(Intake& intake, const Archive& other, DeviceId device, bool stale) {
+std::optional<Part> take_volume(Intake& intake, const Archive& other, DeviceId device) {
   std::string problem;
-  std::optional<ContentsList> list;
+  bool has_shrunk = false;
   try {
     StoredRows volume = other.volume(device, StoreReader::Check::whole);
-    list = other.contents(device);
     intake.merge(volume, device, other.path());
     problem = other.lost_volume(device) ? "its file in the archive is gone or empty" : volume.breakage();
     const auto is_lost = [&](const LogSpan& last) { return !volume.entry(last.log, last.first); };
-    if (problem.empty() && std::ranges::any_of(list->contents.last_stamps(), is_lost))
-      return Part{"it has lost stamps that it once had",
-                  {list->complete && !stale ? std::optional(list->contents) : std::nullopt}};
+    has_shrunk = problem.empty() && std::ranges::any_of(other.listed(device).last_stamps(), is_lost);
+    if (has_shrunk) problem = "it has lost stamps that it once had";
   } catch (const std::exception& error) {
     problem = error.what();
   }
   if (problem.empty()) return std::nullopt;
-  if (!list) list = other.contents(device);
-  if (list->complete && !stale) return Part{problem, {list->contents}};
+  const ContentsList list = other.contents(device);
+  if (list.complete) return Part{problem, {list.contents}};
+  if (has_shrunk) return Part{problem};
   try {
     StoredRows volume = other.volume(device, StoreReader::Check::whole);
     std::optional<Contents> held = contents_of_volume(volume, device, other.roster()->scheme());
     if (!volume.is_sound()) held = contents_by_keys(other.volume_file(device));
     if (held && !other.lost_volume(device)) {
-      held->add(list->contents);
+      held->add(list.contents);
       return Part{problem, {held}};
     }
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): then its contents are unknown.
@@ -79,8 +77,7 @@ Digest hold_against_seals(const Archive& other, std::size_t threads, std::map<De
       if (!is_loss(finding.kind) || finding.log.boot != 0 || finding.detail.ends_with(kItemsAreDamaged))
         continue;
       const ContentsList list = other.contents(device);
-      const bool is_listed =
-          list.complete && !other.has_unlisted_sources() && !lacking(other, list.contents).empty();
+      const bool is_listed = list.complete && !lacking(other, list.contents).empty();
       parts.emplace(device, Part{finding.detail, {is_listed ? std::optional(list.contents) : std::nullopt}});
     }
   }
@@ -96,9 +93,8 @@ TakenArchive take_archive(Intake& intake, const Archive& other, std::size_t thre
   Provenance itself = taken_now(kind_of_archive(state), other.path());
   const std::vector<DeviceId> devices = other.devices();
   std::vector<std::optional<Part>> volumes(devices.size());
-  const bool stale = other.has_unlisted_sources();
   run_jobs(threads, devices.size(),
-           [&](std::size_t job) { volumes[job] = take_volume(intake, other, devices[job], stale); });
+           [&](std::size_t job) { volumes[job] = take_volume(intake, other, devices[job]); });
   std::map<DeviceId, Part> parts;
   for (std::size_t each = 0; each < devices.size(); ++each) {
     if (const auto& part = volumes[each]) parts.emplace(devices[each], *part);

@@ -59,9 +59,11 @@ void ContentsList::mark_incomplete(const fs::path& file) {
     throw BadInput(fmt::format("cannot change {}: {}", file.string(), errno_text()));
 }
 
+fs::path Listing::beside() const { return volume.parent_path() / kBesideFile; }
+
 ContentsList Listing::read() const {
   ContentsList list = ContentsList::read(apart);
-  list.contents.add(ContentsList::read(volume.parent_path() / kBesideFile).contents);
+  list.contents.add(ContentsList::read(beside()).contents);
   return list;
 }
 
@@ -73,7 +75,7 @@ ContentsList Listing::read_to_extend() const {
 
 void Listing::write(Contents contents) const {
   const ContentsList list{std::move(contents), true, size_and_date(volume)};
-  list.write(volume.parent_path() / kBesideFile);
+  list.write(beside());
   list.write(apart);
 }
 

@@ -25,6 +25,7 @@ struct Listing {
   std::filesystem::path volume;
   std::filesystem::path apart;
 
+  [[nodiscard]] std::filesystem::path beside() const;
   [[nodiscard]] ContentsList read() const;
   /// It is not complete if anything else has changed the volume's file since it was written.
   [[nodiscard]] ContentsList read_to_extend() const;

@@ -303,7 +303,7 @@ CounterBook check_continuity(const Archive& archive, const FlagBook& flags, cons
                 Starts(archive, device, custody.own_disk(volume, device), counters, flags.is_astray())};
   for (const LogId& log : logs_named(volume, device)) LogCheck(shared, volume, log, allowed_delay).run();
   check_heads(shared, volume, device);
-  for (const LogSpan& last : archive.contents(device).contents.last_stamps())
+  for (const LogSpan& last : archive.listed(device).last_stamps())
     shared.endings[last.log].attest(last.end, "the archive's list of its contents");
   check_endings(shared);
   shared.starts.report_overlaps(volume, report);

@@ -95,7 +95,8 @@ void keep_reply(Seal& seal, const Bytes& reply) {
 Seal make_seal(const Archive& archive, std::size_t threads) {
   const fs::path seals = archive.folder() / kSealsFolder;
   const Draft draft(seals / "draft");
-  make_folder(draft.path());
+  make_folder(draft.path(), Owner::of_parent);
+  publish_file(draft.path() / kItemsFile, {}, Publish::new_secret);
   Manifest manifest;
   {
     VolumeWriter items(draft.path() / kItemsFile, archive.roster()->scheme());
@@ -112,8 +113,7 @@ Seal make_seal(const Archive& archive, std::size_t threads) {
   const auto is_same = [&](const Seal& seal) {
     return seal.manifest && seal.manifest->covers_the_same_as(manifest);
   };
-  if (std::ranges::none_of(seals_of(archive), is_same) &&
-      (fs::exists(archive.folder() / kGatewayFile) || is_fed_by_a_gateway(manifest.sources))) {
+  if (std::ranges::none_of(seals_of(archive), is_same) && archive.is_a_gateways()) {
     manifest.sources.push_back(taken_now("sealed", "all that its gateway had added"));
     archive.add_sources({manifest.sources.back()});
   }
@@ -130,9 +130,7 @@ Seal make_seal(const Archive& archive, std::size_t threads) {
 std::vector<Seal> seals_of(const Archive& archive) {
   std::vector<Seal> seals;
   if (archive.excerpt()) return seals;
-  std::error_code none;
-  for (const fs::path& folder :
-       std::set<fs::path>(fs::directory_iterator(archive.folder() / kSealsFolder, none), {})) {
+  for (const fs::path& folder : files_in(archive.folder() / kSealsFolder)) {
     if (from_hex(folder.filename().string()).value_or(Bytes()).size() == sizeof(Digest))
       seals.push_back(read_seal(folder));
   }
@@ -145,7 +143,7 @@ void copy_seals(const Archive& from, const Archive& to, bool all) {
     if (fs::exists(folder)) mend_seal(read_seal(folder), seal);
     if (fs::exists(folder) || !all) continue;
     const Draft draft(folder.parent_path() / "draft");
-    make_folder(draft.path());
+    make_folder(draft.path(), Owner::of_parent);
     for (const char* name : {kManifestFile, kRequestFile, kReplyFile, kReplySumFile, kItemsFile})
       copy_file_of(seal, name, draft.path());
     rename_durably(draft.path(), folder);

@@ -17,7 +17,7 @@ bool is_fed_by_a_gateway(const std::vector<Provenance>& sources) {
   // The lines of an archive that was collected come before that archive's own.
   bool fed = false;
   for (const Provenance& source : sources)
-    fed = source.kind == "gateway" || (fed && !source.kind.starts_with("archive"));
+    fed = is_a_gateway(source) || (fed && !source.kind.starts_with("archive"));
   return fed;
 }
 

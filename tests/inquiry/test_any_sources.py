@@ -30,6 +30,7 @@ class AnySources(Case):
             shutil.copy(older / "sources", newer / "sources")
             for each in (older, newer):
                 (each / "contents/sources").unlink()
+                (each / "gateway").write_text("0\n")
         return [older, newer]
 
     def test_a_damaged_archive_is_mended_by_all_of_its_own_sources_and_by_no_fewer(self) -> None:
@@ -80,6 +81,32 @@ class AnySources(Case):
             os.truncate(broken / "logs" / number / "store.db", 100)
             self.collect(archive, broken, older)
             self.assertTrue(self.unread(archive), way)
+
+    def test_nor_if_a_gateway_may_have_written_past_its_list(self) -> None:
+        older, _ = self.grow(self.place("home"), [self.disks / each for each in "34"], True)
+        number = next(name.split("-")[0] for name, row in self.truth.items() if row["device"] == "3")
+        for way in ("copied in use", "of version 0.3"):
+            broken, archive = self.copy(older, f"broken {way}"), self.place(way)
+            if way == "copied in use":
+                shutil.rmtree(broken / "logs" / number)
+            else:
+                (broken / "gateway").unlink()
+                self.collect(broken, older)
+                self.collect(broken, self.disks / "3")
+                os.truncate(broken / "logs" / number / "store.db", 0)
+            self.collect(archive, broken, older)
+            with self.subTest(way):
+                self.assertRegex("".join(self.unread(archive)), f"device {number}: .*start a new archive")
+
+    def test_what_may_hold_a_disk_is_named_in_a_hidden_folder_too(self) -> None:
+        disks = self.place("disks")
+        shutil.copytree(self.disks / "3", disks / "3")
+        for name in (".old/4.bak", "3/.kept/5.db", ".6.db", ".old/7.tar.gz", ".Trash-0/files/8.tar.gz", ".cache/x.zip"):
+            (disks / name).parent.mkdir(parents=True, exist_ok=True)
+            shutil.copy(self.disks / "4/store.db", disks / name)
+        failed = ask("collect", self.place("archive"), disks, "--roster", self.roster, code=1)["failed"]
+        self.assertEqual(sorted(Path(each.split(": ")[0]).name for each in failed),
+                         [".6.db", "4.bak", "5.db", "7.tar.gz"])
 
     def test_a_disk_with_a_bad_page_is_mended_by_whatever_has_its_rows(self) -> None:
         disk, archive = self.copy(self.disks / "3"), self.place("archive")

@@ -142,6 +142,9 @@ class History:
         if how.startswith("damaged"):
             how += f" ({(damage := self.spoil(mounted.path, original))})"
             spared = held - stamps_in(whole.path / "logs" / damage.split()[0])
+            # A gateway's archive may have been copied in use, so it needs the list that lies beside the volume.
+            into.curable &= not (mounted.path / "gateway").exists() or (
+                mounted.path / "logs" / damage.split()[0] / "store.list").exists()
         if "topped up" in how and (mounted.path / "format").exists() and how.endswith("none)"):
             into.whole.append(self.random.choice(self.disks[0]))
             self.collect(mounted, into.whole[-1])

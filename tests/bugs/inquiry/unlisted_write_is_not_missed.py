@@ -1,6 +1,6 @@
-"""A gateway of version 0.3 adds to a volume after this version has listed it. The volume is then destroyed.
+"""A `collect` of version 0.3 adds to a volume that this version has listed, and is killed. The volume is destroyed.
 
-Such a gateway changes nothing but the volume's file. An older backup of the archive clears no fault.
+It had changed nothing but the volume's file. An older backup of the archive clears no fault.
 """
 
 import shutil
