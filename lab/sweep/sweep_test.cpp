@@ -43,16 +43,12 @@ std::vector<Trial> on_one_channel(std::size_t count, bool beyond) {
   return trials;
 }
 
-/// This one is slow to hand over in a slew, which is a known issue.
-constexpr std::uint64_t kSlewingSeed = 151;
-
 /// The other mines of the fixed seeds that draw channels.
 std::vector<Trial> with_channels() {
   std::vector<Trial> trials;
   for (const std::uint64_t seed : first_seeds(kFixedSeeds)) {
     Trial trial = draw_trial(seed, false);
-    if (seed != kSlewingSeed && trial.settings != draw_trial(seed, false, true).settings)
-      trials.push_back(std::move(trial));
+    if (trial.settings != draw_trial(seed, false, true).settings) trials.push_back(std::move(trial));
   }
   return trials;
 }
@@ -69,11 +65,6 @@ TEST(Sweep, MinesWithChannelsKeepEveryPromiseAndMend) {
   const std::vector<Trial> trials = with_channels();
   ASSERT_GE(trials.size(), 30U);
   expect_to_pass(trials);
-}
-
-TEST(Sweep, TheSlewingMineFailsInNothingButItsHandOver) {
-  EXPECT_THAT(run_trial(draw_trial(kSlewingSeed, false)).failures,
-              testing::Each(testing::StartsWith("slow_hand_over")));
 }
 
 TEST(Sweep, InstalledMinesKeepEveryPromiseAndMend) {

@@ -65,6 +65,7 @@ class LineWriter {
   std::uint32_t parent_seats_ = 0;  ///< Those that its parent had heard.
   std::optional<Pledge> parent_;    ///< The parent's time, up to the end of the voters' pledges to it.
   std::optional<Regional> at_vote_;
+  std::optional<std::int64_t> leeway_ppb_;  ///< The members', before any has stated the next piece.
 };
 
 /// Each member's counter against this device's, by the link between them, if that is live.

@@ -54,10 +54,11 @@ class Members {
   Datum datum;
   std::vector<LineWriter> writers;
   std::array<std::vector<Line>, kMaxMembers> stated;
-  std::optional<Nanos> feed;  ///< How far it is ahead of the first course.
-  double wander_ppb_s = 0;    ///< Of the regional mean around them.
-  bool liar = false;          ///< Member 0 is.
-  GroupId former = 0;         ///< A group that they still survey, whose time is `kFormerAhead` of theirs.
+  std::optional<Nanos> feed;         ///< How far it is ahead of the first course.
+  std::optional<std::size_t> blind;  ///< A member that misses it.
+  double wander_ppb_s = 0;           ///< Of the regional mean around them.
+  bool liar = false;                 ///< Member 0 is.
+  GroupId former = 0;  ///< A group that they still survey, whose time is `kFormerAhead` of theirs.
   static constexpr Nanos kFormerAhead = 2 * kMillisecond;
 
  private:
@@ -81,8 +82,9 @@ class Members {
         .uptime = now,
         .era_has_time = true,
         .regional_ppb = std::llround(wander_ppb_s * static_cast<double>(now - kTestStart) * 1e-9)};
-    if (const auto ahead = feed)
+    if (const auto ahead = feed; ahead && m != blind)
       situation.truth = {trend(m, [&](Exact when) { return kAhead + *ahead + when; }), 20 * kMicrosecond};
+    situation.last_truth = last_truth_[m] = situation.truth ? situation.truth : last_truth_[m];
     if (former != 0) {
       Datum left = group_.datum(now);
       left.group = former;
@@ -147,6 +149,7 @@ class Members {
   TestGroup group_;
   Neighbourhood neighbourhood_;
   Grounds grounds_;
+  mutable std::array<std::optional<LiveTruth>, kMaxMembers> last_truth_;
 };
 
 TEST(LineWriter, KeepsEveryPromiseWhileFeedsComeGoAndJump) {
@@ -177,6 +180,24 @@ TEST(LineWriter, SoundMembersStayTogetherAndReachAFeedDespiteALiar) {
       EXPECT_LT(std::abs(members.gained(m) - 10 * kMillisecond), 300 * kMicrosecond) << seed;
       EXPECT_TRUE(members.writers[m].line().anchored) << seed;
     }
+  }
+}
+
+TEST(LineWriter, AMemberThatMissesTheFeedsKeepsUpASlewForAMinuteOnly) {
+  Members members(1, {});
+  members.feed = kSecond;
+  members.run(120 * kSecond);
+  members.blind = 2;
+  for (int second = 0; second < 50; ++second) {
+    members.run(kSecond);
+    ASSERT_LT(std::abs(members.gained(2) - members.gained(1)), 100 * kMicrosecond) << second;
+  }
+  EXPECT_GT(members.writers[2].line().correction_ppb, 250 * kPpm);
+  members.feed.reset();
+  members.run(160 * kSecond);
+  for (const LineWriter& writer : members.writers) {
+    EXPECT_LT(std::abs(writer.line().correction_ppb), 10 * kPpm);
+    EXPECT_FALSE(writer.line().anchored);
   }
 }
 

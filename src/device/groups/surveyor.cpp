@@ -77,6 +77,7 @@ void Surveyor::update(Sightings& sightings, bool mine_has_anchors, Counter now) 
   const auto tells = [](const Source& source) { return source.claim->truth.has_value(); };
   if (mine_has_anchors && (own || std::any_of(sightings.sources.begin(), sightings.sources.end(), tells))) {
     update_watch(truth_, sightings, own, now);
+    if (const auto live = live_truth(now); live && live->rate_doubt_ppb < kKnownRatePpb) last_truth_ = live;
     // True time cannot jump, so bounds that fresh ones contradict came of a fault nearer home.
     if (truth_.survey.fix() == nullptr) truth_.bearing.reset();
   }
@@ -125,6 +126,7 @@ void Surveyor::keep_only(std::span<const GroupId> groups) {
 
 void Surveyor::clear() {
   truth_ = make(kTrueTime, {});
+  last_truth_.reset();
   datums_.clear();
   pulse_.reset();
 }

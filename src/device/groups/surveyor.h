@@ -58,6 +58,8 @@ class Surveyor {
   [[nodiscard]] const Watch& truth() const { return truth_; }
   /// Absent unless feeds that outvote a liar have been heard from lately.
   [[nodiscard]] std::optional<LiveTruth> live_truth(Counter now) const;
+  /// The last that it was, at a known rate.
+  [[nodiscard]] const std::optional<LiveTruth>& last_truth() const { return last_truth_; }
   /// The latest pulse of this device's own feed, while that is live.
   [[nodiscard]] std::optional<Pulse> pulse(Counter now) const;
   /// What to tell neighbours of true time: a device with a feed reports the feed, so that two can agree.
@@ -69,6 +71,7 @@ class Surveyor {
   Viewpoint view_;
   Pace pace_;
   Watch truth_;
+  std::optional<LiveTruth> last_truth_;
   std::vector<std::unique_ptr<Watch>> datums_;
   std::optional<Pulse> pulse_;
 };
