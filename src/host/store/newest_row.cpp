@@ -57,10 +57,11 @@ Descriptor NewestRow::write(const Bytes& key) {
 
 void NewestRow::name(const Bytes& key) {
   if (shows_loss_) return;
+  const bool is_first = !named_ || named_->empty();
   if (named_) named_->insert(to_hex(key));
   const Descriptor file = write(key);
   if (!file) return;
-  if ((!named_ || named_->size() > kMostUnsynced) && fdatasync(file.get()) == 0)
+  if ((is_first || named_->size() > kMostUnsynced) && fdatasync(file.get()) == 0)
     named_ = std::set{to_hex(key)};
 }
 
@@ -71,9 +72,10 @@ bool NewestRow::clear() {
   return true;
 }
 
-void NewestRow::release(const Bytes& key) {
-  if (shows_loss_ || (named_ && !named_->contains(to_hex(key)))) return;
+bool NewestRow::release(const Bytes& key) {
+  if (shows_loss_ || (named_ && !named_->contains(to_hex(key)))) return false;
   if (!clear()) throw_errno("cannot write " + file_.string());
+  return true;
 }
 
 // If the disk does not take this, it is no worse off.

@@ -24,8 +24,8 @@ class NewestRow {
 
   /// Call it once the row is durable. A failure only leaves an earlier row named.
   void name(const Bytes& key);
-  /// Call it before an erase is committed. Throws std::system_error.
-  void release(const Bytes& key);
+  /// Call it before an erase is committed. True if it then names no row. Throws std::system_error.
+  [[nodiscard]] bool release(const Bytes& key);
   /// From now on it shows a loss to every start, whatever is written, until `forget_loss`.
   void show_loss();
   void forget_loss();

@@ -188,10 +188,11 @@ void Store::transact(std::span<const DiskRequest> requests, std::vector<DiskResu
   std::vector<DiskResult> done;
   std::vector<Bytes> damaged;
   std::optional<Bytes> added;
+  bool unnamed = false;
   if (writing) database_->begin();
   for (const DiskRequest& request : requests) {
     for (const Bytes& key : request.erases) {
-      newest_.release(key);
+      unnamed = newest_.release(key) || unnamed || added == key;
       if (added == key) added.reset();
       database_->erase(key);
     }
@@ -206,6 +207,7 @@ void Store::transact(std::span<const DiskRequest> requests, std::vector<DiskResu
   }
   if (writing) {
     database_->commit();
+    if (unnamed && !added) added = database_->last_added();
     open(writing);  // The files may have been deleted meanwhile.
     if (added) newest_.name(*added);
   }

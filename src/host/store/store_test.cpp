@@ -422,6 +422,17 @@ TEST_F(StoreTest, FilesThatAreDeletedOrPutBackWhileItIsStoppedAreToldUntilThatIs
   EXPECT_THAT(told_at_two_starts(), ElementsAre(HasSubstr("all that it held is lost")));
 }
 
+TEST_F(StoreTest, AnOlderCopyIsToldThoughTheNewestRowHasBeenErased) {
+  fill(20);
+  const std::string older = folder.read(kStoreFile);
+  apply({.puts = {row(20), row(21)}});
+  apply({.erases = {row(21).key}});
+  store.reset();
+  folder.write(kStoreFile, older);
+  open(folder.path);
+  EXPECT_EQ(apply({.reads = {everything}}).losses, 1U);
+}
+
 TEST_F(StoreTest, ALossThatNoStartHasNotedIsToldAgainWhateverIsWritten) {
   for (const bool salvaged : {false, true}) {
     fill(20);
