@@ -1,6 +1,6 @@
 # R140: A collector during a restore makes keys stamp twice
 
-Found by an independent tester of the clients (a model).
+Found by independent testers of the clients and of the core (models).
 
 ## How it showed
 

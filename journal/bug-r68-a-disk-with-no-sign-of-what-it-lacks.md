@@ -23,6 +23,9 @@ that is moved in doubt. That was not tried.
 
 R84 and the remainders of R36 and R73 are the same limit, and are listed with it: all that the device can read or hear is the same as in a history where the key is new.
 
+An independent tester of the core (a model) added a stamp with two copies, whose one holder is off when the disk is lost. The others were cut off when it was made, so to them it is the same as one dead neighbour
+and no such stamp. To wait for that one too would stop keyed events on every new disk beside a dead device, until it is revoked.
+
 ## Test
 
 In `src/device/log`: `RetryKey.DISABLED_WaitsWhereNobodyInReachKnowsOfItsHolders`.

@@ -101,6 +101,36 @@ TEST(ErasedKeys, ComeBackFromHoldersThatHaveYetToHearOfACollector) {
   for (std::size_t i = 0; i < issued.size(); ++i) ASSERT_EQ(again[i].id, issued[i].id) << again[i].error;
 }
 
+TEST(ErasedKeys, ThatCameBackOutlastRowsThatARunningDiskLoses) {
+  for (const bool restarts : {false, true}) {
+    LogMesh mesh(3);
+    const std::vector<StampResult> issued = mesh.stamp_batch(0, 0, 200);
+    free_all(mesh);
+    mesh.wipe(0);
+    mesh.run(LogMesh::kUntilAllIsWritten);
+    if (restarts) mesh.start(0);
+    mesh.run(10 * kSecond);
+    mesh.salvage(0, [](ByteView key) { return key[0] == static_cast<std::uint8_t>(Table::retries); });
+    mesh.await(mesh.stamp(0));
+    mesh.run(10 * kSecond);
+    expect_archived(mesh, 0, issued);
+  }
+}
+
+TEST(ErasedKeys, OfStampsThatWereCollectedBehindACutReachHolders) {
+  LogMesh mesh(3);
+  mesh.nodes[0].cut_off = true;
+  mesh.run(20 * kSecond);
+  const std::vector<StampResult> issued = mesh.stamp_batch(0, 0, 5);
+  free_all(mesh);
+  mesh.nodes[0].cut_off = false;
+  mesh.run(20 * kSecond);
+  free_all(mesh);
+  mesh.wipe(0);
+  mesh.run(10 * kSecond);
+  expect_archived(mesh, 0, issued);
+}
+
 TEST(ErasedKeys, OutlastAStoreThatIsOldOrHasLostTheirRows) {
   for (const bool old_store : {true, false}) {
     LogMesh mesh(4);
@@ -242,6 +272,27 @@ TEST(ErasedKeys, OfTheLatestStampsStayWhicheverLogIsFreedFirst) {
   mesh.wipe(0);
   mesh.run(10 * kSecond);
   expect_archived(mesh, 6000, latest);
+}
+
+TEST(ErasedKeys, OfLogsThatCameBackAreForgottenOldestFirst) {
+  constexpr int kStarts = 7;
+  constexpr int kEach = 15'000;
+  LogMesh mesh(3);
+  std::vector<Acknowledgement> collected;
+  for (int start = 0; start < kStarts; ++start) {
+    mesh.start(0);
+    for (int n = 0; n < kEach; n += 1000) mesh.stamp_batch(0, start * kEach + n, 1000);
+    collected.push_back(LogMesh::acknowledgement({0, mesh.nodes[0].boot}, mesh.report(0).entries, 3));
+  }
+  mesh.wipe(0);
+  do mesh.run(10 * kSecond);
+  while (mesh.report(0).restoring);
+  for (const Acknowledgement& one : collected)
+    ASSERT_TRUE(mesh.nodes[0].log->acknowledge(one, mesh.nodes[0].now()).value);
+  mesh.run(60 * kSecond);
+  ASSERT_LT(mesh.nodes[0].disk.read(keys_under(table_key(Table::retries), 200'000)).size(), kStarts * kEach);
+  for (int n = kStarts * kEach - static_cast<int>(KeyBook::kKeysKept); n < kStarts * kEach; n += 1000)
+    ASSERT_TRUE(mesh.stamp_batch(0, n, 1)[0].settled) << "stamped twice: " << n;
 }
 
 TEST(ErasedKeys, ThatCameBackAreForgottenOldestFirst) {

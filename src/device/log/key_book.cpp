@@ -32,6 +32,13 @@ void KeyBook::check() {
   go_on(Stage::count, 0);
 }
 
+void KeyBook::on_loss() {
+  // No log counts the keys that came back without their entries, so only the holders can show what is
+  // missing.
+  if (had_recalled_ || recall_.recalled() > 0) recall_.doubt();
+  check();
+}
+
 void KeyBook::go_on(Stage stage, Nanos after) {
   stage_ = stage;
   busy_ = false;
@@ -87,6 +94,7 @@ void KeyBook::count(std::function<void(const TallyPtr&)> then) {
     for (const Row& row : rows) {
       const std::optional<StampId> id = decode_retry(row.value);
       const auto log = id ? tally->logs.find(id->log) : tally->logs.end();
+      tally->has_recalled = tally->has_recalled || (!id && decode_recalled(row.value));
       // The keys of entries that come meanwhile must not make up for missing ones.
       if (id && log != tally->logs.end() && log->second.places.contains(id->seq)) ++log->second.found;
       if (const std::optional<Age> age = tally->age_of(row, store_)) {
@@ -116,6 +124,7 @@ void KeyBook::on_count(const Tally& tally) {
   give_up_at_.no_later_than(context_.now + kGoneAfter);
   const bool patient = !give_up_at_.due(context_.now);
   if (!tally.whole) return go_on(patient ? stage_ : Stage::whole, DiskQueue::kRetryAfter);
+  had_recalled_ = tally.has_recalled;
   short_.clear();
   for (const auto& [log, counted] : tally.logs) {
     const LogState& state = store_.state(log);

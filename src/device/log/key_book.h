@@ -18,8 +18,10 @@ class KeyBook {
   KeyBook(Context& context, LogStore& store, Restorer& restorer, KeyRecall& recall)
       : context_(context), store_(store), restorer_(restorer), recall_(recall) {}
 
-  /// Once the store is open, and whenever it may have lost rows.
+  /// Once the store is open.
   void check();
+  /// Whenever it may have lost rows.
+  void on_loss();
   /// Each key of an entry that the disk knows of has its row, or is past finding.
   [[nodiscard]] bool is_whole() const { return stage_ == Stage::whole; }
   void note_erased(const LogId& log, Seq entries);
@@ -41,6 +43,7 @@ class KeyBook {
     std::map<LogId, Count> logs;
     std::map<Age, std::uint64_t> erased;
     bool whole = false;  ///< No read failed.
+    bool has_recalled = false;
 
     /// Absent unless the key is of an erased entry. Those that came back without one are the oldest.
     [[nodiscard]] std::optional<Age> age_of(const Row& row, const LogStore& store) const;
@@ -67,7 +70,8 @@ class KeyBook {
   bool busy_ = false;  ///< A read is out.
   Deadline due_;
   std::uint64_t checks_ = 0;
-  bool refetched_ = false;  ///< Erased entries have been sought for their keys, in this check.
+  bool refetched_ = false;    ///< Erased entries have been sought for their keys, in this check.
+  bool had_recalled_ = true;  ///< At the last count of all the rows, if there has been one.
   Deadline give_up_at_;
   std::vector<LogId> short_;  ///< Of rows.
   Place cursor_;

@@ -19,10 +19,14 @@ std::optional<RecalledKey> merged(const std::vector<Row>& had, const RecalledKey
 
 }  // namespace
 
-void KeyRecall::doubt(const LogId& log) {
-  doubted_.insert(log);
+void KeyRecall::doubt() {
   sources_.clear();
   store_.doubt_past();
+}
+
+void KeyRecall::doubt(const LogId& log) {
+  doubted_.insert(log);
+  doubt();
 }
 
 KeyRecall::SourcePtr KeyRecall::source_of(DeviceId neighbour) {

@@ -13,6 +13,8 @@ class KeyRecall {
   KeyRecall(Context& context, LogStore& store, Replicator& replicator, const Restorer& restorer)
       : context_(context), store_(store), replicator_(replicator), restorer_(restorer) {}
 
+  /// The disk may have lost keys that came back without their entries.
+  void doubt();
   /// The disk has lost keys of this log, whose entries it has erased.
   void doubt(const LogId& log);
   [[nodiscard]] bool is_awaited(const LogId& log) const {

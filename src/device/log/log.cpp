@@ -36,7 +36,7 @@ struct Log::Parts {
 
   void on_disk(DiskResult& result) {
     if (store.note_losses(result)) {
-      keys.check();
+      keys.on_loss();
       scrubber.hurry();
     }
     context.disk.on_result(result, context.now);
@@ -228,7 +228,7 @@ struct Log::Parts {
                      {.keys_known = [this] { return keys_known(); },
                       .keys_awaited = [this] { return watch.past().awaited(); },
                       .restored = [this] { return restorer.restored() + recall.recalled(); },
-                      .on_damaged_key = [this] { keys.check(); },
+                      .on_damaged_key = [this] { keys.on_loss(); },
                       .on_hearsay = [this] { recall.want_a_second(); },
                       .on_checkpoint = [this](const Checkpoint& checkpoint) { on_checkpoint(checkpoint); }}};
   std::optional<Archiver> archiver;

@@ -41,7 +41,8 @@ RangeSet safely_archived(std::span<const Copy> copies);
 
 /// Nothing here lets an entry be erased.
 struct LogState {
-  std::uint64_t order = 0;  ///< Greater for logs written to later.
+  /// Greater for logs written to later. Own logs that come back go by when they were first written.
+  std::uint64_t order = 0;
   Seq end = 0;              ///< One more than the highest place stored.
   std::uint64_t bytes = 0;  ///< Of the store's file.
   Seq checkpoint = 0;       ///< The size of the checkpoint that is kept.
@@ -73,6 +74,7 @@ struct LogState {
   RangeSet oversize;           ///< Too long for any message.
   bool keys_in_doubt = false;  ///< Its row was made afresh, so `keys` may be too small.
   bool may_be_cut = false;     ///< Its row is of version 3, which forgot ranges, and `stored` has many.
+  std::uint64_t last_put = 0;  ///< Changes whenever an entry is put.
   std::size_t unsaved = 0;     ///< Changes since its row was last given to the disk.
 
   /// All that this device may say that it has.

@@ -270,6 +270,18 @@ Row LogStore::owner() const {
                     std::max(past_, stamps_held_up ? Past::partial : Past::whole), capacity_, neighbours_});
 }
 
+// It keeps pace with the times of the device's own stamps, so those can place a log that comes back.
+std::uint64_t LogStore::order_with(const LogState& state, const Entry& entry) {
+  if (!is_own_stamps(entry.log)) return ++last_order_;
+  std::uint64_t order = state.order;
+  for (const Stamp& stamp : entry.stamps) {
+    if (stamp.answer.time && stamp.answer.time->ns > 0)
+      order = std::max(order, static_cast<std::uint64_t>(stamp.answer.time->ns));
+  }
+  last_order_ = std::max(last_order_, order);
+  return entry.log.boot != context_.boot() && order > 0 ? order : ++last_order_;
+}
+
 void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts, bool fork,
                    DiskQueue::Done done) {
   const PackedEntry& entry = open.parcel;
@@ -295,7 +307,8 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
   if (is_own_stamps(log) && log.boot != context_.boot() && !fork && !put.had && !put.repair &&
       !state.erased.contains(entry.seq))
     rows.push_back({log_key(Table::refilled, log), {1}});
-  state.order = ++last_order_;
+  state.order = order_with(state, open.entry);
+  state.last_put = ++puts_;
   state.bytes += put.bytes;
   if (place.end >= state.end && !fork) state.head = entry.hash;
   state.end = std::max(state.end, place.end);

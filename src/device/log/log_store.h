@@ -193,6 +193,8 @@ class LogStore {
   void note_room(std::uint64_t free);
   void note_receipts_lost(const LogId& log, Seq seq);
   /// Adds the rows of an entry's blobs that must be written with it.
+  /// The `order` of a log once this entry is put.
+  std::uint64_t order_with(const LogState& state, const Entry& entry);
   void add_blobs(Put& put, std::vector<Row>& rows);
   void on_put(Put put, DiskResult& result, const DiskQueue::Done& done);
   void note_written(const Put& put);
@@ -238,6 +240,7 @@ class LogStore {
   Usage lent_;
   std::uint64_t states_saved_ = 0;
   std::uint64_t last_order_ = 0;
+  std::uint64_t puts_ = 0;
   std::uint64_t repaired_ = 0;
   LogIndex logs_;
   std::map<LogId, Recent> recent_;

@@ -58,17 +58,25 @@ void Pruner::add(Job job) {
   if (queue_.size() == 1) find_block();
 }
 
+RangeSet Pruner::freeable(const LogId& log) const {
+  if (log.device != context_.self() || log.stream != Stream::stamps) return {0, kMaxSeq + 1};
+  const LogState& state = store_.state(log);
+  // Behind a cut, no holder could keep the key.
+  const bool awaits_holders = state.keys > 0 && !store_.neighbours().empty() && !needs_room(log);
+  const RangeSet held = state.copied | state.collected | held_once(state.copies, Copy::Kind::near);
+  // An archive may have more than this disk. Until the disk has their keys, those must still come back.
+  return (awaits_holders ? state.stored & held : state.stored) | state.erased |
+         (keys_.is_whole() ? state.lost : RangeSet());
+}
+
 bool Pruner::free(const Acknowledgement& acknowledgement, const RangeSet& spared,
                   std::function<void()> done) {
   if (queue_.size() >= kMaxQueued) return false;
   const LogId& log = acknowledgement.log;
-  const LogState& state = store_.state(log);
-  RangeSet places(acknowledgement.first, acknowledgement.end);
-  // An archive may have more than this disk. Until the disk has their retry keys, those must still come back.
-  if (log.device == context_.self() && log.stream == Stream::stamps)
-    places = places & (state.stored | state.erased | (keys_.is_whole() ? state.lost : RangeSet()));
+  const RangeSet places = RangeSet(acknowledgement.first, acknowledgement.end) & freeable(log);
   store_.note_collected(acknowledgement, places);
   // The collector cannot have receipts that came after it began to read, or have yet to come.
+  const LogState& state = store_.state(log);
   add({log, places - spared - state.awaited - state.uncollected, std::move(done)});
   return true;
 }
@@ -151,12 +159,12 @@ void Pruner::read_block(Seq first) {
   const LogId& log = queue_.front().log;
   context_.disk.read({place_range(log, first, first + kBlockEntries, kMaxBlockRows),
                       keys_under(block_key(log, first), kMaxBlockRows)},
-                     [this, first, order = store_.state(log).order](DiskResult& block) {
-                       erase_block(first, order, block);
+                     [this, first, last_put = store_.state(log).last_put](DiskResult& block) {
+                       erase_block(first, last_put, block);
                      });
 }
 
-void Pruner::erase_block(Seq first, std::uint64_t order, DiskResult& block) {
+void Pruner::erase_block(Seq first, std::uint64_t last_put, DiskResult& block) {
   Job& job = queue_.front();
   job.from = first + kBlockEntries;
   if (block.rows.size() != 2) {
@@ -164,7 +172,7 @@ void Pruner::erase_block(Seq first, std::uint64_t order, DiskResult& block) {
     return find_block();
   }
   // An entry that was put since the block was read may need the blobs. Its own erasure will take them.
-  const bool grew = store_.state(job.log).order != order;
+  const bool grew = store_.state(job.log).last_put != last_put;
   const bool all_archived = job.places.gap_from(first).first >= job.from;
   if (block.rows[0].size() == kMaxBlockRows) block.rows[0].clear();
   job.keys = erased_keys_.rows_for(job.log, job.places, block.rows[0], block.rows[1]);
@@ -200,9 +208,9 @@ void Pruner::end() {
       log.device == context_.self() && (log.stream == Stream::stamps || log.boot == context_.boot());
   context_.disk.read(
       {keys_under(log_key(Table::entries, log), 1), keys_under(log_key(Table::blobs, log), kMaxBlockRows)},
-      [this, log, stays, order = store_.state(log).order](DiskResult& result) {
+      [this, log, stays, last_put = store_.state(log).last_put](DiskResult& result) {
         if (!stays && result.rows.size() == 2 && result.rows[0].empty() && !result.skipped_rows &&
-            store_.logs().contains(log) && store_.state(log).order == order) {
+            store_.logs().contains(log) && store_.state(log).last_put == last_put) {
           std::vector<Bytes> keys = store_.forget(log);
           for (Row& blob : result.rows[1]) keys.push_back(std::move(blob.key));
           context_.disk.write_alone(std::move(keys), {}, [](DiskResult&) {});

@@ -54,12 +54,14 @@ class Pruner {
     int failures = 0;  ///< In a row.
   };
 
+  /// The places that a collector may free at no risk to their retry keys.
+  [[nodiscard]] RangeSet freeable(const LogId& log) const;
   [[nodiscard]] bool needs_room(const LogId& log) const;
   void on_survey(const LogId& log, const RangeSet& asked, const Archives::Result& result);
   void add(Job job);
   void find_block();
   void read_block(Seq first);
-  void erase_block(Seq first, std::uint64_t order, DiskResult& block);
+  void erase_block(Seq first, std::uint64_t last_put, DiskResult& block);
   void erase(const std::vector<Bytes>& keys, const RangeSet& places, std::uint64_t bytes, With with);
   void end();
 

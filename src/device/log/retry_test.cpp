@@ -494,12 +494,24 @@ StampResult retry_after_the_holders_were_full() {
   return mesh.stamp_batch(0, 0, 1)[0];
 }
 
+StampResult retry_while_the_only_holder_is_off() {
+  LogMesh mesh(5);
+  mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) == 0 && a + b > 1; };
+  mesh.run(20 * kSecond);
+  EXPECT_EQ(mesh.stamp_many(0, 1, true)[0].copies, 2);
+  mesh.is_parted = {};
+  mesh.stop(1);
+  mesh.wipe(0);
+  return mesh.stamp_batch(0, 0, 1)[0];
+}
+
 TEST(RetryKey, DISABLED_WaitsWhereNobodyInReachKnowsOfItsHolders) {
   EXPECT_TRUE(retry_on_a_backup_out_of_reach().in_doubt) << "stamped twice on a backup";
   EXPECT_TRUE(retry_on_a_vehicle_that_has_left_its_holders().in_doubt) << "stamped twice on a vehicle";
   EXPECT_TRUE(retry_after_vehicles_have_left(false).in_doubt) << "stamped twice after vehicles took it";
   EXPECT_TRUE(retry_after_all_three_disks_are_lost_in_turn().in_doubt) << "stamped twice once it was erased";
   EXPECT_TRUE(retry_after_the_holders_were_full().in_doubt) << "stamped twice once its key had made room";
+  EXPECT_TRUE(retry_while_the_only_holder_is_off().in_doubt) << "stamped twice while its one holder was off";
 }
 
 TEST(RetryKey, WaitsForNeighboursThatAreHeardButSlowToAnswerAnOldDisk) {
