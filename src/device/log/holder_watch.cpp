@@ -205,9 +205,9 @@ void HolderWatch::list_contacts() {
     for (const Copy& copy : state.copies) add_holder(copy);
   }
   for (const KnownNeighbour& known : listed_ ? std::span<const KnownNeighbour>() : store_.neighbours()) {
-    company_.recall(known);
+    past_.recall(known);
+    if (!known.named) company_.recall(known);
     if (known.gone) continue;
-    past_.recall(known.device);
     if (Contact* contact = add({kNear, known.device}, {known.device}, now)) contact->from_disk = true;
   }
   listed_ = true;
@@ -240,12 +240,15 @@ void HolderWatch::remember_neighbours() {
     if (std::ranges::count(neighbours, device, &KnownNeighbour::device) == 0)
       neighbours.push_back(company_.to_save(device));
   }
+  const auto present = std::ssize(neighbours);
   company_.add_the_gone(neighbours);
+  const std::vector<KnownNeighbour> names = past_.names_to_save();
+  neighbours.insert(neighbours.begin() + present, names.begin(), names.end());
   // Nobody else may know of these after a power cut.
   std::set<DeviceId> vital = awaited;
   for (const KnownNeighbour& neighbour : neighbours) {
     std::ranges::copy_if(neighbour.company, std::inserter(vital, vital.end()),
-                         [&](DeviceId device) { return context_.is_vehicle(device); });
+                         [&](DeviceId device) { return neighbour.named || context_.is_vehicle(device); });
   }
   const bool at_once = !std::ranges::includes(vital_, vital);
   vital_ = std::move(vital);

@@ -25,17 +25,40 @@ void LostPast::note(DeviceId neighbour, const Acquaintance& said) {
   std::set<DeviceId>& missed = missed_[neighbour] = {};
   // A vehicle misses all those that it has left behind, and knows the device only as it was when it passed.
   if (!context_.is_vehicle(neighbour)) missed.insert(said.missed.begin(), said.missed.end());
+  if (const auto saved = saved_.find(neighbour); remembers && saved != saved_.end())
+    std::erase_if(saved->second, [&](DeviceId device) { return !missed.contains(device); });
 }
 
 std::set<DeviceId> LostPast::to_save() const {
   if (store_.past() != Past::unknown) return {};
-  std::set<DeviceId> awaited = saved_;
-  if (is_known() && !missed_.empty()) awaited.insert(missing_.begin(), missing_.end());
+  const auto saved = saved_.find(context_.self());
+  std::set<DeviceId> awaited = saved == saved_.end() ? std::set<DeviceId>() : saved->second;
+  if (is_known() && !missed_.empty()) awaited.insert(unanswered_.begin(), unanswered_.end());
   return awaited;
 }
 
-void LostPast::recall(DeviceId saved) {
-  if (store_.past() == Past::unknown) saved_.insert(saved);
+std::vector<KnownNeighbour> LostPast::names_to_save() const {
+  if (store_.past() != Past::unknown) return {};
+  std::map<DeviceId, std::set<DeviceId>> names = saved_;
+  names.erase(context_.self());
+  for (const auto& [neighbour, missed] : missed_)
+    std::ranges::set_intersection(missed, missing_, std::inserter(names[neighbour], names[neighbour].end()));
+  std::vector<KnownNeighbour> rows;
+  for (const auto& [neighbour, named] : names) {
+    for (const DeviceId device : named) {
+      if (rows.empty() || rows.back().device != neighbour ||
+          rows.back().company.size() == kMaxRememberedCompany)
+        rows.push_back({.device = neighbour, .gone = true, .named = true});
+      rows.back().company.push_back(device);
+    }
+  }
+  return rows;
+}
+
+void LostPast::recall(const KnownNeighbour& saved) {
+  if (store_.past() != Past::unknown) return;
+  if (saved.named) saved_[saved.device].insert(saved.company.begin(), saved.company.end());
+  if (!saved.gone) saved_[context_.self()].insert(saved.device);
 }
 
 Deadline LostPast::ask_at(DeviceId neighbour) const {
@@ -68,7 +91,7 @@ std::optional<std::set<DeviceId>> LostPast::missing(const Roll& roll) const {
   // One may lie either way. So its word alone lapses, but only if two others knew the device and do not bear
   // it out.
   const std::size_t enough = !patient && acquainted_.size() > kWantedReceipts ? kWantedReceipts : 1;
-  missing.insert(saved_.begin(), saved_.end());
+  for (const auto& [namer, saved] : saved_) missing.insert(saved.begin(), saved.end());
   std::map<DeviceId, std::size_t> namers;
   for (const auto& [neighbour, missed] : missed_) {
     for (const DeviceId device : missed) {
@@ -85,6 +108,7 @@ void LostPast::settle(const Roll& roll) {
   const std::optional<std::set<DeviceId>> awaited = missing(roll);
   knows_the_place_ = roll.knows_the_place || !roll.unanswered.empty();
   missing_ = awaited.value_or(roll.unanswered);
+  unanswered_ = roll.unanswered;
   const bool heard_enough = awaited && awaited->size() < kWantedReceipts;
   const bool gives_up = !was_empty && patient_until_.due(context_.now);
   if (!context_.neighbours_asked || !(heard_enough || gives_up) || restorer_.is_vital()) return;

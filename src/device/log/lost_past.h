@@ -22,9 +22,11 @@ class LostPast {
       : context_(context), store_(store), restorer_(restorer), recall_(recall), surroundings_(surroundings) {}
 
   void note(DeviceId neighbour, const Acquaintance& said);
-  /// Those that an empty disk waits for, which a restart must not forget.
+  /// The neighbours that an empty disk waits for, which a restart must not forget.
   [[nodiscard]] std::set<DeviceId> to_save() const;
-  void recall(DeviceId saved);
+  /// Nor must it forget those that it waits for on a neighbour's word.
+  [[nodiscard]] std::vector<KnownNeighbour> names_to_save() const;
+  void recall(const KnownNeighbour& saved);
   /// Tells the store once it lacks nothing that can be had. Only while it `may_lack_entries`.
   void settle(const Roll& roll);
   /// Whether the device is known to have run before its disk was lost.
@@ -47,8 +49,11 @@ class LostPast {
   const KeyRecall& recall_;
   const net::Surroundings& surroundings_;
   bool remembered_ = false;
-  std::set<DeviceId> saved_;       ///< By an earlier start. Those that it has met since know no better.
-  std::set<DeviceId> acquainted_;  ///< The fixed neighbours that knew it before this start.
+  /// Whom each neighbour named to an earlier start; the device itself names those that it heard. Only the
+  /// same one can take that back, as those that it has met since know no better.
+  std::map<DeviceId, std::set<DeviceId>> saved_;
+  std::set<DeviceId> unanswered_;                  ///< At the last look.
+  std::set<DeviceId> acquainted_;                  ///< The fixed neighbours that knew it before this start.
   std::map<DeviceId, std::set<DeviceId>> missed_;  ///< By each neighbour.
   Uptime first_told_at_;
   Deadline patient_until_;

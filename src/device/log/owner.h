@@ -22,6 +22,9 @@ struct KnownNeighbour {
   DeviceId device = 0;
   std::vector<DeviceId> company;
   bool gone = false;  ///< It is kept only for its own sake, and is not waited for.
+  /// With that: its `company` is instead some of those that it has told this disk, which was empty, to wait
+  /// for.
+  bool named = false;
 
   friend bool operator==(const KnownNeighbour&, const KnownNeighbour&) = default;
 };
@@ -36,7 +39,7 @@ struct DiskOwner {
 
 /// Added to the `Past`: the row has a capacity, and the company of each neighbour.
 inline constexpr std::uint8_t kOwnerHasMore = 4;
-/// Added to the size of its company.
+/// Added to the size of its company, and twice if that is `named`.
 inline constexpr std::size_t kNeighbourIsGone = kMaxRememberedCompany + 1;
 
 inline Row owner_row(const DiskOwner& owner) {
@@ -48,7 +51,7 @@ inline Row owner_row(const DiskOwner& owner) {
   out.word(owner.capacity);
   for (const KnownNeighbour& neighbour : owner.neighbours) {
     out.varint(neighbour.device);
-    out.varint(neighbour.company.size() + (neighbour.gone ? kNeighbourIsGone : 0));
+    out.varint(neighbour.company.size() + (neighbour.named ? 2 : neighbour.gone ? 1 : 0) * kNeighbourIsGone);
     for (const DeviceId device : neighbour.company) out.varint(device);
   }
   return {table_key(Table::owner), out.take()};
@@ -66,8 +69,9 @@ inline std::optional<DiskOwner> decode_owner(ByteView value) {
   const auto read_device = [&] { return static_cast<DeviceId>(in.varint(kMaxDevices)); };
   while (!in.rest().empty() && owner.neighbours.size() < kMaxRememberedNeighbours) {
     KnownNeighbour& neighbour = owner.neighbours.emplace_back(KnownNeighbour{read_device()});
-    const std::size_t size = flags >= kOwnerHasMore ? in.varint(2 * kNeighbourIsGone - 1) : 0;
+    const std::size_t size = flags >= kOwnerHasMore ? in.varint(3 * kNeighbourIsGone - 1) : 0;
     neighbour.gone = size >= kNeighbourIsGone;
+    neighbour.named = size >= 2 * kNeighbourIsGone;
     neighbour.company.resize(size % kNeighbourIsGone);
     std::ranges::generate(neighbour.company, read_device);
   }

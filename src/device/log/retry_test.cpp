@@ -354,6 +354,22 @@ TEST(RetryKey, WaitsThroughARestartThoughTheOnlyNeighbourThatKnewIsAway) {
   EXPECT_TRUE(mesh.stamp_batch(0, 0, 1)[0].in_doubt) << "stamped twice";
 }
 
+TEST(RetryKey, DoesNotWaitAfterARestartForThoseThatOnlyItsNeighboursHaveMissed) {
+  LogMesh mesh(7, 1, {}, 3);
+  mesh.stamp_many(0, 1, true);
+  mesh.stop(4);
+  mesh.stop(5);
+  mesh.wipe(0);
+  for (int start = 0; start < 2; ++start) {
+    expect_in_doubt(mesh.stamp_batch(0, 1, 1)[0]);
+    mesh.start(0);
+  }
+  mesh.start(4);
+  mesh.start(5);
+  mesh.run(20 * kSecond);
+  EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].error, "");
+}
+
 TEST(RetryKey, DoesNotWaitForThoseThatAVehicleHasLeftBehind) {
   LogMesh mesh(6, 1, {}, kMaxDevices, {1});
   DeviceId vehicle_is_at = 4;
