@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <map>
-#include <numeric>
 #include <set>
 
 #include "common/base/error.h"
@@ -15,7 +14,6 @@ namespace {
 
 using client::Fate;
 using client::Outcome;
-using Places = std::vector<std::size_t>;
 
 bool is_found(const Outcome& outcome) {
   return outcome.fate == Fate::issued || outcome.fate == Fate::archived;
@@ -25,47 +23,71 @@ bool has_label_of(const Record& record, const ipc::Event& event) {
   return event.label.empty() || record.stamp().label == event.label;
 }
 
-bool has_moment_of(const Answer& answer, const ipc::Event& event) {
-  return !event.at || (event.at->boot == answer.boot && event.at->counter == answer.counter);
-}
-
-bool has_another_moment(const Outcome& found, const ipc::Event& event) {
-  return found.fate == Fate::issued && !has_moment_of(found.stamp.answer, event);
+bool has_moment_of(const Record& record, const ipc::Event& event) {
+  return !event.at || *event.at == ipc::Captured{record.stamp().answer.counter, record.entry.log.boot};
 }
 
 /// Whether nothing that was given for the event tells it from the record's.
 bool fits(const Record& record, const ipc::Event& event) {
-  Answer answer = record.stamp().answer;
-  answer.boot = record.entry.log.boot;
-  return has_label_of(record, event) && has_moment_of(answer, event);
+  return has_label_of(record, event) && has_moment_of(record, event);
 }
 
-Outcome in_doubt(std::string why) { return {.fate = Fate::unknown, .stamp = {.error = std::move(why)}}; }
+/// Absent for a stamp that has only its number, as one of `--out`, a library or version 0.3.
+std::optional<RetryKey> name_key_of(const Record& record) {
+  std::vector<KeyedStamp> keys = keyed_stamps(record.entry);
+  std::erase_if(keys, [&](const KeyedStamp& each) { return each.id.index != record.id().index; });
+  return keys.size() > 1 ? std::optional(keys[1].key) : std::nullopt;
+}
+
+Outcome in_doubt(const std::string& id, std::string_view why) {
+  return {.fate = Fate::unknown,
+          .stamp = {.error = fmt::format("this key has stamped this content as {}, {}", id, why)}};
+}
 
 Outcome in_doubt_beside(const FiledRecord& filed) {
-  return in_doubt(
-      fmt::format("this key has stamped this content as {}, under the name '{}', and nothing shows whether "
-                  "this is the same "
-                  "event. If it is, its record is {}. If not, use another key",
-                  to_string(filed.record.id()), filed.name, filed.path.string()));
+  return in_doubt(to_string(filed.record.id()),
+                  fmt::format("under the name '{}', and nothing shows whether this is the same event. If it "
+                              "is, its record is {}. If not, use another key",
+                              filed.name, filed.path.string()));
 }
 
 Outcome in_doubt_of_moment(const std::string& id) {
-  return in_doubt(
-      fmt::format("this key has stamped this content as {}, at another moment. If that is the same event, "
-                  "run this again without --at. If not, use another key",
-                  id));
+  return in_doubt(id,
+                  "at another moment. If that is the same event, run this again without --at. If not, use "
+                  "another key");
+}
+
+Outcome in_doubt_of_name(const std::string& id) {
+  return in_doubt(id,
+                  "for a file of another name. If this is that file, give it its first name, or fetch its "
+                  "record with `meshtime get`. If not, use another key");
 }
 
 Outcome in_doubt_among_twins(const std::string& id) {
   return in_doubt(
-      fmt::format("this key has stamped this content as {}, and nothing shows for which file. If they were "
-                  "renamed, give them "
-                  "their first names. Else put its record in the folder as that file's, with `meshtime get` "
-                  "or `export`, and "
-                  "run this again; or use another key if it was none of these",
-                  id));
+      id,
+      "and nothing shows for which file. Put its record in the folder as that file's, with "
+      "`meshtime get` or `export`, and run this again; or use another key if it was none of these");
 }
+
+/// The files of one content that have no stamps under their names, and what else its key has stamped.
+struct Twins {
+  std::vector<std::size_t> places;
+  std::map<std::size_t, Outcome> numbered;
+  std::size_t looked_up = 0;  ///< Numbers.
+
+  /// Past the last number in use, as a try that was refused in part leaves gaps.
+  [[nodiscard]] std::size_t to_look_up() const {
+    return (numbered.empty() ? 0 : numbered.rbegin()->first + 1) + places.size() + 1;
+  }
+};
+
+/// A stamp under the key that no file of the batch has by its name.
+struct Stranger {
+  std::size_t number = 0;
+  Outcome outcome;
+  std::optional<Record> record;  ///< Absent once it is freed.
+};
 
 class KeyedBatch {
  public:
@@ -75,189 +97,224 @@ class KeyedBatch {
         events_(std::move(events)),
         key_(key),
         left_(timeout),
-        now_(device.capture(timeout)) {
+        now_(device.capture(timeout)),
+        signs_names_(key.signs_names && key.signs_names(timeout)) {
     for (const std::string& file : files) names_.push_back(std::filesystem::path(file).filename());
-    for (const ipc::Event& event : events_) ++of_content_[event.digest];
   }
 
   std::vector<Outcome> run() && {
-    Places all(events_.size());
-    std::iota(all.begin(), all.end(), 0);
-    std::map<Digest, Places> unstamped;
-    const Places unnamed = look_up_names(all);
-    look_up(unnamed, Form::plain);
-    for (const std::size_t place : unnamed) {
-      if (outcomes_[place].fate != Fate::unknown) unstamped[events_[place].digest].push_back(place);
+    look_up_names();
+    while (look_up_numbers()) {
     }
-    for (const auto& [digest, twins] : unstamped) settle(twins);
+    for (auto& [digest, twins] : unstamped_) settle(twins);
     stamp();
     return std::move(outcomes_);
   }
 
  private:
-  enum class Form : std::uint8_t { plain, named };
+  struct Order {
+    std::size_t place = 0;
+    RetryKey key{};
+    std::optional<RetryKey> name_key;
+  };
 
-  [[nodiscard]] RetryKey named_key(const std::string& name, const Digest& digest) const {
-    return client::retry_key(key_.text + '\0' + name, digest);
+  [[nodiscard]] RetryKey name_key(std::size_t place) const {
+    return client::retry_key(key_.text + '\0' + names_[place], events_[place].digest);
   }
 
-  [[nodiscard]] RetryKey key_of(std::size_t place, Form form) const {
-    const Digest& digest = events_[place].digest;
-    return form == Form::named ? named_key(names_[place], digest) : client::retry_key(key_.text, digest);
+  /// No file's name has a stroke.
+  [[nodiscard]] RetryKey number_key(const Digest& digest, std::size_t number) const {
+    return client::retry_key(number == 0 ? key_.text : key_.text + '\0' + fmt::format("/{}", number), digest);
   }
 
-  template <class Request>
-  void ask(const Places& places, const Request& request_for) {
-    if (places.empty()) return;
-    std::vector<ipc::Event> requests(places.size());
-    std::ranges::transform(places, requests.begin(), request_for);
-    const HostTime began = host_now();
-    std::vector<Outcome> replies = device_.stamp(std::move(requests), left_);
-    left_ = std::max<Nanos>(left_ - (host_now() - began), 0);
-    for (std::size_t i = 0; i < places.size(); ++i) outcomes_[places[i]] = std::move(replies[i]);
+  static ipc::Event look_up(const Digest& digest, const RetryKey& key) {
+    return {digest, ipc::Captured{.boot = ipc::kNoBoot}, key};
   }
 
-  void look_up(const Places& places, Form form) {
-    ask(places, [&](std::size_t place) {
-      return ipc::Event{events_[place].digest, ipc::Captured{.boot = ipc::kNoBoot}, key_of(place, form)};
+  std::vector<Outcome> ask(std::span<const ipc::Event> requests) {
+    std::vector<Outcome> replies;
+    while (replies.size() < requests.size()) {
+      const auto some =
+          requests.subspan(replies.size(), std::min(requests.size() - replies.size(), client::kMaxEvents));
+      const HostTime began = host_now();
+      std::ranges::move(device_.stamp({some.begin(), some.end()}, left_), std::back_inserter(replies));
+      left_ = std::max<Nanos>(left_ - (host_now() - began), 0);
+    }
+    return replies;
+  }
+
+  void look_up_names() {
+    std::vector<ipc::Event> requests;
+    for (std::size_t place = 0; place < events_.size(); ++place)
+      requests.push_back(look_up(events_[place].digest, name_key(place)));
+    if (requests.size() > client::kMaxEvents)
+      throw BadInput(fmt::format("one batch holds at most {} events", client::kMaxEvents));
+    outcomes_ = ask(requests);
+    for (std::size_t place = 0; place < events_.size(); ++place) {
+      if (outcomes_[place].fate == Fate::refused) unstamped_[events_[place].digest].places.push_back(place);
+      if (is_found(outcomes_[place])) give(outcomes_[place], place, name_key(place));
+    }
+  }
+
+  /// False once there are no more to look up.
+  bool look_up_numbers() {
+    std::vector<ipc::Event> requests;
+    std::vector<std::pair<Twins*, std::size_t>> asked;
+    for (auto& [digest, twins] : unstamped_) {
+      const bool is_unknown =
+          !std::ranges::all_of(twins.numbered, [](const auto& each) { return is_found(each.second); });
+      if (is_unknown || twins.looked_up >= twins.to_look_up()) continue;
+      for (const std::size_t end = std::max(twins.to_look_up(), 2 * twins.looked_up);
+           twins.looked_up < end;) {
+        requests.push_back(look_up(digest, number_key(digest, twins.looked_up)));
+        asked.emplace_back(&twins, twins.looked_up++);
+      }
+    }
+    std::vector<Outcome> replies = ask(requests);
+    for (std::size_t i = 0; i < asked.size(); ++i) {
+      if (replies[i].fate != Fate::refused) asked[i].first->numbered[asked[i].second] = std::move(replies[i]);
+    }
+    return !asked.empty();
+  }
+
+  void settle(Twins& twins) {
+    std::vector<Stranger> strangers;
+    for (const auto& [number, outcome] : twins.numbered) {
+      if (!is_found(outcome)) {
+        for (const std::size_t place : twins.places) outcomes_[place] = outcome;
+        return;
+      }
+      if (claimed_.contains(outcome.stamp.id)) continue;
+      strangers.push_back({number, outcome});
+      if (outcome.fate == Fate::issued) strangers.back().record = decode_record(outcome.stamp.record);
+    }
+    give_to_owners(strangers, twins.places);
+    const bool is_alone = twins.places.size() == 1;
+    std::erase_if(twins.places, [&](std::size_t place) { return is_settled_by(strangers, place, is_alone); });
+    number(twins);
+  }
+
+  /// A stamp is a file's if it signs that name, as one that a racing try has just made; or if its record lies
+  /// where the file's is to go. Version 0.3 wrote one record for every twin, so one that it fits comes first.
+  void give_to_owners(std::vector<Stranger>& strangers, std::vector<std::size_t>& places) {
+    if (strangers.empty()) return;
+    std::map<RetryKey, std::size_t> by_name;
+    std::map<std::string, std::size_t> by_record;
+    for (const std::size_t place : places) {
+      by_name[name_key(place)] = place;
+      const std::optional<Record> record = key_.recorded ? key_.recorded(place) : std::nullopt;
+      if (!record || record->entry.stamps.empty()) continue;
+      const auto [held, is_first] = by_record.try_emplace(to_string(record->id()), place);
+      if (!is_first && !fits(*record, events_[held->second]) && fits(*record, events_[place]))
+        held->second = place;
+    }
+    std::erase_if(strangers, [&](const Stranger& each) {
+      const std::optional<RetryKey> signed_name = each.record ? name_key_of(*each.record) : std::nullopt;
+      const auto named = signed_name ? by_name.find(*signed_name) : by_name.end();
+      const auto recorded = by_record.find(each.outcome.stamp.id);
+      if (named == by_name.end() && recorded == by_record.end()) return false;
+      const std::size_t owner = named != by_name.end() ? named->second : recorded->second;
+      if (std::erase(places, owner) == 0) return false;
+      give(each.outcome, owner, number_key(events_[owner].digest, each.number));
+      return true;
     });
+  }
+
+  /// False if every stranger is another event's, so that the file needs a stamp of its own.
+  bool is_settled_by(const std::vector<Stranger>& strangers, std::size_t place, bool is_alone) {
+    const ipc::Event& event = events_[place];
+    const Stranger* plain = nullptr;
+    for (const Stranger& each : strangers) {
+      const bool has_name = each.number > 0 || (each.record && name_key_of(*each.record));
+      // With no folder the key is one event's, as in the libraries.
+      if (!has_name && !key_.recorded) {
+        give(each.outcome, place, number_key(event.digest, 0));
+        return true;
+      }
+      const FiledRecord* filed = filed_as(each.outcome.stamp.id);
+      // Its own record may have made way for a later one.
+      if (filed != nullptr && !has_name && filed->name == names_[place]) filed = nullptr;
+      if (filed != nullptr && !fits(filed->record, event)) continue;
+      if (filed == nullptr && !has_name) {
+        plain = &each;
+        continue;
+      }
+      outcomes_[place] = filed != nullptr ? in_doubt_beside(*filed) : in_doubt_of_name(each.outcome.stamp.id);
+      return true;
+    }
+    if (plain == nullptr) return false;
+    if (!is_alone || !plain->record) {
+      outcomes_[place] = in_doubt_among_twins(plain->outcome.stamp.id);
+    } else if (!has_moment_of(*plain->record, event)) {
+      outcomes_[place] = in_doubt_of_moment(plain->outcome.stamp.id);
+    } else {
+      give(plain->outcome, place, number_key(event.digest, 0));
+    }
+    return true;
+  }
+
+  /// Commands that race must agree on the numbers, in whatever order they list the files. Those that the
+  /// device will refuse go last, and so leave no gap.
+  void number(Twins& twins) {
+    std::ranges::sort(twins.places, {}, [&](std::size_t place) {
+      const ipc::Captured at = events_[place].at.value_or(now_);
+      return std::pair(at.boot != now_.boot || at.counter > now_.counter, names_[place]);
+    });
+    std::size_t number = 0;
+    for (const std::size_t place : twins.places) {
+      while (twins.numbered.contains(number)) ++number;
+      const bool by_name_alone = number > 0 && !signs_names_;
+      orders_[{number, place}] = {place,
+                                  by_name_alone ? name_key(place) : number_key(events_[place].digest, number),
+                                  signs_names_ ? std::optional(name_key(place)) : std::nullopt};
+      ++number;
+    }
   }
 
   void stamp() {
-    // A plain key goes after its twins, so that a try which is cut short does not leave it alone.
-    Places places;
-    for (const auto& [place, form] : to_stamp_) places.push_back(place);
-    std::stable_partition(places.begin(), places.end(), [&](std::size_t place) {
-      return to_stamp_.at(place) == Form::named || of_content_.at(events_[place].digest) == 1;
-    });
-    ask(places, [&](std::size_t place) {
-      ipc::Event event = events_[place];
+    std::vector<ipc::Event> requests;
+    for (const auto& [rank, order] : orders_) {
+      ipc::Event& event = requests.emplace_back(events_[order.place]);
       event.at = event.at.value_or(now_);
-      event.retry_key = key_of(place, to_stamp_.at(place));
-      return event;
-    });
-    // Another command may have used the key since it was looked up.
-    for (const auto& [place, form] : to_stamp_) {
-      if (key_.recorded && form == Form::plain && has_another_moment(outcomes_[place], events_[place]))
-        outcomes_[place] = in_doubt_of_moment(outcomes_[place].stamp.id);
+      event.retry_key = order.key;
+      event.second_key = order.name_key;
     }
+    std::vector<Outcome> replies = ask(requests);
+    auto reply = replies.begin();
+    for (const auto& [rank, order] : orders_)
+      outcomes_[order.place] = checked(std::move(*reply++), order.place);
   }
 
-  /// Returns those that are known to have no stamp under their names.
-  Places look_up_names(const Places& places) {
-    look_up(places, Form::named);
-    Places unused;
-    for (const std::size_t place : places) {
-      const Outcome& found = outcomes_[place];
-      if (found.fate == Fate::refused) unused.push_back(place);
-      // The daemon says why it is in doubt.
-      if (found.fate == Fate::issued && !has_label_of(decode_record(found.stamp.record), events_[place]))
-        to_stamp_[place] = Form::named;
-    }
-    return unused;
+  /// Another command may have used the number since it was looked up.
+  [[nodiscard]] Outcome checked(Outcome outcome, std::size_t place) const {
+    if (outcome.fate != Fate::issued) return outcome;
+    const Record record = decode_record(outcome.stamp.record);
+    if (const auto name = name_key_of(record))
+      return name == name_key(place) ? outcome : in_doubt_of_name(outcome.stamp.id);
+    return !key_.recorded || has_moment_of(record, events_[place]) ? outcome
+                                                                   : in_doubt_of_moment(outcome.stamp.id);
   }
 
-  /// For files of one content that have no stamps under their names, and whose plain key has been looked up.
-  void settle(Places twins) {
-    // Another command may have used the key between two of the look-ups.
-    const auto found =
-        std::ranges::find_if(twins, [&](std::size_t each) { return is_found(outcomes_[each]); });
-    if (found == twins.end()) {
-      // Commands that race must agree on this, in whatever order they list the files.
-      const std::size_t first = std::ranges::min(twins, {}, [&](std::size_t each) { return names_[each]; });
-      for (const std::size_t place : twins) to_stamp_[place] = place == first ? Form::plain : Form::named;
-      return;
-    }
-    const Outcome plain = outcomes_[*found];
-    if (!key_.recorded) return give(plain, twins.front());
-    const std::optional<std::size_t> owner = recorded_owner(twins, plain.stamp.id);
-    if (owner) {
-      give(plain, *owner);
-      std::erase(twins, *owner);
-      if (twins.empty()) return;
-    }
-    const Digest& digest = events_[twins.front()].digest;
-    std::vector<const FiledRecord*> others = filed_under_key(digest);
-    const auto is_plain = [&](const FiledRecord* each) {
-      return to_string(each->record.id()) == plain.stamp.id;
-    };
-    if (owner) std::erase_if(others, is_plain);
-    if (!owner && std::ranges::none_of(others, is_plain)) return settle_unclaimed(twins, plain, others);
-    for (const std::size_t place : twins) {
-      if (const FiledRecord* rival = first_fit(others, place)) {
-        outcomes_[place] = in_doubt_beside(*rival);
-      } else {
-        to_stamp_[place] = Form::named;
+  void give(const Outcome& found, std::size_t place, const RetryKey& key) {
+    claimed_.insert(found.stamp.id);
+    outcomes_[place] = found;
+    // The daemon says why it is in doubt.
+    if (found.fate == Fate::issued && !has_label_of(decode_record(found.stamp.record), events_[place]))
+      orders_[{0, place}] = {place, key};
+  }
+
+  const FiledRecord* filed_as(const std::string& id) {
+    if (!filed_) {
+      filed_.emplace();
+      if (key_.each_filed) {
+        key_.each_filed([&](const FiledRecord& each) {
+          if (unstamped_.contains(each.record.stamp().digest))
+            filed_->try_emplace(to_string(each.record.id()), each);
+        });
       }
     }
-  }
-
-  /// The folder does not say whose the plain key's stamp is, as after a try that got no reply.
-  void settle_unclaimed(const Places& twins, const Outcome& plain,
-                        const std::vector<const FiledRecord*>& others) {
-    const std::size_t first = twins.front();
-    const ipc::Event& event = events_[first];
-    const bool has_no_rival = twins.size() == 1 && first_fit(others, first) == nullptr;
-    if (has_no_rival && has_another_moment(plain, event)) {
-      outcomes_[first] = in_doubt_of_moment(plain.stamp.id);
-      return;
-    }
-    // A freed record shows no label.
-    if (has_no_rival && (plain.fate == Fate::issued || event.label.empty())) return give(plain, first);
-    for (const std::size_t place : twins) {
-      const FiledRecord* rival = first_fit(others, place);
-      outcomes_[place] = rival != nullptr ? in_doubt_beside(*rival) : in_doubt_among_twins(plain.stamp.id);
-    }
-  }
-
-  void give(const Outcome& plain, std::size_t place) {
-    outcomes_[place] = plain;
-    if (plain.fate == Fate::issued && !has_label_of(decode_record(plain.stamp.record), events_[place]))
-      to_stamp_[place] = Form::plain;  // The daemon says why it is in doubt.
-  }
-
-  /// Version 0.3 wrote one record for every twin, so one that it fits comes first.
-  [[nodiscard]] std::optional<std::size_t> recorded_owner(const Places& twins, const std::string& id) const {
-    std::optional<std::size_t> owner;
-    for (const std::size_t place : twins) {
-      const std::optional<Record> record = key_.recorded(place);
-      if (!record || to_string(record->id()) != id) continue;
-      if (fits(*record, events_[place])) return place;
-      owner = owner.value_or(place);
-    }
-    return owner;
-  }
-
-  [[nodiscard]] const FiledRecord* first_fit(const std::vector<const FiledRecord*>& filed,
-                                             std::size_t place) const {
-    const auto found = std::ranges::find_if(
-        filed, [&](const FiledRecord* each) { return fits(each->record, events_[place]); });
-    return found == filed.end() ? nullptr : *found;
-  }
-
-  /// The folder's records of this content and key, but for those of the batch's own files.
-  std::vector<const FiledRecord*> filed_under_key(const Digest& digest) {
-    if (!filed_) {
-      const std::set<std::string> own(names_.begin(), names_.end());
-      filed_.emplace();
-      key_.each_filed([&](FiledRecord each) {
-        const Digest content = each.record.stamp().digest;
-        if (of_content_.contains(content) && !own.contains(each.name) && is_under_key(each))
-          filed_->emplace(content, std::move(each));
-      });
-    }
-    std::vector<const FiledRecord*> found;
-    for (auto [each, end] = filed_->equal_range(digest); each != end; ++each) found.push_back(&each->second);
-    return found;
-  }
-
-  [[nodiscard]] bool is_under_key(const FiledRecord& filed) const {
-    const Digest& digest = filed.record.stamp().digest;
-    const Bytes id = encode_retry(filed.record.id());
-    return std::ranges::any_of(retry_rows(filed.record.entry), [&](const Row& row) {
-      return row.value == id && (row.key == retry_row_key(client::retry_key(key_.text, digest)) ||
-                                 row.key == retry_row_key(named_key(filed.name, digest)));
-    });
+    const auto found = filed_->find(id);
+    return found == filed_->end() ? nullptr : &found->second;
   }
 
   client::Client& device_;
@@ -265,11 +322,14 @@ class KeyedBatch {
   const CommandKey& key_;
   Nanos left_;
   ipc::Captured now_;
+  bool signs_names_;
   std::vector<std::string> names_;
-  std::map<Digest, int> of_content_;
-  std::vector<Outcome> outcomes_ = std::vector<Outcome>(events_.size());
-  std::map<std::size_t, Form> to_stamp_;
-  std::optional<std::multimap<Digest, FiledRecord>> filed_;
+  std::vector<Outcome> outcomes_;
+  std::map<Digest, Twins> unstamped_;
+  std::set<std::string> claimed_;  ///< Ids.
+  /// By number and place: a try that is cut short then leaves no gap.
+  std::map<std::pair<std::size_t, std::size_t>, Order> orders_;
+  std::optional<std::map<std::string, FiledRecord>> filed_;  ///< By id.
 };
 
 }  // namespace

@@ -21,12 +21,14 @@ struct CommandKey {
   std::function<std::optional<Record>(std::size_t place)> recorded;
   /// Visits every record in that folder.
   std::function<void(const std::function<void(FiledRecord)>&)> each_filed;
+  /// Asks whether the daemon takes second keys.
+  std::function<bool(Nanos timeout)> signs_names;
 };
 
-/// The key and the content name an event, as in the libraries, and so the first file of each content is
-/// stamped under that plain key. Its twins are stamped under keys that cover their names too. A file that has
-/// no stamp is given a new one only if each that is known under the key is shown to be another's. Else it is
-/// in doubt.
+/// The stamps of one key and content are numbered, so that any later try can list them. The first has the
+/// plain key of the libraries. In a batch each also has a key that covers its file's name, and is that file's
+/// alone. A file that has no stamp gets a new one only if each of the others is shown to be another's. Else
+/// it is in doubt.
 std::vector<client::Outcome> stamp_under_key(client::Client& device, std::vector<ipc::Event> events,
                                              const std::vector<std::string>& files, const CommandKey& key,
                                              Nanos timeout);

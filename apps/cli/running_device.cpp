@@ -99,10 +99,7 @@ Answer RunningDevice::now() { return call<Answer>(ipc::Now{}); }
 
 TrueTime RunningDevice::correct(TrueTime time) { return Moment{now(), time}.corrected(); }
 
-bool RunningDevice::reads_other_dates() const {
-  // The two came in one release. An earlier daemon hangs up after it refuses, so it is asked apart.
-  return std::holds_alternative<ipc::RosterBytes>(ipc::Connection(folder_).call(ipc::AskRoster{}, kPatience));
-}
+bool RunningDevice::reads_other_dates() const { return ipc::is_after_0_3(folder_, kPatience); }
 
 Bytes RunningDevice::stamp(const Digest& digest) {
   return call<ipc::Stamped>(ipc::Stamp{{{.digest = digest, .label = "roster seats"}}}).record;

@@ -273,6 +273,7 @@ CommandKey key_of(const Arguments& arguments, const std::vector<Destination>& pl
   if (!arguments.has("--out-dir")) return key;
   key.recorded = [&](std::size_t place) { return readable_record_at(places[place].path()); };
   key.each_filed = [&](const auto& visit) { each_record_in(arguments.text("--out-dir"), visit); };
+  key.signs_names = [&](Nanos timeout) { return ipc::is_after_0_3(arguments.device(), timeout); };
   return key;
 }
 

@@ -1,5 +1,6 @@
 #include "client/cpp/stamping.h"
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <thread>
@@ -20,6 +21,15 @@ bool is_same_event(const ipc::Event& a, const ipc::Event& b) {
     return event.at ? std::optional(std::pair(event.at->boot, event.at->counter)) : std::nullopt;
   };
   return a.label == b.label && moment(a) == moment(b);
+}
+
+ipc::RequestBody body_of(ipc::Stamp request) {
+  if (std::ranges::none_of(request.events,
+                           [](const ipc::Event& each) { return each.second_key.has_value(); }))
+    return request;
+  ipc::StampUnderTwoKeys both;
+  for (ipc::Event& event : request.events) both.events.push_back({std::move(event)});
+  return both;
 }
 
 class Batch {
@@ -90,7 +100,7 @@ class Batch {
       outcomes_[places.back()].fate = Fate::unknown;
     }
     in_flight_ += places.size();
-    requests_[connection.send(std::move(request))] = std::move(places);
+    requests_[connection.send(body_of(std::move(request)))] = std::move(places);
   }
 
   void accept(ipc::Reply reply) {

@@ -71,9 +71,14 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
                    .at = at.counter,
                    .retry_key = event.retry_key,
                    .boot = at.boot,
-                   .label = event.label},
+                   .label = event.label,
+                   .second_key = event.second_key},
                   now);
   }
+}
+
+void FrontDesk::handle(const ReplyTo& to, const ipc::StampUnderTwoKeys& request) {
+  handle(to, ipc::Stamp{{request.events.begin(), request.events.end()}});
 }
 
 void FrontDesk::handle(const ReplyTo& to, const ipc::Get& request) {

@@ -74,4 +74,9 @@ ReplyBody Connection::call(RequestBody body, Nanos timeout) {
   throw Unreachable("the daemon did not reply in time");
 }
 
+bool is_after_0_3(const std::filesystem::path& folder, Nanos timeout) {
+  const AskRoster past_its_end{std::numeric_limits<std::uint64_t>::max()};
+  return std::holds_alternative<RosterBytes>(Connection(folder).call(past_its_end, timeout));
+}
+
 }  // namespace meshtime::ipc

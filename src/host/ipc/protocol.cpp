@@ -55,6 +55,17 @@ struct Fields<Stamp> {
   static void list(auto& io, auto& v) { io(v.events, v.want_records); }
 };
 template <>
+struct Fields<StampUnderTwoKeys::Item> {
+  static void list(auto& io, auto& v) {
+    Fields<Event>::list(io, v);
+    io(v.second_key);
+  }
+};
+template <>
+struct Fields<StampUnderTwoKeys> {
+  static void list(auto& io, auto& v) { io(v.events); }
+};
+template <>
 struct Fields<Get> {
   static void list(auto& io, auto& v) { io(v.id); }
 };

@@ -42,6 +42,7 @@ struct Event {
   std::optional<Captured> at;  ///< If absent, the counter is captured when the request arrives.
   std::optional<std::array<std::uint8_t, 16>> retry_key;
   std::string label;
+  std::optional<std::array<std::uint8_t, 16>> second_key;  ///< Only `StampUnderTwoKeys` carries it.
 };
 
 /// Answered by `Answer`.
@@ -52,6 +53,11 @@ struct Capture {};
 struct Stamp {
   std::vector<Event> events;  ///< 1 to `kMaxBatch`.
   bool want_records = true;
+};
+/// The same, and each event's second key finds its stamp too.
+struct StampUnderTwoKeys {
+  struct Item : Event {};
+  std::vector<Item> events;
 };
 /// Answered by `Stamped`.
 struct Get {
@@ -194,7 +200,7 @@ struct Refusal {
 
 /// A message's kind on the wire is its place in these lists, so new ones go at the end.
 using RequestBody = std::variant<Now, Capture, Stamp, Get, AskReport, OfferRoster, AskChallenge, ReadLogs,
-                                 FreeLogs, AskCensus, AnswersAt, AskMine, AskRoster>;
+                                 FreeLogs, AskCensus, AnswersAt, AskMine, AskRoster, StampUnderTwoKeys>;
 using ReplyBody = std::variant<Refusal, Answer, Captured, Stamped, Report, RosterTaken, Challenge, LogRows,
                                Freeing, CensusReport, Answers, Mine, RosterBytes>;
 

@@ -35,4 +35,5 @@ def case(folder: Path) -> None:
     require("nothing shows whether" in bare.stderr, f"an event with no label is given another's stamp: {bare.stderr}")
     Path("elsewhere").mkdir()
     alone = run(BUILD / "bin/meshtime", *stamp, "--out-dir", "elsewhere", "west", "--label", "west")
-    require("nothing shows for which file" in alone.stderr, f"a lone event is given another's stamp: {alone.stderr}")
+    require(alone.returncode == 1 and "use another key" in alone.stderr,
+            f"a lone event is given another's stamp: {alone.stderr}")
