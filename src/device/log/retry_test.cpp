@@ -1,6 +1,7 @@
 // A retry key gets a new stamp only once its first is known not to exist, and a refused event is in no log.
 #include <gmock/gmock.h>
 
+#include "device/log/retry_keys.h"
 #include "device/log/test_mesh.h"
 #include "device/record/record.h"
 
@@ -40,6 +41,29 @@ TEST(RetryKey, WaitsThroughACutInTheMiddleOfARestore) {
     expect_first_stamps(mesh, issued);
     EXPECT_EQ(mesh.stamp_batch(0, 999, 1)[0].copies, 3);
   }
+}
+
+TEST(RetryKey, EitherOfTwoFindsTheStampAndNeitherIsSignedTwice) {
+  constexpr int kEvents = 100;
+  LogMesh mesh(4);
+  mesh.stamp_many(0, 1);
+  const auto ask = [&](int first, std::optional<int> second = {}) {
+    auto& node = mesh.nodes[0];
+    node.log->stamp({.ticket = ++mesh.last_ticket,
+                     .at = node.counter(),
+                     .retry_key = LogMesh::nth_key(first),
+                     .second_key = second ? std::optional(LogMesh::nth_key(*second)) : std::nullopt},
+                    node.now());
+    return mesh.last_ticket;
+  };
+  for (int n = 0; n < kEvents; ++n) ask(n, kEvents + n);
+  const std::uint64_t first = mesh.last_ticket + 1 - kEvents;
+  expect_in_doubt(mesh.await(ask(900, kEvents)));
+  const StampResult last = mesh.await(first + kEvents - 1);
+  EXPECT_LE(keyed_stamps(decode_record(mesh.await(first + 1).record).entry).size(), kMaxStamps);
+  EXPECT_EQ(mesh.await(ask(900, 2 * kEvents - 1)).id, last.id);
+  mesh.wipe(0);
+  for (const int key : {kEvents - 1, 2 * kEvents - 1}) EXPECT_EQ(mesh.await(ask(key)).id, last.id);
 }
 
 void expect_to_wait_alone(Nanos span) {
@@ -250,6 +274,37 @@ TEST(RetryKey, WaitsWithoutLimitAndThroughRestartsForHoldersThatAreAway) {
   EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].copies, 3);
 }
 
+/// Devices 4 and 5 take a stamp while the old neighbours below 3 are off, so only 3 can name them afterwards.
+std::vector<StampResult> lose_disk_with_one_witness(LogMesh& mesh, const std::vector<DeviceId>& were_off) {
+  for (DeviceId device = 1; device < 6; ++device) {
+    if (device != 3 && !net::contains(were_off, device)) mesh.stop(device);
+  }
+  mesh.run(1500 * kSecond);
+  save_states(mesh);
+  for (const DeviceId device : were_off) mesh.stop(device);
+  mesh.nodes[3].flagged = true;
+  mesh.start(4);
+  mesh.start(5);
+  mesh.run(60 * kSecond);
+  std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+  EXPECT_THAT(mesh.holders_of(issued[0]), testing::ElementsAre(0, 4, 5));
+  for (const DeviceId device : {0U, 4U, 5U}) mesh.stop(device);
+  for (const DeviceId device : were_off) mesh.start(device);
+  mesh.wipe(0);
+  return issued;
+}
+
+TEST(RetryKey, OneNeighboursWordLapsesOnlyIfTwoOthersKnewTheDevice) {
+  for (const std::vector<DeviceId>& others : {std::vector<DeviceId>{1}, {1, 2}}) {
+    LogMesh mesh(6);
+    lose_disk_with_one_witness(mesh, others);
+    mesh.run(500 * kSecond);
+    expect_in_doubt(mesh.stamp_batch(0, 1, 1)[0]);
+    mesh.run(300 * kSecond);
+    EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].in_doubt, others.size() < 2);
+  }
+}
+
 TEST(RetryKey, DISABLED_WaitsOverTenMinutesOnAStoreThatIsFoundOld) {
   LogMesh mesh(4);
   mesh.stamp_many(0, 1);
@@ -261,6 +316,11 @@ TEST(RetryKey, DISABLED_WaitsOverTenMinutesOnAStoreThatIsFoundOld) {
   mesh.nodes[0].losses = 1;
   mesh.run(700 * kSecond);
   EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(issued[0].id, "")) << "stamped twice";
+
+  LogMesh empty(6);
+  const std::string first = lose_disk_with_one_witness(empty, {1, 2})[0].id;
+  empty.run(800 * kSecond);
+  EXPECT_THAT(empty.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(first, "")) << "stamped twice on one's word";
 }
 
 TEST(RetryKey, WaitsOnOneNeighboursWordThoughAStrangerKnowsNothing) {
