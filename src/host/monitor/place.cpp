@@ -45,6 +45,29 @@ bool next_stands_aside(const Reading& words) {
   return !follows_a_bare_number;
 }
 
+/// A dash straight after a number, or after its `m`, joins a range. One after a word may be a hyphen.
+void mark_dashes(Reading& words, const std::string& text) {
+  static const std::regex kNumber(
+      "([a-z]?)((?:-|\u2010|\u2012|\u2013|\u2014|\u2212) ?)?[0-9]+(?: ?m(?![a-z]))?");
+  static const std::regex kSigned("[+] ?[0-9]|[0-9] ?m? to ");
+  const bool has_signs = std::regex_search(text, kSigned);
+  std::sregex_iterator found(text.begin(), text.end(), kNumber);
+  for (auto word = words.begin(); word != words.end() && found != std::sregex_iterator(); ++word) {
+    if (word->text.empty() || !is_number(*word)) continue;
+    const bool follows_a_word = found->length(1) > 0;
+    const bool follows_a_number = found->position() > 0 && !follows_a_word &&
+                                  found->prefix().str().find_first_not_of(' ') == std::string::npos;
+    const bool joins = follows_a_number && found->prefix().length() == 0;
+    const bool stands_apart = found->str(2).ends_with(' ');
+    if ((*found)[2].matched && !joins && (!stands_apart || has_signs)) {
+      word->dash = stands_apart || follows_a_number ? Word::Dash::either
+                   : follows_a_word && !has_signs   ? Word::Dash::hyphen
+                                                    : Word::Dash::minus;
+    }
+    ++found;
+  }
+}
+
 /// It begins and ends with a comma.
 Reading read(const std::string& text) {
   // Within a phrase a capital M may be a name, as in `levels 2 and 3 M block`.
@@ -62,11 +85,26 @@ Reading read(const std::string& text) {
     }
     add(rest, false);
   }
-  // Signs are not read, so `-50 to 50` is given what lies between.
-  static const std::regex kMinus("(?:^|[ (,/])(?:-|\u2013|\u2212)[0-9]|(?:-|\u2013|\u2212)[0-9.]+ ?m? to ");
-  const auto counts = [](const Word& word) { return is_number(word) && !word.is_aside; };
-  if (std::regex_search(text, kMinus) && std::ranges::count_if(words, counts) > 1)
-    words.insert(words.end(), {{"0"}, {}});
+  mark_dashes(words, fold_case(text));
+  return words;
+}
+
+/// Numbers are compared by size alone, so `-50 to 50` is given what lies between. A hyphen may be a sign too,
+/// if it follows a word that the `other` has.
+Reading with_zero(Reading words, const Reading& other) {
+  bool has_negative = false;
+  bool has_positive = false;
+  int numbers = 0;
+  for (auto word = words.begin(); word != words.end(); ++word) {
+    if (!is_number(*word) || word->is_aside) continue;
+    const auto is_its_word = [&](const Word& each) { return are_alike(each, word[-1]); };
+    const bool is_negative = word->dash == Word::Dash::minus ||
+                             (word->dash == Word::Dash::hyphen && std::ranges::any_of(other, is_its_word));
+    has_negative = has_negative || is_negative || word->dash == Word::Dash::either;
+    has_positive = has_positive || !is_negative;
+    ++numbers;
+  }
+  if (has_negative && has_positive && numbers > 1) words.insert(words.end(), {{"0"}, {}});
   return words;
 }
 
@@ -132,7 +170,9 @@ bool Place::spells_out(const Place& question) const {
 
 bool Place::could_be(const Place& question) const {
   return std::ranges::any_of(question.readings_, [&](const Reading& asked) {
-    return std::ranges::any_of(readings_, [&](const Reading& own) { return could_mean(asked, own); });
+    return std::ranges::any_of(readings_, [&](const Reading& own) {
+      return could_mean(with_zero(asked, own), with_zero(own, asked));
+    });
   });
 }
 

@@ -3,6 +3,7 @@
 // another.
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,9 +22,11 @@ class Place {
   [[nodiscard]] bool could_be(const Place& question) const;
 
   struct Word {
+    enum class Dash : std::uint8_t { none, hyphen, minus, either };
     std::string text;  ///< Empty for a comma.
     bool in_metres = false;
-    bool is_aside = false;  ///< Metres that cannot be the end of a range, as they are in `800 to 900 m`.
+    bool is_aside = false;   ///< Metres that cannot be the end of a range, as they are in `800 to 900 m`.
+    Dash dash = Dash::none;  ///< Before a number.
   };
   using Reading = std::vector<Word>;
 
