@@ -12,7 +12,7 @@ Announcements and health reports compared only version numbers.
 
 ## Fix
 
-In part: the fork is found and named, but does not heal by itself.
+In part: it is prevented where a gateway can be asked, and is otherwise found and named, but does not heal by itself.
 
 Both carry the head. Neighbours that differ trade updates backwards until each holds a signed one that contradicts its own, so a forged announcement proves nothing.
 `status` warns, and `mine` names the devices and gives no GO. docs/roster.md has a cure by hand that keeps every stamp.
@@ -22,6 +22,10 @@ Both carry the head. Neighbours that differ trade updates backwards until each h
 A tester of that (a model) showed that a user who may not open the device's folder was taken to have no device. `recover` refuses then, also compares a stopped device's file, and warns of every device that it could not check.
 Every other update is refused beside a running device that is ahead, which covers an authority that is restored from a backup.
 
+That still signed in the very case of the find. A gateway's last report from a cut-off device is from before the update, and was taken as that device's word, with no warning.
+So `recover` needs positive evidence: a report from every device in service that was made after the command began. It names those that stay silent, and signs nothing unless the operator excepts each.
+On a running device that is no gateway it refuses, if the mine has one. On five daemons the wait was under a minute, as devices report every 40 s.
+
 Following that cure on real daemons, with a gateway on each side, showed two faults:
 
 - A device that had changed sides fetched its old entries back from its holders, and offered them to an archive that can never take them. The mine stayed unhealthy for good, with a backlog and the wrong advice.
@@ -30,8 +34,9 @@ Following that cure on real daemons, with a gateway on each side, showed two fau
 
 ## Why it is open
 
-**It cannot always be prevented.** A device that holds an update and is cut off looks exactly like one that is dead, and a mine always has some of those. A rule that waits for every device would never let a lost key
-be replaced. One that waits for a quorum misses an update that a minority holds, and would forbid the new era that cures a lost quorum.
+**It cannot always be prevented.** A device that holds an update and is cut off looks exactly like one that is dead, and a mine always has some of those, so in the end the operator's word must do.
+To refuse `recover` away from any device would leave a mine with no gateway, or one that is switched off, with no way to replace its key. And nothing shows that a folder came from a backup, so every update would have to wait for every device, even the revocation of a stolen one.
+A rule that waits for a quorum misses an update that a minority holds, and would forbid the new era that cures a lost quorum.
 
 **It cannot safely heal with no operator.** Whichever side gives way may hold a revocation, which would then be undone unseen. And a thief of the old key could sign a fork at any old version.
 So the authority must sign the merge.
@@ -45,6 +50,12 @@ behind the only roster that verifies their stamps, with nobody there to collect 
 - a device to fetch the other branch whole, rewrite its saved updates, and restart in a new era, as seatings and eras of the two sides have the same numbers;
 - a rule for a device's number that the two sides gave to different keys, as logs are named by it.
 
+It would be a new roster format that both verifiers must read for good, and a mistake in it gives false verdicts, where the fork gives none. I built the prevention instead.
+
 ## Test
 
-`Membership.TwoHistoriesAreProvenWhereTheyMeetAndCostLittle`, `tests/bugs/radio/two_histories.py`, `tests/bugs/host/two_histories_are_cured.py`, `tests/bugs/host/recover_from_an_old_roster.py`. Open: `Membership.DISABLED_TwoHistoriesBecomeOne`
+`Membership.TwoHistoriesAreProvenWhereTheyMeetAndCostLittle`, `tests/bugs/radio/two_histories.py`, `tests/bugs/host/two_histories_are_cured.py`, `tests/bugs/host/recover_from_an_old_roster.py`, `tests/bugs/host/recover_while_an_update_is_cut_off.py`. Open: `Membership.DISABLED_TwoHistoriesBecomeOne`
+
+## Cost
+
+`recover` on a gateway takes about a minute, and each dead device that is not revoked must be named. A script that ran it on another device must move to a gateway.

@@ -2,13 +2,12 @@
 #include <fmt/format.h>
 
 #include "common/base/error.h"
-#include "host/monitor/ask_mine.h"
 #include "host/provision/device_list.h"
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
+#include "newest_roster.h"
 #include "output.h"
 #include "roster_commands.h"
-#include "running_device.h"
 
 namespace meshtime::cli {
 namespace {
@@ -70,48 +69,10 @@ int run_spare(const Arguments& arguments) {
                        "Made a spare key, in place of any other. " + spare_advice(arguments.text("--out")));
 }
 
-/// Absent if the folder has no roster of this mine that can be read.
-std::optional<std::uint32_t> version_saved_in(const std::filesystem::path& folder, const Roster& roster) try {
-  const RosterPtr saved = roster_or_its_copy(folder);
-  return saved->authority() == roster.authority() ? std::optional(saved->version()) : std::nullopt;
-} catch (const std::runtime_error&) {
-  return std::nullopt;
-}
-
-/// To sign after a roster that lacks an installed update would give the mine two histories. A gateway also
-/// knows what devices beyond a cut hold, and what silent ones last held.
-void require_newest(const Roster& roster, const std::filesystem::path& folder) {
-  if (RunningDevice::is_closed_to_user(folder)) {
-    throw BadInput(
-        fmt::format("this user may not ask the device in {} whether the roster is the newest: use sudo",
-                    folder.string()));
-  }
-  const auto running = RunningDevice::find(folder, roster);
-  if (running) running->require_follower_of(roster);
-  if (version_saved_in(folder, roster) > roster.version())
-    throw NotProven(fmt::format("{} holds a newer roster: recover from a copy of that", folder.string()));
-  const auto mine = running ? monitor::ask_mine(folder, monitor::kDefaultWithin, 30 * kSecond) : std::nullopt;
-  const auto unchecked = [](const std::string& who) {
-    warn(fmt::format("nothing here shows which roster {} hold. If any has a newer one, do not install this",
-                     who));
-  };
-  if (!mine) return unchecked("the mine's devices");
-  if (const auto unheard = std::ranges::count_if(mine->devices, [](const auto& view) { return !view.heard; }))
-    unchecked(fmt::format("{} of the devices", unheard));
-  std::vector<std::string> ahead;
-  for (const monitor::DeviceView& view : mine->devices) {
-    if (view.heard && view.heard->health.roster_version > roster.version()) ahead.push_back(view.name);
-  }
-  if (ahead.empty()) return;
-  throw NotProven(fmt::format(
-      "these devices say that they hold a newer roster: {}. Recover from a copy of theirs; or, if that "
-      "is false or they are gone for good, away from this gateway",
-      fmt::join(ahead, ", ")));
-}
-
 int run_recover(const Arguments& arguments) {
-  require_newest(*load_roster(std::filesystem::path(arguments.text("--mine")) / kRosterFile),
-                 arguments.device());
+  const RosterPtr roster = load_roster(std::filesystem::path(arguments.text("--mine")) / kRosterFile);
+  require_newest(*roster, arguments.device(), named_devices(arguments, "--except", *roster),
+                 arguments.seconds("--timeout-s"));
   const Mine mine = Mine::recover(arguments.text("--mine"), arguments.text("--spare"), calendar_now());
   return report_change(arguments, mine,
                        fmt::format("A new {} signs from now on, and the old one no longer counts. The mine "
@@ -152,11 +113,15 @@ void add_roster_update_commands(Commands& commands) {
                       "Make a spare key, which can replace the authority's if that is lost",
                       {mine_parameter(), {"--out", Parameter::required, "The new file to write it to"}},
                       run_spare});
-  commands.push_back({"roster recover",
-                      "Replace a lost authority key, by means of the spare",
-                      {{"--mine", Parameter::required, "A folder with a copy of a running device's roster"},
-                       {"--spare", Parameter::required, "The spare key's file"}},
-                      run_recover});
+  commands.push_back(
+      {"roster recover",
+       "Replace a lost authority key, by means of the spare",
+       {{"--mine", Parameter::required, "A folder with a copy of a running device's roster"},
+        {"--spare", Parameter::required, "The spare key's file"},
+        {"--except", Parameter::any_number,
+         "A device that cannot report, and was given no later roster; repeat it for each"},
+        {"--timeout-s", Parameter::optional, "How long to wait for every device to report", "150"}},
+       run_recover});
 }
 
 }  // namespace meshtime::cli

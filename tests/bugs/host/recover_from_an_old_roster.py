@@ -31,7 +31,7 @@ def case(folder: Path) -> None:
     require(refused.returncode == 2 and "sudo" in refused.stderr, f"it takes a closed folder for no device: {refused}")
     mine.devices[0].chmod(0o750)
     shutil.copy(mine.devices[3] / "roster", mine.roster)
-    text(*recover)
+    text(*recover, "--except", "post-3", "--except", "post-2")
 
     backup = shutil.copytree(mine.authority, folder / "backup")
     text("roster", "place", "--mine", mine.authority, "post-1", "ramp")
