@@ -14,6 +14,7 @@ namespace meshtime::cli {
 namespace {
 
 constexpr Nanos kPatience = 30 * kSecond;
+constexpr int kCensusTries = 3;
 constexpr std::size_t kOfferBytes = std::size_t{64} << 10U;
 
 std::unique_ptr<RunningDevice> connect(const std::filesystem::path& folder) try {
@@ -84,15 +85,18 @@ void RunningDevice::require_follower_of(const Roster& roster) {
 
 CensusReport RunningDevice::census(const Mine& mine, TrueTime now) {
   const Roster& roster = mine.roster();
-  const std::uint64_t number =
-      std::max(static_cast<std::uint64_t>(now.ns), call<CensusReport>(ipc::AskCensus{}).number + 1);
-  auto report = call<CensusReport>(ipc::AskCensus{mine.authority(now).call_census(roster, number)});
-  while (!report.finished && report.number == number) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(200));
-    report = call<CensusReport>(ipc::AskCensus{});
+  auto report = call<CensusReport>(ipc::AskCensus{});
+  // A device that has restarted learns the last number only from its neighbours' answer to a lower one.
+  for (int tries = 0; tries < kCensusTries; ++tries) {
+    const std::uint64_t number = std::max(static_cast<std::uint64_t>(now.ns), report.number + 1);
+    report = call<CensusReport>(ipc::AskCensus{mine.authority(now).call_census(roster, number)});
+    while (!report.finished && report.number == number) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(200));
+      report = call<CensusReport>(ipc::AskCensus{});
+    }
+    if (report.number == number) return report;
   }
-  if (report.number != number) throw NotProven("somebody else called a census meanwhile: try again");
-  return report;
+  throw NotProven("somebody else called a census meanwhile: try again");
 }
 
 Answer RunningDevice::now() { return call<Answer>(ipc::Now{}); }

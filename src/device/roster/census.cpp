@@ -121,10 +121,11 @@ bool Census::on_message(ByteView body, const Roster& roster, Uptime now) {
     return false;
   }
   const Parsed parsed = parse(body, roster);
-  if (parsed.kind == kCall && parsed.number > number_ &&
+  const bool is_new = parsed.number > number_ || signer_ != roster.signer();
+  if (parsed.kind == kCall && (is_new || now >= remind_at_) &&
       roster.scheme().verify(roster.signer(), parsed.signed_bytes, parsed.signature)) {
-    on_call(body, parsed.number, roster, now);
-    return true;
+    is_new ? on_call(body, parsed.number, roster, now) : remind(roster, now);
+    return is_new;
   }
   if (items_.empty() || now >= ends_) return false;
   if (parsed.kind == kAnswer && parsed.number == number_) {
@@ -139,6 +140,7 @@ bool Census::on_message(ByteView body, const Roster& roster, Uptime now) {
 
 void Census::on_call(ByteView body, std::uint64_t number, const Roster& roster, Uptime now) {
   number_ = number;
+  signer_ = roster.signer();
   items_ = {{.bytes = {body.begin(), body.end()}, .due = now + random_.below(frame_gap(roster))}};
   const Digest ticket = ticket_of(roster.authority(), device_, roster.scheme());
   const std::uint64_t rank = std::uint64_t{Reader(ticket).word<std::uint32_t>()} * roster.size() >> 32U;
@@ -147,6 +149,15 @@ void Census::on_call(ByteView body, std::uint64_t number, const Roster& roster, 
                random_.below(kSecond);
   last_news_ = now + turn_of(roster.size());
   ends_ = last_news_ + kLongestInGaps * frame_gap(roster);
+}
+
+// The caller's device may have restarted, and would take silence for death. Anybody can replay a call, so
+// this is rationed.
+void Census::remind(const Roster& roster, Uptime now) {
+  Item& call = items_.front();
+  call.sent = 0;
+  call.due = std::min(call.due, now + random_.below(frame_gap(roster)));
+  remind_at_ = now + kPatienceInGaps * frame_gap(roster);
 }
 
 void Census::on_neighbour_behind(const Roster& roster, Uptime now) {

@@ -23,7 +23,7 @@ struct CensusReport {
   std::vector<Bytes> answers;
 };
 
-/// A call, which devices follow if `number` is above that of the last one that they heard.
+/// A call, which devices follow if `number` is above that of the last one that they heard from its signer.
 Bytes census_call(const KeyPair& signer, std::uint64_t number, const Roster& roster);
 /// The fixed device that signed this answer to that census, if one did.
 std::optional<DeviceId> census_answerer(ByteView answer, std::uint64_t number, const Roster& roster);
@@ -61,6 +61,8 @@ class Census {
   template <class Make>
   void keep(DeviceId device, const Roster& roster, Uptime now, Make make);
   void on_call(ByteView body, std::uint64_t number, const Roster& roster, Uptime now);
+  /// Answers an older call with the latest.
+  void remind(const Roster& roster, Uptime now);
   void on_summary(ByteView body, const Roster& roster, Uptime now);
   [[nodiscard]] Bytes summary(std::uint16_t salt) const;
   void summarize_soon(const Roster& roster, Uptime now);
@@ -69,6 +71,8 @@ class Census {
   DeviceId device_;
   Random random_;
   std::uint64_t number_ = 0;
+  std::optional<PublicKey> signer_;  ///< Of that call.
+  Uptime remind_at_;
   std::vector<Item> items_;  ///< The call, then at most twice `kMaxVoters` answers, by ticket.
   Uptime answer_at_ = Uptime::never();
   Uptime summary_at_ = Uptime::never();

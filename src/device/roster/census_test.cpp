@@ -50,6 +50,37 @@ TEST(Census, ReachesDevicesThatHaveYetToHearOfItsSigner) {
   EXPECT_EQ(take_census(mesh, 1, test_key(91)).size(), 30U);
 }
 
+TEST(Census, ACallerThatHasForgottenTheLastNumberIsToldIt) {
+  TestMesh mesh(8, 2, 0.1);
+  take_census(mesh, 500);
+  mesh.run(3600 * kSecond);
+  for (const DeviceId device : {0U, 1U, 2U}) mesh.start(device);
+  mesh.run(kSecond);
+  const auto call = [&](std::uint64_t number) {
+    return census_call(mesh.mine.authority, number, *mesh.mine.roster);
+  };
+  CensusReport report = mesh.at(0).census(call(7), mesh.now).value;
+  for (; !report.finished && report.number == 7; report = mesh.at(0).census({}, mesh.now).value)
+    mesh.run(kSecond);
+  ASSERT_EQ(report.number, 500U);
+  EXPECT_EQ(take_census(mesh, 501).size(), 8U);
+
+  mesh.run(3600 * kSecond);
+  mesh.take_sent();
+  for (int replays = 0; replays < 600; ++replays, mesh.run(kSecond / 10))
+    mesh.at(4).on_message(call(7), mesh.now);
+  EXPECT_LT(mesh.take_sent(), 60U);
+}
+
+TEST(Census, ANewSignerBeginsItsOwnNumbers) {
+  TestMesh mesh(4, 2, 0);
+  take_census(mesh, 500);
+  const RosterPtr spared =
+      RosterAuthority(mesh.mine.authority, {}).name_spare(*mesh.mine.roster, test_key(90).public_key);
+  mesh.offer(0, *RosterAuthority(test_key(90), {}).name_successor(*spared, test_key(91).public_key));
+  EXPECT_EQ(take_census(mesh, 7, test_key(91)).size(), 4U);
+}
+
 TEST(Census, CountsNoDeviceThatCannotVote) {
   TestMesh mesh(4, 1, 0);
   mesh.at(2).set_able_to_vote(false);
