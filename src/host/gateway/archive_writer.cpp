@@ -90,6 +90,11 @@ void ArchiveWriter::add(ArchiveBatch batch) {
   changed_.notify_one();
 }
 
+void ArchiveWriter::follow_roster() {
+  const std::lock_guard lock(mutex_);
+  roster_ = port_.device().roster();
+}
+
 void ArchiveWriter::answer(std::vector<ArchiveBatch> batches, std::vector<LogHolding> holdings) {
   mailbox_.post([this, done = std::move(batches), holdings = std::move(holdings)] {
     for (std::size_t i = 0; i < done.size(); ++i) {
@@ -127,6 +132,7 @@ void ArchiveWriter::write(std::vector<ArchiveBatch>& batches, const RosterPtr& r
   if (const auto now = std::chrono::steady_clock::now(); failed_ || now - last_seen_ >= kLookEvery) {
     archive.require_same();
     last_seen_ = now;
+    archive.follow(roster);
     archive.inspect();
   }
   for (const ArchiveBatch& batch : batches) {

@@ -33,6 +33,8 @@ class ArchiveWriter {
   ArchiveWriter& operator=(const ArchiveWriter&) = delete;
 
   void add(ArchiveBatch batch);
+  /// Call when the device has a new roster, which the archive must learn of even if no record comes.
+  void follow_roster();
   /// Call every few seconds. A disk that never answers must count as one that fails.
   void look_for_stall();
   /// False if the thread is stuck on the disk. This object must then never be destroyed.

@@ -401,10 +401,14 @@ std::optional<LogHolding> KeptArchive::read_for_another(const ArchiveBatch& batc
   return claim_.empty() || attempt(batch.log.device, read) ? std::optional(answer) : std::nullopt;
 }
 
+void KeptArchive::follow(const RosterPtr& roster) {
+  if (roster->version() > archive_.roster()->version()) archive_.keep_roster(roster);
+}
+
 std::optional<std::vector<LogHolding>> KeptArchive::take(const std::vector<ArchiveBatch>& batches,
                                                          const RosterPtr& roster) {
   require_same();
-  if (roster->version() > archive_.roster()->version()) archive_.keep_roster(roster);
+  follow(roster);
   const DeviceId device = batches.at(0).log.device;
   std::vector<LogHolding> holdings;
   if (is_touched(device)) touched_.insert(device);

@@ -25,6 +25,8 @@ class KeptArchive {
                                               const RosterPtr& roster);
   /// Answers a batch that `is_for_another`. Nothing if the volume fails or is busy.
   std::optional<LogHolding> read_for_another(const ArchiveBatch& batch);
+  /// Saves the roster, if it is later than the archive's.
+  void follow(const RosterPtr& roster);
   /// Throws if the folder is no longer the archive that was opened.
   void require_same() const;
   /// Looks for volumes that somebody else has changed, tries again those that failed, and reads a few more

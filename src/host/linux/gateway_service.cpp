@@ -41,6 +41,7 @@ void GatewayService::follow_roster() {
   const Roster& roster = *port_->device().roster();
   roster_version_ = roster.version();
   retry_at_ = HostTime::never();
+  if (writer_) writer_->follow_roster();
   if (!roster.entry(port_->report().device).value_or(RosterEntry{}).gateway) {
     if (config_.stated)
       spdlog::warn("[gateway] has no effect until the roster lists this device as a gateway");
