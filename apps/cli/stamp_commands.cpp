@@ -164,7 +164,7 @@ std::optional<std::string> save(const client::Outcome& outcome, const Destinatio
     place.write(outcome.stamp.record);
     save_receipts(place.path(), outcome.stamp.record, outcome.stamp.receipts);
     return replaced;
-  } catch (const BadInput& error) {
+  } catch (const std::runtime_error& error) {
     throw BadInput(fmt::format("{}; the device keeps the stamp: fetch it with `meshtime get {}`",
                                error.what(), outcome.stamp.id));
   }

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <map>
 
+#include "device/roster/rules.h"
 #include "host/monitor/silence.h"
 
 namespace meshtime::monitor {
@@ -197,7 +198,10 @@ class Judge {
     const std::size_t keeping_time = reporting(synchronized).size();
     const std::size_t anxious =
         reporting([&](const Health& health) { return synchronized(health) && health.no_spare_voter; }).size();
-    if (2 * anxious > keeping_time && roster_.voters().size() > roster_.quorum()) {
+    // Fewer than three have none to spare, however they are seated.
+    const auto could_vote =
+        std::ranges::count_if(expected_, [&](DeviceId each) { return can_vote(roster_, each); });
+    if (2 * anxious > keeping_time && (roster_.voters().size() > roster_.quorum() || could_vote >= 3)) {
       std::vector<DeviceId> absent(roster_.voters().begin(), roster_.voters().end());
       std::erase_if(absent, [&](DeviceId voter) {
         const Health* health = views_.contains(voter) ? views_[voter].health() : nullptr;

@@ -276,9 +276,22 @@ TEST_F(MineViewTest, APlaceTakesEveryDeviceThatItCouldMeanAndShowsTheRest) {
       << "a slip must not narrow the question";
 }
 
+TEST(Place, AStretchReachesTheDatumOnlyIfItsEndsMayHaveOtherSigns) {
+  for (const char* place :
+       {"RL-50 TO +50", "RL-50M to +50M", "between RL-50 and RL+50", "RL-50..+50", "RL-50 bis 50",
+        "RL -50-50", "RL -50m-50m", "RL \u221250 \u2013 50", "elev-50 To 50", "RL -50 -50", "RL 50 -50",
+        "RL 50 to -50", "RL 50..-50", "RL -50.5 to 50", "RL - 50 to + 50"}) {
+    EXPECT_TRUE(Place(place).could_be(Place("RL 20"))) << place;
+    EXPECT_TRUE(Place("RL 20").could_be(Place(place))) << place;
+  }
+  for (const char* place : {"RL -500 to -450", "RL-500 to RL-450", "RL -500m/-450m", "crosscut-120 RL 450"}) {
+    EXPECT_FALSE(Place(place).could_be(Place("RL -100"))) << place;
+    EXPECT_TRUE(Place(place).could_be(Place("RL -450"))) << place;
+  }
+}
+
 TEST(Place, DISABLED_OneThatOnlyAPersonCanSeeIsElsewhereIsLeftOut) {
   for (const auto& [asked, place] : {std::pair("level 3", "shaft 3"),
-                                     {"RL -100", "RL -500 to -450"},
                                      {"level 7", "level 2, east drive 40 m"},
                                      {"level 3", "L2 - 40 m"},
                                      {"level 3", "level 2 bay 9"},
@@ -360,6 +373,14 @@ TEST_F(MineViewTest, ItIsNeverHealthyWhileRecordsFailToReachAnArchive) {
   EXPECT_EQ(
       view().summary,
       "The gateway far cannot write to its archive, wholly or in part, or is filling it or another again.");
+}
+
+TEST_F(MineViewTest, TwoVotersAreHealthyOnlyIfNoOtherDeviceCouldHaveASeat) {
+  for (HeardDevice& each : report.devices) each.health.no_spare_voter = true;
+  update(authority.new_era(*roster, std::vector<DeviceId>{0, 4}));
+  EXPECT_TRUE(view().has("no_spare_voter"));
+  update(authority.revoke(*roster, std::vector<DeviceId>{1, 2, 3}));
+  EXPECT_TRUE(view().healthy);
 }
 
 TEST_F(MineViewTest, ItTellsOfTheLastVoterAndOfALostFeed) {
