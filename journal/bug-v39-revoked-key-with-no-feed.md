@@ -26,6 +26,9 @@ A revocation that is signed beside a running device [says what the mine's clock 
 Open for other revocations: if two neighbours have not heard of the update, they sign. That record is the same, byte for byte, as one from before the update in a mine that leads. The same holds with a feed if
 the update has no date of signing. For that reason the first case of V6, which needs such a record to be void, cannot be set up. `test_revocation.py` has V6 with feeds.
 
+To let no receipt help such a record was then built. The case passed, and the sound record of `test_only_receipts_or_a_seal_tell_a_late_record_from_a_thiefs` failed, as would the last records of every destroyed device in a mine that leads.
+That is V2 again, so it was undone. The record verifies with a caution that says that the mine's clock puts it after the revocation.
+
 ## Test
 
 `tests/bugs/inquiry/revoked_key_with_no_feed.py`, and `test_only_receipts_or_a_seal_tell_a_late_record_from_a_thiefs` in `tests/inquiry/test_revocation.py`. That replaces a test which

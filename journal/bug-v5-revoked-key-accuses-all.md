@@ -31,6 +31,13 @@ The tests are `RevokedWitnessesCanOnlyPutAStampInDoubtUnlessTheyWereSealed` and 
 
 For the rest I considered counting only witnesses that the record's evidence names. That is the issuer's own account, so a liar would leave out those who refute it, and a forgery would be only in doubt.
 
+That was then built. `verify` no longer refused the true record, but evidence names only the few neighbours that set its edges. Of 192 stamps of `examples/accident.toml`, 14 had two holders among them,
+so honest neighbours could have refuted under a tenth of forgeries. It was undone.
+
+No rule can do better. A true record with two far lies, and a forgery with two honest receipts, differ only in where the signers were, and the only account of that is the issuer's. To let two that vouch outweigh
+two that deny fails too: one dishonest issuer gets both from honest neighbours, by handing a postdated stamp to two of them early and to two late. So the refusal stays, as the safe side.
+Without an archive, `verify` now says that it shows the record false only if those devices were near, and that it has not checked where those that vouch were.
+
 ## Test
 
 `tests/inquiry/tampering_test.cpp`: `AnAccusationFromFarAwayIsSetAside`, `ARevokedKeysAccusationFromAStartThatNobodyHeardIsSetAside` and

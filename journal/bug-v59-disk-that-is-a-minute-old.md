@@ -19,6 +19,9 @@ later without stamping, so to warn of it would be to warn of every power cut.
 
 I also considered warning only where the disk's last trail had no link. The case's disk is from before the device was cut off, so it would miss that, and warn of every restart of a device that was alone.
 
+Two simulations show that nothing can tell. In one, the device stamps five events alone and comes back on its disk of 47 s before. In the other it loses its power at that disk's moment, and stamps nothing.
+Their archives have the same stretches for it and no finding, and their timelines are the same, byte for byte. The second is every power cut.
+
 ## Test
 
 `tests/bugs/inquiry/disk_that_is_a_minute_old.py`

@@ -20,6 +20,9 @@ Holding those stamps would hand on events from outside the span.
 A manifest could give the counters of those stamps, and the excerpt a note that covers them. But that hands on the note's landmarks, which may be stamps from outside the span, of devices that have none in it.
 It also fails wherever a start needs several notes. I did not build it.
 
+Holding the stamps was then built, with gaps allowed between the entries of a log. The case passed. But an excerpt of a tenth of a second of `field-tunnel.toml`, in which nothing happened, then handed on 451 events from outside its span.
+An excerpt is made to keep those back, so it was undone.
+
 ## Test
 
 `tests/bugs/inquiry/excerpt_counts_dated_stamps.py`

@@ -18,6 +18,11 @@ A step forward does show, as a receipt from before the stamp's time.
 A second look found no more. The bend of a counter against its neighbours', which mends V38, needs a trail after the step, and there is none. Nor can a caution be kept to the last seconds:
 a power cut takes up to two minutes of trails with it, so the archive does not say when it came. The receipts' bound, `witnessed_within_ns`, is all that holds of such a stamp.
 
+The caution was then built, for each stamp that is later than every neighbour's trail of its issuer. It caught the case. It also put 85 of 538 sound stamps in doubt in a tunnel with one plain blackout,
+and 3 more in `examples/accident.toml`. It was undone. A cure needs a device to hand over a fresh reading of its counter with each copy, which is a change to the radio protocol.
+
+The same gap leaves a note nothing to allow for steps by, if no trail of the device or its neighbours covers its span.
+
 ## Test
 
 `tests/bugs/inquiry/step_just_before_a_blackout.py`

@@ -126,7 +126,8 @@ def require_unrefuted(neighbours: Neighbours, roster: Roster | None = None) -> N
     """With a `roster`, a revoked witness only puts the stamp in doubt, as a thief can give a receipt any date."""
     against = sorted(each for each in neighbours.contradicting
                      if not roster or roster.mesh_time_dates or not roster.devices[each].revoked)
-    require(len(against) < 2, f"its time is contradicted by what devices {against} signed")
+    require(len(against) < 2, f"its time is contradicted by what devices {against} signed. That shows it false only "
+                              "if they were near its issuer")
 
 
 def _may_follow_revocation(entry: Entry, holders: int, roster: Roster) -> bool:

@@ -61,6 +61,8 @@ void show(const VerifiedRecord& record, const Exhibits& exhibits, const Argument
             fmt::format("{}, roster version {}{}", to_hex(terms.authority), terms.roster_version,
                         terms.binding ? "" : " (this old record does not bind the roster's names)"));
   print_both_bounds(record, *exhibits.roster());
+  if (!arguments.has("--archive") && !record.corroboration.holders.empty())
+    print_row("Nearness", "not checked that these devices were its neighbours: give --archive");
 }
 
 void check(const Arguments& arguments) {
@@ -80,10 +82,13 @@ int verify(const Arguments& arguments) {
     check(arguments);
     return kYes;
   } catch (const NotProven& failure) {
+    std::string why = failure.what();
+    if (!arguments.has("--archive") && dynamic_cast<const Contradicted*>(&failure) != nullptr)
+      why += ". That shows it false only if they were near its issuer, which --archive checks";
     if (arguments.json()) {
-      print(Json::object().set("verified", false).set("error", failure.what()).set("exit_code", kNo));
+      print(Json::object().set("verified", false).set("error", why).set("exit_code", kNo));
     } else {
-      print_line(fmt::format("NOT VERIFIED: {}", failure.what()));
+      print_line(fmt::format("NOT VERIFIED: {}", why));
     }
     return kNo;
   }

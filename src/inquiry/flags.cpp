@@ -65,6 +65,7 @@ Diary read_diary(const Archive& archive, const Custody& custody, DeviceId device
                   journal.take(entry);
                   look(entry);
                 }});
+    journal.end_by_stamps(volume, {device, span.log.boot});
     std::ranges::move(journal.spells(), std::back_inserter(diary.spells));
     for (const auto& [neighbour, starts] : journal.heard())
       diary.neighbours[neighbour].insert(starts.begin(), starts.end());

@@ -1,5 +1,8 @@
 #include "inquiry/spells.h"
 
+#include "common/base/error.h"
+#include "device/evidence/part.h"
+#include "inquiry/landmarks.h"
 #include "inquiry/order.h"
 
 namespace meshtime::inquiry {
@@ -40,6 +43,7 @@ void JournalSpells::take(const Entry& entry, const LoggedAccusation& logged) {
     raised_[open.mapped()].to = last_;
     return take_in(raised_[open.mapped()].logged.spell.during, when);
   }
+  accused_at_[accusation.accused].push_back(last_);
   const Counter mute_until = charge_ration(accusation);
   if (!is_flag(accusation.verdict) || accusation.verdict > Verdict::bad_frame) return;
   const auto [open, fresh] = open_.emplace(accusation.accused, raised_.size());
@@ -54,6 +58,31 @@ void JournalSpells::take(const Entry& entry, const LoggedAccusation& logged) {
       raised_.back().logged.spell.heard = {last_heard_.at(accusation.accused)};
   }
   raised_[open->second].mute_until = mute_until;
+}
+
+void JournalSpells::end_by_stamps(Rows& volume, const Member& start) {
+  const auto end_by = [&](const Bearing& bearing, const Entry& entry) {
+    for (const Voucher& voucher : bearing.vouchers) {
+      if (!open_.contains(voucher.device) ||
+          std::ranges::count(bearing.left_out, voucher.device, &LeftOut::device) > 0)
+        continue;
+      const std::vector<Counter>& accused = accused_at_.at(voucher.device);
+      // Past its ration, it may have raised the flag again without logging that.
+      if (std::ssize(accused) < kFlagsAtOnce &&
+          Counter{bearing.at} > std::ranges::max(accused) + kFlagDelay && is_signed(verifier_, entry))
+        raised_[open_.extract(voucher.device).mapped()].to = Counter{bearing.at};
+    }
+  };
+  if (excerpted_ || open_.empty()) return;
+  each_stamp(volume, start, [&](const Entry& entry, std::size_t index) {
+    try {
+      for (const PartPtr& part :
+           open_.empty() ? std::vector<PartPtr>() : verifier_.open_parts(entry, index)) {
+        if (const auto* on = std::get_if<BearingPart>(&part->content)) end_by(on->bearing, entry);
+      }
+    } catch (const NotProven&) {  // NOLINT(bugprone-empty-catch): the audit names that stamp.
+    }
+  });
 }
 
 void JournalSpells::hear(const Member& neighbour) {

@@ -20,6 +20,10 @@ class JournalSpells {
 
   /// Takes the journal's entries in order.
   void take(const Entry& entry);
+  /// Earlier releases could fail to log a clearing. But a device relies on no neighbour that it has flagged,
+  /// so this ends each open spell at the first later stamp of that start whose evidence relies on the
+  /// accused.
+  void end_by_stamps(Rows& volume, const Member& start);
   [[nodiscard]] std::vector<LoggedSpell> spells() const;
   /// The starts of each device that its trails have links to.
   [[nodiscard]] const std::map<DeviceId, std::set<BootId>>& heard() const { return heard_; }
@@ -46,6 +50,7 @@ class JournalSpells {
   std::vector<Raised> raised_;
   std::map<DeviceId, std::size_t> open_;
   std::map<DeviceId, Counter> paid_at_;
+  std::map<DeviceId, std::vector<Counter>> accused_at_;
   std::map<DeviceId, std::set<BootId>> heard_;
   HeardReadings readings_;
   std::map<DeviceId, BootId> last_heard_;

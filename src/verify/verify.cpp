@@ -53,7 +53,7 @@ bool seems_to_follow_revocation(const Entry& entry, const Roster& newest, Nanos 
 }
 
 void require_unrefuted(const Corroboration& corroboration, const Roster& roster) {
-  if (corroboration.refutes()) throw NotProven(corroboration.dispute(roster));
+  if (corroboration.refutes()) throw Contradicted(corroboration.dispute(roster));
 }
 
 /// The receipts that count for the record. It adds a caution for the first that does not.

@@ -5,6 +5,7 @@
 #include <string>
 #include <utility>
 
+#include "common/base/error.h"
 #include "device/record/record.h"
 #include "verify/corroboration.h"
 #include "verify/standing.h"
@@ -32,6 +33,11 @@ bool may_follow_revocation(const Entry& entry, std::span<const Receipt> receipts
 inline constexpr const char* kMayFollowRevocation =
     "by the mine's clock it was made after its key was revoked, and neither a seal nor its receipts place it "
     "before the update. So a thief may have made it, or that clock was ahead of UTC";
+
+/// Two witnesses deny a stamp. Only an archive shows whether those were near its issuer.
+struct Contradicted : NotProven {
+  using NotProven::NotProven;
+};
 
 struct VerifiedRecord : Record, SignatureCheck {
   Corroboration corroboration;

@@ -82,5 +82,6 @@ class Receipts(unittest.TestCase):
         for name in ("ten-seconds-early", "year-2020"):
             verdict = agreed_verdict((FORGED / f"{name}.record").read_bytes(), (FORGED / "roster").read_bytes())
             self.assertIn("contradicted by what device 1, device 39, device 105 signed", verdict["error"])
+            self.assertIn("only if they were near its issuer", verdict["error"])
         verdict = agreed_verdict((FORGED / "key-from-july.record").read_bytes(), (FORGED / "roster-july").read_bytes())
         self.assertIn("dated before 2027-07-14", verdict["caution"])
