@@ -26,6 +26,9 @@ An independent tester of the operator's tools (a model) found that a visit which
 A tester of this fix (a model) found that rated mines had become worse. Nothing lowered their old ceiling any more, so an era in the same visit leapt up to 440 s ahead of two sound feeds.
 The page is used for them too. With no page, a rated calendar that has run with no reboot brings the recall up to date.
 
+An independent tester of the operator's tools (a model) measured two more limits of the page. An old daemon that has been alone for a minute has no interval to leave, so it waits for its rough ceiling too, as the last device of a slow visit does.
+And nothing bounds mesh time but the cone of holdover while neither release has a quorum. That left 20 to 60 ms after a visit of 5 s, and 117 to 285 ms after one of ten minutes, which closed by 0.25 ms a second.
+
 ## Test
 
 `Restart.AnUpgradeKeepsTheTimeByThePagesThatKilledDaemonsLeft`, `Restart.AnEraAtAnUpgradeOfRatedCalendarsIsNotMinutesAhead`, `CalendarTest.APageThatIsLeftGivesItsLastBoundsOnThisStartsCounter`, `Restart.AnEraThatFollowsAnUpgradeAtOnceWaitsForTheCalendars`, and for blackouts `Restart.AnEraThatFollowsABlackoutAtOnceStartsOnTheCalendars`; open: `Restart.DISABLED_AnUpgradeKeepsTheTimeWithNoPage`

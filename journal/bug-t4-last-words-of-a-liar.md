@@ -58,6 +58,20 @@ Nor is it a whole cure, and there is none. A radio receives one frame at a time.
 They are never neighbours at one instant, and the device gets exactly the frames that two sound neighbours would send. So does any number of them. A device that is right in that run believes nobody in the other, and has no time.
 Any rule must assume that a neighbour stays one for some while after it is heard. The windows above are that while, and the wide cure only trades it for the assumption that no cut heals within a round.
 
+### The lease alone
+
+Two narrower cures were built too. Each treats some lines in `Peers::believed` as it does one that contradicts the last, so each teller must be heard again.
+
+| working-district, seed 1, no stamping | none | a line that lengthens the lease | a line that gives a lease after none |
+| --- | --- | --- | --- |
+| in calm: p99, and share that is tight | 147 µs, 100% | 432 µs, 69% | 146 µs, 100% |
+| cold start, 99% tight after | 75 s | not in 450 s | 86 s |
+| two members are lost, and later a cut of 70 s: holdover with a quorum | 16% | | 27% |
+| 99% tight after that cut heals | 75 s | | 90 s |
+
+Nearly every line lengthens the lease, so the first costs what all lines do. The second is free in calm, but slows every recovery by a round for each hop, and the whole mine is already late there.
+It would stop two liars from making a lease out of nothing. They could still lengthen one that runs, or forge the claims under it. Neither was kept.
+
 These were worked through, and not built:
 
 | idea | why not |

@@ -17,6 +17,8 @@ Open. The device is in the very state that it was in before it slept, so no rule
 A counter that stands still, or steps back, is outside its rating. So the device is its neighbourhood's one fault, and the promises are owed to everybody else, who keep them.
 Its own could be kept only by asking a neighbour before every answer, and a sleep can fall between that reply and the answer too.
 
+On Linux, a timer that is cancelled when the clock is set was looked at, as the kernel tells those of a resume. But `timerfd_clock_was_set` in `fs/timerfd.c` wakes one only if the wall clock's offset has changed, and an untimed sleep leaves that alone.
+
 ## Test
 
 `Timekeeper.DISABLED_ADeviceWhoseCounterStoodStillGivesNoWrongAnswerAsItWakes`

@@ -1,0 +1,34 @@
+# S100: A busy mine is slow after a blackout, and refuses stamps
+
+Found by `scenarios/working-blackout.toml`, seed 701.
+
+## How it showed
+
+The mine was tight 237 s after the power came back, and 312 stamps were not issued. No interval was wrong.
+
+## Cause
+
+These come from that run's answers and stamps. The whole mine takes over 90 minutes of CPU, so it was not run again.
+
+**The stamps.** Of those, 267 were asked of the two busiest devices, which make about eleven and five a second. Their copies stalled for up to 20 s while rival groups merged, and a device refuses requests once its entries wait that long.
+A mine of 114 devices shows it on 3 seeds of 8, 10 to 30 s after the power returns. Why the copies stall was not traced.
+
+**The time.** The group on the feeds, at the portal, had three quarters of the mine after 66 s. Then the portal's gateway got no news of it for over 20 s, and the way east stalled too. It was replaced, and its successor was replaced 30 s later.
+That time the far devices were left with no news, and founded 100 groups. The third datum took 100 s to cross the mine and get its lease.
+
+The first guess was that uploads drown the portal. But smaller mines keep their datum, even with one gateway at the portal and far more stamps than it can take:
+
+| devices | stamps a second | gateways | seeds | slowest to be tight |
+| --- | --- | --- | --- | --- |
+| 114 | 20 or 25 | 1 | 11 | 113 s |
+| 244 | 35 | 1 | 4 | under 90 s |
+| 247 | 12 | 3 | 12 | under 90 s |
+| 715 | 35 | 7 | 1 | 88 s |
+
+## Fix
+
+Open, and no cure was built. The case shows the stamps. Only the whole mine shows the slow return.
+
+## Test
+
+Open: `tests/bugs/time/busy_after_a_blackout.py`
