@@ -21,6 +21,8 @@ My first build widened a note of version 0.1 by 20 s. That version's trails give
 | such times, and the worst | 50, and 951 us | 0 |
 | median half-width in the 30 with no fault | 1,104 us | 1,163 us |
 
+In `examples/accident.toml` the median half-width of a narrowed stamp went from 153.4 to 154.1 us, and in `field-tunnel.toml` from 54.2 to 54.4 ms. As many rows are ordered as before: 924 and 5,212.
+
 In 13 of the 120, some of the faulty device's own bounds missed true time before any note. Those hold only if their issuer was sound, and are not counted above.
 
 ## Test

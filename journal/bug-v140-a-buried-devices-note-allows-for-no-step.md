@@ -14,7 +14,7 @@ The allowance for unseen steps came from the device's own trails. With none, it 
 
 Where its own trails leave a gap, those of the neighbours that heard that start are used, turned round. No time is false in the 30. In ten tunnels with no step, the median half-width went from 92 to 112 us.
 
-With no trail of the device or of any neighbour, as in the last two minutes before a blackout, there is still nothing to go by. That is V80.
+With no trail of the device or of any neighbour, as in the last two minutes before a blackout, only the last width of its links is known. That is V80.
 
 ## Test
 

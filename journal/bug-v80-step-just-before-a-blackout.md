@@ -21,7 +21,7 @@ a power cut takes up to two minutes of trails with it, so the archive does not s
 The caution was then built, for each stamp that is later than every neighbour's trail of its issuer. It caught the case. It also put 85 of 538 sound stamps in doubt in a tunnel with one plain blackout,
 and 3 more in `examples/accident.toml`. It was undone. A cure needs a device to hand over a fresh reading of its counter with each copy, which is a change to the radio protocol.
 
-The same gap leaves a note nothing to allow for steps by, if no trail of the device or its neighbours covers its span.
+If no trail of the device or its neighbours covers its span, a note allows only for one step, as wide as the links in the last trail.
 
 ## Test
 

@@ -115,7 +115,8 @@ Watch UnseenSteps::within(Interval<Counter> span) {
   const Trails& trails = lacks_trails(span) ? with_neighbours() : own_;
   const auto begin = trails.lower_bound(span.earliest - kTrailGap);
   const auto end = trails.upper_bound(span.latest + kTrailGap);
-  Wide one_step = 0;
+  // A blackout takes the last trails of all, and then only the one before tells how wide the links were.
+  Wide one_step = begin == end && begin != trails.begin() ? width_of(std::prev(begin)->second) : 0;
   for (auto trail = begin; trail != end; ++trail) one_step = std::max(one_step, width_of(trail->second));
   // Neighbours come and go, so each part of the span is held against those that stay for longest.
   Wide bends = 0;
