@@ -32,6 +32,8 @@ struct Parcel {
   /// reply, so that several repliers do not collide.
   bool expects_reply = false;
   bool is_reply = false;
+  /// It goes towards a gateway, or answers a request. A packed room keeps air for those.
+  bool is_owed = false;
 };
 
 struct Delivery {
@@ -70,6 +72,9 @@ class Air {
 
   /// The one table of neighbours. Valid until the device's next call.
   [[nodiscard]] virtual std::span<const RadioPeer> peers() const = 0;
+  /// Whether `send` takes parcels for this gateway although it is no peer, as it is overheard in a crowd on
+  /// one channel. Each hop there takes everybody's air. Nothing proves that it hears this device.
+  [[nodiscard]] virtual bool can_call(DeviceId gateway) const = 0;
   /// The bytes of a message that fit one frame.
   [[nodiscard]] virtual std::size_t frame_payload() const = 0;
   /// About how long a message of this size takes to reach a neighbour. It grows in a crowd. Derive waits from

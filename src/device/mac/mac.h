@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "device/mac/courier.h"
+#include "device/mac/earshot.h"
 #include "device/mac/inbox.h"
 #include "device/mac/radio.h"
 #include "device/mac/turns.h"
@@ -42,6 +43,7 @@ class Mac final : public Air {
     inbox_.set_accepting(priority, accepting);
   }
   [[nodiscard]] std::span<const RadioPeer> peers() const override;
+  [[nodiscard]] bool can_call(DeviceId gateway) const override;
   [[nodiscard]] std::size_t frame_payload() const override;
   [[nodiscard]] Nanos hop_time(std::size_t bytes) const override;
   [[nodiscard]] Nanos beacon_period() const override { return context_.pace.period; }
@@ -51,6 +53,8 @@ class Mac final : public Air {
   void set_turns(const Turns& turns);
   /// Who sent the beacon that the last frame brought.
   void on_heard(const HeardBeacon& beacon);
+  /// The last frame brought a beacon in the name of this gateway, which need be no partner.
+  void on_overheard(DeviceId gateway);
   [[nodiscard]] AirState state() const;
 
   /// The frame is untrusted. Returns the message that it completes.
@@ -92,6 +96,9 @@ class Mac final : public Air {
   void linger(Uptime came, Nanos answering, Nanos burst, std::uint8_t channel, Priority priority);
   [[nodiscard]] bool is_strained() const;
   void greet(std::optional<DeviceId> to);
+  [[nodiscard]] bool has_greeting_for(std::optional<DeviceId> to) const;
+  void prepare_call(DeviceId gateway, bool expects_reply);
+  void end_failed_calls();
   /// When the work asked so far is done.
   Uptime ready();
   [[nodiscard]] std::vector<Listening> plan() const;
@@ -112,6 +119,7 @@ class Mac final : public Air {
 
   Shunning shunning_{context_.hopping.beacon_channels()};
   Failures dropped_{};
+  Earshot earshot_;
   Turn turn_;
   std::optional<std::pair<TurnFrame, Uptime>> heard_turn_;  ///< The last frame, if it was one, and its turn.
   std::optional<Arrival> awaits_middle_;

@@ -40,11 +40,13 @@ class TestAir {
     std::map<DeviceId, int> beacons;
   };
 
-  /// It returns once all have met, and those on batteries sleep.
-  explicit TestAir(DeviceId devices, const MineRules& rules = kChannels, bool on_battery = true)
-      : ratings(rules.ratings), pace(rules) {
+  /// It returns once all have met, and those on batteries sleep. With a `gateway` they are in a crowd, and it is
+  /// on mains and nobody's partner.
+  explicit TestAir(DeviceId devices, const MineRules& rules = kChannels, bool on_battery = true,
+                   std::optional<DeviceId> gateway = {})
+      : ratings(rules.ratings), pace(rules), gateway_(gateway) {
     for (DeviceId device = 0; device < devices; ++device) {
-      nodes.emplace_back(device, rules, on_battery);
+      nodes.emplace_back(device, rules, on_battery && device != gateway);
       next_turn(device, false);
     }
     run(60 * pace.period);
@@ -95,7 +97,7 @@ class TestAir {
     Node& node = nodes[device];
     node.turn = {next_phase({}, node.slot * pace.slot, pace.period, now.ns + pace.period / 2)};
     node.mac.set_turns(
-        {.slot = node.slot, .next = node.turn, .new_round = true, .moved = moved, .placed = node.placed});
+        {.slot = node.slot, .next = node.turn, .new_round = true, .moved = moved, .placed = node.placed, .dense = gateway_.has_value()});
   }
 
   // A beacon is its sender, its slot, and the slot in which it came.
@@ -152,9 +154,13 @@ class TestAir {
     if (message && message->arrival.frame_bytes > 0 && message->body.size() == 3) {
       const ByteView body = message->body;
       ++node.beacons[body[0]];
-      node.mac.on_heard({body[0],
-                         {.slot = body[1], .phase = body[2] * pace.slot},
-                         !is_authentic || is_authentic(body[0], to)});
+      if (body[0] == gateway_) {
+        node.mac.on_overheard(body[0]);
+      } else if (to != gateway_) {
+        node.mac.on_heard({body[0],
+                           {.slot = body[1], .phase = body[2] * pace.slot},
+                           !is_authentic || is_authentic(body[0], to)});
+      }
     } else if (message) {
       node.received.push_back(
           {message->kind, {message->body.begin(), message->body.end()}, message->arrival});
@@ -162,6 +168,7 @@ class TestAir {
     poll(to);
   }
 
+  std::optional<DeviceId> gateway_;
   std::multimap<Counter, std::function<void()>> events_;
 };
 

@@ -106,6 +106,9 @@ std::optional<Step> Forwarder::next_step(const Waiting& waiting) const {
   }
   if (packet.topic == Topic::request && !packet.behind.empty() && context_.is_vehicle(context_.self()))
     return std::nullopt;
+  // A request that has failed takes the relays on every other try, as a call may bring no answer back.
+  const bool by_relays = packet.topic == Topic::request && heading.lane.number != 0 && heading.lane.number % 2 == 0;
+  if (waiting.tried.empty() && !by_relays && context_.air.can_call(heading.gateway)) return Step{heading.gateway};
   Path not_to = waiting.tried;
   not_to.insert(not_to.end(), packet.behind.begin(), packet.behind.end());
   if (packet.priority != Priority::bulk || heading.lane.number != 0)
@@ -197,8 +200,16 @@ void Forwarder::hand_over(Queue::iterator first) {
     write_packet(out, onward, one == going.back());
   }
   const bool asks = first->packet.topic == Topic::request;
-  if (!context_.air.send(
-          {MessageKind::record, priority, to, out.take(), last_token_ + 1, alone && asks, alone && !asks})) {
+  const bool any_asks =
+      std::ranges::any_of(going, [](const Waiting* one) { return one->packet.topic == Topic::request; });
+  if (!context_.air.send({.kind = MessageKind::record,
+                          .priority = priority,
+                          .to = to,
+                          .body = out.take(),
+                          .token = last_token_ + 1,
+                          .expects_reply = any_asks && (alone || context_.air.can_call(to)),
+                          .is_reply = alone && !asks,
+                          .is_owed = !asks || first->packet.heading.rule == Rule::inward})) {
     lacks_room_ = true;
     if (context_.peer(to) != nullptr) return;
     retry_at_.no_later_than(context_.now + kNeighbourWait / 16);

@@ -126,7 +126,7 @@ void HealthWave::send(const Held& held) {
                 .body = out.take()};
   forwarder_.send_for(held.cause, packet);
   const std::optional<Step> step = routes_.step(held.gateway, held.lane, {});
-  if (!step || !step->avoided) return;
+  if (!step || !step->avoided || context_.air.can_call(held.gateway)) return;
   // This lane may not rest on that relay, so another gets the same. The copies soon meet, and become one.
   packet.behind = {step->to};
   forwarder_.send_for(held.cause, std::move(packet));

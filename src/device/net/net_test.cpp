@@ -100,6 +100,24 @@ TEST_F(Relay, AQueueMarksRequestsAndThenRefusesMore) {
   EXPECT_TRUE(deliver(1, true).at(0).reply(Topic::answer).crowded);
 }
 
+TEST_F(Relay, AGatewayInEarshotIsCalledFirstAndTheRelaysComeNext) {
+  air.overheard = 0;
+  take_from_3(7, 100);
+  EXPECT_TRUE(air.waiting.front().parcel.expects_reply);
+  EXPECT_TRUE(air.waiting.front().parcel.is_owed);
+  deliver(0, false);
+  EXPECT_EQ(deliver(1, true).at(0).serial, 7);
+}
+
+TEST_F(Relay, ARequestThatIsTriedAgainTakesTheCallAndTheRelaysInTurn) {
+  air.overheard = 0;
+  for (std::uint8_t lane = 1; lane < 5; ++lane) {
+    forwarder.send({.heading = {.rule = Heading::Rule::inward, .lane = {lane}}, .serial = lane});
+    forwarder.run();
+    EXPECT_EQ(deliver(lane % 2 == 0 ? 1 : 0, true).at(0).serial, lane);
+  }
+}
+
 TEST_F(Relay, ARequestThatCannotGoOnFailsBackTheWayThatItCame) {
   take_from_3(7, 100);
   deliver(1, false);

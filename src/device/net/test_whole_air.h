@@ -20,7 +20,7 @@ class WholeAir final : public Air {
 
   [[nodiscard]] bool send(Parcel parcel) override {
     if (room(parcel.priority) < parcel.body.size()) return false;
-    if (parcel.to && std::ranges::count(heard, *parcel.to, &RadioPeer::device) == 0) return false;
+    if (parcel.to && !can_call(*parcel.to) && std::ranges::count(heard, *parcel.to, &RadioPeer::device) == 0) return false;
     const auto lower = std::ranges::find_if(
         waiting, [&](const Waiting& one) { return one.parcel.priority > parcel.priority; });
     waiting.insert(lower, {std::move(parcel)});
@@ -39,6 +39,7 @@ class WholeAir final : public Air {
     if (priority == Priority::bulk) takes_bulk = accepting;
   }
   [[nodiscard]] std::span<const RadioPeer> peers() const override { return heard; }
+  [[nodiscard]] bool can_call(DeviceId gateway) const override { return gateway == overheard; }
   [[nodiscard]] std::size_t frame_payload() const override { return payload; }
   [[nodiscard]] Nanos hop_time(std::size_t bytes) const override {
     return kMillisecond + static_cast<Nanos>(bytes) * byte_time;
@@ -47,6 +48,7 @@ class WholeAir final : public Air {
 
   std::list<Waiting> waiting;  ///< The highest class first.
   std::vector<RadioPeer> heard;
+  std::optional<DeviceId> overheard;
   std::vector<DeviceId> sought;
   std::size_t payload = 1000;
   Nanos byte_time = kMicrosecond;

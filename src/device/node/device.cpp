@@ -90,6 +90,7 @@ class Device::Impl {
     KeeperOutput& asked = keeper.output();
     if (std::exchange(asked.roster_doubt, false)) membership.on_doubt(now);
     if (const auto heard = links.take_heard()) mac.on_heard(*heard);
+    if (const auto gateway = links.take_overheard()) mac.on_overheard(*gateway);
     for (Message& message : asked.messages) {
       if (message.kind == MessageKind::beacon) {
         mac.send_beacon({std::move(message.body), message.stamp_token, links.readers()}, keeper_ready);
@@ -98,7 +99,10 @@ class Device::Impl {
       }
     }
     asked.messages.clear();
-    if (const auto turns = links.take_turns()) mac.set_turns(*turns);
+    if (auto turns = links.take_turns()) {
+      turns->settled = turns->settled && keeper.answer(now).status == Status::synchronized;
+      mac.set_turns(*turns);
+    }
     if (asked.save || !asked.trails.empty() || !asked.accusations.empty()) {
       log.keep(
           asked,
