@@ -11,8 +11,11 @@
 
 namespace meshtime {
 
-/// For each place in the order of channels, how many beacons in a row have failed there.
-using Failures = std::array<std::uint8_t, Hopping::kRoundsInCycle>;
+/// Of a device's beacons on one link, or at its own radio, for each place in the order of channels.
+struct Failures {
+  std::array<std::uint8_t, Hopping::kRoundsInCycle> runs{};  ///< How many in a row have failed there.
+  std::uint8_t faded = 0;  ///< A bit for each place where a whole run has failed, and none has passed since.
+};
 
 class Shunning {
  public:
@@ -27,10 +30,13 @@ class Shunning {
 
   /// Takes one beacon's fate.
   void note(std::int64_t place, bool failed, Failures& failures, int weight) {
-    std::uint8_t& run = failures.at(static_cast<std::size_t>(place));
+    std::uint8_t& run = failures.runs.at(static_cast<std::size_t>(place));
+    const auto bit = static_cast<std::uint8_t>(1U << place);
+    if (!failed) failures.faded &= static_cast<std::uint8_t>(~bit);
     run = failed ? run + 1 : 0;
     if (run < (weight == kAtRadio ? 2 * kRun : kRun)) return;  // In a crowd the air is often busy.
     run = 0;
+    failures.faded |= bit;
     int& marks = marks_.at(static_cast<std::size_t>(place));
     marks = std::min(marks + weight, kMostMarks);
     if (weight != kAtRadio) return;
@@ -39,15 +45,22 @@ class Shunning {
     marks = kMostMarks;
   }
 
+  /// The bit of the one place in use that has not faded on this link, if it has only one. Else 0.
+  [[nodiscard]] std::uint8_t last_hope_of(const Failures& link) const {
+    const unsigned left = ((1U << places_) - 1) & ~unsigned{shunned_} & ~unsigned{link.faded};
+    return static_cast<std::uint8_t>(std::has_single_bit(left) ? left : 0);
+  }
+
   /// Call once a turn. The channels with the fewest marks are used, so one that is shunned is tried again
-  /// when another has done worse, or when its marks have faded.
-  void review() {
+  /// when another has done worse, or when its marks have faded. Those that are `needed` stay, unless jammed.
+  void review(std::uint8_t needed = 0) {
     rested_ = std::min(rested_ + 1, kRest);
     std::optional<std::size_t> worst;  // Of those in use,
     std::optional<std::size_t> best;   // and of the others.
     for (std::size_t place = 0; std::cmp_less(place, places_); ++place) {
       const bool used = (shunned_ >> place & 1U) == 0;
-      if (used && (!worst || marks_[place] > marks_[*worst])) worst = place;
+      const bool stays = (needed >> place & 1U) != 0 && marks_[place] <= kAtRadio / 2;
+      if (used && !stays && (!worst || marks_[place] > marks_[*worst])) worst = place;
       if (!used && (!best || marks_[place] < marks_[*best])) best = place;
     }
     if (rested_ == kRest && ++age_ >= kTurnsToHalve) return fade(best);
