@@ -77,6 +77,21 @@ TEST_F(Relaying, OnceALeaseHasNotBeenRenewedItGoesToBothSoThatNeitherCanSwallowI
   EXPECT_THAT(sent_in(0), testing::UnorderedElementsAre(1U, 2U));
 }
 
+TEST_F(Relaying, InAPackedRoomTheTwoTakeARoundEachInstead) {
+  relay.set_packed(true);
+  let_lease_run_low();
+  std::vector<DeviceId> carriers;
+  for (const std::int64_t each : {kRound, kRound + 2}) {
+    relay.review(&datum, each, false, peers, now);
+    hear(vote(3, each));
+    std::vector<Message> out;
+    relay.poll(datum, peers, out, now);
+    ASSERT_EQ(out.size(), 1U);
+    carriers.push_back(out[0].to.value_or(0));
+  }
+  EXPECT_THAT(carriers, testing::UnorderedElementsAre(1U, 2U));
+}
+
 TEST_F(Relaying, ACarrierThatFallsSilentIsReplaced) {
   hear(vote(3));
   const DeviceId first = sent_in(0).at(0);
