@@ -59,7 +59,9 @@ class Shunning {
     std::optional<std::size_t> best;   // and of the others.
     for (std::size_t place = 0; std::cmp_less(place, places_); ++place) {
       const bool used = (shunned_ >> place & 1U) == 0;
-      const bool stays = (needed >> place & 1U) != 0 && marks_[place] <= kAtRadio / 2;
+      const bool stays = (needed >> place & 1U) != 0 && marks_[place] <= kAtRadio;
+      // Other links go on failing there, which must not come to look like a jam.
+      if (stays) marks_[place] = std::min(marks_[place], kAtRadio / 2);
       if (used && !stays && (!worst || marks_[place] > marks_[*worst])) worst = place;
       if (!used && (!best || marks_[place] < marks_[*best])) best = place;
     }

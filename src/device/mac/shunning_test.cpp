@@ -66,6 +66,22 @@ TEST(Shunning, TakesEveryChannelBackInTheEnd) {
   EXPECT_EQ(sender.shunning.shunned(), 0);
 }
 
+TEST(Shunning, LinksThatFadeOnOppositeChannelsEachKeepOne) {
+  Shunning shunning(6);
+  const std::array<unsigned, 2> faded{0b001111U, 0b110000U};
+  std::array<Failures, 2> links{};
+  const Sender sender;
+  for (int turn = 0; turn < 900; ++turn) {
+    const std::int64_t place =
+        sender.hopping.beacon_place(3, turn * sender.pace.period, 0, shunning.shunned());
+    for (std::size_t n = 0; n < links.size(); ++n) {
+      shunning.note(place, (faded.at(n) >> place & 1U) != 0, links.at(n), Shunning::kOnLink);
+      ASSERT_NE(faded.at(n) | shunning.shunned(), 0b111111U) << "link " << n << " in turn " << turn;
+    }
+    shunning.review(shunning.last_hope_of(links[0]) | shunning.last_hope_of(links[1]));
+  }
+}
+
 TEST(Shunning, PassesOverOrdinaryLoss) {
   Sender sender;
   sender.run(2000, 0, 0.1);

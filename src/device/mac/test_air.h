@@ -40,8 +40,8 @@ class TestAir {
     std::map<DeviceId, int> beacons;
   };
 
-  /// It returns once all have met, and those on batteries sleep. With a `gateway` they are in a crowd, and it is
-  /// on mains and nobody's partner.
+  /// It returns once all have met, and those on batteries sleep. With a `gateway` they are in a crowd, and it
+  /// is on mains and nobody's partner.
   explicit TestAir(DeviceId devices, const MineRules& rules = kChannels, bool on_battery = true,
                    std::optional<DeviceId> gateway = {})
       : ratings(rules.ratings), pace(rules), gateway_(gateway) {
@@ -96,8 +96,12 @@ class TestAir {
   void next_turn(DeviceId device, bool moved) {
     Node& node = nodes[device];
     node.turn = {next_phase({}, node.slot * pace.slot, pace.period, now.ns + pace.period / 2)};
-    node.mac.set_turns(
-        {.slot = node.slot, .next = node.turn, .new_round = true, .moved = moved, .placed = node.placed, .dense = gateway_.has_value()});
+    node.mac.set_turns({.slot = node.slot,
+                        .next = node.turn,
+                        .new_round = true,
+                        .moved = moved,
+                        .placed = node.placed,
+                        .dense = gateway_.has_value()});
   }
 
   // A beacon is its sender, its slot, and the slot in which it came.

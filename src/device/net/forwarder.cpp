@@ -107,8 +107,10 @@ std::optional<Step> Forwarder::next_step(const Waiting& waiting) const {
   if (packet.topic == Topic::request && !packet.behind.empty() && context_.is_vehicle(context_.self()))
     return std::nullopt;
   // A request that has failed takes the relays on every other try, as a call may bring no answer back.
-  const bool by_relays = packet.topic == Topic::request && heading.lane.number != 0 && heading.lane.number % 2 == 0;
-  if (waiting.tried.empty() && !by_relays && context_.air.can_call(heading.gateway)) return Step{heading.gateway};
+  const bool by_relays =
+      packet.topic == Topic::request && heading.lane.number != 0 && heading.lane.number % 2 == 0;
+  if (waiting.tried.empty() && !by_relays && context_.air.can_call(heading.gateway))
+    return Step{heading.gateway};
   Path not_to = waiting.tried;
   not_to.insert(not_to.end(), packet.behind.begin(), packet.behind.end());
   if (packet.priority != Priority::bulk || heading.lane.number != 0)

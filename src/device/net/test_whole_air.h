@@ -20,7 +20,8 @@ class WholeAir final : public Air {
 
   [[nodiscard]] bool send(Parcel parcel) override {
     if (room(parcel.priority) < parcel.body.size()) return false;
-    if (parcel.to && !can_call(*parcel.to) && std::ranges::count(heard, *parcel.to, &RadioPeer::device) == 0) return false;
+    if (parcel.to && !can_call(*parcel.to) && std::ranges::count(heard, *parcel.to, &RadioPeer::device) == 0)
+      return false;
     const auto lower = std::ranges::find_if(
         waiting, [&](const Waiting& one) { return one.parcel.priority > parcel.priority; });
     waiting.insert(lower, {std::move(parcel)});

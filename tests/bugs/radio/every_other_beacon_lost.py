@@ -7,9 +7,8 @@ from rig import Simulation, require
 
 # On four channels, seeds 5 and 8 draw a link that has faded on all of them. In 5 that leaves one device as
 # the only way. Seed 8 is dead_link_in_a_thin_tunnel.py.
-# On eight, seed 1 draws two links that have faded on four of the six for beacons. Its width is in
-# links_on_few_channels.py.
-WORLDS = {(4, 0.05): (1, 2, 3, 4, 6, 7, 9, 10), (8, 0.1): range(2, 12)}
+# On eight, seed 1 draws two links that have faded on four of the six for beacons.
+WORLDS = {(4, 0.05): (1, 2, 3, 4, 6, 7, 9, 10), (8, 0.1): range(1, 12)}
 
 
 def case(folder: Path) -> None:
@@ -18,11 +17,6 @@ def case(folder: Path) -> None:
             Simulation(Path(__file__).with_name("_every_other_beacon_lost.toml"), folder / f"{channels}-{seed}",
                        "--seed", seed, "--set", f"radio.channels={channels}",
                        "--set", f"radio.faded_share={faded}").require_what_it_expects()
-    faint = Simulation(Path(__file__).with_name("_every_other_beacon_lost.toml"), folder / "8-1", "--seed", 1,
-                       "--set", "radio.channels=8", "--set", "radio.faded_share=0.1")
-    faint.require_promises()
-    faint.require_time_at_the_end()
-    require(faint.report["synchronized_share"] >= 0.99, "links that keep two channels do not carry the time")
     cut_off = Simulation(Path(__file__).with_name("_every_other_beacon_lost.toml"), folder / "4-5", "--seed", 5)
     cut_off.require_promises()
     with (cut_off.out / "answers.csv").open() as answers:
