@@ -354,6 +354,22 @@ TEST(RetryKey, WaitsThroughARestartThoughTheOnlyNeighbourThatKnewIsAway) {
   EXPECT_TRUE(mesh.stamp_batch(0, 0, 1)[0].in_doubt) << "stamped twice";
 }
 
+TEST(RetryKey, DoesNotWaitAfterARestartForThoseThatOnlyItsNeighboursHaveMissed) {
+  LogMesh mesh(7, 1, {}, 3);
+  mesh.stamp_many(0, 1, true);
+  mesh.stop(4);
+  mesh.stop(5);
+  mesh.wipe(0);
+  for (int start = 0; start < 2; ++start) {
+    expect_in_doubt(mesh.stamp_batch(0, 1, 1)[0]);
+    mesh.start(0);
+  }
+  mesh.start(4);
+  mesh.start(5);
+  mesh.run(20 * kSecond);
+  EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].error, "");
+}
+
 TEST(RetryKey, DoesNotWaitForThoseThatAVehicleHasLeftBehind) {
   LogMesh mesh(6, 1, {}, kMaxDevices, {1});
   DeviceId vehicle_is_at = 4;
@@ -494,12 +510,24 @@ StampResult retry_after_the_holders_were_full() {
   return mesh.stamp_batch(0, 0, 1)[0];
 }
 
+StampResult retry_while_the_only_holder_is_off() {
+  LogMesh mesh(5);
+  mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) == 0 && a + b > 1; };
+  mesh.run(20 * kSecond);
+  EXPECT_EQ(mesh.stamp_many(0, 1, true)[0].copies, 2);
+  mesh.is_parted = {};
+  mesh.stop(1);
+  mesh.wipe(0);
+  return mesh.stamp_batch(0, 0, 1)[0];
+}
+
 TEST(RetryKey, DISABLED_WaitsWhereNobodyInReachKnowsOfItsHolders) {
   EXPECT_TRUE(retry_on_a_backup_out_of_reach().in_doubt) << "stamped twice on a backup";
   EXPECT_TRUE(retry_on_a_vehicle_that_has_left_its_holders().in_doubt) << "stamped twice on a vehicle";
   EXPECT_TRUE(retry_after_vehicles_have_left(false).in_doubt) << "stamped twice after vehicles took it";
   EXPECT_TRUE(retry_after_all_three_disks_are_lost_in_turn().in_doubt) << "stamped twice once it was erased";
   EXPECT_TRUE(retry_after_the_holders_were_full().in_doubt) << "stamped twice once its key had made room";
+  EXPECT_TRUE(retry_while_the_only_holder_is_off().in_doubt) << "stamped twice while its one holder was off";
 }
 
 TEST(RetryKey, WaitsForNeighboursThatAreHeardButSlowToAnswerAnOldDisk) {
