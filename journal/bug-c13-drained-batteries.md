@@ -21,7 +21,16 @@ Limits that add up to a chip's memory would be a few items each. So the driver s
 ## What is left
 
 A flood of records keeps the receiver on for a quarter of the time. A relay beside a gateway carries as much for honest neighbours, and a liar can sign real entries, so nothing tells the two apart.
-A smaller ration would make records late, or leave stamps in doubt. We chose the battery as the lesser loss.
+We tried smaller rations for records, on 114 sleepers that stamp 25 times a second, about ten of those on one device. Each row is of three seeds.
+
+| a neighbour's share | stamps not issued, of 5,200 | the most that a device draws, mA |
+| --- | --- | --- |
+| a fifth (kept) | 0 | 3.9 to 4.7 |
+| a tenth | 0 | the same: the runs are identical |
+| a twenty-fifth, as for news | 106 to 200 | 3.5 to 3.9 |
+
+So the ration that the open test asks for refuses a sound device's copies. A tenth would halve the flood, and cost nothing here. It was not kept, as we did not measure it where a backlog drains through one relay before a
+fall, and there a slower relay loses records. We chose the battery as the lesser loss.
 
 ## Test
 

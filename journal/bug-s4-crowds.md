@@ -41,8 +41,12 @@ The price is that each device there sends a frame of health, far copies or uploa
 
 ## What is left
 
-Sixty that also stamp, at half a stamp a second or in a burst, lose their time, and none of their stamps reaches an archive within 120 s. That is as it was. One seed of fifty's four left 47 of 92 stamps unissued.
+Sixty that also stamp, at half a stamp a second or in a burst, lose their time, and none of their stamps reaches an archive within 120 s. That is as it was, and [S94](bug-s94-a-packed-room-is-unheard.md)'s fix did not mend it. Nor did sending no vote twice: five seeds were
+still in holdover for half of the time or more, as beacons leave a third of the round, and greetings and stamps fill that.
+
+Since that fix, sixty idle ones keep their time on 29 seeds of 30, against 26, though four take 195 to 275 s to get it. Fifty keep it through a burst on ten seeds of ten. Five of those still leave stamps unissued over three minutes
+later: 1 to 4, and once 27.
 
 ## Test
 
-`tests/bugs/radio/group_crosses_a_crowd.toml`, `sixty_in_one_room.toml`, `sixty_on_another_seed.py` and `burst_in_a_packed_room.toml`. Open: `sixty_in_a_burst.py`
+`tests/bugs/radio/group_crosses_a_crowd.toml`, `sixty_in_one_room.toml`, `sixty_on_another_seed.py`, `burst_in_a_packed_room.toml`, and `Contention.InAPackedRoomMapsRestForEverybodyButOnlyOnOneChannel`. Open: `sixty_in_a_burst.py`

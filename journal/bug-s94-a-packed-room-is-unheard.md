@@ -5,17 +5,50 @@ Found by an independent tester of the fixes (a model).
 ## How it showed
 
 Fifty sleepers shared one channel with a gateway, as processes, with a stamp every ten seconds among them. After five minutes all were synchronized, but none had reported, and 1 stamp of 20 was archived.
-In the simulator, 4 of 156 were.
+In the simulator, 4 of 156 were. Among forty-one, a device that stamped every four seconds fell minutes behind.
 
 ## Cause
 
-[S4](bug-s4-crowds.md)'s fix made it worse. That rests health and bulk for about 4 s after each frame in a packed room. Before it, 19 of 50 reported and 31 of 156 were archived, but the room lost its time, which is worse.
-A report has several frames, and is relayed over up to five hops, though all hear the gateway. Perhaps it expires before its last piece: that is from reading alone.
+[S4](bug-s4-crowds.md)'s fix rests health and bulk for about 4 s after each frame in a packed room. We logged every frame, and found four causes.
+
+- Adverts and maps go in a cell for all, which does not wait for the rest, but they ran it up. So reports waited 40 to 60 s at each hop, and were out of date.
+- Partners are chosen by number, so the way to a gateway in the same room had up to seven hops. Only a third of first frames find a sleeper's cell.
+- All that the beacons had held up aimed at the first cells after them. In a busy room 13% of those were answered, and 46% at the end of the round.
+- More traffic of any kind could cost one round of votes. Votes then went by two carriers for ten minutes, which alone fills the room: with that forced on, it was in holdover for 36 to 85% of the time.
 
 ## Fix
 
-Open, and none was tried. Resting after each message, not each frame, and sending straight to a gateway that is heard, are the first things to try.
+In part. All of it acts only among sleepers in a crowd on one channel.
+
+- A device calls a gateway that it overhears, though that is no partner.
+- What goes towards a gateway, and answers, have rations of their own, which are eight times as large while the device is synchronized.
+- Frames that waited for the beacons start at random in the rest of the round.
+- Late votes take two carriers in alternate rounds. With a liar that swallows votes, the worst of five seeds is in holdover for 5% of the time, and was for 49%.
+- Uploads to a gateway that is called do not give way to far copies.
+
+Each row adds to the one before. A run is lost if it is in holdover for over 3% of the time.
+
+| fifty, a stamp in 10 s | runs | lost | with 90% archived in 120 s |
+| --- | --- | --- | --- |
+| before | 15 | 1 | 0 |
+| no rest for reports and records | 3 | 2 | 0 |
+| calls, and rations that are eased only in calm | 10 | 3 | 8 |
+| frames spread, and a call given up after 12 failures | 20 | 5 | 12 |
+| votes in turn, and frames spread before anybody sleeps | 20 | 0 | 15 |
+| eased whenever it is synchronized | 20 | 0 | 19 |
+
+Uploads that do not give way then made it 10 of 10. They took the device among forty-one from 6 runs of 10 in time to 18 of 20. Before any of this it was 4 of 10. As processes, 49 of the fifty report after five minutes, and no record waits.
+
+## What failed
+
+Holding maps to their rest in the cells for all too lost three runs of five. With votes forced onto two carriers, a window of two or three rounds, asking before each first frame, and keeping clear of the slots of
+a larger room's beacons each still lost a third of the runs or more, and never asking was worse.
+
+## What is left
+
+At a stamp every two seconds, 42 to 98% are in time on five seeds. About one report in twenty is missed in each round, so `mine` often shows a device as late. Far copies keep the small ration, so they lag.
+We did not trace the two runs among forty-one that are still late.
 
 ## Test
 
-Open: `tests/bugs/radio/packed_room_reaches_the_archive.toml`
+`tests/bugs/radio/packed_room_reaches_the_archive.toml`, `busy_device_in_a_full_room.toml`, `Calls.*`, `Contention.*`, `Relay.AGatewayInEarshot*` and `Relaying.InAPackedRoom*`. Open: `busy_packed_room_reaches_the_archive.py`
