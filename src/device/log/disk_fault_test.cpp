@@ -244,6 +244,19 @@ TEST(Upgrade, AHolderListsAtOnceWhatItsOldIndexHadForgotten) {
   EXPECT_EQ(mesh.on_disk(0, issued), issued.size());
 }
 
+TEST(Upgrade, WhatAReleaseHadArchivedButNotErasedIsStillOwedItsCopies) {
+  for (const std::uint8_t version : Bytes{1, 2}) {
+    LogMesh mesh(3);
+    mesh.stop(2);
+    const std::vector<StampResult> issued = mesh.stamp_many(0, 5);
+    mesh.nodes[0].disk.put({log_key(Table::index, {0, mesh.nodes[0].boot}), released_row(version)});
+    mesh.start(0);
+    mesh.start(2);
+    mesh.run(60 * kSecond);
+    EXPECT_EQ(mesh.fewest_disks(issued), 3) << int{version};
+  }
+}
+
 TEST(Upgrade, WhatEachReleaseErasedIsNotFetchedBack) {
   for (const std::uint8_t version : Bytes{1, 2, 3}) {
     LogMesh mesh(3);

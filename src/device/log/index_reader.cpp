@@ -91,6 +91,9 @@ class IndexReader : public std::enable_shared_from_this<IndexReader> {
 
   void finish() {
     for (auto& [log, state] : index_.logs) {
+      // A row of version 1 or 2 does not say who archived an entry, so one that is still here is owed its
+      // copies.
+      if (state.order == 0) state.collected = state.collected - state.stored;
       state.erased = state.erased - state.stored;
       state.lost = state.lost - state.stored;
       state.end = std::max(state.end, state.erased.end());
