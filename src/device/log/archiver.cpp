@@ -26,6 +26,9 @@ std::vector<Row> rows_of(const RequestReader::Opened& opened) {
     for (const Receipt& receipt : stored.receipts)
       rows.push_back({receipt_key(receipt), encode_receipt(receipt)});
   }
+  for (const Receipt& receipt : opened.request.receipts) {
+    if (receipt.log == opened.challenge.log) rows.push_back({receipt_key(receipt), encode_receipt(receipt)});
+  }
   return rows;
 }
 

@@ -50,6 +50,7 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
     const RangeSet due = outcome.sent | (known != nullptr && in_order && !asks ? known->held : RangeSet());
     Result result{.sent = outcome.sent,
                   .round_trip = outcome.round_trip,
+                  .queued = outcome.round_trip - calm,
                   .crowded = outcome.crowded || outcome.round_trip > kLeastPatience / 2 + 3 * calm};
     result.is_spare = (outcome.sent - store_.state(log).archived()).empty();
     note(log, outcome, asks || in_order, result);
@@ -57,7 +58,7 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
     if (const Statement* said = outcome.by(gateway); said != nullptr && own != result.fresh.end()) {
       const RangeSet covered = said->covers(log);
       // A first copy is as good in a partner's archive. For a second, that may be where the first is.
-      RangeSet taken = own->held;
+      RangeSet taken = own->held | (result.unsent & outcome.bare);
       for (const Copy& copy : result.fresh) {
         if (!result.is_spare) taken = taken | (copy.held & outcome.sent);
       }
@@ -93,8 +94,8 @@ void Archives::note(const LogId& log, const Replicator::Outcome& outcome, bool r
     const LogState& state = store_.state(log);
     const Copy* known = find_copy(state.copies, holder);
     const RangeSet before = known == nullptr ? RangeSet() : known->held;
-    // An entry that came from another device without its receipts is still owed from here, once.
-    const RangeSet unsent = (statement.logs[0].thin & state.stored) - before - outcome.sent;
+    // An entry that came without its receipts is still owed them from here, once.
+    const RangeSet unsent = (statement.logs[0].thin & state.stored) - before - (outcome.sent - outcome.bare);
     result.unsent = result.unsent | unsent;
     const RangeSet covered = statement.covers(log);
     const Copy& copy = result.fresh.emplace_back(holder.with((statement.logs[0].held & covered) - unsent));

@@ -14,6 +14,7 @@ class Archives {
     bool answered = false;  ///< And the gateway has all that was sent.
     RangeSet sent;
     Nanos round_trip = 0;
+    Nanos queued = 0;         ///< What that took beyond the way itself.
     bool crowded = false;     ///< A relay says so, or it was slow.
     std::vector<Copy> fresh;  ///< What each archive has now, of the places that it spoke of.
     bool refused = false;     ///< The gateway answered, and has not taken what was sent.

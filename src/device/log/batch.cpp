@@ -6,9 +6,8 @@ namespace meshtime {
 namespace {
 
 constexpr std::size_t kMaxEntries = 64;
-constexpr std::size_t kMaxReceipts = 3;
 /// Added to the number of receipts, in an entry's first byte.
-constexpr std::size_t kIsPacked = kMaxReceipts + 1;
+constexpr std::size_t kIsPacked = kMaxReceiptsSent + 1;
 
 std::optional<OpenedEntry> read_brief_form(Reader& in, const Thread& thread, Context& context) {
   const auto find = [&](const ShortTag& tag) {
@@ -67,6 +66,31 @@ Receipt read_short_receipt(Reader& in, const PackedEntry& entry) {
   return receipt;
 }
 
+void write_receipts(Writer& out, const std::vector<Receipt>& receipts) {
+  out.varint(receipts.size());
+  const Receipt* last = nullptr;
+  for (const Receipt& receipt : receipts) {
+    const bool same_entry = last != nullptr && last->seq == receipt.seq && last->hash == receipt.hash;
+    out.varint(same_entry ? 0 : receipt.seq + 1);
+    if (!same_entry) out.raw(receipt.hash);
+    write_short_receipt(out, receipt);
+    last = &receipt;
+  }
+}
+
+std::vector<Receipt> read_receipts(Reader& in, const LogId& log) {
+  std::vector<Receipt> receipts;
+  PackedEntry entry{log};
+  for (std::size_t left = in.varint(kMaxEntries * kMaxReceiptsSent); left > 0 && in.ok(); --left) {
+    if (const Seq after = in.varint(kMaxSeq + 1); after > 0) {
+      entry.seq = after - 1;
+      entry.hash = in.array<sizeof(Digest)>();
+    }
+    receipts.push_back(read_short_receipt(in, entry));
+  }
+  return receipts;
+}
+
 void write_entry(Writer& out, const StoredEntry& entry, Form form, Thread& thread,
                  const std::function<bool(const Blob&)>& known, const Roster& roster) {
   const std::vector<Blob>& blobs = entry.parcel.blobs;
@@ -77,7 +101,7 @@ void write_entry(Writer& out, const StoredEntry& entry, Form form, Thread& threa
   const auto brief = form == Form::packed
                          ? std::nullopt
                          : write_brief(entry.entry, thread.last ? &*thread.last : nullptr, is_known, roster);
-  const std::size_t receipts = std::min(entry.receipts.size(), kMaxReceipts);
+  const std::size_t receipts = std::min(entry.receipts.size(), kMaxReceiptsSent);
   out.varint(receipts + (brief ? 0 : kIsPacked));
   brief ? out.raw(*brief) : out.sized(*entry.parcel.packed.bytes);
   for (std::size_t i = 0; !brief && i < blobs.size(); ++i)
@@ -89,7 +113,7 @@ void write_entry(Writer& out, const StoredEntry& entry, Form form, Thread& threa
 std::optional<std::vector<StoredEntry>> read_entries(ByteView bytes, Thread& thread, Context& context) {
   std::vector<StoredEntry> entries;
   for (Reader in(bytes); !in.done();) {
-    const std::size_t first = in.varint(kIsPacked + kMaxReceipts);
+    const std::size_t first = in.varint(kIsPacked + kMaxReceiptsSent);
     auto open =
         first >= kIsPacked ? read_packed_form(in, thread, context) : read_brief_form(in, thread, context);
     if (!open || entries.size() == kMaxEntries) return std::nullopt;

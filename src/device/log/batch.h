@@ -5,6 +5,9 @@
 
 namespace meshtime {
 
+/// Of one entry.
+inline constexpr std::size_t kMaxReceiptsSent = 3;
+
 /// How much the sender takes for granted. It goes one step on each time that the receiver lacks something.
 enum class Form : std::uint8_t {
   lean,    ///< The receiver has the last entry that was sent to it, and the usual evidence.
@@ -36,5 +39,8 @@ std::optional<std::vector<StoredEntry>> read_entries(ByteView bytes, Thread& thr
 /// A receipt without what its entry says.
 void write_short_receipt(Writer& out, const Receipt& receipt);
 Receipt read_short_receipt(Reader& in, const PackedEntry& entry);
+/// Receipts of one log that travel without their entries.
+void write_receipts(Writer& out, const std::vector<Receipt>& receipts);
+std::vector<Receipt> read_receipts(Reader& in, const LogId& log);
 
 }  // namespace meshtime

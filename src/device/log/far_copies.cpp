@@ -10,12 +10,12 @@ constexpr std::size_t kFurtherIfLopsided = 2;
 /// A gateway so many hops off is as good as a far holder, and one a little further is no longer a journey.
 constexpr int kFarHops = 5;
 constexpr int kNoFurtherHops = 8;
-/// Receipts would nearly double a small entry. Those of the last in a batch date the others too, and go with
-/// it on mains.
-constexpr std::size_t kStampsWorthReceipts = 6;
+/// Within so many, an upload takes less air than a far copy, however busy the gateway is.
+constexpr int kNearHops = 3;
 /// Lets the rest of a burst join the first entry.
 constexpr Nanos kGather = 1500 * kMillisecond;
 constexpr Nanos kGatewaysChance = 20 * kSecond;
+constexpr Nanos kSlowGatewaysChance = 30 * kSecond;
 /// Between batches that are not full. Each costs a dozen messages, whatever it holds.
 constexpr Nanos kRestOnMains = 5 * kSecond;
 constexpr Nanos kRestOnBattery = 30 * kSecond;
@@ -31,9 +31,6 @@ constexpr double kOnTheSameSide = 2;
 constexpr int kBatchesPerRetry = 16;
 /// On slow air, entries that an archive has rest for so many times their round trip.
 constexpr Nanos kRestPerArchivedTrip = 20;
-/// Uploads give way to batches that take longer than this, unless so many are owed that it would not help.
-constexpr Nanos kSlowTrip = 5 * kSecond;
-constexpr Seq kPastCatchingUp = 48;
 
 }  // namespace
 
@@ -68,7 +65,7 @@ void FarCopies::probe() {
 RangeSet FarCopies::owed(const LogId& log, const LogState& state) const {
   const RangeSet places = state.sendable() - state.far - replicator_.in_flight(log, net::Heading::Rule::away);
   const bool far_gateway = uploader_.flowing().value_or(0) >= kFarHops;
-  return places - (far_gateway ? held_once : held_twice)(state.copies, Copy::Kind::archive);
+  return places - (far_gateway ? uploader_.at_surface(log) : held_twice(state.copies, Copy::Kind::archive));
 }
 
 std::uint64_t FarCopies::backlog() const {
@@ -111,10 +108,13 @@ std::optional<DeviceId> FarCopies::choose_way(const LogState& state, RangeSet& p
     return surroundings_.furthest(side, {}, detour_);
   };
   // So near a busy gateway, a copy towards it would only slow the upload that makes the same journey.
-  if (uploader_.is_crowded() && uploader_.flowing().value_or(net::kMaxHops) <= kFarHops && failures_ <= 1) {
-    const std::optional<DeviceId> outward = away_from(uploader_.first_relay());
+  if (uploader_.is_slow() && is_near_a_gateway() && failures_ <= 1) {
+    const std::optional<DeviceId> inward = uploader_.first_relay();
+    const std::optional<DeviceId> outward = away_from(inward);
     places = places - held_once(state.copies, Copy::Kind::far);
-    const bool worth_it = outward && !places.empty() && !ends_short(state, *outward, kWorthAnotherCopy);
+    const bool worth_it = outward && inward && outward != inward &&
+                          surroundings_.overlap(*outward, *inward) < kOnTheSameSide && !places.empty() &&
+                          !ends_short(state, *outward, 1);
     return worth_it ? outward : std::nullopt;
   }
   // What has stopped short on one side goes the other way, and only what has.
@@ -141,19 +141,20 @@ void FarCopies::run() {
   const LogId current{context_.self(), context_.boot()};
   const std::optional<int> hops = uploader_.flowing();
   if (context_.now >= rest_until_) {
-    ripe_ = hops && !(uploader_.is_crowded() && is_near_a_gateway()) ? ripening_ : store_.state(current).end;
+    const bool at_once = !hops || (uploader_.is_slow() && is_near_a_gateway() && *hops > kNearHops);
+    ripe_ = at_once ? store_.state(current).end : ripening_;
     ripening_ = store_.state(current).end;
     rest_until_ =
         context_.now + std::max({context_.on_battery() ? kRestOnBattery : kRestOnMains, round_trip_});
-    if (hops) rest_until_ = context_.now + kGatewaysChance;
+    if (hops) rest_until_ = context_.now + (uploader_.is_slow() ? kSlowGatewaysChance : kGatewaysChance);
   }
   std::optional<std::pair<LogId, RangeSet>> next;
   for (const auto& [log, state] : store_.own_logs()) {
     RangeSet places = owed(log, state);
     if (!places.empty()) due_ = rest_until_;
     if (log == current) places = places & RangeSet(0, ripe_);
-    const RangeSet at_risk = places - state.archived();
-    if (context_.now < archived_at_ || (is_near_a_gateway() && (uploader_.is_crowded() || !at_risk.empty())))
+    const RangeSet at_risk = places - uploader_.at_surface(log);
+    if (context_.now < archived_at_ || (is_near_a_gateway() && (uploader_.is_slow() || !at_risk.empty())))
       places = at_risk;
     if (!places.empty() && (!next || log == current)) next = {log, std::move(places)};
   }
@@ -167,7 +168,7 @@ void FarCopies::run() {
   }
   send(next->first, next->second, *first_hop);
   // What one archive has already is in no hurry.
-  if ((next->second - store_.state(next->first).archived()).empty())
+  if ((next->second - uploader_.at_surface(next->first)).empty())
     archived_at_ = context_.now + 3 * kGatewaysChance;
   due_ = context_.now + 50 * kMillisecond;
 }
@@ -178,14 +179,14 @@ void FarCopies::send(const LogId& log, const RangeSet& places, DeviceId first_ho
   const bool lopsided = is_lopsided(state, ends.first()) || is_lopsided(state, ends.end() - 1);
   const Nanos calm = 10 * context_.air.hop_time(context_.usual_bytes());
   // Among a gateway's queues a batch can be lost, and a sleeper's usual wait for that would be over a minute.
-  const bool hurried = failures_ == 0 && is_near_a_gateway() && !(places - state.archived()).empty();
+  const bool hurried = failures_ == 0 && is_near_a_gateway() && !(places - uploader_.at_surface(log)).empty();
   const net::Heading heading{
       net::Heading::Rule::away, {first_hop}, 0, kDistance + (lopsided ? kFurtherIfLopsided : 0), {detour_}};
   Replicator::Job job{
       .heading = heading,
       .log = log,
       .owed = places,
-      .receipts_from = context_.on_battery() ? kStampsWorthReceipts : 0,
+      .load = context_.on_battery() ? Replicator::Load::bare : Replicator::Load::whole,
       // A batch that is only slow must not be sent again: that would slow the rest.
       .patience =
           std::max((15 * kSecond + 6 * calm) * (context_.on_battery() && !hurried ? 3 : 1), 4 * round_trip_)};
@@ -200,22 +201,6 @@ void FarCopies::send(const LogId& log, const RangeSet& places, DeviceId first_ho
   });
 }
 
-/// Where the air cannot carry all, it goes first to the entries that one fall would take.
-void FarCopies::make_room(const LogId& log, const Replicator::Outcome& outcome) {
-  const LogState& state = store_.state(log);
-  if (outcome.sent.empty()) return;
-  if ((outcome.sent - state.archived()).empty()) {
-    const Nanos rest = std::min(kRestPerArchivedTrip * outcome.round_trip, 2 * kLongestRest);
-    archived_at_ = std::max(archived_at_, context_.now + rest);
-    return;
-  }
-  // A copy that stops short is worth less than an upload, and silence may be a cut or a liar.
-  const bool went_the_whole_way = !outcome.statements.empty() && outcome.statements[0].short_by == 0;
-  if (went_the_whole_way && outcome.round_trip > kSlowTrip &&
-      (owed(log, state) - state.archived()).count() < kPastCatchingUp)
-    uploader_.give_way(log);
-}
-
 void FarCopies::on_outcome(const LogId& log, DeviceId first_hop, const Replicator::Outcome& outcome) {
   --out_;
   const Statement said = outcome.statements.empty() ? Statement{} : outcome.statements[0];
@@ -228,10 +213,13 @@ void FarCopies::on_outcome(const LogId& log, DeviceId first_hop, const Replicato
   const bool quick = !outcome.crowded &&
                      outcome.round_trip < 2 * kSecond + 10 * context_.air.hop_time(context_.usual_bytes());
   // Slow air is shared with others who are sending theirs.
-  const bool rests = !quick && context_.on_battery() && !is_near_a_gateway() && !uploader_.is_crowded();
+  const bool rests = !quick && context_.on_battery() && !is_near_a_gateway() && !uploader_.is_slow();
   const Nanos rest = rests ? std::min(3 * outcome.round_trip, kLongestRest) : 0;
   due_ = context_.now + rest;
-  if (!quick) make_room(log, outcome);
+  if (!quick && !outcome.sent.empty() && (outcome.sent - uploader_.at_surface(log)).empty()) {
+    const Nanos archived_rest = std::min(kRestPerArchivedTrip * outcome.round_trip, 2 * kLongestRest);
+    archived_at_ = std::max(archived_at_, context_.now + archived_rest);
+  }
   if (!kept) {
     avoided_ = first_hop;
     window_ = 1;

@@ -15,7 +15,7 @@ class FarCopies {
   static constexpr std::size_t kDistance = 18;
 
   FarCopies(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
-            Uploader& uploader, const HolderWatch& watch, std::function<Checkpoint()> sign_checkpoint)
+            const Uploader& uploader, const HolderWatch& watch, std::function<Checkpoint()> sign_checkpoint)
       : context_(context),
         store_(store),
         replicator_(replicator),
@@ -48,14 +48,13 @@ class FarCopies {
   void probe();
   /// With no places, it only learns where the way ends.
   void send(const LogId& log, const RangeSet& places, DeviceId first_hop);
-  void make_room(const LogId& log, const Replicator::Outcome& outcome);
   void on_outcome(const LogId& log, DeviceId first_hop, const Replicator::Outcome& outcome);
 
   Context& context_;
   LogStore& store_;
   Replicator& replicator_;
   const net::Surroundings& surroundings_;
-  Uploader& uploader_;
+  const Uploader& uploader_;
   const HolderWatch& watch_;
   std::function<Checkpoint()> sign_checkpoint_;
   Deadline due_;

@@ -1,5 +1,6 @@
 #include "device/log/messages.h"
 
+#include "device/log/batch.h"
 #include "device/net/packet.h"
 
 namespace meshtime {
@@ -8,7 +9,7 @@ namespace {
 // The flags of a request.
 constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kEverywhere = 8, kShrunk = 16,
                    kHasNonce = 32, kHasCheckpoint = 64, kHasAcknowledgement = 128, kLacking = 256,
-                   kArchived = 512, kWantsKeys = 1024;
+                   kArchived = 512, kWantsKeys = 1024, kHasReceipts = 2048;
 // The flags of a statement, around the number of its MACs.
 constexpr unsigned kNoRoom = 1, kHasWay = 2, kListsLogs = 4, kMacCountShift = 3, kMadeRoom = 32, kIsCut = 64,
                    kHasAcquaintance = 128, kHasProof = 256, kKeepsKeys = 512, kHasKeys = 1024;
@@ -71,11 +72,12 @@ Statement statement_of(DeviceId signer, const LogHolding& holding, Seq first) {
 
 Bytes encode_request(const Request& request) {
   Writer out;
-  out.varint((request.wants_keys ? kWantsKeys : 0) | (request.archived ? kArchived : 0) |
-             (request.lacking ? kLacking : 0) | (request.log ? kHasLog : 0) |
-             (request.inventory ? kInventory : 0) | (request.wants_receipt ? kWantsReceipt : 0) |
-             (request.everywhere ? kEverywhere : 0) | (request.shrunk ? kShrunk : 0) |
-             (request.nonce ? kHasNonce : 0) | (request.checkpoint.empty() ? 0 : kHasCheckpoint) |
+  out.varint((request.receipts.empty() ? 0 : kHasReceipts) | (request.wants_keys ? kWantsKeys : 0) |
+             (request.archived ? kArchived : 0) | (request.lacking ? kLacking : 0) |
+             (request.log ? kHasLog : 0) | (request.inventory ? kInventory : 0) |
+             (request.wants_receipt ? kWantsReceipt : 0) | (request.everywhere ? kEverywhere : 0) |
+             (request.shrunk ? kShrunk : 0) | (request.nonce ? kHasNonce : 0) |
+             (request.checkpoint.empty() ? 0 : kHasCheckpoint) |
              (request.acknowledgement.empty() ? 0 : kHasAcknowledgement));
   if (request.log) write_short_log(out, *request.log);
   if (request.nonce) {
@@ -88,13 +90,14 @@ Bytes encode_request(const Request& request) {
     out.sized(request.acknowledgement);
     request.spared.write(out);
   }
+  if (!request.receipts.empty()) write_receipts(out, request.receipts);
   out.raw(request.entries);
   return out.take();
 }
 
 std::optional<Request> decode_request(ByteView bytes) {
   Reader in(bytes);
-  const std::uint64_t flags = in.varint(2 * kWantsKeys - 1);
+  const std::uint64_t flags = in.varint(2 * kHasReceipts - 1);
   Request request{.inventory = (flags & kInventory) != 0,
                   .wants_receipt = (flags & kWantsReceipt) != 0,
                   .everywhere = (flags & kEverywhere) != 0,
@@ -113,6 +116,7 @@ std::optional<Request> decode_request(ByteView bytes) {
     request.acknowledgement = copy_of(in.sized());
     request.spared = RangeSet::read(in);
   }
+  if ((flags & kHasReceipts) != 0) request.receipts = read_receipts(in, request.log.value_or(LogId{}));
   request.entries = copy_of(in.rest());
   return in.ok() ? std::optional(std::move(request)) : std::nullopt;
 }

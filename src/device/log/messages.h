@@ -43,7 +43,9 @@ struct Request {
   Bytes checkpoint;       ///< In its short form, or empty.
   Bytes acknowledgement;  ///< A collector's, or empty.
   RangeSet spared;        ///< With that: the places which it does not free.
-  Bytes entries;          ///< See device/log/batch.h.
+  /// Of entries that an archive has without them. Their log is the request's.
+  std::vector<Receipt> receipts;
+  Bytes entries;  ///< See device/log/batch.h.
 };
 
 Bytes encode_request(const Request& request);

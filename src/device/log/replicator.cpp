@@ -8,12 +8,9 @@ namespace {
 using Rule = net::Heading::Rule;
 
 constexpr std::size_t kMaxEntries = 32;
-
-/// About what an entry takes on the air.
-std::size_t air_size(const StoredEntry& stored) {
-  constexpr std::size_t kReceiptBytes = 90;
-  return stored.parcel.packed.bytes->size() + kReceiptBytes * stored.receipts.size();
-}
+constexpr std::size_t kStampsWorthReceipts = 6;
+/// About what one takes on the air.
+constexpr std::size_t kReceiptBytes = 90;
 
 }  // namespace
 
@@ -39,24 +36,36 @@ Replicator::Ticket Replicator::start(Job job, Done done, const OpenedEntry* entr
 void Replicator::gather(Ticket ticket) {
   Exchange& exchange = open_.at(ticket);
   Job& job = exchange.job;
-  if (job.owed.empty() || exchange.bytes >= context_.usual_bytes() ||
-      exchange.entries.size() == kMaxEntries) {
-    for (StoredEntry& entry : exchange.entries) {
-      if (entry.entry.stamps.size() < job.receipts_from) entry.receipts.clear();
-    }
+  if (job.owed.empty() || exchange.bytes >= context_.usual_bytes() || exchange.entries.size() == kMaxEntries)
     return transmit(exchange);
-  }
   const RangeSet::Range place{job.owed.first(), job.owed.first() + 1};
   job.owed.remove(place);
-  if (job.heading.rule == Rule::inward) store_.note_sending(job.log, place.first);
+  const bool upload = job.heading.rule == Rule::inward;
+  // No archive's answer would show that it lacks better receipts than those it has.
+  const bool bettered = upload && store_.state(job.log).bettered.contains(place.first);
+  const Load load = bettered && job.load == Load::bare ? Load::whole : job.load;
+  if (upload) store_.note_sending(job.log, place.first);
   // The receiver checks the signatures.
-  store_.load(job.log, place, Check::none, [this, ticket](Seq, std::optional<StoredEntry> stored) {
+  store_.load(job.log, place, Check::none, [this, ticket, load](Seq, std::optional<StoredEntry> stored) {
     const auto found = open_.find(ticket);
     if (found == open_.end()) return;
-    found->second.bytes += stored ? air_size(*stored) : context_.usual_bytes() / kMaxEntries;
-    if (stored) found->second.entries.push_back(std::move(*stored));
+    if (!stored) found->second.bytes += context_.usual_bytes() / kMaxEntries;
+    if (stored) take(found->second, std::move(*stored), load);
     gather(ticket);
   });
+}
+
+void Replicator::take(Exchange& exchange, StoredEntry stored, Load load) {
+  std::vector<Receipt>& receipts = stored.receipts;
+  const bool bare =
+      load == Load::bare && stored.entry.stamps.size() < kStampsWorthReceipts && !receipts.empty();
+  // Far copies that fill the room of the receipts are lost more often.
+  const bool saves_room = bare && exchange.job.heading.rule == Rule::inward;
+  exchange.bytes += (load == Load::receipts ? sizeof(Digest) : stored.parcel.packed.bytes->size()) +
+                    (saves_room ? 0 : kReceiptBytes * receipts.size());
+  if (bare) exchange.bare.add({stored.parcel.seq, stored.parcel.seq + 1});
+  receipts.resize(bare ? 0 : std::min(receipts.size(), kMaxReceiptsSent));
+  exchange.entries.push_back(std::move(stored));
 }
 
 std::optional<Replicator::Partner> Replicator::partner_of(const net::Heading& heading) {
@@ -64,10 +73,22 @@ std::optional<Replicator::Partner> Replicator::partner_of(const net::Heading& he
   return Partner{heading.rule, heading.rule == Rule::inward ? heading.gateway : heading.ahead.back()};
 }
 
+Bytes Replicator::encode_receipts(Exchange& exchange) {
+  Request request{.log = exchange.job.log, .nonce = context_.random.next()};
+  for (const StoredEntry& entry : exchange.entries) {
+    request.receipts.insert(request.receipts.end(), entry.receipts.begin(), entry.receipts.end());
+    exchange.places.add({entry.parcel.seq, entry.parcel.seq + 1});
+  }
+  if (!exchange.places.empty()) request.span = {exchange.places.first(), exchange.places.first()};
+  return encode_request(request);
+}
+
 Bytes Replicator::encode(Exchange& exchange, Thread& thread) {
   const Job& job = exchange.job;
   const Rule rule = job.heading.rule;
   Request request = job.request;
+  exchange.places = {};
+  if (job.load == Load::receipts) return encode_receipts(exchange);
   if (exchange.entries.empty() && !request.nonce) request.nonce = context_.random.next();
   if (request.nonce || !thread.last || thread.log != job.log) request.log = job.log;
   if (!request.nonce) thread.turn_to(job.log);
@@ -76,7 +97,6 @@ Bytes Replicator::encode(Exchange& exchange, Thread& thread) {
            (rule == Rule::along || context_.is_widely_known(blob, rule == Rule::inward));
   };
   const std::size_t room = net::kMaxBodyBytes - encode_request(request).size();
-  exchange.places = {};
   Writer out;
   for (const StoredEntry& entry : exchange.entries) {
     const std::size_t before = out.view().size();
@@ -98,10 +118,12 @@ void Replicator::transmit(Exchange& exchange) {
   const std::optional<Partner> partner = partner_of(job.heading);
   if (partner && threads_.size() >= kMaxThreads && !threads_.contains(*partner)) threads_.clear();
   Thread fresh;
-  Thread& thread = partner && !exchange.entries.empty() ? threads_[*partner] : fresh;
+  Thread& thread =
+      partner && !exchange.entries.empty() && job.load != Load::receipts ? threads_[*partner] : fresh;
   // Over many hops, one that is still out may well be lost or overtaken.
   const bool unsure = job.heading.rule == Rule::inward && std::ranges::any_of(open_, [&](const auto& other) {
                         return other.second.serial && !other.second.entries.empty() &&
+                               other.second.job.load != Load::receipts &&
                                partner_of(other.second.job.heading) == partner;
                       });
   if (exchange.form != Form::lean || unsure) thread = {};
@@ -133,6 +155,7 @@ void Replicator::finish(Ticket ticket, Outcome outcome) {
   // Receipts that came meanwhile have yet to go.
   if (exchange.job.heading.rule == Rule::inward)
     outcome.sent = outcome.sent - store_.state(exchange.job.log).rewitnessed;
+  outcome.bare = exchange.bare;
   outcome.round_trip = context_.now - exchange.sent_at;
   if (outcome.end == Outcome::End::answered) exchange.entries.clear();
   cancel(ticket);

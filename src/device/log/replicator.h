@@ -14,6 +14,13 @@ class Replicator {
   static constexpr std::size_t kMaxOpen = 192;
   static constexpr std::size_t kMaxThreads = 32;
 
+  /// What goes of each entry.
+  enum class Load : std::uint8_t {
+    whole,
+    bare,      ///< Not its receipts, where those would nearly double it.
+    receipts,  ///< The receiver has the rest.
+  };
+
   struct Job {
     net::Heading heading;
     Priority priority = Priority::bulk;
@@ -21,8 +28,7 @@ class Replicator {
     Request request;  ///< But for its log and entries. One with no entries gets a nonce, if it has none.
     /// The first of these go with it, as many as suit one message.
     RangeSet owed;
-    /// Only an entry of so many stamps or more takes its receipts along.
-    std::size_t receipts_from = 0;
+    Load load = Load::whole;
     Nanos patience = 0;
     std::vector<StoredEntry>
         given;  ///< Entries that are not read from the store, to go in place of any owed.
@@ -34,6 +40,7 @@ class Replicator {
 
     End end = End::silent;
     RangeSet sent;
+    RangeSet bare;  ///< Those whose receipts stayed behind.
     Nanos round_trip = 0;
     bool crowded = false;  ///< Only the relays' word.
     std::vector<Statement> statements;
@@ -68,6 +75,7 @@ class Replicator {
     Done done;
     std::vector<StoredEntry> entries;
     RangeSet places;  ///< Of the entries, or of all that may still be read.
+    RangeSet bare;
     std::size_t bytes = 0;
     Form form = Form::lean;
     std::optional<std::uint8_t> serial;  ///< Once it has been sent.
@@ -78,7 +86,9 @@ class Replicator {
   using Partner = std::pair<net::Heading::Rule, DeviceId>;
 
   void gather(Ticket ticket);
+  static void take(Exchange& exchange, StoredEntry stored, Load load);
   void transmit(Exchange& exchange);
+  Bytes encode_receipts(Exchange& exchange);
   Bytes encode(Exchange& exchange, Thread& thread);
   [[nodiscard]] bool read_answer(const Exchange& exchange, Reader in, Outcome& outcome);
   void finish(Ticket ticket, Outcome outcome);

@@ -284,6 +284,52 @@ TEST(Upload, ABacklogIsShownAndDrainsThroughLossOnceTheCableIsBack) {
   EXPECT_EQ(tunnel.uplink(15).backlog, 0);
 }
 
+/// Device 7 stamps on air so slow that its uploads wait. Returns once the archive has the last without its
+/// receipts.
+std::vector<StampResult> stamp_on_slow_air(Tunnel& tunnel) {
+  for (auto& node : tunnel.nodes) node.air.byte_time = 100 * kMicrosecond;
+  std::vector<StampResult> issued = tunnel.stamp_many(7, 1);
+  tunnel.nodes[0].busy_until = tunnel.now + 7 * kSecond;
+  tunnel.wait(12);
+  issued.push_back(tunnel.stamp_many(7, 1)[0]);
+  tunnel.wait(8);
+  EXPECT_EQ(tunnel.archived(0, issued), 2);
+  EXPECT_EQ(tunnel.receipts_in(0, 7), 2);
+  EXPECT_EQ(tunnel.uplink(7).backlog, 1);
+  return issued;
+}
+
+TEST(Upload, OnSlowAirAnEntryGoesAheadOfItsReceipts) {
+  Tunnel tunnel(16, {0, 15});
+  const std::size_t before = tunnel.nodes[0].entries_taken;
+  stamp_on_slow_air(tunnel);
+  tunnel.wait(30);
+  for (const DeviceId gateway : {0U, 15U}) EXPECT_EQ(tunnel.receipts_in(gateway, 7), 4);
+  EXPECT_EQ(tunnel.uplink(7).backlog, 0);
+  EXPECT_EQ(tunnel.nodes[0].entries_taken - before, 2) << "no entry goes twice";
+}
+
+TEST(Upload, ReceiptsThatStayedBehindOutlastARestartAndAreSentBeforeAnythingIsErased) {
+  Tunnel tunnel(16, {0, 15});
+  const std::vector<StampResult> issued = stamp_on_slow_air(tunnel);
+  tunnel.nodes[7].log->flush(tunnel.nodes[7].now());
+  tunnel.wait(1);
+  tunnel.nodes[7].limits.own_bytes = 1;
+  tunnel.start(7);
+  tunnel.wait(400);
+  EXPECT_EQ(tunnel.on_own_disk(7, issued), 0);
+  for (const DeviceId gateway : {0U, 15U}) EXPECT_EQ(tunnel.receipts_in(gateway, 7), 4);
+}
+
+TEST(Upload, AnArchiveThatLosesAnEntryBeforeItsReceiptsComeIsSentItAgain) {
+  Tunnel tunnel(16, {0});
+  const std::vector<StampResult> issued = stamp_on_slow_air(tunnel);
+  tunnel.lose_archive(0);
+  tunnel.wait(200);
+  EXPECT_EQ(tunnel.archived(0, issued), 2);
+  EXPECT_EQ(tunnel.receipts_in(0, 7), 4);
+}
+
 TEST(Upload, NewEntriesDoNotWaitBehindABacklog) {
   Tunnel tunnel(16, {0, 15});
   tunnel.set_cables(false);

@@ -10,14 +10,21 @@ constexpr Nanos kStartSpread = 10 * kSecond;
 /// Entries wait this long between batches, and the first half as long: for company, and for a blast to pass.
 constexpr Nanos kGatherOnMains = 3 * kSecond;
 constexpr Nanos kGatherOnBattery = 8 * kSecond;
+constexpr Nanos kGatherOnBatteryIfSlow = 16 * kSecond;
 /// Behind this many entries, new ones and checkpoints go ahead.
 constexpr Seq kLongBacklog = 64;
 constexpr Nanos kLongestRest = 120 * kSecond;
 /// A round trip at the load that a gateway is said to take.
 constexpr Nanos kUsualQueues = 30 * kSecond;
-/// Behind so many entries, it rests for this long after each far copy that is slow.
-constexpr Seq kSomeBacklog = 4;
-constexpr Nanos kGivesWayFor = 90 * kSecond;
+/// After a wait in queues of over the first, the air counts as slow. After one of over the second, all that
+/// is safe from a fall rests for so many times as long.
+constexpr Nanos kSlowQueues = 1500 * kMillisecond;
+constexpr Nanos kLongQueues = 4500 * kMillisecond;
+constexpr Nanos kRestPerWait = 4;
+constexpr Nanos kLongestGivingWay = 90 * kSecond;
+/// On slow air, receipts wait until they are those of so many entries, or for so long.
+constexpr Seq kWorthABatch = 4;
+constexpr Nanos kGatherReceipts = 20 * kSecond;
 constexpr std::size_t kMaxEditions = 64;
 /// A gateway can start so many reviews at once, and one more each `kNoHurry`.
 constexpr Nanos kReviewsAtOnce = 4;
@@ -27,6 +34,7 @@ enum Urgency : std::uint8_t {
   kReview,
   kSecondArchive,
   kJournal,
+  kReceipts,
   kAdopted,
   kEarlier,
   kSurvey,
@@ -45,6 +53,7 @@ void Uploader::review(const LogId& log) {
   Upload& upload = upload_of(log);
   upload.again = upload.surveying || upload.survey_from > 0;
   upload.surveyed = false;
+  upload.bare = {};
   // An archive that has changed may take what it refused.
   upload.not_before = {};
 }
@@ -172,7 +181,9 @@ void Uploader::on_entry(const LogId& log) {
   if (editions_.empty()) return;
   upload_of(log);
   if (log.stream == Stream::journal && context_.now >= journal_hurried_until_) return;
-  const Nanos gather = context_.on_battery() ? kGatherOnBattery : kGatherOnMains;
+  const Nanos gather = !context_.on_battery() ? kGatherOnMains
+                       : is_slow()            ? kGatherOnBatteryIfSlow
+                                              : kGatherOnBattery;
   ripen_at_.no_later_than(std::max(context_.now + gather / 2, ripened_ + gather));
 }
 
@@ -208,6 +219,26 @@ RangeSet Uploader::unarchived(const LogId& log) const {
   return store_.state(log).sendable() - store_.state(log).archived() - of_another_history(log);
 }
 
+Uploader::Choice Uploader::choose_stamps(const LogId& log, Upload& upload, const RangeSet& lacked,
+                                         const net::Route* route) {
+  const bool own = log.device == context_.self();
+  const bool only_urgent = own && context_.now < urgent_until_;
+  RangeSet owed = lacked - upload.bare;
+  if (only_urgent) owed = owed - store_.state(log).far - replicator_.in_flight(log, net::Heading::Rule::away);
+  if (owed.empty()) {
+    const Seq enough = context_.now < upload.receipts_at ? kWorthABatch : 1;
+    if (only_urgent || lacked.count() < enough) return {};
+    return {kReceipts, log, lacked, route, Replicator::Load::receipts};
+  }
+  if (owed.first() >= upload.live_from && owed.count() > kLongBacklog)
+    upload.live_from = owed.end() - kLongBacklog / 4;
+  const RangeSet live = owed & RangeSet(upload.live_from, kMaxSeq);
+  const bool current = log.boot == context_.boot();
+  const auto load = own && is_slow() ? Replicator::Load::bare : Replicator::Load::whole;
+  if (!live.empty()) return {current ? kLive : own ? kEarlier : kCurrent, log, live, route, load};
+  return {current ? kCurrent : own ? kEarlier : kAdopted, log, owed, route, load};
+}
+
 Uploader::Choice Uploader::choose_for(const LogId& log, Upload& upload,
                                       const std::vector<const net::Route*>& routes) {
   const bool own = log.device == context_.self();
@@ -219,13 +250,8 @@ Uploader::Choice Uploader::choose_for(const LogId& log, Upload& upload,
   if (log.stream == Stream::journal && !owed.empty()) {
     if (!own || context_.now < journal_hurried_until_) return {kAdopted, log, owed, routes[0]};
     if (context_.now >= journals_at_ && !is_crowded()) return {kJournal, log, owed, routes[0]};
-  } else if (!owed.empty()) {
-    if (owed.first() >= upload.live_from && owed.count() > kLongBacklog)
-      upload.live_from = owed.end() - kLongBacklog / 4;
-    const RangeSet live = owed & RangeSet(upload.live_from, kMaxSeq);
-    const bool current = log.boot == context_.boot();
-    if (!live.empty()) return {current ? kLive : own ? kEarlier : kCurrent, log, live, routes[0]};
-    return {current ? kCurrent : own ? kEarlier : kAdopted, log, owed, routes[0]};
+  } else if (Choice first = choose_stamps(log, upload, owed, routes[0]); first.urgency != kNone) {
+    return first;
   }
   return choose_second_archive(log, upload, in_flight, routes);
 }
@@ -269,23 +295,26 @@ bool Uploader::start_next() {
   for (; !to_adopt_.empty() && uploads_.size() < most; to_adopt_.erase(to_adopt_.begin()))
     upload_of(*to_adopt_.begin()).second_at = context_.now;
   Choice best;
+  Deadline next_look = context_.now < urgent_until_ ? urgent_until_ : Deadline();
   for (auto next = uploads_.begin(); next != uploads_.end();) {
     auto& [log, upload] = *next++;
     Choice choice = choose_for(log, upload, routes);
     const bool ended = log.device == context_.self()
                            ? !store_.logs().contains(log)
                            : choice.urgency == kNone && out_ == 0 && context_.now >= upload.not_before;
+    if (context_.now < upload.receipts_at) next_look.no_later_than(upload.receipts_at);
     if (choice.urgency > best.urgency) best = std::move(choice);
     if (ended && best.log != log) uploads_.erase(std::prev(next));
   }
   if (best.urgency == kNone) {
+    look_at_ = next_look;
     if (!to_adopt_.empty() && uploads_.size() < most) look_at_ = context_.now;
     if (context_.now >= journals_at_)
       journals_at_ = context_.now + kNoHurry + context_.random.below(kNoHurry);
     return false;
   }
   if (best.route != nullptr) {
-    archives_.send({.log = best.log, .owed = best.owed}, *best.route, done(best.log));
+    archives_.send({.log = best.log, .owed = best.owed, .load = best.load}, *best.route, done(best.log));
     return true;
   }
   Upload& upload = uploads_.at(best.log);
@@ -324,9 +353,30 @@ void Uploader::note_unheard(const LogId& log, const std::vector<Copy>& fresh) {
   for (const Copy& copy : silent) store_.note_copy(log, copy.with(copy.held - state.stored));
 }
 
+void Uploader::note_wait(const Archives::Result& result) {
+  // A silence may be a cut or a liar.
+  if (result.sent.empty() || !result.answered) return;
+  if (result.queued > kSlowQueues) slow_until_ = context_.now + kNoHurry / 3;
+  const Nanos span = std::min(kRestPerWait * result.queued, kLongestGivingWay);
+  if (result.queued > kLongQueues) urgent_until_ = std::max(urgent_until_, context_.now + span);
+}
+
+// An archive that lacks an entry whose receipts it was sent is owed the whole again.
+void Uploader::note_bare(const LogId& log, const Archives::Result& result) {
+  const auto found = uploads_.find(log);
+  // A holder sends the whole, as its entry may be a fork of the archive's.
+  if (found == uploads_.end() || result.fresh.empty() || log.device != context_.self()) return;
+  Upload& upload = found->second;
+  const RangeSet still = upload.bare - result.sent;
+  upload.bare = (still | result.unsent) - store_.state(log).archived();
+  if (still.empty() && !upload.bare.empty() && is_slow()) upload.receipts_at = context_.now + kGatherReceipts;
+}
+
 void Uploader::on_result(const LogId& log, const Archives::Result& result) {
   const bool was_full = out_-- >= window_;
   look_at_ = context_.now;
+  note_wait(result);
+  note_bare(log, result);
   // A log that archives will not take must not keep the others waiting.
   if (const auto upload = uploads_.find(log); upload != uploads_.end() && !result.sent.empty()) {
     if (result.refused) check_history(log, result.sent.first());
@@ -344,12 +394,11 @@ void Uploader::on_result(const LogId& log, const Archives::Result& result) {
   if (!result.answered) {
     window_ = 1;
     if (result.crowded) slowed_at_ = context_.now;
-    if (result.crowded) rest(std::min(result.round_trip, kLongestRest));
+    // One batch that is lost has held up its entries for long enough.
+    if (result.crowded && archives_.failures() > 1) rest(std::min(result.round_trip, kLongestRest));
     return rest(context_.random.below(kSecond << std::min(archives_.failures() + 1, 6)));
   }
   if (result.sent.empty()) return;
-  if (log == LogId{context_.self(), context_.boot()} && unarchived(log).count() < kSomeBacklog)
-    left_waiting_ = 0;
   partnered_ = (result.sent - held_twice(result.fresh, Copy::Kind::archive)).empty();
   if (!result.crowded) {
     window_ = std::min(window_ + (was_full ? 1 : 0), kWidestWindow);
@@ -379,18 +428,9 @@ Deadline Uploader::next_timer() const {
   return due ? std::max({*due, rest_until_, context_.background_at}) : Deadline();
 }
 
-// Far copies alone can keep the air slow, so uploads get their turn again, and keep it while they keep up.
-void Uploader::give_way(const LogId& log) {
-  const Seq backlog = unarchived(log).count();
-  if (!is_crowded() || backlog < kSomeBacklog) return;
-  if (context_.now >= gives_way_until_) {
-    if (backlog < left_waiting_ + kSomeBacklog) return;
-    // Neighbours must not all take their turns at once.
-    gives_way_until_ = context_.now + kNoHurry + context_.random.below(2 * kNoHurry);
-  }
-  left_waiting_ = backlog;
-  slowed_at_ = context_.now;
-  rest(std::min(kGivesWayFor, gives_way_until_ - context_.now));
+RangeSet Uploader::at_surface(const LogId& log) const {
+  const auto upload = uploads_.find(log);
+  return store_.state(log).archived() | (upload == uploads_.end() ? RangeSet() : upload->second.bare);
 }
 
 bool Uploader::is_crowded() const {

@@ -6,7 +6,8 @@
 namespace meshtime {
 
 /// It does nothing until a gateway has been heard. It sends less while relays say that they are crowded, so
-/// that past a gateway's capacity the backlog waits on disks, and not in queues.
+/// that past a gateway's capacity the backlog waits on disks, and not in queues. On slow air, entries go
+/// ahead of their receipts, which are as long again.
 class Uploader {
  public:
   static constexpr std::size_t kMaxAdopted = 512;
@@ -29,8 +30,6 @@ class Uploader {
   void hurry_journal() { journal_hurried_until_ = context_.now + kHealthPeriod; }
   /// Sends up this device's copy of another's log, until the archives have that.
   void adopt(const LogId& log);
-  /// Far copies of this log need the air more, if the gateway is not keeping up with it.
-  void give_way(const LogId& log);
   void run();
   [[nodiscard]] Deadline next_timer() const;
 
@@ -38,8 +37,10 @@ class Uploader {
   /// The places of one of its own logs that no archive of this mine would take: it signed them under another
   /// history of the roster, before it changed sides. They stay on its disk.
   [[nodiscard]] RangeSet of_another_history(const LogId& log) const;
-  /// Relays on the way to the gateway have lately had queues.
-  [[nodiscard]] bool is_crowded() const;
+  /// The places of a log that an archive has, with their receipts or without.
+  [[nodiscard]] RangeSet at_surface(const LogId& log) const;
+  /// Uploads have lately waited on their way.
+  [[nodiscard]] bool is_slow() const { return is_crowded() || context_.now < slow_until_; }
   /// The neighbour through which entries now go to a gateway.
   [[nodiscard]] std::optional<DeviceId> first_relay() const;
   /// The hops to the gateway that new entries are reaching; absent if they are not.
@@ -57,6 +58,8 @@ class Uploader {
     Seq live_from = 0;  ///< Behind a long backlog, entries from here on go first.
     Deadline second_at;
     Seq second_end = 0;              ///< Entries before this are owed to a second archive.
+    RangeSet bare;                   ///< An archive has these, and is still owed their receipts.
+    Uptime receipts_at;              ///< Until then those wait for company.
     Seq foreign_from = kMaxSeq + 1;  ///< See `of_another_history`.
   };
   struct Choice {
@@ -64,6 +67,7 @@ class Uploader {
     LogId log;
     RangeSet owed;  ///< With none, the log is to be surveyed.
     const net::Route* route = nullptr;
+    Replicator::Load load = Replicator::Load::whole;
   };
 
   /// What was last heard of a gateway.
@@ -78,6 +82,8 @@ class Uploader {
     Uptime ask_at;
   };
 
+  /// Relays on the way to the gateway have lately had queues.
+  [[nodiscard]] bool is_crowded() const;
   Upload& upload_of(const LogId& log);
   void review(const LogId& log);
   void review_all();
@@ -94,9 +100,13 @@ class Uploader {
   [[nodiscard]] RangeSet unarchived(const LogId& log) const;
   Choice choose_second_archive(const LogId& log, Upload& upload, const RangeSet& in_flight,
                                const std::vector<const net::Route*>& routes);
+  /// Of the entries, or their receipts, that no archive has.
+  Choice choose_stamps(const LogId& log, Upload& upload, const RangeSet& lacked, const net::Route* route);
   Choice choose_for(const LogId& log, Upload& upload, const std::vector<const net::Route*>& routes);
   bool start_next();
   void check_history(const LogId& log, Seq refused);
+  void note_wait(const Archives::Result& result);
+  void note_bare(const LogId& log, const Archives::Result& result);
   void on_result(const LogId& log, const Archives::Result& result);
   void rest(Nanos span) { rest_until_ = std::max(rest_until_, context_.now + span); }
 
@@ -119,8 +129,8 @@ class Uploader {
   Uptime ripened_;
   Uptime rest_until_;
   Uptime slowed_at_;
-  Uptime gives_way_until_;  ///< At the most.
-  Seq left_waiting_ = 0;    ///< The backlog when it last gave way; 0 once that is cleared.
+  Uptime slow_until_;
+  Uptime urgent_until_;  ///< Until then only those entries go that one fall could take.
   Uptime survey_at_;
   unsigned rounds_since_review_ = 0;
   Uptime journals_at_;
