@@ -121,6 +121,25 @@ TEST(Restart, DISABLED_CalendarsThatAreAllSetInABlackoutShiftNoInterval) {
       << "the time line has shifted";
 }
 
+TEST(Restart, DISABLED_ADeviceThatStartsInAHandOverAnswersInItsNeighboursGroup) {
+  TestRoom room(8, 0, 3);
+  room.run(120 * kSecond);
+  const Datum parent = *room.nodes[0].keeper->datum();
+  std::vector<DeviceId> others;
+  for (DeviceId device = 0; device < room.nodes.size(); ++device) {
+    if (!parent.charter.index_of({device, room.nodes[device].boot})) others.push_back(device);
+  }
+  const DeviceId stays = parent.charter.members[1].device;
+  room.nodes[parent.charter.members[0].device].cut_off = true;
+  for (int second = 0; room.nodes[stays].keeper->datum()->group == parent.group; room.run(kSecond))
+    ASSERT_LT(++second, 60);
+  const Charter heir = room.nodes[stays].keeper->datum()->charter;
+  std::erase_if(others, [&](DeviceId device) { return heir.index_of({device, room.nodes[device].boot}); });
+  room.start(others.at(0), 0);
+  room.run(15 * kSecond);
+  EXPECT_EQ(room.answer(others[0]).group, room.answer(stays).group) << "it has changed over early";
+}
+
 TEST(Restart, AnEraThatFollowsABlackoutAtOnceStartsOnTheCalendars) {
   for (const Nanos ran : {91 * kSecond, 105 * kSecond, 119 * kSecond}) {
     TestRoom room(6, 0, 3);
