@@ -24,6 +24,9 @@ The first guess was that uploads drown the portal. But smaller mines keep their 
 | 244 | 35 | 1 | 4 | under 90 s |
 | 247 | 12 | 3 | 12 | under 90 s |
 | 715 | 35 | 7 | 1 | 88 s |
+| 715 | none | 7 | 9 | 103 s |
+
+On a tenth seed of that last mine, the power failed before it had first been anchored. It came back 90 ms wide, and was still at 37 ms after 190 s. Its datum was not lost, so that is another cause, probably the want of a narrow tie to the feeds.
 
 ## Fix
 
