@@ -52,6 +52,18 @@ TEST(Contention, WhatIsOwedGetsMoreOfAPackedRoomOnlyWhileItsTimeIsSettled) {
   }
 }
 
+TEST(Contention, InAPackedRoomUploadsYieldForAMinuteToAStampThatIsSlow) {
+  PackedRoom prompt(1, true);
+  PackedRoom slow(1, true);
+  prompt.contention.note_stamp(kSecond, kStart);
+  slow.contention.note_stamp(2 * kSecond, kStart);
+  for (PackedRoom* room : {&prompt, &slow}) room->contention.rest_after(owed(Priority::bulk), kStart, kExchange, true);
+  EXPECT_LT(prompt.contention.earliest(owed(Priority::bulk)), kStart + kSecond);
+  EXPECT_GT(slow.contention.earliest(owed(Priority::bulk)), kStart + 4 * kSecond);
+  EXPECT_LT(slow.contention.earliest(owed(Priority::health)), kStart + kSecond);
+  EXPECT_GT(slow.frames(owed(Priority::bulk)), 100);
+}
+
 TEST(Contention, InAPackedRoomAReportWaitsNeitherForMapsNorForUploads) {
   PackedRoom room(1, false);
   room.contention.rest_after(map(), kStart, kExchange, true);
