@@ -13,7 +13,7 @@ Within 8 hops of a busy gateway no far copy was made, as the gateway was to take
 ## Fix
 
 What a busy gateway has not taken gets one far copy, in the other direction, with no wait for the gateway and no rest between batches. Where that way
-ended a hop short or more, none was made. [Far copies first](#far-copies-first) has what came after.
+ended a hop short or more, none was made. [Far copies first](#far-copies-first) and [Records before receipts](#records-before-receipts) have what came after.
 
 Far copies take the air that the backlog needs. Each row adds to the one before. The wait is the longest for an archive in
 `Surface.AGatewayAtHalfItsCapacityClearsABacklog`, over four or five seeds. That test allows 800 s.
@@ -83,9 +83,48 @@ reaching it. The kept rule lets uploads return. It halves the loss at the dead e
 
 Batches three times as large made more fail, and lost 156 to 373. Putting far copies ahead in the relays' queues changed little. A rest in proportion to the upload's own round trip lost 100 to 260.
 
+## Records before receipts
+
+That rest of the uploads is gone again. It made records late (S21), and an independent tester of the core (a model) showed that it kept itself going beside an idle gateway (R149).
+
+A count of the bytes showed another way. An uploaded entry of one stamp takes 360 bytes, of which its receipts are 170, and a sleeper's far copy leaves those out anyway. So on slow air the upload leaves them out too,
+and serves as the far copy. The archive's own answer says which entries lack receipts, so nothing more is saved on the disk, and nothing is erased before they are there.
+
+Each row is old stamps lost at the dead end, at four stamps a second, by seed. The last column is entries that still owe their receipts at the end of `records_are_prompt.toml`, of about 1,400.
+
+| tried | dead end | owed at a load that fits |
+| --- | --- | --- |
+| before | 57 to 629 on ten seeds, mean 202 | 30, 66 |
+| never any receipts, and no far copy within 8 hops, as a bound | 0, 0, 0 | all |
+| bare only behind a backlog, and far copies as before | 222, 281, 301 | |
+| bare after a trip of 4 s, and the whole entry again later | 0, 0, 2, 26, 15 | 835, 874: they never catch up |
+| the same, but whole if it has a far copy | 23, 17, 52, 71, 3 | 814, 876 |
+| only the receipts follow; no far copy within 8 hops | 44, 0, 5 | 204 to 312 |
+| and no rest after one lost batch, and entries gather for 12 s | 0 on five seeds | |
+| and a lost batch is given up in half the time | 54, 131, 23, 43, 0 | |
+| far copies again, after 40 s | 22, 136, 149, 221, 7, with that shorter patience | |
+| far copies at once from 4 to 8 hops, and only outward; uploads that have one rest by their own wait | 13, 14, 49, 0, 0 | 367 after 30 minutes |
+| and entries gather for 16 s, and receipts for 20 at most (kept) | none on 12 seeds of 20, and 1 to 82 on the rest; mean 8 | |
+
+We took the far copies for the cure, and at a dead end they were most of the trouble: those of devices within three hops crossed the very tunnel that the others needed. They are still needed beyond what bare uploads can carry.
+
+| load, stamps a second | place | lost before | lost after |
+| --- | --- | --- | --- |
+| 3 | dead end | up to 34, on 4 seeds of 10 | 2, on 1 of 10 |
+| 4 | mid-tunnel | 1, on 1 of 10 | none, on 20 |
+| 6 | mid-tunnel | 16, on 1 of 10 | up to 16, on 3 of 10 |
+| 6 | dead end | 814 to 1,046, on 3 | 424 to 843, on 20 |
+
+Four a second is about what that tunnel carries with no receipts at all, and a trace of a bad seed showed trips of 50 to 90 s with hardly a far copy on the air. **So the bug stays open** at and beyond that load. What is left of an entry is its signature,
+its digest and its evidence.
+
+Three ways to lose receipts were closed before it was used. Better receipts for an entry that has two go with the whole entry, as no answer would show that they are missing. A holder sends whole entries, which may be forks. Receipts that a
+full archive leaves out stay owed.
+
 ## Test
 
-`tests/bugs/records/fall_near_a_busy_gateway.py`. What is left is in `fall_near_a_busy_gateway_and_dead_end.py`.
+`tests/bugs/records/fall_near_a_busy_gateway.py` and `records_go_ahead_of_receipts.toml`, and in `src/device/log`, `Upload.OnSlowAirAnEntryGoesAheadOfItsReceipts` and the three that follow it.
+What is left is in `fall_near_a_busy_gateway_and_dead_end.py`. Its load is six stamps a second, as at four it fails only on some seeds.
 
 ## Cost
 
@@ -107,3 +146,6 @@ This is the same scenario just before and after far copies were put first.
 | 701 | 73%, 76% | 0.94, 0.95 | 955, 976 |
 | 702 | 75%, 70% | 0.96, 0.96 | 970, 930 |
 | 703 | 73%, 62% | 0.93, 0.94 | 949, 989 |
+
+With records before receipts, those seeds have 94%, 92% and 82% archived in 120 s, 0.94, 0.95 and 0.93 mA, and waits of 936, 921 and 987 ms. The price is in the witnesses. In a variant close to the one kept, about 10,000 entries
+still owed the archive something at the end, nearly all only their receipts, where 4,300 had owed everything. At a load that just fits, p99 of the wait for the archive is 85 to 104 s, and was 43 to 73.

@@ -43,6 +43,9 @@ Among sleepers on sixteen channels, one tunnel carries about four stamps a secon
 In the small case, 51% and 69% are. A window of 16 batches, a round trip of 22 s before a sender slows down, and ignoring the relays' marks gave 41% to 75%, alone or together, so the limit is in the air and not in the sender.
 Each entry would have to be smaller, or the gateway's last hops better used.
 
+R5's rest of the uploads then made this worse, and its last fix made each entry smaller: on slow air the receipts follow later. The district has 94%, 92% and 82% of its records in time on seeds 701 to 703, against 76%, 70% and 62%.
+The small case has 96% to 99% at seven stamps a second, and 82% to 100% at eight, which is its load since. The air carries no more bytes than it did, so at such loads receipts wait until the load falls.
+
 ## Test
 
 `tests/bugs/records/records_are_prompt.toml`, `tests/bugs/host/a_busy_device_is_prompt.toml`. Open: `tests/bugs/host/a_busy_sleeper_is_prompt.toml`

@@ -75,10 +75,14 @@ std::optional<Replicator::Partner> Replicator::partner_of(const net::Heading& he
 
 Bytes Replicator::encode_receipts(Exchange& exchange) {
   Request request{.log = exchange.job.log, .nonce = context_.random.next()};
+  ArchiveTally tally;
   for (const StoredEntry& entry : exchange.entries) {
-    request.receipts.insert(request.receipts.end(), entry.receipts.begin(), entry.receipts.end());
-    exchange.places.add({entry.parcel.seq, entry.parcel.seq + 1});
+    tally.add_entry(entry.parcel.seq);
+    for (const Receipt& receipt : entry.receipts) tally.add_receipt(request.receipts.emplace_back(receipt));
   }
+  const LogHolding if_taken = tally.holding(exchange.job.log);
+  exchange.places = if_taken.held;
+  exchange.bare = if_taken.held - if_taken.thin;
   if (!exchange.places.empty()) request.span = {exchange.places.first(), exchange.places.first()};
   return encode_request(request);
 }

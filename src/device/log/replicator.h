@@ -40,7 +40,7 @@ class Replicator {
 
     End end = End::silent;
     RangeSet sent;
-    RangeSet bare;  ///< Those whose receipts stayed behind.
+    RangeSet bare;  ///< An archive that calls one of these thin is still owed its receipts.
     Nanos round_trip = 0;
     bool crowded = false;  ///< Only the relays' word.
     std::vector<Statement> statements;

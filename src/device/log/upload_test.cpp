@@ -321,6 +321,20 @@ TEST(Upload, ReceiptsThatStayedBehindOutlastARestartAndAreSentBeforeAnythingIsEr
   for (const DeviceId gateway : {0U, 15U}) EXPECT_EQ(tunnel.receipts_in(gateway, 7), 4);
 }
 
+TEST(Upload, ReceiptsThatAFullArchiveLeavesOutAreStillOwed) {
+  Tunnel tunnel(16, {0});
+  stamp_on_slow_air(tunnel);
+  tunnel.nodes[0].refuses = 7;
+  tunnel.wait(100);
+  EXPECT_EQ(tunnel.uplink(7).backlog, 1);
+  const std::size_t messages = tunnel.nodes[7].messages;
+  tunnel.wait(100);
+  EXPECT_LT(tunnel.nodes[7].messages - messages, 50) << "it rests";
+  tunnel.nodes[0].refuses.reset();
+  tunnel.wait(200);
+  EXPECT_EQ(tunnel.receipts_in(0, 7), 4);
+}
+
 TEST(Upload, AnArchiveThatLosesAnEntryBeforeItsReceiptsComeIsSentItAgain) {
   Tunnel tunnel(16, {0});
   const std::vector<StampResult> issued = stamp_on_slow_air(tunnel);

@@ -227,7 +227,7 @@ Uploader::Choice Uploader::choose_stamps(const LogId& log, Upload& upload, const
   if (only_urgent) owed = owed - store_.state(log).far - replicator_.in_flight(log, net::Heading::Rule::away);
   if (owed.empty()) {
     const Seq enough = context_.now < upload.receipts_at ? kWorthABatch : 1;
-    if (only_urgent || lacked.count() < enough) return {};
+    if (only_urgent || context_.now < upload.retry_at || lacked.count() < enough) return {};
     return {kReceipts, log, lacked, route, Replicator::Load::receipts};
   }
   if (owed.first() >= upload.live_from && owed.count() > kLongBacklog)
@@ -368,6 +368,8 @@ void Uploader::note_bare(const LogId& log, const Archives::Result& result) {
   if (found == uploads_.end() || result.fresh.empty() || log.device != context_.self()) return;
   Upload& upload = found->second;
   const RangeSet still = upload.bare - result.sent;
+  if (!((upload.bare & result.sent & result.unsent) - store_.state(log).archived()).empty())
+    upload.retry_at = context_.now + kNoHurry / 3;
   upload.bare = (still | result.unsent) - store_.state(log).archived();
   if (still.empty() && !upload.bare.empty() && is_slow()) upload.receipts_at = context_.now + kGatherReceipts;
 }

@@ -60,6 +60,7 @@ class Uploader {
     Seq second_end = 0;              ///< Entries before this are owed to a second archive.
     RangeSet bare;                   ///< An archive has these, and is still owed their receipts.
     Uptime receipts_at;              ///< Until then those wait for company.
+    Uptime retry_at;                 ///< After an archive has left some out.
     Seq foreign_from = kMaxSeq + 1;  ///< See `of_another_history`.
   };
   struct Choice {
