@@ -48,10 +48,20 @@ bool has_jumped(const Sighting& from, const Sighting& to, const Ratings& ratings
   return false;
 }
 
+bool is_tight(const std::optional<Interval<Nanos>>& bounds) { return bounds && bounds->width() < kUsualSlip; }
+
 /// A device adds to its bounds whatever step its links were too wide to rule out. A hand-over widens only the
 /// mine-wide interval of a synchronized device, and such a step need not widen that of a group.
 bool may_have_slipped(const Sighting& from, const Sighting& to, const Ratings& ratings) {
   const Nanos allowed = drift(to.at - from.at, widening_rate(ratings)) + kUsualSlip;
+  const auto& [leased, held_over] = std::tie(from.bounds[Timescale::mine], to.bounds[Timescale::mine]);
+  // When its lease ends, its interval goes back to growing from an earlier one. A tight group shows good
+  // links.
+  if (from.synchronized && !to.synchronized && is_tight(from.bounds[Timescale::group]) &&
+      is_tight(to.bounds[Timescale::group]) && leased && held_over &&
+      held_over->half_width() - leased->half_width() <=
+          allowed + drift(kLongestUnseen, widening_rate(ratings)))
+    return false;
   bool slipped = false;
   for (std::size_t scale = 0; scale < from.bounds.size(); ++scale) {
     const auto& [was, is] = std::tie(from.bounds.at(scale), to.bounds.at(scale));

@@ -2,6 +2,7 @@
 
 import shutil
 from datetime import datetime
+from pathlib import Path
 
 from mine import text
 from played import ANCHORS, SECOND, Played, Row, said, span
@@ -28,6 +29,14 @@ class Counters(Played):
         self.assertTrue(all(listed[each]["utc"] for each in self.made(20, 400)))
         self.assert_estimated([name for name, row in listed.items() if not row["utc"]], listed)
         self.assertEqual(said("reconcile", self.archive)["withheld"], 0)
+
+    def test_the_end_of_a_lease_breaks_no_counter_so_a_split_is_bridged(self) -> None:
+        self.play('duration_s = 600\nevent = [{at_s = 100, do = "cut", where = ["drive@400"], for_s = 360}]', 20)
+        self.assertEqual(said("reconcile", self.archive)["withheld"], 0)
+        self.assertTrue(list(self.archive.glob("notes/*/*-split-*")))
+        manifest = Path(said("seal", self.archive)["manifest"]).read_text()
+        self.assertEqual(manifest.count("\nunbroken\t"), 20)
+        self.assert_all_is_true()
 
     def test_no_note_crosses_a_step_that_slow_links_hid(self) -> None:
         for heal, stamps_per_s in (("", 3), (", for_s = 280", 0)):
