@@ -15,9 +15,11 @@ A dash after a word counted as a sign only before a lower-case "to".
 Each number of the folded text notes the dash before it. One after a word may be a sign if the question has that word, or the place has a "+" or a "to". A place or a question that may have numbers of both signs spans zero.
 To count every hyphen would have made "crosscut-12 level 5" span every level up to 12.
 
+The same tester saw by reading that `RAMP 200 M EAST` left out `RAMP 1, 200 M`, which small letters take, and a unit test bore that out: a capital M within a phrase was only read as a name. Each text is also read in small letters, which can only take more devices.
+
 ## Test
 
-`Place.AStretchReachesTheDatumOnlyIfItsEndsMayHaveOtherSigns`
+`Place.AStretchReachesTheDatumOnlyIfItsEndsMayHaveOtherSigns`, `Place.CapitalsLeaveOutNothingThatSmallLettersTake`
 
 ## Cost
 

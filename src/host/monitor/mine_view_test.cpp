@@ -290,6 +290,11 @@ TEST(Place, AStretchReachesTheDatumOnlyIfItsEndsMayHaveOtherSigns) {
   }
 }
 
+TEST(Place, CapitalsLeaveOutNothingThatSmallLettersTake) {
+  EXPECT_TRUE(Place("ramp 1, 200 m").could_be(Place("ramp 200 m east")));
+  EXPECT_TRUE(Place("RAMP 1, 200 M").could_be(Place("RAMP 200 M EAST")));
+}
+
 TEST(Place, DISABLED_OneThatOnlyAPersonCanSeeIsElsewhereIsLeftOut) {
   for (const auto& [asked, place] : {std::pair("level 3", "shaft 3"),
                                      {"level 7", "level 2, east drive 40 m"},

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <functional>
 #include <regex>
+#include <set>
 #include <sstream>
 
 #include "common/words/words.h"
@@ -156,10 +157,12 @@ bool could_mean(const Reading& question, const Reading& place) {
 
 Place::Place(std::string_view text) : spelling_(words_of(text)) {
   static const std::regex kThousands("([0-9])(?:[ ,.']|\u00a0|\u202f)(?=[0-9]{3}(?![0-9]))");
-  const std::string apart(text);
-  const std::string joined = std::regex_replace(apart, kThousands, "$1");
-  readings_.push_back(read(apart));
-  if (joined != apart) readings_.push_back(read(joined));
+  // A capital M may be a name, or metres.
+  for (const std::string& apart : std::set{std::string(text), fold_case(text)}) {
+    const std::string joined = std::regex_replace(apart, kThousands, "$1");
+    readings_.push_back(read(apart));
+    if (joined != apart) readings_.push_back(read(joined));
+  }
 }
 
 bool Place::spells_out(const Place& question) const {
