@@ -44,7 +44,7 @@ The price is that each device there sends a frame of health, far copies or uploa
 Sixty that also stamp, at half a stamp a second or in a burst, lose their time, and none of their stamps reaches an archive within 120 s. That is as it was, and [S94](bug-s94-a-packed-room-is-unheard.md)'s fix did not mend it. Nor did sending no vote twice: five seeds were
 still in holdover for half of the time or more, as beacons leave a third of the round, and greetings and stamps fill that.
 
-Since that fix, sixty idle ones keep their time on 29 seeds of 30, against 26, though four take 195 to 275 s to get it. Fifty keep it through a burst on ten seeds of ten. Five of those still leave stamps unissued over three minutes
+With the first form of that fix, sixty idle ones keep their time on 29 seeds of 30, against 26, though four take 195 to 275 s to get it. Fifty keep it through a burst on ten seeds of ten. Five of those still leave stamps unissued over three minutes
 later: 1 to 4, and once 27.
 
 ## Test

@@ -21,4 +21,4 @@ Then we changed each wait and limit of bulk, for the share archived within 120 s
 None comes near the 97% that is owed, and the bolder ones cost stamps or the time. The best, leaving out fewer cells, gains nine points. It was not kept, as that back-off also keeps bulk out of the way of stamps in
 an accident, where we did not measure it. Sending several pieces for one answer should help, but needs another format and another inbox. That was not tried.
 
-Open: `tests/bugs/radio/uploads_under_heavy_loss.toml`, in which 17% are in time, before and after the fix of S1.
+Open: `tests/bugs/radio/uploads_under_heavy_loss.toml`, in which 24 to 38% are in time on three seeds, since entries go ahead of their receipts. The trials above came before that.

@@ -21,6 +21,8 @@ Most worlds at 0.1 are unchanged. Two got worse: one from 82 to 142 µs, and one
 
 The first version took a channel with many marks to be jammed, and let it go. But the other links' failures add up to as many within two minutes. A unit test showed that, and the marks of a channel that is needed are now capped.
 
+It costs `working-district.toml` nothing that three seeds show: 145 to 148 µs before and after, 952 to 999 ms for a stamp at p99 against 939 to 999, and 0.94 mA against 0.94 to 0.95.
+
 ## What is left
 
 The worlds that lose their time are the same ones as before, but for one. We did not trace them. They may have a link that has faded on all six channels, which is [S3](bug-s3-every-other-beacon.md).

@@ -22,9 +22,9 @@ In part. All of it acts only among sleepers in a crowd on one channel.
 
 - A device calls a gateway that it overhears, though that is no partner.
 - What goes towards a gateway, and answers, have rations of their own, which are eight times as large while the device is synchronized.
-- Frames that waited for the beacons start at random in the rest of the round.
+- Frames that waited for the beacons start at random in the rest of the round, but for stamps.
 - Late votes take two carriers in alternate rounds. With a liar that swallows votes, the worst of five seeds is in holdover for 5% of the time, and was for 49%.
-- Uploads to a gateway that is called do not give way to far copies.
+- For a minute after a stamp's frame has waited 1.5 s, a device's uploads go back to the small ration.
 
 Each row adds to the one before. A run is lost if it is in holdover for over 3% of the time.
 
@@ -36,8 +36,21 @@ Each row adds to the one before. A run is lost if it is in holdover for over 3% 
 | frames spread, and a call given up after 12 failures | 20 | 5 | 12 |
 | votes in turn, and frames spread before anybody sleeps | 20 | 0 | 15 |
 | eased whenever it is synchronized | 20 | 0 | 19 |
+| uploads yield to slow stamps, and stamps are not spread | 10 | 0 | 7 |
 
-Uploads that do not give way then made it 10 of 10. They took the device among forty-one from 6 runs of 10 in time to 18 of 20. Before any of this it was 4 of 10. As processes, 49 of the fifty report after five minutes, and no record waits.
+The device among forty-one was in time on 4 runs of 10, and with calls on 6. The rest came of uploads that gave way to far copies, which went with a fix of the records: it is then in time on 20 of 20.
+As processes, before the last row, 49 of the fifty reported after five minutes, and no record waited.
+
+## What it cost
+
+We first measured only the light load. At a stamp a second, the larger ration then left 33 to 41% of stamps unissued. That is why uploads yield. On ten seeds at that load:
+
+| | stamps not issued, of 3,239 | in the middle run | runs that lose their time | archived in 120 s |
+| --- | --- | --- | --- | --- |
+| before | 422 | 7 | 2 | 0 to 6% (four seeds read) |
+| after | 359 | 26 | 2 | 6 to 29% |
+
+So a usual run at that load leaves more stamps in doubt than it did, and the worst fewer. A smaller ration for uploads, or easing it only while the window is narrow, left 5 to 63% unissued.
 
 ## What failed
 
@@ -46,8 +59,7 @@ a larger room's beacons each still lost a third of the runs or more, and never a
 
 ## What is left
 
-At a stamp every two seconds, 42 to 98% are in time on five seeds. About one report in twenty is missed in each round, so `mine` often shows a device as late. Far copies keep the small ration, so they lag.
-We did not trace the two runs among forty-one that are still late.
+At a stamp a second, most records are late. About one report in twenty is missed in each round, so `mine` often shows a device as late. Far copies keep the small ration, so they lag.
 
 ## Test
 

@@ -57,7 +57,8 @@ TEST(Contention, InAPackedRoomUploadsYieldForAMinuteToAStampThatIsSlow) {
   PackedRoom slow(1, true);
   prompt.contention.note_stamp(kSecond, kStart);
   slow.contention.note_stamp(2 * kSecond, kStart);
-  for (PackedRoom* room : {&prompt, &slow}) room->contention.rest_after(owed(Priority::bulk), kStart, kExchange, true);
+  for (PackedRoom* room : {&prompt, &slow})
+    room->contention.rest_after(owed(Priority::bulk), kStart, kExchange, true);
   EXPECT_LT(prompt.contention.earliest(owed(Priority::bulk)), kStart + kSecond);
   EXPECT_GT(slow.contention.earliest(owed(Priority::bulk)), kStart + 4 * kSecond);
   EXPECT_LT(slow.contention.earliest(owed(Priority::health)), kStart + kSecond);
