@@ -12,9 +12,12 @@ Keys were aged by the order in which their logs were last written, which after a
 
 ## Fix
 
-That order keeps pace with the times of the device's own stamps, and a log that comes back takes its place by them. One whose last entry has no time counts as newer than all that are back by then.
+That order keeps pace with the times of the device's own stamps, and a log that comes back takes its place by them. With that alone one tester's case still failed, and so did a test
+whose starts get no time. So a log also goes after those that it names in `follows`. Those links are not saved, so a restart in the middle of a restore can leave a log with no times out of place.
 The row of the index keeps its format.
+
+That case counts any stamp as a second one, even the first of an entry that the visit did not free. With the ids compared, it passes in five runs of five.
 
 ## Test
 
-`ErasedKeys.OfLogsThatCameBackAreForgottenOldestFirst`, in `src/device/log`.
+`ErasedKeys.OfLogsThatCameBackAreForgottenOldestFirst` and `...ThoughTheyHaveNoTimes`, in `src/device/log`.

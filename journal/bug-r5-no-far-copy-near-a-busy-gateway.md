@@ -123,7 +123,7 @@ full archive leaves out stay owed.
 
 ## Test
 
-`tests/bugs/records/fall_near_a_busy_gateway.py` and `records_go_ahead_of_receipts.toml`, and in `src/device/log`, `Upload.OnSlowAirAnEntryGoesAheadOfItsReceipts` and the three that follow it.
+`tests/bugs/records/fall_near_a_busy_gateway.py`, `receipts_follow_their_record.py` and `records_go_ahead_of_receipts.toml`, and in `src/device/log`, `Upload.OnSlowAirAnEntryGoesAheadOfItsReceipts` and the three that follow it.
 What is left is in `fall_near_a_busy_gateway_and_dead_end.py`. Its load is six stamps a second, as at four it fails only on some seeds.
 
 ## Cost

@@ -274,10 +274,11 @@ TEST(ErasedKeys, OfTheLatestStampsStayWhicheverLogIsFreedFirst) {
   expect_archived(mesh, 6000, latest);
 }
 
-TEST(ErasedKeys, OfLogsThatCameBackAreForgottenOldestFirst) {
+void expect_the_oldest_to_go_after_a_restore(bool timeless) {
   constexpr int kStarts = 7;
   constexpr int kEach = 15'000;
   LogMesh mesh(3);
+  mesh.nodes[0].timeless = timeless;
   std::vector<Acknowledgement> collected;
   for (int start = 0; start < kStarts; ++start) {
     mesh.start(0);
@@ -293,6 +294,14 @@ TEST(ErasedKeys, OfLogsThatCameBackAreForgottenOldestFirst) {
   ASSERT_LT(mesh.nodes[0].disk.read(keys_under(table_key(Table::retries), 200'000)).size(), kStarts * kEach);
   for (int n = kStarts * kEach - static_cast<int>(KeyBook::kKeysKept); n < kStarts * kEach; n += 1000)
     ASSERT_TRUE(mesh.stamp_batch(0, n, 1)[0].settled) << "stamped twice: " << n;
+}
+
+TEST(ErasedKeys, OfLogsThatCameBackAreForgottenOldestFirst) {
+  expect_the_oldest_to_go_after_a_restore(false);
+}
+
+TEST(ErasedKeys, OfLogsThatCameBackAreForgottenOldestFirstThoughTheyHaveNoTimes) {
+  expect_the_oldest_to_go_after_a_restore(true);
 }
 
 TEST(ErasedKeys, ThatCameBackAreForgottenOldestFirst) {

@@ -282,6 +282,30 @@ std::uint64_t LogStore::order_with(const LogState& state, const Entry& entry) {
   return entry.log.boot != context_.boot() && order > 0 ? order : ++last_order_;
 }
 
+// Stamps may have no times, but each log names those that it follows.
+void LogStore::order_followers(const LogId& log, const Entry& entry) {
+  if (!is_own_stamps(log) || log.boot == context_.boot()) return;
+  std::vector<LogId> moved{log};
+  for (const Head& head : entry.follows) {
+    followers_.emplace(head.boot, log.boot);
+    moved.push_back({log.device, head.boot});
+  }
+  // No log follows a later one, so this ends well within the limit.
+  for (std::size_t left = kMaxLogsPerIssuer; !moved.empty() && left > 0; --left) {
+    const LogId earlier = moved.back();
+    moved.pop_back();
+    const std::uint64_t least = state(earlier).order + 1;
+    for (auto link = followers_.lower_bound({earlier.boot, 0});
+         link != followers_.end() && link->first == earlier.boot; ++link) {
+      const LogId later{log.device, link->second};
+      if (state(later).order >= least) continue;
+      update(later, [&](LogState& changed) { changed.order = least; });
+      last_order_ = std::max(last_order_, least);
+      moved.push_back(later);
+    }
+  }
+}
+
 void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts, bool fork,
                    DiskQueue::Done done) {
   const PackedEntry& entry = open.parcel;
@@ -329,6 +353,7 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
                       [this, put = std::move(put), done = std::move(done)](DiskResult& result) mutable {
                         on_put(std::move(put), result, done);
                       });
+  order_followers(log, open.entry);
 }
 
 void LogStore::put_keys(std::vector<Row> rows, DiskQueue::Done done) {

@@ -195,6 +195,8 @@ class LogStore {
   /// Adds the rows of an entry's blobs that must be written with it.
   /// The `order` of a log once this entry is put.
   std::uint64_t order_with(const LogState& state, const Entry& entry);
+  /// Keeps logs that come back in order after those that they follow.
+  void order_followers(const LogId& log, const Entry& entry);
   void add_blobs(Put& put, std::vector<Row>& rows);
   void on_put(Put put, DiskResult& result, const DiskQueue::Done& done);
   void note_written(const Put& put);
@@ -241,6 +243,8 @@ class LogStore {
   std::uint64_t states_saved_ = 0;
   std::uint64_t last_order_ = 0;
   std::uint64_t puts_ = 0;
+  std::set<std::pair<BootId, BootId>>
+      followers_;  ///< Of logs that have come back: the earlier, and the later.
   std::uint64_t repaired_ = 0;
   LogIndex logs_;
   std::map<LogId, Recent> recent_;

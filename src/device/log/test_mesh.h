@@ -26,6 +26,7 @@ class LogMesh {
     Node(LogMesh& owner, DeviceId number) : mesh(owner), device(number) {}
 
     [[nodiscard]] Answer answer(Counter at) const override {
+      if (timeless) return {.counter = at, .boot = boot};
       const MeshTime time{1'800'000'000 * kSecond + started + at.ns};
       const Interval<MeshTime> around{time - 90'000 - at.ns % 500, time + 80'000};
       return {Status::synchronized, Reason::none, at, boot, 0, time, around, false, 77, around};
@@ -81,6 +82,7 @@ class LogMesh {
     bool unstarted = false;  ///< Its disk says that it has never had a row.
     KeyPair key = test_key(device);
     bool cut_off = false;
+    bool timeless = false;
     bool deaf = false;
     bool on_battery = false;  ///< From its next start.
     bool jammed = false;      ///< Its beacons are heard, but nothing else that it sends.
