@@ -1,7 +1,11 @@
 #include <gtest/gtest.h>
+#include <linux/bpf.h>
 #include <poll.h>
 #include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
+#include <cstring>
 #include <thread>
 
 #include "host/linux/stamped_socket.h"
@@ -10,13 +14,16 @@ namespace meshtime {
 namespace {
 
 constexpr int kFrames = 200;
+constexpr int kLoopback = 1;
 
 /// Returns how many of the frames had the driver's timestamp.
 int send_frames(const std::string& host) {
   ForeignClock wall(500 * kPpm);
   StampedSocket receiver(udp_listener(Address::parse(host, 0)), wall);
   const Address address = Address::bound_to(receiver.fd());
-  StampedSocket sender(udp_socket(address), wall);
+  Descriptor out = udp_socket(address);
+  set_option(out, SOL_SOCKET, SO_BINDTOIFINDEX, kLoopback);
+  StampedSocket sender(std::move(out), wall);
   int by_driver = 0;
   for (std::uint8_t i = 0; i < kFrames && !testing::Test::HasFailure(); ++i) {
     EXPECT_TRUE(sender.send_stamped(Bytes(100, i), address, true));
@@ -63,11 +70,48 @@ TEST(StampedSocket, NorDoesOneOverIpv6) {
       [] { send_frames("::1"); });
 }
 
-TEST(StampedSocket, DISABLED_NoCopyThatIsMadeAtAnInterfaceLeavesBeforeItsTimestamp) {
+TEST(StampedSocket, NoCopyThatIsMadeAtAnInterfaceLeavesBeforeItsTimestamp) {
   in_a_namespace(
       "nft 'add table netdev t; add chain netdev t c { type filter hook egress device lo priority 0; }; "
       "add rule netdev t c meta mark 0 meta mark set 1 dup to lo'",
-      [] { send_frames("127.0.0.1"); });
+      [] { EXPECT_EQ(send_frames("127.0.0.1"), 0); });
+}
+
+int bpf(int command, bpf_attr& request) {
+  return static_cast<int>(syscall(SYS_bpf, command, &request, sizeof request));
+}
+
+/// Attaches a program that lets every packet leave the loopback.
+bool attach_tcx_program() {
+  const std::array<bpf_insn, 2> code{{{.code = BPF_ALU64 | BPF_MOV}, {.code = BPF_JMP | BPF_EXIT}}};
+  bpf_attr request;
+  std::memset(&request, 0, sizeof request);
+  request.prog_type = BPF_PROG_TYPE_SCHED_CLS;
+  request.insn_cnt = code.size();
+  request.insns = reinterpret_cast<std::uintptr_t>(code.data());
+  request.license = reinterpret_cast<std::uintptr_t>("");
+  const Descriptor program(bpf(BPF_PROG_LOAD, request));
+  std::memset(&request, 0, sizeof request);
+  request.target_fd = kLoopback;
+  request.attach_bpf_fd = static_cast<std::uint32_t>(program.get());
+  request.attach_type = 47;  // BPF_TCX_EGRESS
+  return program && bpf(BPF_PROG_ATTACH, request) == 0;
+}
+
+TEST(StampedSocket, NoFrameThatPassesATcxProgramHasTheDriversTimestamp) {
+  in_a_namespace("true", [] {
+    if (!attach_tcx_program()) GTEST_SKIP() << "cannot attach a tcx program";
+    EXPECT_EQ(send_frames("127.0.0.1"), 0);
+  });
+}
+
+TEST(StampedSocket, NorHasThatOfAUserWhoCannotListTheHooks) {
+  in_a_namespace("true", [] {
+    constexpr uid_t kNobody = 65'534;
+    // Unlike the C library's call, this changes one thread alone.
+    if (syscall(SYS_setresuid, kNobody, kNobody, kNobody) != 0) GTEST_SKIP() << "cannot change user";
+    EXPECT_EQ(send_frames("127.0.0.1"), 0);
+  });
 }
 
 }  // namespace

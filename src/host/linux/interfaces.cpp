@@ -1,12 +1,18 @@
 #include "host/linux/interfaces.h"
 
+#include <linux/bpf.h>
 #include <linux/ethtool.h>
+#include <linux/netfilter.h>
+#include <linux/netfilter/nf_tables.h>
+#include <linux/netfilter/nfnetlink.h>
 #include <linux/rtnetlink.h>
 #include <linux/sockios.h>
 #include <net/if.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -31,8 +37,10 @@ constexpr std::array<std::string_view, 12> kPlainQueues{"noqueue", "pfifo_fast",
 constexpr std::array<std::string_view, 10> kEarlyDrivers{"veth", "virtio_net", "e1000", "e1000e", "igb",
                                                          "igc",  "ixgbe",      "i40e",  "r8169",  "bcmgenet"};
 
-Descriptor route_socket() {
-  return Descriptor(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
+constexpr std::uint32_t kTcxEgress = 47;  // BPF_TCX_EGRESS, which headers before Linux 6.6 lack.
+
+Descriptor kernel_socket(int protocol = NETLINK_ROUTE) {
+  return Descriptor(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, protocol));
 }
 
 template <class Head>
@@ -46,12 +54,12 @@ ByteView from(ByteView bytes, std::size_t offset) { return bytes.subspan(std::mi
 
 /// The body of each reply. Absent if the kernel does not give them all.
 template <class Body>
-std::optional<std::vector<Bytes>> ask(std::uint16_t type, std::uint16_t flags, const Body& body) {
+std::optional<std::vector<Bytes>> ask(std::uint16_t type, std::uint16_t flags, const Body& body,
+                                      const Descriptor& kernel = kernel_socket()) {
   const struct {
     nlmsghdr head;
     Body body;
   } request{{NLMSG_LENGTH(sizeof body), type, static_cast<std::uint16_t>(NLM_F_REQUEST | flags)}, body};
-  const Descriptor kernel = route_socket();
   if (send(kernel.get(), &request, sizeof request, 0) < 0) return std::nullopt;
   std::vector<Bytes> replies;
   Bytes buffer(32'768);
@@ -96,7 +104,7 @@ bool has_early_driver(int index) {
   ifreq request{};
   request.ifr_data = reinterpret_cast<char*>(&info);
   return if_indextoname(static_cast<unsigned>(index), request.ifr_name) != nullptr &&
-         ioctl(route_socket().get(), SIOCETHTOOL, &request) == 0 &&
+         ioctl(kernel_socket().get(), SIOCETHTOOL, &request) == 0 &&
          std::ranges::count(kEarlyDrivers, std::string_view(info.driver)) > 0;
 }
 
@@ -113,9 +121,27 @@ bool has_plain_queues(int index) {
          });
 }
 
+bool has_no_netdev_table() {
+  const Descriptor kernel = kernel_socket(NETLINK_NETFILTER);
+  if (!kernel) return errno == EPROTONOSUPPORT;
+  const auto tables = ask(NFNL_SUBSYS_NFTABLES << 8U | NFT_MSG_GETTABLE, NLM_F_DUMP,
+                          nfgenmsg{.nfgen_family = NFPROTO_NETDEV}, kernel);
+  return tables && tables->empty();
+}
+
+bool has_no_tcx_program(int index) {
+  bpf_attr request;
+  std::memset(&request, 0, sizeof request);
+  request.query.target_fd = static_cast<std::uint32_t>(index);
+  request.query.attach_type = kTcxEgress;
+  // A kernel that has no tcx finds the question invalid.
+  if (syscall(SYS_bpf, BPF_PROG_QUERY, &request, sizeof request) != 0) return errno == EINVAL;
+  return request.query.prog_cnt == 0;
+}
+
 }  // namespace
 
-Interfaces::Interfaces() : notices_(route_socket()) {
+Interfaces::Interfaces() : notices_(kernel_socket()) {
   const sockaddr_nl wanted{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_LINK | RTMGRP_TC};
   if (bind(notices_.get(), reinterpret_cast<const sockaddr*>(&wanted), sizeof wanted) != 0)
     notices_ = Descriptor();
@@ -124,6 +150,8 @@ Interfaces::Interfaces() : notices_(route_socket()) {
 bool Interfaces::is_plain(int index, bool card_stamps) {
   return has_own_driver(index) && (card_stamps || has_early_driver(index)) && has_plain_queues(index);
 }
+
+bool Interfaces::has_no_hooks(int index) { return has_no_netdev_table() && has_no_tcx_program(index); }
 
 bool Interfaces::may_have_changed() const {
   pollfd notices{.fd = notices_.get(), .events = POLLIN};

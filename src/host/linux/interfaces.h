@@ -13,6 +13,9 @@ class Interfaces {
   /// a veth, and no queue or traffic filter on it can copy packets. Unless the card itself takes the
   /// timestamps, the driver must also be one that is known to take them before it hands a packet over.
   [[nodiscard]] static bool is_plain(int index, bool card_stamps = false);
+  /// True only if no nftables rule or tcx program can copy a packet as this interface takes it. To see that
+  /// takes CAP_NET_ADMIN, and no notice tells of a change.
+  [[nodiscard]] static bool has_no_hooks(int index);
   /// True if any interface, queue or filter may have changed since `take_changes`.
   [[nodiscard]] bool may_have_changed() const;
   bool take_changes();

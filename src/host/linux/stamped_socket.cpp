@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <cstring>
 
+#include "host/linux/interfaces.h"
 #include "host/linux/packet_count.h"
 #include "host/os/host_clock.h"
 
@@ -88,6 +89,13 @@ bool ends_with(ByteView whole, ByteView end) {
   return whole.size() >= end.size() && std::equal(end.rbegin(), end.rend(), whole.rbegin());
 }
 
+bool leaves_past_no_hook(int fd) {
+  int index = 0;
+  socklen_t size = sizeof index;
+  return getsockopt(fd, SOL_SOCKET, SO_BINDTOIFINDEX, &index, &size) == 0 && index != 0 &&
+         Interfaces::has_no_hooks(index);
+}
+
 }  // namespace
 
 StampedSocket::StampedSocket(Descriptor socket, ForeignClock& wall, std::optional<ForeignClock> card)
@@ -136,6 +144,7 @@ bool StampedSocket::reply(ByteView bytes, const Datagram& request) const {
 }
 
 bool StampedSocket::send_stamped(ByteView bytes, const Address& to, bool ask_driver) {
+  ask_driver = ask_driver && leaves_past_no_hook(fd());
   int wanted = SOF_TIMESTAMPING_TX_SCHED;
   if (ask_driver) wanted |= card_ ? SOF_TIMESTAMPING_TX_HARDWARE : SOF_TIMESTAMPING_TX_SOFTWARE;
   sent_.assign(bytes.begin(), bytes.end());
@@ -144,7 +153,8 @@ bool StampedSocket::send_stamped(ByteView bytes, const Address& to, bool ask_dri
   before_send_ = wall_.sample().raw.latest;
   departure_ = {before_send_, before_send_};
   const bool sent = send_with(fd(), bytes, to, SOL_SOCKET, SO_TIMESTAMPING, wanted);
-  awaiting_driver_ = sent && ask_driver;
+  // A hook may have come meanwhile.
+  awaiting_driver_ = sent && ask_driver && leaves_past_no_hook(fd());
   if (!sent) return false;
   collect_departure(true);
   // A firewall sends its copy within the call, before any timestamp is taken.

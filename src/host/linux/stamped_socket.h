@@ -41,7 +41,8 @@ class StampedSocket {
   bool send(ByteView bytes, const Address& to) const;
   /// The same, from the address that `request` was sent to.
   bool reply(ByteView bytes, const Datagram& request) const;
-  /// The same, and this datagram becomes the one that `departure` is about.
+  /// The same, and this datagram becomes the one that `departure` is about. The driver is asked only on a
+  /// socket that is bound to an interface with no hooks.
   bool send_stamped(ByteView bytes, const Address& to, bool ask_driver = false);
   /// `one_driver` can get later, for as long as `awaiting_driver` is true.
   [[nodiscard]] const TransmitStamp& departure() const { return departure_; }

@@ -141,7 +141,9 @@ TEST(StampedSocket, KernelTimestampsBracketTheFlightEvenWhenReadLate) {
   ForeignClock wall(kKernelSlewPpb);
   StampedSocket receiver(udp_listener(Address::parse("127.0.0.1", 0)), wall);
   const Address address = Address::bound_to(receiver.fd());
-  StampedSocket sender(udp_socket(address), wall);
+  Descriptor out = udp_socket(address);
+  set_option(out, SOL_SOCKET, SO_BINDTOIFINDEX, 1);  // The loopback.
+  StampedSocket sender(std::move(out), wall);
 
   int from_the_kernel = 0;
   for (std::uint8_t i = 0; i < 20; ++i) {
