@@ -81,14 +81,16 @@ void Surveyor::update(Sightings& sightings, bool mine_has_anchors, Counter now) 
     // True time cannot jump, so bounds that fresh ones contradict came of a fault nearer home.
     if (truth_.survey.fix() == nullptr) truth_.bearing.reset();
   }
-  for (const auto& datum : datums_) {
-    const auto heir = std::ranges::find_if(datums_, [&](const auto& each) {
-      const auto& charter = each->survey.view().charter;
-      return charter && charter->parent == datum->survey.view().subject;
-    });
-    heir == datums_.end() ? update_watch(*datum, sightings, {}, now)
-                          : update_parent(*datum, (*heir)->survey.view(), sightings, now);
-  }
+  for (const auto& datum : datums_) update_datum(*datum, sightings, now);
+}
+
+void Surveyor::update_datum(Watch& watch, Sightings& sightings, Counter now) {
+  const auto heir = std::ranges::find_if(datums_, [&](const auto& each) {
+    const auto& charter = each->survey.view().charter;
+    return charter && charter->parent == watch.survey.view().subject;
+  });
+  heir == datums_.end() ? update_watch(watch, sightings, {}, now)
+                        : update_parent(watch, (*heir)->survey.view(), sightings, now);
 }
 
 void Surveyor::on_slip(Slip found, Slip lately) {
@@ -114,7 +116,7 @@ const Watch& Surveyor::try_out(const Datum& datum, Sightings& sightings, Counter
     for (const auto& other : datums_) begun->survey.inherit(other->survey);
     watch = datums_.insert(watch, std::move(begun));
   }
-  update_watch(**watch, sightings, {}, now);
+  update_datum(**watch, sightings, now);
   return **watch;
 }
 

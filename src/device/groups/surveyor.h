@@ -67,6 +67,7 @@ class Surveyor {
 
  private:
   [[nodiscard]] Watch make(Subject subject, std::optional<Charter> charter) const;
+  void update_datum(Watch& watch, Sightings& sightings, Counter now);
 
   Viewpoint view_;
   Pace pace_;

@@ -121,7 +121,7 @@ TEST(Restart, DISABLED_CalendarsThatAreAllSetInABlackoutShiftNoInterval) {
       << "the time line has shifted";
 }
 
-TEST(Restart, DISABLED_ADeviceThatStartsInAHandOverAnswersInItsNeighboursGroup) {
+TEST(Restart, ADeviceThatStartsInAHandOverAnswersInItsNeighboursGroup) {
   TestRoom room(8, 0, 3);
   room.run(120 * kSecond);
   const Datum parent = *room.nodes[0].keeper->datum();
