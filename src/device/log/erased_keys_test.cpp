@@ -274,7 +274,7 @@ TEST(ErasedKeys, OfTheLatestStampsStayWhicheverLogIsFreedFirst) {
   expect_archived(mesh, 6000, latest);
 }
 
-void expect_the_oldest_to_go_after_a_restore(bool timeless) {
+void expect_the_oldest_to_go_after_a_restore(bool timeless, bool restarts = false) {
   constexpr int kStarts = 7;
   constexpr int kEach = 15'000;
   LogMesh mesh(3);
@@ -286,6 +286,10 @@ void expect_the_oldest_to_go_after_a_restore(bool timeless) {
     collected.push_back(LogMesh::acknowledgement({0, mesh.nodes[0].boot}, mesh.report(0).entries, 3));
   }
   mesh.wipe(0);
+  for (int start = 0; restarts && start < kStarts - 1; ++start) {
+    while (mesh.report(0).restored < collected[0].end) mesh.run(10 * kMillisecond);
+    mesh.start(0);
+  }
   do mesh.run(10 * kSecond);
   while (mesh.report(0).restoring);
   for (const Acknowledgement& one : collected)
@@ -302,6 +306,10 @@ TEST(ErasedKeys, OfLogsThatCameBackAreForgottenOldestFirst) {
 
 TEST(ErasedKeys, OfLogsThatCameBackAreForgottenOldestFirstThoughTheyHaveNoTimes) {
   expect_the_oldest_to_go_after_a_restore(true);
+}
+
+TEST(ErasedKeys, OfLogsThatCameBackAreForgottenOldestFirstThoughRestartsBreakUpTheRestore) {
+  expect_the_oldest_to_go_after_a_restore(true, true);
 }
 
 TEST(ErasedKeys, ThatCameBackAreForgottenOldestFirst) {

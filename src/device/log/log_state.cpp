@@ -110,8 +110,10 @@ Row index_row(const LogId& log, const LogState& state) {
   }
   out.varint(state.notices.size());
   for (const Acknowledgement& notice : state.notices) out.sized(encode_acknowledgement(notice));
-  for (std::size_t i = 0; !state.spared.empty() && i < state.copies.size(); ++i)
-    state.copies[i].shown.write(out);
+  if (!state.spared.empty() || !state.follows.empty()) {
+    for (const Copy& copy : state.copies) copy.shown.write(out);
+  }
+  for (const BootId boot : state.follows) out.word(boot);
   return {log_key(Table::index, log), out.take()};
 }
 
@@ -149,6 +151,7 @@ std::optional<LogState> decode_log_state(ByteView value) {
   if (!in.rest().empty()) {
     for (Copy& copy : state.copies) copy.shown = RangeSet::read(in);
   }
+  while (in.ok() && !in.rest().empty()) state.follows.push_back(in.word<BootId>());
   return in.done() ? std::optional(std::move(state)) : std::nullopt;
 }
 

@@ -62,6 +62,7 @@ struct LogState {
   RangeSet released;       ///< A neighbour has erased these to make room, as the archives had them.
   RangeSet spared;         ///< Holders may have receipts of these that this disk lacks. See `spared_at`.
   std::vector<Acknowledgement> notices;  ///< A collector's, for holders that have yet to hear of them.
+  std::vector<BootId> follows;           ///< The logs that it follows, if it has come back from holders.
 
   // These are not saved.
   RangeSet unwritten;          ///< Those of `stored` whose writes have not been synced.

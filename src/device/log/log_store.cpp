@@ -93,6 +93,7 @@ void take_in(LogState& state, const LogState& read) {
   state.bytes = std::max(state.bytes, read.bytes);
   state.stored = state.stored | (read.stored - state.erased - state.lost);
   state.spared = state.spared | read.spared;
+  if (read.follows.size() > state.follows.size()) state.follows = read.follows;
   state.keys_in_doubt = state.keys_in_doubt || state.keys > 0 || read.keys > 0 || read.keys_in_doubt;
 }
 
@@ -120,6 +121,7 @@ void LogStore::take_logs(LogIndex& logs) {
     if (is_own_stamps(log)) read.spared = read.spared | (read.stored - read.copied);
     const bool afresh = std::exchange(read.may_be_cut, false) || read.order == 0;
     if (read.order == 0) read.order = ++last_order_;
+    for (const BootId earlier : read.follows) followers_.emplace(earlier, log.boot);
     if (const auto [found, added] = logs_.try_emplace(log, read); added) {
       count_in(log, read, true);
       if (afresh) save(log, found->second);
@@ -127,6 +129,8 @@ void LogStore::take_logs(LogIndex& logs) {
       update(log, [&older = read](LogState& changed) { take_in(changed, older); });
     }
   }
+  // A power cut may have kept one log's new place from the disk, and not another's.
+  for (const auto& [earlier, later] : followers_) order_followers(earlier);
 }
 
 void LogStore::read_again() {
@@ -283,13 +287,9 @@ std::uint64_t LogStore::order_with(const LogState& state, const Entry& entry) {
 }
 
 // Stamps may have no times, but each log names those that it follows.
-void LogStore::order_followers(const LogId& log, const Entry& entry) {
-  if (!is_own_stamps(log) || log.boot == context_.boot()) return;
-  std::vector<LogId> moved{log};
-  for (const Head& head : entry.follows) {
-    followers_.emplace(head.boot, log.boot);
-    moved.push_back({log.device, head.boot});
-  }
+void LogStore::order_followers(BootId boot) {
+  const DeviceId self = context_.self();
+  std::vector<LogId> moved{{self, boot}};
   // No log follows a later one, so this ends well within the limit.
   for (std::size_t left = kMaxLogsPerIssuer; !moved.empty() && left > 0; --left) {
     const LogId earlier = moved.back();
@@ -297,7 +297,7 @@ void LogStore::order_followers(const LogId& log, const Entry& entry) {
     const std::uint64_t least = state(earlier).order + 1;
     for (auto link = followers_.lower_bound({earlier.boot, 0});
          link != followers_.end() && link->first == earlier.boot; ++link) {
-      const LogId later{log.device, link->second};
+      const LogId later{self, link->second};
       if (state(later).order >= least) continue;
       update(later, [&](LogState& changed) { changed.order = least; });
       last_order_ = std::max(last_order_, least);
@@ -311,6 +311,7 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
   const PackedEntry& entry = open.parcel;
   const LogId& log = entry.log;
   const bool own = log.device == context_.self();
+  const bool came_back = is_own_stamps(log) && log.boot != context_.boot();
   const RangeSet::Range place{entry.seq, entry.seq + 1};
   const auto [found, added] = logs_.try_emplace(log);
   LogState& state = found->second;
@@ -328,9 +329,11 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
 
   put.bytes = put.repair ? 0 : size_of(rows);
   // The disk did not know of this entry, so the log may have gone on further than its copies do.
-  if (is_own_stamps(log) && log.boot != context_.boot() && !fork && !put.had && !put.repair &&
-      !state.erased.contains(entry.seq))
+  if (came_back && !fork && !put.had && !put.repair && !state.erased.contains(entry.seq))
     rows.push_back({log_key(Table::refilled, log), {1}});
+  for (const Head& head : open.entry.follows) {
+    if (came_back && followers_.emplace(head.boot, log.boot).second) state.follows.push_back(head.boot);
+  }
   state.order = order_with(state, open.entry);
   state.last_put = ++puts_;
   state.bytes += put.bytes;
@@ -353,7 +356,9 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
                       [this, put = std::move(put), done = std::move(done)](DiskResult& result) mutable {
                         on_put(std::move(put), result, done);
                       });
-  order_followers(log, open.entry);
+  if (!came_back) return;
+  for (const Head& head : open.entry.follows) order_followers(head.boot);
+  order_followers(log.boot);
 }
 
 void LogStore::put_keys(std::vector<Row> rows, DiskQueue::Done done) {

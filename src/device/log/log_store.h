@@ -192,11 +192,11 @@ class LogStore {
   void write_losses();
   void note_room(std::uint64_t free);
   void note_receipts_lost(const LogId& log, Seq seq);
-  /// Adds the rows of an entry's blobs that must be written with it.
   /// The `order` of a log once this entry is put.
   std::uint64_t order_with(const LogState& state, const Entry& entry);
-  /// Keeps logs that come back in order after those that they follow.
-  void order_followers(const LogId& log, const Entry& entry);
+  /// Keeps the logs that have come back, and follow that of this start, in order after it.
+  void order_followers(BootId boot);
+  /// Adds the rows of an entry's blobs that must be written with it.
   void add_blobs(Put& put, std::vector<Row>& rows);
   void on_put(Put put, DiskResult& result, const DiskQueue::Done& done);
   void note_written(const Put& put);
@@ -243,8 +243,7 @@ class LogStore {
   std::uint64_t states_saved_ = 0;
   std::uint64_t last_order_ = 0;
   std::uint64_t puts_ = 0;
-  std::set<std::pair<BootId, BootId>>
-      followers_;  ///< Of logs that have come back: the earlier, and the later.
+  std::set<std::pair<BootId, BootId>> followers_;  ///< Each `LogState::follows`, and the log that has it.
   std::uint64_t repaired_ = 0;
   LogIndex logs_;
   std::map<LogId, Recent> recent_;
