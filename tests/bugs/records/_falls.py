@@ -5,8 +5,8 @@ from pathlib import Path
 from rig import Simulation, require, rows
 
 
-def require_only_the_last_minute_lost(scenario: str, fall_s: int, folder: Path) -> None:
-    run = Simulation(Path(__file__).parent / scenario, folder)
+def require_only_the_last_minute_lost(scenario: str, fall_s: int, folder: Path, *more: object) -> None:
+    run = Simulation(Path(__file__).parent / scenario, folder, *more)
     safe_before = int(run.report["start_ns"]) + (fall_s - 60) * 10**9
     old = [row for row in rows(folder / "stamps.csv") if row["issued_ns"] and int(row["issued_ns"]) < safe_before]
     assert len(old) > 1000
