@@ -94,8 +94,11 @@ void Archives::note(const LogId& log, const Replicator::Outcome& outcome, bool r
     const LogState& state = store_.state(log);
     const Copy* known = find_copy(state.copies, holder);
     const RangeSet before = known == nullptr ? RangeSet() : known->held;
-    // An entry that came without its receipts is still owed them from here, once.
-    const RangeSet unsent = (statement.logs[0].thin & state.stored) - before - (outcome.sent - outcome.bare);
+    // An archive that lacks an entry's receipts is owed them, unless it has had all that this disk can give.
+    const RangeSet thin = statement.logs[0].thin & state.stored;
+    const RangeSet sent_whole = outcome.sent - outcome.bare;
+    store_.note_thin(log, thin & sent_whole);
+    const RangeSet unsent = thin - (before & state.thin) - sent_whole;
     result.unsent = result.unsent | unsent;
     const RangeSet covered = statement.covers(log);
     const Copy& copy = result.fresh.emplace_back(holder.with((statement.logs[0].held & covered) - unsent));

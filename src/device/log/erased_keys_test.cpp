@@ -117,6 +117,17 @@ TEST(ErasedKeys, ThatCameBackOutlastRowsThatARunningDiskLoses) {
   }
 }
 
+TEST(ErasedKeys, AreStillCalledArchivedAfterTheirLogsRowOfTheIndexIsLost) {
+  LogMesh mesh(3);
+  const std::vector<StampResult> issued = mesh.stamp_batch(0, 0, 200);
+  free_all(mesh);
+  mesh.run(LogMesh::kUntilAllIsWritten);
+  mesh.start(0);
+  mesh.salvage(0, [](ByteView key) { return key[0] == static_cast<std::uint8_t>(Table::index); });
+  mesh.run(20 * kSecond);
+  expect_archived(mesh, 0, issued);
+}
+
 TEST(ErasedKeys, OfStampsThatWereCollectedBehindACutReachHolders) {
   LogMesh mesh(3);
   mesh.nodes[0].cut_off = true;

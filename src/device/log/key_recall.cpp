@@ -10,8 +10,12 @@ constexpr std::size_t kMaxSources = 256;
 constexpr std::uint64_t kMostRows = 2 * ErasedKeys::kMostBytesOfOne / ErasedKeys::kLeastRowBytes;
 
 /// What to write of a key that a neighbour tells of, given the row that the disk has for it.
-std::optional<RecalledKey> merged(const std::vector<Row>& had, const RecalledKey& told) {
+std::optional<RecalledKey> merged(const std::vector<Row>& had, const RecalledKey& told, const LogState& log) {
   if (had.empty()) return told;
+  // Only the index said that the entry was erased, and a bad page can take its row.
+  const Seq seq = told.id.seq;
+  const bool is_placed = log.stored.contains(seq) || log.lost.contains(seq) || log.erased.contains(seq);
+  if (!is_placed && decode_retry(had[0].value) == told.id) return told;
   const std::optional<RecalledKey> first = decode_recalled(had[0].value);
   const bool agrees = first && first->id == told.id && first->teller && first->teller != told.teller;
   return agrees ? std::optional(RecalledKey{told.id, told.date}) : std::nullopt;
@@ -91,7 +95,8 @@ void KeyRecall::take(DeviceId neighbour, const SourcePtr& source, KeyRun run) {
     if (had.rows.size() != run.keys.size()) return fail(*source);
     std::vector<Row> rows;
     for (std::size_t i = 0; i < run.keys.size(); ++i) {
-      if (const std::optional<RecalledKey> key = merged(had.rows[i], {run.keys[i].id, run.date, neighbour}))
+      const StampId& id = run.keys[i].id;
+      if (const auto key = merged(had.rows[i], {id, run.date, neighbour}, store_.state(id.log)))
         rows.push_back({retry_row_key(run.keys[i].key), encode_recalled(*key)});
     }
     if (rows.empty()) return go_past(neighbour, source, run);

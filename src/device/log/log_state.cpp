@@ -110,15 +110,16 @@ Row index_row(const LogId& log, const LogState& state) {
   }
   out.varint(state.notices.size());
   for (const Acknowledgement& notice : state.notices) out.sized(encode_acknowledgement(notice));
-  if (!state.spared.empty() || !state.follows.empty()) {
+  if (!state.spared.empty() || !state.thin.empty() || !state.follows.empty()) {
     for (const Copy& copy : state.copies) copy.shown.write(out);
   }
+  if (!state.thin.empty() || !state.follows.empty()) state.thin.write(out);
   for (const BootId boot : state.follows) out.word(boot);
   return {log_key(Table::index, log), out.take()};
 }
 
 std::size_t ranges_in(const LogState& state) {
-  std::size_t count = 0;
+  std::size_t count = state.thin.ranges().size();
   for (const auto set : kSavedSets) count += (state.*set).ranges().size();
   for (const Copy& copy : state.copies) count += copy.held.ranges().size() + copy.shown.ranges().size();
   return count;
@@ -151,6 +152,7 @@ std::optional<LogState> decode_log_state(ByteView value) {
   if (!in.rest().empty()) {
     for (Copy& copy : state.copies) copy.shown = RangeSet::read(in);
   }
+  if (!in.rest().empty()) state.thin = RangeSet::read(in);
   while (in.ok() && !in.rest().empty()) state.follows.push_back(in.word<BootId>());
   return in.done() ? std::optional(std::move(state)) : std::nullopt;
 }

@@ -51,6 +51,7 @@ struct LogState {
   RangeSet erased;          ///< On an archive's word.
   RangeSet collected;       ///< Those of them that a visiting collector has.
   RangeSet withdrawn;       ///< Those again that a gateway had, and then said that it lacks.
+  RangeSet thin;            ///< An archive was sent all their receipts, and still lacked two that date them.
   std::vector<Copy> copies;
 
   // These are kept for the device's own logs.

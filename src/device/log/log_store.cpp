@@ -55,7 +55,8 @@ Copy& add_copy(LogState& state, const Copy& like, bool vehicle) {
 }
 
 void erase_from(LogState& state, const RangeSet& places, std::uint64_t bytes) {
-  for (const auto set : {&LogState::stored, &LogState::lost, &LogState::unread, &LogState::released})
+  for (const auto set :
+       {&LogState::stored, &LogState::lost, &LogState::unread, &LogState::released, &LogState::thin})
     state.*set = state.*set - places;
   state.erased = state.erased | places;
   state.bytes -= std::min(bytes, state.bytes);
@@ -64,6 +65,7 @@ void erase_from(LogState& state, const RangeSet& places, std::uint64_t bytes) {
 /// An archive that has an entry without its receipts is owed it again.
 void owe_archives(LogState& state, RangeSet::Range place) {
   state.rewitnessed.add(place);
+  state.thin.remove(place);
   for (Copy& copy : state.copies) {
     if (copy.kind >= Copy::Kind::archive) copy.held.remove(place);
   }
@@ -651,6 +653,10 @@ void LogStore::drop_unqualified() {
 
 void LogStore::note_released(const LogId& log, const RangeSet& places) {
   if (!places.empty()) update(log, [&](LogState& changed) { changed.released = changed.released | places; });
+}
+
+void LogStore::note_thin(const LogId& log, const RangeSet& places) {
+  if (!places.empty()) update(log, [&](LogState& changed) { changed.thin = changed.thin | places; });
 }
 
 void LogStore::note_withdrawn(const LogId& log, const RangeSet& places) {

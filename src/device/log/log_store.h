@@ -121,6 +121,7 @@ class LogStore {
   /// These are owed a far copy again.
   void owe_far(const LogId& log, const RangeSet& places);
   void note_far(const LogId& log, const RangeSet& places);
+  void note_thin(const LogId& log, const RangeSet& places);
   void note_oversize(const LogId& log, Seq seq);
   /// Takes these places of a collector's verified acknowledgement, and keeps it for the holders of an own
   /// log.

@@ -30,7 +30,7 @@ struct StampRequest {
   std::string label;  ///< See device/record/label.h.
   /// Why it may get no new stamp, if so. Its retry key is still looked up.
   std::string refusal;
-  /// With a retry key: another that finds the same stamp. A new one is issued only if neither has been used.
+  /// Another key that finds the same stamp. A new one is issued only if neither has been used.
   std::optional<RetryKey> second_key;
 };
 

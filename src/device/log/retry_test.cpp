@@ -66,6 +66,31 @@ TEST(RetryKey, EitherOfTwoFindsTheStampAndNeitherIsSignedTwice) {
   for (const int key : {kEvents - 1, 2 * kEvents - 1}) EXPECT_EQ(mesh.await(ask(key)).id, last.id);
 }
 
+TEST(RetryKey, StampsOnceThoughItIsTheFirstOfOneRequestAndTheSecondOfAnother) {
+  using Keys = std::pair<std::optional<RetryKey>, std::optional<RetryKey>>;
+  const RetryKey a = LogMesh::nth_key(1);
+  const RetryKey b = LogMesh::nth_key(2);
+  for (const Keys& later : {Keys{b, {}}, Keys{b, a}, Keys{{}, b}, Keys{{}, a}}) {
+    LogMesh mesh(3);
+    mesh.stamp_many(0, 1, true);
+    const auto ask = [&](const Keys& keys) {
+      auto& node = mesh.nodes[0];
+      node.log->stamp({.ticket = ++mesh.last_ticket,
+                       .at = node.counter(),
+                       .retry_key = keys.first,
+                       .second_key = keys.second},
+                      node.now());
+      return mesh.last_ticket;
+    };
+    const std::uint64_t first = ask({a, b});
+    const StampResult meanwhile = mesh.await(ask(later));
+    const std::string id = mesh.await(first).id;
+    ASSERT_NE(id, "");
+    EXPECT_TRUE(meanwhile.in_doubt || meanwhile.id == id) << "stamped twice";
+    EXPECT_EQ(mesh.await(ask(later)).id, id);
+  }
+}
+
 void expect_to_wait_alone(Nanos span) {
   LogMesh mesh(4);
   const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);

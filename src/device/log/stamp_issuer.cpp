@@ -100,7 +100,8 @@ void StampIssuer::note_counter() {
     lowest_ = std::min(lowest_, now - context_.now.ns);
 }
 
-void StampIssuer::stamp(const StampRequest& request) {
+void StampIssuer::stamp(StampRequest request) {
+  if (!request.retry_key) std::swap(request.retry_key, request.second_key);
   if (const std::string_view problem = label_problem(request.label); !problem.empty()) {
     return context_.refuse(request.ticket, std::string(problem));
   }
@@ -254,8 +255,10 @@ void StampIssuer::admit(Pending pending) {
   if (const std::string_view cause = context_.disk.blockage(); !cause.empty()) {
     return fail(request, disk_error(cause));
   }
-  if (request.second_key && !second_keys_.try_emplace(*request.second_key, request.ticket).second)
-    return answer(request, unknown_key("the device has another request for this event in hand"));
+  for (const RetryKey& key : keys_of(request)) {
+    if (!admitted_keys_.try_emplace(key, request.ticket).second)
+      return answer(request, unknown_key("the device has another request for this event in hand"));
+  }
   if (unsealed_.empty()) {
     // Devices that felt the same blast must not all stop gathering at the same instant.
     gather_share_ = 1 - context_.random.unit() / 4;
@@ -272,8 +275,11 @@ void StampIssuer::put_out(std::uint64_t ticket, StampResult result) {
 }
 
 void StampIssuer::answer(const StampRequest& request, StampResult result) {
-  const auto second = request.second_key ? second_keys_.find(*request.second_key) : second_keys_.end();
-  if (second != second_keys_.end() && second->second == request.ticket) second_keys_.erase(second);
+  for (const RetryKey& key : keys_of(request)) {
+    const auto admitted = admitted_keys_.find(key);
+    if (admitted != admitted_keys_.end() && admitted->second == request.ticket)
+      admitted_keys_.erase(admitted);
+  }
   const auto key = request.retry_key ? keys_in_progress_.find(*request.retry_key) : keys_in_progress_.end();
   if (key == keys_in_progress_.end()) return put_out(request.ticket, std::move(result));
   put_out(request.ticket, result);

@@ -42,7 +42,7 @@ class StampIssuer {
   /// At each call. A counter that has stepped below zero has had negative readings, even once it is past
   /// them.
   void note_counter();
-  void stamp(const StampRequest& request);
+  void stamp(StampRequest request);
   void get(std::uint64_t ticket, const std::string& id);
   /// Of this start's log, as far as it is on the disk.
   Checkpoint sign_checkpoint();
@@ -111,9 +111,10 @@ class StampIssuer {
   std::list<Pending> unsealed_;
   /// For each retry key in progress, the later requests with the same key.
   std::map<RetryKey, std::list<Pending>> keys_in_progress_;
-  std::map<RetryKey, std::uint64_t> second_keys_;  ///< Those being given a stamp, with the request's ticket.
-  std::size_t unsynced_ = 0;                       ///< Entries.
-  std::list<Uptime> uncopied_;                     ///< When each was sealed.
+  std::map<RetryKey, std::uint64_t>
+      admitted_keys_;           ///< Those being given a stamp, with the request's ticket.
+  std::size_t unsynced_ = 0;    ///< Entries.
+  std::list<Uptime> uncopied_;  ///< When each was sealed.
   std::uint64_t issued_short_ = 0;
   std::uint64_t in_doubt_ = 0;
   std::list<Pending> parked_;

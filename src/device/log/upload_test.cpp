@@ -344,6 +344,39 @@ TEST(Upload, AnArchiveThatLosesAnEntryBeforeItsReceiptsComeIsSentItAgain) {
   EXPECT_EQ(tunnel.receipts_in(0, 7), 4);
 }
 
+TEST(Upload, AnArchiveThatIsPutBackFromBeforeTheReceiptsCameIsSentThemAgain) {
+  for (const bool erases : {false, true}) {
+    Tunnel tunnel(16, {0, 15});
+    const std::vector<StampResult> issued = stamp_on_slow_air(tunnel);
+    const auto backup = std::pair(tunnel.nodes[0].archive, tunnel.nodes[0].tallies);
+    tunnel.wait(200);
+    ASSERT_EQ(tunnel.receipts_in(0, 7), 4);
+    for (const DeviceId gateway : {0U, 15U}) {
+      std::tie(tunnel.nodes[gateway].archive, tunnel.nodes[gateway].tallies) = backup;
+      tunnel.start(gateway);
+    }
+    if (erases) {
+      tunnel.nodes[7].limits.own_bytes = 1;
+      tunnel.start(7);
+    }
+    tunnel.wait(700);
+    for (const DeviceId gateway : {0U, 15U}) EXPECT_EQ(tunnel.receipts_in(gateway, 7), 4) << erases;
+    EXPECT_EQ(tunnel.on_own_disk(7, issued), erases ? 0 : 2);
+  }
+}
+
+TEST(Upload, AnEntryThatHasOnlyOneReceiptIsNotOwedAgainAfterARestart) {
+  Tunnel tunnel(2, {0});
+  tunnel.stamp_many(1, 1);
+  tunnel.run(LogMesh::kUntilAllIsWritten);
+  ASSERT_EQ(tunnel.receipts_in(0, 1), 1);
+  tunnel.start(1);
+  for (int step = 0; step < 100'000; ++step) {
+    tunnel.run(kMillisecond);
+    ASSERT_EQ(tunnel.uplink(1).backlog, 0);
+  }
+}
+
 TEST(Upload, NewEntriesDoNotWaitBehindABacklog) {
   Tunnel tunnel(16, {0, 15});
   tunnel.set_cables(false);
