@@ -12,7 +12,7 @@ Its neighbours had named the two as missing, and it saved them as neighbours of 
 
 ## Fix
 
-It saves each name under the neighbour that gave it. That neighbour can take it back, as it can before a restart, unless it has forgotten the device. No other can.
+It saves each name under the neighbour that gave it. That neighbour can take it back, as it can before a restart, and no other can. R163 has the names that nobody can take back.
 
 ## Test
 

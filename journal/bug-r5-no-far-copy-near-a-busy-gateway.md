@@ -115,6 +115,8 @@ We took the far copies for the cure, and at a dead end they were most of the tro
 | 6 | mid-tunnel | 16, on 1 of 10 | up to 16, on 3 of 10 |
 | 6 | dead end | 814 to 1,046, on 3 | 424 to 843, on 20 |
 
+The third row looked like a regression, so it was run again on seeds 1 to 40. It is chance: before, 15 seeds lost old stamps, 205 in all and up to 57. After, 12 did, 141 in all and up to 44.
+
 Four a second is about what that tunnel carries with no receipts at all, and a trace of a bad seed showed trips of 50 to 90 s with hardly a far copy on the air. **So the bug stays open** at and beyond that load. What is left of an entry is its signature,
 its digest and its evidence.
 
@@ -123,8 +125,8 @@ full archive leaves out stay owed.
 
 ## Test
 
-`tests/bugs/records/fall_near_a_busy_gateway.py`, `receipts_follow_their_record.py` and `records_go_ahead_of_receipts.toml`, and in `src/device/log`, `Upload.OnSlowAirAnEntryGoesAheadOfItsReceipts` and the three that follow it.
-What is left is in `fall_near_a_busy_gateway_and_dead_end.py`. Its load is six stamps a second, as at four it fails only on some seeds.
+`tests/bugs/records/fall_near_a_busy_gateway.py`, `fall_near_a_busy_gateway_and_dead_end.py`, `receipts_follow_their_record.py` and `records_go_ahead_of_receipts.toml`, and in `src/device/log`, `Upload.OnSlowAirAnEntryGoesAheadOfItsReceipts` and the three that follow it.
+What is left is in `fall_near_a_swamped_gateway.py`, at six stamps a second. At four, the dead end passes on its own seed, but not on all.
 
 ## Cost
 

@@ -44,7 +44,7 @@ In the small case, 51% and 69% are. A window of 16 batches, a round trip of 22 s
 Each entry would have to be smaller, or the gateway's last hops better used.
 
 R5's rest of the uploads then made this worse, and its last fix made each entry smaller: on slow air the receipts follow later. The district has 94%, 92% and 82% of its records in time on seeds 701 to 703, against 76%, 70% and 62%.
-The small case has 96% to 99% at seven stamps a second, and 82% to 100% at eight, which is its load since. The air carries no more bytes than it did, so at such loads receipts wait until the load falls.
+The small case has 95% to 99% at its seven stamps a second, and misses its 97% on five seeds of six. At eight it has 82% to 100%. The air carries no more bytes than it did, so at such loads receipts wait until the load falls.
 
 ## Test
 

@@ -76,13 +76,14 @@ void Company::tell(DeviceId neighbour, Acquaintance& acquaintance) {
   known->second.lacking_until = context_.now + kLackingLasts;
   acquaintance.known_for =
       std::max(acquaintance.known_for, std::min(context_.now - known->second.met, kLongestAcquaintance));
-  std::vector<DeviceId>& named = acquaintance.missed;
+  std::vector<DeviceId>& named = acquaintance.company;
   const auto name = [&](DeviceId device) {
     if (device != context_.self() && named.size() < kMaxMissed && !net::contains(named, device))
       named.push_back(device);
   };
   for (const Sighting& former : known->second.former) name(former.device);
   std::ranges::for_each(known->second.hears, name);
+  std::erase_if(acquaintance.missed, [&](DeviceId device) { return net::contains(named, device); });
 }
 
 }  // namespace meshtime

@@ -129,17 +129,19 @@ TEST(ErasedKeys, AreStillCalledArchivedAfterTheirLogsRowOfTheIndexIsLost) {
 }
 
 TEST(ErasedKeys, OfStampsThatWereCollectedBehindACutReachHolders) {
-  LogMesh mesh(3);
-  mesh.nodes[0].cut_off = true;
-  mesh.run(20 * kSecond);
-  const std::vector<StampResult> issued = mesh.stamp_batch(0, 0, 5);
-  free_all(mesh);
-  mesh.nodes[0].cut_off = false;
-  mesh.run(20 * kSecond);
-  free_all(mesh);
-  mesh.wipe(0);
-  mesh.run(10 * kSecond);
-  expect_archived(mesh, 0, issued);
+  for (const std::set<DeviceId>& vehicles : {std::set<DeviceId>{}, {0}}) {
+    LogMesh mesh(3, 1, {}, kMaxDevices, vehicles);
+    mesh.nodes[0].cut_off = true;
+    mesh.run(20 * kSecond);
+    const std::vector<StampResult> issued = mesh.stamp_batch(0, 0, 5);
+    free_all(mesh);
+    mesh.nodes[0].cut_off = false;
+    mesh.run(20 * kSecond);
+    free_all(mesh);
+    mesh.wipe(0);
+    mesh.run(10 * kSecond);
+    expect_archived(mesh, 0, issued);
+  }
 }
 
 TEST(ErasedKeys, OutlastAStoreThatIsOldOrHasLostTheirRows) {

@@ -24,7 +24,13 @@ void LostPast::note(DeviceId neighbour, const Acquaintance& said) {
   if (missed_.empty()) first_told_at_ = context_.now;
   std::set<DeviceId>& missed = missed_[neighbour] = {};
   // A vehicle misses all those that it has left behind, and knows the device only as it was when it passed.
-  if (!context_.is_vehicle(neighbour)) missed.insert(said.missed.begin(), said.missed.end());
+  if (context_.is_vehicle(neighbour)) return;
+  // Only a neighbour that has lost its own disk would take these back.
+  std::set<DeviceId>& company = company_[neighbour];
+  if (remembers && company.size() < kMaxMissed) company.insert(said.company.begin(), said.company.end());
+  missed = company;
+  missed.insert(said.company.begin(), said.company.end());
+  missed.insert(said.missed.begin(), said.missed.end());
   if (const auto saved = saved_.find(neighbour); remembers && saved != saved_.end())
     std::erase_if(saved->second, [&](DeviceId device) { return !missed.contains(device); });
 }
@@ -34,6 +40,8 @@ std::set<DeviceId> LostPast::to_save() const {
   const auto saved = saved_.find(context_.self());
   std::set<DeviceId> awaited = saved == saved_.end() ? std::set<DeviceId>() : saved->second;
   if (is_known() && !missed_.empty()) awaited.insert(unanswered_.begin(), unanswered_.end());
+  for (const auto& [neighbour, company] : company_)
+    std::ranges::set_intersection(company, missing_, std::inserter(awaited, awaited.end()));
   return awaited;
 }
 
@@ -115,6 +123,7 @@ void LostPast::settle(const Roll& roll) {
   store_.settle_past();
   patient_until_.clear();
   missed_.clear();
+  company_.clear();
   missing_.clear();
   saved_.clear();
 }

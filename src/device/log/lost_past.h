@@ -55,6 +55,8 @@ class LostPast {
   std::set<DeviceId> unanswered_;                  ///< At the last look.
   std::set<DeviceId> acquainted_;                  ///< The fixed neighbours that knew it before this start.
   std::map<DeviceId, std::set<DeviceId>> missed_;  ///< By each neighbour.
+  std::map<DeviceId, std::set<DeviceId>>
+      company_;  ///< Those of them that it has ever called the device's own.
   Uptime first_told_at_;
   Deadline patient_until_;
   DeviceId seek_from_ = 0;

@@ -156,6 +156,7 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
   }
   if (statement.acquaintance) {
     said.natural(statement.acquaintance->known_for / kSecond);
+    net::write_devices(said, statement.acquaintance->company);
     net::write_devices(said, statement.acquaintance->missed);
   }
   if (statement.proof) said.word(*statement.proof);
@@ -194,7 +195,8 @@ std::optional<Statement> read_statement(Reader& in, const Challenge& challenge, 
   }
   if ((flags & kHasAcquaintance) != 0)
     statement.acquaintance = {in.natural(kLongestAcquaintance / kSecond) * kSecond,
-                              net::read_devices(in, kMaxMissed), (flags & kKeepsKeys) != 0};
+                              net::read_devices(in, kMaxMissed), net::read_devices(in, kMaxMissed),
+                              (flags & kKeepsKeys) != 0};
   if ((flags & kHasProof) != 0) statement.proof = in.word<std::uint64_t>();
   if ((flags & kHasKeys) != 0) statement.keys = {copy_of(in.sized()), copy_of(in.sized())};
   if ((flags & kHasWay) != 0) {

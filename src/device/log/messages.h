@@ -60,9 +60,9 @@ struct Place {
 
 /// What a neighbour can tell a device of a past that its disk has lost.
 struct Acquaintance {
-  Nanos known_for = 0;  ///< In whole seconds, and at most `kLongestAcquaintance`.
-  /// Devices that may hold the asker's entries: fixed neighbours of its own that have lately fallen silent,
-  /// and the asker's `Company`.
+  Nanos known_for = 0;            ///< In whole seconds, and at most `kLongestAcquaintance`.
+  std::vector<DeviceId> company;  ///< The devices that may hold the asker's entries, by its `Company`.
+  /// And those that only may have been near it: other fixed neighbours that have lately fallen silent.
   std::vector<DeviceId> missed;
   bool keeps_keys = false;  ///< Of the asker's entries that it has erased.
 };

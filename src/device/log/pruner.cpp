@@ -62,7 +62,8 @@ RangeSet Pruner::freeable(const LogId& log) const {
   if (log.device != context_.self() || log.stream != Stream::stamps) return {0, kMaxSeq + 1};
   const LogState& state = store_.state(log);
   // Behind a cut, no holder could keep the key.
-  const bool awaits_holders = state.keys > 0 && !store_.neighbours().empty() && !needs_room(log);
+  const bool may_have_holders = context_.is_vehicle(context_.self()) || !store_.neighbours().empty();
+  const bool awaits_holders = state.keys > 0 && may_have_holders && !needs_room(log);
   const RangeSet held = state.copied | state.collected | held_once(state.copies, Copy::Kind::near);
   // An archive may have more than this disk. Until the disk has their keys, those must still come back.
   return (awaits_holders ? state.stored & held : state.stored) | state.erased |

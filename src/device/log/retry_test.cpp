@@ -395,6 +395,28 @@ TEST(RetryKey, DoesNotWaitAfterARestartForThoseThatOnlyItsNeighboursHaveMissed) 
   EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].error, "");
 }
 
+TEST(RetryKey, WaitsThoughTheNeighbourThatNamedItsHoldersLosesItsDiskToo) {
+  for (const bool restarts : {false, true}) {
+    LogMesh mesh(4);
+    mesh.run(60 * kSecond);
+    const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+    const std::vector<DeviceId> holders = mesh.holders_of(issued[0]);
+    const DeviceId other = 6 - holders[1] - holders[2];
+    const auto retry = [&] {
+      EXPECT_TRUE(mesh.stamp_batch(0, 0, 1)[0].in_doubt) << "stamped twice " << restarts;
+      if (restarts) mesh.start(0);
+    };
+    for (const DeviceId device : holders) mesh.stop(device);
+    mesh.wipe(0);
+    retry();
+    retry();
+    mesh.wipe(other);
+    for (int turn = 0; turn < 3; ++turn) retry();
+    mesh.start(holders[1]);
+    expect_first_stamps(mesh, issued);
+  }
+}
+
 TEST(RetryKey, DoesNotWaitForThoseThatAVehicleHasLeftBehind) {
   LogMesh mesh(6, 1, {}, kMaxDevices, {1});
   DeviceId vehicle_is_at = 4;

@@ -1,0 +1,24 @@
+# R160: A restored archive never gets its receipts back
+
+Found by an independent tester of the core (a model). The last fix of R5 caused it.
+
+## How it showed
+
+An archive was backed up between a record and its receipts, and put back later. That record stayed with no witnesses, and the mine read Healthy. Its issuer could then erase the receipts too.
+
+## Cause
+
+A device owed an archive the receipts of a thin entry only if it had never counted that archive for it. That was meant for entries whose receipts cannot make two that date them, which would otherwise be sent for ever.
+
+## Fix
+
+The index now saves which entries those are: an archive was sent all their receipts, and still called them thin. Any other that turns thin is owed again, and is not erased meanwhile.
+To keep that set only in memory would send every such entry again after each start.
+
+## Test
+
+`Upload.AnArchiveThatIsPutBackFromBeforeTheReceiptsCameIsSentThemAgain` and `.AnEntryThatHasOnlyOneReceiptIsNotOwedAgainAfterARestart`, in `src/device/log`.
+
+## Cost
+
+One more set at the end of an index row. After an upgrade, each thin entry that is still on a disk is sent once more. An archive's answer shows only whether it has two receipts that date an entry, so the loss of a lone or undated one is still not noticed.
