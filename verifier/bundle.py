@@ -7,15 +7,17 @@ import argparse
 import re
 import sys
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 
 from .audit import Audit
 from .civil import WRITERS_LIST_ENDS
 from .countersignature import read_countersignature
-from .events import Evidence
+from .events import Event, Evidence
 from .excerpt import Excerpt
 from .manifest import FAULTS
 from .pages import Page
+from .roster import Roster
 from .seals import spared_entries
 from .store import Store
 from .timeline import Timeline, read_csv
@@ -70,8 +72,18 @@ def _check_audit(lines: list[str], page: Page, audit: Audit, has_faults: bool) -
     return []
 
 
-def check(folder: Path, authority: bytes | None, root: bytes | None) -> list[str]:
-    """Raises Refused if the bundle is false. Returns the faults in its evidence, which it must own up to."""
+def _unproven(events: list[Event], timeline: Timeline, roster: Roster, page: Page) -> Iterator[str]:
+    """What the release that wrote a bundle took for proven, and this one does not."""
+    if narrowed := sum(any(not note.allows_for_steps for note in event.notes) for event in events):
+        yield (f"the times and orders of {narrowed} rows are not proven, as notes of an early release narrow them, "
+               "and allow for no step of a counter")
+    if page.version < 3 and timeline.rows != Timeline([each._replace(unbroken=None) for each in events], roster,
+                                                      page.zone).rows:
+        yield "some gaps or orders are not proven, as they go by a counter for over 54 s, and that may have stepped"
+
+
+def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[list[str], list[str]]:
+    """Raises Refused if the bundle is false. Returns the faults that it must own up to, and any cautions."""
     def text(name: str) -> str:
         return (folder / name).read_bytes().decode(errors="replace")
 
@@ -98,7 +110,8 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> list[str
             f"the audit hides a fault: {min(evidence.faults, default='')}")
     rows = read_csv(text("timeline.csv"))
     events = evidence.events
-    mistakes = Timeline(events, excerpt.roster, page.zone).check_csv(rows, old)
+    timeline = Timeline(events, excerpt.roster, page.zone)
+    mistakes = timeline.check_csv(rows, old)
     page.check_rows(rows)
     doubted = sum(event.doubt for event in events)
     require(not doubted or "IN DOUBT" in page.facts["Audit"], "the audit's verdict hides that some times are in doubt")
@@ -106,18 +119,18 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> list[str
     page.check_cover(text("README.html"), f"{len(rows)}, with {doubted} in doubt", dated)
     on_word = sum(row.get("order_witnessed") == "0" for row in rows)
     print(f"Timeline: {len(rows)} events, {doubted} of them in doubt; its times and orders hold if issuers were honest")
-    if unproven := sum(any(not note.allows_for_steps for note in event.notes) for event in events):
-        print(f"CAUTION: the times and orders of {unproven} rows are not proven, as notes of an early release narrow "
-              "them, and allow for no step of a counter. `meshtime timeline excerpt` gives what is proven")
     if not old:
         print(f"Rows whose order against the row above is an issuer's word: {on_word}")
     if excerpt.manifest.version == 1:
         print("Not checked, as its root is of an early release: whether counters were watched where a row is narrowed "
               "later, how many stamps with only a group's time may belong in the span, and which disks were read early")
+    if page.version < 3:
+        print("Not checked, as an early release cut it: doubts that it did not look for, which only its archive shows")
     print("Not checked: " + ("in this old bundle, the wording of cautions, the audit's totals, and which orders "
                              "rest on an issuer's word" if old else "what README.html lists under 'It does not check'"))
-    return [*mistakes, *evidence.faults, *(audit.line(each) for each in audit.findings if each.kind in FAULTS),
-            *(f"audit.txt says this, but the evidence here does not show it: {line}" for line in unfounded)]
+    faults = [*mistakes, *evidence.faults, *(audit.line(each) for each in audit.findings if each.kind in FAULTS),
+              *(f"audit.txt says this, but the evidence here does not show it: {line}" for line in unfounded)]
+    return faults, list(_unproven(events, timeline, excerpt.roster, page))
 
 
 def main() -> int:
@@ -127,16 +140,20 @@ def main() -> int:
     parser.add_argument("--root", type=bytes.fromhex, help="the root of the archive that it must be cut from")
     arguments = parser.parse_args()
     try:
-        faults = check(arguments.folder, arguments.authority, arguments.root)
+        faults, cautions = check(arguments.folder, arguments.authority, arguments.root)
     except OSError as error:
         print(f"verifier: {error}", file=sys.stderr)
         return 2
     except (Refused, ValueError, LookupError, TypeError) as why:
         print(f"NOT VERIFIED: {why}")
         return 1
+    for caution in cautions:
+        print(f"Caution: {caution}. `meshtime timeline excerpt` gives what is proven")
     for fault in faults:
         print(f"Fault: {fault}")
-    print("VERIFIED, WITH FAULTS: the bundle is true to its evidence, but that has faults" if faults else "VERIFIED")
+    print("VERIFIED, WITH FAULTS: the bundle is true to its evidence, but that has faults" if faults else
+          "VERIFIED, WITH A CAUTION: its records hold, but its timeline claims more than they prove" if cautions else
+          "VERIFIED")
     return 1 if faults else 0
 
 

@@ -4,10 +4,21 @@ import hashlib
 import json
 import shutil
 import subprocess
+from datetime import datetime
 from pathlib import Path
 
 from case import HERE, PAGE_DATA, check_bundle, rows_of, write_rows
 from mine import SOURCE, FolderTest, ask, text
+
+
+def is_only_wider(then: dict[str, str], now: dict[str, str]) -> bool:
+    """The time that it shows has moved by no more than its half-width has grown, which is under 500 us."""
+    def shown_ns(cell: str) -> int:
+        return int(datetime.fromisoformat(cell[:19] + "Z").timestamp()) * 10**9 + int(cell[20:29])
+
+    grown = int(now["half_width_ns"]) - int(then["half_width_ns"])
+    return 0 <= grown < 500_000 and all(abs(shown_ns(now[key]) - shown_ns(then[key])) <= grown + 1
+                                        for key in ("utc", "time") if then.get(key) and now[key])
 
 
 def unwidened(old: list[dict[str, str]], new: list[dict[str, str]]) -> list[dict[str, str]]:
@@ -17,7 +28,8 @@ def unwidened(old: list[dict[str, str]], new: list[dict[str, str]]) -> list[dict
         edges = [("gap_least_ns", "gap_most_ns")] * ("1" in (above["reconciled"], then["reconciled"]))
         if then["reconciled"] == "1":
             edges += [("earliest_ns", "latest_ns"), ("true_earliest_ns", "true_latest_ns")]
-            now.update({key: then[key] for key in ("utc", "time", "half_width_ns") if then.get(key) and now[key]})
+            if is_only_wider(then, now):
+                now.update({key: then[key] for key in ("utc", "time", "half_width_ns") if then.get(key) and now[key]})
         for low, high in edges:
             if not (then[low] and now[low]):
                 continue

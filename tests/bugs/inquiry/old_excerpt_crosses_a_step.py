@@ -19,9 +19,10 @@ def case(folder: Path) -> None:
         require(not false, f"{len(false)} proven times are false, with no caution")
         require(any(row["reconciled"] == "1" for row in rows(each.with_suffix(".csv"))), f"{each} has lost its notes")
     require(rows(folder / "old.csv") == rows(folder / "bundle/timeline.csv"), "the bundle says less than its archive")
-    for bundle, old in (("bundle", False), ("old-bundle", True)):
+    for bundle, verdict in (("bundle", "VERIFIED"), ("old-bundle", "VERIFIED, WITH A CAUTION")):
         done = run("env", "-C", SOURCE, "/usr/bin/python3", "-B", "-m", "verifier.bundle", folder / bundle)
-        require(done.returncode == 0 and ("are not proven" in done.stdout) == old, f"of {bundle}: {done.stdout}")
+        require(done.returncode == 0 and done.stdout.splitlines()[-1].split(":")[0] == verdict,
+                f"of {bundle}: {done.stdout}")
 
     row = next(row for row in rows(folder / "old.csv") if row["reconciled"] == "1" and row["utc"])
     record, *exported = ask("export", archive, row["id"], "--out", folder / "record")["files"]
