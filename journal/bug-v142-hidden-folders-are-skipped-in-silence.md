@@ -12,8 +12,12 @@ In a hidden folder it took sources, but dropped what it would have named.
 
 ## Fix
 
-It names the same there as elsewhere, but for the trash and a desktop's caches. Every ext4 disk has a `lost+found` that only root can read, so to name them all would fail every other user.
-One whose date of change is its date of birth was never used, and is left out. `debugfs` shows that `mke2fs` leaves it so.
+It names the same there as elsewhere, but for the trash and a desktop's caches. It names every `lost+found` that it cannot read.
+
+The first fix left out one whose date of change was its date of birth, as `mke2fs` leaves it. An independent tester of the operator's tools (a model) showed that `e2fsck` changes neither date when it puts a store there.
+Nothing that another user can see tells a used one from an empty one, so that exception was deleted.
+
+Cost: every ext4 disk has such a folder, so `collect` of a whole mounted disk exits 1 unless root runs it. It still takes all else, and the archive gets no fault.
 
 ## Test
 

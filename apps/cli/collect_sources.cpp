@@ -1,8 +1,6 @@
 #include "collect_sources.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include "common/base/error.h"
@@ -35,7 +33,7 @@ std::string store_advice() {
 }
 
 std::string unreadable(const fs::path& folder) {
-  return fmt::format("{}: it cannot be read: {}", folder.string(), errno_text());
+  return fmt::format("{}: it cannot be read: {}. Try sudo", folder.string(), errno_text());
 }
 
 std::string ending_of(const fs::path& file) {
@@ -55,15 +53,6 @@ bool is_kept_by_a_desktop(const fs::path& folder) {
                                         ".Spotlight-V100", ".TemporaryItems",          "@eaDir",
                                         "__MACOSX",        "System Volume Information"};
   return is_trash(folder) || names.contains(folder);
-}
-
-/// Nothing was ever put in the folder, as is usual for `lost+found`, which only root can read.
-bool is_as_it_was_made(const fs::path& folder) {
-  struct statx found {};
-  return statx(AT_FDCWD, folder.c_str(), 0, STATX_BTIME | STATX_MTIME | STATX_NLINK, &found) == 0 &&
-         (found.stx_mask & STATX_BTIME) != 0 && found.stx_nlink <= 2 &&
-         found.stx_btime.tv_sec == found.stx_mtime.tv_sec &&
-         found.stx_btime.tv_nsec == found.stx_mtime.tv_nsec;
 }
 
 /// It plainly holds other files.
@@ -203,8 +192,7 @@ bool SourceSearch::search_litter(const fs::path& path, bool must_list, const fs:
   }
   if (access(path.c_str(), R_OK | X_OK) != 0) {
     const std::string advice = unreadable(path);
-    if ((must_list || path.filename() == kLostAndFound) && !is_kept_by_a_desktop(path.filename()) &&
-        !is_as_it_was_made(path))
+    if ((must_list || path.filename() == kLostAndFound) && !is_kept_by_a_desktop(path.filename()))
       passed_over.insert(advice);
     return false;
   }

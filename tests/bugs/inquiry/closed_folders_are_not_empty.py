@@ -31,8 +31,9 @@ def case(folder: Path) -> None:
         require("seals: Permission denied" in as_user(*words).stderr, f"{words[0]} takes closed seals for none")
 
     (found := disks / "lost+found").mkdir()
-    require(as_user("collect", folder / "first", disks, "--roster", archive / "roster").returncode == 0
-            or must("stat", "-c", "%W", found).strip() == "0", "a lost+found that was never used is named")
-    (disks / "3").rename(found / "#12")
+    made = found.stat()
+    (disks / "3/store.db").rename(found / "#12")
+    shutil.rmtree(disks / "3")
+    os.utime(found, ns=(made.st_atime_ns, made.st_mtime_ns))  # As e2fsck leaves it.
     done = as_user("collect", folder / "second", disks, "--roster", archive / "roster")
     require(done.returncode == 1 and "lost+found: it cannot be read" in done.stderr, "a disk is skipped in silence")
