@@ -195,28 +195,31 @@ class KeyedBatch {
   }
 
   /// A stamp is a file's if it signs that name, as one that a racing try has just made; or if its record lies
-  /// where the file's is to go. Version 0.3 wrote one record for every twin, so one that it fits comes first.
+  /// where the file's is to go. Version 0.3 wrote one record for every twin. Each that it fits keeps it, as a
+  /// new stamp would date that event by its retry.
   void give_to_owners(std::vector<Stranger>& strangers, std::vector<std::size_t>& places) {
     if (strangers.empty()) return;
     std::map<RetryKey, std::size_t> by_name;
-    std::map<std::string, std::size_t> by_record;
+    std::map<std::string, std::vector<std::size_t>> by_record;
     for (const std::size_t place : places) {
       by_name[name_key(place)] = place;
       const std::optional<Record> record = key_.recorded ? key_.recorded(place) : std::nullopt;
       if (!record || record->entry.stamps.empty()) continue;
-      const auto [held, is_first] = by_record.try_emplace(to_string(record->id()), place);
-      if (!is_first && !fits(*record, events_[held->second]) && fits(*record, events_[place]))
-        held->second = place;
+      const auto [held, is_first] = by_record.try_emplace(to_string(record->id()), 1, place);
+      if (is_first || !fits(*record, events_[place])) continue;
+      if (!fits(*record, events_[held->second.front()])) held->second.clear();
+      if (held->second.empty() || !name_key_of(*record)) held->second.push_back(place);
     }
     std::erase_if(strangers, [&](const Stranger& each) {
       const std::optional<RetryKey> signed_name = each.record ? name_key_of(*each.record) : std::nullopt;
       const auto named = signed_name ? by_name.find(*signed_name) : by_name.end();
       const auto recorded = by_record.find(each.outcome.stamp.id);
       if (named == by_name.end() && recorded == by_record.end()) return false;
-      const std::size_t owner = named != by_name.end() ? named->second : recorded->second;
-      if (std::erase(places, owner) == 0) return false;
-      give(each.outcome, owner, number_key(events_[owner].digest, each.number));
-      return true;
+      for (const std::size_t owner : named != by_name.end() ? std::vector{named->second} : recorded->second) {
+        if (std::erase(places, owner) > 0)
+          give(each.outcome, owner, number_key(events_[owner].digest, each.number));
+      }
+      return claimed_.contains(each.outcome.stamp.id);
     });
   }
 
