@@ -290,6 +290,19 @@ TEST(Place, AStretchReachesTheDatumOnlyIfItsEndsMayHaveOtherSigns) {
   }
 }
 
+TEST(Place, AStretchWithOneNumberedEndMayReachAnywhere) {
+  for (const char* place :
+       {"ramp, surface to level 5", "shaft 7 portal to L5", "level 5 to surface", "below level 2",
+        "LEVEL 2 AND BELOW", "between the portal and level 5", "from level 2 down", "under the 2 level",
+        "level 1 to 2 and beyond", "level 2 to four"}) {
+    EXPECT_TRUE(Place(place).could_be(Place("level 3"))) << place;
+    EXPECT_TRUE(Place("level 3").could_be(Place(place))) << place;
+  }
+  for (const char* place : {"level 4 to level 6", "from level 4 to 6", "between level 4 and level 6",
+                            "level 5 access to ore pass", "level 5, 40 m past the fan"})
+    EXPECT_FALSE(Place(place).could_be(Place("level 3"))) << place;
+}
+
 TEST(Place, CapitalsLeaveOutNothingThatSmallLettersTake) {
   EXPECT_TRUE(Place("ramp 1, 200 m").could_be(Place("ramp 200 m east")));
   EXPECT_TRUE(Place("RAMP 1, 200 M").could_be(Place("RAMP 200 M EAST")));

@@ -131,6 +131,27 @@ bool has_in_common(const Reading& place, const Word& asked) {
   });
 }
 
+/// Whether a stretch leads away from a word and its number, that way from `word`, to an end with no number.
+/// So it does in `surface to level 5` and `level 2 and below`.
+bool is_open(Reading::const_iterator word, int way, const Word& name) {
+  static const std::set<std::string> kLeads{"above",     "and",    "below",   "beyond", "down",   "downward",
+                                            "downwards", "onward", "onwards", "or",     "over",   "past",
+                                            "through",   "to",     "under",   "up",     "upward", "upwards"};
+  for (bool is_led = false;;) {
+    word += way;
+    if (is_number(*word) || kLeads.contains(word->text)) {
+      is_led = !is_number(*word);
+    } else if (word->text != "the" && word->text != "m" && !are_alike(*word, name)) {
+      return is_led;
+    }
+  }
+}
+
+/// Whether it says where the place ends, on both sides.
+bool is_closed(Reading::const_iterator name, Reading::const_iterator number) {
+  return !is_open(std::min(name, number), -1, *name) && !is_open(std::max(name, number), 1, *name);
+}
+
 /// Whether the place has the word that goes with the question's number, and always with a number in that
 /// one's stead.
 bool is_numbered_alike(const Reading& place, Reading::const_iterator number) {
@@ -138,10 +159,11 @@ bool is_numbered_alike(const Reading& place, Reading::const_iterator number) {
   bool has_word = false;
   for (auto own = place.begin(); own != place.end(); ++own) {
     if (!are_alike(*own, number[side])) continue;
-    if (!is_number(own[-side]) || own[-side].in_metres != number->in_metres) return false;
+    if (!is_number(own[-side]) || own[-side].in_metres != number->in_metres || !is_closed(own, own - side))
+      return false;
     has_word = true;
   }
-  return has_word;
+  return has_word && is_closed(number + side, number);
 }
 
 bool could_mean(const Reading& question, const Reading& place) {

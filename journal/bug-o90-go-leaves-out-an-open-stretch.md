@@ -1,0 +1,24 @@
+# O90: GO leaves out a stretch that has a number at only one end
+
+Found by a reviewer of the code (a model).
+
+## How it showed
+
+`--place "level 3"` left out `ramp, surface to level 5`, `below level 2` and `level 2 and below`, so a dead device there did not stop a GO. A question of that form left out `level 3` likewise.
+
+## Cause
+
+A place was ruled out if all its numbers were on one side of the question's. An end that has a name, or none, has no number to be on the other.
+
+## Fix
+
+Numbers rule nothing out if a word such as "to", "and" or "below" stands beside them and leads to no other number. The rule can only take more devices.
+The words are English. In another language such a stretch is still left out, and a GO lists its device if that is not ready.
+
+## Test
+
+`Place.AStretchWithOneNumberedEndMayReachAnywhere`
+
+## Cost
+
+`ramp to level 5` and `below level 5` are taken for `level 3` (O74). Which way a word leads is not read, as levels are numbered downwards in some mines and upwards in others.
