@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <regex>
 #include <set>
 
 #include "common/base/error.h"
@@ -68,6 +69,16 @@ Outcome in_doubt_among_twins(const std::string& id) {
       id,
       "and nothing shows for which file. Put its record in the folder as that file's, with "
       "`meshtime get` or `export`, and run this again; or use another key if it was none of these");
+}
+
+/// The device words its doubt for the event that has the stamp, which may be a twin.
+Outcome in_doubt_of_owner(const Outcome& unsettled) {
+  static const std::regex kId("[0-9]+-[0-9a-f]{16}-[0-9]+-[0-9]+");
+  std::smatch id;
+  if (!std::regex_search(unsettled.stamp.error, id, kId)) return unsettled;
+  return in_doubt(id.str(),
+                  "which is in doubt and may be another file's. This try stamps nothing for this one: see "
+                  "`meshtime status`, and run it again");
 }
 
 /// The files of one content that have no stamps under their names, and what else its key has stamped.
@@ -181,7 +192,8 @@ class KeyedBatch {
     std::vector<Stranger> strangers;
     for (const auto& [number, outcome] : twins.numbered) {
       if (!is_found(outcome)) {
-        for (const std::size_t place : twins.places) outcomes_[place] = outcome;
+        const Outcome doubt = key_.recorded || number > 0 ? in_doubt_of_owner(outcome) : outcome;
+        for (const std::size_t place : twins.places) outcomes_[place] = doubt;
         return;
       }
       if (claimed_.contains(outcome.stamp.id)) continue;
