@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
+#include <map>
 #include <set>
 
 #include <sodium.h>
@@ -118,7 +119,7 @@ class Collection {
   Collection(const Arguments& arguments, const SourceSearch& found)
       : arguments_(arguments),
         archive_(arguments.text("ARCHIVE")),
-        intake_(archive_),
+        intake_(archive_, [this](const std::string& source) { require_same_roster(source); }),
         sources_(in_order(found.sources)),
         passed_over_(found.passed_over),
         is_new_(archive_.sources().empty()),
@@ -126,6 +127,7 @@ class Collection {
         taken_(sources_.size()) {
     check_authority(arguments, *archive_.roster());
     archive_.keep_roster(given_roster(arguments));
+    for (const fs::path& source : sources_) rosters_.try_emplace(source);
     for (std::size_t each = 0; each < sources_.size(); ++each)
       attempt(each, [&] { keep_roster_of(sources_[each]); });
     if (arguments.has("--key")) collector_ = find_collector();
@@ -145,6 +147,9 @@ class Collection {
       for (; first < sources_.size() && is_archive(sources_[first]); ++first) take_source(first);
       run_jobs(jobs_of(arguments_), sources_.size() - first,
                [&](std::size_t job) { take_source(first + job); });
+      for (std::size_t each = 0; each < sources_.size(); ++each) {
+        while (rosters_.at(sources_[each]).has_changed.exchange(false)) take_again(each);
+      }
     }
     list_sources();
     std::erase(failures_, "");
@@ -154,6 +159,28 @@ class Collection {
   }
 
  private:
+  /// Of a source, as it was when the archive took it.
+  struct TakenRoster {
+    Digest head{};
+    std::atomic<bool> has_changed = false;
+  };
+
+  void require_same_roster(const fs::path& source) {
+    TakenRoster& taken = rosters_.at(source);
+    if (const RosterPtr roster = roster_in(source); !roster || roster->head() == taken.head) return;
+    taken.has_changed = true;
+    throw BadInput("its roster was updated while it was read");
+  }
+
+  void take_again(std::size_t source) {
+    failures_[source].clear();
+    taken_[source] = {};
+    attempt(source, [&] {
+      keep_roster_of(sources_[source]);
+      take(sources_[source], taken_[source]);
+    });
+  }
+
   void list_sources() {
     std::vector<Provenance> lines;
     std::set<Digest> read;
@@ -178,6 +205,7 @@ class Collection {
   /// A source with another history of this mine's roster may hold copies from both, so it is read too.
   void keep_roster_of(const fs::path& source) {
     const RosterPtr roster = roster_in(source);
+    rosters_.at(source).head = roster ? roster->head() : Digest{};
     try {
       archive_.keep_roster(roster);
     } catch (const BadInput&) {
@@ -270,7 +298,7 @@ class Collection {
     if (same_history) copy_seals(other, archive_, is_new_);
     const std::vector<std::string> kept = roots_of(archive_);
     for (const std::string& root : roots_of(other)) {
-      if (std::ranges::count(kept, root) == 0) seals_left_.push_back(root);
+      if (std::ranges::count(kept, root) == 0) seals_left_.insert(root);
     }
   }
 
@@ -349,9 +377,10 @@ class Collection {
   std::set<std::string> passed_over_;
   bool is_new_;
   std::set<fs::path> forked_;
+  std::map<fs::path, TakenRoster> rosters_;
   std::vector<std::string> failures_;  ///< For each source; empty while it has none.
   std::vector<Reading> taken_;         ///< For each source.
-  std::vector<std::string> seals_left_;
+  std::set<std::string> seals_left_;
   std::optional<Collector> collector_;
   std::atomic<std::size_t> done_ = 0;
   std::atomic<std::size_t> acknowledged_ = 0;

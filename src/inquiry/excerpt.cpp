@@ -206,6 +206,7 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
                         made.cut.overlooked += cutter.overlooked();
                         made.records += cutter.copy(inventory, excerpt);
                       });
+    archive.require_current_roster();
     std::vector<Finding> bearing;
     for (const auto& [device, share] : made.cut.manifest.shares) {
       for (const Finding& finding : share.findings) {

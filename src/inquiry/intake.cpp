@@ -17,12 +17,14 @@ constexpr std::size_t kBlocksPerCommit = 256;
 /// The merge of one issuer's logs from one source.
 class Merge {
  public:
-  Merge(const Archive& archive, DeviceId issuer, Rows& source, const std::string& name, IntakeCounts& counts)
+  Merge(const Archive& archive, DeviceId issuer, Rows& source, const std::string& name,
+        const Intake::RosterCheck& check_roster, IntakeCounts& counts)
       : roster_(*archive.roster()),
         verifier_(archive.roster()),
         volume_(archive.writer(issuer)),
         source_(source),
         name_(name),
+        check_roster_(check_roster),
         counts_(counts) {}
 
   void take(const LogId& log, std::vector<LogSpan>& safe) {
@@ -36,7 +38,11 @@ class Merge {
     std::vector<Checkpoint> held = checkpoints_of(volume_, log);
     for (const Checkpoint& checkpoint : checkpoints_of(source_, log)) {
       const auto same = [&](const Checkpoint& each) { return each.signature == checkpoint.signature; };
-      if (std::ranges::any_of(held, same) || !verify_checkpoint(checkpoint, roster_)) continue;
+      if (std::ranges::any_of(held, same)) continue;
+      if (!verify_checkpoint(checkpoint, roster_)) {
+        check_roster();
+        continue;
+      }
       // Its issuer may sign it again with a new key, and a seal may cover either.
       const bool again = std::ranges::any_of(held, [&](const Checkpoint& each) {
         return each.size == checkpoint.size && each.root == checkpoint.root;
@@ -84,6 +90,12 @@ class Merge {
     return safe;
   }
 
+  /// What was counted as new is kept.
+  void check_roster() try { check_roster_(name_); } catch (const BadInput&) {
+    volume_.commit();
+    throw;
+  }
+
   void note_held(const Receipt& receipt) {
     receipts_.insert(to_hex(encode_receipt(receipt)));
     witnesses_[receipt.seq].insert(receipt.holder);
@@ -102,6 +114,7 @@ class Merge {
       (void)verifier_.check_signature(entry);
       volume_.put(entry, first != end);
     } catch (const NotProven& failure) {
+      check_roster();
       refused_.insert(entry.seq);
       return set_aside(entry.log, entry.seq, failure.what(), encode_record(entry, payload, 0));
     }
@@ -113,6 +126,7 @@ class Merge {
   void take(const LogSpan& block, const Receipt& receipt) {
     if (receipts_.contains(to_hex(encode_receipt(receipt)))) return;
     if (receipt.log != block.log || !verify_receipt(receipt, roster_)) {
+      check_roster();
       return set_aside(block.log, receipt.seq,
                        fmt::format("{} is not signed by device {}", kReceiptProblem, receipt.holder), {});
     }
@@ -131,6 +145,7 @@ class Merge {
   VolumeWriter volume_;
   Rows& source_;
   const std::string& name_;
+  const Intake::RosterCheck& check_roster_;
   IntakeCounts& counts_;
   std::size_t blocks_ = 0;
   // Of the block in hand.
@@ -232,12 +247,13 @@ std::vector<LogSpan> Intake::take(Rows& source, const std::string& name) {
                         [&](const auto& each) { return each.first != owner; });
   for (const auto& [issuer, its_logs] : ordered) {
     if (!archive_.roster()->entry(issuer)) {
+      check_roster_(name);
       ++counts_.damaged;
       stranger = issuer;
       continue;
     }
     const std::lock_guard lock(volumes_.at(issuer % volumes_.size()));
-    Merge merge(archive_, issuer, source, name, counts_);
+    Merge merge(archive_, issuer, source, name, check_roster_, counts_);
     for (const LogId& log : its_logs) merge.take(log, safe);
     if (owner == issuer) merge.note_own_disk(issuer, spans);
     merge.volume().commit();

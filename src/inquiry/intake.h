@@ -3,6 +3,7 @@
 
 #include <array>
 #include <atomic>
+#include <functional>
 #include <mutex>
 
 #include "inquiry/archive.h"
@@ -27,8 +28,14 @@ Contents outline_of(const std::vector<LogSpan>& spans, std::optional<DeviceId> o
 /// is set aside for the audit. It only ever adds, so it can be stopped at any point and run again.
 class Intake {
  public:
+  /// It is given a source's name before anything of that is refused for its signature or its issuer. It
+  /// throws if the source has taken a newer roster meanwhile, under which that may be sound.
+  using RosterCheck = std::function<void(const std::string&)>;
+
   /// The archive must outlive this.
-  explicit Intake(const Archive& archive) : archive_(archive) {}
+  explicit Intake(
+      const Archive& archive, RosterCheck check_roster = [](const std::string&) {})
+      : archive_(archive), check_roster_(std::move(check_roster)) {}
 
   /// Returns the spans of the source's logs that the archive now holds durably, with the receipts that they
   /// may await. `name` labels its damage. May be called from several threads. Throws SourceLost and
@@ -47,6 +54,7 @@ class Intake {
 
  private:
   const Archive& archive_;
+  RosterCheck check_roster_;
   IntakeCounts counts_{};
   std::array<std::mutex, 1024> volumes_;  ///< By device, modulo their number.
 };

@@ -109,6 +109,7 @@ Seal make_seal(const Archive& archive, std::size_t threads) {
         });
     items.commit();
   }
+  archive.require_current_roster();
   // A seal is dated by its sources, and a gateway's line is as old as its start.
   const auto is_same = [&](const Seal& seal) {
     return seal.manifest && seal.manifest->covers_the_same_as(manifest);
