@@ -244,6 +244,11 @@ class KeyedBatch {
       // With no folder the key is one event's, as in the libraries.
       if (!has_name && !key_.recorded) {
         give(each.outcome, place, number_key(event.digest, 0));
+        if (!each.record) {
+          outcomes_[place].stamp.error +=
+              ". Only that shows its label, and for which file it was. If this is another event, use another "
+              "key";
+        }
         return true;
       }
       const FiledRecord* filed = filed_as(each.outcome.stamp.id);

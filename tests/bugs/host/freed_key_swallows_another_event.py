@@ -37,3 +37,6 @@ def case(folder: Path) -> None:
     alone = run(BUILD / "bin/meshtime", *stamp, "--out-dir", "elsewhere", "west", "--label", "west")
     require(alone.returncode == 1 and "use another key" in alone.stderr,
             f"a lone event is given another's stamp: {alone.stderr}")
+    told = run(BUILD / "bin/meshtime", *stamp, "west", "--label", "west", "--out", "west.record")
+    require(told.returncode == 1 and "use another key" in told.stderr,
+            f"--out takes a freed stamp for its own: {told.stderr}")
