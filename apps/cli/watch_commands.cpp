@@ -184,7 +184,8 @@ void print_status(const ipc::Report& report) {
   for (const std::string& warning : report.warnings) print_row("Warning", warning);
   if (keeper.too_thin && advice != kThinAdvice) print_row("Warning", kThinAdvice);
   if (!report.disk_error.empty())
-    print_row("Warning", "stamps are refused until the disk works: " + report.disk_error);
+    print_row("Warning", "the disk has failed in the last minute, and stamps are refused while it does: " +
+                             report.disk_error);
 }
 
 int status(const Arguments& arguments) {

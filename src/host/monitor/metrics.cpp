@@ -241,7 +241,7 @@ std::vector<Metric> list_metrics(const ipc::Report& report) {
   list.single("roster_version", report.roster_version, "The version of the roster in force.");
   list.single("host_warnings", report.warnings.size(),
               "Troubles with the network, feed or host: see status.");
-  list.single("disk_failing", !report.disk_error.empty(), "1 if the latest write failed.");
+  list.single("disk_failing", !report.disk_error.empty(), "1 if the disk has failed in the last minute.");
   add_time(list, report.keeper);
   add_neighbours(list, report.keeper.neighbours);
   add_counters(list, report.counters);
