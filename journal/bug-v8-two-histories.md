@@ -26,6 +26,9 @@ That still signed in the very case of the find. A gateway's last report from a c
 So `recover` needs positive evidence: a report from every device in service that was made after the command began. It names those that stay silent, and signs nothing unless the operator excepts each.
 On a running device that is no gateway it refuses, if the mine has one. On five daemons the wait was under a minute, as devices report every 40 s.
 
+A restored authority still signed on a gateway that had heard of the later version by cable. Every update asks the gateway for that, without waiting. It is refused if more devices are ahead than may lie, so that one liar cannot hold up its own revocation.
+A mine that is known to be forked is not checked so, as its cure signs on the side that may be shorter.
+
 Following that cure on real daemons, with a gateway on each side, showed two faults:
 
 - A device that had changed sides fetched its old entries back from its holders, and offered them to an archive that can never take them. The mine stayed unhealthy for good, with a backlog and the wrong advice.
@@ -54,8 +57,9 @@ It would be a new roster format that both verifiers must read for good, and a mi
 
 ## Test
 
-`Membership.TwoHistoriesAreProvenWhereTheyMeetAndCostLittle`, `tests/bugs/radio/two_histories.py`, `tests/bugs/host/two_histories_are_cured.py`, `tests/bugs/host/recover_from_an_old_roster.py`, `tests/bugs/host/recover_while_an_update_is_cut_off.py`. Open: `Membership.DISABLED_TwoHistoriesBecomeOne`
+`Membership.TwoHistoriesAreProvenWhereTheyMeetAndCostLittle`, `tests/bugs/radio/two_histories.py`, `tests/bugs/host/two_histories_are_cured.py`, `tests/bugs/host/recover_from_an_old_roster.py`, `tests/bugs/host/recover_while_an_update_is_cut_off.py`, `tests/bugs/host/restored_authority_beside_a_gateway.py`. Open: `Membership.DISABLED_TwoHistoriesBecomeOne`
 
 ## Cost
 
 `recover` on a gateway takes about a minute, and each dead device that is not revoked must be named. A script that ran it on another device must move to a gateway.
+Two devices that falsely report a later version make every update move off the gateways.

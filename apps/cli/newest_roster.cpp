@@ -34,6 +34,10 @@ std::vector<DeviceId> gateways_of(const Roster& roster, const std::set<DeviceId>
   return gateways;
 }
 
+bool is_ahead(const monitor::DeviceView& view, const Roster& roster) {
+  return view.heard && view.heard->health.roster_version > roster.version();
+}
+
 /// Adds the devices whose reports are no older than `span`, and returns the names of those still to report.
 std::vector<std::string> hear(const monitor::MineView& mine, const Roster& roster, Nanos span,
                               std::set<DeviceId>& settled) {
@@ -41,7 +45,7 @@ std::vector<std::string> hear(const monitor::MineView& mine, const Roster& roste
   std::vector<std::string> awaited;
   for (const monitor::DeviceView& view : mine.devices) {
     if (settled.contains(view.device)) continue;
-    if (view.heard && view.heard->health.roster_version > roster.version()) {
+    if (is_ahead(view, roster)) {
       ahead.push_back(view.name);
     } else if (view.heard && view.heard->news_age() <= span) {
       settled.insert(view.device);
@@ -100,6 +104,25 @@ void require_newest(const Roster& roster, const std::filesystem::path& folder,
   }
   warn(
       "nothing here shows which roster the mine's devices hold. If any has a newer one, do not install this");
+}
+
+void require_none_ahead(const Roster& roster, const std::filesystem::path& folder) {
+  if (!ipc::is_after_0_3(folder, kPatience)) return;
+  const auto mine = monitor::ask_mine(folder, monitor::kDefaultWithin, kPatience);
+  // The cure of a fork signs on one side, which may be the shorter.
+  if (!mine || mine->has("forked_roster")) return;
+  std::vector<std::string> ahead;
+  for (const monitor::DeviceView& view : mine->devices) {
+    if (is_ahead(view, roster)) ahead.push_back(view.name);
+  }
+  if (ahead.empty()) return;
+  const std::string problem = fmt::format(
+      "these devices say that they hold a newer roster than the authority's folder: {}. If so, this gives "
+      "the "
+      "mine two histories, unless you first copy their roster into that folder",
+      fmt::join(ahead, ", "));
+  if (std::ssize(ahead) <= roster.rules().tolerated_faults) return warn(problem);
+  throw NotProven(problem + ". If not, or if they are gone for good, run this away from the gateways");
 }
 
 }  // namespace meshtime::cli

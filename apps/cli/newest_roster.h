@@ -15,4 +15,8 @@ namespace meshtime::cli {
 void require_newest(const Roster& roster, const std::filesystem::path& folder,
                     std::span<const DeviceId> excepted, Nanos timeout);
 
+/// For an update that cannot wait for every device. Throws if the gateway in `folder` has already heard of a
+/// later version from more devices than may lie, and warns if from fewer.
+void require_none_ahead(const Roster& roster, const std::filesystem::path& folder);
+
 }  // namespace meshtime::cli

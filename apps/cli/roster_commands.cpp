@@ -8,6 +8,7 @@
 #include "common/utc/utc.h"
 #include "host/os/host_clock.h"
 #include "host/provision/device_list.h"
+#include "newest_roster.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -31,6 +32,7 @@ TrueTime checked_date(const Arguments& arguments, const Mine& mine) try {
   const auto running = mine.is_draft() ? nullptr : RunningDevice::find(arguments.device(), mine.roster());
   if (!running) return calendar_now();
   running->require_follower_of(mine.roster());
+  require_none_ahead(mine.roster(), arguments.device());
   return running->correct(calendar_now());
 } catch (const NotProven&) {
   throw;

@@ -10,6 +10,7 @@
 #include "host/os/files.h"
 #include "host/os/host_clock.h"
 #include "key_dates.h"
+#include "newest_roster.h"
 #include "output.h"
 #include "roster_commands.h"
 #include "verify/verify.h"
@@ -39,7 +40,9 @@ class Seating {
         arguments_(arguments),
         device_(RunningDevice::find(arguments.device(), mine.roster())) {
     (void)mine.authority({});  // A draft has no seats to change.
-    if (device_) device_->require_follower_of(mine.roster());
+    if (!device_) return;
+    device_->require_follower_of(mine.roster());
+    require_none_ahead(mine.roster(), arguments.device());
   }
 
   [[nodiscard]] bool is_told() const { return arguments_.has("--alive"); }
