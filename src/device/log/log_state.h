@@ -51,6 +51,7 @@ struct LogState {
   RangeSet erased;          ///< On an archive's word.
   RangeSet collected;       ///< Those of them that a visiting collector has.
   RangeSet withdrawn;       ///< Those again that a gateway had, and then said that it lacks.
+  RangeSet thin;            ///< An archive was sent all their receipts, and still lacked two that date them.
   std::vector<Copy> copies;
 
   // These are kept for the device's own logs.
@@ -62,6 +63,7 @@ struct LogState {
   RangeSet released;       ///< A neighbour has erased these to make room, as the archives had them.
   RangeSet spared;         ///< Holders may have receipts of these that this disk lacks. See `spared_at`.
   std::vector<Acknowledgement> notices;  ///< A collector's, for holders that have yet to hear of them.
+  std::vector<BootId> follows;           ///< The logs that it follows, if it has come back from holders.
 
   // These are not saved.
   RangeSet unwritten;          ///< Those of `stored` whose writes have not been synced.
