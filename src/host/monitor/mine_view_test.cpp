@@ -313,6 +313,7 @@ TEST(Place, DISABLED_OneThatOnlyAPersonCanSeeIsElsewhereIsLeftOut) {
                                      {"level 7", "level 2, east drive 40 m"},
                                      {"level 3", "L2 - 40 m"},
                                      {"level 3", "level 2 bay 9"},
+                                     {"level 7", "ramp to level 5"},
                                      {"S\u00f8r 4", "Nord 4"},
                                      {"east drive level 3", "west drive level 3"},
                                      {"east ramp 200 m", "east ramp, 180 m"}})
