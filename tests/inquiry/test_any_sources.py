@@ -171,7 +171,7 @@ class AnySources(Case):
         self.assertIn("store.db.old: if it is a store", text("collect", archive, disk, "--roster", self.roster, code=1))
         self.assertNotIn("store.db.old", (archive / "sources").read_text())
         (disk / "store.db.old").rename(disk / "Copy (1).bak")
-        text("export", archive, "--from", "2027-01-15", "--out", disk / "an excerpt.db")
+        text("export", self.archive, "--devices", "lab-3", "--out", disk / "an excerpt.db")
         [failed] = ask("collect", archive, disk, code=1)["failed"]
         self.assertIn("Copy (1).bak: if it is a store", failed)
         for file in disk.glob("store.db*"):
