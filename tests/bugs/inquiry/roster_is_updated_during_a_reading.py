@@ -42,7 +42,8 @@ def case(folder: Path) -> None:
     audit = run(BUILD / "bin/meshtime", "audit", target)
     require(audit.returncode == 0 and "spoilt copy" not in audit.stdout, f"the audit says: {audit.stdout}")
 
-    for name, words in (("seal", []), ("export", ["--devices=3", f"--out={folder / 'excerpt'}"])):
+    for name in ("seal", "export"):
+        words = ["--devices=3", f"--out={folder}/excerpt"] if name == "export" else []
         source = Path(shutil.copytree(early, folder / name))
         code, said = run_while_it_grows(source, later, name, source, *words)
         require(code != 0 and "try again" in said, f"{name} judges stamps by an older roster: {said}")
