@@ -20,6 +20,8 @@ A `collect` may still write past a list: one of version 0.3 that is killed befor
 With that volume destroyed, the archive is, byte for byte, the one from before that `collect` with the same volume destroyed. The case is made just so.
 No rule can clear the second and not the first, and to clear neither would leave every archive with a lost volume unsound for good. No source that the archive lists has lost anything, and the sources of the unfinished `collect` are as if never read.
 
+To clear neither was then built, for a volume that is gone or empty. The case passed, but three tests of sound work failed, one of them on three seeds: not even a whole copy cured such a fault. A volume that is cut short would have needed the same. It was undone.
+
 ## Test
 
 `test_nor_if_a_gateway_may_have_written_past_its_list` in `tests/inquiry/test_any_sources.py`. Open: `tests/bugs/inquiry/unlisted_write_is_not_missed.py`.

@@ -23,6 +23,8 @@ That widening ends no stretch, if it is no more than a further minute allows and
 
 No pair is ordered wrongly. In 80 seeded splits with a step of 0.3 to 25 ms near the end of the lease, three in four behind slow links, no time, gap or order was false.
 
+A reviewer (a model) tried 150 more such splits, with steps of up to 60 ms, and found no false claim. In 97 others, with a step of 1.5 to 30 ms behind slow links around the end of the lease, no stretch crossed the step.
+
 ## Test
 
 `test_the_end_of_a_lease_breaks_no_counter_so_a_split_is_bridged` in `tests/inquiry/test_counters.py`.

@@ -16,6 +16,9 @@ A revocation that is signed beside a running device [says what the mine's clock 
 
 Open for other revocations. I kept the fix of V39: to say "not verified", and why, proves nothing false, 0.3 did the same, and an archive still lists the stamp, in doubt.
 
+To let such a record verify, with a caution, was then built. The case passed, and the thief's record of `tests/bugs/inquiry/revoked_key_with_no_feed.py` verified too, so it was undone.
+No slack can part the two: by the mine's clock the sound record is about 120 s after its revocation, and the thief's only 5 s.
+
 ## Test
 
 `tests/bugs/host/revocation_on_three_clocks.py`. Open: `tests/bugs/inquiry/lone_record_in_a_mine_that_leads.py`
