@@ -23,7 +23,7 @@ and 3 more in `examples/accident.toml`. It was undone. A cure needs a device to 
 
 If no trail of the device or its neighbours covers its span, a note allows only for one step, as wide as the links in the last trail.
 I looked for a time that such a note makes false, and found none in about 500 seeded tunnels with a small step in the last two minutes before a blackout; the last 210 also checked the faulty device's stamps from just after the step.
-A step passed unnoticed only behind links that had been wide for about a minute, and a device that stamps saves its trails every minute. So the known issue no longer claims that.
+Where the links had been wide for under 50 s, the step mostly left no note. Where for longer, a saved trail showed their width, as a device that stamps saves its trails every minute. So the known issue no longer claims that.
 
 ## Test
 
