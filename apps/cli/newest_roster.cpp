@@ -60,6 +60,16 @@ std::vector<std::string> hear(const monitor::MineView& mine, const Roster& roste
       fmt::join(ahead, ", ")));
 }
 
+/// A device reports only to its nearest gateway.
+std::string advice_on_gateways(const monitor::MineView& mine, const Roster& roster) {
+  if (mine.gateways_out_of_touch.empty()) return "";
+  return fmt::format(
+      ". They may be reporting to a gateway that is out of touch ({}): check its cable, and `listen` and "
+      "`peers` "
+      "in `[gateway]`. Or run `meshtime mine` there, and except those that report to it with roster {}",
+      fmt::join(mine.gateways_out_of_touch, ", "), roster.version());
+}
+
 /// False if the device is no gateway. An earlier report shows nothing, as an update may have come since.
 bool await_reports(const Roster& roster, const std::filesystem::path& folder, std::set<DeviceId> settled,
                    Nanos timeout) {
@@ -76,8 +86,8 @@ bool await_reports(const Roster& roster, const std::filesystem::path& folder, st
     throw NotProven(fmt::format(
         "nothing is signed, as these devices have not reported, and may hold a newer roster: {}. Bring them "
         "back in touch, or give a longer --timeout-s. Name with --except any that is gone for good, or that "
-        "you know was given no later roster",
-        fmt::join(awaited, ", ")));
+        "you know was given no later roster{}",
+        fmt::join(awaited, ", "), advice_on_gateways(*mine, roster)));
   }
 }
 
