@@ -16,7 +16,9 @@ It holds a bundle to the rules of the release that wrote it, as the bundle's tim
 It works an old timeline out again with no counter used beyond 54 s. If that differs, or an old note narrows a row, the verdict is `VERIFIED, WITH A CAUTION`, and exits 0 as `meshtime verify` does.
 Other old bundles, such as the two stored samples, are `VERIFIED` as before.
 
-In 69 seeded tunnels of version 0.3 with random faults, the two verifiers differed in nothing else. In two of them, both left a stamp with no time out of doubt that the whole archive doubts.
+The same rule had also made it fault 5 of 95 seeded bundles of version 0.2, for calling a row first that only such a counter put second. It now holds only a proven order against one.
+
+In 189 seeded tunnels of version 0.3 with random faults, the two verifiers differed in nothing else. In three of them, both left a stamp with no time out of doubt that the whole archive doubts.
 An old excerpt lacks the trails that show that, so the second verifier now lists it as not checked.
 
 ## Test

@@ -57,6 +57,7 @@ def _against(above: Event | None, event: Event, roster: Roster) -> dict[str, obj
 
 class Timeline:
     def __init__(self, events: list[Event], roster: Roster, zone: str) -> None:
+        self._terms = roster.terms
         self._events = in_order(events, roster.terms)
         self._numbers = [number for number, event in enumerate(self._events, 1) if not event.doubt]
         self._places = {number: at for at, number in enumerate(self._numbers)}
@@ -89,6 +90,11 @@ class Timeline:
                         if at is not None and (self._numbers[above] <= after_all or self._numbers[above] == after)
                         and not self._claims.before(above, at))
 
+    def _is_proven_first(self, other: str, number: int) -> bool:
+        """By today's rules, for an old bundle does not show where a counter was unbroken."""
+        return bool(other) and compare(self._events[int(other) - 1]._replace(unbroken=None), self._events[number - 1],
+                                       self._terms).order == BEFORE
+
     def check_csv(self, rows: list[Row], old: bool) -> list[str]:
         """Raises Refused, naming the first row that is wrong. Returns what an old bundle got wrong in good faith."""
         mistakes = []
@@ -102,7 +108,7 @@ class Timeline:
                 require(not any(self._false_orders(number, row)), f"row {number} of timeline.csv: its order is false")
                 wanted.update({column: row[column] for column in ("surely_after_row", "after_all_to_row")})
                 wanted["could_be_first"] = "0" if row["surely_after_row"] else "1"
-                if true["surely_after_row"] and not row["surely_after_row"]:
+                if not row["surely_after_row"] and self._is_proven_first(true["surely_after_row"], number):
                     mistakes.append(f"row {number} cannot have been first: row {true['surely_after_row']} came before")
             wrong = [column for column in {**wanted, **row} if row.get(column) != wanted.get(column)]
             for column in wrong:

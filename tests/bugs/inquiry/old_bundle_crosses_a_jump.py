@@ -15,3 +15,6 @@ def case(folder: Path) -> None:
         done = run("env", "-C", SOURCE, "/usr/bin/python3", "-B", "-m", "verifier.bundle", bundle)
         require(done.returncode == 0 and done.stdout.splitlines()[-1].startswith("VERIFIED, WITH A CAUTION"),
                 f"the second verifier passes a false gap: {done.stdout}")
+    # Such a counter also puts a later row of this one before its first, which the bundle does not say.
+    done = run("env", "-C", SOURCE, "/usr/bin/python3", "-B", "-m", "verifier.bundle", folder / "0.2-first")
+    require(done.returncode == 0, f"an order that is not proven is held against a bundle: {done.stdout}")
