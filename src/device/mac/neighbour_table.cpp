@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "common/base/extremes.h"
 #include "common/base/random.h"
 
 namespace meshtime {
@@ -118,6 +119,12 @@ Nanos NeighbourTable::usual_wait(Uptime now) const {
   }
   std::ranges::sort(waits);
   return waits.empty() ? 0 : waits[(waits.size() - 1) / 2];
+}
+
+Nanos NeighbourTable::slow_delay() const {
+  Highest<Nanos, 2> slowest(0);
+  for (const Station& each : stations_) slowest.add(each.most_delay > kUsualDelay ? each.most_delay : 0);
+  return slowest.without(1);
 }
 
 bool NeighbourTable::needs_cells(Uptime now) const {

@@ -22,7 +22,9 @@ TEST(NeighbourTable, ALinkIsTakenToBeSlowOnlyBesideASecond) {
   EXPECT_EQ(hear(100, 10 * kMicrosecond), kUsualDelay);
   EXPECT_EQ(hear(4, kMillisecond), kUsualDelay);
   EXPECT_EQ(hear(20, kMillisecond), 2 * kMillisecond);
+  EXPECT_EQ(table.slow_delay(), kMillisecond);
   EXPECT_EQ(hear(1, 10 * kMicrosecond), kUsualDelay);
+  EXPECT_EQ(table.slow_delay(), 0);
 }
 
 TEST(NeighbourTable, NoOneNeighbourChoosesHowLongACellStaysOpen) {
