@@ -36,6 +36,11 @@ class Crowd {
   [[nodiscard]] bool fills(std::int64_t slots) const {
     return std::ssize(voices_) * 100 > slots * kFullPercent;
   }
+  /// None, unless it is dense.
+  [[nodiscard]] std::int64_t heard_since(Counter since) const {
+    return dense_ ? std::ranges::count_if(voices_, [&](const Voice& each) { return each.heard >= since; })
+                  : 0;
+  }
   [[nodiscard]] std::span<const Voice> voices() const { return voices_; }
 
  private:

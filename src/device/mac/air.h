@@ -72,8 +72,8 @@ class Air {
 
   /// The one table of neighbours. Valid until the device's next call.
   [[nodiscard]] virtual std::span<const RadioPeer> peers() const = 0;
-  /// Whether `send` takes parcels for this gateway although it is no peer, as it is overheard in a crowd on
-  /// one channel. Each hop there takes everybody's air. Nothing proves that it hears this device.
+  /// Whether `send` takes parcels for this gateway although it is no peer, as it is overheard in a packed
+  /// room on one channel. Each hop there takes everybody's air. Nothing proves that it hears this device.
   [[nodiscard]] virtual bool can_call(DeviceId gateway) const = 0;
   /// The bytes of a message that fit one frame.
   [[nodiscard]] virtual std::size_t frame_payload() const = 0;

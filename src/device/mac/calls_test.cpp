@@ -14,7 +14,9 @@ TestAir room(std::int64_t channels = 1) {
   return TestAir(3, rules, true, kGateway);
 }
 
-Parcel upload() { return {.to = kGateway, .body = Bytes(300, 1), .token = 1, .expects_reply = true}; }
+Parcel upload() {
+  return {.to = kGateway, .body = Bytes(300, 1), .token = 1, .expects_reply = true, .is_owed = true};
+}
 
 TEST(Calls, ASleeperReachesAGatewayThatIsNoPeerAndHearsALateAnswer) {
   TestAir air = room();
@@ -22,7 +24,8 @@ TEST(Calls, ASleeperReachesAGatewayThatIsNoPeerAndHearsALateAnswer) {
   ASSERT_TRUE(air.send(0, upload()));
   air.run(5 * kSecond);
   EXPECT_EQ(air.nodes[kGateway].received.size(), 1U);
-  ASSERT_TRUE(air.send(kGateway, {.priority = Priority::health, .to = 0, .body = Bytes(200, 2)}));
+  ASSERT_TRUE(
+      air.send(kGateway, {.priority = Priority::health, .to = 0, .body = Bytes(200, 2), .is_owed = true}));
   air.run(2 * air.pace.period);
   EXPECT_EQ(air.nodes[0].received.size(), 1U);
 }

@@ -7,6 +7,7 @@
 #include "device/mac/earshot.h"
 #include "device/mac/inbox.h"
 #include "device/mac/radio.h"
+#include "device/mac/throng.h"
 #include "device/mac/turns.h"
 
 namespace meshtime {
@@ -119,6 +120,7 @@ class Mac final : public Air {
 
   Shunning shunning_{context_.hopping.beacon_channels()};
   Failures dropped_{};
+  Throng throng_;
   Earshot earshot_;
   Turn turn_;
   std::optional<std::pair<TurnFrame, Uptime>> heard_turn_;  ///< The last frame, if it was one, and its turn.

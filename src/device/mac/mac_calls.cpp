@@ -1,4 +1,4 @@
-// The part of the MAC that lets a sleeper in a crowd reach a gateway which is not its partner.
+// The part of the MAC that lets a sleeper in a packed room reach a gateway which is not its partner.
 #include "device/mac/mac.h"
 
 namespace meshtime {
@@ -16,7 +16,7 @@ void Mac::on_overheard(DeviceId gateway) {
 }
 
 bool Mac::can_call(DeviceId gateway) const {
-  if (!context_.dense || !earshot_.has(gateway, clock_.now())) return false;
+  if (!context_.packs_one_channel() || !earshot_.has(gateway, clock_.now())) return false;
   const Station* station = table_.find(gateway);
   return station == nullptr || !station->partner;
 }
@@ -33,7 +33,7 @@ void Mac::prepare_call(DeviceId gateway, bool expects_reply) {
 
 // What was for it fails, and so can take the relays.
 void Mac::end_failed_calls() {
-  if (!context_.dense) return;
+  if (!context_.packs_one_channel()) return;
   for (const Station& station : table_.all()) {
     if ((station.failures < kFailuresOfTheDeaf && !station.sleeps) || !can_call(station.device)) continue;
     earshot_.give_up(station.device, clock_.now());

@@ -40,8 +40,8 @@ class TestAir {
     std::map<DeviceId, int> beacons;
   };
 
-  /// It returns once all have met, and those on batteries sleep. With a `gateway` they are in a crowd, and it
-  /// is on mains and nobody's partner.
+  /// It returns once all have met, and those on batteries sleep. With a `gateway` their room is packed, and
+  /// it is on mains and nobody's partner.
   explicit TestAir(DeviceId devices, const MineRules& rules = kChannels, bool on_battery = true,
                    std::optional<DeviceId> gateway = {})
       : ratings(rules.ratings), pace(rules), gateway_(gateway) {
@@ -101,7 +101,9 @@ class TestAir {
                         .new_round = true,
                         .moved = moved,
                         .placed = node.placed,
-                        .dense = gateway_.has_value()});
+                        .packed = gateway_ ? pace.slots / 2 : 0,
+                        .dense = gateway_.has_value(),
+                        .settled = true});
   }
 
   // A beacon is its sender, its slot, and the slot in which it came.
