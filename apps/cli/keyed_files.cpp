@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <regex>
 #include <set>
 
 #include "common/base/error.h"
@@ -68,6 +69,16 @@ Outcome in_doubt_among_twins(const std::string& id) {
       id,
       "and nothing shows for which file. Put its record in the folder as that file's, with "
       "`meshtime get` or `export`, and run this again; or use another key if it was none of these");
+}
+
+/// The device words its doubt for the event that has the stamp, which may be a twin.
+Outcome in_doubt_of_owner(const Outcome& unsettled) {
+  static const std::regex kId("[0-9]+-[0-9a-f]{16}-[0-9]+-[0-9]+");
+  std::smatch id;
+  if (!std::regex_search(unsettled.stamp.error, id, kId)) return unsettled;
+  return in_doubt(id.str(),
+                  "which is in doubt and may be another file's. This try stamps nothing for this one: see "
+                  "`meshtime status`, and run it again");
 }
 
 /// The files of one content that have no stamps under their names, and what else its key has stamped.
@@ -181,7 +192,8 @@ class KeyedBatch {
     std::vector<Stranger> strangers;
     for (const auto& [number, outcome] : twins.numbered) {
       if (!is_found(outcome)) {
-        for (const std::size_t place : twins.places) outcomes_[place] = outcome;
+        const Outcome doubt = key_.recorded || number > 0 ? in_doubt_of_owner(outcome) : outcome;
+        for (const std::size_t place : twins.places) outcomes_[place] = doubt;
         return;
       }
       if (claimed_.contains(outcome.stamp.id)) continue;
@@ -195,28 +207,31 @@ class KeyedBatch {
   }
 
   /// A stamp is a file's if it signs that name, as one that a racing try has just made; or if its record lies
-  /// where the file's is to go. Version 0.3 wrote one record for every twin, so one that it fits comes first.
+  /// where the file's is to go. Version 0.3 wrote one record for every twin. Each that it fits keeps it, as a
+  /// new stamp would date that event by its retry.
   void give_to_owners(std::vector<Stranger>& strangers, std::vector<std::size_t>& places) {
     if (strangers.empty()) return;
     std::map<RetryKey, std::size_t> by_name;
-    std::map<std::string, std::size_t> by_record;
+    std::map<std::string, std::vector<std::size_t>> by_record;
     for (const std::size_t place : places) {
       by_name[name_key(place)] = place;
       const std::optional<Record> record = key_.recorded ? key_.recorded(place) : std::nullopt;
       if (!record || record->entry.stamps.empty()) continue;
-      const auto [held, is_first] = by_record.try_emplace(to_string(record->id()), place);
-      if (!is_first && !fits(*record, events_[held->second]) && fits(*record, events_[place]))
-        held->second = place;
+      const auto [held, is_first] = by_record.try_emplace(to_string(record->id()), 1, place);
+      if (is_first || !fits(*record, events_[place])) continue;
+      if (!fits(*record, events_[held->second.front()])) held->second.clear();
+      if (held->second.empty() || !name_key_of(*record)) held->second.push_back(place);
     }
     std::erase_if(strangers, [&](const Stranger& each) {
       const std::optional<RetryKey> signed_name = each.record ? name_key_of(*each.record) : std::nullopt;
       const auto named = signed_name ? by_name.find(*signed_name) : by_name.end();
       const auto recorded = by_record.find(each.outcome.stamp.id);
       if (named == by_name.end() && recorded == by_record.end()) return false;
-      const std::size_t owner = named != by_name.end() ? named->second : recorded->second;
-      if (std::erase(places, owner) == 0) return false;
-      give(each.outcome, owner, number_key(events_[owner].digest, each.number));
-      return true;
+      for (const std::size_t owner : named != by_name.end() ? std::vector{named->second} : recorded->second) {
+        if (std::erase(places, owner) > 0)
+          give(each.outcome, owner, number_key(events_[owner].digest, each.number));
+      }
+      return claimed_.contains(each.outcome.stamp.id);
     });
   }
 
@@ -229,6 +244,11 @@ class KeyedBatch {
       // With no folder the key is one event's, as in the libraries.
       if (!has_name && !key_.recorded) {
         give(each.outcome, place, number_key(event.digest, 0));
+        if (!each.record) {
+          outcomes_[place].stamp.error +=
+              ". Only that shows its label, and for which file it was. If this is another event, use another "
+              "key";
+        }
         return true;
       }
       const FiledRecord* filed = filed_as(each.outcome.stamp.id);

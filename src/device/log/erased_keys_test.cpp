@@ -117,18 +117,31 @@ TEST(ErasedKeys, ThatCameBackOutlastRowsThatARunningDiskLoses) {
   }
 }
 
-TEST(ErasedKeys, OfStampsThatWereCollectedBehindACutReachHolders) {
+TEST(ErasedKeys, AreStillCalledArchivedAfterTheirLogsRowOfTheIndexIsLost) {
   LogMesh mesh(3);
-  mesh.nodes[0].cut_off = true;
-  mesh.run(20 * kSecond);
-  const std::vector<StampResult> issued = mesh.stamp_batch(0, 0, 5);
+  const std::vector<StampResult> issued = mesh.stamp_batch(0, 0, 200);
   free_all(mesh);
-  mesh.nodes[0].cut_off = false;
+  mesh.run(LogMesh::kUntilAllIsWritten);
+  mesh.start(0);
+  mesh.salvage(0, [](ByteView key) { return key[0] == static_cast<std::uint8_t>(Table::index); });
   mesh.run(20 * kSecond);
-  free_all(mesh);
-  mesh.wipe(0);
-  mesh.run(10 * kSecond);
   expect_archived(mesh, 0, issued);
+}
+
+TEST(ErasedKeys, OfStampsThatWereCollectedBehindACutReachHolders) {
+  for (const std::set<DeviceId>& vehicles : {std::set<DeviceId>{}, {0}}) {
+    LogMesh mesh(3, 1, {}, kMaxDevices, vehicles);
+    mesh.nodes[0].cut_off = true;
+    mesh.run(20 * kSecond);
+    const std::vector<StampResult> issued = mesh.stamp_batch(0, 0, 5);
+    free_all(mesh);
+    mesh.nodes[0].cut_off = false;
+    mesh.run(20 * kSecond);
+    free_all(mesh);
+    mesh.wipe(0);
+    mesh.run(10 * kSecond);
+    expect_archived(mesh, 0, issued);
+  }
 }
 
 TEST(ErasedKeys, OutlastAStoreThatIsOldOrHasLostTheirRows) {
@@ -274,7 +287,7 @@ TEST(ErasedKeys, OfTheLatestStampsStayWhicheverLogIsFreedFirst) {
   expect_archived(mesh, 6000, latest);
 }
 
-void expect_the_oldest_to_go_after_a_restore(bool timeless) {
+void expect_the_oldest_to_go_after_a_restore(bool timeless, bool restarts = false) {
   constexpr int kStarts = 7;
   constexpr int kEach = 15'000;
   LogMesh mesh(3);
@@ -286,6 +299,10 @@ void expect_the_oldest_to_go_after_a_restore(bool timeless) {
     collected.push_back(LogMesh::acknowledgement({0, mesh.nodes[0].boot}, mesh.report(0).entries, 3));
   }
   mesh.wipe(0);
+  for (int start = 0; restarts && start < kStarts - 1; ++start) {
+    while (mesh.report(0).restored < collected[0].end) mesh.run(10 * kMillisecond);
+    mesh.start(0);
+  }
   do mesh.run(10 * kSecond);
   while (mesh.report(0).restoring);
   for (const Acknowledgement& one : collected)
@@ -302,6 +319,10 @@ TEST(ErasedKeys, OfLogsThatCameBackAreForgottenOldestFirst) {
 
 TEST(ErasedKeys, OfLogsThatCameBackAreForgottenOldestFirstThoughTheyHaveNoTimes) {
   expect_the_oldest_to_go_after_a_restore(true);
+}
+
+TEST(ErasedKeys, OfLogsThatCameBackAreForgottenOldestFirstThoughRestartsBreakUpTheRestore) {
+  expect_the_oldest_to_go_after_a_restore(true, true);
 }
 
 TEST(ErasedKeys, ThatCameBackAreForgottenOldestFirst) {
