@@ -120,13 +120,21 @@ The third row looked like a regression, so it was run again on seeds 1 to 40. It
 Four a second is about what that tunnel carries with no receipts at all, and a trace of a bad seed showed trips of 50 to 90 s with hardly a far copy on the air. **So the bug stays open** at and beyond that load. What is left of an entry is its signature,
 its digest and its evidence.
 
+A trace of the mid-tunnel losses showed devices that took themselves for a dead end for a minute or two, as their relay of the moment was the next post or on the wrong side.
+Taking the gateway's side from the furthest neighbour that is nearer to it gained nothing sure, and was not kept. The far copies that it adds slow the others.
+
+| seeds that lose old stamps, and how many in all | as it is | with that |
+| --- | --- | --- |
+| dead end, four a second | 33 of 70: 945, and up to 171 | 25 of 70: 598, and up to 147 |
+| mid-tunnel, six a second | 12 of 40: 141 | 14 of 24: 130 |
+
 Three ways to lose receipts were closed before it was used. Better receipts for an entry that has two go with the whole entry, as no answer would show that they are missing. A holder sends whole entries, which may be forks. Receipts that a
 full archive leaves out stay owed.
 
 ## Test
 
-`tests/bugs/records/fall_near_a_busy_gateway.py`, `fall_near_a_busy_gateway_and_dead_end.py`, `receipts_follow_their_record.py` and `records_go_ahead_of_receipts.toml`, and in `src/device/log`, `Upload.OnSlowAirAnEntryGoesAheadOfItsReceipts` and the three that follow it.
-What is left is in `fall_near_a_swamped_gateway.py`, at six stamps a second. At four, the dead end passes on its own seed, but not on all.
+`tests/bugs/records/fall_near_a_busy_gateway.py`, `falls_at_a_dead_end_take_few.py`, `receipts_follow_their_record.py` and `records_go_ahead_of_receipts.toml`, and in `src/device/log`, `Upload.OnSlowAirAnEntryGoesAheadOfItsReceipts` and the three that follow it.
+What is left is in `fall_near_a_busy_gateway_and_dead_end.py`. At its four stamps a second, one more byte in an unrelated message turned its seed from passing to failing. So it takes five seeds, and then six stamps a second.
 
 ## Cost
 

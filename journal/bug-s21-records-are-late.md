@@ -46,6 +46,9 @@ Each entry would have to be smaller, or the gateway's last hops better used.
 R5's rest of the uploads then made this worse, and its last fix made each entry smaller: on slow air the receipts follow later. The district has 94%, 92% and 82% of its records in time on seeds 701 to 703, against 76%, 70% and 62%.
 The small case has 95% to 99% at its seven stamps a second, and misses its 97% on five seeds of six. At eight it has 82% to 100%. The air carries no more bytes than it did, so at such loads receipts wait until the load falls.
 
+On `gateways.toml`, seed 701, with records before receipts, 1.05% of the stamps whose 120 s did not touch the outage were late, where under 1% is asked. None was before it, and 686 of the 694 were made in the two minutes after it.
+Of those made in the outage, 70% were archived within 120 s of its end, 89% within 300 s and 96% within 600 s. The other 1,137 were of one device, which stamps 5.6 times a second. Nothing was tried for that.
+
 ## Test
 
 `tests/bugs/records/records_are_prompt.toml`, `tests/bugs/host/a_busy_device_is_prompt.toml`. Open: `tests/bugs/host/a_busy_sleeper_is_prompt.toml`

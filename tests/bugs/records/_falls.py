@@ -5,10 +5,14 @@ from pathlib import Path
 from rig import Simulation, require, rows
 
 
-def require_only_the_last_minute_lost(scenario: str, fall_s: int, folder: Path, *more: object) -> None:
+def old_stamps_lost(scenario: str, fall_s: int, folder: Path, *more: object) -> int:
     run = Simulation(Path(__file__).parent / scenario, folder, *more)
     safe_before = int(run.report["start_ns"]) + (fall_s - 60) * 10**9
     old = [row for row in rows(folder / "stamps.csv") if row["issued_ns"] and int(row["issued_ns"]) < safe_before]
     assert len(old) > 1000
-    lost = sum(row["recovered"] == "0" for row in old)
+    return sum(row["recovered"] == "0" for row in old)
+
+
+def require_only_the_last_minute_lost(scenario: str, fall_s: int, folder: Path, *more: object) -> None:
+    lost = old_stamps_lost(scenario, fall_s, folder, *more)
     require(not lost, f"{lost} stamps that were over a minute old are lost")
