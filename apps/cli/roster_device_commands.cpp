@@ -32,6 +32,18 @@ int run_keygen(const Arguments& arguments) {
   return kYes;
 }
 
+/// A daemon of an earlier release would not start again from an update that it cannot read, so it is asked
+/// before that is saved.
+void offer_to_an_earlier_release(const fs::path& folder, const Roster& roster) try {
+  constexpr Nanos kPatience = 5 * kSecond;
+  if (ipc::is_after_0_3(folder, kPatience)) return;
+  if (const auto daemon = RunningDevice::find(folder, roster)) daemon->offer(roster);
+} catch (const NotProven&) {
+  throw;
+} catch (const std::runtime_error&) {
+  // No daemon answers, or the folder's roster is damaged, which installing cures.
+}
+
 int run_install(const Arguments& arguments) {
   const fs::path folder = arguments.device();
   const RosterPtr roster = load_roster(arguments.text("ROSTER"));
@@ -41,6 +53,7 @@ int run_install(const Arguments& arguments) {
   const auto device = find_device(*roster, key);
   if (!device)
     throw BadInput(fmt::format("this device's key, {}, is not in that roster: enrol it first", to_hex(key)));
+  offer_to_an_earlier_release(folder, *roster);
   update_folder(folder, *roster);
   const std::uint32_t saved = load_roster(folder / kRosterFile)->version();
   const auto daemon = RunningDevice::find(folder, *roster);

@@ -76,7 +76,12 @@ ReplyBody Connection::call(RequestBody body, Nanos timeout) {
 
 bool is_after_0_3(const std::filesystem::path& folder, Nanos timeout) {
   const AskRoster past_its_end{std::numeric_limits<std::uint64_t>::max()};
-  return std::holds_alternative<RosterBytes>(Connection(folder).call(past_its_end, timeout));
+  Connection daemon(folder);
+  try {
+    return std::holds_alternative<RosterBytes>(daemon.call(past_its_end, timeout));
+  } catch (const BadInput&) {
+    return false;  // Version 0.2 refuses in the first version of the protocol.
+  }
 }
 
 }  // namespace meshtime::ipc
