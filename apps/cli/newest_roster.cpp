@@ -34,6 +34,10 @@ std::vector<DeviceId> gateways_of(const Roster& roster, const std::set<DeviceId>
   return gateways;
 }
 
+bool is_ahead(const monitor::DeviceView& view, const Roster& roster) {
+  return view.heard && view.heard->health.roster_version > roster.version();
+}
+
 /// Adds the devices whose reports are no older than `span`, and returns the names of those still to report.
 std::vector<std::string> hear(const monitor::MineView& mine, const Roster& roster, Nanos span,
                               std::set<DeviceId>& settled) {
@@ -41,7 +45,7 @@ std::vector<std::string> hear(const monitor::MineView& mine, const Roster& roste
   std::vector<std::string> awaited;
   for (const monitor::DeviceView& view : mine.devices) {
     if (settled.contains(view.device)) continue;
-    if (view.heard && view.heard->health.roster_version > roster.version()) {
+    if (is_ahead(view, roster)) {
       ahead.push_back(view.name);
     } else if (view.heard && view.heard->news_age() <= span) {
       settled.insert(view.device);
@@ -54,6 +58,16 @@ std::vector<std::string> hear(const monitor::MineView& mine, const Roster& roste
       "these devices say that they hold a newer roster: {}. Recover from a copy of theirs; or, if that is "
       "false or they are gone for good, name each with --except",
       fmt::join(ahead, ", ")));
+}
+
+/// A device reports only to its nearest gateway.
+std::string advice_on_gateways(const monitor::MineView& mine, const Roster& roster) {
+  if (mine.gateways_out_of_touch.empty()) return "";
+  return fmt::format(
+      ". They may be reporting to a gateway that is out of touch ({}): check its cable, and `listen` and "
+      "`peers` "
+      "in `[gateway]`. Or run `meshtime mine` there, and except those that report to it with roster {}",
+      fmt::join(mine.gateways_out_of_touch, ", "), roster.version());
 }
 
 /// False if the device is no gateway. An earlier report shows nothing, as an update may have come since.
@@ -72,8 +86,8 @@ bool await_reports(const Roster& roster, const std::filesystem::path& folder, st
     throw NotProven(fmt::format(
         "nothing is signed, as these devices have not reported, and may hold a newer roster: {}. Bring them "
         "back in touch, or give a longer --timeout-s. Name with --except any that is gone for good, or that "
-        "you know was given no later roster",
-        fmt::join(awaited, ", ")));
+        "you know was given no later roster{}",
+        fmt::join(awaited, ", "), advice_on_gateways(*mine, roster)));
   }
 }
 
@@ -100,6 +114,25 @@ void require_newest(const Roster& roster, const std::filesystem::path& folder,
   }
   warn(
       "nothing here shows which roster the mine's devices hold. If any has a newer one, do not install this");
+}
+
+void require_none_ahead(const Roster& roster, const std::filesystem::path& folder) {
+  if (!ipc::is_after_0_3(folder, kPatience)) return;
+  const auto mine = monitor::ask_mine(folder, monitor::kDefaultWithin, kPatience);
+  // The cure of a fork signs on one side, which may be the shorter.
+  if (!mine || mine->has("forked_roster")) return;
+  std::vector<std::string> ahead;
+  for (const monitor::DeviceView& view : mine->devices) {
+    if (is_ahead(view, roster)) ahead.push_back(view.name);
+  }
+  if (ahead.empty()) return;
+  const std::string problem = fmt::format(
+      "these devices say that they hold a newer roster than the authority's folder: {}. If so, this gives "
+      "the "
+      "mine two histories, unless you first copy their roster into that folder",
+      fmt::join(ahead, ", "));
+  if (std::ssize(ahead) <= roster.rules().tolerated_faults) return warn(problem);
+  throw NotProven(problem + ". If not, or if they are gone for good, run this away from the gateways");
 }
 
 }  // namespace meshtime::cli
