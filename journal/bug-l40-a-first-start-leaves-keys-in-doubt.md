@@ -26,6 +26,9 @@ it waited ten minutes before. Events with no key are stamped at once.
 No mark can do better. A folder that is copied into place at a first start, and the same folder put on a new disk later, are the same bytes. So a rule that lets the first
 stamp lets the second stamp twice. To wait is the side with no wrong answer.
 
+An independent tester of the core (a model) added an empty disk beside a room of 30, which waited for 17 running devices of the room. A neighbour cannot tell a former partner from one that has fallen silent, and names it for ten minutes.
+This was not mended. To leave out those that another neighbour still lists would also leave out holders that fell in the last 20 s, and a key could then stamp twice.
+
 ## Test
 
 `tests/bugs/records/keyed_stamp_at_a_first_start.py`, `StoreTest.OnlyTheMarkThatWasMadeWithTheKeyShowsThatThereHasBeenNoStore` and

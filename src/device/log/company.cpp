@@ -11,10 +11,14 @@ constexpr Nanos kLackingLasts = 300 * kSecond;
 
 }  // namespace
 
-void Company::note(Neighbour& neighbour, DeviceId former) {
+void Company::note(Neighbour& neighbour, DeviceId former) const {
   std::erase_if(neighbour.former, [&](const Sighting& old) { return old.device == former; });
-  if (neighbour.former.size() == kMaxFormer) neighbour.former.erase(neighbour.former.begin());
   neighbour.former.push_back({former, neighbour.sound_for});
+  if (neighbour.former.size() <= kMaxFormer) return;
+  // One that is heard here can speak for itself, or will be missed.
+  const auto is_heard = [&](const Sighting& old) { return context_.peer(old.device) != nullptr; };
+  const auto heard = std::ranges::find_if(neighbour.former, is_heard);
+  neighbour.former.erase(heard == neighbour.former.end() ? neighbour.former.begin() : heard);
 }
 
 void Company::look() {
@@ -41,9 +45,9 @@ void Company::look() {
   }
 }
 
-KnownNeighbour Company::to_save(DeviceId neighbour) const {
+std::vector<DeviceId> Company::company_of(DeviceId neighbour) const {
   const auto known = neighbours_.find(neighbour);
-  if (known == neighbours_.end()) return {neighbour};
+  if (known == neighbours_.end()) return {};
   std::vector<DeviceId> company = known->second.hears;
   for (const Sighting& former : known->second.former) company.push_back(former.device);
   std::erase(company, context_.self());
@@ -51,6 +55,11 @@ KnownNeighbour Company::to_save(DeviceId neighbour) const {
   std::ranges::sort(company, {},
                     [&](DeviceId device) { return std::pair(neighbours_.contains(device), device); });
   company.erase(std::unique(company.begin(), company.end()), company.end());
+  return company;
+}
+
+KnownNeighbour Company::to_save(DeviceId neighbour) const {
+  std::vector<DeviceId> company = company_of(neighbour);
   company.resize(std::min(company.size(), kMaxRememberedCompany));
   return {neighbour, std::move(company)};
 }
@@ -64,10 +73,22 @@ void Company::add_the_gone(std::vector<KnownNeighbour>& saved) const {
   }
 }
 
+void Company::add_the_rest(std::vector<KnownNeighbour>& saved) const {
+  for (const auto& [device, neighbour] : neighbours_) {
+    if (context_.is_revoked(device)) continue;
+    const std::vector<DeviceId> company = company_of(device);
+    for (std::size_t i = kMaxRememberedCompany; i < company.size(); ++i) {
+      if (i % kMaxRememberedCompany == 0) saved.push_back({.device = device, .gone = true});
+      saved.back().company.push_back(company[i]);
+    }
+  }
+}
+
 void Company::recall(const KnownNeighbour& saved) {
-  if (neighbours_.size() < kMaxNeighbours)
-    neighbours_.try_emplace(saved.device,
-                            Neighbour{context_.now - kLongestAcquaintance, context_.now, saved.company});
+  if (neighbours_.size() == kMaxNeighbours && !neighbours_.contains(saved.device)) return;
+  const Neighbour known{context_.now - kLongestAcquaintance, context_.now};
+  std::vector<DeviceId>& hears = neighbours_.try_emplace(saved.device, known).first->second.hears;
+  hears.insert(hears.end(), saved.company.begin(), saved.company.end());
 }
 
 void Company::tell(DeviceId neighbour, Acquaintance& acquaintance) {

@@ -24,6 +24,8 @@ class Company {
   [[nodiscard]] KnownNeighbour to_save(DeviceId neighbour) const;
   /// Adds the neighbours that these leave out.
   void add_the_gone(std::vector<KnownNeighbour>& saved) const;
+  /// Adds what one list cannot hold of each company, as if of a neighbour that is gone.
+  void add_the_rest(std::vector<KnownNeighbour>& saved) const;
   void recall(const KnownNeighbour& saved);
   /// Adds what is known here, which outlasts any silence of the neighbour's.
   void tell(DeviceId neighbour, Acquaintance& acquaintance);
@@ -42,7 +44,8 @@ class Company {
     Uptime lacking_until;
   };
 
-  static void note(Neighbour& neighbour, DeviceId former);
+  void note(Neighbour& neighbour, DeviceId former) const;
+  [[nodiscard]] std::vector<DeviceId> company_of(DeviceId neighbour) const;
 
   const Context& context_;
   net::Surroundings& surroundings_;

@@ -242,6 +242,7 @@ void HolderWatch::remember_neighbours() {
   }
   const auto present = std::ssize(neighbours);
   company_.add_the_gone(neighbours);
+  company_.add_the_rest(neighbours);
   const std::vector<KnownNeighbour> names = past_.names_to_save();
   neighbours.insert(neighbours.begin() + present, names.begin(), names.end());
   // Nobody else may know of these after a power cut.

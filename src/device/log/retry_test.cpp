@@ -417,6 +417,32 @@ TEST(RetryKey, WaitsThoughTheNeighbourThatNamedItsHoldersLosesItsDiskToo) {
   }
 }
 
+TEST(RetryKey, WaitsInARoomOfTwentyForHoldersThatHaveBeenOffSinceBeforeAPowerCut) {
+  constexpr DeviceId kHolder = 18;
+  for (const bool lost_first : {true, false}) {
+    LogMesh mesh(kHolder + 2);
+    for (DeviceId device = 1; device < kHolder; ++device) mesh.stop(device);
+    mesh.run(20 * kSecond);
+    const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+    for (DeviceId device = 1; device < kHolder; ++device) mesh.start(device);
+    mesh.run(30 * kSecond);
+    save_states(mesh);
+    for (const DeviceId device : {0U, kHolder, kHolder + 1}) mesh.stop(device);
+    const auto cut_power = [&] {
+      for (DeviceId device = 0; device < kHolder; ++device) {
+        if (mesh.nodes[device].log) mesh.start(device);
+      }
+    };
+    lost_first ? mesh.wipe(0) : cut_power();
+    mesh.run(800 * kSecond);
+    save_states(mesh);
+    lost_first ? cut_power() : mesh.wipe(0);
+    EXPECT_TRUE(mesh.stamp_batch(0, 0, 1)[0].in_doubt) << "stamped twice " << lost_first;
+    mesh.start(kHolder);
+    expect_first_stamps(mesh, issued);
+  }
+}
+
 TEST(RetryKey, DoesNotWaitForThoseThatAVehicleHasLeftBehind) {
   LogMesh mesh(6, 1, {}, kMaxDevices, {1});
   DeviceId vehicle_is_at = 4;
@@ -631,6 +657,16 @@ TEST(RetryKey, ADiskThatHasNeverHadARowWaitsForNobodyUnlessItReplacesAnother) {
 }
 
 /// Nothing tells it from the device of `WaitsOverTenMinutesWhileAnEmptyDiskHasMetNobody`.
+/// Device 3 stops serving 5 and 6, which run on, and which 0 has never heard.
+StampResult stamp_beside_former_partners(LogMesh& mesh) {
+  mesh.stamp_many(0, 1, true);
+  mesh.run(20 * kSecond);
+  mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) == 3 && std::max(a, b) >= 5; };
+  mesh.run(20 * kSecond);
+  mesh.wipe(0);
+  return mesh.stamp_batch(0, 1, 1)[0];
+}
+
 TEST(RetryKey, DISABLED_IsStampedInTheEndByANewDeviceThatIsAloneAndHasNoMark) {
   LogMesh mesh(4);
   mesh.nodes[0].cut_off = true;
@@ -645,6 +681,16 @@ TEST(RetryKey, DISABLED_IsStampedInTheEndByANewDeviceThatIsAloneAndHasNoMark) {
   fall.wipe(0);
   fall.run(1000 * kSecond);
   EXPECT_EQ(fall.stamp_batch(0, 0, 1)[0].error, "") << "beside two that are destroyed, and not revoked";
+
+  LogMesh crowd(7, 1, {}, 3);
+  EXPECT_EQ(stamp_beside_former_partners(crowd).error, "") << "beside a crowd that has changed its partners";
+}
+
+TEST(RetryKey, WaitsBesideACrowdOnlyUntilItForgetsItsFormerPartners) {
+  LogMesh mesh(7, 1, {}, 3);
+  stamp_beside_former_partners(mesh);
+  mesh.run(720 * kSecond);
+  EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].error, "");
 }
 
 TEST(RetryKey, TheDiskHearsThatALossIsNotedOnlyOnceThatIsWritten) {
