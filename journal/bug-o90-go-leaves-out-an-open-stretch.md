@@ -12,7 +12,8 @@ A place was ruled out if all its numbers were on one side of the question's. An 
 
 ## Fix
 
-Numbers rule nothing out if a word such as "to", "and" or "below" stands beside them and leads to no other number. The rule can only take more devices.
+Numbers rule nothing out if the place or the question has a word such as "below" or "surface", or a "to" that does not join two numbers. The rule can only take more devices.
+At first the word had to touch the number. A tester of the fixes (a model) showed that this left out `level 2 station to shaft bottom` and `level 2, down to the sump`.
 The words are English. In another language such a stretch is still left out, and a GO lists its device if that is not ready.
 
 ## Test
@@ -21,4 +22,4 @@ The words are English. In another language such a stretch is still left out, and
 
 ## Cost
 
-`ramp to level 5` and `below level 5` are taken for `level 3` (O74). Which way a word leads is not read, as levels are numbered downwards in some mines and upwards in others.
+`ramp to level 5` and `below level 5` are taken for `level 3` (O74). So are `level 5 access to ore pass` and `level 5, 40 m past the fan`, which have the shape of the tester's places. Which way a word leads is not read, as levels are numbered downwards in some mines and upwards in others.

@@ -291,15 +291,32 @@ TEST(Place, AStretchReachesTheDatumOnlyIfItsEndsMayHaveOtherSigns) {
 }
 
 TEST(Place, AStretchWithOneNumberedEndMayReachAnywhere) {
-  for (const char* place :
-       {"ramp, surface to level 5", "shaft 7 portal to L5", "level 5 to surface", "below level 2",
-        "LEVEL 2 AND BELOW", "between the portal and level 5", "from level 2 down", "under the 2 level",
-        "level 1 to 2 and beyond", "level 2 to four"}) {
+  for (const char* place : {"ramp, surface to level 5",
+                            "shaft 7 portal to L5",
+                            "level 5 to surface",
+                            "below level 2",
+                            "LEVEL 2 AND BELOW",
+                            "between the portal and level 5",
+                            "from level 2 down",
+                            "under the 2 level",
+                            "level 1 to 2 and beyond",
+                            "level 2 to four",
+                            "level 2 station to shaft bottom",
+                            "level 2, down to the sump",
+                            "level 2 east and below",
+                            "level 2A to sump",
+                            "levels 1, 2 and below",
+                            "level 2 till sump",
+                            "deeper than level 2",
+                            "level 2+",
+                            "surface-L5",
+                            "shaft 1 below level 2",
+                            "ramp 7 to level 5"}) {
     EXPECT_TRUE(Place(place).could_be(Place("level 3"))) << place;
     EXPECT_TRUE(Place("level 3").could_be(Place(place))) << place;
   }
   for (const char* place : {"level 4 to level 6", "from level 4 to 6", "between level 4 and level 6",
-                            "level 5 access to ore pass", "level 5, 40 m past the fan"})
+                            "level 5 pump and fan room", "level 5 at 40+20 m"})
     EXPECT_FALSE(Place(place).could_be(Place("level 3"))) << place;
 }
 
@@ -314,6 +331,8 @@ TEST(Place, DISABLED_OneThatOnlyAPersonCanSeeIsElsewhereIsLeftOut) {
                                      {"level 3", "L2 - 40 m"},
                                      {"level 3", "level 2 bay 9"},
                                      {"level 7", "ramp to level 5"},
+                                     {"level 3", "level 5 access to ore pass"},
+                                     {"level 3", "level 5, 40 m past the fan"},
                                      {"S\u00f8r 4", "Nord 4"},
                                      {"east drive level 3", "west drive level 3"},
                                      {"east ramp 200 m", "east ramp, 180 m"}})

@@ -131,44 +131,49 @@ bool has_in_common(const Reading& place, const Word& asked) {
   });
 }
 
-/// Whether a stretch leads away from a word and its number, that way from `word`, to an end with no number.
-/// So it does in `surface to level 5` and `level 2 and below`.
-bool is_open(Reading::const_iterator word, int way, const Word& name) {
-  static const std::set<std::string> kLeads{"above",     "and",    "below",   "beyond", "down",   "downward",
-                                            "downwards", "onward", "onwards", "or",     "over",   "past",
-                                            "through",   "to",     "under",   "up",     "upward", "upwards"};
-  for (bool is_led = false;;) {
-    word += way;
-    if (is_number(*word) || kLeads.contains(word->text)) {
-      is_led = !is_number(*word);
-    } else if (word->text != "the" && word->text != "m" && !are_alike(*word, name)) {
-      return is_led;
-    }
-  }
+/// Whether the word stands between two numbers that go with `name`, as in `level 4 to level 6`.
+bool joins_numbers(Reading::const_iterator word, const Word& name) {
+  const auto beside = [&](Reading::const_iterator from, int way) {
+    do from += way;
+    while (from->text == "the" || from->text == "m" || are_alike(*from, name));
+    return from;
+  };
+  const auto first = beside(word, -1);
+  return is_number(*first) && is_number(*beside(word, 1)) &&
+         (!is_name(first[-1]) || are_alike(first[-1], name) || are_alike(first[1], name));
 }
 
-/// Whether it says where the place ends, on both sides.
-bool is_closed(Reading::const_iterator name, Reading::const_iterator number) {
-  return !is_open(std::min(name, number), -1, *name) && !is_open(std::max(name, number), 1, *name);
+/// Whether it may be a stretch with no number at one end, as `ramp to level 5` and `level 2 and below` are.
+bool is_open(const Reading& words, const Word& name) {
+  static const std::set<std::string> kLeads{"above",  "below",   "beyond", "down", "downward", "downwards",
+                                            "onward", "onwards", "over",   "past", "surface",  "than",
+                                            "toward", "towards", "under",  "up",   "upward",   "upwards"};
+  static const std::set<std::string> kJoins{"through", "thru", "till", "to", "until"};
+  const bool is_between = std::ranges::count(words, "between", &Word::text) > 0;
+  for (auto word = words.begin(); word != words.end(); ++word) {
+    const bool is_join = kJoins.contains(word->text) || (is_between && word->text == "and");
+    if (kLeads.contains(word->text) || (is_join && !joins_numbers(word, name))) return true;
+  }
+  return false;
 }
 
 /// Whether the place has the word that goes with the question's number, and always with a number in that
 /// one's stead.
-bool is_numbered_alike(const Reading& place, Reading::const_iterator number) {
+bool is_numbered_alike(const Reading& place, const Reading& question, Reading::const_iterator number) {
   const int side = is_name(number[-1]) ? -1 : 1;
   bool has_word = false;
   for (auto own = place.begin(); own != place.end(); ++own) {
     if (!are_alike(*own, number[side])) continue;
-    if (!is_number(own[-side]) || own[-side].in_metres != number->in_metres || !is_closed(own, own - side))
-      return false;
+    if (!is_number(own[-side]) || own[-side].in_metres != number->in_metres) return false;
     has_word = true;
   }
-  return has_word && is_closed(number + side, number);
+  return has_word && !is_open(place, number[side]) && !is_open(question, number[side]);
 }
 
 bool could_mean(const Reading& question, const Reading& place) {
   for (auto word = question.begin(); word != question.end(); ++word) {
-    if (is_number(*word) && is_numbered_alike(place, word) && !reaches(place, question, word->in_metres))
+    if (is_number(*word) && is_numbered_alike(place, question, word) &&
+        !reaches(place, question, word->in_metres))
       return false;
   }
   return reaches(place, question, std::ranges::any_of(question, &Word::in_metres)) ||
@@ -179,8 +184,10 @@ bool could_mean(const Reading& question, const Reading& place) {
 
 Place::Place(std::string_view text) : spelling_(words_of(text)) {
   static const std::regex kThousands("([0-9])(?:[ ,.']|\u00a0|\u202f)(?=[0-9]{3}(?![0-9]))");
+  static const std::regex kAndMore("([0-9] ?m?) ?[+](?![ /-]*[0-9])");
+  const std::string worded = std::regex_replace(std::string(text), kAndMore, "$1 onward ");
   // A capital M may be a name, or metres.
-  for (const std::string& apart : std::set{std::string(text), fold_case(text)}) {
+  for (const std::string& apart : std::set{worded, fold_case(worded)}) {
     const std::string joined = std::regex_replace(apart, kThousands, "$1");
     readings_.push_back(read(apart));
     if (joined != apart) readings_.push_back(read(joined));
