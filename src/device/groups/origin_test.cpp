@@ -46,6 +46,23 @@ TEST_F(Opinions, ThoseOfAnotherEraCountForNothing) {
   for (their_era = 1; their_era < 4; ++their_era) EXPECT_FALSE(among({kept, kept, kept})) << their_era;
 }
 
+TEST_F(Opinions, ANewcomerCarriesTheLastRateIntoAKeptTimeButNotIntoARivalGuess) {
+  for (const auto& [pedigree, ppb] : {std::pair(Pedigree::kept, 0), {Pedigree::calendar, -60'000}}) {
+    Situation situation{.roster = &roster(),
+                        .neighbourhood = &neighbourhood,
+                        .peers = &peers,
+                        .self = kSelf,
+                        .now = now,
+                        .followed = GroupView{.footing = {std::make_shared<const Datum>(group(20))},
+                                              .summary = {.pedigree = pedigree},
+                                              .course = {now.ns, time().ns},
+                                              .natural_ppb = -60'000},
+                        .followed_for = kSegment / 2};
+    choose_origin(situation, {.natural_ppb = 0});
+    EXPECT_EQ(situation.origin.value().course.ppb, ppb);
+  }
+}
+
 TEST_F(Opinions, OneLiarMovesItNoFurtherThanSoundCalendarsDiffer) {
   for (const Pedigree boast : {Pedigree::calendar, Pedigree::disk, Pedigree::kept}) {
     for (const Nanos lie : {-kHour, kHour}) {
