@@ -1,6 +1,6 @@
 # O90: GO leaves out a stretch that has a number at only one end
 
-Found by a reviewer of the code (a model).
+Found by a reviewer of the code (a model). It is partly open.
 
 ## How it showed
 
@@ -14,11 +14,14 @@ A place was ruled out if all its numbers were on one side of the question's. An 
 
 Numbers rule nothing out if the place or the question has a word such as "below" or "surface", or a "to" that does not join two numbers. The rule can only take more devices.
 At first the word had to touch the number. A tester of the fixes (a model) showed that this left out `level 2 station to shaft bottom` and `level 2, down to the sump`.
-The words are English. In another language such a stretch is still left out, and a GO lists its device if that is not ready.
+
+## Why the rest is open
+
+The words are English. `Sohle 2 bis Sumpf` has the shape of `level 2 pump station`, and `portal - level 5` that of `pump - level 5`. To take those would take every level for any other. A GO lists the device, if it is not ready.
 
 ## Test
 
-`Place.AStretchWithOneNumberedEndMayReachAnywhere`
+`Place.AStretchWithOneNumberedEndMayReachAnywhere`. Open: `Place.DISABLED_AStretchWithOneNumberedEndIsTakenInAnyWords`
 
 ## Cost
 

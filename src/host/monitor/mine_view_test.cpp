@@ -320,6 +320,12 @@ TEST(Place, AStretchWithOneNumberedEndMayReachAnywhere) {
     EXPECT_FALSE(Place(place).could_be(Place("level 3"))) << place;
 }
 
+TEST(Place, DISABLED_AStretchWithOneNumberedEndIsTakenInAnyWords) {
+  for (const auto& [asked, place] :
+       {std::pair("level 3", "portal - level 5"), {"Sohle 3", "Sohle 2 bis Sumpf"}})
+    EXPECT_TRUE(Place(place).could_be(Place(asked))) << "a stretch is left out: " << place;
+}
+
 TEST(Place, CapitalsLeaveOutNothingThatSmallLettersTake) {
   EXPECT_TRUE(Place("ramp 1, 200 m").could_be(Place("ramp 200 m east")));
   EXPECT_TRUE(Place("RAMP 1, 200 M").could_be(Place("RAMP 200 M EAST")));
