@@ -16,11 +16,12 @@ A second `collect` took it, but a `spoilt copy` caution stayed for good.
 Before anything is refused for its signature or its issuer, the source's roster is read again. If that has changed, the reading stops, and frees nothing. `collect` then takes the new roster and reads that source again.
 `seal`, and the cutting of an excerpt, now say "try again" as `audit` does.
 
-It goes by the roster in the source's folder. So it does not cover a running device that has signed under an update which it has not yet saved.
+That first went by the roster in the source's folder. An independent tester of the fixes (a model) showed that a daemon signs under an update up to 2 s before it saves it, or 30 s after a full disk. So a running device is now asked for its roster.
+A disk that lost its power in that time, or a daemon of an earlier release, cannot tell. So an entry that names a later roster than the archive's is never set aside: its source is not read in full, and `collect` asks for `--roster`.
 
 ## Test
 
-`tests/bugs/inquiry/roster_is_updated_during_a_reading.py`
+`tests/bugs/inquiry/roster_is_updated_during_a_reading.py`, and `collect_before_the_roster_is_saved.py` beside it.
 
 ## Cost
 

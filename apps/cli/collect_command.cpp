@@ -11,6 +11,7 @@
 #include "device/roster/signed_roster.h"
 #include "exhibits.h"
 #include "files.h"
+#include "host/monitor/ask_mine.h"
 #include "host/os/folder.h"
 #include "host/os/workers.h"
 #include "host/provision/folder.h"
@@ -83,7 +84,26 @@ Digest identity_read(const fs::path& source, const std::vector<Provenance>& file
 }
 
 /// Null if it has none that can be read, which leaves its logs to be checked against the archive's.
+/// Empty if a daemon runs there.
+Descriptor lock_unless_running(const fs::path& source) {
+  try {
+    return lock_folder(source, Hold::shared);
+  } catch (const BadInput&) {
+    if (!has_socket(source)) throw;
+    return {};
+  }
+}
+
 RosterPtr roster_in(const fs::path& source) {
+  constexpr Nanos kPatience = 5 * kSecond;
+  try {
+    // A daemon signs under an update before it has saved it.
+    if (has_socket(source) && !lock_unless_running(source)) {
+      ipc::Connection daemon(source);
+      return monitor::running_roster(daemon, kPatience);
+    }
+  } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): earlier releases do not answer that.
+  }
   try {
     return roster_or_its_copy(source);
   } catch (const BadInput&) {
@@ -230,13 +250,8 @@ class Collection {
 
   void take(const fs::path& source, Reading& taken) {
     if (is_archive(source)) return take_other_archive(source, taken);
-    Descriptor lock;
-    try {
-      lock = lock_folder(source, Hold::shared);
-    } catch (const BadInput&) {
-      if (!has_socket(source)) throw;
-      return take_live(source, taken.lines);
-    }
+    const Descriptor lock = lock_unless_running(source);
+    if (!lock) return take_live(source, taken.lines);
     const std::set<fs::path> files = store_files(source);
     for (const fs::path& file : files) taken.lines.push_back(taken_now("disk", file));
     if (files.empty())

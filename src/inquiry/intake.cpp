@@ -66,6 +66,8 @@ class Merge {
   }
 
   VolumeWriter& volume() { return volume_; }
+  /// Of the roster that some entry needs before it can be judged. Zero if none does.
+  [[nodiscard]] std::uint32_t wanted_version() const { return wanted_version_; }
 
  private:
   /// Returns the places that the archive holds, and at which the source has nothing that it would miss.
@@ -116,6 +118,10 @@ class Merge {
     } catch (const NotProven& failure) {
       check_roster();
       refused_.insert(entry.seq);
+      if (entry.terms.authority == roster_.authority() && entry.terms.roster_version > roster_.version()) {
+        wanted_version_ = std::max(wanted_version_, entry.terms.roster_version);
+        return;
+      }
       return set_aside(entry.log, entry.seq, failure.what(), encode_record(entry, payload, 0));
     }
     payloads_.emplace(entry.seq, std::move(payload));
@@ -148,6 +154,7 @@ class Merge {
   const Intake::RosterCheck& check_roster_;
   IntakeCounts& counts_;
   std::size_t blocks_ = 0;
+  std::uint32_t wanted_version_ = 0;
   // Of the block in hand.
   std::multimap<Seq, Bytes> payloads_;
   std::set<std::string> receipts_;
@@ -241,6 +248,7 @@ std::vector<LogSpan> Intake::take(Rows& source, const std::string& name) {
 
   std::vector<LogSpan> safe;
   std::optional<DeviceId> stranger;
+  std::uint32_t wanted_version = 0;
   // The owner's come last, so that no disk is marked as read before all of it is.
   std::vector<std::pair<DeviceId, std::set<LogId>>> ordered(logs.begin(), logs.end());
   std::stable_partition(ordered.begin(), ordered.end(),
@@ -255,12 +263,15 @@ std::vector<LogSpan> Intake::take(Rows& source, const std::string& name) {
     const std::lock_guard lock(volumes_.at(issuer % volumes_.size()));
     Merge merge(archive_, issuer, source, name, check_roster_, counts_);
     for (const LogId& log : its_logs) merge.take(log, safe);
-    if (owner == issuer) merge.note_own_disk(issuer, spans);
+    wanted_version = std::max(wanted_version, merge.wanted_version());
+    if (owner == issuer && wanted_version == 0) merge.note_own_disk(issuer, spans);
     merge.volume().commit();
   }
   counts_.foreign += foreign.size();
   if (stranger)
     throw BadInput(fmt::format("it has logs of device {}, which is not in the archive's roster", *stranger));
+  if (wanted_version > 0)
+    throw BadInput(fmt::format("it has entries that name roster version {}: give --roster", wanted_version));
   return safe;
 }
 

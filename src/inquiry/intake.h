@@ -39,7 +39,8 @@ class Intake {
 
   /// Returns the spans of the source's logs that the archive now holds durably, with the receipts that they
   /// may await. `name` labels its damage. May be called from several threads. Throws SourceLost and
-  /// DatabaseError, and in the end BadInput if the roster lacks the issuer of some log.
+  /// DatabaseError, and in the end BadInput if the roster lacks the issuer of some log, or is older than an
+  /// entry.
   std::vector<LogSpan> take(Rows& source, const std::string& name);
   /// As `outline_of`, with what is in the last place of each log of stamps, and in others' journals. Throws
   /// SourceLost.

@@ -1,7 +1,6 @@
 #include "host/monitor/ask_mine.h"
 
 #include "device/roster/signed_roster.h"
-#include "host/ipc/connection.h"
 #include "host/provision/folder.h"
 
 namespace meshtime::monitor {
@@ -24,6 +23,8 @@ RosterPtr saved_roster(const std::filesystem::path& folder) {
   }
 }
 
+}  // namespace
+
 RosterPtr running_roster(ipc::Connection& daemon, Nanos patience) {
   for (Bytes file;;) {
     const Bytes more = ask<ipc::RosterBytes>(daemon, ipc::AskRoster{file.size()}, patience).bytes;
@@ -31,8 +32,6 @@ RosterPtr running_roster(ipc::Connection& daemon, Nanos patience) {
     file.insert(file.end(), more.begin(), more.end());
   }
 }
-
-}  // namespace
 
 std::optional<MineView> ask_mine(const std::filesystem::path& folder, Nanos within, Nanos patience) {
   ipc::Connection daemon(folder);

@@ -3,9 +3,13 @@
 
 #include <filesystem>
 
+#include "host/ipc/connection.h"
 #include "host/monitor/mine_view.h"
 
 namespace meshtime::monitor {
+
+/// The one in force, which it may not have saved. Throws as `ipc::Connection` does.
+RosterPtr running_roster(ipc::Connection& daemon, Nanos patience);
 
 /// Absent unless the device is a gateway. Throws as `ipc::Connection` does.
 std::optional<MineView> ask_mine(const std::filesystem::path& folder, Nanos within, Nanos patience);

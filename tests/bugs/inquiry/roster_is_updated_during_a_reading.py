@@ -42,6 +42,14 @@ def case(folder: Path) -> None:
     audit = run(BUILD / "bin/meshtime", "audit", target)
     require(audit.returncode == 0 and "spoilt copy" not in audit.stdout, f"the audit says: {audit.stdout}")
 
+    # A disk that lost its power may lack the roster that it signed under. The reading is owed, and blames nobody.
+    disk, target = folder / "mine/devices/5", folder / "behind"
+    first = run(BUILD / "bin/meshtime", "collect", target, disk, "--roster", early / "roster")
+    require(first.returncode == 1 and "give --roster" in first.stderr, f"no cure is named: {first.stderr}")
+    run(BUILD / "bin/meshtime", "collect", target, folder / "mine/devices", "--roster", later / "roster")
+    audit = run(BUILD / "bin/meshtime", "audit", target)
+    require(audit.returncode == 0 and "spoilt copy" not in audit.stdout, f"the audit then says: {audit.stdout}")
+
     for name in ("seal", "export"):
         words = ["--devices=3", f"--out={folder}/excerpt"] if name == "export" else []
         source = Path(shutil.copytree(early, folder / name))
