@@ -205,6 +205,16 @@ TEST_F(KeptArchiveTest, ASectorThatGoesBadIsFoundUnasked) {
   EXPECT_EQ(held(first()), kStamps);
 }
 
+TEST_F(KeptArchiveTest, AnOlderRosterThatIsCopiedOverItsOwnIsReplacedBeforeAnythingIsAdded) {
+  const std::string older = folder.read(path / kRosterFile);
+  const RosterPtr newer = RosterAuthority(test_key(99), TrueTime{1'800'000'000 * kSecond})
+                              .enrol(*roster(), {{{.key = test_key(4).public_key}}});
+  ASSERT_TRUE(kept.value().take({question}, newer));
+  folder.write(path / kRosterFile, older);
+  ASSERT_TRUE(kept.value().take({second()}, newer));
+  EXPECT_EQ(inquiry::Archive(path).roster()->version(), newer->version());
+}
+
 TEST_F(KeptArchiveTest, ItsRosterAndMarkAreWrittenAgainIfTheyAreLostOrDamaged) {
   fs::remove(path / kRosterFile);
   kept.value().inspect();

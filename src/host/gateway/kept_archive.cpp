@@ -10,6 +10,7 @@
 #include "device/record/record.h"
 #include "host/os/files.h"
 #include "host/os/folder.h"
+#include "host/provision/folder.h"
 #include "inquiry/intake.h"
 
 namespace meshtime {
@@ -403,6 +404,11 @@ std::optional<LogHolding> KeptArchive::read_for_another(const ArchiveBatch& batc
 
 void KeptArchive::follow(const RosterPtr& roster) {
   if (roster->version() > archive_.roster()->version()) archive_.keep_roster(roster);
+  // A backup that is copied over the archive brings its own.
+  if (const FileMark mark = FileMark::of(archive_.path() / kRosterFile); mark != roster_mark_) {
+    archive_.save_own_files(nullptr);
+    roster_mark_ = mark;
+  }
 }
 
 std::optional<std::vector<LogHolding>> KeptArchive::take(const std::vector<ArchiveBatch>& batches,

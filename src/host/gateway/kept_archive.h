@@ -25,7 +25,7 @@ class KeptArchive {
                                               const RosterPtr& roster);
   /// Answers a batch that `is_for_another`. Nothing if the volume fails or is busy.
   std::optional<LogHolding> read_for_another(const ArchiveBatch& batch);
-  /// Saves the roster, if it is later than the archive's.
+  /// Saves the roster, if it is later than the one in the archive's folder.
   void follow(const RosterPtr& roster);
   /// Throws if the folder is no longer the archive that was opened.
   void require_same() const;
@@ -94,6 +94,7 @@ class KeptArchive {
   std::string name_;
   inquiry::Archive archive_;
   FileMark identity_;
+  FileMark roster_mark_;  ///< When that file was last looked at.
   std::map<DeviceId, Volume> volumes_;
   std::map<DeviceId, FileMark> marks_;  ///< Of every volume, even one of which nothing is remembered.
   std::set<DeviceId> touched_;
