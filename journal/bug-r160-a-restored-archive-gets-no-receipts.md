@@ -21,6 +21,6 @@ To keep that set only in memory would send every such entry again after each sta
 
 ## Cost
 
-One more set at the end of an index row. After an upgrade, each thin entry that is still on a disk is sent once more. An archive's answer shows only whether it has two receipts that date an entry, so the loss of a lone or undated one is still not noticed.
+One more set at the end of an index row. After an upgrade, each thin entry that is still on a disk is sent once more. An archive's answer shows only whether it has two receipts that date an entry, so the loss of a lone or undated one is still not noticed: see R167.
 
 On `working-district.toml`, seeds 701 to 703, with R161 to R165 and that day's other fixes, 95%, 90.5% and 81% of stamps were archived in 120 s, against 94%, 92% and 82%. The median current was 0.94, 0.96 and 0.94 mA, against 0.94, 0.95 and 0.93.

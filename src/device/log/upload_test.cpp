@@ -377,6 +377,20 @@ TEST(Upload, AnEntryThatHasOnlyOneReceiptIsNotOwedAgainAfterARestart) {
   }
 }
 
+TEST(Upload, DISABLED_AnArchiveThatLosesAnEntrysOnlyReceiptIsSentItAgain) {
+  Tunnel tunnel(2, {0});
+  tunnel.stamp_many(1, 1);
+  tunnel.wait(60);
+  ASSERT_EQ(tunnel.receipts_in(0, 1), 1);
+  std::erase_if(tunnel.nodes[0].archive.rows, [](const auto& row) {
+    return parse_place(bytes_of(row.first)).value_or(RowPlace{}).kind == RowPlace::Kind::receipt;
+  });
+  ASSERT_EQ(tunnel.receipts_in(0, 1), 0);
+  tunnel.start(0);
+  tunnel.wait(700);
+  EXPECT_EQ(tunnel.receipts_in(0, 1), 1) << "the receipt is not sent again";
+}
+
 TEST(Upload, NewEntriesDoNotWaitBehindABacklog) {
   Tunnel tunnel(16, {0, 15});
   tunnel.set_cables(false);
