@@ -93,7 +93,12 @@ void run_credulous(ByteView input, bool busy) {
     identity.roster = made_credulous(*identity.roster);
     return lab::make_device(std::move(identity), now, calendar);
   };
-  run(input, credulous, busy);
+  try {
+    run(input, credulous, busy);
+  } catch (const BadInput& refusal) {
+    // One that has believed a forged update rightly refuses the authority's, and that ends a simulation.
+    if (!std::string_view(refusal.what()).starts_with("this device holds a different roster version")) throw;
+  }
 }
 
 }  // namespace
