@@ -50,7 +50,7 @@ Station* NeighbourTable::admit(DeviceId device, Precedence precedence, Uptime no
 bool NeighbourTable::observe(Station& station, const Sighting& sighting) {
   const Pace& pace = context_.pace;
   const Rhythm before = station.rhythm;
-  station.rhythm.observe(sighting, pace, context_.hopping);
+  station.rhythm.observe(sighting, context_.rounds, pace, context_.hopping);
   if (station.proven_at && sighting.at - station.heard > pace.silence)
     station.echo_due = sighting.at + kRoundsForEcho * pace.period;
   station.heard = sighting.at;

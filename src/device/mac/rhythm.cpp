@@ -1,12 +1,15 @@
 #include "device/mac/rhythm.h"
 
 #include <cstdlib>
+#include <utility>
 
 namespace meshtime {
 namespace {
 
 constexpr std::int64_t kRoundsBetweenMarks = 16;
 constexpr double kMostPpb = 400 * kPpm;
+constexpr double kBearablePpb = 60 * kPpm;  // Listening allows for that much anyway.
+constexpr double kMostSkewPpb = 1'200 * kPpm;
 
 }  // namespace
 
@@ -15,7 +18,23 @@ Nanos next_phase(const Trend& clock, Nanos phase, Nanos step, Nanos from) {
   return std::max(from, clock.solve(time + remainder_of(phase - time, step)));
 }
 
-void Rhythm::observe(const Sighting& sighting, const Pace& pace, const Hopping& hopping) {
+// A device that loses its sources just after it joins a group can coast at a wild rate. It would then miss
+// the very beacons that could correct it.
+void Rhythm::note_skew(const Sighting& sighting, const Trend& own, const Pace& pace) {
+  const Nanos span = sighting.at - skew_from_.at;
+  if (!sighting.exact || (skew_from_.exact && span < pace.period / 2)) return;
+  const Sighting from = std::exchange(skew_from_, sighting);
+  if (!from.exact) return;
+  const Nanos gained =
+      centred(sighting.round - Trend{from.at.ns, from.round, own.ppb}.at(sighting.at.ns), pace.period);
+  const double before =
+      std::exchange(skew_ppb_, 1e9 * static_cast<double>(gained) / static_cast<double>(span));
+  skewed_ = std::abs(skew_ppb_) < kMostSkewPpb && std::abs(skew_ppb_) > kBearablePpb &&
+            std::abs(before) > kBearablePpb && std::abs(skew_ppb_ - before) < kBearablePpb;
+}
+
+void Rhythm::observe(const Sighting& sighting, const Trend& own, const Pace& pace, const Hopping& hopping) {
+  note_skew(sighting, own, pace);
   const auto waited_more = [&](const Sighting& one, const Sighting& other) {
     return centred(Trend{other.at.ns, other.uptime, uptime_ppb_}.at(one.at.ns) - one.uptime, hopping.cycle());
   };

@@ -23,14 +23,16 @@ struct Sighting {
 
 class Rhythm {
  public:
-  void observe(const Sighting& sighting, const Pace& pace, const Hopping& hopping);
+  void observe(const Sighting& sighting, const Trend& own, const Pace& pace, const Hopping& hopping);
 
   [[nodiscard]] bool known() const { return known_; }
   [[nodiscard]] std::int64_t slot() const { return seen_[0].slot; }
   [[nodiscard]] Uptime observed() const { return seen_[0].at; }
   [[nodiscard]] bool exact() const { return seen_[0].exact; }
-  /// Its clock for rounds, which is taken to run at the rate of this device's.
-  [[nodiscard]] Trend rounds(const Trend& own) const { return {best_.at.ns, best_.round, own.ppb}; }
+  /// Its clock for rounds, which is taken to run at the rate of this device's unless it has shown another.
+  [[nodiscard]] Trend rounds(const Trend& own) const {
+    return {best_.at.ns, best_.round, own.ppb + (skewed_ ? skew_ppb_ : 0)};
+  }
   [[nodiscard]] Trend uptime() const { return {best_.at.ns, best_.uptime, uptime_ppb_}; }
   /// How much later than this device's its rounds start.
   [[nodiscard]] Nanos lag(const Trend& own, const Pace& pace) const {
@@ -41,10 +43,15 @@ class Rhythm {
                                const Hopping& hopping) const;
 
  private:
+  void note_skew(const Sighting& sighting, const Trend& own, const Pace& pace);
+
   std::array<Sighting, 3> seen_{};   ///< The latest first.
   Sighting best_;                    ///< Of those, the one that waited least for the air.
   std::array<Sighting, 2> marks_{};  ///< The rate of its uptime is measured from the first.
   double uptime_ppb_ = 0;
+  Sighting skew_from_;
+  double skew_ppb_ = 0;  ///< By which its rounds gained on this device's, between the last two sightings.
+  bool skewed_ = false;  ///< That was much, twice running.
   bool known_ = false;
 };
 
