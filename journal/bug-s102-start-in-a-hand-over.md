@@ -13,14 +13,25 @@ In a slew the device also has the heir's margin meanwhile: up to 20 ms in one si
 
 ## Fix
 
-Open, and no cure was built.
+While a leased parent is being handed over, a device tells it whole to any neighbour that it has heard for under 30 s, and that follows the heir and names no parent.
+That one takes its lines from two neighbours, as for any group, surveys it by the heir's claims, and changes over with the rest.
 
-| idea | why not |
+These are the answers, one a second from each synchronized device, that were not in the largest group:
+
+| | before | after |
+| --- | --- | --- |
+| `_loss_in_a_hand_over.toml`, Linux hosts, 20 seeds | 742 | 37 |
+| a sleeping tunnel whose member reboots, the three seeds of 15 in which it came back in the hand-over | 108 | 2 |
+
+Widths were as before: 1,733 and 1,721 seconds over 1 ms in the first. The second was measured before the rule was limited to a parent with a lease.
+
+A device still answers in the heir for the round or two until it has been told.
+
+| other idea | why not |
 | --- | --- |
-| Tell a newcomer the parent too | A second charter and its lines, in the frames that a hand-over already crowds |
 | Neighbours vouch in the heir as well | They survey it, but keep past answers for one group only |
 | Count a witness of the mine-wide interval alone | The count would no longer mean that the whole stamp was borne out, and both verifiers would change |
 
 ## Test
 
-Open: `Restart.DISABLED_ADeviceThatStartsInAHandOverAnswersInItsNeighboursGroup`
+`Restart.ADeviceThatStartsInAHandOverAnswersInItsNeighboursGroup`, `Restart.AndSoDoesOneOnSmallFrames`

@@ -29,6 +29,8 @@ The page is used for them too. With no page, a rated calendar that has run with 
 An independent tester of the operator's tools (a model) measured two more limits of the page. An old daemon that has been alone for a minute has no interval to leave, so it waits for its rough ceiling too, as the last device of a slow visit does.
 And nothing bounds mesh time but the cone of holdover while neither release has a quorum. That left 20 to 60 ms after a visit of 5 s, and 117 to 285 ms after one of ten minutes, which closed by 0.25 ms a second.
 
+Another (a model) stopped the old daemons in good order, with rated calendars and no feed. The time came back ±1 s wide, 2 times of 2, and closed by 0.28 ms a second. With no page it is carried by the calendars, as through a blackout.
+
 ## Test
 
 `Restart.AnUpgradeKeepsTheTimeByThePagesThatKilledDaemonsLeft`, `Restart.AnEraAtAnUpgradeOfRatedCalendarsIsNotMinutesAhead`, `CalendarTest.APageThatIsLeftGivesItsLastBoundsOnThisStartsCounter`, `Restart.AnEraThatFollowsAnUpgradeAtOnceWaitsForTheCalendars`, and for blackouts `Restart.AnEraThatFollowsABlackoutAtOnceStartsOnTheCalendars`; open: `Restart.DISABLED_AnUpgradeKeepsTheTimeWithNoPage`

@@ -12,7 +12,7 @@ The firewall copies a frame before any timestamp is taken, and sends the copy fi
 
 ## Fix
 
-Partly fixed. The firewall sends its copy within the call that sends the frame, and anybody may read how many packets the host has sent. The daemon reads that count before and after.
+The firewall sends its copy within the call that sends the frame, and anybody may read how many packets the host has sent. The daemon reads that count before and after.
 Unless it rose by exactly one, the frame is timed in user space, before the call.
 
 | cost, on a busy 32-core virtual machine | |
@@ -24,11 +24,21 @@ Unless it rose by exactly one, the frame is timed in user space, before the call
 
 A host that sends tens of thousands of packets a second, or a tunnel that is counted twice, will pay the 28 µs on most frames. That was not measured.
 
-## What is left
+## Copies at the interface
 
 A tcx program, or a `dup` rule in a `netdev` table, copies at the interface, below that count. That is after the link layer's timestamp, which holds, but before the driver's. In the test the copy arrived 1 µs before that. Any wait in the queue adds to it.
 
-| cure | why not |
+With `CAP_NET_ADMIN` both can be listed. So the driver's or the card's timestamp is used only if the daemon finds no `netdev` table and no tcx program, both before and after it sends. Otherwise it uses the link layer's.
+
+| cost | |
+| --- | --- |
+| The packaged service has no such right, so it never uses a driver's timestamp | about 3 µs on each link, and any wait in the host's queue. That was not measured again |
+| Each look, twice for a beacon on each interface | 67 µs, and 132 at p99, on a busy 32-core virtual machine |
+
+The look for tcx takes the kernel's lock on interfaces, so a beacon can wait while those are changed. A hook that comes and goes between the two looks is not seen.
+The tcx test's program copies nothing: it shows that any program there ends the driver's timestamps.
+
+| other cure | why not |
 | --- | --- |
 | Never use a driver's or a card's timestamp | It is sound, but ends hardware timestamps, and adds every wait in a queue to every link, for a rule that the manual forbids |
 | Count each interface's packets | They are counted as they leave its queue, which may be long after the call |
@@ -37,4 +47,5 @@ A tcx program, or a `dup` rule in a `netdev` table, copies at the interface, bel
 
 ## Test
 
-`StampedSocket.NoCopyThatAFirewallMakesLeavesBeforeItsTimestamp`, `StampedSocket.NorDoesOneOverIpv6`, `StampedSocket.AFrameThatNobodyCopiesHasTheDriversTimestamp`; open: `StampedSocket.DISABLED_NoCopyThatIsMadeAtAnInterfaceLeavesBeforeItsTimestamp`
+`StampedSocket.NoCopyThatAFirewallMakesLeavesBeforeItsTimestamp`, `StampedSocket.NorDoesOneOverIpv6`, `StampedSocket.AFrameThatNobodyCopiesHasTheDriversTimestamp`, `StampedSocket.NoCopyThatIsMadeAtAnInterfaceLeavesBeforeItsTimestamp`,
+`StampedSocket.NoFrameThatPassesATcxProgramHasTheDriversTimestamp`, `StampedSocket.NorHasThatOfAUserWhoCannotListTheHooks`

@@ -121,8 +121,8 @@ TEST(Restart, DISABLED_CalendarsThatAreAllSetInABlackoutShiftNoInterval) {
       << "the time line has shifted";
 }
 
-TEST(Restart, ADeviceThatStartsInAHandOverAnswersInItsNeighboursGroup) {
-  TestRoom room(8, 0, 3);
+void start_in_a_hand_over(const MineRules& rules) {
+  TestRoom room(8, 0, 3, rules);
   room.run(120 * kSecond);
   const Datum parent = *room.nodes[0].keeper->datum();
   std::vector<DeviceId> others;
@@ -138,6 +138,14 @@ TEST(Restart, ADeviceThatStartsInAHandOverAnswersInItsNeighboursGroup) {
   room.start(others.at(0), 0);
   room.run(15 * kSecond);
   EXPECT_EQ(room.answer(others[0]).group, room.answer(stays).group) << "it has changed over early";
+}
+
+TEST(Restart, ADeviceThatStartsInAHandOverAnswersInItsNeighboursGroup) { start_in_a_hand_over({}); }
+
+TEST(Restart, AndSoDoesOneOnSmallFrames) {
+  MineRules rules;
+  rules.ratings.max_frame_bytes = 116;
+  start_in_a_hand_over(rules);
 }
 
 TEST(Restart, AnEraThatFollowsABlackoutAtOnceStartsOnTheCalendars) {

@@ -6,6 +6,6 @@ from rig import Simulation
 
 
 def case(folder: Path) -> None:
-    for seed in range(1, 11):
+    for seed in range(1, 41):
         Simulation(Path(__file__).with_name("_loss_in_a_hand_over.toml"), folder / str(seed),
                    "--seed", seed).require_what_it_expects()
