@@ -15,9 +15,12 @@ A device owed an archive the receipts of a thin entry only if it had never count
 The index now saves which entries those are: an archive was sent all their receipts, and still called them thin. Any other that turns thin is owed again, and is not erased meanwhile.
 To keep that set only in memory would send every such entry again after each start.
 
+An independent tester of these fixes (a model) showed that this missed holders. The first to upload a dead issuer's entry always hears "thin", and so never sent its receipt to a restored archive that the other had refilled.
+A holder forgets that set at each review, and then sends once more what is still thin.
+
 ## Test
 
-`Upload.AnArchiveThatIsPutBackFromBeforeTheReceiptsCameIsSentThemAgain` and `.AnEntryThatHasOnlyOneReceiptIsNotOwedAgainAfterARestart`, in `src/device/log`.
+`Upload.AnArchiveThatIsPutBackFromBeforeTheReceiptsCameIsSentThemAgain`, `.HoldersRefillAnArchiveWithBothReceiptsWhicheverIsFirst` and `.AnEntryThatHasOnlyOneReceiptIsNotOwedAgainAfterARestart`, in `src/device/log`.
 
 ## Cost
 

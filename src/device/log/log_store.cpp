@@ -659,6 +659,13 @@ void LogStore::note_thin(const LogId& log, const RangeSet& places) {
   if (!places.empty()) update(log, [&](LogState& changed) { changed.thin = changed.thin | places; });
 }
 
+void LogStore::forget_thin_copies() {
+  for (const auto& [log, state] : logs_) {
+    if (log.device != context_.self() && !state.thin.empty())
+      update(log, [](LogState& changed) { changed.thin = {}; });
+  }
+}
+
 void LogStore::note_withdrawn(const LogId& log, const RangeSet& places) {
   const RangeSet collected = places & state(log).collected;
   if (!collected.empty())

@@ -122,6 +122,8 @@ class LogStore {
   void owe_far(const LogId& log, const RangeSet& places);
   void note_far(const LogId& log, const RangeSet& places);
   void note_thin(const LogId& log, const RangeSet& places);
+  /// A holder has only one receipt, so it cannot tell a thin entry from one that has lost that.
+  void forget_thin_copies();
   void note_oversize(const LogId& log, Seq seq);
   /// Takes these places of a collector's verified acknowledgement, and keeps it for the holders of an own
   /// log.

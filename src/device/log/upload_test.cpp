@@ -377,6 +377,24 @@ TEST(Upload, AnEntryThatHasOnlyOneReceiptIsNotOwedAgainAfterARestart) {
   }
 }
 
+TEST(Upload, HoldersRefillAnArchiveWithBothReceiptsWhicheverIsFirst) {
+  Tunnel tunnel(4, {0});
+  tunnel.stop(0);
+  tunnel.wait(20);
+  ASSERT_EQ(tunnel.stamp_many(3, 1)[0].copies, 3);
+  tunnel.stop(3);
+  for (const DeviceId late : {2U, 1U}) {
+    tunnel.lose_archive(0);
+    tunnel.nodes[late].cut_off = true;
+    tunnel.start(0);
+    tunnel.wait(250);
+    ASSERT_EQ(tunnel.receipts_in(0, 3), 1);
+    tunnel.nodes[late].cut_off = false;
+    tunnel.wait(250);
+    EXPECT_EQ(tunnel.receipts_in(0, 3), 2) << late;
+  }
+}
+
 TEST(Upload, DISABLED_AnArchiveThatLosesAnEntrysOnlyReceiptIsSentItAgain) {
   Tunnel tunnel(2, {0});
   tunnel.stamp_many(1, 1);

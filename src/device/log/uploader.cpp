@@ -61,6 +61,7 @@ void Uploader::review(const LogId& log) {
 void Uploader::review_all() {
   survey_at_ = context_.now + kSurveyEvery;
   rounds_since_review_ = 0;
+  store_.forget_thin_copies();
   for (const auto& [log, state] : store_.own_logs()) {
     if (uploads_.contains(log)) review(log);
     upload_of(log);
