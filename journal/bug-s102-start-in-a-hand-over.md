@@ -13,7 +13,7 @@ In a slew the device also has the heir's margin meanwhile: up to 20 ms in one si
 
 ## Fix
 
-While a leased parent is being handed over, a device tells it whole to any neighbour that it has heard for under 30 s, and that follows the heir and names no parent.
+Partly fixed. While a leased parent is being handed over, a device tells it whole to any fixed neighbour that it has heard for under 30 s, and that follows the heir and names no parent.
 That one takes its lines from two neighbours, as for any group, surveys it by the heir's claims, and changes over with the rest.
 
 These are the answers, one a second from each synchronized device, that were not in the largest group:
@@ -26,6 +26,7 @@ These are the answers, one a second from each synchronized device, that were not
 Widths were as before: 1,733 and 1,721 seconds over 1 ms in the first. The second was measured before the rule was limited to a parent with a lease.
 
 A device still answers in the heir for the round or two until it has been told.
+A vehicle is not told: it is always new to somebody, and each telling takes the air that a hand-over needs. It changed over early on five seeds of six. Telling vehicles too was not tried.
 
 | other idea | why not |
 | --- | --- |
@@ -34,4 +35,4 @@ A device still answers in the heir for the round or two until it has been told.
 
 ## Test
 
-`Restart.ADeviceThatStartsInAHandOverAnswersInItsNeighboursGroup`, `Restart.AndSoDoesOneOnSmallFrames`
+`Restart.ADeviceThatStartsInAHandOverAnswersInItsNeighboursGroup`, `Restart.AndSoDoesOneOnSmallFrames`; open: `tests/bugs/time/vehicle_starts_in_a_hand_over.py`
