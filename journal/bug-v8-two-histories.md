@@ -26,7 +26,7 @@ That still signed in the very case of the find. A gateway's last report from a c
 So `recover` needs positive evidence: a report from every device in service that was made after the command began. It names those that stay silent, and signs nothing unless the operator excepts each.
 On a running device that is no gateway it refuses, if the mine has one. On five daemons the wait was under a minute, as devices report every 40 s.
 
-A restored authority still signed on a gateway that had heard of the later version by cable. Every update asks the gateway for that, without waiting. It is refused if more devices are ahead than may lie, so that one liar cannot hold up its own revocation.
+A restored authority still signed on a gateway that had heard of the later version by cable. Every update asks the gateway for that, without waiting. It is refused if more devices are ahead than may lie, so that one liar cannot hold up updates. A tester of the fixes (a model) saw that two dead ones held up their own revocation, so those that are being revoked do not count.
 A mine that is known to be forked is not checked so, as its cure signs on the side that may be shorter.
 
 Following that cure on real daemons, with a gateway on each side, showed two faults:
@@ -62,4 +62,4 @@ It would be a new roster format that both verifiers must read for good, and a mi
 ## Cost
 
 `recover` on a gateway takes about a minute, and each dead device that is not revoked must be named. A script that ran it on another device must move to a gateway.
-Two devices that falsely report a later version make every update move off the gateways.
+Two devices that falsely report a later version hold up other updates on a gateway until they are revoked. One that falsely reports a fork turns that check off.

@@ -116,14 +116,15 @@ void require_newest(const Roster& roster, const std::filesystem::path& folder,
       "nothing here shows which roster the mine's devices hold. If any has a newer one, do not install this");
 }
 
-void require_none_ahead(const Roster& roster, const std::filesystem::path& folder) {
+void require_none_ahead(const Roster& roster, const std::filesystem::path& folder,
+                        std::span<const DeviceId> leaving) {
   if (!ipc::is_after_0_3(folder, kPatience)) return;
   const auto mine = monitor::ask_mine(folder, monitor::kDefaultWithin, kPatience);
   // The cure of a fork signs on one side, which may be the shorter.
   if (!mine || mine->has("forked_roster")) return;
   std::vector<std::string> ahead;
   for (const monitor::DeviceView& view : mine->devices) {
-    if (is_ahead(view, roster)) ahead.push_back(view.name);
+    if (is_ahead(view, roster) && std::ranges::count(leaving, view.device) == 0) ahead.push_back(view.name);
   }
   if (ahead.empty()) return;
   const std::string problem = fmt::format(
@@ -132,7 +133,8 @@ void require_none_ahead(const Roster& roster, const std::filesystem::path& folde
       "mine two histories, unless you first copy their roster into that folder",
       fmt::join(ahead, ", "));
   if (std::ssize(ahead) <= roster.rules().tolerated_faults) return warn(problem);
-  throw NotProven(problem + ". If not, or if they are gone for good, run this away from the gateways");
+  throw NotProven(problem +
+                  ". If not, or if they are gone for good, revoke them, or run this away from the gateways");
 }
 
 }  // namespace meshtime::cli

@@ -16,7 +16,9 @@ void require_newest(const Roster& roster, const std::filesystem::path& folder,
                     std::span<const DeviceId> excepted, Nanos timeout);
 
 /// For an update that cannot wait for every device. Throws if the gateway in `folder` has already heard of a
-/// later version from more devices than may lie, and warns if from fewer.
-void require_none_ahead(const Roster& roster, const std::filesystem::path& folder);
+/// later version from more devices than may lie, and warns if from fewer. Those that the update revokes do
+/// not count.
+void require_none_ahead(const Roster& roster, const std::filesystem::path& folder,
+                        std::span<const DeviceId> leaving = {});
 
 }  // namespace meshtime::cli

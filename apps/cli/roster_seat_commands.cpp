@@ -35,14 +35,15 @@ bool proves_seating(ByteView bytes, const Roster& roster) {
 /// The authority's folder, with the running device if there is one.
 class Seating {
  public:
-  explicit Seating(const Arguments& arguments)
+  explicit Seating(const Arguments& arguments, bool revokes = false)
       : mine(arguments.text("--mine")),
         arguments_(arguments),
         device_(RunningDevice::find(arguments.device(), mine.roster())) {
     (void)mine.authority({});  // A draft has no seats to change.
     if (!device_) return;
     device_->require_follower_of(mine.roster());
-    require_none_ahead(mine.roster(), arguments.device());
+    require_none_ahead(mine.roster(), arguments.device(),
+                       revokes ? named_devices(arguments, "DEVICE", mine.roster()) : std::vector<DeviceId>());
   }
 
   [[nodiscard]] bool is_told() const { return arguments_.has("--alive"); }
@@ -280,7 +281,7 @@ int run_retire(const Arguments& arguments) {
 }
 
 int run_revoke(const Arguments& arguments) {
-  Seating seating(arguments);
+  Seating seating(arguments, true);
   Mine& mine = seating.mine;
   const std::vector<DeviceId> devices = named_devices(arguments, "DEVICE", mine.roster());
   const std::optional<TrueTime> since = past_time(arguments, "--effective");

@@ -19,6 +19,9 @@ def case(folder: Path) -> None:
     for words in (("place", "post-1", "ramp"), ("new-era", "--alive=post-0")):
         refused = run(BUILD / "bin/meshtime", *roster, *words, "--mine", backup)
         require(refused.returncode == 1 and "post-3" in refused.stderr, f"it signs a second history: {refused}")
+    revoked = run(BUILD / "bin/meshtime", *roster, "revoke", "post-2", "post-3", "--alive=post-0",
+                  "--mine", shutil.copytree(backup, folder / "other"))
+    require(revoked.returncode == 0, f"devices hold up their own revocation: {revoked}")
     shutil.copy(mine.devices[3] / "roster", backup / "roster")
     cured = run(BUILD / "bin/meshtime", *roster, "place", "post-1", "ramp", "--mine", backup)
     require(cured.returncode == 0, f"its advice does not help: {cured}")
