@@ -35,6 +35,9 @@ With `CAP_NET_ADMIN` both can be listed. So the driver's or the card's timestamp
 | The packaged service has no such right, so it never uses a driver's timestamp | about 3 µs on each link, and any wait in the host's queue. That was not measured again |
 | Each look, twice for a beacon on each interface | 67 µs, and 132 at p99, on a busy 32-core virtual machine |
 
+An independent tester of this fix (a model) found that it froze the daemon for as long as a firewall took to load: 1 s for a block list, and 25 s for 8,000 rules. Each look closed a socket to netfilter, which waits for that.
+The socket is kept open, and a daemon without the right never opens it.
+
 The look for tcx takes the kernel's lock on interfaces, so a beacon can wait while those are changed. A hook that comes and goes between the two looks is not seen.
 The tcx test's program copies nothing: it shows that any program there ends the driver's timestamps.
 
@@ -48,4 +51,4 @@ The tcx test's program copies nothing: it shows that any program there ends the 
 ## Test
 
 `StampedSocket.NoCopyThatAFirewallMakesLeavesBeforeItsTimestamp`, `StampedSocket.NorDoesOneOverIpv6`, `StampedSocket.AFrameThatNobodyCopiesHasTheDriversTimestamp`, `StampedSocket.NoCopyThatIsMadeAtAnInterfaceLeavesBeforeItsTimestamp`,
-`StampedSocket.NoFrameThatPassesATcxProgramHasTheDriversTimestamp`, `StampedSocket.NorHasThatOfAUserWhoCannotListTheHooks`
+`StampedSocket.NoFrameThatPassesATcxProgramHasTheDriversTimestamp`, `StampedSocket.NorHasThatOfAUserWhoCannotListTheHooks`, `StampedSocket.ItKeepsItsOneSocketToTheFirewallOpen`

@@ -1,11 +1,14 @@
 #include <gtest/gtest.h>
 #include <linux/bpf.h>
+#include <linux/netlink.h>
 #include <poll.h>
 #include <sched.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cstring>
+#include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "host/linux/stamped_socket.h"
@@ -77,6 +80,27 @@ TEST(StampedSocket, NoCopyThatIsMadeAtAnInterfaceLeavesBeforeItsTimestamp) {
       [] { EXPECT_EQ(send_frames("127.0.0.1"), 0); });
 }
 
+int netfilter_sockets() {
+  std::ifstream table("/proc/thread-self/net/netlink");
+  int count = 0;
+  for (std::string line; std::getline(table, line);) {
+    std::istringstream fields(line);
+    std::string address;
+    int protocol = 0;
+    std::uint32_t port = 0;
+    if (fields >> address >> protocol >> port && protocol == NETLINK_NETFILTER && port != 0) ++count;
+  }
+  return count;
+}
+
+// To close one waits until the firewall has been loaded, which can take many seconds.
+TEST(StampedSocket, ItKeepsItsOneSocketToTheFirewallOpen) {
+  in_a_namespace("nft list tables", [] {
+    send_frames("127.0.0.1");
+    EXPECT_EQ(netfilter_sockets(), 1);
+  });
+}
+
 int bpf(int command, bpf_attr& request) {
   return static_cast<int>(syscall(SYS_bpf, command, &request, sizeof request));
 }
@@ -111,6 +135,7 @@ TEST(StampedSocket, NorHasThatOfAUserWhoCannotListTheHooks) {
     // Unlike the C library's call, this changes one thread alone.
     if (syscall(SYS_setresuid, kNobody, kNobody, kNobody) != 0) GTEST_SKIP() << "cannot change user";
     EXPECT_EQ(send_frames("127.0.0.1"), 0);
+    EXPECT_EQ(netfilter_sockets(), 0);
   });
 }
 

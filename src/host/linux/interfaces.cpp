@@ -122,8 +122,13 @@ bool has_plain_queues(int index) {
 }
 
 bool has_no_netdev_table() {
-  const Descriptor kernel = kernel_socket(NETLINK_NETFILTER);
+  // To close it would wait for any firewall that is being loaded. Each thread may have its own namespace.
+  thread_local Descriptor kernel;
+  if (!kernel) kernel = kernel_socket(NETLINK_NETFILTER);
   if (!kernel) return errno == EPROTONOSUPPORT;
+  // The end of an answer that was broken off would pass for an empty list.
+  while (recv(kernel.get(), nullptr, 0, 0) >= 0) {
+  }
   const auto tables = ask(NFNL_SUBSYS_NFTABLES << 8U | NFT_MSG_GETTABLE, NLM_F_DUMP,
                           nfgenmsg{.nfgen_family = NFPROTO_NETDEV}, kernel);
   return tables && tables->empty();
@@ -151,7 +156,8 @@ bool Interfaces::is_plain(int index, bool card_stamps) {
   return has_own_driver(index) && (card_stamps || has_early_driver(index)) && has_plain_queues(index);
 }
 
-bool Interfaces::has_no_hooks(int index) { return has_no_netdev_table() && has_no_tcx_program(index); }
+// The first is refused at once to one who may not ask, who then never opens a socket to the firewall.
+bool Interfaces::has_no_hooks(int index) { return has_no_tcx_program(index) && has_no_netdev_table(); }
 
 bool Interfaces::may_have_changed() const {
   pollfd notices{.fd = notices_.get(), .events = POLLIN};

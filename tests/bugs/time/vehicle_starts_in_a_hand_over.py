@@ -9,7 +9,8 @@ from rig import Simulation, require, rows
 def case(folder: Path) -> None:
     for seed in range(1, 7):
         out = folder / str(seed)
-        Simulation(Path(__file__).with_name("_vehicle_starts_in_a_hand_over.toml"), out, "--seed", seed).require_promises()
+        Simulation(Path(__file__).with_name("_vehicle_starts_in_a_hand_over.toml"), out,
+                   "--seed", seed).require_promises()
         vehicles = {row["device"] for row in rows(out / "devices.csv") if row["vehicle"] == "1"}
         answers = [row for row in rows(out / "answers.csv") if row["status"] == "synchronized"]
         fixed = defaultdict(set)
