@@ -25,6 +25,8 @@ These are the answers, one a second from each synchronized device, that were not
 
 Widths were as before: 1,733 and 1,721 seconds over 1 ms in the first. The second was measured before the rule was limited to a parent with a lease.
 
+With this and [S120](bug-s120-heir-takes-a-rivals-rate.md)'s fix, `working-district.toml` on seeds 701 to 703 has a p99 of 148, 148 and 145 µs, where it had 148, 149 and 145, and still no holdover. The median current is the same, but for 0.962 mA in place of 0.953 on seed 702.
+
 A device still answers in the heir for the round or two until it has been told.
 A vehicle is not told: it is always new to somebody, and each telling takes the air that a hand-over needs. It changed over early on five seeds of six. Telling vehicles too was not tried.
 

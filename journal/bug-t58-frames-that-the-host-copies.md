@@ -32,7 +32,7 @@ With `CAP_NET_ADMIN` both can be listed. So the driver's or the card's timestamp
 
 | cost | |
 | --- | --- |
-| The packaged service has no such right, so it never uses a driver's timestamp | about 3 µs on each link, and any wait in the host's queue. That was not measured again |
+| The packaged service has no such right, so it never uses a driver's timestamp | about 3 µs on each link, and any wait in the host's queue: 3.4 ms under a steady upload, which is [S121](bug-s121-upload-widens-the-packaged-daemon.md) |
 | Each look, twice for a beacon on each interface | 67 µs, and 132 at p99, on a busy 32-core virtual machine |
 
 An independent tester of this fix (a model) found that it froze the daemon for as long as a firewall took to load: 1 s for a block list, and 25 s for 8,000 rules. Each look closed a socket to netfilter, which waits for that.
