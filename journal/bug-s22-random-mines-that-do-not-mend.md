@@ -57,3 +57,19 @@ The slower window is the one clear gain, and we could not keep it. Always on, it
 on eight seeds, against 27 without it. That count has a long tail, but a loss is worse than holdover.
 
 On two channels, stamps now wait a tenth of the window, not a quarter. The worst p99 of twelve seeds went from 3.4 to 2.3 s, and the mean from 1.96 to 1.87.
+
+## A third look
+
+In seed 9910379 a device hears six or seven beacons in a round, and opens two. It has a dozen partners, and a turn serves four or five. One loss then lets a link lapse, and the long echoes that follow leave room for fewer.
+We drew six settings at random for each of 253 runs, on five hard mines without faults. The standard errors are 2.8 and 1.4 points.
+
+| change | time synchronized | stamps not issued |
+| --- | --- | --- |
+| take no more partners to find a second | -2 | +1 |
+| a crowd begins at 9 neighbours, not 13 | +5 | -4 |
+| a link lapses after 7 rounds, not 6 | +2 | -3 |
+| on strained air, one greeting in 24 rounds, not 4 | +1 | -2 |
+| no more beacons out of turn in unrest than in calm | +1 | -5 |
+| one turn in 10 introduces, not one in 4 | -7 | 0 |
+
+Those mines are synchronized for 3 to 77% of the time, so none of these mends them. The best would change every junction on one channel. None was kept.

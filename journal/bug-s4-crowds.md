@@ -37,7 +37,7 @@ which is no limit among sixty. Votes that are late then go by two carriers, whic
 | 10 times | 7 of 8 | 72 to 128 | 2 of 2 |
 | 16 times (chosen) | 14 of 15 | 48 to 88 | 4 of 4 |
 
-The price is that each device there sends a frame of health, far copies or uploads only every few seconds. A liar that makes up a crowd slows its neighbours' records as much, as it could by jamming.
+The price is that each device there sends a frame of health, far copies or uploads only every few seconds.
 
 ## What is left
 

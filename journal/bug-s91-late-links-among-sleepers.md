@@ -25,11 +25,24 @@ listen in its other neighbours' slots.
 
 Believing a quarter more at each beacon did about as well, but also took the wide links of every cold start for slow ones.
 
+The sender tries none, half and all of the width, and a cell was a few tens of microseconds long, so any other delay was missed. A cell now stays open for as long as the second slowest link is late,
+up to 3.6 ms. Each row is of six seeds, with the share of time synchronized and the median device's current.
+
+| late by | before | after |
+| --- | --- | --- |
+| 1 ms one way | 100%, 0.70 mA | 100%, 0.89 mA |
+| 5 ms one way | 100%, 2.0 mA | 100%, 2.6 mA |
+| up to 1 ms on each link | 17 to 89% | 100%, 1.0 mA |
+| up to 3 ms on each link | none | 100%, 1.4 mA |
+| up to 3 ms on each frame | none | 100%, 1.7 mA |
+
+So links that are late one way cost a third more current than they did.
+
 ## What is left
 
-The sender tries none, half and all of the width, and a cell is a few tens of microseconds long. A delay that is split any other way is not found. The receiver would have to say when the frame came.
-At 10 ms a delay is also longer than a slot, so the windows for neighbours' beacons overlap.
+At 10 ms a delay is longer than a slot, so the windows for neighbours' beacons overlap: seven seeds were synchronized for 0 to 35% of the time. Listening only 3 or 0.3 ms early gave no time at all.
+Cells that stay open for the whole delay did not help either, and halved the time at 6 ms.
 
 ## Test
 
-`tests/bugs/radio/late_links_among_sleepers.toml` and `NeighbourTable.ALinkIsTakenToBeSlowOnlyBesideASecond`. Open: `very_late_links_among_sleepers.py`
+`tests/bugs/radio/late_links_among_sleepers.toml`, `uneven_links_among_sleepers.py` and `NeighbourTable.ALinkIsTakenToBeSlowOnlyBesideASecond`. Open: `very_late_links_among_sleepers.py`

@@ -18,7 +18,7 @@ In the simulator, 4 of 156 were. Among forty-one, a device that stamped every fo
 
 ## Fix
 
-In part. All of it acts only among sleepers in a crowd on one channel.
+In part. All of it acts only among sleepers in a packed room on one channel. At first a liar could bring it on anywhere: see [S130](bug-s130-a-false-crowd.md).
 
 - A device calls a gateway that it overhears, though that is no partner.
 - What goes towards a gateway, and answers, have rations of their own, which are eight times as large while the device is synchronized.
@@ -50,7 +50,8 @@ We first measured only the light load. At a stamp a second, the larger ration th
 | before | 422 | 7 | 2 | 0 to 6% (four seeds read) |
 | after | 359 | 26 | 2 | 6 to 29% |
 
-So a usual run at that load leaves more stamps in doubt than it did, and the worst fewer. A smaller ration for uploads, or easing it only while the window is narrow, left 5 to 63% unissued.
+So a usual run at that load leaves more stamps in doubt than it did, and the worst fewer. On twelve seeds of a later build, it was 318 against 494 in all, 11 against 7 in the middle run, and one run against two that lost their time.
+A smaller ration for uploads, or easing it only while the window is narrow, left 5 to 63% unissued.
 
 ## What failed
 
@@ -59,7 +60,7 @@ a larger room's beacons each still lost a third of the runs or more, and never a
 
 ## What is left
 
-At a stamp a second, most records are late. About one report in twenty is missed in each round, so `mine` often shows a device as late. Far copies keep the small ration, so they lag.
+With a stamp in ten seconds, a third of twelve later seeds had only 67 to 81% archived in 120 s. At a stamp a second, most records are late. About one report in twenty is missed in each round, so `mine` often shows a device as late. Far copies keep the small ration, so they lag.
 
 ## Test
 

@@ -44,6 +44,30 @@ TEST(Calls, AGatewayThatDoesNotHearIsLeftAloneForAWhileThoughItIsHeard) {
   EXPECT_TRUE(air.nodes[0].mac.can_call(kGateway));
 }
 
+TEST(Calls, FramesThatAreBentAtRandomLeaveNoLastingHarm) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    TestAir air = room();
+    Random random(seed);
+    const auto any = [&](std::size_t below) { return random.next() % below; };
+    for (int n = 0; n < 2'000; ++n) {
+      if (n % 50 == 0) air.send(0, upload());
+      if (n % 10 == 0) air.nodes[0].mac.on_overheard(static_cast<DeviceId>(any(12)));
+      air.run(random.below(20 * kMillisecond));
+      if (air.sent.empty()) continue;
+      Bytes frame = air.sent[any(air.sent.size())].bytes;
+      for (std::size_t bent = any(4); bent > 0; --bent)
+        frame[any(std::min<std::size_t>(frame.size(), 12))] =
+            static_cast<std::uint8_t>(any(n % 2 == 0 ? 4 : 256));
+      air.inject(static_cast<DeviceId>(any(3)), frame);
+    }
+    air.run(2 * Earshot::kLeftAlone);
+    air.nodes[kGateway].received.clear();
+    ASSERT_TRUE(air.send(0, upload())) << "seed " << seed;
+    air.run(10 * kSecond);
+    EXPECT_EQ(air.nodes[kGateway].received.size(), 1U) << "seed " << seed;
+  }
+}
+
 TEST(Calls, NobodyIsCalledWhereThereAreSeveralChannels) {
   TestAir air = room(2);
   ASSERT_GT(air.nodes[0].beacons[kGateway], 0);
