@@ -17,10 +17,7 @@ A device measures the rate of each neighbour's rounds against its own. If that i
 
 The fault is rare. Over 500 other cold starts of that tunnel, on three radios, the share of time for which groups were tight rose by at most 0.1 points, which is noise.
 
-## Another slow start
-
-Over those seeds, one start in five to ten is not tight within 100 s. In the one that we traced, two heirs of the first group were founded 2 s apart. Devices at their border shared a slot for 18 s, so both got votes, and the margin took 90 s to close.
-Leaving such a slot after 8 rounds in unrest, not 32, mends that run, and after 16 does not. Over 480 seeds neither changed anything: 35 and 40 starts were later than 152 s, against 38.
+It moved seed 1 of the same test onto [S132](bug-s132-rivals-at-a-start.md).
 
 ## Test
 
