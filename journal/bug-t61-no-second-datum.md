@@ -6,6 +6,9 @@ Found while [T60](bug-t60-a-first-rate-is-kept.md) was traced: one seed in 40 of
 
 Only an heir can take the first turn, and an heir may not be smaller than its parent. In that mine no device that wished to found one had three mutual neighbours, though the first datum had four members.
 
+After later fixes had shifted the draws, none of seeds 17 to 59 showed it. Of seeds 60 to 340, one did: 99 keeps its first datum, and is 15.6 ppm out.
+Seed 168 is 16.4 ppm out although it had a second datum, which was not traced. Seed 200 had no time within the run's 140 s.
+
 ## Why it is open
 
 | cure | result |

@@ -7,6 +7,6 @@ from rig import require
 
 
 def case(folder: Path) -> None:
-    for seed in range(17, 60):
+    for seed in (99, *range(17, 60)):
         error = error_ppm(folder, seed)
         require(abs(error) <= FURTHEST_PPM, f"on seed {seed} the mine runs {error:.1f} ppm from its crystals' mean")
