@@ -14,7 +14,7 @@ endfunction()
 
 # Builds the folder's *_test.cpp files, if any, into one test program.
 function(meshtime_tests name)
-  file(GLOB tests CONFIGURE_DEPENDS *_test.cpp)
+  file(GLOB tests CONFIGURE_DEPENDS *_test.cpp */*_test.cpp)
   if(NOT MESHTIME_TESTS OR NOT tests)
     return()
   endif()
@@ -27,10 +27,10 @@ function(meshtime_tests name)
   set_tests_properties(${name} PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")
 endfunction()
 
-# meshtime_library(NAME dependency...): the folder's sources as the library mt_NAME, with its tests.
-# The firmware leaves out what is in host/.
+# meshtime_library(NAME dependency...): the sources of the folder and its subfolders as the library mt_NAME,
+# with its tests. The firmware leaves out what is in host/ and v1/.
 function(meshtime_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp host/*.cpp)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp */*.cpp)
   list(FILTER sources EXCLUDE REGEX "_test\\.cpp$")
   add_library(mt_${name} STATIC ${sources})
   meshtime_configure(mt_${name} PUBLIC)

@@ -41,9 +41,9 @@ include(GenerateExportHeader)
 generate_export_header(cbor EXPORT_FILE_NAME include/cbor/cbor_export.h)
 target_include_directories(cbor SYSTEM PUBLIC ${cbor} ${PROJECT_BINARY_DIR}/include)
 
-# What lies deeper, in host/ and v1/, is for hosts.
-file(GLOB files CONFIGURE_DEPENDS ${root}/src/device/*/*.cpp ${root}/src/common/base/*.cpp)
-list(FILTER files EXCLUDE REGEX "_test\\.cpp$")
+# What lies in host/ and v1/ is for hosts.
+file(GLOB files CONFIGURE_DEPENDS ${root}/src/device/*/*.cpp ${root}/src/device/*/*/*.cpp ${root}/src/common/base/*.cpp)
+list(FILTER files EXCLUDE REGEX "_test\\.cpp$|/(host|v1)/[^/]*$")
 file(READ ${root}/CMakeLists.txt top)
 string(REGEX MATCH "project\\(meshtime VERSION ([0-9]+).([0-9]+).([0-9]+)" top "${top}")
 add_library(core OBJECT ${files} ${root}/src/common/crypto/crypto.cpp)

@@ -11,6 +11,15 @@ HOST = ("src/host/", "src/client/", "src/inquiry")
 SYSTEM_HEADERS = re.compile(
     r"(chrono|thread|mutex|future|random|filesystem|fstream|iostream|ctime|time\.h|unistd\.h|fcntl\.h|sqlite3\.h"
     r"|asio.*|spdlog/.*|sys/.*)$")
+# Within these components, a subfolder may include only those before it.
+SUBFOLDERS = {
+    "log": ["store", "exchange", "keys", "copies", "stamps", "gateway"],
+    "net": ["health", "gateway"],
+    "groups": ["lease", "news", "recovery"],
+}
+# The radio and the network carry time, but know nothing of how it is kept.
+CARRIERS = ("src/device/mac", "src/device/net", "src/device/health")
+KEEPERS = ("src/device/links", "src/device/groups", "src/device/timekeeper")
 INCLUDE = re.compile(r'^\s*#\s*include\s*([<"])([^>"]+)[>"]')
 TYPE = re.compile(r"(?:class|struct|enum class) (\w+)(?: final)?(?: : .*)? \{")
 
@@ -40,6 +49,8 @@ def refusal(folder: str, header: str, quoted: bool, test: bool) -> str:
         return "the device must do without 128-bit numbers"
     if core and used == "src/verify":
         return "the device does not verify records"
+    if core and folder in CARRIERS and used in KEEPERS:
+        return "the radio and the network must not depend on timekeeping"
     if core and host:
         return "the device must not depend on its host"
     plain = used in ("src/common/base", "lab/check", "lab/draw") or header == "host/web/html.h"
@@ -47,6 +58,16 @@ def refusal(folder: str, header: str, quoted: bool, test: bool) -> str:
         return "the checker shares no logic with the device or the world"
     if folder == "lab/sim" and host and header != "host/os/workers.h" and not test:
         return "the simulator uses no real clock, socket or disk"
+    return ""
+
+
+def out_of_order(name: str, header: str) -> str:
+    """Why the file may not include a header from another subfolder of its component; empty if it may."""
+    for component, order in SUBFOLDERS.items():
+        for place, subfolder in enumerate(order):
+            later = tuple(f"device/{component}/{other}/" for other in order[place + 1:])
+            if name.startswith(f"src/device/{component}/{subfolder}/") and header.startswith(later):
+                return f"the order in {component} is {', '.join(order)}"
     return ""
 
 
@@ -92,7 +113,8 @@ def main(files: list[str]) -> int:
     problems = types_defined_twice()
     for name in files:
         for number, header, quoted in includes(Path(name)):
-            if why := refusal(folder_of(name), header, quoted, "test" in Path(name).stem.split("_")):
+            test = "test" in Path(name).stem.split("_")
+            if why := refusal(folder_of(name), header, quoted, test) or ("" if test else out_of_order(name, header)):
                 problems.append(f"{name}:{number}: may not include {header}: {why}")
     if ring := find_cycle():
         problems.append("these folders include each other in a ring: " + " -> ".join(ring))

@@ -3,6 +3,7 @@
 import argparse
 import hashlib
 import json
+import os
 import re
 import shlex
 import subprocess
@@ -11,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 BUILD = Path("build")
-CLEAN = BUILD / "tidy-clean"
+CLEAN = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "meshtime" / "tidy-clean"
 
 
 def inputs_of(entry: dict[str, str]) -> list[Path]:
@@ -29,7 +30,7 @@ def own_headers() -> str:
 
 
 def tidy(entry: dict[str, str], inputs: list[Path], settings: bytes) -> bool:
-    digest = hashlib.sha256(settings + entry["command"].encode())
+    digest = hashlib.sha256(settings + entry["command"].replace(str(Path.cwd()), "").encode())
     for path in inputs:
         digest.update(path.read_bytes() if path.exists() else b"")
     mark = CLEAN / digest.hexdigest()
@@ -56,7 +57,7 @@ def main() -> int:
     entries = {Path(e["file"]).resolve(): e for e in json.loads((BUILD / "compile_commands.json").read_text())}
     version = subprocess.run(["clang-tidy", "--version"], capture_output=True, check=True).stdout
     settings = version + Path(".clang-tidy").read_bytes()
-    CLEAN.mkdir(exist_ok=True)
+    CLEAN.mkdir(parents=True, exist_ok=True)
 
     with ThreadPoolExecutor(arguments.jobs) as pool:
         # A header is checked through the sources beside it.

@@ -8,7 +8,7 @@
 #include <set>
 
 #include "common/base/error.h"
-#include "device/log/retry_keys.h"
+#include "device/log/store/retry_keys.h"
 
 namespace meshtime::cli {
 namespace {

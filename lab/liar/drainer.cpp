@@ -1,6 +1,6 @@
 #include "lab/liar/drainer.h"
 
-#include "device/groups/line_ration.h"
+#include "device/groups/lease/line_ration.h"
 #include "device/mac/frames.h"
 #include "lab/liar/forger.h"
 

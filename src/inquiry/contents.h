@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <map>
 
-#include "device/log/range_set.h"
+#include "device/log/store/range_set.h"
 #include "inquiry/rows.h"
 
 namespace meshtime::inquiry {

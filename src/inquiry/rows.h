@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "device/log/owner.h"
+#include "device/log/store/owner.h"
 #include "device/record/disk_reader.h"
 #include "host/os/descriptor.h"
 #include "host/store/reader.h"

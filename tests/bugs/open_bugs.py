@@ -1,4 +1,4 @@
-"""The list of open bugs. Run it to write the README's known issues, or with --check to compare them."""
+"""The list of open bugs. Run it to write docs/known-issues.md, or with --check to compare them."""
 
 import re
 import sys
@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-README = HERE.parents[1] / "README.md"
+PAGE = HERE.parents[1] / "docs" / "known-issues.md"
 TABLE = re.compile(r"^\| bug \| what is still wrong \|\n(?:\|.*\n)*", re.MULTILINE)
 # Lost records, wrong time and false verdicts come first.
 KINDS = "RTVLOCS"
@@ -31,17 +31,17 @@ def row(bug: Bug) -> str:
     assert " " in bug.test or (HERE / bug.test).is_file(), f"{bug.name} names a case that does not exist"
     assert bug.fails_with, f"{bug.name} does not say how it fails"
     issue = " ".join(bug.issue.split()).replace("|", "\\|")
-    return f"| [{bug.name}](tests/bugs/open/{bug.name}.toml) | {issue} |\n"
+    return f"| [{bug.name}](../tests/bugs/open/{bug.name}.toml) | {issue} |\n"
 
 
 def main() -> str | None:
-    before = README.read_text()
+    before = PAGE.read_text()
     table = "| bug | what is still wrong |\n| --- | --- |\n" + "".join(map(row, read()))
     after, found = TABLE.subn(lambda _: table, before)
-    assert found == 1, "the README needs one table of known issues"
+    assert found == 1, "the page needs one table of known issues"
     if "--check" in sys.argv:
-        return None if after == before else "The README's known issues are out of date: run tests/bugs/open_bugs.py"
-    README.write_text(after)
+        return None if after == before else "The known issues are out of date: run tests/bugs/open_bugs.py"
+    PAGE.write_text(after)
     return None
 
 

@@ -1,10 +1,10 @@
 // A device's life in groups: what it hears of them, which it follows, and what it passes on.
 #pragma once
 
-#include "device/groups/datum_duty.h"
-#include "device/groups/landmarks.h"
-#include "device/groups/line_teller.h"
-#include "device/groups/vote_relay.h"
+#include "device/groups/news/line_teller.h"
+#include "device/groups/news/vote_relay.h"
+#include "device/groups/recovery/datum_duty.h"
+#include "device/groups/recovery/landmarks.h"
 
 namespace meshtime {
 

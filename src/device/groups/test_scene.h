@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "device/groups/line_teller.h"
+#include "device/groups/news/line_teller.h"
 #include "device/groups/situation.h"
 #include "device/roster/test_mine.h"
 #include "device/wire/line_change.h"

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "common/base/disk.h"
-#include "device/log/range_set.h"
+#include "device/log/store/range_set.h"
 #include "device/net/cable_message.h"
 #include "device/record/disk_reader.h"
 #include "device/record/layout.h"

@@ -3,9 +3,9 @@
 
 #include <vector>
 
-#include "device/log/disk_queue.h"
-#include "device/log/packed_entry.h"
 #include "device/log/requests.h"
+#include "device/log/store/disk_queue.h"
+#include "device/log/store/packed_entry.h"
 #include "device/log/time_source.h"
 #include "device/net/context.h"
 #include "device/record/brief.h"

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "device/log/holder_watch.h"
+#include "device/log/copies/holder_watch.h"
 #include "device/log/test_mesh.h"
 #include "device/record/record.h"
 

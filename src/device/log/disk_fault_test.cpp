@@ -1,7 +1,7 @@
 // A failed or salvaged read proves nothing, and nothing is counted until it is written.
 #include <gmock/gmock.h>
 
-#include "device/log/log_state.h"
+#include "device/log/store/log_state.h"
 #include "device/log/test_mesh.h"
 #include "device/record/record.h"
 

@@ -1,7 +1,7 @@
 // One lying neighbour or gateway delays the log for a bounded time, and stops nothing.
 #include <gmock/gmock.h>
 
-#include "device/log/messages.h"
+#include "device/log/exchange/messages.h"
 #include "device/log/test_mesh.h"
 #include "device/net/packet.h"
 #include "device/record/record.h"

@@ -2,7 +2,7 @@
 // checked against what is really on its disks and in its archives.
 #include <gmock/gmock.h>
 
-#include "device/log/retry_keys.h"
+#include "device/log/store/retry_keys.h"
 #include "device/log/test_mesh.h"
 #include "device/record/record.h"
 

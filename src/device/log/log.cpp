@@ -1,13 +1,13 @@
 #include "device/log/log.h"
 
-#include "device/log/archiver.h"
-#include "device/log/far_copies.h"
-#include "device/log/journal.h"
-#include "device/log/left_behind.h"
-#include "device/log/overdue_copies.h"
-#include "device/log/scrubber.h"
-#include "device/log/stamp_issuer.h"
-#include "device/net/health_reporter.h"
+#include "device/health/health_reporter.h"
+#include "device/log/copies/far_copies.h"
+#include "device/log/copies/left_behind.h"
+#include "device/log/copies/overdue_copies.h"
+#include "device/log/exchange/scrubber.h"
+#include "device/log/gateway/archiver.h"
+#include "device/log/stamps/journal.h"
+#include "device/log/stamps/stamp_issuer.h"
 #include "device/net/net.h"
 
 namespace meshtime {

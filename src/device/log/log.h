@@ -4,12 +4,12 @@
 
 #include <memory>
 
+#include "device/health/health.h"
 #include "device/log/cable.h"
 #include "device/log/context.h"
 #include "device/log/log_report.h"
 #include "device/log/requests.h"
 #include "device/log/time_source.h"
-#include "device/net/health.h"
 #include "device/record/checkpoint.h"
 
 namespace meshtime {

@@ -1,7 +1,7 @@
 // Limits that sound devices reach in time. Nobody lies.
 #include <gmock/gmock.h>
 
-#include "device/log/log_state.h"
+#include "device/log/store/log_state.h"
 #include "device/log/test_mesh.h"
 
 namespace meshtime {

@@ -1,7 +1,7 @@
 // A retry key gets a new stamp only once its first is known not to exist, and a refused event is in no log.
 #include <gmock/gmock.h>
 
-#include "device/log/retry_keys.h"
+#include "device/log/store/retry_keys.h"
 #include "device/log/test_mesh.h"
 #include "device/record/record.h"
 

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "device/log/batch.h"
-#include "device/log/log_writer.h"
-#include "device/log/messages.h"
+#include "device/log/exchange/batch.h"
+#include "device/log/exchange/messages.h"
+#include "device/log/stamps/log_writer.h"
 #include "device/log/test_mesh.h"
 #include "device/net/packet.h"
 #include "device/record/record.h"

@@ -1,1 +1,1 @@
-meshtime_library(net mt_roster)
+meshtime_library(net mt_health)

@@ -7,7 +7,7 @@
 #include "common/base/random.h"
 #include "device/mac/air.h"
 #include "device/net/cable_message.h"
-#include "device/timekeeper/timekeeper.h"
+#include "device/roster/identity.h"
 
 namespace meshtime::net {
 

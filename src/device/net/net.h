@@ -1,7 +1,7 @@
 // A device's part in carrying packets and health through the mine. No I/O.
 #pragma once
 
-#include "device/net/gateway.h"
+#include "device/net/gateway/gateway.h"
 
 namespace meshtime::net {
 

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "device/net/forwarder.h"
-#include "device/net/health_wave.h"
-#include "device/net/reports.h"
+#include "device/net/health/health_wave.h"
+#include "device/net/health/reports.h"
 #include "device/net/test_whole_air.h"
 #include "device/roster/test_mine.h"
 

@@ -4,8 +4,8 @@
 #include <functional>
 #include <span>
 
+#include "device/health/health.h"
 #include "device/net/advert.h"
-#include "device/net/health.h"
 #include "device/net/trickle.h"
 
 namespace meshtime::net {

@@ -8,12 +8,12 @@
 #include <vector>
 
 #include "common/base/disk.h"
+#include "device/health/health.h"
 #include "device/log/cable.h"
 #include "device/log/requests.h"
 #include "device/mac/air.h"
 #include "device/mac/radio.h"
 #include "device/mac/report.h"
-#include "device/net/health.h"
 #include "device/record/receipt.h"
 #include "device/roster/census.h"
 #include "device/timekeeper/timekeeper.h"

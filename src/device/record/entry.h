@@ -67,7 +67,7 @@ struct Head {
 enum class NoteKind : std::uint8_t {
   trail = 0,       ///< See device/evidence/trail.h.
   accusation = 1,  ///< See device/record/accusation.h.
-  retry_keys = 2,  ///< In a log of stamps. See device/log/retry_keys.h.
+  retry_keys = 2,  ///< In a log of stamps. See device/log/store/retry_keys.h.
 };
 
 struct Note {

@@ -1,6 +1,6 @@
 #include "device/timekeeper/durable_state.h"
 
-#include "device/groups/test_lease.h"
+#include "device/groups/lease/test_lease.h"
 
 namespace meshtime {
 namespace {

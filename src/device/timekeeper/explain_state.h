@@ -1,8 +1,8 @@
 // Says why a device answers as it does, for operators and for the record.
 #pragma once
 
+#include "device/groups/lease/surveyor.h"
 #include "device/groups/situation.h"
-#include "device/groups/surveyor.h"
 #include "device/timekeeper/report.h"
 
 namespace meshtime {

@@ -1,6 +1,6 @@
 #include "device/timekeeper/make_outlook.h"
 
-#include "device/groups/margin.h"
+#include "device/groups/lease/margin.h"
 #include "device/mac/pace.h"
 
 namespace meshtime {

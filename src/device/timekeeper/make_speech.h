@@ -1,8 +1,8 @@
 // The claims in a device's beacon, and whose sweep it speaks in.
 #pragma once
 
+#include "device/groups/lease/surveyor.h"
 #include "device/groups/situation.h"
-#include "device/groups/surveyor.h"
 #include "device/links/links.h"
 
 namespace meshtime {

@@ -4,10 +4,10 @@
 
 #include <optional>
 
-#include "device/groups/origin.h"
-#include "device/groups/tie.h"
-#include "device/groups/undertaking.h"
-#include "device/timekeeper/host_clocks.h"
+#include "common/base/host_clocks.h"
+#include "device/groups/lease/tie.h"
+#include "device/groups/lease/undertaking.h"
+#include "device/groups/recovery/origin.h"
 #include "device/wire/news.h"
 
 namespace meshtime {

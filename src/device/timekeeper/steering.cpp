@@ -1,6 +1,6 @@
 #include "device/timekeeper/steering.h"
 
-#include "device/groups/headroom.h"
+#include "device/groups/lease/headroom.h"
 
 namespace meshtime {
 namespace {

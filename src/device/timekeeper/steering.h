@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "device/groups/origin.h"
+#include "device/groups/recovery/origin.h"
 #include "device/steering/floor.h"
 #include "device/steering/mesh_clock.h"
 #include "device/steering/rate_ensemble.h"

@@ -9,26 +9,13 @@
 #include "common/base/message.h"
 #include "common/base/outlook.h"
 #include "device/evidence/evidence.h"
-#include "device/roster/roster.h"
-#include "device/timekeeper/host_clocks.h"
+#include "device/roster/identity.h"
 #include "device/timekeeper/report.h"
 
 namespace meshtime {
 
 class Links;
 struct Datum;
-
-struct Identity {
-  DeviceId device = 0;
-  BootId boot = 0;  ///< Fresh random bits at every start.
-  KeyPair key;
-  RosterPtr roster;
-  bool on_battery = false;  ///< Its receiver sleeps when it can. On mains it is always on.
-  /// When the signatures, checks and key agreements asked so far will be done. It changes only with new work.
-  /// Null where they finish within the call.
-  std::function<Counter()> work_done_at;
-  HostClocks clocks;
-};
 
 /// A device that has been told to stop hands over for no longer than this.
 inline constexpr Nanos kLongestStop = 85 * kSecond;

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "common/base/error.h"
-#include "device/log/owner.h"
+#include "device/log/store/owner.h"
 #include "device/roster/signed_roster.h"
 #include "host/daemon/disk_thread.h"
 #include "host/daemon/front_desk.h"

@@ -8,7 +8,7 @@
 #include <set>
 
 #include "common/base/text.h"
-#include "device/log/second_archive.h"
+#include "device/log/gateway/second_archive.h"
 #include "host/os/files.h"
 
 namespace meshtime {

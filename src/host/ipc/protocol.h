@@ -10,9 +10,9 @@
 
 #include "common/base/disk.h"
 #include "common/crypto/crypto.h"
+#include "device/health/health.h"
 #include "device/log/log_report.h"
 #include "device/mac/report.h"
-#include "device/net/health.h"
 #include "device/roster/census.h"
 #include "device/timekeeper/report.h"
 

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "device/timekeeper/host_clocks.h"
+#include "common/base/host_clocks.h"
 #include "host/linux/oscillator.h"
 
 namespace meshtime {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "device/net/health.h"
+#include "device/health/health.h"
 #include "device/roster/roster.h"
 
 namespace meshtime::monitor {

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "device/net/health.h"
+#include "device/health/health.h"
 
 namespace meshtime::monitor {
 

@@ -1,0 +1,74 @@
+#include "device/groups/recovery/datum_choice.h"
+
+#include <bit>
+
+namespace meshtime {
+namespace {
+
+constexpr std::size_t kMaxCandidates = 10;
+constexpr double kRateDoubtPpb = 5'000;
+
+using Clique = std::vector<const Neighbour*>;
+
+// The first of the largest cliques, in the candidates' order.
+Clique largest_clique(const Clique& candidates, std::size_t wanted) {
+  std::vector<unsigned> mutual(candidates.size());
+  for (std::size_t a = 0; a < candidates.size(); ++a) {
+    mutual[a] |= 1U << a;
+    for (std::size_t b = 0; b < a; ++b) {
+      if (!candidates[a]->hears(*candidates[b]) || !candidates[b]->hears(*candidates[a])) continue;
+      mutual[a] |= 1U << b;
+      mutual[b] |= 1U << a;
+    }
+  }
+  Clique best;
+  for (unsigned set = 1; set < 1U << candidates.size() && best.size() < wanted; ++set) {
+    if (static_cast<std::size_t>(std::popcount(set)) != best.size() + 1) continue;
+    Clique clique;
+    for (std::size_t c = 0; c < candidates.size(); ++c) {
+      if ((set >> c & 1U) != 0 && (set & ~mutual[c]) == 0) clique.push_back(candidates[c]);
+    }
+    if (clique.size() > best.size()) best = clique;
+  }
+  return best;
+}
+
+}  // namespace
+
+bool fit_for_datum(const Neighbour& neighbour, const Situation& situation) {
+  return situation.neighbourhood->sound(neighbour, situation.now) && !neighbour.suspicion &&
+         neighbour.link_width && neighbour.estimator.trend() &&
+         (neighbour.estimator.rate_doubt_ppb() < kRateDoubtPpb || situation.uptime > 60 * kSecond);
+}
+
+std::vector<Member> choose_datum(const Situation& situation, bool failed_before, Random& random) {
+  std::vector<std::pair<double, const Neighbour*>> ranked;
+  for (const auto& neighbour : situation.neighbourhood->all()) {
+    const Peer* peer = situation.peers->find(neighbour->member().device);
+    if (peer == nullptr || !fit_for_datum(*neighbour, situation) ||
+        (situation.adrift() && !peer->position.orphan))
+      continue;
+    if (situation.shuns(peer->member.device) || (failed_before && random.below(4) == 0)) continue;
+    // Members that stay have rulers whose rates everybody knows, and whose claims serve both groups.
+    const bool stays = situation.followed && situation.followed->datum().charter.index_of(peer->member);
+    const auto width = static_cast<double>(neighbour->link_width.value_or(0) + 1);
+    ranked.emplace_back(stays                       ? 0
+                        : peer->position.reach == 0 ? 1
+                                                    : width * (1 + 3 * random.unit()),
+                        neighbour.get());
+  }
+  std::stable_sort(ranked.begin(), ranked.end(),
+                   [](const auto& a, const auto& b) { return a.first < b.first; });
+  Clique candidates;
+  for (std::size_t c = 0; c < std::min(ranked.size(), kMaxCandidates); ++c)
+    candidates.push_back(ranked[c].second);
+
+  std::vector<Member> members{situation.self};
+  for (const Neighbour* neighbour : largest_clique(candidates, full_datum(situation.rules()) - 1))
+    members.push_back(neighbour->member());
+  std::sort(members.begin(), members.end(),
+            [](const Member& a, const Member& b) { return a.device < b.device; });
+  return members;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,1 @@
+meshtime_library(health mt_roster)

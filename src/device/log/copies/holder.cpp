@@ -1,0 +1,240 @@
+#include "device/log/copies/holder.h"
+
+#include <algorithm>
+
+#include "device/record/testimony.h"
+
+namespace meshtime {
+namespace {
+
+using Topic = net::Packet::Topic;
+
+constexpr std::size_t kMaxRivals = 8;
+constexpr std::size_t kRoomForAStatement = 64 + 12 * kMaxStatedRanges;
+
+}  // namespace
+
+std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& packet) {
+  std::optional<Request> request = decode_request(packet.body);
+  const DeviceId sender = packet.behind.empty() ? context_.self() : packet.behind.front();
+  if (!request) return std::nullopt;
+  const bool continued = !request->entries.empty() && packet.heading.rule != net::Heading::Rule::away;
+  if (continued && threads_.size() >= most_senders_ && !threads_.contains(sender)) threads_.clear();
+  Thread fresh;
+  Thread& thread = continued ? threads_[sender] : fresh;
+  if (request->log) thread.turn_to(*request->log);
+  auto entries =
+      request->log || thread.last ? read_entries(request->entries, thread, context_) : std::nullopt;
+  if (!entries) {
+    forwarder_.send(packet.reply(Topic::answer, start_reply(Reply::lacks).take()));
+    return std::nullopt;
+  }
+  const Seq from = entries->empty() ? request->span.first : entries->front().parcel.seq;
+  return Opened{std::move(*request), Challenge::of(sender, thread.log, packet.body, context_.scheme()),
+                std::move(*entries), from};
+}
+
+int Holder::rivals() const {
+  const Nanos span = 40 * context_.air.hop_time(100);
+  return static_cast<int>(
+      std::ranges::count_if(askers_, [&](const auto& asker) { return context_.now - asker.second < span; }));
+}
+
+void Holder::on_request(net::Packet packet) {
+  if (!store_.loaded() || packet.behind.empty() || context_.is_revoked(packet.behind.front()) ||
+      in_hand_.size() >= kMaxInHand || in_hand_.count(packet.behind.front()) >= kMaxInHandOfOne)
+    return forwarder_.send(packet.reply(Topic::failure));
+  auto opened = reader_.open(packet);
+  if (!opened) return;
+  const auto task = std::make_shared<Task>(Task{std::move(*opened), std::move(packet)});
+  Request& request = task->request;
+  const DeviceId asker = task->challenge.asker;
+  const LogId& log = task->challenge.log;
+  const bool direct = task->packet.behind.size() == 1;
+  // Only its issuer has a log kept, and only a neighbour gets a receipt.
+  if (log.device != asker) task->entries.clear();
+  request.wants_receipt =
+      request.wants_receipt && direct && task->entries.size() == 1 && log.stream == Stream::stamps;
+  if (request.wants_receipt) {
+    std::erase_if(askers_, [&](const auto& old) { return old.first == asker; });
+    if (askers_.size() == kMaxRivals) askers_.erase(askers_.begin());
+    askers_.emplace_back(asker, context_.now);
+    events_.on_asked(asker);
+  }
+  if (request.shrunk && direct) events_.on_shrunk(asker);
+  task->busy = request.inventory && !store_.lists_all();
+  in_hand_.insert(asker);
+  for (StoredEntry& entry : task->entries) {
+    std::erase_if(entry.receipts,
+                  [&](const Receipt& receipt) { return !verify_receipt(receipt, context_.roster()); });
+    keep_unless_held(task, entry);
+  }
+  const auto checkpoint = decode_checkpoint(request.checkpoint);
+  if (checkpoint && checkpoint->log == log && checkpoint->size > store_.state(log).checkpoint &&
+      store_.logs().contains(log) && verify_checkpoint(*checkpoint, context_.roster()))
+    store_.keep(*checkpoint);
+  free(task);
+  task->thread.log = log;
+  if (direct && (request.lacking || request.wants_keys)) return find_keys(task);
+  direct ? supply(task) : prove(task);
+}
+
+void Holder::find_keys(const TaskPtr& task) {
+  const RangeSet::Range span = task->request.span;
+  const LogId first{task->challenge.asker};
+  const Bytes from = task->request.wants_keys
+                         ? key_run_key(task->challenge.log, span.first, span.end - span.first)
+                         : log_key(Table::erased_keys, first);
+  const Bytes to = log_key(Table::erased_keys, {first.device + 1});
+  if (from >= to) return release(task);
+  context_.disk.read({{from, to}}, [this, task](DiskResult& result) {
+    task->keys_unread = result.rows.empty();
+    task->busy = task->busy || (task->keys_unread && task->request.wants_keys);
+    if (!task->keys_unread && !result.rows[0].empty()) task->keys = std::move(result.rows[0][0]);
+    release(task);
+  });
+}
+
+/// A replay must cost no space, and a fork must not replace the first entry.
+void Holder::keep_unless_held(const TaskPtr& task, const StoredEntry& entry) {
+  const std::pair place(entry.parcel.log, entry.parcel.seq);
+  if (place.second >= store_.state(place.first).end) return keep(task, entry, false);
+  if (net::contains(looking_up_, place)) {
+    task->busy = true;
+    return;
+  }
+  looking_up_.push_back(place);
+  ++task->holds;
+  store_.load(place.first, {place.second, place.second + 1}, Check::signature,
+              [this, task, &entry, place](Seq, const std::optional<StoredEntry>& held) {
+                std::erase(looking_up_, place);
+                if (!context_.disk.read_failure().empty()) {
+                  task->busy = true;
+                  return release(task);
+                }
+                const bool same = held && held->parcel.hash == entry.parcel.hash;
+                for (std::size_t i = 0; same && i < held->receipts.size(); ++i) {
+                  if (held->receipts[i].holder == context_.self()) task->receipt = held->receipts[i];
+                }
+                task->stored_receipt = task->receipt.has_value();
+                if (!same || (task->request.wants_receipt && !task->receipt))
+                  keep(task, entry, held && !same);
+                release(task);
+              });
+}
+
+void Holder::keep(const TaskPtr& task, const StoredEntry& entry, bool fork) {
+  const auto decline = [this, task] {
+    task->no_room = true;
+    if (task->request.archived) return;
+    ++declined_;
+    declining_until_ = context_.now + 60 * kSecond;
+  };
+  if (!context_.disk.failure(context_.now).empty() || !store_.has_room(entry.parcel, task->request.archived))
+    return decline();
+  std::vector<Receipt> receipts = entry.receipts;
+  if (task->request.wants_receipt) task->receipt = receipts.emplace_back(sign_for(entry));
+  ++task->holds;
+  store_.put(entry, receipts, fork, [this, task, decline](DiskResult& result) {
+    if (!result.error.empty()) decline();
+    release(task);
+  });
+}
+
+Receipt Holder::sign_for(const OpenedEntry& open) const {
+  const LogId& log = open.parcel.log;
+  const auto answer_for = [&](Counter reading) {
+    return context_.head_confirmed ? context_.time.answer_for({log.device, log.boot}, reading) : std::nullopt;
+  };
+  const Answer now = context_.time.answer(context_.time.counter());
+  Receipt receipt = testify(open.entry, open.parcel.hash, context_.self(),
+                            context_.head_confirmed ? now : withheld(now), answer_for);
+  receipt.signature = context_.sign(signed_bytes(receipt));
+  return receipt;
+}
+
+void Holder::free(const TaskPtr& task) {
+  const auto collected = decode_acknowledgement(task->request.acknowledgement);
+  if (!collected || collected->log != task->challenge.log || !store_.logs().contains(collected->log) ||
+      collected->log.device == context_.self() || !verify_acknowledgement(*collected, context_.roster()))
+    return;
+  if (pruner_.free(*collected, task->request.spared, [this, task] { release(task); })) ++task->holds;
+}
+
+void Holder::supply(const TaskPtr& task) {
+  RangeSet::Range& span = task->request.span;
+  if (span.first >= span.end || task->supplied.view().size() >= context_.usual_bytes()) return release(task);
+  store_.load(
+      task->thread.log, span, Check::signature,
+      [this, task, &span](Seq seq, const std::optional<StoredEntry>& stored) {
+        span.first = seq + 1;
+        Writer one;
+        // The asker may have lost the newer rosters with its disk.
+        if (stored) write_entry(one, *stored, Form::packed, task->thread, {}, context_.roster());
+        if (task->supplied.view().size() + one.view().size() > net::kMaxBodyBytes - kRoomForAStatement)
+          return release(task);
+        task->supplied.raw(one.view());
+        supply(task);
+      });
+}
+
+void Holder::prove(const TaskPtr& task) {
+  const RangeSet::Range span = task->request.span;
+  if (span.first >= span.end) return release(task);
+  store_.load(task->thread.log, {span.first, span.first + 1}, Check::signature,
+              [this, task](Seq, const std::optional<StoredEntry>& stored) {
+                if (stored)
+                  task->proof = proof_of(*stored, task->request.nonce.value_or(0), context_.scheme());
+                release(task);
+              });
+}
+
+Statement Holder::inventory(const Place& from) const {
+  Statement statement{.signer = context_.self(), .from = from};
+  for (auto next = store_.logs().lower_bound(from.log);
+       next != store_.logs().end() && next->first.device == from.log.device && !statement.until; ++next)
+    statement.list({next->first, next->second.held()}, next->first == from.log ? from.seq : 0);
+  return statement;
+}
+
+Statement Holder::state(const Task& task) const {
+  const LogId& asked = task.challenge.log;
+  Statement statement = task.request.inventory
+                            ? inventory({asked, task.from})
+                            : statement_of(context_.self(), {asked, store_.state(asked).held()}, task.from);
+  statement.no_room = task.no_room;
+  statement.proof = task.proof;
+  statement.made_room = pruner_.has_lately_made_room();
+  if (task.request.wants_keys) statement.keys = task.keys;
+  if (task.request.lacking) {
+    statement.acquaintance = events_.acquaintance(task.challenge.asker);
+    statement.acquaintance->keeps_keys = task.keys || task.keys_unread;
+  }
+  if (task.packet.heading.rule == net::Heading::Rule::away) {
+    statement.way.assign(task.packet.behind.begin() + 1, task.packet.behind.end());
+    statement.way.push_back(context_.self());
+    statement.short_by = task.packet.heading.onward;
+  }
+  return statement;
+}
+
+void Holder::release(const TaskPtr& task) {
+  if (--task->holds > 0) return;
+  in_hand_.erase(in_hand_.find(task->challenge.asker));
+  if (task->busy) return forwarder_.send(task->packet.reply(Topic::failure));
+  const std::optional<Receipt> receipt =
+      task->request.wants_receipt && !task->no_room ? task->receipt : std::nullopt;
+  const bool supplies = !task->supplied.view().empty();
+  Writer out = start_reply(receipt ? Reply::receipt : supplies ? Reply::supply : Reply::statements);
+  if (receipt) write_short_receipt(out, *receipt);
+  // An old receipt dates the entry better than a new one would, but a retired key cannot speak for the
+  // present.
+  if (!receipt || (task->stored_receipt && !is_by_a_live_key(*receipt, context_.roster())))
+    write_statement(out, state(*task), task->challenge, context_.macs, context_);
+  out.raw(task->supplied.view());
+  net::Packet answer = task->packet.reply(Topic::answer, out.take());
+  if (supplies) answer.priority = task->packet.priority;
+  forwarder_.send(std::move(answer));
+}
+
+}  // namespace meshtime

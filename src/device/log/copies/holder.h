@@ -1,0 +1,105 @@
+// The other end of the replicator on any device: keeps others' entries, says what it has, and gives them
+// back.
+#pragma once
+
+#include "device/log/copies/pruner.h"
+#include "device/log/exchange/batch.h"
+#include "device/log/exchange/messages.h"
+#include "device/net/forwarder.h"
+
+namespace meshtime {
+
+/// Reads the requests of each sender in the light of its earlier ones.
+class RequestReader {
+ public:
+  struct Opened {
+    Request request;
+    Challenge challenge;
+    std::vector<StoredEntry> entries;
+    Seq from = 0;  ///< Where a statement that is cut short begins.
+  };
+
+  RequestReader(Context& context, net::Forwarder& forwarder, std::size_t most_senders)
+      : context_(context), forwarder_(forwarder), most_senders_(most_senders) {}
+
+  /// Absent if the request is malformed, or lacks something. The sender is then told so.
+  std::optional<Opened> open(const net::Packet& packet);
+
+ private:
+  Context& context_;
+  net::Forwarder& forwarder_;
+  std::size_t most_senders_;
+  std::map<DeviceId, Thread> threads_;
+};
+
+class Holder {
+ public:
+  /// Requests that wait for the disk, and those of one asker.
+  static constexpr std::size_t kMaxInHand = 128;
+  static constexpr std::size_t kMaxInHandOfOne = 16;
+
+  struct Events {
+    /// A neighbour may have fewer copies than it had.
+    std::function<void(DeviceId)> on_shrunk;
+    std::function<Acquaintance(DeviceId)> acquaintance;
+    /// A neighbour has asked for a receipt.
+    std::function<void(DeviceId)> on_asked;
+  };
+
+  Holder(Context& context, LogStore& store, Pruner& pruner, net::Forwarder& forwarder, Events events)
+      : context_(context),
+        store_(store),
+        pruner_(pruner),
+        forwarder_(forwarder),
+        events_(std::move(events)) {}
+
+  void on_request(net::Packet packet);
+
+  /// The entries turned away for lack of room, and whether one was in the last minute.
+  [[nodiscard]] std::uint64_t declined() const { return declined_; }
+  [[nodiscard]] bool is_declining() const { return context_.now < declining_until_; }
+  /// About how many neighbours have lately asked for receipts.
+  [[nodiscard]] int rivals() const;
+
+ private:
+  /// A request in hand. It is answered once nothing holds it up.
+  struct Task : RequestReader::Opened {
+    net::Packet packet;
+    std::size_t holds = 1;
+    bool no_room = false;
+    bool busy = false;
+    std::optional<Receipt> receipt;
+    bool stored_receipt = false;  ///< It was signed for an earlier request.
+    std::optional<std::uint64_t> proof;
+    std::optional<Row> keys;
+    bool keys_unread = false;
+    Thread thread;
+    Writer supplied;
+  };
+  using TaskPtr = std::shared_ptr<Task>;
+
+  void keep_unless_held(const TaskPtr& task, const StoredEntry& entry);
+  void keep(const TaskPtr& task, const StoredEntry& entry, bool fork);
+  [[nodiscard]] Receipt sign_for(const OpenedEntry& open) const;
+  void free(const TaskPtr& task);
+  void find_keys(const TaskPtr& task);
+  void supply(const TaskPtr& task);
+  void prove(const TaskPtr& task);
+  void release(const TaskPtr& task);
+  [[nodiscard]] Statement inventory(const Place& from) const;
+  [[nodiscard]] Statement state(const Task& task) const;
+
+  Context& context_;
+  LogStore& store_;
+  Pruner& pruner_;
+  net::Forwarder& forwarder_;
+  Events events_;
+  RequestReader reader_{context_, forwarder_, 64};
+  std::multiset<DeviceId> in_hand_;  ///< By asker.
+  std::vector<std::pair<LogId, Seq>> looking_up_;
+  std::vector<std::pair<DeviceId, Uptime>> askers_;  ///< For receipts, most recent last.
+  std::uint64_t declined_ = 0;
+  Uptime declining_until_;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,526 @@
+#include "device/log/copies/holder_watch.h"
+
+#include <algorithm>
+
+#include "device/health/health.h"
+
+namespace meshtime {
+namespace {
+
+constexpr Copy::Kind kNear = Copy::Kind::near;
+constexpr std::size_t kMostAsking = 8;
+/// A vehicle is always meeting somebody new, so it asks in haste only at first.
+constexpr Nanos kVehicleHaste = 30 * kSecond;
+constexpr Nanos kVehicleRest = 20 * kSecond;
+/// A vehicle that stays where it is gives a silent holder up after this long.
+constexpr Nanos kParkedAfter = 120 * kSecond;
+/// A vehicle that has stayed in reach cannot tell that this device has restarted, so at first it is asked
+/// too.
+constexpr Nanos kAskVehiclesFor = 60 * kSecond;
+/// After a cut, the neighbours do not all come back at the same instant.
+constexpr Nanos kBackWithin = 60 * kSecond;
+/// A holder that has not been heard since the start is given up after this long.
+constexpr Nanos kGoneAfterAStart = 180 * kSecond;
+/// The neighbours that the disk names are sought for this long after a start.
+constexpr Nanos kSeekFor = 40 * kSecond;
+constexpr Nanos kCheckFarEvery = 120 * kSecond;
+constexpr Nanos kCheckWatchedOnBattery = 900 * kSecond;
+constexpr Nanos kFarPatience = 30 * kSecond;
+constexpr std::size_t kMaxDistrusted = 8;
+
+/// A holder frees only what this disk has freed, and does not want back. No more ranges than a request can
+/// list.
+RangeSet spared_of(const LogState& state, const Acknowledgement& notice,
+                   const std::pair<Copy::Kind, DeviceId>& holder) {
+  const RangeSet freed = state.collected - state.lost - state.spared_at(holder.second, holder.first);
+  RangeSet spared = RangeSet(notice.first, notice.end) - freed;
+  if (spared.ranges().size() > kMaxStatedRanges)
+    spared.add({spared.ranges()[kMaxStatedRanges - 1].first, spared.end()});
+  return spared;
+}
+
+}  // namespace
+
+void HolderWatch::doubt(DeviceId neighbour) {
+  const auto contact = contacts_.find({kNear, neighbour});
+  if (contact == contacts_.end()) return;
+  if (contact->second.page) contact->second.again = true;
+  if (!contact->second.answered) return;
+  contact->second.sure = false;
+  contact->second.ask_at = context_.now;
+}
+
+void HolderWatch::tell(DeviceId issuer) {
+  const auto contact = contacts_.find({kNear, issuer});
+  if (contact == contacts_.end()) return;
+  contact->second.to_tell = true;
+  contact->second.ask_at = context_.now;
+}
+
+void HolderWatch::on_collected() {
+  // A collector frees a device's logs one after another.
+  for (auto& [key, contact] : contacts_) contact.ask_at = context_.now + kSecond / 2;
+}
+
+void HolderWatch::on_round(const net::Advert& advert) {
+  watched_until_ = context_.now + 4 * kHealthPeriod;
+  for (const net::Missing& missing : advert.missing) {
+    const auto known = contacts_.find({Copy::Kind::far, missing.device});
+    if (known != contacts_.end() && context_.now - known->second.checked >= kHealthPeriod)
+      known->second.to_check = true;
+  }
+}
+
+void HolderWatch::share(const Checkpoint& checkpoint) {
+  for (const Copy& copy : store_.state(checkpoint.log).copies) {
+    if (copy.kind != kNear || copy.held.end() < checkpoint.size || context_.peer(copy.device) == nullptr)
+      continue;
+    replicator_.start({.heading = net::Heading::to(copy.device),
+                       .log = checkpoint.log,
+                       .request = {.checkpoint = encode_checkpoint(checkpoint)},
+                       .patience = 20 * kSecond},
+                      [](const Replicator::Outcome&) {});
+  }
+}
+
+bool HolderWatch::is_silent_since(Uptime heard) const {
+  return context_.now - heard > std::max(3 * kSecond, 5 * context_.air.beacon_period());
+}
+
+int HolderWatch::copies_of(const LogId& log, Seq seq) const {
+  const auto is_there = [&](const Copy& copy) {
+    const auto contact = contacts_.find({kNear, copy.device});
+    const RadioPeer* peer = context_.peer(copy.device);
+    return copy.kind == kNear && copy.held.contains(seq) && contact != contacts_.end() &&
+           contact->second.sure && peer != nullptr && !is_silent_since(peer->heard);
+  };
+  return 1 + static_cast<int>(std::min(std::ranges::count_if(store_.state(log).copies, is_there),
+                                       std::ptrdiff_t{kWantedReceipts}));
+}
+
+Acquaintance HolderWatch::acquaintance(DeviceId neighbour) {
+  Acquaintance known;
+  for (const auto& [key, contact] : contacts_) {
+    if (key.first != kNear) continue;
+    if (key.second == neighbour) {
+      known.known_for = contact.from_disk ? kLongestAcquaintance
+                                          : std::min(context_.now - contact.met, kLongestAcquaintance);
+    } else if (is_silent_since(contact.heard) && context_.now - contact.in_reach < kGoneAfter &&
+               known.missed.size() < kMaxMissed && !contact.vehicle && !context_.is_revoked(key.second)) {
+      known.missed.push_back(key.second);
+    }
+  }
+  company_.tell(neighbour, known);
+  return known;
+}
+
+std::optional<Place> HolderWatch::any_that_depends_on(DeviceId far_holder) {
+  std::optional<Place> chosen;
+  Seq count = 0;
+  for (const auto& [log, state] : store_.own_logs()) {
+    const Copy* copy = state.copy_at(far_holder, Copy::Kind::far);
+    const RangeSet places = copy == nullptr ? RangeSet() : (copy->held & state.held()) - state.archived();
+    for (const RangeSet::Range run : places.ranges()) {
+      count += run.end - run.first;
+      if (const Seq lot = context_.random.next() % count; lot < run.end - run.first)
+        chosen = {log, run.first + lot};
+    }
+  }
+  return chosen;
+}
+
+bool HolderWatch::is_parked_since(Uptime then) const {
+  return std::ranges::any_of(contacts_, [&](const auto& one) {
+    return one.second.met <= then && context_.peer(one.first.second) != nullptr;
+  });
+}
+
+bool HolderWatch::holds_any(const Key& key) const {
+  return std::ranges::any_of(store_.own_logs(), [&](const auto& log) {
+    return log.second.copy_at(key.second, key.first) != nullptr;
+  });
+}
+
+const Acknowledgement* HolderWatch::notice_for(const Key& key) const {
+  for (const auto& [log, state] : store_.own_logs()) {
+    const Copy* copy = state.copy_at(key.second, key.first);
+    for (const Acknowledgement& notice : state.notices) {
+      if (copy != nullptr &&
+          !((copy->held & RangeSet(notice.first, notice.end)) - spared_of(state, notice, key)).empty())
+        return &notice;
+    }
+  }
+  return nullptr;
+}
+
+Uptime HolderWatch::next_check() {
+  return context_.now + kCheckFarEvery * 3 / 4 + context_.random.below(kCheckFarEvery / 2);
+}
+
+HolderWatch::Contact* HolderWatch::add(const Key& key, const net::Path& way, Uptime ask_at) {
+  if (const auto known = contacts_.find(key); known != contacts_.end()) return &known->second;
+  if (contacts_.size() == kMaxContacts) return nullptr;
+  return &contacts_
+              .try_emplace(key, Contact{.way = way,
+                                        .in_reach = context_.now,
+                                        .ask_at = ask_at,
+                                        .met = context_.now,
+                                        .vehicle = context_.is_vehicle(key.second),
+                                        .checked = context_.now})
+              .first->second;
+}
+
+void HolderWatch::add_holder(const Copy& copy) {
+  const Uptime now = context_.now;
+  const Key key(copy.kind, copy.device);
+  if (const auto known = contacts_.find(key); known != contacts_.end()) {
+    known->second.ask_at.no_later_than(now + kAskEvery);
+    known->second.from_disk = known->second.from_disk || !listed_;
+    if (copy.kind == Copy::Kind::far) known->second.way = copy.way;
+    return;
+  }
+  // A vehicle leaves its holders behind as a matter of course.
+  const DeviceId first_hop = copy.way.empty() ? copy.device : copy.way[0];
+  if (copy.kind > Copy::Kind::far ||
+      (context_.is_vehicle(context_.self()) && context_.peer(first_hop) == nullptr))
+    return;
+  if (copy.kind == kNear) {
+    if (Contact* contact = add(key, {copy.device}, now)) contact->from_disk = !listed_;
+    return;
+  }
+  const Nanos wait =
+      notice_for(key) != nullptr ? kLongestWait : kAskEvery / 2 + context_.random.below(kAskEvery / 2);
+  if (Contact* contact = add(key, copy.way, now + wait)) contact->check_at = next_check();
+}
+
+void HolderWatch::list_contacts() {
+  const Uptime now = context_.now;
+  const bool vehicle = context_.is_vehicle(context_.self());
+  const bool ask_vehicles = surroundings_.listened() < kAskVehiclesFor || past_.is_known();
+  if (context_.peers().empty()) alone_at_ = now;
+  for (const RadioPeer& peer : context_.peers()) {
+    if (!peer.vehicle || ask_vehicles) add({kNear, peer.device}, {peer.device}, now);
+  }
+  for (const auto& [log, state] : store_.own_logs()) {
+    for (const Copy& copy : state.copies) add_holder(copy);
+  }
+  for (const KnownNeighbour& known : listed_ ? std::span<const KnownNeighbour>() : store_.neighbours()) {
+    past_.recall(known);
+    if (!known.named) company_.recall(known);
+    if (known.gone) continue;
+    if (Contact* contact = add({kNear, known.device}, {known.device}, now)) contact->from_disk = true;
+  }
+  listed_ = true;
+  for (auto next = contacts_.begin(); next != contacts_.end();) {
+    const auto known = next++;
+    auto& [key, contact] = *known;
+    if (key.first != kNear && now >= contact.check_at) {
+      contact.check_at = next_check();
+      contact.to_check = contact.to_check || !context_.on_battery() || now >= watched_until_ ||
+                         now - contact.checked >= kCheckWatchedOnBattery;
+    }
+    if (!is_gone(key, contact)) continue;
+    if (!vehicle || (key.first == kNear && is_parked_since(contact.in_reach))) give_up(key);
+    contacts_.erase(known);
+  }
+  if (!vehicle) remember_neighbours();
+}
+
+void HolderWatch::remember_neighbours() {
+  std::vector<KnownNeighbour> neighbours;
+  std::vector<DeviceId> vehicles;
+  for (const auto& [key, contact] : contacts_) {
+    if (key.first == kNear && contact.vehicle && holds_any(key)) vehicles.push_back(key.second);
+    const bool known = contact.answered || contact.from_disk;
+    if (key.first == kNear && known && !contact.vehicle) neighbours.push_back(company_.to_save(key.second));
+  }
+  surroundings_.set_holders(std::move(vehicles));
+  const std::set<DeviceId> awaited = past_.to_save();
+  for (const DeviceId device : awaited) {
+    if (std::ranges::count(neighbours, device, &KnownNeighbour::device) == 0)
+      neighbours.push_back(company_.to_save(device));
+  }
+  const auto present = std::ssize(neighbours);
+  company_.add_the_gone(neighbours);
+  company_.add_the_rest(neighbours);
+  const std::vector<KnownNeighbour> names = past_.names_to_save();
+  neighbours.insert(neighbours.begin() + present, names.begin(), names.end());
+  // Nobody else may know of these after a power cut.
+  std::set<DeviceId> vital = awaited;
+  for (const KnownNeighbour& neighbour : neighbours) {
+    std::ranges::copy_if(neighbour.company, std::inserter(vital, vital.end()),
+                         [&](DeviceId device) { return neighbour.named || context_.is_vehicle(device); });
+  }
+  const bool at_once = !std::ranges::includes(vital_, vital);
+  vital_ = std::move(vital);
+  store_.set_neighbours(std::move(neighbours), at_once);
+}
+
+/// A fixed device that has lost the first hop to a far holder has lost that holder, and finds so by asking.
+bool HolderWatch::can_reach(const Key& key, const Contact& contact) const {
+  if (key.first != kNear && !context_.is_vehicle(context_.self())) return true;
+  return !contact.way.empty() && context_.peer(contact.way[0]) != nullptr;
+}
+
+bool HolderWatch::is_gone(const Key& key, Contact& contact) {
+  if (key.first != kNear) return !contact.asking && (!holds_any(key) || !can_reach(key, contact));
+  if (const RadioPeer* peer = context_.peer(key.second)) {
+    contact.in_reach = context_.now;
+    contact.heard = peer->heard;
+    contact.silence = 0;
+    return false;
+  }
+  const bool holds = holds_any(key);
+  if (contact.sure && holds) doubt(key.second);
+  // Only the time spent listening counts, however often that is broken.
+  const Nanos silence = contact.silence += std::min(context_.now - looked_at_, surroundings_.listened());
+  if (contact.asking) return false;
+  if (context_.is_vehicle(context_.self())) return silence >= (holds ? kParkedAfter : kVehicleRest);
+  const bool in_company = context_.now - alone_at_ >= kBackWithin;
+  if (holds && in_company && contact.heard == Uptime{} && silence >= kGoneAfterAStart) give_up(key);
+  return silence >= kGoneAfter && (!holds || in_company);
+}
+
+void HolderWatch::give_up(const Key& key) {
+  for (const auto& [log, state] : store_.own_logs()) store_.note_copy(log, {key.second, key.first});
+}
+
+void HolderWatch::run() {
+  if (context_.now < look_at_ || !store_.loaded()) return;
+  list_contacts();
+  company_.look();
+  looked_at_ = context_.now;
+  confirm_if_ready();
+  call_the_roll();
+  settle_lacking();
+  seek_holders();
+  auto asking = static_cast<std::size_t>(
+      std::ranges::count_if(contacts_, [](const auto& one) { return one.second.asking; }));
+  hurried_ = !roll_called_ || (!context_.head_confirmed && in_touch_since_);
+  look_at_ = context_.now + (hurried_ ? kSecond / 5 : kSecond);
+  const bool sparing = context_.is_vehicle(context_.self()) && surroundings_.listened() > kVehicleHaste &&
+                       restorer_.restored() == 0;
+  for (auto& [key, contact] : contacts_) {
+    const bool due = contact.ask_at.due(context_.now);
+    if (contact.asking || asking == kMostAsking || !(due || contact.to_check) ||
+        context_.now < contact.not_before || !can_reach(key, contact) ||
+        (contact.page && restorer_.is_behind(key.second)))
+      continue;
+    if (sparing && !holds_any(key)) {
+      if (context_.now < stranger_at_) continue;
+      stranger_at_ = context_.now + kVehicleRest;
+    }
+    due ? ask(key, contact) : check(key, contact);
+    asking += contact.asking ? 1 : 0;
+  }
+}
+
+void HolderWatch::ask(const Key& key, Contact& contact) {
+  const Acknowledgement* notice = contact.sure && !contact.page ? notice_for(key) : nullptr;
+  const Place from =
+      notice != nullptr ? Place{notice->log, notice->first} : contact.page.value_or(Place{{context_.self()}});
+  const bool lacking = store_.may_lack_entries() && key.first == kNear;
+  Replicator::Job job{.heading = {.ahead = contact.way},
+                      .priority = context_.neighbours_asked ? Priority::health : Priority::stamps,
+                      .log = from.log,
+                      .request = {.inventory = notice == nullptr,
+                                  .shrunk = contact.to_tell,
+                                  .lacking = lacking,
+                                  .span = {from.seq, from.seq}},
+                      .patience = key.first == kNear && notice == nullptr
+                                      ? 2 * kSecond << std::min(contact.silences, 2)
+                                      : kFarPatience};
+  if (notice != nullptr) {
+    job.request.acknowledgement = encode_acknowledgement(*notice);
+    job.request.spared = spared_of(store_.state(notice->log), *notice, key);
+  }
+  contact.asking = true;
+  const bool tells = std::exchange(contact.to_tell, false);
+  contact.ask_at.clear();
+  replicator_.start(std::move(job), [this, key, &contact, tells,
+                                     inventory = notice == nullptr](const Replicator::Outcome& outcome) {
+    contact.asking = false;
+    look_at_ = context_.now;
+    if (const Statement* said = outcome.by(key.second)) return on_answer(key, *said, inventory);
+    contact.to_tell = contact.to_tell || tells;
+    on_silence(key);
+  });
+}
+
+void HolderWatch::on_silence(const Key& key) {
+  Contact& contact = contacts_.at(key);
+  contact.ask_at = context_.now;
+  contact.not_before =
+      context_.now + ((key.first == kNear ? kSecond / 4 : kSecond) << std::min(2 * contact.silences, 12));
+  if (++contact.silences == (key.first == kNear ? kMostSilences : kMostFarSilences)) give_up(key);
+}
+
+void HolderWatch::check(const Key& key, Contact& contact) {
+  contact.to_check = false;
+  contact.checked = context_.now;
+  const std::optional<Place> place = any_that_depends_on(key.second);
+  if (!place) return;
+  contact.asking = true;
+  store_.load(place->log, {place->seq, place->seq + 1}, Check::signature,
+              [this, key, &contact](Seq, const std::optional<StoredEntry>& stored) {
+                contact.asking = stored.has_value();
+                if (stored) ask_for_proof(key, *stored);
+              });
+}
+
+void HolderWatch::ask_for_proof(const Key& key, const OpenedEntry& entry) {
+  const std::uint64_t nonce = context_.random.next();
+  const Seq seq = entry.parcel.seq;
+  replicator_.start({.heading = {.ahead = contacts_.at(key).way},
+                     .priority = Priority::health,
+                     .log = entry.parcel.log,
+                     .request = {.nonce = nonce, .span = {seq, seq + 1}},
+                     .patience = kFarPatience},
+                    [this, key, seq,
+                     proof = proof_of(entry, nonce, context_.scheme())](const Replicator::Outcome& outcome) {
+                      Contact& contact = contacts_.at(key);
+                      contact.asking = false;
+                      look_at_ = context_.now;
+                      const Statement* said = outcome.by(key.second);
+                      if (said == nullptr) return on_silence(key);
+                      contact.silences = 0;
+                      // A neighbour sends the entry itself.
+                      const bool proven = said->proof == proof || (!outcome.supplied.empty() &&
+                                                                   outcome.supplied[0].parcel.seq == seq);
+                      // One that has lost anything is asked about all its logs.
+                      if (note_holdings(key, *said, false)) contact.ask_at = context_.now;
+                      if (proven || said->logs.size() != 1 || !said->logs[0].held.contains(seq)) return;
+                      if (distrusted_.size() == kMaxDistrusted) distrusted_.erase(distrusted_.begin());
+                      distrusted_.push_back(key.second);
+                      give_up(key);
+                    });
+}
+
+bool HolderWatch::note_holdings(const Key& key, const Statement& statement, bool inventory) {
+  bool lost = false;
+  for (const auto& [log, state] : store_.own_logs()) {
+    const RangeSet covered = inventory || log == statement.from.log ? statement.covers(log) : RangeSet();
+    const Copy* before = state.copy_at(key.second, key.first);
+    if (covered.empty() ||
+        (before == nullptr && (key.first != kNear || state.copy_at(key.second, Copy::Kind::far) != nullptr)))
+      continue;
+    const auto listed = std::ranges::find(statement.logs, log, &LogHolding::log);
+    Copy copy = before != nullptr ? *before : Copy{key.second, key.first};
+    const RangeSet had = copy.held & state.stored;
+    copy.held = (copy.held - covered) | (listed == statement.logs.end() ? RangeSet() : listed->held);
+    const RangeSet gone = had - copy.held;
+    lost = lost || !(gone - safely_archived(state.copies)).empty();
+    if (statement.made_room && key.first == kNear) store_.note_released(log, gone);
+    store_.note_copy(log, std::move(copy));
+  }
+  return lost;
+}
+
+std::size_t HolderWatch::likely_pages() const {
+  std::size_t ranges = 0;
+  for (const auto& [log, state] : store_.own_logs()) ranges += 1 + state.end / 2;
+  return 4 + ranges / kMaxStatedRanges;
+}
+
+void HolderWatch::on_answer(const Key& key, const Statement& statement, bool inventory) {
+  Contact& contact = contacts_.at(key);
+  const Acknowledgement* told = inventory ? nullptr : notice_for(key);
+  const bool lost = note_holdings(key, statement, inventory);
+  if (inventory && key.first == kNear) restorer_.note(statement);
+  if (statement.acquaintance && key.first == kNear) {
+    past_.note(key.second, *statement.acquaintance);
+    // A collector may free what it holds at any time.
+    const auto is_earlier = [&](const LogHolding& holding) {
+      return holding.log.boot != context_.boot() && !holding.held.empty();
+    };
+    recall_.note(key.second,
+                 statement.acquaintance->keeps_keys || std::ranges::any_of(statement.logs, is_earlier));
+  }
+  contact.silences = 0;
+  contact.losses = lost ? contact.losses + 1 : contact.page ? contact.losses : 0;
+  const bool more = inventory && statement.until && statement.until->log.device == context_.self() &&
+                    *statement.until > contact.page.value_or(Place{});
+  if (more) {
+    contact.page = statement.until;
+    contact.ask_at = context_.now;
+    contact.not_before = context_.now + (++contact.pages > likely_pages() ? kLongestWait : 0);
+    return;
+  }
+  contact.page.reset();
+  contact.pages = 0;
+  // It is told the next at once, unless it has failed to free the last.
+  const Acknowledgement* next = notice_for(key);
+  if (next != nullptr) contact.ask_at = context_.now + (next == told ? kGoneAfter / 10 : 0);
+  contact.not_before =
+      context_.now + (inventory && next == nullptr ? kSecond << std::min(contact.losses, 12) : 0);
+  contact.answered = contact.sure = true;
+  if (std::exchange(contact.again, false)) doubt(key.second);
+}
+
+void HolderWatch::settle_lacking() {
+  std::vector<DeviceId> listed;
+  for (const auto& [key, contact] : contacts_) {
+    if (key.first == kNear && contact.sure) listed.push_back(key.second);
+  }
+  recall_.run(listed);
+  if (!store_.may_lack_entries()) return;
+  LostPast::Roll roll;
+  for (const auto& [key, contact] : contacts_) {
+    if (key.first != kNear) continue;
+    if (recall_.has_heard(key.second)) {
+      roll.answered.insert(key.second);
+      roll.knows_the_place = roll.knows_the_place || !contact.vehicle;
+    } else if (context_.peer(key.second) != nullptr || contact.page || contact.from_disk ||
+               (contact.answered && !contact.vehicle)) {
+      roll.unanswered.insert(key.second);
+    }
+  }
+  past_.settle(roll);
+  for (auto& [key, contact] : contacts_) {
+    if (key.first == kNear && !contact.asking) contact.ask_at.no_later_than(past_.ask_at(key.second));
+  }
+}
+
+void HolderWatch::seek_holders() {
+  std::vector<DeviceId> sought = past_.to_seek();
+  for (const auto& [key, contact] : contacts_) {
+    if (contact.from_disk && key.first == kNear && surroundings_.listened() < kSeekFor &&
+        (!contact.answered || restorer_.is_vital()))
+      sought.push_back(key.second);
+  }
+  context_.air.seek(std::move(sought));
+}
+
+void HolderWatch::call_the_roll() {
+  if (roll_called_ || !context_.neighbours_asked) return;
+  roll_ends_.no_later_than(context_.now + (kLongestRoll - kLongestWait));
+  const auto is_awaited = [&](const auto& one) {
+    const auto& [key, contact] = one;
+    if (key.first != kNear || contact.answered || context_.is_revoked(key.second)) return false;
+    if (contact.vehicle || context_.is_vehicle(context_.self())) return false;
+    return contact.heard != Uptime{} || !surroundings_.knows_all();
+  };
+  roll_called_ = roll_ends_.due(context_.now) ||
+                 static_cast<std::size_t>(std::ranges::count_if(contacts_, is_awaited)) < kWantedReceipts;
+}
+
+void HolderWatch::confirm_if_ready() {
+  const bool anybody = !context_.peers().empty();
+  if (!anybody && !context_.time.answer(context_.time.counter()).time)
+    in_touch_since_.reset();
+  else if (!in_touch_since_)
+    in_touch_since_ = context_.now;
+  const Nanos in_touch = in_touch_since_ ? context_.now - *in_touch_since_ : 0;
+  const bool all_answered = std::ranges::all_of(context_.peers(), [&](const RadioPeer& peer) {
+    const auto contact = contacts_.find({kNear, peer.device});
+    return contact == contacts_.end() || contact->second.answered;
+  });
+  const bool heard_all = surroundings_.knows_all() || context_.peers().size() + 1 >= context_.roster().size();
+  if ((heard_all && all_answered) || in_touch >= kLongestWait) context_.neighbours_asked = true;
+  // A neighbour whose beacons have not yet been heard has its chance.
+  const bool ready =
+      anybody && all_answered && in_touch >= 2 * context_.air.beacon_period() && !restorer_.lacks_a_head();
+  if (ready || in_touch >= kLongestWait) context_.head_confirmed = true;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,146 @@
+// Asks the other devices which of this one's logs they hold. No device can tell that its own disk is old, and
+// a receipt only shows that a copy existed once.
+#pragma once
+
+#include "device/log/copies/company.h"
+#include "device/log/keys/lost_past.h"
+#include "device/net/routes.h"
+
+namespace meshtime {
+
+/// It asks every neighbour after a start, and each holder when that one starts, when it comes back into
+/// reach, and each hour. A far holder that entries depend on is asked more often, and to prove one of them.
+/// It also tells holders what a collector has.
+class HolderWatch {
+ public:
+  /// Neighbours that do not answer, or do not deliver, hold the device up for no longer than this.
+  static constexpr Nanos kLongestWait = 12 * kSecond;
+  /// Retry keys wait this long for neighbours that have been heard, and do not answer.
+  static constexpr Nanos kLongestRoll = 90 * kSecond;
+  static constexpr Nanos kAskEvery = 3600 * kSecond;
+  /// A neighbour is given up after so many questions in a row without its answer, or once it is gone. What it
+  /// held is then copied again.
+  static constexpr int kMostSilences = 6;
+  static constexpr int kMostFarSilences = 4;
+  static constexpr std::size_t kMaxContacts = 256;
+
+  HolderWatch(Context& context, LogStore& store, Replicator& replicator, Restorer& restorer,
+              KeyRecall& recall, net::Surroundings& surroundings)
+      : context_(context),
+        store_(store),
+        replicator_(replicator),
+        restorer_(restorer),
+        recall_(recall),
+        surroundings_(surroundings) {}
+
+  /// The neighbour may have lost copies, or has failed to supply what it said that it has.
+  void doubt(DeviceId neighbour);
+  /// This disk has less of that device's than it had, so that one should ask again.
+  void tell(DeviceId issuer);
+  /// A collector has freed entries, of which any neighbour may have a copy whose receipt was lost.
+  void on_collected();
+  /// A gateway names the devices that it misses, which spares a battery most questions to far holders.
+  void on_round(const net::Advert& advert);
+  /// Gives the neighbours that hold the log a checkpoint of it.
+  void share(const Checkpoint& checkpoint);
+  /// Called at least once for each beacon.
+  void run();
+  [[nodiscard]] Deadline next_timer() const { return hurried_ && store_.loaded() ? look_at_ : Deadline(); }
+
+  /// Each stamp has two holders, so an old disk shows once at most one neighbour has yet to answer.
+  [[nodiscard]] bool has_called_the_roll() const { return roll_called_; }
+  [[nodiscard]] bool is_due() const { return context_.now >= look_at_; }
+
+  /// How many copies an entry of any log on this disk is known to have now, this one included.
+  [[nodiscard]] int copies_of(const LogId& log, Seq seq) const;
+  /// It has claimed an entry that it could not prove.
+  [[nodiscard]] bool is_distrusted(DeviceId far_holder) const {
+    return net::contains(distrusted_, far_holder);
+  }
+  /// For a neighbour whose disk may lack entries.
+  Acquaintance acquaintance(DeviceId neighbour);
+  [[nodiscard]] const LostPast& past() const { return past_; }
+
+ private:
+  struct Contact {
+    net::Path way;
+    Uptime in_reach;  ///< When it last was.
+    Deadline ask_at;
+    Uptime not_before;
+    bool answered = false;  ///< Ever.
+    bool sure = false;      ///< It has, since it last started or was out of reach.
+    bool asking = false;
+    bool to_tell = true;  ///< That this device may have less than it had.
+    int silences = 0;
+    int losses = 0;  ///< A liar could say again and again that it has lost everything.
+    Uptime met;
+    bool vehicle = false;
+    Nanos silence = 0;       ///< How long it has been listened for in vain.
+    Uptime heard;            ///< Its last beacon.
+    bool from_disk = false;  ///< The disk named it at the start.
+    Uptime check_at;         ///< When a far holder is next asked, if entries depend on it.
+    bool to_check = false;
+    Uptime checked;
+    std::optional<Place> page;  ///< Where the inventory that is under way goes on.
+    std::size_t pages = 0;
+    bool again = false;  ///< It was doubted between two pages.
+  };
+  using Key = std::pair<Copy::Kind, DeviceId>;
+
+  /// Null if there are too many.
+  Contact* add(const Key& key, const net::Path& way, Uptime ask_at);
+  void add_holder(const Copy& copy);
+  void list_contacts();
+  void remember_neighbours();
+  [[nodiscard]] Uptime next_check();
+  /// Notes whether it is in reach. True if it is no longer worth asking.
+  bool is_gone(const Key& key, Contact& contact);
+  [[nodiscard]] bool holds_any(const Key& key) const;
+  [[nodiscard]] const Acknowledgement* notice_for(const Key& key) const;
+  void ask(const Key& key, Contact& contact);
+  /// Asks a far holder about one of the entries that depend on it, by chance.
+  void check(const Key& key, Contact& contact);
+  void ask_for_proof(const Key& key, const OpenedEntry& entry);
+  void on_silence(const Key& key);
+  [[nodiscard]] bool can_reach(const Key& key, const Contact& contact) const;
+  void on_answer(const Key& key, const Statement& statement, bool inventory);
+  /// True if the holder has lost entries that are still needed.
+  bool note_holdings(const Key& key, const Statement& statement, bool inventory);
+  /// More pages than the device's logs could fill are taken slowly.
+  [[nodiscard]] std::size_t likely_pages() const;
+  /// Absent if no entry depends on it.
+  std::optional<Place> any_that_depends_on(DeviceId far_holder);
+  /// Whether a vehicle has stayed where it was at that time.
+  [[nodiscard]] bool is_parked_since(Uptime then) const;
+  [[nodiscard]] bool is_silent_since(Uptime heard) const;
+  void settle_lacking();
+  /// In a crowd, the neighbours that hold its entries may not be those that the radio has chosen since.
+  void seek_holders();
+  void give_up(const Key& key);
+  void confirm_if_ready();
+  void call_the_roll();
+
+  Context& context_;
+  LogStore& store_;
+  Replicator& replicator_;
+  Restorer& restorer_;
+  KeyRecall& recall_;
+  net::Surroundings& surroundings_;
+  std::map<Key, Contact> contacts_;
+  Uptime look_at_;
+  Uptime looked_at_;
+  Uptime watched_until_;  ///< By a gateway.
+  bool hurried_ = true;
+  bool roll_called_ = false;
+  Deadline roll_ends_;
+  std::optional<Uptime> in_touch_since_;
+  Uptime alone_at_;                   ///< When no neighbour was last in reach.
+  bool listed_ = false;               ///< The holders that the index names have become contacts.
+  std::vector<DeviceId> distrusted_;  ///< The latest is last.
+  std::set<DeviceId> vital_;          ///< The names that were worth a write of their own.
+  Company company_{context_, surroundings_};
+  LostPast past_{context_, store_, restorer_, recall_, surroundings_};
+  Uptime stranger_at_;  ///< When a vehicle may next ask a neighbour that holds nothing, as far as it knows.
+};
+
+}  // namespace meshtime

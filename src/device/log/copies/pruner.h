@@ -1,0 +1,82 @@
+// Frees the disk space of entries that an archive has. Nothing else erases a record.
+#pragma once
+
+#include <list>
+
+#include "device/log/copies/uploader.h"
+#include "device/log/keys/key_book.h"
+
+namespace meshtime {
+
+/// It erases only on a collector's signature, or on what the archives say in answer to a question that it has
+/// just put. Nothing that is kept on the disk can make it erase.
+class Pruner {
+ public:
+  static constexpr std::size_t kMaxQueued = 1024;
+
+  Pruner(Context& context, LogStore& store, Archives& archives, Uploader& uploader, KeyBook& keys,
+         ErasedKeys& erased_keys)
+      : context_(context),
+        store_(store),
+        archives_(archives),
+        uploader_(uploader),
+        keys_(keys),
+        erased_keys_(erased_keys) {}
+
+  /// Takes a collector's verified acknowledgement, and erases its entries now, but for those `spared`. False
+  /// if too much is waiting to be erased. Otherwise `done`, if given, is called later.
+  bool free(const Acknowledgement& acknowledgement, const RangeSet& spared, std::function<void()> done);
+  /// If the disk is full or a limit is near, asks the archives about the oldest entries, and erases those
+  /// that two of them have.
+  void free_if_needed();
+  [[nodiscard]] bool is_freeing(const LogId& log, Seq seq) const;
+  [[nodiscard]] bool has_lately_made_room() const { return context_.now < made_room_until_; }
+  /// Why the last erase failed, once.
+  std::string take_error() { return std::exchange(error_, {}); }
+
+ private:
+  struct Job {
+    LogId log;
+    RangeSet places;
+    std::function<void()> done;
+    Seq from = 0;
+    std::vector<Row> keys;  ///< What stays of the block in hand.
+  };
+
+  /// What is saved in the same step as an erase, so that no power cut makes entries seem lost or loses their
+  /// keys. A full disk may take only less.
+  enum class With : std::uint8_t { nothing, index, index_and_keys };
+
+  /// Of a log that needs room.
+  struct Turn {
+    Seq from = 0;
+    Uptime not_before;
+    int failures = 0;  ///< In a row.
+  };
+
+  /// The places that a collector may free at no risk to their retry keys.
+  [[nodiscard]] RangeSet freeable(const LogId& log) const;
+  [[nodiscard]] bool needs_room(const LogId& log) const;
+  void on_survey(const LogId& log, const RangeSet& asked, const Archives::Result& result);
+  void add(Job job);
+  void find_block();
+  void read_block(Seq first);
+  void erase_block(Seq first, std::uint64_t last_put, DiskResult& block);
+  void erase(const std::vector<Bytes>& keys, const RangeSet& places, std::uint64_t bytes, With with);
+  void end();
+
+  Context& context_;
+  LogStore& store_;
+  Archives& archives_;
+  Uploader& uploader_;
+  KeyBook& keys_;
+  ErasedKeys& erased_keys_;
+  std::map<LogId, Turn> turns_;
+  bool surveying_ = false;
+  std::list<Job> queue_;  ///< The first is being worked on.
+  Uptime look_at_;
+  Uptime made_room_until_;
+  std::string error_;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,219 @@
+#include "device/log/exchange/messages.h"
+
+#include "device/log/exchange/batch.h"
+#include "device/net/packet.h"
+
+namespace meshtime {
+namespace {
+
+// The flags of a request.
+constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kEverywhere = 8, kShrunk = 16,
+                   kHasNonce = 32, kHasCheckpoint = 64, kHasAcknowledgement = 128, kLacking = 256,
+                   kArchived = 512, kWantsKeys = 1024, kHasReceipts = 2048;
+// The flags of a statement, around the number of its MACs.
+constexpr unsigned kNoRoom = 1, kHasWay = 2, kListsLogs = 4, kMacCountShift = 3, kMadeRoom = 32, kIsCut = 64,
+                   kHasAcquaintance = 128, kHasProof = 256, kKeepsKeys = 512, kHasKeys = 1024;
+constexpr std::size_t kMaxMacs = 3;
+
+void write_short_log(Writer& out, const LogId& log) {
+  out.varint(2 * std::uint64_t{log.device} + static_cast<std::uint8_t>(log.stream));
+  out.word(log.boot);
+}
+
+LogId read_short_log(Reader& in) {
+  const std::uint64_t both = in.varint(2 * std::uint64_t{kMaxDevices});
+  return {static_cast<DeviceId>(both / 2), in.word<BootId>(), static_cast<Stream>(both % 2)};
+}
+
+Bytes copy_of(ByteView bytes) { return {bytes.begin(), bytes.end()}; }
+
+Bytes covered(const Challenge& challenge, ByteView statement) {
+  Writer out;
+  out.byte('S');
+  out.varint(challenge.asker);
+  write_log_id(out, challenge.log);
+  out.word(challenge.digest);
+  out.raw(statement);
+  return out.take();
+}
+
+/// Where the range after the first `most` begins, if there is one.
+Seq cut_after(const RangeSet& set, std::size_t most) {
+  return set.ranges().size() > most ? set.ranges()[most].first : kMaxSeq + 1;
+}
+
+}  // namespace
+
+void Statement::list(const LogHolding& holding, Seq first) {
+  std::size_t listed = 0;
+  for (const LogHolding& earlier : logs) listed += earlier.held.ranges().size();
+  if (logs.size() == kMaxInventory || listed + kMaxStatedRanges > kMaxInventoryRanges) {
+    until = {holding.log, first};
+    return;
+  }
+  const RangeSet rest(first, kMaxSeq + 1);
+  const RangeSet part(first, std::min(cut_after(holding.held & rest, kMaxStatedRanges),
+                                      cut_after(holding.thin & rest, kMaxStatedRanges)));
+  if (part != rest) until = {holding.log, part.end()};
+  logs.push_back({holding.log, holding.held & part, holding.thin & part});
+}
+
+RangeSet Statement::covers(const LogId& log) const {
+  if (log < from.log || (until && log > until->log)) return {};
+  return {log == from.log ? from.seq : 0, until && log == until->log ? until->seq : kMaxSeq + 1};
+}
+
+Statement statement_of(DeviceId signer, const LogHolding& holding, Seq first) {
+  const bool fits = std::max(holding.held.ranges().size(), holding.thin.ranges().size()) <= kMaxStatedRanges;
+  Statement statement{.signer = signer, .from = {holding.log, fits ? 0 : first}};
+  statement.list(holding, statement.from.seq);
+  return statement;
+}
+
+Bytes encode_request(const Request& request) {
+  Writer out;
+  out.varint((request.receipts.empty() ? 0 : kHasReceipts) | (request.wants_keys ? kWantsKeys : 0) |
+             (request.archived ? kArchived : 0) | (request.lacking ? kLacking : 0) |
+             (request.log ? kHasLog : 0) | (request.inventory ? kInventory : 0) |
+             (request.wants_receipt ? kWantsReceipt : 0) | (request.everywhere ? kEverywhere : 0) |
+             (request.shrunk ? kShrunk : 0) | (request.nonce ? kHasNonce : 0) |
+             (request.checkpoint.empty() ? 0 : kHasCheckpoint) |
+             (request.acknowledgement.empty() ? 0 : kHasAcknowledgement));
+  if (request.log) write_short_log(out, *request.log);
+  if (request.nonce) {
+    out.word(*request.nonce);
+    out.varint(request.span.first);
+    out.varint(request.span.end - request.span.first);
+  }
+  if (!request.checkpoint.empty()) out.sized(request.checkpoint);
+  if (!request.acknowledgement.empty()) {
+    out.sized(request.acknowledgement);
+    request.spared.write(out);
+  }
+  if (!request.receipts.empty()) write_receipts(out, request.receipts);
+  out.raw(request.entries);
+  return out.take();
+}
+
+std::optional<Request> decode_request(ByteView bytes) {
+  Reader in(bytes);
+  const std::uint64_t flags = in.varint(2 * kHasReceipts - 1);
+  Request request{.inventory = (flags & kInventory) != 0,
+                  .wants_receipt = (flags & kWantsReceipt) != 0,
+                  .everywhere = (flags & kEverywhere) != 0,
+                  .shrunk = (flags & kShrunk) != 0,
+                  .lacking = (flags & kLacking) != 0,
+                  .archived = (flags & kArchived) != 0,
+                  .wants_keys = (flags & kWantsKeys) != 0};
+  if ((flags & kHasLog) != 0) request.log = read_short_log(in);
+  if ((flags & kHasNonce) != 0) {
+    request.nonce = in.word<std::uint64_t>();
+    request.span.first = in.varint(kMaxSeq);
+    request.span.end = request.span.first + in.varint(kMaxSpan);
+  }
+  if ((flags & kHasCheckpoint) != 0) request.checkpoint = copy_of(in.sized());
+  if ((flags & kHasAcknowledgement) != 0) {
+    request.acknowledgement = copy_of(in.sized());
+    request.spared = RangeSet::read(in);
+  }
+  if ((flags & kHasReceipts) != 0) request.receipts = read_receipts(in, request.log.value_or(LogId{}));
+  request.entries = copy_of(in.rest());
+  return in.ok() ? std::optional(std::move(request)) : std::nullopt;
+}
+
+std::uint64_t proof_of(const OpenedEntry& open, std::uint64_t nonce, const Scheme& scheme) {
+  Writer out;
+  out.reserve(sizeof(nonce) + open.payload.size() + sizeof(Signature));
+  out.word(nonce);
+  out.raw(open.payload);
+  out.raw(open.entry.signature);
+  return Reader(scheme.digest(out.view())).word<std::uint64_t>();
+}
+
+Challenge Challenge::of(DeviceId asker, const LogId& log, ByteView request, const Scheme& scheme) {
+  return {asker, log, Reader(scheme.digest(request)).word<std::uint64_t>()};
+}
+
+void write_statement(Writer& out, const Statement& statement, const Challenge& challenge, net::Macs& macs,
+                     const net::Context& context) {
+  // During a rotation the asker may hold either of two keys.
+  std::vector<PublicKey> keys = context.live_keys(challenge.asker);
+  keys.resize(std::min(keys.size(), kMaxMacs));
+  const bool lists = statement.logs.size() != 1 || statement.logs[0].log != challenge.log;
+  Writer said;
+  said.varint(statement.signer);
+  const bool cut = statement.from.seq > 0 || statement.until;
+  said.varint((statement.no_room ? kNoRoom : 0) | (statement.way.empty() ? 0 : kHasWay) |
+              (lists ? kListsLogs : 0) | keys.size() << kMacCountShift |
+              (statement.made_room ? kMadeRoom : 0) | (cut ? kIsCut : 0) |
+              (statement.acquaintance ? kHasAcquaintance : 0) | (statement.proof ? kHasProof : 0) |
+              (statement.acquaintance && statement.acquaintance->keeps_keys ? kKeepsKeys : 0) |
+              (statement.keys ? kHasKeys : 0));
+  if (cut) {
+    said.varint(statement.from.seq);
+    said.varint(statement.until ? statement.until->seq + 1 : 0);
+    if (statement.until) write_short_log(said, statement.until->log);
+  }
+  if (statement.acquaintance) {
+    said.natural(statement.acquaintance->known_for / kSecond);
+    net::write_devices(said, statement.acquaintance->company);
+    net::write_devices(said, statement.acquaintance->missed);
+  }
+  if (statement.proof) said.word(*statement.proof);
+  if (statement.keys) {
+    said.sized(statement.keys->key);
+    said.sized(statement.keys->value);
+  }
+  if (!statement.way.empty()) {
+    net::write_devices(said, statement.way);
+    said.varint(statement.short_by);
+  }
+  if (lists) said.varint(statement.logs.size());
+  for (const LogHolding& holding : statement.logs) {
+    if (lists) write_short_log(said, holding.log);
+    holding.held.write(said);
+    holding.thin.write(said);
+  }
+  out.raw(said.view());
+  for (const PublicKey& key : keys) out.word(macs.make(key, covered(challenge, said.view())).value_or(0));
+}
+
+std::optional<Statement> read_statement(Reader& in, const Challenge& challenge, net::Context& context) {
+  const ByteView start = in.rest();
+  Statement statement{net::read_device(in)};
+  const std::uint64_t flags = in.varint(2 * kHasKeys - 1);
+  statement.no_room = (flags & kNoRoom) != 0;
+  statement.made_room = (flags & kMadeRoom) != 0;
+  statement.from.log = challenge.log;
+  if ((flags & kIsCut) != 0) {
+    statement.from.seq = in.varint(kMaxSeq);
+    if (const Seq after = in.varint(kMaxSeq + 1); after > 0)
+      statement.until = {read_short_log(in), after - 1};
+    // Each page must lead on.
+    if (statement.until && *statement.until < Place{challenge.log, statement.from.seq + kMaxStatedRanges})
+      in.fail();
+  }
+  if ((flags & kHasAcquaintance) != 0)
+    statement.acquaintance = {in.natural(kLongestAcquaintance / kSecond) * kSecond,
+                              net::read_devices(in, kMaxMissed), net::read_devices(in, kMaxMissed),
+                              (flags & kKeepsKeys) != 0};
+  if ((flags & kHasProof) != 0) statement.proof = in.word<std::uint64_t>();
+  if ((flags & kHasKeys) != 0) statement.keys = {copy_of(in.sized()), copy_of(in.sized())};
+  if ((flags & kHasWay) != 0) {
+    statement.way = net::read_devices(in, net::kMaxHopsAway);
+    statement.short_by = in.varint(net::kMaxOnward);
+  }
+  const bool lists = (flags & kListsLogs) != 0;
+  statement.logs.resize(lists ? in.varint(kMaxInventory) : 1);
+  for (LogHolding& holding : statement.logs)
+    holding = {lists ? read_short_log(in) : challenge.log, RangeSet::read(in), RangeSet::read(in)};
+  const Bytes text = covered(challenge, start.first(start.size() - in.rest().size()));
+  bool sound = false;
+  for (std::uint64_t left = flags >> kMacCountShift & kMaxMacs; left > 0; --left) {
+    const auto mac = in.word<std::uint64_t>();
+    sound = in.ok() && (sound || context.check_mac(statement.signer, text, mac));
+  }
+  return sound ? std::optional(std::move(statement)) : std::nullopt;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,107 @@
+// The one way that entries move: send another device some that it lacks, and learn what it has.
+#pragma once
+
+#include "device/log/exchange/batch.h"
+#include "device/log/exchange/messages.h"
+#include "device/log/store/log_store.h"
+#include "device/net/forwarder.h"
+
+namespace meshtime {
+
+/// Its users say to whom, and what is owed: neighbours, far holders, gateways, and this device's own disk.
+class Replicator {
+ public:
+  static constexpr std::size_t kMaxOpen = 192;
+  static constexpr std::size_t kMaxThreads = 32;
+
+  /// What goes of each entry.
+  enum class Load : std::uint8_t {
+    whole,
+    bare,      ///< Not its receipts, where those would nearly double it.
+    receipts,  ///< The receiver has the rest.
+  };
+
+  struct Job {
+    net::Heading heading;
+    Priority priority = Priority::bulk;
+    LogId log;
+    Request request;  ///< But for its log and entries. One with no entries gets a nonce, if it has none.
+    /// The first of these go with it, as many as suit one message.
+    RangeSet owed;
+    Load load = Load::whole;
+    Nanos patience = 0;
+    std::vector<StoredEntry>
+        given;  ///< Entries that are not read from the store, to go in place of any owed.
+  };
+
+  /// Everything in it is verified.
+  struct Outcome {
+    enum class End : std::uint8_t { answered, refused, silent };
+
+    End end = End::silent;
+    RangeSet sent;
+    RangeSet bare;  ///< An archive that calls one of these thin is still owed its receipts.
+    Nanos round_trip = 0;
+    bool crowded = false;  ///< Only the relays' word.
+    std::vector<Statement> statements;
+    std::optional<Receipt> receipt;
+    std::vector<StoredEntry> supplied;
+
+    /// Null if that device made none.
+    [[nodiscard]] const Statement* by(DeviceId signer) const;
+  };
+  /// Called once, unless the job is cancelled, and never from within `start`.
+  using Done = std::function<void(Outcome& outcome)>;
+  using Ticket = std::uint64_t;
+
+  Replicator(Context& context, LogStore& store, net::Forwarder& forwarder)
+      : context_(context), store_(store), forwarder_(forwarder) {}
+
+  /// With `entry`, that goes in place of any that are owed.
+  Ticket start(Job job, Done done, const OpenedEntry* entry = nullptr);
+  void cancel(Ticket ticket);
+  /// Whether the first neighbour has yet to take it.
+  [[nodiscard]] bool is_held_up(Ticket ticket) const;
+  /// The places of a log that jobs with this rule have taken, or may still take.
+  [[nodiscard]] RangeSet in_flight(const LogId& log, net::Heading::Rule rule) const;
+
+  void on_reply(const net::Packet& packet);
+  void run();
+  [[nodiscard]] Deadline next_timer() const;
+
+ private:
+  struct Exchange {
+    Job job;
+    Done done;
+    std::vector<StoredEntry> entries;
+    RangeSet places;  ///< Of the entries, or of all that may still be read.
+    RangeSet bare;
+    std::size_t bytes = 0;
+    Form form = Form::lean;
+    std::optional<std::uint8_t> serial;  ///< Once it has been sent.
+    Challenge challenge;
+    Uptime sent_at;
+    Deadline until;
+  };
+  using Partner = std::pair<net::Heading::Rule, DeviceId>;
+
+  void gather(Ticket ticket);
+  static void take(Exchange& exchange, StoredEntry stored, Load load);
+  void transmit(Exchange& exchange);
+  Bytes encode_receipts(Exchange& exchange);
+  Bytes encode(Exchange& exchange, Thread& thread);
+  [[nodiscard]] bool read_answer(const Exchange& exchange, Reader in, Outcome& outcome);
+  void finish(Ticket ticket, Outcome outcome);
+  /// Absent if the receiver is not known beforehand.
+  [[nodiscard]] static std::optional<Partner> partner_of(const net::Heading& heading);
+
+  Context& context_;
+  LogStore& store_;
+  net::Forwarder& forwarder_;
+  std::map<Ticket, Exchange> open_;
+  std::map<Partner, Thread> threads_;
+  Ticket last_ticket_ = 0;
+  std::uint8_t last_serial_ = static_cast<std::uint8_t>(context_.random.next());
+};
+
+}  // namespace meshtime

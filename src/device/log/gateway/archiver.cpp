@@ -1,0 +1,192 @@
+#include "device/log/gateway/archiver.h"
+
+#include <algorithm>
+
+namespace meshtime {
+namespace {
+
+using Topic = net::Packet::Topic;
+using CableTopic = net::CablePeers::Topic;
+
+/// What one partner may add to an answer.
+constexpr std::size_t kMaxPartnerBytes = 1500;
+
+std::vector<Row> rows_of(const RequestReader::Opened& opened) {
+  std::vector<Row> rows;
+  const auto checkpoint = decode_checkpoint(opened.request.checkpoint);
+  if (checkpoint && checkpoint->log == opened.challenge.log)
+    rows.push_back({log_key(Table::checkpoints, checkpoint->log), opened.request.checkpoint});
+  for (const StoredEntry& stored : opened.entries) {
+    const PackedEntry& entry = stored.parcel;
+    rows.push_back({entry_key(entry.log, entry.seq), *entry.packed.bytes});
+    for (const Blob& blob : entry.blobs) {
+      Bytes key = blob_key(entry.log, entry.seq, blob.tag);
+      if (std::ranges::count(rows, key, &Row::key) == 0) rows.push_back({std::move(key), *blob.bytes});
+    }
+    for (const Receipt& receipt : stored.receipts)
+      rows.push_back({receipt_key(receipt), encode_receipt(receipt)});
+  }
+  for (const Receipt& receipt : opened.request.receipts) {
+    if (receipt.log == opened.challenge.log) rows.push_back({receipt_key(receipt), encode_receipt(receipt)});
+  }
+  return rows;
+}
+
+}  // namespace
+
+bool Archiver::is_collector() const {
+  const auto entry = collector_ ? context_.roster().entry(collector_->first) : std::nullopt;
+  return entry && entry->collector && !entry->revoked &&
+         net::contains(context_.live_keys(collector_->first), collector_key_);
+}
+
+bool Archiver::has_place_for(DeviceId asker) const {
+  return pending_.size() < kMaxPending && askers_.count(asker) < kMaxPendingOfOne;
+}
+
+void Archiver::on_request(net::Packet packet) {
+  // The holders of a revoked device's earlier records may still send those.
+  const DeviceId sender = packet.behind.empty() ? context_.self() : packet.behind.front();
+  if (!peers_.archiving || !has_place_for(sender) || context_.is_revoked(sender))
+    return forwarder_.send(packet.reply(Topic::failure));
+  const auto opened = reader_.open(packet);
+  if (!opened || opened->challenge.log.device >= context_.roster().size()) return;
+  for (const StoredEntry& entry : opened->entries) {
+    for (const Blob& blob : std::span(entry.parcel.blobs).subspan(entry.parcel.blobs.empty() ? 0 : 1)) {
+      if (context_.time.is_common(*blob.bytes)) context_.remember_common(blob);
+    }
+  }
+  const Challenge& challenge = opened->challenge;
+  packet.body = {};
+  Pending& pending = pending_[++last_token_] = {challenge, std::move(packet), std::nullopt, opened->from};
+  askers_.insert(challenge.asker);
+  const ArchiveBatch& batch =
+      output_.emplace_back(ArchiveBatch{last_token_, challenge.log, rows_of(*opened), opened->request.span});
+  pending.has_rows = !batch.rows.empty();
+  if (opened->request.everywhere && batch.rows.empty()) {
+    pending.awaited = peers_.in_touch();
+  } else if (const std::optional<DeviceId> partner = peers_.partner(); partner) {
+    pending.awaited = {*partner};
+  }
+  if (pending.awaited.empty()) return;
+  pending.awaited_until = context_.now + kPartnerPatience;
+  const Bytes request = partner_request(challenge, pending.from, batch);
+  for (const DeviceId partner : pending.awaited) peers_.send(partner, CableTopic::request, request);
+}
+
+void Archiver::on_partner_request(DeviceId from, ByteView body) {
+  Reader in(body);
+  const std::uint64_t token = in.varint();
+  const Challenge challenge{net::read_device(in), read_log_id(in), in.word<std::uint64_t>()};
+  ArchiveBatch batch{++last_token_, challenge.log};
+  const Seq stated_from = in.varint(kMaxSeq);
+  batch.recheck.first = in.varint(kMaxSeq);
+  batch.recheck.end = batch.recheck.first + in.varint(kMaxSpan);
+  while (!in.rest().empty()) {
+    const ByteView key = in.sized();
+    const ByteView value = in.sized();
+    if (issuer_of(key) != challenge.log.device) in.fail();
+    batch.rows.push_back({{key.begin(), key.end()}, {value.begin(), value.end()}});
+  }
+  if (!in.ok() || challenge.log.device >= context_.roster().size() || !has_place_for(challenge.asker)) return;
+  pending_[last_token_] = {.challenge = challenge, .partner = std::pair(from, token), .from = stated_from};
+  for (const Row& row : batch.rows) {
+    if (const auto place = parse_place(row.key); place && place->kind == RowPlace::Kind::entry)
+      pending_[last_token_].offered.add({place->seq, place->seq + 1});
+  }
+  askers_.insert(challenge.asker);
+  if (!peers_.archiving) return on_archived(last_token_, std::nullopt);
+  output_.push_back(std::move(batch));
+}
+
+void Archiver::on_partner_answer(DeviceId from, ByteView body) {
+  Reader in(body);
+  const std::uint64_t token = in.varint();
+  if (second_.awaits(token)) return second_.on_partner_answer(from, in);
+  const auto found = pending_.find(token);
+  if (found == pending_.end() || std::erase(found->second.awaited, from) == 0) return;
+  Writer& statements = found->second.statements;
+  if (in.rest().empty()) pass_over(from, found->second);
+  if (in.rest().size() <= kMaxPartnerBytes &&
+      statements.view().size() + 2 * kMaxPartnerBytes < net::kMaxBodyBytes)
+    statements.raw(in.rest());
+  finish_if_done(found->first);
+}
+
+void Archiver::on_archived(std::uint64_t token, const std::optional<LogHolding>& holding) {
+  if (token == SecondArchive::kUnasked && holding) return second_.suspect(holding->log.device);
+  if (second_.awaits(token)) return second_.on_archived(holding);
+  const auto found = pending_.find(token);
+  if (found == pending_.end()) return;
+  Pending& pending = found->second;
+  pending.archived = true;
+  // This gateway's own statement goes first, where no partner's bytes can spoil it.
+  Writer own;
+  // A partner cannot read a statement that is made for a device. It turns to another only on a failure.
+  if (holding && (pending.offered.empty() || !(pending.offered & holding->held).empty())) {
+    Statement statement = statement_of(context_.self(), *holding, pending.from);
+    write_statement(own, statement, pending.challenge, context_.macs, context_);
+    if (collector_ && is_collector()) {
+      statement.signer = collector_->first;
+      write_statement(own, statement, pending.challenge, collector_->second, context_);
+    }
+    own.raw(pending.statements.view());
+    if (counts_.size() < kMaxLogs && (!holding->held.empty() || counts_.contains(holding->log)))
+      counts_[holding->log] = holding->held.count();
+  } else {
+    pending.awaited.clear();
+  }
+  pending.statements = std::move(own);
+  finish_if_done(token);
+}
+
+void Archiver::pass_over(DeviceId partner, const Pending& pending) {
+  peers_.pass_over(partner);
+  if (pending.has_rows) second_.suspect(pending.challenge.log.device);
+}
+
+void Archiver::finish_if_done(std::uint64_t token) {
+  const Pending& pending = pending_.at(token);
+  if (!pending.archived || !pending.awaited.empty()) return;
+  Writer out = pending.partner ? Writer() : start_reply(Reply::statements);
+  if (pending.partner) out.varint(pending.partner->second);
+  out.raw(pending.statements.view());
+  if (pending.partner) {
+    peers_.send(pending.partner->first, CableTopic::answer, out.view());
+  } else {
+    // A gateway hears nothing while it sends, so a busy one lets its answers gather.
+    const Nanos linger = std::min(kSecond, 4 * context_.air.hop_time(context_.usual_bytes()));
+    const bool busy = context_.now - std::exchange(answered_at_, context_.now) < linger;
+    forwarder_.send(
+        pending.packet.reply(pending.statements.view().empty() ? Topic::failure : Topic::answer, out.take()),
+        busy ? linger : 0);
+  }
+  askers_.erase(askers_.find(pending.challenge.asker));
+  pending_.erase(token);
+}
+
+void Archiver::run() {
+  second_.run();
+  for (auto next = pending_.begin(); next != pending_.end();) {
+    auto& [token, pending] = *next++;
+    if (!pending.awaited_until.due(context_.now)) continue;
+    pending.awaited_until.clear();
+    for (const DeviceId partner : std::exchange(pending.awaited, {})) pass_over(partner, pending);
+    finish_if_done(token);
+  }
+}
+
+Deadline Archiver::next_timer() const {
+  // They are in order of time.
+  const auto first =
+      std::ranges::find_if(pending_, [](const auto& one) { return one.second.awaited_until.is_set(); });
+  return first == pending_.end() ? Deadline() : first->second.awaited_until;
+}
+
+std::uint64_t Archiver::archived() const {
+  std::uint64_t sum = 0;
+  for (const auto& [log, count] : counts_) sum += log.stream == Stream::stamps ? count : 0;
+  return sum;
+}
+
+}  // namespace meshtime

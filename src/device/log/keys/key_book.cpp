@@ -1,0 +1,223 @@
+#include "device/log/keys/key_book.h"
+
+#include <algorithm>
+
+#include "device/log/store/retry_keys.h"
+#include "device/log/store/row_scan.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::size_t kPageRows = 1024;
+constexpr Seq kEntriesOfAnAge = 16;
+constexpr Nanos kRepairEvery = 5 * kSecond;
+constexpr Nanos kBetweenSweeps = 2 * kSecond;
+
+std::uint64_t size_of_a_key() { return stored_size(1 + sizeof(RetryKey), sizeof(RetryKey)); }
+
+}  // namespace
+
+std::optional<KeyBook::Age> KeyBook::Tally::age_of(const Row& row, const LogStore& store) const {
+  if (const std::optional<RecalledKey> key = decode_recalled(row.value))
+    return Age{0, static_cast<Seq>(key->date)};
+  const std::optional<StampId> id = decode_retry(row.value);
+  const auto log = id ? logs.find(id->log) : logs.end();
+  if (!id || log == logs.end() || !store.state(id->log).erased.contains(id->seq)) return std::nullopt;
+  return Age{log->second.order, id->seq / kEntriesOfAnAge};
+}
+
+void KeyBook::check() {
+  ++checks_;
+  give_up_at_.clear();
+  go_on(Stage::count, 0);
+}
+
+void KeyBook::on_loss() {
+  // No log counts the keys that came back without their entries, so only the holders can show what is
+  // missing.
+  if (had_recalled_ || recall_.recalled() > 0) recall_.doubt();
+  check();
+}
+
+void KeyBook::go_on(Stage stage, Nanos after) {
+  stage_ = stage;
+  busy_ = false;
+  due_ = stage == Stage::whole ? Deadline() : context_.now + after;
+}
+
+void KeyBook::note_erased(const LogId& log, Seq entries) {
+  erased_keys_ += std::min(entries * kMaxStamps, store_.state(log).keys);
+}
+
+std::uint64_t KeyBook::most_kept() const {
+  const std::optional<std::uint64_t> capacity = store_.capacity();
+  if (!capacity || !context_.disk.is_full(context_.now)) return kKeysKept;
+  return std::clamp(*capacity / 6 / size_of_a_key(), kFewestKeysKept, kKeysKept);
+}
+
+void KeyBook::run() {
+  if (busy_ || stage_ == Stage::unopened) return;
+  erased_keys_ += recall_.recalled() - std::exchange(recalled_, recall_.recalled());
+  // Rows that are held up cannot be counted, and may need the room of old keys.
+  const bool held_up = stage_ == Stage::recount && !context_.disk.blockage().empty();
+  if (const std::uint64_t kept = most_kept();
+      (is_whole() || held_up) && erased_keys_ > kept + kept / 2 && context_.now >= sweep_at_)
+    return count([this, kept](const TallyPtr& tally) { forget_oldest(tally, kept); });
+  if (!due_.due(context_.now)) return;
+  if (held_up) return go_on(stage_, DiskQueue::kRetryAfter);
+  if (stage_ == Stage::rewrite) return rewrite_next();
+  if (stage_ == Stage::await_repairs) return await_repairs();
+  count([this](const TallyPtr& tally) { on_count(*tally); });
+}
+
+void KeyBook::scan(std::function<void(const std::vector<Row>&)> visit, std::function<void(bool whole)> then) {
+  busy_ = true;
+  scan_rows(
+      context_.disk, keys_under(table_key(Table::retries), kPageRows),
+      [this, checks = checks_, visit = std::move(visit)](const std::vector<Row>& rows) {
+        if (checks == checks_) visit(rows);
+        return checks == checks_;
+      },
+      [this, checks = checks_, then = std::move(then)](bool whole) {
+        if (checks == checks_) then(whole);
+      });
+}
+
+void KeyBook::count(std::function<void(const TallyPtr&)> then) {
+  const auto tally = std::make_shared<Tally>();
+  for (const auto& [log, state] : store_.own_logs()) {
+    if (log.stream == Stream::stamps)
+      tally->logs[log] = {state.stored | state.lost | state.erased, state.order, state.keys};
+  }
+  erased_keys_ = 0;
+  const auto visit = [this, tally](const std::vector<Row>& rows) {
+    for (const Row& row : rows) {
+      const std::optional<StampId> id = decode_retry(row.value);
+      const auto log = id ? tally->logs.find(id->log) : tally->logs.end();
+      tally->has_recalled = tally->has_recalled || (!id && decode_recalled(row.value));
+      // The keys of entries that come meanwhile must not make up for missing ones.
+      if (id && log != tally->logs.end() && log->second.places.contains(id->seq)) ++log->second.found;
+      if (const std::optional<Age> age = tally->age_of(row, store_)) {
+        ++tally->erased[*age];
+        ++erased_keys_;
+      }
+    }
+  };
+  scan(visit, [tally, then = std::move(then)](bool whole) {
+    tally->whole = whole;
+    then(tally);
+  });
+}
+
+bool KeyBook::may_come_back(const LogId& log) const {
+  const LogState& state = store_.state(log);
+  // Of an earlier start, a power cut may have taken the news of a copy, until the neighbours have told it
+  // again.
+  const bool told = context_.neighbours_asked && !store_.may_lack_entries() && !context_.peers().empty();
+  const RangeSet copied = log.boot == context_.boot() || told
+                              ? held_once(state.copies, Copy::Kind::near) | state.awaited
+                              : state.lost;
+  return !(state.lost & copied).empty() || recall_.is_awaited(log);
+}
+
+void KeyBook::on_count(const Tally& tally) {
+  give_up_at_.no_later_than(context_.now + kGoneAfter);
+  const bool patient = !give_up_at_.due(context_.now);
+  if (!tally.whole) return go_on(patient ? stage_ : Stage::whole, DiskQueue::kRetryAfter);
+  had_recalled_ = tally.has_recalled;
+  short_.clear();
+  for (const auto& [log, counted] : tally.logs) {
+    const LogState& state = store_.state(log);
+    const bool lacks = counted.found < counted.expected;
+    if (lacks && stage_ == Stage::recount && !refetched_) {
+      if (!state.erased.empty()) recall_.doubt(log);
+      store_.want_back(log);
+    }
+    if (stage_ == Stage::count ? lacks || state.keys_in_doubt : lacks && patient && may_come_back(log)) {
+      short_.push_back(log);
+    } else {
+      if (lacks) store_.stop_wanting(log);
+      store_.note_keys(log, counted.found + state.keys - std::min(state.keys, counted.expected));
+    }
+  }
+  cursor_ = {};
+  refetched_ = stage_ == Stage::recount;
+  go_on(short_.empty() ? Stage::whole : stage_ == Stage::count ? Stage::rewrite : Stage::await_repairs, 0);
+}
+
+void KeyBook::rewrite_next() {
+  if (!short_.empty() && cursor_.log != short_.back()) cursor_ = {short_.back(), 0};
+  if (short_.empty()) {
+    give_up_at_ = context_.now + kGoneAfter;
+    // The rows just written must be on the disk, or known to be held up.
+    busy_ = true;
+    return context_.disk.read({keys_under(table_key(Table::retries), 1)},
+                              [this, checks = checks_](DiskResult&) {
+                                if (checks == checks_) go_on(Stage::recount, 0);
+                              });
+  }
+  const RangeSet::Range span{cursor_.seq, store_.state(cursor_.log).end};
+  if (span.first >= span.end) {
+    short_.pop_back();
+    return go_on(stage_, 0);
+  }
+  busy_ = true;
+  // The head's hash is taken only from an entry whose signature has been checked.
+  store_.load(cursor_.log, span, span.first + 1 < span.end ? Check::none : Check::signature,
+              [this, checks = checks_](Seq seq, const std::optional<StoredEntry>& stored) {
+                if (checks != checks_) return;
+                if (!context_.disk.read_failure().empty() && !give_up_at_.due(context_.now))
+                  return go_on(stage_, DiskQueue::kRetryAfter);
+                cursor_.seq = seq + 1;
+                if (std::vector<Row> rows = stored ? retry_rows(stored->entry) : std::vector<Row>();
+                    !rows.empty())
+                  context_.disk.write(std::move(rows), DiskQueue::OnFailure::keep, {});
+                go_on(stage_, 0);
+              });
+}
+
+/// The missing keys may be those of lost entries, which bring them back.
+void KeyBook::await_repairs() {
+  std::erase_if(short_, [&](const LogId& log) { return !may_come_back(log); });
+  if (short_.empty() || give_up_at_.due(context_.now)) return go_on(Stage::recount, 0);
+  if (context_.now >= repair_at_ && context_.neighbours_asked) {
+    repair_at_ = context_.now + kRepairEvery;
+    for (const LogId& log : short_) restorer_.repair(log);
+  }
+  go_on(stage_, kSecond / 4);
+}
+
+void KeyBook::forget_oldest(const TallyPtr& tally, std::uint64_t kept) {
+  const auto end = [this](bool /*whole*/) {
+    // Until the index says so too, a power cut would make those keys seem lost.
+    context_.disk.flush();
+    sweep_at_ = context_.now + kBetweenSweeps;
+    go_on(stage_, 0);
+  };
+  auto oldest_kept = tally->erased.rbegin();
+  for (std::uint64_t newer = 0; oldest_kept != tally->erased.rend() && newer < kept; ++oldest_kept)
+    newer += oldest_kept->second;
+  if (oldest_kept == tally->erased.rend()) return end(true);
+  const auto visit = [this, tally, newest_going = oldest_kept->first](const std::vector<Row>& rows) {
+    std::vector<Bytes> keys;
+    std::map<LogId, std::uint64_t> going;
+    for (const Row& row : rows) {
+      const std::optional<Age> age = tally->age_of(row, store_);
+      if (!age || *age > newest_going) continue;
+      keys.push_back(row.key);
+      // No log counts a key that came back without its entry.
+      ++going[decode_retry(row.value).value_or(StampId{}).log];
+    }
+    if (keys.empty()) return;
+    context_.disk.write_alone(std::move(keys), {}, [this, going](DiskResult& result) {
+      for (const auto& [log, count] : result.error.empty() ? going : decltype(going)()) {
+        const std::uint64_t had = store_.state(log).keys;
+        store_.note_keys(log, had - std::min(had, count), count * size_of_a_key());
+        erased_keys_ -= std::min(erased_keys_, count);
+      }
+    });
+  };
+  scan(visit, end);
+}
+
+}  // namespace meshtime

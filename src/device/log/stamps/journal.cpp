@@ -1,0 +1,97 @@
+#include "device/log/stamps/journal.h"
+
+#include "device/evidence/trail.h"
+#include "device/record/accusation.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::size_t kMaxUnsynced = 32;
+constexpr Nanos kAccusationEvery = 300 * kSecond;
+constexpr Nanos kAccusationsAtOnce = 8;
+
+}  // namespace
+
+void Journal::add_trail(Bytes trail) {
+  if (trails_.size() == kMaxNotes) trails_.erase(trails_.begin());
+  if (trail.size() <= kMaxNoteBytes) trails_.push_back({NoteKind::trail, std::move(trail)});
+  write_trails(kTrailsPerWrite);
+}
+
+void Journal::write_trails(std::size_t least) {
+  if (trails_.size() < least || !writable()) return;
+  std::vector<Bytes> bodies(trails_.size());
+  std::transform(trails_.begin(), trails_.end(), bodies.begin(), [](const Note& note) { return note.body; });
+  if (Bytes joined = join_trails(bodies); joined.size() <= kMaxNoteBytes)
+    trails_ = {{NoteKind::trail, std::move(joined)}};
+  // An entry must fit one message.
+  std::vector<Note> notes;
+  std::size_t bytes = 0;
+  for (Note& note : std::exchange(trails_, {})) {
+    if (bytes + note.body.size() > kMaxNoteBytes) {
+      add(std::exchange(notes, {}), false);
+      bytes = 0;
+    }
+    bytes += note.body.size();
+    notes.push_back(std::move(note));
+  }
+  add(std::move(notes), false);
+}
+
+Uptime Journal::Accused::can_pay_at() const { return paid_at - (kAccusationsAtOnce - 1) * kAccusationEvery; }
+
+void Journal::add_accusation(const Accusation& accusation, const Answer& answer) {
+  LoggedAccusation logged{accusation, answer.interval};
+  if (encode_accusation(logged).size() > kMaxNoteBytes) logged.accusation.statement.clear();
+  Note note{NoteKind::accusation, encode_accusation(logged)};
+  Accused& accused = accused_[accusation.accused];
+  if (accusation.cleared) {
+    if (accused.logged_as_flagged || accused.accusation) accused.clearing = std::move(note);
+  } else {
+    accused.clearing.reset();
+    if (!accused.accusation && (!accused.logged_as_flagged || context_.now >= accused.can_pay_at()))
+      accused.accusation = std::move(note);
+  }
+  due_ = context_.now;
+  run();
+}
+
+bool Journal::run() {
+  if (!due_.due(context_.now)) return false;
+  due_.clear();
+  const Seq before = writer_.size();
+  const auto write = [&](std::optional<Note>& note) {
+    if (!note || !writable()) return false;
+    write_trails();
+    add({*std::exchange(note, std::nullopt)}, true);
+    return true;
+  };
+  for (auto& [device, accused] : accused_) {
+    if (write(accused.accusation)) {
+      accused.logged_as_flagged = true;
+      accused.paid_at = std::max(accused.paid_at, context_.now) + kAccusationEvery;
+    }
+    if (!accused.accusation && context_.now >= accused.can_pay_at() && write(accused.clearing))
+      accused.logged_as_flagged = false;
+    const Uptime retry_at = context_.now + DiskQueue::kRetryAfter;
+    if (accused.accusation) due_.no_later_than(retry_at);
+    if (accused.clearing) due_.no_later_than(std::max(retry_at, accused.can_pay_at()));
+  }
+  std::erase_if(accused_, [&](const auto& one) {
+    return !one.second.logged_as_flagged && !one.second.accusation && context_.now >= one.second.paid_at;
+  });
+  return writer_.size() > before;
+}
+
+bool Journal::writable() const {
+  return store_.loaded() && unsynced_ < kMaxUnsynced && context_.disk.failure(context_.now).empty();
+}
+
+void Journal::add(std::vector<Note> notes, bool far) {
+  ++unsynced_;
+  const OpenedEntry open = writer_.seal({.notes = std::move(notes)}, {});
+  store_.put(open, {}, false, [this](DiskResult&) { --unsynced_; });
+  if (!far) store_.note_far(writer_.log(), {open.entry.seq, open.entry.seq + 1});
+}
+
+}  // namespace meshtime

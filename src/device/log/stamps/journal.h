@@ -1,0 +1,54 @@
+// The log that a device keeps of itself: trails, and accusations with their evidence.
+#pragma once
+
+#include <map>
+
+#include "device/log/stamps/log_writer.h"
+#include "device/log/store/log_store.h"
+
+namespace meshtime {
+
+/// While the disk is full or stalled it leaves trails out, so that the log itself has no gap. Accusations and
+/// clearings wait.
+class Journal {
+ public:
+  /// To spare the flash, trails wait for this many, or half as many if a write is made anyway.
+  static constexpr std::size_t kTrailsPerWrite = 6;
+
+  Journal(Context& context, LogStore& store)
+      : context_(context), store_(store), writer_(context, Stream::journal) {}
+
+  void add_trail(Bytes trail);
+  /// The journal never calls a flag cleared while it is up. So that a liar cannot fill the disk by mending
+  /// and lying again, a clearing waits until the ration would pay for the next accusation, which takes its
+  /// place. Each is owed a far copy.
+  void add_accusation(const Accusation& accusation, const Answer& answer);
+  /// Writes the trails that wait, if there are at least so many.
+  void write_trails(std::size_t least = 1);
+  /// Writes the accusations and clearings that have waited. True if there were any.
+  bool run();
+  [[nodiscard]] Deadline next_timer() const { return due_; }
+
+ private:
+  struct Accused {
+    Uptime paid_at;  ///< When it will have its whole ration again.
+    bool logged_as_flagged = false;
+    std::optional<Note> accusation;  ///< These wait, in this order.
+    std::optional<Note> clearing;
+
+    [[nodiscard]] Uptime can_pay_at() const;
+  };
+
+  [[nodiscard]] bool writable() const;
+  void add(std::vector<Note> notes, bool far);
+
+  Context& context_;
+  LogStore& store_;
+  LogWriter writer_;
+  std::vector<Note> trails_;
+  std::size_t unsynced_ = 0;
+  std::map<DeviceId, Accused> accused_;
+  Deadline due_;
+};
+
+}  // namespace meshtime

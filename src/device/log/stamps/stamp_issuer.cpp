@@ -1,0 +1,469 @@
+#include "device/log/stamps/stamp_issuer.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "device/log/store/retry_keys.h"
+#include "device/record/label.h"
+#include "device/record/record.h"
+
+namespace meshtime {
+namespace {
+
+/// Entries that may wait for the disk at once.
+constexpr std::size_t kMostUnsynced = 8;
+/// An event is logged this soon, or the longer time while receipts are slow: only fewer entries help then.
+constexpr Nanos kLongestGather = kSecond;
+constexpr Nanos kLongestStrainedGather = 4 * kSecond;
+/// Keys that wait are looked up again this often, while entries come back.
+constexpr Nanos kLookUpEvery = 2 * kSecond;
+/// What a stamp adds to an entry on the air, about.
+constexpr std::size_t kStampBytes = 48;
+/// The most that one adds to a packed entry, but for its label.
+constexpr std::size_t kMostStampBytes = 160;
+/// Stamps and evidence leave room in a message for the rest of the entry, its receipts and a statement.
+constexpr std::size_t kMostEntryBytes = net::kMaxBodyBytes - 2048;
+/// Once entries wait this long for their copies, few more stamps are let in.
+constexpr Nanos kOverloadedAfter = 4 * kSecond;
+/// A checkpoint is signed this long after the first entry that the last one does not cover.
+constexpr Nanos kCheckpointOnMains = 60 * kSecond;
+constexpr Nanos kCheckpointOnBattery = 300 * kSecond;
+// In the time that a usual entry takes to reach a neighbour:
+constexpr Nanos kGapOnBattery = 14;
+constexpr Nanos kGatherBehind = 5;
+constexpr Nanos kGatherBehindInACrowd = 25;
+constexpr Nanos kGatherInACrowd = 18;
+constexpr int kRivalsInACrowd = 3;
+/// Neighbours can date a reading for two minutes, and may take the rest of those to sign.
+constexpr Nanos kDatedWithin = 120 * kSecond - kInDoubtAfter;
+
+StampResult result_of(const OpenedEntry& open, std::size_t index, int copies, std::vector<Receipt> receipts) {
+  return {.id = to_string({open.entry.log, open.entry.seq, index}),
+          .answer = open.entry.stamps[index].answer,
+          .copies = copies,
+          .record = encode_record(open.entry, open.payload, index),
+          .receipts = std::move(receipts)};
+}
+
+StampResult doubt_of(const StampId& id, const std::string& cause, const std::string& what_to_do) {
+  return {.error = "the stamp is in doubt: it is signed as " + to_string(id) + ", but " + cause +
+                   ". The device keeps trying: " + what_to_do,
+          .id = to_string(id),
+          .in_doubt = true};
+}
+
+StampResult unknown_key(const std::string& cause) {
+  return {.error = cause + ", and cannot yet tell whether this retry key has been used: ask again later",
+          .in_doubt = true};
+}
+
+constexpr std::string_view kArchived = "is now in the archive";
+
+/// The event is logged, so this is no refusal.
+StampResult gone(const StampId& id, std::string_view where) {
+  return {.error = "this was stamped as " + to_string(id) + ", whose record " + std::string(where),
+          .id = to_string(id),
+          .in_doubt = true,
+          .settled = where == kArchived};
+}
+
+StampResult hearsay_of(DeviceId teller, const StampId& id) {
+  return unknown_key("the device has only device " + std::to_string(teller) +
+                     "'s word that an archive has this as " + to_string(id));
+}
+
+std::vector<RetryKey> keys_of(const StampRequest& request) {
+  if (!request.retry_key) return {};
+  if (!request.second_key || request.second_key == request.retry_key) return {*request.retry_key};
+  return {*request.retry_key, *request.second_key};
+}
+
+/// Neighbours date all the stamps of an entry or none, so it has only those that are alike in this.
+auto datability(const Answer& answer, Counter now) {
+  return std::tuple(answer.interval.has_value(), answer.group_interval.has_value(),
+                    now - answer.counter > kDatedWithin);
+}
+
+std::string disk_doubt(std::string_view cause) {
+  return "the disk is full or failing: " + std::string(cause);
+}
+
+std::string disk_error(std::string_view cause) {
+  return "the stamp was not issued, because " + disk_doubt(cause);
+}
+
+}  // namespace
+
+void StampIssuer::note_counter() {
+  // It may have stepped there at any time since the start.
+  if (const Counter now = context_.time.counter(); now < Counter{})
+    lowest_ = std::min(lowest_, now - context_.now.ns);
+}
+
+void StampIssuer::stamp(StampRequest request) {
+  if (!request.retry_key) std::swap(request.retry_key, request.second_key);
+  if (const std::string_view problem = label_problem(request.label); !problem.empty()) {
+    return context_.refuse(request.ticket, std::string(problem));
+  }
+  Pending pending{request, {}, context_.now};
+  if (!request.refusal.empty()) {
+    pending.refusal = request.refusal;
+  } else if (request.boot.value_or(context_.boot()) != context_.boot()) {
+    pending.refusal = "the counter was captured before the device last started";
+  } else if (request.at > context_.time.counter() || request.at < lowest_) {
+    pending.refusal = "the counter has never had that reading since the device started";
+  } else if (is_overloaded()) {
+    pending.refusal =
+        std::to_string(waiting_) +
+        " requests are already waiting: stamps are being asked for faster than they can be copied";
+  } else {
+    pending.backed = chooser_.at(request.at);
+  }
+  if (!pending.refusal.empty()) {
+    if (!request.retry_key) return context_.refuse(request.ticket, pending.refusal);
+    if (only_looking_.size() >= kMaxWaiting) {
+      context_.results.push_back(unknown_key("the device is busy"));
+      context_.results.back().ticket = request.ticket;
+      return;
+    }
+    only_looking_.insert(request.ticket);
+  } else {
+    ++waiting_;
+  }
+  if (!request.retry_key) return take_up(std::move(pending));
+  const auto [key, first] = keys_in_progress_.try_emplace(*request.retry_key);
+  if (first) return take_up(std::move(pending));
+  key->second.push_back(std::move(pending));
+}
+
+void StampIssuer::take_up(Pending pending) {
+  const auto go_on = pending.request.retry_key ? &StampIssuer::look_up : &StampIssuer::admit;
+  if (context_.disk.blockage().empty()) return (this->*go_on)(std::move(pending));
+  // The disk may have mended since it last refused.
+  context_.disk.write({}, DiskQueue::OnFailure::drop,
+                      [this, go_on, pending = std::move(pending)](DiskResult&) { (this->*go_on)(pending); });
+}
+
+void StampIssuer::look_up(Pending pending) {
+  std::vector<KeyRange> reads;
+  for (const RetryKey& key : keys_of(pending.request)) reads.push_back(keys_under(retry_row_key(key), 1));
+  context_.disk.read(std::move(reads),
+                     [this, known = events_.keys_known(), pending = std::move(pending)](DiskResult& result) {
+                       on_looked_up(pending, known && events_.keys_known(), result);
+                     });
+}
+
+void StampIssuer::on_looked_up(Pending pending, bool known, const DiskResult& result) {
+  const StampRequest& request = pending.request;
+  for (const RetryKey& key : keys_of(request)) {
+    const Row* blocked = context_.disk.blocked_row(retry_row_key(key));
+    if (const auto id = blocked == nullptr ? std::nullopt : decode_retry(blocked->value))
+      return leave_in_doubt(request, *id, disk_doubt(context_.disk.blockage()));
+  }
+  if (result.rows.empty())
+    return answer(request, unknown_key("the device cannot read its disk (" + result.error + ")"));
+  const std::vector<Row>& rows = result.rows[0].empty() ? result.rows.back() : result.rows[0];
+  if (const auto id = rows.empty() ? std::nullopt : decode_retry(rows[0].value)) return reissue(request, *id);
+  if (const auto key = rows.empty() ? std::nullopt : decode_recalled(rows[0].value)) {
+    if (key->teller) events_.on_hearsay();
+    return answer(request, key->teller ? hearsay_of(*key->teller, key->id) : gone(key->id, kArchived));
+  }
+  const bool damaged = !rows.empty() || result.skipped_rows;
+  if (known && !damaged) return admit(std::move(pending));
+  if (known && std::exchange(pending.rechecked, true))
+    return answer(request, unknown_key("the device's disk is damaged"));
+  if (known) events_.on_damaged_key();
+  parked_.push_back(std::move(pending));
+  unpark_at_.no_later_than(context_.now + kSecond / 20);
+}
+
+void StampIssuer::unpark() {
+  const bool known = events_.keys_known();
+  const bool news = context_.now - looked_up_at_ >= kLookUpEvery && events_.restored() != restored_;
+  if (news) restored_ = events_.restored();
+  if (news) looked_up_at_ = context_.now;
+  for (auto next = parked_.begin(); next != parked_.end();) {
+    const auto pending = next++;
+    const bool overdue = context_.now - pending->came >= kInDoubtAfter;
+    if (!known && !overdue && !news) continue;
+    known || !overdue ? look_up(std::move(*pending))
+                      : answer(pending->request, unknown_key(events_.keys_awaited()));
+    parked_.erase(pending);
+  }
+  unpark_at_ = parked_.empty() ? Deadline() : context_.now + kSecond / 20;
+}
+
+void StampIssuer::reissue(const StampRequest& request, const StampId& id) {
+  store_.load(
+      id.log, {id.seq, id.seq + 1}, Check::signature,
+      [this, request, id](Seq, std::optional<StoredEntry> stored) {
+        if (!stored || id.index >= stored->entry.stamps.size()) {
+          return answer(request,
+                        gone(id, store_.state(id.log).erased.contains(id.seq) ? kArchived
+                                 : !context_.disk.read_failure().empty()      ? "cannot be read just now"
+                                                                              : "is no longer whole here"));
+        }
+        const Stamp& first = stored->entry.stamps[id.index];
+        if (first.digest != request.digest)
+          return fail(request, "this retry key was used for another event, stamped as " + to_string(id));
+        if (!request.label.empty() && first.label != request.label) {
+          return answer(request,
+                        {.error = "this retry key and content were stamped as " + to_string(id) +
+                                  ", with another label. If that is the same event, ask with its label or "
+                                  "none. If this is another event, use another key",
+                         .in_doubt = true});
+        }
+        const int copies = watch_.copies_of(id.log, id.seq);
+        // Neighbours take nothing from a device that may not stamp.
+        if (!request.refusal.empty() ||
+            (copies > static_cast<int>(kWantedReceipts) && stored->receipts.size() >= kWantedReceipts)) {
+          return answer(request, result_of(*stored, id.index, copies, stored->receipts));
+        }
+        // The first try may have been cut off before its copies were made.
+        near_.copy(*stored, [this, request, id](const OpenedEntry& entry, const Copied& copied) {
+          answer(request, entry, id.index, copied);
+        });
+      });
+}
+
+void StampIssuer::answer(const StampRequest& request, const OpenedEntry& open, std::size_t index,
+                         const Copied& copied) {
+  const int copies = 1 + static_cast<int>(copied.receipts.size());
+  if (!copied.in_doubt) {
+    issued_short_ += copied.receipts.size() < kWantedReceipts ? 1U : 0U;
+    return answer(request, result_of(open, index, copies, copied.receipts));
+  }
+  leave_in_doubt(request, {open.entry.log, open.entry.seq, index},
+                 "the neighbours have not signed for their copies");
+}
+
+void StampIssuer::leave_in_doubt(const StampRequest& request, const StampId& id, const std::string& cause) {
+  ++in_doubt_;
+  const std::string how = request.retry_key ? "ask again with the same retry key"
+                                            : "get it by that id, and see that it has 3 copies";
+  StampResult result = doubt_of(id, cause, how);
+  if (request.retry_key && is_withheld(id)) {
+    result.id.clear();
+    result.error += ". No disk has it yet, so if the device restarts first, that key gets a new stamp";
+  }
+  answer(request, std::move(result));
+}
+
+void StampIssuer::admit(Pending pending) {
+  const StampRequest& request = pending.request;
+  if (!pending.refusal.empty()) return fail(request, pending.refusal);
+  if (const std::string_view cause = context_.disk.blockage(); !cause.empty()) {
+    return fail(request, disk_error(cause));
+  }
+  for (const RetryKey& key : keys_of(request)) {
+    if (!admitted_keys_.try_emplace(key, request.ticket).second)
+      return answer(request, unknown_key("the device has another request for this event in hand"));
+  }
+  if (unsealed_.empty()) {
+    // Devices that felt the same blast must not all stop gathering at the same instant.
+    gather_share_ = 1 - context_.random.unit() / 4;
+  }
+  pending.came = context_.now;
+  unsealed_.push_back(std::move(pending));
+}
+
+void StampIssuer::put_out(std::uint64_t ticket, StampResult result) {
+  const auto looking = only_looking_.find(ticket);
+  looking != only_looking_.end() ? void(only_looking_.erase(looking)) : void(--waiting_);
+  result.ticket = ticket;
+  context_.results.push_back(std::move(result));
+}
+
+void StampIssuer::answer(const StampRequest& request, StampResult result) {
+  for (const RetryKey& key : keys_of(request)) {
+    const auto admitted = admitted_keys_.find(key);
+    if (admitted != admitted_keys_.end() && admitted->second == request.ticket)
+      admitted_keys_.erase(admitted);
+  }
+  const auto key = request.retry_key ? keys_in_progress_.find(*request.retry_key) : keys_in_progress_.end();
+  if (key == keys_in_progress_.end()) return put_out(request.ticket, std::move(result));
+  put_out(request.ticket, result);
+  std::list<Pending>& repeats = key->second;
+  // A refusal may not hold for a later request, but any other answer does.
+  repeats.remove_if([&](const Pending& repeat) {
+    const bool same = (result.error.empty() || result.in_doubt) && repeat.request.digest == request.digest &&
+                      repeat.request.label == request.label;
+    if (same) put_out(repeat.request.ticket, result);
+    return same;
+  });
+  if (repeats.empty()) {
+    keys_in_progress_.erase(key);
+  } else {
+    take_up(std::move(repeats.front()));
+    repeats.pop_front();
+  }
+}
+
+void StampIssuer::get(std::uint64_t ticket, const std::string& id) {
+  const auto stamp = parse_stamp_id(id);
+  if (!stamp)
+    return context_.refuse(ticket, "that is not a stamp's id, which looks like 17-9f3a6c01d2e4b587-42-0");
+  if (waiting_ >= kMaxWaiting) return context_.refuse(ticket, "too many requests are already waiting");
+  ++waiting_;
+  const auto take = [this, request = StampRequest{ticket}, id = *stamp](Seq seq,
+                                                                        std::optional<StoredEntry> stored) {
+    if (stored && id.index < stored->entry.stamps.size()) {
+      return answer(request,
+                    result_of(*stored, id.index, watch_.copies_of(id.log, id.seq), stored->receipts));
+    }
+    if (const std::string_view cause = context_.disk.read_failure(); !cause.empty())
+      return fail(request, "the device cannot read its disk: " + std::string(cause));
+    if (!stored && store_.state(id.log).unwritten.contains(id.seq) && id.log.device == context_.self())
+      return answer(request, doubt_of(id, disk_doubt(context_.disk.blockage()), "ask again later"));
+    const bool damaged = !stored && (seq == id.seq || store_.state(id.log).lost.contains(id.seq));
+    if (!stored && !damaged && id.log.device == context_.self() && id.log.boot != context_.boot() &&
+        !events_.keys_known()) {
+      return answer(request, {.error = "this device holds no record of " + to_string(id) +
+                                       " yet, but may still fetch it back: ask again later",
+                              .in_doubt = true});
+    }
+    fail(request, damaged ? "this device's copy of " + to_string(id) +
+                                " is damaged: ask a neighbour, or again once it is repaired"
+                          : "this device holds no record of " + to_string(id));
+  };
+  store_.load(stamp->log, {stamp->seq, stamp->seq + 1}, Check::signature, take);
+}
+
+/// It takes as many as the air can carry well before they would be in doubt.
+bool StampIssuer::is_overloaded() const {
+  // With no receipts at all the neighbours may be gone, and the events must still be logged.
+  if (waiting_ >= kMaxStamps && !uncopied_.empty() && context_.now - uncopied_.front() > kOverloadedAfter &&
+      context_.now - near_.last_receipt_at() < kOverloadedAfter)
+    return true;
+  const Nanos entry =
+      std::max<Nanos>(1, Nanos{kWantedReceipts} * context_.air.hop_time(kMaxStamps * kStampBytes));
+  return waiting_ >= std::clamp(static_cast<std::size_t>(kInDoubtAfter / 4 / entry) * kMaxStamps,
+                                4 * kMaxStamps, kMaxWaiting);
+}
+
+std::string_view StampIssuer::disk_fault() const {
+  if (store_.loaded()) return context_.disk.blockage();
+  return store_.read_trouble().empty() ? "it has not yet been read" : store_.read_trouble();
+}
+
+Deadline StampIssuer::seal_at() const {
+  if (unsealed_.empty() || unsynced_ >= kMostUnsynced) return {};
+  if (!store_.loaded()) return unsealed_.front().came + kInDoubtAfter;
+  if (unsealed_.size() >= kMaxStamps) return Uptime{};
+  const Uptime first = unsealed_.front().came;
+  if (first < context_.strained_until && (!uncopied_.empty() || holder_.rivals() >= 2))
+    return std::min(context_.strained_until,
+                    first + (uncopied_.empty() ? kLongestStrainedGather / 2 : kLongestStrainedGather));
+  const Nanos hop = context_.air.hop_time(kUsualEntryBytes);
+  // An entry would only queue behind those that are still out, or collide with the neighbours'.
+  const auto behind = static_cast<Nanos>(std::min<std::size_t>(uncopied_.size(), 100));
+  const Nanos crowd = holder_.rivals() >= kRivalsInACrowd ? kGatherInACrowd * hop : 0;
+  const Nanos gather =
+      std::max(behind * behind * (holder_.rivals() >= 2 ? kGatherBehindInACrowd : kGatherBehind) * hop,
+               static_cast<Nanos>(gather_share_ * static_cast<double>(crowd)));
+  return std::min(first + kLongestGather, std::max(first + gather, paid_at_ - kGapOnBattery * hop));
+}
+
+void StampIssuer::run() {
+  if (unpark_at_.due(context_.now)) unpark();
+  while (seal_at().due(context_.now)) seal();
+  if (!checkpoint_at_.due(context_.now)) return;
+  grow_tree();
+  checkpoint_at_ = leaves_.empty() ? Deadline() : context_.now + kCheckpointOnMains;
+  if (tree_.size() > 0) events_.on_checkpoint(sign_checkpoint());
+}
+
+void StampIssuer::seal() {
+  if (const std::string_view cause = disk_fault(); !cause.empty()) {
+    for (const Pending& pending : std::exchange(unsealed_, {})) fail(pending.request, disk_error(cause));
+    return;
+  }
+  const auto batch = std::make_shared<Batch>();
+  Entry entry{.follows = store_.take_unlinked_heads()};
+  std::vector<Blob> parts;
+  std::size_t bytes = 0;
+  std::size_t keys = 0;
+  for (; !unsealed_.empty() && entry.stamps.size() < kMaxStamps; unsealed_.pop_front()) {
+    Pending& pending = unsealed_.front();
+    // What counts and keeps keys allows an entry no more.
+    keys += keys_of(pending.request).size();
+    if (keys > kMaxStamps) break;
+    chooser_.share(pending.backed, unsealed_.back().backed.evidence);
+    const Counter now = context_.time.counter();
+    if (!entry.stamps.empty() &&
+        datability(pending.backed.answer, now) != datability(entry.stamps[0].answer, now))
+      break;
+    if (!parts.empty() && parts.size() + pending.backed.evidence.size() > kMaxParts) break;
+    bytes += kMostStampBytes + pending.request.label.size();
+    for (const SharedBytes& part : pending.backed.evidence)
+      bytes += find_blob(parts, context_.tagged(part).tag) == nullptr ? part->size() : 0;
+    if (!entry.stamps.empty() && bytes > kMostEntryBytes) break;
+    Stamp stamp{pending.request.digest, pending.backed.answer, {}, pending.request.label};
+    for (const SharedBytes& part : pending.backed.evidence) {
+      const Blob blob = context_.tagged(part);
+      if (find_blob(parts, blob.tag) == nullptr) parts.push_back(blob);
+      stamp.parts.push_back(static_cast<std::uint8_t>(find_blob(parts, blob.tag) - parts.data()));
+    }
+    for (const RetryKey& key : keys_of(pending.request)) note_retry_key(entry, key);
+    entry.stamps.push_back(std::move(stamp));
+    batch->requests.push_back(pending.request);
+  }
+  batch->sealed = writer_.seal(std::move(entry), parts);
+  grow_tree();
+  leaves_.push_back(batch->sealed.parcel.hash);
+  checkpoint_at_.no_later_than(context_.now +
+                               (context_.on_battery() ? kCheckpointOnBattery : kCheckpointOnMains));
+  if (context_.on_battery())
+    paid_at_ = std::max(paid_at_, context_.now) + kGapOnBattery * context_.air.hop_time(kUsualEntryBytes);
+  issue(batch);
+}
+
+void StampIssuer::grow_tree() {
+  for (; !leaves_.empty() && !store_.state(writer_.log()).unwritten.contains(tree_.size());
+       leaves_.pop_front())
+    tree_.append(leaves_.front(), context_.scheme());
+}
+
+bool StampIssuer::is_withheld(const StampId& id) const {
+  return id.log == writer_.log() && withheld_.contains(id.seq) &&
+         store_.state(id.log).unwritten.contains(id.seq);
+}
+
+// A retry key goes to the air only once the disk has it, or shows that it may lack it. Otherwise the next
+// start would take the key for a new one.
+void StampIssuer::issue(const std::shared_ptr<Batch>& batch) {
+  ++unsynced_;
+  const auto uncopied = uncopied_.insert(uncopied_.end(), context_.now);
+  const PackedEntry& entry = batch->sealed.parcel;
+  store_.put(batch->sealed, {}, false, [this, batch, uncopied, &entry](DiskResult& result) {
+    --unsynced_;
+    withheld_ = withheld_ & store_.state(entry.log).unwritten;
+    if (store_.state(entry.log).unwritten.contains(entry.seq) &&
+        (!withheld_.empty() || (!store_.shows_held_up() && !retry_rows(batch->sealed.entry).empty())))
+      withheld_.add({entry.seq, entry.seq + 1});
+    // It is signed, and may yet be written, so it cannot be called refused.
+    for (std::size_t index = 0; !result.error.empty() && index < batch->requests.size(); ++index)
+      leave_in_doubt(batch->requests[index], {entry.log, entry.seq, index}, disk_doubt(result.error));
+    if (!result.error.empty()) batch->requests.clear();
+    if (withheld_.contains(entry.seq)) {
+      uncopied_.erase(uncopied);
+      return store_.note_receipts(entry.log, entry.seq, {}, {});
+    }
+    near_.copy({batch->sealed}, [this, batch, uncopied](const OpenedEntry&, const Copied& copied) {
+      uncopied_.erase(uncopied);
+      for (std::size_t index = 0; index < batch->requests.size(); ++index)
+        answer(batch->requests[index], batch->sealed, index, copied);
+    });
+  });
+  store_.await_receipts(entry.log, entry.seq);
+}
+
+Checkpoint StampIssuer::sign_checkpoint() {
+  grow_tree();
+  Checkpoint checkpoint{writer_.log(), tree_.size(), tree_.root(context_.scheme())};
+  checkpoint.signature = context_.sign(bytes_of(checkpoint_text(checkpoint, context_.roster().authority())));
+  store_.keep(checkpoint);
+  return checkpoint;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,35 @@
+// Which silent devices a gateway names in each advert, so that the holders of their copies send those up.
+#pragma once
+
+#include "device/net/advert.h"
+#include "device/net/gateway/mine_table.h"
+
+namespace meshtime::net {
+
+/// A device is named in the first round after it falls silent, and then ever more rarely while it stays so.
+/// When a silent device reports again, holders may be back too, so all are named anew.
+class MissingList {
+ public:
+  static constexpr int kMostRoundsBetween = 64;
+
+  MissingList(const Context& context, const MineTable& table) : context_(context), table_(table) {}
+
+  /// Called once a round. Those named longest ago go first, and among them those that reported here. Devices
+  /// that were revoked before this gateway heard them go last.
+  std::vector<Missing> next_round();
+
+ private:
+  struct Turn {
+    int gap = 0;  ///< The rounds that it waited, or waits, since it was last named.
+    int rounds_left = 0;
+    std::uint64_t named_in = 0;
+    bool silent = false;
+  };
+
+  const Context& context_;
+  const MineTable& table_;
+  std::map<DeviceId, Turn> missing_;
+  std::uint64_t rounds_ = 0;
+};
+
+}  // namespace meshtime::net
