@@ -55,7 +55,7 @@ void evidence(ByteView input) {
     }
   }
   const CalendarTime calendar{1'800'000'000 * kSecond};
-  (void)encode_saved(decode_saved(input, calendar, 0), calendar);
+  (void)encode_saved(decode_saved(input, calendar, {}), calendar);
 }
 
 }  // namespace meshtime::fuzz

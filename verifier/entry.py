@@ -25,6 +25,7 @@ class Stamp(NamedTuple):
     era: int
     label: str
     own_clock_fault: bool
+    era_name: bytes = b""
 
 
 class Binding(NamedTuple):
@@ -47,6 +48,8 @@ class Entry(NamedTuple):
     binding: Binding | None
     stamps: list[Stamp]
     notes: list[tuple[int, bytes]]
+    era_names: dict[int, bytes] = {}
+    """That of its own era, by number, once it is `named`."""
 
 
 def encode(value: object) -> bytes:

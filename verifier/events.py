@@ -10,6 +10,7 @@ from .civil import show_time
 from .entry import Entry, Stamp, read_entry, read_envelope
 from .excerpt import Excerpt
 from .manifest import ALL_TIME, DOUBTS, Finding
+from .names import named
 from .notes import Note, apply_note, estimate, moment_of, open_note, spans_relied_on
 from .receipts import Place, Receipt, read_receipt, receipt_problem
 from .record import check_entry, check_stamp, is_anchored, require_unrefuted
@@ -99,7 +100,7 @@ class Evidence:
         try:
             self._key_cautions[entry.hash] = check_entry(entry, payload, signature, self._excerpt.roster, receipts,
                                                          entry.hash in spared)
-            self._entries[place].append(entry)
+            self._entries[place].append(named(entry, self._excerpt.roster))
         except Refused as why:
             self.faults.append(f"entry {entry.seq} of device {entry.issuer.device}: {why}")
 

@@ -9,6 +9,7 @@ from .answer import SYNCHRONIZED, Answer
 from .carry import LOWER, UPPER, Freedom, Point, Sample, drift, freedom
 from .entry import Stamp, choose_stamp, read_entry, read_envelope, write_record
 from .receipts import Place
+from .names import named
 from .record import check_entry, check_stamp
 from .roster import Roster, Terms
 from .trails import Moment, trails_in
@@ -42,7 +43,7 @@ class Note(NamedTuple):
 
 
 def moment_of(stamp: Stamp, answer: Answer) -> Moment:
-    return Moment(stamp.counter, stamp.era, answer.group,
+    return Moment(stamp.counter, (stamp.era, stamp.era_name), answer.group,
                   (answer.interval, answer.group_interval, answer.true_interval))
 
 
@@ -53,6 +54,7 @@ def _open_landmark(data: bytes, issuer: Start, roster: Roster) -> tuple[Moment, 
     entry = read_entry(payload)
     require(entry.issuer == issuer, "a note's landmark is from another device or another start")
     check_entry(entry, payload, signature, roster, spared=True)
+    entry = named(entry, roster)
     origin = Origin(Place(*issuer, entry.stream, entry.seq), 0,
                     sha256(b"E" + write_record(payload, signature, 0)).digest())
     if not entry.stamps:

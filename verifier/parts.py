@@ -8,6 +8,8 @@ from .roster import MAX_DEVICES, Roster
 from .wire import MAX_COUNTER, SECOND, Bounds, Reader, Refused, Start, require
 
 GROUP_DATUM, OTHER_DATUM, GROUP_BEARING, OTHER_BEARING, TRUE_BEARING, MARK = range(0x20, 0x26)
+WHOLE_NAMES = 6
+"""What 0.5 adds to the kind of a datum."""
 EXACT, GRANTED, ANCHORED_BEFORE, ANCHORED = 1, 2, 4, 8
 ENDS, UNANCHORED, ENDED = 1, 2, 4
 ONE_FAULT_WINDOW = 58 * SECOND
@@ -60,7 +62,9 @@ class Opener(Reader):
         kind = self.u(8)
         part: Datum | Bearing | Sample
         if kind in (GROUP_DATUM, OTHER_DATUM):
-            part = self.datum()
+            part = self.datum(whole_names=False)
+        elif kind - WHOLE_NAMES in (GROUP_DATUM, OTHER_DATUM):
+            kind, part = kind - WHOLE_NAMES, self.datum(whole_names=True)
         elif kind in (GROUP_BEARING, OTHER_BEARING, TRUE_BEARING):
             part = self.bearing()
         elif kind == MARK:
@@ -73,7 +77,7 @@ class Opener(Reader):
     def seconds(self) -> int:
         return self.z(NEARBY // SECOND) * SECOND
 
-    def datum(self) -> Datum:
+    def datum(self, whole_names: bool) -> Datum:
         first = self.place
         count, has_parent = divmod(self.v(9), 2)
         members = [Start(self.v(MAX_DEVICES), self.u(64)) for _ in range(count)]
@@ -83,9 +87,13 @@ class Opener(Reader):
                 "a datum's members are not enough fixed devices, in order")
         require(self.v() == self.roster.era(self.version), "a datum is of another era")
         born = self.v(2**61 // SECOND) * SECOND
-        require(not has_parent or self.u(64), "a datum's parent has no name")
+        require(not has_parent or self.u(128 if whole_names else 64), "a datum's parent has no name")
         self.u(32), self.v(2**32 - 1), self.u(8)  # map, generation, reach
-        group = int.from_bytes(sha256(b"meshtime charter" + self.since(first)).digest()[:8], "big") | 1
+        if whole_names:
+            digest = sha256(b"meshtime group" + self.roster.era_name(self.version) + self.since(first)).digest()
+            group = int.from_bytes(digest[:16], "big") | 1 << 64 | 1
+        else:
+            group = int.from_bytes(sha256(b"meshtime charter" + self.since(first)).digest()[:8], "big") | 1
         return Datum(group, members, {member: self.line(born) for member in self.mask(count)})
 
     def grant(self, knee: int) -> Grant:

@@ -8,6 +8,7 @@ from .answer import Answer
 from .civil import show_time
 from .entry import Binding, Entry, Stamp, choose_stamp, protected_header, read_entry, read_envelope, to_be_signed
 from .evidence import open_evidence
+from .names import named
 from .neighbours import USUAL_AGE, Neighbours, at_stamp
 from .receipts import KEY_DATE_SLACK, Place, Receipt, Testimony, receipt_problem, too_early
 from .roster import Device, Roster
@@ -150,8 +151,9 @@ def verify(record: bytes, roster: Roster, event: bytes | None = None, receipts: 
     protected, unprotected, payload, signature = read_envelope(record)
     entry = read_entry(payload)
     require(protected == protected_header(entry.issuer.device), "the protected header is not the issuer's")
-    name, stamp = choose_stamp(entry, unprotected)
     about_key = check_entry(entry, payload, signature, roster, receipts, entry.hash in (spared or ()))
+    entry = named(entry, roster)
+    name, stamp = choose_stamp(entry, unprotected)
     neighbours, cautions = check_stamp(entry, stamp, roster, receipts)
     require_unrefuted(neighbours, roster)
     if _may_follow_revocation(entry, len(neighbours.holders()), roster):

@@ -1,6 +1,7 @@
 """A verified stamp as JSON."""
 
 from .answer import Scales
+from .names import group_text
 from .record import Verified
 
 
@@ -28,9 +29,10 @@ def report(verified: Verified) -> dict[str, object]:
         "digest": stamp.digest.hex(),
         "status": ("unsynchronized", "holdover", "synchronized")[answer.status],
         "anchored": answer.anchored,
-        "group": f"{answer.group:016x}" if answer.group else None,
+        "group": group_text(answer.group) if answer.group else None,
         **_times(said.stated, time_ns=answer.time, counter_ns=stamp.counter),
         "era": stamp.era,
+        "era_name": stamp.era_name.hex() or None,
         "label": stamp.label,
         "device_name": verified.device.name,
         "place": verified.device.place(verified.roster_version, answer.date and answer.date.earliest),

@@ -143,6 +143,9 @@ class Roster:
     def era(self, version: int) -> int:
         return sum(began.version <= version for began in self.eras) - 1
 
+    def era_name(self, version: int) -> bytes:
+        return self.heads[self.eras[self.era(version)].version - 1][:16]
+
     def device(self, number: int, version: int) -> Device:
         require(number < len(self.devices) and self.devices[number].keys[0].since <= version,
                 f"device {number} is not in the roster")

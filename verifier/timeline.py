@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from .arrange import Claims, in_order
 from .civil import show_time, utc_is_known
 from .events import Event
+from .names import group_text
 from .order import AFTER, BEFORE, CANNOT_TELL, compare, witnessed
 from .roster import Roster
 from .wire import Bounds, require
@@ -38,7 +39,7 @@ def _own_cells(event: Event, roster: Roster, zone: str) -> dict[str, object]:
             "half_width_ns": shown and (shown.latest - shown.earliest + 1) // 2,
             "status": ("unsynchronized", "holdover", "synchronized")[answer.status],
             "reconciled": int(bool(event.landmarks or event.estimate)), "era": event.stamp.era,
-            "group": answer.group_interval and f"{answer.group:016x}",
+            "group": answer.group_interval and group_text(answer.group),
             **_edges("earliest_ns", "latest_ns", answer.interval),
             **_edges("group_earliest_ns", "group_latest_ns", answer.group_interval),
             **_edges("true_earliest_ns", "true_latest_ns", answer.true_interval),

@@ -11,7 +11,7 @@ namespace {
 
 /// A survey, in either version of evidence.
 struct Survey {
-  std::optional<GroupName> group;  ///< Absent for true time.
+  std::optional<GroupId> group;  ///< Absent for true time.
   Bearing bearing;
   bool claims_are_signed = false;
 };
@@ -19,7 +19,7 @@ struct Survey {
 Survey survey_of(const v1::StatedFix& stated) {
   const auto& fix = stated.fix;
   Survey survey{.bearing = {.at = fix.at}, .claims_are_signed = true};
-  if (fix.view.charter) survey.group = fix.view.subject.name;
+  if (fix.view.charter) survey.group = fix.view.subject;
   if (fix.pulse) survey.bearing.own_feed = fix.pulse->time.half_width();
   for (std::size_t r = 0; r < fix.view.rulers(); ++r) {
     if (fix.view.is_ruler(r, fix.view.self)) survey.bearing.own = r;
@@ -79,7 +79,7 @@ class Teller {
       span = span.hull({line->knee - line->before, line->until()});
       seating = std::max(seating, line->seating);
     }
-    Json json = tell_datum(footing.group().name, footing.datum->charter.members, span);
+    Json json = tell_datum(footing.group(), footing.datum->charter.members, span);
     const LeaseState lease = footing.lease(*time);
     if (!lease.margin) {
       account.say("  It had no lease from the voters, so its time holds for that group only.");
@@ -90,7 +90,7 @@ class Teller {
     }
     if (lease.admits_anchor) account.say("  It admits an anchor.");
     account.certificates.push(json.set("mine_wide", lease.margin.has_value()).set("signers", 0));
-    tell(Survey{footing.group().name, *footing.bearing});
+    tell(Survey{footing.group(), *footing.bearing});
   }
 
   void tell(const Mark& mark) {
@@ -126,7 +126,7 @@ class Teller {
   }
 
   template <class Members>
-  Json tell_datum(GroupName group, const Members& members, Interval<MeshTime> span) {
+  Json tell_datum(GroupId group, const Members& members, Interval<MeshTime> span) {
     std::vector<std::string> names;
     names.reserve(members.size());
     Json listed = Json::array();

@@ -79,7 +79,8 @@ Json to_json(const Answer& answer) {
   json.set("time_ns", answer.time ? Json::nanos(answer.time->ns) : Json());
   set_edges(json, "", answer.interval);
   json.set("anchored", answer.anchored);
-  json.set("era", has_reading(answer) ? Json(answer.era) : Json());
+  json.set("era", has_reading(answer) ? Json(answer.era.number) : Json());
+  json.set("era_name", answer.era.name != 0 ? Json(to_hex(answer.era.name)) : Json());
   json.set("group", answer.group_interval ? Json(to_hex(answer.group)) : Json());
   set_edges(json, "group_", answer.group_interval);
   set_edges(json, "true_", answer.true_interval);
@@ -93,7 +94,8 @@ void print_rows(const Answer& answer) {
   if (answer.reason != Reason::none) print_row("Reason", describe(answer.reason));
   if (answer.time) print_row("Mesh time", format_time(answer.time->ns, answer.anchored));
   if (answer.interval) print_row("Interval", format_interval(*answer.interval, answer.anchored));
-  if (answer.era != 0) print_row("Era", std::to_string(answer.era));
+  if (answer.era.number != 0)
+    print_row("Era", fmt::format("{}, named {}", answer.era.number, to_hex(answer.era.name)));
   if (answer.group_interval) {
     print_row("Group interval", fmt::format("{} in group {}", format_interval(*answer.group_interval, false),
                                             to_hex(answer.group)));

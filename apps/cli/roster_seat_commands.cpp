@@ -83,7 +83,7 @@ class Seating {
     const Nanos waited = host_now() - began_;
     TrueTime effective = since.value_or(now.date() - waited);
     if (now.answer.true_interval) effective = std::min(effective, now.date());
-    const OtherDates other{calendar_now(), now.answer.era,
+    const OtherDates other{calendar_now(), now.answer.era.number,
                            since ? now.mesh_time_at(*since) : now.mesh_time_before(waited),
                            now.mesh_time_before(0)};
     const TrueTime date = std::max(now.date(), effective);

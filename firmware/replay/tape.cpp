@@ -49,8 +49,9 @@ void write_interval(auto& out, const std::optional<Interval<T>>& interval) {
 }
 
 void write_answer(auto& out, const Answer& answer) {
-  numbers(out, answer.status, answer.reason, answer.counter.ns, answer.boot, answer.era, answer.anchored,
-          answer.group, answer.time.value_or(MeshTime::never()).ns);
+  numbers(out, answer.status, answer.reason, answer.counter.ns, answer.boot, answer.era.number,
+          answer.era.name.high, answer.era.name.low, answer.anchored, answer.group.high, answer.group.low,
+          answer.time.value_or(MeshTime::never()).ns);
   write_interval(out, answer.interval);
   write_interval(out, answer.group_interval);
   write_interval(out, answer.true_interval);

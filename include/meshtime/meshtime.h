@@ -57,6 +57,12 @@ typedef struct meshtime_interval {
   int64_t latest_ns;
 } meshtime_interval;
 
+/* The name of an era or a group. All zero is none. */
+typedef struct meshtime_name {
+  uint64_t high;
+  uint64_t low;
+} meshtime_name;
+
 /* A reading of the device's oscillator, and the start of the daemon that it counts from. */
 typedef struct meshtime_moment {
   int64_t counter_ns;
@@ -85,16 +91,21 @@ meshtime_status meshtime_status_of(const meshtime_answer* answer);
 const char* meshtime_reason(const meshtime_answer* answer);
 /* True time lies in the mine-wide interval. */
 bool meshtime_anchored(const meshtime_answer* answer);
-/* 0 until the authority starts mine-wide time afresh. Mesh times of different eras cannot be compared. */
+/* 0 until the authority starts mine-wide time afresh. It is for people: two eras can share it. */
 uint32_t meshtime_era(const meshtime_answer* answer);
+/* Mesh times can be compared only under one era's name, and group intervals only under one group's. */
+meshtime_name meshtime_era_name(const meshtime_answer* answer);
+meshtime_name meshtime_group_name(const meshtime_answer* answer);
+/* False if either is none. */
+bool meshtime_same_name(meshtime_name a, meshtime_name b);
 /* All zero if the daemon could not be reached. */
 meshtime_moment meshtime_moment_of(const meshtime_answer* answer);
 
-/* The interval that can be compared with any other device's. */
+/* The interval that can be compared with any other device's in the same era. */
 MESHTIME_MUST_CHECK meshtime_status meshtime_mine_interval(const meshtime_answer* answer,
                                                            meshtime_interval* out);
 /* An interval that stays tight through a split, and may be there under any status. Compare it only with one
- * of the same group. */
+ * of the same `meshtime_group_name`, of which `group` gets only the first half. */
 MESHTIME_MUST_CHECK bool meshtime_group_interval(const meshtime_answer* answer, meshtime_interval* out,
                                                  uint64_t* group);
 /* Bounds on true time, once an anchor has been heard of. */
@@ -154,6 +165,14 @@ typedef struct meshtime_ticker {
 MESHTIME_MUST_CHECK meshtime_result meshtime_tick(meshtime_client* client, meshtime_ticker* ticker,
                                                   const uint64_t* group, int64_t timeout_ns,
                                                   meshtime_wakeup* out);
+
+/* The same two, given a group's whole name in place of its first half. */
+MESHTIME_MUST_CHECK meshtime_result meshtime_sleep_until_in(meshtime_client* client, int64_t time_ns,
+                                                            const meshtime_name* group, int64_t timeout_ns,
+                                                            meshtime_wakeup* out);
+MESHTIME_MUST_CHECK meshtime_result meshtime_tick_in(meshtime_client* client, meshtime_ticker* ticker,
+                                                     const meshtime_name* group, int64_t timeout_ns,
+                                                     meshtime_wakeup* out);
 
 /* ---- Stamps ---- */
 

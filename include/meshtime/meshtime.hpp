@@ -25,8 +25,15 @@ using Interval = meshtime_interval;
 using Moment = meshtime_moment;
 using Digest = std::array<std::uint8_t, MESHTIME_DIGEST_SIZE>;
 
+/// Of an era or a group. Times can be compared only under one name.
+struct Name : meshtime_name {
+  friend bool operator==(const Name& a, const Name& b) { return a.high == b.high && a.low == b.low; }
+  friend bool operator!=(const Name& a, const Name& b) { return !(a == b); }
+};
+
 struct GroupInterval : Interval {
-  std::uint64_t group = 0;
+  std::uint64_t group = 0;  ///< The first half of `name`.
+  Name name{};
 };
 
 class Error : public std::runtime_error {
@@ -48,6 +55,7 @@ class Answer {
   [[nodiscard]] std::string_view reason() const { return meshtime_reason(&raw_); }
   [[nodiscard]] bool anchored() const { return meshtime_anchored(&raw_); }
   [[nodiscard]] std::uint32_t era() const { return meshtime_era(&raw_); }
+  [[nodiscard]] Name era_name() const { return {meshtime_era_name(&raw_)}; }
   [[nodiscard]] Moment moment() const { return meshtime_moment_of(&raw_); }
 
   [[nodiscard]] std::optional<std::int64_t> time_ns() const {
@@ -60,7 +68,7 @@ class Answer {
                                                                            : std::nullopt;
   }
   [[nodiscard]] std::optional<GroupInterval> group_interval() const {
-    GroupInterval found{};
+    GroupInterval found{{}, 0, {meshtime_group_name(&raw_)}};
     return meshtime_group_interval(&raw_, &found, &found.group) ? std::optional(found) : std::nullopt;
   }
   [[nodiscard]] std::optional<Interval> true_interval() const {
@@ -206,6 +214,20 @@ class Client {
                             Duration timeout = Duration::max()) const {
     meshtime_wakeup woke{};
     check(meshtime_tick(raw_.get(), &ticker, group ? &*group : nullptr, timeout.count(), &woke));
+    return wakeup_of(woke);
+  }
+
+  /// The same two, given the group's whole name.
+  [[nodiscard]] Wakeup sleep_until_in(const Name& group, std::int64_t time_ns,
+                                      Duration timeout = Duration::max()) const {
+    meshtime_wakeup woke{};
+    check(meshtime_sleep_until_in(raw_.get(), time_ns, &group, timeout.count(), &woke));
+    return wakeup_of(woke);
+  }
+
+  [[nodiscard]] Wakeup tick_in(const Name& group, Ticker& ticker, Duration timeout = Duration::max()) const {
+    meshtime_wakeup woke{};
+    check(meshtime_tick_in(raw_.get(), &ticker, &group, timeout.count(), &woke));
     return wakeup_of(woke);
   }
 

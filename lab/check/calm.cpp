@@ -79,7 +79,7 @@ void check_calm(const Index& index, Violations& found) {
     if (before == nullptr || last == nullptr) continue;
     calm_ns += round.true_ns - before->true_ns;
     const auto served = [&](const Observation* seen) {
-      return seen->answer.status == Status::synchronized || (time_lost && seen->answer.era == 0);
+      return seen->answer.status == Status::synchronized || (time_lost && seen->answer.era.number == 0);
     };
     if (std::ranges::all_of(round.sound, served)) continue;
     const std::vector<bool> owed = well_linked(index, round);

@@ -31,7 +31,7 @@ bool forgot(const Index& index, Device device, Nanos joined, Nanos from, Nanos t
 }
 
 /// Whether the device had given a time in that era, and by `at` had not lost the disk that says so.
-bool remembers(const Index& index, Device device, std::uint32_t era, Nanos at) {
+bool remembers(const Index& index, Device device, EraId era, Nanos at) {
   const Observation* first = nullptr;
   const Observation* last = nullptr;
   for (const Observation* seen : index.track(device, index.setup().start_ns, at)) {
@@ -46,7 +46,7 @@ bool remembers(const Index& index, Device device, std::uint32_t era, Nanos at) {
 /// together. A neighbour that was off, cut off or faulty all through the device's new start cannot be told
 /// from a lost one.
 bool nothing_knew(const Index& index, const Observation& last, const Observation& seen) {
-  const std::uint32_t era = last.answer.era;
+  const EraId era = last.answer.era;
   if (seen.answer.era == era || remembers(index, seen.device, era, seen.true_ns)) return false;
   const Site& site = index.setup().sites[seen.device];
   for (const Round& round : index.rounds(last.true_ns, seen.true_ns + 1)) {

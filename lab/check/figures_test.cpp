@@ -245,7 +245,7 @@ TEST(Goals, ANewEraIsOwedOnlyToThePartThatGetsIt) {
   run.events = {{"new_era", at(50), std::nullopt, {0}}};
   during(run, 0, 200, [](Observation& seen) {
     seen.component = seen.device >= 5 ? 1 : 0;
-    seen.answer.era = seen.device < 5 && seen.true_ns >= at(80) ? 1 : 0;
+    seen.answer.era.number = seen.device < 5 && seen.true_ns >= at(80) ? 1 : 0;
   });
   EXPECT_EQ(goal(run, "99% of its part").value, 30);
 }

@@ -81,7 +81,7 @@ bool one_group_each(const Round& round, const DeviceFilter& counted) {
 
 /// No group reaches into two parts, as the one from before a cut does until the far side leaves it.
 bool groups_apart(const Round& round, const DeviceFilter& counted) {
-  std::map<GroupName, std::uint32_t> part_of;
+  std::map<GroupId, std::uint32_t> part_of;
   return std::all_of(round.sound.begin(), round.sound.end(), [&](const Observation* seen) {
     return !counted(seen->device) || !seen->answer.group_interval ||
            part_of.try_emplace(seen->answer.group, seen->component).first->second == seen->component;

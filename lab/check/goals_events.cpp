@@ -44,7 +44,7 @@ void add_new_era_goals(EventGoals& goals) {
   }
   goals.add_share_again(
       "99% of its part are tight in the new era after", goals.event.from_ns, {120},
-      [](const Answer& answer) { return answer.era > 0 && is_tight(answer); },
+      [](const Answer& answer) { return answer.era.number > 0 && is_tight(answer); },
       [&](Device device) { return reached.contains(device); });
 }
 

@@ -120,8 +120,8 @@ bool is_group_tight(const Answer& answer) {
   return answer.group_interval && answer.group_interval->width() <= 2 * kTight;
 }
 
-GroupName largest_group(const Round& round) {
-  std::map<GroupName, std::size_t> sizes{{0, 0}};
+GroupId largest_group(const Round& round) {
+  std::map<GroupId, std::size_t> sizes{{0, 0}};
   for (const Observation* seen : round.sound)
     sizes[seen->answer.group] += seen->answer.group_interval ? 1U : 0U;
   return std::ranges::max_element(sizes, {}, [](const auto& entry) { return entry.second; })->first;

@@ -86,7 +86,7 @@ bool is_tight(const Answer& answer);
 bool is_group_tight(const Answer& answer);
 
 /// The group that most sound devices have an interval in; 0 if none has one.
-GroupName largest_group(const Round& round);
+GroupId largest_group(const Round& round);
 
 /// The least value that at least `share` of them do not exceed; NaN if there are none. Reorders `values`.
 double percentile(std::vector<double>& values, double share);

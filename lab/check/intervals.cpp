@@ -115,12 +115,12 @@ class TimeLines {
 
   const Index& index_;
   Violations& found_;
-  std::map<std::uint32_t, TimeLine> eras_;
-  std::map<std::pair<std::uint32_t, GroupName>, TimeLine> groups_;
+  std::map<EraId, TimeLine> eras_;
+  std::map<std::pair<EraId, GroupId>, TimeLine> groups_;
 };
 
 /// A device of each era that says `anchored` in one round.
-using Witnesses = std::map<std::uint32_t, const Observation*>;
+using Witnesses = std::map<EraId, const Observation*>;
 
 void require_true_time(const Observation& seen, const Witnesses& anchored, const Breach& breach,
                        Violations& found) {

@@ -41,7 +41,7 @@ Quorums::Quorums(const Index& index, const Round& round) {
 }
 
 bool Quorums::held_by_part_of(const Observation& seen) const {
-  const auto parts = parts_by_era_.find(seen.answer.era);
+  const auto parts = parts_by_era_.find(seen.answer.era.number);
   return parts == parts_by_era_.end() || parts->second.contains(seen.component);
 }
 
@@ -51,7 +51,7 @@ std::vector<bool> well_linked(const Index& index, const Round& round) {
   std::uint32_t era = 0;
   for (const Observation* seen : round.sound) {
     sound[seen->device] = seen;
-    era = std::max(era, seen->answer.era);
+    era = std::max(era, seen->answer.era.number);
   }
   std::vector<bool> linked(sites.size());
   std::vector<bool> tried(sites.size());

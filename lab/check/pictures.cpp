@@ -16,15 +16,15 @@ Nanos whole_micros(const std::optional<Interval<MeshTime>>& interval) {
 }
 
 /// Numbers the groups by falling size, so that the main one keeps its colour.
-std::map<GroupName, int> rank_groups(const Observations& all) {
-  std::map<GroupName, int> sizes;
+std::map<GroupId, int> rank_groups(const Observations& all) {
+  std::map<GroupId, int> sizes;
   for (const Observation* seen : all) {
     if (seen->answer.group_interval) ++sizes[seen->answer.group];
   }
-  std::vector<std::pair<GroupName, int>> order(sizes.begin(), sizes.end());
+  std::vector<std::pair<GroupId, int>> order(sizes.begin(), sizes.end());
   std::stable_sort(order.begin(), order.end(),
                    [](const auto& a, const auto& b) { return a.second > b.second; });
-  std::map<GroupName, int> ranks;
+  std::map<GroupId, int> ranks;
   for (const auto& [group, size] : order) ranks.emplace(group, static_cast<int>(ranks.size()));
   return ranks;
 }
@@ -66,7 +66,7 @@ Json frame_json(const Setup& setup, const Round& round, const std::vector<Device
                 const std::vector<std::string>& cuts) {
   Observations all = round.sound;
   all.insert(all.end(), round.faulty.begin(), round.faulty.end());
-  const std::map<GroupName, int> ranks = rank_groups(all);
+  const std::map<GroupId, int> ranks = rank_groups(all);
   std::vector<Nanos> half(setup.sites.size(), -1);
   std::vector<Nanos> group_half = half;
   std::vector<int> group(half.size(), -1);

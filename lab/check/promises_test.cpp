@@ -249,7 +249,7 @@ TEST(Promise1, ErasAreNotComparedButNoClockGoesBack) {
       seen.answer.anchored = seen.device == 0;
       if (seen.device < 5 || seen.true_ns < at(50)) return;
       place(seen, jump);
-      seen.answer.era = 1;
+      seen.answer.era.number = 1;
       seen.answer.boot = 8;
     });
     EXPECT_EQ(broken(run), jump > 0 ? Kinds{} : Kinds{"backward"});
@@ -376,7 +376,7 @@ TEST(Promise7, AnEraAfterARestartLeapsNoFurtherThanADiskCanLag) {
     run.events.push_back({"kill", at(100), at(101), {0}, "kept"});
     run.events.push_back({"new_era", at(101)});
     during(run, 102, 200, [&](Observation& seen) {
-      seen.answer.era = 1;
+      seen.answer.era.number = 1;
       seen.answer.boot += 1;
       seen.answer.group = 2;
       place(seen, leap);
@@ -503,7 +503,7 @@ Outcome run_back_to_the_first_era(const std::string& disk, double disk_age_s) {
       seen.answer.boot = 9;
     } else if (seen.device >= 8) {
       place(seen, 3'600 * kSecond);
-      seen.answer.era = 1;
+      seen.answer.era.number = 1;
       seen.answer.boot = 8;
     }
   });

@@ -54,7 +54,7 @@ class Shortfall {
   /// While the mine slews to an anchor that has come back, or closes the margin that a blackout left, only
   /// the group interval can be tight. If the blackout took all that knew the time, that is all there is.
   [[nodiscard]] bool served(const Answer& answer) const {
-    if (after_blackout_ && time_lost_ && answer.era == 0)
+    if (after_blackout_ && time_lost_ && answer.era.number == 0)
       return half_width_us(answer.group_interval) <= tight_us_;
     const bool slews = !answer.anchored && (after_blackout_ || (answer.true_interval && anchor_returned_));
     return answer.status == Status::synchronized &&

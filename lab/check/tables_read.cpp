@@ -35,15 +35,26 @@ Status status_in(const TableRow& row) {
   TableRow::refuse("status", text, "a status");
 }
 
+Name name_in(const TableRow& row, std::string_view column) {
+  const std::string_view text = row.has(column) ? std::string_view(row.text(column)) : "";
+  const auto half = [&](std::string_view digits) {
+    const auto value = digits.empty() ? 0 : parse_number<std::uint64_t>(digits, 16);
+    if (!value) TableRow::refuse(column, row.text(column), "a name of up to 32 hexadecimal digits");
+    return *value;
+  };
+  const std::string_view first = text.substr(0, 16);
+  return {half(first), half(text.substr(first.size()))};
+}
+
 Observation observation_in(const TableRow& row) {
   Answer answer{.status = status_in(row),
                 .reason = static_cast<Reason>(row.number<std::uint8_t>("reason_code")),
                 .counter = {optional_time(row, "counter_ns").value_or(0)},
                 .boot = row.optional<BootId>("boot", 16).value_or(0),
-                .era = row.has("era") ? row.number<std::uint32_t>("era") : 0,
+                .era = {row.has("era") ? row.number<std::uint32_t>("era") : 0, name_in(row, "era_name")},
                 .interval = interval_in<MeshTime>(row, "earliest_ns", "latest_ns"),
                 .anchored = row.flag("anchored"),
-                .group = row.optional<GroupName>("group", 16).value_or(0),
+                .group = name_in(row, "group"),
                 .group_interval = interval_in<MeshTime>(row, "group_earliest_ns", "group_latest_ns"),
                 .true_interval = interval_in<TrueTime>(row, "true_earliest_ns", "true_latest_ns")};
   if (const auto time = optional_time(row, "time_ns")) answer.time = MeshTime{*time};

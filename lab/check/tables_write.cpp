@@ -6,7 +6,7 @@ namespace {
 
 constexpr std::string_view kAnswerColumns =
     "status,time_ns,earliest_ns,latest_ns,anchored,group,group_earliest_ns,group_latest_ns,era,"
-    "true_earliest_ns,true_latest_ns,counter_ns,boot,reason_code";
+    "true_earliest_ns,true_latest_ns,counter_ns,boot,reason_code,era_name";
 
 template <class T>
 void write_interval(TableWriter& table, const std::optional<Interval<T>>& interval) {
@@ -20,11 +20,12 @@ void write_answer(TableWriter& table, const Answer& answer) {
   table.cell(answer.anchored);
   table.cell(answer.group_interval ? to_hex(answer.group) : "");
   write_interval(table, answer.group_interval);
-  table.cell(answer.era);
+  table.cell(answer.era.number);
   write_interval(table, answer.true_interval);
   const bool answered = answer.boot != 0 || answer.counter.ns != 0;
   answered ? table.cells(answer.counter.ns, to_hex(answer.boot)) : table.cells("", "");
   table.cell(static_cast<int>(answer.reason));
+  table.cell(answer.era.name != 0 ? to_hex(answer.era.name) : "");
 }
 
 TableWriter open_rounds(const std::filesystem::path& file) {

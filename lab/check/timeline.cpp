@@ -44,7 +44,7 @@ Moment moment_of(const Round& round) {
   std::vector<double> group_widths;
   std::vector<double> true_widths;
   std::vector<double> offsets;
-  std::set<GroupName> groups;
+  std::set<GroupId> groups;
   std::set<std::uint32_t> components;
   for (const Observation* seen : round.sound) {
     const Answer& answer = seen->answer;

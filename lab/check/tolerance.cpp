@@ -180,7 +180,7 @@ std::vector<Interval<Nanos>> believable_offsets(const Index& index, const Observ
     offsets.push_back(
         {-setup.calendar_error_ns - (setup.calendar == "saved" ? stood_still : 0), setup.calendar_error_ns});
   }
-  if (first.answer.era == 0) {
+  if (first.answer.era.number == 0) {
     const Nanos date = setup.roster_date_ns - setup.start_ns;
     if (setup.calendar == "none") offsets.push_back({date - stood_still, date});
     return offsets;
@@ -240,7 +240,7 @@ void check_starts(const Index& index, Violations& found) {
   // Folders of earlier versions do not say what the devices could know.
   if (index.setup().tolerated_faults == 0 || faults.empty() || index.setup().roster_date_ns == 0) return;
   const FaultRow& fault = *std::ranges::min_element(faults, {}, &FaultRow::from_ns);
-  std::set<std::uint32_t> started;
+  std::set<EraId> started;
   for (const Observation* seen : index.history()) {
     const auto& interval = seen->answer.interval;
     if (seen->faulty || !interval || !started.insert(seen->answer.era).second ||
@@ -255,7 +255,7 @@ void check_starts(const Index& index, Violations& found) {
     if (nearest <= slewed) continue;
     found.add(kChosenStart, {seen->true_ns, fault.device,
                              fmt::format("era {} began {:.3f} s from any time that sound devices knew",
-                                         seen->answer.era, in_seconds(nearest))});
+                                         seen->answer.era.number, in_seconds(nearest))});
   }
 }
 

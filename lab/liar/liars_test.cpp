@@ -92,7 +92,7 @@ class Liars : public testing::Test {
   TestMine mine{5};
   Pace pace{mine.roster->rules()};
   std::vector<DeviceId> neighbours{0, 2, 3, 4};
-  Datum datum{.group = GroupName{7} << 48U,
+  Datum datum{.group = std::uint64_t{7} << 48U,
               .charter = {.members = {{0, 10}, kLiar, {2, 12}, {3, 13}}, .born = kBorn}};
   Beacon honest;
   std::unique_ptr<Liar> liar;

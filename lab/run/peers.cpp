@@ -26,9 +26,9 @@ constexpr Nanos kResumeAlone = 10 * kSecond;
 
 struct Width {
   DeviceNumber device = 0;
-  GroupName group = 0;
+  GroupId group = 0;
   std::optional<Nanos> width;
-  static void fields(auto& io, auto& v) { io(v.device, v.group, v.width); }
+  static void fields(auto& io, auto& v) { io(v.device, v.group.high, v.group.low, v.width); }
 };
 
 std::uint64_t fingerprint_of(const Plan& plan) {

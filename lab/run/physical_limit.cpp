@@ -18,7 +18,7 @@ std::vector<DeviceNumber> likely_members(Round round) {
     return seen->answer.group_interval.value_or(Interval<MeshTime>{}).width();
   };
   std::stable_sort(round.begin(), round.end(), [&](auto* a, auto* b) { return width(a) < width(b); });
-  std::map<GroupName, std::size_t> taken;
+  std::map<GroupId, std::size_t> taken;
   std::vector<DeviceNumber> members;
   for (const check::Observation* seen : round) {
     if (taken[seen->answer.group]++ < kMembers) members.push_back(seen->device);

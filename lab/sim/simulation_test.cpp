@@ -34,8 +34,8 @@ constexpr std::string_view kRings =
     "300\nstub,main@330,,600\n";
 
 /// What each device had been through by each round.
-std::vector<GroupName> histories(const Scenario& scenario, std::size_t threads, std::size_t region_size) {
-  std::vector<GroupName> digests;
+std::vector<GroupId> histories(const Scenario& scenario, std::size_t threads, std::size_t region_size) {
+  std::vector<GroupId> digests;
   const SimResult result = simulate(
       scenario, {.cores = ChattyCore::factory(kSecond / 4), .threads = threads, .region_size = region_size});
   for (const check::AnswerRow& row : result.outcome.answers) digests.push_back(row.seen.answer.group);
@@ -47,7 +47,7 @@ TEST(Simulation, IsTheSameHoweverItIsDivided) {
   for (const std::string radio : {"radio.timestamps=queued", "radio.timestamps=mac", "radio.fixed_delay_us=0",
                                   "power.wake_us=150", "gateways.where=['portal', 'main@900', 'loop@600']"}) {
     const Scenario scenario = parse_scenario(kRough, kRings, {radio});
-    const std::vector<GroupName> undivided = histories(scenario, 1, 0);
+    const std::vector<GroupId> undivided = histories(scenario, 1, 0);
     ASSERT_GT(undivided.size(), 2000U);
     EXPECT_TRUE(histories(scenario, 1, 3) == undivided);
     EXPECT_TRUE(histories(scenario, 2, 40) == undivided);

@@ -19,7 +19,7 @@ constexpr Nanos kLimitFactor = 2;
 constexpr double kSecondsToNewEra = 30;
 
 /// What is wrong with an answer in the calm, if anything.
-std::string_view complaint(const Answer& answer, GroupName largest, Nanos allowed, bool long_slew) {
+std::string_view complaint(const Answer& answer, GroupId largest, Nanos allowed, bool long_slew) {
   if (answer.status == Status::unsynchronized) return "unsynchronized";
   if (answer.status == Status::holdover) return "in holdover";
   if (!answer.group_interval || answer.group != largest) return "outside the largest group";
@@ -42,7 +42,7 @@ void check_tightness(const Trial& trial, const check::Index& index, Nanos from_n
   std::map<check::Device, std::size_t> complaints;
   std::string example;
   for (const check::Round& round : rounds) {
-    const GroupName largest = check::largest_group(round);
+    const GroupId largest = check::largest_group(round);
     for (const check::Observation* seen : round.sound) {
       const Answer& answer = seen->answer;
       const std::string_view wrong = complaint(answer, largest, allowed, long_slew);

@@ -17,7 +17,7 @@ namespace meshtime::lab {
 namespace {
 
 std::vector<DeviceNumber> most_relied_on(std::size_t count, std::span<const DeviceAnswer> answers) {
-  std::map<GroupName, std::vector<std::pair<Nanos, DeviceNumber>>> groups;
+  std::map<GroupId, std::vector<std::pair<Nanos, DeviceNumber>>> groups;
   for (const auto& [device, answer, member] : answers) {
     if (answer.group_interval) groups[answer.group].emplace_back(answer.group_interval->width(), device);
   }

@@ -27,7 +27,7 @@ TEST(Director, ChoosesDevicesInEachWay) {
   EXPECT_EQ(chosen("do = 'pause'\nshare = 0.2").size(), 7U);
   EXPECT_THAT(chosen("do = 'anchor_down'"), ElementsAre(33, 34));
 
-  const auto says = [](DeviceNumber device, GroupName group, Nanos width) {
+  const auto says = [](DeviceNumber device, GroupId group, Nanos width) {
     return DeviceAnswer{device, {.group = group, .group_interval = Interval<MeshTime>{{0}, {width}}}};
   };
   const std::vector<DeviceAnswer> answers{

@@ -26,7 +26,7 @@ class Interval(NamedTuple):
 
 
 class GroupInterval(NamedTuple):
-    """Stays tight through a split. Compare it only with one of the same group."""
+    """Stays tight through a split. Compare it only with one of the same group, whose name has 128 bits."""
 
     group: int
     interval: Interval
@@ -84,8 +84,13 @@ class Answer:
 
     @property
     def era(self) -> int:
-        """Mesh times of different eras cannot be compared."""
+        """How often mine-wide time has been started afresh. It is for people: two eras can share it."""
         return int(lib.meshtime_era(self._raw))
+
+    @property
+    def era_name(self) -> int:
+        """128 bits. Mesh times can be compared only under one name."""
+        return int(lib.meshtime_era_name(self._raw))
 
     @property
     def moment(self) -> Moment:
@@ -100,16 +105,16 @@ class Answer:
 
     @property
     def interval(self) -> Interval | None:
-        """Can be compared with any other device's."""
+        """Can be compared with any other device's of the same `era_name`."""
         raw = _native.Interval()
         return Interval(raw.earliest_ns, raw.latest_ns) if lib.meshtime_mine_interval(self._raw, raw) else None
 
     @property
     def group_interval(self) -> GroupInterval | None:
-        raw, group = _native.Interval(), ctypes.c_uint64()
-        if not lib.meshtime_group_interval(self._raw, raw, group):
+        raw = _native.Interval()
+        if not lib.meshtime_group_interval(self._raw, raw, ctypes.c_uint64()):
             return None
-        return GroupInterval(group.value, Interval(raw.earliest_ns, raw.latest_ns))
+        return GroupInterval(int(lib.meshtime_group_name(self._raw)), Interval(raw.earliest_ns, raw.latest_ns))
 
     @property
     def true_interval(self) -> Interval | None:

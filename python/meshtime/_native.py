@@ -19,6 +19,18 @@ class Interval(ctypes.Structure):
     _fields_ = [("earliest_ns", c_int64), ("latest_ns", c_int64)]
 
 
+class Name(ctypes.Structure):
+    _fields_ = [("high", c_uint64), ("low", c_uint64)]
+
+    def __int__(self) -> int:
+        """Its digits are those that the command line shows, which for a group of 0.4 are only the first half."""
+        return int(self.high << 64 | self.low if self.low else self.high)
+
+    @staticmethod
+    def of(name: int) -> "Name":
+        return Name(*divmod(name, 2**64)) if name >> 64 else Name(name, 0)
+
+
 class Moment(ctypes.Structure):
     _fields_ = [("counter_ns", c_int64), ("boot", c_uint64)]
 
@@ -77,12 +89,14 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "now": (Answer, [c_void_p]),
     "wait": (c_bool, [c_void_p, c_int64, c_bool, c_int64, _ANSWER]),
     "answers_at": (c_int, [c_void_p, POINTER(Moment), c_size_t, c_int64, _ANSWER]),
-    "sleep_until": (c_int, [c_void_p, c_int64, POINTER(c_uint64), c_int64, POINTER(Wakeup)]),
-    "tick": (c_int, [c_void_p, POINTER(Ticker), POINTER(c_uint64), c_int64, POINTER(Wakeup)]),
+    "sleep_until_in": (c_int, [c_void_p, c_int64, POINTER(Name), c_int64, POINTER(Wakeup)]),
+    "tick_in": (c_int, [c_void_p, POINTER(Ticker), POINTER(Name), c_int64, POINTER(Wakeup)]),
     "to_posix": (c_int64, [c_int64]),
     "from_posix": (c_int64, [c_int64]),
     "leap_table_expiry": (c_int64, []),
     "era": (c_uint32, [_ANSWER]),
+    "era_name": (Name, [_ANSWER]),
+    "group_name": (Name, [_ANSWER]),
     "utc_interval": (c_bool, [_ANSWER, POINTER(Interval)]),
     "status_of": (c_int, [_ANSWER]),
     "reason": (c_char_p, [_ANSWER]),

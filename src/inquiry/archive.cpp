@@ -269,11 +269,11 @@ std::vector<DeviceId> Archive::devices() const {
 }
 
 StoredRows Archive::volume(DeviceId device, StoreReader::Check check) const {
-  if (excerpt_) return StoredRows(path_, {}, check);
+  if (excerpt_) return StoredRows(path_, {}, check, roster_);
   const fs::path file = volume_file(device);
   Descriptor lock = lock_folder_within(file.parent_path(), Hold::shared, patience_);
   const bool held = static_cast<bool>(lock);
-  return StoredRows(held ? file : fs::path(), std::move(lock), check);
+  return StoredRows(held ? file : fs::path(), std::move(lock), check, roster_);
 }
 
 bool Archive::lost_volume(DeviceId device) const {

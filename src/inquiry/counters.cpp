@@ -32,7 +32,7 @@ struct Sighting {
   Counter at;
   Kind kind = watched;
   bool synchronized = false;
-  GroupName group = 0;
+  GroupId group = 0;
   std::array<std::optional<Interval<Nanos>>, 3> bounds;  ///< By `Timescale::Kind`.
 };
 

@@ -69,7 +69,7 @@ void Dating::take(const Entry& entry, bool linked, const std::function<bool()>& 
     undated.reading = std::min(undated.reading, answer.counter);
     if (!answer.interval || !in_range(answer.interval)) continue;
     undated.latest = std::min(undated.latest.value_or(answer.interval->latest), answer.interval->latest);
-    undated.era = answer.era;
+    undated.era = answer.era.number;
   }
   undated_.push_back(std::move(undated));
   if (undated_.size() > kMaxUndated) give_up_oldest();

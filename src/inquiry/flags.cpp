@@ -18,9 +18,9 @@ std::string_view charge(Verdict verdict) {
 }
 
 /// Absent unless it is known in mesh time.
-std::optional<std::uint64_t> era_of(const When& when) {
+std::optional<std::uint32_t> era_of(const When& when) {
   const bool known = !when.empty() && when.begin()->first.kind == Timescale::mine;
-  return known ? std::optional(when.begin()->first.name) : std::nullopt;
+  return known ? std::optional(when.begin()->first.era) : std::nullopt;
 }
 
 /// `Bounds` has a mine-wide interval and bounds on true time.
@@ -164,7 +164,7 @@ bool FlagBook::oversteps(const Receipt& receipt, const Entry& entry) const {
   if (!far) return false;
   const auto postdates = [&](const Stamp& stamp) {
     const auto& stated = stamp.answer.interval;
-    return receipt.interval && stated && receipt.era == stamp.answer.era &&
+    return receipt.interval && stated && receipt.era == stamp.answer.era.number &&
            receipt.interval->latest < stated->earliest;
   };
   return receipt.reading != ReadingBounds() || std::ranges::any_of(entry.stamps, postdates) ||
@@ -195,7 +195,7 @@ bool FlagBook::may_meet(const FlagSpell& spell, const Occasion& occasion) const 
   // A new era is a new start, and reaches neighbours at about the same time.
   const auto own = era_of(occasion.carried);
   const auto theirs = era_of(spell.during);
-  if (own && theirs && !(own < theirs ? occasion.closes : occasion.opens)) return false;
+  if (own && theirs && own != theirs && !(own < theirs ? occasion.closes : occasion.opens)) return false;
   if (own && theirs && *own == *theirs + 1 && spell.at_end) return true;
   if (!spell.heard.empty()) return spell.heard.contains(*occasion.boot);
   return !is_dated(occasion.stated) && !is_dated(occasion.carried);

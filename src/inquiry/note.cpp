@@ -20,7 +20,8 @@ Answer open_landmark(ByteView bytes, OpenNote& note, Verifier& verifier) {
   Reader in(bytes);
   const bool later_trail = in.byte() == kLaterTrail;
   const std::size_t trail = later_trail ? in.varint(kMaxNotes * kMaxTrailsInNote) : 0;
-  const Record record = decode_record(later_trail ? in.rest() : bytes);
+  Record record = decode_record(later_trail ? in.rest() : bytes);
+  name_timescales(record.entry, *verifier.roster_of(record.entry));
   const Entry& entry = record.entry;
   if (Member{entry.log.device, entry.log.boot} != note.issuer)
     throw NotProven("a note's landmark is from another device or another start");

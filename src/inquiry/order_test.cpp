@@ -11,7 +11,7 @@ Interval<MeshTime> around(Nanos offset, Nanos half_width) {
   return {{kNoon + offset - half_width}, {kNoon + offset + half_width}};
 }
 
-Timing stamp(DeviceId device, Nanos offset, Nanos half_width, GroupName group = 0) {
+Timing stamp(DeviceId device, Nanos offset, Nanos half_width, GroupId group = 0) {
   Timing timing{device,
                 {.reason = Reason::none,
                  .counter = {offset},
@@ -45,7 +45,7 @@ TEST(Compare, GroupIntervalsCountOnlyWithinOneGroup) {
 TEST(Compare, ErasAreComparedOnlyByTrueTime) {
   Timing first = stamp(1, 0, 100, 7);
   Timing second = stamp(2, kSecond, 100, 7);
-  second.answer.era = 1;
+  second.answer.era.number = 1;
   EXPECT_FALSE(compare(first, second).gap);
   first.answer.true_interval = {{kNoon + 5}, {kNoon + 9}};
   second.answer.true_interval = {{kNoon}, {kNoon + 4}};

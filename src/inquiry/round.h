@@ -7,7 +7,7 @@ namespace meshtime::inquiry {
 
 /// What bounds are traced back to: the counters of a datum's members, or true time.
 struct Origin {
-  GroupName group = 0;
+  GroupId group = 0;
   std::vector<Member> members;  ///< Empty for true time.
 
   [[nodiscard]] std::size_t rulers() const { return std::max<std::size_t>(1, members.size()); }
@@ -82,7 +82,7 @@ class Round {
   std::size_t size_;
   std::vector<Node> nodes_;
   std::map<std::pair<DeviceId, BootId>, std::size_t> index_;
-  std::map<std::pair<GroupName, std::size_t>, Solution> solutions_;
+  std::map<std::pair<GroupId, std::size_t>, Solution> solutions_;
 };
 
 }  // namespace meshtime::inquiry

@@ -69,7 +69,14 @@ void Rows::blocks(const LogId& log, const std::function<void(const LogSpan&)>& v
 
 void Rows::walk(const LogSpan& span, const LogVisitor& visitor) {
   std::vector<Bytes> damaged;
-  walk_log([&](const KeyRange& range) { return read(range, damaged); }, span, visitor);
+  LogVisitor naming = visitor;
+  if (roster_ && visitor.on_entry) {
+    naming.on_entry = [&](Entry entry) {
+      name_timescales(entry, *roster_);
+      visitor.on_entry(entry);
+    };
+  }
+  walk_log([&](const KeyRange& range) { return read(range, damaged); }, span, naming);
   if (!visitor.on_damage) return;
   std::set<std::pair<Seq, bool>> places;
   for (const Bytes& key : damaged) {

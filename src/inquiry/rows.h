@@ -41,6 +41,13 @@ class Rows {
   void walk(const LogId& log, const LogVisitor& visitor);
   /// The entry at a place, unverified. Of a fork, the one that was stored first.
   std::optional<Entry> entry(const LogId& log, Seq seq);
+
+ protected:
+  /// With a roster, the entries that it gives have the whole names of their timescales.
+  explicit Rows(RosterPtr roster = nullptr) : roster_(std::move(roster)) {}
+
+ private:
+  RosterPtr roster_;
 };
 
 /// A store's files, which are never changed. See `StoreReader`.
@@ -48,8 +55,8 @@ class StoredRows final : public Rows {
  public:
   /// Keeps `lock` for as long as it reads.
   explicit StoredRows(const std::filesystem::path& file, Descriptor lock = {},
-                      StoreReader::Check check = StoreReader::Check::quick)
-      : lock_(std::move(lock)), reader_(file, check) {}
+                      StoreReader::Check check = StoreReader::Check::quick, RosterPtr roster = nullptr)
+      : Rows(std::move(roster)), lock_(std::move(lock)), reader_(file, check) {}
 
   std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged) override;
   /// What was found wrong with the files, and what that may have cost; empty if nothing was.

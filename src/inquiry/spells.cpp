@@ -35,7 +35,7 @@ void JournalSpells::take(const Entry& entry) {
 void JournalSpells::take(const Entry& entry, const LoggedAccusation& logged) {
   const Accusation& accusation = logged.accusation;
   last_ = {std::clamp(accusation.at.ns, -kMaxCounter, kMaxCounter)};
-  const When when = when_of({.era = verifier_.roster_of(entry)->era().number, .interval = logged.when});
+  const When when = when_of({.era = verifier_.roster_of(entry)->era().id(), .interval = logged.when});
   course_.add(last_, when, true);
   if (accusation.cleared) {
     const auto open = open_.extract(accusation.accused);

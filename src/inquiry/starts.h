@@ -37,7 +37,7 @@ class Starts {
     Seq seq = 0;
   };
   struct Start {
-    std::uint32_t era = 0;
+    EraId era;
     std::optional<Mark> running_by;
     std::optional<Mark> running_until;
     std::optional<Counter> first_stamp;

@@ -18,7 +18,8 @@ Occasion Suspicion::occasion(const Entry& entry, const std::vector<Receipt>& rec
         (held == nullptr || receipt.interval->latest < held->interval.value_or(kAllTime).latest))
       held = &receipt;
   }
-  if (held != nullptr) take_in(found.stated, when_of({.era = held->era, .interval = held->interval}));
+  if (held != nullptr)
+    take_in(found.stated, when_of({.era = era_beside(entry, held->era), .interval = held->interval}));
   return found;
 }
 

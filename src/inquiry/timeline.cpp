@@ -28,7 +28,7 @@ MeshTime likeliest(const Answer& answer) {
 
 void sort_events(std::vector<Event>& events) {
   // A group that never had mine-wide time compares with nothing else, and would stand between all that do.
-  std::set<GroupName> placed;
+  std::set<GroupId> placed;
   for (const Event& event : events) {
     const Answer& answer = event.timing.answer;
     if (answer.group_interval && (answer.interval || answer.true_interval)) placed.insert(answer.group);

@@ -30,7 +30,7 @@ Source source_of(Traced scale, bool required, const v1::Footing& footing, Counte
   };
   return {scale,
           required,
-          {fix.view.subject.name, footing.certificate->charter.members},
+          {fix.view.subject, footing.certificate->charter.members},
           {fix.at},
           fix.at_reading(reading),
           time_of};
@@ -64,7 +64,7 @@ std::vector<Source> sources_of(const Grounds& grounds, const Answer& answer) {
     const bool leased = answer.interval && footing.lease(*time).margin;
     sources.push_back({leased ? Traced::mine : Traced::group,
                        sources.empty(),
-                       {footing.group().name, footing.datum->charter.members},
+                       {footing.group(), footing.datum->charter.members},
                        {footing.bearing->at},
                        footing.bearing->at_reading(reading),
                        time_of});

@@ -91,6 +91,7 @@ std::vector<Trail> trails_in(const Entry& entry) {
   for (const Note& note : entry.notes) {
     if (note.kind != NoteKind::trail) continue;
     for (Trail& trail : decode_trails(note.body)) {
+      trail.answer.era = era_beside(entry, trail.answer.era.number);
       if (trail.answer.boot == entry.log.boot) trails.push_back(std::move(trail));
     }
   }

@@ -39,9 +39,9 @@ When when_of(const Answer& answer) {
   const auto add = [&](Timescale scale, const auto& bounds) {
     if (bounds && in_range(bounds)) when[scale] = {bounds->earliest.ns, bounds->latest.ns};
   };
-  add({Timescale::mine, answer.era}, answer.interval);
+  add({Timescale::mine, answer.era.number, answer.era.name}, answer.interval);
   add({Timescale::true_time}, answer.true_interval);
-  add({Timescale::group, answer.group}, answer.group_interval);
+  add({Timescale::group, 0, answer.group}, answer.group_interval);
   return when;
 }
 

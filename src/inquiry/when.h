@@ -14,7 +14,8 @@ struct Timescale {
   enum Kind : std::uint8_t { mine, true_time, group };
 
   Kind kind = mine;
-  std::uint64_t name = 0;  ///< The era of mesh time, or the group's name.
+  std::uint32_t era = 0;  ///< The number of mesh time's.
+  Name name;              ///< That era's, or the group's.
 
   friend auto operator<=>(const Timescale&, const Timescale&) = default;
 };

@@ -98,7 +98,7 @@ class Hearing {
 
   void hear(const Receipt& receipt) {
     const DeviceId holder = receipt.holder;
-    const bool same_era = receipt.era == stated_.era;
+    const bool same_era = receipt.era == stated_.era.number;
     ReadingBounds said = bounds_at_stamp(receipt, entry_, index_);
     if (!same_era) said.interval.reset();
     found_.holders.insert(holder);

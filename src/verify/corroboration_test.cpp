@@ -87,7 +87,7 @@ TEST(Corroboration, NobodyVouchesForATrueTimeThatOnlyTheIssuerHas) {
 }
 
 TEST(Corroboration, ErasAreNotCompared) {
-  Answer stated{.counter = kNow, .era = 1, .interval = answer_at(kNow, 3600 * kSecond).interval};
+  Answer stated{.counter = kNow, .era = {1}, .interval = answer_at(kNow, 3600 * kSecond).interval};
   const Corroboration found = hear(stated, {0, 0});
   EXPECT_THAT(found.contradicting, ElementsAre());
   EXPECT_THAT(found.vouching, ElementsAre());

@@ -78,7 +78,8 @@ bool mesh_time_follows_signing(const Entry& entry, const KeyTerm& last) {
   const std::optional<OtherDates>& dates = last.other_dates;
   return dates && std::ranges::any_of(entry.stamps, [&](const Stamp& stamp) {
            const Answer& answer = stamp.answer;
-           return answer.interval && answer.era == dates->era && answer.interval->earliest > dates->signed_at;
+           return answer.interval && answer.era.number == dates->era &&
+                  answer.interval->earliest > dates->signed_at;
          });
 }
 

@@ -16,10 +16,10 @@ std::string_view first_difference(const Answer& stated, const Answer& derived) {
   if (stated.time != derived.time) return "time";
   if (stated.interval != derived.interval) return "interval";
   if (stated.anchored != derived.anchored) return "anchored mark";
-  if (stated.group != derived.group) return "group";
+  if (stated.group.high != derived.group.high) return "group";
   if (stated.group_interval != derived.group_interval) return "group interval";
   if (stated.true_interval != derived.true_interval) return "bound on true time";
-  if (stated.interval && stated.era != derived.era) return "era";
+  if (stated.interval && stated.era.number != derived.era.number) return "era";
   return {};
 }
 
@@ -45,9 +45,9 @@ bool seems_to_follow_revocation(const Entry& entry, const Roster& newest, Nanos 
   return std::ranges::any_of(entry.stamps, [&](const Stamp& stamp) {
     const Answer& answer = stamp.answer;
     if (answer.true_interval || !answer.interval) return false;
-    if (dates && dates->era == answer.era && dates->effective != MeshTime::never())
+    if (dates && dates->era == answer.era.number && dates->effective != MeshTime::never())
       return answer.interval->earliest >= dates->effective;
-    const Wide made = answer.interval->earliest.ns - Wide{answer.era} * lead;
+    const Wide made = answer.interval->earliest.ns - Wide{answer.era.number} * lead;
     return made > 0 && revoked_by(newest, entry.log.device, TrueTime{static_cast<Nanos>(made)});
   });
 }
@@ -186,6 +186,7 @@ std::vector<v1::WitnessClaim> Verifier::check_stamp(const Entry& entry, std::siz
 
 VerifiedRecord Verifier::verify(ByteView record, std::span<const Receipt> receipts, bool spared) {
   Record decoded = decode_record(record);
+  name_timescales(decoded.entry, *newest_);
   SignatureCheck checked = check_signature(decoded.entry);
   if (!spared) require_standing(decoded.entry, checked, receipts, *newest_);
   if (decoded.entry.stamps.empty())

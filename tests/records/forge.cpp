@@ -123,7 +123,7 @@ class Forger {
     restate("wider-by-1ns", [](Answer& answer) {
       if (answer.interval) answer.interval->earliest = answer.interval->earliest - 1;
     });
-    restate("other-group", [](Answer& answer) { answer.group ^= answer.group_interval ? 1U : 0U; });
+    restate("other-group", [](Answer& answer) { answer.group.high ^= answer.group_interval ? 1U : 0U; });
     restate("other-counter", [](Answer& answer) { answer.counter.ns -= answer.interval ? kMillisecond : 0; });
     restate("anchored-mark", [](Answer& answer) { answer.anchored = answer.interval && !answer.anchored; });
     restate("promoted", [](Answer& answer) {
@@ -140,7 +140,8 @@ class Forger {
       if (entry.terms.binding) entry.terms.binding->digest[0] ^= 1U;
     });
     if (!good_.stamp().answer.interval) return;
-    restate("other-stated-era", [&](Answer& answer) { answer.era += good_.entry.version() > 1 ? 1U : 0U; });
+    restate("other-stated-era",
+            [&](Answer& answer) { answer.era.number += good_.entry.version() > 1 ? 1U : 0U; });
     resign("no-evidence", [&](Entry& entry) { entry.stamps[good_.index].parts.clear(); });
     // Only evidence of version 1 names the start that made it.
     if (good_.entry.version() == 1) resign("other-start", [](Entry& entry) { entry.log.boot ^= 1U; });

@@ -82,7 +82,21 @@ const char* meshtime_reason(const meshtime_answer* answer) { return describe(unp
 
 bool meshtime_anchored(const meshtime_answer* answer) { return unpack(answer).anchored; }
 
-uint32_t meshtime_era(const meshtime_answer* answer) { return unpack(answer).era; }
+uint32_t meshtime_era(const meshtime_answer* answer) { return unpack(answer).era.number; }
+
+meshtime_name meshtime_era_name(const meshtime_answer* answer) {
+  const auto [high, low] = unpack(answer).era.name;
+  return {high, low};
+}
+
+meshtime_name meshtime_group_name(const meshtime_answer* answer) {
+  const auto [high, low] = unpack(answer).group;
+  return {high, low};
+}
+
+bool meshtime_same_name(meshtime_name a, meshtime_name b) {
+  return a.high == b.high && a.low == b.low && (a.high != 0 || a.low != 0);
+}
 
 meshtime_moment meshtime_moment_of(const meshtime_answer* answer) {
   const Answer whole = unpack(answer);
@@ -97,7 +111,7 @@ meshtime_status meshtime_mine_interval(const meshtime_answer* answer, meshtime_i
 
 bool meshtime_group_interval(const meshtime_answer* answer, meshtime_interval* out, uint64_t* group) {
   const Answer whole = unpack(answer);
-  *group = whole.group;
+  *group = whole.group.high;
   return copy_interval(whole.group_interval, out);
 }
 

@@ -11,7 +11,9 @@ using meshtime::client::Dial;
 
 namespace {
 
-Dial dial_of(const uint64_t* group) { return group != nullptr ? Dial{*group} : Dial{}; }
+Dial dial_of(const meshtime_name* group) {
+  return group != nullptr ? Dial{meshtime::Name{group->high, group->low}} : Dial{};
+}
 
 int64_t since(int64_t target, MeshTime edge) {
   return static_cast<int64_t>(
@@ -20,8 +22,8 @@ int64_t since(int64_t target, MeshTime edge) {
 
 }  // namespace
 
-meshtime_result meshtime_sleep_until(meshtime_client* client, int64_t time_ns, const uint64_t* group,
-                                     int64_t timeout_ns, meshtime_wakeup* out) try {
+meshtime_result meshtime_sleep_until_in(meshtime_client* client, int64_t time_ns, const meshtime_name* group,
+                                        int64_t timeout_ns, meshtime_wakeup* out) try {
   *out = {.target_ns = time_ns, .late = {INT64_MIN, INT64_MAX}};
   const Dial dial = dial_of(group);
   const std::optional<Answer> woke = sleep_until([client] { return client_of(client).now(); }, dial,
@@ -35,8 +37,8 @@ meshtime_result meshtime_sleep_until(meshtime_client* client, int64_t time_ns, c
   return meshtime::capi::fail_by_exception();
 }
 
-meshtime_result meshtime_tick(meshtime_client* client, meshtime_ticker* ticker, const uint64_t* group,
-                              int64_t timeout_ns, meshtime_wakeup* out) try {
+meshtime_result meshtime_tick_in(meshtime_client* client, meshtime_ticker* ticker, const meshtime_name* group,
+                                 int64_t timeout_ns, meshtime_wakeup* out) try {
   *out = {.late = {INT64_MIN, INT64_MAX}};
   const meshtime::client::Ticks ticks{ticker->period_ns, ticker->phase_ns};
   const Answer now = client_of(client).now();
@@ -44,7 +46,7 @@ meshtime_result meshtime_tick(meshtime_client* client, meshtime_ticker* ticker, 
   // A ticker has no field for its era, which is kept in place of the last three digits of `next_ns`. No two
   // ticks share a microsecond.
   constexpr int64_t kUnit = meshtime::kMicrosecond;
-  const auto with_era = [&](MeshTime tick) { return tick.ns / kUnit * kUnit + now.era % kUnit; };
+  const auto with_era = [&](MeshTime tick) { return tick.ns / kUnit * kUnit + now.era.number % kUnit; };
   if (ticker->next_ns <= 0) ticker->next_ns = with_era(coming);
   const int64_t next = ticks.after({ticker->next_ns / kUnit * kUnit - 1}).ns;
   if (ticker->next_ns != with_era({ticker->next_ns})) {
@@ -52,11 +54,23 @@ meshtime_result meshtime_tick(meshtime_client* client, meshtime_ticker* ticker, 
     throw std::runtime_error(meshtime::client::kNewEra);
   }
   const int64_t due = std::max(next, coming.ns - ticks.period);
-  const meshtime_result result = meshtime_sleep_until(client, due, group, timeout_ns, out);
+  const meshtime_result result = meshtime_sleep_until_in(client, due, group, timeout_ns, out);
   if (result != MESHTIME_OK) return result;
   out->missed = (due - next) / ticks.period;
   ticker->next_ns = with_era(ticks.after({due}));
   return MESHTIME_OK;
 } catch (const std::exception&) {
   return meshtime::capi::fail_by_exception();
+}
+
+meshtime_result meshtime_sleep_until(meshtime_client* client, int64_t time_ns, const uint64_t* group,
+                                     int64_t timeout_ns, meshtime_wakeup* out) {
+  const meshtime_name half{group != nullptr ? *group : 0, 0};
+  return meshtime_sleep_until_in(client, time_ns, group != nullptr ? &half : nullptr, timeout_ns, out);
+}
+
+meshtime_result meshtime_tick(meshtime_client* client, meshtime_ticker* ticker, const uint64_t* group,
+                              int64_t timeout_ns, meshtime_wakeup* out) {
+  const meshtime_name half{group != nullptr ? *group : 0, 0};
+  return meshtime_tick_in(client, ticker, group != nullptr ? &half : nullptr, timeout_ns, out);
 }

@@ -96,12 +96,12 @@ TEST_F(ClientTest, ThePageGivesAGroupIntervalAndAnEraUnderAnyStatus) {
                               .group_interval = {{100}, {300}, true},
                               .group = 7,
                               .reason = Reason::no_quorum,
-                              .era = 2});
+                              .era = {2}});
   const Answer answer = Client(folder).wait({.within = 100, .group = true}, 0);
   EXPECT_EQ(answer.status, Status::unsynchronized);
   EXPECT_EQ(answer.group_interval.value().width(), 200);
   EXPECT_EQ(answer.group, 7);
-  EXPECT_EQ(answer.era, 2);
+  EXPECT_EQ(answer.era.number, 2);
 }
 
 TEST_F(ClientTest, ALongBatchComesBackInOrder) {

@@ -11,9 +11,7 @@ bool precedes(const std::optional<Interval<T>>& first, const std::optional<Inter
 }  // namespace
 
 bool surely_before(const Answer& first, const Answer& second) {
-  // Only a device that gives a time stands by its own counter.
-  const bool same_counter = first.boot == second.boot && first.time && second.time;
-  if (same_counter && first.counter < second.counter) return true;
+  // Counters prove nothing: one that steps back is trusted again a minute later, in the same start.
   if (precedes(first.true_interval, second.true_interval)) return true;
   return first.era == second.era &&
          (precedes(first.interval, second.interval) ||

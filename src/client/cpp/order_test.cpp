@@ -32,20 +32,17 @@ TEST(Order, GroupIntervalsCountOnlyWithinOneGroup) {
   EXPECT_FALSE(surely_before(first, second));
 }
 
-TEST(Order, CountersCountOnlyWithinOneBoot) {
-  Answer later = between(0, 100, 1);
-  later.counter = {1};
-  EXPECT_TRUE(surely_before(between(0, 100, 1), later));
-  EXPECT_FALSE(surely_before(between(0, 100, 2), later));
-}
-
+// Counters step back, eras share a number, and groups share the first half of a name.
 TEST(Order, NeverContradictsTheTruth) {
   Random random(1);
   const auto observe = [&](Nanos truth) {
-    Answer answer = between(truth - random.below(300), truth + random.below(300), 1 + random.next() % 3);
-    answer.counter = {truth + static_cast<Nanos>(answer.boot) * 5'000};
-    answer.group = random.next() % 2;
-    const Nanos in_group = truth + static_cast<Nanos>(answer.group) * 250;
+    const EraId era{1, {9, random.next() % 2}};
+    const Nanos in_era = truth + static_cast<Nanos>(era.name.low) * 700;
+    Answer answer = between(in_era - random.below(300), in_era + random.below(300), 1 + random.next() % 3);
+    answer.era = era;
+    answer.counter = {truth % 600 + static_cast<Nanos>(answer.boot) * 5'000};
+    answer.group = {random.next() % 2, random.next() % 2};
+    const Nanos in_group = in_era + static_cast<Nanos>(answer.group.high + 2 * answer.group.low) * 250;
     answer.group_interval = {{in_group - random.below(30)}, {in_group + random.below(30)}};
     answer.true_interval = {{truth + 900 - random.below(200)}, {truth + 900 + random.below(200)}};
     return answer;
@@ -76,7 +73,7 @@ TEST(Order, ErasAreComparedOnlyByTrueTime) {
   Answer first{.boot = 1, .interval = {{{1}, {2}}}, .group_interval = {{{1}, {2}}}};
   Answer second{.boot = 2, .interval = {{{3}, {4}}}, .group_interval = {{{3}, {4}}}};
   EXPECT_TRUE(surely_before(first, second));
-  second.era = 1;
+  second.era.number = 1;
   EXPECT_FALSE(surely_before(first, second));
   first.true_interval = {{5}, {6}};
   second.true_interval = {{7}, {8}};

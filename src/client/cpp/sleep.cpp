@@ -18,7 +18,7 @@ constexpr Nanos kYear = kSecond * 86'400 * 366;
 
 std::optional<Interval<MeshTime>> Dial::bounds(const Answer& answer) const {
   if (!group) return answer.interval;
-  return answer.group == *group ? answer.group_interval : std::nullopt;
+  return *group == answer.group || *group == answer.group.high ? answer.group_interval : std::nullopt;
 }
 
 MeshTime Dial::read(const Answer& answer) const {
@@ -31,7 +31,7 @@ MeshTime Dial::read(const Answer& answer) const {
 std::optional<Answer> sleep_until(const TimeSource& now, const Dial& dial, MeshTime target, Nanos timeout) {
   const HostTime deadline = host_now() + timeout;
   Answer answer = now();
-  for (const std::uint32_t era = answer.era;; answer = now()) {
+  for (const EraId era = answer.era;; answer = now()) {
     const MeshTime time = dial.read(answer);
     if (answer.era != era) throw std::runtime_error(kNewEra);
     if (time >= target) return answer;

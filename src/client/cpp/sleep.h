@@ -11,7 +11,7 @@ inline constexpr const char* kNewEra = "a new era has begun, so the time has sta
 
 /// The clock that a sleeper goes by: mesh time, or the middle of one group's interval.
 struct Dial {
-  std::optional<GroupName> group;
+  std::optional<GroupId> group;  ///< Its name, or the first half of that.
 
   /// Absent if the answer has no interval on this scale.
   [[nodiscard]] std::optional<Interval<MeshTime>> bounds(const Answer& answer) const;

@@ -41,7 +41,7 @@ TEST_F(Sleep, WakesAtTheFirstReadingThatIsDue) {
 
 TEST_F(Sleep, NeverWakesOnATimeThatHasLostItsMeaning) {
   const auto refused = [](const char* why) { return ThrowsMessage<std::runtime_error>(HasSubstr(why)); };
-  spoil = [](Answer& answer) { answer.era = 1; };
+  spoil = [](Answer& answer) { answer.era.number = 1; };
   EXPECT_THAT([&] { until(3 * kMillisecond); }, refused("new era"));
   spoil = [](Answer& answer) { answer.group = 8; };
   EXPECT_THAT([&] { until(0, {7}); }, refused("not in that group"));

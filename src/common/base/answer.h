@@ -5,7 +5,7 @@
 #include <optional>
 #include <string_view>
 
-#include "common/base/ids.h"
+#include "common/base/names.h"
 #include "common/base/time.h"
 
 namespace meshtime {
@@ -40,12 +40,12 @@ struct Answer {
   Reason reason = Reason::starting;
   Counter counter;
   BootId boot = 0;
-  std::uint32_t era = 0;  ///< Intervals of different eras cannot be compared.
+  EraId era;  ///< Intervals of different eras cannot be compared.
   /// `time` and `interval` are absent when the status is `unsynchronized`. The other intervals need not be.
   std::optional<MeshTime> time;
   std::optional<Interval<MeshTime>> interval;
   bool anchored = false;
-  GroupName group = 0;  ///< Meaningful only with `group_interval`.
+  GroupId group = 0;  ///< Meaningful only with `group_interval`.
   std::optional<Interval<MeshTime>> group_interval;
   std::optional<Interval<TrueTime>> true_interval;
 

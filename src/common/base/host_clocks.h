@@ -4,13 +4,14 @@
 #include <cstdint>
 #include <optional>
 
+#include "common/base/ids.h"
 #include "common/base/time.h"
 
 namespace meshtime {
 
 /// What a start had last published when it was killed, at a reading of this start's counter.
 struct LastWord {
-  std::uint32_t era = 0;
+  EraId era;
   Counter at;
   Interval<MeshTime> bounds;
   MeshTime time;

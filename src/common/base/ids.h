@@ -1,4 +1,4 @@
-// The names of devices, starts and groups.
+// The names of devices, starts, groups and eras.
 #pragma once
 
 #include <compare>
@@ -10,18 +10,26 @@ namespace meshtime {
 using DeviceId = std::uint32_t;
 /// A random nonce for one start of one device.
 using BootId = std::uint64_t;
-/// What answers and records call a group: the start of its `GroupId`. 0 is none.
-using GroupName = std::uint64_t;
 
-/// A digest of a group's charter, long enough that nobody can find two charters with the same. 0 is none.
-struct GroupId {
-  constexpr GroupId() = default;
-  // NOLINTNEXTLINE(google-explicit-constructor): 0 is none, and records and old disks hold only a name.
-  constexpr GroupId(GroupName first, std::uint64_t second = 0) : name(first), rest(second) {}
-  friend constexpr auto operator<=>(const GroupId&, const GroupId&) = default;
+/// Names a timescale: the start of a digest, long enough that nobody can find two alike. 0 is none.
+struct Name {
+  constexpr Name() = default;
+  // NOLINTNEXTLINE(google-explicit-constructor): 0 is none, and groups of 0.4 and earlier have only `high`.
+  constexpr Name(std::uint64_t first, std::uint64_t second = 0) : high(first), low(second) {}
+  friend constexpr auto operator<=>(const Name&, const Name&) = default;
 
-  GroupName name = 0;
-  std::uint64_t rest = 0;
+  std::uint64_t high = 0;
+  std::uint64_t low = 0;
+};
+
+/// Of a group's charter, and of its era's name.
+using GroupId = Name;
+
+/// Two copies of an authority can each begin an era of one number, so times compare only if names agree too.
+struct EraId {
+  std::uint32_t number = 0;
+  Name name;  ///< Of the version of the roster that began it.
+  friend constexpr auto operator<=>(const EraId&, const EraId&) = default;
 };
 
 struct Member {

@@ -39,12 +39,12 @@ struct Outlook {
   Corridor interval;
   Corridor group_interval;
   Corridor true_interval;
-  GroupName group = 0;
+  GroupId group = 0;
   BootId boot = 0;
   Status status = Status::unsynchronized;
   Reason reason = Reason::starting;
   bool anchored = false;
-  std::uint32_t era = 0;
+  EraId era;
 
   /// The answer at a reading no earlier than `base`.
   [[nodiscard]] Answer at(Counter counter) const {
@@ -81,7 +81,7 @@ struct Outlook {
   }
 };
 
-static_assert(std::is_trivially_copyable_v<Outlook> && sizeof(Outlook) == 216);
-static_assert(offsetof(Outlook, status) == 208 && offsetof(Outlook, era) == 212);
+static_assert(std::is_trivially_copyable_v<Outlook> && sizeof(Outlook) == 248);
+static_assert(offsetof(Outlook, status) == 216 && offsetof(Outlook, era) == 224);
 
 }  // namespace meshtime

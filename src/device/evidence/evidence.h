@@ -18,6 +18,8 @@ using Evidence = std::vector<SharedBytes>;
 
 /// Whether a part is a datum, or a version 1 certificate, which neighbours are likely to hold already.
 bool is_common_part(ByteView part);
+/// The group whose time an answer gives, if this part holds its whole name. Otherwise 0. Nothing is checked.
+GroupId group_in(ByteView part, const Roster& roster);
 
 /// A decoded part whose signatures have been checked. Defined in device/evidence/part.h.
 struct Part;

@@ -71,7 +71,7 @@ Answer conclude(const Grounds& grounds, const Reading& reading, const Ratings& r
   Answer answer{.reason = Reason::no_quorum, .counter = reading.counter, .boot = reading.boot};
   answer.true_interval = true_bounds(grounds.truth.get(), reading.counter);
   if (grounds.group) answer.group_interval = grounds.group.time(reading.counter);
-  if (answer.group_interval) answer.group = grounds.group.group().name;
+  if (answer.group_interval) answer.group = grounds.group.group();
   const auto mine = reading.time ? mine_wide(grounds, reading.counter, ratings) : std::nullopt;
   if (!reading.time || !mine) return answer;
   answer.status = mine->leased ? Status::synchronized : Status::holdover;

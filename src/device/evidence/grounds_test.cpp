@@ -109,12 +109,12 @@ TEST(Grounds, BoundsThatDisagreeAreBothHeldAndSoIsTheClock) {
   EXPECT_TRUE(answer.interval && answer.interval->holds({scene.time() - kSecond, other.time()}));
 }
 
-// A name has 63 bits, so a liar can find two charters that share one.
-TEST(Grounds, DISABLED_TwoGroupsNeverShowAlike) {
+// A liar can find two charters whose names share a half.
+TEST(Grounds, TwoGroupsNeverShowAlike) {
   Scene scene;
   const Footing one = scene.leased(false);
   Datum other = *one.datum;
-  ++other.group.rest;
+  ++other.group.low;
   EXPECT_NE(scene.answer({one}).group, scene.answer({TestGroup::footing_on(other, *one.bearing)}).group)
       << "two groups show alike";
 }

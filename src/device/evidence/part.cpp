@@ -6,7 +6,7 @@ namespace meshtime {
 namespace {
 
 // The first byte: the format's version, then the kind, to which a role is added.
-constexpr std::uint8_t kDatum = kFirstPartKind, kBearing = 0x22, kMark = 0x25;
+constexpr std::uint8_t kHalfNamedDatum = kFirstPartKind, kBearing = 0x22, kMark = 0x25, kDatum = 0x26;
 constexpr std::size_t kMaxNeighboursNamed = 64;
 constexpr unsigned kAllRulers = (1U << kMaxMembers) - 1;
 
@@ -28,8 +28,26 @@ PartPtr hold(Content content) {
   return std::make_shared<const Part>(Part{std::move(content)});
 }
 
-Checked<PartPtr> open_datum(Reader& in, Role role, const Roster& roster) {
-  Datum datum{.charter = read_charter(in)};
+/// Absent unless `kind` is that of a datum.
+std::optional<Names> names_in(std::uint8_t kind) {
+  if ((kind & ~1U) == kDatum) return Names::whole;
+  return (kind & ~1U) == kHalfNamedDatum ? std::optional(Names::halves) : std::nullopt;
+}
+
+/// What 0.2 to 0.4 called the group with this charter.
+GroupId half_name(ByteView charter, const Scheme& scheme) {
+  Writer out;
+  out.raw(bytes_of("meshtime charter"));
+  out.raw(charter);
+  return name_from(scheme.digest(out.view())).high | 1U;
+}
+
+Checked<PartPtr> open_datum(Reader& in, Role role, Names names, const Roster& roster) {
+  const ByteView start = in.rest();
+  Datum datum{.charter = read_charter(in, names)};
+  datum.group = names == Names::whole
+                    ? group_of(datum.charter, roster)
+                    : half_name(start.first(start.size() - in.rest().size()), roster.scheme());
   const std::uint64_t has_line = in.varint((1U << datum.size()) - 1);
   for (std::size_t m = 0; m < datum.size(); ++m) {
     if ((has_line >> m & 1U) == 0) continue;
@@ -45,7 +63,6 @@ Checked<PartPtr> open_datum(Reader& in, Role role, const Roster& roster) {
     const auto entry = roster.entry(member.device);
     if (!entry || entry->vehicle) return Problem("a member of a datum is not a fixed device of the mine");
   }
-  datum.group = group_of(datum.charter, roster.scheme());
   return hold(DatumPart{role, std::make_shared<const Datum>(std::move(datum))});
 }
 
@@ -152,15 +169,20 @@ Bytes encode_part(const Mark& mark) {
 }
 
 bool is_common_part(ByteView part) {
-  return v1::is_certificate(part) || (!part.empty() && part[0] >= kDatum && part[0] < kBearing);
+  return v1::is_certificate(part) || (!part.empty() && names_in(part[0]));
+}
+
+GroupId group_in(ByteView part, const Roster& roster) {
+  Reader in(part);
+  return in.byte() == kDatum ? group_of(read_charter(in), roster) : 0;
 }
 
 Checked<PartPtr> read_part(ByteView bytes, const Roster& roster) {
   Reader in(bytes);
   const std::uint8_t kind = in.byte();
-  if (kind < kDatum || kind > kMark)
+  if (const auto names = names_in(kind)) return open_datum(in, static_cast<Role>(kind % 2), *names, roster);
+  if (kind < kBearing || kind > kMark)
     return Problem("a part of the evidence is of an unknown kind or version");
-  if (kind < kBearing) return open_datum(in, static_cast<Role>(kind - kDatum), roster);
   return kind < kMark ? open_bearing(in, static_cast<Role>(kind - kBearing), roster) : open_mark(in);
 }
 
@@ -207,7 +229,7 @@ Problem check_reading(const Reading& reading) {
 
 Checked<Answer> finish_answer(Answer concluded, const Reading& reading, const Roster& roster) {
   if (reading.time && !concluded.time) return Problem("the evidence does not bound mesh time");
-  concluded.era = roster.era().number;
+  concluded.era = roster.era().id();
   return concluded;
 }
 

@@ -3,7 +3,8 @@
 namespace meshtime {
 namespace {
 
-constexpr std::uint8_t kTrailVersion = 2;
+constexpr std::uint8_t kTrailVersion = 3;
+constexpr std::uint8_t kHalfNamedVersion = 2;  ///< It has only the first half of a group's name.
 // The flags of a trail, above its status.
 constexpr unsigned kStatusBits = 3, kAnchored = 4, kHasTime = 8, kHasGroup = 16, kHasTruth = 32,
                    kNewGroup = 64, kHasPulse = 128;
@@ -86,7 +87,7 @@ class TrailCoder {
                (has_time ? kHasTime : 0U) | (answer.group_interval ? kHasGroup : 0U) |
                (answer.true_interval ? kHasTruth : 0U) | (trail.group != group_ ? kNewGroup : 0U) |
                (trail.pulse ? kHasPulse : 0U));
-    if (std::exchange(group_, trail.group) != trail.group) out.word(trail.group);
+    if (std::exchange(group_, trail.group) != trail.group) write_name(out, trail.group);
     rounds_.write(out, trail.round);
     counters_.write(out, answer.counter.ns);
     if (answer.time && answer.interval) {
@@ -105,13 +106,14 @@ class TrailCoder {
     for (const TrailLink& link : links) write(out, link, answer.counter.ns);
   }
 
-  void read(Reader& in, Trail& trail) {
+  void read(Reader& in, std::uint8_t version, Trail& trail) {
     Answer& answer = trail.answer;
     const std::uint64_t flags = in.varint(2 * kHasPulse - 1);
     if ((flags & kStatusBits) > static_cast<unsigned>(Status::synchronized)) in.fail();
     answer.status = static_cast<Status>(flags & kStatusBits);
     answer.anchored = (flags & kAnchored) != 0;
-    if ((flags & kNewGroup) != 0) group_ = in.word<GroupName>();
+    if ((flags & kNewGroup) != 0)
+      group_ = version == kHalfNamedVersion ? in.word<std::uint64_t>() : read_name(in);
     trail.group = group_;
     trail.round = rounds_.read(in, kMaxTime / kTrailGap);
     if (trail.round < 0) return in.fail();
@@ -167,7 +169,7 @@ class TrailCoder {
             known.when.read(in, counter, kLinkUnit)};
   }
 
-  GroupName group_ = 0;
+  GroupId group_ = 0;
   Series rounds_{true}, counters_{true};
   BoundsSeries mesh_, of_group_, truth_, pulses_;
   std::vector<Neighbour> neighbours_;
@@ -178,7 +180,7 @@ Bytes encode_trails(std::span<const Trail> trails) {
   out.byte(kTrailVersion);
   const Answer first = trails.empty() ? Answer{} : trails.front().answer;
   out.word(first.boot);
-  out.varint(first.era);
+  out.varint(first.era.number);
   out.varint(trails.size());
   TrailCoder coder;
   for (const Trail& trail : trails) coder.write(out, trail);
@@ -199,13 +201,14 @@ Bytes join_trails(std::span<const Bytes> bodies) {
 
 std::vector<Trail> read_trails(ByteView body) {
   Reader in(body);
-  if (in.byte() != kTrailVersion) return {};
+  const std::uint8_t version = in.byte();
+  if (version != kTrailVersion && version != kHalfNamedVersion) return {};
   const Trail blank{.answer = {.reason = Reason::none,
                                .boot = in.word<BootId>(),
-                               .era = static_cast<std::uint32_t>(in.varint(~0U))}};
+                               .era = {static_cast<std::uint32_t>(in.varint(~0U))}}};
   std::vector<Trail> trails(in.varint(kMaxTrailsInNote), blank);
   TrailCoder coder;
-  for (Trail& trail : trails) coder.read(in, trail);
+  for (Trail& trail : trails) coder.read(in, version, trail);
   return in.done() ? trails : std::vector<Trail>();
 }
 

@@ -25,10 +25,11 @@ struct TrailLink {
 };
 
 struct Trail {
-  /// The device's answer at the trail's instant, `answer.counter`. Its `reason` is not kept.
+  /// The device's answer at the trail's instant, `answer.counter`. Its `reason` and its era's name are not
+  /// kept.
   Answer answer;
   /// The group that it followed, and that group's time in units of `kTrailGap`; both 0 if it had none.
-  GroupName group = 0;
+  GroupId group = 0;
   std::int64_t round = 0;
   std::vector<TrailLink> links;
   std::optional<Pulse> pulse;  ///< Its own feed's latest.

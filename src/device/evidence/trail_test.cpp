@@ -16,9 +16,18 @@ std::vector<Trail> some_trails(Random& random, std::int64_t count) {
     const MeshTime time{round * kTrailGap + random.below(10'000)};
     const Interval<MeshTime> around{time - 90'000 - random.below(20'000),
                                     time + 90'000 + random.below(20'000)};
-    trails.push_back({{Status::synchronized, Reason::none, at, 7, 1, time, around, true, 9, around,
+    trails.push_back({{Status::synchronized,
+                       Reason::none,
+                       at,
+                       7,
+                       {1},
+                       time,
+                       around,
+                       true,
+                       {9, 8},
+                       around,
                        Interval<TrueTime>{{around.earliest.ns}, {around.latest.ns}}},
-                      9,
+                      {9, 8},
                       round});
     for (DeviceId device = 0; device < 8; ++device) {
       const Nanos theirs = at.ns + device * (kSecond + each * 250'000) + random.below(10'000);

@@ -18,7 +18,7 @@ struct Listener {
     charter({{{0, 1}, {1, 1}, {2, 1}, {3, 1}}, 0, kBorn});
   }
 
-  void charter(const Charter& charter) { datum = {group_of(charter, ed25519()), charter}; }
+  void charter(const Charter& charter) { datum = {group_of(charter, *mine.roster), charter}; }
 
   static Neighbour neighbour(DeviceId device, BootId boot = 1) {
     Neighbour neighbour({}, false, false);

@@ -35,7 +35,7 @@ class TestScene {
     return group(charter, terms);
   }
   [[nodiscard]] Datum group(const Charter& charter, const Line& terms = {}) const {
-    Datum datum{group_of(charter, ed25519()), charter};
+    Datum datum{group_of(charter, roster()), charter};
     std::fill_n(datum.lines.begin(), datum.size(), terms);
     return restated(datum, now);
   }
@@ -103,6 +103,7 @@ class TestScene {
         .echoes = {{.sequence = neighbourhood.sent().latest(), .received = now.ns - kMillisecond + flight}}};
     News news{speaker.position};
     if (speaker.datum) {
+      news.position.era = tag_of(roster().era().id());
       const Counter heard = std::min(now, speaker.cut_off);
       const Datum datum = restated(*speaker.datum, heard);
       const Nanos doubt = 20 * kMicrosecond + drift(now - heard, 10 * kPpm);

@@ -54,9 +54,9 @@ std::vector<DeviceId> read_devices(Reader& in, std::size_t most) {
 
 }  // namespace
 
-std::optional<std::uint32_t> era_of(const Health& health, const Roster& roster) {
+std::optional<EraId> era_of(const Health& health, const Roster& roster) {
   const RosterPtr held = roster.at_version(health.roster_version);
-  return held && head_tag(*held) == health.roster_head ? std::optional(held->era().number) : std::nullopt;
+  return held && head_tag(*held) == health.roster_head ? std::optional(held->era().id()) : std::nullopt;
 }
 
 void write_health(Writer& out, const Health& health) {
@@ -72,7 +72,7 @@ void write_health(Writer& out, const Health& health) {
   out.byte(squeeze(health.group_half_width));
   out.byte(squeeze(health.backlog));
   out.byte(squeeze((health.disk_bytes + kKiB - 1) / kKiB));
-  out.word(health.group_half_width ? health.group : 0);
+  write_name(out, health.group_half_width ? health.group : 0);
   out.varint(health.software);
   out.varint(health.roster_version);
   out.word(health.roster_head);
@@ -112,7 +112,7 @@ Health read_health(Reader& in) {
                 .made = made};
   health.backlog = expand(in.byte());
   health.disk_bytes = expand(in.byte()) * kKiB;
-  health.group = in.word<GroupName>();
+  health.group = read_name(in);
   health.software = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
   health.roster_version = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
   health.roster_head = in.word<std::uint32_t>();

@@ -38,7 +38,7 @@ struct Health {
   bool cloned = false;           ///< Two units report under its key. A gateway finds that out.
   std::optional<Nanos> half_width;
   std::optional<Nanos> group_half_width;
-  GroupName group = 0;             ///< Meaningful only with `group_half_width`.
+  GroupId group = 0;               ///< Meaningful only with `group_half_width`.
   std::uint64_t backlog = 0;       ///< Entries of stamps that no archive holds.
   Nanos backlog_age = 0;           ///< The oldest of those has waited at least this long.
   std::uint64_t unrefillable = 0;  ///< Entries that are neither on its disk nor in any archive.
@@ -63,7 +63,7 @@ constexpr std::uint32_t software_number(std::uint32_t major, std::uint32_t minor
 }
 
 /// The era in which its sender is. Absent if it holds a version that is not in this roster's history.
-std::optional<std::uint32_t> era_of(const Health& health, const Roster& roster);
+std::optional<EraId> era_of(const Health& health, const Roster& roster);
 
 void write_health(Writer& out, const Health& health);
 Health read_health(Reader& in);

@@ -29,7 +29,7 @@ class LogMesh {
       if (timeless) return {.counter = at, .boot = boot};
       const MeshTime time{1'800'000'000 * kSecond + started + at.ns};
       const Interval<MeshTime> around{time - 90'000 - at.ns % 500, time + 80'000};
-      return {Status::synchronized, Reason::none, at, boot, 0, time, around, false, 77, around};
+      return {Status::synchronized, Reason::none, at, boot, {}, time, around, false, 77, around};
     }
     [[nodiscard]] std::optional<Answer> answer_for(Member neighbour, Counter theirs) const override {
       if (neighbour.boot != mesh.nodes[neighbour.device].boot) return std::nullopt;

@@ -148,7 +148,7 @@ TEST(Device, AKeyThatIsRevokedWithANewEraIsShutOutWhileTheEraWaitsForForecasts) 
   ASSERT_EQ(device.boot(), boot);
   EXPECT_EQ(std::ranges::count(device.report(room.now(0)).neighbours, 5U, &NeighbourReport::device), 0);
   const auto stamp = Verifier(next).verify(room.stamp(0).record).stamp();
-  EXPECT_EQ(std::pair(stamp.answer.era, stamp.answer.status), std::pair(0U, Status::synchronized));
+  EXPECT_EQ(std::pair(stamp.answer.era.number, stamp.answer.status), std::pair(0U, Status::synchronized));
 }
 
 TEST(Device, WithLittleMemoryItKeepsTimeAndFinishesItsStampsButTakesOnNothing) {

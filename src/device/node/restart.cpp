@@ -15,7 +15,7 @@ constexpr std::uint64_t kFenceToken = Membership::kDiskToken | 0xFE;
 
 std::optional<Credentials> Restarts::take(const Credentials& credentials) {
   const auto is_later = [&](const RosterPtr& roster) {
-    return roster->era().number != identity_.roster->era().number;
+    return roster->era().id() != identity_.roster->era().id();
   };
   RosterPtr last = credentials.roster;
   if (!is_later(last)) return credentials;

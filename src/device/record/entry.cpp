@@ -1,5 +1,6 @@
 #include "device/record/entry.h"
 
+#include "device/evidence/evidence.h"
 #include "device/record/cbor.h"
 
 namespace meshtime {
@@ -30,10 +31,10 @@ void write_stamp(CborWriter& out, const Stamp& stamp, bool first_version) {
     out.null();
   }
   write_interval(out, answer.interval);
-  out.boolean(answer.anchored).natural(answer.group);
+  out.boolean(answer.anchored).natural(answer.group.high);
   write_interval(out, answer.group_interval);
   write_interval(out, answer.true_interval);
-  if (!first_version) out.natural(answer.era).text(stamp.label);
+  if (!first_version) out.natural(answer.era.number).text(stamp.label);
 }
 
 void write_terms(CborWriter& out, const Terms& terms) {
@@ -57,6 +58,26 @@ Terms terms_of(const Roster& roster) {
   const MineRules& rules = roster.rules();
   return {roster.authority(), roster.version(), rules.ratings.of_bounds(), rules.tolerated_faults,
           RosterBinding{roster.head(), rules.calendar, rules.calendar_tick}};
+}
+
+bool name_timescales(Entry& entry, const Roster& newest) {
+  const RosterPtr roster = newest.at_version(entry.terms.roster_version);
+  if (!roster || (entry.terms.binding && entry.terms.binding->digest != roster->head())) return false;
+  entry.era = roster->era().id();
+  for (Stamp& stamp : entry.stamps) stamp.answer.era = era_beside(entry, stamp.answer.era.number);
+  for (const SharedBytes& part : entry.parts) {
+    const GroupId group = group_in(*part, *roster);
+    for (Stamp& stamp : entry.stamps) {
+      if (stamp.answer.group.high == group.high &&
+          std::ranges::any_of(stamp.parts, [&](std::uint8_t used) { return entry.parts[used] == part; }))
+        stamp.answer.group = group;
+    }
+  }
+  return true;
+}
+
+EraId era_beside(const Entry& entry, std::uint32_t number) {
+  return number == entry.era.number ? entry.era : EraId{number};
 }
 
 // The keys are in the order of RFC 8949 section 4.2.1: shorter first, then by their bytes.

@@ -47,7 +47,7 @@ Terms terms_of(const Roster& roster);
 
 struct Stamp {
   Digest digest{};  ///< SHA-256 of the event.
-  Answer answer;    ///< Its `boot` is the log's.
+  Answer answer;    ///< Its `boot` is the log's. Its names are whole only after `name_timescales`.
   /// The entry's parts that the answer derives from, in the order that `derive_answer` takes them.
   std::vector<std::uint8_t> parts;
   std::string label;  ///< See device/record/label.h. Empty if there is none.
@@ -87,10 +87,18 @@ struct Entry {
   std::vector<Stamp> stamps;
   std::vector<Note> notes;
   Signature signature{};
+  EraId era;  ///< That of its terms. It is not written, so it is known only after `name_timescales`.
 
   /// Version 1 has no binding, labels or eras.
   [[nodiscard]] std::uint8_t version() const { return terms.binding ? kEntryVersion : 1; }
 };
+
+/// An entry states only its era's number and the first half of a group's name, as its roster and its evidence
+/// give the rest. This fills that in. False, with nothing changed, if `newest` does not hold that roster.
+bool name_timescales(Entry& entry, const Roster& newest);
+/// The era that a stamp, trail or receipt of a named entry means by this number. Its name is 0 if it is not
+/// the entry's own.
+EraId era_beside(const Entry& entry, std::uint32_t number);
 
 /// Everything but the signature, as deterministic CBOR: the payload of the entry's records.
 Bytes encode_payload(const Entry& entry);

@@ -62,18 +62,20 @@ class TimeCoder {
 void write_stamp(Writer& out, const Stamp& stamp, const Stamp& last, TimeCoder& times, bool first_version) {
   const Answer& answer = stamp.answer;
   const bool new_state = answer.status != last.answer.status || answer.reason != last.answer.reason;
-  const unsigned flags =
-      (answer.time ? kHasTime : 0) | (answer.interval ? kHasInterval : 0) |
-      (answer.group_interval ? kHasGroupInterval : 0) | (answer.true_interval ? kHasTrueInterval : 0) |
-      (answer.anchored ? kAnchored : 0) | (new_state ? kNewState : 0) |
-      (answer.group != last.answer.group ? kNewGroup : 0) | (stamp.parts != last.parts ? kNewParts : 0) |
-      (answer.era != last.answer.era ? kNewEra : 0) | (stamp.label != last.label ? kNewLabel : 0);
+  const unsigned flags = (answer.time ? kHasTime : 0) | (answer.interval ? kHasInterval : 0) |
+                         (answer.group_interval ? kHasGroupInterval : 0) |
+                         (answer.true_interval ? kHasTrueInterval : 0) | (answer.anchored ? kAnchored : 0) |
+                         (new_state ? kNewState : 0) |
+                         (answer.group.high != last.answer.group.high ? kNewGroup : 0) |
+                         (stamp.parts != last.parts ? kNewParts : 0) |
+                         (answer.era.number != last.answer.era.number ? kNewEra : 0) |
+                         (stamp.label != last.label ? kNewLabel : 0);
   first_version ? out.byte(static_cast<std::uint8_t>(flags)) : out.varint(flags);
   out.raw(stamp.digest);
   if (new_state) out.varint(static_cast<unsigned>(answer.reason) * 4 + static_cast<unsigned>(answer.status));
-  if ((flags & kNewGroup) != 0) out.word(answer.group);
+  if ((flags & kNewGroup) != 0) out.word(answer.group.high);
   if ((flags & kNewParts) != 0) out.sized(stamp.parts);
-  if ((flags & kNewEra) != 0) out.varint(answer.era);
+  if ((flags & kNewEra) != 0) out.varint(answer.era.number);
   if ((flags & kNewLabel) != 0) out.sized(bytes_of(stamp.label));
   times.write(out, TimeCoder::counter, answer.counter.ns);
   if (answer.time) times.write(out, TimeCoder::time, answer.time->ns);
@@ -93,9 +95,9 @@ void read_stamp(Reader& in, Stamp& stamp, const Entry& entry, TimeCoder& times) 
     answer.status = static_cast<Status>(state % 4);
     answer.reason = static_cast<Reason>(state / 4);
   }
-  if ((flags & kNewGroup) != 0) answer.group = in.word<GroupName>();
+  if ((flags & kNewGroup) != 0) answer.group = in.word<std::uint64_t>();
   if ((flags & kNewParts) != 0) stamp.parts = read_part_indexes(in, entry.parts.size());
-  if ((flags & kNewEra) != 0) answer.era = static_cast<std::uint32_t>(in.varint(~0U));
+  if ((flags & kNewEra) != 0) answer.era.number = static_cast<std::uint32_t>(in.varint(~0U));
   if ((flags & kNewLabel) != 0) stamp.label = read_label(in);
   answer.anchored = (flags & kAnchored) != 0;
   answer.counter = {times.read(in, TimeCoder::counter)};

@@ -46,7 +46,7 @@ Entry any_entry(Random& random, const Roster& roster) {
                     any_interval<TrueTime>(random)};
     if (random.below(2) == 0) stamp.answer.time = MeshTime{any_time(random)};
     if (entry.version() > 1) {
-      stamp.answer.era = static_cast<std::uint32_t>(random.below(2) * 200);
+      stamp.answer.era.number = static_cast<std::uint32_t>(random.below(2) * 200);
       stamp.label = random.below(2) == 0 ? "" : "gas alarm \u00e5";
     }
     stamp.parts.assign(random.next() % 2, static_cast<std::uint8_t>(random.next() % entry.parts.size()));

@@ -23,15 +23,20 @@ std::optional<Interval<T>> shifted(const std::optional<Interval<T>>& bounds, Nan
 }
 
 /// The group that a receipt's `group_interval` is about.
-std::optional<GroupName> first_group(const Entry& entry) {
+std::optional<GroupId> first_group(const Entry& entry) {
   for (const Stamp& stamp : entry.stamps) {
     if (stamp.answer.group_interval) return stamp.answer.group;
   }
   return std::nullopt;
 }
 
-bool names_group(const Answer& answer, std::optional<GroupName> group) {
+bool names_group(const Answer& answer, std::optional<GroupId> group) {
   return answer.group_interval && answer.group == group;
+}
+
+/// A holder that has yet to get the entry's roster knows only the first half of its group's name.
+bool is_in(const Answer& own, std::optional<GroupId> group) {
+  return group == own.group || group == GroupId(own.group.high);
 }
 
 /// The least bounds at the first reading that, once carried, hold everything added.
@@ -67,7 +72,7 @@ std::int64_t gain_ppm_of(const std::vector<Seen>& seen) {
   return std::clamp(gained * kMillion / span, -kMaxGainPpm, kMaxGainPpm);
 }
 
-void vouch(Receipt& receipt, const Entry& entry, const std::vector<Seen>& seen) {
+void vouch(Receipt& receipt, const Entry& entry, std::optional<EraId> era, const std::vector<Seen>& seen) {
   receipt.gain_ppm = gain_ppm_of(seen);
   const auto group = first_group(entry);
   Cover<MeshTime> mesh;
@@ -76,10 +81,10 @@ void vouch(Receipt& receipt, const Entry& entry, const std::vector<Seen>& seen) 
   for (std::size_t i = 0; i < seen.size(); ++i) {
     const Answer& own = seen[i].answer;
     const Nanos carry = carried(seen[i].step, receipt.gain_ppm);
-    mesh.add(own.era == receipt.era ? own.interval : std::nullopt, carry);
+    mesh.add(own.era == era ? own.interval : std::nullopt, carry);
     truth.add(own.true_interval, carry);
     if (names_group(entry.stamps[i].answer, group))
-      of_group.add(own.group == group ? own.group_interval : std::nullopt, carry);
+      of_group.add(is_in(own, group) ? own.group_interval : std::nullopt, carry);
   }
   receipt.reading = {mesh.bounds(), of_group.bounds(), truth.bounds()};
 }
@@ -88,8 +93,12 @@ void vouch(Receipt& receipt, const Entry& entry, const std::vector<Seen>& seen) 
 
 Receipt testify(const Entry& entry, const Digest& hash, DeviceId holder, const Answer& on_arrival,
                 const AnswerFor& answer_for) {
-  Receipt receipt{entry.log, entry.seq, hash, holder, on_arrival.interval};
-  receipt.era = on_arrival.era;
+  // A receipt gives only its era's number, so it says nothing of a time that would pass for the entry's.
+  const bool twin = on_arrival.era.number != 0 && on_arrival.era != entry.era &&
+                    (entry.era.name == 0 || entry.era.number == on_arrival.era.number);
+  const auto era = twin ? std::nullopt : std::optional(on_arrival.era);
+  Receipt receipt{entry.log, entry.seq, hash, holder, era ? on_arrival.interval : std::nullopt};
+  receipt.era = on_arrival.era.number;
   std::vector<Seen> seen;
   for (const Stamp& stamp : entry.stamps) {
     const auto step = step_from_first(entry, stamp);
@@ -98,7 +107,7 @@ Receipt testify(const Entry& entry, const Digest& hash, DeviceId holder, const A
     seen.push_back({*step, *own});
   }
   if (!seen.empty() && seen.size() == entry.stamps.size()) {
-    vouch(receipt, entry, seen);
+    vouch(receipt, entry, era, seen);
     receipt.reading.age = on_arrival.counter - seen.front().answer.counter;
   }
   return fitted(receipt);

@@ -13,7 +13,7 @@ constexpr Nanos kToday = 1'800'000'000 * kSecond;
 Answer holder_answer(Counter theirs, std::int64_t gain_ppm, Nanos half_width) {
   const Nanos time = kToday + theirs.ns + theirs.ns / 1'000'000 * gain_ppm;
   return {.counter = theirs + 5 * kSecond,
-          .era = 1,
+          .era = {1},
           .interval = {{{time - half_width}, {time + half_width}}},
           .group = 9,
           .group_interval = {{{time - 90'000}, {time + 90'000}}},

@@ -36,7 +36,12 @@ Problem RosterHistory::open(ByteView file, std::shared_ptr<const void> owner) {
   const auto [anchors, unknown_role] = roster_format::any_anchor(founding_entries_);
   if (unknown_role) return unknown_role;
   versions_.push_back({consumed(file, in), header_.devices});
-  settings_.push_back({0, anchors, header_.rules, {0, header_.effective}, header_.authority, header_.spare});
+  settings_.push_back({0,
+                       anchors,
+                       header_.rules,
+                       {0, header_.effective, name_from(head_)},
+                       header_.authority,
+                       header_.spare});
   for (std::uint32_t index = 0; index < header_.places; ++index) {
     if (Problem problem = check_enrolled(placed_device(index))) return problem;
     if (index > 0 && placed_device(index) <= placed_device(index - 1))
@@ -130,7 +135,8 @@ Problem RosterHistory::change_settings(const roster_format::Update& update) {
       if (Problem problem = check_rules(next.rules)) return problem;
     }
   } else {
-    if (update.change == Change::new_era) next.era = {next.era.number + 1, update.effective};
+    if (update.change == Change::new_era)
+      next.era = {next.era.number + 1, update.effective, name_from(head_), next.era.name};
     ++next.seating;
     std::vector<DeviceId> voters;
     while (!in.rest().empty()) voters.push_back(in.word<DeviceId>());

@@ -11,8 +11,7 @@
 #include <string_view>
 #include <vector>
 
-#include "common/base/codec.h"
-#include "common/base/ids.h"
+#include "common/base/names.h"
 #include "common/base/problem.h"
 #include "common/base/ratings.h"
 #include "common/crypto/crypto.h"
@@ -75,6 +74,10 @@ inline constexpr std::array<std::string_view, 3> kCalendarKinds{"none", "saved",
 struct Era {
   std::uint32_t number = 0;
   TrueTime date;  ///< When the authority signed it, by its own clock.
+  Name name;      ///< From the head of the version that began it.
+  Name follows;   ///< The name of the era before it in this history.
+
+  [[nodiscard]] EraId id() const { return {number, name}; }
 };
 
 /// What every device in a mine must agree on.

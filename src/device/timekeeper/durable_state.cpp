@@ -32,7 +32,7 @@ MeshTime ceiling_of_version_1(const Recall& recall, const Ratings& ratings, Coun
 
 }  // namespace
 
-DurableState::DurableState(const MineRules& rules, std::uint32_t era, CalendarTime calendar_zero,
+DurableState::DurableState(const MineRules& rules, EraId era, CalendarTime calendar_zero,
                            const HostClocks& clocks)
     : rules_(rules),
       clocks_(clocks),
@@ -104,20 +104,23 @@ void DurableState::renew_old_recall(Saved& saved, Counter now) const {
 }
 
 void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
-  Saved saved = decode_saved(bytes, calendar_zero_.value_or(CalendarTime{}), era.number, clocks_);
+  Saved saved = decode_saved(bytes, calendar_zero_.value_or(CalendarTime{}), era.id(), clocks_);
+  // Before 0.5 a device could hold only one history, and kept only its era's number.
+  if (saved.era.name == 0 && saved.era.number == era.number) saved.era.name = era.name;
+  if (saved.era.name == 0 && saved.era.number + 1 == era.number) saved.era.name = era.follows;
   // Its instants name no calendar, so they are put under this one now, or never believed again.
   dirty_ = dirty_ || saved.outdated;
   renew_old_recall(saved, now);
-  const bool of_last_era = saved.recall && saved.era + 1 == era.number;
+  const bool of_last_era = saved.recall && saved.era.name == era.follows;
   if (saved.of_version_1 && saved.recall &&
-      (saved.era != era.number || rules_.calendar == CalendarKind::none)) {
+      (saved.era != era.id() || rules_.calendar == CalendarKind::none)) {
     saved.ceiling = ceiling_of_version_1(*saved.recall, rules_.ratings, now) + saved.lead_s * kSecond +
                     rules_.calendar_tick;
     saved.recall.reset();
     dirty_ = true;
   }
-  if (saved.era != era.number) {
-    saved = {.era = era.number,
+  if (saved.era != era.id()) {
+    saved = {.era = era.id(),
              .ceiling = ceiling_is_latest_ ? saved.ceiling : last_time_given(saved),
              .ceiling_is_rough = saved.recall ? !saved.recall_is_brisk : saved.ceiling_is_rough};
     dirty_ = dirty_ || saved.ceiling;

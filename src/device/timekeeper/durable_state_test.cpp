@@ -19,7 +19,7 @@ struct Machine {
   /// `behind` is how far the calendar's reading is.
   void start(Nanos behind, const Era& era = {}) {
     own.at_pivot -= own.at(now);
-    durable = DurableState(rules, era.number, {kCalendarEpoch + calendar.reading(now) - behind});
+    durable = DurableState(rules, era.id(), {kCalendarEpoch + calendar.reading(now) - behind});
     durable.restore(disk, era, counter());
     voter = Voter(rules);
     voter.forget(counter(), durable.on_disk().undertaking);
@@ -69,7 +69,7 @@ struct Machine {
   TestClock calendar;
   Bytes disk;
   std::optional<Bytes> writing;
-  DurableState durable{rules, 0, {}};
+  DurableState durable{rules, {0}, {}};
   Voter voter{rules};
   std::vector<TestLease> granted;
 };
@@ -239,10 +239,10 @@ TEST(DurableState, AnUpgradeBoundsTheLastTimeGivenByTheCalendarUnlessThatWasRese
   MineRules rules;
   rules.calendar = CalendarKind::none;
   const auto leap = [&](Nanos calendar_zero) {
-    DurableState upgraded(rules, 0, {calendar_zero});
+    DurableState upgraded(rules, {0}, {calendar_zero});
     upgraded.restore(old.view(), {}, {});
     EXPECT_TRUE(upgraded.beyond_feeds());
-    DurableState next(rules, 1, {calendar_zero + 900 * kSecond});
+    DurableState next(rules, {1}, {calendar_zero + 900 * kSecond});
     next.restore(upgraded.poll({}).value_or(Bytes{}), {.number = 1}, {});
     return next.known().ceiling.value_or(MeshTime{}) - kRecalled;
   };
@@ -256,7 +256,7 @@ TEST(DurableState, ACalendarThatIsResetByDecadesDoesNotLowerTheCeilingOfANewEra)
   const Bytes disk =
       encode_saved({.history = true, .recall = Recall{Counter{}, {kRecalled, kRecalled}, kRecalled}},
                    CalendarTime{kCalendarEpoch});
-  DurableState durable({}, 1, {0});
+  DurableState durable({}, {1}, {0});
   durable.restore(disk, {.number = 1}, {});
   EXPECT_GT(durable.known().ceiling, kRecalled + 600 * kSecond)
       << "a recall with an instant is kept that long";
@@ -268,19 +268,19 @@ Recall recall_at(Counter at) { return {at, {kGiven, kGiven}, kGiven, 0, 0}; }
 
 /// The instant of the recall on that disk, in a start whose calendar is rated.
 std::optional<Counter> instant_in(ByteView disk, CalendarTime zero, const HostClocks& clocks = {}) {
-  DurableState next(on_battery(kSecond), 0, zero, clocks);
+  DurableState next(on_battery(kSecond), {0}, zero, clocks);
   next.restore(disk, {}, {});
   return next.known().recall.value().at;
 }
 
 TEST(DurableState, TheDateOfAnEraLowersNoCeiling) {
-  DurableState next({}, 1, {kCalendarEpoch});
+  DurableState next({}, {1}, {kCalendarEpoch});
   next.restore(encode_saved({.history = true, .recall = recall_at({})}, {}), {1, {kCalendarEpoch}}, {});
   EXPECT_GT(next.known().ceiling, MeshTime{kCalendarEpoch + 600 * kSecond});
 }
 
 TEST(DurableState, ACalendarThatWasSetBeforeItWasRatedCountsOnlyAsItHasRunSince) {
-  DurableState durable({}, 0, {kCalendarEpoch + 45 * kSecond});
+  DurableState durable({}, {0}, {kCalendarEpoch + 45 * kSecond});
   durable.restore({}, {}, {});
   durable.on_calendar({kCalendarEpoch}, {10 * kSecond});
   durable.remember(recall_at({100 * kSecond}));
@@ -302,7 +302,7 @@ TEST(DurableState, AnInstantCountsOnlyOnTheCalendarThatItWasSavedAgainst) {
 }
 
 TEST(DurableState, ACounterThatNobodySeesCarriesTheRecallOnlyWhileItKeepsToTheCalendar) {
-  DurableState durable({}, 0, {kCalendarEpoch});
+  DurableState durable({}, {0}, {kCalendarEpoch});
   durable.restore({}, {}, {});
   durable.remember(recall_at({}));
   durable.on_calendar({kCalendarEpoch + kSecond}, {100 * kSecond});
@@ -314,7 +314,7 @@ TEST(DurableState, ACounterThatNobodySeesCarriesTheRecallOnlyWhileItKeepsToTheCa
 
 TEST(DurableState, AChipThatIsCoarserThanItsRatingCountsFromWhenItIsRatedAnew) {
   const HostClocks clocks{.calendar = {.name = 1, .tick = kSecond}};
-  DurableState durable(on_battery(100 * kMillisecond), 0, {kCalendarEpoch}, clocks);
+  DurableState durable(on_battery(100 * kMillisecond), {0}, {kCalendarEpoch}, clocks);
   durable.restore({}, {}, {});
   for (int round = 0; round < 5; ++round)
     EXPECT_FALSE(durable.on_calendar({kCalendarEpoch - 900 * kMillisecond}, {round * kSecond}));

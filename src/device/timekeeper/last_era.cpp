@@ -13,7 +13,7 @@ constexpr Nanos kFurthestBehind = kWorthWaiting + kMostAhead;
 enum class Word : std::uint8_t { any, of_this_group };
 
 bool neighbours_carry_on(const Situation& situation, Word word) {
-  const std::uint32_t era = situation.roster->era().number;
+  const EraTag era = tag_of(situation.roster->era().id());
   const auto& view = situation.followed;
   return std::ranges::count_if(situation.peers->all(),
                                [&](const Peer& peer) {
@@ -96,14 +96,14 @@ std::optional<EarlierEra> LastEra::parting_warning(std::optional<MeshTime> time,
 std::optional<MeshTime> LastEra::ceiling(const Situation& situation, const Saved& saved,
                                          MeshTime at_start) const {
   if (left_) return saved.ceiling;
-  const std::uint32_t era = situation.roster->era().number;
+  const EraTag era = tag_of(situation.roster->era().id());
   // A neighbour in another era may be about to bring a roster that this device once had.
   const bool others =
       std::ranges::any_of(situation.peers->all(), [&](const Peer& peer) { return peer.position.era != era; });
-  if (era == 0 || saved.recall)
+  if (era.number == 0 || saved.recall)
     return std::max(saved.ceiling, others ? std::optional(at_start + kFurthestBehind) : std::nullopt);
   // With only one earlier era, two that saw its time carry on outvote a warning.
-  const bool refuted = era == 1 && neighbours_carry_on(situation, Word::of_this_group);
+  const bool refuted = era.number == 1 && neighbours_carry_on(situation, Word::of_this_group);
   return std::max({on_disk(situation, saved), std::optional(at_start + kFurthestBehind),
                    refuted ? std::nullopt : warned_of(situation)});
 }

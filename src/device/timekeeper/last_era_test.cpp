@@ -20,12 +20,12 @@ class NewEra : public testing::Test, protected TestScene {
   }
   void says_it_carries_on(DeviceId device, std::uint32_t era = 1) {
     speakers[device].position.carries_on = true;
-    speakers[device].position.era = era;
+    speakers[device].position.era = tag_of({era, roster().era().name});
   }
 
   LastEra last;
   const MeshTime on_disk = time() + 600 * kSecond;
-  Saved saved{.era = 1, .ceiling = on_disk};
+  Saved saved{.era = {1}, .ceiling = on_disk};
 };
 
 TEST_F(NewEra, ADeviceThatWasOffKeepsToItsDiskUnlessTwoNeighboursOfThisEraKnowBetter) {
@@ -60,24 +60,25 @@ TEST_F(NewEra, AnEmptyDiskWaitsAsLongAsTheNewTimeCanBeBehind) {
 
 TEST_F(NewEra, ADiskThatMayBeOldWaitsForOneNeighboursWordOfAnEarlierEra) {
   const MeshTime far = time() + 86'400 * kSecond;
-  speakers[1].position = {.era = 1, .earlier_era = EarlierEra{far.ns / kSecond}};
-  EXPECT_GT(last.ceiling(situation(), {.era = 1, .ceiling_is_older = true}, time()), far);
+  speakers[1].position = {.era = tag_of(roster().era().id()), .earlier_era = EarlierEra{far.ns / kSecond}};
+  EXPECT_GT(last.ceiling(situation(), {.era = {1}, .ceiling_is_older = true}, time()), far);
   EXPECT_GT(last.ceiling(situation(), saved, time()), far);
-  EXPECT_FALSE(last.ceiling(situation(), {.era = 1, .recall = Recall{}}, time())) << "it has passed them all";
+  EXPECT_FALSE(last.ceiling(situation(), {.era = {1}, .recall = Recall{}}, time()))
+      << "it has passed them all";
 }
 
 TEST_F(NewEra, ADeviceWarnsOfTheLastErasTimeForAsLongAsThisOneIsFarBehind) {
   last.carry_on(time(), now);
   run(1000 * kSecond);
   Situation known = situation();
-  EXPECT_TRUE(last.warning(known, {.era = 1})) << "it has not seen this era's time";
+  EXPECT_TRUE(last.warning(known, {.era = {1}})) << "it has not seen this era's time";
   known.followed = {.course = {now.ns, time().ns - kWorthWaiting}};
-  EXPECT_TRUE(last.warning(known, {.era = 1})) << "a group with no lease may yet give way to another";
+  EXPECT_TRUE(last.warning(known, {.era = {1}})) << "a group with no lease may yet give way to another";
   known.followed->summary.leased_until = MeshTime::never();
-  EXPECT_FALSE(last.warning(known, {.era = 1}));
+  EXPECT_FALSE(last.warning(known, {.era = {1}}));
   EXPECT_TRUE(LastEra().parting_warning(time(), {}, now)) << "its neighbours may be in the next era already";
   known.followed->course.y -= kWorthWaiting;
-  const EarlierEra told = last.warning(known, {.era = 1}).value_or(EarlierEra{});
+  const EarlierEra told = last.warning(known, {.era = {1}}).value_or(EarlierEra{});
   EXPECT_EQ(told.reached_s, divide_up(time().ns, kSecond));
   EXPECT_TRUE(told.runs_on);
 }

@@ -14,7 +14,7 @@ std::optional<Trail> make_trail(const Situation& situation, Interval<Nanos> span
     return std::nullopt;
 
   Trail trail{.answer = answer_at(instant),
-              .group = view != nullptr ? view->datum().group.name : 0,
+              .group = view != nullptr ? view->datum().group : 0,
               .round = view != nullptr ? round : 0};
   if (trail.answer.group != trail.group) trail.answer.group_interval.reset();
   const Neighbourhood& neighbourhood = *situation.neighbourhood;

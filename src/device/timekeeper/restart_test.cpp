@@ -235,8 +235,8 @@ TEST(Restart, NoNumberOfRestartsMovesTheRate) {
 TEST(Restart, ATimeThatABrokenCounterGaveIsNotWaitedFor) {
   TestRoom room(6, 0, 3);
   room.run(60 * kSecond);
-  const Recall sound = decode_saved(room.nodes[5].disk, {}, 0).recall.value();
-  DurableState durable({}, 0, {});
+  const Recall sound = decode_saved(room.nodes[5].disk, {}, {}).recall.value();
+  DurableState durable({}, {0}, {});
   durable.restore(room.nodes[5].disk, {}, {});
   const MeshTime wild = sound.guess + 86'400 * kSecond;
   durable.remember({Counter{}, {wild, wild}, wild});
@@ -309,7 +309,7 @@ Bytes in_version_2(const Recall& recall) {
 }
 
 TEST(Restart, AnEarlierReleasesFineCalendarCountsThoughTheChipIsCoarse) {
-  DurableState durable({.calendar = CalendarKind::battery, .calendar_tick = kMillisecond}, 0,
+  DurableState durable({.calendar = CalendarKind::battery, .calendar_tick = kMillisecond}, {0},
                        {TestRoom::kEpoch + 50 * kSecond}, {.calendar = {.tick = kSecond}});
   durable.restore(in_version_2({}), {}, {});
   EXPECT_TRUE(durable.carried().value_or(Mark{}).cone(Counter{}, {}).contains({5 * kSecond}));
@@ -323,7 +323,7 @@ TEST(Restart, AnEraAtAnUpgradeOfRatedCalendarsIsNotMinutesAhead) {
     if (page) clocks.calendar.last_word = {0, {-5 * kSecond}, {kLastGiven, kLastGiven}, kLastGiven};
     // With a page, it does not matter how late the calendar is.
     const CalendarTime zero{TestRoom::kEpoch + (page ? 845 : 145) * kSecond};
-    DurableState next({.calendar = CalendarKind::battery}, 1, zero, clocks);
+    DurableState next({.calendar = CalendarKind::battery}, {1}, zero, clocks);
     next.restore(in_version_2({{}, {kSaved, kSaved}, kSaved}), {.number = 1}, {});
     EXPECT_GT(next.known().ceiling, kLastGiven);
     EXPECT_LT(next.known().ceiling, kLastGiven + 60 * kSecond);
@@ -334,7 +334,7 @@ void upgrade_all(TestRoom& room, bool pages_are_left) {
   for (DeviceId device = 0; device < room.nodes.size(); ++device) {
     TestRoom::Node& node = room.nodes[device];
     const Answer last = room.answer(device);
-    node.disk = in_version_2(decode_saved(node.disk, {}, 0).recall.value());
+    node.disk = in_version_2(decode_saved(node.disk, {}, {}).recall.value());
     if (pages_are_left) node.calendar_base.last_word = {0, {}, last.interval.value(), last.time.value()};
   }
   start_all(room);
@@ -356,7 +356,7 @@ TEST(Restart, AnUpgradeKeepsTheTimeByThePagesThatKilledDaemonsLeft) {
 void stop_an_earlier_release(TestRoom& room) {
   room.run(100 * kSecond);
   for (TestRoom::Node& node : room.nodes) {
-    const Saved saved = decode_saved(node.disk, {}, 0);
+    const Saved saved = decode_saved(node.disk, {}, {});
     const MeshTime then{saved.recall.value().guess.ns / (600 * kSecond) * (600 * kSecond)};
     node.disk = encode_saved({.history = true,
                               .recall = Recall{{}, {then, then}, then, 0, saved.recall.value().past_truth},

@@ -15,11 +15,12 @@ enum Flag : unsigned {
   kBrisk = 32,
   kInDoubt = 64,
   kRebooted = 128,
-  kRoughCeiling = 256
+  kRoughCeiling = 256,
+  kNamedEra = 512
 };
 enum ClockFlag : unsigned { kByCalendar = 1, kByCounter = 2 };
 enum ItemFlag : unsigned { kHasInstant = 1, kHasTruth = 2, kSettled = 4, kUnanchored = 8, kWholeGroup = 16 };
-enum RecallFlag : unsigned { kHasGroup = 4, kHasPrediction = 8 };
+enum RecallFlag : unsigned { kHasGroup = 4, kHasPrediction = 8, kHasWholeGroup = 16 };
 
 // What to add to a saved instant, for a reading of this start's counter.
 using Carry = std::optional<Nanos>;
@@ -71,26 +72,27 @@ MeshTime read_time(Reader& in) { return {in.zigzag(kMaxTime)}; }
 
 void write_recall(Writer& out, const Recall& recall) {
   out.varint(flag_if(recall.at.has_value(), kHasInstant) | flag_if(recall.past_truth.has_value(), kHasTruth) |
-             flag_if(recall.group != 0, kHasGroup) |
+             flag_if(recall.group != 0, kHasWholeGroup) |
              flag_if(recall.predicted_ppb.has_value(), kHasPrediction));
   if (recall.at) out.zigzag(recall.at->ns);
   out.zigzag(recall.guess.ns);
   write_interval(out, recall.bounds, recall.guess);
   out.zigzag(recall.ppb);
   if (recall.past_truth) out.zigzag(*recall.past_truth);
-  if (recall.group != 0) out.word(recall.group);
+  if (recall.group != 0) write_name(out, recall.group);
   if (recall.predicted_ppb) out.zigzag(*recall.predicted_ppb);
 }
 
 void read_recall(Reader& in, Carry carry, Saved& saved) {
-  const std::uint64_t flags = in.varint(2 * kHasPrediction - 1);
+  const std::uint64_t flags = in.varint(2 * kHasWholeGroup - 1);
   Recall& recall = saved.recall.emplace();
   if ((flags & kHasInstant) != 0) recall.at = read_instant(in, carry);
   recall.guess = read_time(in);
   recall.bounds = read_interval(in, recall.guess);
   recall.ppb = in.zigzag(kMaxRatePpb);
   if ((flags & kHasTruth) != 0) recall.past_truth = in.zigzag(kMaxTime / 2);
-  if ((flags & kHasGroup) != 0) recall.group = in.word<GroupName>();
+  if ((flags & kHasGroup) != 0) recall.group = in.word<std::uint64_t>();
+  if ((flags & kHasWholeGroup) != 0) recall.group = read_name(in);
   if ((flags & kHasPrediction) != 0) recall.predicted_ppb = in.zigzag(kMaxRatePpb);
 }
 
@@ -100,8 +102,7 @@ void write_undertaking(Writer& out, const Undertaking& undertaking) {
              flag_if(undertaking.settled, kSettled) | flag_if(undertaking.unanchored, kUnanchored) |
              kWholeGroup);
   if (undertaking.at) out.zigzag(undertaking.at->ns);
-  out.word(undertaking.group.name);
-  out.word(undertaking.group.rest);
+  write_name(out, undertaking.group);
   out.zigzag(undertaking.bounds.earliest.ns);
   out.natural(undertaking.bounds.width());
   out.zigzag(undertaking.ppb);
@@ -117,8 +118,7 @@ Undertaking read_undertaking(Reader& in, Carry carry) {
   const std::uint64_t flags = in.varint(2 * kWholeGroup - 1);
   Undertaking undertaking{.settled = (flags & kSettled) != 0, .unanchored = (flags & kUnanchored) != 0};
   if ((flags & kHasInstant) != 0) undertaking.at = read_instant(in, carry);
-  undertaking.group = in.word<GroupName>();
-  if ((flags & kWholeGroup) != 0) undertaking.group.rest = in.word<std::uint64_t>();
+  undertaking.group = (flags & kWholeGroup) != 0 ? read_name(in) : in.word<std::uint64_t>();
   undertaking.bounds.earliest = read_time(in);
   undertaking.bounds.latest = undertaking.bounds.earliest + in.natural(kMaxCounter);
   undertaking.ppb = in.zigzag(kMaxRatePpb);
@@ -159,7 +159,7 @@ Saved read_version_1(Reader& in, Carry carry) {
     recall.bounds = Interval<MeshTime>{recall.guess, recall.guess}.widened(2 * saved.lead_s * kSecond);
   }
   if ((flags & kHasPledge) == 0) return saved;
-  in.word<GroupName>();
+  in.word<GroupId>();
   in.natural(kMaxTime);
   const MeshTime until{in.zigzag(kMaxTime)};
   in.zigzag(kMaxTime + kMaxCounter);
@@ -182,9 +182,11 @@ Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero
              flag_if(saved.undertaking.has_value(), kHasUndertaking) |
              flag_if(saved.ceiling.has_value(), kHasCeiling) | flag_if(saved.tie.has_value(), kHasTie) |
              flag_if(saved.recall_is_brisk, kBrisk) | flag_if(saved.recall_in_doubt, kInDoubt) |
-             flag_if(saved.rebooted_since, kRebooted) | flag_if(saved.ceiling_is_rough, kRoughCeiling));
-  out.varint(saved.era);
+             flag_if(saved.rebooted_since, kRebooted) | flag_if(saved.ceiling_is_rough, kRoughCeiling) |
+             kNamedEra);
+  out.varint(saved.era.number);
   out.natural(saved.lead_s);
+  write_name(out, saved.era.name);
   write_clocks(out, calendar_zero, clocks);
   if (saved.recall) write_recall(out, *saved.recall);
   if (saved.undertaking) write_undertaking(out, *saved.undertaking);
@@ -193,7 +195,7 @@ Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero
   return out.take();
 }
 
-Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, std::uint32_t era, const HostClocks& clocks) {
+Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, EraId era, const HostClocks& clocks) {
   if (bytes.empty()) return {.era = era};
   Reader in(bytes);
   const std::uint8_t version = in.byte();
@@ -204,9 +206,11 @@ Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, std::uint32_t era
     saved = read_version_1(in, carry);
   } else {
     if (version != 2 && version != kVersion) in.fail();
-    const std::uint64_t flags = in.varint(2 * kRoughCeiling - 1);
-    saved = {static_cast<std::uint32_t>(in.varint(UINT32_MAX)), (flags & kHasHistory) != 0,
+    const std::uint64_t flags = in.varint(2 * kNamedEra - 1);
+    saved = {{static_cast<std::uint32_t>(in.varint(UINT32_MAX))},
+             (flags & kHasHistory) != 0,
              in.natural(kMaxLeadSeconds)};
+    if ((flags & kNamedEra) != 0) saved.era.name = read_name(in);
     if (version == kVersion) carry = read_clocks(in, calendar_zero, clocks, saved);
     if ((flags & kHasRecall) != 0) read_recall(in, carry, saved);
     if ((flags & kHasUndertaking) != 0) saved.undertaking = read_undertaking(in, carry);

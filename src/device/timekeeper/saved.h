@@ -13,7 +13,7 @@
 namespace meshtime {
 
 struct Saved {
-  std::uint32_t era = 0;
+  EraId era;
   bool history = false;  ///< The era has had a time.
   std::int64_t lead_s = kUsualLeadSeconds;
   std::optional<Recall> recall;
@@ -41,7 +41,6 @@ Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero
 /// Instants come back on the counter that read 0 at `calendar_zero`: by a counter that ran on, or else by
 /// the calendar, taken at its word. Bytes that cannot be read count as a disk that has lost all but the fact
 /// that there was a time.
-Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, std::uint32_t era,
-                   const HostClocks& clocks = {});
+Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, EraId era, const HostClocks& clocks = {});
 
 }  // namespace meshtime

@@ -17,7 +17,7 @@ constexpr std::string_view kVersion2 =
     "0000000080a0d7c2bba3f1fa31f40328a01f090a80a0d7c2bba3f1fa310880f88089b4a3f1fa31";
 
 Saved full() {
-  return {.era = 3,
+  return {.era = {3},
           .history = true,
           .lead_s = 7,
           .recall = Recall{Counter{40 * kSecond}, {kUntil, kUntil + 9}, kUntil + 4, -1234, 55},
@@ -34,7 +34,7 @@ Saved full() {
 }
 
 TEST(Saved, Version1ComesBackOnTheCounterOfALaterStart) {
-  const Saved saved = decode_saved(from_hex(kVersion1).value_or(Bytes{}), kZero + 150 * kSecond, 0);
+  const Saved saved = decode_saved(from_hex(kVersion1).value_or(Bytes{}), kZero + 150 * kSecond, {});
   EXPECT_TRUE(saved.history);
   EXPECT_EQ(saved.lead_s, 7);
   const Recall recall = saved.recall.value_or(Recall{});
@@ -48,10 +48,10 @@ TEST(Saved, Version1ComesBackOnTheCounterOfALaterStart) {
 
 TEST(Saved, ComesBackWhole) {
   const Bytes bytes = encode_saved(full(), kZero);
-  const Saved saved = decode_saved(bytes, kZero + kSecond, 0);
+  const Saved saved = decode_saved(bytes, kZero + kSecond, {});
   EXPECT_EQ(saved.undertaking.value_or(Undertaking{}).at, Counter{});
   EXPECT_EQ(saved.recall.value().at, Counter{39 * kSecond});
-  EXPECT_EQ(encode_saved(decode_saved(bytes, kZero, 0), kZero), bytes);
+  EXPECT_EQ(encode_saved(decode_saved(bytes, kZero, {}), kZero), bytes);
 }
 
 TEST(Saved, SoDoARecallsGroupAndPredictionAndARoughCeiling) {
@@ -65,15 +65,15 @@ TEST(Saved, SoDoARecallsGroupAndPredictionAndARoughCeiling) {
 
 TEST(Saved, BytesCutShortStillSayThatThereWasATime) {
   const Bytes bytes = encode_saved(full(), kZero);
-  EXPECT_FALSE(decode_saved({}, kZero, 0).history);
+  EXPECT_FALSE(decode_saved({}, kZero, {}).history);
   for (std::size_t size = 1; size < bytes.size(); ++size) {
-    const Saved saved = decode_saved(ByteView(bytes).first(size), kZero, 0);
+    const Saved saved = decode_saved(ByteView(bytes).first(size), kZero, {});
     EXPECT_TRUE(saved.history && !saved.recall && !saved.undertaking) << size;
   }
 }
 
 TEST(Saved, ACalendarDecadesOffLosesTheInstantsButNotTheUndertaking) {
-  const Saved saved = decode_saved(encode_saved(full(), kZero), CalendarTime{0}, 0);
+  const Saved saved = decode_saved(encode_saved(full(), kZero), CalendarTime{0}, {});
   EXPECT_FALSE(saved.recall.value_or(full().recall.value_or(Recall{})).at);
   EXPECT_EQ(saved.undertaking.value_or(Undertaking{}).group, 77U);
   EXPECT_FALSE(saved.undertaking.value_or(Undertaking{}).at);
@@ -81,11 +81,11 @@ TEST(Saved, ACalendarDecadesOffLosesTheInstantsButNotTheUndertaking) {
 
 TEST(Saved, Version2KeepsItsInstantsUnlessTheCalendarIsAnother) {
   const Bytes bytes = from_hex(kVersion2).value();
-  const Saved saved = decode_saved(bytes, kZero, 0, {.calendar = {.name = 7}});
+  const Saved saved = decode_saved(bytes, kZero, {}, {.calendar = {.name = 7}});
   Saved expected = full();
   expected.tie.reset();
   EXPECT_EQ(encode_saved(saved, kZero), encode_saved(expected, kZero));
-  const Saved rebooted = decode_saved(bytes, kZero, 0, {.calendar = {.name = 7, .follows_unnamed = false}});
+  const Saved rebooted = decode_saved(bytes, kZero, {}, {.calendar = {.name = 7, .follows_unnamed = false}});
   EXPECT_FALSE(rebooted.recall.value().at);
   EXPECT_EQ(rebooted.ceiling, expected.ceiling);
 }

@@ -349,7 +349,7 @@ TEST(Timekeeper, ALoneSurvivorInAGroupOnAnotherTimeGoesOnSavingTheTimeThatItGive
   for (DeviceId device = 1; device < room.nodes.size(); ++device) room.start(device, 0);
   room.run(32 * kSecond);
   const MeshTime given = room.answer(0).time.value();
-  DurableState next({}, 1, {});
+  DurableState next({}, {1}, {});
   next.restore(room.nodes[0].disk, {.number = 1}, {});
   EXPECT_GE(next.known().ceiling, given + kLongestWrite) << "it has saved since the last multiple of the gap";
 }
@@ -472,7 +472,7 @@ TEST(Timekeeper, AnEarlierReleasesCalendarCountsOnlyIfItWasAlwaysRated) {
     Timekeeper keeper({0, 1, test_key(0), rated}, {}, {TestRoom::kEpoch + 60 * kSecond});
     keeper.restore(old.view(), {});
     keeper.on_timer(keeper.next_timer());
-    const Saved rewritten = decode_saved(keeper.output().save.value(), {TestRoom::kEpoch}, 0);
+    const Saved rewritten = decode_saved(keeper.output().save.value(), {TestRoom::kEpoch}, {});
     EXPECT_EQ(rewritten.recall.value().at.has_value(), at_first == CalendarKind::battery);
   }
 }

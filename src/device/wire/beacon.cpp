@@ -25,8 +25,8 @@ void append_word(Bytes& bytes, Number number) {
 }
 
 void append_part(Bytes& bytes, const Reference::Part& part) {
-  append_word(bytes, part.subject.name);
-  append_word(bytes, part.subject.rest);
+  append_word(bytes, part.subject.high);
+  append_word(bytes, part.subject.low);
   for (const std::int64_t middle : part.middles) append_word(bytes, middle);
 }
 

@@ -179,8 +179,8 @@ TEST(Beacon, AWrongGuessOfAnythingLeftOutFailsTheMac) {
   wrong[4].held->boot += 1;
   wrong[5].held->sequence += 256;
   wrong[6].held->at += kSecond;
-  wrong[7].held->parts[0].subject.name += 1;
-  wrong[10].held->parts[0].subject.rest += 1;
+  wrong[7].held->parts[0].subject.high += 1;
+  wrong[10].held->parts[0].subject.low += 1;
   wrong[8].held->parts[0].middles[2] += kSecond;
   wrong[9].held->payload[3] += 1;
   for (Receiver& receiver : wrong) EXPECT_EQ(receiver.open(body, sent), Opened::unproven);
@@ -206,7 +206,7 @@ TEST(Beacon, ANewGroupIsReadByThoseWhoKnowItRoughlyAndHidesNothingElseFromTheRes
   Receiver far_off = follower;
   far_off.guess.middles[2] += kSecond / kTimeUnit;
   Receiver rival = follower;
-  rival.guess.subject.rest += 1;
+  rival.guess.subject.low += 1;
   ASSERT_EQ(follower.open(body, sent), Opened::sound);
   ASSERT_NE(follower.beacon.claim.find({8, 1}, 2), nullptr);
   EXPECT_TRUE(

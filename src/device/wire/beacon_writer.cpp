@@ -178,8 +178,8 @@ void write_datum(BitWriter& out, const Rounded& claim, std::size_t part, Held he
   if (naming == Naming::by_check)
     out.bits(check_of(own, claim.salt, claim.reference.at, scheme), kSaltBits + kCheckBits);
   if (naming == Naming::in_full) {
-    out.bits(own.subject.name, 64);
-    out.bits(own.subject.rest, 64);
+    out.bits(own.subject.high, 64);
+    out.bits(own.subject.low, 64);
   }
   write_rulers(out, claim, part, naming, held);
 }

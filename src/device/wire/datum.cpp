@@ -41,13 +41,13 @@ void write(Writer& out, const Charter& charter) {
   }
   out.varint(charter.era);
   out.natural(charter.born.ns / kSecond);
-  if (charter.parent != 0) out.word(charter.parent.name);
+  if (charter.parent != 0) write_name(out, charter.parent);
   out.word(charter.map);
   out.natural(charter.generation);
   out.byte(charter.reach);
 }
 
-Charter read_charter(Reader& in) {
+Charter read_charter(Reader& in, Names names) {
   Charter charter;
   const std::uint64_t head = in.varint(2 * kMaxMembers + 1);
   charter.members.resize(head / 2);
@@ -58,7 +58,7 @@ Charter read_charter(Reader& in) {
   }
   charter.era = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
   charter.born.ns = in.natural(kMaxSeconds) * kSecond;
-  if (head % 2 != 0) charter.parent = in.word<GroupName>();
+  if (head % 2 != 0) charter.parent = names == Names::whole ? read_name(in) : in.word<std::uint64_t>();
   if (head % 2 != 0 && charter.parent == 0) in.fail();
   charter.map = in.word<std::uint32_t>();
   charter.generation = in.natural(UINT32_MAX);
@@ -66,14 +66,13 @@ Charter read_charter(Reader& in) {
   return charter;
 }
 
-GroupId group_of(const Charter& charter, const Scheme& scheme) {
+GroupId group_of(const Charter& charter, const Roster& roster) {
   Writer out;
-  out.raw(bytes_of("meshtime charter"));
+  out.raw(bytes_of("meshtime group"));
+  write_name(out, roster.era().name);
   write(out, charter);
-  const auto first_word = [&] { return Reader(scheme.digest(out.view())).word<std::uint64_t>(); };
-  const GroupName name = first_word() | 1U;  // Never kTrueTime.
-  out.word(charter.parent.rest);
-  return {name, first_word()};
+  const Name name = name_from(roster.scheme().digest(out.view()));
+  return {name.high | 1U, name.low | 1U};  // A half that is 0 means none.
 }
 
 void write(Writer& out, const Grant& grant, MeshTime near) {

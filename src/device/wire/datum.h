@@ -114,10 +114,12 @@ struct Datum {
   friend bool operator==(const Datum&, const Datum&) = default;
 };
 
-/// As records hold it, with only the parent's name.
 void write(Writer& out, const Charter& charter);
-Charter read_charter(Reader& in);
-GroupId group_of(const Charter& charter, const Scheme& scheme);
+/// Records of 0.4 and earlier hold only the first half of the parent's name.
+enum class Names : std::uint8_t { whole, halves };
+Charter read_charter(Reader& in, Names names = Names::whole);
+/// It covers the name of the roster's era, and so does every vote and claim that names the group.
+GroupId group_of(const Charter& charter, const Roster& roster);
 
 /// Times are written from the group's birth, so a line can be read only with its charter.
 void write(Writer& out, const Line& line, MeshTime born);

@@ -41,8 +41,8 @@ Serials read_serials(Reader& in) {
 
 void write_position(Writer& out, const Position& position) {
   out.varint(flag_if(position.history, kHistory) | flag_if(position.regional_ppb.has_value(), kRegional) |
-             flag_if(position.orphan, kOrphan) | flag_if(position.era % 2 != 0, kOddEra) |
-             flag_if(position.era > 1, kLaterEra) | flag_if(position.former.has_value(), kFormer) |
+             flag_if(position.orphan, kOrphan) | flag_if(position.era.number % 2 != 0, kOddEra) |
+             flag_if(position.era.number > 1, kLaterEra) | flag_if(position.former.has_value(), kFormer) |
              flag_if(position.lead_s != kUsualLeadSeconds, kLead) | flag_if(position.carries_on, kCarriesOn) |
              flag_if(position.earlier_era.has_value(), kEarlierEra) |
              flag_if(position.opinion.has_value(), kOpinion) |
@@ -53,7 +53,8 @@ void write_position(Writer& out, const Position& position) {
   if (position.former) write_serials(out, *position.former);
   out.natural(position.distance);
   out.byte(position.reach);
-  if (position.era > 1) out.varint(position.era / 2);
+  if (position.era.number > 1) out.varint(position.era.number / 2);
+  if (position.era.number > 0) out.word(position.era.check);
   if (position.lead_s != kUsualLeadSeconds) out.natural(position.lead_s);
   if (position.regional_ppb) out.zigzag(*position.regional_ppb);
   if (const auto& earlier = position.earlier_era)
@@ -76,14 +77,16 @@ Position read_position(Reader& in) {
   const std::uint64_t flags = in.varint(2 * kCarried - 1);
   Position position{.orphan = (flags & kOrphan) != 0,
                     .history = (flags & kHistory) != 0,
-                    .era = (flags & kOddEra) != 0 ? 1U : 0U,
+                    .era = {(flags & kOddEra) != 0 ? 1U : 0U},
                     .carries_on = (flags & kCarriesOn) != 0,
                     .rank = in.byte(),
                     .followed = read_serials(in)};
   if ((flags & kFormer) != 0) position.former = read_serials(in);
   position.distance = in.natural(kUnknownDistance);
   position.reach = in.byte();
-  if ((flags & kLaterEra) != 0) position.era += 2 * static_cast<std::uint32_t>(in.varint(UINT32_MAX / 2));
+  if ((flags & kLaterEra) != 0)
+    position.era.number += 2 * static_cast<std::uint32_t>(in.varint(UINT32_MAX / 2));
+  if (position.era.number > 0) position.era.check = in.word<std::uint32_t>();
   if ((flags & kLead) != 0) position.lead_s = in.natural(kMaxLeadSeconds);
   if ((flags & kRegional) != 0) position.regional_ppb = in.zigzag(kMaxRatePpb);
   if ((flags & kEarlierEra) != 0) {
@@ -124,10 +127,7 @@ Bytes encode(const News& news) {
     unsigned head = static_cast<unsigned>(telling.topic) * kLinesOfUnit;
     for (std::size_t m = 0; m < kMaxMembers; ++m) head |= flag_if(!telling.lines[m].empty(), 1U << m);
     out.varint(head);
-    if (const auto& charter = telling.charter) {
-      write(out, *charter);
-      if (charter->parent != 0) out.word(charter->parent.rest);
-    }
+    if (telling.charter) write(out, *telling.charter);
     for (const Bytes& line : telling.lines) {
       if (!line.empty()) out.sized(line);
     }
@@ -141,10 +141,7 @@ std::optional<News> decode_news(ByteView payload) {
   while (!in.rest().empty() && news.tellings.size() < kMaxTellings) {
     const std::uint64_t head = in.varint((static_cast<unsigned>(LinesOf::chartered) + 1) * kLinesOfUnit - 1);
     Telling& telling = news.tellings.emplace_back(Telling{static_cast<LinesOf>(head / kLinesOfUnit)});
-    if (telling.topic == LinesOf::chartered) {
-      GroupId& parent = telling.charter.emplace(read_charter(in)).parent;
-      if (parent != 0) parent.rest = in.word<std::uint64_t>();
-    }
+    if (telling.topic == LinesOf::chartered) telling.charter = read_charter(in);
     for (std::size_t m = 0; m < kMaxMembers; ++m) {
       if ((head >> m & 1U) == 0) continue;
       const ByteView line = in.sized();

@@ -38,11 +38,23 @@ struct ToldMark {
   bool carried = false;  ///< They come from its disk, by a calendar that may be wrong.
 };
 
+/// Stands for an era in every beacon. Only the authority makes eras, so nobody searches for two that share
+/// it.
+struct EraTag {
+  std::uint32_t number = 0;
+  std::uint32_t check = 0;  ///< The start of its name. A mine has only one era 0, which needs none.
+  friend bool operator==(const EraTag&, const EraTag&) = default;
+};
+
+constexpr EraTag tag_of(EraId era) {
+  return {era.number, era.number == 0 ? 0 : static_cast<std::uint32_t>(era.name.high >> 32U)};
+}
+
 /// No bound depends on any of it, but for `mine_wide`.
 struct Position {
   bool orphan = true;    ///< It follows no live group, or only a pair.
   bool history = false;  ///< It knows that this era has had a time.
-  std::uint32_t era = 0;
+  EraTag era;
   /// It has lately seen, or heard from two, that this era's time is not far behind the last one's.
   bool carries_on = false;
   std::optional<EarlierEra> earlier_era;

@@ -49,8 +49,7 @@ Vote read_vote(Reader& in, MeshTime born) {
 Bytes signed_bytes(const Vote& vote, const Datum& datum) {
   Writer out;
   out.raw(bytes_of("meshtime lease"));
-  out.word(datum.group.name);
-  out.word(datum.group.rest);
+  write_name(out, datum.group);
   write_unsigned(out, vote, datum.charter.born);
   return out.take();
 }

@@ -32,7 +32,7 @@ struct VoteBatch {
 };
 
 /// Only sorts messages. Signatures cover the whole name.
-constexpr std::uint32_t short_name(GroupId group) { return static_cast<std::uint32_t>(group.name >> 48U); }
+constexpr std::uint32_t short_name(GroupId group) { return static_cast<std::uint32_t>(group.high >> 48U); }
 
 Bytes signed_bytes(const Vote& vote, const Datum& datum);
 /// Appends as many votes as fit `room` bytes, and at least one. Returns how many.

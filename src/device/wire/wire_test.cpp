@@ -112,13 +112,17 @@ TEST(News, ComesBackWholeAndRefusesAMemberTwice) {
   EXPECT_FALSE(decode_news(encode(news)));
 }
 
-TEST(Charter, TheRestOfItsGroupCoversTheRestOfItsParentWhichTellingsCarry) {
+TEST(Charter, BothHalvesOfItsNameCoverItsEraAndAllOfItsParent) {
+  const TestMine mine(4);
+  const auto begun_at = [&](Nanos date) {
+    return RosterAuthority(mine.authority, TrueTime{date}).new_era(*mine.roster, std::array{0U, 1U, 2U, 3U});
+  };
   Charter charter = some_datum().charter;
-  const GroupId before = group_of(charter, ed25519());
-  charter.parent.rest = 5;
-  const GroupId after = group_of(charter, ed25519());
-  EXPECT_EQ(after.name, before.name) << "a record holds only the parent's name";
-  EXPECT_NE(after, before);
+  const GroupId before = group_of(charter, *begun_at(kBorn.ns));
+  const GroupId in_twin_era = group_of(charter, *begun_at(kBorn.ns + 1));
+  charter.parent.low = 5;
+  for (const GroupId other : {in_twin_era, group_of(charter, *begun_at(kBorn.ns))})
+    EXPECT_TRUE(other.high != before.high && other.low != before.low);
   const auto told = decode_news(encode(News{.tellings = {{LinesOf::chartered, charter}}}));
   EXPECT_EQ(told.value_or(News{}).tellings.at(0).charter, charter);
 }
@@ -137,7 +141,7 @@ TEST(Votes, FillTheRoomAndAreSignedForOneGroup) {
   ASSERT_EQ(batch.votes.size(), 1U);
   EXPECT_EQ(batch.votes[0].grant, vote.grant);
   EXPECT_EQ(signed_bytes(batch.votes[0], datum), signed_bytes(vote, datum));
-  EXPECT_NE(signed_bytes(vote, {{datum.group.name, datum.group.rest + 1}, datum.charter}),
+  EXPECT_NE(signed_bytes(vote, {{datum.group.high, datum.group.low + 1}, datum.charter}),
             signed_bytes(vote, datum));
 }
 
@@ -159,10 +163,13 @@ TEST(Line, IsReadAtAnyCounterThatABeaconCanCarry) {
   EXPECT_TRUE(in.done());
 }
 
-TEST(News, TheEraComesBackWholeAndTheFirstTwoTakeNoRoom) {
-  for (const std::uint32_t era : {0U, 1U, 2U, 3U, 300U, UINT32_MAX})
+TEST(News, TheEraComesBackWholeAndTheFirstTakesNoRoom) {
+  for (const std::uint32_t number : {0U, 1U, 2U, 3U, 300U, UINT32_MAX}) {
+    const EraTag era = tag_of({number, ~0ULL});
     EXPECT_EQ(decode_news(encode(News{{.era = era}})).value().position.era, era);
-  EXPECT_EQ(encode(News{{.era = 1}}).size() + 1, encode(News{{.era = 2}}).size());
+  }
+  EXPECT_EQ(encode(News{}).size() + 4, encode(News{{.era = {1}}}).size());
+  EXPECT_EQ(encode(News{}).size() + 5, encode(News{{.era = {2}}}).size());
 }
 
 TEST(News, BoundsOnMeshTimeComeBackNoNarrower) {

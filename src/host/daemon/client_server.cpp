@@ -100,6 +100,7 @@ void ClientServer::read(std::uint64_t id, Client& client) {
   touch(id, client);
   if (requests.empty()) return;
   client.last_active = ++activity_;
+  client.version = requests.back().version;
   std::ranges::reverse(requests);
   turns_.push_back(id);
   if (turns_.size() == 1) serve();  // Otherwise a call is on its way.
@@ -128,7 +129,7 @@ void ClientServer::reply(const ReplyTo& to, ipc::ReplyBody body) {
   --client.owed;
   // One that is past the limit by itself is dropped at the next flush.
   if (client.channel.unsent() <= kMaxBufferedBytes)
-    client.channel.queue(encode(ipc::Reply{to.tag, std::move(body)}));
+    client.channel.queue(encode(ipc::Reply{to.tag, std::move(body), client.version}));
   touch(to.client, client);
 }
 
@@ -138,7 +139,7 @@ void ClientServer::touch(std::uint64_t id, Client& client) {
 
 void ClientServer::refuse(ipc::Channel& channel, std::string reason) {
   ++dropped_;
-  channel.queue(encode(ipc::Reply{ipc::kUntagged, ipc::Refusal{std::move(reason)}}));
+  channel.queue(encode(ipc::Reply{ipc::kUntagged, ipc::Refusal{std::move(reason)}, ipc::kOldestVersion}));
 }
 
 void ClientServer::flush() {

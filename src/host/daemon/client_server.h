@@ -61,7 +61,8 @@ class ClientServer {
     std::size_t buffered = 0;  ///< Its share of `buffered_`.
     bool finished = false;     ///< It will send no more.
     bool touched = false;
-    std::uint64_t last_active = 0;  ///< The value of `activity_` at its latest whole request.
+    std::uint8_t version = ipc::kVersion;  ///< That of its latest request.
+    std::uint64_t last_active = 0;         ///< The value of `activity_` at its latest whole request.
   };
 
   void accept();

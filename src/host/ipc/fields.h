@@ -50,7 +50,13 @@ class FieldWriter {
   void operator()(const T&... values) {
     (put(values), ...);
   }
+  /// Fields that version `first` of the protocol appended.
+  void since(std::uint8_t first, const auto&... values) {
+    if (version >= first) (*this)(values...);
+  }
   Bytes take() { return out_.take(); }
+
+  std::uint8_t version = UINT8_MAX;
 
  private:
   template <class T>
@@ -98,7 +104,12 @@ class FieldReader {
   void operator()(T&... values) {
     (get(values), ...);
   }
+  void since(std::uint8_t first, auto&... values) {
+    if (version >= first) (*this)(values...);
+  }
   [[nodiscard]] bool done() const { return in_.done(); }
+
+  std::uint8_t version = UINT8_MAX;
 
  private:
   template <class T>

@@ -18,7 +18,7 @@ namespace meshtime::ipc {
 namespace {
 
 /// "MTPG", the size of a snapshot, and the version.
-constexpr std::uint64_t kFormat = 0x4D545047ULL << 32U | sizeof(Snapshot) << 16U | 1U;
+constexpr std::uint64_t kFormat = 0x4D545047ULL << 32U | sizeof(Snapshot) << 16U | 2U;
 constexpr std::size_t kWords = sizeof(Snapshot) / sizeof(std::uint64_t);
 constexpr Nanos kReopenPeriod = 10 * kMillisecond;
 constexpr std::string_view kMemoryPrefix = "/dev/shm/meshtime-";
@@ -41,13 +41,18 @@ std::filesystem::path spare_page(const std::filesystem::path& link) {
   return spare.empty() ? spare : spare += "-page";
 }
 
+/// A page of any version can be retired, but only one of this size can be mapped.
+bool has_size_for(const struct stat& file, int access) {
+  return access == O_RDWR || file.st_size == sizeof(Page);
+}
+
 /// Anyone can make files in memory, so it must belong to the folder's owner, or to root.
 Descriptor open_spare_page(const std::filesystem::path& link, int access) {
   Descriptor file(open(spare_page(link).c_str(), access | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW));
   struct stat of_folder {};
   struct stat of_file {};
   const bool sound = file && stat(link.parent_path().c_str(), &of_folder) == 0 &&
-                     fstat(file.get(), &of_file) == 0 && of_file.st_size == sizeof(Page) &&
+                     fstat(file.get(), &of_file) == 0 && has_size_for(of_file, access) &&
                      (of_file.st_uid == of_folder.st_uid || of_file.st_uid == 0);
   return sound ? std::move(file) : Descriptor();
 }
@@ -58,7 +63,7 @@ Descriptor open_page(const std::filesystem::path& link, int access) {
   struct stat of_link {};
   struct stat of_file {};
   const bool sound = file && lstat(link.c_str(), &of_link) == 0 && fstat(file.get(), &of_file) == 0 &&
-                     of_file.st_uid == of_link.st_uid && of_file.st_size == sizeof(Page);
+                     of_file.st_uid == of_link.st_uid && has_size_for(of_file, access);
   return sound ? std::move(file) : Descriptor();
 }
 

@@ -11,8 +11,9 @@ inline constexpr Status kLast<Status> = Status::synchronized;
 template <>
 struct Fields<Answer> {
   static void list(auto& io, auto& v) {
-    io(v.status, v.reason, v.counter, v.boot, v.time, v.interval, v.anchored, v.group, v.group_interval,
-       v.true_interval, v.era);
+    io(v.status, v.reason, v.counter, v.boot, v.time, v.interval, v.anchored, v.group.high, v.group_interval,
+       v.true_interval, v.era.number);
+    io.since(3, v.group.low, v.era.name.high, v.era.name.low);
   }
 };
 template <>
@@ -114,9 +115,10 @@ template <>
 struct Fields<Health> {
   static void list(auto& io, auto& v) {
     io(v.status, v.reason, v.anchored, v.too_thin, v.disk_failing, v.short_of_copies, v.half_width,
-       v.group_half_width, v.group, v.backlog, v.disk_bytes, v.software, v.roster_version, v.accuses,
+       v.group_half_width, v.group.high, v.backlog, v.disk_bytes, v.software, v.roster_version, v.accuses,
        v.no_spare_voter, v.archive_failing, v.cloned, v.backlog_age, v.unrefillable, v.lost, v.roster_head,
        v.overdue_copies, v.hears_fork, v.twins);
+    io.since(3, v.group.low);
   }
 };
 template <>
@@ -211,20 +213,21 @@ namespace {
 
 Bytes encode_message(const auto& message) {
   FieldWriter out;
-  out(kVersion, message.tag, message.body);
+  out.version = message.version;
+  out(message.version, message.tag, message.body);
   return out.take();
 }
 
 template <class Message>
 Message decode_message(ByteView bytes) {
   FieldReader in(bytes);
-  std::uint8_t version = 0;
-  in(version);
-  if (version != kVersion) {
-    throw BadInput("a message is in version " + std::to_string(version) + " of the local protocol, not " +
-                   std::to_string(kVersion) + ": restart the program with the daemon's own library");
+  in(in.version);
+  if (in.version < kOldestVersion || in.version > kVersion) {
+    throw BadInput("a message is in version " + std::to_string(in.version) + " of the local protocol, not " +
+                   std::to_string(kOldestVersion) + " to " + std::to_string(kVersion) +
+                   ": restart the program with the daemon's own library");
   }
-  Message message;
+  Message message{.version = in.version};
   in(message.tag, message.body);
   if (!in.done()) throw BadInput("a message is malformed, or of an unknown kind");
   return message;

@@ -18,7 +18,9 @@
 
 namespace meshtime::ipc {
 
-inline constexpr std::uint8_t kVersion = 2;
+inline constexpr std::uint8_t kVersion = 3;
+/// A daemon replies in the version that it is asked in. Each later one only appends fields.
+inline constexpr std::uint8_t kOldestVersion = 2;
 /// No start has this name, so an event that was captured in it only looks its retry key up.
 inline constexpr BootId kNoBoot = 0;
 inline constexpr const char* kSocketFile = "socket";
@@ -207,11 +209,13 @@ using ReplyBody = std::variant<Refusal, Answer, Captured, Stamped, Report, Roste
 struct Request {
   std::uint64_t tag = 0;  ///< Any number but `kUntagged`; its replies repeat it.
   RequestBody body;
+  std::uint8_t version = kVersion;
 };
 
 struct Reply {
   std::uint64_t tag = 0;
   ReplyBody body;
+  std::uint8_t version = kVersion;
 };
 
 /// A message without its length prefix.

@@ -17,7 +17,7 @@ Answer some_answer() {
           .reason = Reason::lease_expired,
           .counter = {12},
           .boot = ~0ULL,
-          .era = 3,
+          .era = {3},
           .time = MeshTime{1'800'000'000 * kSecond},
           .interval = {{{-5}, {7}}},
           .anchored = true,

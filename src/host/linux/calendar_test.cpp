@@ -84,9 +84,9 @@ TEST_F(CalendarTest, APageThatIsLeftGivesItsLastBoundsOnThisStartsCounter) {
                               .turn = kSecond,
                               .interval = {{600}, {900}, true},
                               .status = Status::synchronized,
-                              .era = 3});
+                              .era = {3}});
   const LastWord word = start().base().last_word.value();
-  EXPECT_EQ(std::tuple(word.era, word.at.ns, word.time.ns), std::tuple(3U, -30 * kSecond, 700));
+  EXPECT_EQ(std::tuple(word.era.number, word.at.ns, word.time.ns), std::tuple(3U, -30 * kSecond, 700));
   EXPECT_TRUE(word.bounds.holds({{600}, {900}}));
 }
 

@@ -81,7 +81,7 @@ void add_time(MetricList& list, const KeeperReport& keeper) {
   if (keeper.votes_to_spare)
     list.single("votes_to_spare", *keeper.votes_to_spare,
                 "Voters that can still be lost. Negative without a quorum.");
-  list.single("era", answer.era, "How often mine-wide time has been started afresh.");
+  list.single("era", answer.era.number, "How often mine-wide time has been started afresh.");
   list.single("line_slew_ratio", keeper.line_slew_ppm / 1e6,
               "How fast the whole mine is being slewed to true time.");
   list.single("clock_rate_offset_ratio", keeper.rate_ppm / 1e6,

@@ -176,9 +176,9 @@ class Judge {
   void judge_time() {
     // Only one part of a mine can have a quorum, so two synchronized groups are before and after a hand-over,
     // unless they are in different eras.
-    std::set<std::uint32_t> eras;
-    std::set<GroupName> leased;
-    std::set<GroupName> others;
+    std::set<EraId> eras;
+    std::set<GroupId> leased;
+    std::set<GroupId> others;
     const auto grouped = reporting([](const Health& health) { return health.group_half_width.has_value(); });
     for (const DeviceId device : grouped) {
       const Health& health = *views_[device].health();
@@ -186,7 +186,7 @@ class Judge {
       const auto era = era_of(health, roster_);
       if (era && health.status == Status::synchronized) eras.insert(*era);
     }
-    std::erase_if(others, [&](GroupName group) { return leased.contains(group); });
+    std::erase_if(others, [&](GroupId group) { return leased.contains(group); });
     mine_.groups = others.size() + (leased.empty() ? 0 : std::max<std::size_t>(eras.size(), 1));
     if (mine_.groups > 1) {
       find_for_mine(
@@ -446,7 +446,7 @@ MineView judge_mine(const MineReport& report, const Roster& roster, DeviceId gat
   return Judge(report, roster, gateway, within).run();
 }
 
-std::string group_text(GroupName group) { return fmt::format("{:04x}", group >> 48U); }
+std::string group_text(GroupId group) { return fmt::format("{:04x}", group.high >> 48U); }
 
 std::string software_text(std::uint32_t number) {
   constexpr std::uint32_t kMajor = software_number(1, 0, 0);

@@ -101,7 +101,7 @@ struct MineView {
 MineView judge_mine(const MineReport& report, const Roster& roster, DeviceId gateway, Nanos within);
 
 /// Its first four digits.
-std::string group_text(GroupName group);
+std::string group_text(GroupId group);
 std::string software_text(std::uint32_t number);
 
 }  // namespace meshtime::monitor

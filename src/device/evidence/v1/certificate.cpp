@@ -50,11 +50,11 @@ Charter read_charter(Reader& in) {
   return charter;
 }
 
-GroupName group_of(const Charter& charter, const Scheme& scheme) {
+GroupId group_of(const Charter& charter, const Scheme& scheme) {
   Writer out;
   write(out, charter);
   const Digest digest = scheme.digest(out.view());
-  return Reader(digest).word<GroupName>() | 1U;  // Never kTrueTime.
+  return Reader(digest).word<std::uint64_t>() | 1U;  // Never kTrueTime.
 }
 
 void write(Writer& out, const Certificate& certificate) {

@@ -47,7 +47,7 @@ struct Certificate {
 
 void write(Writer& out, const Charter& charter);
 Charter read_charter(Reader& in);
-GroupName group_of(const Charter& charter, const Scheme& scheme);
+GroupId group_of(const Charter& charter, const Scheme& scheme);
 
 void write(Writer& out, const Certificate& certificate);
 Certificate read_certificate(Reader& in);

@@ -26,7 +26,7 @@ RulerClaim read_ruler(Reader& in, Nanos at) {
 }
 
 void write_datum(Writer& out, const DatumClaim& datum, Nanos at) {
-  out.word(datum.group.name);
+  out.word(datum.group.high);
   unsigned mask = 0;
   for (std::size_t r = 0; r < kMaxMembers; ++r) mask |= datum.rulers[r] ? 1U << r : 0U;
   out.varint(mask);
@@ -36,7 +36,7 @@ void write_datum(Writer& out, const DatumClaim& datum, Nanos at) {
 }
 
 void read_datum(Reader& in, Nanos at, DatumClaim& datum) {
-  datum.group = in.word<GroupName>();
+  datum.group = in.word<std::uint64_t>();
   if (datum.group == kTrueTime) in.fail();
   const std::uint64_t mask = in.varint((1U << kMaxMembers) - 1);
   for (std::size_t r = 0; r < kMaxMembers; ++r) {

@@ -28,7 +28,7 @@ std::optional<Trail> decode_first_trail(ByteView bytes) {
   answer.anchored = (flags & kAnchored) != 0;
   answer.boot = in.word<BootId>();
   answer.counter.ns = in.zigzag(kMaxCounter);
-  trail.group = in.word<GroupName>();
+  trail.group = in.word<std::uint64_t>();
   trail.round = in.natural(kMaxTime / kTrailGap);
   const Nanos near = trail.round * kTrailGap;
   if ((flags & kHasTime) != 0) {

@@ -72,7 +72,7 @@ Answer conclude(const Grounds& grounds, const Reading& reading) {
   answer.interval = mine.interval.hull({*reading.time, *reading.time});
   answer.anchored = mine.anchored;
   answer.group_interval = grounds.group.at(reading.counter);
-  if (answer.group_interval) answer.group = grounds.group.fix->view.subject.name;
+  if (answer.group_interval) answer.group = grounds.group.fix->view.subject;
   return answer;
 }
 

@@ -15,7 +15,7 @@ namespace meshtime::v1 {
 /// A certificate that is proven either for the whole mine or for its group.
 struct ProvenCertificate {
   Certificate certificate;
-  GroupName group = 0;
+  GroupId group = 0;
   std::vector<Vote> votes;                ///< A quorum, if it is mine-wide.
   std::vector<Endorsement> endorsements;  ///< Otherwise, enough of its members.
 

@@ -258,7 +258,7 @@ TEST(LineWriter, AMemberThatHasLeftItsGroupAsksForNoMorePledges) {
 
 TEST(LineWriter, AnHeirPutsItsOwnMeasureOfItsParentInPlaceOfTheVotersMargin) {
   constexpr GroupId kParent = 7;
-  for (const GroupId surveyed : {kParent, GroupId{kParent.name, 1}, GroupId{0}}) {
+  for (const GroupId surveyed : {kParent, GroupId{kParent.high, 1}, GroupId{0}}) {
     Members members(1, {});
     members.datum.charter.parent = kParent;
     members.former = surveyed;

@@ -62,7 +62,7 @@ inline MeshTime lease_end(const TestGroup& group, Exact when) {
 /// Groups up to 10 ms and 60 ppm from each other. One in four turns as it likes.
 inline std::vector<TestGroup> rival_groups(const MineRules& rules, Random& random) {
   std::vector<TestGroup> groups;
-  for (GroupName group = 1; group <= 3; ++group) {
+  for (std::uint64_t group = 1; group <= 3; ++group) {
     const TestCourse course{
         .ahead = TestCourse{}.ahead + (either_way(5 * kMillisecond, random) >> random.below(8)),
         .ppb = either_way(30 * kPpm, random) >> random.below(8),

@@ -13,11 +13,10 @@ constexpr int kLongestBackOff = 3;
 }  // namespace
 
 // A liar's invitations can push a group out of `drawn_`, and a second line would break the first one's
-// notice. Answers show only a group's name, and a founder can give two groups of the same members one name.
+// notice.
 bool DatumDuty::has_drawn(GroupId group) const {
-  return std::ranges::count(drawn_, group.name, &GroupId::name) > 0 ||
-         std::ranges::any_of(writers_,
-                             [&](const LineWriter& each) { return each.group().name == group.name; });
+  return std::ranges::count(drawn_, group) > 0 ||
+         std::ranges::any_of(writers_, [&](const LineWriter& each) { return each.group() == group; });
 }
 
 bool DatumDuty::is_invited_by(const Peer& peer, const Member& self) const {
@@ -75,8 +74,7 @@ void DatumDuty::found(const Situation& situation, Allegiance& allegiance) {
   const auto draft =
       draft_charter(wanted.members, cause, static_cast<std::uint32_t>(random_.next()) | 1U, situation);
   if (!draft) return;
-  begin({group_of(draft->first, situation.roster->scheme()), draft->first}, draft->second, situation,
-        allegiance);
+  begin({group_of(draft->first, *situation.roster), draft->first}, draft->second, situation, allegiance);
   const int back_off = std::min(wish_.failures++, situation.orphan_for ? 0 : kLongestBackOff);
   wish_.since = now + (kRoundsBetweenTries * pace_.period << back_off);
 }

@@ -83,7 +83,7 @@ TEST_F(Founding, AnOrphanChartersAFullDatumOnItsOwnTime) {
   EXPECT_EQ(declined(charter), std::nullopt);
 }
 
-TEST_F(Founding, AMemberOfAGroupIsInvitedToNoOtherOfThatName) {
+TEST_F(Founding, AMemberOfAGroupIsNotInvitedToItAgain) {
   join_parent();
   situation.orphan_for = kSecond;
   place(1, 1);
@@ -91,12 +91,11 @@ TEST_F(Founding, AMemberOfAGroupIsInvitedToNoOtherOfThatName) {
   Allegiance allegiance(kSelf, roster().rules(), now);
   duty.review(situation, allegiance);
   Charter twin = allegiance.invitation()->charter;
-  ++twin.parent.rest;
   const auto invites = [&](const Charter& charter) {
-    return duty.is_invited_by({.member = {4, 1}, .told = {{{group_of(charter, ed25519()), charter}}}}, kSelf);
+    return duty.is_invited_by({.member = {4, 1}, .told = {{{group_of(charter, roster()), charter}}}}, kSelf);
   };
   EXPECT_FALSE(invites(twin));
-  ++twin.map;
+  ++twin.parent.low;
   EXPECT_TRUE(invites(twin));
 }
 
@@ -206,7 +205,7 @@ TEST_F(Founding, AnHeirCannotChooseItsParentRankOrMap) {
   situation.ailing_for = 20 * kSecond;
   ASSERT_EQ(declined(offer), std::nullopt);
   std::array<Charter, 4> forged{offer, offer, offer, offer};
-  ++forged[0].parent.rest;
+  ++forged[0].parent.low;
   ++forged[1].generation;
   ++forged[2].map;
   forged[3].generation = 0;

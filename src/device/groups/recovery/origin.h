@@ -19,7 +19,7 @@ struct Recall {
   MeshTime guess;
   std::int64_t ppb = 0;
   std::optional<Nanos> past_truth;            ///< How far the guess was ahead of true time.
-  GroupName group = 0;                        ///< The leased group that it followed, or 0.
+  GroupId group = 0;                          ///< The leased group that it followed, or 0.
   std::optional<std::int64_t> predicted_ppb;  ///< Its say in the ensemble, once that is fixed.
 };
 

@@ -18,7 +18,7 @@ class Opinions : public testing::Test, protected TestScene {
     peers.clear();
     DeviceId device = 10;
     for (const auto& [pedigree, ahead] : opinions)
-      speakers[device++].position = {.era = their_era, .opinion = Opinion{pedigree, kAhead + ahead}};
+      speakers[device++].position = {.era = {their_era}, .opinion = Opinion{pedigree, kAhead + ahead}};
     run(5 * kSecond);
     Situation situation{.roster = &roster(),
                         .neighbourhood = &neighbourhood,

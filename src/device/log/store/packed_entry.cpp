@@ -24,6 +24,7 @@ std::optional<OpenedEntry> open_entry(Blob packed, std::vector<Blob> blobs, cons
   if (check == Check::signature &&
       !roster.verify_past(issuer, signed_bytes(issuer, payload), entry->signature))
     return std::nullopt;
+  name_timescales(*entry, roster);
   PackedEntry parcel{entry->log, entry->seq, entry_hash(payload, roster.scheme()), std::move(packed),
                      std::move(blobs)};
   return OpenedEntry{std::move(parcel), std::move(*entry), std::move(payload)};

@@ -18,7 +18,7 @@ struct Previous {
 Previous split(Reader& said) {
   Previous own{said.array<kHeadBytes>()};
   const ByteView start = said.rest();
-  said.word<GroupName>();
+  read_name(said);
   said.varint();
   said.varint();
   said.word<decltype(Health::roster_head)>();

@@ -36,7 +36,7 @@ Stamp read_stamp(CborReader& in, const Entry& entry) {
   answer.group_interval = read_interval<MeshTime>(in);
   answer.true_interval = read_interval<TrueTime>(in);
   if (first_version) return stamp;
-  answer.era = static_cast<std::uint32_t>(in.natural(~0U));
+  answer.era.number = static_cast<std::uint32_t>(in.natural(~0U));
   stamp.label = as_text(in.text());
   const std::string_view problem = label_problem(stamp.label);
   CborReader::require(problem.empty(), problem);
