@@ -76,7 +76,7 @@ void write_health(Writer& out, const Health& health) {
   out.varint(health.software);
   out.varint(health.roster_version);
   out.word(health.roster_head);
-  const bool behind = health.backlog_age >= kSecond || health.unrefillable > 0;
+  const bool behind = health.backlog_age >= kSecond || health.unrefillable > 0 || health.exposed_for > 0;
   out.byte(static_cast<std::uint8_t>(
       (health.no_spare_voter ? kNoSpareVoter : 0) | (health.archive_failing ? kArchiveFailing : 0) |
       (health.cloned ? kCloned : 0) | (health.lost.empty() ? 0 : kHasLost) | (behind ? kBehind : 0) |
@@ -89,6 +89,7 @@ void write_health(Writer& out, const Health& health) {
   if (!behind) return;
   out.natural(health.backlog_age / kSecond);
   out.byte(squeeze(health.unrefillable));
+  out.natural((health.exposed_for + kSecond - 1) / kSecond);
 }
 
 Health read_health(Reader& in) {
@@ -130,6 +131,7 @@ Health read_health(Reader& in) {
   if ((more & kBehind) != 0) {
     health.backlog_age = in.natural(INT32_MAX) * kSecond;
     health.unrefillable = expand(in.byte());
+    health.exposed_for = in.natural(INT32_MAX) * kSecond;
   }
   return health;
 }

@@ -18,6 +18,8 @@ inline constexpr Nanos kHealthPeriod = 40 * kSecond;
 inline constexpr Nanos kSilentAfter = 2 * kHealthPeriod + 15 * kSecond;
 /// Two units that share their neighbours take turns at random to get a report through.
 inline constexpr Nanos kClonedFor = 6 * kHealthPeriod;
+/// A stamp should be beyond any one fall this soon. Until it is, it is exposed.
+inline constexpr Nanos kClearWithin = 60 * kSecond;
 inline constexpr Nanos kReportUnit = kSecond;
 inline constexpr std::size_t kMaxAccusedInHealth = 4;
 inline constexpr std::size_t kMaxLostInHealth = 4;
@@ -54,6 +56,7 @@ struct Health {
   /// When it was made, in `kReportUnit`: the low bits of mesh time if it is synchronized, and otherwise the
   /// span since it heard the round's advert.
   std::uint8_t made = 0;
+  Nanos exposed_for = 0;  ///< The age of its oldest exposed stamp, rounded up to seconds; 0 if it has none.
 
   friend bool operator==(const Health&, const Health&) = default;
 };

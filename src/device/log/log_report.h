@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/base/ids.h"
+#include "common/base/time.h"
 
 namespace meshtime {
 
@@ -28,6 +29,8 @@ struct LogReport {
   std::uint64_t damaged = 0;              ///< Entries found damaged or missing, and not yet repaired.
   std::uint64_t repaired = 0;
   std::uint64_t overdue_copies = 0;  ///< Own entries that have been short of copies for two minutes.
+  std::uint64_t exposed = 0;         ///< Own entries of stamps that are not known to be beyond a fall,
+  Nanos exposed_for = 0;             ///< and the age of the oldest.
 };
 
 }  // namespace meshtime
