@@ -37,6 +37,8 @@ def verify(host: Host, stamp: Issued, record: bytes) -> tuple[str, Vouched]:
         if stamp.receipts:
             file.with_suffix(".receipts").write_bytes(bytes.fromhex(stamp.receipts))
         printed = host.meshtime("verify", file, "--roster", host.mine / "roster")
+    if printed.get("group"):
+        printed["group"] = printed["group"][:16]  # Version 2 of the local protocol gives only this half.
     differing = [name for name, value in as_printed(stamp).items() if printed.get(name) != value]
     neighbours = printed.get("neighbours") or {}
     true = edges_in(neighbours, "true_")

@@ -37,5 +37,5 @@ def exact_answers(folder: Path) -> Iterator[Told]:
             yield Told(int(row["device"]), at, at + TICK, Answer(
                 STATUSES.index(row["status"]), int(row["reason_code"] or 0), int(row["counter_ns"]),
                 int(row["boot"], 16), int(row["time_ns"]) if row["time_ns"] else None, edges_in(row, ""),
-                row["anchored"] == "1", int(row["group"] or "0", 16), edges_in(row, "group_"),
+                row["anchored"] == "1", int(row["group"][:16] or "0", 16), edges_in(row, "group_"),
                 edges_in(row, "true_"), int(row["era"] or 0)))

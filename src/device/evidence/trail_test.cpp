@@ -78,10 +78,14 @@ TEST(Trail, ANoteIsWrittenAsItWasAndReadsBackToTheSameBytes) {
   trails[1].pulse = {trails[1].answer.counter.ns - 5,
                      {trails[1].round * kTrailGap, trails[1].round * kTrailGap + 900}};
   const Bytes note = joined(trails);
-  EXPECT_EQ(to_hex(note),
-            "02000000000000000701037e000000000000000980aaea55c4c2f89492a527b301fe025eb301fe02b301"
-            "fe020200b817ffffffffffffffff08356e01b917fffffffffffffffe80897a435cbe0102fee093829501"
-            "0a0d5c0a0d0a0d090008020005080101800416153e00a672051a5b051a051a0200040907010b262b");
+  const std::string rest =
+      "80aaea55c4c2f89492a527b301fe025eb301fe02b301"
+      "fe020200b817ffffffffffffffff08356e01b917fffffffffffffffe80897a435cbe0102fee093829501"
+      "0a0d5c0a0d0a0d090008020005080101800416153e00a672051a5b051a051a0200040907010b262b";
+  EXPECT_EQ(to_hex(note), "03000000000000000701037e00000000000000090000000000000008" + rest);
+  const Bytes of_version_2 = from_hex("02000000000000000701037e0000000000000009" + rest).value_or(Bytes{});
+  EXPECT_EQ(to_hex(joined(decode_trails(of_version_2))),
+            "03000000000000000701037e00000000000000090000000000000000" + rest);
   EXPECT_EQ(joined(decode_trails(note)), note);
 }
 

@@ -10,6 +10,7 @@ namespace {
 TEST(Brief, GivesTheEntryBackOnceTheGapsAreFilled) {
   const TestMine mine(3);
   Entry entry = untimed_entry(*mine.roster);
+  name_timescales(entry, *mine.roster);
   entry.seq = 300;
   entry.previous = sha256({});
   entry.follows = {{5, 6, Digest{7}}};

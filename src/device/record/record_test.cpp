@@ -37,7 +37,7 @@ Entry any_entry(Random& random, const Roster& roster) {
                     static_cast<Reason>(random.below(3)),
                     {any_time(random)},
                     entry.log.boot,
-                    0,
+                    {},
                     std::nullopt,
                     any_interval<MeshTime>(random),
                     random.below(2) == 0,

@@ -8,12 +8,13 @@ namespace meshtime {
 namespace {
 
 constexpr Nanos kToday = 1'800'000'000 * kSecond;
+constexpr EraId kEra{1, {5, 6}};
 
 /// A holder whose counter is 5 s ahead of the issuer's, in a mine whose time gains `gain_ppm` on both.
 Answer holder_answer(Counter theirs, std::int64_t gain_ppm, Nanos half_width) {
   const Nanos time = kToday + theirs.ns + theirs.ns / 1'000'000 * gain_ppm;
   return {.counter = theirs + 5 * kSecond,
-          .era = {1},
+          .era = kEra,
           .interval = {{{time - half_width}, {time + half_width}}},
           .group = 9,
           .group_interval = {{{time - 90'000}, {time + 90'000}}},
@@ -33,7 +34,7 @@ TEST(Testimony, HoldsTheHoldersOwnBoundsAtEveryStampAndFitsASmallFrame) {
     const std::int64_t gain_ppm = random.below(1000) - 500;
     const Nanos half_width = 1 + random.below(round % 2 == 0 ? kMillisecond : 30 * kSecond);
     const auto own = [&](Counter theirs) { return holder_answer(theirs, gain_ppm, half_width); };
-    Entry entry{.stamps = std::vector<Stamp>(1 + random.next() % 20)};
+    Entry entry{.stamps = std::vector<Stamp>(1 + random.next() % 20), .era = kEra};
     for (Stamp& stamp : entry.stamps) stamp.answer = own({100 * kSecond + random.below(kSecond)});
     const Counter arrival{107 * kSecond};
 
@@ -59,7 +60,7 @@ TEST(Testimony, SaysNothingOfAnotherGroupOrOfAReadingThatItCannotPlace) {
   const auto own = [](Counter theirs) {
     return theirs.ns > 0 ? std::optional(holder_answer(theirs, 0, 1000)) : std::nullopt;
   };
-  Entry entry{.stamps = {{.answer = holder_answer({}, 0, 1)}}};
+  Entry entry{.stamps = {{.answer = holder_answer({}, 0, 1)}}, .era = kEra};
   entry.stamps[0].answer.group = 10;
   const Answer on_arrival = holder_answer({6 * kSecond}, 0, 1000);
   EXPECT_TRUE(testify(entry, {}, 2, on_arrival, own).reading.interval);
@@ -67,6 +68,17 @@ TEST(Testimony, SaysNothingOfAnotherGroupOrOfAReadingThatItCannotPlace) {
   entry.stamps.emplace_back();
   EXPECT_EQ(testify(entry, {}, 2, on_arrival, own).reading, ReadingBounds{});
   EXPECT_TRUE(testify(entry, {}, 2, on_arrival, own).interval);
+}
+
+TEST(Testimony, SaysNothingOfMeshTimeInAnotherEraOfTheSameNumber) {
+  const auto own = [](Counter theirs) { return holder_answer(theirs, 0, 1000); };
+  // A holder that lacks the entry's roster cannot name its era at all.
+  for (const EraId era : {EraId{1, {5, 7}}, EraId{}}) {
+    const Receipt receipt =
+        testify({.stamps = {{.answer = own({})}}, .era = era}, {}, 2, own({kSecond}), own);
+    EXPECT_FALSE(receipt.interval || receipt.reading.interval);
+    EXPECT_TRUE(receipt.reading.true_interval);
+  }
 }
 
 }  // namespace

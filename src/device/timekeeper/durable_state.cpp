@@ -64,9 +64,8 @@ std::optional<MeshTime> DurableState::last_time_given(const Saved& old) const {
 std::optional<MeshTime> DurableState::floor(MeshTime latest, const Datum* followed, Counter now) const {
   const auto& recall = wanted_.recall;
   if (!recall || remembered_ || wanted_.recall_in_doubt) return std::nullopt;
-  const bool in_group =
-      followed != nullptr && recall->group != 0 && latest >= recall->bounds.earliest &&
-      (followed->group.name == recall->group || followed->charter.parent.name == recall->group);
+  const bool in_group = followed != nullptr && recall->group != 0 && latest >= recall->bounds.earliest &&
+                        (followed->group == recall->group || followed->charter.parent == recall->group);
   const bool by_counter = !wanted_.rebooted_since && recall->at &&
                           latest >= Mark{*recall->at, recall->bounds}.cone(now, rules_.ratings).earliest;
   return in_group || by_counter ? std::nullopt : time_reached();
@@ -105,12 +104,12 @@ void DurableState::renew_old_recall(Saved& saved, Counter now) const {
 
 void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   Saved saved = decode_saved(bytes, calendar_zero_.value_or(CalendarTime{}), era.id(), clocks_);
-  // Before 0.5 a device could hold only one history, and kept only its era's number.
-  if (saved.era.name == 0 && saved.era.number == era.number) saved.era.name = era.name;
-  if (saved.era.name == 0 && saved.era.number + 1 == era.number) saved.era.name = era.follows;
   // Its instants name no calendar, so they are put under this one now, or never believed again.
   dirty_ = dirty_ || saved.outdated;
   renew_old_recall(saved, now);
+  // Before 0.5 a device could hold only one history, and kept only its era's number.
+  if (saved.era.name == 0 && saved.era.number == era.number) saved.era.name = era.name;
+  if (saved.era.name == 0 && saved.era.number + 1 == era.number) saved.era.name = era.follows;
   const bool of_last_era = saved.recall && saved.era.name == era.follows;
   if (saved.of_version_1 && saved.recall &&
       (saved.era != era.id() || rules_.calendar == CalendarKind::none)) {

@@ -23,6 +23,7 @@ class Golden : public testing::Test {
     for (std::string line; std::getline(in, line);) lines.push_back(from_hex(line).value_or(Bytes{}));
     ASSERT_GE(lines.size(), 5U);
     answer = decode_trails(lines[1]).at(0).answer;
+    answer.era = room.roster->era().id();
     for (const Bytes& part : encoded_parts()) parts.push_back(open_part(part, *room.roster));
   }
   [[nodiscard]] std::span<const Bytes> encoded_parts() const { return std::span(lines).subspan(2); }

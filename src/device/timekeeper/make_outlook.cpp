@@ -141,7 +141,7 @@ Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClo
         });
     if (!band) continue;
     if (footing == &grounds.group) {
-      outlook.group = footing->group().name;
+      outlook.group = footing->group();
       outlook.group_interval = corridor_of(band);
     }
     const Interval<MeshTime> times = band->first.hull(band->last);

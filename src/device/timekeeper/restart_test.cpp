@@ -320,7 +320,7 @@ TEST(Restart, AnEraAtAnUpgradeOfRatedCalendarsIsNotMinutesAhead) {
   constexpr MeshTime kLastGiven = kSaved + 95 * kSecond;
   for (const bool page : {false, true}) {
     HostClocks clocks;
-    if (page) clocks.calendar.last_word = {0, {-5 * kSecond}, {kLastGiven, kLastGiven}, kLastGiven};
+    if (page) clocks.calendar.last_word = {{}, {-5 * kSecond}, {kLastGiven, kLastGiven}, kLastGiven};
     // With a page, it does not matter how late the calendar is.
     const CalendarTime zero{TestRoom::kEpoch + (page ? 845 : 145) * kSecond};
     DurableState next({.calendar = CalendarKind::battery}, {1}, zero, clocks);
@@ -335,7 +335,7 @@ void upgrade_all(TestRoom& room, bool pages_are_left) {
     TestRoom::Node& node = room.nodes[device];
     const Answer last = room.answer(device);
     node.disk = in_version_2(decode_saved(node.disk, {}, {}).recall.value());
-    if (pages_are_left) node.calendar_base.last_word = {0, {}, last.interval.value(), last.time.value()};
+    if (pages_are_left) node.calendar_base.last_word = {{}, {}, last.interval.value(), last.time.value()};
   }
   start_all(room);
 }

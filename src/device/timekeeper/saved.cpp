@@ -159,7 +159,7 @@ Saved read_version_1(Reader& in, Carry carry) {
     recall.bounds = Interval<MeshTime>{recall.guess, recall.guess}.widened(2 * saved.lead_s * kSecond);
   }
   if ((flags & kHasPledge) == 0) return saved;
-  in.word<GroupId>();
+  in.word<std::uint64_t>();
   in.natural(kMaxTime);
   const MeshTime until{in.zigzag(kMaxTime)};
   in.zigzag(kMaxTime + kMaxCounter);

@@ -57,7 +57,7 @@ TEST(Saved, ComesBackWhole) {
 TEST(Saved, SoDoARecallsGroupAndPredictionAndARoughCeiling) {
   const Saved saved = decode_saved(
       encode_saved({.recall = Recall{.group = 77, .predicted_ppb = -5}, .ceiling_is_rough = true}, kZero),
-      kZero, 0);
+      kZero, {});
   EXPECT_EQ(
       std::tuple(saved.recall.value().group, saved.recall.value().predicted_ppb, saved.ceiling_is_rough),
       std::tuple(77U, std::optional<std::int64_t>(-5), true));

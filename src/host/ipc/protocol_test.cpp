@@ -17,11 +17,11 @@ Answer some_answer() {
           .reason = Reason::lease_expired,
           .counter = {12},
           .boot = ~0ULL,
-          .era = {3},
+          .era = {3, {5, 6}},
           .time = MeshTime{1'800'000'000 * kSecond},
           .interval = {{{-5}, {7}}},
           .anchored = true,
-          .group = 9,
+          .group = {9, 8},
           .group_interval = {{{1}, {2}}},
           .true_interval = {{{3}, {4}}}};
 }
@@ -36,14 +36,20 @@ Reply some_report() {
 }
 
 TEST(Protocol, HasTheDocumentedBytes) {
-  EXPECT_EQ(to_hex(encode(Request{1, Now{}})), "020100");
-  EXPECT_EQ(to_hex(encode(Request{300, Get{"ab"}})), "02ac0203026162");
-  EXPECT_EQ(to_hex(encode(Reply{1, Captured{{5}, 7}})), "0201020a07");
+  EXPECT_EQ(to_hex(encode(Request{1, Now{}})), "030100");
+  EXPECT_EQ(to_hex(encode(Request{300, Get{"ab"}})), "03ac0203026162");
+  EXPECT_EQ(to_hex(encode(Reply{1, Captured{{5}, 7}})), "0301020a07");
 }
 
 TEST(Protocol, RefusesVersion1AndSaysWhatToDo) {
   const auto decode = [] { decode_request(Bytes{1, 1, 0}); };
   EXPECT_THAT(decode, testing::ThrowsMessage<BadInput>(testing::HasSubstr("restart the program")));
+}
+
+TEST(Protocol, AnAnswerInVersion2LacksOnlyTheAppendedNames) {
+  const std::string older = to_hex(encode(Reply{1, some_answer(), 2}));
+  EXPECT_EQ("03" + older.substr(2) + "080506", to_hex(encode(Reply{1, some_answer()})));
+  EXPECT_EQ(decode_request(Bytes{2, 1, 0}).version, 2);
 }
 
 TEST(Protocol, MessagesSurviveARoundTrip) {
@@ -80,9 +86,9 @@ TEST(Protocol, DamagedMessagesAreRefusedOrHaveOneEncoding) {
   EXPECT_GT(refused, 500);
   EXPECT_THAT(
       [] {
-        decode_request(Bytes{3, 1, 0});
+        decode_request(Bytes{4, 1, 0});
       },
-      testing::ThrowsMessage<BadInput>(testing::HasSubstr("version 3")));
+      testing::ThrowsMessage<BadInput>(testing::HasSubstr("version 4")));
 }
 
 TEST(Connection, PipelinesLargeMessagesInAFolderWithALongPath) {

@@ -21,7 +21,7 @@ struct ReportBundle {
 class HealthWave {
  public:
   /// The whole reports of 5,000 devices, as at the last relay before a lone gateway.
-  static constexpr std::size_t kMaxHeldBytes = 160'000;
+  static constexpr std::size_t kMaxHeldBytes = 200'000;
   /// So much of what a neighbour brings in a round shares packets with the rest. More goes by itself and
   /// within that neighbour's ration, so a flood displaces only itself.
   static constexpr std::size_t kSharedBytes = 2'000;
