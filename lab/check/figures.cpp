@@ -10,12 +10,6 @@
 namespace meshtime::check {
 namespace {
 
-bool counts(const Index& index, const Observation& seen) {
-  return !seen.faulty && seen.true_ns >= index.settled_ns() && !index.revoked(seen);
-}
-
-double ratio(double part, double whole) { return whole > 0 ? part / whole : kNotKnown; }
-
 void add_widths(const Index& index, Figures& figures) {
   for (const auto& [name, interval] : {std::pair{std::string("half_width"), &Answer::interval},
                                        {std::string("group_half_width"), &Answer::group_interval}}) {
@@ -114,27 +108,6 @@ void add_stamps(const Index& index, Figures& figures) {
   figures["stamp_wait_p50_ms"] = percentile(waits, 0.5);
   figures["stamp_wait_p99_ms"] = percentile(waits, 0.99);
   figures["burst_wait_p99_ms"] = percentile(burst_waits, 0.99);
-}
-
-/// Of the issued stamps that are at least `within` old when the run ends, those that were archived that soon.
-double archived_share(const Index& index, bool burst, std::optional<Nanos> within) {
-  double due = 0;
-  double archived = 0;
-  for (const StampRow& stamp : index.outcome().stamps) {
-    if (!stamp.issued_ns || stamp.burst != burst || !counts(index, stamp.seen)) continue;
-    const Nanos by = within ? stamp.seen.true_ns + *within : index.end_ns();
-    if (by > index.end_ns()) continue;
-    due += 1;
-    archived += stamp.archived_ns && *stamp.archived_ns <= by ? 1 : 0;
-  }
-  return std::ranges::any_of(index.setup().sites, &Site::gateway) ? ratio(archived, due) : kNotKnown;
-}
-
-void add_archive(const Index& index, Figures& figures) {
-  figures["archived_in_30s_share"] = archived_share(index, false, 30 * kSecond);
-  figures["archived_in_120s_share"] = archived_share(index, false, 120 * kSecond);
-  figures["burst_archived_in_600s_share"] = archived_share(index, true, 600 * kSecond);
-  figures["burst_archived_share"] = archived_share(index, true, std::nullopt);
 }
 
 /// For how long over 1% of those with a quorum in reach were in holdover. A round stands for the time to the
@@ -245,7 +218,7 @@ Figures figures_of(const Index& index, const std::vector<Moment>& timeline,
   add_errors(index, figures);
   add_rounds(index, timeline, figures);
   add_stamps(index, figures);
-  add_archive(index, figures);
+  add_journeys(index, figures);
   figures["holdover_s"] = holdover_seconds(index);
   add_costs(outcome, figures);
   add_power(outcome, figures);

@@ -20,6 +20,14 @@ std::vector<DeviceFigures> device_figures(const Index& index);
 Figures figures_of(const Index& index, const std::vector<Moment>& timeline,
                    const std::vector<DeviceFigures>& devices);
 
+/// Whether the figures are over it.
+inline bool counts(const Index& index, const Observation& seen) {
+  return !seen.faulty && seen.true_ns >= index.settled_ns() && !index.revoked(seen);
+}
+inline double ratio(double part, double whole) { return whole > 0 ? part / whole : kNotKnown; }
+
+/// How soon records were archived, witnessed and clear of a fall.
+void add_journeys(const Index& index, Figures& figures);
 /// Adds nothing without battery devices.
 void add_power(const Outcome& outcome, Figures& figures);
 

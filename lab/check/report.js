@@ -52,6 +52,7 @@ function showHeadline(report) {
       `${show(report.answers_checked)} answers and ${show(report.stamps_checked)} stamps checked. ` +
       `Figures start at ${show(report.settle_s, 's')}.`;
   for (const note of report.notes) add(byId('notes', HTMLElement), 'p', note);
+  const percent = (/** @type {Figure} */ share) => show(share === null ? null : 100 * numberOf(share), '%');
   showCards(byId('cards', HTMLElement), [
     ['Half-width, p99', show(report.half_width_p99_us, 'µs')],
     ['Worst device', show(report.worst_device_us, 'µs')],
@@ -59,6 +60,9 @@ function showHeadline(report) {
     ['Spread, p99', show(report.spread_p99_us, 'µs')],
     ['All tight after', show(report.all_tight_s, 's')],
     ['Stamp wait, p99', show(report.stamp_wait_p99_ms, 'ms')],
+    ['Witnessed in 120 s', percent(report.witnessed_in_120s_share)],
+    ['Witnessed', show(report.witnessed_per_s, '/s')],
+    ['Clear of a fall in 60 s', percent(report.clear_in_60s_share)],
     ['Time frames', show(report.time_frames_per_s, '/s')],
     ['Time bytes', show(report.time_bytes_per_s, '/s')],
   ]);

@@ -38,8 +38,15 @@ struct StampRow {
   std::string id;  ///< Empty if the stamp was never issued.
   std::uint32_t copies = 0;
   bool recovered = false;
-  std::optional<Nanos> archived_ns;  ///< When its record reached the archive through a gateway.
+  std::optional<Nanos> archived_ns;   ///< When its record reached the archive through a gateway.
+  std::optional<Nanos> witnessed_ns;  ///< When the archive also had two neighbours' receipts that date it.
+  std::optional<Nanos> clear_ns;  ///< When it was first archived, or on disks that no one fall could bury.
+  bool urgent = false;
 };
+
+/// A stamp is to be beyond a fall of so many adjacent devices, this long after it is issued.
+inline constexpr int kFallDevices = 20;
+inline constexpr Nanos kClearAfter = 60 * kSecond;
 
 /// An issued stamp that was not recovered, with the fixed devices that were in range of its issuer for
 /// `kKnownFor` before it was issued.

@@ -11,6 +11,20 @@ namespace {
 constexpr std::size_t kTimelineRows = 15;
 constexpr std::size_t kExamplesShown = 3;
 
+std::string journey_lines(const Figures& figures) {
+  const auto line = [&](const char* title, const char* share, const std::string& what,
+                        const std::string& delay) {
+    if (std::isnan(figures.at(share))) return std::string();
+    return fmt::format("  {:<17}{}% of stamps {}, after p50 {} s, p99 {} s\n", title,
+                       show(100 * figures.at(share)), what, show(figures.at(delay + "_delay_p50_s")),
+                       show(figures.at(delay + "_delay_p99_s")));
+  };
+  return line("archive", "archived_share", "reached it", "archive") +
+         line("witnessed", "witnessed_in_120s_share",
+              fmt::format("in 120 s, {} a second", show(figures.at("witnessed_per_s"))), "witness") +
+         line("clear of a fall", "clear_in_60s_share", "in 60 s", "clear");
+}
+
 std::string figure_lines(const Figures& figures) {
   const auto f = [&](const char* name) { return show(figures.at(name)); };
   const auto percent = [&](const char* name) { return show(100 * figures.at(name)) + "%"; };
@@ -51,11 +65,7 @@ std::string figure_lines(const Figures& figures) {
                      ma("_cryptography"), ma("_calls"), ma("_flash"), ma("_base"),
                      100 * figures.at("busy_" + at + "_share")));
   }
-  if (!std::isnan(figures.at("archived_share"))) {
-    line("archive",
-         fmt::format("{} of stamps reached it, after p50 {} s, p99 {} s", percent("archived_share"),
-                     f("archive_delay_p50_s"), f("archive_delay_p99_s")));
-  }
+  text += journey_lines(figures);
   if (!std::isnan(figures.at("cpu_p50_percent"))) {
     line("process",
          fmt::format("CPU p50 {}%, max {}%; private memory p50 {} MB, max {} MB", f("cpu_p50_percent"),
@@ -148,6 +158,8 @@ std::string figure_block(const Analysis& analysis) {
          line({"current_p50_ma", "current_p99_ma", "drag_ppm"}) +
          line({"archived_in_30s_share", "archived_in_120s_share", "burst_archived_in_600s_share",
                "burst_archived_share", "archive_delay_p99_s"}) +
+         line({"witnessed_in_120s_share", "witnessed_per_s", "clear_in_60s_share", "clear_delay_max_s",
+               "urgent_archive_delay_p99_s"}) +
          fmt::format("figures: violations={} goals_missed={} goals_open={}\n", analysis.violations.total(),
                      std::ranges::count_if(analysis.goals, &Goal::missed),
                      std::ranges::count_if(analysis.goals, &Goal::open));

@@ -64,9 +64,13 @@ void read_tables(const std::filesystem::path& folder, Outcome& outcome) {
   if (std::filesystem::exists(folder / "outlooks.csv"))
     read_rounds(folder / "outlooks.csv", outcome.outlooks);
   read_table(folder / "stamps.csv", [&](const TableRow& row) {
+    const auto reached = [&](std::string_view column) {
+      return row.has(column) ? optional_time(row, column) : std::nullopt;
+    };
     outcome.stamps.push_back({observation_in(row), optional_time(row, "issued_ns"), row.flag("burst"),
                               row.text("id"), row.number<std::uint32_t>("copies"), row.flag("recovered"),
-                              row.has("archived_ns") ? optional_time(row, "archived_ns") : std::nullopt});
+                              reached("archived_ns"), reached("witnessed_ns"), reached("clear_ns"),
+                              row.has("urgent") && row.flag("urgent")});
   });
   read_table(folder / "flags.csv", [&](const TableRow& row) {
     outcome.flags.push_back({time_in(row, "true_ns"), row.number<Device>("accuser"),

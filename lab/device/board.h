@@ -8,9 +8,9 @@
 #include <optional>
 #include <span>
 
-#include "device/record/ids.h"
 #include "host/os/descriptor.h"
 #include "host/os/host_clock.h"
+#include "lab/world/custody.h"
 #include "lab/world/radio.h"
 
 namespace meshtime::lab::processes {
@@ -21,7 +21,7 @@ inline constexpr int kNewsFd = 4;
 
 /// What a device process tells its conductor, in one atomic write to a pipe.
 struct News {
-  enum class Kind : std::uint8_t { loaded, listening, flag_raised, flag_cleared, restarted, archived };
+  enum class Kind : std::uint8_t { loaded, listening, flag_raised, flag_cleared, restarted, custody };
 
   Kind kind = Kind::loaded;
   std::uint8_t verdict = 0;
@@ -30,7 +30,7 @@ struct News {
   std::int32_t pid = 0;
   Nanos at = 0;  ///< For `listening`, when the counter started.
   BootId boot = 0;
-  StampId stamp;  ///< For `archived`.
+  Custody custody;
 };
 
 /// Where a device's datagrams go.

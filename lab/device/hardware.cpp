@@ -8,7 +8,6 @@
 
 #include "common/base/error.h"
 #include "host/provision/folder.h"
-#include "lab/world/batches.h"
 #include "lab/world/chance.h"
 
 namespace meshtime::lab::processes {
@@ -149,8 +148,7 @@ void Hardware::start(Port& port) {
   port.watch(air_.fd(), [this] { advance(true); });
   if (mine_->scenario().is_gateway(device_)) {
     const auto archived = [this](const ArchiveBatch& batch) {
-      for (const StampId& id : stamps_in(batch))
-        tell({.kind = News::Kind::archived, .device = device_, .at = latest_, .stamp = id});
+      tell_custody(custody_of_archived(batch.rows, device_, latest_));
     };
     cable_ =
         std::make_unique<Cable>(folder_.parent_path().parent_path() / kArchiveFolder, port, *this, archived);
@@ -299,9 +297,19 @@ void Hardware::on_report(const FrameReport& report) {
 void Hardware::on_disk_request(DiskRequest& request) {
   if (Liar* lying = liar(latest_)) lying->on_disk_request(request);
   spend(writing_of(request));
+  writes_.on_request(request);
+}
+
+void Hardware::tell_custody(std::span<const Custody> changes) const {
+  constexpr Nanos kLastWrites = 60 * kSecond;
+  // A mine that stays up is checked only to the end of its scenario.
+  if (latest_ > mine_->scenario().duration + kLastWrites) return;
+  for (const Custody& change : changes)
+    tell({.kind = News::Kind::custody, .device = device_, .custody = change});
 }
 
 void Hardware::on_disk_result(DiskResult& result) {
+  tell_custody(writes_.on_result(result, latest_));
   if (Liar* lying = liar(latest_)) lying->on_disk_result(result);
   on_call();
 }

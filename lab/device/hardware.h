@@ -75,6 +75,7 @@ class Hardware final : public Platform, private Air::Listener {
   /// The liar in charge now, if any.
   Liar* liar(Nanos now);
   void send_lies();
+  void tell_custody(std::span<const Custody> changes) const;
   /// Adds `work` to the board, with the cryptography and the radio's time since the last call.
   void spend(Work work);
 
@@ -94,6 +95,7 @@ class Hardware final : public Platform, private Air::Listener {
   bool on_battery_;
   MeteredScheme scheme_{ed25519()};
   CryptoMeter meter_;
+  WriteWatch writes_{device_};
   std::unique_ptr<Processor> processor_;  ///< Only with `work_takes_time`.
   Nanos next_pulse_ = kForever;
   std::size_t script_read_ = 0;

@@ -189,6 +189,7 @@ void Clients::log_answer(DeviceNumber device, Question question, const Answer& a
 void Clients::finish(const Order& order, const ipc::Stamped& stamped) {
   if (order.done) return order.done(stamped);
   entry::Stamp row{entry::Seen::of(order.order.at, order.order.device, stamped.answer), order.order.burst};
+  row.urgent = order.order.urgent;
   if (stamped.error.empty()) {
     ++stamps_issued_;
     row.issued = board_->now();

@@ -197,7 +197,7 @@ class Conductor::Impl {
   void take_news() {
     for (const News& news : fleet_.take_news()) {
       if (news.kind == News::Kind::listening) clients_.attach(news);
-      if (news.kind == News::Kind::archived) logbook_.add(entry::Archived{news.at, to_string(news.stamp)});
+      if (news.kind == News::Kind::custody) logbook_.add(entry::Kept{news.custody});
       if (news.kind == News::Kind::restarted) {
         clients_.on_restart(news);
         console_.drop_flags(news.device);

@@ -51,6 +51,8 @@ Fleet::Fleet(const Scenario& scenario, const Board& board, const MineFolder& fol
   news_ = Descriptor(ends[0]);
   inherited_news_ = above_inherited(Descriptor(ends[1]).get());
   fcntl(news_.get(), F_SETFL, O_NONBLOCK);
+  // A device waits while the pipe is full, and in a burst thousands tell of their writes at once.
+  fcntl(news_.get(), F_SETPIPE_SZ, 1024 * 1024);
   fcntl(news_.get(), F_SETPIPE_SZ, kNewsPipeBytes);
   for (const DeviceNumber device : devices) {
     members_[device] = {.switch_on = switch_on_time(scenario, device), .cost = {.device = device}};

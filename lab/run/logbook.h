@@ -70,7 +70,8 @@ struct Stamp {
   std::string id;
   std::uint32_t copies = 0;
   std::uint64_t record = 0;  ///< The `fingerprint` of the bytes and the answer that the client got.
-  static void fields(auto& io, auto& v) { io(v.seen, v.burst, v.issued, v.id, v.copies, v.record); }
+  bool urgent = false;
+  static void fields(auto& io, auto& v) { io(v.seen, v.burst, v.issued, v.id, v.copies, v.record, v.urgent); }
 };
 
 struct Flag {
@@ -126,11 +127,11 @@ struct Spent {
   }
 };
 
-/// A gateway put a stamp's record into the archive.
-struct Archived {
-  Nanos at = 0;
-  std::string id;
-  static void fields(auto& io, auto& v) { io(v.at, v.id); }
+/// A disk or the archive took an entry, or a disk erased one.
+struct Kept : Custody {
+  static void fields(auto& io, auto& v) {
+    io(v.kind, v.log.device, v.log.boot, v.seq, v.witness, v.device, v.at);
+  }
 };
 
 /// What became of frames since `Opened`, summed over the host's devices.
@@ -150,7 +151,7 @@ struct Closed {
 /// An entry's kind in the file is its place in this list, so new ones go at the end.
 using Entry = std::variant<entry::Opened, entry::Tally, Cue, entry::Shared, entry::Asked, entry::Stamp,
                            entry::Flag, entry::Lost, entry::Back, entry::Cost, entry::Recovered, entry::Note,
-                           entry::Closed, entry::Spent, entry::Archived, entry::Aired>;
+                           entry::Closed, entry::Spent, entry::Kept, entry::Aired>;
 
 /// The first eight bytes of the SHA-256.
 std::uint64_t fingerprint(ByteView bytes);

@@ -8,6 +8,7 @@
 #include "common/base/error.h"
 #include "host/provision/folder.h"
 #include "lab/describe/describe.h"
+#include "lab/describe/journeys.h"
 #include "lab/run/mine_folder.h"
 #include "lab/run/physical_limit.h"
 #include "lab/run/recovery.h"
@@ -51,7 +52,7 @@ struct Rows {
   std::vector<std::pair<check::StampRow, std::uint64_t>> stamps;  ///< With their records' fingerprints.
   std::unordered_set<std::uint64_t> recovered;
   std::map<DeviceNumber, Work> spent;
-  std::map<std::string, Nanos> archived;
+  Journeys journeys;
 
   void operator()(const entry::Asked& asked) const {
     const entry::Seen& seen = asked.seen;
@@ -62,6 +63,7 @@ struct Rows {
   void operator()(const entry::Stamp& stamp) {
     if (!stamp.issued && !replay->director().running(stamp.seen.device, stamp.seen.at)) return;
     check::StampRow row{replay->observe(stamp.seen), std::nullopt, stamp.burst, stamp.id, stamp.copies};
+    row.urgent = stamp.urgent;
     if (stamp.issued) row.issued_ns = (kStart + *stamp.issued).ns;
     stamps.emplace_back(std::move(row), stamp.record);
   }
@@ -79,10 +81,7 @@ struct Rows {
     recovered.insert(some.records.begin(), some.records.end());
   }
   void operator()(const entry::Spent& some) { spent[some.device] += some.work; }
-  void operator()(const entry::Archived& stamp) {
-    Nanos& first = archived.try_emplace(stamp.id, stamp.at).first->second;
-    first = std::min(first, stamp.at);
-  }
+  void operator()(const entry::Kept& change) { journeys.add(change); }
   void operator()(const entry::Aired& aired) const { aired.counts.add_to(recorder->outcome().extra); }
   void operator()(const entry::Note& note) const { recorder->outcome().notes.push_back(note.text); }
   void operator()(const auto& /*other*/) const {}
@@ -105,8 +104,6 @@ struct Rows {
     });
     for (auto& [row, record] : std::exchange(stamps, {})) {
       row.recovered = row.issued_ns && recovered.contains(record);
-      if (const auto at = archived.find(row.id); at != archived.end())
-        row.archived_ns = (kStart + at->second).ns;
       recorder->outcome().stamps.push_back(std::move(row));
     }
   }
@@ -191,6 +188,7 @@ Merged merge_logbooks(const std::vector<std::filesystem::path>& folders, const s
   outcome.faults = describe_faults(replay.director());
   mine.plan(end + kFaultAftermath);  // Some stamps are issued after the end.
   outcome.vehicles = describe_vehicles(mine, end);
+  rows.journeys.describe(mine, end, outcome);
   outcome.losses = describe_losses(mine, outcome.stamps);
   const Cast cast(scenario);
   // A host may have handed in its logbook alone.

@@ -48,7 +48,8 @@ void Chronicle::note_order(const StampOrder& order, std::uint32_t component) {
                                                  component,
                                                  world_.director.faulty(order.device, order.at),
                                                  {}},
-                                        .burst = order.burst});
+                                        .burst = order.burst,
+                                        .urgent = order.urgent});
   tickets_.push_back(order.ticket);
   records_.emplace_back();
 }
@@ -75,6 +76,8 @@ void Chronicle::collect() {
         outcome.flags.push_back({(kStart + flag.at).ns, device, accused, std::string(name(flag.verdict))});
       }
     }
+    for (const Custody& change : logbook.custody) journeys_.add(change);
+    logbook.custody.clear();
     logbook.stamps.clear();
     logbook.flags.clear();
   }
@@ -131,6 +134,7 @@ void Chronicle::close(const Surface& surface, Crew& crew) {
   outcome.faults = describe_faults(world_.director);
   add_totals();
   add_breakdowns();
+  journeys_.describe(world_.mine, world_.scenario.duration, outcome);
   recover_records(outcome.stamps, records_, world_, stations_, surface, crew);
   outcome.vehicles = describe_vehicles(world_.mine, world_.scenario.duration);
   outcome.losses = describe_losses(world_.mine, outcome.stamps);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "lab/check/recorder.h"
+#include "lab/describe/journeys.h"
 #include "lab/sim/crew.h"
 #include "lab/sim/forecast_watch.h"
 #include "lab/sim/surface.h"
@@ -29,7 +30,7 @@ class Chronicle {
   void note_breakdown(Nanos now);
   /// Opens a row for a stamp that a running device is asked for.
   void note_order(const StampOrder& order, std::uint32_t component);
-  /// Empties the stations' lists of stamps and flags.
+  /// Empties the stations' lists.
   void collect();
   /// Adds up the totals, and looks for each issued record on the disks and in the archive.
   void close(const Surface& surface, Crew& crew);
@@ -49,6 +50,7 @@ class Chronicle {
   std::span<const std::unique_ptr<Station>> stations_;
   check::Recorder& recorder_;
   ForecastWatch forecasts_;
+  Journeys journeys_;
   std::uint32_t rounds_ = 0;
   std::vector<std::uint64_t> tickets_;  ///< For each row of stamps.
   std::vector<Digest> records_;         ///< Likewise.

@@ -8,6 +8,7 @@
 #include "common/crypto/crypto.h"
 #include "device/timekeeper/report.h"
 #include "lab/check/rows.h"
+#include "lab/world/custody.h"
 
 namespace meshtime::lab {
 
@@ -61,6 +62,7 @@ struct Logbook {
   RateWatch rates;
   std::vector<IssuedStamp> stamps;
   std::vector<FlagChange> flags;
+  std::vector<Custody> custody;
 };
 
 }  // namespace meshtime::lab

@@ -44,10 +44,9 @@ void recover_records(std::deque<check::StampRow>& rows, std::span<const Digest> 
         row.recovered = verifies(verifier, *record, row);
         return true;
       };
-      if (const std::optional<Nanos> at = surface.archived_at(row.id); at && found_on(surface)) {
-        row.archived_ns = (kStart + *at).ns;
-        continue;
-      }
+      if (row.archived_ns && found_on(surface)) continue;
+      if (row.clear_ns == row.archived_ns) row.clear_ns.reset();
+      row.archived_ns = row.witnessed_ns = std::nullopt;
       // The disk that held the last record is tried first, and then all the others.
       for (std::size_t tried = 0; tried < stations.size(); ++tried, holder = (holder + 1) % stations.size()) {
         if (found_on(stations[holder]->disk())) break;

@@ -9,8 +9,9 @@
 
 namespace meshtime::lab {
 
-/// Sets `recovered` where a disk or the archive gives the very bytes that the client got, and they verify,
-/// and `archived_ns` where the archive does. `records` has the cheap digest of those bytes for each row.
+/// Sets `recovered` where a disk or the archive gives the very bytes that the client got, and they verify.
+/// Other bytes in the archive do not count as archived. `records` has the cheap digest of those bytes for
+/// each row.
 void recover_records(std::deque<check::StampRow>& rows, std::span<const Digest> records,
                      const Surroundings& world, std::span<const std::unique_ptr<Station>> stations,
                      const Surface& surface, Crew& crew);

@@ -19,6 +19,7 @@ Station::Station(const Surroundings& world, DeviceNumber device, bool has_feed, 
       oscillator_(world.scenario, device),
       radio_(world.scenario, device, oscillator_),
       disk_(world.scenario.disk_sync, disk_memory),
+      writes_(device),
       saved_roster_(world.roster) {
   if (has_feed) feed_.emplace(world.scenario, device);
   if (world.scenario.is_gateway(device)) cable_ = std::make_unique<Cable>();
@@ -87,7 +88,7 @@ std::shared_ptr<const Broadcast> Station::step() {
       drain();
       break;
     case Task::written:
-      results_.push_back(disk_.finish(active(Action::disk_full) != nullptr));
+      finish_write();
       break;
     case Task::result:
       take_result();
@@ -195,6 +196,11 @@ void Station::report_sent() {
   drain();
 }
 
+void Station::finish_write() {
+  results_.push_back(disk_.finish(active(Action::disk_full) != nullptr));
+  for (const Custody& change : writes_.on_result(results_.back(), now_)) logbook_.custody.push_back(change);
+}
+
 void Station::take_result() {
   DiskResult result = std::move(results_.front());
   results_.erase(results_.begin());
@@ -227,6 +233,8 @@ void Station::take_cable() {
     std::optional<LogHolding> holding;
     if (ArchiveBatch& batch = cable.archiving.front().what; cable.up) {
       holding = cable.tallies[batch.log].add(batch);
+      for (const Custody& change : custody_of_archived(batch.rows, device_, now_))
+        logbook_.custody.push_back(change);
       cable.archived.push_back({now_, std::move(batch)});
     }
     cable.archiving.pop_front();
@@ -326,6 +334,7 @@ void Station::drain(const Question* question) {
   for (DiskRequest& request : asked.disk) {
     if (liar_) liar_->on_disk_request(request);
     bill() += writing_of(request);
+    writes_.on_request(request);
     disk_.submit(std::move(request), now_);
   }
   for (StampResult& stamp : asked.stamps) {

@@ -127,6 +127,7 @@ class Station {
   void forget_old_frames(Nanos now);
   void receive();
   void report_sent();
+  void finish_write();
   void take_result();
   void take_pulse();
   void take_cable();
@@ -172,6 +173,7 @@ class Station {
   Radio radio_;
   std::unique_ptr<Processor> processor_;  ///< Only while it runs, and with `work_takes_time`.
   SimulatedDisk disk_;
+  WriteWatch writes_;
   Logbook logbook_;
   Work spent_;
   Work uncounted_;  ///< Before `settle_s`, and after the end.

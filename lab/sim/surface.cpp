@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "lab/world/batches.h"
-
 namespace meshtime::lab {
 
 void Surface::exchange(const Surroundings& world, std::span<const std::unique_ptr<Station>> stations) {
@@ -13,10 +11,6 @@ void Surface::exchange(const Surroundings& world, std::span<const std::unique_pt
     std::move(cable.sent.begin(), cable.sent.end(), std::back_inserter(messages));
     cable.sent.clear();
     for (auto& [at, batch] : cable.archived) {
-      for (const StampId& id : stamps_in(batch)) {
-        Nanos& first = archived_at_.try_emplace(to_string(id), at).first->second;
-        first = std::min(first, at);
-      }
       for (Row& row : batch.rows) archive_.try_emplace(memory_key(row.key), std::move(row.value));
     }
     cable.archived.clear();
@@ -27,11 +21,6 @@ void Surface::exchange(const Surroundings& world, std::span<const std::unique_pt
     if (message.to < stations.size())
       stations[world.cast.number_of(message.to)]->hear_cable(at + kCableDelay, std::move(message.bytes));
   }
-}
-
-std::optional<Nanos> Surface::archived_at(const std::string& id) const {
-  const auto found = archived_at_.find(id);
-  return found == archived_at_.end() ? std::nullopt : std::optional(found->second);
 }
 
 }  // namespace meshtime::lab

@@ -131,6 +131,7 @@ struct Happening {
   double reorder = 0;
   std::size_t stamps_each = 0;
   Nanos within = 0;
+  bool urgent = false;  ///< A `burst` of alarms.
   Nanos apart = 0;
   bool clean = false;  ///< A `kill` that follows one device's `stop`.
 

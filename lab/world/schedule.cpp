@@ -59,18 +59,19 @@ void StampSchedule::draw_gap() {
 void StampSchedule::add_burst(const Event& event, std::span<const DeviceNumber> devices) {
   for (const DeviceNumber device : devices) {
     for (std::size_t i = 0; i < event.stamps_each; ++i)
-      blasts_.emplace(event.from + burst_random_.below(event.within + 1), device);
+      blasts_.push({event.from + burst_random_.below(event.within + 1), device, event.urgent});
   }
 }
 
 Nanos StampSchedule::next() const {
-  return blasts_.empty() ? next_load_ : std::min(next_load_, blasts_.top().first);
+  return blasts_.empty() ? next_load_ : std::min(next_load_, blasts_.top().at);
 }
 
 StampOrder StampSchedule::pop() {
   StampOrder order{.at = next(), .burst = next() != next_load_, .ticket = ++tickets_};
   if (order.burst) {
-    order.device = blasts_.top().second;
+    order.device = blasts_.top().device;
+    order.urgent = blasts_.top().urgent;
     blasts_.pop();
     return order;
   }

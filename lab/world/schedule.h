@@ -32,6 +32,7 @@ struct StampOrder {
   DeviceNumber device = 0;
   bool burst = false;
   std::uint64_t ticket = 0;  ///< Counts from 1.
+  bool urgent = false;
 
   /// The digest of the event to stamp, different for each ticket.
   [[nodiscard]] Digest digest() const;
@@ -49,7 +50,13 @@ class StampSchedule {
   StampOrder pop();
 
  private:
-  using Blast = std::pair<Nanos, DeviceNumber>;
+  struct Blast {
+    Nanos at = 0;
+    DeviceNumber device = 0;
+    bool urgent = false;
+
+    friend auto operator<=>(const Blast&, const Blast&) = default;
+  };
   void draw_gap();
 
   Random random_;
