@@ -40,7 +40,8 @@ void restart_with_huge_pages(char** argv) {
 }
 
 int run_command(int argc, char** argv) {
-  if (argc > 1 && std::string_view(argv[1]) == "sim") restart_with_huge_pages(argv);
+  const std::string_view command = argc > 1 ? argv[1] : "";
+  if (command == "sim" || command == "mines") restart_with_huge_pages(argv);
   CLI::App app("Simulates, runs and checks whole mines of meshtime devices.", "meshtime-lab");
   app.require_subcommand(1);
   int exit_code = 0;
@@ -48,6 +49,7 @@ int run_command(int argc, char** argv) {
   add_sim_command(app, exit_code);
   add_run_commands(app, exit_code);
   add_sweep_command(app, exit_code);
+  add_mines_command(app, exit_code);
   add_hunt_command(app, exit_code);
   add_layout_command(app, exit_code);
   try {
