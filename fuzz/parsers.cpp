@@ -61,6 +61,15 @@ void use_roster(const Roster& roster) {
   for (DeviceId device = 0; device <= std::min<DeviceId>(roster.size(), 64); ++device) {
     ensure(roster.entry(device).has_value() == (device < roster.size()), "a roster lists its devices");
     (void)roster.keys(device);
+    (void)roster.site(device);
+    for (const Cover& cover : roster.covers(device)) ensure(cover.first < cover.end, "a cover has entries");
+    for (const DeviceId other : roster.links(device))
+      ensure(std::ranges::count(roster.links(other), device) == 1, "a link has two ends");
+  }
+  for (const RosterPtr& branch : roster.branches()) {
+    ensure(includes(roster, *branch) && branch->era().number < roster.era().number &&
+               branch->seating() < roster.seating() && branch->size() <= roster.size(),
+           "a merge comes after all that it merged");
   }
   for (const DeviceId voter : roster.voters()) ensure(voter < roster.size(), "voters are in the roster");
   ensure(open_roster(roster_bytes(roster), credulous_scheme())->head() == roster.head(), "a roster reopens");

@@ -1,6 +1,7 @@
 """The roster file and its history: docs/formats-roster.md."""
 
 import re
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from hashlib import sha256
 from typing import NamedTuple
@@ -10,7 +11,8 @@ from .wire import Reader, require, signed_by
 
 VEHICLE, ANCHOR, COLLECTOR, GATEWAY = 1, 2, 4, 8
 ENROL, ROTATE, RETIRE, REVOKE, RESEAT, NEW_ERA, CALENDAR, PLACE, SET_GATEWAY, SPARE, SUCCESSOR = range(1, 12)
-FORMATS = (1, 2, 3, 4)
+WITHDRAW, SITE, SURVEY, COVER, RENAME, ROLE, CARRY, MERGE = range(12, 20)
+FIRST_OPTIONAL = 128
 MAX_DEVICES = 1_000_000
 NEVER = 2**63 - 1
 
@@ -64,9 +66,28 @@ class Key:
     ended: Change | None = None
     began: int | None = None
     """The date of the update that brought the key in. None for a founding key."""
+    heir: int | None = None
+    """If the key had this number only on a merged branch, its device's number now. It is then live in no version."""
 
     def live_in(self, version: int) -> bool:
         return self.since <= version and (self.ended is None or version < self.ended.version)
+
+
+class Cover(NamedTuple):
+    """Entries `first` to `end - 1` of a log, which the authority trusts even if their device is revoked."""
+
+    boot: int
+    stream: int
+    first: int
+    end: int
+    root: bytes
+    last: bytes
+
+
+class Site(NamedTuple):
+    zones: tuple[str, ...] = ()
+    position: tuple[int, ...] = ()
+    """Empty, or x, y and z in millimetres."""
 
 
 @dataclass
@@ -79,6 +100,11 @@ class Device:
     """By the version that set each."""
     moves: list[tuple[Change, str]] = field(default_factory=list)
     """Each update that gave it a place."""
+    withdrawn: Change | None = None
+    covers: list[Cover] = field(default_factory=list)
+    sites: dict[int, Site] = field(default_factory=lambda: {0: Site()})
+    listed: dict[int, list[int]] = field(default_factory=lambda: {0: []})
+    """Its own side of its links. Both are by the version that set each."""
 
     def place(self, version: int, made: int | None, old: bool = False) -> str:
         """Where it was by that version, or by a later one that was in effect at that time.
@@ -125,6 +151,8 @@ class Roster:
     frames_per_ks: int
     signer: bytes
     spare: bytes = b""
+    succession: tuple[int, bytes] | None = None
+    """The version that named the signer, and the spare key that signed it."""
     version: int = 1
     eras: list[Change] = field(default_factory=list)
     """The version and the date at which each era began. Era 0 began when the roster was sealed."""
@@ -136,6 +164,27 @@ class Roster:
     seatings: list[Seating] = field(default_factory=list)
     mesh_time_dates: bool = False
     """A bundle of version 2 or less held any mesh time against the authority's dates, as if it were true time."""
+    branches: list["Roster"] = field(default_factory=list)
+    """Those that it has merged, and those that they had."""
+    merged: dict[int, "Roster"] = field(default_factory=dict)
+    """The former, by the version of the merge."""
+    sections: list[bytes] = field(default_factory=list)
+    carried: list[bytes] = field(default_factory=list)
+    """The updates of another branch that the last versions carry, for a merge."""
+
+    def owner(self, number: int, key: Key) -> Device:
+        """The device whose fate a key of that number shares."""
+        return self.devices[number if key.heir is None else key.heir]
+
+    def find(self, version: int, head: bytes) -> "Roster | None":
+        """This history or a merged branch, whichever has that head at that version."""
+        return next((each for each in (self, *self.branches) if each.heads[version - 1:version] == [head]), None)
+
+    def links(self, number: int, version: int) -> list[int]:
+        """Its surveyed neighbours. Both ends of a link are fixed, and list each other."""
+        def listed(device: Device) -> list[int]:
+            return device.listed[max(since for since in device.listed if since <= version)] if device.fixed else []
+        return [other for other in listed(self.devices[number]) if number in listed(self.devices[other])]
 
     def calendar(self, version: int) -> tuple[int, int]:
         return self.calendars[max(since for since in self.calendars if since <= version)]
@@ -191,7 +240,7 @@ def _set_gateway(roster: Roster, reader: Reader) -> None:
 
 def _enrol(roster: Roster, reader: Reader, began: int | None = None) -> None:
     key, flags, name = reader.take(32), reader.u(8), _text(reader.take(31))
-    require(flags < 16, "a device has unknown flags")
+    require(flags < 32, "a device has unknown flags")
     require(len(roster.devices) < MAX_DEVICES, "the roster has too many devices")
     roster.devices.append(Device(flags, [Key(key, roster.version, began=began)], name=name))
 
@@ -212,17 +261,66 @@ def _change_keys(roster: Roster, kind: int, change: Change, items: Reader) -> No
     device = roster.device(items.u(32), roster.version)
     live = [key for key in device.keys if key.ended is None]
     if kind == ROTATE:
-        require(len(live) == 1 and len(device.keys) < 256, "a key is rotated that cannot be")
+        require(len(live) == 1 and sum(key.heir is None for key in device.keys) < 256, "a key is rotated that cannot be")
         device.keys.append(Key(items.take(32), change.version, began=change.effective))
     elif kind == RETIRE:
         require(len(live) == 2, "a key is retired that has no successor")
         live[0].ended = change
     else:
-        require(device.revoked is None, "a device is revoked twice")
-        device.revoked = change
-        for key in device.keys:
-            ended = key.ended or change
-            key.ended = ended._replace(effective=min(ended.effective, change.effective))
+        require(device.revoked is None and (live or kind == REVOKE), "a device is revoked or retired twice")
+        if kind == REVOKE:
+            device.revoked = change
+        else:
+            device.withdrawn = change
+        _end([key for key in device.keys if key.heir is None], change)
+
+
+def _end(keys: list[Key], change: Change) -> None:
+    for key in keys:
+        ended = key.ended or change
+        key.ended = ended._replace(effective=min(ended.effective, change.effective))
+
+
+def _unpack(items: Reader) -> Iterator[tuple[int, Reader]]:
+    number, value = 0, b""
+    while items.left():
+        number += items.v(MAX_DEVICES)
+        value = value[:items.v(len(value))] + items.take(items.v())
+        require(len(value) <= 750, "an update of the roster is malformed")
+        yield number, Reader(value)
+
+
+def _read_site(value: Reader) -> Site:
+    zones = []
+    while zone := value.take(value.v()):
+        zones.append(zone.decode(errors="replace"))
+    return Site(tuple(zones), tuple(value.z(10**11) for _ in range(3 if value.left() else 0)))
+
+
+def _read_links(roster: Roster, number: int, value: Reader) -> list[int]:
+    links: list[int] = []
+    while value.left():
+        links.append(links[-1] + 1 + value.v() if links else number + value.z())
+    require(len(links) <= 240 and number not in links and all(0 <= other < len(roster.devices) for other in links),
+            "a survey of the roster is malformed")
+    return links
+
+
+def _amend(roster: Roster, kind: int, items: Reader) -> None:
+    for number, value in _unpack(items):
+        device = roster.device(number, roster.version)
+        if kind == SITE:
+            device.sites[roster.version] = _read_site(value)
+        elif kind == SURVEY:
+            device.listed[roster.version] = _read_links(roster, number, value)
+        elif kind == COVER:
+            device.covers.append(Cover(value.u(64), value.u(8), value.v(), value.v(), value.take(32), value.take(32)))
+            require(device.covers[-1].first < device.covers[-1].end, "a cover is empty")
+        elif kind == RENAME:
+            device.name = _text(value.take(min(value.left(), 31)))
+        else:
+            device.flags = value.v(31)
+        require(not value.left(), "an update of the roster is malformed")
 
 
 def _skip_further_ratings(reader: Reader) -> None:
@@ -234,9 +332,9 @@ def _skip_further_ratings(reader: Reader) -> None:
         require(least <= reader.i64() <= most, "a term of the roster is out of range")
 
 
-def _read_founding(reader: Reader) -> tuple[Roster, bytes]:
+def _read_founding(reader: Reader) -> Roster:
     magic, form = reader.take(4), reader.u(8)
-    require(magic == b"MTRF" and form in FORMATS, "this is not a roster of format 1 to 4")
+    require(magic == b"MTRF" and 1 <= form <= 5, "this is not a roster of format 1 to 5")
     require(reader.u(32) == 1, "the roster is a draft")
     authority = reader.take(32)
     sealed = reader.i64()
@@ -253,7 +351,8 @@ def _read_founding(reader: Reader) -> tuple[Roster, bytes]:
         places = reader.u(32)
     if form > 2:
         _skip_further_ratings(reader)
-    if form > 3:
+    site_bytes = reader.u(32) if form == 5 else 0
+    if form == 4 or form == 5 and reader.v(1):
         roster.spare = reader.take(32)
     count = reader.u(32)
     voters = [reader.u(32) for _ in range(reader.u(8))]
@@ -261,18 +360,72 @@ def _read_founding(reader: Reader) -> tuple[Roster, bytes]:
         _enrol(roster, reader)
     placed = [_place(roster, reader) for _ in range(places)]
     require(placed == sorted(set(placed)), "the roster's places are out of order")
+    sites = Reader(reader.take(site_bytes))
+    while sites.left():
+        require(block := sites.take(sites.v(768)), "the roster's zones are malformed")
+        _amend(roster, SITE, Reader(block))
     _seat(roster, voters)
     head = sha256(reader.since(0)).digest()
     require(signed_by([authority], b"MTRF" + head, reader.take(64)), "the roster's signature is not its authority's")
-    return roster, head
+    roster.sections.append(reader.since(0))
+    roster.heads.append(head)
+    return roster
 
 
-def _read_update(roster: Roster, head: bytes, reader: Reader) -> bytes:
+def _through(roster: Roster, version: int) -> Roster:
+    """A copy, as it was at that version. It shares the branches that were merged by then."""
+    copy = _read_founding(Reader(roster.sections[0]))
+    copy.merged = {since: branch for since, branch in roster.merged.items() if since <= version}
+    for section in roster.sections[1:version]:
+        _read_update(copy, Reader(section))
+    return copy
+
+
+def _carried_branch(roster: Roster) -> Roster:
+    parted = int.from_bytes(b"".join(roster.carried[:1])[5:9], "big")
+    require(1 < parted <= roster.version - len(roster.carried), "a merge has no branch")
+    branch = _through(roster, parted - 1)
+    for reader in map(Reader, roster.carried):
+        while reader.left():
+            _read_update(branch, reader)
+    return branch
+
+
+def _speaks_for(roster: Roster, branch: Roster) -> bool:
+    """Whether the branch accepts the roster's signer: its own, or one that its spare named and it has not seen."""
+    if roster.signer == branch.signer or not roster.succession:
+        return roster.signer == branch.signer
+    named, spare = roster.succession
+    return spare == branch.spare and not branch.find(named, roster.heads[named - 1])
+
+
+def _merge(roster: Roster, change: Change) -> None:
+    branch = roster.merged[roster.version] = roster.merged.get(roster.version) or _carried_branch(roster)
+    require(branch.version < roster.version, "a merge is no later than its branch")
+    require(_speaks_for(roster, branch), "a merge is signed by a key that its branch does not accept")
+    numbers = {device.keys[0].public: number for number, device in enumerate(roster.devices)}
+    for number, device in enumerate(branch.devices):
+        for key in device.keys:
+            owner = branch.owner(number, key)
+            heir = numbers.get(owner.keys[0].public, MAX_DEVICES)
+            require(max(heir, number) < len(roster.devices) and (roster.devices[heir].revoked or not owner.revoked),
+                    f"a merge leaves out the other branch's device {number}, or its revocation")
+            held = roster.devices[number].keys
+            if all(each.public != key.public for each in held):
+                held.append(Key(key.public, NEVER, change._replace(effective=(key.ended or change).effective), heir=heir))
+    roster.eras += [change] * (len(branch.eras) - len(roster.eras))
+    roster.seatings += [Seating([], roster.version, 0, 1, 0)] * (len(branch.seatings) - len(roster.seatings))
+    roster.branches += [inner for inner in branch.branches if all(inner is not each for each in roster.branches)]
+    roster.branches.append(branch)
+    require(len(roster.branches) <= 256, "the roster has too many merged branches")
+
+
+def _read_update(roster: Roster, reader: Reader) -> None:
     start = reader.place
     roster.version += 1
     magic, form = reader.take(4), reader.u(8)
-    require(magic == b"MTRU" and form in (*FORMATS, 5) and reader.u(32) == roster.version <= 200_000
-            and reader.take(32) == head,
+    require(magic == b"MTRU" and 1 <= form <= 6 and reader.u(32) == roster.version <= 200_000
+            and reader.take(32) == roster.heads[-1],
             f"version {roster.version} of the roster does not follow from the one before")
     change = Change(roster.version, reader.i64(), reader.i64() if form > 2 else None,
                     OtherDates(reader.i64(), reader.u(32), reader.i64(), reader.i64()) if form == 5 else OtherDates())
@@ -281,13 +434,26 @@ def _read_update(roster: Roster, head: bytes, reader: Reader) -> bytes:
     key = roster.spare if kind == SUCCESSOR else roster.signer
     require(key and signed_by([key], reader.since(start), reader.take(64)),
             f"version {roster.version} of the roster is not signed by its authority")
-    require(ENROL <= kind <= SUCCESSOR and 1 <= items.left() <= (768 if kind < SPARE else 32),
+    require((ENROL <= kind <= MERGE or kind >= FIRST_OPTIONAL)
+            and 1 <= items.left() <= {SPARE: 32, SUCCESSOR: 32, CARRY: 2048}.get(kind, 768),
             "an update of the roster is malformed")
+    if kind == MERGE:
+        _merge(roster, change)
+    if kind == CARRY:
+        roster.carried.append(items.data)
+    else:
+        roster.carried.clear()
+        _apply(roster, kind, change, items)
+    roster.sections.append(reader.since(start))
+    roster.heads.append(sha256(roster.sections[-1]).digest())
+
+
+def _apply(roster: Roster, kind: int, change: Change, items: Reader) -> None:
     voters = []
-    while items.left():
+    while items.left() and kind < FIRST_OPTIONAL:
         if kind == ENROL:
             _enrol(roster, items, change.effective)
-        elif kind in (RESEAT, NEW_ERA):
+        elif kind in (RESEAT, NEW_ERA, MERGE):
             voters.append(items.u(32))
         elif kind == CALENDAR:
             _rate_calendar(roster, items)
@@ -296,23 +462,28 @@ def _read_update(roster: Roster, head: bytes, reader: Reader) -> bytes:
         elif kind == SPARE:
             roster.spare = items.take(32)
         elif kind == SUCCESSOR:
-            roster.signer = items.take(32)
+            roster.signer, roster.succession = items.take(32), (roster.version, roster.spare)
+        elif SITE <= kind <= ROLE:
+            _amend(roster, kind, items)
         elif kind == SET_GATEWAY:
             _set_gateway(roster, items)
         else:
             _change_keys(roster, kind, change, items)
-    if kind == NEW_ERA:
+    if kind in (NEW_ERA, MERGE):
         roster.eras.append(change)
     if voters:
         _seat(roster, voters)
-    return sha256(reader.since(start)).digest()
 
 
 def read_roster(data: bytes) -> Roster:
     """Checks the file against the authority that it names. Whether to trust that authority is up to the caller."""
     reader = Reader(data)
-    roster, head = _read_founding(reader)
-    roster.heads.append(head)
+    roster = _read_founding(reader)
     while reader.left():
-        roster.heads.append(_read_update(roster, roster.heads[-1], reader))
+        _read_update(roster, reader)
+    for number, device in enumerate(roster.devices):
+        for key in device.keys:
+            owner = roster.owner(number, key)
+            for end in filter(None, (owner.withdrawn, owner.revoked)):
+                _end([key], end)
     return roster

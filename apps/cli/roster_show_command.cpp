@@ -1,7 +1,10 @@
 // `meshtime roster show`.
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "common/base/error.h"
+#include "device/roster/items.h"
 #include "device/roster/rules.h"
 #include "host/provision/device_list.h"
 #include "host/provision/folder.h"
@@ -17,6 +20,7 @@ using roster_format::Change;
 std::string_view standing_of(const Roster& roster, DeviceId device) {
   const std::vector<KeyTerm> held = roster.keys(device);
   if (held.front().revoked) return "revoked";
+  if (held.front().ended) return "retired";
   return held.size() > 1 && !held[1].ended ? "rotating" : "good";
 }
 
@@ -30,21 +34,23 @@ struct Step {
 
 Step step_to(const Roster& roster, std::uint32_t version) {
   if (version == roster_format::kFirstVersion) return {.effective = roster.sealed()};
-  constexpr std::array<std::string_view, 11> kNames{"enrol",   "rotate", "retire",   "revoke",
-                                                    "reseat",  "era",    "calendar", "place",
-                                                    "gateway", "spare",  "recover"};
+  constexpr std::array<std::string_view, 20> kNames{
+      "enrol", "rotate", "retire", "revoke", "reseat", "era", "calendar", "place", "gateway", "spare", "recover",
+      "withdraw", "zones", "survey", "cover", "rename", "role", "branch", "merge", "other"};
   Reader section(roster.section(version));
   const roster_format::Update update = roster_format::read_update(section).or_throw<BadInput>();
-  Step step{kNames.at(static_cast<std::size_t>(update.change) - 1),
+  Step step{kNames.at(std::min(static_cast<std::size_t>(update.change), kNames.size()) - 1),
             {},
             update.effective,
             update.signed_at,
             update.other_dates};
-  DeviceId enrolled = roster.at_version(version - 1)->size();
-  for (Reader in(update.items);
-       !in.rest().empty() && update.change != Change::calendar && update.change < Change::spare;) {
-    Reader item(in.raw(roster_format::item_bytes(update.change)));
-    step.devices.push_back(update.change == Change::enrol ? enrolled++ : item.word<DeviceId>());
+  const Change change = update.change;
+  if (change == Change::enrol) {
+    step.devices.resize(update.items.size() / roster_format::kEntryBytes);
+    std::iota(step.devices.begin(), step.devices.end(), roster.at_version(version - 1)->size());
+  } else if (change != Change::calendar && change != Change::carry && change <= Change::merge &&
+             !names_a_key(change)) {
+    for (roster_format::Items items(change, update.items); items.next();) step.devices.push_back(items.device());
   }
   return step;
 }

@@ -27,9 +27,9 @@ std::string host_in(const std::string& authority) {
   return authority.substr(0, authority.find(':'));
 }
 
-class Site {
+class WebSite {
  public:
-  Site(std::filesystem::path folder, const std::string& listen, Nanos within)
+  WebSite(std::filesystem::path folder, const std::string& listen, Nanos within)
       : folder_(std::move(folder)),
         within_(within),
         address_(host_in(listen)),
@@ -119,7 +119,7 @@ int main(int count, char** words) {
   }
   try {
     (void)std::signal(SIGPIPE, SIG_IGN);
-    const meshtime::Site site(words[1], words[2], *within);
+    const meshtime::WebSite site(words[1], words[2], *within);
     char ignored = 0;
     _exit(tell("\n") && read(STDIN_FILENO, &ignored, 1) == 0 ? 0 : 1);
   } catch (const std::exception& error) {

@@ -1,6 +1,8 @@
 // What the mine's authority signs: the founding roster, and each update.
 #pragma once
 
+#include <map>
+#include <set>
 #include <span>
 
 #include "device/roster/format.h"
@@ -8,13 +10,15 @@
 
 namespace meshtime {
 
+using Sites = std::map<DeviceId, Site>;
+
 /// The file of a new roster, for `open_roster`. A device's number is its index in `entries`, and the voters
 /// are drawn by hash, from the devices that will be switched on `first`, or from all. Like everything here,
 /// it throws BadInput.
 Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<const RosterEntry> entries,
                    const Scheme& scheme = ed25519(), TrueTime effective = {},
                    std::uint32_t version = roster_format::kFirstVersion, std::span<const DeviceId> first = {},
-                   const std::optional<PublicKey>& spare = {});
+                   const std::optional<PublicKey>& spare = {}, const Sites& sites = {});
 
 /// The voters of the next seating, one safe step nearer to those that a fresh draw among the devices `alive`
 /// would give. Absent when they are those already. If a quorum is alive, one is after the step.
@@ -53,6 +57,21 @@ class RosterAuthority {
   [[nodiscard]] RosterPtr retire(const Roster& roster, std::span<const DeviceId> devices) const;
   [[nodiscard]] RosterPtr revoke(const Roster& roster, std::span<const DeviceId> devices,
                                  const std::optional<OtherDates>& other_dates = {}) const;
+  /// Adds to what is trusted of devices' logs, revoked or not.
+  [[nodiscard]] RosterPtr cover(const Roster& roster, std::span<const LogCover> covers) const;
+  /// The planned end of devices. Their keys end, and are not revoked.
+  [[nodiscard]] RosterPtr withdraw(const Roster& roster, std::span<const DeviceId> devices) const;
+  /// Replaces the lists of the devices that are named.
+  [[nodiscard]] RosterPtr survey(const Roster& roster,
+                                 const std::map<DeviceId, std::set<DeviceId>>& links) const;
+  [[nodiscard]] RosterPtr set_sites(const Roster& roster, const Sites& sites) const;
+  [[nodiscard]] RosterPtr rename(const Roster& roster, const std::map<DeviceId, std::string>& names) const;
+  /// Takes each entry's role, and whether it is parked.
+  [[nodiscard]] RosterPtr set_roles(const Roster& roster, const std::map<DeviceId, RosterEntry>& roles) const;
+  /// Keeps the branch `other` whole, and begins an era. `roster` must have its devices and revocations
+  /// already: see device/roster/unite.h.
+  [[nodiscard]] RosterPtr merge(const Roster& roster, const Roster& other,
+                                std::span<const DeviceId> voters) const;
   /// The caller must first have seen that a quorum has voted in the roster's present seating.
   [[nodiscard]] RosterPtr reseat(const Roster& roster, std::span<const DeviceId> voters) const;
   /// Starts mine-wide time afresh from `effective`, with voters that need not overlap the last.
@@ -71,6 +90,10 @@ class RosterAuthority {
  private:
   [[nodiscard]] RosterPtr sign(const Roster& roster, roster_format::Change change, ByteView items,
                                const std::optional<OtherDates>& other_dates = {}) const;
+  /// One update for each block of items.
+  [[nodiscard]] RosterPtr sign_each(const Roster& roster, roster_format::Change change,
+                                    const std::vector<Bytes>& blocks,
+                                    const std::optional<OtherDates>& other_dates = {}) const;
 
   KeyPair key_;
   TrueTime now_;

@@ -19,10 +19,13 @@ constexpr std::array kRatings{
 /// What needs no further ratings keeps the format that every release reads.
 constexpr std::uint8_t kPlainFormat = 2;
 constexpr std::uint8_t kRatedFormat = 3;
+constexpr std::uint8_t kSparedFormat = 4;
 /// From this format on, an update says when it was signed.
 constexpr std::uint8_t kDatedFormat = 3;
 /// An update with `OtherDates`. Earlier programs would read format 4 as format 3.
 constexpr std::uint8_t kScaledFormat = 5;
+/// Laid out as format 3. It marks the changes from `withdraw` on, so that earlier programs say what they lack.
+constexpr std::uint8_t kFleetFormat = 6;
 
 /// A later rating goes at the end, and a list that stops short leaves the rest at their defaults.
 using FurtherRatings = std::array<std::int64_t, 4>;
@@ -44,8 +47,13 @@ Problem read_further(Reader& in, Ratings& rated) {
   return {};
 }
 
-std::string read_text(ByteView padded) {
-  return {padded.begin(), std::find(padded.begin(), padded.end(), 0)};
+bool has_sound_size(const Update& update) {
+  const Change change = update.change;
+  if (change < Change::enrol || (change > Change::merge && change < Change::first_optional)) return false;
+  const std::size_t each = std::max<std::size_t>(item_bytes(change), 1);
+  const std::size_t most = change == Change::carry ? kMaxCarriedBytes : kMaxPayloadBytes;
+  const std::size_t size = update.items.size();
+  return size != 0 && size <= (names_a_key(change) ? each : most) && size % each == 0;
 }
 
 /// Returns the format.
@@ -70,6 +78,8 @@ std::size_t item_bytes(Change change) {
     case Change::revoke:
     case Change::reseat:
     case Change::new_era:
+    case Change::withdraw:
+    case Change::merge:
       return sizeof(DeviceId);
     case Change::calendar:
       return 1 + sizeof(Nanos);
@@ -80,15 +90,17 @@ std::size_t item_bytes(Change change) {
     case Change::spare:
     case Change::successor:
       return sizeof(PublicKey);
+    default:
+      return 0;
   }
-  return 0;
 }
 
 void write_header(Writer& out, const Header& header) {
   const FurtherRatings further = further_of(header.rules.ratings);
-  const bool plain = further == further_of({}) && !header.spare;
+  const bool sited = header.site_bytes > 0;
+  const bool plain = further == further_of({}) && !header.spare && !sited;
   out.raw(kFoundingMagic);
-  out.byte(plain ? kPlainFormat : header.spare ? kFormat : kRatedFormat);
+  out.byte(sited ? kFormat : plain ? kPlainFormat : header.spare ? kSparedFormat : kRatedFormat);
   out.word(header.version);
   out.raw(header.authority);
   write_signed(out, header.effective.ns);
@@ -100,6 +112,10 @@ void write_header(Writer& out, const Header& header) {
   if (!plain) {
     out.byte(static_cast<std::uint8_t>(further.size()));
     for (const std::int64_t rating : further) write_signed(out, rating);
+  }
+  if (sited) {
+    out.word(header.site_bytes);
+    out.byte(header.spare ? 1 : 0);
   }
   if (header.spare) out.raw(*header.spare);
   out.word(header.devices);
@@ -124,7 +140,8 @@ Checked<Header> read_header(Reader& in) {
   if (format > kPlainFormat) {
     if (Problem problem = read_further(in, header.rules.ratings)) return problem;
   }
-  if (format > kRatedFormat) header.spare = in.array<sizeof(PublicKey)>();
+  if (format == kFormat) header.site_bytes = in.word<std::uint32_t>();
+  if (format == kSparedFormat || (format == kFormat && in.varint(1) == 1)) header.spare = in.array<sizeof(PublicKey)>();
   header.devices = in.word<std::uint32_t>();
   header.voters.resize(in.byte());
   for (DeviceId& voter : header.voters) voter = in.word<DeviceId>();
@@ -144,20 +161,28 @@ Bytes founding_message(const Digest& digest) {
 
 PublicKey entry_key(ByteView bytes) { return Reader(bytes).array<sizeof(PublicKey)>(); }
 
+std::string read_text(ByteView padded) {
+  return {padded.begin(), std::find(padded.begin(), padded.end(), 0)};
+}
+
+void set_flags(RosterEntry& entry, unsigned flags) {
+  entry.vehicle = (flags & (kVehicle | kCollector)) != 0;
+  entry.anchor = (flags & kAnchor) != 0;
+  entry.collector = (flags & kCollector) != 0;
+  entry.gateway = (flags & kGateway) != 0;
+  entry.parked = (flags & kParked) != 0;
+}
+
 RosterEntry read_entry(ByteView bytes) {
-  const unsigned flags = bytes[kFlagsAt];
-  return {.key = entry_key(bytes),
-          .vehicle = (flags & (kVehicle | kCollector)) != 0,
-          .anchor = (flags & kAnchor) != 0,
-          .collector = (flags & kCollector) != 0,
-          .name = read_text(bytes.subspan(kFlagsAt + 1, kMaxNameBytes)),
-          .gateway = (flags & kGateway) != 0};
+  RosterEntry entry{.key = entry_key(bytes), .name = read_text(bytes.subspan(kFlagsAt + 1, kMaxNameBytes))};
+  set_flags(entry, bytes[kFlagsAt]);
+  return entry;
 }
 
 Checked<bool> any_anchor(ByteView entries) {
   unsigned flags = 0;
   for (std::size_t at = kFlagsAt; at < entries.size(); at += kEntryBytes) flags |= entries[at];
-  if (flags > (kVehicle | kAnchor | kCollector | kGateway))
+  if (flags >= 2 * kParked)
     return Problem("a roster entry has an unknown role");
   return (flags & kAnchor) != 0;
 }
@@ -176,7 +201,8 @@ std::string read_place(ByteView item) { return read_text(item.subspan(sizeof(Dev
 
 void write_update(Writer& out, const Update& update) {
   out.raw(kUpdateMagic);
-  out.byte(update.other_dates ? kScaledFormat : update.signed_at ? kDatedFormat : kPlainFormat);
+  const std::uint8_t dated = update.change >= Change::withdraw ? kFleetFormat : kDatedFormat;
+  out.byte(update.other_dates ? kScaledFormat : update.signed_at ? dated : kPlainFormat);
   out.word(update.version);
   out.raw(update.previous);
   write_signed(out, update.effective.ns);
@@ -193,7 +219,7 @@ void write_update(Writer& out, const Update& update) {
 }
 
 Checked<Update> read_update(Reader& in) {
-  const auto [format, unknown] = expect_start(in, kUpdateMagic, kScaledFormat, "roster update");
+  const auto [format, unknown] = expect_start(in, kUpdateMagic, kFleetFormat, "roster update");
   if (unknown) return unknown;
   Update update;
   update.version = in.word<std::uint32_t>();
@@ -205,12 +231,7 @@ Checked<Update> read_update(Reader& in) {
   update.change = static_cast<Change>(in.byte());
   update.items = in.raw(in.word<std::uint16_t>());
   if (in.rest().size() < sizeof(Signature)) return Problem("a roster update is cut short");
-  const std::size_t each = item_bytes(update.change);
-  const std::size_t size = update.items.size();
-  const std::size_t most = update.change >= Change::spare ? each : kMaxPayloadBytes;
-  if (each == 0 || size == 0 || size > most || size % each != 0) {
-    return Problem("roster update ", update.version, " is malformed");
-  }
+  if (!has_sound_size(update)) return Problem("roster update ", update.version, " is malformed");
   return update;
 }
 

@@ -1,4 +1,4 @@
-// The bytes of a roster file: a founding list, then signed updates. docs/roster.md gives the layout.
+// The bytes of a roster file: a founding list, then signed updates. docs/formats-roster.md gives the layout.
 #pragma once
 
 #include "common/base/codec.h"
@@ -6,13 +6,16 @@
 
 namespace meshtime::roster_format {
 
-/// A founding list gains a calendar and places in format 2, further ratings in 3, and a spare key in 4.
-inline constexpr std::uint8_t kFormat = 4;
+/// A founding list gains a calendar and places in format 2, further ratings in 3, a spare key in 4, and sites in 5.
+inline constexpr std::uint8_t kFormat = 5;
 inline constexpr std::size_t kEntryBytes = 64;
 /// The flags of an entry.
-inline constexpr unsigned kVehicle = 1, kAnchor = 2, kCollector = 4, kGateway = 8;
+inline constexpr unsigned kVehicle = 1, kAnchor = 2, kCollector = 4, kGateway = 8, kParked = 16;
 inline constexpr std::size_t kPlaceItemBytes = sizeof(DeviceId) + kMaxPlaceBytes;
 inline constexpr std::size_t kMaxPayloadBytes = 768;  ///< Keeps an update within a frame of 1,024 bytes.
+/// An update grows by a header each time that it is carried, so this bounds how deep merges nest.
+inline constexpr std::size_t kMaxCarriedBytes = 2048;
+inline constexpr std::size_t kMaxBranches = 256;
 inline constexpr std::uint32_t kMaxVersion = 200'000;
 inline constexpr std::size_t kMaxFileBytes = std::size_t{256} << 20U;
 /// A roster that is still being put together, and that no device may run on.
@@ -29,6 +32,7 @@ struct Header {
   std::vector<DeviceId> voters;
   std::uint32_t places = 0;  ///< How many items with a place follow the entries, in order of device.
   std::optional<PublicKey> spare;
+  std::uint32_t site_bytes = 0;  ///< The size of the blocks of sites that follow the places.
 };
 
 enum class Change : std::uint8_t {
@@ -43,19 +47,32 @@ enum class Change : std::uint8_t {
   gateway,
   spare,
   successor,  ///< The only change that the spare key signs.
+  withdraw,
+  site,
+  survey,
+  cover,
+  rename,
+  role,
+  carry,  ///< One update of another branch, for the merge that follows.
+  merge,
+  /// This and all above are for later releases, to say what an older program may safely pass over.
+  first_optional = 128,
 };
+
+/// Whether it changes who may sign.
+inline bool names_a_key(Change change) { return change == Change::spare || change == Change::successor; }
 
 struct Update {
   std::uint32_t version = 0;
   Digest previous{};
   TrueTime effective;
   Change change = Change::enrol;
-  ByteView items;                         ///< A whole number of items, each of `item_bytes(change)`.
+  ByteView items;
   std::optional<TrueTime> signed_at;      ///< Absent before format 3.
   std::optional<OtherDates> other_dates;  ///< Only in format 5.
 };
 
-/// 0 for a value that is no change.
+/// 0 where items have no fixed size.
 std::size_t item_bytes(Change change);
 
 // No reader checks a signature. `write_entry` and `write_place` are for hosts, and throw BadInput.
@@ -65,6 +82,10 @@ Checked<Header> read_header(Reader& in);
 Bytes founding_message(const Digest& digest);
 
 void write_entry(Writer& out, const RosterEntry& entry);
+std::uint8_t flags_of(const RosterEntry& entry);
+void set_flags(RosterEntry& entry, unsigned flags);
+/// Up to the first zero byte.
+std::string read_text(ByteView padded);
 /// Both take `kEntryBytes` bytes.
 RosterEntry read_entry(ByteView bytes);
 PublicKey entry_key(ByteView bytes);

@@ -25,6 +25,7 @@ Problem RosterHistory::open(ByteView file, std::shared_ptr<const void> owner) {
   header_ = std::move(header);
   founding_entries_ = in.raw(header_.devices * kEntryBytes);
   founding_places_ = in.raw(header_.places * kPlaceItemBytes);
+  Reader sites(in.raw(header_.site_bytes));
   const ByteView body = consumed(file, in);
   const auto signature = in.array<sizeof(Signature)>();
   if (!in.ok()) return Problem("the roster is cut short in its list of devices");
@@ -42,30 +43,37 @@ Problem RosterHistory::open(ByteView file, std::shared_ptr<const void> owner) {
     if (index > 0 && placed_device(index) <= placed_device(index - 1))
       return Problem("the roster's places are out of order");
   }
+  while (!sites.rest().empty()) {
+    const ByteView block = sites.sized();
+    if (block.empty() || block.size() > roster_format::kMaxPayloadBytes)
+      return Problem("the roster's zones are malformed");
+    if (Problem problem = amendments_.add(Change::site, header_.version, block, header_.devices)) return problem;
+  }
   if (Problem problem = seat(header_.voters)) return problem;
   if (owner) owners_.push_back(std::move(owner));
-  return append(in.rest());
+  return append(in.rest(), Signatures::last);
 }
 
-Problem RosterHistory::extend(ByteView updates) {
-  const std::size_t known = versions_.size();
-  if (Problem problem = append(updates)) return problem;
+Checked<std::shared_ptr<const RosterHistory>> RosterHistory::extended(std::uint32_t version,
+                                                                      ByteView updates) const {
+  std::shared_ptr<const Bytes> copy;
   ByteView kept;
-  if (shelf_ != nullptr) {
+  if (shelf_ == nullptr) {
+    copy = std::make_shared<const Bytes>(updates.begin(), updates.end());
+    kept = *copy;
+  } else {
+    // The index points into the bytes that are kept, and a shelf takes only those that have proved sound.
+    if (Problem problem = through(version).append(updates, Signatures::last)) return problem;
     kept = shelf_->keep(updates);
     if (kept.size() != updates.size()) return Problem("the device has no room for more roster updates");
-  } else {
-    auto copy = std::make_shared<const Bytes>(updates.begin(), updates.end());
-    kept = *copy;
-    owners_.push_back(std::move(copy));
   }
-  Reader in(kept);
-  for (std::size_t added = known; added < versions_.size(); ++added)
-    versions_[added].section = in.raw(versions_[added].section.size());
-  return {};
+  const auto longer = std::make_shared<RosterHistory>(through(version));
+  if (copy) longer->owners_.push_back(copy);
+  if (Problem problem = longer->append(kept, copy ? Signatures::last : Signatures::of_keys)) return problem;
+  return {longer};
 }
 
-Problem RosterHistory::append(ByteView updates) {
+Problem RosterHistory::append(ByteView updates, Signatures check) {
   for (Reader in(updates); !in.rest().empty();) {
     const ByteView start = in.rest();
     const auto [update, unreadable] = roster_format::read_update(in);
@@ -77,11 +85,9 @@ Problem RosterHistory::append(ByteView updates) {
       return Problem("roster update ", update.version, " does not follow from this roster's version ",
                      newest());
     }
-    // Each update holds the digest of the one before, so a signature answers for all since the keys last
-    // changed.
     const Settings& last = settings_.back();
     const auto key = update.change == Change::successor ? last.spare : last.signer;
-    if ((in.rest().empty() || update.change >= Change::spare) &&
+    if (((in.rest().empty() && check == Signatures::last) || names_a_key(update.change)) &&
         !(key && scheme_->verify(*key, body, signature))) {
       return Problem("roster update ", update.version, " is not signed by the mine's authority");
     }
@@ -103,10 +109,37 @@ Problem RosterHistory::apply(const roster_format::Update& update, ByteView secti
   Version& next = versions_.back();
   next.section = section;
   head_ = scheme_->digest(section);
-  if (update.change == Change::place || update.change == Change::gateway) return amend(update);
-  if (update.change == Change::rotate || update.change == Change::retire || update.change == Change::revoke)
-    return change_keys(update);
-  if (update.change != Change::enrol) return change_settings(update);
+  switch (update.change) {
+    case Change::enrol:
+      return enrol(update);
+    case Change::role:
+      return change_roles(update);
+    case Change::rotate:
+    case Change::retire:
+    case Change::revoke:
+    case Change::withdraw:
+      return change_keys(update);
+    case Change::place:
+    case Change::gateway:
+    case Change::site:
+    case Change::survey:
+    case Change::cover:
+    case Change::rename:
+      return amendments_.add(update.change, update.version, update.items, next.size);
+    case Change::reseat:
+    case Change::new_era:
+    case Change::merge:
+    case Change::calendar:
+    case Change::spare:
+    case Change::successor:
+      return change_settings(update);
+    default:
+      return {};
+  }
+}
+
+Problem RosterHistory::enrol(const roster_format::Update& update) {
+  Version& next = versions_.back();
   next.size += static_cast<DeviceId>(update.items.size() / kEntryBytes);
   const auto [anchors, unknown_role] = roster_format::any_anchor(update.items);
   if (unknown_role) return unknown_role;
@@ -118,7 +151,7 @@ Problem RosterHistory::change_settings(const roster_format::Update& update) {
   ++versions_.back().settings;
   Settings& next = settings_.emplace_back(Settings(settings_.back()));
   Reader in(update.items);
-  if (update.change == Change::enrol) {
+  if (update.change == Change::enrol || update.change == Change::role) {
     next.has_anchors = true;
   } else if (update.change == Change::spare) {
     next.spare = in.array<sizeof(PublicKey)>();
@@ -130,7 +163,10 @@ Problem RosterHistory::change_settings(const roster_format::Update& update) {
       if (Problem problem = check_rules(next.rules)) return problem;
     }
   } else {
-    if (update.change == Change::new_era) next.era = {next.era.number + 1, update.effective};
+    if (update.change == Change::merge) {
+      if (Problem problem = merge(update, next)) return problem;
+    }
+    if (update.change != Change::reseat) next.era = {next.era.number + 1, update.effective};
     ++next.seating;
     std::vector<DeviceId> voters;
     while (!in.rest().empty()) voters.push_back(in.word<DeviceId>());
@@ -139,17 +175,11 @@ Problem RosterHistory::change_settings(const roster_format::Update& update) {
   return {};
 }
 
-Problem RosterHistory::amend(const roster_format::Update& update) {
-  std::size_t index = 0;
-  for (Reader in(update.items); !in.rest().empty();) {
-    const ByteView item = in.raw(roster_format::item_bytes(update.change));
-    const auto device = Reader(item).word<DeviceId>();
-    if (Problem problem = check_enrolled(device)) return problem;
-    if (update.change == Change::gateway && item.back() > 1)
-      return Problem("roster update ", update.version, " is malformed");
-    const bool earlier = update.effective < update.signed_at;
-    amendments_.emplace(device, Amendment{update.version, update.change, index++,
-                                          earlier ? std::optional(update.effective) : std::nullopt});
+Problem RosterHistory::change_roles(const roster_format::Update& update) {
+  if (Problem problem = amendments_.add(update.change, update.version, update.items, versions_.back().size))
+    return problem;
+  for (roster_format::Items items(update.change, update.items); !settings_.back().has_anchors && items.next();) {
+    if ((items.value().front() & roster_format::kAnchor) != 0) return change_settings(update);
   }
   return {};
 }
@@ -158,9 +188,11 @@ Problem RosterHistory::change_keys(const roster_format::Update& update) {
   for (Reader in(update.items); !in.rest().empty();) {
     const auto device = in.word<DeviceId>();
     if (Problem problem = check_enrolled(device)) return problem;
-    const std::vector<KeyTerm> held = keys(device, update.version);
+    const std::vector<KeyTerm> held = own_keys(device, update.version);
     const bool rotating = held.size() > 1 && !held[1].ended;
     if (held.front().revoked) return Problem("device ", device, " has been revoked");
+    if (held.front().ended && update.change != Change::revoke)
+      return Problem("device ", device, " has been retired");
     KeyEvent event{update.version, update.change, update.effective, update.signed_at};
     if (update.change == Change::rotate) {
       if (rotating) return Problem("device ", device, " still has two live keys: retire the older");
@@ -179,7 +211,7 @@ Problem RosterHistory::change_keys(const roster_format::Update& update) {
 Problem RosterHistory::seat(std::vector<DeviceId> voters) {
   if (voters.size() > kMaxVoters) return Problem("a roster has at most ", kMaxVoters, " voters");
   for (const DeviceId voter : voters) {
-    if (voter >= versions_.back().size || roster_format::read_entry(entry_bytes(voter)).vehicle ||
+    if (voter >= versions_.back().size || entry(voter, newest()).vehicle ||
         std::count(voters.begin(), voters.end(), voter) != 1) {
       return Problem("device ", voter, " cannot hold that voter's seat");
     }
@@ -200,11 +232,6 @@ roster_format::Update RosterHistory::update_of(std::uint32_t version) const {
 
 Digest RosterHistory::head(std::uint32_t version) const {
   return version == newest() ? head_ : update_of(version + 1).previous;
-}
-
-ByteView RosterHistory::item_of(const Amendment& amendment) const {
-  const std::size_t size = roster_format::item_bytes(amendment.change);
-  return update_of(amendment.version).items.subspan(amendment.index * size, size);
 }
 
 std::uint32_t RosterHistory::enrolled_in(DeviceId device) const {
@@ -240,32 +267,53 @@ std::string RosterHistory::founding_place(DeviceId device) const {
 RosterEntry RosterHistory::entry(DeviceId device, std::uint32_t version) const {
   RosterEntry found = roster_format::read_entry(entry_bytes(device));
   found.place = founding_place(device);
-  for (auto [each, end] = amendments_.equal_range(device); each != end && each->second.version <= version;
-       ++each) {
-    const Amendment& amendment = each->second;
-    if (amendment.change == Change::place) found.place = roster_format::read_place(item_of(amendment));
-    if (amendment.change == Change::gateway) found.gateway = item_of(amendment).back() != 0;
-  }
+  const auto each = [&](Change change, auto take) { amendments_.each(change, device, version, take); };
+  each(Change::place, [&](Reader in, auto) { found.place = roster_format::read_text(in.rest()); });
+  each(Change::rename, [&](Reader in, auto) { found.name = roster_format::read_text(in.rest()); });
+  std::uint32_t role_since = 0;
+  each(Change::role, [&](Reader in, std::uint32_t since) {
+    roster_format::set_flags(found, in.byte());
+    role_since = since;
+  });
+  each(Change::gateway, [&](Reader in, std::uint32_t since) {
+    if (since > role_since) found.gateway = in.byte() != 0;
+  });
   if (ever_changed(device)) {
-    const KeyTerm newest = keys(device, version).front();
+    const KeyTerm newest = own_keys(device, version).front();
     found.key = newest.key;
-    found.revoked = newest.revoked;
+    found.revoked = newest.ended.has_value();
+    found.withdrawn = found.revoked && !newest.revoked;
   }
   return found;
 }
 
 std::vector<Move> RosterHistory::moves(DeviceId device, std::uint32_t version) const {
   std::vector<Move> found;
-  for (auto [each, end] = amendments_.equal_range(device); each != end && each->second.version <= version;
-       ++each) {
-    const Amendment& amendment = each->second;
-    if (amendment.change == Change::place && amendment.since)
-      found.push_back({amendment.version, *amendment.since, roster_format::read_place(item_of(amendment))});
-  }
+  amendments_.each(Change::place, device, version, [&](Reader in, std::uint32_t since) {
+    const roster_format::Update update = update_of(since);
+    if (update.effective < update.signed_at)
+      found.push_back({since, update.effective, roster_format::read_text(in.rest())});
+  });
   return found;
 }
 
 std::vector<KeyTerm> RosterHistory::keys(DeviceId device, std::uint32_t version) const {
+  std::vector<KeyTerm> held = own_keys(device, version);
+  const auto found = events_.find(device);
+  if (found == events_.end()) return held;
+  for (const KeyEvent& event : found->second) {
+    if (event.change != Change::merge || event.version > version) continue;
+    KeyTerm term = own_keys(event.heir, version).front();  // It shares the fate of its device.
+    term.key = event.key;
+    term.ended = std::min(term.ended.value_or(event.effective), event.effective);
+    term.began.reset();
+    term.heir = event.heir;
+    held.push_back(term);
+  }
+  return held;
+}
+
+std::vector<KeyTerm> RosterHistory::own_keys(DeviceId device, std::uint32_t version) const {
   std::vector<KeyTerm> held{{.key = roster_format::entry_key(entry_bytes(device))}};
   if (device >= header_.devices) held.front().began = update_of(enrolled_in(device)).effective;
   const auto found = events_.find(device);
@@ -277,11 +325,11 @@ std::vector<KeyTerm> RosterHistory::keys(DeviceId device, std::uint32_t version)
     } else if (event.change == Change::retire) {
       held[1].ended = event.effective;
       held[1].end_signed = event.signed_at;
-    } else {
+    } else if (event.change != Change::merge) {
       for (KeyTerm& term : held) {
         term = {term.key,
                 std::min(term.ended.value_or(event.effective), event.effective),
-                true,
+                event.change == Change::revoke,
                 term.began,
                 term.ended ? term.end_signed : event.signed_at,
                 update_of(event.version).other_dates};

@@ -6,7 +6,7 @@
 #include <memory>
 #include <vector>
 
-#include "device/roster/format.h"
+#include "device/roster/amendments.h"
 #include "device/roster/shelf.h"
 
 namespace meshtime {
@@ -21,8 +21,8 @@ class RosterHistory {
 
   /// Reads and checks a whole roster file, whose bytes `owner` keeps alive. Call it first, and once.
   Problem open(ByteView file, std::shared_ptr<const void> owner);
-  /// Adds a copy of signed updates, laid end to end.
-  Problem extend(ByteView updates);
+  /// The history through `version`, and then a copy of signed updates that are laid end to end.
+  Checked<std::shared_ptr<const RosterHistory>> extended(std::uint32_t version, ByteView updates) const;
 
   /// What few updates change.
   struct Settings {
@@ -32,11 +32,16 @@ class RosterHistory {
     Era era;
     PublicKey signer{};
     std::optional<PublicKey> spare;
+    std::uint32_t signer_since = 0;  ///< The version in which the spare named it, if one did.
   };
   struct Version {
     ByteView section;
     DeviceId size = 0;
     std::uint32_t settings = 0;  ///< An index.
+  };
+  struct Branch {
+    std::uint32_t version = 0;  ///< That of the merge.
+    std::shared_ptr<const RosterHistory> history;
   };
 
   [[nodiscard]] const roster_format::Header& header() const { return header_; }
@@ -52,6 +57,8 @@ class RosterHistory {
   }
   [[nodiscard]] Digest head(std::uint32_t version) const;
   [[nodiscard]] const Seats& seats(std::uint32_t seating) const { return seatings_[seating]; }
+  [[nodiscard]] const Amendments& amendments() const { return amendments_; }
+  [[nodiscard]] const std::vector<Branch>& branches() const { return branches_; }
 
   /// The bytes with which a device was enrolled.
   [[nodiscard]] ByteView entry_bytes(DeviceId device) const;
@@ -63,30 +70,38 @@ class RosterHistory {
   [[nodiscard]] std::vector<KeyTerm> keys(DeviceId device, std::uint32_t version) const;
 
  private:
-  /// An item that sets a device's place, or its gateway flag.
-  struct Amendment {
-    std::uint32_t version = 0;
-    roster_format::Change change = roster_format::Change::place;
-    std::size_t index = 0;          ///< Among the items of its update.
-    std::optional<TrueTime> since;  ///< Set if it reaches back before it was signed.
-  };
+  /// Which signatures to check. Each update holds the digest of the one before, so a signature answers for all
+  /// since the keys last changed.
+  enum class Signatures : std::uint8_t { of_keys, last };
   struct KeyEvent {
     std::uint32_t version = 0;
     roster_format::Change change = roster_format::Change::rotate;
     TrueTime effective;
     std::optional<TrueTime> signed_at;
     PublicKey key{};
+    DeviceId heir = 0;  ///< For a merge.
   };
 
-  Problem append(ByteView updates);
+  [[nodiscard]] RosterHistory through(std::uint32_t version) const;
+  [[nodiscard]] bool holds(std::uint32_t version, const Digest& digest) const {
+    return version <= newest() && head(version) == digest;
+  }
+  Problem append(ByteView updates, Signatures check);
   Problem apply(const roster_format::Update& update, ByteView section);
+  Problem enrol(const roster_format::Update& update);
   Problem change_settings(const roster_format::Update& update);
   Problem change_keys(const roster_format::Update& update);
-  Problem amend(const roster_format::Update& update);
+  Problem change_roles(const roster_format::Update& update);
+  /// Takes in the branch that the updates before this one carry, and raises the counts in `next` to its.
+  Problem merge(const roster_format::Update& update, Settings& next);
+  [[nodiscard]] bool speaks_for(const RosterHistory& branch) const;
+  /// Devices below `shared` were enrolled before the branch parted.
+  Problem inherit_keys(const RosterHistory& branch, DeviceId shared, const roster_format::Update& update);
+  /// Without those of merged branches.
+  [[nodiscard]] std::vector<KeyTerm> own_keys(DeviceId device, std::uint32_t version) const;
   Problem seat(std::vector<DeviceId> voters);
   /// For any version but the first.
   [[nodiscard]] roster_format::Update update_of(std::uint32_t version) const;
-  [[nodiscard]] ByteView item_of(const Amendment& amendment) const;
   [[nodiscard]] std::uint32_t enrolled_in(DeviceId device) const;
   [[nodiscard]] DeviceId placed_device(std::uint32_t index) const;
   [[nodiscard]] std::string founding_place(DeviceId device) const;
@@ -101,9 +116,10 @@ class RosterHistory {
   Digest head_{};  ///< Of the newest version. Each earlier one is in the update that follows it.
   std::deque<Version> versions_;  ///< In small blocks, which fit the holes in a small heap.
   std::vector<Settings> settings_;
-  std::vector<Seats> seatings_;
+  std::vector<Seats> seatings_;  ///< A number that only a merged branch used has no voters.
   std::map<DeviceId, std::vector<KeyEvent>> events_;
-  std::multimap<DeviceId, Amendment> amendments_;
+  Amendments amendments_;
+  std::vector<Branch> branches_;
 };
 
 }  // namespace meshtime

@@ -23,12 +23,39 @@ struct RosterEntry {
   PublicKey key{};
   bool vehicle = false;  ///< Moves, so it never vouches, votes or joins a datum.
   bool anchor = false;   ///< Has a feed of true time.
-  bool revoked = false;
+  bool revoked = false;  ///< Shut out for good: revoked, or `withdrawn`.
   /// Only fetches logs. It is read back as a `vehicle` too, as it has no say in the time.
   bool collector = false;
   std::string name;      ///< Optional, for people: UTF-8, at most `kMaxNameBytes`.
   bool gateway = false;  ///< Has a cable to the archive.
   std::string place;     ///< Optional: where it is, in at most `kMaxPlaceBytes` of UTF-8.
+  bool withdrawn = false;  ///< Taken out of service as planned, with no doubt about its past.
+  bool parked = false;     ///< Switched off for now, on purpose.
+};
+
+/// Millimetres on the mine's own grid: x, y and z.
+using Coordinates = std::array<std::int64_t, 3>;
+
+/// Where a device is, exactly.
+struct Site {
+  /// Paths such as `level-3/east`. A device with none may be anywhere.
+  std::vector<std::string> zones;
+  std::optional<Coordinates> position;
+
+  friend bool operator==(const Site&, const Site&) = default;
+};
+
+/// Entries `first` to `end - 1` of one log, which the authority trusts even if their device is revoked.
+struct LogCover {
+  DeviceId device = 0;
+  BootId boot = 0;
+  std::uint8_t stream = 0;
+  std::uint64_t first = 0;
+  std::uint64_t end = 0;
+  Digest root{};  ///< Of their tree, by RFC 6962.
+  Digest last{};  ///< The hash of the last of them.
+
+  friend bool operator==(const LogCover&, const LogCover&) = default;
 };
 
 /// A revocation's dates by the clocks that may be any distance from true time. A time is held only against a
@@ -53,6 +80,8 @@ struct KeyTerm {
   std::optional<TrueTime> end_signed;
   /// Of the device's revocation, if that was signed beside a running device.
   std::optional<OtherDates> other_dates;
+  /// Set if the key had this number only on a branch that was merged: the number that its device has now.
+  std::optional<DeviceId> heir;
 };
 
 /// A change of place that the authority entered afterwards.
@@ -97,6 +126,8 @@ inline constexpr std::size_t kMaxVoters = 31;
 inline constexpr DeviceId kMaxDevices = 1'000'000;
 inline constexpr std::size_t kMaxNameBytes = 31;
 inline constexpr std::size_t kMaxPlaceBytes = 60;
+inline constexpr std::size_t kMaxLinks = 240;
+inline constexpr std::int64_t kMaxCoordinate = 100'000'000'000;
 
 /// The voters from one change of seats to the next. Quorums of consecutive seatings of one era share
 /// a sound voter.
@@ -133,6 +164,11 @@ class Roster {
   [[nodiscard]] virtual std::optional<RosterEntry> entry(DeviceId device) const = 0;
   /// In order of version.
   [[nodiscard]] virtual std::vector<Move> moves(DeviceId device) const = 0;
+  [[nodiscard]] virtual Site site(DeviceId device) const = 0;
+  /// Its surveyed neighbours, in rising order. Both ends of a link are fixed, and list each other.
+  [[nodiscard]] virtual std::vector<DeviceId> links(DeviceId device) const = 0;
+  /// All that were signed so far, oldest first.
+  [[nodiscard]] virtual std::vector<LogCover> covers(DeviceId device) const = 0;
   [[nodiscard]] virtual bool has_anchors() const = 0;
 
   /// Up to `kMaxVoters` fixed devices, drawn by hash. A voter's seat is its index here.
@@ -151,15 +187,22 @@ class Roster {
   /// For live statements. True if `device` is in good standing and signed `message`. During a rotation, both
   /// of its keys count.
   [[nodiscard]] virtual bool verify(DeviceId device, ByteView message, const Signature& signature) const = 0;
-  /// For statements kept as evidence. Also true for keys since retired or revoked, so whatever `verify`
-  /// accepted under an earlier version passes here.
+  /// For what is kept in logs. Also true for keys since retired or revoked, so whatever `verify` accepted under
+  /// an earlier version, or on a merged branch, passes here.
   [[nodiscard]] virtual bool verify_past(DeviceId device, ByteView message,
                                          const Signature& signature) const = 0;
-  /// Every key that `device` has held, newest first.
+  /// For the evidence of a bound. As `verify_past`, less merged branches: no key may speak for two devices.
+  [[nodiscard]] virtual bool verify_evidence(DeviceId device, ByteView message,
+                                             const Signature& signature) const = 0;
+  /// Every key that `device` has held, newest first. Those with an `heir` come last, and have ended.
   [[nodiscard]] virtual std::vector<KeyTerm> keys(DeviceId device) const = 0;
 
   /// The roster as it was at an earlier version, or this one; null for any other. Takes constant time.
   [[nodiscard]] virtual RosterPtr at_version(std::uint32_t version) const = 0;
+  /// The version with that head, in this history or in a branch that it has merged; else null.
+  [[nodiscard]] RosterPtr find(std::uint32_t version, const Digest& head) const;
+  /// The last version of each branch that this history has merged, and of each that those had merged.
+  [[nodiscard]] virtual std::vector<RosterPtr> branches() const = 0;
   /// Names this version and all its history. The next update starts from it.
   [[nodiscard]] virtual Digest head() const = 0;
   /// The bytes that `version` adds to the file: the founding list for the first, else one signed update.

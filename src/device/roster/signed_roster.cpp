@@ -5,6 +5,8 @@
 namespace meshtime {
 namespace {
 
+using roster_format::Change;
+
 class SignedRoster final : public Roster {
  public:
   SignedRoster(std::shared_ptr<const RosterHistory> history, std::uint32_t version)
@@ -43,13 +45,36 @@ class SignedRoster final : public Roster {
     return history_->moves(device, version_);
   }
 
+  [[nodiscard]] Site site(DeviceId device) const override {
+    Site site;
+    each(Change::site, device, [&](Reader in, auto) { site = roster_format::read_site(in); });
+    return site;
+  }
+
+  [[nodiscard]] std::vector<DeviceId> links(DeviceId device) const override {
+    std::vector<DeviceId> links = listed(device);
+    std::erase_if(links, [&](DeviceId other) { return !std::ranges::binary_search(listed(other), device); });
+    return links;
+  }
+
+  [[nodiscard]] std::vector<LogCover> covers(DeviceId device) const override {
+    std::vector<LogCover> covers;
+    each(Change::cover, device, [&](Reader in, auto) { covers.push_back(roster_format::read_cover(in, device)); });
+    return covers;
+  }
+
   [[nodiscard]] bool verify(DeviceId device, ByteView message, const Signature& signature) const override {
-    return signed_by(device, message, signature, false);
+    return signed_by(device, message, signature, [](const KeyTerm& term) { return !term.ended; });
   }
 
   [[nodiscard]] bool verify_past(DeviceId device, ByteView message,
                                  const Signature& signature) const override {
-    return signed_by(device, message, signature, true);
+    return signed_by(device, message, signature, [](const KeyTerm&) { return true; });
+  }
+
+  [[nodiscard]] bool verify_evidence(DeviceId device, ByteView message,
+                                     const Signature& signature) const override {
+    return signed_by(device, message, signature, [](const KeyTerm& term) { return !term.heir; });
   }
 
   [[nodiscard]] std::vector<KeyTerm> keys(DeviceId device) const override {
@@ -61,18 +86,21 @@ class SignedRoster final : public Roster {
     return holds(version) ? std::make_shared<SignedRoster>(history_, version) : nullptr;
   }
 
+  [[nodiscard]] std::vector<RosterPtr> branches() const override {
+    std::vector<RosterPtr> found;
+    for (const auto& [merged_in, branch] : history_->branches()) {
+      if (merged_in <= version_) found.push_back(std::make_shared<SignedRoster>(branch, branch->newest()));
+    }
+    return found;
+  }
+
   [[nodiscard]] ByteView section(std::uint32_t version) const override {
     return holds(version) ? history_->at(version).section : ByteView{};
   }
 
   Checked<RosterPtr> extended(ByteView updates) const override {
-    if (version_ != history_->newest()) {
-      const auto file = std::make_shared<const Bytes>(roster_bytes(*this));
-      const auto [alone, problem] = read_roster(*file, file, scheme());
-      return problem ? problem : alone->extended(updates);
-    }
-    const auto longer = std::make_shared<RosterHistory>(*history_);
-    if (Problem problem = longer->extend(updates)) return problem;
+    const auto [longer, problem] = history_->extended(version_, updates);
+    if (problem) return problem;
     return RosterPtr(std::make_shared<SignedRoster>(longer, longer->newest()));
   }
 
@@ -81,15 +109,28 @@ class SignedRoster final : public Roster {
     return version >= history_->header().version && version <= version_;
   }
 
+  template <class Take>
+  void each(Change change, DeviceId device, Take take) const {
+    history_->amendments().each(change, device, version_, take);
+  }
+
+  /// The device's own side of its links.
+  [[nodiscard]] std::vector<DeviceId> listed(DeviceId device) const {
+    std::vector<DeviceId> links;
+    each(Change::survey, device, [&](Reader in, auto) { links = roster_format::read_links(in, device); });
+    if (!links.empty() && history_->entry(device, version_).vehicle) links.clear();
+    return links;
+  }
+
   [[nodiscard]] bool signed_by(DeviceId device, ByteView message, const Signature& signature,
-                               bool past) const {
+                               bool (*counts)(const KeyTerm&)) const {
     if (device >= size()) return false;
     if (!history_->ever_changed(device)) {
       return scheme().verify(roster_format::entry_key(history_->entry_bytes(device)), message, signature);
     }
     const std::vector<KeyTerm> held = keys(device);
     return std::any_of(held.begin(), held.end(), [&](const KeyTerm& term) {
-      return (past || !term.ended) && scheme().verify(term.key, message, signature);
+      return counts(term) && scheme().verify(term.key, message, signature);
     });
   }
 
@@ -102,6 +143,27 @@ class SignedRoster final : public Roster {
 };
 
 }  // namespace
+
+RosterPtr Roster::find(std::uint32_t version, const Digest& head) const {
+  if (RosterPtr own = at_version(version); own && own->head() == head) return own;
+  for (const RosterPtr& branch : branches()) {
+    if (RosterPtr theirs = branch->at_version(version); theirs && theirs->head() == head) return theirs;
+  }
+  return nullptr;
+}
+
+std::uint32_t last_shared_version(const Roster& a, const Roster& b) {
+  std::uint32_t shared = 0;
+  for (std::uint32_t most = std::min(a.version(), b.version()); shared < most;) {
+    const std::uint32_t middle = most - (most - shared) / 2;
+    if (a.at_version(middle)->head() == b.at_version(middle)->head()) {
+      shared = middle;
+    } else {
+      most = middle - 1;
+    }
+  }
+  return shared;
+}
 
 Checked<RosterPtr> read_roster(ByteView file, std::shared_ptr<const void> owner, const Scheme& scheme,
                                RosterShelf* shelf) {

@@ -14,6 +14,13 @@ Checked<RosterPtr> read_roster(ByteView file, std::shared_ptr<const void> owner,
 /// The file that holds this version and its history, or a part of that file.
 Bytes roster_bytes(const Roster& roster, std::uint64_t offset = 0, std::size_t most = SIZE_MAX);
 
+/// True if `roster` is `other`, follows from it, or has merged it.
+inline bool includes(const Roster& roster, const Roster& other) {
+  return roster.find(other.version(), other.head()) != nullptr;
+}
+/// The last version before their files differ, or 0 if they were founded apart.
+std::uint32_t last_shared_version(const Roster& a, const Roster& b);
+
 /// True if `device` may sign with `key` under this version.
 bool is_live(const Roster& roster, DeviceId device, const PublicKey& key);
 

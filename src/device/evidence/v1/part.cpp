@@ -39,7 +39,7 @@ void require(bool holds, std::string_view otherwise) {
 
 void require_signature(const Roster& roster, DeviceId signer, ByteView message, const Signature& signature,
                        std::string_view what) {
-  if (roster.verify_past(signer, message, signature)) return;
+  if (roster.verify_evidence(signer, message, signature)) return;
   throw NotProven(fmt::format("the {} of device {} is not signed by its key in the roster", what, signer));
 }
 

@@ -8,6 +8,7 @@
 
 #include "common/base/error.h"
 #include "device/roster/census.h"
+#include "device/roster/items.h"
 #include "device/roster/rules.h"
 
 namespace meshtime {
@@ -21,7 +22,7 @@ class KeyOwners {
   KeyOwners() = default;
   explicit KeyOwners(const Roster& roster) {
     for (DeviceId device = 0; device < roster.size(); ++device) {
-      for (const KeyTerm& term : roster.keys(device)) owners_.emplace(term.key, device);
+      for (const KeyTerm& term : roster.keys(device)) owners_.emplace(term.key, term.heir.value_or(device));
     }
   }
 
@@ -52,6 +53,20 @@ Bytes device_list(std::span<const DeviceId> devices) {
   return out.take();
 }
 
+Bytes voters_of_era(std::span<const DeviceId> voters) {
+  if (voters.empty() || voters.size() > kMaxVoters)
+    throw BadInput(fmt::format("a new era needs 1 to {} voters, not {}", kMaxVoters, voters.size()));
+  return device_list(voters);
+}
+
+template <class Value, class Write>
+std::vector<Bytes> packed(const std::map<DeviceId, Value>& values, Write write) {
+  std::vector<roster_format::Item> items;
+  items.reserve(values.size());
+  for (const auto& [device, value] : values) items.push_back({device, write(value)});
+  return roster_format::pack(std::move(items));
+}
+
 bool among(std::span<const DeviceId> devices, DeviceId device) {
   return std::find(devices.begin(), devices.end(), device) != devices.end();
 }
@@ -60,7 +75,7 @@ bool among(std::span<const DeviceId> devices, DeviceId device) {
 
 Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<const RosterEntry> entries,
                    const Scheme& scheme, TrueTime effective, std::uint32_t version,
-                   std::span<const DeviceId> first, const std::optional<PublicKey>& spare) {
+                   std::span<const DeviceId> first, const std::optional<PublicKey>& spare, const Sites& sites) {
   check_rules(rules).raise<BadInput>();
   if (entries.size() > kMaxDevices)
     throw BadInput(fmt::format("a roster holds at most {} devices", kMaxDevices));
@@ -74,13 +89,17 @@ Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<c
       fixed.push_back(device);
     if (!entries[device].place.empty()) roster_format::write_place(places, device, entries[device].place);
   }
+  Writer blocks;
+  for (const Bytes& block : packed(sites, roster_format::site_value)) blocks.sized(block);
   Writer out;
   roster_format::write_header(
       out, {version, authority.public_key, effective, rules, devices,
             lowest_tickets(fixed, authority.public_key, scheme),
-            static_cast<std::uint32_t>(places.view().size() / roster_format::kPlaceItemBytes), spare});
+            static_cast<std::uint32_t>(places.view().size() / roster_format::kPlaceItemBytes), spare,
+ static_cast<std::uint32_t>(blocks.view().size())});
   for (const RosterEntry& entry : entries) roster_format::write_entry(out, entry);
   out.raw(places.view());
+  out.raw(blocks.view());
   out.raw(scheme.sign(authority, roster_format::founding_message(scheme.digest(out.view()))));
   return out.take();
 }
@@ -168,9 +187,49 @@ RosterPtr RosterAuthority::reseat(const Roster& roster, std::span<const DeviceId
 }
 
 RosterPtr RosterAuthority::new_era(const Roster& roster, std::span<const DeviceId> voters) const {
-  if (voters.empty() || voters.size() > kMaxVoters)
-    throw BadInput(fmt::format("a new era needs 1 to {} voters, not {}", kMaxVoters, voters.size()));
-  return sign(roster, Change::new_era, device_list(voters));
+  return sign(roster, Change::new_era, voters_of_era(voters));
+}
+
+RosterPtr RosterAuthority::merge(const Roster& roster, const Roster& other,
+                                 std::span<const DeviceId> voters) const {
+  const std::uint32_t shared = last_shared_version(roster, other);
+  if (shared == 0) throw BadInput("those rosters were founded apart, so they cannot be merged");
+  std::vector<Bytes> carried;
+  for (std::uint32_t version = shared + 1; version <= other.version(); ++version)
+    carried.emplace_back(other.section(version).begin(), other.section(version).end());
+  return sign(*sign_each(roster, Change::carry, carried), Change::merge, voters_of_era(voters));
+}
+
+RosterPtr RosterAuthority::cover(const Roster& roster, std::span<const LogCover> covers) const {
+  std::vector<roster_format::Item> items;
+  for (const LogCover& cover : covers) items.push_back({cover.device, roster_format::cover_value(cover)});
+  return sign_each(roster, Change::cover, roster_format::pack(std::move(items)));
+}
+
+RosterPtr RosterAuthority::withdraw(const Roster& roster, std::span<const DeviceId> devices) const {
+  return sign(roster, Change::withdraw, device_list(devices));
+}
+
+RosterPtr RosterAuthority::survey(const Roster& roster,
+                                  const std::map<DeviceId, std::set<DeviceId>>& links) const {
+  std::vector<roster_format::Item> items;
+  items.reserve(links.size());
+  for (const auto& [device, others] : links)
+    items.push_back({device, roster_format::links_value(device, std::vector(others.begin(), others.end()))});
+  return sign_each(roster, Change::survey, roster_format::pack(std::move(items)));
+}
+
+RosterPtr RosterAuthority::set_sites(const Roster& roster, const Sites& sites) const {
+  return sign_each(roster, Change::site, packed(sites, roster_format::site_value));
+}
+
+RosterPtr RosterAuthority::rename(const Roster& roster, const std::map<DeviceId, std::string>& names) const {
+  return sign_each(roster, Change::rename, packed(names, roster_format::name_value));
+}
+
+RosterPtr RosterAuthority::set_roles(const Roster& roster, const std::map<DeviceId, RosterEntry>& roles) const {
+  const auto flags = [](const RosterEntry& entry) { return Bytes{roster_format::flags_of(entry)}; };
+  return sign_each(roster, Change::role, packed(roles, flags));
 }
 
 Bytes RosterAuthority::call_census(const Roster& roster, std::uint64_t number) const {
@@ -209,17 +268,27 @@ RosterPtr RosterAuthority::name_successor(const Roster& roster, const PublicKey&
 
 RosterPtr RosterAuthority::sign(const Roster& roster, Change change, ByteView items,
                                 const std::optional<OtherDates>& other_dates) const {
+  const std::size_t each = roster_format::item_bytes(change);
+  const std::size_t most = roster_format::kMaxPayloadBytes / each * each;
+  std::vector<Bytes> blocks;
+  for (Reader in(items); !in.rest().empty();) {
+    const ByteView block = in.raw(std::min(in.rest().size(), most));
+    blocks.emplace_back(block.begin(), block.end());
+  }
+  return sign_each(roster, change, blocks, other_dates);
+}
+
+RosterPtr RosterAuthority::sign_each(const Roster& roster, Change change, const std::vector<Bytes>& blocks,
+                                     const std::optional<OtherDates>& other_dates) const {
   const bool by_spare = change == Change::successor;
   if (key_.public_key != (by_spare ? roster.spare() : roster.signer()))
     throw BadInput(by_spare ? "that key is not this roster's spare"
                             : "that key is not this roster's authority");
-  const std::size_t each = roster_format::item_bytes(change);
-  const std::size_t most = roster_format::kMaxPayloadBytes / each * each;
   roster_format::Update update{roster.version(), roster.head(), effective_, change, {}, now_, other_dates};
   Writer all;
-  for (; !items.empty(); items = items.subspan(update.items.size())) {
+  for (const Bytes& block : blocks) {
     ++update.version;
-    update.items = items.first(std::min(items.size(), most));
+    update.items = block;
     Writer one;
     roster_format::write_update(one, update);
     one.raw(roster.scheme().sign(key_, one.view()));
