@@ -62,7 +62,8 @@ void use_roster(const Roster& roster) {
     ensure(roster.entry(device).has_value() == (device < roster.size()), "a roster lists its devices");
     (void)roster.keys(device);
     (void)roster.site(device);
-    for (const LogCover& cover : roster.covers(device)) ensure(cover.first < cover.end, "a cover has entries");
+    for (const LogCover& cover : roster.covers(device))
+      ensure(cover.first < cover.end, "a cover has entries");
     for (const DeviceId other : roster.links(device))
       ensure(std::ranges::count(roster.links(other), device) == 1, "a link has two ends");
   }

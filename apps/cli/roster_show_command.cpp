@@ -34,9 +34,10 @@ struct Step {
 
 Step step_to(const Roster& roster, std::uint32_t version) {
   if (version == roster_format::kFirstVersion) return {.effective = roster.sealed()};
-  constexpr std::array<std::string_view, 20> kNames{
-      "enrol", "rotate", "retire", "revoke", "reseat", "era", "calendar", "place", "gateway", "spare", "recover",
-      "withdraw", "zones", "survey", "cover", "rename", "role", "branch", "merge", "other"};
+  constexpr std::array<std::string_view, 20> kNames{"enrol",   "rotate",   "retire", "revoke",  "reseat",
+                                                    "era",     "calendar", "place",  "gateway", "spare",
+                                                    "recover", "withdraw", "zones",  "survey",  "cover",
+                                                    "rename",  "role",     "branch", "merge",   "other"};
   Reader section(roster.section(version));
   const roster_format::Update update = roster_format::read_update(section).or_throw<BadInput>();
   Step step{kNames.at(std::min(static_cast<std::size_t>(update.change), kNames.size()) - 1),
@@ -50,7 +51,8 @@ Step step_to(const Roster& roster, std::uint32_t version) {
     std::iota(step.devices.begin(), step.devices.end(), roster.at_version(version - 1)->size());
   } else if (change != Change::calendar && change != Change::carry && change <= Change::merge &&
              !names_a_key(change)) {
-    for (roster_format::Items items(change, update.items); items.next();) step.devices.push_back(items.device());
+    for (roster_format::Items items(change, update.items); items.next();)
+      step.devices.push_back(items.device());
   }
   return step;
 }

@@ -68,10 +68,11 @@ void add_rosters(const Folder& folder) {
   for (const RosterPtr& roster :
        {authority.set_sites(*first, {{1, {{"3/east", "ramp"}, Coordinates{1, -2, 3}}}, {2, {{"3/east"}}}}),
         authority.survey(*first, {{1, {0, 2}}, {2, {1}}}), authority.withdraw(*first, device),
-        authority.cover(*first, std::array{LogCover{.device = 1, .end = 3}}), authority.rename(*first, {{1, "fan"}}),
+        authority.cover(*first, std::array{LogCover{.device = 1, .end = 3}}),
+        authority.rename(*first, {{1, "fan"}}),
         authority.set_roles(*first, {{1, {.anchor = true, .parked = true}}}),
-        authority.merge(*authority.revoke(*first, device), *rotated, std::array<DeviceId, 1>{0}),
-        rotated, authority.retire(*rotated, device), authority.revoke(*first, device),
+        authority.merge(*authority.revoke(*first, device), *rotated, std::array<DeviceId, 1>{0}), rotated,
+        authority.retire(*rotated, device), authority.revoke(*first, device),
         authority.enrol(*first, std::array{RosterEntry{.key = key(2), .name = "pump"}})}) {
     folder.add(roster_bytes(*roster));
     folder.add(roster->section(roster->version()));

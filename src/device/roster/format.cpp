@@ -24,7 +24,8 @@ constexpr std::uint8_t kSparedFormat = 4;
 constexpr std::uint8_t kDatedFormat = 3;
 /// An update with `OtherDates`. Earlier programs would read format 4 as format 3.
 constexpr std::uint8_t kScaledFormat = 5;
-/// Laid out as format 3. It marks the changes from `withdraw` on, so that earlier programs say what they lack.
+/// Laid out as format 3. It marks the changes from `withdraw` on, so that earlier programs say what they
+/// lack.
 constexpr std::uint8_t kFleetFormat = 6;
 
 /// A later rating goes at the end, and a list that stops short leaves the rest at their defaults.
@@ -141,7 +142,8 @@ Checked<Header> read_header(Reader& in) {
     if (Problem problem = read_further(in, header.rules.ratings)) return problem;
   }
   if (format == kFormat) header.site_bytes = in.word<std::uint32_t>();
-  if (format == kSparedFormat || (format == kFormat && in.varint(1) == 1)) header.spare = in.array<sizeof(PublicKey)>();
+  if (format == kSparedFormat || (format == kFormat && in.varint(1) == 1))
+    header.spare = in.array<sizeof(PublicKey)>();
   header.devices = in.word<std::uint32_t>();
   header.voters.resize(in.byte());
   for (DeviceId& voter : header.voters) voter = in.word<DeviceId>();
@@ -182,8 +184,7 @@ RosterEntry read_entry(ByteView bytes) {
 Checked<bool> any_anchor(ByteView entries) {
   unsigned flags = 0;
   for (std::size_t at = kFlagsAt; at < entries.size(); at += kEntryBytes) flags |= entries[at];
-  if (flags >= 2 * kParked)
-    return Problem("a roster entry has an unknown role");
+  if (flags >= 2 * kParked) return Problem("a roster entry has an unknown role");
   return (flags & kAnchor) != 0;
 }
 

@@ -6,7 +6,8 @@
 
 namespace meshtime::roster_format {
 
-/// A founding list gains a calendar and places in format 2, further ratings in 3, a spare key in 4, and sites in 5.
+/// A founding list gains a calendar and places in format 2, further ratings in 3, a spare key in 4, and sites
+/// in 5.
 inline constexpr std::uint8_t kFormat = 5;
 inline constexpr std::size_t kEntryBytes = 64;
 /// The flags of an entry.

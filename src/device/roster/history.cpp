@@ -47,7 +47,8 @@ Problem RosterHistory::open(ByteView file, std::shared_ptr<const void> owner) {
     const ByteView block = sites.sized();
     if (block.empty() || block.size() > roster_format::kMaxPayloadBytes)
       return Problem("the roster's zones are malformed");
-    if (Problem problem = amendments_.add(Change::site, header_.version, block, header_.devices)) return problem;
+    if (Problem problem = amendments_.add(Change::site, header_.version, block, header_.devices))
+      return problem;
   }
   if (Problem problem = seat(header_.voters)) return problem;
   if (owner) owners_.push_back(std::move(owner));
@@ -178,7 +179,8 @@ Problem RosterHistory::change_settings(const roster_format::Update& update) {
 Problem RosterHistory::change_roles(const roster_format::Update& update) {
   if (Problem problem = amendments_.add(update.change, update.version, update.items, versions_.back().size))
     return problem;
-  for (roster_format::Items items(update.change, update.items); !settings_.back().has_anchors && items.next();) {
+  for (roster_format::Items items(update.change, update.items);
+       !settings_.back().has_anchors && items.next();) {
     if ((items.value().front() & roster_format::kAnchor) != 0) return change_settings(update);
   }
   return {};

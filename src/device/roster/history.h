@@ -70,8 +70,8 @@ class RosterHistory {
   [[nodiscard]] std::vector<KeyTerm> keys(DeviceId device, std::uint32_t version) const;
 
  private:
-  /// Which signatures to check. Each update holds the digest of the one before, so a signature answers for all
-  /// since the keys last changed.
+  /// Which signatures to check. Each update holds the digest of the one before, so a signature answers for
+  /// all since the keys last changed.
   enum class Signatures : std::uint8_t { of_keys, last };
   struct KeyEvent {
     std::uint32_t version = 0;

@@ -38,7 +38,8 @@ Problem RosterHistory::merge(const roster_format::Update& update, Settings& next
     return Problem("roster update ", update.version, " is no later than the branch that it merges");
   if (!speaks_for(*branch)) {
     return Problem(
-        "the other branch does not accept this one's authority key. Merge with the key that the spare named last");
+        "the other branch does not accept this one's authority key. Merge with the key that the spare named "
+        "last");
   }
   if (Problem problem = inherit_keys(*branch, at(parted - 1).size, update)) return problem;
   next.era.number = std::max(next.era.number, branch->settings_.back().era.number);
@@ -83,7 +84,8 @@ Problem RosterHistory::inherit_keys(const RosterHistory& branch, DeviceId shared
     if (device < shared && !branch.ever_changed(device)) continue;
     for (const KeyTerm& term : branch.keys(device, branch.newest())) {
       const std::optional<DeviceId> heir = heir_of(term.heir.value_or(device));
-      if (!heir || check_enrolled(device) || (term.revoked && !own_keys(*heir, update.version).front().revoked))
+      if (!heir || check_enrolled(device) ||
+          (term.revoked && !own_keys(*heir, update.version).front().revoked))
         return Problem("the merge leaves out the other branch's device ", device, ", or its revocation");
       if (std::ranges::count(keys(device, update.version), term.key, &KeyTerm::key) > 0) continue;
       events_[device].push_back({update.version, Change::merge, term.ended.value_or(update.effective),

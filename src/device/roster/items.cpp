@@ -39,9 +39,13 @@ std::vector<DeviceId> read_links(Reader& in, DeviceId device) {
 }
 
 LogCover read_cover(Reader& in, DeviceId device) {
-  const LogCover cover{device,      in.word<BootId>(),          in.byte(),
-                    in.varint(), in.varint(),                in.array<sizeof(Digest)>(),
-                    in.array<sizeof(Digest)>()};
+  const LogCover cover{device,
+                       in.word<BootId>(),
+                       in.byte(),
+                       in.varint(),
+                       in.varint(),
+                       in.array<sizeof(Digest)>(),
+                       in.array<sizeof(Digest)>()};
   if (cover.first >= cover.end) in.fail();
   return cover;
 }

@@ -37,7 +37,8 @@ Sites random_sites(Random& random) {
     Site site;
     while (random.below(3) > 0)
       site.zones.push_back(joined_text("level-", random.below(3), "/drive-", random.below(12)));
-    if (random.below(2) == 0) site.position = {random.below(kMaxCoordinate), -kMaxCoordinate, random.below(9)};
+    if (random.below(2) == 0)
+      site.position = {random.below(kMaxCoordinate), -kMaxCoordinate, random.below(9)};
     sites[static_cast<DeviceId>(random.below(300))] = site;
   }
   return sites;
@@ -48,7 +49,8 @@ TEST_F(Fleet, EachVersionGivesTheSitesThatWereSignedByThen) {
   for (DeviceId device = 0; device < first.size(); ++device) entries.push_back(entry(mine.roster, device));
   Random random(1);
   std::vector<Sites> truth{random_sites(random)};
-  RosterPtr roster = open_roster(build_roster(mine.authority, {}, entries, ed25519(), {}, 1, {}, {}, truth[0]));
+  RosterPtr roster =
+      open_roster(build_roster(mine.authority, {}, entries, ed25519(), {}, 1, {}, {}, truth[0]));
   std::vector<std::uint32_t> versions{1};
   for (int round = 0; round < 4; ++round) {
     Sites next = random_sites(random);

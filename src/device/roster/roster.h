@@ -26,9 +26,9 @@ struct RosterEntry {
   bool revoked = false;  ///< Shut out for good: revoked, or `withdrawn`.
   /// Only fetches logs. It is read back as a `vehicle` too, as it has no say in the time.
   bool collector = false;
-  std::string name;      ///< Optional, for people: UTF-8, at most `kMaxNameBytes`.
-  bool gateway = false;  ///< Has a cable to the archive.
-  std::string place;     ///< Optional: where it is, in at most `kMaxPlaceBytes` of UTF-8.
+  std::string name;        ///< Optional, for people: UTF-8, at most `kMaxNameBytes`.
+  bool gateway = false;    ///< Has a cable to the archive.
+  std::string place;       ///< Optional: where it is, in at most `kMaxPlaceBytes` of UTF-8.
   bool withdrawn = false;  ///< Taken out of service as planned, with no doubt about its past.
   bool parked = false;     ///< Switched off for now, on purpose.
 };
@@ -187,8 +187,8 @@ class Roster {
   /// For live statements. True if `device` is in good standing and signed `message`. During a rotation, both
   /// of its keys count.
   [[nodiscard]] virtual bool verify(DeviceId device, ByteView message, const Signature& signature) const = 0;
-  /// For what is kept in logs. Also true for keys since retired or revoked, so whatever `verify` accepted under
-  /// an earlier version, or on a merged branch, passes here.
+  /// For what is kept in logs. Also true for keys since retired or revoked, so whatever `verify` accepted
+  /// under an earlier version, or on a merged branch, passes here.
   [[nodiscard]] virtual bool verify_past(DeviceId device, ByteView message,
                                          const Signature& signature) const = 0;
   /// For the evidence of a bound. As `verify_past`, less merged branches: no key may speak for two devices.

@@ -59,7 +59,8 @@ class SignedRoster final : public Roster {
 
   [[nodiscard]] std::vector<LogCover> covers(DeviceId device) const override {
     std::vector<LogCover> covers;
-    each(Change::cover, device, [&](Reader in, auto) { covers.push_back(roster_format::read_cover(in, device)); });
+    each(Change::cover, device,
+         [&](Reader in, auto) { covers.push_back(roster_format::read_cover(in, device)); });
     return covers;
   }
 
