@@ -261,7 +261,8 @@ def _change_keys(roster: Roster, kind: int, change: Change, items: Reader) -> No
     device = roster.device(items.u(32), roster.version)
     live = [key for key in device.keys if key.ended is None]
     if kind == ROTATE:
-        require(len(live) == 1 and sum(key.heir is None for key in device.keys) < 256, "a key is rotated that cannot be")
+        own = sum(key.heir is None for key in device.keys)
+        require(len(live) == 1 and own < 256, "a key is rotated that cannot be")
         device.keys.append(Key(items.take(32), change.version, began=change.effective))
     elif kind == RETIRE:
         require(len(live) == 2, "a key is retired that has no successor")
@@ -412,7 +413,8 @@ def _merge(roster: Roster, change: Change) -> None:
                     f"a merge leaves out the other branch's device {number}, or its revocation")
             held = roster.devices[number].keys
             if all(each.public != key.public for each in held):
-                held.append(Key(key.public, NEVER, change._replace(effective=(key.ended or change).effective), heir=heir))
+                ended = change._replace(effective=(key.ended or change).effective)
+                held.append(Key(key.public, NEVER, ended, heir=heir))
     roster.eras += [change] * (len(branch.eras) - len(roster.eras))
     roster.seatings += [Seating([], roster.version, 0, 1, 0)] * (len(branch.seatings) - len(roster.seatings))
     roster.branches += [inner for inner in branch.branches if all(inner is not each for each in roster.branches)]

@@ -151,7 +151,15 @@ class Rosters(unittest.TestCase):
                  (7, b"\x03" + u32(0, 1), "refused"), (8, u32(0) + bytes(60), "good"),
                  (8, u32(10**6) + bytes(60), "refused"), (9, u32(0) + b"\x01", "good"),
                  (9, u32(0) + b"\x02", "refused"),
-                 (ENROL, bytes(self.new_key.verify_key) + b"\x10" + bytes(31), "refused")]
+                 (12, u32(others[1]), "good"), (12, u32(others[1], others[1]), "refused"),
+                 (13, b"\1\0\3\1a\0" + b"\1\3\3\2\4\6", "good"), (13, b"\1\1\1\0", "refused"),
+                 (13, b"\1\0\2\0\2", "refused"), (14, b"\1\0\2\1\1", "good"), (14, b"\1\0\2\1\0", "refused"),
+                 (14, b"\1\0\1\3", "refused"), (15, b"\1\0\x4b" + bytes(10) + b"\1" + bytes(64), "good"),
+                 (15, b"\1\0\x4b" + bytes(75), "refused"), (16, b"\1\0\x1f" + b"n" * 31, "good"),
+                 (16, b"\1\0\x20" + b"n" * 32, "refused"), (17, b"\1\0\1\x12", "good"),
+                 (17, b"\1\0\1\x20", "refused"), (18, b"anything", "good"), (19, u32(*voters), "refused"),
+                 (20, b"\0", "refused"), (128, b"\0", "good"),
+                 (ENROL, bytes(self.new_key.verify_key) + b"\x20" + bytes(31), "refused")]
         for change, items, outcome in cases:
             with self.subTest(change=change, items=items.hex()):
                 self.mint = Mint(ROSTER).update(change, items)
