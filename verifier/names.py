@@ -24,6 +24,7 @@ def _group_in(part: bytes, roster: Roster, version: int) -> int:
 def named(entry: Entry, roster: Roster) -> Entry:
     """An entry states only its era's number and the first half of a group's name. Its terms must have been checked."""
     version = entry.roster_version
+    roster = (entry.binding and roster.find(version, entry.binding.roster_digest)) or roster
     entry = entry._replace(era_names={roster.era(version): roster.era_name(version)})
 
     def whole(stamp: Stamp) -> Stamp:

@@ -61,8 +61,10 @@ Terms terms_of(const Roster& roster) {
 }
 
 bool name_timescales(Entry& entry, const Roster& newest) {
-  const RosterPtr roster = newest.at_version(entry.terms.roster_version);
-  if (!roster || (entry.terms.binding && entry.terms.binding->digest != roster->head())) return false;
+  const auto& binding = entry.terms.binding;
+  const RosterPtr roster = binding ? newest.find(entry.terms.roster_version, binding->digest)
+                                   : newest.at_version(entry.terms.roster_version);
+  if (!roster) return false;
   entry.era = roster->era().id();
   for (Stamp& stamp : entry.stamps) stamp.answer.era = era_beside(entry, stamp.answer.era.number);
   for (const SharedBytes& part : entry.parts) {
