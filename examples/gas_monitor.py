@@ -46,7 +46,7 @@ def batches() -> Iterator[list[Arrival]]:
 
 def stamp_at_last(batch: list[Arrival]) -> dict[int, meshtime.Stamp]:
     """The stamps that it got, by their places in the batch."""
-    key = uuid.uuid4()  # With a retry key for each, no number of tries stamps one twice.
+    key = uuid.uuid4()  # With a retry key for each, all the tries of one are one event.
     owed, stamps = dict(enumerate(batch)), {}
     give_up = time.monotonic() + PATIENCE_S
     while owed and time.monotonic() < give_up:

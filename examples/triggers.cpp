@@ -8,7 +8,7 @@ int main(int argc, char** argv) try {
   std::vector<meshtime::Event> triggers;
   for (const char* waveform : {"P wave", "S wave", "aftershock"}) {
     const meshtime::Moment at = device.capture();
-    // With a key that names the trigger, a retry can never stamp it twice.
+    // With a key that names the trigger, a retry is the same event.
     const std::string key = std::to_string(at.boot) + ":" + std::to_string(at.counter_ns);
     triggers.push_back({meshtime::sha256(waveform), at, key});
   }

@@ -13,6 +13,7 @@ MAX_RECORD = 512 * 1024
 SIGN1_TAG = b"\xd2"
 CHOICE = -65537
 OWN_CLOCK_FAULT = 7
+EARLIER_CAPTURE = 19
 ENTRY_KEYS = ["v", "log", "seq", "prev", "notes", "parts", "terms", "stamps", "follows"]
 NOT_IN_LABELS = {*range(0x20), *range(0x7F, 0xA0), *range(0x2028, 0x202F), *range(0x2066, 0x206A)}
 
@@ -25,6 +26,8 @@ class Stamp(NamedTuple):
     era: int
     label: str
     own_clock_fault: bool
+    earlier_capture: bool
+    """Its event came in an earlier start, so its counter says nothing of when."""
 
 
 class Binding(NamedTuple):
@@ -102,7 +105,7 @@ def _stamp(value: Any, parts: list[bytes], version: int) -> Stamp:
                     _edges(group_interval), _edges(truth))
     used = [parts[_uint(index, len(parts) - 1)] for index in _list(uses, 0, len(parts))]
     return Stamp(_bytes(digest, 32), _int(reading), used, answer, _uint(era, 2**32 - 1), _label(label),
-                 reason == OWN_CLOCK_FAULT)
+                 reason == OWN_CLOCK_FAULT, reason == EARLIER_CAPTURE)
 
 
 def read_entry(payload: bytes) -> Entry:

@@ -17,7 +17,7 @@ def at_stamp(said: Testimony, stamps: Sequence[Stamp], stamp: Stamp) -> Testimon
     """What the holder's word on the entry's first stamp says of this one."""
     step = stamp.counter - stamps[0].counter
     held = said.held if said.era == stamp.era else None
-    if min(stamp.counter, stamps[0].counter) < 0 or abs(step) > FURTHEST_READING:
+    if min(stamp.counter, stamps[0].counter) < 0 or abs(step) > FURTHEST_READING or stamp.earlier_capture:
         return Testimony(said.holder, held)
     carry = step + step * said.gain // 10**6
 

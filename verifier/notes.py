@@ -115,7 +115,7 @@ def _narrowed(known: Bounds | None, marks: list[tuple[int, Bounds | None]], at: 
 
 def _covers(note: Note, issuer: Start, stamp: Stamp) -> bool:
     within = note.span.earliest <= stamp.counter <= note.span.latest
-    return note.issuer == issuer and within and not stamp.own_clock_fault
+    return note.issuer == issuer and within and not (stamp.own_clock_fault or stamp.earlier_capture)
 
 
 def _counted(landmarks: list[Moment], note: Note, at: int, known: tuple[Bounds | None, Bounds | None],

@@ -67,7 +67,7 @@ def compare(first: Event, second: Event, terms: Terms) -> Comparison:
         return Comparison()
     gaps = [*_by_scales(first.moment, second.moment), *_by_notes(first, second, terms)]
     one_counter = first.issuer == second.issuer and not any(
-        each.stamp.own_clock_fault or each.rewound for each in (first, second))
+        each.stamp.own_clock_fault or each.stamp.earlier_capture or each.rewound for each in (first, second))
     unbroken = first.unbroken and first.unbroken.earliest <= second.stamp.counter <= first.unbroken.latest
     if one_counter and (abs(second.stamp.counter - first.stamp.counter) <= COUNTER_MEMORY or not gaps and unbroken):
         gaps.append((_counted(first.moment, second.moment, terms), "counter"))

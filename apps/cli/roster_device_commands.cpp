@@ -5,7 +5,6 @@
 #include "host/os/files.h"
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
-#include "host/store/unstarted.h"
 #include "output.h"
 #include "roster_commands.h"
 
@@ -22,7 +21,6 @@ int run_keygen(const Arguments& arguments) {
   const fs::path file = folder / (next ? kNextKeyFile : kKeyFile);
   const bool created = !exists(file);
   if (created) write_key(file, generate_key());
-  if (created && !next) mark_unstarted(folder);
   const std::string key = to_hex(read_key(file).public_key);
   if (arguments.json()) {
     print(Json::object().set("key", key).set("file", file.string()).set("created", created));

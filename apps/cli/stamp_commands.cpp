@@ -19,7 +19,6 @@
 #include "files.h"
 #include "host/os/files.h"
 #include "host/os/workers.h"
-#include "keyed_files.h"
 #include "output.h"
 #include "receipts_file.h"
 
@@ -84,25 +83,11 @@ std::optional<Record> record_at(const fs::path& file) {
   }
 }
 
-/// For a look without the folder's lock, for which no stamp may wait. A record may make way meanwhile, or be
-/// another user's, and then shows nothing.
-std::optional<Record> readable_record_at(const fs::path& file) try {
-  return fs::is_regular_file(file) ? record_at(file) : std::nullopt;
-} catch (const std::runtime_error&) {
-  return std::nullopt;
-}
-
-void each_record_in(const fs::path& folder, const std::function<void(FiledRecord)>& visit) {
-  std::error_code unlisted;
-  for (const fs::directory_entry& file : fs::directory_iterator(folder, unlisted)) {
-    if (file.path().extension() != ".record") continue;
-    std::optional<Record> record = readable_record_at(file);
-    if (!record || record->entry.stamps.empty()) continue;
-    // One that has made way is NAME.ID.record.
-    const fs::path stem = file.path().stem();
-    const bool is_aside = stem.extension() == fmt::format(".{}", to_string(record->id()));
-    visit({is_aside ? stem.stem() : stem, file, std::move(*record)});
-  }
+/// The files of a batch share a key, so their names tell those of equal content apart.
+std::string key_of(const Arguments& arguments, const fs::path& file) {
+  const std::string key = arguments.text("--retry-key");
+  if (key.empty()) throw BadInput("--retry-key must not be empty");
+  return key + (arguments.has("--out-dir") ? '\0' + file.filename().string() : "");
 }
 
 std::vector<ipc::Event> events(const Arguments& arguments) {
@@ -122,6 +107,8 @@ std::vector<ipc::Event> events(const Arguments& arguments) {
     if (const auto problem = label_problem(batch[i].label); !problem.empty())
       throw BadInput(std::string(problem));
     batch[i].digest = digest_file(files[i]);
+    if (arguments.has("--retry-key"))
+      batch[i].retry_key = client::retry_key(key_of(arguments, files[i]), batch[i].digest);
   }
   return batch;
 }
@@ -132,7 +119,7 @@ std::optional<std::string> in_the_way(const Destination& place, const ipc::Stamp
   return older && to_string(older->id()) != stamp.id ? std::optional(to_string(older->id())) : std::nullopt;
 }
 
-/// For a name that the command has chosen, and not the user.
+/// Keeps what lies there under another name.
 void make_way(const Destination& place, const ipc::Stamped& stamp) {
   if (!fs::exists(place.path()) || fs::is_empty(place.path())) return;
   const std::optional<Record> older = record_at(place.path());
@@ -155,12 +142,13 @@ void make_way(const Destination& place, const ipc::Stamped& stamp) {
 }
 
 /// Writes the record and its receipts. Throws if there is none, or if that fails. Returns the id of any other
-/// record that it replaces.
-std::optional<std::string> save(const client::Outcome& outcome, const Destination& place, bool keep_older) {
+/// record that has made way.
+std::optional<std::string> save(const client::Outcome& outcome, const Destination& place,
+                                bool keep_anything) {
   if (outcome.fate != client::Fate::issued) throw std::runtime_error(outcome.stamp.error);
   try {
-    if (keep_older) make_way(place, outcome.stamp);
     std::optional<std::string> replaced = in_the_way(place, outcome.stamp);
+    if (keep_anything || replaced) make_way(place, outcome.stamp);
     place.write(outcome.stamp.record);
     save_receipts(place.path(), outcome.stamp.record, outcome.stamp.receipts);
     return replaced;
@@ -187,8 +175,6 @@ int deliver_one(const client::Outcome& outcome, const Destination& place, bool j
     print(older ? to_json(outcome.stamp, place).set("replaced", *older) : to_json(outcome.stamp, place));
     return kYes;
   }
-  if (older)
-    warn(fmt::format("{} held {}, which `meshtime get` fetches again", place.path().string(), *older));
   print_row("Stamp", outcome.stamp.id);
   if (const std::string label = label_of(outcome.stamp); !label.empty()) print_row("Label", label);
   print_row("Record", place.path().string());
@@ -268,23 +254,11 @@ int deliver_batch(const std::vector<client::Outcome>& outcomes, const std::vecto
   return failed == 0 ? kYes : kNo;
 }
 
-CommandKey key_of(const Arguments& arguments, const std::vector<Destination>& places) {
-  CommandKey key{arguments.text("--retry-key")};
-  if (!arguments.has("--out-dir")) return key;
-  key.recorded = [&](std::size_t place) { return readable_record_at(places[place].path()); };
-  key.each_filed = [&](const auto& visit) { each_record_in(arguments.text("--out-dir"), visit); };
-  key.signs_names = [&](Nanos timeout) { return ipc::is_after_0_3(arguments.device(), timeout); };
-  return key;
-}
-
 int stamp(const Arguments& arguments) {
   const Nanos timeout = arguments.seconds("--timeout-s");
   client::Client device(arguments.device());
   const std::vector<Destination> places = destinations(arguments);
-  const std::vector<client::Outcome> outcomes =
-      arguments.has("--retry-key") ? stamp_under_key(device, events(arguments), arguments.list("FILE"),
-                                                     key_of(arguments, places), timeout)
-                                   : device.stamp(events(arguments), timeout);
+  const std::vector<client::Outcome> outcomes = device.stamp(events(arguments), timeout);
   if (arguments.has("--out")) return deliver_one(outcomes.front(), places.front(), arguments.json());
   return deliver_batch(outcomes, places, arguments);
 }

@@ -177,7 +177,8 @@ std::vector<Bytes> sign_again(const OpenNote& note, const KeyPair& key) {
 
 Narrowing apply_note(const OpenNote& note, const Roster& roster, Timing& timing) {
   Answer answer = timing.answer;
-  if (note.issuer != Member{timing.device, answer.boot} || !note.span.contains(answer.counter))
+  if (note.issuer != Member{timing.device, answer.boot} || !note.span.contains(answer.counter) ||
+      answer.reason == Reason::earlier_capture)
     return Narrowing::not_covered;
   if (answer.reason == Reason::own_clock_fault) return Narrowing::conflict;
   if (note.watch.unwatched || answer.counter < note.watched_from) return estimate_by(note, roster, timing);

@@ -116,7 +116,7 @@ Timing timing_of(const Entry& entry, std::size_t index, const Stretches& counter
           .answer = answer,
           .ratings = entry.terms.ratings,
           .unbroken = counter.around(answer.counter),
-          .rewound = counter.is_rewound(answer.counter)};
+          .rewound = counter.is_rewound(answer.counter) || answer.reason == Reason::earlier_capture};
 }
 
 std::optional<Interval<MeshTime>> rough_interval(const Answer& answer) {

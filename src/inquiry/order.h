@@ -31,7 +31,7 @@ struct Timing {
   Witnessing witnessing;
   /// The stretch of the issuer's counter around it that is known to be unbroken.
   std::optional<Interval<Counter>> unbroken;
-  bool rewound = false;  ///< The counter had that reading twice.
+  bool rewound = false;  ///< The counter had that reading twice, or it is not the event's.
   /// For a stamp with no time: when it was if its issuer's counter was sound, which nobody was there to see.
   /// It proves nothing.
   std::optional<Interval<MeshTime>> estimate;

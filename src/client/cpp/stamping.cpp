@@ -15,14 +15,6 @@ namespace {
 constexpr std::size_t kWindow = ipc::kMaxPending / 4;
 constexpr auto kReconnectPause = std::chrono::milliseconds(20);
 
-/// Of two that have one key and digest.
-bool is_same_event(const ipc::Event& a, const ipc::Event& b) {
-  const auto moment = [](const ipc::Event& event) {
-    return event.at ? std::optional(std::pair(event.at->boot, event.at->counter)) : std::nullopt;
-  };
-  return a.label == b.label && moment(a) == moment(b);
-}
-
 ipc::RequestBody body_of(ipc::Stamp request) {
   if (std::ranges::none_of(request.events,
                            [](const ipc::Event& each) { return each.second_key.has_value(); }))
@@ -35,13 +27,14 @@ ipc::RequestBody body_of(ipc::Stamp request) {
 class Batch {
  public:
   explicit Batch(std::span<const ipc::Event> events) : events_(events), outcomes_(events.size()) {
-    std::map<std::array<std::uint8_t, 16>, const ipc::Event*> keyed;
+    std::map<std::pair<std::array<std::uint8_t, 16>, std::string_view>, const ipc::Event*> keyed;
     for (std::size_t place = 0; place < events.size(); ++place) {
       const ipc::Event& event = events[place];
       if (event.retry_key &&
-          !is_same_event(event, *keyed.try_emplace(*event.retry_key, &event).first->second)) {
-        outcomes_[place] = outcome_of(
-            {.error = "another event of this batch has the same retry key and digest", .in_doubt = true});
+          event.at != keyed.try_emplace({*event.retry_key, event.label}, &event).first->second->at) {
+        outcomes_[place] =
+            outcome_of({.error = "another event of this batch has the same retry key, digest and label",
+                        .in_doubt = true});
       } else {
         to_send_.push_back(place);
       }

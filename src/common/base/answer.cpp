@@ -63,6 +63,8 @@ std::string_view describe(Reason reason) {
       return "after a blackout, neither calendars nor feeds show how far the mine's time had got";
     case Reason::earlier_time_lost:
       return "after a blackout or an upgrade, the disks do not show how far the mine's time had got";
+    case Reason::earlier_capture:
+      return "the event was captured before the device last started";
     case Reason::other_time:
       return "the voters remember another time than this group keeps";
     case Reason::awaiting_lease:

@@ -33,6 +33,8 @@ enum class Reason : std::uint8_t {
   awaiting_lease,
   revoked,
   earlier_time_lost,
+  /// Only of a stamp. Its counter is the reading when it was logged, and says nothing of when its event was.
+  earlier_capture,
 };
 
 struct Answer {

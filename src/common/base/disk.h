@@ -60,8 +60,6 @@ struct DiskResult {
   bool skipped_rows = false;
   /// How much more the disk could take, if that is known. Space that erasing has freed counts.
   std::optional<std::uint64_t> free_bytes;
-  /// The disk is known to have had no row, ever, before this start.
-  bool unstarted = false;
 };
 
 }  // namespace meshtime

@@ -322,7 +322,8 @@ TEST(Salvage, AnIndexThatWasPassedOverDeniesNothingAndIsReadOnceItCanBe) {
   mesh.run(40 * kSecond);
   EXPECT_EQ(mesh.await(mesh.stamp(0)).error, "");
   mesh.wipe(1);
-  EXPECT_TRUE(mesh.stamp_batch(1, 0, 1)[0].in_doubt);
+  mesh.run(20 * kSecond);
+  EXPECT_TRUE(mesh.get(1, held.id).in_doubt);
   mesh.nodes[0].bad_index = false;
   ++mesh.nodes[0].losses;
   mesh.start(3);

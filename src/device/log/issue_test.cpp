@@ -212,17 +212,15 @@ TEST(Issue, ARetryKeyGivesTheFirstStampAgainWheneverThePowerFails) {
   }
 }
 
-TEST(Issue, RefusesReadingsThatCannotBeAndAReusedKey) {
+TEST(Issue, RefusesReadingsThatCannotBe) {
   LogMesh mesh(3);
   mesh.await(mesh.stamp(0, RetryKey{1}));
   const Counter at = mesh.nodes[0].counter();
   const Uptime now = mesh.nodes[0].now();
   mesh.nodes[0].log->stamp({101, {}, at + 1}, now);
   mesh.nodes[0].log->stamp({102, {}, at, std::nullopt, mesh.nodes[0].boot + 1}, now);
-  mesh.nodes[0].log->stamp({103, {}, at, RetryKey{1}}, now);
   EXPECT_THAT(mesh.await(101).error, HasSubstr("never had that reading"));
   EXPECT_THAT(mesh.await(102).error, HasSubstr("before the device last started"));
-  EXPECT_THAT(mesh.await(103).error, HasSubstr("another event"));
 }
 
 TEST(Issue, TakesAReadingBelowZeroOnlyIfTheCounterHasBeenThere) {

@@ -27,7 +27,7 @@ struct Log::Parts {
                .on_copy_found = [this] { near.wake(); }}) {}
 
   void on_loaded() {
-    keys.check();
+    keys.open();
     store.has_lost_rows() ? scrubber.hurry() : scrubber.start();
     near.wake();
     far.wake();
@@ -36,7 +36,7 @@ struct Log::Parts {
 
   void on_disk(DiskResult& result) {
     if (store.note_losses(result)) {
-      keys.on_loss();
+      keys.check();
       scrubber.hurry();
     }
     context.disk.on_result(result, context.now);
@@ -153,11 +153,6 @@ struct Log::Parts {
     return time ? time->ns : owner.calendar().ns;
   }
 
-  [[nodiscard]] bool keys_known() const {
-    return keys.is_whole() && !store.is_rereading() && watch.has_called_the_roll() &&
-           !store.may_lack_entries() && !restorer.is_vital();
-  }
-
   void run() {
     if (state_at.due(context.now)) read_state();
     store.run();
@@ -175,7 +170,6 @@ struct Log::Parts {
     overdue.run();
     left_behind.run();
     pruner.free_if_needed();
-    if (store.loaded()) erased_keys.give_way_if_full(holder.is_declining());
     network.forwarder.run();
   }
 
@@ -183,8 +177,8 @@ struct Log::Parts {
     return std::min({network.next_timer(), replicator.next_timer(),
                      archiver ? archiver->next_timer() : Deadline(), near.next_timer(), restorer.next_timer(),
                      watch.next_timer(), uploader.next_timer(), far.next_timer(), scrubber.next_timer(),
-                     issuer.next_timer(), keys.next_timer(), journal.next_timer(), store.next_timer(),
-                     state_at, context.disk.next_timer()});
+                     issuer.next_timer(), finder.next_timer(), keys.next_timer(), journal.next_timer(),
+                     store.next_timer(), state_at, context.disk.next_timer()});
   }
 
   Owner owner;
@@ -200,37 +194,28 @@ struct Log::Parts {
   Archives archives{context, store, replicator, network.routes};
   Uploader uploader{context, store, replicator, archives, network.routes};
   Restorer restorer{context, store, replicator, [this](DeviceId neighbour) { watch.doubt(neighbour); }};
-  KeyRecall recall{context, store, replicator, restorer};
-  KeyBook keys{context, store, restorer, recall};
-  ErasedKeys erased_keys{context, store, [this] { return date(); }};
-  Pruner pruner{context, store, archives, uploader, keys, erased_keys};
+  CatchUp catch_up{context, store, restorer, network.surroundings};
+  KeyBook keys{context, store};
+  TryFinder finder{context, store, keys, catch_up};
+  Pruner pruner{context, store, archives, uploader, keys};
   Holder holder{context,
                 store,
                 pruner,
                 network.forwarder,
                 {.on_shrunk = [this](DeviceId neighbour) { on_shrunk(neighbour); },
-                 .acquaintance = [this](DeviceId neighbour) { return watch.acquaintance(neighbour); },
-                 .on_asked = [this](DeviceId asker) { network.surroundings.on_holding(asker); }}};
+                 .known_for = [this](DeviceId neighbour) { return watch.known_for(neighbour); }}};
   NearCopies near{context, store, replicator, network.surroundings, holder};
   OverdueCopies overdue{context, store};
   LeftBehind left_behind{context, store};
-  HolderWatch watch{context, store, replicator, restorer, recall, network.surroundings};
+  HolderWatch watch{context, store, replicator, restorer, catch_up, network.surroundings};
   FarCopies far{context, store, replicator, network.surroundings, uploader, watch, [this] {
                   return issuer.sign_checkpoint();
                 }};
   Scrubber scrubber{context, store, restorer};
   Journal journal{context, store};
-  StampIssuer issuer{context,
-                     store,
-                     near,
-                     watch,
-                     holder,
-                     {.keys_known = [this] { return keys_known(); },
-                      .keys_awaited = [this] { return watch.past().awaited(); },
-                      .restored = [this] { return restorer.restored() + recall.recalled(); },
-                      .on_damaged_key = [this] { keys.on_loss(); },
-                      .on_hearsay = [this] { recall.want_a_second(); },
-                      .on_checkpoint = [this](const Checkpoint& checkpoint) { on_checkpoint(checkpoint); }}};
+  StampIssuer issuer{context, store, near, watch, holder, finder, [this](const Checkpoint& checkpoint) {
+                       on_checkpoint(checkpoint);
+                     }};
   std::optional<Archiver> archiver;
   HealthReporter reporter{context.boot()};
   std::function<void(ByteView)> on_state;
@@ -354,6 +339,7 @@ void Log::on_timer(Uptime now) {
   parts.context.note_common_parts(parts.context.air.beacon_period());
   if (!next_timer_.due(now) && !parts.watch.is_due() && !parts.network.surroundings.next_timer().due(now))
     return;
+  parts.finder.run();
   parts.issuer.run();
   finish();
 }

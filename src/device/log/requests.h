@@ -10,22 +10,23 @@
 #include "common/crypto/crypto.h"
 #include "device/log/log_report.h"
 #include "device/record/receipt.h"
+#include "device/record/tries.h"
 
 namespace meshtime {
 
 /// How long a stamp waits for neighbours that are heard but do not sign, before its client is told so.
 inline constexpr Nanos kInDoubtAfter = 20 * kSecond;
 
-using RetryKey = std::array<std::uint8_t, 16>;
+/// As the boot of a request: its retry key is only looked up.
+inline constexpr BootId kOnlyLookUp = 0;
 
 struct StampRequest {
   std::uint64_t ticket = 0;  ///< The caller's name for this request; it comes back in the result.
   Digest digest{};           ///< SHA-256 of the event.
   Counter at;                ///< The reading captured at the event.
-  /// A request repeated with the same key gets the first stamp again, also after a restart.
+  /// A request that is repeated gets the first stamp again if the device has it, and else is another try.
   std::optional<RetryKey> retry_key;
-  /// The boot that `at` counts from, if the caller knows. For an earlier one, only the retry key is looked
-  /// up.
+  /// The boot that `at` counts from, if the caller knows. A keyed event of an earlier one gets no time.
   std::optional<BootId> boot;
   std::string label;  ///< See device/record/label.h.
   /// Why it may get no new stamp, if so. Its retry key is still looked up.
@@ -44,7 +45,8 @@ struct StampResult {
   Bytes record;                   ///< Self-contained.
   std::vector<Receipt> receipts;  ///< Those that this device has for the record's entry.
   /// With an error: the event is signed as `id`, but is not on enough disks, or its record is not here. With
-  /// no `id`, its retry key may have been used. Any other error means that the event is in no log.
+  /// no `id`, an earlier try may be logged. Any other error means that this try is in no log, and that no
+  /// other is known.
   bool in_doubt = false;
   /// With that: it was stamped as `id`, whose record is erased, as an archive has it. Asking again is no use.
   bool settled = false;

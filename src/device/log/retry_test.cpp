@@ -1,4 +1,4 @@
-// A retry key gets a new stamp only once its first is known not to exist, and a refused event is in no log.
+// A keyed event is always logged, gets its first stamp if that is in reach, and is never falsely refused.
 #include <gmock/gmock.h>
 
 #include "device/log/store/retry_keys.h"
@@ -23,24 +23,136 @@ void expect_first_stamps(LogMesh& mesh, const std::vector<StampResult>& issued) 
 
 bool is_of(Table table, ByteView key) { return key[0] == static_cast<std::uint8_t>(table); }
 
-TEST(RetryKey, WaitsThroughACutInTheMiddleOfARestore) {
-  for (const bool restarts : {false, true}) {
-    LogMesh mesh(4);
-    mesh.stamp_many(0, 1);
-    const TestDisk old = mesh.nodes[0].disk;
-    const std::vector<StampResult> issued = mesh.stamp_many(0, 200, true);
-    mesh.nodes[0].disk = old;
-    mesh.start(0);
-    while (mesh.report(0).restored < 2) mesh.run(kMillisecond);
-    mesh.nodes[0].cut_off = true;
-    mesh.run(60 * kSecond);
-    if (restarts) mesh.start(0);
-    expect_in_doubt(mesh.stamp_batch(0, 150, 1)[0]);
-    EXPECT_EQ(mesh.await(mesh.stamp(0)).error, "") << "an event with no key is stamped meanwhile";
-    mesh.nodes[0].cut_off = false;
-    expect_first_stamps(mesh, issued);
-    EXPECT_EQ(mesh.stamp_batch(0, 999, 1)[0].copies, 3);
+StampResult ask(LogMesh& mesh, StampRequest request) {
+  request.ticket = ++mesh.last_ticket;
+  if (!request.boot) request.at = mesh.nodes[0].counter();
+  mesh.nodes[0].log->stamp(request, mesh.nodes[0].now());
+  return mesh.await(request.ticket);
+}
+
+EventName event_of(const StampResult& result) {
+  const Record record = decode_record(result.record);
+  const std::vector<KeyedStamp> keyed = keyed_stamps(record.entry);
+  const auto own = std::ranges::find(keyed, record.id(), &KeyedStamp::id);
+  return own == keyed.end() ? EventName{} : own->event;
+}
+
+/// Restarts device 0 on a sound, empty, old or damaged disk, with any of its neighbours out of reach.
+void upset(LogMesh& mesh, Random& random, std::vector<TestDisk>& backups) {
+  backups.push_back(mesh.nodes[0].disk);
+  const Nanos fault = random.below(4);
+  if (fault == 1) mesh.nodes[0].disk = {};
+  if (fault == 2) mesh.nodes[0].disk = backups[random.next() % backups.size()];
+  const Nanos away_in_three = random.below(4);
+  for (LogMesh::Node& node : mesh.nodes) node.cut_off = node.device > 0 && random.below(3) < away_in_three;
+  mesh.start(0);
+  if (fault == 3)
+    mesh.salvage(0, [&](ByteView key) { return is_of(Table::retries, key) && random.below(2) == 0; });
+}
+
+void expect_a_true_try(const StampResult& result, const StampRequest& event) {
+  EXPECT_EQ(event_of(result), event_name(event.retry_key.value_or(RetryKey{}), event.digest, event.label));
+  if (!event.boot || (result.answer.boot == event.boot && result.answer.counter == event.at)) return;
+  EXPECT_EQ(result.answer.reason, Reason::earlier_capture);
+  EXPECT_FALSE(result.answer.time || result.answer.interval || result.answer.group_interval);
+  for (const Receipt& receipt : result.receipts)
+    EXPECT_FALSE(receipt.reading.interval || receipt.reading.age);
+}
+
+void try_at_random(std::uint64_t seed) {
+  LogMesh mesh(6, seed);
+  Random random(seed);
+  std::vector<TestDisk> backups;
+  std::vector<std::pair<StampRequest, std::vector<StampResult>>> events;
+  for (int step = 0; step < 30; ++step) {
+    if (random.below(3) == 0) upset(mesh, random, backups);
+    const bool is_new = events.empty() || random.below(3) == 0;
+    if (is_new) {
+      const auto boot = random.below(2) == 0 ? std::optional(mesh.nodes[0].boot) : std::nullopt;
+      events.push_back(
+          {{.at = mesh.nodes[0].counter(), .retry_key = LogMesh::nth_key(step), .boot = boot}, {}});
+    }
+    auto& [event, tries] = is_new ? events.back() : events[random.next() % events.size()];
+    const bool is_in_reach = std::ranges::any_of(tries, [&](const StampResult& earlier) {
+      return std::ranges::any_of(mesh.holders_of(earlier),
+                                 [&](DeviceId one) { return !mesh.nodes[one].cut_off; });
+    });
+    const Nanos began = mesh.now;
+    const StampResult result = ask(mesh, event);
+    ASSERT_EQ(result.error, "") << step;
+    EXPECT_LT(mesh.now - began, 14 * kSecond) << step;
+    EXPECT_EQ(std::ranges::count(tries, result.record, &StampResult::record) > 0, is_in_reach) << step;
+    expect_a_true_try(result, event);
+    tries.push_back(result);
   }
+}
+
+TEST(RetryKey, IsLoggedPromptlyWithNoWrongTimeAndAgainOnlyIfNoTryIsInReach) {
+  for (std::uint64_t seed = 1; seed <= 40 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    try_at_random(seed);
+  }
+}
+
+TEST(RetryKey, WaitsForARestoreThatIsUnderWayButNotForOneThatIsCut) {
+  for (const bool cut : {false, true}) {
+    LogMesh mesh(4);
+    const std::vector<StampResult> issued = mesh.stamp_many(0, 200, true);
+    mesh.wipe(0);
+    while (mesh.report(0).restored < 2) mesh.run(kMillisecond);
+    mesh.nodes[0].cut_off = cut;
+    const StampResult again = mesh.stamp_batch(0, 150, 1)[0];
+    ASSERT_EQ(again.error, "");
+    EXPECT_EQ(again.id != issued[150].id, cut);
+    EXPECT_EQ(event_of(again), event_of(issued[150]));
+    mesh.nodes[0].cut_off = false;
+    mesh.run(120 * kSecond);
+    EXPECT_EQ(mesh.on_disk(0, issued), issued.size());
+  }
+}
+
+TEST(RetryKey, IsHeldUpOnlyBrieflyByNeighboursThatAreHeardAndDoNotAnswer) {
+  LogMesh mesh(6);
+  mesh.nodes[1].jammed = mesh.nodes[2].jammed = true;
+  mesh.start(0);
+  mesh.run(15 * kSecond);
+  const Seq before = mesh.report(0).entries;
+  mesh.stamp(0, RetryKey{1});
+  mesh.run(kSecond);
+  EXPECT_EQ(mesh.report(0).entries, before + 1);
+}
+
+TEST(RetryKey, WithAnotherLabelOrContentIsAnotherEventAlsoInARowOfVersion4) {
+  for (const bool old_row : {false, true}) {
+    LogMesh mesh(3);
+    const StampRequest north{.retry_key = RetryKey{1}, .label = "north"};
+    const StampResult first = ask(mesh, north);
+    auto row = mesh.nodes[0].disk.rows.extract(memory_key(retry_row_key(event_of(first))));
+    if (old_row) row.key() = memory_key(retry_row_key({1}));
+    mesh.nodes[0].disk.rows.insert(std::move(row));
+    const std::set<std::string> ids{
+        "", first.id, ask(mesh, {.retry_key = RetryKey{1}, .label = "south"}).id,
+        ask(mesh, {.retry_key = RetryKey{1}}).id,
+        ask(mesh, {.digest = {1}, .retry_key = RetryKey{1}, .label = "north"}).id};
+    EXPECT_EQ(ids.size(), 5U);
+    EXPECT_EQ(ask(mesh, north).record, first.record);
+  }
+}
+
+TEST(Refusal, IsNotGivenOnABackupUntilTheNeighboursHaveBeenHeard) {
+  LogMesh mesh(4);
+  mesh.stamp_many(0, 1);
+  const TestDisk old = mesh.nodes[0].disk;
+  const std::string id = ask(mesh, {.retry_key = RetryKey{1}}).id;
+  mesh.nodes[0].disk = old;
+  mesh.nodes[0].cut_off = true;
+  mesh.start(0);
+  expect_in_doubt(ask(mesh, {.retry_key = RetryKey{1}, .boot = kOnlyLookUp}));
+  mesh.nodes[0].cut_off = false;
+  mesh.run(20 * kSecond);
+  EXPECT_EQ(ask(mesh, {.retry_key = RetryKey{1}, .boot = kOnlyLookUp}).id, id);
+  const StampResult unused = ask(mesh, {.retry_key = RetryKey{2}, .boot = kOnlyLookUp});
+  EXPECT_TRUE(!unused.error.empty() && !unused.in_doubt) << unused.error;
 }
 
 TEST(RetryKey, EitherOfTwoFindsTheStampAndNeitherIsSignedTwice) {
@@ -91,54 +203,6 @@ TEST(RetryKey, StampsOnceThoughItIsTheFirstOfOneRequestAndTheSecondOfAnother) {
   }
 }
 
-void expect_to_wait_alone(Nanos span) {
-  LogMesh mesh(4);
-  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
-  for (DeviceId device = 1; device < 4; ++device) mesh.stop(device);
-  mesh.wipe(0);
-  mesh.await(mesh.stamp(0));
-  mesh.start(0);
-  mesh.run(span);
-  ASSERT_TRUE(mesh.stamp_batch(0, 0, 1)[0].in_doubt) << "stamped twice";
-  for (DeviceId device = 1; device < 4; ++device) mesh.start(device);
-  expect_first_stamps(mesh, issued);
-}
-
-TEST(RetryKey, WaitsWhileAnEmptyDiskHasMetNobody) { expect_to_wait_alone(500 * kSecond); }
-
-TEST(RetryKey, WaitsOverTenMinutesWhileAnEmptyDiskHasMetNobody) { expect_to_wait_alone(1000 * kSecond); }
-
-TEST(RetryKey, WaitsForHoldersThatOtherNeighboursMissUntilOneIsRevoked) {
-  for (const bool they_return : {true, false}) {
-    LogMesh mesh(8);
-    const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
-    const std::vector<DeviceId> holders = mesh.holders_of(issued[0]);
-    for (const DeviceId device : holders) mesh.stop(device);
-    mesh.wipe(0);
-    expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
-    if (they_return) {
-      mesh.start(holders[1]);
-      expect_first_stamps(mesh, issued);
-    }
-    if (!they_return) mesh.install(LogMesh::authority().revoke(*mesh.roster, {{holders[1]}}));
-    EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].copies, 3);
-  }
-}
-
-TEST(RetryKey, WaitsThroughAPowerCutSoonAfterTheDiskWasFoundOld) {
-  LogMesh mesh(4);
-  mesh.stamp_many(0, 1);
-  const TestDisk old = mesh.nodes[0].disk;
-  mesh.stamp_many(0, 1, true);
-  mesh.nodes[0].cut_off = true;
-  mesh.nodes[0].disk = old;
-  mesh.start(0);
-  mesh.nodes[0].losses = 1;
-  mesh.run(kSecond);
-  mesh.start(0);
-  expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
-}
-
 /// The timekeeper saves its state, as it does once it has a time.
 void save_states(LogMesh& mesh) {
   for (LogMesh::Node& node : mesh.nodes) {
@@ -148,72 +212,6 @@ void save_states(LogMesh& mesh) {
         output, [](bool) {}, node.now());
   }
   mesh.run(kSecond);
-}
-
-TEST(RetryKey, WaitsForHoldersOnEitherSideThatOneNeighbourEachMisses) {
-  LogMesh mesh(5, 1, {}, 2);
-  mesh.run(20 * kSecond);
-  const std::vector<StampResult> issued = mesh.stamp_many(2, 1, true);
-  ASSERT_THAT(mesh.holders_of(issued[0]), testing::ElementsAre(0, 2, 4));
-  mesh.stop(0);
-  mesh.stop(4);
-  mesh.wipe(2);
-  expect_in_doubt(mesh.stamp_batch(2, 0, 1)[0]);
-}
-
-TEST(RetryKey, WaitsForHoldersThatAreSlowToComeBackFromAPowerCut) {
-  LogMesh mesh(5);
-  save_states(mesh);
-  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
-  const std::vector<DeviceId> holders = mesh.holders_of(issued[0]);
-  for (DeviceId device = 1; device < 5; ++device)
-    net::contains(holders, device) ? mesh.stop(device) : mesh.start(device);
-  mesh.wipe(0);
-  expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
-  mesh.start(holders[1]);
-  expect_first_stamps(mesh, issued);
-}
-
-void expect_to_wait_after_a_power_cut(Nanos time_off) {
-  LogMesh mesh(8);
-  // Each of the others hears only the device, and one more.
-  mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) > 0 && (a + 1) / 2 != (b + 1) / 2; };
-  mesh.run(700 * kSecond);
-  save_states(mesh);
-  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
-  const std::vector<DeviceId> holders = mesh.holders_of(issued[0]);
-  if (time_off > 0) {
-    mesh.nodes[0].cut_off = true;
-    mesh.run(time_off);
-    save_states(mesh);
-    mesh.nodes[0].cut_off = false;
-  }
-  for (DeviceId device = 1; device < 8; ++device) {
-    const auto is_beside = [&](DeviceId holder) { return !mesh.is_parted(holder, device) && holder != 0; };
-    std::ranges::any_of(holders, is_beside) ? mesh.stop(device) : mesh.start(device);
-  }
-  mesh.wipe(0);
-  expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
-  mesh.start(holders[1]);
-  expect_first_stamps(mesh, issued);
-}
-
-TEST(RetryKey, WaitsAfterAPowerCutForHoldersThatNoOtherNeighbourHears) {
-  expect_to_wait_after_a_power_cut(0);
-}
-
-TEST(RetryKey, WaitsAfterAPowerCutThoughTheDeviceWasOffForOverTenMinutes) {
-  expect_to_wait_after_a_power_cut(700 * kSecond);
-}
-
-TEST(RetryKey, WaitsThoughAVehicleThatNeverMetTheDeviceAnswers) {
-  LogMesh mesh(5, 1, {}, kMaxDevices, {4});
-  mesh.stop(4);
-  mesh.stamp_many(0, 1, true);
-  for (DeviceId device = 1; device < 4; ++device) mesh.stop(device);
-  mesh.wipe(0);
-  mesh.wipe(4);
-  expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
 }
 
 TEST(RetryKey, ADeviceThatIsAloneStampsAtOnceOnASoundDiskAndInTheEndOnADamagedOne) {
@@ -226,18 +224,6 @@ TEST(RetryKey, ADeviceThatIsAloneStampsAtOnceOnASoundDiskAndInTheEndOnADamagedOn
   mesh.nodes[0].losses = 1;
   mesh.run(600 * kSecond);
   EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].copies, 1);
-}
-
-/// Nobody misses the holders, but the neighbours remember whom the device heard.
-TEST(RetryKey, WaitsForHoldersThatOnlyTheEmptyDiskCannotReach) {
-  LogMesh mesh(8);
-  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
-  const std::vector<DeviceId> holders = mesh.holders_of(issued[0]);
-  mesh.is_parted = [&](DeviceId a, DeviceId b) {
-    return std::min(a, b) == 0 && net::contains(holders, a + b);
-  };
-  mesh.wipe(0);
-  EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(issued[0].id, "")) << "stamped twice";
 }
 
 /// Once the crowd has come, the first three are no longer its partners, unless it seeks them.
@@ -260,186 +246,6 @@ TEST(RetryKey, SeeksHoldersThatACrowdHasDisplaced) {
     EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].copies, 3);
     mesh.run(30 * kSecond);
     EXPECT_THAT(mesh.nodes[0].air.sought, testing::IsEmpty());
-  }
-}
-
-TEST(RetryKey, WaitsForHoldersThatItHeardBeforeALongTimeOff) {
-  LogMesh mesh(8);
-  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
-  const std::vector<DeviceId> holders = mesh.holders_of(issued[0]);
-  mesh.stop(0);
-  mesh.run(3600 * kSecond);
-  mesh.is_parted = [&](DeviceId a, DeviceId b) {
-    return std::min(a, b) == 0 && net::contains(holders, a + b);
-  };
-  mesh.wipe(0);
-  mesh.run(300 * kSecond);
-  expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
-  mesh.is_parted = {};
-  expect_first_stamps(mesh, issued);
-}
-
-TEST(RetryKey, WaitsWithoutLimitAndThroughRestartsForHoldersThatAreAway) {
-  LogMesh mesh(8);
-  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
-  const std::vector<DeviceId> holders = mesh.holders_of(issued[0]);
-  for (const DeviceId device : holders) mesh.stop(device);
-  mesh.wipe(0);
-  for (int turn = 0; turn < 3; ++turn) {
-    mesh.run(1500 * kSecond);
-    EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].error,
-                HasSubstr("devices " + std::to_string(holders[1]) + ", " + std::to_string(holders[2])));
-    save_states(mesh);
-    for (const LogMesh::Node& node : mesh.nodes) {
-      if (node.log) mesh.start(node.device);
-    }
-  }
-  mesh.start(holders[1]);
-  expect_first_stamps(mesh, issued);
-  EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].copies, 3);
-}
-
-/// Devices 4 and 5 take a stamp while the old neighbours below 3 are off, so only 3 can name them afterwards.
-std::vector<StampResult> lose_disk_with_one_witness(LogMesh& mesh, const std::vector<DeviceId>& were_off) {
-  for (DeviceId device = 1; device < 6; ++device) {
-    if (device != 3 && !net::contains(were_off, device)) mesh.stop(device);
-  }
-  mesh.run(1500 * kSecond);
-  save_states(mesh);
-  for (const DeviceId device : were_off) mesh.stop(device);
-  mesh.nodes[3].flagged = true;
-  mesh.start(4);
-  mesh.start(5);
-  mesh.run(60 * kSecond);
-  std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
-  EXPECT_THAT(mesh.holders_of(issued[0]), testing::ElementsAre(0, 4, 5));
-  for (const DeviceId device : {0U, 4U, 5U}) mesh.stop(device);
-  for (const DeviceId device : were_off) mesh.start(device);
-  mesh.wipe(0);
-  return issued;
-}
-
-TEST(RetryKey, OneNeighboursWordLapsesOnlyIfTwoOthersKnewTheDevice) {
-  for (const std::vector<DeviceId>& others : {std::vector<DeviceId>{1}, {1, 2}}) {
-    LogMesh mesh(6);
-    lose_disk_with_one_witness(mesh, others);
-    mesh.run(500 * kSecond);
-    expect_in_doubt(mesh.stamp_batch(0, 1, 1)[0]);
-    mesh.run(300 * kSecond);
-    EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].in_doubt, others.size() < 2);
-  }
-}
-
-TEST(RetryKey, DISABLED_WaitsOverTenMinutesOnAStoreThatIsFoundOld) {
-  LogMesh mesh(4);
-  mesh.stamp_many(0, 1);
-  const TestDisk old = mesh.nodes[0].disk;
-  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
-  mesh.nodes[0].cut_off = true;
-  mesh.nodes[0].disk = old;
-  mesh.start(0);
-  mesh.nodes[0].losses = 1;
-  mesh.run(700 * kSecond);
-  EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(issued[0].id, "")) << "stamped twice";
-
-  LogMesh empty(6);
-  const std::string first = lose_disk_with_one_witness(empty, {1, 2})[0].id;
-  empty.run(800 * kSecond);
-  EXPECT_THAT(empty.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(first, "")) << "stamped twice on one's word";
-}
-
-TEST(RetryKey, WaitsOnOneNeighboursWordThoughAStrangerKnowsNothing) {
-  for (const std::set<DeviceId>& vehicles : {std::set<DeviceId>{4}, {}}) {
-    LogMesh mesh(5, 1, {}, kMaxDevices, vehicles);
-    mesh.stop(4);
-    mesh.run(700 * kSecond);
-    for (const DeviceId device : mesh.holders_of(mesh.stamp_many(0, 1, true)[0])) mesh.stop(device);
-    mesh.wipe(0);
-    mesh.wipe(4);
-    for (int turn = 0; turn < 2; ++turn) {
-      mesh.run(700 * kSecond);
-      EXPECT_TRUE(mesh.stamp_batch(0, 0, 1)[0].in_doubt) << "stamped twice";
-      mesh.start(0);
-    }
-  }
-}
-
-TEST(RetryKey, WaitsThroughARestartThoughTheOnlyNeighbourThatKnewIsAway) {
-  LogMesh mesh(5);
-  mesh.stop(4);
-  mesh.run(700 * kSecond);
-  for (const DeviceId device : mesh.holders_of(mesh.stamp_many(0, 1, true)[0])) mesh.stop(device);
-  mesh.wipe(0);
-  mesh.wipe(4);
-  mesh.run(20 * kSecond);
-  for (DeviceId device = 1; device < 4; ++device) mesh.stop(device);
-  mesh.wipe(4);
-  mesh.start(0);
-  mesh.run(700 * kSecond);
-  EXPECT_TRUE(mesh.stamp_batch(0, 0, 1)[0].in_doubt) << "stamped twice";
-}
-
-TEST(RetryKey, DoesNotWaitAfterARestartForThoseThatOnlyItsNeighboursHaveMissed) {
-  LogMesh mesh(7, 1, {}, 3);
-  mesh.stamp_many(0, 1, true);
-  mesh.stop(4);
-  mesh.stop(5);
-  mesh.wipe(0);
-  for (int start = 0; start < 2; ++start) {
-    expect_in_doubt(mesh.stamp_batch(0, 1, 1)[0]);
-    mesh.start(0);
-  }
-  mesh.start(4);
-  mesh.start(5);
-  mesh.run(20 * kSecond);
-  EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].error, "");
-}
-
-TEST(RetryKey, WaitsThoughTheNeighbourThatNamedItsHoldersLosesItsDiskToo) {
-  for (const bool restarts : {false, true}) {
-    LogMesh mesh(4);
-    mesh.run(60 * kSecond);
-    const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
-    const std::vector<DeviceId> holders = mesh.holders_of(issued[0]);
-    const DeviceId other = 6 - holders[1] - holders[2];
-    const auto retry = [&] {
-      EXPECT_TRUE(mesh.stamp_batch(0, 0, 1)[0].in_doubt) << "stamped twice " << restarts;
-      if (restarts) mesh.start(0);
-    };
-    for (const DeviceId device : holders) mesh.stop(device);
-    mesh.wipe(0);
-    retry();
-    retry();
-    mesh.wipe(other);
-    for (int turn = 0; turn < 3; ++turn) retry();
-    mesh.start(holders[1]);
-    expect_first_stamps(mesh, issued);
-  }
-}
-
-TEST(RetryKey, WaitsInARoomOfTwentyForHoldersThatHaveBeenOffSinceBeforeAPowerCut) {
-  constexpr DeviceId kHolder = 18;
-  for (const bool lost_first : {true, false}) {
-    LogMesh mesh(kHolder + 2);
-    for (DeviceId device = 1; device < kHolder; ++device) mesh.stop(device);
-    mesh.run(20 * kSecond);
-    const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
-    for (DeviceId device = 1; device < kHolder; ++device) mesh.start(device);
-    mesh.run(30 * kSecond);
-    save_states(mesh);
-    for (const DeviceId device : {0U, kHolder, kHolder + 1}) mesh.stop(device);
-    const auto cut_power = [&] {
-      for (DeviceId device = 0; device < kHolder; ++device) {
-        if (mesh.nodes[device].log) mesh.start(device);
-      }
-    };
-    lost_first ? mesh.wipe(0) : cut_power();
-    mesh.run(800 * kSecond);
-    save_states(mesh);
-    lost_first ? cut_power() : mesh.wipe(0);
-    EXPECT_TRUE(mesh.stamp_batch(0, 0, 1)[0].in_doubt) << "stamped twice " << lost_first;
-    mesh.start(kHolder);
-    expect_first_stamps(mesh, issued);
   }
 }
 
@@ -467,232 +273,6 @@ TEST(RetryKey, DoesNotWaitForNeighboursThatWereReplacedBeforeTheDiskWasLost) {
   EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].copies, 3);
 }
 
-TEST(RetryKey, WaitsForVehiclesOnlyIfTheyHoldItsEntries) {
-  for (const bool cut : {true, false}) {
-    LogMesh mesh(5, 1, {}, kMaxDevices, {1, 2});
-    mesh.is_parted = [cut](DeviceId a, DeviceId b) { return cut && std::min(a, b) == 0 && a + b > 2; };
-    mesh.run(20 * kSecond);
-    const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
-    mesh.is_parted = {};
-    mesh.stop(0);
-    mesh.run(20 * kSecond);
-    mesh.nodes[1].cut_off = mesh.nodes[2].cut_off = true;
-    mesh.wipe(0);
-    EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].in_doubt, cut);
-    mesh.nodes[2].cut_off = false;
-    expect_first_stamps(mesh, issued);
-  }
-}
-
-/// Two vehicles take a stamp of a device that is cut off, and leave. It then loses its disk in a power cut.
-StampResult retry_after_vehicles_have_left(bool neighbours_hear_them) {
-  LogMesh mesh(5, 1, {}, kMaxDevices, {1, 2});
-  mesh.is_parted = [=](DeviceId a, DeviceId b) {
-    return std::max(a, b) > 2 && std::min(a, b) < (neighbours_hear_them ? 1U : 3U);
-  };
-  mesh.run(20 * kSecond);
-  mesh.stamp_many(0, 1, true);
-  mesh.run(5 * kSecond);
-  mesh.is_parted = {};
-  mesh.stop(1);
-  mesh.stop(2);
-  mesh.start(3);
-  mesh.start(4);
-  mesh.wipe(0);
-  return mesh.stamp_batch(0, 0, 1)[0];
-}
-
-TEST(RetryKey, WaitsAfterAPowerCutForVehiclesThatHoldItsEntries) {
-  expect_in_doubt(retry_after_vehicles_have_left(true));
-}
-
-TEST(RetryKey, WaitsForVehiclesThatHaveBeenParkedWithItsEntries) {
-  LogMesh mesh(5, 1, {}, kMaxDevices, {1, 2});
-  mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) == 0 && a + b > 2; };
-  mesh.run(20 * kSecond);
-  mesh.stamp_many(0, 1, true);
-  mesh.is_parted = {};
-  mesh.run(2000 * kSecond);
-  mesh.stop(1);
-  mesh.stop(2);
-  mesh.wipe(0);
-  EXPECT_TRUE(mesh.stamp_batch(0, 0, 1)[0].in_doubt) << "stamped twice";
-}
-
-TEST(RetryKey, WaitsForVehiclesThatHaveTakenItsEntriesForOverTenMinutes) {
-  LogMesh mesh(5, 1, {}, kMaxDevices, {1, 2});
-  mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) == 0 && a + b > 2; };
-  for (int turn = 0; turn < 35; ++turn) {
-    mesh.run(20 * kSecond);
-    mesh.stamp_batch(0, turn, 1);
-  }
-  mesh.is_parted = {};
-  mesh.stop(1);
-  mesh.stop(2);
-  mesh.wipe(0);
-  EXPECT_TRUE(mesh.stamp_batch(0, 34, 1)[0].in_doubt) << "stamped twice";
-}
-
-StampResult retry_on_a_backup_out_of_reach() {
-  LogMesh mesh(4);
-  mesh.stamp_many(0, 1);
-  const TestDisk old = mesh.nodes[0].disk;
-  mesh.stamp_many(0, 1, true);
-  mesh.nodes[0].disk = old;
-  mesh.nodes[0].cut_off = true;
-  mesh.start(0);
-  return mesh.stamp_batch(0, 0, 1)[0];
-}
-
-StampResult retry_on_a_vehicle_that_has_left_its_holders() {
-  LogMesh mesh(5, 1, {}, kMaxDevices, {0});
-  mesh.nodes[3].cut_off = mesh.nodes[4].cut_off = true;
-  mesh.run(30 * kSecond);
-  mesh.stamp_many(0, 1, true);
-  mesh.nodes[3].cut_off = mesh.nodes[4].cut_off = false;
-  mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) == 0 && a + b < 3; };
-  mesh.wipe(0);
-  return mesh.stamp_batch(0, 0, 1)[0];
-}
-
-StampResult retry_after_all_three_disks_are_lost_in_turn() {
-  LogMesh mesh(3);
-  mesh.stamp_many(0, 1, true);
-  LogMesh::Node& node = mesh.nodes[0];
-  EXPECT_TRUE(node.log->acknowledge(LogMesh::acknowledgement({0, node.boot}, 1, 3), node.now()).value);
-  for (const DeviceId device : {1U, 2U, 0U}) {
-    mesh.run(100 * kSecond);
-    mesh.wipe(device);
-  }
-  return mesh.stamp_batch(0, 0, 1)[0];
-}
-
-StampResult retry_after_the_holders_were_full() {
-  LogMesh mesh(3);
-  for (LogMesh::Node& node : mesh.nodes) node.capacity = 64 << 20;
-  mesh.stamp_batch(0, 0, 4000);
-  LogMesh::Node& node = mesh.nodes[0];
-  EXPECT_TRUE(
-      node.log->acknowledge(LogMesh::acknowledgement({0, node.boot}, mesh.report(0).entries, 3), node.now())
-          .value);
-  mesh.run(10 * kSecond);
-  for (const DeviceId holder : {1U, 2U}) mesh.nodes[holder].capacity = mesh.nodes[holder].disk.bytes();
-  mesh.stamp_many(0, 1);
-  mesh.run(30 * kSecond);
-  mesh.wipe(0);
-  return mesh.stamp_batch(0, 0, 1)[0];
-}
-
-StampResult retry_while_the_only_holder_is_off() {
-  LogMesh mesh(5);
-  mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) == 0 && a + b > 1; };
-  mesh.run(20 * kSecond);
-  EXPECT_EQ(mesh.stamp_many(0, 1, true)[0].copies, 2);
-  mesh.is_parted = {};
-  mesh.stop(1);
-  mesh.wipe(0);
-  return mesh.stamp_batch(0, 0, 1)[0];
-}
-
-TEST(RetryKey, DISABLED_WaitsWhereNobodyInReachKnowsOfItsHolders) {
-  EXPECT_TRUE(retry_on_a_backup_out_of_reach().in_doubt) << "stamped twice on a backup";
-  EXPECT_TRUE(retry_on_a_vehicle_that_has_left_its_holders().in_doubt) << "stamped twice on a vehicle";
-  EXPECT_TRUE(retry_after_vehicles_have_left(false).in_doubt) << "stamped twice after vehicles took it";
-  EXPECT_TRUE(retry_after_all_three_disks_are_lost_in_turn().in_doubt) << "stamped twice once it was erased";
-  EXPECT_TRUE(retry_after_the_holders_were_full().in_doubt) << "stamped twice once its key had made room";
-  EXPECT_TRUE(retry_while_the_only_holder_is_off().in_doubt) << "stamped twice while its one holder was off";
-}
-
-TEST(RetryKey, WaitsForNeighboursThatAreHeardButSlowToAnswerAnOldDisk) {
-  for (const bool they_answer : {true, false}) {
-    LogMesh mesh(4);
-    mesh.stamp_many(0, 1);
-    const TestDisk old = mesh.nodes[0].disk;
-    const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
-    for (const Receipt& receipt : issued[0].receipts) mesh.nodes[receipt.holder].jammed = true;
-    mesh.nodes[0].disk = old;
-    mesh.start(0);
-    expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
-    for (LogMesh::Node& node : mesh.nodes) node.jammed = node.jammed && !they_answer;
-    mesh.run(70 * kSecond);
-    if (they_answer) expect_first_stamps(mesh, issued);
-    EXPECT_NE(mesh.stamp_batch(0, 1, 1)[0].id, "") << "they are not waited for without end";
-  }
-}
-
-TEST(RetryKey, GoesToNoNeighbourWhileTheDiskTakesNoWriteAtAll) {
-  for (const bool restarts : {false, true}) {
-    LogMesh mesh(4);
-    mesh.stamp_many(0, 1);
-    mesh.nodes[0].full = true;
-    for (int tries = 0; tries < 2; ++tries) {
-      const StampResult first = mesh.stamp_batch(0, 0, 1)[0];
-      expect_in_doubt(first);
-      EXPECT_EQ(first.id, "") << "no id is promised";
-      mesh.run(100 * kSecond);
-    }
-    mesh.nodes[0].full = false;
-    mesh.nodes[0].cut_off = restarts;
-    if (restarts) mesh.start(0);
-    const StampResult again = mesh.stamp_batch(0, 0, 1)[0];
-    mesh.nodes[0].cut_off = false;
-    mesh.run(100 * kSecond);
-    EXPECT_EQ(mesh.disks_with(again), 3);
-    EXPECT_EQ(mesh.report(0).restored, 0U) << "a neighbour has another stamp for the key";
-  }
-}
-
-TEST(RetryKey, ADiskThatHasNeverHadARowWaitsForNobodyUnlessItReplacesAnother) {
-  for (const bool replaces : {false, true}) {
-    LogMesh mesh(4);
-    LogMesh::Node& node = mesh.nodes[0];
-    if (replaces) {
-      node.key = test_key(100);
-      mesh.install(LogMesh::authority().rotate(*mesh.roster, {{{0, node.key.public_key}}}));
-    }
-    node.cut_off = node.unstarted = true;
-    mesh.wipe(0);
-    EXPECT_EQ(mesh.stamp_batch(0, 0, 1)[0].in_doubt, replaces);
-  }
-}
-
-/// Nothing tells it from the device of `WaitsOverTenMinutesWhileAnEmptyDiskHasMetNobody`.
-/// Device 3 stops serving 5 and 6, which run on, and which 0 has never heard.
-StampResult stamp_beside_former_partners(LogMesh& mesh) {
-  mesh.stamp_many(0, 1, true);
-  mesh.run(20 * kSecond);
-  mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) == 3 && std::max(a, b) >= 5; };
-  mesh.run(20 * kSecond);
-  mesh.wipe(0);
-  return mesh.stamp_batch(0, 1, 1)[0];
-}
-
-TEST(RetryKey, DISABLED_IsStampedInTheEndByANewDeviceThatIsAloneAndHasNoMark) {
-  LogMesh mesh(4);
-  mesh.nodes[0].cut_off = true;
-  mesh.wipe(0);
-  mesh.run(1000 * kSecond);
-  EXPECT_EQ(mesh.stamp_batch(0, 0, 1)[0].error, "");
-
-  LogMesh fall(8);
-  fall.stamp_many(0, 1);
-  fall.stop(1);
-  fall.stop(2);
-  fall.wipe(0);
-  fall.run(1000 * kSecond);
-  EXPECT_EQ(fall.stamp_batch(0, 0, 1)[0].error, "") << "beside two that are destroyed, and not revoked";
-
-  LogMesh crowd(7, 1, {}, 3);
-  EXPECT_EQ(stamp_beside_former_partners(crowd).error, "") << "beside a crowd that has changed its partners";
-}
-
-TEST(RetryKey, WaitsBesideACrowdOnlyUntilItForgetsItsFormerPartners) {
-  LogMesh mesh(7, 1, {}, 3);
-  stamp_beside_former_partners(mesh);
-  mesh.run(720 * kSecond);
-  EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].error, "");
-}
-
 TEST(RetryKey, TheDiskHearsThatALossIsNotedOnlyOnceThatIsWritten) {
   LogMesh mesh(4);
   mesh.stamp_many(0, 1);
@@ -705,8 +285,6 @@ TEST(RetryKey, TheDiskHearsThatALossIsNotedOnlyOnceThatIsWritten) {
   node.full = false;
   mesh.run(40 * kSecond);
   EXPECT_EQ(node.losses_noted, 1U);
-  mesh.start(0);
-  expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
 }
 
 TEST(RetryKey, ANewOneDoesNotWaitOnASoundDiskNorForOneMissingNeighbour) {
@@ -731,49 +309,16 @@ TEST(RetryKey, ComesBackFromVehicles) {
   expect_first_stamps(mesh, issued);
 }
 
-TEST(RetryKey, GetsTheIdThatItWasToldAfterAFullDiskAndARestartOutOfReach) {
-  LogMesh mesh(4);
-  mesh.stamp_many(0, 1);
-  mesh.nodes[0].capacity = 0;
-  const StampResult first = mesh.stamp_batch(0, 0, 1)[0];
-  EXPECT_TRUE(first.in_doubt);
-  mesh.run(10 * kSecond);
-  mesh.nodes[0].cut_off = true;
-  mesh.nodes[0].capacity.reset();
-  mesh.start(0);
-  expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
-  mesh.nodes[0].cut_off = false;
-  EXPECT_EQ(mesh.stamp_batch(0, 0, 1)[0].id, first.id);
-}
-
 TEST(RetryKey, OutlastsRowsThatARunningDiskLoses) {
   for (const bool entries_too : {false, true}) {
     LogMesh mesh(4);
     const std::vector<StampResult> issued = mesh.stamp_many(0, 60, true);
-    mesh.nodes[0].cut_off = entries_too;
     mesh.salvage(0, [&](ByteView key) {
       return (is_of(Table::retries, key) && key[1] % 2 == 0) || (entries_too && is_of(Table::entries, key));
     });
-    if (entries_too) expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
-    mesh.nodes[0].cut_off = false;
-    mesh.run(entries_too ? 10 * kSecond : 0);
     expect_first_stamps(mesh, issued);
     EXPECT_EQ(mesh.stamp_batch(0, 999, 1)[0].copies, 3);
   }
-}
-
-TEST(RetryKey, OfAnErasedEntryComesBackFromAHolderIfItsRowIsLost) {
-  LogMesh mesh(5, 1, {3, 4});
-  mesh.nodes[0].limits.own_bytes = 1;
-  mesh.start(0);
-  const std::vector<StampResult> issued = mesh.stamp_many(0, 10, true);
-  mesh.run(200 * kSecond);
-  ASSERT_EQ(mesh.on_disk(0, issued), 0U);
-  mesh.salvage(0, [](ByteView key) { return is_of(Table::retries, key); });
-  const std::vector<StampResult> again = mesh.stamp_batch(0, 0, 10);
-  for (std::size_t i = 0; i < issued.size(); ++i) EXPECT_EQ(again[i].id, issued[i].id) << again[i].error;
-  mesh.run(200 * kSecond);
-  EXPECT_EQ(mesh.on_disk(0, issued), 0U);
 }
 
 TEST(RetryKey, ANewOneDoesNotWaitForErasedEntriesThatTheHoldersHaveLostToo) {
@@ -839,15 +384,13 @@ TEST(Refusal, IsNeverGivenForAnEventThatIsLogged) {
   EXPECT_FALSE(answers[1].in_doubt);
 
   mesh.run(60 * kSecond);
-  mesh.nodes[0].unreadable = true;
-  expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
-  mesh.nodes[0].unreadable = false;
-  mesh.run(10 * kSecond);
   LogMesh::Node& node = mesh.nodes[0];
   EXPECT_TRUE(node.log->acknowledge(LogMesh::acknowledgement({0, node.boot}, 1, 4), node.now()).value);
   mesh.run(kSecond);
   const StampResult erased = mesh.stamp_batch(0, 0, 1)[0];
   EXPECT_TRUE(erased.in_doubt && erased.id == issued[0].id) << erased.error;
+  node.unreadable = true;
+  expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
 }
 
 TEST(Refusal, IsNotGivenForABurstWhenNoNeighbourAnswers) {
@@ -856,18 +399,6 @@ TEST(Refusal, IsNotGivenForABurstWhenNoNeighbourAnswers) {
   mesh.stamp(0);
   mesh.run(5 * kSecond);
   for (const StampResult& result : mesh.stamp_batch(0, 0, 200)) ASSERT_EQ(result.copies, 1) << result.error;
-}
-
-TEST(Refusal, IsNotGivenForAKeyThatComesWithAnotherLabel) {
-  LogMesh mesh(3);
-  LogMesh::Node& node = mesh.nodes[0];
-  for (const std::uint64_t ticket : {101U, 102U})
-    node.log->stamp({ticket, {}, node.counter(), RetryKey{1}, std::nullopt, std::to_string(ticket)},
-                    node.now());
-  EXPECT_EQ(mesh.await(101).error, "");
-  const StampResult second = mesh.await(102);
-  EXPECT_THAT(second.error, HasSubstr("another label"));
-  EXPECT_TRUE(second.in_doubt);
 }
 
 TEST(Refusal, ThatComesWithTheRequestIsGivenOnlyForAKeyThatIsUnused) {

@@ -243,8 +243,7 @@ TEST(Prune, FreeingAnIssuerFreesItsCopiesAndOnlyWhatACollectorHasAcknowledged) {
   EXPECT_THAT(mesh.stamp_many(0, 1, true)[0].error,
               testing::HasSubstr(issued[0].id + ", whose record is now in the archive"));
   tell_all(300);
-  const std::size_t keys = mesh.nodes[1].disk.read(keys_under(table_key(Table::erased_keys), 100)).size();
-  EXPECT_EQ(mesh.nodes[1].disk.rows.size() - keys, 1U) << "all but the name of its owner, and the retry keys";
+  EXPECT_EQ(mesh.nodes[1].disk.rows.size(), 1U) << "all but the name of its owner";
   EXPECT_LT(mesh.nodes[1].disk.bytes(), 300U * 20);
   EXPECT_EQ(mesh.disks_with(mesh.await(mesh.stamp(0))), 3);
 }

@@ -79,7 +79,6 @@ class LogMesh {
     bool stalled = false;
     std::uint32_t losses = 0;  ///< Of rows, since its start.
     std::uint32_t losses_noted = 0;
-    bool unstarted = false;  ///< Its disk says that it has never had a row.
     KeyPair key = test_key(device);
     bool cut_off = false;
     bool timeless = false;
@@ -397,7 +396,6 @@ class LogMesh {
   static DiskResult apply(Node& node, DiskRequest& request) {
     DiskResult result = carry_out(node, request);
     result.losses = node.losses;
-    result.unstarted = node.unstarted;
     node.losses_noted = std::max(node.losses_noted, request.losses_noted);
     if (node.capacity && writes(request))
       result.free_bytes = *node.capacity - std::min(*node.capacity, node.disk.bytes());

@@ -11,9 +11,6 @@ constexpr Nanos kForgetAfter = 20 * kSecond;
 constexpr Nanos kMayBeBackWithin = 4 * kSecond;
 constexpr Nanos kTellWithin = 3 * kSecond;
 constexpr int kTellings = 4;
-constexpr std::size_t kMaxHoldings = 8;
-constexpr Nanos kTellOfHoldingsEvery = 60 * kSecond;
-constexpr Nanos kTellOfHoldingsFor = 600 * kSecond;
 
 // In the units of `overlap`.
 constexpr double kCostOfPoor = 8;
@@ -60,19 +57,9 @@ const Surroundings::Known* Surroundings::find(DeviceId device) const {
   return found == known_.end() ? nullptr : &*found;
 }
 
-std::optional<std::vector<DeviceId>> Surroundings::named_by(DeviceId neighbour) const {
+std::span<const DeviceId> Surroundings::heard_by(DeviceId neighbour) const {
   const Known* known = find(neighbour);
-  if (known == nullptr || !known->hears) return std::nullopt;
-  std::vector<DeviceId> named = known->holders;
-  named.insert(named.end(), known->hears->begin(), known->hears->end());
-  return named;
-}
-
-void Surroundings::set_holders(std::vector<DeviceId> vehicles) {
-  vehicles.resize(std::min(vehicles.size(), kMaxHoldings));
-  if (std::exchange(holders_, vehicles) == vehicles) return;
-  ++edition_;
-  tell_soon();
+  return known == nullptr || !known->hears ? std::span<const DeviceId>() : *known->hears;
 }
 
 void Surroundings::refresh() {
@@ -99,20 +86,7 @@ void Surroundings::refresh() {
   tell_soon();
 }
 
-void Surroundings::on_holding(DeviceId issuer) {
-  if (!vehicle_ || find(issuer) == nullptr) return;
-  const bool told = std::erase_if(holding_, [&](const auto& one) {
-                      return one.first == issuer && context_.now - one.second < kTellOfHoldingsFor;
-                    }) > 0;
-  if (holding_.size() == kMaxHoldings) holding_.erase(holding_.begin());
-  holding_.emplace_back(issuer, context_.now);
-  if (told && context_.now - told_at_ < kTellOfHoldingsEvery) return;
-  told_at_ = context_.now;
-  tell();
-  tell_soon();
-}
-
-/// A vehicle's list only serves to ask for others, and to say whose entries it holds.
+/// A vehicle's list only serves to ask for others.
 void Surroundings::tell_soon() {
   trickle_.reset(kTellWithin, vehicle_ ? 1 : kTellings, context_.now, context_.random);
 }
@@ -148,23 +122,13 @@ void Surroundings::on_list(DeviceId from, ByteView list) {
     trickle_.reset(kTellWithin / 2, 1, context_.now, context_.random);
   }
   const std::uint64_t edition = in.varint();
-  const std::vector<DeviceId> others = read_devices(in, kMaxHoldings);
   const ByteView said = list.first(list.size() - in.rest().size());
   const Signature signature = in.array<sizeof(Signature)>();
   const auto known = std::ranges::find(known_, from, &Known::device);
-  const bool is_news = peer->vehicle
-                           ? !others.empty()
-                           : known != known_.end() && known->boot == peer->boot && edition > known->edition;
+  const bool is_news = known != known_.end() && known->boot == peer->boot && edition > known->edition;
   if (!in.done() || !is_news || !context_.roster().verify(from, signed_list(peer->boot, said), signature))
     return;
-  if (peer->vehicle) {
-    for (const DeviceId issuer : others) {
-      if (told_.size() < kMaxKnown) told_.emplace_back(from, issuer);
-    }
-    return;
-  }
   known->edition = edition;
-  known->holders = others;
   if (std::exchange(known->hears, hears) != hears) locate_all();
 }
 
@@ -182,13 +146,9 @@ void Surroundings::tell() {
     lacked |= known_[i].hears ? 0 : std::uint64_t{1} << i;
   }
   out.varint(lacked);
-  std::erase_if(holding_, [&](const auto& one) { return context_.now - one.second >= kTellOfHoldingsFor; });
-  if (vehicle_ && lacked == 0 && holding_.empty()) return;
-  if (!vehicle_ || !holding_.empty()) {
+  if (vehicle_ && lacked == 0) return;
+  if (!vehicle_) {
     out.varint(edition_);
-    std::vector<DeviceId> others = holders_;
-    for (const auto& [issuer, since] : holding_) others.push_back(issuer);
-    write_devices(out, others);
     out.raw(context_.sign(signed_list(context_.boot(), out.view().subspan(1))));
   }
   if (!context_.air.send({.kind = MessageKind::uplink, .priority = Priority::health, .body = out.take()}))

@@ -18,13 +18,6 @@ class Surroundings {
   /// Called at least once for each beacon, which shows whether the device has been frozen.
   void on_awake();
   void on_list(DeviceId from, ByteView list);
-  /// A vehicle has taken a copy for a fixed device. It tells those that it meets for a while, as it will not
-  /// be there to ask.
-  void on_holding(DeviceId issuer);
-  /// The vehicles that have said so since the last call, each with the issuer.
-  std::vector<std::pair<DeviceId, DeviceId>> take_holdings() { return std::exchange(told_, {}); }
-  /// A fixed device names the vehicles that hold its entries, for as long as it counts on them.
-  void set_holders(std::vector<DeviceId> vehicles);
   void run();
   [[nodiscard]] Deadline next_timer() const { return trickle_.next_timer(); }
 
@@ -37,8 +30,8 @@ class Surroundings {
   /// It has had time to learn where they lie.
   [[nodiscard]] bool knows_places() const;
 
-  /// Whom a neighbour last said that it hears, and the vehicles that it named; absent if it has not said.
-  [[nodiscard]] std::optional<std::vector<DeviceId>> named_by(DeviceId neighbour) const;
+  /// Whom a neighbour last said that it hears.
+  [[nodiscard]] std::span<const DeviceId> heard_by(DeviceId neighbour) const;
   /// The share of the neighbours that hear both of these, times eight. An accident that takes those is the
   /// least that could take this device and the two.
   [[nodiscard]] double overlap(DeviceId one, DeviceId other) const;
@@ -60,7 +53,6 @@ class Surroundings {
     int beyond = 0;            ///< How many of its neighbours cannot be heard here.
     BootId boot = 0;
     std::uint64_t edition = 0;  ///< Of its list, if that is from this boot.
-    std::vector<DeviceId> holders;
   };
 
   [[nodiscard]] const Known* find(DeviceId device) const;
@@ -70,12 +62,8 @@ class Surroundings {
   void tell_soon();
 
   Context& context_;
-  std::vector<Known> known_;                          ///< The fixed neighbours.
-  std::vector<std::pair<DeviceId, Uptime>> holding_;  ///< The latest is last.
-  std::vector<std::pair<DeviceId, DeviceId>> told_;
-  Uptime told_at_;  ///< Of holdings.
-  std::vector<DeviceId> holders_;
-  std::uint64_t edition_ = 1;  ///< Grows as `known_` and `holders_` change.
+  std::vector<Known> known_;   ///< The fixed neighbours.
+  std::uint64_t edition_ = 1;  ///< Grows as `known_` changes.
   Trickle trickle_;
   Uptime listening_since_;
   Uptime awake_at_ = context_.now;

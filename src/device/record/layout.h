@@ -19,7 +19,7 @@ enum class Table : std::uint8_t {
   index = 'I',
   keeper = 'K',
   owner = 'O',        ///< One row: the device whose disk this is, as a `u32`.
-  erased_keys = 'Q',  ///< The retry keys of copies that have been erased.
+  erased_keys = 'Q',  ///< Only version 0.4 wrote these.
   retries = 'R',
 };
 

@@ -10,7 +10,8 @@ constexpr Nanos kMillion = 1'000'000;
 std::optional<Nanos> step_from_first(const Entry& entry, const Stamp& stamp) {
   const Counter first = entry.stamps.front().answer.counter;
   const Counter reading = stamp.answer.counter;
-  if (first < Counter{} || reading < Counter{}) return std::nullopt;
+  if (first < Counter{} || reading < Counter{} || stamp.answer.reason == Reason::earlier_capture)
+    return std::nullopt;
   return std::abs(reading - first) <= kFurthestReading ? std::optional(reading - first) : std::nullopt;
 }
 

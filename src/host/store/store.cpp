@@ -14,7 +14,6 @@
 #include "host/store/page_sums.h"
 #include "host/store/raw_file.h"
 #include "host/store/salvage.h"
-#include "host/store/unstarted.h"
 
 namespace meshtime {
 namespace {
@@ -214,7 +213,6 @@ void Store::transact(std::span<const DiskRequest> requests, std::vector<DiskResu
   for (const Bytes& key : damaged) report_(fmt::format("the stored row {} fails its checksum", to_hex(key)));
   for (DiskResult& result : done) {
     result.losses = losses_;
-    result.unstarted = unstarted_;
   }
   std::ranges::move(done, std::back_inserter(results));
 }
@@ -249,7 +247,6 @@ void Store::open(bool writing) {
       database_ = open_store(file_, report_);
     }
     if (has_gone()) throw std::runtime_error(file_.string() + " was deleted or replaced as it was opened");
-    mark_started(file_.parent_path());
     settle_last_commit(file_);
   } catch (const std::runtime_error& error) {
     // A disk that takes no writes can still be read, even with commits in the write-ahead log of version 0.1.
@@ -269,7 +266,6 @@ void Store::check_once() {
   const std::string loss = newest_.shows_loss() ? "" : missing_newest_row(file_, database_.get());
   checked_ = true;
   if (!loss.empty()) report_loss(loss);
-  unstarted_ = !database_ && losses_ == 0 && is_unstarted(file_.parent_path());
 }
 
 /// Takes hold of the file, but never lets go of one for another.

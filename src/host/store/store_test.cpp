@@ -14,7 +14,6 @@
 #include "host/os/test_folder.h"
 #include "host/store/page_sums.h"
 #include "host/store/test_hooks.h"
-#include "host/store/unstarted.h"
 
 namespace meshtime {
 namespace {
@@ -466,28 +465,6 @@ TEST_F(StoreTest, ReadsThatFailByChanceAreNoDamage) {
     }
   }
   EXPECT_THAT(damage, testing::IsEmpty());
-}
-
-TEST_F(StoreTest, OnlyTheMarkThatWasMadeWithTheKeyShowsThatThereHasBeenNoStore) {
-  const auto is_new_at_a_start = [&] {
-    open(folder.path);
-    return apply({.reads = {everything}}).unstarted;
-  };
-  EXPECT_FALSE(is_new_at_a_start());
-  mark_unstarted(folder.path);
-  if (folder.read(kUnstartedFile).empty()) GTEST_SKIP() << "this file system keeps no times of birth";
-  const TestFolder backup;
-  copy_to(backup);
-  EXPECT_TRUE(is_new_at_a_start());
-  EXPECT_TRUE(is_new_at_a_start()) << "nothing has been written";
-  fill(1);
-  store.reset();
-  for (const fs::path& file : files_of_store(folder.path / kStoreFile)) fs::remove(file);
-  fs::remove(folder.path / kNewestRowFile);
-  EXPECT_FALSE(is_new_at_a_start());
-  std::this_thread::sleep_for(std::chrono::milliseconds(20));  // Times of birth come in ticks.
-  fs::copy(backup.path, folder.path);
-  EXPECT_FALSE(is_new_at_a_start());
 }
 
 TEST_F(StoreTest, ARebuildThatIsCutShortAtAnyStepIsFinishedByTheNextStart) {

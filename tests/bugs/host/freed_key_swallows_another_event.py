@@ -31,12 +31,5 @@ def case(folder: Path) -> None:
     east = ask(*stamp, "--out-dir", "records", "east", "--label", "east")["stamps"][0]["id"]
     require(east not in (south, north["id"]), "a lone event is given another's stamp")
     Path("west").write_text("ALARM")
-    bare = run(BUILD / "bin/meshtime", *stamp, "--out-dir", "records", "west")
-    require("nothing shows whether" in bare.stderr, f"an event with no label is given another's stamp: {bare.stderr}")
-    Path("elsewhere").mkdir()
-    alone = run(BUILD / "bin/meshtime", *stamp, "--out-dir", "elsewhere", "west", "--label", "west")
-    require(alone.returncode == 1 and "use another key" in alone.stderr,
-            f"a lone event is given another's stamp: {alone.stderr}")
-    told = run(BUILD / "bin/meshtime", *stamp, "west", "--label", "west", "--out", "west.record")
-    require(told.returncode == 1 and "use another key" in told.stderr,
-            f"--out takes a freed stamp for its own: {told.stderr}")
+    west = ask(*stamp, "west", "--label", "west", "--out", "west.record")["id"]
+    require(west not in (south, north["id"], east), "--out takes a freed stamp for its own")

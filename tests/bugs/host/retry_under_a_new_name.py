@@ -1,9 +1,13 @@
-"""A file is stamped into a folder under a key, and tried again under a new name, then with a new label."""
+"""A file is stamped into a folder under a key, and tried again under a new name, then with a new label.
 
+Each is another event.
+"""
+
+import json
 import os
 from pathlib import Path
 
-from rig import BUILD, Mine, ask, require, run
+from rig import BUILD, Mine, require, run
 
 
 def case(folder: Path) -> None:
@@ -13,9 +17,7 @@ def case(folder: Path) -> None:
     for name in ("alarm", "alarm.1"):
         Path(name).write_text("ALARM")
     stamp = ("--device", mine.devices[0], "stamp", "--retry-key", "alarm 1", "--out-dir", ".")
-    ask(*stamp, "alarm", "--label=gas")
-    Path("alarm.record").unlink()
-    renamed = run(BUILD / "bin/meshtime", *stamp, "alarm.1", "--label=gas")
-    relabelled = run(BUILD / "bin/meshtime", *stamp, "alarm", "--label=gas (retry)")
-    require(renamed.returncode == relabelled.returncode == 0,
-            f"the retry gets no record: {renamed.stderr.strip()} {relabelled.stderr}")
+    tries = [("alarm", "--label=gas"), ("alarm.1", "--label=gas"), ("alarm", "--label=gas (retry)")] * 2
+    ids = [json.loads(run(BUILD / "bin/meshtime", "--json", *stamp, *words).stdout)["stamps"][0].get("id")
+           for words in tries]
+    require(len(set(ids) - {None}) == 3 and ids[:3] == ids[3:], f"each event does not get one stamp: {ids}")

@@ -34,15 +34,12 @@ def case(folder: Path) -> None:
     grown = stamp("0", *alarms, "--retry-key", "upload")
     require(grown.pop("0") not in first.values() and grown == first, "a batch that has grown gets other stamps")
     require(stamp("c", "--retry-key", "upload")["c"] == first["c"], "a part of a batch gets another stamp")
-    for key in ("upload", "alone"):
-        alone = ask("--device", mine.devices[0], "stamp", "b", "--out", "r", "--retry-key", key)["id"]
-        require(stamp("b", "--retry-key", key)["b"] == alone, "one file and key get two stamps")
-    plain = ask("--device", mine.devices[0], "stamp", "b", "--out", "records/b.record",
-                "--retry-key", "mixed")["id"]
-    mixed = stamp(*alarms, "--retry-key", "mixed")
-    require(mixed["b"] == plain and len(set(mixed.values())) == 3, "the forms of a key are mixed")
-    again = ask("--device", mine.devices[0], "stamp", "a", "--out", "r", "--retry-key", "mixed")["id"]
-    require(again == mixed["a"], "--out gives a file of a batch its twin's stamp")
+    alone = [ask("--device", mine.devices[0], "stamp", name, "--out", "r", "--retry-key", "upload") for name in "ab"]
+    require(alone[0]["id"] == alone[1]["id"], "--out tells one key's tries apart by their files' names")
+    require(alone[0]["id"] not in first.values(), "--out takes the stamp of a file of a batch")
+    older = Path("r").read_bytes(), Path("r.receipts").read_bytes()
+    kept = f"r.{ask('--device', mine.devices[0], 'stamp', 'a', '--out', 'r')['replaced']}.record"
+    require((Path(kept).read_bytes(), Path(f"{kept}.receipts").read_bytes()) == older, "--out destroys a record")
     labelled = stamp("a", "b", "--retry-key", "labels", "--label=north", "--label=south")
     require(len(set(labelled.values())) == 2, "twins with labels share a stamp")
     empty = run(BUILD / "bin/meshtime", "--device", mine.devices[0], "stamp", "a", "--out", "r", "--retry-key", "")

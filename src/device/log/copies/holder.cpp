@@ -59,7 +59,6 @@ void Holder::on_request(net::Packet packet) {
     std::erase_if(askers_, [&](const auto& old) { return old.first == asker; });
     if (askers_.size() == kMaxRivals) askers_.erase(askers_.begin());
     askers_.emplace_back(asker, context_.now);
-    events_.on_asked(asker);
   }
   if (request.shrunk && direct) events_.on_shrunk(asker);
   task->busy = request.inventory && !store_.lists_all();
@@ -75,24 +74,7 @@ void Holder::on_request(net::Packet packet) {
     store_.keep(*checkpoint);
   free(task);
   task->thread.log = log;
-  if (direct && (request.lacking || request.wants_keys)) return find_keys(task);
   direct ? supply(task) : prove(task);
-}
-
-void Holder::find_keys(const TaskPtr& task) {
-  const RangeSet::Range span = task->request.span;
-  const LogId first{task->challenge.asker};
-  const Bytes from = task->request.wants_keys
-                         ? key_run_key(task->challenge.log, span.first, span.end - span.first)
-                         : log_key(Table::erased_keys, first);
-  const Bytes to = log_key(Table::erased_keys, {first.device + 1});
-  if (from >= to) return release(task);
-  context_.disk.read({{from, to}}, [this, task](DiskResult& result) {
-    task->keys_unread = result.rows.empty();
-    task->busy = task->busy || (task->keys_unread && task->request.wants_keys);
-    if (!task->keys_unread && !result.rows[0].empty()) task->keys = std::move(result.rows[0][0]);
-    release(task);
-  });
 }
 
 /// A replay must cost no space, and a fork must not replace the first entry.
@@ -205,11 +187,7 @@ Statement Holder::state(const Task& task) const {
   statement.no_room = task.no_room;
   statement.proof = task.proof;
   statement.made_room = pruner_.has_lately_made_room();
-  if (task.request.wants_keys) statement.keys = task.keys;
-  if (task.request.lacking) {
-    statement.acquaintance = events_.acquaintance(task.challenge.asker);
-    statement.acquaintance->keeps_keys = task.keys || task.keys_unread;
-  }
+  if (task.request.lacking) statement.known_for = events_.known_for(task.challenge.asker);
   if (task.packet.heading.rule == net::Heading::Rule::away) {
     statement.way.assign(task.packet.behind.begin() + 1, task.packet.behind.end());
     statement.way.push_back(context_.self());

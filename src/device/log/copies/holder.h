@@ -41,9 +41,7 @@ class Holder {
   struct Events {
     /// A neighbour may have fewer copies than it had.
     std::function<void(DeviceId)> on_shrunk;
-    std::function<Acquaintance(DeviceId)> acquaintance;
-    /// A neighbour has asked for a receipt.
-    std::function<void(DeviceId)> on_asked;
+    std::function<Nanos(DeviceId)> known_for;
   };
 
   Holder(Context& context, LogStore& store, Pruner& pruner, net::Forwarder& forwarder, Events events)
@@ -71,8 +69,6 @@ class Holder {
     std::optional<Receipt> receipt;
     bool stored_receipt = false;  ///< It was signed for an earlier request.
     std::optional<std::uint64_t> proof;
-    std::optional<Row> keys;
-    bool keys_unread = false;
     Thread thread;
     Writer supplied;
   };
@@ -82,7 +78,6 @@ class Holder {
   void keep(const TaskPtr& task, const StoredEntry& entry, bool fork);
   [[nodiscard]] Receipt sign_for(const OpenedEntry& open) const;
   void free(const TaskPtr& task);
-  void find_keys(const TaskPtr& task);
   void supply(const TaskPtr& task);
   void prove(const TaskPtr& task);
   void release(const TaskPtr& task);

@@ -98,20 +98,13 @@ int HolderWatch::copies_of(const LogId& log, Seq seq) const {
                                        std::ptrdiff_t{kWantedReceipts}));
 }
 
-Acquaintance HolderWatch::acquaintance(DeviceId neighbour) {
-  Acquaintance known;
-  for (const auto& [key, contact] : contacts_) {
-    if (key.first != kNear) continue;
-    if (key.second == neighbour) {
-      known.known_for = contact.from_disk ? kLongestAcquaintance
-                                          : std::min(context_.now - contact.met, kLongestAcquaintance);
-    } else if (is_silent_since(contact.heard) && context_.now - contact.in_reach < kGoneAfter &&
-               known.missed.size() < kMaxMissed && !contact.vehicle && !context_.is_revoked(key.second)) {
-      known.missed.push_back(key.second);
-    }
-  }
-  company_.tell(neighbour, known);
-  return known;
+Nanos HolderWatch::known_for(DeviceId neighbour) const {
+  // One that was silent for long has been forgotten.
+  Nanos known = std::max<Nanos>(context_.now.ns - kGoneAfter, 0);
+  if (const auto contact = contacts_.find({kNear, neighbour}); contact != contacts_.end())
+    known = contact->second.from_disk ? kLongestAcquaintance
+                                      : std::max(known, context_.now - contact->second.met);
+  return std::min(known, kLongestAcquaintance);
 }
 
 std::optional<Place> HolderWatch::any_that_depends_on(DeviceId far_holder) {
@@ -196,7 +189,7 @@ void HolderWatch::add_holder(const Copy& copy) {
 void HolderWatch::list_contacts() {
   const Uptime now = context_.now;
   const bool vehicle = context_.is_vehicle(context_.self());
-  const bool ask_vehicles = surroundings_.listened() < kAskVehiclesFor || past_.is_known();
+  const bool ask_vehicles = surroundings_.listened() < kAskVehiclesFor || catch_up_.has_lost_some();
   if (context_.peers().empty()) alone_at_ = now;
   for (const RadioPeer& peer : context_.peers()) {
     if (!peer.vehicle || ask_vehicles) add({kNear, peer.device}, {peer.device}, now);
@@ -204,11 +197,8 @@ void HolderWatch::list_contacts() {
   for (const auto& [log, state] : store_.own_logs()) {
     for (const Copy& copy : state.copies) add_holder(copy);
   }
-  for (const KnownNeighbour& known : listed_ ? std::span<const KnownNeighbour>() : store_.neighbours()) {
-    past_.recall(known);
-    if (!known.named) company_.recall(known);
-    if (known.gone) continue;
-    if (Contact* contact = add({kNear, known.device}, {known.device}, now)) contact->from_disk = true;
+  for (const DeviceId known : listed_ ? std::span<const DeviceId>() : store_.neighbours()) {
+    if (Contact* contact = add({kNear, known}, {known}, now)) contact->from_disk = true;
   }
   listed_ = true;
   for (auto next = contacts_.begin(); next != contacts_.end();) {
@@ -227,33 +217,12 @@ void HolderWatch::list_contacts() {
 }
 
 void HolderWatch::remember_neighbours() {
-  std::vector<KnownNeighbour> neighbours;
-  std::vector<DeviceId> vehicles;
+  std::vector<DeviceId> neighbours;
   for (const auto& [key, contact] : contacts_) {
-    if (key.first == kNear && contact.vehicle && holds_any(key)) vehicles.push_back(key.second);
-    const bool known = contact.answered || contact.from_disk;
-    if (key.first == kNear && known && !contact.vehicle) neighbours.push_back(company_.to_save(key.second));
+    if (key.first == kNear && (contact.answered || contact.from_disk) && !contact.vehicle)
+      neighbours.push_back(key.second);
   }
-  surroundings_.set_holders(std::move(vehicles));
-  const std::set<DeviceId> awaited = past_.to_save();
-  for (const DeviceId device : awaited) {
-    if (std::ranges::count(neighbours, device, &KnownNeighbour::device) == 0)
-      neighbours.push_back(company_.to_save(device));
-  }
-  const auto present = std::ssize(neighbours);
-  company_.add_the_gone(neighbours);
-  company_.add_the_rest(neighbours);
-  const std::vector<KnownNeighbour> names = past_.names_to_save();
-  neighbours.insert(neighbours.begin() + present, names.begin(), names.end());
-  // Nobody else may know of these after a power cut.
-  std::set<DeviceId> vital = awaited;
-  for (const KnownNeighbour& neighbour : neighbours) {
-    std::ranges::copy_if(neighbour.company, std::inserter(vital, vital.end()),
-                         [&](DeviceId device) { return neighbour.named || context_.is_vehicle(device); });
-  }
-  const bool at_once = !std::ranges::includes(vital_, vital);
-  vital_ = std::move(vital);
-  store_.set_neighbours(std::move(neighbours), at_once);
+  store_.set_neighbours(std::move(neighbours));
 }
 
 /// A fixed device that has lost the first hop to a far holder has lost that holder, and finds so by asking.
@@ -288,15 +257,13 @@ void HolderWatch::give_up(const Key& key) {
 void HolderWatch::run() {
   if (context_.now < look_at_ || !store_.loaded()) return;
   list_contacts();
-  company_.look();
   looked_at_ = context_.now;
   confirm_if_ready();
-  call_the_roll();
-  settle_lacking();
+  catch_up_.run();
   seek_holders();
   auto asking = static_cast<std::size_t>(
       std::ranges::count_if(contacts_, [](const auto& one) { return one.second.asking; }));
-  hurried_ = !roll_called_ || (!context_.head_confirmed && in_touch_since_);
+  hurried_ = !context_.neighbours_asked || (!context_.head_confirmed && in_touch_since_);
   look_at_ = context_.now + (hurried_ ? kSecond / 5 : kSecond);
   const bool sparing = context_.is_vehicle(context_.self()) && surroundings_.listened() > kVehicleHaste &&
                        restorer_.restored() == 0;
@@ -319,7 +286,7 @@ void HolderWatch::ask(const Key& key, Contact& contact) {
   const Acknowledgement* notice = contact.sure && !contact.page ? notice_for(key) : nullptr;
   const Place from =
       notice != nullptr ? Place{notice->log, notice->first} : contact.page.value_or(Place{{context_.self()}});
-  const bool lacking = store_.may_lack_entries() && key.first == kNear;
+  const bool lacking = store_.was_empty() && !contact.answered && key.first == kNear;
   Replicator::Job job{.heading = {.ahead = contact.way},
                       .priority = context_.neighbours_asked ? Priority::health : Priority::stamps,
                       .log = from.log,
@@ -427,15 +394,6 @@ void HolderWatch::on_answer(const Key& key, const Statement& statement, bool inv
   const Acknowledgement* told = inventory ? nullptr : notice_for(key);
   const bool lost = note_holdings(key, statement, inventory);
   if (inventory && key.first == kNear) restorer_.note(statement);
-  if (statement.acquaintance && key.first == kNear) {
-    past_.note(key.second, *statement.acquaintance);
-    // A collector may free what it holds at any time.
-    const auto is_earlier = [&](const LogHolding& holding) {
-      return holding.log.boot != context_.boot() && !holding.held.empty();
-    };
-    recall_.note(key.second,
-                 statement.acquaintance->keeps_keys || std::ranges::any_of(statement.logs, is_earlier));
-  }
   contact.silences = 0;
   contact.losses = lost ? contact.losses + 1 : contact.page ? contact.losses : 0;
   const bool more = inventory && statement.until && statement.until->log.device == context_.self() &&
@@ -454,54 +412,18 @@ void HolderWatch::on_answer(const Key& key, const Statement& statement, bool inv
   contact.not_before =
       context_.now + (inventory && next == nullptr ? kSecond << std::min(contact.losses, 12) : 0);
   contact.answered = contact.sure = true;
+  if (key.first == kNear) catch_up_.note(key.second, statement.known_for);
   if (std::exchange(contact.again, false)) doubt(key.second);
 }
 
-void HolderWatch::settle_lacking() {
-  std::vector<DeviceId> listed;
-  for (const auto& [key, contact] : contacts_) {
-    if (key.first == kNear && contact.sure) listed.push_back(key.second);
-  }
-  recall_.run(listed);
-  if (!store_.may_lack_entries()) return;
-  LostPast::Roll roll;
-  for (const auto& [key, contact] : contacts_) {
-    if (key.first != kNear) continue;
-    if (recall_.has_heard(key.second)) {
-      roll.answered.insert(key.second);
-      roll.knows_the_place = roll.knows_the_place || !contact.vehicle;
-    } else if (context_.peer(key.second) != nullptr || contact.page || contact.from_disk ||
-               (contact.answered && !contact.vehicle)) {
-      roll.unanswered.insert(key.second);
-    }
-  }
-  past_.settle(roll);
-  for (auto& [key, contact] : contacts_) {
-    if (key.first == kNear && !contact.asking) contact.ask_at.no_later_than(past_.ask_at(key.second));
-  }
-}
-
 void HolderWatch::seek_holders() {
-  std::vector<DeviceId> sought = past_.to_seek();
+  std::vector<DeviceId> sought = catch_up_.to_seek();
   for (const auto& [key, contact] : contacts_) {
     if (contact.from_disk && key.first == kNear && surroundings_.listened() < kSeekFor &&
-        (!contact.answered || restorer_.is_vital()))
+        (!contact.answered || restorer_.lacks_stamps()))
       sought.push_back(key.second);
   }
   context_.air.seek(std::move(sought));
-}
-
-void HolderWatch::call_the_roll() {
-  if (roll_called_ || !context_.neighbours_asked) return;
-  roll_ends_.no_later_than(context_.now + (kLongestRoll - kLongestWait));
-  const auto is_awaited = [&](const auto& one) {
-    const auto& [key, contact] = one;
-    if (key.first != kNear || contact.answered || context_.is_revoked(key.second)) return false;
-    if (contact.vehicle || context_.is_vehicle(context_.self())) return false;
-    return contact.heard != Uptime{} || !surroundings_.knows_all();
-  };
-  roll_called_ = roll_ends_.due(context_.now) ||
-                 static_cast<std::size_t>(std::ranges::count_if(contacts_, is_awaited)) < kWantedReceipts;
 }
 
 void HolderWatch::confirm_if_ready() {

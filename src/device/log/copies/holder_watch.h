@@ -2,8 +2,7 @@
 // a receipt only shows that a copy existed once.
 #pragma once
 
-#include "device/log/copies/company.h"
-#include "device/log/keys/lost_past.h"
+#include "device/log/keys/catch_up.h"
 #include "device/net/routes.h"
 
 namespace meshtime {
@@ -14,9 +13,7 @@ namespace meshtime {
 class HolderWatch {
  public:
   /// Neighbours that do not answer, or do not deliver, hold the device up for no longer than this.
-  static constexpr Nanos kLongestWait = 12 * kSecond;
-  /// Retry keys wait this long for neighbours that have been heard, and do not answer.
-  static constexpr Nanos kLongestRoll = 90 * kSecond;
+  static constexpr Nanos kLongestWait = CatchUp::kLongestWait;
   static constexpr Nanos kAskEvery = 3600 * kSecond;
   /// A neighbour is given up after so many questions in a row without its answer, or once it is gone. What it
   /// held is then copied again.
@@ -25,12 +22,12 @@ class HolderWatch {
   static constexpr std::size_t kMaxContacts = 256;
 
   HolderWatch(Context& context, LogStore& store, Replicator& replicator, Restorer& restorer,
-              KeyRecall& recall, net::Surroundings& surroundings)
+              CatchUp& catch_up, net::Surroundings& surroundings)
       : context_(context),
         store_(store),
         replicator_(replicator),
         restorer_(restorer),
-        recall_(recall),
+        catch_up_(catch_up),
         surroundings_(surroundings) {}
 
   /// The neighbour may have lost copies, or has failed to supply what it said that it has.
@@ -47,8 +44,6 @@ class HolderWatch {
   void run();
   [[nodiscard]] Deadline next_timer() const { return hurried_ && store_.loaded() ? look_at_ : Deadline(); }
 
-  /// Each stamp has two holders, so an old disk shows once at most one neighbour has yet to answer.
-  [[nodiscard]] bool has_called_the_roll() const { return roll_called_; }
   [[nodiscard]] bool is_due() const { return context_.now >= look_at_; }
 
   /// How many copies an entry of any log on this disk is known to have now, this one included.
@@ -57,9 +52,8 @@ class HolderWatch {
   [[nodiscard]] bool is_distrusted(DeviceId far_holder) const {
     return net::contains(distrusted_, far_holder);
   }
-  /// For a neighbour whose disk may lack entries.
-  Acquaintance acquaintance(DeviceId neighbour);
-  [[nodiscard]] const LostPast& past() const { return past_; }
+  /// How long ago it may first have met the neighbour.
+  [[nodiscard]] Nanos known_for(DeviceId neighbour) const;
 
  private:
   struct Contact {
@@ -113,33 +107,26 @@ class HolderWatch {
   /// Whether a vehicle has stayed where it was at that time.
   [[nodiscard]] bool is_parked_since(Uptime then) const;
   [[nodiscard]] bool is_silent_since(Uptime heard) const;
-  void settle_lacking();
   /// In a crowd, the neighbours that hold its entries may not be those that the radio has chosen since.
   void seek_holders();
   void give_up(const Key& key);
   void confirm_if_ready();
-  void call_the_roll();
 
   Context& context_;
   LogStore& store_;
   Replicator& replicator_;
   Restorer& restorer_;
-  KeyRecall& recall_;
+  CatchUp& catch_up_;
   net::Surroundings& surroundings_;
   std::map<Key, Contact> contacts_;
   Uptime look_at_;
   Uptime looked_at_;
   Uptime watched_until_;  ///< By a gateway.
   bool hurried_ = true;
-  bool roll_called_ = false;
-  Deadline roll_ends_;
   std::optional<Uptime> in_touch_since_;
   Uptime alone_at_;                   ///< When no neighbour was last in reach.
   bool listed_ = false;               ///< The holders that the index names have become contacts.
   std::vector<DeviceId> distrusted_;  ///< The latest is last.
-  std::set<DeviceId> vital_;          ///< The names that were worth a write of their own.
-  Company company_{context_, surroundings_};
-  LostPast past_{context_, store_, restorer_, recall_, surroundings_};
   Uptime stranger_at_;  ///< When a vehicle may next ask a neighbour that holds nothing, as far as it knows.
 };
 

@@ -122,8 +122,7 @@ bool NearCopies::is_mute(const Flight& flight, DeviceId holder) {
 Uptime NearCopies::listen_until(const Flight& flight) const {
   const Nanos round = context_.air.beacon_period() * 3 / 2;
   if (flight.priority != Priority::stamps) return {};
-  if (most_peers_ == 1 && surroundings_.listened() < kFoundWithin &&
-      std::ranges::count(store_.neighbours(), false, &KnownNeighbour::gone) > 1)
+  if (most_peers_ == 1 && surroundings_.listened() < kFoundWithin && store_.neighbours().size() > 1)
     return context_.now + round;
   if (peers_ >= most_peers_) return {};
   const bool hurried = flight.started >= issued_short_at_ && flight.started - issued_short_at_ < kInAHurry;

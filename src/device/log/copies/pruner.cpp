@@ -61,13 +61,7 @@ void Pruner::add(Job job) {
 RangeSet Pruner::freeable(const LogId& log) const {
   if (log.device != context_.self() || log.stream != Stream::stamps) return {0, kMaxSeq + 1};
   const LogState& state = store_.state(log);
-  // Behind a cut, no holder could keep the key.
-  const bool may_have_holders = context_.is_vehicle(context_.self()) || !store_.neighbours().empty();
-  const bool awaits_holders = state.keys > 0 && may_have_holders && !needs_room(log);
-  const RangeSet held = state.copied | state.collected | held_once(state.copies, Copy::Kind::near);
-  // An archive may have more than this disk. Until the disk has their keys, those must still come back.
-  return (awaits_holders ? state.stored & held : state.stored) | state.erased |
-         (keys_.is_whole() ? state.lost : RangeSet());
+  return state.stored | state.erased | (keys_.is_whole() ? state.lost : RangeSet());
 }
 
 bool Pruner::free(const Acknowledgement& acknowledgement, const RangeSet& spared,
@@ -176,27 +170,25 @@ void Pruner::erase_block(Seq first, std::uint64_t last_put, DiskResult& block) {
   const bool grew = store_.state(job.log).last_put != last_put;
   const bool all_archived = job.places.gap_from(first).first >= job.from;
   if (block.rows[0].size() == kMaxBlockRows) block.rows[0].clear();
-  job.keys = erased_keys_.rows_for(job.log, job.places, block.rows[0], block.rows[1]);
   if (((grew || block.skipped_rows) && !all_archived) || block.rows[0].empty()) block.rows[1].clear();
   store_.forget_blobs(job.log);
   Erasable going = erasable(job.places, block.rows[0], block.rows[1]);
-  erase(going.keys, going.places, going.bytes, job.keys.empty() ? With::index : With::index_and_keys);
+  erase(going.keys, going.places, going.bytes, true);
 }
 
-void Pruner::erase(const std::vector<Bytes>& keys, const RangeSet& places, std::uint64_t bytes, With with) {
+void Pruner::erase(const std::vector<Bytes>& keys, const RangeSet& places, std::uint64_t bytes,
+                   bool with_index) {
   const LogId log = queue_.front().log;
-  std::vector<Row> rows = with == With::index_and_keys ? queue_.front().keys : std::vector<Row>();
-  if (with != With::nothing && store_.logs().contains(log) && !places.empty())
+  std::vector<Row> rows;
+  if (with_index && store_.logs().contains(log) && !places.empty())
     rows.push_back(store_.row_without(log, places, bytes));
   const bool alone = rows.empty();
   context_.disk.write_alone(
-      keys, std::move(rows), [this, keys, log, places, bytes, with, alone](DiskResult& result) {
-        if (!result.error.empty() && !alone)
-          return erase(keys, places, bytes, with == With::index_and_keys ? With::index : With::nothing);
+      keys, std::move(rows), [this, keys, log, places, bytes, alone](DiskResult& result) {
+        if (!result.error.empty() && !alone) return erase(keys, places, bytes, false);
         error_ = result.error;
         store_.note_erased(log, error_.empty() ? places : RangeSet(), error_.empty() ? bytes : 0);
         if (error_.empty()) keys_.note_erased(log, places.count());
-        if (error_.empty()) erased_keys_.keep(std::move(queue_.front().keys), with == With::index_and_keys);
         find_block();
       });
 }

@@ -14,14 +14,8 @@ class Pruner {
  public:
   static constexpr std::size_t kMaxQueued = 1024;
 
-  Pruner(Context& context, LogStore& store, Archives& archives, Uploader& uploader, KeyBook& keys,
-         ErasedKeys& erased_keys)
-      : context_(context),
-        store_(store),
-        archives_(archives),
-        uploader_(uploader),
-        keys_(keys),
-        erased_keys_(erased_keys) {}
+  Pruner(Context& context, LogStore& store, Archives& archives, Uploader& uploader, KeyBook& keys)
+      : context_(context), store_(store), archives_(archives), uploader_(uploader), keys_(keys) {}
 
   /// Takes a collector's verified acknowledgement, and erases its entries now, but for those `spared`. False
   /// if too much is waiting to be erased. Otherwise `done`, if given, is called later.
@@ -40,12 +34,7 @@ class Pruner {
     RangeSet places;
     std::function<void()> done;
     Seq from = 0;
-    std::vector<Row> keys;  ///< What stays of the block in hand.
   };
-
-  /// What is saved in the same step as an erase, so that no power cut makes entries seem lost or loses their
-  /// keys. A full disk may take only less.
-  enum class With : std::uint8_t { nothing, index, index_and_keys };
 
   /// Of a log that needs room.
   struct Turn {
@@ -54,7 +43,7 @@ class Pruner {
     int failures = 0;  ///< In a row.
   };
 
-  /// The places that a collector may free at no risk to their retry keys.
+  /// An archive may have more of an own log than this disk. Those must still come back, for their retry keys.
   [[nodiscard]] RangeSet freeable(const LogId& log) const;
   [[nodiscard]] bool needs_room(const LogId& log) const;
   void on_survey(const LogId& log, const RangeSet& asked, const Archives::Result& result);
@@ -62,7 +51,9 @@ class Pruner {
   void find_block();
   void read_block(Seq first);
   void erase_block(Seq first, std::uint64_t last_put, DiskResult& block);
-  void erase(const std::vector<Bytes>& keys, const RangeSet& places, std::uint64_t bytes, With with);
+  /// The index is saved in the same step, so that no power cut makes entries seem lost, unless the disk is
+  /// too full.
+  void erase(const std::vector<Bytes>& keys, const RangeSet& places, std::uint64_t bytes, bool with_index);
   void end();
 
   Context& context_;
@@ -70,7 +61,6 @@ class Pruner {
   Archives& archives_;
   Uploader& uploader_;
   KeyBook& keys_;
-  ErasedKeys& erased_keys_;
   std::map<LogId, Turn> turns_;
   bool surveying_ = false;
   std::list<Job> queue_;  ///< The first is being worked on.

@@ -9,10 +9,10 @@ namespace {
 // The flags of a request.
 constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kEverywhere = 8, kShrunk = 16,
                    kHasNonce = 32, kHasCheckpoint = 64, kHasAcknowledgement = 128, kLacking = 256,
-                   kArchived = 512, kWantsKeys = 1024, kHasReceipts = 2048;
+                   kArchived = 512, kHasReceipts = 1024;
 // The flags of a statement, around the number of its MACs.
 constexpr unsigned kNoRoom = 1, kHasWay = 2, kListsLogs = 4, kMacCountShift = 3, kMadeRoom = 32, kIsCut = 64,
-                   kHasAcquaintance = 128, kHasProof = 256, kKeepsKeys = 512, kHasKeys = 1024;
+                   kHasAcquaintance = 128, kHasProof = 256;
 constexpr std::size_t kMaxMacs = 3;
 
 void write_short_log(Writer& out, const LogId& log) {
@@ -72,12 +72,11 @@ Statement statement_of(DeviceId signer, const LogHolding& holding, Seq first) {
 
 Bytes encode_request(const Request& request) {
   Writer out;
-  out.varint((request.receipts.empty() ? 0 : kHasReceipts) | (request.wants_keys ? kWantsKeys : 0) |
-             (request.archived ? kArchived : 0) | (request.lacking ? kLacking : 0) |
-             (request.log ? kHasLog : 0) | (request.inventory ? kInventory : 0) |
-             (request.wants_receipt ? kWantsReceipt : 0) | (request.everywhere ? kEverywhere : 0) |
-             (request.shrunk ? kShrunk : 0) | (request.nonce ? kHasNonce : 0) |
-             (request.checkpoint.empty() ? 0 : kHasCheckpoint) |
+  out.varint((request.receipts.empty() ? 0 : kHasReceipts) | (request.archived ? kArchived : 0) |
+             (request.lacking ? kLacking : 0) | (request.log ? kHasLog : 0) |
+             (request.inventory ? kInventory : 0) | (request.wants_receipt ? kWantsReceipt : 0) |
+             (request.everywhere ? kEverywhere : 0) | (request.shrunk ? kShrunk : 0) |
+             (request.nonce ? kHasNonce : 0) | (request.checkpoint.empty() ? 0 : kHasCheckpoint) |
              (request.acknowledgement.empty() ? 0 : kHasAcknowledgement));
   if (request.log) write_short_log(out, *request.log);
   if (request.nonce) {
@@ -103,8 +102,7 @@ std::optional<Request> decode_request(ByteView bytes) {
                   .everywhere = (flags & kEverywhere) != 0,
                   .shrunk = (flags & kShrunk) != 0,
                   .lacking = (flags & kLacking) != 0,
-                  .archived = (flags & kArchived) != 0,
-                  .wants_keys = (flags & kWantsKeys) != 0};
+                  .archived = (flags & kArchived) != 0};
   if ((flags & kHasLog) != 0) request.log = read_short_log(in);
   if ((flags & kHasNonce) != 0) {
     request.nonce = in.word<std::uint64_t>();
@@ -146,24 +144,14 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
   said.varint((statement.no_room ? kNoRoom : 0) | (statement.way.empty() ? 0 : kHasWay) |
               (lists ? kListsLogs : 0) | keys.size() << kMacCountShift |
               (statement.made_room ? kMadeRoom : 0) | (cut ? kIsCut : 0) |
-              (statement.acquaintance ? kHasAcquaintance : 0) | (statement.proof ? kHasProof : 0) |
-              (statement.acquaintance && statement.acquaintance->keeps_keys ? kKeepsKeys : 0) |
-              (statement.keys ? kHasKeys : 0));
+              (statement.known_for ? kHasAcquaintance : 0) | (statement.proof ? kHasProof : 0));
   if (cut) {
     said.varint(statement.from.seq);
     said.varint(statement.until ? statement.until->seq + 1 : 0);
     if (statement.until) write_short_log(said, statement.until->log);
   }
-  if (statement.acquaintance) {
-    said.natural(statement.acquaintance->known_for / kSecond);
-    net::write_devices(said, statement.acquaintance->company);
-    net::write_devices(said, statement.acquaintance->missed);
-  }
+  if (statement.known_for) said.natural(*statement.known_for / kSecond);
   if (statement.proof) said.word(*statement.proof);
-  if (statement.keys) {
-    said.sized(statement.keys->key);
-    said.sized(statement.keys->value);
-  }
   if (!statement.way.empty()) {
     net::write_devices(said, statement.way);
     said.varint(statement.short_by);
@@ -181,7 +169,7 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
 std::optional<Statement> read_statement(Reader& in, const Challenge& challenge, net::Context& context) {
   const ByteView start = in.rest();
   Statement statement{net::read_device(in)};
-  const std::uint64_t flags = in.varint(2 * kHasKeys - 1);
+  const std::uint64_t flags = in.varint(2 * kHasProof - 1);
   statement.no_room = (flags & kNoRoom) != 0;
   statement.made_room = (flags & kMadeRoom) != 0;
   statement.from.log = challenge.log;
@@ -194,11 +182,8 @@ std::optional<Statement> read_statement(Reader& in, const Challenge& challenge, 
       in.fail();
   }
   if ((flags & kHasAcquaintance) != 0)
-    statement.acquaintance = {in.natural(kLongestAcquaintance / kSecond) * kSecond,
-                              net::read_devices(in, kMaxMissed), net::read_devices(in, kMaxMissed),
-                              (flags & kKeepsKeys) != 0};
+    statement.known_for = in.natural(kLongestAcquaintance / kSecond) * kSecond;
   if ((flags & kHasProof) != 0) statement.proof = in.word<std::uint64_t>();
-  if ((flags & kHasKeys) != 0) statement.keys = {copy_of(in.sized()), copy_of(in.sized())};
   if ((flags & kHasWay) != 0) {
     statement.way = net::read_devices(in, net::kMaxHopsAway);
     statement.short_by = in.varint(net::kMaxOnward);

@@ -12,7 +12,6 @@ inline constexpr std::size_t kMaxInventory = 64;
 /// A statement lists no more ranges than this of one set, and an inventory no more than the second in all.
 inline constexpr std::size_t kMaxStatedRanges = 48;
 inline constexpr std::size_t kMaxInventoryRanges = 128;
-inline constexpr std::size_t kMaxMissed = 64;
 inline constexpr Nanos kLongestAcquaintance = 86'400 * kSecond;
 inline constexpr std::size_t kMaxStatements = 40;
 /// The most places that one request can have read again.
@@ -29,12 +28,10 @@ struct Request {
   bool everywhere = false;
   /// The sender has started, erased or found damage since it last asked, so it may have fewer copies.
   bool shrunk = false;
-  /// The sender's disk may lack entries, so a neighbour adds an `Acquaintance` to its answer.
+  /// The sender's disk was empty, so a neighbour says how long it may have known the sender.
   bool lacking = false;
   /// Two archives have the entries, so they are worth only room that is to spare.
   bool archived = false;
-  /// A neighbour sends its next row of the sender's erased keys, from that which the log and the span name.
-  bool wants_keys = false;
   std::optional<std::uint64_t> nonce;
   /// With a nonce. A neighbour sends these entries back, a holder further away proves that it has the first,
   /// and an archive reads them again before it answers. A statement that is cut short begins at its first
@@ -58,15 +55,6 @@ struct Place {
   friend std::strong_ordering operator<=>(const Place&, const Place&) = default;
 };
 
-/// What a neighbour can tell a device of a past that its disk has lost.
-struct Acquaintance {
-  Nanos known_for = 0;            ///< In whole seconds, and at most `kLongestAcquaintance`.
-  std::vector<DeviceId> company;  ///< The devices that may hold the asker's entries, by its `Company`.
-  /// And those that only may have been near it: other fixed neighbours that have lately fallen silent.
-  std::vector<DeviceId> missed;
-  bool keeps_keys = false;  ///< Of the asker's entries that it has erased.
-};
-
 /// What a device has now. Only the asker can check it.
 struct Statement {
   DeviceId signer = 0;
@@ -75,13 +63,12 @@ struct Statement {
   net::Path way;
   std::size_t short_by = 0;
   std::vector<LogHolding> logs;
-  bool made_room = false;  ///< It has lately erased archived copies to make room.
-  std::optional<Acquaintance> acquaintance;
+  bool made_room = false;              ///< It has lately erased archived copies to make room.
+  std::optional<Nanos> known_for;      ///< In whole seconds, and at most `kLongestAcquaintance`.
   std::optional<std::uint64_t> proof;  ///< See `proof_of`.
   /// It says nothing of places before the first, which is in the request's log, nor from the second on.
   Place from;
   std::optional<Place> until;
-  std::optional<Row> keys;  ///< See `KeyRun`.
 
   /// Adds what there is room for of a log from `first` on, and sets `until` if that is not all. Logs are
   /// added in order.

@@ -81,14 +81,27 @@ bool Restorer::is_borne_out(const Task& task) const {
           }));
 }
 
-bool Restorer::is_vital() const {
+bool Restorer::brings_stamps(const Task& task) const {
+  return task.log.device == context_.self() && task.log.stream == Stream::stamps && !wanted(task).empty();
+}
+
+bool Restorer::lacks_stamps() const {
   return std::ranges::any_of(tasks_, [&](const Task& task) {
-    if (task.repair || task.log.stream != Stream::stamps) return false;
     const Source source = source_of(task.holder);
-    // One that is lost here may still have its keys' rows.
-    if ((wanted(task) - store_.state(task.log).lost).empty()) return false;
-    return source.strikes == 0 || (!source.gone_at.due(context_.now) && is_borne_out(task));
+    return !task.repair && brings_stamps(task) &&
+           (source.strikes == 0 || (!source.gone_at.due(context_.now) && is_borne_out(task)));
   });
+}
+
+bool Restorer::is_fetching_stamps() const {
+  return std::ranges::any_of(tasks_, [&](const Task& task) {
+    return source_of(task.holder).strikes == 0 && context_.peer(task.holder) != nullptr &&
+           brings_stamps(task);
+  });
+}
+
+bool Restorer::needs(DeviceId holder) const {
+  return source_of(holder).strikes == 0 && std::ranges::count(tasks_, holder, &Task::holder) > 0;
 }
 
 void Restorer::drop_ended() {
@@ -140,10 +153,7 @@ void Restorer::on_outcome(Tasks::iterator task, const Replicator::Outcome& outco
   const RangeSet before = wanted(*task);
   for (const StoredEntry& entry : outcome.supplied) {
     if (!wanted(*task).contains(entry.parcel.seq)) continue;
-    if (!store_.state(entry.parcel.log).lost.contains(entry.parcel.seq)) {
-      ++restored_;
-      if (task->log.stream == Stream::stamps) store_.doubt_past();
-    }
+    if (!store_.state(entry.parcel.log).lost.contains(entry.parcel.seq)) ++restored_;
     ++fetching_;
     store_.put(entry, entry.receipts, false, [this](DiskResult&) { --fetching_; });
   }

@@ -28,9 +28,12 @@ class Restorer {
   /// Whether a neighbour has claimed a later head than the disk has, and is still being asked for it.
   [[nodiscard]] bool lacks_a_head() const;
   [[nodiscard]] bool busy() const { return !tasks_.empty(); }
-  /// Whether entries of stamps may yet come back, so that retry keys must wait. A holder that is given up is
-  /// waited for until it is gone, if more than its own word shows that they existed.
-  [[nodiscard]] bool is_vital() const;
+  /// Whether entries of stamps may yet come back. A holder that is given up counts until it is gone, if more
+  /// than its own word shows that they existed.
+  [[nodiscard]] bool lacks_stamps() const;
+  /// Whether some are coming now, from a holder that is in reach and has not been given up.
+  [[nodiscard]] bool is_fetching_stamps() const;
+  [[nodiscard]] bool needs(DeviceId holder) const;
   [[nodiscard]] std::uint64_t restored() const { return restored_; }
 
  private:
@@ -52,6 +55,7 @@ class Restorer {
   using Tasks = std::list<Task>;
 
   [[nodiscard]] RangeSet wanted(const Task& task) const;
+  [[nodiscard]] bool brings_stamps(const Task& task) const;
   [[nodiscard]] bool wants_head(const Task& task) const;
   [[nodiscard]] bool is_borne_out(const Task& task) const;
   [[nodiscard]] Source source_of(DeviceId holder) const;

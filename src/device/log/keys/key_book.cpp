@@ -9,8 +9,8 @@ namespace meshtime {
 namespace {
 
 constexpr std::size_t kPageRows = 1024;
+constexpr std::size_t kOldPageRows = 64;
 constexpr Seq kEntriesOfAnAge = 16;
-constexpr Nanos kRepairEvery = 5 * kSecond;
 constexpr Nanos kBetweenSweeps = 2 * kSecond;
 
 std::uint64_t size_of_a_key() { return stored_size(1 + sizeof(RetryKey), sizeof(RetryKey)); }
@@ -18,11 +18,10 @@ std::uint64_t size_of_a_key() { return stored_size(1 + sizeof(RetryKey), sizeof(
 }  // namespace
 
 std::optional<KeyBook::Age> KeyBook::Tally::age_of(const Row& row, const LogStore& store) const {
-  if (const std::optional<RecalledKey> key = decode_recalled(row.value))
-    return Age{0, static_cast<Seq>(key->date)};
   const std::optional<StampId> id = decode_retry(row.value);
-  const auto log = id ? logs.find(id->log) : logs.end();
-  if (!id || log == logs.end() || !store.state(id->log).erased.contains(id->seq)) return std::nullopt;
+  if (!id) return Age{};
+  const auto log = logs.find(id->log);
+  if (log == logs.end() || !store.state(id->log).erased.contains(id->seq)) return std::nullopt;
   return Age{log->second.order, id->seq / kEntriesOfAnAge};
 }
 
@@ -32,10 +31,15 @@ void KeyBook::check() {
   go_on(Stage::count, 0);
 }
 
-void KeyBook::on_loss() {
-  // No log counts the keys that came back without their entries, so only the holders can show what is
-  // missing.
-  if (had_recalled_ || recall_.recalled() > 0) recall_.doubt();
+void KeyBook::open() {
+  // Version 0.4 kept its neighbours' keys too.
+  const auto erase = [this](const std::vector<Row>& rows) {
+    std::vector<Bytes> keys(rows.size());
+    std::ranges::transform(rows, keys.begin(), &Row::key);
+    if (!keys.empty()) context_.disk.write_alone(std::move(keys), {}, [](DiskResult&) {});
+    return true;
+  };
+  scan_rows(context_.disk, keys_under(table_key(Table::erased_keys), kOldPageRows), erase, [](bool) {});
   check();
 }
 
@@ -57,7 +61,6 @@ std::uint64_t KeyBook::most_kept() const {
 
 void KeyBook::run() {
   if (busy_ || stage_ == Stage::unopened) return;
-  erased_keys_ += recall_.recalled() - std::exchange(recalled_, recall_.recalled());
   // Rows that are held up cannot be counted, and may need the room of old keys.
   const bool held_up = stage_ == Stage::recount && !context_.disk.blockage().empty();
   if (const std::uint64_t kept = most_kept();
@@ -66,7 +69,6 @@ void KeyBook::run() {
   if (!due_.due(context_.now)) return;
   if (held_up) return go_on(stage_, DiskQueue::kRetryAfter);
   if (stage_ == Stage::rewrite) return rewrite_next();
-  if (stage_ == Stage::await_repairs) return await_repairs();
   count([this](const TallyPtr& tally) { on_count(*tally); });
 }
 
@@ -94,7 +96,6 @@ void KeyBook::count(std::function<void(const TallyPtr&)> then) {
     for (const Row& row : rows) {
       const std::optional<StampId> id = decode_retry(row.value);
       const auto log = id ? tally->logs.find(id->log) : tally->logs.end();
-      tally->has_recalled = tally->has_recalled || (!id && decode_recalled(row.value));
       // The keys of entries that come meanwhile must not make up for missing ones.
       if (id && log != tally->logs.end() && log->second.places.contains(id->seq)) ++log->second.found;
       if (const std::optional<Age> age = tally->age_of(row, store_)) {
@@ -109,40 +110,21 @@ void KeyBook::count(std::function<void(const TallyPtr&)> then) {
   });
 }
 
-bool KeyBook::may_come_back(const LogId& log) const {
-  const LogState& state = store_.state(log);
-  // Of an earlier start, a power cut may have taken the news of a copy, until the neighbours have told it
-  // again.
-  const bool told = context_.neighbours_asked && !store_.may_lack_entries() && !context_.peers().empty();
-  const RangeSet copied = log.boot == context_.boot() || told
-                              ? held_once(state.copies, Copy::Kind::near) | state.awaited
-                              : state.lost;
-  return !(state.lost & copied).empty() || recall_.is_awaited(log);
-}
-
 void KeyBook::on_count(const Tally& tally) {
   give_up_at_.no_later_than(context_.now + kGoneAfter);
   const bool patient = !give_up_at_.due(context_.now);
   if (!tally.whole) return go_on(patient ? stage_ : Stage::whole, DiskQueue::kRetryAfter);
-  had_recalled_ = tally.has_recalled;
   short_.clear();
   for (const auto& [log, counted] : tally.logs) {
     const LogState& state = store_.state(log);
-    const bool lacks = counted.found < counted.expected;
-    if (lacks && stage_ == Stage::recount && !refetched_) {
-      if (!state.erased.empty()) recall_.doubt(log);
-      store_.want_back(log);
-    }
-    if (stage_ == Stage::count ? lacks || state.keys_in_doubt : lacks && patient && may_come_back(log)) {
+    if (stage_ == Stage::count && (counted.found < counted.expected || state.keys_in_doubt)) {
       short_.push_back(log);
     } else {
-      if (lacks) store_.stop_wanting(log);
       store_.note_keys(log, counted.found + state.keys - std::min(state.keys, counted.expected));
     }
   }
   cursor_ = {};
-  refetched_ = stage_ == Stage::recount;
-  go_on(short_.empty() ? Stage::whole : stage_ == Stage::count ? Stage::rewrite : Stage::await_repairs, 0);
+  go_on(short_.empty() ? Stage::whole : Stage::rewrite, 0);
 }
 
 void KeyBook::rewrite_next() {
@@ -174,17 +156,6 @@ void KeyBook::rewrite_next() {
                   context_.disk.write(std::move(rows), DiskQueue::OnFailure::keep, {});
                 go_on(stage_, 0);
               });
-}
-
-/// The missing keys may be those of lost entries, which bring them back.
-void KeyBook::await_repairs() {
-  std::erase_if(short_, [&](const LogId& log) { return !may_come_back(log); });
-  if (short_.empty() || give_up_at_.due(context_.now)) return go_on(Stage::recount, 0);
-  if (context_.now >= repair_at_ && context_.neighbours_asked) {
-    repair_at_ = context_.now + kRepairEvery;
-    for (const LogId& log : short_) restorer_.repair(log);
-  }
-  go_on(stage_, kSecond / 4);
 }
 
 void KeyBook::forget_oldest(const TallyPtr& tally, std::uint64_t kept) {

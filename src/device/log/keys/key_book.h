@@ -2,7 +2,8 @@
 // entries do not fill the disk.
 #pragma once
 
-#include "device/log/keys/key_recall.h"
+#include "device/log/exchange/messages.h"
+#include "device/log/store/log_store.h"
 
 namespace meshtime {
 
@@ -15,23 +16,21 @@ class KeyBook {
   static constexpr std::uint64_t kKeysKept = 65'536;
   static constexpr std::uint64_t kFewestKeysKept = 4096;
 
-  KeyBook(Context& context, LogStore& store, Restorer& restorer, KeyRecall& recall)
-      : context_(context), store_(store), restorer_(restorer), recall_(recall) {}
+  KeyBook(Context& context, LogStore& store) : context_(context), store_(store) {}
 
   /// Once the store is open.
-  void check();
+  void open();
   /// Whenever it may have lost rows.
-  void on_loss();
-  /// Each key of an entry that the disk knows of has its row, or is past finding.
+  void check();
+  /// Each key of an entry on the disk has its row.
   [[nodiscard]] bool is_whole() const { return stage_ == Stage::whole; }
   void note_erased(const LogId& log, Seq entries);
   void run();
   [[nodiscard]] Deadline next_timer() const { return busy_ ? Deadline() : due_; }
 
  private:
-  enum class Stage : std::uint8_t { unopened, count, rewrite, recount, await_repairs, whole };
-  /// Orders erased entries by age, a few at a time: their log's `order`, and their place in it, or else 0 and
-  /// their date.
+  enum class Stage : std::uint8_t { unopened, count, rewrite, recount, whole };
+  /// Orders erased entries by age, a few at a time: their log's `order`, and their place in it.
   using Age = std::pair<std::uint64_t, Seq>;
   struct Count {
     RangeSet places;  ///< Known when the count began.
@@ -43,9 +42,8 @@ class KeyBook {
     std::map<LogId, Count> logs;
     std::map<Age, std::uint64_t> erased;
     bool whole = false;  ///< No read failed.
-    bool has_recalled = false;
 
-    /// Absent unless the key is of an erased entry. Those that came back without one are the oldest.
+    /// Absent unless the key is of an erased entry. A row that cannot be read counts as the oldest.
     [[nodiscard]] std::optional<Age> age_of(const Row& row, const LogStore& store) const;
   };
   using TallyPtr = std::shared_ptr<Tally>;
@@ -53,32 +51,23 @@ class KeyBook {
   /// Neither calls back once `check` has been called again.
   void scan(std::function<void(const std::vector<Row>&)> visit, std::function<void(bool whole)> then);
   void count(std::function<void(const TallyPtr&)> then);
-  /// Whether a neighbour may have entries that this log has lost.
-  [[nodiscard]] bool may_come_back(const LogId& log) const;
   void on_count(const Tally& tally);
   void rewrite_next();
-  void await_repairs();
   [[nodiscard]] std::uint64_t most_kept() const;
   void forget_oldest(const TallyPtr& tally, std::uint64_t kept);
   void go_on(Stage stage, Nanos after);
 
   Context& context_;
   LogStore& store_;
-  Restorer& restorer_;
-  KeyRecall& recall_;
   Stage stage_ = Stage::unopened;
   bool busy_ = false;  ///< A read is out.
   Deadline due_;
   std::uint64_t checks_ = 0;
-  bool refetched_ = false;    ///< Erased entries have been sought for their keys, in this check.
-  bool had_recalled_ = true;  ///< At the last count of all the rows, if there has been one.
   Deadline give_up_at_;
   std::vector<LogId> short_;  ///< Of rows.
   Place cursor_;
-  Uptime repair_at_;
   Uptime sweep_at_;
   std::uint64_t erased_keys_ = 0;  ///< At most.
-  std::uint64_t recalled_ = 0;     ///< How many of those that came back are counted in that.
 };
 
 }  // namespace meshtime

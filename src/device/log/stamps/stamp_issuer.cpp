@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <tuple>
 
-#include "device/log/store/retry_keys.h"
 #include "device/record/label.h"
 #include "device/record/record.h"
 
@@ -15,8 +14,6 @@ constexpr std::size_t kMostUnsynced = 8;
 /// An event is logged this soon, or the longer time while receipts are slow: only fewer entries help then.
 constexpr Nanos kLongestGather = kSecond;
 constexpr Nanos kLongestStrainedGather = 4 * kSecond;
-/// Keys that wait are looked up again this often, while entries come back.
-constexpr Nanos kLookUpEvery = 2 * kSecond;
 /// What a stamp adds to an entry on the air, about.
 constexpr std::size_t kStampBytes = 48;
 /// The most that one adds to a packed entry, but for its label.
@@ -52,36 +49,23 @@ StampResult doubt_of(const StampId& id, const std::string& cause, const std::str
           .in_doubt = true};
 }
 
-StampResult unknown_key(const std::string& cause) {
-  return {.error = cause + ", and cannot yet tell whether this retry key has been used: ask again later",
+StampResult not_this_try(const std::string& cause) {
+  return {.error = cause + ". This try logged nothing, but an earlier one may have: ask again later",
           .in_doubt = true};
 }
 
-constexpr std::string_view kArchived = "is now in the archive";
-
 /// The event is logged, so this is no refusal.
-StampResult gone(const StampId& id, std::string_view where) {
-  return {.error = "this was stamped as " + to_string(id) + ", whose record " + std::string(where),
+StampResult archived(const StampId& id) {
+  return {.error = "this was stamped as " + to_string(id) + ", whose record is now in the archive",
           .id = to_string(id),
           .in_doubt = true,
-          .settled = where == kArchived};
-}
-
-StampResult hearsay_of(DeviceId teller, const StampId& id) {
-  return unknown_key("the device has only device " + std::to_string(teller) +
-                     "'s word that an archive has this as " + to_string(id));
-}
-
-std::vector<RetryKey> keys_of(const StampRequest& request) {
-  if (!request.retry_key) return {};
-  if (!request.second_key || request.second_key == request.retry_key) return {*request.retry_key};
-  return {*request.retry_key, *request.second_key};
+          .settled = true};
 }
 
 /// Neighbours date all the stamps of an entry or none, so it has only those that are alike in this.
 auto datability(const Answer& answer, Counter now) {
   return std::tuple(answer.interval.has_value(), answer.group_interval.has_value(),
-                    now - answer.counter > kDatedWithin);
+                    now - answer.counter > kDatedWithin || answer.reason == Reason::earlier_capture);
 }
 
 std::string disk_doubt(std::string_view cause) {
@@ -106,23 +90,29 @@ void StampIssuer::stamp(StampRequest request) {
     return context_.refuse(request.ticket, std::string(problem));
   }
   Pending pending{request, {}, context_.now};
+  const bool of_this_start = request.boot.value_or(context_.boot()) == context_.boot();
   if (!request.refusal.empty()) {
     pending.refusal = request.refusal;
-  } else if (request.boot.value_or(context_.boot()) != context_.boot()) {
+  } else if (!of_this_start && !request.retry_key) {
     pending.refusal = "the counter was captured before the device last started";
-  } else if (request.at > context_.time.counter() || request.at < lowest_) {
+  } else if (!of_this_start && request.boot == kOnlyLookUp) {
+    pending.refusal = "the device has no stamp under this retry key";
+  } else if (of_this_start && (request.at > context_.time.counter() || request.at < lowest_)) {
     pending.refusal = "the counter has never had that reading since the device started";
   } else if (is_overloaded()) {
     pending.refusal =
         std::to_string(waiting_) +
         " requests are already waiting: stamps are being asked for faster than they can be copied";
-  } else {
+  } else if (of_this_start) {
     pending.backed = chooser_.at(request.at);
+  } else {
+    pending.backed.answer = withheld(context_.time.answer(context_.time.counter()));
+    pending.backed.answer.reason = Reason::earlier_capture;
   }
   if (!pending.refusal.empty()) {
     if (!request.retry_key) return context_.refuse(request.ticket, pending.refusal);
     if (only_looking_.size() >= kMaxWaiting) {
-      context_.results.push_back(unknown_key("the device is busy"));
+      context_.results.push_back(not_this_try("the device is busy"));
       context_.results.back().ticket = request.ticket;
       return;
     }
@@ -131,7 +121,7 @@ void StampIssuer::stamp(StampRequest request) {
     ++waiting_;
   }
   if (!request.retry_key) return take_up(std::move(pending));
-  const auto [key, first] = keys_in_progress_.try_emplace(*request.retry_key);
+  const auto [key, first] = in_progress_.try_emplace(names_of(request)[0]);
   if (first) return take_up(std::move(pending));
   key->second.push_back(std::move(pending));
 }
@@ -145,85 +135,32 @@ void StampIssuer::take_up(Pending pending) {
 }
 
 void StampIssuer::look_up(Pending pending) {
-  std::vector<KeyRange> reads;
-  for (const RetryKey& key : keys_of(pending.request)) reads.push_back(keys_under(retry_row_key(key), 1));
-  context_.disk.read(std::move(reads),
-                     [this, known = events_.keys_known(), pending = std::move(pending)](DiskResult& result) {
-                       on_looked_up(pending, known && events_.keys_known(), result);
-                     });
+  const StampRequest request = pending.request;
+  finder_.find(request, [this, pending = std::move(pending)](const std::optional<EarlierTry>& earlier) {
+    if (!earlier) return admit(pending);
+    if (earlier->stored) return reissue(pending.request, *earlier->stored, earlier->id.index);
+    if (earlier->archived) return answer(pending.request, archived(earlier->id));
+    leave_in_doubt(pending.request, earlier->id, disk_doubt(context_.disk.blockage()));
+  });
 }
 
-void StampIssuer::on_looked_up(Pending pending, bool known, const DiskResult& result) {
-  const StampRequest& request = pending.request;
-  for (const RetryKey& key : keys_of(request)) {
-    const Row* blocked = context_.disk.blocked_row(retry_row_key(key));
-    if (const auto id = blocked == nullptr ? std::nullopt : decode_retry(blocked->value))
-      return leave_in_doubt(request, *id, disk_doubt(context_.disk.blockage()));
+void StampIssuer::reissue(const StampRequest& request, const StoredEntry& stored, std::size_t index) {
+  const int copies = watch_.copies_of(stored.entry.log, stored.entry.seq);
+  // Neighbours take nothing from a device that may not stamp.
+  if (!request.refusal.empty() ||
+      (copies > static_cast<int>(kWantedReceipts) && stored.receipts.size() >= kWantedReceipts)) {
+    return answer(request, result_of(stored, index, copies, stored.receipts));
   }
-  if (result.rows.empty())
-    return answer(request, unknown_key("the device cannot read its disk (" + result.error + ")"));
-  const std::vector<Row>& rows = result.rows[0].empty() ? result.rows.back() : result.rows[0];
-  if (const auto id = rows.empty() ? std::nullopt : decode_retry(rows[0].value)) return reissue(request, *id);
-  if (const auto key = rows.empty() ? std::nullopt : decode_recalled(rows[0].value)) {
-    if (key->teller) events_.on_hearsay();
-    return answer(request, key->teller ? hearsay_of(*key->teller, key->id) : gone(key->id, kArchived));
-  }
-  const bool damaged = !rows.empty() || result.skipped_rows;
-  if (known && !damaged) return admit(std::move(pending));
-  if (known && std::exchange(pending.rechecked, true))
-    return answer(request, unknown_key("the device's disk is damaged"));
-  if (known) events_.on_damaged_key();
-  parked_.push_back(std::move(pending));
-  unpark_at_.no_later_than(context_.now + kSecond / 20);
+  // The first try may have been cut off before its copies were made.
+  near_.copy(stored, [this, request, index](const OpenedEntry& entry, const Copied& copied) {
+    answer(request, entry, index, copied);
+  });
 }
 
-void StampIssuer::unpark() {
-  const bool known = events_.keys_known();
-  const bool news = context_.now - looked_up_at_ >= kLookUpEvery && events_.restored() != restored_;
-  if (news) restored_ = events_.restored();
-  if (news) looked_up_at_ = context_.now;
-  for (auto next = parked_.begin(); next != parked_.end();) {
-    const auto pending = next++;
-    const bool overdue = context_.now - pending->came >= kInDoubtAfter;
-    if (!known && !overdue && !news) continue;
-    known || !overdue ? look_up(std::move(*pending))
-                      : answer(pending->request, unknown_key(events_.keys_awaited()));
-    parked_.erase(pending);
-  }
-  unpark_at_ = parked_.empty() ? Deadline() : context_.now + kSecond / 20;
-}
-
-void StampIssuer::reissue(const StampRequest& request, const StampId& id) {
-  store_.load(
-      id.log, {id.seq, id.seq + 1}, Check::signature,
-      [this, request, id](Seq, std::optional<StoredEntry> stored) {
-        if (!stored || id.index >= stored->entry.stamps.size()) {
-          return answer(request,
-                        gone(id, store_.state(id.log).erased.contains(id.seq) ? kArchived
-                                 : !context_.disk.read_failure().empty()      ? "cannot be read just now"
-                                                                              : "is no longer whole here"));
-        }
-        const Stamp& first = stored->entry.stamps[id.index];
-        if (first.digest != request.digest)
-          return fail(request, "this retry key was used for another event, stamped as " + to_string(id));
-        if (!request.label.empty() && first.label != request.label) {
-          return answer(request,
-                        {.error = "this retry key and content were stamped as " + to_string(id) +
-                                  ", with another label. If that is the same event, ask with its label or "
-                                  "none. If this is another event, use another key",
-                         .in_doubt = true});
-        }
-        const int copies = watch_.copies_of(id.log, id.seq);
-        // Neighbours take nothing from a device that may not stamp.
-        if (!request.refusal.empty() ||
-            (copies > static_cast<int>(kWantedReceipts) && stored->receipts.size() >= kWantedReceipts)) {
-          return answer(request, result_of(*stored, id.index, copies, stored->receipts));
-        }
-        // The first try may have been cut off before its copies were made.
-        near_.copy(*stored, [this, request, id](const OpenedEntry& entry, const Copied& copied) {
-          answer(request, entry, id.index, copied);
-        });
-      });
+void StampIssuer::fail(const StampRequest& request, std::string error) {
+  // A device that may not stamp will never know more.
+  const bool unsure = request.retry_key && request.refusal.empty() && !finder_.knows_all();
+  answer(request, unsure ? not_this_try(error) : StampResult{.error = std::move(error)});
 }
 
 void StampIssuer::answer(const StampRequest& request, const OpenedEntry& open, std::size_t index,
@@ -241,12 +178,7 @@ void StampIssuer::leave_in_doubt(const StampRequest& request, const StampId& id,
   ++in_doubt_;
   const std::string how = request.retry_key ? "ask again with the same retry key"
                                             : "get it by that id, and see that it has 3 copies";
-  StampResult result = doubt_of(id, cause, how);
-  if (request.retry_key && is_withheld(id)) {
-    result.id.clear();
-    result.error += ". No disk has it yet, so if the device restarts first, that key gets a new stamp";
-  }
-  answer(request, std::move(result));
+  answer(request, doubt_of(id, cause, how));
 }
 
 void StampIssuer::admit(Pending pending) {
@@ -255,9 +187,9 @@ void StampIssuer::admit(Pending pending) {
   if (const std::string_view cause = context_.disk.blockage(); !cause.empty()) {
     return fail(request, disk_error(cause));
   }
-  for (const RetryKey& key : keys_of(request)) {
-    if (!admitted_keys_.try_emplace(key, request.ticket).second)
-      return answer(request, unknown_key("the device has another request for this event in hand"));
+  for (const EventName& name : names_of(request)) {
+    if (!admitted_.try_emplace(name, request.ticket).second)
+      return answer(request, not_this_try("the device has another request for this event in hand"));
   }
   if (unsealed_.empty()) {
     // Devices that felt the same blast must not all stop gathering at the same instant.
@@ -275,24 +207,21 @@ void StampIssuer::put_out(std::uint64_t ticket, StampResult result) {
 }
 
 void StampIssuer::answer(const StampRequest& request, StampResult result) {
-  for (const RetryKey& key : keys_of(request)) {
-    const auto admitted = admitted_keys_.find(key);
-    if (admitted != admitted_keys_.end() && admitted->second == request.ticket)
-      admitted_keys_.erase(admitted);
+  const std::vector<EventName> names = names_of(request);
+  for (const EventName& name : names) {
+    const auto admitted = admitted_.find(name);
+    if (admitted != admitted_.end() && admitted->second == request.ticket) admitted_.erase(admitted);
   }
-  const auto key = request.retry_key ? keys_in_progress_.find(*request.retry_key) : keys_in_progress_.end();
-  if (key == keys_in_progress_.end()) return put_out(request.ticket, std::move(result));
+  const auto key = names.empty() ? in_progress_.end() : in_progress_.find(names[0]);
+  if (key == in_progress_.end()) return put_out(request.ticket, std::move(result));
   put_out(request.ticket, result);
   std::list<Pending>& repeats = key->second;
   // A refusal may not hold for a later request, but any other answer does.
-  repeats.remove_if([&](const Pending& repeat) {
-    const bool same = (result.error.empty() || result.in_doubt) && repeat.request.digest == request.digest &&
-                      repeat.request.label == request.label;
-    if (same) put_out(repeat.request.ticket, result);
-    return same;
-  });
+  if (result.error.empty() || !result.id.empty()) {
+    for (const Pending& repeat : std::exchange(repeats, {})) put_out(repeat.request.ticket, result);
+  }
   if (repeats.empty()) {
-    keys_in_progress_.erase(key);
+    in_progress_.erase(key);
   } else {
     take_up(std::move(repeats.front()));
     repeats.pop_front();
@@ -317,7 +246,7 @@ void StampIssuer::get(std::uint64_t ticket, const std::string& id) {
       return answer(request, doubt_of(id, disk_doubt(context_.disk.blockage()), "ask again later"));
     const bool damaged = !stored && (seq == id.seq || store_.state(id.log).lost.contains(id.seq));
     if (!stored && !damaged && id.log.device == context_.self() && id.log.boot != context_.boot() &&
-        !events_.keys_known()) {
+        !finder_.knows_all()) {
       return answer(request, {.error = "this device holds no record of " + to_string(id) +
                                        " yet, but may still fetch it back: ask again later",
                               .in_doubt = true});
@@ -365,12 +294,11 @@ Deadline StampIssuer::seal_at() const {
 }
 
 void StampIssuer::run() {
-  if (unpark_at_.due(context_.now)) unpark();
   while (seal_at().due(context_.now)) seal();
   if (!checkpoint_at_.due(context_.now)) return;
   grow_tree();
   checkpoint_at_ = leaves_.empty() ? Deadline() : context_.now + kCheckpointOnMains;
-  if (tree_.size() > 0) events_.on_checkpoint(sign_checkpoint());
+  if (tree_.size() > 0) on_checkpoint_(sign_checkpoint());
 }
 
 void StampIssuer::seal() {
@@ -424,31 +352,16 @@ void StampIssuer::grow_tree() {
     tree_.append(leaves_.front(), context_.scheme());
 }
 
-bool StampIssuer::is_withheld(const StampId& id) const {
-  return id.log == writer_.log() && withheld_.contains(id.seq) &&
-         store_.state(id.log).unwritten.contains(id.seq);
-}
-
-// A retry key goes to the air only once the disk has it, or shows that it may lack it. Otherwise the next
-// start would take the key for a new one.
 void StampIssuer::issue(const std::shared_ptr<Batch>& batch) {
   ++unsynced_;
   const auto uncopied = uncopied_.insert(uncopied_.end(), context_.now);
   const PackedEntry& entry = batch->sealed.parcel;
   store_.put(batch->sealed, {}, false, [this, batch, uncopied, &entry](DiskResult& result) {
     --unsynced_;
-    withheld_ = withheld_ & store_.state(entry.log).unwritten;
-    if (store_.state(entry.log).unwritten.contains(entry.seq) &&
-        (!withheld_.empty() || (!store_.shows_held_up() && !retry_rows(batch->sealed.entry).empty())))
-      withheld_.add({entry.seq, entry.seq + 1});
     // It is signed, and may yet be written, so it cannot be called refused.
     for (std::size_t index = 0; !result.error.empty() && index < batch->requests.size(); ++index)
       leave_in_doubt(batch->requests[index], {entry.log, entry.seq, index}, disk_doubt(result.error));
     if (!result.error.empty()) batch->requests.clear();
-    if (withheld_.contains(entry.seq)) {
-      uncopied_.erase(uncopied);
-      return store_.note_receipts(entry.log, entry.seq, {}, {});
-    }
     near_.copy({batch->sealed}, [this, batch, uncopied](const OpenedEntry&, const Copied& copied) {
       uncopied_.erase(uncopied);
       for (std::size_t index = 0; index < batch->requests.size(); ++index)

@@ -153,17 +153,11 @@ void LogStore::read_again() {
 void LogStore::on_index(DiskIndex index) {
   take_logs(index.logs);
   index.whole ? index_error_.clear() : void(reread_at_ = context_.now + kPassOverAfter);
-  has_rows_ = index.owner || index.has_state || !logs_.empty();
-  // A unit that replaces another has a new key, and its number's past.
-  const bool is_new = unstarted_ && context_.roster().keys(context_.self()).size() == 1;
-  was_lost_ = !has_rows_ && !is_new && index.whole;
-  past_ = was_lost_ ? Past::unknown : Past::whole;
+  was_empty_ = !index.owner && !index.has_state && logs_.empty();
   if (index.owner) {
-    past_ = index.owner->past;
     neighbours_ = index.owner->neighbours;
     capacity_ = index.owner->capacity;
   }
-  if (losses_ > 0 || !index.whole) doubt_past();
   if (losses_ > 0) note_at_ = context_.now;
   loaded_ = true;
   drop_unqualified();
@@ -177,7 +171,6 @@ std::string_view LogStore::read_trouble() const {
 
 void LogStore::write_losses() {
   note_at_.clear();
-  has_rows_ = true;
   context_.disk.flush();
   context_.disk.write({owner()}, DiskQueue::OnFailure::drop, [this, losses = losses_](DiskResult& result) {
     if (result.error.empty()) return context_.disk.note_losses(losses);
@@ -215,7 +208,6 @@ void LogStore::note_room(std::uint64_t free) {
 }
 
 bool LogStore::note_losses(const DiskResult& result) {
-  unstarted_ = unstarted_ || result.unstarted;
   if (loaded_ && result.free_bytes >= kSomeRoom) note_room(*result.free_bytes);
   if (result.losses <= losses_) return false;
   losses_ = result.losses;
@@ -229,51 +221,29 @@ bool LogStore::note_losses(const DiskResult& result) {
   return true;
 }
 
-void LogStore::set_past(Past past) {
-  if (past_ == past) return;
-  doubts_ += loaded_ && past_ == Past::whole ? 1 : 0;
-  past_ = past;
-  owner_saved_ = false;
-  // An empty disk needs no row to say that it is.
-  if (!has_rows_) return;
-  save_owner();
-  context_.disk.flush();
-}
-
-void LogStore::set_neighbours(std::vector<KnownNeighbour> neighbours, bool at_once) {
+void LogStore::set_neighbours(std::vector<DeviceId> neighbours) {
   neighbours.resize(std::min(neighbours.size(), kMaxRememberedNeighbours));
   if (std::exchange(neighbours_, neighbours) != neighbours) owner_saved_ = false;
-  if (!at_once || owner_saved_) return;
-  save_owner();
-  context_.disk.flush();
 }
 
 void LogStore::save_owner() {
   if (owner_saved_) return;
   owner_saved_ = context_.disk.write_lazily(owner(), context_.now);
-  has_rows_ = true;
 }
 
 void LogStore::save_state(Row row, std::function<void(bool durable)> saved) {
   if (loaded_) save_owner();
-  const auto rows = [this, row = std::move(row)] {
-    // A disk that has this row alone would pass for a whole one.
-    return may_lack_entries() ? std::vector{row, owner()} : std::vector{row};
-  };
-  const auto done = [this, rows, saved = std::move(saved), turn = ++states_saved_](DiskResult& result) {
+  const auto done = [this, row, saved = std::move(saved), turn = ++states_saved_](DiskResult& result) {
     if (result.error.empty() || turn != states_saved_) return saved(result.error.empty());
     // A full disk may still change the rows that it has.
     owner_saved_ = false;
-    context_.disk.write_alone({}, rows(), [saved](DiskResult& alone) { saved(alone.error.empty()); });
+    context_.disk.write_alone({}, {row}, [saved](DiskResult& alone) { saved(alone.error.empty()); });
   };
-  context_.disk.write(rows(), DiskQueue::OnFailure::drop, done);
+  context_.disk.write({std::move(row)}, DiskQueue::OnFailure::drop, done);
 }
 
 Row LogStore::owner() const {
-  const bool stamps_held_up =
-      std::ranges::any_of(held_up_, [](const Put& put) { return put.entry.log.stream == Stream::stamps; });
-  return owner_row({context_.self(), context_.roster().authority(),
-                    std::max(past_, stamps_held_up ? Past::partial : Past::whole), capacity_, neighbours_});
+  return owner_row({context_.self(), context_.roster().authority(), capacity_, neighbours_});
 }
 
 // It keeps pace with the times of the device's own stamps, so those can place a log that comes back.
@@ -363,11 +333,6 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
   order_followers(log.boot);
 }
 
-void LogStore::put_keys(std::vector<Row> rows, DiskQueue::Done done) {
-  save_owner();
-  context_.disk.write(std::move(rows), DiskQueue::OnFailure::drop, std::move(done));
-}
-
 // One bad page must not cost all the entries that share a blob, as the device's own may have no other copy.
 // Rows lie in the order of their writing, and readers take the first sound row under a blob's key.
 void LogStore::add_blobs(Put& put, std::vector<Row>& rows) {
@@ -403,15 +368,6 @@ void LogStore::on_put(Put put, DiskResult& result, const DiskQueue::Done& done) 
     // Its block may lose any blob while it waits.
     context_.disk.keep_too(std::exchange(put.left_out, {}));
     held_up_.push_back(std::move(put));
-    // Its neighbours are about to be the only ones that have it. A full disk may still change a row that it
-    // has.
-    if (log.stream == Stream::stamps && done) {
-      return context_.disk.write_alone({}, {owner()}, [this, done, result](DiskResult& marked) mutable {
-        owner_saved_ = owner_saved_ && marked.error.empty();
-        shows_held_up_ = (shows_held_up_ || marked.error.empty()) && !held_up_.empty();
-        done(result);
-      });
-    }
   } else {
     update(log, [&](LogState& changed) {
       changed.bytes -= std::min(put.bytes, changed.bytes);
@@ -426,8 +382,6 @@ void LogStore::on_put(Put put, DiskResult& result, const DiskQueue::Done& done) 
 bool LogStore::note_held_up_written() {
   if (held_up_.empty() || !context_.disk.blockage().empty()) return false;
   for (const Put& put : std::exchange(held_up_, {})) note_written(put);
-  shows_held_up_ = owner_saved_ = false;
-  save_owner();
   context_.disk.flush();
   return true;
 }
@@ -727,22 +681,6 @@ Row LogStore::row_without(const LogId& log, const RangeSet& places, std::uint64_
 void LogStore::note_erased(const LogId& log, const RangeSet& places, std::uint64_t bytes) {
   update(log, [&](LogState& changed) { erase_from(changed, places, bytes); });
   if (!places.empty()) events_.on_erased(log);
-}
-
-void LogStore::want_back(const LogId& log) {
-  const RangeSet places = state(log).erased & held_once(state(log).copies, Copy::Kind::near);
-  if (places.empty()) return;
-  update(log, [&](LogState& changed) {
-    changed.erased = changed.erased - places;
-    changed.lost = changed.lost | places;
-    changed.released = changed.released | places;
-  });
-}
-
-void LogStore::stop_wanting(const LogId& log) {
-  const LogState& known = state(log);
-  const RangeSet places = (known.lost & known.released) - held_once(known.copies, Copy::Kind::near);
-  if (!places.empty()) update(log, [&](LogState& changed) { erase_from(changed, places, 0); });
 }
 
 void LogStore::note_keys(const LogId& log, std::uint64_t keys, std::uint64_t bytes) {

@@ -65,22 +65,11 @@ class LogStore {
   /// later.
   void begin_collection();
 
-  /// The disk was empty or damaged, or has been found to be old, and not all neighbours have been heard
-  /// since.
-  [[nodiscard]] bool may_lack_entries() const { return past_ != Past::whole; }
-  [[nodiscard]] Past past() const { return past_; }
-  void doubt_past() { set_past(std::max(past_, Past::partial)); }
-  /// How often it has come to lack entries since it was opened.
-  [[nodiscard]] std::uint32_t doubts() const { return doubts_; }
-  /// The neighbours have given back all that can be had.
-  void settle_past() { set_past(Past::whole); }
-  /// Whether a later start would know that entries which are held up may be with the neighbours.
-  [[nodiscard]] bool shows_held_up() const {
-    return shows_held_up_ || (was_lost_ && !context_.disk.has_written());
-  }
+  /// It had no row at this start, so the device is new or has lost its disk.
+  [[nodiscard]] bool was_empty() const { return was_empty_; }
   /// The device remembers its neighbours, so that it can tell who is missing after a power cut.
-  [[nodiscard]] const std::vector<KnownNeighbour>& neighbours() const { return neighbours_; }
-  void set_neighbours(std::vector<KnownNeighbour> neighbours, bool at_once);
+  [[nodiscard]] const std::vector<DeviceId>& neighbours() const { return neighbours_; }
+  void set_neighbours(std::vector<DeviceId> neighbours);
   /// Writes the timekeeper's row, even if the rows that would share its write do not fit.
   void save_state(Row row, std::function<void(bool durable)> saved);
   /// The largest that the store has had room to be. Absent if the disk has been full for as long as is known.
@@ -92,8 +81,6 @@ class LogStore {
   /// device's own entries are written again until they stay. A `fork` goes beside the entry already in its
   /// place.
   void put(const OpenedEntry& open, const std::vector<Receipt>& receipts, bool fork, DiskQueue::Done done);
-  /// Stores rows of retry keys that have no entry here.
-  void put_keys(std::vector<Row> rows, DiskQueue::Done done);
   /// Notes any damage that it meets on the way, and any entry that proves whole after all.
   void load(const LogId& log, RangeSet::Range span, Check check, Loaded then);
   /// Keeps a verified checkpoint, if it is the largest so far of a log that is here.
@@ -131,11 +118,6 @@ class LogStore {
   /// The row of the index that would be true once these places were erased.
   [[nodiscard]] Row row_without(const LogId& log, const RangeSet& places, std::uint64_t bytes) const;
   void note_erased(const LogId& log, const RangeSet& places, std::uint64_t bytes);
-  /// The erased entries that neighbours still hold are to be fetched again, as if they were lost. They are
-  /// owed no copies.
-  void want_back(const LogId& log);
-  /// Undoes that for those which no neighbour has after all.
-  void stop_wanting(const LogId& log);
   /// The disk has so many rows of a log's retry keys, and is owed no more. Erasing others freed `bytes`.
   void note_keys(const LogId& log, std::uint64_t keys, std::uint64_t bytes = 0);
   /// Drops a log from the index, and returns the keys to erase.
@@ -186,7 +168,6 @@ class LogStore {
     bool repair = false;
   };
 
-  void set_past(Past past);
   void on_index(DiskIndex index);
   void take_logs(LogIndex& logs);
   void read_again();
@@ -230,14 +211,9 @@ class LogStore {
   Deadline note_at_;  ///< When the disk is next told what follows from its losses.
   std::set<LogId> with_unread_;
   std::uint32_t losses_ = 0;
-  bool has_rows_ = false;
   bool owner_saved_ = false;
-  Past past_ = Past::whole;
-  std::uint32_t doubts_ = 0;
-  bool unstarted_ = false;
-  bool was_lost_ = false;  ///< It was empty at the start, which shows until something is written.
-  bool shows_held_up_ = false;
-  std::vector<KnownNeighbour> neighbours_;
+  bool was_empty_ = false;
+  std::vector<DeviceId> neighbours_;
   std::uint64_t capacity_ = 0;
   bool collecting_ = false;
   std::vector<Put> held_up_;

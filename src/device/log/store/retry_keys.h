@@ -1,5 +1,4 @@
-// Retry keys: the note in which an entry signs those of its stamps, so that they last as long as any copy of
-// it, and the rows that find a stamp by its key.
+// The rows that find a stamp by the name of its event. Version 0.4 filed them under the bare retry key.
 #pragma once
 
 #include "device/log/requests.h"
@@ -7,10 +6,10 @@
 
 namespace meshtime {
 
-inline Bytes retry_row_key(const RetryKey& key) {
+inline Bytes retry_row_key(const EventName& event) {
   Writer out;
   out.raw(table_key(Table::retries));
-  out.raw(key);
+  out.raw(event);
   return out.take();
 }
 
@@ -32,56 +31,10 @@ inline std::optional<StampId> decode_retry(ByteView value) {
   return in.done() ? std::optional(id) : std::nullopt;
 }
 
-/// The row of a key that came back from holders without its entry.
-struct RecalledKey {
-  StampId id;
-  Nanos date = 0;                  ///< As the holder has it. The oldest are forgotten first.
-  std::optional<DeviceId> teller;  ///< Absent once two have said the same.
-};
-
-inline Bytes encode_recalled(const RecalledKey& key) {
-  Writer out;
-  out.raw(encode_retry(key.id));
-  out.word(static_cast<std::uint64_t>(key.date));
-  out.varint(key.teller ? *key.teller + 1 : 0);
-  return out.take();
-}
-
-inline std::optional<RecalledKey> decode_recalled(ByteView value) {
-  Reader in(value);
-  RecalledKey key{read_retry(in), static_cast<Nanos>(in.word<std::uint64_t>())};
-  if (const std::uint64_t teller = in.varint(kMaxDevices + 1); teller > 0)
-    key.teller = static_cast<DeviceId>(teller - 1);
-  return in.done() ? std::optional(key) : std::nullopt;
-}
-
-/// Adds a key to the entry's note, for the stamp that is added next.
-inline void note_retry_key(Entry& entry, const RetryKey& key) {
-  if (entry.notes.empty()) entry.notes.push_back({NoteKind::retry_keys});
-  Bytes& body = entry.notes[0].body;
-  body.push_back(static_cast<std::uint8_t>(entry.stamps.size()));
-  body.insert(body.end(), key.begin(), key.end());
-}
-
-struct KeyedStamp {
-  RetryKey key{};
-  StampId id;
-};
-
-inline std::vector<KeyedStamp> keyed_stamps(const Entry& entry) {
-  std::vector<KeyedStamp> stamps;
-  for (const Note& note : entry.notes) {
-    for (Reader in(note.body); note.kind == NoteKind::retry_keys && in.rest().size() > sizeof(RetryKey);) {
-      const StampId id{entry.log, entry.seq, in.byte()};
-      stamps.push_back({in.array<sizeof(RetryKey)>(), id});
-    }
-  }
-  return stamps;
-}
-
 inline std::vector<Row> retry_rows(const Entry& entry) {
   std::vector<Row> rows;
-  for (const auto& [key, id] : keyed_stamps(entry)) rows.push_back({retry_row_key(key), encode_retry(id)});
+  for (const auto& [event, id] : keyed_stamps(entry))
+    rows.push_back({retry_row_key(event), encode_retry(id)});
   return rows;
 }
 

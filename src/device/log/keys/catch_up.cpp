@@ -1,0 +1,79 @@
+#include "device/log/keys/catch_up.h"
+
+#include <algorithm>
+
+namespace meshtime {
+namespace {
+
+constexpr std::size_t kMostDevices = 256;
+constexpr std::size_t kSoughtAtOnce = 6;
+constexpr Nanos kSoughtForRounds = 20;
+
+}  // namespace
+
+void CatchUp::note(DeviceId neighbour, std::optional<Nanos> known_for) {
+  if (roll_called_ || answered_.size() == kMostDevices) return;
+  const Nanos uptime = context_.now.ns;
+  remembered_ = remembered_ || known_for > uptime + uptime / 1000 + kSecond;
+  if (answered_.insert(neighbour).second && sought_until_.contains(neighbour))
+    searching_until_ = context_.now + kLongestWait;
+}
+
+bool CatchUp::is_unasked(DeviceId device) const {
+  return device != context_.self() && !answered_.contains(device) && !context_.is_revoked(device);
+}
+
+std::vector<DeviceId> CatchUp::to_seek() const {
+  std::vector<DeviceId> sought;
+  for (const auto& [device, until] : sought_until_) {
+    if (is_unasked(device) ? context_.now < until : restorer_.needs(device)) sought.push_back(device);
+  }
+  return sought;
+}
+
+void CatchUp::search() {
+  std::size_t sought = to_seek().size();
+  const Uptime until = context_.now + kSoughtForRounds * context_.air.beacon_period();
+  for (const RadioPeer& peer : context_.peers()) {
+    for (const DeviceId device : surroundings_.heard_by(peer.device)) {
+      if (sought >= kSoughtAtOnce || sought_until_.size() == kMostDevices) return;
+      if (is_unasked(device) && context_.peer(device) == nullptr &&
+          sought_until_.emplace(device, until).second)
+        ++sought;
+    }
+  }
+}
+
+void CatchUp::run() {
+  // A vehicle's holders may be anywhere.
+  if (roll_called_ || context_.is_vehicle(context_.self())) return;
+  for (const RadioPeer& peer : context_.peers()) {
+    if (!peer.vehicle && met_.size() < kMostDevices) met_.emplace(peer.device, context_.now);
+  }
+  if (!context_.neighbours_asked) return;
+  if (has_lost_some()) search();
+  std::set<DeviceId> missing(store_.neighbours().begin(), store_.neighbours().end());
+  for (const auto& [device, when] : met_) missing.insert(device);
+  std::erase_if(missing, [this](DeviceId device) { return !is_unasked(device); });
+  const bool searched = !has_lost_some() || (surroundings_.knows_places() && to_seek().empty());
+  roll_called_ =
+      !answered_.empty() && missing.size() < kWantedReceipts && searched && !restorer_.lacks_stamps();
+  if (!roll_called_) return;
+  answered_.clear();
+  met_.clear();
+  sought_until_.clear();
+}
+
+bool CatchUp::is_under_way() const {
+  if (!context_.neighbours_asked || restorer_.is_fetching_stamps()) return true;
+  if (roll_called_ || context_.is_vehicle(context_.self())) return false;
+  const auto may_yet_answer = [&](const RadioPeer& peer) {
+    const auto met = met_.find(peer.device);
+    return !peer.vehicle && is_unasked(peer.device) &&
+           (met == met_.end() ? met_.size() < kMostDevices : context_.now - met->second < kLongestWait);
+  };
+  return std::ranges::any_of(context_.peers(), may_yet_answer) ||
+         (context_.now < searching_until_ && !to_seek().empty());
+}
+
+}  // namespace meshtime

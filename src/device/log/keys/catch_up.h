@@ -1,0 +1,50 @@
+// After a start, finds out whether the neighbours in reach hold entries that this disk has lost.
+#pragma once
+
+#include "device/log/exchange/restorer.h"
+#include "device/net/surroundings.h"
+
+namespace meshtime {
+
+/// No disk can tell that it is old, so this follows every start. Nothing waits for a device out of reach.
+class CatchUp {
+ public:
+  /// Nothing is held up for longer than this: not the time, and no stamp.
+  static constexpr Nanos kLongestWait = 12 * kSecond;
+
+  CatchUp(const Context& context, const LogStore& store, const Restorer& restorer,
+          const net::Surroundings& surroundings)
+      : context_(context), store_(store), restorer_(restorer), surroundings_(surroundings) {}
+
+  /// The neighbour has listed all that it holds. An empty disk is also told how long it may have been known.
+  void note(DeviceId neighbour, std::optional<Nanos> known_for);
+  /// About once a second.
+  void run();
+
+  /// Neighbours in reach are still listing or returning entries, so a short wait may find a retry key.
+  [[nodiscard]] bool is_under_way() const;
+  /// At most one known neighbour has not answered, and all that the others listed is back. Each stamp has two
+  /// holders, so only one that was left with strangers can be missing.
+  [[nodiscard]] bool is_complete() const { return roll_called_ && !restorer_.lacks_stamps(); }
+  [[nodiscard]] bool has_lost_some() const { return remembered_ || restorer_.restored() > 0; }
+  /// In a crowd the radio has partners, who need not be the old holders. So a disk that has lost entries asks
+  /// for all those that its neighbours hear, a few at a time.
+  [[nodiscard]] std::vector<DeviceId> to_seek() const;
+
+ private:
+  [[nodiscard]] bool is_unasked(DeviceId device) const;
+  void search();
+
+  const Context& context_;
+  const LogStore& store_;
+  const Restorer& restorer_;
+  const net::Surroundings& surroundings_;
+  bool remembered_ = false;  ///< By a neighbour, from before this start.
+  bool roll_called_ = false;
+  std::set<DeviceId> answered_;
+  std::map<DeviceId, Uptime> met_;
+  std::map<DeviceId, Uptime> sought_until_;
+  Uptime searching_until_;  ///< The search has lately found somebody.
+};
+
+}  // namespace meshtime

@@ -1,0 +1,107 @@
+#include "device/log/keys/try_finder.h"
+
+#include "device/log/store/retry_keys.h"
+
+namespace meshtime {
+namespace {
+
+constexpr Nanos kPollEvery = kSecond / 20;
+constexpr Nanos kLookAgainAfter = 2 * kSecond;
+
+}  // namespace
+
+std::vector<RetryKey> keys_of(const StampRequest& request) {
+  if (!request.retry_key) return {};
+  if (!request.second_key || request.second_key == request.retry_key) return {*request.retry_key};
+  return {*request.retry_key, *request.second_key};
+}
+
+std::vector<EventName> names_of(const StampRequest& request) {
+  std::vector<EventName> names;
+  for (const RetryKey& key : keys_of(request))
+    names.push_back(event_name(key, request.digest, request.label));
+  return names;
+}
+
+bool TryFinder::is_settled() const {
+  return keys_.is_whole() && !store_.is_rereading() && !catch_up_.is_under_way();
+}
+
+bool TryFinder::knows_all() const {
+  const auto is_whole = [](const auto& log) {
+    return log.first.stream != Stream::stamps || (log.second.lost.empty() && log.second.unread.empty());
+  };
+  return is_settled() && catch_up_.is_complete() && store_.lists_all() &&
+         context_.disk.read_failure().empty() && std::ranges::all_of(store_.own_logs(), is_whole);
+}
+
+void TryFinder::find(const StampRequest& request, Found found) {
+  look({request, std::move(found), context_.now + CatchUp::kLongestWait});
+}
+
+void TryFinder::look(Search search) {
+  search.looked_at = context_.now;
+  search.settled = is_settled();
+  std::vector<KeyRange> reads;
+  for (const auto& names : {names_of(search.request), keys_of(search.request)}) {
+    for (const EventName& name : names) reads.push_back(keys_under(retry_row_key(name), 1));
+  }
+  context_.disk.read(reads, [this, reads, search = std::move(search)](DiskResult& result) mutable {
+    on_rows(std::move(search), reads, result);
+  });
+}
+
+void TryFinder::on_rows(Search search, const std::vector<KeyRange>& reads, const DiskResult& result) {
+  for (const KeyRange& read : reads) {
+    const Row* blocked = context_.disk.blocked_row(read.from);
+    if (const auto id = blocked == nullptr ? std::nullopt : decode_retry(blocked->value))
+      return search.found(EarlierTry{*id});
+  }
+  search.settled = search.settled && !result.rows.empty();
+  bool damaged = result.skipped_rows;
+  for (std::size_t i = 0; i < result.rows.size(); ++i) {
+    if (result.rows[i].empty()) continue;
+    const bool is_exact = i < reads.size() / 2;
+    if (const auto id = decode_retry(result.rows[i][0].value)) return load(std::move(search), *id, is_exact);
+    damaged = damaged || is_exact;
+  }
+  if (damaged && !search.rechecked && keys_.is_whole()) keys_.check();
+  on_miss(std::move(search), damaged);
+}
+
+void TryFinder::load(Search search, const StampId& id, bool is_exact) {
+  store_.load(id.log, {id.seq, id.seq + 1}, Check::signature,
+              [this, id, is_exact, search = std::move(search)](Seq, std::optional<StoredEntry> stored) {
+                const bool erased = store_.state(id.log).erased.contains(id.seq);
+                if (!stored && erased && is_exact)
+                  return search.found(EarlierTry{.id = id, .archived = true});
+                if (!stored || id.index >= stored->entry.stamps.size()) return on_miss(search, !erased);
+                const Stamp& stamp = stored->entry.stamps[id.index];
+                if (stamp.digest != search.request.digest || stamp.label != search.request.label)
+                  return on_miss(search, false);
+                search.found(EarlierTry{id, std::move(stored)});
+              });
+}
+
+void TryFinder::on_miss(Search search, bool met_damage) {
+  const bool may_mend = met_damage && !std::exchange(search.rechecked, true);
+  if (context_.now >= search.give_up_at || (search.settled && is_settled() && !may_mend))
+    return search.found(std::nullopt);
+  waiting_.push_back(std::move(search));
+  look_at_.no_later_than(context_.now + kPollEvery);
+}
+
+void TryFinder::run() {
+  if (!look_at_.due(context_.now)) return;
+  const bool settled = is_settled();
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
+    const auto search = next++;
+    if (!settled && context_.now < std::min(search->give_up_at, search->looked_at + kLookAgainAfter))
+      continue;
+    look(std::move(*search));
+    waiting_.erase(search);
+  }
+  look_at_ = waiting_.empty() ? Deadline() : context_.now + kPollEvery;
+}
+
+}  // namespace meshtime

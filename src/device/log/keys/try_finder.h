@@ -1,0 +1,64 @@
+// Looks on this disk for an earlier try of a keyed event.
+#pragma once
+
+#include <list>
+
+#include "device/log/keys/catch_up.h"
+#include "device/log/keys/key_book.h"
+
+namespace meshtime {
+
+/// One that is neither `stored` nor `archived` is signed, and held up by a failing disk.
+struct EarlierTry {
+  StampId id;
+  std::optional<StoredEntry> stored;
+  bool archived = false;
+};
+
+std::vector<RetryKey> keys_of(const StampRequest& request);
+/// One for each of its keys.
+std::vector<EventName> names_of(const StampRequest& request);
+
+/// A try that is missed costs only a second stamp, which every inquiry folds into the first. So a miss is
+/// looked up again only while entries are coming back, and for at most `CatchUp::kLongestWait`.
+class TryFinder {
+ public:
+  using Found = std::function<void(const std::optional<EarlierTry>&)>;
+
+  TryFinder(Context& context, LogStore& store, KeyBook& keys, const CatchUp& catch_up)
+      : context_(context), store_(store), keys_(keys), catch_up_(catch_up) {}
+
+  /// `found` is called once, and later.
+  void find(const StampRequest& request, Found found);
+  /// Nothing suggests that the device has made a stamp which it cannot find.
+  [[nodiscard]] bool knows_all() const;
+
+  void run();
+  [[nodiscard]] Deadline next_timer() const { return look_at_; }
+
+ private:
+  struct Search {
+    StampRequest request;
+    Found found;
+    Uptime give_up_at;
+    Uptime looked_at;
+    bool settled = false;    ///< Nothing was coming back when this look began.
+    bool rechecked = false;  ///< It has met damage, and had that looked into.
+  };
+
+  [[nodiscard]] bool is_settled() const;
+  void look(Search search);
+  void on_rows(Search search, const std::vector<KeyRange>& reads, const DiskResult& result);
+  /// A row of version 0.4 does not show the label, so only its record can tell that it is this event's.
+  void load(Search search, const StampId& id, bool is_exact);
+  void on_miss(Search search, bool met_damage);
+
+  Context& context_;
+  LogStore& store_;
+  KeyBook& keys_;
+  const CatchUp& catch_up_;
+  std::list<Search> waiting_;
+  Deadline look_at_;
+};
+
+}  // namespace meshtime
