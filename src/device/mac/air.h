@@ -12,10 +12,19 @@
 
 namespace meshtime {
 
-/// Strict classes, the highest first, below the beacons. Each lower one has a small floor.
-enum class Priority : std::uint8_t { groups, stamps, health, bulk };
-inline constexpr std::size_t kPriorities = 4;
+/// The classes of message, the highest first. All are below the beacons.
+enum class Priority : std::uint8_t {
+  groups,   ///< Votes, lines and whatever else the time depends on.
+  alarms,   ///< Kept for urgent stamps.
+  stamps,   ///< New entries and their receipts, for which a client waits.
+  health,   ///< Reports, and the answers to the classes below.
+  exposed,  ///< Records that one fall could still take.
+  bulk
+};
+inline constexpr std::size_t kPriorities = 6;
 constexpr bool is_low(Priority priority) { return priority > Priority::stamps; }
+/// These take whatever air is left, so their senders are told to slow down.
+constexpr bool is_paced(Priority priority) { return priority > Priority::health; }
 
 /// The most that one message holds, on any radio.
 inline constexpr std::size_t kMaxMessageBytes = 16'384;

@@ -8,7 +8,7 @@ namespace meshtime {
 namespace {
 
 // The first byte has the version, then a marker bit whose place gives the kind, then that kind's flags.
-constexpr unsigned kVersion = 0x80;
+constexpr unsigned kVersion = 0xA0;
 constexpr unsigned kVersionMask = 0xE0;
 constexpr unsigned kTurn = 0x10;
 constexpr unsigned kPiece = 0x08;
@@ -17,9 +17,9 @@ constexpr unsigned kMiddle = 0x02;
 constexpr unsigned kTwoBits = 0x03;
 constexpr unsigned kAnnounces = 0x04;
 constexpr unsigned kSleeps = 0x08;
-constexpr unsigned kMore = 0x04;
+constexpr unsigned kThreeBits = 0x07;
 constexpr unsigned kKindShift = 5;
-constexpr std::size_t kFewPiecesBytes = 63 * (kMinFrameBytes - 11);  // Their indexes take one byte.
+constexpr std::size_t kFewPiecesBytes = 31 * (kMinFrameBytes - 11);  // Their indexes take one byte.
 
 void put(Writer& out, unsigned bits) { out.byte(static_cast<std::uint8_t>(bits)); }
 std::uint8_t take(unsigned byte, unsigned mask) { return static_cast<std::uint8_t>(byte & mask); }
@@ -27,10 +27,13 @@ unsigned bit(bool set, unsigned which) { return set ? which : 0; }
 DeviceId read_device(Reader& in) { return static_cast<DeviceId>(in.varint(kMaxDevices)); }
 std::size_t varint_bytes(DeviceId number) { return (std::bit_width(number | 1U) + 6U) / 7U; }
 
+Priority read_class(unsigned number, Reader& in) {
+  if (number >= kPriorities) in.fail();
+  return static_cast<Priority>(number);
+}
+
 PieceFrame read_piece(unsigned head, Reader& in) {
-  PieceFrame frame{.priority = static_cast<Priority>(head & kTwoBits),
-                   .more = (head & kMore) != 0,
-                   .mine = in.word<MineTag>()};
+  PieceFrame frame{.priority = read_class(head & kThreeBits, in), .mine = in.word<MineTag>()};
   frame.from = read_device(in);
   if (const DeviceId to = read_device(in); to != 0) frame.to = to - 1;
   const unsigned name = in.byte();
@@ -38,20 +41,20 @@ PieceFrame read_piece(unsigned head, Reader& in) {
   frame.kind = static_cast<MessageKind>(name >> kKindShift);
   if (frame.kind > MessageKind::greeting) in.fail();
   frame.serial = take(name, kSerials - 1U);
-  frame.index = place / 2;
+  frame.index = place / 4;
+  frame.more = (place & 2U) != 0;
   frame.last = place % 2 != 0;
   frame.bytes = in.rest();
   return frame;
 }
 
 AnswerFrame read_answer(unsigned head, Reader& in) {
-  AnswerFrame frame{.priority = static_cast<Priority>(head & kTwoBits), .mine = in.word<MineTag>()};
+  AnswerFrame frame{.sleeps = (head & 1U) != 0, .more = (head & 2U) != 0, .mine = in.word<MineTag>()};
   frame.from = read_device(in);
   frame.to = read_device(in);
   const unsigned name = in.byte();
   frame.serial = take(name, kSerials - 1U);
-  frame.sleeps = (name & kSerials) != 0;
-  frame.more = (name & 2U * kSerials) != 0;
+  frame.priority = read_class(name >> kKindShift, in);
   const std::size_t state = in.varint(kMaxMessageBytes);
   frame.held = state / 2;
   frame.refused = state % 2 != 0;
@@ -102,12 +105,12 @@ Bytes encode(const MiddleFrame& frame) {
 Bytes encode(const PieceFrame& frame) {
   Writer out;
   out.reserve(piece_header_bytes(frame.from, frame.to) + frame.bytes.size());
-  put(out, kVersion | kPiece | static_cast<unsigned>(frame.priority) | bit(frame.more, kMore));
+  put(out, kVersion | kPiece | static_cast<unsigned>(frame.priority));
   out.word(frame.mine);
   out.varint(frame.from);
   out.varint(frame.to ? *frame.to + 1 : 0);
   put(out, static_cast<unsigned>(frame.kind) << kKindShift | frame.serial);
-  out.varint(2 * frame.index + bit(frame.last, 1));
+  out.varint(4 * frame.index + bit(frame.more, 2) + bit(frame.last, 1));
   out.raw(frame.bytes);
   return out.take();
 }
@@ -115,11 +118,11 @@ Bytes encode(const PieceFrame& frame) {
 Bytes encode(const AnswerFrame& frame) {
   Writer out;
   out.reserve(kAnswerBytes);
-  put(out, kVersion | kAnswer | static_cast<unsigned>(frame.priority));
+  put(out, kVersion | kAnswer | bit(frame.sleeps, 1) | bit(frame.more, 2));
   out.word(frame.mine);
   out.varint(frame.from);
   out.varint(frame.to);
-  put(out, frame.serial | bit(frame.sleeps, kSerials) | bit(frame.more, 2U * kSerials));
+  put(out, static_cast<unsigned>(frame.priority) << kKindShift | frame.serial);
   out.varint(2 * frame.held + bit(frame.refused, 1));
   if (frame.awaits != 0) out.byte(frame.awaits);
   return out.take();

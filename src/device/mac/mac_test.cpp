@@ -242,7 +242,7 @@ TEST(Frames, OtherVersionsAndRandomBytesAreHarmless) {
   TestAir air(2);
   for (std::uint64_t seed = 0; seed < 5000; ++seed) {
     Bytes frame = numbered(1 + seed % 20, seed);
-    frame[0] = static_cast<std::uint8_t>(0x80 | (frame[0] & 0x1F));
+    frame[0] = static_cast<std::uint8_t>(0xA0 | (frame[0] & 0x1F));
     air.inject(1, frame);
     frame.insert(frame.begin() + 1, sizeof(MineTag), 0);
     air.inject(1, frame);

@@ -11,7 +11,7 @@ namespace meshtime {
 enum class Waiting : std::uint8_t { nothing, work_or_back_off, beacons, cell, answer, announcement };
 
 struct AirReport {
-  std::array<std::uint64_t, kPriorities> messages{};  ///< By class.
+  std::array<std::uint64_t, 4> messages{};  ///< For groups, for stamps, for health, and in bulk.
   Waiting next_frame = Waiting::nothing;
 };
 

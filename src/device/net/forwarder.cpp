@@ -25,7 +25,15 @@ bool is_own(const Packet& packet, std::uint8_t serial) {
 
 }  // namespace
 
-void Forwarder::send(Packet packet, Nanos linger) { send_for(std::nullopt, std::move(packet), linger); }
+void Forwarder::send(Packet packet, Nanos linger) {
+  if (is_own(packet, packet.serial)) windows_.on_sent(packet, context_.now);
+  send_for(std::nullopt, std::move(packet), linger);
+}
+
+Allowance Forwarder::allowance(const Heading& heading, Priority priority) const {
+  const Deadline opens = windows_.opens_at(heading.rule, priority);
+  return opens.due(context_.now) ? Allowance{context_.usual_bytes()} : Allowance{0, opens};
+}
 
 void Forwarder::send_for(Cause cause, Packet packet, Nanos linger) {
   const Uptime until =
@@ -40,6 +48,8 @@ void Forwarder::on_message(DeviceId from, ByteView message) {
     Packet packet = read_packet(in);
     if (!in.ok() || from == context_.self() || from >= context_.roster().size()) return;
     if (is_unasked(packet, from)) continue;
+    if (packet.topic == Topic::answer && packet.heading.ahead.empty())
+      windows_.on_ended(packet.serial, packet.crowded, context_.now);
     if (packet.topic == Topic::request) packet.behind.push_back(from);
     const bool direct =
         packet.heading.rule == Rule::along && packet.heading.ahead.empty() && packet.behind.size() < 2;
@@ -113,7 +123,7 @@ std::optional<Step> Forwarder::next_step(const Waiting& waiting) const {
     return Step{heading.gateway};
   Path not_to = waiting.tried;
   not_to.insert(not_to.end(), packet.behind.begin(), packet.behind.end());
-  if (packet.priority != Priority::bulk || heading.lane.number != 0)
+  if (!is_paced(packet.priority) || heading.lane.number != 0)
     return routes_.step(heading.gateway, heading.lane, not_to);
   // Records take the longest step, so that those of two neighbours go on side by side.
   return routes_.step(heading.gateway, heading.lane, not_to,
@@ -132,9 +142,9 @@ void Forwarder::route(Waiting waiting) {
   if (here || (away && !step && waiting.tried.empty() && surroundings_.knows_places()))
     return arrived_.push_back(std::move(packet));
   if (!step || !has_room(waiting)) return fail(packet, waiting.cause);
-  if (packet.priority == Priority::bulk && packet.topic == Topic::request && !packet.behind.empty())
+  if (is_paced(packet.priority) && packet.topic == Topic::request && !packet.behind.empty())
     packet.crowded =
-        packet.crowded || queued(Priority::bulk, false) > kQueueBeforeMarking * context_.usual_bytes();
+        packet.crowded || queued(packet.priority, false) > kQueueBeforeMarking * context_.usual_bytes();
   waiting.tried.push_back(step->to);
   if (is_own(packet, packet.serial)) asked_[packet.serial] = waiting.tried;
   waiting.token = 0;
@@ -151,6 +161,7 @@ bool Forwarder::holds(std::uint8_t serial) const {
 }
 
 void Forwarder::cancel(std::uint8_t serial) {
+  windows_.on_ended(serial, true, context_.now);
   const auto own =
       std::ranges::find_if(queue_, [&](const Waiting& one) { return is_own(one.packet, serial); });
   if (own == queue_.end()) return;
@@ -253,8 +264,8 @@ void Forwarder::run() {
     retry_at_ = context_.now;
   }
   // Only packets that go inward push back, as those that go opposite ways would wait for each other.
-  const bool room = queued(Priority::bulk, true) < kQueueBeforeRefusing * context_.usual_bytes();
-  if (std::exchange(accepting_, room) != room) context_.air.set_accepting(Priority::bulk, room);
+  for (const Priority priority : {Priority::exposed, Priority::bulk})
+    context_.air.set_accepting(priority, queued(priority, true) < kQueueBeforeRefusing * context_.usual_bytes());
 }
 
 Deadline Forwarder::next_timer() const {

@@ -4,8 +4,8 @@
 #include <functional>
 #include <list>
 
-#include "device/net/packet.h"
 #include "device/net/surroundings.h"
+#include "device/net/windows.h"
 
 namespace meshtime::net {
 
@@ -35,7 +35,9 @@ class Forwarder {
   void send(Packet packet, Nanos linger = 0);
   /// The same, within the ration of its cause.
   void send_for(Cause cause, Packet packet, Nanos linger = 0);
-  /// Takes back a request of this device's, if it has not left.
+  /// Ask before each request that can wait.
+  [[nodiscard]] Allowance allowance(const Heading& heading, Priority priority) const;
+  /// Ends a request of this device's, and takes it back if it has not left.
   void cancel(std::uint8_t serial);
   /// Whether a request of this device's has yet to reach the first neighbour.
   [[nodiscard]] bool holds(std::uint8_t serial) const;
@@ -77,8 +79,8 @@ class Forwarder {
   Queue queue_;
   std::list<Packet> arrived_;
   std::map<std::uint8_t, Path> asked_;  ///< The neighbours that were given each request of this device's.
+  Windows windows_;
   std::uint64_t last_token_ = 0;
-  bool accepting_ = true;
   bool lacks_room_ = false;
   Deadline retry_at_;  ///< When to offer the radio what waits.
 };

@@ -3,8 +3,8 @@
 namespace meshtime::net {
 namespace {
 
-// The first byte: two bits each for the topic, the rule and the priority, and these.
-constexpr unsigned kHasPaths = 64, kHasLength = 128;
+// The first byte: two bits each for the topic and the rule, three for the priority, and this.
+constexpr unsigned kHasLength = 128;
 // Of the byte after a heading, above the lane. An answer is marked by a rule that there is not.
 constexpr unsigned kCrowded = 64, kCrowdedAnswer = 3;
 
@@ -22,10 +22,9 @@ Packet Packet::reply(Topic what, Bytes bytes) const {
 void write_packet(Writer& out, const Packet& packet, bool last) {
   const Heading& heading = packet.heading;
   const bool request = packet.topic == Packet::Topic::request;
-  const bool paths = !heading.ahead.empty() || (request && !packet.behind.empty());
   const unsigned rule = packet.crowded && !request ? kCrowdedAnswer : static_cast<unsigned>(heading.rule);
   out.byte(static_cast<std::uint8_t>(static_cast<unsigned>(packet.topic) | rule << 2U |
-                                     static_cast<unsigned>(packet.priority) << 4U | (paths ? kHasPaths : 0) |
+                                     static_cast<unsigned>(packet.priority) << 4U |
                                      (last ? 0 : kHasLength)));
   if (packet.topic != Packet::Topic::health) out.byte(packet.serial);
   if (heading.rule != Heading::Rule::along) {
@@ -33,15 +32,15 @@ void write_packet(Writer& out, const Packet& packet, bool last) {
     out.byte(static_cast<std::uint8_t>(2 * heading.lane.number + (heading.lane.sideways ? 1U : 0U) +
                                        (packet.crowded ? kCrowded : 0)));
   }
-  if (paths && heading.rule == Heading::Rule::along) write_devices(out, heading.ahead);
-  if (paths && request) write_devices(out, packet.behind);
+  if (heading.rule == Heading::Rule::along) write_devices(out, heading.ahead);
+  if (request) write_devices(out, packet.behind);
   last ? out.raw(packet.body) : out.sized(packet.body);
 }
 
 Packet read_packet(Reader& in) {
   const unsigned first = in.byte();
   Packet packet{.topic = static_cast<Packet::Topic>(first & 3U),
-                .priority = static_cast<Priority>(first >> 4U & 3U),
+                .priority = static_cast<Priority>(first >> 4U & 7U),
                 .heading = {.rule = static_cast<Heading::Rule>(first >> 2U & 3U)}};
   Heading& heading = packet.heading;
   packet.crowded = (first >> 2U & 3U) == kCrowdedAnswer;
@@ -49,7 +48,7 @@ Packet read_packet(Reader& in) {
   const bool request = packet.topic == Packet::Topic::request;
   const bool health = packet.topic == Packet::Topic::health;
   const Heading::Rule usual = health ? Heading::Rule::inward : Heading::Rule::along;
-  if (!request && heading.rule != usual) in.fail();
+  if (packet.priority > Priority::bulk || (!request && heading.rule != usual)) in.fail();
   if (!health) packet.serial = in.byte();
   if (heading.rule == Heading::Rule::inward) heading.gateway = read_device(in);
   if (heading.rule == Heading::Rule::away) heading.onward = in.varint(kMaxOnward);
@@ -59,9 +58,9 @@ Packet read_packet(Reader& in) {
     packet.crowded = lane >= kCrowded;
     if (heading.lane.number >= Lane::kCount) in.fail();
   }
-  if ((first & kHasPaths) != 0 && heading.rule == Heading::Rule::along)
+  if (heading.rule == Heading::Rule::along)
     heading.ahead = read_devices(in, kMaxPath);
-  if ((first & kHasPaths) != 0 && request) packet.behind = read_devices(in, kMaxPath - 1);
+  if (request) packet.behind = read_devices(in, kMaxPath - 1);
   const ByteView body = (first & kHasLength) != 0 ? in.sized() : in.raw(in.rest().size());
   packet.body.assign(body.begin(), body.end());
   return packet;

@@ -1,0 +1,43 @@
+#include "device/net/windows.h"
+
+namespace meshtime::net {
+
+std::size_t Windows::out_on(Way way) const {
+  return static_cast<std::size_t>(
+      std::ranges::count_if(out_, [&](const auto& each) { return each.second.way == way; }));
+}
+
+void Windows::on_sent(const Packet& request, Uptime now) {
+  if (!is_paced(request.priority)) return;
+  const Way way{request.heading.rule, request.priority};
+  windows_.try_emplace(way);
+  out_[request.serial] = {way, now};
+}
+
+void Windows::on_ended(std::uint8_t serial, bool crowded, Uptime now) {
+  const auto found = out_.find(serial);
+  if (found == out_.end()) return;
+  const auto [way, sent] = found->second;
+  Window& window = windows_[way];
+  const bool was_full = out_on(way) >= window.width;
+  out_.erase(found);
+  if (!crowded) {
+    if (was_full) window.width = std::min(window.width + 1, kWidest);
+    return;
+  }
+  // Those that left before it last narrowed say nothing new.
+  if (sent < window.narrowed) return;
+  window.narrowed = now;
+  if (window.width == 1)
+    window.rests_until =
+        now + std::min(now - sent, way.second == Priority::bulk ? kLongestRest : kLongestExposedRest);
+  window.width = std::max<std::size_t>(window.width * 2 / 3, 1);
+}
+
+Deadline Windows::opens_at(Heading::Rule rule, Priority priority) const {
+  const auto found = windows_.find({rule, priority});
+  if (found == windows_.end()) return Uptime{};
+  return out_on(found->first) < found->second.width ? found->second.rests_until : Deadline();
+}
+
+}  // namespace meshtime::net

@@ -1,0 +1,48 @@
+// How many of its own requests a device may have out. It is all that the log sees of congestion.
+#pragma once
+
+#include <map>
+
+#include "device/net/packet.h"
+
+namespace meshtime::net {
+
+struct Allowance {
+  std::size_t bytes = 0;  ///< One request of about this size may start now, unless it is 0.
+  Deadline ask_again;     ///< If it is, ask again then, and whenever a request ends.
+};
+
+/// Each rule and class has a window. Clean answers widen it, and marked or missing ones narrow it. Below one
+/// request it becomes a rest between requests, so any number of senders can share one relay. The rest is
+/// bounded, as a mark is only a relay's word.
+class Windows {
+ public:
+  static constexpr std::size_t kWidest = 4;
+  static constexpr Nanos kLongestRest = 20 * kSecond;
+  static constexpr Nanos kLongestExposedRest = 3 * kSecond;
+
+  void on_sent(const Packet& request, Uptime now);
+  /// It does nothing unless the request is still out.
+  void on_ended(std::uint8_t serial, bool crowded, Uptime now);
+  /// Not set while the window is full.
+  [[nodiscard]] Deadline opens_at(Heading::Rule rule, Priority priority) const;
+
+ private:
+  using Way = std::pair<Heading::Rule, Priority>;
+  struct Window {
+    std::size_t width = 1;
+    Uptime narrowed;
+    Uptime rests_until;
+  };
+  struct Out {
+    Way way;
+    Uptime sent;
+  };
+
+  [[nodiscard]] std::size_t out_on(Way way) const;
+
+  std::map<Way, Window> windows_;
+  std::map<std::uint8_t, Out> out_;
+};
+
+}  // namespace meshtime::net
