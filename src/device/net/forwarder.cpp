@@ -265,7 +265,8 @@ void Forwarder::run() {
   }
   // Only packets that go inward push back, as those that go opposite ways would wait for each other.
   for (const Priority priority : {Priority::exposed, Priority::bulk})
-    context_.air.set_accepting(priority, queued(priority, true) < kQueueBeforeRefusing * context_.usual_bytes());
+    context_.air.set_accepting(priority,
+                               queued(priority, true) < kQueueBeforeRefusing * context_.usual_bytes());
 }
 
 Deadline Forwarder::next_timer() const {

@@ -24,8 +24,7 @@ void write_packet(Writer& out, const Packet& packet, bool last) {
   const bool request = packet.topic == Packet::Topic::request;
   const unsigned rule = packet.crowded && !request ? kCrowdedAnswer : static_cast<unsigned>(heading.rule);
   out.byte(static_cast<std::uint8_t>(static_cast<unsigned>(packet.topic) | rule << 2U |
-                                     static_cast<unsigned>(packet.priority) << 4U |
-                                     (last ? 0 : kHasLength)));
+                                     static_cast<unsigned>(packet.priority) << 4U | (last ? 0 : kHasLength)));
   if (packet.topic != Packet::Topic::health) out.byte(packet.serial);
   if (heading.rule != Heading::Rule::along) {
     out.varint(heading.rule == Heading::Rule::inward ? heading.gateway : heading.onward);
@@ -58,8 +57,7 @@ Packet read_packet(Reader& in) {
     packet.crowded = lane >= kCrowded;
     if (heading.lane.number >= Lane::kCount) in.fail();
   }
-  if (heading.rule == Heading::Rule::along)
-    heading.ahead = read_devices(in, kMaxPath);
+  if (heading.rule == Heading::Rule::along) heading.ahead = read_devices(in, kMaxPath);
   if (request) packet.behind = read_devices(in, kMaxPath - 1);
   const ByteView body = (first & kHasLength) != 0 ? in.sized() : in.raw(in.rest().size());
   packet.body.assign(body.begin(), body.end());
