@@ -55,6 +55,7 @@ void merge_manifest(const Outcome& part, Outcome& whole) {
   append(&Outcome::processes);
   append(&Outcome::power);
   append(&Outcome::losses);
+  append(&Outcome::exposures);
   append(&Outcome::broken_forecasts);
   for (const std::string& note : part.notes) {
     if (std::find(whole.notes.begin(), whole.notes.end(), note) == whole.notes.end())

@@ -14,7 +14,8 @@ using testing::IsEmpty;
 
 Kinds broken(const Outcome& run) {
   Kinds kinds;
-  const Violations found = check_promises(Index(run));
+  Violations found = check_promises(Index(run));
+  check_exposure(Index(run), found);
   for (const auto& [breach, tally] : found.by_kind()) kinds.push_back(breach.name);
   return kinds;
 }
@@ -168,6 +169,7 @@ Outcome lost_stamp(std::uint32_t copies) {
   stamp.recovered = false;
   stamp.copies = copies;
   run.losses = {{stamp.id, {1, 3}}};
+  if (copies == 3) run.losses.back().holders = {1, 3};
   run.events = {{"kill", at(400), std::nullopt, {2}, "kept"}};
   return run;
 }
@@ -188,6 +190,97 @@ TEST(Promise4, ARecordMayGoWithItsHoldersOnlyIfItHadThemAndTheyGoTogether) {
     run.events.push_back({"kill", at(second), std::nullopt, {1, 3}, "kept"});
     EXPECT_EQ(broken(run).empty(), allowed) << copies << " copies, holders lost at " << second;
   }
+}
+
+/// The same, with its two holders.
+Outcome buried_stamp() {
+  Outcome run = lost_stamp(3);
+  run.events.front().devices = {1, 2, 3};
+  return run;
+}
+
+/// Every device stamps once a second in [from, to), which is over the capacity of one slow channel.
+void overload(Outcome& run, int from, int to) {
+  run.setup.bit_rate = 250'000;
+  for (int second = from; second < to; ++second) {
+    for (Device device = 0; device < kDevices; ++device) add_stamp(run, device, second);
+  }
+}
+
+TEST(Promise4, OnlyItsRealHoldersExcuseALoss) {
+  Outcome run = buried_stamp();
+  EXPECT_THAT(broken(run), IsEmpty());
+  for (const auto& holders : {std::vector<Device>{1}, {1, 3, 9}}) {
+    run.losses.back().holders = holders;
+    EXPECT_THAT(broken(run), ElementsAre("lost_record"));
+  }
+}
+
+TEST(Promise4, NoFallExcusesARecordThatWasErasedOrArchived) {
+  Outcome run = buried_stamp();
+  run.losses.back().erasers = {3};
+  EXPECT_THAT(broken(run), ElementsAre("lost_record"));
+  run = buried_stamp();
+  run.stamps.back().archived_ns = at(60);
+  EXPECT_THAT(broken(run), ElementsAre("lost_record"));
+}
+
+TEST(Promise4, NoFallExcusesAStampThatHadAMinuteToGetOut) {
+  Outcome run = buried_stamp();
+  run.stamps.back().way_out_ns = at(300);
+  EXPECT_THAT(broken(run), ElementsAre("lost_record", "not_clear"));
+}
+
+TEST(Promise4, AStampHasAMinuteFromWhenItHasAWayOut) {
+  Outcome run = calm_run();
+  StampRow& stamp = add_stamp(run, 2, 30);
+  stamp.way_out_ns = at(100);
+  stamp.clear_ns = at(160);
+  EXPECT_THAT(broken(run), IsEmpty());
+  stamp.clear_ns = at(160) + 1;
+  EXPECT_THAT(broken(run), ElementsAre("not_clear"));
+}
+
+TEST(Promise4, OnlyABacklogPastTheCapacityExcusesALateStamp) {
+  // The air works off ten seconds of this load in 67.
+  for (const auto& [from, to, excused] :
+       {std::tuple{120, 130, true}, {80, 90, true}, {120, 124, false}, {20, 30, false}, {170, 190, false}}) {
+    Outcome run = calm_run();
+    add_stamp(run, 2, 100).way_out_ns = at(100);
+    overload(run, from, to);
+    EXPECT_EQ(broken(run).empty(), excused) << "a load from " << from << " to " << to;
+  }
+}
+
+TEST(Promise4, OneBusyDeviceIsNoOverload) {
+  Outcome run = calm_run();
+  run.setup.bit_rate = 250'000;
+  for (int tenth = 0; tenth < 1'500; ++tenth) add_stamp(run, 3, tenth / 10.0);
+  add_stamp(run, 2, 100).way_out_ns = at(100);
+  EXPECT_THAT(broken(run), ElementsAre("not_clear"));
+}
+
+TEST(Promise4, ADeviceSaysThatAStampIsExposedUnderAnyLoad) {
+  for (const auto& [oldest, said, enough] :
+       {std::tuple{20, 20, true}, {20, 90, true}, {120, 60, true}, {20, 0, false}, {120, 58, false}}) {
+    Outcome run = calm_run();
+    overload(run, 0, 200);
+    run.exposures = {{at(150), 2, oldest * kSecond, said * kSecond}};
+    EXPECT_EQ(broken(run), enough ? Kinds() : Kinds{"exposure_unsaid"}) << said << " for " << oldest;
+  }
+}
+
+TEST(Promise4, ACountOfCopiesIsTrueButForLiars) {
+  Outcome run = calm_run();
+  StampRow& stamp = add_stamp(run, 2, 51);
+  stamp.disks = 3;
+  EXPECT_THAT(broken(run), IsEmpty());
+  stamp.disks = 2;
+  EXPECT_THAT(broken(run), ElementsAre("false_count"));
+  add_lie(run, 3, "mute", 0, 40, 60);
+  EXPECT_THAT(broken(run), IsEmpty());
+  stamp.disks = 1;
+  EXPECT_THAT(broken(run), ElementsAre("false_count"));
 }
 
 TEST(Promise4, NoIdIsUsedTwice) {

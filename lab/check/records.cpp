@@ -1,8 +1,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <unordered_map>
 
+#include "lab/check/capacity.h"
 #include "lab/check/promises.h"
 
 namespace meshtime::check {
@@ -19,33 +21,61 @@ class Fates {
     for (const Event& event : index.outcome().events) {
       for (const Device device : event.devices) events_[device].push_back(&event);
     }
-    for (const Loss& loss : index.outcome().losses) in_range_[loss.id] = loss.in_range;
+    for (const Loss& loss : index.outcome().losses) losses_[loss.id] = &loss;
   }
 
   /// Why the loss of an issued stamp breaks the promise. Empty if it does not.
-  [[nodiscard]] std::string blame(const StampRow& stamp) const {
+  [[nodiscard]] std::string blame(const StampRow& stamp) {
     const Device issuer = stamp.seen.device;
+    if (stamp.archived_ns) return "the archive had taken it";
     const std::optional<Nanos> destroyed = disk_lost(issuer, stamp.seen.true_ns);
     if (!destroyed) return "its device kept its disk";
-    const auto in_range = in_range_.find(stamp.id);
-    if (in_range == in_range_.end()) return "its device lost its disk";
-    const Nanos issued = stamp.issued_ns.value_or(0);
-    if (hit(issuer, issued, drowns)) return {};
-
-    int in_reach = 0;
-    int gone = 0;
-    for (const Device other : in_range->second) {
-      in_reach += willing(other, issued) ? 1 : 0;
-      const bool failed = disk_lost(other, std::max(stamp.seen.true_ns, *destroyed - kTogether)) ||
-                          index_.exempt(other, stamp.seen.true_ns, index_.end_ns());
-      gone += failed ? 1 : 0;
+    const auto found = losses_.find(stamp.id);
+    if (found == losses_.end()) return "its device lost its disk";
+    const Loss& loss = *found->second;
+    for (const Device eraser : loss.erasers) {
+      if (!faulty_since(eraser, stamp)) return fmt::format("device {} erased it", eraser);
     }
-    if (in_reach < 2 || (gone >= 2 && stamp.copies >= 3)) return {};
-    return fmt::format("{} sound neighbours were in reach, and {} neighbours were lost with its device",
-                       in_reach, gone);
+    for (const Device holder : loss.holders) {
+      if (!disk_lost(holder, stamp.seen.true_ns) && !faulty_since(holder, stamp))
+        return fmt::format("device {} saved it, and kept its disk", holder);
+    }
+    if (overdue(stamp)) return "it should have been beyond the fall by then";
+    return blame_neighbours(stamp, loss, *destroyed);
   }
 
  private:
+  [[nodiscard]] bool overdue(const StampRow& stamp) {
+    if (stamp.clear_ns || !stamp.way_out_ns) return false;
+    if (!load_) load_.emplace(index_);
+    return load_->within_capacity(stamp.seen.device, *stamp.way_out_ns, *stamp.way_out_ns + kClearAfter);
+  }
+
+  /// With two sound neighbours in reach, it needed two holders, and they had to go with its device.
+  [[nodiscard]] std::string blame_neighbours(const StampRow& stamp, const Loss& loss, Nanos destroyed) const {
+    const Nanos issued = stamp.issued_ns.value_or(0);
+    if (hit(stamp.seen.device, issued, drowns)) return {};
+    const auto in_reach =
+        std::ranges::count_if(loss.in_range, [&](Device other) { return willing(other, issued); });
+    std::set<Device> gone;
+    for (const Device holder : loss.holders) {
+      if (disk_lost(holder, std::max(stamp.seen.true_ns, destroyed - kTogether)) ||
+          faulty_since(holder, stamp))
+        gone.insert(holder);
+    }
+    // A liar may have signed for a copy that it never kept.
+    for (const Device other : loss.in_range) {
+      if (index_.exempt(other, stamp.seen.true_ns, issued)) gone.insert(other);
+    }
+    if (in_reach < 2 || (gone.size() >= 2 && stamp.copies >= 3)) return {};
+    return fmt::format("{} sound neighbours were in reach, and {} holders were lost with its device",
+                       in_reach, gone.size());
+  }
+
+  [[nodiscard]] bool faulty_since(Device device, const StampRow& stamp) const {
+    return index_.exempt(device, stamp.seen.true_ns, index_.end_ns());
+  }
+
   /// The first time from `from` on that the device lost some or all of its disk.
   [[nodiscard]] std::optional<Nanos> disk_lost(Device device, Nanos from) const {
     const auto found = std::ranges::find_if(
@@ -66,13 +96,23 @@ class Fates {
 
   const Index& index_;
   std::vector<std::vector<const Event*>> events_;
-  std::unordered_map<std::string_view, std::span<const Device>> in_range_;
+  std::unordered_map<std::string_view, const Loss*> losses_;
+  std::optional<Load> load_;
 };
+
+/// Each liar may add one to a count.
+bool count_is_false(const Index& index, const StampRow& stamp) {
+  if (!stamp.disks || stamp.copies <= *stamp.disks) return false;
+  const auto liars = std::ranges::count_if(index.outcome().faults, [&](const FaultRow& fault) {
+    return fault.from_ns <= stamp.issued_ns && (!fault.to_ns || *fault.to_ns >= stamp.seen.true_ns);
+  });
+  return stamp.copies - *stamp.disks > liars;
+}
 
 }  // namespace
 
 void check_records(const Index& index, Violations& found) {
-  const Fates fates(index);
+  Fates fates(index);
   std::unordered_map<std::string_view, const StampRow*> ids;
   for (const StampRow& stamp : index.outcome().stamps) {
     const Observation& seen = stamp.seen;
@@ -85,6 +125,11 @@ void check_records(const Index& index, Violations& found) {
                 {seen.true_ns, seen.device,
                  fmt::format("{} was also given by device {} at {:.3f} s", stamp.id,
                              kept->second->seen.device, index.seconds(kept->second->seen.true_ns))});
+    }
+    if (count_is_false(index, stamp)) {
+      found.add(kFalseCount, {seen.true_ns, seen.device,
+                              fmt::format("{} was issued with {} copies, and was on {} disks", stamp.id,
+                                          stamp.copies, stamp.disks.value_or(0))});
     }
     if (stamp.recovered) continue;
     if (const std::string blame = fates.blame(stamp); !blame.empty()) {

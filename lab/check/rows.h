@@ -42,6 +42,10 @@ struct StampRow {
   std::optional<Nanos> witnessed_ns;  ///< When the archive also had two neighbours' receipts that date it.
   std::optional<Nanos> clear_ns;  ///< When it was first archived, or on disks that no one fall could bury.
   bool urgent = false;
+  /// Only if it was not clear `kClearAfter` its issue: from when its device first had a way out for that
+  /// long.
+  std::optional<Nanos> way_out_ns;
+  std::optional<std::uint32_t> disks;  ///< How many had really saved it when it was issued, if that is known.
 };
 
 /// A stamp is to be beyond a fall of so many adjacent devices, this long after it is issued.
@@ -53,6 +57,16 @@ inline constexpr Nanos kClearAfter = 60 * kSecond;
 struct Loss {
   std::string id;
   std::vector<Device> in_range;
+  std::vector<Device> holders;  ///< The others that ever saved it.
+  std::vector<Device> erasers;  ///< Those, its issuer included, that erased it of their own accord.
+};
+
+/// What a device said while its disk had a stamp of its own that was not yet clear of a fall.
+struct Exposure {
+  Nanos true_ns = 0;
+  Device device = 0;
+  Nanos oldest_ns = 0;  ///< How long ago the oldest was issued,
+  Nanos said_ns = 0;    ///< and the age that the device gave.
 };
 
 /// How long a neighbour must have been there for a device to be expected to know of it.
@@ -154,6 +168,7 @@ struct Setup {
   Nanos tick_ns = 63;       ///< Rounded up.
   double frames_per_s = 2;  ///< Each device's budget of time frames.
   std::size_t max_frame_bytes = 1024;
+  std::int64_t bit_rate = 1'000'000;
   std::int64_t channels = 1;
   double loss = 0;
   bool batteries = false;
@@ -223,6 +238,7 @@ struct Outcome {
   /// What a client would have read in a round from a shared page that was last written in an earlier one.
   std::deque<AnswerRow> outlooks;
   std::vector<Loss> losses;
+  std::vector<Exposure> exposures;
   std::vector<BrokenForecast> broken_forecasts;
   std::vector<Seating> seatings;
   std::vector<Sighting> vehicles;  ///< By time.

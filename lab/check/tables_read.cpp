@@ -70,7 +70,8 @@ void read_tables(const std::filesystem::path& folder, Outcome& outcome) {
     outcome.stamps.push_back({observation_in(row), optional_time(row, "issued_ns"), row.flag("burst"),
                               row.text("id"), row.number<std::uint32_t>("copies"), row.flag("recovered"),
                               reached("archived_ns"), reached("witnessed_ns"), reached("clear_ns"),
-                              row.has("urgent") && row.flag("urgent")});
+                              row.has("urgent") && row.flag("urgent"), reached("way_out_ns"),
+                              row.has("disks") ? row.optional<std::uint32_t>("disks") : std::nullopt});
   });
   read_table(folder / "flags.csv", [&](const TableRow& row) {
     outcome.flags.push_back({time_in(row, "true_ns"), row.number<Device>("accuser"),

@@ -31,6 +31,10 @@ inline constexpr Breach kRateTrue{3, "rate_true", "a clock stepped, or left 500 
 inline constexpr Breach kRateCounter{3, "rate_counter", "a clock stepped, or left 500 ppm of its counter"};
 inline constexpr Breach kTimeOutside{3, "time_outside", "a time lies outside its own interval"};
 inline constexpr Breach kLostRecord{4, "lost_record", "an issued stamp could not be recovered"};
+inline constexpr Breach kNotClear{4, "not_clear", "a stamp with a way out was not beyond a fall in 60 s"};
+inline constexpr Breach kExposureUnsaid{4, "exposure_unsaid",
+                                        "a device did not say that a stamp was exposed"};
+inline constexpr Breach kFalseCount{4, "false_count", "a stamp was issued with more copies than there were"};
 inline constexpr Breach kIdTwice{4, "id_twice", "two stamps have one id"};
 inline constexpr Breach kMalformed{5, "malformed", "an answer's or stamp's fields contradict each other"};
 inline constexpr Breach kOutlook{5, "outlook", "an answer from an old shared page was wrong"};

@@ -25,8 +25,6 @@ std::vector<check::FaultRow> describe_faults(const Director& director);
 std::vector<check::Sighting> describe_vehicles(const Mine& mine, Nanos end);
 /// The voters with which each of the roster's eras began.
 std::vector<check::Seating> describe_seatings(const Cast& cast, const Roster& roster);
-/// One for each issued stamp that was not recovered. The mine must be planned to the end of the run.
-std::vector<check::Loss> describe_losses(const Mine& mine, const std::deque<check::StampRow>& stamps);
 
 /// For each fixed device, the half-width that link bias and flight alone leave: that of second-best paths
 /// from the `datum`, or of the best where no fault is tolerated. Absent where there are too few paths.

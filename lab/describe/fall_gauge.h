@@ -15,6 +15,7 @@ class FallGauge {
  public:
   explicit FallGauge(const Mine& mine);
 
+  bool beyond(std::span<const DeviceNumber> devices, Nanos at) { return !shortfall_m(devices, at); }
   /// The first instant in [from, to) at which they are. Vehicles are looked at once a second at most.
   std::optional<Nanos> first_beyond(std::span<const DeviceNumber> devices, Nanos from, Nanos to);
 

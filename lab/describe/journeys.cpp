@@ -5,6 +5,8 @@
 
 #include "lab/check/index.h"
 #include "lab/describe/fall_gauge.h"
+#include "lab/describe/ways_out.h"
+#include "lab/world/cast.h"
 
 namespace meshtime::lab {
 namespace {
@@ -17,6 +19,7 @@ struct Journey {
   std::optional<Nanos> archived_ns;
   std::optional<Nanos> witnessed_ns;
   std::optional<Nanos> clear_ns;
+  std::optional<Nanos> left_issuer_ns;  ///< When its issuer first had it no more.
 };
 
 /// Plays one entry's steps through, with the disks that the run's events destroyed.
@@ -30,7 +33,7 @@ class Follower {
     }
   }
 
-  Journey follow(const std::vector<Step>& seen) {
+  Journey follow(const std::vector<Step>& seen, DeviceNumber issuer) {
     const std::vector<Step> steps = with_lost_disks(seen);
     Journey journey;
     std::vector<DeviceNumber> holders;
@@ -40,6 +43,7 @@ class Follower {
       const Nanos at_ns = (kStart + at).ns;
       if (kind == Kind::saved || kind == Kind::erased) std::erase(holders, who);
       if (kind == Kind::saved) holders.push_back(who);
+      if (kind == Kind::erased && who == issuer && !journey.left_issuer_ns) journey.left_issuer_ns = at_ns;
       if (kind == Kind::dated) witnesses.insert(who);
       if (kind == Kind::archived && !journey.archived_ns) journey.archived_ns = at_ns;
       if (journey.archived_ns && witnesses.size() >= 2 && !journey.witnessed_ns) journey.witnessed_ns = at_ns;
@@ -74,6 +78,28 @@ class Follower {
   std::vector<std::vector<const check::Event*>> disk_losses_;
 };
 
+std::vector<DeviceNumber> devices_that(Kind kind, const std::vector<Step>& steps, Nanos until = kForever) {
+  std::set<DeviceNumber> devices;
+  for (const Step& step : steps) {
+    if (step.kind == kind && step.at <= until) devices.insert(step.who);
+  }
+  return {devices.begin(), devices.end()};
+}
+
+/// The fixed devices that were switched on, and in range of the device, all through [from, to].
+std::vector<DeviceNumber> in_range_throughout(const Mine& mine, DeviceNumber device, Nanos from, Nanos to) {
+  std::vector<DeviceNumber> stayed;
+  for (const Link& link : mine.links_from(device, to, {})) {
+    if (switch_on_time(mine.scenario(), link.to) <= from) stayed.push_back(link.to);
+  }
+  for (Nanos at = std::max<Nanos>(from, 0); at < to; at = mine.next_cut_change(at)) {
+    const std::vector<Link> links = mine.links_from(device, at, {});
+    std::erase_if(stayed,
+                  [&](DeviceNumber other) { return std::ranges::count(links, other, &Link::to) == 0; });
+  }
+  return stayed;
+}
+
 }  // namespace
 
 void Journeys::add(const Custody& change) {
@@ -81,23 +107,66 @@ void Journeys::add(const Custody& change) {
       {change.at, change.kind, change.kind == Kind::dated ? change.witness : change.device});
 }
 
-void Journeys::describe(const Mine& mine, Nanos end, check::Outcome& outcome) const {
-  std::map<std::pair<LogId, Seq>, std::vector<check::StampRow*>> entries;
+void Journeys::add_report(DeviceNumber device, Nanos at, Nanos exposed_for) {
+  reports_[device][(kStart + at).ns] = exposed_for;
+}
+
+const std::vector<Step>& Journeys::steps_of(const check::StampRow& stamp) const {
+  static const std::vector<Step> kNone;
+  const std::optional<StampId> id = parse_stamp_id(stamp.id);
+  const auto steps = id ? steps_.find({id->log, id->seq}) : steps_.end();
+  return steps == steps_.end() ? kNone : steps->second;
+}
+
+void Journeys::describe(const Mine& mine, check::Outcome& outcome) const {
+  const Nanos end_ns = kStart.ns + outcome.setup.duration_ns;
+  Follower follower(mine, outcome.setup.duration_ns, outcome.events);
+  WaysOut ways(mine, outcome);
+  const bool can_get_clear = ways.exist();
+  std::map<const std::vector<Step>*, Journey> followed;
+  std::map<std::pair<Nanos, DeviceNumber>, check::Exposure> exposures;
   for (check::StampRow& stamp : outcome.stamps) {
-    if (const std::optional<StampId> id = parse_stamp_id(stamp.id))
-      entries[{id->log, id->seq}].push_back(&stamp);
-  }
-  Follower follower(mine, end, outcome.events);
-  for (const auto& [entry, stamps] : entries) {
-    const auto steps = steps_.find(entry);
-    if (steps == steps_.end()) continue;
-    const Journey journey = follower.follow(steps->second);
-    for (check::StampRow* stamp : stamps) {
-      stamp->archived_ns = journey.archived_ns;
-      stamp->witnessed_ns = journey.witnessed_ns;
-      stamp->clear_ns = journey.clear_ns;
+    if (!stamp.issued_ns) continue;
+    const Nanos issued_ns = *stamp.issued_ns;
+    const DeviceNumber issuer = stamp.seen.device;
+    const std::vector<Step>& steps = steps_of(stamp);
+    const auto [known, fresh] = followed.try_emplace(&steps);
+    if (fresh) known->second = follower.follow(steps, issuer);
+    const Journey& journey = known->second;
+    stamp.archived_ns = journey.archived_ns;
+    stamp.witnessed_ns = journey.witnessed_ns;
+    stamp.clear_ns = journey.clear_ns;
+    // A process can be killed between a write and its news.
+    if (outcome.setup.mode == "sim")
+      stamp.disks = devices_that(Kind::saved, steps, issued_ns - kStart.ns).size();
+    const Nanos clear_ns = journey.clear_ns.value_or(end_ns);
+    if (clear_ns - issued_ns > check::kClearAfter) {
+      if (const auto way = ways.first(issuer, issued_ns - kStart.ns)) stamp.way_out_ns = (kStart + *way).ns;
+    }
+
+    const auto reports = reports_.find(issuer);
+    if (!can_get_clear || reports == reports_.end()) continue;
+    const Nanos until_ns = std::min({clear_ns, journey.left_issuer_ns.value_or(end_ns), end_ns});
+    for (auto said = reports->second.upper_bound(issued_ns);
+         said != reports->second.end() && said->first < until_ns; ++said) {
+      check::Exposure& exposure = exposures[{said->first, issuer}];
+      exposure = {said->first, issuer, std::max(exposure.oldest_ns, said->first - issued_ns), said->second};
     }
   }
+  for (const auto& [when, exposure] : exposures) outcome.exposures.push_back(exposure);
+}
+
+std::vector<check::Loss> Journeys::losses(const Mine& mine, const check::Outcome& outcome) const {
+  std::vector<check::Loss> losses;
+  for (const check::StampRow& stamp : outcome.stamps) {
+    if (!stamp.issued_ns || stamp.recovered) continue;
+    const Nanos issued = *stamp.issued_ns - kStart.ns;
+    losses.push_back(
+        {stamp.id, in_range_throughout(mine, stamp.seen.device, issued - check::kKnownFor, issued),
+         devices_that(Kind::saved, steps_of(stamp)), devices_that(Kind::erased, steps_of(stamp))});
+    std::erase(losses.back().holders, stamp.seen.device);
+  }
+  return losses;
 }
 
 }  // namespace meshtime::lab

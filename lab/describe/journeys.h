@@ -20,12 +20,21 @@ class Journeys {
 
   /// In any order of time.
   void add(const Custody& change);
-  /// Sets the stamps' `archived_ns`, `witnessed_ns` and `clear_ns`. The outcome must have its events, and the
-  /// mine must be planned up to `end`.
-  void describe(const Mine& mine, Nanos end, check::Outcome& outcome) const;
+  /// What a running device gave as the age of its oldest exposed stamp.
+  void add_report(DeviceNumber device, Nanos at, Nanos exposed_for);
+
+  // The outcome must have its stamps, events and faults, and the mine must be planned past its end.
+
+  /// Sets what the stamps' rows say of their records, and the exposures.
+  void describe(const Mine& mine, check::Outcome& outcome) const;
+  /// One for each issued stamp that was not recovered.
+  [[nodiscard]] std::vector<check::Loss> losses(const Mine& mine, const check::Outcome& outcome) const;
 
  private:
+  [[nodiscard]] const std::vector<Step>& steps_of(const check::StampRow& stamp) const;
+
   std::map<std::pair<LogId, Seq>, std::vector<Step>> steps_;
+  std::map<DeviceNumber, std::map<Nanos, Nanos>> reports_;  ///< By absolute time.
 };
 
 }  // namespace meshtime::lab

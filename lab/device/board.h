@@ -21,7 +21,15 @@ inline constexpr int kNewsFd = 4;
 
 /// What a device process tells its conductor, in one atomic write to a pipe.
 struct News {
-  enum class Kind : std::uint8_t { loaded, listening, flag_raised, flag_cleared, restarted, custody };
+  enum class Kind : std::uint8_t {
+    loaded,
+    listening,
+    flag_raised,
+    flag_cleared,
+    restarted,
+    custody,
+    exposed
+  };
 
   Kind kind = Kind::loaded;
   std::uint8_t verdict = 0;
@@ -31,6 +39,7 @@ struct News {
   Nanos at = 0;  ///< For `listening`, when the counter started.
   BootId boot = 0;
   Custody custody;
+  Nanos exposed_for = 0;
 };
 
 /// Where a device's datagrams go.

@@ -92,7 +92,15 @@ void Hardware::await_frames() {
   }
 }
 
+void Hardware::tell_exposure() {
+  if (port_ == nullptr || latest_ < next_exposure_ || latest_ > mine_->scenario().duration) return;
+  next_exposure_ = latest_ + kExposurePeriod;
+  const Nanos age = port_->device().log_report(counter(latest_)).exposed_for;
+  tell({.kind = News::Kind::exposed, .device = device_, .at = latest_, .exposed_for = age});
+}
+
 Counter Hardware::timer_reading() {
+  tell_exposure();
   // Only a device that keeps slots is harmed when its timer overtakes a frame.
   if (mine_->scenario().radio.mac_timestamps) await_frames();
   if (const Nanos at = timer(); at <= present()) {

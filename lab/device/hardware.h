@@ -75,6 +75,7 @@ class Hardware final : public Platform, private Air::Listener {
   /// The liar in charge now, if any.
   Liar* liar(Nanos now);
   void send_lies();
+  void tell_exposure();
   void tell_custody(std::span<const Custody> changes) const;
   /// Adds `work` to the board, with the cryptography and the radio's time since the last call.
   void spend(Work work);
@@ -107,6 +108,7 @@ class Hardware final : public Platform, private Air::Listener {
   std::unique_ptr<Cable> cable_;
   std::optional<Cast> cast_;  ///< Only for a gateway.
   Nanos cable_followed_ = 0;
+  Nanos next_exposure_ = started_ + kExposurePeriod;
 };
 
 /// Tells the conductor.

@@ -198,6 +198,8 @@ class Conductor::Impl {
     for (const News& news : fleet_.take_news()) {
       if (news.kind == News::Kind::listening) clients_.attach(news);
       if (news.kind == News::Kind::custody) logbook_.add(entry::Kept{news.custody});
+      if (news.kind == News::Kind::exposed)
+        logbook_.add(entry::Exposed{news.at, news.device, news.exposed_for});
       if (news.kind == News::Kind::restarted) {
         clients_.on_restart(news);
         console_.drop_flags(news.device);

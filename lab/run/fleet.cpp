@@ -99,6 +99,7 @@ std::vector<News> Fleet::take_news() {
   all.resize(bytes > 0 ? static_cast<std::size_t>(bytes) / sizeof(News) : 0);
   std::erase_if(all, [this](const News& news) {
     const Member& member = members_.at(news.device);
+    if (news.kind == News::Kind::custody) return false;  // A write outlasts its process.
     return member.pid != news.pid || (member.dying && news.kind == News::Kind::listening);
   });
   for (const News& news : all) {

@@ -134,6 +134,14 @@ struct Kept : Custody {
   }
 };
 
+/// A device gave the age of its oldest stamp that may not be beyond a fall.
+struct Exposed {
+  Nanos at = 0;
+  DeviceNumber device = 0;
+  Nanos age = 0;
+  static void fields(auto& io, auto& v) { io(v.at, v.device, v.age); }
+};
+
 /// What became of frames since `Opened`, summed over the host's devices.
 struct Aired {
   AirCounts counts;
@@ -151,7 +159,7 @@ struct Closed {
 /// An entry's kind in the file is its place in this list, so new ones go at the end.
 using Entry = std::variant<entry::Opened, entry::Tally, Cue, entry::Shared, entry::Asked, entry::Stamp,
                            entry::Flag, entry::Lost, entry::Back, entry::Cost, entry::Recovered, entry::Note,
-                           entry::Closed, entry::Spent, entry::Kept, entry::Aired>;
+                           entry::Closed, entry::Spent, entry::Kept, entry::Aired, entry::Exposed>;
 
 /// The first eight bytes of the SHA-256.
 std::uint64_t fingerprint(ByteView bytes);

@@ -82,6 +82,7 @@ struct Rows {
   }
   void operator()(const entry::Spent& some) { spent[some.device] += some.work; }
   void operator()(const entry::Kept& change) { journeys.add(change); }
+  void operator()(const entry::Exposed& said) { journeys.add_report(said.device, said.at, said.age); }
   void operator()(const entry::Aired& aired) const { aired.counts.add_to(recorder->outcome().extra); }
   void operator()(const entry::Note& note) const { recorder->outcome().notes.push_back(note.text); }
   void operator()(const auto& /*other*/) const {}
@@ -188,8 +189,8 @@ Merged merge_logbooks(const std::vector<std::filesystem::path>& folders, const s
   outcome.faults = describe_faults(replay.director());
   mine.plan(end + kFaultAftermath);  // Some stamps are issued after the end.
   outcome.vehicles = describe_vehicles(mine, end);
-  rows.journeys.describe(mine, end, outcome);
-  outcome.losses = describe_losses(mine, outcome.stamps);
+  rows.journeys.describe(mine, outcome);
+  outcome.losses = rows.journeys.losses(mine, outcome);
   const Cast cast(scenario);
   // A host may have handed in its logbook alone.
   const std::filesystem::path saved = hosts.front().folder / kRosterFile;

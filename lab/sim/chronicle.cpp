@@ -17,6 +17,11 @@ void Chronicle::note_round(Nanos now, std::span<const DeviceAnswer> answers,
   }
   forecasts_.note_round(rounds_, now, answers, components);
   ++rounds_;
+  if (now < next_exposures_) return;
+  next_exposures_ = now + kExposurePeriod;
+  for (DeviceNumber device = 0; device < stations_.size(); ++device) {
+    if (const auto age = stations_[device]->exposed_for(now)) journeys_.add_report(device, now, *age);
+  }
 }
 
 void Chronicle::note_breakdown(Nanos now) {
@@ -134,10 +139,10 @@ void Chronicle::close(const Surface& surface, Crew& crew) {
   outcome.faults = describe_faults(world_.director);
   add_totals();
   add_breakdowns();
-  journeys_.describe(world_.mine, world_.scenario.duration, outcome);
+  journeys_.describe(world_.mine, outcome);
   recover_records(outcome.stamps, records_, world_, stations_, surface, crew);
   outcome.vehicles = describe_vehicles(world_.mine, world_.scenario.duration);
-  outcome.losses = describe_losses(world_.mine, outcome.stamps);
+  outcome.losses = journeys_.losses(world_.mine, outcome);
   outcome.seatings = describe_seatings(world_.cast, *world_.newest);
 }
 

@@ -51,6 +51,7 @@ class Chronicle {
   check::Recorder& recorder_;
   ForecastWatch forecasts_;
   Journeys journeys_;
+  Nanos next_exposures_ = 0;
   std::uint32_t rounds_ = 0;
   std::vector<std::uint64_t> tickets_;  ///< For each row of stamps.
   std::vector<Digest> records_;         ///< Likewise.

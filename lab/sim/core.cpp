@@ -45,6 +45,9 @@ class DeviceCore final : public Core {
   [[nodiscard]] std::optional<MineReport> mine_report(Counter now) const override {
     return device_.mine_report(now);
   }
+  [[nodiscard]] std::optional<Nanos> exposed_for(Counter now) const override {
+    return device_.log_report(now).exposed_for;
+  }
 
  private:
   Device device_;

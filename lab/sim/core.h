@@ -47,6 +47,8 @@ class Core {
   [[nodiscard]] virtual Outlook outlook(Counter /*now*/) const { return {}; }
   [[nodiscard]] virtual KeeperReport report(Counter /*now*/) const { return {}; }
   [[nodiscard]] virtual std::optional<MineReport> mine_report(Counter /*now*/) const { return {}; }
+  /// The age that it gives for its oldest stamp that may not be beyond a fall.
+  [[nodiscard]] virtual std::optional<Nanos> exposed_for(Counter /*now*/) const { return {}; }
 };
 
 /// Called at every start of a device, from any thread.

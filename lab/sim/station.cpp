@@ -401,6 +401,11 @@ std::optional<KeeperReport> Station::report(Nanos now) const {
   return core_->report(counter(now));
 }
 
+std::optional<Nanos> Station::exposed_for(Nanos now) const {
+  if (!core_ || paused_ || now - started_ < kExposurePeriod) return std::nullopt;
+  return core_->exposed_for(counter(now));
+}
+
 std::optional<MineReport> Station::mine_report(Nanos now) const {
   return core_ ? core_->mine_report(counter(now)) : std::nullopt;
 }

@@ -76,6 +76,7 @@ class Station {
   [[nodiscard]] std::optional<Answer> answer(Nanos now) const;
   [[nodiscard]] std::optional<KeeperReport> report(Nanos now) const;
   [[nodiscard]] std::optional<MineReport> mine_report(Nanos now) const;
+  [[nodiscard]] std::optional<Nanos> exposed_for(Nanos now) const;
   /// Only while it runs.
   [[nodiscard]] Outlook outlook(Nanos now) const { return core_->outlook(counter(now)); }
   /// When its power last came on.

@@ -11,6 +11,9 @@
 
 namespace meshtime::lab {
 
+/// How often the lab asks each device about its exposed stamps, and how long after a start it begins.
+inline constexpr Nanos kExposurePeriod = 10 * kSecond;
+
 /// One thing that befell one entry.
 struct Custody {
   enum class Kind : std::uint8_t {

@@ -1,0 +1,46 @@
+// Promise 4: a stamp gets beyond a fall in time, and its device says so while it has not.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "lab/check/capacity.h"
+#include "lab/check/promises.h"
+
+namespace meshtime::check {
+namespace {
+
+/// What a device's crystal and its rounding may take from an age.
+constexpr Nanos kAgeTolerance = kSecond;
+
+void check_deadlines(const Index& index, Violations& found) {
+  std::optional<Load> load;
+  for (const StampRow& stamp : index.outcome().stamps) {
+    if (stamp.seen.faulty || !stamp.way_out_ns) continue;
+    const Nanos due = *stamp.way_out_ns + kClearAfter;
+    if (stamp.clear_ns && *stamp.clear_ns <= due) continue;
+    if (!load) load.emplace(index);
+    if (!load->within_capacity(stamp.seen.device, *stamp.way_out_ns, due)) continue;
+    const std::string when =
+        stamp.clear_ns ? fmt::format("only at {:.1f} s", index.seconds(*stamp.clear_ns)) : "never";
+    found.add(kNotClear,
+              {due, stamp.seen.device,
+               fmt::format("{} of {:.1f} s had a way out from {:.1f} s, and got clear {}", stamp.id,
+                           index.seconds(stamp.seen.true_ns), index.seconds(*stamp.way_out_ns), when)});
+  }
+}
+
+}  // namespace
+
+void check_exposure(const Index& index, Violations& found) {
+  check_deadlines(index, found);
+  for (const auto& [true_ns, device, oldest_ns, said_ns] : index.outcome().exposures) {
+    if (said_ns + kAgeTolerance >= std::min(oldest_ns, kClearAfter) ||
+        index.exempt(device, true_ns - oldest_ns, true_ns))
+      continue;
+    found.add(kExposureUnsaid, {true_ns, device,
+                                fmt::format("a stamp had been exposed for {:.1f} s, and it said {:.1f} s",
+                                            in_seconds(oldest_ns), in_seconds(said_ns))});
+  }
+}
+
+}  // namespace meshtime::check
