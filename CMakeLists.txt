@@ -24,4 +24,5 @@ file(GLOB components CONFIGURE_DEPENDS
 foreach(component IN LISTS components)
   get_filename_component(folder ${component} DIRECTORY)
   add_subdirectory(${folder})
+  meshtime_label_tests(${folder})
 endforeach()

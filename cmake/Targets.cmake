@@ -12,7 +12,7 @@ function(meshtime_configure target scope)
   target_link_libraries(${target} PRIVATE $<BUILD_INTERFACE:meshtime_warnings>)
 endfunction()
 
-# Builds the folder's *_test.cpp files, if any, into one test program.
+# Builds the folder's *_test.cpp files, if any, into one test program. It runs in `test_shards` parts, if that is set.
 function(meshtime_tests name)
   file(GLOB tests CONFIGURE_DEPENDS *_test.cpp */*_test.cpp)
   if(NOT MESHTIME_TESTS OR NOT tests)
@@ -23,15 +23,36 @@ function(meshtime_tests name)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gtest_main GTest::gmock ${RAPIDCHECK_LIBRARY})
   target_compile_definitions(${name}_test PRIVATE
     MESHTIME_SOURCE_DIR="${PROJECT_SOURCE_DIR}" MESHTIME_BIN_DIR="${PROJECT_BINARY_DIR}/bin")
-  add_test(NAME ${name} COMMAND ${name}_test)
-  set_tests_properties(${name} PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")
+  if(NOT test_shards)
+    add_test(NAME ${name} COMMAND ${name}_test)
+    set_tests_properties(${name} PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")
+    return()
+  endif()
+  math(EXPR last "${test_shards} - 1")
+  foreach(shard RANGE ${last})
+    add_test(NAME ${name}_${shard} COMMAND ${name}_test)
+    set_tests_properties(${name}_${shard} PROPERTIES
+      ENVIRONMENT "RC_PARAMS=seed=1;GTEST_TOTAL_SHARDS=${test_shards};GTEST_SHARD_INDEX=${shard}")
+  endforeach()
+endfunction()
+
+# Labels a folder's tests `quick`, `simulated` or `processes`. The cases of bugs label themselves.
+function(meshtime_label_tests folder)
+  file(RELATIVE_PATH name ${PROJECT_SOURCE_DIR} ${folder})
+  if(name MATCHES "^(model|fuzz|lab/(sim|sweep|liar)|tests/(faults|gateways|inquiry|verifier))$")
+    set_property(DIRECTORY ${folder} PROPERTY LABELS simulated)
+  elseif(name MATCHES "^(src/|lab/|tests/records$)")
+    set_property(DIRECTORY ${folder} PROPERTY LABELS quick)
+  elseif(NOT name STREQUAL "tests/bugs")
+    set_property(DIRECTORY ${folder} PROPERTY LABELS processes)
+  endif()
 endfunction()
 
 # meshtime_library(NAME dependency...): the sources of the folder and its subfolders as the library mt_NAME,
-# with its tests. The firmware leaves out what is in host/ and v1/.
+# with its tests. tools/ has programs of its own. The firmware leaves out what is in host/ and v1/.
 function(meshtime_library name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp */*.cpp)
-  list(FILTER sources EXCLUDE REGEX "_test\\.cpp$")
+  list(FILTER sources EXCLUDE REGEX "_test\\.cpp$|/tools/[^/]*$")
   add_library(mt_${name} STATIC ${sources})
   meshtime_configure(mt_${name} PUBLIC)
   target_link_libraries(mt_${name} PUBLIC ${ARGN})

@@ -5,7 +5,14 @@ endif()
 
 function(bug_test name case)
   add_test(NAME bug_${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run-case ${case})
-  set_tests_properties(bug_${name} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 700
+  set(label simulated)
+  if(case MATCHES "\\.py$")
+    file(STRINGS ${case} simulates REGEX "Simulation")
+    if(NOT simulates)
+      set(label processes)
+    endif()
+  endif()
+  set_tests_properties(bug_${name} PROPERTIES LABELS ${label} SKIP_RETURN_CODE 77 TIMEOUT 700
     ENVIRONMENT "MESHTIME_BUILD=${PROJECT_BINARY_DIR}")
 endfunction()
 
