@@ -120,7 +120,7 @@ std::optional<std::string> in_the_way(const Destination& place, const ipc::Stamp
 }
 
 /// Keeps what lies there under another name.
-void make_way(const Destination& place, const ipc::Stamped& stamp) {
+void make_way(const Destination& place, const ipc::Stamped& stamp, bool say_so) {
   if (!fs::exists(place.path()) || fs::is_empty(place.path())) return;
   const std::optional<Record> older = record_at(place.path());
   if (older && to_string(older->id()) == stamp.id) return;
@@ -137,18 +137,19 @@ void make_way(const Destination& place, const ipc::Stamped& stamp) {
   if (fs::exists(receipts_beside(place.path())))
     rename_durably(receipts_beside(place.path()), receipts_beside(aside.path()));
   rename_durably(place.path(), aside.path());
+  if (!say_so) return;
   warn(fmt::format("{} held {} record, which is now {}", place.path().string(),
                    older ? "another event's" : "a damaged", aside.path().string()));
 }
 
 /// Writes the record and its receipts. Throws if there is none, or if that fails. Returns the id of any other
 /// record that has made way.
-std::optional<std::string> save(const client::Outcome& outcome, const Destination& place,
-                                bool keep_anything) {
+std::optional<std::string> save(const client::Outcome& outcome, const Destination& place, bool in_a_batch,
+                                bool json) {
   if (outcome.fate != client::Fate::issued) throw std::runtime_error(outcome.stamp.error);
   try {
     std::optional<std::string> replaced = in_the_way(place, outcome.stamp);
-    if (keep_anything || replaced) make_way(place, outcome.stamp);
+    if (in_a_batch || replaced) make_way(place, outcome.stamp, in_a_batch || !json);
     place.write(outcome.stamp.record);
     save_receipts(place.path(), outcome.stamp.record, outcome.stamp.receipts);
     return replaced;
@@ -167,36 +168,6 @@ Json to_json(const ipc::Stamped& stamp, const Destination& place) {
       .set("label", label_of(stamp))
       .set("record", place.path().string())
       .set("receipts", receipts_beside(place.path()).string());
-}
-
-int deliver_one(const client::Outcome& outcome, const Destination& place, bool json) {
-  const std::optional<std::string> older = save(outcome, place, false);
-  if (json) {
-    print(older ? to_json(outcome.stamp, place).set("replaced", *older) : to_json(outcome.stamp, place));
-    return kYes;
-  }
-  print_row("Stamp", outcome.stamp.id);
-  if (const std::string label = label_of(outcome.stamp); !label.empty()) print_row("Label", label);
-  print_row("Record", place.path().string());
-  print_row("Receipts", receipts_beside(place.path()).string());
-  print_row("Copies", std::to_string(outcome.stamp.copies));
-  print_rows(outcome.stamp.answer);
-  return kYes;
-}
-
-/// For each event, why its record was not written, or nothing. Syncs that overlap share their disk flushes.
-std::vector<std::string> save_all(const std::vector<client::Outcome>& outcomes,
-                                  const std::vector<Destination>& places) {
-  constexpr std::size_t kWriters = 16;
-  std::vector<std::string> errors(outcomes.size());
-  run_jobs(kWriters, outcomes.size(), [&](std::size_t i) {
-    try {
-      save(outcomes[i], places[i], true);
-    } catch (const std::exception& error) {
-      errors[i] = error.what();
-    }
-  });
-  return errors;
 }
 
 /// Keeps other `stamp` commands out of a folder, unless one has stalled in it. The folder's own lock is left
@@ -227,6 +198,38 @@ class RecordsLock {
   fs::path file_;
   Descriptor held_;
 };
+
+int deliver_one(const client::Outcome& outcome, const Destination& place, bool json) {
+  std::optional<RecordsLock> alone(std::in_place, place.path().parent_path());
+  const std::optional<std::string> older = save(outcome, place, false, json);
+  alone.reset();
+  if (json) {
+    print(older ? to_json(outcome.stamp, place).set("replaced", *older) : to_json(outcome.stamp, place));
+    return kYes;
+  }
+  print_row("Stamp", outcome.stamp.id);
+  if (const std::string label = label_of(outcome.stamp); !label.empty()) print_row("Label", label);
+  print_row("Record", place.path().string());
+  print_row("Receipts", receipts_beside(place.path()).string());
+  print_row("Copies", std::to_string(outcome.stamp.copies));
+  print_rows(outcome.stamp.answer);
+  return kYes;
+}
+
+/// For each event, why its record was not written, or nothing. Syncs that overlap share their disk flushes.
+std::vector<std::string> save_all(const std::vector<client::Outcome>& outcomes,
+                                  const std::vector<Destination>& places) {
+  constexpr std::size_t kWriters = 16;
+  std::vector<std::string> errors(outcomes.size());
+  run_jobs(kWriters, outcomes.size(), [&](std::size_t i) {
+    try {
+      save(outcomes[i], places[i], true, false);
+    } catch (const std::exception& error) {
+      errors[i] = error.what();
+    }
+  });
+  return errors;
+}
 
 int deliver_batch(const std::vector<client::Outcome>& outcomes, const std::vector<Destination>& places,
                   const Arguments& arguments) {

@@ -1,4 +1,4 @@
-"""A file is in doubt on a full disk. Its twin, which is in no log, is not told that it is signed."""
+"""A file is in doubt on a full disk. Its twin is not given its id."""
 
 import json
 import os
@@ -30,7 +30,8 @@ def case(folder: Path) -> None:
             until(lambda: errors(key, "a") == [""], "room")
             fill(mine.devices[0])
     assert said
-    own, twin = errors(key, "a", "b")
-    require("it is signed as" in own and "it is signed as" not in twin, f"a twin is given another's id: {twin}")
+    signed = said.split("it is signed as ")[1].split(",")[0]
+    own, twin = map(str, json.loads(run(BUILD / "bin/meshtime", "--json", *stamp, key, "a", "b").stdout)["stamps"])
+    require(signed in own and signed not in twin, f"a twin is given another's id: {twin}")
     filler.unlink()
     until(lambda: errors(key, "a", "b") == ["", ""], "the stamps")

@@ -1,0 +1,57 @@
+"""Version 0.4's archives, seals, excerpts, bundles and records say the same, and daemons go on from its folders."""
+
+import json
+import os
+import shutil
+from pathlib import Path
+
+from rig import BUILD, SOURCE, Mine, archived, ask, eventually, must, require, rows, run
+
+SAME = ("id", "digest", "label", "status", "group_earliest_ns", "group_latest_ns")
+
+
+def events(table: Path) -> set[tuple[str, ...]]:
+    return {tuple(row[column] for column in SAME) for row in rows(table)}
+
+
+def check_evidence() -> None:
+    for name in ("archive", "excerpt"):
+        said = json.loads(Path(f"{name}.json").read_text())
+        says = json.loads(run(BUILD / "bin/meshtime", "audit", name, "--json").stdout)
+        for key in ("records", "entries", "receipts", "faults"):
+            require(says[key] == said[key], f"the {name} had {said[key]} {key}, and has {says[key]}: {says}")
+        span = ("--devices", "post-2,post-6") if name == "excerpt" and Path("authority").exists() else ()
+        run(BUILD / "bin/meshtime", "timeline", name, *span, "--csv", f"new-{name}.csv")
+        require(events(Path(f"new-{name}.csv")) == events(Path(f"{name}.csv")), f"the {name} has other events")
+    [seal] = Path("archive/seals").iterdir()
+    checked = run("env", f"PYTHONPATH={SOURCE}", "/usr/bin/python3", "-m", "verifier.bundle", "bundle",
+                  "--root", seal.name)
+    require(checked.stdout.splitlines()[-1].startswith("VERIFIED"), checked.stdout)
+
+
+def go_on(old: Path, folder: Path) -> None:
+    folder.mkdir()
+    mine = Mine(folder, 7, reach=4, gateways=[0, 1])
+    for made in list(folder.iterdir()):
+        shutil.rmtree(made)
+        (old / made.name).rename(made)
+    before = archived(mine.archives[1])
+    mine.start(*range(6))
+    for asked in json.loads(Path("asked.json").read_text()):
+        if asked["device"] in mine.running:
+            records = {file: file.read_bytes() for file in Path("records").glob("*.record")}
+            said = ask("--device", mine.devices[asked["device"]], "stamp", *asked["words"])
+            require([each["id"] for each in said.get("stamps", [said])] == asked["ids"], f"{asked} now gets {said}")
+            require(all(file.read_bytes() == record for file, record in records.items()), "a record has changed")
+    must(BUILD / "bin/meshtime", "verify", "records/3.record", "--roster", mine.roster, "--event", "gas")
+    mine.stamp(5, "new")
+    for archive in mine.archives.values():
+        eventually(120, lambda: archived(archive).keys() >= {"new", *before}, "a gateway's archive does not go on")
+
+
+def case(folder: Path) -> None:
+    must("tar", "-xf", Path(__file__).with_name("version-0.4.tar.xz"), "-C", folder)
+    for sample in ("accident", "daemons"):
+        os.chdir(folder / sample)
+        check_evidence()
+    go_on(folder / "daemons", folder / "mine")
