@@ -22,7 +22,7 @@
 #include "host/ipc/protocol.h"
 #include "host/linux/feed_socket.h"
 #include "host/ntp/exchange.h"
-#include "host/provision/device_list.h"
+#include "host/provision/list_changes.h"
 #include "inquiry/manifest.h"
 #include "inquiry/note.h"
 #include "verify/verify.h"

@@ -5,7 +5,7 @@ from hashlib import sha256
 from typing import NamedTuple
 
 from .carry import Point, Sample
-from .roster import ANCHOR, Roster
+from .roster import Roster
 from .wire import SECOND, Bounds, Reader, Refused, Start, counter, require
 
 MINE_CERTIFICATE, GROUP_CERTIFICATE, TRUE_FIX, GROUP_FIX, OTHER_FIX = range(0x10, 0x15)
@@ -183,7 +183,7 @@ class FirstOpener(Reader):
 
     def fix(self, of_true_time: bool) -> Fix:
         issuer = self.start()
-        has_feed = self.roster.device(issuer.device, self.version).flags & ANCHOR
+        has_feed = self.roster.device(issuer.device, self.version).is_anchor(self.version)
         charter = None if of_true_time else self.charter()
         size = len(charter.members) if charter else 1
         at = counter(self.z())

@@ -105,6 +105,11 @@ class Device:
     sites: dict[int, Site] = field(default_factory=lambda: {0: Site()})
     listed: dict[int, list[int]] = field(default_factory=lambda: {0: []})
     """Its own side of its links. Both are by the version that set each."""
+    roles: dict[int, int] = field(default_factory=dict)
+    """Later flags, by version."""
+
+    def is_anchor(self, version: int) -> bool:
+        return bool([self.flags, *(flags for since, flags in self.roles.items() if since <= version)][-1] & ANCHOR)
 
     def place(self, version: int, made: int | None, old: bool = False) -> str:
         """Where it was by that version, or by a later one that was in effect at that time.
@@ -320,7 +325,9 @@ def _amend(roster: Roster, kind: int, items: Reader) -> None:
         elif kind == RENAME:
             device.name = _text(value.take(min(value.left(), 31)))
         else:
-            device.flags = value.v(31)
+            device.roles[roster.version] = flags = value.v(31)
+            require(not (flags ^ device.flags) & (COLLECTOR if flags & COLLECTOR else VEHICLE | COLLECTOR),
+                    "a device changes between fixed, vehicle and collector")
         require(not value.left(), "an update of the roster is malformed")
 
 

@@ -8,6 +8,7 @@
 #include "host/monitor/ask_mine.h"
 #include "host/monitor/mine_page.h"
 #include "host/monitor/readiness.h"
+#include "host/provision/zones.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -76,8 +77,8 @@ int print_go(const monitor::Readiness& ready, Nanos within, bool json) {
   Json devices = Json::array();
   for (const auto& [view, obstacle] : ready.devices) {
     const Cells cells = cells_of(*view);
-    rows.push_back(
-        {"  " + view->name, view->place, cells[4], obstacle.empty() ? "go" : "NO GO: " + obstacle});
+    rows.push_back({"  " + view->name, view->zones.empty() ? "(no zone)" : zones_text(view->zones),
+                    view->place, cells[4], obstacle.empty() ? "go" : "NO GO: " + obstacle});
     devices.push(Json::object()
                      .set("name", view->name)
                      .set("place", view->place)
@@ -85,11 +86,8 @@ int print_go(const monitor::Readiness& ready, Nanos within, bool json) {
                      .set("why_not", obstacle.empty() ? Json() : Json(obstacle))
                      .set("last_heard_s", view->heard ? Json(view->heard->age / kSecond) : Json()));
   }
-  std::vector<Cells> others;
   Json left_out = Json::array();
   for (const monitor::DeviceView* view : ready.left_out) {
-    if (others.size() < kMostTroubled)
-      others.push_back({"  " + view->name, view->place.empty() ? "(no place)" : view->place});
     left_out.push(Json::object().set("name", view->name).set("place", view->place));
   }
   const Nanos oldest_s = divide_up(ready.oldest_news, kSecond);
@@ -105,15 +103,11 @@ int print_go(const monitor::Readiness& ready, Nanos within, bool json) {
                            format_span(within), oldest_s,
                            ready.go ? ", so run `meshtime wait` on each just before it acts" : ""));
     print_table(rows);
-    if (ready.may_be_elsewhere) {
+    if (ready.without_zone > 0) {
       print_line(
-          "Every place that yours could mean is taken. To leave out a device that is elsewhere, name the "
-          "devices instead, or use fewer words.");
-    }
-    if (ready.go && !others.empty()) {
-      print_line(fmt::format("Taken to be elsewhere, and not ready: {}. Name any that is at this place.",
-                             ready.left_out.size()));
-      print_table(others);
+          fmt::format("Devices with no zone count as everywhere: {} here. Give them zones with `meshtime "
+                      "roster enrol --csv` or `roster move`.",
+                      ready.without_zone));
     }
   }
   return ready.go ? kYes : kNo;
@@ -140,15 +134,16 @@ int mine(const Arguments& arguments) {
 }  // namespace
 
 void add_mine_command(Commands& commands) {
-  commands.push_back({"mine",
-                      "On a gateway: show the health of every device, or say GO or NO GO for some",
-                      {{"NAME", Parameter::any_number, "Devices that must all be ready"},
-                       {"--place", Parameter::optional, "So must all whose place this could mean"},
-                       {"--group", Parameter::flag, "They need only be tight within one group"},
-                       {"--within-us", Parameter::optional, "The widest half-width that needs no attention",
-                        std::to_string(monitor::kDefaultWithin / kMicrosecond)},
-                       {"--attention", Parameter::flag, "List only the devices that need attention"}},
-                      mine});
+  commands.push_back(
+      {"mine",
+       "On a gateway: show the health of every device, or say GO or NO GO for some",
+       {{"NAME", Parameter::any_number, "Devices that must all be ready"},
+        {"--place", Parameter::optional, "So must all in this zone, and all that have no zone"},
+        {"--group", Parameter::flag, "They need only be tight within one group"},
+        {"--within-us", Parameter::optional, "The widest half-width that needs no attention",
+         std::to_string(monitor::kDefaultWithin / kMicrosecond)},
+        {"--attention", Parameter::flag, "List only the devices that need attention"}},
+       mine});
 }
 
 }  // namespace meshtime::cli

@@ -16,6 +16,7 @@ namespace meshtime::cli {
 void add_roster_commands(Commands& commands) {
   commands.push_back({"roster", "Create a mine, enrol its devices, revoke them, and keep its voters alive"});
   add_roster_founding_commands(commands);
+  add_roster_detail_commands(commands);
   add_roster_device_commands(commands);
   add_roster_update_commands(commands);
   add_roster_seat_commands(commands);

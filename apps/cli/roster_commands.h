@@ -9,6 +9,8 @@ namespace meshtime::cli {
 
 /// For the authority, before the roster is sealed.
 void add_roster_founding_commands(Commands& commands);
+/// For the authority, before and after.
+void add_roster_detail_commands(Commands& commands);
 /// For the authority, afterwards.
 void add_roster_update_commands(Commands& commands);
 /// For use on a device.

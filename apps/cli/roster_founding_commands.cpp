@@ -1,12 +1,9 @@
-// `meshtime roster init`, `enrol` and `seal`.
+// `meshtime roster init` and `seal`.
 #include <fmt/format.h>
 
 #include <cmath>
-#include <numeric>
 
 #include "common/base/error.h"
-#include "host/os/files.h"
-#include "host/provision/device_list.h"
 #include "output.h"
 #include "roster_commands.h"
 
@@ -104,50 +101,6 @@ int run_init(const Arguments& arguments) {
       fmt::format("Created the authority {}\n{}", to_hex(mine.roster().authority()), spare_advice(spare)));
 }
 
-ListChanges listed_entries(const std::string& file, const Mine& mine) {
-  const MappedFile mapped = map_file(file, kMaxDeviceListBytes);
-  try {
-    const DeviceList list = parse_device_list(std::string(mapped.bytes.begin(), mapped.bytes.end()));
-    if (!list.ignored_columns.empty()) {
-      warn(fmt::format("{}: ignoring the columns {}", file, fmt::join(list.ignored_columns, ", ")));
-    }
-    return list_changes(mine.roster(), list.devices, mine.drafted());
-  } catch (const BadInput& error) {
-    throw BadInput(fmt::format("{}: {}", file, error.what()));
-  }
-}
-
-ListChanges entries_from(const Arguments& arguments, const Mine& mine) {
-  const bool described =
-      arguments.has("KEY") || arguments.has("--name") || arguments.has("--role") || arguments.has("--place");
-  if (arguments.has("--csv") == described)
-    throw BadInput("give either a KEY, with --name, --role and --place, or --csv FILE");
-  if (!described) return listed_entries(arguments.text("--csv"), mine);
-  const auto given = [&](const char* name) { return arguments.has(name) ? arguments.text(name) : ""; };
-  const ListedDevice device{
-      .entry = parse_entry(arguments.text("KEY"), given("--name"), given("--role"), given("--place"))};
-  return list_changes(mine.roster(), {&device, 1});
-}
-
-int run_enrol(const Arguments& arguments) {
-  Mine mine(arguments.text("--mine"));
-  const auto [entries, amended, stale] = entries_from(arguments, mine);
-  for (const std::string& line : stale) warn("the list is out of date: " + line);
-  std::string also;
-  for (const auto& [device, entry] : amended)
-    also += fmt::format("{} is now: {}, at '{}'.\n", describe_device(mine.roster(), device), role_of(entry),
-                        entry.place);
-  if (!amended.empty()) mine.amend(amended, checked_date(arguments, mine));
-  if (entries.empty()) return report_change(arguments, mine, also + "No device is new.");
-  std::vector<DeviceId> numbers(entries.size());
-  std::iota(numbers.begin(), numbers.end(), mine.roster().size());
-  mine.enrol(entries, checked_date(arguments, mine));
-  const std::string what = numbers.size() == 1
-                               ? fmt::format("Enrolled {}.", describe_devices(mine.roster(), numbers))
-                               : fmt::format("Enrolled devices {} to {}.", numbers.front(), numbers.back());
-  return report_change(arguments, mine, also + what, numbers);
-}
-
 /// Throws for a date that cannot be today's.
 TrueTime sealing_date(const Arguments& arguments, const Roster& draft) {
   constexpr TrueTime kBeforeAnyMine{1'735'689'600 * kSecond};  // 2025
@@ -205,16 +158,6 @@ void add_roster_founding_commands(Commands& commands) {
   init.push_back(
       {"--timed-frames", Parameter::flag, "Every radio can send at a stated reading of its counter"});
   commands.push_back({"roster init", "Create a mine's authority, and fix its ratings", init, run_init});
-  commands.push_back({"roster enrol",
-                      "Add one device, or a spreadsheet of them",
-                      {mine_parameter(),
-                       {"KEY", Parameter::optional, "The public key that `roster keygen` printed"},
-                       {"--name", Parameter::optional, "For people; up to 31 bytes"},
-                       {"--role", Parameter::optional,
-                        "fixed (the default), anchor, gateway, anchor+gateway, vehicle or collector"},
-                       {"--place", Parameter::optional, "Where it is; up to 60 bytes"},
-                       {"--csv", Parameter::optional, "A file with the columns key, name, role and place"}},
-                      run_enrol});
   commands.push_back({"roster seal",
                       "Draw the voters and sign version 1",
                       {mine_parameter(),

@@ -9,6 +9,7 @@
 #include "host/provision/device_list.h"
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
+#include "host/provision/zones.h"
 #include "output.h"
 #include "roster_commands.h"
 
@@ -87,10 +88,21 @@ Json to_json(const MineRules& rules) {
 void print_json(const Roster& roster, bool due) {
   Json devices = Json::array();
   for (DeviceId device = 0; const auto entry = roster.entry(device); ++device) {
+    const Site site = roster.site(device);
+    Json zones = Json::array();
+    for (const std::string& zone : site.zones) zones.push(zone);
+    const auto metres = [&](std::size_t axis) {
+      return site.position ? Json(static_cast<double>(site.position->at(axis)) / 1e3) : Json();
+    };
     devices.push(Json::object()
                      .set("device", device)
                      .set("name", entry->name)
                      .set("place", entry->place)
+                     .set("zones", zones)
+                     .set("x", metres(0))
+                     .set("y", metres(1))
+                     .set("z", metres(2))
+                     .set("parked", entry->parked)
                      .set("role", role_of(*entry))
                      .set("standing", standing_of(roster, device))
                      .set("key", to_hex(entry->key)));
@@ -140,6 +152,7 @@ void print_summary(const Roster& roster, bool due) {
   for (DeviceId device = 0; auto entry = roster.entry(device); ++device) {
     ++counts[standing_of(roster, device)];
     if (entry->revoked) continue;
+    if (entry->parked) ++counts["parked"];
     if (std::exchange(entry->gateway, false)) ++counts["gateway"];
     ++counts[role_of(*entry)];
   }
@@ -154,6 +167,9 @@ void print_summary(const Roster& roster, bool due) {
             fmt::format("{} fixed, {} anchors, {} vehicles, {} collectors; {} revoked", counts["fixed"],
                         counts["anchor"], counts["vehicle"], counts["collector"], counts["revoked"]));
   if (counts["gateway"] > 0) print_row("gateways", std::to_string(counts["gateway"]));
+  for (const char* state : {"parked", "retired"}) {
+    if (counts[state] > 0) print_row(state, std::to_string(counts[state]));
+  }
   print_row("era", fmt::format("{}, from {}", roster.era().number, zone().format(roster.era().date.ns)));
   if (counts["rotating"] > 0)
     print_row("rotating", fmt::format("{} with an old key to retire", counts["rotating"]));
@@ -176,14 +192,22 @@ void print_summary(const Roster& roster, bool due) {
 }
 
 void print_devices(const Roster& roster) {
-  constexpr std::string_view kRow = "{:>7}  {:<14}  {:<8}  {:<5}  {:<64}  {:<20}  {}\n";
+  constexpr std::string_view kRow = "{:>7}  {:<14}  {:<8}  {:<5}  {:<64}  {:<20}  {:<20}  {}\n";
   fmt::print("\n");
-  fmt::print(kRow, "device", "role", "standing", "voter", "key", "name", "place");
+  fmt::print(kRow, "device", "role", "standing", "voter", "key", "name", "zones", "place");
   for (DeviceId device = 0; const auto entry = roster.entry(device); ++device) {
-    fmt::print(kRow, device, role_of(*entry), standing_of(roster, device),
+    fmt::print(kRow, device, role_of(*entry),
+               entry->parked && !entry->revoked ? "parked" : standing_of(roster, device),
                is_voter(roster, device) ? "yes" : "", to_hex(entry->key), printable(entry->name),
-               printable(entry->place));
+               printable(zones_text(roster.site(device).zones)), printable(entry->place));
   }
+}
+
+void print_zones(const Roster& roster) {
+  fmt::print("\ndevices  zone\n");
+  for (const auto& [name, devices] : count_zones(roster))
+    fmt::print("{:>7}  {}\n", devices,
+               name.empty() ? "(none, so they count as everywhere)" : printable(name));
 }
 
 void print_history(const Roster& roster) {
@@ -215,6 +239,7 @@ int run_show(const Arguments& arguments) {
   }
   print_summary(*roster, due);
   if (arguments.has("--devices")) print_devices(*roster);
+  if (arguments.has("--zones")) print_zones(*roster);
   if (arguments.has("--history")) print_history(*roster);
   return kYes;
 }
@@ -227,6 +252,7 @@ void add_roster_show_command(Commands& commands) {
                       {{"ROSTER", Parameter::optional, "A roster file (default: the device's)"},
                        {"--mine", Parameter::optional, "Show the roster in this authority's folder"},
                        {"--devices", Parameter::flag, "List every device"},
+                       {"--zones", Parameter::flag, "List every zone"},
                        {"--history", Parameter::flag, "List every version"},
                        {"--at-version", Parameter::optional, "Show it as it was at this version"},
                        {"--authority", Parameter::optional, "Exit with 1 unless this public key signed it"}},

@@ -1,4 +1,4 @@
-// `meshtime roster rotate`, `place`, `gateway`, `calendar`, `spare` and `recover`.
+// `meshtime roster rotate`, `calendar`, `spare` and `recover`.
 #include <fmt/format.h>
 
 #include "common/base/error.h"
@@ -23,34 +23,6 @@ int run_rotate(const Arguments& arguments) {
                   "once this update has spread.",
                   describe_device(mine.roster(), next.device)),
       {&next.device, 1});
-}
-
-int run_place(const Arguments& arguments) {
-  Mine mine(arguments.text("--mine"));
-  const DeviceId device = resolve_device(mine.roster(), arguments.text("DEVICE"));
-  RosterEntry entry = mine.roster().entry(device).value_or(RosterEntry{});
-  entry.place = parse_place(arguments.text("PLACE"));
-  mine.amend({{device, entry}}, checked_date(arguments, mine), past_time(arguments, "--since"));
-  return report_change(
-      arguments, mine,
-      fmt::format("The place of {} is '{}'.", describe_device(mine.roster(), device), entry.place),
-      {&device, 1});
-}
-
-int run_gateway(const Arguments& arguments) {
-  Mine mine(arguments.text("--mine"));
-  const std::vector<DeviceId> devices = named_devices(arguments, "DEVICE", mine.roster());
-  const bool gateway = !arguments.has("--off");
-  std::map<DeviceId, RosterEntry> wanted;
-  for (const DeviceId device : devices) {
-    wanted[device] = mine.roster().entry(device).value_or(RosterEntry{});
-    wanted[device].gateway = gateway;
-  }
-  mine.amend(wanted, checked_date(arguments, mine));
-  return report_change(arguments, mine,
-                       fmt::format("{} a gateway: {}.", gateway ? "Now" : "No longer",
-                                   describe_devices(mine.roster(), devices)),
-                       devices);
 }
 
 int run_calendar(const Arguments& arguments) {
@@ -90,19 +62,6 @@ void add_roster_update_commands(Commands& commands) {
                        {"DEVICE", Parameter::required, which},
                        {"KEY", Parameter::required, "The public key that `roster keygen --next` printed"}},
                       run_rotate});
-  commands.push_back({"roster place",
-                      "Say where a device is",
-                      {mine_parameter(),
-                       {"DEVICE", Parameter::required, which},
-                       {"PLACE", Parameter::required, "Up to 60 bytes"},
-                       {"--since", Parameter::optional, "When it was moved there, if that was before now"}},
-                      run_place});
-  commands.push_back({"roster gateway",
-                      "Say that fixed devices have a cable to the archive",
-                      {mine_parameter(),
-                       {"DEVICE", Parameter::one_or_more, which},
-                       {"--off", Parameter::flag, "They no longer have"}},
-                      run_gateway});
   commands.push_back({"roster calendar",
                       "Rate what the worst device's calendar does in a power cut",
                       {mine_parameter(),

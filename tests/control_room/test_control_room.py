@@ -56,7 +56,7 @@ class CommandTest(GatewayTest):
         self.assertIn("up to 480 us", text(*mine, "--place", "Level 30", code=1))
         self.assertTrue(ask(*mine, "--place", "Level 30", "--group")["go"])
         self.assertIn("no device 'post-x'", text(*mine, "post-1", "post-x", code=2))
-        self.assertIn("in its place", text(*mine, "--place", "level 99", code=2))
+        self.assertIn("in the zone", text(*mine, "--place", "level 99", code=2))
 
 
 class ServerTest(GatewayTest):

@@ -43,13 +43,16 @@ MineReport table(const Roster& roster, Nanos tick) {
 
 [[noreturn]] void serve(const std::filesystem::path& folder) {
   std::vector<RosterEntry> entries;
+  Sites sites;
   for (DeviceId device = 0; device < kDevices; ++device) {
+    sites[device].zones = {fmt::format("level {}/{}", device / 100, device % 100 < 50 ? "east" : "west")};
     entries.push_back({.key = test_key(device).public_key,
                        .name = fmt::format("post-{}", device),
                        .place = fmt::format("<b>Level {}, {} m", device / 100, device % 100 * 30)});
   }
   entries[0].gateway = true;
-  const RosterPtr roster = open_roster(build_roster(test_key(~0U), {}, entries));
+  const RosterPtr roster = open_roster(
+      build_roster(test_key(~0U), {}, entries, ed25519(), {}, roster_format::kFirstVersion, {}, {}, sites));
   save_roster(folder / kRosterFile, *roster);
   const Descriptor listener = bind_local(folder / ipc::kSocketFile, SOCK_STREAM, 0600);
   listen(listener.get(), 16);

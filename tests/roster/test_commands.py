@@ -131,7 +131,8 @@ class Commands(FolderTest):
         self.assertEqual(shown["rules"], said["rules"] | {
             "calendar": "none", "calendar_tick_ns": "1000000000",
             "channels": 1, "switch_ns": "0", "detect_ns": "0", "timed_frames": False})
-        self.assertEqual(shown["devices"], [device | {"place": ""} for device in said["devices"]])
+        unsaid = {"place": "", "zones": [], "x": None, "y": None, "z": None, "parked": False}
+        self.assertEqual(shown["devices"], [device | unsaid for device in said["devices"]])
         for field in said.keys() - {"rules", "devices"}:
             self.assertEqual(shown[field], said[field], field)
         self.roster("calendar", "battery", "--tick-ms", 4)

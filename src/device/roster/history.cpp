@@ -179,11 +179,17 @@ Problem RosterHistory::change_settings(const roster_format::Update& update) {
 Problem RosterHistory::change_roles(const roster_format::Update& update) {
   if (Problem problem = amendments_.add(update.change, update.version, update.items, versions_.back().size))
     return problem;
-  for (roster_format::Items items(update.change, update.items);
-       !settings_.back().has_anchors && items.next();) {
-    if ((items.value().front() & roster_format::kAnchor) != 0) return change_settings(update);
+  bool anchors = false;
+  for (roster_format::Items items(update.change, update.items); items.next();) {
+    const RosterEntry enrolled = roster_format::read_entry(entry_bytes(items.device()));
+    RosterEntry now;
+    roster_format::set_flags(now, items.value().front());
+    // Evidence from before the change would be replayed with the wrong rating.
+    if (now.vehicle != enrolled.vehicle || now.collector != enrolled.collector)
+      return Problem("device ", items.device(), " cannot change between fixed, vehicle and collector");
+    anchors = anchors || now.anchor;
   }
-  return {};
+  return anchors && !settings_.back().has_anchors ? change_settings(update) : Problem();
 }
 
 Problem RosterHistory::change_keys(const roster_format::Update& update) {

@@ -72,7 +72,8 @@ TEST_F(Fleet, ALinkNeedsBothEndsToBeFixedAndToListIt) {
   EXPECT_THAT(again->at_version(2)->links(0), ElementsAre(1, 299));
   EXPECT_THAT(again->links(0), ElementsAre(299));
   EXPECT_THAT(again->links(2), ElementsAre(1));
-  EXPECT_THAT(authority.set_roles(*again, {{1, {.vehicle = true}}})->links(2), IsEmpty());
+  const RosterPtr truck = authority.enrol(first, {{{.key = test_key(300).public_key, .vehicle = true}}});
+  EXPECT_THAT(authority.survey(*truck, {{2, {300}}, {300, {2}}})->links(2), IsEmpty());
   EXPECT_THROW((void)authority.survey(first, {{0, {300}}}), BadInput);
   EXPECT_THROW((void)authority.survey(first, {{1, {0, 1}}}), BadInput);
 }
@@ -91,16 +92,17 @@ TEST_F(Fleet, ARetirementEndsKeysAndARevocationMayFollowWithAGrowingCover) {
 }
 
 TEST_F(Fleet, TheLastNameAndRoleCount) {
-  RosterPtr roster = authority.rename(*authority.set_gateways(first, {{3}}, true), {{3, "fan"}});
+  RosterPtr roster = authority.rename(*with(Change::gateway, {0, 0, 0, 3, 1}).value, {{3, "fan"}});
+  EXPECT_TRUE(entry(roster, 3).gateway);
   roster = authority.set_roles(*roster, {{3, {.anchor = true, .parked = true}}});
   EXPECT_EQ(entry(roster, 3).name, "fan");
   EXPECT_TRUE(entry(roster, 3).parked && !entry(roster, 3).gateway && roster->has_anchors());
-  EXPECT_TRUE(entry(authority.set_gateways(*roster, {{3}}, true), 3).gateway);
   EXPECT_EQ(entry(roster->at_version(2), 3).name, "");
 }
 
 TEST_F(Fleet, RefusesMalformedItemsAndPassesOverOptionalChanges) {
   EXPECT_FALSE(with(Change::role, {1, 0, 1, 2}).problem);
+  EXPECT_TRUE(with(Change::role, {1, 0, 1, 1}).problem) << "a fixed device becomes a vehicle";
   EXPECT_TRUE(with(Change::role, {1, 0, 1, 32}).problem);
   EXPECT_TRUE(with(Change::role, {1, 0, 0}).problem);
   EXPECT_TRUE(with(Change::rename, {1, 1, 0}).problem);

@@ -40,7 +40,7 @@ Problem check_rules(const MineRules& rules) {
 
 bool can_vote(const Roster& roster, DeviceId device) {
   const std::optional<RosterEntry> entry = roster.entry(device);
-  return entry && !entry->vehicle && !entry->revoked;
+  return entry && !entry->vehicle && !entry->revoked && !entry->parked;
 }
 
 bool is_voter(const Roster& roster, DeviceId device) {

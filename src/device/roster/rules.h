@@ -10,7 +10,7 @@ namespace meshtime {
 /// Names the first rule that is out of range.
 Problem check_rules(const MineRules& rules);
 
-/// Fixed, and not revoked.
+/// Fixed, and neither revoked nor parked.
 bool can_vote(const Roster& roster, DeviceId device);
 bool is_voter(const Roster& roster, DeviceId device);
 /// The lowest tickets get the seats. A ticket depends on nothing that a device chooses.

@@ -26,6 +26,7 @@ Json to_json(const DeviceView& view) {
   return {{"device", view.device},
           {"name", view.name},
           {"place", view.place},
+          {"zones", view.zones},
           {"status", view.status()},
           {"half_width_ns", nanos(fresh ? health.half_width : std::nullopt)},
           {"group_half_width_ns", nanos(fresh ? health.group_half_width : std::nullopt)},

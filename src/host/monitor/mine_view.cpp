@@ -72,6 +72,8 @@ class Judge {
       return gravest(a) != gravest(b) ? gravest(a) < gravest(b) : by_name(a.name, b.name);
     });
     summarise();
+    std::ranges::sort(parked_, by_name, &DeviceView::name);
+    std::ranges::move(parked_, std::back_inserter(mine_.devices));
     return std::move(mine_);
   }
 
@@ -85,7 +87,15 @@ class Judge {
     for (DeviceId device = 0; device < roster_.size(); ++device) {
       const RosterEntry entry = roster_.entry(device).value_or(RosterEntry{});
       if (entry.revoked || entry.collector) continue;
-      views_[device] = {.device = device, .name = name_of(device), .place = entry.place};
+      views_[device] = {.device = device,
+                        .name = name_of(device),
+                        .place = entry.place,
+                        .zones = roster_.site(device).zones,
+                        .parked = entry.parked};
+      if (entry.parked) {
+        parked_.push_back(std::move(views_.extract(device).mapped()));
+        continue;
+      }
       expected_.insert(device);
       if (entry.gateway && device != gateway_ && std::ranges::count(report_.gateways_in_touch, device) == 0)
         out_of_touch_.push_back(device);
@@ -404,6 +414,7 @@ class Judge {
   Nanos within_;
   MineView mine_;
   std::map<DeviceId, DeviceView> views_;
+  std::vector<DeviceView> parked_;  ///< They are only listed.
   std::set<DeviceId> expected_;
   std::set<DeviceId> twins_;  ///< By their neighbours' word.
   std::ptrdiff_t never_heard_ = 0;
@@ -418,6 +429,7 @@ class Judge {
 bool DeviceView::has(Problem problem) const { return std::ranges::count(problems, problem) > 0; }
 
 std::string_view DeviceView::status() const {
+  if (parked) return "parked";
   return health() != nullptr ? meshtime::name(health()->status) : silent ? "silent" : "unknown";
 }
 

@@ -43,6 +43,8 @@ struct DeviceView {
   DeviceId device = 0;
   std::string name;  ///< The roster's, or else the device's number.
   std::string place;
+  std::vector<std::string> zones;
+  bool parked = false;  ///< Nothing is expected of it.
   std::optional<HeardDevice> heard;
   bool silent = false;  ///< It is dead or cut off.
   std::vector<std::string> flagged_by;
@@ -56,7 +58,8 @@ struct DeviceView {
     return heard && heard->age <= kSilentAfter ? &heard->health : nullptr;
   }
   [[nodiscard]] bool has(Problem problem) const;
-  /// Its own, or `silent`, or `unknown` if there is reason to think that only its reports are missing.
+  /// Its own, or `parked`, `silent`, or `unknown` if there is reason to think that only its reports are
+  /// missing.
   [[nodiscard]] std::string_view status() const;
 };
 

@@ -2,9 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "common/base/error.h"
 #include "device/roster/test_mine.h"
 #include "host/monitor/metrics.h"
-#include "host/monitor/place.h"
 #include "host/monitor/readiness.h"
 #include "host/monitor/silence.h"
 
@@ -179,189 +179,71 @@ TEST_F(MineViewTest, AnotherHistoryOfOneVersionIsNamed) {
   EXPECT_TRUE(view().has("forked_roster"));
 }
 
-TEST_F(MineViewTest, APlaceTakesEveryDeviceWithItsWordsHoweverTheyAreWritten) {
-  report.devices[2].age = 200 * kSecond;
-  for (const char* place :
-       {"\u00d6st level\u00a03", "level 3\u2013\u00f6st", "o\u0308st drive, LEVEL03", "level 3 ost"}) {
-    update(authority.place(*roster, {{{1, "\u00f6st level 3"}, {2, place}}}));
-    EXPECT_FALSE(go({.place = "\u00f6st level 3"})) << place;
-  }
-  update(authority.place(*roster, {{{2, "\u00f6st level 31, 3 m"}}}));
-  EXPECT_TRUE(go({.place = "\u00f6st level 3"}));
+/// Parts that begin alike, hold each other's words, or would be a range in English.
+std::string random_zone(Random& random) {
+  constexpr std::array kParts{"level 3", "level 30", "east", "level 3 east", "portal - level 5"};
+  std::string zone;
+  for (auto parts = 1 + random.below(2); parts > 0; --parts)
+    zone += joined_text(kParts.at(static_cast<std::size_t>(random.below(kParts.size()))), "/");
+  return zone;
 }
 
-TEST_F(MineViewTest, ANumberMayComeBeforeOrAfterItsWord) {
-  report.devices[2].age = 200 * kSecond;
-  for (const auto& [asked, place, is_there] :
-       {std::tuple("east drive 850 level", "850 level, east drive, 120 m", true),
-        {"level 3", "3 Level, 40 m", true},
-        {"east 600", "east-L3 at 600 m", true},
-        {"level 3", "level no. 3", true},
-        {"700 level", "900 level, 700 m", false},
-        {"level 30", "Level 39, 30 m", false}}) {
-    update(authority.place(*roster, {{{1, asked}, {2, place}}}));
-    EXPECT_EQ(go({.place = asked}), !is_there) << asked << " at " << place;
-  }
-}
-
-TEST_F(MineViewTest, APlaceTakesEveryDeviceThatItCouldMeanAndShowsTheRest) {
-  report.devices[2].age = 200 * kSecond;
-  const auto takes = [&](const char* asked, const char* place) {
-    update(authority.place(*roster, {{{1, asked}, {2, place}}}));
+TEST_F(MineViewTest, GoHoldsExactlyWhenEveryDeviceThatMayBeInTheZoneIsReady) {
+  const RosterPtr founding = roster;
+  std::map<bool, int> verdicts;
+  for (std::uint64_t seed = 0; seed < 600; ++seed) {
+    Random random(seed);
+    const std::string asked = random_zone(random);
+    Sites sites{{0, {{asked}}}};
+    std::vector<NewPlace> places;
+    std::set<DeviceId> there;
+    bool all_alive = true;
+    for (DeviceId device = 0; device < 5; ++device) {
+      std::vector<std::string>& zones = sites[device].zones;
+      for (auto more = random.below(4); more > 0; --more) zones.push_back(random_zone(random));
+      places.push_back({device, random_zone(random)});
+      const bool dead = random.below(4) == 0;
+      report.devices[device].age = (dead ? 200 : 1) * kSecond;
+      const auto overlaps = [&](const std::string& zone) {
+        return zone.starts_with(asked) || asked.starts_with(zone);
+      };
+      if (!zones.empty() && std::ranges::none_of(zones, overlaps)) continue;
+      there.insert(device);
+      all_alive = all_alive && !dead;
+    }
+    update(authority.place(*authority.set_sites(*founding, sites), places));
     const MineView mine = view();
     const Readiness ready = judge_readiness(mine, {.place = asked, .within = kSecond});
-    EXPECT_EQ(ready.left_out.size(), ready.go ? 1U : 0U);
-    return !ready.go;
-  };
-  for (const char* place : {"Shaft 2 level no. 3",
-                            "level 2, 3",
-                            "2 level #3",
-                            "east-L3",
-                            "Lvl. 03, 40 m",
-                            "3rd level",
-                            "sublevel 3",
-                            "ramp, levels 2-4",
-                            "ramp L4 to L2",
-                            "level three",
-                            "Level III, 40 m",
-                            "shaft 3",
-                            "Shaft 2 level three",
-                            "level three, sublevel 2",
-                            "third level, 5 east",
-                            "between level 2 and level 4",
-                            "level 2 hasta 4",
-                            "levels 2\u20144",
-                            "levels 2..4",
-                            "level 1, 2-4",
-                            "level 2 and 3 M block",
-                            "level 3,120 m",
-                            "level 3, 100-140 m",
-                            "2/3"})
-    EXPECT_TRUE(takes("level 3", place)) << place;
-  for (const char* place : {"level 30", "level 4, 3 m", "levels 4-12", "L2, 40 m", "east-L5 at 600 m",
-                            "LEVEL 2, 120 M", "level 70, 0-40 m east", "ramp 9", "portal", ""})
-    EXPECT_FALSE(takes("level 3", place)) << place;
-  EXPECT_ANY_THROW(static_cast<void>(go({.names = {"portal"}, .place = ""})))
-      << "as from a variable that is unset";
-  for (const auto& [one, other] : {std::pair("Pok\u0142ad 3", "Poklad 3"),
-                                   {"\u00d8st 4", "Oest 4"},
-                                   {"Kaz\u0131 5", "KAZI 5"},
-                                   {"S\u00fcd", "Sued"}})
-    EXPECT_TRUE(takes(one, other) && takes(other, one)) << one;
-  EXPECT_FALSE(takes("S\u00f8r 4", "Nord 5"));
-  EXPECT_TRUE(takes("levels 2-4", "level 3 east drive") && takes("level 4 to level 2", "3 east"));
-  EXPECT_FALSE(takes("levels 2-4", "level 5 east drive") || takes("level 3, 40 m", "level 5"));
-  EXPECT_TRUE(takes("M4", "level 3 M4") && takes("M block", "L2 M block") && takes("block M", "block 3 M"));
-  EXPECT_TRUE(takes("east drive level 3", "level 3, 40 m east") &&
-              takes("level 3", "level three, 40 m inbye"));
-  EXPECT_TRUE(takes("level 3", "levels 2-4 M block"));
-  EXPECT_TRUE(takes("L3", "level 3"));
-  EXPECT_TRUE(takes("850 level", "level 3, 850 m"));
-  EXPECT_TRUE(takes("No. 4 stope", "stope 4, 20 m"));
-  EXPECT_TRUE(takes("east drive level 3", "level 3, 40 m"));
-  EXPECT_TRUE(takes("east drive level 3", "level 3 pump station"));
-  EXPECT_TRUE(takes("east drive level 50", "level 50, 100-140 m"));
-  EXPECT_FALSE(takes("east drive level 3", "east drive level 4"));
-  EXPECT_TRUE(takes("1200 level", "1,200 level") && takes("1 200 level", "1200 level"));
-  for (const char* place : {"level 800 to 900 m east", "level 800 - 900 m", "level 800 and 850 m block"})
-    EXPECT_TRUE(takes("level 850", place) && takes(place, "level 850")) << place;
-  EXPECT_TRUE(takes("level 900", "levels 800, 850, 900 m") && takes("ramp 200", "ramp 100, down to 300 m"));
-  EXPECT_TRUE(takes("RL 20", "RL -50 to +50") && !takes("RL -20", "RL -50, 10 m"));
-  for (const char* place : {"RL-50 to +50", "RL-50m to 50m", "RL +50/-50"})
-    EXPECT_TRUE(takes("RL 20", place)) << place;
-  EXPECT_FALSE(takes("850 m level", "900 m level"));
-  EXPECT_TRUE(takes("east ramp 200 m", "east ramp 100-300 m") && takes("east ramp 200 m", "east ramp 1"));
-  EXPECT_FALSE(takes("east ramp 200 m", "east ramp 180 m"));
-  EXPECT_ANY_THROW(static_cast<void>(go({.place = "east ramp 200 m nroth"})))
-      << "a slip must not narrow the question";
-}
-
-TEST(Place, AStretchReachesTheDatumOnlyIfItsEndsMayHaveOtherSigns) {
-  for (const char* place :
-       {"RL-50 TO +50", "RL-50M to +50M", "between RL-50 and RL+50", "RL-50..+50", "RL-50 bis 50",
-        "RL -50-50", "RL -50m-50m", "RL \u221250 \u2013 50", "elev-50 To 50", "RL -50 -50", "RL 50 -50",
-        "RL 50 to -50", "RL 50..-50", "RL -50.5 to 50", "RL - 50 to + 50"}) {
-    EXPECT_TRUE(Place(place).could_be(Place("RL 20"))) << place;
-    EXPECT_TRUE(Place("RL 20").could_be(Place(place))) << place;
+    std::set<DeviceId> taken;
+    for (const auto& [device, obstacle] : ready.devices) taken.insert(device->device);
+    ASSERT_EQ(taken, there) << seed;
+    ASSERT_EQ(ready.go, all_alive) << seed;
+    ++verdicts[ready.go];
   }
-  for (const char* place : {"RL -500 to -450", "RL-500 to RL-450", "RL -500m/-450m", "crosscut-120 RL 450"}) {
-    EXPECT_FALSE(Place(place).could_be(Place("RL -100"))) << place;
-    EXPECT_TRUE(Place(place).could_be(Place("RL -450"))) << place;
-  }
+  EXPECT_GT(std::min(verdicts[true], verdicts[false]), 150);
 }
 
-TEST(Place, AStretchWithOneNumberedEndMayReachAnywhere) {
-  for (const char* place : {"ramp, surface to level 5",
-                            "shaft 7 portal to L5",
-                            "level 5 to surface",
-                            "below level 2",
-                            "LEVEL 2 AND BELOW",
-                            "between the portal and level 5",
-                            "from level 2 down",
-                            "under the 2 level",
-                            "level 1 to 2 and beyond",
-                            "level 2 to four",
-                            "level 2 station to shaft bottom",
-                            "level 2, down to the sump",
-                            "level 2 east and below",
-                            "level 2A to sump",
-                            "levels 1, 2 and below",
-                            "level 2 till sump",
-                            "deeper than level 2",
-                            "level 2+",
-                            "surface-L5",
-                            "shaft 1 below level 2",
-                            "ramp 7 to level 5"}) {
-    EXPECT_TRUE(Place(place).could_be(Place("level 3"))) << place;
-    EXPECT_TRUE(Place("level 3").could_be(Place(place))) << place;
-  }
-  for (const char* place : {"level 4 to level 6", "from level 4 to 6", "between level 4 and level 6",
-                            "level 5 pump and fan room", "level 5 at 40+20 m"})
-    EXPECT_FALSE(Place(place).could_be(Place("level 3"))) << place;
+TEST_F(MineViewTest, AZoneIsKnownInAnyCaseAndSpacingAndASlipIsRefused) {
+  report.devices[2].age = 200 * kSecond;
+  EXPECT_FALSE(go({.place = "anywhere, at all"})) << "a roster with no zones";
+  EXPECT_THROW((void)go({.names = {"portal"}, .place = ""}), BadInput) << "as from a variable that is unset";
+  update(authority.set_sites(*roster, {{1, {{"\u00f6st level 3/a"}}}, {2, {{"\u00f6st level 31"}}}}));
+  EXPECT_TRUE(go({.place = " O\u0308ST  level\u00a03 / A"}));
+  for (const char* slip : {"\u00f6st level", "\u00f6st level 3/b", "a"})
+    EXPECT_THROW((void)go({.place = slip}), BadInput) << slip;
 }
 
-TEST(Place, DISABLED_AStretchWithOneNumberedEndIsTakenInAnyWords) {
-  for (const auto& [asked, place] :
-       {std::pair("level 3", "portal - level 5"), {"Sohle 3", "Sohle 2 bis Sumpf"}})
-    EXPECT_TRUE(Place(place).could_be(Place(asked))) << "a stretch is left out: " << place;
-}
-
-TEST(Place, CapitalsLeaveOutNothingThatSmallLettersTake) {
-  EXPECT_TRUE(Place("ramp 1, 200 m").could_be(Place("ramp 200 m east")));
-  EXPECT_TRUE(Place("RAMP 1, 200 M").could_be(Place("RAMP 200 M EAST")));
-}
-
-TEST(Place, DISABLED_OneThatOnlyAPersonCanSeeIsElsewhereIsLeftOut) {
-  for (const auto& [asked, place] : {std::pair("level 3", "shaft 3"),
-                                     {"level 7", "level 2, east drive 40 m"},
-                                     {"level 3", "L2 - 40 m"},
-                                     {"level 3", "level 2 bay 9"},
-                                     {"level 7", "ramp to level 5"},
-                                     {"level 3", "level 5 access to ore pass"},
-                                     {"level 3", "level 5, 40 m past the fan"},
-                                     {"S\u00f8r 4", "Nord 4"},
-                                     {"east drive level 3", "west drive level 3"},
-                                     {"east ramp 200 m", "east ramp, 180 m"}})
-    EXPECT_FALSE(Place(place).could_be(Place(asked))) << "a place that is elsewhere is taken: " << place;
-}
-
-TEST(Place, NothingThatIsWrittenAroundAPlaceRulesItOut) {
-  const std::vector<std::string> parts{"level",   "L", "4", "2",  "120",  "m east",
-                                       "M block", "-", ",", "to", "east", "no."};
-  Random random(1);
-  const auto noise = [&] {
-    std::string text;
-    for (auto left = random.below(5); left > 0; --left)
-      text += " " + parts.at(static_cast<std::size_t>(random.below(std::ssize(parts))));
-    return text;
-  };
-  for (int turn = 0; turn < 3'000; ++turn) {
-    for (const std::string here : {"level 3", "L3", "levels 2-4", "3rd level", "level three"}) {
-      const std::string place = noise() + " " + here + noise();
-      ASSERT_TRUE(Place(place).could_be(Place("level 3"))) << place;
-      ASSERT_TRUE(Place(place).could_be(Place("east drive level 3"))) << place;
-    }
-  }
+TEST_F(MineViewTest, AParkedDeviceRaisesNoAlarmAndNeverGetsAGo) {
+  update(authority.set_roles(*roster, {{2, {.parked = true}}, {4, {.gateway = true, .parked = true}}}));
+  EXPECT_FALSE(go({.names = {"post-9"}})) << "though it reports";
+  report.devices[2].age = report.devices[4].age = 200 * kSecond;
+  report.devices[1].health.lost = {2, 4};
+  report.gateways_in_touch.clear();
+  EXPECT_EQ(view().summary, "All 3 devices are synchronized and reporting.");
+  EXPECT_EQ(view().devices.back().status(), "parked");
+  update(authority.set_sites(*roster, {{1, {{"face", "store"}}}, {2, {{"store"}}}}));
+  EXPECT_TRUE(go({.place = "face"}));
+  EXPECT_FALSE(go({.place = "store"}));
 }
 
 TEST_F(MineViewTest, AReportThatWasLongOnItsWayGivesNoGo) {

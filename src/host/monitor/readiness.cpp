@@ -5,12 +5,13 @@
 #include <algorithm>
 
 #include "common/base/error.h"
-#include "host/monitor/place.h"
+#include "host/provision/zones.h"
 
 namespace meshtime::monitor {
 namespace {
 
 std::string obstacle_of(const DeviceView& view, const MineView& mine, const Demand& demand) {
+  if (view.parked) return "it is parked";
   if (view.silent) return "it is silent";
   if (!view.heard || view.heard->news_age() > kOldestGo) return "there is no fresh news of it";
   if (view.has(Problem::flagged) && !view.flagged_from_afar) return view.advice;
@@ -32,24 +33,46 @@ std::string obstacle_of(const DeviceView& view, const MineView& mine, const Dema
              : "";
 }
 
+/// Throws unless a device is in the zone, as a slip must not narrow the question.
+ZonePath known_zone(const MineView& mine, const std::string& place) {
+  ZonePath asked = zone_path(place);
+  if (asked.empty()) throw BadInput("the place is empty: name a zone");
+  bool has_zones = false;
+  for (const DeviceView& view : mine.devices) {
+    for (const std::string& zone : view.zones) {
+      if (lies_in(zone_path(zone), asked)) return asked;
+      has_zones = true;
+    }
+  }
+  if (!has_zones) return asked;
+  throw BadInput(fmt::format(
+      "no device in service is in the zone '{}': `meshtime roster show --zones` lists them", place));
+}
+
+/// A device that is only known to be on a level may be in any part of it.
+bool may_be_in(const DeviceView& view, const ZonePath& asked) {
+  if (view.zones.empty()) return !view.parked;
+  return std::ranges::any_of(view.zones, [&](const std::string& zone) {
+    const ZonePath path = zone_path(zone);
+    return lies_in(path, asked) || lies_in(asked, path);
+  });
+}
+
 }  // namespace
 
 Readiness judge_readiness(const MineView& mine, const Demand& demand) {
-  const Place question(demand.place.value_or(""));
-  const auto spells_out = [&](const DeviceView& view) { return Place(view.place).spells_out(question); };
   for (const std::string& name : demand.names) {
     if (std::ranges::count(mine.devices, name, &DeviceView::name) == 0)
       throw BadInput(fmt::format("the roster has no device '{}' in service", name));
   }
-  if ((demand.place || demand.names.empty()) && std::ranges::none_of(mine.devices, spells_out))
-    throw BadInput(fmt::format("no device has '{}' in its place", demand.place.value_or("")));
+  const ZonePath zone = demand.place ? known_zone(mine, *demand.place) : ZonePath();
 
   Readiness ready;
   const DeviceView* first = nullptr;
   for (const DeviceView& view : mine.devices) {
     std::string obstacle = obstacle_of(view, mine, demand);
     const bool is_named = std::ranges::count(demand.names, view.name) > 0;
-    if (!is_named && !(demand.place && Place(view.place).could_be(question))) {
+    if (!is_named && !(demand.place && may_be_in(view, zone))) {
       if (demand.place && !obstacle.empty()) ready.left_out.push_back(&view);
       continue;
     }
@@ -60,9 +83,10 @@ Readiness judge_readiness(const MineView& mine, const Demand& demand) {
     }
     if (view.heard) ready.oldest_news = std::max(ready.oldest_news, view.heard->news_age());
     ready.go = ready.go && obstacle.empty();
-    if (!obstacle.empty() && !is_named && !spells_out(view)) ready.may_be_elsewhere = true;
+    if (!is_named && view.zones.empty()) ++ready.without_zone;
     ready.devices.emplace_back(&view, std::move(obstacle));
   }
+  if (ready.devices.empty()) throw BadInput("no device in service is there");
   return ready;
 }
 

@@ -10,7 +10,7 @@ inline constexpr Nanos kOldestGo = kHealthPeriod + 15 * kSecond;
 
 struct Demand {
   std::vector<std::string> names;
-  std::optional<std::string> place;  ///< Takes every device that it could mean.
+  std::optional<std::string> place;  ///< A zone. It takes every device that may be there.
   Nanos within = kDefaultWithin;
   bool group = false;  ///< Their group intervals are judged, and must be of one group.
 };
@@ -20,12 +20,12 @@ struct Readiness {
   Nanos oldest_news = 0;
   /// Each with why it is not ready, which is empty if it is. They point into the view.
   std::vector<std::pair<const DeviceView*, std::string>> devices;
-  /// The others that are not ready, if a place was given.
+  /// Those in other zones that are not ready, if a place was given.
   std::vector<const DeviceView*> left_out;
-  bool may_be_elsewhere = false;  ///< One that is not ready was taken for a part of the place's words.
+  std::size_t without_zone = 0;  ///< How many were taken only for that.
 };
 
-/// Throws BadInput if a name or the place matches no device.
+/// Throws BadInput for a name or a zone that the roster lacks. One with no zones at all has every place.
 Readiness judge_readiness(const MineView& mine, const Demand& demand);
 
 }  // namespace meshtime::monitor

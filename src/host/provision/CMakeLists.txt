@@ -1,2 +1,2 @@
 find_library(CSV_LIBRARY csv REQUIRED)
-meshtime_library(provision mt_links mt_roster mt_os ${CSV_LIBRARY})
+meshtime_library(provision mt_links mt_roster mt_words mt_os ${CSV_LIBRARY})

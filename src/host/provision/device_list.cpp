@@ -7,9 +7,9 @@
 
 #include "common/base/error.h"
 #include "common/base/text.h"
-#include "device/roster/signed_roster.h"
 #include "host/provision/keys.h"
 #include "host/provision/sheet.h"
+#include "host/provision/zones.h"
 
 namespace meshtime {
 namespace {
@@ -17,33 +17,38 @@ namespace {
 constexpr std::string_view kRoles = "fixed, anchor, gateway, anchor+gateway, vehicle or collector";
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
-/// Lower case, without spaces, hyphens and underscores.
-std::string folded(std::string_view text) {
-  std::string out;
-  for (const char letter : text) {
-    if (letter == ' ' || letter == '-' || letter == '_') continue;
-    out += static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
-  }
-  return out;
-}
-
-enum Column : std::uint8_t { key_column, name_column, role_column, place_column, other_column };
+/// Null for a column that is ignored.
+using Column = std::optional<std::string_view> DeviceCells::*;
 
 Column column_of(std::string_view title) {
-  const std::string word = folded(title);
-  if (word == "key" || word == "publickey") return key_column;
-  if (word == "name" || word == "devicename") return name_column;
-  if (word == "place" || word == "location") return place_column;
-  return word == "role" ? role_column : other_column;
+  using Cells = DeviceCells;
+  static const std::map<std::string_view, Column> columns{{"key", &Cells::key},
+                                                          {"publickey", &Cells::key},
+                                                          {"name", &Cells::name},
+                                                          {"devicename", &Cells::name},
+                                                          {"role", &Cells::role},
+                                                          {"place", &Cells::place},
+                                                          {"location", &Cells::place},
+                                                          {"zone", &Cells::zones},
+                                                          {"zones", &Cells::zones},
+                                                          {"zone(s)", &Cells::zones},
+                                                          {"parked", &Cells::parked},
+                                                          {"x", &Cells::x},
+                                                          {"xm", &Cells::x},
+                                                          {"x(m)", &Cells::x},
+                                                          {"y", &Cells::y},
+                                                          {"ym", &Cells::y},
+                                                          {"y(m)", &Cells::y},
+                                                          {"z", &Cells::z},
+                                                          {"zm", &Cells::z},
+                                                          {"z(m)", &Cells::z}};
+  const auto found = columns.find(as_keyword(title));
+  return found == columns.end() ? nullptr : found->second;
 }
 
 bool is_header(const SheetRow& row) {
   return std::any_of(row.cells.begin(), row.cells.end(),
-                     [](const std::string& cell) { return column_of(cell) == key_column; });
-}
-
-std::string on_line(std::size_t line, std::string_view message) {
-  return line == 0 ? std::string(message) : fmt::format("line {}: {}", line, message);
+                     [](const std::string& cell) { return column_of(cell) == &DeviceCells::key; });
 }
 
 /// Whether it has a key in it, even one that is mistyped.
@@ -69,7 +74,7 @@ bool holds_a_row(const std::string& cell) {
 /// No row that could be a device's is ever passed over.
 void refuse_hidden_rows(std::span<const SheetRow> rows) {
   const auto header = std::ranges::find_if(rows, is_header);
-  const auto keys = static_cast<std::size_t>(std::ranges::find(header->cells, key_column, column_of) -
+  const auto keys = static_cast<std::size_t>(std::ranges::find(header->cells, &DeviceCells::key, column_of) -
                                              header->cells.begin());
   for (const SheetRow& row : rows) {
     const std::string key = keys < row.cells.size() ? row.cells[keys] : "";
@@ -96,7 +101,7 @@ std::vector<SheetRow> find_table(std::string_view text) {
 
 /// The title of a column that holds roles in another form. To skip it would enrol vehicles as fixed devices.
 bool looks_like_roles(std::string_view title) {
-  const std::string word = folded(title);
+  const std::string word = as_keyword(title);
   return word == "vehicle" || word == "anchor" || word == "collector" || word == "gateway" ||
          word == "type" || word == "kind" || word == "roles" || word == "devicetype" ||
          word == "devicekind" || word == "devicerole";
@@ -106,14 +111,22 @@ std::vector<Column> read_header(const SheetRow& header, std::vector<std::string>
   std::vector<Column> columns;
   for (const std::string& title : header.cells) {
     const Column column = column_of(title);
-    if (column != other_column && std::find(columns.begin(), columns.end(), column) != columns.end()) {
+    if (column != nullptr && std::find(columns.begin(), columns.end(), column) != columns.end()) {
       throw BadInput(on_line(header.line, fmt::format("the column `{}` is there twice", title)));
     }
-    if (column == other_column && !title.empty()) ignored.push_back(title);
+    if (const std::string word = as_keyword(title);
+        column == nullptr && word.starts_with("zone") &&
+        word.find_first_not_of("s0123456789", 4) == std::string::npos)
+      throw BadInput(
+          on_line(header.line, fmt::format("there is a column `{}`: put all of a device's zones in one "
+                                           "column, `zones`, with `;` between them",
+                                           title)));
+    if (column == nullptr && !title.empty()) ignored.push_back(title);
     columns.push_back(column);
   }
   const auto doubtful = std::find_if(ignored.begin(), ignored.end(), looks_like_roles);
-  if (doubtful != ignored.end() && std::find(columns.begin(), columns.end(), role_column) == columns.end()) {
+  if (doubtful != ignored.end() &&
+      std::find(columns.begin(), columns.end(), &DeviceCells::role) == columns.end()) {
     throw BadInput(on_line(header.line, fmt::format("there is a column `{}` but none called `role`: add one, "
                                                     "holding {}",
                                                     *doubtful, kRoles)));
@@ -121,54 +134,44 @@ std::vector<Column> read_header(const SheetRow& header, std::vector<std::string>
   return columns;
 }
 
-RosterEntry read_row(const SheetRow& row, const std::vector<Column>& columns) {
+ListedDevice read_row(const SheetRow& row, const std::vector<Column>& columns) {
   if (row.cells.size() > columns.size()) throw BadInput("the row has more cells than the header");
-  std::array<std::string_view, other_column + 1> cells{};
-  for (std::size_t i = 0; i < row.cells.size(); ++i) cells.at(columns[i]) = row.cells[i];
-  if (cells[key_column].empty()) throw BadInput("the row has no key");
-  return parse_entry(cells[key_column], cells[name_column], cells[role_column], cells[place_column]);
+  DeviceCells cells;
+  for (std::size_t i = 0; i < columns.size(); ++i) {
+    if (columns[i] != nullptr) cells.*columns[i] = i < row.cells.size() ? std::string_view(row.cells[i]) : "";
+  }
+  if (cells.key == "") throw BadInput("the row has no key");
+  ListedDevice device = parse_device(cells);
+  device.line = row.line;
+  return device;
 }
 
-std::string checked_text(const char* what, std::string_view text, std::size_t most) {
-  const auto is_control = [](char letter) { return std::iscntrl(static_cast<unsigned char>(letter)) != 0; };
-  if (!is_utf8(text) || std::any_of(text.begin(), text.end(), is_control))
-    throw BadInput(fmt::format("a {} must be one line of UTF-8 text", what));
-  if (text.size() > most)
-    throw BadInput(fmt::format("the {} '{}' is longer than {} bytes", what, text, most));
-  return std::string(text);
-}
-
-/// But for what an update can change.
-bool alike(const RosterEntry& a, const RosterEntry& b) {
-  return a.name == b.name && a.vehicle == b.vehicle && a.anchor == b.anchor && a.collector == b.collector;
+bool parse_parked(std::string_view cell) {
+  const std::string word = as_keyword(cell);
+  if (word == "yes" || word == "y" || word == "true" || word == "1" || word == "parked") return true;
+  if (word == "no" || word == "n" || word == "false" || word == "0" || word.empty()) return false;
+  throw BadInput(fmt::format("parked must be yes, no or empty, not '{}'", cell));
 }
 
 }  // namespace
 
-std::string parse_place(std::string_view place) { return checked_text("place", place, kMaxPlaceBytes); }
-
-RosterEntry parse_entry(std::string_view key, std::string_view name, std::string_view role,
-                        std::string_view place) {
-  std::string word = folded(role);
-  std::erase_if(word, [](char letter) { return letter == '+' || letter == ',' || letter == '/'; });
-  const bool both = word == "anchorgateway" || word == "gatewayanchor";
-  RosterEntry entry{.key = parse_public_key(key),
-                    .vehicle = word == "vehicle" || word == "collector",
-                    .anchor = word == "anchor" || both,
-                    .collector = word == "collector",
-                    .name = checked_text("name", name, kMaxNameBytes),
-                    .gateway = word == "gateway" || both,
-                    .place = parse_place(place)};
-  if (!word.empty() && !both && word != role_of(entry))
-    throw BadInput(fmt::format("the role must be {}, not '{}'", kRoles, role));
-  return entry;
-}
-
-std::string_view role_of(const RosterEntry& entry) {
-  if (entry.collector) return "collector";
-  if (entry.vehicle) return "vehicle";
-  if (entry.gateway) return entry.anchor ? "anchor+gateway" : "gateway";
-  return entry.anchor ? "anchor" : "fixed";
+ListedDevice parse_device(const DeviceCells& cells) {
+  ListedDevice device;
+  auto& [entry, site] = device.details;
+  entry.key = parse_public_key(cells.key.value_or(""));
+  entry.name = parse_name(cells.name.value_or(""));
+  parse_role(cells.role.value_or(""), entry);
+  entry.place = parse_place(cells.place.value_or(""));
+  entry.parked = parse_parked(cells.parked.value_or(""));
+  site = {parse_zones(cells.zones.value_or("")),
+          parse_position({cells.x.value_or(""), cells.y.value_or(""), cells.z.value_or("")})};
+  if (!entry.name.empty()) device.stated.push_back(Detail::name);
+  if (!cells.role.value_or("").empty()) device.stated.push_back(Detail::role);
+  if (!entry.place.empty()) device.stated.push_back(Detail::place);
+  if (cells.zones) device.stated.push_back(Detail::zones);
+  if (cells.x) device.stated.push_back(Detail::position);
+  if (cells.parked) device.stated.push_back(Detail::parked);
+  return device;
 }
 
 DeviceList parse_device_list(std::string_view text) {
@@ -184,84 +187,13 @@ DeviceList parse_device_list(std::string_view text) {
   for (const SheetRow& row : std::span(rows).subspan(1)) {
     if (row.cells == rows.front().cells) continue;
     try {
-      list.devices.push_back({row.line, read_row(row, columns)});
+      list.devices.push_back(read_row(row, columns));
     } catch (const BadInput& error) {
       throw BadInput(on_line(row.line, error.what()));
     }
   }
   if (list.devices.empty()) throw BadInput("there are no devices below the header");
   return list;
-}
-
-namespace {
-
-/// A list that says what the roster once did is out of date, and must not undo a later change.
-void note_amendment(const Roster& roster, DeviceId device, const RosterEntry& listed,
-                    std::span<const RosterEntry> drafted, ListChanges& changes) {
-  const RosterEntry held = roster.entry(device).value_or(RosterEntry{});
-  bool moved = !listed.place.empty() && listed.place != held.place;
-  bool cabled = listed.gateway && !held.gateway;
-  std::vector<RosterEntry> earlier;
-  std::ranges::copy_if(drafted, std::back_inserter(earlier),
-                       [&](const RosterEntry& then) { return then.key == roster.keys(device).front().key; });
-  for (std::uint32_t version = 1; version < roster.version() && (moved || cabled); ++version)
-    earlier.push_back(roster.at_version(version)->entry(device).value_or(RosterEntry{}));
-  for (const RosterEntry& then : earlier) {
-    if (moved && then.place == listed.place) {
-      moved = false;
-      changes.stale.push_back(fmt::format(
-          "{} has moved from '{}' to '{}' and stays there; to move it back, use `meshtime roster place`",
-          describe_device(roster, device), listed.place, printable(held.place)));
-    }
-    if (cabled && then.gateway) {
-      cabled = false;
-      changes.stale.push_back(describe_device(roster, device) +
-                              " is no longer a gateway; to make it one again, use `meshtime roster gateway`");
-    }
-  }
-  if (!moved && !cabled) return;
-  RosterEntry& wanted = changes.amended[device] = held;
-  if (moved) wanted.place = listed.place;
-  if (cabled) wanted.gateway = true;
-}
-
-}  // namespace
-
-ListChanges list_changes(const Roster& roster, std::span<const ListedDevice> listed,
-                         std::span<const RosterEntry> drafted) {
-  struct Holder {
-    std::string who;
-    std::optional<RosterEntry> enrolled;
-    DeviceId device = 0;
-  };
-  std::map<PublicKey, Holder> keys;
-  std::map<std::string, std::string> names;
-  for (DeviceId device = 0; device < roster.size(); ++device) {
-    const RosterEntry entry = roster.entry(device).value_or(RosterEntry{});
-    const std::string who = describe_device(roster, device);
-    for (const KeyTerm& term : roster.keys(device)) keys[term.key] = {who, entry, device};
-    if (!entry.revoked) names[entry.name] = who;
-  }
-  ListChanges changes;
-  for (const auto& [line, entry] : listed) {
-    const std::string who = fmt::format("line {}", line);
-    if (const auto [held, unused] = keys.emplace(entry.key, Holder{who}); !unused) {
-      const auto& [holder, same, device] = held->second;
-      if (same && !same->revoked && alike(*same, entry)) {
-        note_amendment(roster, device, entry, drafted, changes);
-        continue;
-      }
-      const char* state = same && same->revoked ? ", which has been revoked" : ", with another name or role";
-      throw BadInput(
-          on_line(line, fmt::format("the key is already that of {}{}", holder, same ? state : "")));
-    }
-    if (const auto [held, unused] = names.emplace(entry.name, who); !unused && !entry.name.empty()) {
-      throw BadInput(
-          on_line(line, fmt::format("the name '{}' is already that of {}", entry.name, held->second)));
-    }
-    changes.fresh.push_back(entry);
-  }
-  return changes;
 }
 
 DeviceId resolve_device(const Roster& roster, std::string_view text) {
@@ -275,7 +207,7 @@ DeviceId resolve_device(const Roster& roster, std::string_view text) {
     bool match = (is_a_number && device == number) ||
                  (!text.empty() && (!entry.revoked || is_a_number) && text == entry.name);
     for (const KeyTerm& term : roster.keys(device)) {
-      match = match || std::equal(key.begin(), key.end(), term.key.begin(), term.key.end());
+      match = match || (term.heir.value_or(device) == device && std::ranges::equal(key, term.key));
     }
     if (match) matches.push_back(device);
   }

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <fstream>
-#include <iomanip>
 #include <sstream>
 #include <utility>
 
@@ -17,7 +16,6 @@ namespace meshtime {
 namespace {
 
 constexpr const char* kSeatsFile = "seats-checked";
-constexpr const char* kDraftedFile = "drafted";
 
 std::string seats_note(const Roster& roster) {
   const std::vector<DeviceId> all = all_devices(roster);
@@ -31,6 +29,40 @@ KeyPair read_authority_key(const std::filesystem::path& folder) {
         fmt::format("{} has no {}. If that is lost, run `meshtime roster recover` with the spare key",
                     folder.string(), kAuthorityKeyFile));
   return read_key(folder / kAuthorityKeyFile);
+}
+
+void check_amendments(const Roster& roster, const std::map<DeviceId, Details>& amended) {
+  std::multiset<std::string> names;
+  for (DeviceId device = 0; const auto entry = roster.entry(device); ++device) {
+    if (!entry->revoked) names.insert(amended.contains(device) ? amended.at(device).entry.name : entry->name);
+  }
+  for (const auto& [device, details] : amended) {
+    const RosterEntry& entry = details.entry;
+    const RosterEntry held = details_of(roster, device).entry;
+    const std::string who = describe_device(roster, device);
+    if (entry.gateway && entry.vehicle) throw BadInput(who + " is not fixed, so it cannot be a gateway");
+    if (entry.name != held.name && !entry.name.empty() && names.count(entry.name) > 1)
+      throw BadInput(fmt::format("the name '{}' is already another device's", entry.name));
+    if (roster.version() != roster_format::kDraftVersion &&
+        (entry.vehicle != held.vehicle || entry.collector != held.collector)) {
+      throw BadInput(
+          fmt::format("{} cannot go from the role {} to {}, as its past bounds rest on whether it "
+                      "moves: retire it, and enrol it with a new key",
+                      who, role_of(held), role_of(entry)));
+    }
+  }
+}
+
+/// Numbered from `first`.
+std::pair<std::vector<RosterEntry>, Sites> entries_and_sites(std::span<const Details> devices,
+                                                             DeviceId first) {
+  std::vector<RosterEntry> entries;
+  Sites sites;
+  for (const auto& [entry, site] : devices) {
+    if (site != Site{}) sites[first + static_cast<DeviceId>(entries.size())] = site;
+    entries.push_back(entry);
+  }
+  return {entries, sites};
 }
 
 }  // namespace
@@ -81,8 +113,10 @@ Mine Mine::recover(const std::filesystem::path& folder, const std::filesystem::p
 void Mine::make_spare(const std::filesystem::path& file, TrueTime now) {
   const KeyPair spare = generate_key();
   write_key(file, spare);
-  if (is_draft()) return redraft(roster_->rules(), entries(), now, spare.public_key);
-  commit(authority(now).name_spare(*roster_, spare.public_key));
+  if (!is_draft()) return commit(authority(now).name_spare(*roster_, spare.public_key));
+  Draft next = draft();
+  next.spare = spare.public_key;
+  found(next, now);
 }
 
 Mine::Mine(std::filesystem::path folder)
@@ -97,11 +131,23 @@ Mine::Mine(std::filesystem::path folder)
 
 std::filesystem::path Mine::roster_file() const { return folder_ / kRosterFile; }
 
-void Mine::enrol(std::span<const RosterEntry> more, TrueTime now) {
-  if (!is_draft()) return commit(authority(now).enrol(*roster_, more));
-  std::vector<RosterEntry> all = entries();
-  all.insert(all.end(), more.begin(), more.end());
-  redraft(roster_->rules(), all, now);
+void Mine::change(const std::map<DeviceId, Details>& amended, std::span<const Details> fresh, TrueTime now,
+                  std::optional<TrueTime> since) {
+  check_amendments(*roster_, amended);
+  if (is_draft()) {
+    Draft next = draft();
+    for (const auto& [device, details] : amended) next.devices.at(device) = details;
+    next.devices.insert(next.devices.end(), fresh.begin(), fresh.end());
+    return found(next, now);
+  }
+  std::vector<NewPlace> backdated;
+  for (const auto& [device, details] : amended) {
+    if (since) backdated.push_back({device, details.entry.place});
+  }
+  const RosterAuthority signer = authority(now);
+  const RosterPtr changed = with_details(signer, *authority(now, since).place(*roster_, backdated), amended);
+  const auto [entries, sites] = entries_and_sites(fresh, roster_->size());
+  commit(signer.set_sites(*signer.enrol(*changed, entries), sites));
 }
 
 void Mine::seal(TrueTime now, std::span<const DeviceId> first) {
@@ -110,8 +156,7 @@ void Mine::seal(TrueTime now, std::span<const DeviceId> first) {
     throw BadInput("the roster has no fixed device: enrol the first ones, then seal");
   if (!first.empty() && draw_voters(*roster_, first).empty())
     throw BadInput("none of those devices is fixed");
-  commit(open_roster(build_roster(key_, roster_->rules(), entries(), ed25519(), now,
-                                  roster_format::kFirstVersion, first, roster_->spare())));
+  found(draft(), now, roster_format::kFirstVersion, first);
 }
 
 RosterAuthority Mine::authority(TrueTime now, std::optional<TrueTime> effective) const {
@@ -124,69 +169,28 @@ void Mine::commit(RosterPtr roster) {
   roster_ = std::move(roster);
 }
 
-void Mine::amend(const std::map<DeviceId, RosterEntry>& wanted, TrueTime now, std::optional<TrueTime> since) {
-  std::vector<RosterEntry> all = entries();
-  std::vector<NewPlace> places;
-  std::array<std::vector<DeviceId>, 2> gateways;
-  for (const auto& [device, entry] : wanted) {
-    RosterEntry& held = all.at(device);
-    if (entry.gateway && held.vehicle)
-      throw BadInput(
-          fmt::format("{} is not fixed, so it cannot be a gateway", describe_device(*roster_, device)));
-    if (std::exchange(held.place, entry.place) != entry.place || since)
-      places.push_back({device, entry.place});
-    if (std::exchange(held.gateway, entry.gateway) != entry.gateway)
-      gateways.at(entry.gateway ? 1 : 0).push_back(device);
-  }
-  if (is_draft()) {
-    note_drafted(wanted);
-    return redraft(roster_->rules(), all, now);
-  }
-  const RosterAuthority signer = authority(now);
-  const RosterPtr placed = authority(now, since).place(*roster_, places);
-  commit(signer.set_gateways(*signer.set_gateways(*placed, gateways[0], false), gateways[1], true));
-}
-
-std::vector<RosterEntry> Mine::drafted() const {
-  std::vector<RosterEntry> all;
-  std::ifstream file(folder_ / kDraftedFile);
-  std::string key;
-  for (RosterEntry entry; file >> key >> entry.gateway >> std::quoted(entry.place); all.push_back(entry))
-    entry.key = parse_public_key(key);
-  return all;
-}
-
-void Mine::note_drafted(const std::map<DeviceId, RosterEntry>& amended) const {
-  std::vector<RosterEntry> all = drafted();
-  for (const auto& [device, wanted] : amended) all.push_back(roster_->entry(device).value_or(wanted));
-  std::ostringstream text;
-  for (const RosterEntry& entry : all)
-    text << to_hex(entry.key) << ' ' << entry.gateway << ' ' << std::quoted(entry.place) << '\n';
-  publish_file(folder_ / kDraftedFile, bytes_of(text.str()), Publish::replace);
-}
-
 void Mine::rate_calendar(CalendarKind kind, Nanos tick, TrueTime now) {
   if (!is_draft()) return commit(authority(now).rate_calendar(*roster_, kind, tick));
-  MineRules rules = roster_->rules();
-  rules.calendar = kind;
-  rules.calendar_tick = tick;
-  redraft(rules, entries(), now);
+  Draft next = draft();
+  next.rules.calendar = kind;
+  next.rules.calendar_tick = tick;
+  found(next, now);
 }
 
 void Mine::note_seats_fair() const {
   publish_file(folder_ / kSeatsFile, bytes_of(seats_note(*roster_)), Publish::replace);
 }
 
-std::vector<RosterEntry> Mine::entries() const {
-  std::vector<RosterEntry> all;
-  for (DeviceId device = 0; const auto entry = roster_->entry(device); ++device) all.push_back(*entry);
-  return all;
+Mine::Draft Mine::draft() const {
+  Draft draft{roster_->rules(), roster_->spare()};
+  for (const DeviceId device : all_devices(*roster_)) draft.devices.push_back(details_of(*roster_, device));
+  return draft;
 }
 
-void Mine::redraft(const MineRules& rules, std::span<const RosterEntry> entries, TrueTime now,
-                   std::optional<PublicKey> spare) {
-  commit(open_roster(build_roster(key_, rules, entries, ed25519(), now, roster_format::kDraftVersion, {},
-                                  spare ? spare : roster_->spare())));
+void Mine::found(const Draft& draft, TrueTime now, std::uint32_t version, std::span<const DeviceId> first) {
+  const auto [entries, sites] = entries_and_sites(draft.devices, 0);
+  commit(open_roster(
+      build_roster(key_, draft.rules, entries, ed25519(), now, version, first, draft.spare, sites)));
 }
 
 }  // namespace meshtime

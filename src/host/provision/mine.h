@@ -5,6 +5,7 @@
 #include <map>
 
 #include "device/roster/builder.h"
+#include "host/provision/details.h"
 
 namespace meshtime {
 
@@ -26,18 +27,16 @@ class Mine {
   explicit Mine(std::filesystem::path folder);
 
   [[nodiscard]] const Roster& roster() const { return *roster_; }
+  [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
   [[nodiscard]] std::filesystem::path roster_file() const;
   [[nodiscard]] bool is_draft() const { return roster_->version() == roster_format::kDraftVersion; }
 
-  /// Adds to the draft, or signs updates to a sealed roster.
-  void enrol(std::span<const RosterEntry> more, TrueTime now);
+  /// Amends devices and enrols fresh ones, all or none: in the draft, or by updates. The places of the former
+  /// may hold `since` an earlier time.
+  void change(const std::map<DeviceId, Details>& amended, std::span<const Details> fresh, TrueTime now,
+              std::optional<TrueTime> since = {});
   /// Turns the draft into version 1, whose voters are drawn from `first`, or from every fixed device.
   void seal(TrueTime now, std::span<const DeviceId> first = {});
-  /// Gives devices the places and gateway flags of their entries here, in the draft or by updates.
-  void amend(const std::map<DeviceId, RosterEntry>& wanted, TrueTime now, std::optional<TrueTime> since = {});
-  /// The keys, places and gateway flags of entries before the draft was amended, which the roster does not
-  /// keep.
-  [[nodiscard]] std::vector<RosterEntry> drafted() const;
   /// Writes a new spare key, which replaces any other.
   void make_spare(const std::filesystem::path& file, TrueTime now);
   void rate_calendar(CalendarKind kind, Nanos tick, TrueTime now);
@@ -52,10 +51,15 @@ class Mine {
   void commit(RosterPtr roster);
 
  private:
-  [[nodiscard]] std::vector<RosterEntry> entries() const;
-  void note_drafted(const std::map<DeviceId, RosterEntry>& amended) const;
-  void redraft(const MineRules& rules, std::span<const RosterEntry> entries, TrueTime now,
-               std::optional<PublicKey> spare = {});
+  struct Draft {
+    MineRules rules;
+    std::optional<PublicKey> spare;
+    std::vector<Details> devices;
+  };
+
+  [[nodiscard]] Draft draft() const;
+  void found(const Draft& draft, TrueTime now, std::uint32_t version = roster_format::kDraftVersion,
+             std::span<const DeviceId> first = {});
 
   std::filesystem::path folder_;
   KeyPair key_;

@@ -5,10 +5,11 @@
 #include "common/base/error.h"
 #include "device/roster/test_mine.h"
 #include "host/os/files.h"
-#include "host/provision/device_list.h"
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
+#include "host/provision/list_changes.h"
 #include "host/provision/mine.h"
+#include "host/provision/zones.h"
 
 namespace {
 std::vector<std::filesystem::path> synced;
@@ -84,17 +85,18 @@ TEST_F(Folder, FollowsARotationAndNeverGoesBack) {
 TEST_F(Folder, NoDeviceRunsOnADraft) {
   Mine mine = Mine::create(folder, {}, {});
   EXPECT_THAT([&] { mine.seal({}); }, refusal("no fixed device"));
-  mine.enrol({{{test_key(0).public_key}}}, {});
+  mine.change({}, std::array{Details{{test_key(0).public_key}}}, {});
   EXPECT_THAT([&] { load_roster(mine.roster_file()); }, refusal("draft"));
   mine.seal({});
-  mine.enrol({{{test_key(1).public_key}}}, {});
+  mine.change({}, std::array{Details{{test_key(1).public_key}}}, {});
   EXPECT_EQ(load_roster(mine.roster_file())->version(), 2U);
   EXPECT_THAT([&] { Mine::create(folder, {}, {}); }, refusal("already holds a mine"));
 }
 
 std::string summary(const std::string& text) {
   std::string out;
-  for (const auto& [line, entry] : parse_device_list(text).devices) {
+  for (const auto& [line, details, stated] : parse_device_list(text).devices) {
+    const RosterEntry& entry = details.entry;
     out += to_hex(entry.key).substr(0, 4) + "/" + entry.name + "/" + std::string(role_of(entry)) + " ";
   }
   return out;
@@ -131,10 +133,49 @@ TEST(DeviceList, CanGrowAndBeEnrolledAgain) {
     return list_changes(*mine.roster, parse_device_list("key,name\n" + rows).devices).fresh.size();
   };
   EXPECT_EQ(fresh(hex_key(1) + "\n" + hex_key(2)), 1U);
-  EXPECT_THAT([&] { fresh(hex_key(1) + ",renamed"); }, refusal("device 1, with another name"));
+  EXPECT_EQ(fresh(hex_key(1) + ",renamed"), 0U);
   EXPECT_THAT([&] { fresh(hex_key(2) + "\n" + hex_key(2)); },
               refusal("line 3: the key is already that of line 2"));
   EXPECT_THAT([&] { fresh(hex_key(2) + ",a\n" + hex_key(3) + ",a"); }, refusal("the name 'a'"));
+}
+
+TEST(DeviceList, ReadsZonesAndMetresAndGuessesAtNeither) {
+  const auto site = [](const std::string& cells) {
+    return parse_device_list("key\tZones\tX (m)\ty\tz\n" + hex_key(0) + "\t" + cells).devices[0].details.site;
+  };
+  EXPECT_EQ(site("ramp ; Level-3 / east;RAMP;\t7000000.125\t\u221212,5\t0,125"),
+            (Site{{"Level-3/east", "ramp"}, Coordinates{7'000'000'125, -12'500, 125}}));
+  EXPECT_EQ(site(""), Site{});
+  EXPECT_THAT([&] { site("level-3, level-4"); }, refusal("line 2: the `,` in the zones"));
+  EXPECT_THAT([&] { site("/"); }, refusal("no name"));
+  EXPECT_THAT([&] { site("a\t1\t2"); }, refusal("all of x, y and z"));
+  EXPECT_THAT([&] { site("a\t1,250\t2\t3"); }, refusal("decimals or thousands"));
+  for (const std::string bad : {"nan", "inf", "1e9", "12 ft", "1,250.5"})
+    EXPECT_THAT([&] { site("a\t1\t2\t" + bad); }, refusal("no coordinate"));
+  EXPECT_THAT([&] { summary("key,zone 1,zone 2\n" + hex_key(0)); }, refusal("in one column"));
+}
+
+TEST_F(Folder, AnEditedCellChangesADeviceAndAnUneditedOneUndoesNothing) {
+  Mine mine = Mine::create(folder, {}, {});
+  const auto load = [&](const std::string& first, const std::string& second = "b,ramp,") {
+    const auto rows = parse_device_list("key,name,zones,parked\n" + hex_key(0) + "," + first + "\n" +
+                                        hex_key(1) + "," + second)
+                          .devices;
+    const ListChanges changes = list_changes(mine.roster(), rows, read_last_listed(folder / "listed"));
+    mine.change(changes.amended, changes.fresh, {});
+    note_listed(folder / "listed", rows);
+    return describe_changes({}, details_of(mine.roster(), 0));
+  };
+  load("a,east,");
+  mine.seal({});
+  EXPECT_EQ(load("b,west,yes", "a,ramp,"), "name 'b', zones 'west', parked 'yes'");
+  EXPECT_EQ(load("a,east,"), "name 'a', zones 'east'");
+  mine.commit(mine.authority({}).set_sites(mine.roster(), {{0, {{"Level 3"}}}, {1, {{"level-03/a"}}}}));
+  EXPECT_THAT(lookalike_zones(mine.roster()), testing::ElementsAre(std::pair("level 3", "level-03")));
+  mine.commit(mine.authority({}).withdraw(mine.roster(), {{1}}));
+  EXPECT_EQ(load("c,east,"), "name 'c', zones 'Level 3'");
+  remove(folder / "listed");
+  EXPECT_EQ(load("a,east,"), "name 'c', zones 'Level 3'");
 }
 
 TEST(DeviceList, ANameThatIsAlsoANumberIsNotGuessedAt) {

@@ -21,17 +21,6 @@ struct Progress {
   std::size_t cells = 0;
 };
 
-std::string_view trimmed(std::string_view cell) {
-  for (std::size_t before = 0; before != cell.size();) {
-    before = cell.size();
-    for (const std::string_view space : {" ", "\t", "\u00A0"}) {
-      if (cell.starts_with(space)) cell.remove_prefix(space.size());
-      if (cell.ends_with(space)) cell.remove_suffix(space.size());
-    }
-  }
-  return cell;
-}
-
 void on_cell(void* text, std::size_t size, void* context) {
   std::vector<std::string>& cells = static_cast<Progress*>(context)->row.cells;
   if (cells.size() <= kMaxColumns) cells.emplace_back(trimmed({static_cast<const char*>(text), size}));
@@ -75,6 +64,39 @@ std::vector<SheetRow> read_sheet(std::string_view text, char separator) {
     throw BadInput(fmt::format("line {}: more than {} columns", row.line, kMaxColumns));
   }
   return std::move(progress.rows);
+}
+
+std::string_view trimmed(std::string_view cell) {
+  for (std::size_t before = 0; before != cell.size();) {
+    before = cell.size();
+    for (const std::string_view space : {" ", "\t", "\u00A0"}) {
+      if (cell.starts_with(space)) cell.remove_prefix(space.size());
+      if (cell.ends_with(space)) cell.remove_suffix(space.size());
+    }
+  }
+  return cell;
+}
+
+std::string on_line(std::size_t line, std::string_view message) {
+  return line == 0 ? std::string(message) : fmt::format("line {}: {}", line, message);
+}
+
+std::string as_keyword(std::string_view text) {
+  std::string out;
+  for (const char letter : text) {
+    if (letter == ' ' || letter == '-' || letter == '_') continue;
+    out += static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
+  }
+  return out;
+}
+
+std::string checked_text(const char* what, std::string_view text, std::size_t most) {
+  const auto is_control = [](char letter) { return std::iscntrl(static_cast<unsigned char>(letter)) != 0; };
+  if (!is_utf8(text) || std::any_of(text.begin(), text.end(), is_control))
+    throw BadInput(fmt::format("a {} must be one line of UTF-8 text", what));
+  if (text.size() > most)
+    throw BadInput(fmt::format("the {} '{}' is longer than {} bytes", what, text, most));
+  return std::string(text);
 }
 
 bool is_utf8(std::string_view text) {

@@ -15,6 +15,13 @@ struct SheetRow {
 /// The rows of CSV text that are not empty, with cells trimmed. Throws BadInput, naming the line.
 std::vector<SheetRow> read_sheet(std::string_view text, char separator);
 
+/// `line 3: message`, or only the message for line 0.
+std::string on_line(std::size_t line, std::string_view message);
+std::string_view trimmed(std::string_view cell);
+/// Lower case, without spaces, hyphens and underscores.
+std::string as_keyword(std::string_view text);
 bool is_utf8(std::string_view text);
+/// Throws BadInput unless it is one line of UTF-8, of at most so many bytes.
+std::string checked_text(const char* what, std::string_view text, std::size_t most);
 
 }  // namespace meshtime

@@ -8,11 +8,13 @@ from rig import BUILD, Mine, ask, fill, require, run, text, until
 
 def case(folder: Path) -> None:
     mine = Mine(folder, 4, gateways=[0], disks_mb={0: 8})
-    text("roster", "place", "--mine", mine.authority, "post-1", "level 3")
+    text("roster", "move", "--mine", mine.authority, "post-1", "level 3")
+    for name in ("post-0", "post-2", "post-3"):
+        text("roster", "move", "--mine", mine.authority, name, "level 2")
     mine.install(*range(4))
     mine.start(0, 1, 2)
     fill(mine.devices[0])
-    text("roster", "place", "--mine", mine.authority, "post-3", "level 3")
+    text("roster", "move", "--mine", mine.authority, "post-3", "level 3")
     mine.install(1)
     version = ask("roster", "show", mine.roster)["version"]
 

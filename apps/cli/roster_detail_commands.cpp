@@ -1,0 +1,212 @@
+// `meshtime roster enrol`, and the commands that change what it said: `rename`, `move`, `place`, `role`,
+// `gateway` and `park`.
+#include <fmt/format.h>
+
+#include <numeric>
+
+#include "common/base/error.h"
+#include "common/base/text.h"
+#include "host/os/files.h"
+#include "host/provision/list_changes.h"
+#include "host/provision/zones.h"
+#include "output.h"
+#include "roster_commands.h"
+
+namespace meshtime::cli {
+namespace {
+
+constexpr std::size_t kMostTold = 20;
+constexpr const char* kListedFile = "listed";
+
+std::optional<std::string_view> given(const Arguments& arguments, const std::string& name) {
+  return arguments.has(name) ? std::optional<std::string_view>(arguments.text(name)) : std::nullopt;
+}
+
+std::string describe_amendments(const Roster& roster, const std::map<DeviceId, Details>& amended) {
+  std::vector<std::string> lines;
+  for (const auto& [device, details] : amended) {
+    if (lines.size() == kMostTold) {
+      lines.push_back(fmt::format("And {} more devices are changed.", amended.size() - kMostTold));
+      break;
+    }
+    const std::string changes = describe_changes(details_of(roster, device), details);
+    lines.push_back(changes.empty()
+                        ? fmt::format("Nothing changes for {}.", describe_device(roster, device))
+                        : fmt::format("Changed {}: {}.", describe_device(roster, device), changes));
+  }
+  return fmt::to_string(fmt::join(lines, "\n"));
+}
+
+/// A slip in a zone's spelling would leave a device out of a blast's GO.
+void warn_of_new_lookalikes(const Roster& before, const Roster& after) {
+  const auto known = lookalike_zones(before);
+  for (const auto& pair : lookalike_zones(after)) {
+    if (std::ranges::count(known, pair) == 0)
+      warn(fmt::format("'{}' and '{}' are two zones. If they are meant as one, spell them alike", pair.first,
+                       pair.second));
+  }
+}
+
+std::vector<ListedDevice> read_list(const std::string& file) {
+  const MappedFile mapped = map_file(file, kMaxDeviceListBytes);
+  DeviceList list = parse_device_list(as_text(mapped.bytes));
+  if (!list.ignored_columns.empty())
+    warn(fmt::format("{}: ignoring the columns {}", file, fmt::join(list.ignored_columns, ", ")));
+  return std::move(list.devices);
+}
+
+/// Also gives the `rows` of a spreadsheet.
+ListChanges changes_from(const Arguments& arguments, const Mine& mine, std::vector<ListedDevice>& rows) {
+  const std::array options{"KEY", "--name", "--role", "--place", "--zones", "--x", "--y", "--z"};
+  const bool described = std::ranges::any_of(options, [&](const char* name) { return arguments.has(name); });
+  if (arguments.has("--csv") ? described : !arguments.has("KEY"))
+    throw BadInput("give either a KEY, with the device's details, or --csv FILE");
+  if (described) {
+    const auto cell = [&](std::size_t index) { return given(arguments, options.at(index)); };
+    const ListedDevice device =
+        parse_device({cell(0), cell(1), cell(2), cell(3), cell(4), cell(5), cell(6), cell(7)});
+    // A key that is pasted twice must not turn one device into another.
+    if (const auto held = find_device(mine.roster(), device.details.entry.key);
+        held && details_of(mine.roster(), *held).entry.name != device.details.entry.name) {
+      throw BadInput(
+          fmt::format("the key is already that of {}, with another name: see `meshtime roster rename`",
+                      describe_device(mine.roster(), *held)));
+    }
+    return list_changes(mine.roster(), {&device, 1}, std::nullopt);
+  }
+  const std::string& file = arguments.text("--csv");
+  try {
+    rows = read_list(file);
+    if (arguments.has("--overwrite")) return list_changes(mine.roster(), rows, std::nullopt);
+    return list_changes(mine.roster(), rows, read_last_listed(mine.folder() / kListedFile));
+  } catch (const BadInput& error) {
+    throw BadInput(fmt::format("{}: {}", file, error.what()));
+  }
+}
+
+int run_enrol(const Arguments& arguments) {
+  Mine mine(arguments.text("--mine"));
+  const RosterPtr before = mine.roster().at_version(mine.roster().version());
+  std::vector<ListedDevice> rows;
+  const auto [fresh, amended, stale] = changes_from(arguments, mine, rows);
+  for (const std::string& line : stale) warn("the list is out of date: " + line);
+  if (!fresh.empty() || !amended.empty()) mine.change(amended, fresh, checked_date(arguments, mine));
+  if (!rows.empty()) note_listed(mine.folder() / kListedFile, rows);
+  warn_of_new_lookalikes(*before, mine.roster());
+  std::vector<DeviceId> numbers(fresh.size());
+  std::iota(numbers.begin(), numbers.end(), before->size());
+  std::string what = describe_amendments(*before, amended) + (amended.empty() ? "" : "\n");
+  if (numbers.size() > 1) what += fmt::format("Enrolled devices {} to {}.", numbers.front(), numbers.back());
+  if (numbers.size() == 1) what += fmt::format("Enrolled {}.", describe_devices(mine.roster(), numbers));
+  if (numbers.empty()) what += "No device is new.";
+  return report_change(arguments, mine, what, numbers);
+}
+
+/// Has `edit` change the details of each DEVICE.
+int amend(const Arguments& arguments, const std::function<void(Details&)>& edit,
+          std::optional<TrueTime> since = {}) {
+  Mine mine(arguments.text("--mine"));
+  const RosterPtr before = mine.roster().at_version(mine.roster().version());
+  const std::vector<DeviceId> devices = named_devices(arguments, "DEVICE", *before);
+  std::map<DeviceId, Details> wanted;
+  for (const DeviceId device : devices) edit(wanted[device] = details_of(*before, device));
+  mine.change(wanted, {}, checked_date(arguments, mine), since);
+  warn_of_new_lookalikes(*before, mine.roster());
+  return report_change(arguments, mine, describe_amendments(*before, wanted), devices);
+}
+
+int run_rename(const Arguments& arguments) {
+  return amend(arguments, [&](Details& details) { details.entry.name = parse_name(arguments.text("NAME")); });
+}
+
+int run_place(const Arguments& arguments) {
+  const auto edit = [&](Details& details) {
+    details.entry.place = parse_place(arguments.text("PLACE"));
+    if (!details.site.zones.empty())
+      warn(fmt::format("for a GO it is still in {}: see `meshtime roster move`",
+                       zones_text(details.site.zones)));
+  };
+  return amend(arguments, edit, past_time(arguments, "--since"));
+}
+
+// What is not said of the new site is unknown, and is not kept from the old one.
+int run_move(const Arguments& arguments) {
+  const auto text = [&](const char* name) { return given(arguments, name).value_or(""); };
+  const Site site{parse_zones(text("ZONES")), parse_position({text("--x"), text("--y"), text("--z")})};
+  const auto edit = [&](Details& details) {
+    details.site = site;
+    details.entry.place = parse_place(text("--place"));
+  };
+  return amend(arguments, edit, past_time(arguments, "--since"));
+}
+
+int run_role(const Arguments& arguments) {
+  if (arguments.text("ROLE").empty()) throw BadInput("the role is empty");
+  return amend(arguments, [&](Details& details) { parse_role(arguments.text("ROLE"), details.entry); });
+}
+
+int run_gateway(const Arguments& arguments) {
+  return amend(arguments, [&](Details& details) { details.entry.gateway = !arguments.has("--off"); });
+}
+
+int run_park(const Arguments& arguments) {
+  return amend(arguments, [&](Details& details) { details.entry.parked = !arguments.has("--off"); });
+}
+
+}  // namespace
+
+void add_roster_detail_commands(Commands& commands) {
+  const char* which = "A device's name, number or public key";
+  const Parameter one{"DEVICE", Parameter::required, which};
+  const Parameter several{"DEVICE", Parameter::one_or_more, which};
+  const char* zones = "Such as 'level-3/east; ramp'. With none, it counts as everywhere";
+  const Parameter place{"--place", Parameter::optional, "Where it is, in words; up to 60 bytes"};
+  const Parameter x{"--x", Parameter::optional, "Its position, in metres on the mine's grid"};
+  const Parameter y{"--y", Parameter::optional, "The same, for y"};
+  const Parameter z{"--z", Parameter::optional, "The same, for z"};
+  const Parameter since{"--since", Parameter::optional, "When it was moved there, if that was before now"};
+  commands.push_back(
+      {"roster enrol",
+       "Add one device, or add and change devices from a spreadsheet",
+       {mine_parameter(),
+        {"KEY", Parameter::optional, "The public key that `roster keygen` printed"},
+        {"--name", Parameter::optional, "For people; up to 31 bytes"},
+        {"--role", Parameter::optional,
+         "fixed (the default), anchor, gateway, anchor+gateway, vehicle or collector"},
+        place,
+        {"--zones", Parameter::optional, zones},
+        x,
+        y,
+        z,
+        {"--csv", Parameter::optional,
+         "A file with the columns key, name, role, place, zones, x, y, z and parked"},
+        {"--overwrite", Parameter::flag, "Let the file undo changes that were made without it"}},
+       run_enrol});
+  commands.push_back({"roster rename",
+                      "Give a device another name",
+                      {mine_parameter(), one, {"NAME", Parameter::required, "Up to 31 bytes"}},
+                      run_rename});
+  commands.push_back({"roster move",
+                      "Replace a device's zones, position and place",
+                      {mine_parameter(), one, {"ZONES", Parameter::required, zones}, place, x, y, z, since},
+                      run_move});
+  commands.push_back({"roster place",
+                      "Say in words where a device is",
+                      {mine_parameter(), one, {"PLACE", Parameter::required, "Up to 60 bytes"}, since},
+                      run_place});
+  commands.push_back(
+      {"roster role",
+       "Give a fixed device another role",
+       {mine_parameter(), one, {"ROLE", Parameter::required, "fixed, anchor, gateway or anchor+gateway"}},
+       run_role});
+  commands.push_back({"roster gateway",
+                      "Say that fixed devices have a cable to the archive",
+                      {mine_parameter(), several, {"--off", Parameter::flag, "They no longer have"}},
+                      run_gateway});
+  commands.push_back({"roster park",
+                      "Say that devices are switched off on purpose: no alarm, and no GO",
+                      {mine_parameter(), several, {"--off", Parameter::flag, "They are back in service"}},
+                      run_park});
+}
+
+}  // namespace meshtime::cli

@@ -1,0 +1,148 @@
+#include "host/provision/list_changes.h"
+
+#include <fmt/core.h>
+
+#include <fstream>
+#include <iomanip>
+#include <sstream>
+
+#include "common/base/error.h"
+#include "device/roster/items.h"
+#include "device/roster/signed_roster.h"
+#include "host/os/files.h"
+#include "host/provision/sheet.h"
+
+namespace meshtime {
+namespace {
+
+/// Each device's details before each update that amended them.
+std::multimap<DeviceId, Details> earlier_details(const Roster& roster) {
+  using enum roster_format::Change;
+  std::multimap<DeviceId, Details> earlier;
+  for (std::uint32_t version = roster_format::kFirstVersion; version < roster.version(); ++version) {
+    Reader section(roster.section(version + 1));
+    const roster_format::Update update = roster_format::read_update(section).value;
+    if (std::ranges::count(std::array{place, gateway, site, rename, role}, update.change) == 0) continue;
+    const RosterPtr before = roster.at_version(version);
+    for (roster_format::Items items(update.change, update.items); items.next();)
+      earlier.emplace(items.device(), details_of(*before, items.device()));
+  }
+  return earlier;
+}
+
+class Comparison {
+ public:
+  Comparison(const Roster& roster, const std::optional<LastListed>& last) : roster_(roster), last_(last) {}
+
+  void note_enrolled(DeviceId device, const ListedDevice& row, ListChanges& changes) {
+    const Details held = details_of(roster_, device);
+    const auto is_out_of_date = [&](const std::string& what) {
+      changes.stale.push_back(on_line(row.line, describe_device(roster_, device) + what));
+    };
+    if (held.entry.revoked) {
+      const std::string ended = held.entry.withdrawn ? " has been retired" : " has been revoked";
+      if (row.line == 0)
+        throw BadInput("the key is already that of " + describe_device(roster_, device) + ", which" + ended);
+      return is_out_of_date(ended + ", so its row is passed over");
+    }
+    for (const Detail detail : row.stated) {
+      const std::string now = text_of(detail, held);
+      if (text_of(detail, row.details) == now) continue;
+      if (is_stale(device, detail, row.details)) {
+        is_out_of_date(
+            fmt::format(" has since been given the {} '{}', and keeps it. To go by the list, add --overwrite",
+                        detail == Detail::parked ? "setting parked" : name_of(detail), printable(now)));
+      } else {
+        copy_detail(detail, row.details, changes.amended.try_emplace(device, held).first->second);
+      }
+    }
+  }
+
+ private:
+  bool is_stale(DeviceId device, Detail detail, const Details& listed) {
+    if (!last_) return false;
+    const std::string cell = text_of(detail, listed);
+    if (const auto found = last_->find({listed.entry.key, detail}); found != last_->end())
+      return found->second == cell;
+    if (!earlier_) earlier_ = earlier_details(roster_);
+    const auto [first, end] = earlier_->equal_range(device);
+    return std::any_of(first, end, [&](const auto& then) { return text_of(detail, then.second) == cell; });
+  }
+
+  const Roster& roster_;
+  const std::optional<LastListed>& last_;
+  std::optional<std::multimap<DeviceId, Details>> earlier_;
+};
+
+/// Judged after all the changes, so that two devices can trade names.
+void refuse_shared_names(const Roster& roster, const ListChanges& changes,
+                         const std::map<DeviceId, std::size_t>& lines) {
+  std::map<std::string, std::string> holders;
+  std::map<DeviceId, std::string> named_anew;
+  for (DeviceId device = 0; const auto entry = roster.entry(device); ++device) {
+    const auto amended = changes.amended.find(device);
+    if (amended != changes.amended.end() && amended->second.entry.name != entry->name) {
+      named_anew[device] = amended->second.entry.name;
+    } else if (!entry->revoked) {
+      holders[entry->name] = describe_device(roster, device);
+    }
+  }
+  for (DeviceId device = roster.size(); const Details& fresh : changes.fresh)
+    named_anew[device++] = fresh.entry.name;
+  for (const auto& [device, name] : named_anew) {
+    const std::size_t line = lines.at(device);
+    if (const auto [holder, unused] = holders.emplace(name, fmt::format("line {}", line));
+        !unused && !name.empty())
+      throw BadInput(on_line(line, fmt::format("the name '{}' is already that of {}", name, holder->second)));
+  }
+}
+
+}  // namespace
+
+LastListed read_last_listed(const std::filesystem::path& file) {
+  LastListed last;
+  std::ifstream in(file);
+  for (std::string key, name, text; in >> key >> name >> std::quoted(text);) {
+    const auto* detail = std::ranges::find(kDetails, name, [](Detail each) { return name_of(each); });
+    const Bytes bytes = from_hex(key).value_or(Bytes());
+    if (detail != kDetails.end()) last[{Reader(bytes).array<sizeof(PublicKey)>(), *detail}] = text;
+  }
+  return last;
+}
+
+void note_listed(const std::filesystem::path& file, std::span<const ListedDevice> listed) {
+  LastListed last = read_last_listed(file);
+  for (const auto& [line, details, stated] : listed) {
+    for (const Detail detail : stated) last[{details.entry.key, detail}] = text_of(detail, details);
+  }
+  std::ostringstream out;
+  for (const auto& [of, text] : last)
+    out << to_hex(of.first) << ' ' << name_of(of.second) << ' ' << std::quoted(text) << '\n';
+  publish_file(file, bytes_of(out.str()), Publish::replace);
+}
+
+ListChanges list_changes(const Roster& roster, std::span<const ListedDevice> listed,
+                         const std::optional<LastListed>& last) {
+  std::map<PublicKey, DeviceId> holders;
+  for (DeviceId device = 0; device < roster.size(); ++device) {
+    for (const KeyTerm& term : roster.keys(device)) holders[term.key] = term.heir.value_or(device);
+  }
+  ListChanges changes;
+  Comparison comparison(roster, last);
+  std::map<DeviceId, std::size_t> lines;
+  for (const ListedDevice& row : listed) {
+    const auto next = static_cast<DeviceId>(roster.size() + changes.fresh.size());
+    const DeviceId device = holders.try_emplace(row.details.entry.key, next).first->second;
+    if (const auto [first, fresh] = lines.emplace(device, row.line); !fresh) {
+      const Details& earlier =
+          std::ranges::lower_bound(listed, first->second, {}, &ListedDevice::line)->details;
+      if (device < roster.size() && describe_changes(earlier, row.details).empty()) continue;
+      throw BadInput(on_line(row.line, fmt::format("the key is already that of line {}", first->second)));
+    }
+    device == next ? changes.fresh.push_back(row.details) : comparison.note_enrolled(device, row, changes);
+  }
+  refuse_shared_names(roster, changes, lines);
+  return changes;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,31 @@
+// Zones and coordinates, as people write them. Errors are BadInput.
+#pragma once
+
+#include <map>
+
+#include "device/roster/roster.h"
+
+namespace meshtime {
+
+inline constexpr std::size_t kMaxZonesBytes = 600;
+
+/// The parts of a path such as `Level-3/East`, the same in any letter case and with any spacing.
+using ZonePath = std::vector<std::string>;
+ZonePath zone_path(std::string_view zone);
+/// True if `inner` is `outer`, or a part of it.
+bool lies_in(const ZonePath& inner, const ZonePath& outer);
+
+/// Paths with `;` between them. They come back sorted, each once.
+std::vector<std::string> parse_zones(std::string_view text);
+std::string zones_text(const std::vector<std::string>& zones);
+
+/// How many devices in service name each zone. Those with none count under the empty name.
+std::map<std::string, std::size_t> count_zones(const Roster& roster);
+/// Pairs such as `level 3` and `Level-03`, which are two zones and may have been meant as one.
+std::vector<std::pair<std::string, std::string>> lookalike_zones(const Roster& roster);
+
+/// From metres: all three, or none.
+std::optional<Coordinates> parse_position(const std::array<std::string_view, 3>& metres);
+std::string metres_text(std::int64_t millimetres);
+
+}  // namespace meshtime
