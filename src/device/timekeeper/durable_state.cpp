@@ -182,8 +182,7 @@ bool DurableState::on_calendar(CalendarTime zero, Counter now) {
   if (parted) on_parting(now);
   counter_strayed_ = counter_strayed_ || (astray && !has_battery());
   if (!calendar_zero_ || (astray && !has_battery())) calendar_zero_ = zero;
-  if (readings_astray_ > 0 && !parted) return false;
-  latest_zero_ = zero;
+  if (readings_astray_ == 0 || parted) latest_zero_ = zero;
   // Readings of one unset calendar differ by less than their lag. Any further, and the next start would allow
   // one tick for both the lag and the change.
   zeros_since_write_ = zeros_since_write_.hull({zero, zero});

@@ -74,7 +74,10 @@ TEST_F(Forecasting, ThePageKeepsEachFigureWhereALeaseAndAMarkEachGiveOneEdge) {
     const std::vector<Forecast> figures = give(grounds);
     for (const Forecast& figure : std::span(figures).first(4)) {
       for (Nanos later = 0; later <= figure.after; later += kSecond / 4) {
-        const Outlook page = make_outlook(grounds, answer(grounds, counter() + later), clock, {});
+        const Answer then = answer(grounds, counter() + later);
+        MeshClock steered{Ratings{}};
+        steered.set(then.counter, then.time.value(), 0);
+        const Outlook page = make_outlook(grounds, then, steered, {});
         for (const Nanos age : {Nanos{0}, std::min(page.horizon, figure.after - later)}) {
           const Interval<MeshTime> shown = page.at(page.base + age).interval.value();
           ASSERT_LE(shown.half_width(), figure.half_width.value()) << trial << " " << later;
