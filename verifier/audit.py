@@ -7,7 +7,7 @@ from .civil import LAST_LEAP, show_time
 from .countersignature import read_countersignature
 from .events import Evidence
 from .excerpt import Excerpt
-from .manifest import ALL_TIME, BLIND_SPOTS, DOUBTS, FAULTS, WHOLE_ARCHIVE, Finding
+from .manifest import ALL_TIME, BLIND_SPOTS, DOUBTS, FAULTS, KINDS, WHOLE_ARCHIVE, Finding
 from .wire import SECOND, Bounds, require
 
 END_OF_TIME = 2**62
@@ -32,10 +32,12 @@ def _subject(finding: Finding) -> str:
 
 
 class Audit:
-    def __init__(self, excerpt: Excerpt, evidence: Evidence, zone: str, stated_span: str) -> None:
-        self._stated_span = stated_span
+    def __init__(self, excerpt: Excerpt, evidence: Evidence, zone: str, stated_span: str, version: int) -> None:
+        """In the words of that version of a bundle."""
+        self._stated_span, self._version = stated_span, version
         self._excerpt, self._evidence, self._zone = excerpt, evidence, zone
-        self._missing = excerpt.missing()
+        self._missing = sorted(excerpt.missing(), key=lambda each: (
+            *each[:4], each.stamp is not None, each.stamp, KINDS.index(each.kind), each.detail))
         held = defaultdict(list)
         for place, _ in excerpt.store.records:
             held[place.device, place.boot, bool(place.stream)].append(place.seq)
@@ -115,19 +117,19 @@ class Audit:
         return counted + self._excerpt.overlooked if self._excerpt.during else 0
 
     def missing(self) -> list[str]:
-        """What the pages list as missing, in no order."""
+        """What the pages list as missing, in their order."""
         excerpt = self._excerpt
-        lines = [f"Events that have no time, and so may belong in this span though they are not listed: {count}."
-                 for count in [self.timeless()] if count]
+        lines = [f"Events that have no time, and so may belong in this span though they are not listed: "
+                 f"{'at most ' * (self._version > 3)}{count}." for count in [self.timeless()] if count]
         doubted = {each.device for each in excerpt.manifest.findings if each.kind in DOUBTS and excerpt.during}
         lines += [f"Some times of {self._describe(device)} are in doubt, so more of its events may belong in this span."
-                  for device in filter(excerpt.chosen, doubted)]
+                  for device in filter(excerpt.chosen, sorted(doubted))]
         if not any(journal for _, _, journal in self._logs):
             lines.append("The events were not checked for flags against their devices, "
                          "as the archive holds no journal.")
         blind = [each for each in self._missing if each.kind in BLIND_SPOTS]
+        lines += [self._in_plain_words(each) for each in self._missing if each.kind not in BLIND_SPOTS]
         if len(blind) > MOST_BLIND_SPOTS:
             lines.append(f"The own disks of {len({each.device for each in blind})} of the devices are not here, "
                          "so they may have recorded more. The audit names them.")
-        return lines + [self._in_plain_words(each) for each in self._missing
-                        if len(blind) <= MOST_BLIND_SPOTS or each.kind not in BLIND_SPOTS]
+        return lines + [self._in_plain_words(each) for each in blind if len(blind) <= MOST_BLIND_SPOTS]

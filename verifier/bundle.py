@@ -4,10 +4,12 @@ Exits 0 if all of it holds, 1 if some of it is false or the evidence has faults,
 """
 
 import argparse
+import io
 import re
 import sys
 from collections import Counter
 from collections.abc import Iterator
+from hashlib import sha256
 from pathlib import Path
 
 from .audit import Audit
@@ -15,15 +17,40 @@ from .civil import WRITERS_LIST_ENDS
 from .countersignature import read_countersignature
 from .events import Event, Evidence
 from .excerpt import Excerpt
+from .excerpt_rows import check_rows
 from .manifest import FAULTS
 from .pages import Page
 from .roster import Roster
 from .seals import spared_entries
 from .store import Store
-from .timeline import Timeline, read_csv
+from .timeline import Timeline, read_csv, write_csv
 from .wire import SECOND, Refused, require
 
 CAUSES = {"Span": "span than the excerpt's", "Devices": "choice of devices than the excerpt's"}
+FILES = {"README.html", "audit.txt", "excerpt", "manifest", "manifest.tsr", "roster", "timeline.csv", "timeline.html"}
+LITTER = {"lost+found", "Thumbs.db", "desktop.ini", "Desktop.ini", "$RECYCLE.BIN", "System Volume Information",
+          "__MACOSX", "@eaDir"}
+
+
+def _check_files(folder: Path) -> None:
+    for path in folder.rglob("*"):
+        name = path.relative_to(folder)
+        is_code = name.parts[0] == "verifier" and name.suffix in (".py", ".pyc")
+        is_left_by_a_desktop = (any(part.startswith(".") or part in LITTER for part in name.parts)
+                                and (name.name.startswith("._") or not name.suffix.startswith(".htm")))
+        is_own = not path.is_symlink() and (path.is_dir() or str(name) in FILES and path.stat().st_size)
+        require(is_own or is_code or is_left_by_a_desktop, f"{name} is no part of a bundle, and nothing vouches for it")
+
+
+def _check_form(folder: Path, page: Page, rows: list[dict[str, str]]) -> None:
+    """From version 4, every byte follows from the excerpt."""
+    digest = sha256((folder / "excerpt").read_bytes()).hexdigest()
+    require(page.facts["Archive"] == f"an excerpt, whose SHA-256 is {digest}", "the pages are of another excerpt")
+    header, _, body = (folder / "timeline.csv").read_bytes().decode(errors="replace").partition("\n")
+    require(body == write_csv(rows) and header.split(",") == list((rows or [header.split(",")])[0]),
+            "timeline.csv was saved in another form")
+    require((folder / "audit.txt").read_bytes().endswith(b"\n"), "audit.txt was cut short")
+    page.check_form(header.split(","))
 
 
 def _open_excerpt(folder: Path, authority: bytes | None, root: bytes | None) -> Excerpt:
@@ -90,20 +117,23 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[li
     excerpt, page = _open_excerpt(folder, authority, root), Page(text("timeline.html"))
     old = page.version == 1
     WRITERS_LIST_ENDS.set(page.leap_list_ends)
-    require(page.version > 2 or excerpt.manifest.version == 1, "the pages are of an earlier version than the manifest")
+    require(max(page.version, 2) > excerpt.manifest.version, "the pages are of an earlier version than the manifest")
     excerpt.roster.mesh_time_dates = page.version < 3
     if page.version < 3:
         excerpt.disorder = 120 * SECOND
     excerpt.manifest.findings += excerpt.manifest.unread(by_path=page.version < 3)
     evidence = Evidence(excerpt, spared_entries(folder / "excerpt", excerpt.store, excerpt.roster), page.version)
-    audit = Audit(excerpt, evidence, page.zone, page.facts["Span"])
+    audit = Audit(excerpt, evidence, page.zone, page.facts["Span"], page.version)
+    check_rows(excerpt)
+    _check_files(folder)
     _check_heading(page, audit)
-    require(re.fullmatch("an excerpt of [^/]{1,255}", page.facts["Archive"]), "the pages do not name an archive")
-    print(f"Archive, by its maker's word alone: {page.facts['Archive']!r}")
+    if page.version < 4:
+        require(re.fullmatch("an excerpt of [^/]{1,255}", page.facts["Archive"]), "the pages do not name an archive")
+        print(f"Archive, by its maker's word alone: {page.facts['Archive']!r}")
     print(f"Span: {page.facts['Span']}; devices: {page.facts['Devices']}")
     print(f"Excerpt: {len(excerpt.store.records)} entries, and no stamp with a time in its span was left out of it")
     if audit.timeless():
-        print(f"Not listed: {audit.timeless()} stamps that have no time, and so may have come first")
+        print(f"Not listed: at most {audit.timeless()} stamps that have no time, and so may have come first")
 
     unfounded = _check_audit(text("audit.txt").removesuffix("\n").split("\n"), page, audit, bool(evidence.faults))
     require(page.facts["Audit"].startswith("NOT SOUND") or not evidence.faults,
@@ -117,6 +147,8 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[li
     require(not doubted or "IN DOUBT" in page.facts["Audit"], "the audit's verdict hides that some times are in doubt")
     dated = read_countersignature(excerpt.countersignature).unix_seconds if excerpt.countersignature else None
     page.check_cover(text("README.html"), f"{len(rows)}, with {doubted} in doubt", dated)
+    if page.version > 3:
+        _check_form(folder, page, rows)
     on_word = sum(row.get("order_witnessed") == "0" for row in rows)
     print(f"Timeline: {len(rows)} events, {doubted} of them in doubt; its times and orders hold if issuers were honest")
     if not old:
@@ -130,7 +162,8 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[li
                              "rest on an issuer's word" if old else "what README.html lists under 'It does not check'"))
     faults = [*mistakes, *evidence.faults, *(audit.line(each) for each in audit.findings if each.kind in FAULTS),
               *(f"audit.txt says this, but the evidence here does not show it: {line}" for line in unfounded)]
-    return faults, list(_unproven(events, timeline, excerpt.roster, page))
+    return faults, [*_unproven(events, timeline, excerpt.roster, page),
+                    *(f"only its maker's word is behind this: {audit.line(each)}" for each in excerpt.on_its_word)]
 
 
 def main() -> int:
@@ -139,6 +172,8 @@ def main() -> int:
     parser.add_argument("--authority", type=bytes.fromhex, help="the public key that must have signed the roster")
     parser.add_argument("--root", type=bytes.fromhex, help="the root of the archive that it must be cut from")
     arguments = parser.parse_args()
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")
     try:
         faults, cautions = check(arguments.folder, arguments.authority, arguments.root)
     except OSError as error:

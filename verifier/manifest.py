@@ -10,28 +10,31 @@ LOSSES = ["damaged", "gap", "lost tail", "unread", "left out"]
 FAULTS = [*LOSSES, "fork", "rewritten", "backdated", "postdated", "contradicted", "overlap"]
 DOUBTS = [*FAULTS[len(LOSSES):], "flagged", "disputed"]
 BLIND_SPOTS = ["missing disk", "uncovered"]
+KINDS = [*FAULTS, *DOUBTS, "unwitnessed", "key", "torn tail", "spoilt copy", *BLIND_SPOTS]
 ALL_TIME = Bounds(0, 2**63 - 1)
 WHOLE_ARCHIVE = 2**32 - 1
+STAMPS, OF_DEVICE, OF_MINE = 1, 2, 4
 
 
 class Summary(NamedTuple):
     digest: bytes
     earliest: int
     latest: int
-    stamps: int
-    accusation: int
+    audience: int
+    """Which excerpts that reach into its time must hold it."""
+    always: int
 
     @staticmethod
     def read(reader: Reader) -> "Summary":
-        return Summary(reader.take(32), reader.i64(), reader.i64(), reader.u(8), reader.u(8))
+        return Summary(reader.take(32), reader.i64(), reader.i64(), reader.v(STAMPS | OF_DEVICE | OF_MINE), reader.v(1))
 
     def encode(self) -> bytes:
         edges = (edge.to_bytes(8, "big", signed=True) for edge in (self.earliest, self.latest))
-        return self.digest + b"".join(edges) + bytes([self.stamps, self.accusation])
+        return self.digest + b"".join(edges) + bytes([self.audience, self.always])
 
     def join(self, right: "Summary") -> "Summary":
         return Summary(sha256(b"N" + self.encode() + right.encode()).digest(), min(self.earliest, right.earliest),
-                       max(self.latest, right.latest), self.stamps | right.stamps, self.accusation | right.accusation)
+                       max(self.latest, right.latest), self.audience | right.audience, self.always | right.always)
 
 
 class Finding(NamedTuple):
@@ -75,6 +78,9 @@ class Manifest:
         self.text, self.root = text, sha256(text).digest()
         self.findings: list[Finding] = []
         self.shares: dict[int, Summary] = {}
+        self.accounts: dict[int, Summary] = {}
+        """For each device, the root of the statements about it, from version 3."""
+        self._last_taken = ""
         self.timeless: dict[int, int] = {}
         """For each device, how many of its stamps have no time of their own."""
         self.unbroken: dict[Start, list[Bounds]] = defaultdict(list)
@@ -82,7 +88,7 @@ class Manifest:
         self.unheeded: set[tuple[int, int]] = set()
         """Each is a device, and one whose accusations of it, or whose receipts, were set aside."""
         first, roster, *lines = (line.split("\t") for line in text.decode(errors="replace").split("\n"))
-        require(first in (["meshtime manifest 1"], ["meshtime manifest 2"]) and len(roster) == 3,
+        require(first in ([f"meshtime manifest {version}"] for version in (1, 2, 3)) and len(roster) == 3,
                 "the manifest is of an unknown version")
         self.version = int(first[0][-1])
         self.roster_version, self.roster_digest = int(roster[1]), roster[2]
@@ -93,25 +99,33 @@ class Manifest:
                        for line in text.split(b"\n") if line.startswith(b"source\t") and line.count(b"\t") == 5}
         """The sources, by the digests of their lines."""
         for line in lines:
-            match line:
-                case ["source", taken, kind, digest, name, problem]:
-                    self._sources.append(Source(taken, kind, digest, name, problem))
-                case ["device", device, summary, timeless]:
-                    self.timeless[int(device)] = int(timeless)
-                    self.shares[int(device)] = Summary.read(Reader(bytes.fromhex(summary)))
-                case ["finding", device, boot, stream, first_seq, last, stamp, earliest, latest, kind, detail]:
-                    self.findings.append(Finding(int(device), int(boot, 16), stream == "journal", int(first_seq),
-                                                 int(last), int(stamp) if stamp else None,
-                                                 Bounds(int(earliest), int(latest)), kind, detail))
-                case ["unbroken" | "rewound" as word, device, boot, earliest, latest] if self.version > 1:
-                    (self.unbroken if word == "unbroken" else self.rewound)[Start(int(device), int(boot, 16))].append(
-                        Bounds(int(earliest), int(latest)))
-                case ["astray"] if self.version > 1:
-                    self.astray = True
-                case ["unheeded", device, witness] if self.version > 1:
-                    self.unheeded.add((int(device), int(witness)))
-                case _:
-                    require(line == [""], "the manifest has a malformed line")
+            self.take(line)
+
+    def take(self, line: list[str]) -> None:
+        """A line of its text, or the end of a statement in one of its accounts."""
+        match line:
+            case ["source", taken, kind, digest, name, problem]:
+                self._sources.append(Source(taken, kind, digest, name, problem))
+            case ["device", device, summary, timeless]:
+                self.timeless[int(device)] = int(timeless)
+                self.shares[int(device)] = Summary.read(Reader(bytes.fromhex(summary)))
+            case ["finding", device, boot, stream, first_seq, last, stamp, earliest, latest, kind, detail]:
+                self.findings.append(Finding(int(device), int(boot, 16), stream == "journal", int(first_seq),
+                                             int(last), int(stamp) if stamp else None,
+                                             Bounds(int(earliest), int(latest)), kind, detail))
+            case ["unbroken" | "rewound" as word, device, boot, earliest, latest] if self.version > 1:
+                (self.unbroken if word == "unbroken" else self.rewound)[Start(int(device), int(boot, 16))].append(
+                    Bounds(int(earliest), int(latest)))
+            case ["sources", _, taken, _] if self.version > 2:
+                self._last_taken = taken
+            case ["account", device, summary] if self.version > 2:
+                self.accounts[int(device)] = Summary.read(Reader(bytes.fromhex(summary)))
+            case ["astray"] if self.version > 1:
+                self.astray = True
+            case ["unheeded", device, witness] if self.version > 1:
+                self.unheeded.add((int(device), int(witness)))
+            case _:
+                require(line == [""], "the manifest has a malformed line")
 
     def unread(self, by_path: bool) -> list[Finding]:
         """`by_path`: as a bundle of version 2 or less had them."""
@@ -127,7 +141,7 @@ class Manifest:
 
     def last_taken(self) -> str:
         """The date of its latest source, by the collecting host's clock."""
-        return max((each.taken for each in self._sources), default="")
+        return max((each.taken for each in self._sources), default=self._last_taken)
 
     def stretch(self, start: Start, reading: int) -> Bounds | None:
         """The stretch around a reading in which the counter was unbroken."""

@@ -35,7 +35,7 @@ def _stamps(reader: Reader, version: int) -> list[list[Any]]:
         return [time(slot), time(slot + 1)] if present else None
 
     for _ in range(reader.v(64)):
-        flags = reader.u(8) if version == 1 else reader.v()
+        flags = reader.u(8) if version == 1 else reader.v(2 * LABEL - 1)
         digest = reader.take(32)
         state = reader.v() if flags & STATE else state
         group = reader.u(64) if flags & GROUP else group

@@ -12,9 +12,11 @@ from .wire import require
 KNOWN_PAGES = {
     "timeline.html": {"cd8ce18bc22aa3fb3db4219dc7899f955430a5a5f5be3c8972761e2b323fcb1c": 1,
                       "eb1cddf45dd00d85106b73836195082680b6a73a9876e30a2e69b7ee7a92c7e7": 2,
-                      "48c1f1350286161d4cb70500dec9bab6d12b8210505f64c9f06f9dd757eff97a": 2},
+                      "48c1f1350286161d4cb70500dec9bab6d12b8210505f64c9f06f9dd757eff97a": 2,
+                      "PAGE": 4},
     "README.html": {"81215af717d381523567cf641123a1277b91a4629d064db9caea14e0ec0759ec": 1,
-                    "7898e016fa09398f75971ad5d36d19c38af17e932a5389e58f75be90b15c33bf": 2},
+                    "7898e016fa09398f75971ad5d36d19c38af17e932a5389e58f75be90b15c33bf": 2,
+                    "COVER": 4},
 }
 KEYS = {1: {"zone", "facts", "missing", "devices", "rows"},
         2: {"zone", "leap_list_ends", "facts", "missing", "columns", "rows"},
@@ -61,7 +63,9 @@ class Page:
                 "timeline.html was altered: its data is out of place")
         self._data: dict[str, Any] = json.loads(pieces[1])
         self.version = 3 if self._layout == 2 and self._data.get("version") == 3 else self._layout
-        require(self._data.keys() == KEYS[self.version], "timeline.html was altered: it has other data")
+        require(self._data.keys() == KEYS[min(self.version, 3)] and self._data.get("version", self.version)
+                == self.version, "timeline.html was altered: it has other data")
+        self._text = pieces[1]
         require([name for name, _ in self._data["facts"]] == FACTS, "timeline.html has another heading")
         self.facts: dict[str, str] = dict(self._data["facts"])
         self.missing: list[str] = self._data["missing"]
@@ -79,6 +83,12 @@ class Page:
                             for column, cell in cells.items()),
                     f"row {row['row']} of timeline.html is not that of timeline.csv")
 
+    def check_form(self, columns: list[str]) -> None:
+        text = json.dumps(self._data, ensure_ascii=False, sort_keys=True, separators=(",", ":"))
+        require(text.replace("<", "\\u003c") == self._text
+                and self._data["columns"] == [each for each in columns if each not in UNUSED_COLUMNS],
+                "timeline.html was altered: its data is in another form")
+
     def check_cover(self, cover: str, events: str, countersigned: int | None) -> None:
         facts = "".join(f"<dt>{name}</dt><dd>{_escaped(value)}</dd>\n"
                         for name, value in {"Events": events, **self.facts}.items())
@@ -87,6 +97,10 @@ class Page:
         heading = f"<dl>\n{facts}</dl>\n<h2>What is missing, damaged or without a time</h2>\n<ul>\n{missing}</ul>"
         before, found, after = cover.partition(heading)
         require(found, "README.html does not say what timeline.html does")
+        if self.version > 3:
+            require("LEAP_LIST" not in before and (countersigned is None or "-attime TIME" not in after),
+                    "README.html was altered")
+            before = before.replace(f'"leap_list_ends":{self.leap_list_ends}', "LEAP_LIST")
         after = after.replace(f"-attime {countersigned} ", "-attime TIME ")
         require(_version_of("README.html", f"{before}<!-- heading -->{after}") == self._layout,
                 "the two pages are of different versions")

@@ -6,15 +6,17 @@ import sqlite3
 import tempfile
 from collections import defaultdict
 from collections.abc import Iterator
+from hashlib import sha256
 from pathlib import Path
 
 from .entry import read_entry, read_envelope, write_record
 from .packed import unpack
 from .receipts import Place, Receipt, read_receipt
-from .wire import Reader, Refused, require
+from .wire import Reader, Refused, require, varint
 
 BLOCK_KEY_BYTES = 18
 RECEIPT_ROW = 2
+TABLE = "CREATE TABLE item(key BLOB NOT NULL UNIQUE, value BLOB, sum INTEGER)"
 
 
 def stores_in(path: Path) -> list[Path]:
@@ -27,8 +29,12 @@ def stores_in(path: Path) -> list[Path]:
     return stores
 
 
-def _read_rows(path: Path) -> dict[bytes, bytes]:
-    """From a copy, since SQLite writes to a file to replay its write-ahead log or its journal."""
+def _checksum(key: bytes, value: bytes) -> int:
+    return int.from_bytes(sha256(varint(len(key)) + key + value).digest()[:4], "big", signed=True)
+
+
+def _read_rows(path: Path) -> tuple[dict[bytes, bytes], bool]:
+    """With whether the file is undamaged. From a copy, since SQLite writes to a file to replay its log or journal."""
     with tempfile.TemporaryDirectory() as folder:
         copy = shutil.copyfile(path, f"{folder}/store")
         for ending in ("-wal", "-journal"):
@@ -38,18 +44,22 @@ def _read_rows(path: Path) -> dict[bytes, bytes]:
             with contextlib.closing(sqlite3.connect(copy)) as database:
                 require(database.execute("PRAGMA user_version").fetchone() in ((1,), (3,)),
                         f"{path} was not closed cleanly: read it with `meshtime collect`, and check the archive")
-                rows = dict(database.execute("SELECT key, value FROM item"))
-        except sqlite3.Error as error:
+                rows = database.execute("SELECT key, value, sum FROM item").fetchall()
+                sound = (database.execute("PRAGMA integrity_check(1)").fetchone() == ("ok",)
+                         and (TABLE,) in database.execute("SELECT sql FROM sqlite_master"))
+        except (sqlite3.Error, UnicodeError) as error:
             raise Refused(f"{path} cannot be read: {error}") from error
-    require(all(type(part) is bytes for row in rows.items() for part in row), f"the rows of {path} are damaged")
-    return rows
+    require(all(type(part) is bytes for row in rows for part in row[:2]), f"the rows of {path} are damaged")
+    return {row[0]: row[1] for row in rows}, sound and all(_checksum(*row[:2]) == row[2] for row in rows)
 
 
 class Store:
     """`records` has each entry, as the record of its first stamp. Nothing is verified yet."""
 
     def __init__(self, path: Path) -> None:
-        self.rows = _read_rows(path)
+        self.rows, self.is_sound = _read_rows(path)
+        self.blobs: set[bytes] = set()
+        """The keys of those that its entries use."""
         self.records: list[tuple[Place, bytes]] = []
         self.receipts: list[tuple[Place, bytes]] = []
         for key in sorted(key for key in self.rows if key[:1] == b"E"):
@@ -59,7 +69,13 @@ class Store:
                 self.receipts.append((place, self.rows[key]))
             else:
                 block = b"B" + key[1:BLOCK_KEY_BYTES]
-                self.records.append((place, unpack(self.rows[key], lambda tag: self.rows.get(block + tag, b""))))
+                self.records.append((place, unpack(self.rows[key], lambda tag: self._blob(block, tag))))
+
+    def _blob(self, block: bytes, tag: bytes) -> bytes:
+        self.blobs.add(block + tag)
+        blob = self.rows.get(block + tag, b"")
+        self.is_sound &= sha256(blob).digest().startswith(tag)
+        return blob
 
     def stamps(self) -> Iterator[tuple[bytes, list[Receipt]]]:
         """The record of each stamp, with its receipts."""

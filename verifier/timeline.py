@@ -122,3 +122,10 @@ def read_csv(text: str) -> list[Row]:
     reader = csv.DictReader(io.StringIO(text, newline=""))
     require(len(set(reader.fieldnames or ())) == len(reader.fieldnames or ()), "timeline.csv repeats a column")
     return list(reader)
+
+
+def write_csv(rows: list[Row]) -> str:
+    def quoted(column: str, cell: str) -> str:
+        return '"' + cell.replace('"', '""') + '"' if cell and column in FREE_TEXT else cell
+
+    return "".join(",".join(quoted(*each) for each in row.items()) + "\n" for row in rows)

@@ -45,6 +45,10 @@ def counter(value: int) -> int:
     return value
 
 
+def varint(value: int) -> bytes:
+    return bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + varint(value >> 7)
+
+
 def signed_by(keys: Iterable[bytes], message: bytes, signature: bytes) -> bytes | None:
     """The key, if any of these, that made the signature."""
     for key in keys:

@@ -187,8 +187,9 @@ std::vector<std::string> reservations(const Archive& archive, const EventQuery& 
   std::vector<std::string> lines;
   if (events.timeless > 0) {
     lines.push_back(fmt::format(
-        "Events that have no time, and so may belong in this span though they are not listed: {}.",
-        events.timeless));
+        "Events that have no time, and so may belong in this span though they are not listed: {}{}.",
+        // Notes may date some of those that an excerpt does not hold.
+        archive.excerpt() ? "at most " : "", events.timeless));
   }
   for (const DeviceId device : query.selection.during ? events.doubted : std::set<DeviceId>()) {
     lines.push_back(

@@ -1,7 +1,7 @@
 // The command that checks a whole archive.
 #include <fmt/format.h>
 
-#include "archive_report.h"
+#include "bundle_files.h"
 #include "common/base/error.h"
 #include "device/roster/signed_roster.h"
 #include "exhibits.h"
@@ -133,9 +133,19 @@ class AuditReport {
   std::set<DeviceId> missing_disks_;
 };
 
+/// Of a bundle, its excerpt, once the other files are found true to that.
+Archive open_audited(const Arguments& arguments) {
+  const std::filesystem::path path = arguments.text("ARCHIVE");
+  if (!is_bundle(path)) return open_archive(arguments, "ARCHIVE");
+  check_bundle(path, jobs_of(arguments));
+  Archive excerpt(path / kExcerptFile, given_roster(arguments));
+  check_authority(arguments, *excerpt.roster());
+  return excerpt;
+}
+
 int run_audit(const Arguments& arguments) {
   const AuditOptions options{jobs_of(arguments), arguments.seconds("--late-s")};
-  const Archive archive = open_archive(arguments, "ARCHIVE");
+  const Archive archive = open_audited(arguments);
   if (arguments.has("--root")) {
     const auto root = from_hex(arguments.text("--root"));
     if (!root || root->size() != sizeof(Digest)) throw BadInput("--root must be 64 hexadecimal digits");
@@ -161,7 +171,7 @@ AuditVerdict write_audit(const Archive& archive, const AuditOptions& options, bo
 
 void add_audit_command(Commands& commands) {
   commands.push_back(
-      {"audit", "Check a whole archive: every record, and gaps, forks, rewrites, backdating and flags",
+      {"audit", "Check an archive, excerpt or bundle: every record, and gaps, forks, rewrites, backdating and flags",
        with_trust(
            {archive_parameter(),
             {"--root", Parameter::optional, "Check that it holds all that this root covers"},

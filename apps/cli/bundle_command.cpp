@@ -1,19 +1,15 @@
 // The command that writes everything that an outsider needs into one folder.
 #include <fmt/format.h>
 
-#include "archive_report.h"
+#include "bundle_files.h"
 #include "common/base/error.h"
-#include "device/roster/signed_roster.h"
 #include "exhibits.h"
 #include "host/os/files.h"
-#include "host/provision/folder.h"
-#include "inquiry/countersignature.h"
 #include "inquiry/draft.h"
 #include "inquiry/excerpt.h"
 #include "output.h"
 
 namespace meshtime {
-extern const char* const kBundleCover;
 /// Each file is a form feed, its name on a line, and its text.
 extern const char* const kVerifierFiles;
 }  // namespace meshtime
@@ -50,69 +46,6 @@ void put_verifier(const fs::path& folder) {
   }
 }
 
-std::string escaped(std::string_view text) {
-  std::string safe;
-  for (const char next : text) safe += next == '&' ? "&amp;" : next == '<' ? "&lt;" : std::string(1, next);
-  return safe;
-}
-
-/// verifier/pages.py checks it, character for character.
-std::string cover_page(const Heading& heading, const std::vector<TimelineRow>& rows,
-                       ByteView countersignature) {
-  const auto doubted =
-      std::ranges::count_if(rows, [](const TimelineRow& row) { return row.event.timing.in_doubt; });
-  Facts facts{{"Events", fmt::format("{}, with {} in doubt", rows.size(), doubted)}};
-  facts.insert(facts.end(), heading.facts.begin(), heading.facts.end());
-  std::string text = "<dl>\n";
-  for (const auto& [label, value] : facts)
-    text += fmt::format("<dt>{}</dt><dd>{}</dd>\n", label, escaped(value));
-  text += "</dl>\n<h2>What is missing, damaged or without a time</h2>\n<ul>\n";
-  for (const std::string& line : heading.missing) text += fmt::format("<li>{}</li>\n", escaped(line));
-  if (heading.missing.empty()) text += "<li>Nothing that the archive knows of.</li>\n";
-  std::string page = kBundleCover;
-  const auto fill = [&](std::string_view slot, const std::string& with) {
-    page.replace(page.find(slot), slot.size(), with);
-  };
-  try {
-    fill("-attime TIME", fmt::format("-attime {}", read_countersignature(countersignature).unix_seconds));
-  } catch (const NotProven&) {
-    // There is none, or the heading calls it damaged.
-  }
-  fill("<!-- heading -->", text + "</ul>");
-  return page;
-}
-
-struct Bundled {
-  std::size_t events = 0;
-  AuditVerdict verdict;
-  std::vector<Finding> missing;
-};
-
-/// Everything else is made from the excerpt alone, so that it can be checked from the excerpt alone.
-Bundled describe_excerpt(const fs::path& folder, const std::string& origin, std::size_t threads) {
-  const Archive excerpt(folder / "excerpt");
-  const Roster& roster = *excerpt.roster();
-  const Cut& cut = *excerpt.cut();
-  put(folder / kRosterFile, roster_bytes(roster));
-  put(folder / kManifestFile, bytes_of(to_text(cut.manifest)));
-  if (!cut.countersignature.empty()) put(folder / kReplyFile, cut.countersignature);
-
-  std::string audit;
-  const AuditVerdict verdict =
-      write_audit(excerpt, {threads}, false, [&](const std::string& text) { audit += text; });
-  put(folder / "audit.txt", bytes_of(audit));
-
-  const EventQuery query{.selection = cut.selection, .most = kMaxEvents, .threads = threads};
-  Events events = select_events(excerpt, query);
-  const std::vector<TimelineRow> rows = arrange(std::move(events.verified));
-  const Heading heading = heading_of(excerpt, "an excerpt of " + origin, query, events, verdict);
-  put(folder / "timeline.csv", bytes_of(timeline_csv(rows, roster, zone())));
-  put(folder / "timeline.html", bytes_of(timeline_page(rows, roster, zone(), heading)));
-  put(folder / "README.html", bytes_of(cover_page(heading, rows, cut.countersignature)));
-  put_verifier(folder / "verifier");
-  return {rows.size(), verdict, std::move(events.missing)};
-}
-
 int run_bundle(const Arguments& arguments) {
   const fs::path out = (fs::weakly_canonical(fs::absolute(arguments.text("--out"))) / "").parent_path();
   if (Archive::owns(out) || !is_vacant(out))
@@ -122,9 +55,11 @@ int run_bundle(const Arguments& arguments) {
   const Selection selection = selection_of(arguments, archive);
   const Draft draft(fs::exists(out) ? out / ".draft" : out);
   make_folder(draft.path());
-  const Excerpted excerpt = write_excerpt(archive, selection, draft.path() / "excerpt", jobs_of(arguments));
+  const Excerpted excerpt = write_excerpt(archive, selection, draft.path() / kExcerptFile, jobs_of(arguments));
   if (excerpt.records == 0) throw NotProven("the archive holds no record in that span");
-  Bundled made = describe_excerpt(draft.path(), fs::canonical(archive.path()).filename(), jobs_of(arguments));
+  Bundled made = describe_excerpt(Archive(draft.path() / kExcerptFile), jobs_of(arguments));
+  for (const auto& [name, text] : made.files) put(draft.path() / name, bytes_of(text));
+  put_verifier(draft.path() / kVerifierFolder);
   publish(draft.path(), out);
   // What is wrong with the archive's seals does not show in the excerpt.
   for (const Finding& finding : excerpt.missing) {

@@ -52,6 +52,10 @@ struct Shared {
             Interval<MeshTime> when = kAllTime) const {
     report({log, first, last, std::nullopt, kind, std::move(detail), when});
   }
+  void find(const LogId& log, const Damage& damage, FindingKind kind, const std::string& more = "",
+            Interval<MeshTime> when = kAllTime) const {
+    report({log, damage.seq, damage.seq, std::nullopt, kind, damage.problem + more, when, damage.discreet() + more});
+  }
 
   /// Accounts for each place in [first, end), which holds no sound entry.
   void miss(const LogId& log, Seq first, Seq end, FindingKind kind, const std::string& detail,
@@ -63,7 +67,7 @@ struct Shared {
       const Seq next = bad == unreadable.end() ? end : std::min(end, bad->first);
       if (next > first) find(log, first, next - 1, kind, detail, when);
       if (next == end) return;
-      find(log, next, next, FindingKind::damaged, bad->second.problem, when);
+      find(log, bad->second, FindingKind::damaged, "", when);
       first = next + 1;
     }
   }
@@ -102,7 +106,7 @@ class LogCheck {
 
   void note_damage(const Damage& damage) {
     if (damage.problem.starts_with(kReceiptProblem))
-      return shared_.find(log_, damage.seq, damage.seq, FindingKind::spoilt_copy, damage.problem);
+      return shared_.find(log_, damage, FindingKind::spoilt_copy);
     ending_.unreadable.emplace(damage.seq, damage);
   }
 
@@ -142,8 +146,7 @@ class LogCheck {
     }
     if (stated) ending_.last_time = stated->earliest;
     if (const auto spoilt = ending_.unreadable.extract(seq))
-      shared_.find(log_, seq, seq, FindingKind::spoilt_copy,
-                   spoilt.mapped().problem + "; a sound copy is archived");
+      shared_.find(log_, spoilt.mapped(), FindingKind::spoilt_copy, "; a sound copy is archived");
     ending_.held = seq + 1;
 
     std::vector<Digest> hashes;
@@ -282,8 +285,7 @@ void check_endings(Shared& shared) {
           fmt::format("no source had these entries, though {} shows that they existed", ending.witness));
     }
     for (const auto& [seq, damage] : ending.unreadable)
-      shared.find(log, seq, seq, damage.unreadable ? FindingKind::torn_tail : FindingKind::damaged,
-                  damage.problem);
+      shared.find(log, damage, damage.unreadable ? FindingKind::torn_tail : FindingKind::damaged);
   }
 }
 
@@ -313,8 +315,8 @@ CounterBook check_continuity(const Archive& archive, const FlagBook& flags, cons
   if (archive.lost_volume(device))
     shared.find({device}, 0, 0, FindingKind::damaged, "its file in the archive is gone or empty");
   if (!volume.breakage().empty()) {
-    shared.find({device}, 0, 0, FindingKind::damaged,
-                volume.breakage() + "; every row that could still be reached was checked");
+    const std::string rest = "; every row that could still be reached was checked";
+    report({.log = {device}, .detail = volume.breakage() + rest, .discreet = "its file in the archive is damaged" + rest});
   }
   return counters;
 }

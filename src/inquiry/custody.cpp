@@ -60,8 +60,7 @@ bool revoked_since(const Manifest& manifest, const Roster& newest, DeviceId devi
 }
 
 bool has_source_after(const Manifest& manifest, TrueTime date) {
-  return std::ranges::any_of(
-      manifest.sources, [text = format_utc(date.ns)](const Provenance& each) { return each.taken > text; });
+  return manifest.source_list.last_taken > format_utc(date.ns);
 }
 
 /// A stolen device's roster never has its revocation, so only the dates of a seal's sources show that it came
@@ -237,24 +236,27 @@ void Custody::check_device(DeviceId device, const Report& report) const {
     std::vector<Summary> gone = *items;
     std::erase_if(gone, [&](const Summary& item) { return held.contains(item.digest); });
     if (gone.empty()) continue;
-    report_unwitnessing(device, gone, report);
+    report_unwitnessing(device, *items, gone, report);
     return report(
         left_out({device}, fmt::format("{} items that root {} covers are gone", gone.size(), name)));
   }
 }
 
 /// A receipt has the times of its entry, which is all that a seal tells of one that is gone.
-void Custody::report_unwitnessing(DeviceId device, const std::vector<Summary>& gone,
+void Custody::report_unwitnessing(DeviceId device, const std::vector<Summary>& sealed, const std::vector<Summary>& gone,
                                   const Report& report) const {
   std::set<std::pair<MeshTime, MeshTime>> reaches;
   for (const Summary& item : gone) {
-    if (item.reach.earliest <= item.reach.latest) reaches.emplace(item.reach.earliest, item.reach.latest);
+    if (item.stamps && item.reach.earliest <= item.reach.latest) reaches.emplace(item.reach.earliest, item.reach.latest);
+  }
+  std::set<Digest> alike;
+  for (const Summary& item : sealed) {
+    if (item.stamps && reaches.contains({item.reach.earliest, item.reach.latest})) alike.insert(item.digest);
   }
   Runs runs(report);
   StoredRows volume = archive_.volume(device);
   const auto take = [&](const Entry& entry) {
-    const Interval<MeshTime> reach = summary_of(entry).reach;
-    if (!reaches.contains({reach.earliest, reach.latest})) return;
+    if (!alike.contains(summary_of(entry).digest)) return;
     runs.add({entry.log, entry.seq, entry.seq, std::nullopt, FindingKind::disputed,
               "a receipt that was sealed with it is gone, and may have contradicted it"});
   };
@@ -312,6 +314,7 @@ std::set<DeviceId> Custody::devices() const {
   for (const Seal& seal : seals_) {
     if (seal.manifest) add(*seal.manifest);
   }
+  devices.erase(kWholeArchive.device);
   return devices;
 }
 

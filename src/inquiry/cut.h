@@ -13,15 +13,16 @@ struct Cut {
   Bytes countersignature;  ///< An RFC 3161 reply for the manifest; empty if there is none.
   /// Its root is that of one of the archive's seals. Absent in an excerpt that does not say.
   std::optional<bool> sealed;
-  // What a manifest of version 1 did not look for. No root covers these, and they can only add warnings.
+  // What a manifest of version 1 did not look for. No root covers these.
   std::uint64_t overlooked = 0;  ///< Stamps that may belong in the span, beyond those that it counts.
-  std::vector<Finding> added;
+  std::vector<Finding> added;    ///< Doubts that the excerpt's own evidence bears out.
 
   /// Those of the manifest, and those that are added.
   [[nodiscard]] std::vector<Finding> findings_on(DeviceId device) const;
 };
 
-std::vector<Row> excerpt_header(const Roster& roster, const Cut& cut);
+/// It shows the statements that the selection needs, and the findings that `is_shown` picks.
+std::vector<Row> excerpt_header(const Roster& roster, const Cut& cut, const std::function<bool(const Finding&)>& is_shown);
 
 struct ExcerptHeader {
   RosterPtr roster;

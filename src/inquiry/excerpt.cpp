@@ -4,6 +4,7 @@
 
 #include "common/base/error.h"
 #include "host/os/files.h"
+#include "inquiry/beside_root.h"
 #include "inquiry/draft.h"
 #include "inquiry/inventory.h"
 #include "inquiry/note_book.h"
@@ -11,9 +12,6 @@
 
 namespace meshtime::inquiry {
 namespace {
-
-/// The trails that a trace may want lie this close to a stamp.
-constexpr Nanos kTrailMargin = 3 * kTrailGap;
 
 /// Copies one device's share.
 class Cutter {
@@ -25,12 +23,15 @@ class Cutter {
   [[nodiscard]] std::uint64_t overlooked() const { return overlooked_; }
 
   /// Only reads, so that many devices can be gone through at once.
-  const std::vector<LogSpan>& choose() {
+  const std::vector<LogSpan>& choose(const Inventory& inventory) {
+    for (const Summary& item : inventory.items) {
+      if (item.needed(selection_, device_)) held_.insert(item.digest);
+    }
     for (const LogSpan& span : volume_.logs(device_)) {
       const bool stamps = span.log.stream == Stream::stamps;
       if (stamps && !selection_.has(device_)) continue;
       volume_.walk(span.log, {.on_entry = [&](const Entry& entry) {
-                     if (!(stamps ? wanted(entry) : wanted_from_journal(entry))) return;
+                     if (!wanted(entry)) return;
                      const bool joins = !spans_.empty() && spans_.back().log == entry.log &&
                                         (stamps || spans_.back().end >= entry.seq);
                      if (!joins) spans_.push_back({entry.log, entry.seq});
@@ -41,35 +42,35 @@ class Cutter {
   }
 
   /// Returns how many records it copied.
-  std::uint64_t copy(const Inventory& inventory, VolumeWriter& excerpt) {
-    std::set<Digest> held;
+  std::uint64_t copy(VolumeWriter& excerpt) {
     std::uint64_t records = 0;
     for (const LogSpan& span : spans_) {
       std::optional<Seq> last;
       const auto copy_entry = [&](const Entry& entry) {
         excerpt.put(entry, std::exchange(last, entry.seq) == entry.seq);
-        held.insert(summary_of(entry).digest);
+        held_.insert(summary_of(entry).digest);
         records += entry.stamps.size();
       };
       const auto copy_receipt = [&](const Receipt& receipt) {
         excerpt.put(receipt);
-        held.insert(summary_of(receipt, {}).digest);
+        held_.insert(summary_of(receipt, {}).digest);
       };
       volume_.walk(span, {.on_entry = copy_entry, .on_receipt = copy_receipt});
-      if (span.log.stream != Stream::stamps) continue;
-      volume_.scan(log_key(Table::checkpoints, span.log), [&](const Row& row) {
-        excerpt.put(row);
-        held.insert(summary_of(row).digest);
-      });
     }
+    volume_.scan(device_key(Table::checkpoints, device_), [&](const Row& row) {
+      if (held_.contains(summary_of(row).digest)) excerpt.put(row);
+    });
     for (const OpenNote& note : notes_.notes()) {
       if (records == 0) break;
       excerpt.put(excerpt_note(device_, note.bytes));
-      for (const LandmarkEntry& origin : note.origins) held.insert(origin.item);
+      for (const LandmarkEntry& origin : note.origins) held_.insert(origin.item);
     }
-    excerpt.put(
-        Row{device_key(kProofTable, device_), prove_items(inventory.items, held, selection_, device_)});
     return records;
+  }
+
+  /// Once it has copied.
+  [[nodiscard]] Row proof(const std::vector<Summary>& items) const {
+    return {device_key(kProofTable, device_), prove_items(items, held_, selection_, device_)};
   }
 
  private:
@@ -84,15 +85,7 @@ class Cutter {
         ++overlooked_;
       }
     }
-    return selected || summary_of(entry).needed(selection_, device_);
-  }
-
-  [[nodiscard]] bool wanted_from_journal(const Entry& entry) const {
-    const auto& during = selection_.during;
-    const auto when = stated_span(entry);
-    return !during ||
-           (when && when->overlaps({during->earliest - kTrailMargin, during->latest + kTrailMargin})) ||
-           summary_of(entry).needed(selection_, device_);
+    return selected || held_.contains(summary_of(entry).digest);
   }
 
   const NoteBook& notes_;
@@ -101,6 +94,7 @@ class Cutter {
   Rows& volume_;
   bool astray_;
   std::vector<LogSpan> spans_;
+  std::set<Digest> held_;
   std::uint64_t overlooked_ = 0;
 };
 
@@ -119,12 +113,20 @@ bool is_new_to(const Manifest& manifest, const Finding& finding) {
   return manifest.version == 1 && !owns_up_to(manifest, finding);
 }
 
+/// What an earlier release did not look for is no lie, and readers say that such a root cannot show it.
+bool looked_for(const Manifest& manifest, FindingKind kind) {
+  return manifest.version > 1 || (kind != FindingKind::unwitnessed && !is_blind_spot(kind));
+}
+
 /// How a seal's manifest would mislead the reader of an excerpt, for whoever sealed the archive wrote it.
 /// Empty if it would not. `bearing` are the findings that show in the excerpt.
 std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::vector<Finding>& bearing) {
   for (const Finding& finding : bearing) {
-    if (!owns_up_to(sealed, finding) && !is_new_to(sealed, finding))
+    if (!owns_up_to(sealed, finding) && looked_for(sealed, finding.kind))
       return fmt::format("leaves out a finding ({}: {})", name(finding.kind), finding.subject());
+  }
+  for (const Finding& finding : sealed.version > 2 ? fresh.findings_on(kWholeArchive.device) : std::vector<Finding>()) {
+    if (!owns_up_to(sealed, finding)) return fmt::format("leaves out a finding ({})", name(finding.kind));
   }
   for (const auto& [device, share] : sealed.shares) {
     if (!fresh.selection.has(device)) continue;
@@ -148,13 +150,19 @@ std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::ve
 /// Another version of this program may word its findings differently, which alone would change the root. So
 /// an archive that is as it was sealed is cut under that seal's manifest, a countersigned one if there is
 /// any.
-void adopt_seal(const Archive& archive, const std::vector<Finding>& bearing, Excerpted& made) {
+void adopt_seal(const Archive& archive, const Stocktake& stock, Rows& excerpt, const std::vector<Finding>& bearing, Excerpted& made) {
   Cut& cut = made.cut;
   const Cut fresh = cut;
   for (const Seal& seal : seals_of(archive)) {
-    if (!seal.manifest || !seal.manifest->covers_the_same_as(cut.manifest) || !cut.countersignature.empty())
+    if (!seal.manifest || !stock.is_covered_by(*seal.manifest) || !cut.countersignature.empty())
       continue;
-    if (const std::string objection = objection_to(*seal.manifest, fresh, bearing); !objection.empty()) {
+    std::vector<Finding> added;
+    std::vector<Finding> owed;
+    for (const Finding& finding : bearing) {
+      const bool beside = is_new_to(*seal.manifest, finding) && backing_of(finding, excerpt, *archive.roster()) == Backing::evidence;
+      (beside ? added : owed).push_back(finding);
+    }
+    if (const std::string objection = objection_to(*seal.manifest, fresh, owed); !objection.empty()) {
       made.passed_over =
           fmt::format("the manifest of root {} {}", seal.folder.filename().string(), objection);
       continue;
@@ -162,19 +170,21 @@ void adopt_seal(const Archive& archive, const std::vector<Finding>& bearing, Exc
     cut.manifest = *seal.manifest;
     if (reply_is_intact(seal) != Intact::no) cut.countersignature = seal.countersignature;
     cut.sealed = true;
+    cut.added = std::move(added);
   }
-  std::ranges::copy_if(bearing, std::back_inserter(cut.added),
-                       [&](const Finding& each) { return is_new_to(cut.manifest, each); });
   if (cut.manifest.version > 1) cut.overlooked = 0;
+}
+
+bool names_any_of(const Finding& finding, const std::vector<LogSpan>& spans) {
+  return std::ranges::any_of(spans, [&](const LogSpan& span) {
+    return span.log == finding.log && span.first <= finding.last && finding.first < span.end;
+  });
 }
 
 /// Whether a finding shows in the timeline of an excerpt that holds these spans.
 bool bears_on(const Finding& finding, const Selection& selection, const std::vector<LogSpan>& spans) {
-  if (selection.may_miss(finding) || (casts_doubt(finding.kind) && selection.has(finding.log.device)))
-    return true;
-  return finding.kind == FindingKind::unwitnessed && std::ranges::any_of(spans, [&](const LogSpan& span) {
-           return span.log == finding.log && span.first <= finding.last && finding.first < span.end;
-         });
+  return selection.may_miss(finding) || (casts_doubt(finding.kind) && selection.has(finding.log.device)) ||
+         (finding.kind == FindingKind::unwitnessed && names_any_of(finding, spans));
 }
 
 }  // namespace
@@ -191,8 +201,9 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
     VolumeWriter excerpt(draft.path(), archive.roster()->scheme());
     std::mutex mutex;
     std::map<DeviceId, std::vector<LogSpan>> spans;
-    made.cut.manifest =
-        make_manifest(judge, threads,
+    std::vector<Row> proofs;
+    std::vector<Row> early_proofs;
+    const Stocktake stock = take_stock(judge, threads,
                       [&](DeviceId device, Rows& volume, const Inventory& inventory, const Dossier& dossier) {
                         NoteBook notes(judge, device, dossier);
                         notes.sign_amendments();
@@ -200,22 +211,29 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
                           throw NotProven(fmt::format("device {}: {}. Run `meshtime reconcile` again", device,
                                                       notes.problems()[0]));
                         Cutter cutter(notes, selection, device, volume, judge.flags().is_astray());
-                        const std::vector<LogSpan>& chosen = cutter.choose();
+                        const std::vector<LogSpan>& chosen = cutter.choose(inventory);
                         const std::lock_guard lock(mutex);
                         spans[device] = chosen;
                         made.cut.overlooked += cutter.overlooked();
-                        made.records += cutter.copy(inventory, excerpt);
+                        made.records += cutter.copy(excerpt);
+proofs.push_back(cutter.proof(inventory.items));
+early_proofs.push_back(cutter.proof(inventory.early_items));
                       });
     archive.require_current_roster();
+    made.cut.manifest = stock.manifest;
     std::vector<Finding> bearing;
-    for (const auto& [device, share] : made.cut.manifest.shares) {
+    for (const auto& [device, share] : stock.manifest.shares) {
+      if (device == kWholeArchive.device) continue;
       for (const Finding& finding : share.findings) {
         if (selection.may_miss(finding)) made.missing.push_back(finding);
         if (bears_on(finding, selection, spans[device])) bearing.push_back(finding);
       }
     }
-    adopt_seal(archive, bearing, made);
-    for (const Row& row : excerpt_header(*archive.roster(), made.cut)) excerpt.put(row);
+    adopt_seal(archive, stock, excerpt, bearing, made);
+    const auto is_shown = [&](const Finding& finding) {
+ return names_any_of(finding, spans[finding.log.device]) || bears_on(finding, selection, {}); };
+    for (const Row& row : excerpt_header(*archive.roster(), made.cut, is_shown)) excerpt.put(row);
+    for (const Row& row : made.cut.manifest.version < 3 ? early_proofs : proofs) excerpt.put(row);
     excerpt.commit();
   }
   using std::filesystem::perms;

@@ -57,6 +57,8 @@ struct Finding {
   std::string detail;
   /// For what is missing: the time between the entries on either side of it.
   Interval<MeshTime> when = kAllTime;
+  /// If the detail names the collector's files, the words to use in its place in what is handed on.
+  std::string discreet;
 
   /// A stamp's id; DEVICE-BOOT-SEQ or DEVICE-BOOT-FIRST..LAST for entries; `device N`; or `the archive`.
   [[nodiscard]] std::string subject() const;

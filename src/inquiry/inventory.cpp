@@ -1,55 +1,155 @@
 #include "inquiry/inventory.h"
 
+#include "device/log/store/retry_keys.h"
 #include "device/roster/signed_roster.h"
 #include "host/os/workers.h"
 #include "inquiry/order.h"
+#include "inquiry/readings.h"
 
 namespace meshtime::inquiry {
+namespace {
 
-Inventory inventory_of(Rows& volume, DeviceId device) {
+/// The trails that a trace may want lie this close to a stamp.
+constexpr Nanos kTrailMargin = 3 * kTrailGap;
+constexpr Interval<MeshTime> kNoTime = Summary{}.reach;
+
+/// From the first to the last try of each retry key. They are one event, so an excerpt with one has them all.
+using Tries = std::map<RetryKey, Interval<MeshTime>>;
+
+Tries tries_in(Rows& volume, DeviceId device) {
+  Tries tries;
+  const auto take = [&](const Entry& entry) {
+    for (const KeyedStamp& each : keyed_stamps(entry)) {
+      if (each.id.index >= entry.stamps.size()) continue;
+      Interval<MeshTime>& all = tries.try_emplace(each.key, kNoTime).first->second;
+      all = all.hull(reach_of(entry.stamps[each.id.index].answer).value_or(kNoTime));
+    }
+  };
+  for (const LogSpan& span : volume.logs(device)) {
+    if (span.log.stream == Stream::stamps) volume.walk(span.log, {.on_entry = take});
+  }
+  return tries;
+}
+
+Summary widened(Summary summary, const Entry& entry, const Tries& tries) {
+  for (const KeyedStamp& each : keyed_stamps(entry)) {
+    if (tries.contains(each.key)) summary.reach = summary.reach.hull(tries.at(each.key));
+  }
+  if (entry.log.stream == Stream::stamps) return summary;
+  summary.of_mine = true;
+  if (const auto when = stated_span(entry))
+    summary.reach = summary.reach.hull({when->earliest - kTrailMargin, when->latest + kTrailMargin});
+  return summary;
+}
+
+Interval<MeshTime> reach_of_places(const Inventory& inventory, const LogSpan& span) {
+  Interval<MeshTime> reach = kNoTime;
+  for (auto each = inventory.reaches.lower_bound({span.log, span.first});
+       each != inventory.reaches.end() && each->first < std::pair(span.log, span.end); ++each)
+    reach = reach.hull(each->second);
+  return reach;
+}
+
+/// A checkpoint goes with the entries that it is the first to cover.
+void list_checkpoints(Rows& volume, DeviceId device, Inventory& found) {
+  LogSpan covered;
+  volume.scan(device_key(Table::checkpoints, device), [&](const Row& row) {
+    Summary& summary = found.items.emplace_back(found.early_items.emplace_back(summary_of(row)));
+    const auto checkpoint = decode_checkpoint(row.value);
+    if (!checkpoint) return;
+    if (checkpoint->log != covered.log) covered = {checkpoint->log};
+    if (checkpoint->size != covered.end) covered = {covered.log, covered.end, checkpoint->size};
+    summary.reach = reach_of_places(found, covered);
+    summary.of_device = true;
+  });
+}
+
+std::vector<Finding> discreetly(std::vector<Finding> findings) {
+  for (Finding& finding : findings) {
+    if (!finding.discreet.empty()) finding.detail = finding.discreet;
+  }
+  return findings;
+}
+
+}  // namespace
+
+Interval<MeshTime> Inventory::reach_of(const Finding& finding) const {
+  if (is_loss(finding.kind) || is_blind_spot(finding.kind)) return hidden_by(finding);
+  // A stamp whose time is in doubt may belong in any span.
+  if (finding.log == kWholeArchive || casts_doubt(finding.kind)) return kAllTime;
+  return reach_of_places(*this, {finding.log, finding.first, finding.last + 1});
+}
+
+Inventory inventory_of(Rows& volume, DeviceId device, bool astray) {
   Inventory found;
+  const Tries tries = tries_in(volume, device);
   for (const LogSpan& span : volume.logs(device)) {
     std::optional<Seq> place;
-    Summary entry_there;
+    std::size_t entry_there = 0;
     const auto take_entry = [&](const Entry& entry) {
-      found.items.push_back(summary_of(entry));
-      if (std::exchange(place, entry.seq) != entry.seq) entry_there = found.items.back();
-      for (const Stamp& stamp : entry.stamps) {
-        found.timeless += is_dated(stamp.answer, false) ? 0U : 1U;
-        found.without_true_time += is_dated(stamp.answer, true) ? 0U : 1U;
-      }
+      if (std::exchange(place, entry.seq) != entry.seq) entry_there = found.items.size();
+      found.items.push_back(widened(found.early_items.emplace_back(summary_of(entry)), entry, tries));
+      const auto undated = std::ranges::count_if(entry.stamps, [&](const Stamp& each) { return !is_dated(each.answer, astray); });
+      found.timeless += static_cast<std::uint64_t>(undated);
+      Interval<MeshTime>& reach = found.reaches.try_emplace({entry.log, entry.seq}, kNoTime).first->second;
+      reach = reach.hull(undated > 0 ? kAllTime : found.items.back().reach);
     };
     const auto take_receipt = [&](const Receipt& receipt) {
-      found.items.push_back(summary_of(receipt, place == receipt.seq ? entry_there : Summary{}));
+      for (std::vector<Summary>* items : {&found.items, &found.early_items})
+        items->push_back(summary_of(receipt, place == receipt.seq ? items->at(entry_there) : Summary{}));
     };
     volume.walk(span.log, {.on_entry = take_entry, .on_receipt = take_receipt});
   }
-  for (const Table table : {Table::checkpoints, kDamageTable, kOwnDiskTable}) {
-    volume.scan(device_key(table, device), [&](const Row& row) { found.items.push_back(summary_of(row)); });
+  list_checkpoints(volume, device, found);
+  for (const Table table : {kDamageTable, kOwnDiskTable}) {
+    volume.scan(device_key(table, device),
+                [&](const Row& row) { found.items.push_back(found.early_items.emplace_back(summary_of(row))); });
   }
   return found;
 }
 
-Manifest make_manifest(const Judge& judge, std::size_t threads, const InventoryVisitor& visit) {
+bool Stocktake::is_covered_by(const Manifest& sealed) const {
+  std::map<DeviceId, Summary> theirs;
+  std::map<DeviceId, Summary> ours;
+  for (const auto& [device, share] : sealed.shares) {
+    if (share.items) theirs[device] = *share.items;
+  }
+  for (const auto& [device, early] : early_roots) {
+    if (const auto& root = sealed.version < 3 ? early : manifest.shares.at(device).items) ours[device] = *root;
+  }
+  return sealed.roster == manifest.roster && sealed.source_list == manifest.source_list && ours == theirs;
+}
+
+Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVisitor& visit) {
   const Archive& archive = judge.archive();
-  Manifest manifest{archive.roster()->version(), sha256(roster_bytes(*archive.roster())), archive.sources()};
+  Stocktake stock{{archive.roster()->version(), sha256(roster_bytes(*archive.roster())), archive.sources()}};
+  Manifest& manifest = stock.manifest;
   manifest.astray = judge.flags().is_astray();
   const std::vector<DeviceId> devices = judge.devices();
-  for (const DeviceId device : devices) manifest.shares[device];
+  for (const DeviceId device : devices) {
+    manifest.shares[device];
+    stock.early_roots[device];
+  }
   run_jobs(threads, devices.size(), [&](std::size_t job) {
-    StoredRows volume = archive.volume(devices[job]);
-    const Inventory inventory = inventory_of(volume, devices[job]);
-    Manifest::Share& share = manifest.shares.at(devices[job]);
-    const Dossier dossier = judge.dossier(devices[job]);
-    share.findings = dossier.findings();
+    const DeviceId device = devices[job];
+    StoredRows volume = archive.volume(device);
+    const Inventory inventory = inventory_of(volume, device, manifest.astray);
+    Manifest::Share& share = manifest.shares.at(device);
+    const Dossier dossier = judge.dossier(device);
+    share.findings = discreetly(dossier.findings());
     share.stretches = dossier.counters().all();
     share.unheeded = judge.flags().unheeded(devices[job], volume);
+    give_account(device, share, [&](const Finding& finding) { return inventory.reach_of(finding); });
     if (inventory.items.empty()) return;
     share.items = root_of(inventory.items);
-    share.timeless = manifest.astray ? inventory.without_true_time : inventory.timeless;
-    visit(devices[job], volume, inventory, dossier);
+    share.timeless = inventory.timeless;
+    stock.early_roots.at(device) = root_of(inventory.early_items);
+    visit(device, volume, inventory, dossier);
   });
-  return manifest;
+  Manifest::Share general{.findings = discreetly(findings_on_sources(archive))};
+  give_account(kWholeArchive.device, general, [](const Finding&) { return kAllTime; });
+  if (general.account) manifest.shares[kWholeArchive.device] = std::move(general);
+  return stock;
 }
 
 }  // namespace meshtime::inquiry

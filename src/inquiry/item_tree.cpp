@@ -8,6 +8,9 @@ namespace meshtime::inquiry {
 namespace {
 
 enum Step : std::uint8_t { end, fork };
+constexpr unsigned kStamps = 1;
+constexpr unsigned kOfDevice = 2;
+constexpr unsigned kOfMine = 4;
 constexpr int kDeepest = 48;
 
 /// `kind` tells apart things that are in different formats.
@@ -27,7 +30,7 @@ Summary join(const Summary& left, const Summary& right) {
       item_digest('N', both.view()),
       {std::min(left.reach.earliest, right.reach.earliest), std::max(left.reach.latest, right.reach.latest)},
       left.stamps || right.stamps,
-      left.accusation || right.accusation};
+      left.of_device || right.of_device, left.of_mine || right.of_mine, left.always || right.always};
 }
 
 /// As in RFC 6962.
@@ -75,7 +78,7 @@ std::optional<Summary> read_branch(Reader& in, int depth, std::vector<Summary>& 
 bool Summary::needed(const Selection& selection, DeviceId device) const {
   const bool in_span =
       !selection.during || (reach.earliest <= reach.latest && reach.overlaps(*selection.during));
-  return accusation || (stamps && in_span && selection.has(device));
+  return always || (in_span && (of_mine || ((stamps || of_device) && selection.has(device))));
 }
 
 Summary summary_of(const Entry& entry) {
@@ -83,7 +86,7 @@ Summary summary_of(const Entry& entry) {
   for (const Stamp& stamp : entry.stamps) {
     if (const auto reach = reach_of(stamp.answer)) summary.reach = summary.reach.hull(*reach);
   }
-  summary.accusation = std::any_of(entry.notes.begin(), entry.notes.end(),
+  summary.always = std::any_of(entry.notes.begin(), entry.notes.end(),
                                    [](const Note& note) { return note.kind == NoteKind::accusation; });
   return summary;
 }
@@ -99,6 +102,8 @@ Summary summary_of(const Row& row) {
   return {item_digest('K', both.view())};
 }
 
+Digest statement_digest(std::string_view line) { return item_digest('F', bytes_of(line)); }
+
 Summary root_of(std::span<const Summary> items) {
   if (items.size() <= 1) return items.empty() ? Summary{} : items[0];
   return join(root_of(items.first(left_size(items.size()))), root_of(items.subspan(left_size(items.size()))));
@@ -108,15 +113,19 @@ void write_summary(Writer& out, const Summary& summary) {
   out.raw(summary.digest);
   out.word(static_cast<std::uint64_t>(summary.reach.earliest.ns));
   out.word(static_cast<std::uint64_t>(summary.reach.latest.ns));
-  out.byte(summary.stamps ? 1 : 0);
-  out.byte(summary.accusation ? 1 : 0);
+  out.varint((summary.stamps ? kStamps : 0U) | (summary.of_device ? kOfDevice : 0U) | (summary.of_mine ? kOfMine : 0U));
+  out.varint(summary.always ? 1 : 0);
 }
 
 Summary read_summary(Reader& in) {
-  return {in.array<sizeof(Digest)>(),
-          {{static_cast<Nanos>(in.word<std::uint64_t>())}, {static_cast<Nanos>(in.word<std::uint64_t>())}},
-          in.byte() != 0,
-          in.byte() != 0};
+  Summary read{in.array<sizeof(Digest)>(),
+          {{static_cast<Nanos>(in.word<std::uint64_t>())}, {static_cast<Nanos>(in.word<std::uint64_t>())}}};
+  const std::uint64_t audience = in.varint(kStamps | kOfDevice | kOfMine);
+  read.stamps = (audience & kStamps) != 0;
+  read.of_device = (audience & kOfDevice) != 0;
+  read.of_mine = (audience & kOfMine) != 0;
+  read.always = in.varint(1) != 0;
+  return read;
 }
 
 Bytes prove_items(std::span<const Summary> items, const std::set<Digest>& held, const Selection& selection,

@@ -15,21 +15,27 @@ namespace meshtime::inquiry {
 /// One item, or all of those beneath a node.
 struct Summary {
   Digest digest{};
-  /// Of its stamps. Earliest is after latest if none has a time.
+  /// The time that it bears on. Earliest is after latest if there is none.
   Interval<MeshTime> reach{MeshTime::never(), MeshTime{0}};
-  bool stamps = false;      ///< An entry with stamps, or a receipt for one.
-  bool accusation = false;  ///< Which every excerpt must hold.
+  // Which excerpts must hold it. The first two need its device to be selected, and all but the last its time.
+  bool stamps = false;     ///< An entry with stamps, or a receipt for one.
+  bool of_device = false;  ///< Anything else about them.
+  bool of_mine = false;    ///< Such as a trail.
+  bool always = false;     ///< Such as an accusation.
 
   /// Whether an excerpt must hold some of it.
   [[nodiscard]] bool needed(const Selection& selection, DeviceId device) const;
   friend bool operator==(const Summary&, const Summary&) = default;
 };
 
+/// By itself. `inventory_of` adds what depends on other items.
 Summary summary_of(const Entry& entry);
 /// `entry` is the summary of the entry that it is for, if that is held.
 Summary summary_of(const Receipt& receipt, Summary entry);
 /// For any other row of a volume.
 Summary summary_of(const Row& row);
+/// For a line of a manifest's account.
+Digest statement_digest(std::string_view line);
 Summary root_of(std::span<const Summary> items);
 
 void write_summary(Writer& out, const Summary& summary);

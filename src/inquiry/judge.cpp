@@ -4,7 +4,8 @@
 
 #include "inquiry/continuity.h"
 #include "inquiry/order.h"
-#include "inquiry/unread.h"
+#include "inquiry/excerpt_rows.h"
+#include "inquiry/readings.h"
 
 namespace meshtime::inquiry {
 
@@ -140,15 +141,9 @@ SignatureCheck Judge::check_entry(const Verifier& verifier, const Entry& entry) 
 std::vector<Finding> Judge::general_findings() const {
   std::vector<Finding> findings;
   custody_.check_whole([&](Finding finding) { findings.push_back(std::move(finding)); });
-  if (archive_.excerpt()) {
-    std::string breakage = archive_.volume(0, StoreReader::Check::whole).breakage();
-    if (!breakage.empty()) findings.push_back({.log = kWholeArchive, .detail = std::move(breakage)});
-  }
-  for (const Provenance& source : unread_sources(archive_.sources())) {
-    findings.push_back({.log = kWholeArchive,
-                        .kind = FindingKind::unread,
-                        .detail = fmt::format("{} was not read in full: {}", source.name, source.problem)});
-  }
+  if (std::string problem = archive_.excerpt() ? problem_with_rows(archive_) : ""; !problem.empty())
+    findings.push_back({.log = kWholeArchive, .detail = std::move(problem)});
+  std::ranges::move(findings_on_sources(archive_), std::back_inserter(findings));
   const auto has_no_log = [&](DeviceId device) { return archive_.volume(device).logs(device).empty(); };
   if (std::ranges::all_of(archive_.devices(), has_no_log))
     findings.push_back(

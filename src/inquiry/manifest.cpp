@@ -48,57 +48,151 @@ Finding finding_from(const Fields& fields) {
   return finding;
 }
 
+/// What a manifest says of one device beside its items. False for any other line.
+bool take_remark(const Fields& fields, Manifest::Share& share) {
+  if (fields[0] == "finding" && fields.size() == 11) {
+    share.findings.push_back(finding_from(fields));
+  } else if ((fields[0] == "unbroken" || fields[0] == "rewound") && fields.size() == 5) {
+    Stretches& start = share.stretches[number<BootId>(fields[2], 16)];
+    (fields[0] == "unbroken" ? start.unbroken : start.rewound)
+        .push_back({{number<Nanos>(fields[3])}, {number<Nanos>(fields[4])}});
+  } else if (fields[0] == "unheeded" && fields.size() == 3) {
+    share.unheeded.insert(number<DeviceId>(fields[2]));
+  } else {
+    return false;
+  }
+  return true;
+}
+
+Digest digest_from(const std::string& hex) {
+  return Reader(from_hex(hex).value_or(Bytes())).array<sizeof(Digest)>();
+}
+
+Summary summary_from(const std::string& hex) {
+  const Bytes bytes = from_hex(hex).value_or(Bytes());
+  Reader in(bytes);
+  return read_summary(in);
+}
+
+std::string hex_of(const Summary& summary) {
+  Writer out;
+  write_summary(out, summary);
+  return to_hex(out.view());
+}
+
 /// A line that is malformed changes nothing, or is written back differently.
 void take_line(const std::string& line, Manifest& manifest) {
   const Fields fields = split_text(line, '\t');
-  if (line == fmt::format("{}1", kFirstLine)) {
-    manifest.version = 1;
+  if (line.starts_with(kFirstLine)) {
+    manifest.version = std::clamp(number<int>(line.substr(kFirstLine.size())), 1, manifest.version);
   } else if (manifest.version > 1 && line == "astray") {
     manifest.astray = true;
   } else if (fields[0] == "roster" && fields.size() == 3) {
     manifest.roster_version = number<std::uint32_t>(fields[1]);
-    manifest.roster = Reader(from_hex(fields[2]).value_or(Bytes())).array<sizeof(Digest)>();
+    manifest.roster = digest_from(fields[2]);
   } else if (fields[0] == "source" && fields.size() > 1) {
     manifest.sources.push_back(parse_source(line.substr(fields[0].size() + 1)));
+  } else if (fields[0] == "sources" && fields.size() == 4) {
+    manifest.source_list.count = number<std::uint64_t>(fields[1]);
+    manifest.source_list.last_taken = fields[2];
+    manifest.source_list.digest = digest_from(fields[3]);
   } else if (fields[0] == "device" && fields.size() == 4) {
-    const Bytes summary = from_hex(fields[2]).value_or(Bytes());
-    Reader in(summary);
     Manifest::Share& share = manifest.shares[number<DeviceId>(fields[1])];
-    share.items = read_summary(in);
+    share.items = summary_from(fields[2]);
     share.timeless = number<std::uint64_t>(fields[3]);
-  } else if (fields[0] == "finding" && fields.size() == 11) {
-    manifest.shares[number<DeviceId>(fields[1])].findings.push_back(finding_from(fields));
-  } else if (manifest.version > 1 && (fields[0] == "unbroken" || fields[0] == "rewound") &&
-             fields.size() == 5) {
-    Stretches& start = manifest.shares[number<DeviceId>(fields[1])].stretches[number<BootId>(fields[2], 16)];
-    (fields[0] == "unbroken" ? start.unbroken : start.rewound)
-        .push_back({{number<Nanos>(fields[3])}, {number<Nanos>(fields[4])}});
-  } else if (manifest.version > 1 && fields[0] == "unheeded" && fields.size() == 3) {
-    manifest.shares[number<DeviceId>(fields[1])].unheeded.insert(number<DeviceId>(fields[2]));
+  } else if (manifest.version > 2 && fields[0] == "account" && fields.size() == 3) {
+    manifest.shares[number<DeviceId>(fields[1])].account = summary_from(fields[2]);
+  } else if (fields.size() > 1 && (manifest.version > 1 || fields[0] == "finding")) {
+    take_remark(fields, manifest.shares[number<DeviceId>(fields[1])]);
   }
 }
 
-std::string lines_of(DeviceId device, const StretchesByStart& stretches) {
-  std::string text;
+std::vector<std::string> stretch_lines(DeviceId device, const StretchesByStart& stretches) {
+  std::vector<std::string> lines;
   for (const auto& [boot, start] : stretches) {
     for (const auto& [word, spans] : {std::pair("unbroken", &start.unbroken), {"rewound", &start.rewound}}) {
       for (const Interval<Counter>& span : *spans)
-        text +=
-            fmt::format("{}\t{}\t{}\t{}\t{}\n", word, device, to_hex(boot), span.earliest.ns, span.latest.ns);
+        lines.push_back(fmt::format("{}\t{}\t{}\t{}\t{}", word, device, to_hex(boot), span.earliest.ns, span.latest.ns));
     }
   }
+  return lines;
+}
+
+std::string unheeded_line(DeviceId device, DeviceId witness) {
+  return fmt::format("unheeded\t{}\t{}", device, witness);
+}
+
+std::string source_lines(const std::vector<Provenance>& sources) {
+  std::string text;
+  for (const Provenance& source : sources) text += fmt::format("source\t{}\n", to_line(source));
   return text;
 }
 
 }  // namespace
 
-bool Manifest::covers_the_same_as(const Manifest& other) const {
-  const auto contents = [](const Manifest& manifest) {
-    Manifest bare{manifest.roster_version, manifest.roster, manifest.sources};
-    for (const auto& [device, share] : manifest.shares) bare.shares[device].items = share.items;
-    return to_text(bare);
+Manifest::SourceList::SourceList(const std::vector<Provenance>& sources)
+    : count(sources.size()), digest(sha256(bytes_of(source_lines(sources)))) {
+  for (const Provenance& source : sources) last_taken = std::max(last_taken, source.taken);
+}
+
+void Manifest::add_source(Provenance source) {
+  sources.push_back(std::move(source));
+  source_list = SourceList(sources);
+}
+
+bool take_statement(const std::string& line, DeviceId device, Manifest::Share& share) {
+  const Fields fields = split_text(line, '\t');
+  if (fields.size() < 5 || fields[4] != to_string(device) || !take_remark({fields.begin() + 3, fields.end()}, share))
+    return false;
+  const Summary summary{.digest = statement_digest(line),
+                        .reach = {{number<Nanos>(fields[1])}, {number<Nanos>(fields[2])}},
+                        .of_device = fields[0] == "device",
+                        .of_mine = fields[0] == "mine"};
+  share.statements.push_back({line, summary});
+  if (fields[3] == "finding") share.statements.back().finding = share.findings.back();
+  return summary.of_device || summary.of_mine;
+}
+
+void give_account(DeviceId device, Manifest::Share& share, const Manifest::ReachOf& reach_of) {
+  const Manifest::Share told = std::exchange(share, {share.items, share.timeless});
+  std::vector<Summary> leaves;
+  const auto state = [&](bool to_all, Interval<MeshTime> reach, const std::string& remark) {
+    take_statement(fmt::format("{}\t{}\t{}\t{}", to_all ? "mine" : "device", reach.earliest.ns, reach.latest.ns, remark), device, share);
+    leaves.push_back(share.statements.at(leaves.size()).summary);
   };
-  return contents(*this) == contents(other);
+  for (const Finding& finding : told.findings)
+    state(bears_on_all_devices(finding), reach_of(finding), join_fields(fields_of(finding)));
+  for (const std::string& line : stretch_lines(device, told.stretches)) state(false, kAllTime, line);
+  for (const DeviceId witness : told.unheeded) state(true, kAllTime, unheeded_line(device, witness));
+  if (!leaves.empty()) share.account = root_of(leaves);
+}
+
+std::string account_text(const Manifest& manifest) {
+  if (manifest.version < 3) return {};
+  std::string text = source_lines(manifest.sources);
+  for (const auto& [device, share] : manifest.shares) {
+    for (const Statement& statement : share.statements) text += statement.line + '\n';
+  }
+  return text;
+}
+
+bool take_account(std::string_view text, Manifest& manifest) {
+  if (manifest.version < 3) return true;
+  for (const std::string& line : split_text(text, '\n')) {
+    const Fields fields = split_text(line, '\t');
+    if (fields[0] == "source") {
+      take_line(line, manifest);
+    } else if (fields.size() > 4) {
+      take_statement(line, number<DeviceId>(fields[4]), manifest.shares[number<DeviceId>(fields[4])]);
+    }
+  }
+  const auto is_whole = [](const auto& each) {
+    std::vector<Summary> leaves;
+    std::ranges::transform(each.second.statements, std::back_inserter(leaves), &Statement::summary);
+    return root_of(leaves) == each.second.account.value_or(Summary{});
+  };
+  return account_text(manifest) == text && Manifest::SourceList(manifest.sources) == manifest.source_list &&
+         std::ranges::all_of(manifest.shares, is_whole);
 }
 
 bool Manifest::is_timeless(const Answer& answer) const {
@@ -114,16 +208,16 @@ std::string to_text(const Manifest& manifest) {
   std::string text = fmt::format("{}{}\nroster\t{}\t{}\n", kFirstLine, manifest.version,
                                  manifest.roster_version, to_hex(manifest.roster));
   if (manifest.astray) text += "astray\n";
-  for (const Provenance& source : manifest.sources) text += fmt::format("source\t{}\n", to_line(source));
+  const Manifest::SourceList& list = manifest.source_list;
+  text += manifest.version < 3 ? source_lines(manifest.sources)
+                               : fmt::format("sources\t{}\t{}\t{}\n", list.count, list.last_taken, to_hex(list.digest));
   for (const auto& [device, share] : manifest.shares) {
-    if (share.items) {
-      Writer summary;
-      write_summary(summary, *share.items);
-      text += fmt::format("device\t{}\t{}\t{}\n", device, to_hex(summary.view()), share.timeless);
-    }
+    if (share.items) text += fmt::format("device\t{}\t{}\t{}\n", device, hex_of(*share.items), share.timeless);
+    if (share.account) text += fmt::format("account\t{}\t{}\n", device, hex_of(*share.account));
+    if (manifest.version > 2) continue;
     for (const Finding& finding : share.findings) text += join_fields(fields_of(finding)) + '\n';
-    text += lines_of(device, share.stretches);
-    for (const DeviceId witness : share.unheeded) text += fmt::format("unheeded\t{}\t{}\n", device, witness);
+    for (const std::string& line : stretch_lines(device, share.stretches)) text += line + '\n';
+    for (const DeviceId witness : share.unheeded) text += unheeded_line(device, witness) + '\n';
   }
   return text;
 }
@@ -132,6 +226,7 @@ Manifest parse_manifest(std::string_view text) {
   Manifest manifest;
   for (const std::string& line : split_text(text, '\n')) take_line(line, manifest);
   if (to_text(manifest) != text) throw NotProven("the manifest is damaged, or of a later version");
+  if (manifest.version < 3) manifest.source_list = Manifest::SourceList(manifest.sources);
   return manifest;
 }
 

@@ -11,6 +11,13 @@
 
 namespace meshtime::inquiry {
 
+/// A line of a device's account, which is shown only in the excerpts that it bears on.
+struct Statement {
+  std::string line;
+  Summary summary;
+  std::optional<Finding> finding;  ///< If it is one.
+};
+
 struct Manifest {
   /// What it says of one device.
   struct Share {
@@ -20,23 +27,46 @@ struct Manifest {
     // Version 1 has neither of these.
     StretchesByStart stretches;
     std::set<DeviceId> unheeded;  ///< Their accusations of it, or their receipts, were set aside.
+    // From version 3, those three are in a tree of statements. An excerpt has only some of them.
+    std::optional<Summary> account;
+    std::vector<Statement> statements;
   };
+  /// All that a manifest of version 3 shows of its sources, whose names are the collector's own affair.
+  struct SourceList {
+    std::uint64_t count = 0;
+    std::string last_taken;
+    Digest digest{};
+
+    explicit SourceList(const std::vector<Provenance>& sources);
+    friend bool operator==(const SourceList&, const SourceList&) = default;
+  };
+  /// The time in which stamps that a finding names may be selected.
+  using ReachOf = std::function<Interval<MeshTime>(const Finding&)>;
 
   std::uint32_t roster_version = 0;
   Digest roster{};  ///< SHA-256 of the roster's file.
-  std::vector<Provenance> sources;
+  std::vector<Provenance> sources;  ///< Empty in an excerpt under version 3.
+  SourceList source_list{sources};
   std::map<DeviceId, Share> shares;
-  int version = 2;
+  int version = 3;
   bool astray = false;  ///< See `FlagBook::is_astray`.
 
+  void add_source(Provenance source);
   /// Whether it counts a stamp as one that no span can be sure to select. Version 1 overlooks those that have
   /// any time at all.
   [[nodiscard]] bool is_timeless(const Answer& answer) const;
-  /// Whether both cover the same roster, sources and items, whatever was found about them.
-  [[nodiscard]] bool covers_the_same_as(const Manifest& other) const;
   /// Whether that version of `newest` is the roster that it names.
   [[nodiscard]] bool names(const Roster& newest) const;
 };
+
+/// Makes the share's account from its findings, stretches and unheeded witnesses.
+void give_account(DeviceId device, Manifest::Share& share, const Manifest::ReachOf& reach_of);
+/// The sources and statements, which a seal keeps beside the text. Empty before version 3.
+std::string account_text(const Manifest& manifest);
+/// Adds them to the parsed text. False unless they are the ones that it covers.
+bool take_account(std::string_view text, Manifest& manifest);
+/// Adds a line of that device's account. False if it is malformed. It is not held against the root.
+bool take_statement(const std::string& line, DeviceId device, Manifest::Share& share);
 
 std::string to_text(const Manifest& manifest);
 /// Throws NotProven unless `to_text` gives exactly this text for the result.

@@ -11,6 +11,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kAccountFile = "account";
 constexpr const char* kItemsFile = "items.db";
 constexpr const char* kReplySumFile = "manifest.tsr.sha256";
 constexpr std::size_t kMaxManifestBytes = std::size_t{1} << 30U;
@@ -32,7 +33,10 @@ Seal read_seal(const fs::path& folder) {
   if (fs::exists(folder / kReplyFile))
     seal.countersignature = read_if_sound(folder / kReplyFile, kMaxCountersignatureBytes).value_or(Bytes(1));
   const Bytes text = read_if_sound(folder / kManifestFile, kMaxManifestBytes).value_or(Bytes());
-  if (to_hex(sha256(text)) == folder.filename()) seal.manifest = parse_manifest(as_text(text));
+  if (to_hex(sha256(text)) != folder.filename()) return seal;
+  Manifest manifest = parse_manifest(as_text(text));
+  const Bytes account = read_if_sound(folder / kAccountFile, kMaxManifestBytes).value_or(Bytes());
+  if (take_account(as_text(account), manifest)) seal.manifest = std::move(manifest);
   return seal;
 }
 
@@ -59,7 +63,7 @@ void mend_seal(const Seal& seal, const Seal& copy) {
     for (const char* name : {kReplyFile, kReplySumFile}) copy_file_of(copy, name, seal.folder);
   }
   if (is_whole(seal) || !is_whole(copy)) return;
-  for (const char* name : {kManifestFile, kRequestFile, kItemsFile}) copy_file_of(copy, name, seal.folder);
+  for (const char* name : {kManifestFile, kAccountFile, kRequestFile, kItemsFile}) copy_file_of(copy, name, seal.folder);
 }
 
 void put_items(VolumeWriter& file, DeviceId device, std::span<const Summary> items) {
@@ -97,11 +101,12 @@ Seal make_seal(const Archive& archive, std::size_t threads) {
   const Draft draft(seals / "draft");
   make_folder(draft.path(), Owner::of_parent);
   publish_file(draft.path() / kItemsFile, {}, Publish::new_secret);
-  Manifest manifest;
+  Stocktake stock;
+  Manifest& manifest = stock.manifest;
   {
     VolumeWriter items(draft.path() / kItemsFile, archive.roster()->scheme());
     std::mutex mutex;
-    manifest = make_manifest(
+    stock = take_stock(
         Judge(archive, threads), threads,
         [&](DeviceId device, Rows& /*volume*/, const Inventory& inventory, const Dossier& /*dossier*/) {
           const std::lock_guard lock(mutex);
@@ -112,16 +117,17 @@ Seal make_seal(const Archive& archive, std::size_t threads) {
   archive.require_current_roster();
   // A seal is dated by its sources, and a gateway's line is as old as its start.
   const auto is_same = [&](const Seal& seal) {
-    return seal.manifest && seal.manifest->covers_the_same_as(manifest);
+    return seal.manifest && stock.is_covered_by(*seal.manifest);
   };
   if (std::ranges::none_of(seals_of(archive), is_same) && archive.is_a_gateways()) {
-    manifest.sources.push_back(taken_now("sealed", "all that its gateway had added"));
+    manifest.add_source(taken_now("sealed", "all that its gateway had added"));
     archive.add_sources({manifest.sources.back()});
   }
   const Digest root = root_of(manifest);
   const fs::path folder = seals / to_hex(root);
   if (!fs::exists(folder)) {
     publish_file(draft.path() / kManifestFile, bytes_of(to_text(manifest)), Publish::replace);
+    publish_file(draft.path() / kAccountFile, bytes_of(account_text(manifest)), Publish::replace);
     publish_file(draft.path() / kRequestFile, countersignature_request(root), Publish::replace);
     rename_durably(draft.path(), folder);
   }
@@ -145,7 +151,7 @@ void copy_seals(const Archive& from, const Archive& to, bool all) {
     if (fs::exists(folder) || !all) continue;
     const Draft draft(folder.parent_path() / "draft");
     make_folder(draft.path(), Owner::of_parent);
-    for (const char* name : {kManifestFile, kRequestFile, kReplyFile, kReplySumFile, kItemsFile})
+    for (const char* name : {kManifestFile, kAccountFile, kRequestFile, kReplyFile, kReplySumFile, kItemsFile})
       copy_file_of(seal, name, draft.path());
     rename_durably(draft.path(), folder);
   }

@@ -42,9 +42,16 @@ bool Selection::covers(const Selection& other) const {
 
 bool Selection::may_miss(const Finding& finding) const {
   if (!is_loss(finding.kind) && !is_blind_spot(finding.kind)) return false;
-  if (finding.log != kWholeArchive && finding.log.stream == Stream::stamps && !has(finding.log.device))
-    return false;
-  return !during || finding.when.overlaps({during->earliest - kDisorder, during->latest + kDisorder});
+  return (bears_on_all_devices(finding) || has(finding.log.device)) && (!during || hidden_by(finding).overlaps(*during));
+}
+
+bool bears_on_all_devices(const Finding& finding) {
+  return finding.log == kWholeArchive || finding.log.stream == Stream::journal;
+}
+
+Interval<MeshTime> hidden_by(const Finding& finding) {
+  return {std::max(finding.when.earliest, MeshTime{kDisorder}) - kDisorder,
+          std::min(finding.when.latest, kAllTime.latest - kDisorder) + kDisorder};
 }
 
 std::optional<Interval<MeshTime>> reach_of(const Answer& answer) {

@@ -26,6 +26,11 @@ struct Selection {
   [[nodiscard]] bool may_miss(const Finding& finding) const;
 };
 
+/// It matters whichever devices are selected, as a journal may hold a flag against any.
+bool bears_on_all_devices(const Finding& finding);
+/// The time in which a loss or a blind spot may hide a stamp.
+Interval<MeshTime> hidden_by(const Finding& finding);
+
 /// From the earliest to the latest instant by which a stamp can be selected.
 std::optional<Interval<MeshTime>> reach_of(const Answer& answer);
 /// The hull of that for those of an entry's stamps and trails that are `is_dated`.

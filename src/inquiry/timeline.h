@@ -6,6 +6,9 @@
 
 namespace meshtime::inquiry {
 
+/// Of the data in a page, and so of a bundle.
+inline constexpr int kPageVersion = 4;
+
 /// Rows `first` to `last`, counted from 0, less any that are in doubt.
 struct RowRun {
   std::size_t first = 0;

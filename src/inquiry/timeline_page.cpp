@@ -44,7 +44,7 @@ std::string embedded(const json& value) {
 std::string timeline_page(const std::vector<TimelineRow>& rows, const Roster& roster, const Zone& zone,
                           const Heading& heading) {
   json data{
-      {"version", 3},
+      {"version", kPageVersion},
       {"zone", zone.name()},
       {"leap_list_ends", leap_list().expires / kSecond},
       {"facts", json::array()},

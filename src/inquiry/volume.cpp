@@ -97,6 +97,16 @@ std::vector<Trail> trails_in(const Entry& entry) {
   return trails;
 }
 
+std::vector<Row> trail_rows(const Entry& entry) {
+  std::vector<Row> rows;
+  for (const Trail& trail : trails_in(entry)) {
+    Writer seq;
+    seq.varint(entry.seq);
+    rows.push_back({trail_key(entry.log, trail.answer.counter.ns), seq.take()});
+  }
+  return rows;
+}
+
 std::vector<Row> blobs_without_twins(Rows& volume, const LogId& log, std::size_t most) {
   std::vector<Row> lone;
   std::map<Tag, int> uses;  // In the block.
@@ -148,11 +158,7 @@ void VolumeWriter::put(const Entry& entry, bool fork) {
   put(Row{fork ? fork_key(entry.log, entry.seq, hash) : entry_key(entry.log, entry.seq),
           pack_entry(entry, blobs)});
   if (listing_) listed().add(entry.log, entry.seq, hash);
-  for (const Trail& trail : fork ? std::vector<Trail>() : trails_in(entry)) {
-    Writer seq;
-    seq.varint(entry.seq);
-    put(Row{trail_key(entry.log, trail.answer.counter.ns), seq.take()});
-  }
+  for (const Row& row : fork ? std::vector<Row>() : trail_rows(entry)) put(row);
 }
 
 void VolumeWriter::put_blob(const Entry& entry, const Blob& blob) {

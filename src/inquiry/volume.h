@@ -14,6 +14,7 @@ namespace meshtime::inquiry {
 
 inline constexpr Table kHeaderTable{'A'};   ///< An excerpt's version and roster.
 inline constexpr Table kDamageTable{'D'};   ///< What a source offered that could not be taken.
+inline constexpr Table kAccountTable{'F'};  ///< An excerpt's part of each account.
 inline constexpr Table kNotesTable{'N'};    ///< An excerpt's notes.
 inline constexpr Table kProofTable{'P'};    ///< An excerpt's proofs, or a seal's items.
 inline constexpr Table kCutTable{'S'};      ///< An excerpt's selection and manifest.
@@ -25,6 +26,9 @@ struct Damage {
   Seq seq = 0;
   std::string problem;
   bool unreadable = false;  ///< The source's bytes made no entry, as after a write that was cut short.
+
+  /// The problem without the name of the source.
+  [[nodiscard]] std::string discreet() const { return problem.substr(0, problem.find(" (on ")); }
 };
 
 /// The start of the keys of a device's rows.
@@ -40,6 +44,8 @@ std::vector<std::pair<Nanos, Seq>> trails_beside(Rows& volume, const Member& mem
                                                  std::size_t most);
 /// The trails that an entry holds, if they are of that entry's start.
 std::vector<Trail> trails_in(const Entry& entry);
+/// The rows of `kTrailsTable` that lead to them.
+std::vector<Row> trail_rows(const Entry& entry);
 /// About `most` of the blobs that entries share and that are stored once, as in a volume of an earlier
 /// release.
 std::vector<Row> blobs_without_twins(Rows& volume, const LogId& log, std::size_t most);

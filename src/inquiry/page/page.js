@@ -66,10 +66,9 @@ function show(start) {
 
 function filter(start = 0) {
   const [device, label, only] = FILTERS.map((id) => field(id).value.toLowerCase());
-  view.rows = allRows.filter(
+  view.rows = (only === 'unordered' ? new SoundRows(allRows).unordered() : allRows).filter(
       (row) => (!device || row.device === device) && row.label.toLowerCase().includes(label) &&
           (only !== 'doubt' || row.doubt) && (only !== 'caution' || row.cell('caution')));
-  if (only === 'unordered') view.rows = new SoundRows(view.rows).unordered();
   const sound = new SoundRows(view.rows);
   byId('first').textContent = `This page lists ${eventsWords()}. ${firstWords(sound)}`;
   byId('unordered').textContent = sound.rows.length > 1 ? unorderedWords(sound) : '';

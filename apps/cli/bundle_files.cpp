@@ -1,0 +1,148 @@
+#include "bundle_files.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "common/base/error.h"
+#include "common/base/text.h"
+#include "common/utc/leap_list.h"
+#include "device/roster/signed_roster.h"
+#include "exhibits.h"
+#include "files.h"
+#include "host/os/files.h"
+#include "host/provision/folder.h"
+#include "inquiry/countersignature.h"
+#include "inquiry/excerpt_rows.h"
+#include "output.h"
+
+namespace meshtime {
+extern const char* const kBundleCover;
+}  // namespace meshtime
+
+namespace meshtime::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace inquiry;
+
+constexpr const char* kAuditFile = "audit.txt";
+constexpr const char* kPageFile = "timeline.html";
+constexpr const char* kCoverFile = "README.html";
+constexpr const char* kOtherVerifier = "check it with `python3 -m verifier.bundle`, or audit its excerpt alone";
+
+/// As both pages have it.
+std::string leap_list_words(std::int64_t ends) { return fmt::format("\"leap_list_ends\":{}", ends); }
+
+std::string escaped(std::string_view text) {
+  std::string safe;
+  for (const char next : text) safe += next == '&' ? "&amp;" : next == '<' ? "&lt;" : std::string(1, next);
+  return safe;
+}
+
+/// verifier/pages.py checks it, character for character.
+std::string cover_page(const Heading& heading, const std::vector<TimelineRow>& rows,
+                       ByteView countersignature) {
+  const auto doubted =
+      std::ranges::count_if(rows, [](const TimelineRow& row) { return row.event.timing.in_doubt; });
+  Facts facts{{"Events", fmt::format("{}, with {} in doubt", rows.size(), doubted)}};
+  facts.insert(facts.end(), heading.facts.begin(), heading.facts.end());
+  std::string text = "<dl>\n";
+  for (const auto& [label, value] : facts)
+    text += fmt::format("<dt>{}</dt><dd>{}</dd>\n", label, escaped(value));
+  text += "</dl>\n<h2>What is missing, damaged or without a time</h2>\n<ul>\n";
+  for (const std::string& line : heading.missing) text += fmt::format("<li>{}</li>\n", escaped(line));
+  if (heading.missing.empty()) text += "<li>Nothing that the archive knows of.</li>\n";
+  std::string page = kBundleCover;
+  const auto fill = [&](std::string_view slot, const std::string& with) {
+    page.replace(page.find(slot), slot.size(), with);
+  };
+  try {
+    fill("-attime TIME", fmt::format("-attime {}", read_countersignature(countersignature).unix_seconds));
+  } catch (const NotProven&) {
+    // There is none, or the heading calls it damaged.
+  }
+  fill("LEAP_LIST", leap_list_words(leap_list().expires / kSecond));
+  fill("<!-- heading -->", text + "</ul>");
+  return page;
+}
+
+std::string text_of(const fs::path& file) {
+  if (!fs::is_regular_file(fs::symlink_status(file)) || fs::is_empty(file))
+    throw NotProven(fmt::format("{} is missing from the bundle", file.filename().string()));
+  return std::string(as_text(map_file(file, ~std::size_t{0}).bytes));
+}
+
+/// Takes up the page's zone, and returns the end of its writer's list of leap seconds.
+std::int64_t follow_settings(const std::string& page) try {
+  constexpr std::string_view kBeforeData = R"(<script id="data" type="application/json">)";
+  const std::size_t start = std::min(page.find(kBeforeData), page.size()) + kBeforeData.size();
+  const auto data = nlohmann::json::parse(page.substr(start, page.find('<', start) - start));
+  use_zone(data.at("zone"));
+  return data.at("leap_list_ends");
+} catch (const std::exception&) {
+  throw NotProven(fmt::format("{} was altered, or names a zone that this host lacks", kPageFile));
+}
+
+/// A long audit is sorted only in batches.
+std::multiset<std::string> lines_in(const std::string& text) {
+  const std::vector<std::string> lines = split_text(text, '\n');
+  return {lines.begin(), lines.end()};
+}
+
+void require_nothing_added(const fs::path& folder, const Bundled& wanted) {
+  for (auto each = fs::recursive_directory_iterator(folder); each != end(each); ++each) {
+    const fs::path name = each->path().lexically_relative(folder);
+    const bool is_code = *name.begin() == kVerifierFolder && (name.extension() == ".py" || name.extension() == ".pyc");
+    const bool is_left_by_a_desktop = std::ranges::any_of(name, is_litter) && 
+        (name.filename().string().starts_with("._") || !name.extension().string().starts_with(".htm"));
+    if (!fs::is_directory(each->symlink_status()) && !is_code && !is_left_by_a_desktop && name != kExcerptFile && !wanted.files.contains(name))
+      throw NotProven(fmt::format("{} is no part of a bundle, and nothing vouches for it", name.string()));
+  }
+}
+
+}  // namespace
+
+Bundled describe_excerpt(const Archive& excerpt, std::size_t threads) {
+  const Roster& roster = *excerpt.roster();
+  const Cut& cut = *excerpt.cut();
+  Bundled made{{{kRosterFile, std::string(as_text(roster_bytes(roster)))}, {kManifestFile, to_text(cut.manifest)}}};
+  if (!cut.countersignature.empty()) made.files[kReplyFile] = as_text(cut.countersignature);
+  made.verdict = write_audit(excerpt, {threads}, false, [&](const std::string& text) { made.files[kAuditFile] += text; });
+  const EventQuery query{.selection = cut.selection, .most = kMaxEvents, .threads = threads};
+  Events events = select_events(excerpt, query);
+  const std::vector<TimelineRow> rows = arrange(std::move(events.verified));
+  const std::string name = "an excerpt, whose SHA-256 is " + to_hex(digest_file(excerpt.path()));
+  const Heading heading = heading_of(excerpt, name, query, events, made.verdict);
+  made.files["timeline.csv"] = timeline_csv(rows, roster, zone());
+  made.files[kPageFile] = timeline_page(rows, roster, zone(), heading);
+  made.files[kCoverFile] = cover_page(heading, rows, cut.countersignature);
+  made.events = rows.size();
+  made.missing = std::move(events.missing);
+  return made;
+}
+
+bool is_bundle(const fs::path& folder) { return fs::exists(folder / kExcerptFile) && !Archive::exists(folder); }
+
+void check_bundle(const fs::path& folder, std::size_t threads) {
+  const Archive excerpt(folder / kExcerptFile);
+  if (excerpt.cut() == nullptr) throw NotProven("its excerpt names no root");
+  if (const std::string problem = problem_with_rows(excerpt); !problem.empty())
+    throw NotProven("its excerpt was altered: " + problem);
+  const std::string page = text_of(folder / kPageFile);
+  if (excerpt.cut()->manifest.version < 3 && page.find(fmt::format("\"version\":{},", kPageVersion)) == std::string::npos)
+    throw BadInput(fmt::format("the pages of this bundle are an earlier release's: {}", kOtherVerifier));
+  const std::string theirs = leap_list_words(follow_settings(page));
+  const std::string ours = leap_list_words(leap_list().expires / kSecond);
+  Bundled wanted = describe_excerpt(excerpt, threads);
+  require_nothing_added(folder, wanted);
+  for (auto& [name, text] : wanted.files) {
+    if (name == kPageFile || name == kCoverFile) text.replace(text.find(ours), ours.size(), theirs);
+    const std::string stated = text_of(folder / name);
+    if (name == kAuditFile ? lines_in(stated) == lines_in(text) : stated == text) continue;
+    throw NotProven(fmt::format("{} is not what its excerpt gives{}", name,
+        theirs == ours ? "" : fmt::format(". Its writer had another list of leap seconds, so {}", kOtherVerifier)));
+  }
+}
+
+}  // namespace meshtime::cli

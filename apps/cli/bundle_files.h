@@ -1,0 +1,25 @@
+// The files of a bundle, which all follow from its excerpt.
+#pragma once
+
+#include "archive_report.h"
+
+namespace meshtime::cli {
+
+inline constexpr const char* kExcerptFile = "excerpt";
+inline constexpr const char* kVerifierFolder = "verifier";
+
+struct Bundled {
+  std::map<std::string, std::string> files;  ///< All but the excerpt and the verifier, by name.
+  std::size_t events = 0;
+  AuditVerdict verdict;
+  std::vector<inquiry::Finding> missing;
+};
+
+Bundled describe_excerpt(const inquiry::Archive& excerpt, std::size_t threads);
+
+bool is_bundle(const std::filesystem::path& folder);
+/// Works out every file again. Throws NotProven if one differs or was added, and BadInput if the bundle needs
+/// the second verifier. It leaves the bundle's zone in use.
+void check_bundle(const std::filesystem::path& folder, std::size_t threads);
+
+}  // namespace meshtime::cli

@@ -1,0 +1,19 @@
+// Manifests of version 1 were made by looser rules, so an excerpt under one has further doubts beside its root.
+// Anybody could put one there, so it counts only with signed evidence. verifier/beside_root.py is the same.
+#pragma once
+
+#include "inquiry/findings.h"
+#include "inquiry/rows.h"
+
+namespace meshtime::inquiry {
+
+enum class Backing : std::uint8_t {
+  evidence,  ///< It is a doubt, and the excerpt shows a cause for each entry that it names.
+  word,      ///< Nothing shows it, but it changes no order. It counts for nothing.
+  forged,
+};
+
+/// For a finding beside a root of version 1. No release put one beside any other.
+Backing backing_of(const Finding& finding, Rows& excerpt, const Roster& roster);
+
+}  // namespace meshtime::inquiry
