@@ -95,7 +95,8 @@ def _check_audit(lines: list[str], page: Page, audit: Audit, has_faults: bool) -
         return unfounded
     require(page.facts["Audit"] == audit.verdict(), "the audit's verdict is false")
     require(page.version == 1 or stated - derived == Counter(audit.closing_lines()), "audit.txt has false totals")
-    require(len(page.missing) == len(audit.missing()), "the pages call something missing that is not")
+    require(page.missing == audit.missing() if page.version > 3 else len(page.missing) == len(audit.missing()),
+            "the pages call something missing that is not")
     return []
 
 

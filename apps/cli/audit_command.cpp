@@ -171,7 +171,8 @@ AuditVerdict write_audit(const Archive& archive, const AuditOptions& options, bo
 
 void add_audit_command(Commands& commands) {
   commands.push_back(
-      {"audit", "Check an archive, excerpt or bundle: every record, and gaps, forks, rewrites, backdating and flags",
+      {"audit",
+       "Check an archive, excerpt or bundle: every record, and gaps, forks, rewrites, backdating and flags",
        with_trust(
            {archive_parameter(),
             {"--root", Parameter::optional, "Check that it holds all that this root covers"},

@@ -55,7 +55,8 @@ int run_bundle(const Arguments& arguments) {
   const Selection selection = selection_of(arguments, archive);
   const Draft draft(fs::exists(out) ? out / ".draft" : out);
   make_folder(draft.path());
-  const Excerpted excerpt = write_excerpt(archive, selection, draft.path() / kExcerptFile, jobs_of(arguments));
+  const Excerpted excerpt =
+      write_excerpt(archive, selection, draft.path() / kExcerptFile, jobs_of(arguments));
   if (excerpt.records == 0) throw NotProven("the archive holds no record in that span");
   Bundled made = describe_excerpt(Archive(draft.path() / kExcerptFile), jobs_of(arguments));
   for (const auto& [name, text] : made.files) put(draft.path() / name, bytes_of(text));

@@ -29,7 +29,8 @@ using namespace inquiry;
 constexpr const char* kAuditFile = "audit.txt";
 constexpr const char* kPageFile = "timeline.html";
 constexpr const char* kCoverFile = "README.html";
-constexpr const char* kOtherVerifier = "check it with `python3 -m verifier.bundle`, or audit its excerpt alone";
+constexpr const char* kOtherVerifier =
+    "check it with `python3 -m verifier.bundle`, or audit its excerpt alone";
 
 /// As both pages have it.
 std::string leap_list_words(std::int64_t ends) { return fmt::format("\"leap_list_ends\":{}", ends); }
@@ -93,10 +94,13 @@ std::multiset<std::string> lines_in(const std::string& text) {
 void require_nothing_added(const fs::path& folder, const Bundled& wanted) {
   for (auto each = fs::recursive_directory_iterator(folder); each != end(each); ++each) {
     const fs::path name = each->path().lexically_relative(folder);
-    const bool is_code = *name.begin() == kVerifierFolder && (name.extension() == ".py" || name.extension() == ".pyc");
-    const bool is_left_by_a_desktop = std::ranges::any_of(name, is_litter) && 
+    const bool is_code =
+        *name.begin() == kVerifierFolder && (name.extension() == ".py" || name.extension() == ".pyc");
+    const bool is_left_by_a_desktop =
+        std::ranges::any_of(name, is_litter) &&
         (name.filename().string().starts_with("._") || !name.extension().string().starts_with(".htm"));
-    if (!fs::is_directory(each->symlink_status()) && !is_code && !is_left_by_a_desktop && name != kExcerptFile && !wanted.files.contains(name))
+    if (!fs::is_directory(each->symlink_status()) && !is_code && !is_left_by_a_desktop &&
+        name != kExcerptFile && !wanted.files.contains(name))
       throw NotProven(fmt::format("{} is no part of a bundle, and nothing vouches for it", name.string()));
   }
 }
@@ -106,9 +110,11 @@ void require_nothing_added(const fs::path& folder, const Bundled& wanted) {
 Bundled describe_excerpt(const Archive& excerpt, std::size_t threads) {
   const Roster& roster = *excerpt.roster();
   const Cut& cut = *excerpt.cut();
-  Bundled made{{{kRosterFile, std::string(as_text(roster_bytes(roster)))}, {kManifestFile, to_text(cut.manifest)}}};
+  Bundled made{
+      {{kRosterFile, std::string(as_text(roster_bytes(roster)))}, {kManifestFile, to_text(cut.manifest)}}};
   if (!cut.countersignature.empty()) made.files[kReplyFile] = as_text(cut.countersignature);
-  made.verdict = write_audit(excerpt, {threads}, false, [&](const std::string& text) { made.files[kAuditFile] += text; });
+  made.verdict = write_audit(excerpt, {threads}, false,
+                             [&](const std::string& text) { made.files[kAuditFile] += text; });
   const EventQuery query{.selection = cut.selection, .most = kMaxEvents, .threads = threads};
   Events events = select_events(excerpt, query);
   const std::vector<TimelineRow> rows = arrange(std::move(events.verified));
@@ -122,7 +128,9 @@ Bundled describe_excerpt(const Archive& excerpt, std::size_t threads) {
   return made;
 }
 
-bool is_bundle(const fs::path& folder) { return fs::exists(folder / kExcerptFile) && !Archive::exists(folder); }
+bool is_bundle(const fs::path& folder) {
+  return fs::exists(folder / kExcerptFile) && !Archive::exists(folder);
+}
 
 void check_bundle(const fs::path& folder, std::size_t threads) {
   const Archive excerpt(folder / kExcerptFile);
@@ -130,7 +138,8 @@ void check_bundle(const fs::path& folder, std::size_t threads) {
   if (const std::string problem = problem_with_rows(excerpt); !problem.empty())
     throw NotProven("its excerpt was altered: " + problem);
   const std::string page = text_of(folder / kPageFile);
-  if (excerpt.cut()->manifest.version < 3 && page.find(fmt::format("\"version\":{},", kPageVersion)) == std::string::npos)
+  if (excerpt.cut()->manifest.version < 3 &&
+      page.find(fmt::format("\"version\":{},", kPageVersion)) == std::string::npos)
     throw BadInput(fmt::format("the pages of this bundle are an earlier release's: {}", kOtherVerifier));
   const std::string theirs = leap_list_words(follow_settings(page));
   const std::string ours = leap_list_words(leap_list().expires / kSecond);
@@ -140,8 +149,11 @@ void check_bundle(const fs::path& folder, std::size_t threads) {
     if (name == kPageFile || name == kCoverFile) text.replace(text.find(ours), ours.size(), theirs);
     const std::string stated = text_of(folder / name);
     if (name == kAuditFile ? lines_in(stated) == lines_in(text) : stated == text) continue;
-    throw NotProven(fmt::format("{} is not what its excerpt gives{}", name,
-        theirs == ours ? "" : fmt::format(". Its writer had another list of leap seconds, so {}", kOtherVerifier)));
+    throw NotProven(fmt::format(
+        "{} is not what its excerpt gives{}", name,
+        theirs == ours
+            ? ""
+            : fmt::format(". Its writer had another list of leap seconds, so {}", kOtherVerifier)));
   }
 }
 

@@ -71,7 +71,8 @@ std::optional<Part> take_volume(Intake& intake, const Archive& other, DeviceId d
 /// Returns its root. What its seals cover and it lacks was not read either.
 Digest hold_against_seals(const Archive& other, std::size_t threads, std::map<DeviceId, Part>& parts) {
   const Manifest manifest =
-      take_stock(Judge(other, threads), threads, [](DeviceId, Rows&, const Inventory&, const Dossier&) {}).manifest;
+      take_stock(Judge(other, threads), threads, [](DeviceId, Rows&, const Inventory&, const Dossier&) {
+      }).manifest;
   for (const auto& [device, share] : manifest.shares) {
     for (const Finding& finding : share.findings) {
       if (!is_loss(finding.kind) || finding.log.boot != 0 || finding.detail.ends_with(kItemsAreDamaged))

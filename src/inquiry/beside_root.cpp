@@ -18,9 +18,13 @@ std::vector<Interval<MeshTime>> times_accused(Rows& excerpt, DeviceId device) {
       for (const Note& note : entry.notes) {
         const auto logged = note.kind == NoteKind::accusation ? decode_accusation(note.body) : std::nullopt;
         if (!logged || logged->accusation.accused != device) continue;
-        const auto when = in_range(logged->when) ? logged->when : std::nullopt;
-        if (!logged->accusation.cleared) times.push_back({when ? when->earliest - kReach : kAllTime.earliest, kAllTime.latest});
-        for (; logged->accusation.cleared && when && open < times.size(); ++open) times[open].latest = when->latest + kReach;
+        Interval<MeshTime> when = logged->when.value_or(kAllTime);
+        when = in_range(std::optional(when))
+                   ? Interval<MeshTime>{when.earliest - kReach, when.latest + kReach}
+                   : kAllTime;
+        if (!logged->accusation.cleared) times.push_back({when.earliest, kAllTime.latest});
+        for (; logged->accusation.cleared && when != kAllTime && open < times.size(); ++open)
+          times[open].latest = when.latest;
       }
     };
     if (span.log.stream == Stream::journal) excerpt.walk(span.log, {.on_entry = take});
@@ -32,7 +36,8 @@ std::vector<Interval<MeshTime>> times_accused(Rows& excerpt, DeviceId device) {
 
 Backing backing_of(const Finding& finding, Rows& excerpt, const Roster& roster) {
   if (!casts_doubt(finding.kind)) return Backing::word;
-  if (finding.kind == FindingKind::disputed && roster.entry(finding.log.device).value_or(RosterEntry{}).revoked)
+  if (finding.kind == FindingKind::disputed &&
+      roster.entry(finding.log.device).value_or(RosterEntry{}).revoked)
     return Backing::evidence;
   std::map<Seq, Interval<MeshTime>> unexplained;
   std::map<Seq, Counter> readings;
@@ -44,13 +49,15 @@ Backing backing_of(const Finding& finding, Rows& excerpt, const Roster& roster) 
     for (const Stamp& stamp : entry.stamps) {
       date(entry.seq, stamp.answer.interval.value_or(kAllTime));
       readings[entry.seq] = stamp.answer.counter;
-      if (stamp.answer.reason == Reason::own_clock_fault) admissions[entry.seq] = entry.stamps.back().answer.counter;
+      if (stamp.answer.reason == Reason::own_clock_fault)
+        admissions[entry.seq] = entry.stamps.back().answer.counter;
     }
   };
   const auto on_receipt = [&](const Receipt& each) {
     if (each.interval && readings.contains(each.seq)) date(each.seq, *each.interval);
   };
-  excerpt.walk({finding.log, std::min(finding.first, kMaxSeq), kMaxSeq + 1}, {.on_entry = on_entry, .on_receipt = on_receipt});
+  excerpt.walk({finding.log, std::min(finding.first, kMaxSeq), kMaxSeq + 1},
+               {.on_entry = on_entry, .on_receipt = on_receipt});
   const bool flagged = finding.kind == FindingKind::flagged;
   const std::vector<Interval<MeshTime>> accused = times_accused(excerpt, finding.log.device);
   if (unexplained.empty()) return flagged && !accused.empty() ? Backing::evidence : Backing::word;

@@ -1,5 +1,6 @@
-// Manifests of version 1 were made by looser rules, so an excerpt under one has further doubts beside its root.
-// Anybody could put one there, so it counts only with signed evidence. verifier/beside_root.py is the same.
+// Manifests of version 1 were made by looser rules, so an excerpt under one has further doubts beside its
+// root. Anybody could put one there, so it counts only with signed evidence. verifier/beside_root.py is the
+// same.
 #pragma once
 
 #include "inquiry/findings.h"

@@ -54,7 +54,8 @@ struct Shared {
   }
   void find(const LogId& log, const Damage& damage, FindingKind kind, const std::string& more = "",
             Interval<MeshTime> when = kAllTime) const {
-    report({log, damage.seq, damage.seq, std::nullopt, kind, damage.problem + more, when, damage.discreet() + more});
+    report({log, damage.seq, damage.seq, std::nullopt, kind, damage.problem + more, when,
+            damage.discreet() + more});
   }
 
   /// Accounts for each place in [first, end), which holds no sound entry.
@@ -316,7 +317,9 @@ CounterBook check_continuity(const Archive& archive, const FlagBook& flags, cons
     shared.find({device}, 0, 0, FindingKind::damaged, "its file in the archive is gone or empty");
   if (!volume.breakage().empty()) {
     const std::string rest = "; every row that could still be reached was checked";
-    report({.log = {device}, .detail = volume.breakage() + rest, .discreet = "its file in the archive is damaged" + rest});
+    report({.log = {device},
+            .detail = volume.breakage() + rest,
+            .discreet = "its file in the archive is damaged" + rest});
   }
   return counters;
 }

@@ -243,11 +243,12 @@ void Custody::check_device(DeviceId device, const Report& report) const {
 }
 
 /// A receipt has the times of its entry, which is all that a seal tells of one that is gone.
-void Custody::report_unwitnessing(DeviceId device, const std::vector<Summary>& sealed, const std::vector<Summary>& gone,
-                                  const Report& report) const {
+void Custody::report_unwitnessing(DeviceId device, const std::vector<Summary>& sealed,
+                                  const std::vector<Summary>& gone, const Report& report) const {
   std::set<std::pair<MeshTime, MeshTime>> reaches;
   for (const Summary& item : gone) {
-    if (item.stamps && item.reach.earliest <= item.reach.latest) reaches.emplace(item.reach.earliest, item.reach.latest);
+    if (item.stamps && item.reach.earliest <= item.reach.latest)
+      reaches.emplace(item.reach.earliest, item.reach.latest);
   }
   std::set<Digest> alike;
   for (const Summary& item : sealed) {

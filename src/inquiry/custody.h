@@ -35,7 +35,8 @@ class Custody {
   [[nodiscard]] bool is_sealed(const Receipt& receipt,
                                const std::function<bool(const Manifest&)>& counts) const;
   void report_spared(DeviceId device, const Report& report) const;
-  void report_unwitnessing(DeviceId device, const std::vector<Summary>& sealed, const std::vector<Summary>& gone, const Report& report) const;
+  void report_unwitnessing(DeviceId device, const std::vector<Summary>& sealed,
+                           const std::vector<Summary>& gone, const Report& report) const;
   void check_proof(const Cut& cut, DeviceId device, const Report& report) const;
 
   const Archive& archive_;

@@ -33,13 +33,15 @@ void read_unsealed_part(ByteView bytes, Rows& file, const Roster& roster, Cut& c
   cut.sealed = in.varint(1) != 0;
   cut.overlooked = in.varint(kMaxSeq);
   const Manifest findings = parse_manifest(as_text(in.rest()));
-  for (const auto& [device, share] : findings.shares) std::ranges::copy(share.findings, std::back_inserter(cut.added));
+  for (const auto& [device, share] : findings.shares)
+    std::ranges::copy(share.findings, std::back_inserter(cut.added));
   if (!std::ranges::equal(unsealed_part(cut), bytes) || (cut.manifest.version > 1 && cut.overlooked > 0))
     throw NotProven("what the excerpt has beside its root is damaged");
   for (Finding& finding : std::exchange(cut.added, {})) {
     const Backing backing = cut.manifest.version == 1 ? backing_of(finding, file, roster) : Backing::forged;
     if (backing == Backing::forged)
-      throw NotProven("the excerpt has a finding with no evidence, which no root covers: " + finding.subject());
+      throw NotProven("the excerpt has a finding with no evidence, which no root covers: " +
+                      finding.subject());
     if (backing == Backing::evidence) cut.added.push_back(std::move(finding));
   }
 }
@@ -99,7 +101,8 @@ std::vector<Finding> Cut::findings_on(DeviceId device) const {
   return findings;
 }
 
-std::vector<Row> excerpt_header(const Roster& roster, const Cut& cut, const std::function<bool(const Finding&)>& is_shown) {
+std::vector<Row> excerpt_header(const Roster& roster, const Cut& cut,
+                                const std::function<bool(const Finding&)>& is_shown) {
   Writer header;
   header.byte(kExcerptVersion);
   header.raw(roster_bytes(roster));
@@ -115,11 +118,12 @@ std::vector<Row> excerpt_header(const Roster& roster, const Cut& cut, const std:
   out.sized(bytes_of(to_text(cut.manifest)));
   out.sized(cut.countersignature);
   std::vector<Row> rows{{table_key(kHeaderTable), header.take()},
-          {table_key(kCutTable), out.take()},
-          {unsealed_key(), unsealed_part(cut)}};
+                        {table_key(kCutTable), out.take()},
+                        {unsealed_key(), unsealed_part(cut)}};
   for (const auto& [device, share] : cut.manifest.shares) {
     if (share.account)
-      rows.push_back({device_key(kAccountTable, device), shown_account(device, share, cut.selection, is_shown)});
+      rows.push_back(
+          {device_key(kAccountTable, device), shown_account(device, share, cut.selection, is_shown)});
   }
   return rows;
 }
@@ -130,9 +134,12 @@ std::optional<ExcerptHeader> read_excerpt_header(Rows& file) {
   ExcerptHeader read{open_roster(Bytes(header.begin() + 1, header.end()))};
   if (header[0] == 1) return read;
   Cut& cut = read.cut.emplace(read_cut(row_at(file, table_key(kCutTable)).value_or(Bytes())));
-  if (const auto unsealed = row_at(file, unsealed_key())) read_unsealed_part(*unsealed, file, *read.roster, cut);
+  if (const auto unsealed = row_at(file, unsealed_key()))
+    read_unsealed_part(*unsealed, file, *read.roster, cut);
   for (auto& [device, share] : cut.manifest.shares) {
-    if (share.account && !take_shown_account(row_at(file, device_key(kAccountTable, device)).value_or(Bytes()), device, share, cut.selection))
+    if (share.account &&
+        !take_shown_account(row_at(file, device_key(kAccountTable, device)).value_or(Bytes()), device, share,
+                            cut.selection))
       throw NotProven("findings that the excerpt's root covers were changed or left out");
   }
   return read;

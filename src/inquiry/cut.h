@@ -22,7 +22,8 @@ struct Cut {
 };
 
 /// It shows the statements that the selection needs, and the findings that `is_shown` picks.
-std::vector<Row> excerpt_header(const Roster& roster, const Cut& cut, const std::function<bool(const Finding&)>& is_shown);
+std::vector<Row> excerpt_header(const Roster& roster, const Cut& cut,
+                                const std::function<bool(const Finding&)>& is_shown);
 
 struct ExcerptHeader {
   RosterPtr roster;

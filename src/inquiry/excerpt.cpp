@@ -125,7 +125,8 @@ std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::ve
     if (!owns_up_to(sealed, finding) && looked_for(sealed, finding.kind))
       return fmt::format("leaves out a finding ({}: {})", name(finding.kind), finding.subject());
   }
-  for (const Finding& finding : sealed.version > 2 ? fresh.findings_on(kWholeArchive.device) : std::vector<Finding>()) {
+  for (const Finding& finding :
+       sealed.version > 2 ? fresh.findings_on(kWholeArchive.device) : std::vector<Finding>()) {
     if (!owns_up_to(sealed, finding)) return fmt::format("leaves out a finding ({})", name(finding.kind));
   }
   for (const auto& [device, share] : sealed.shares) {
@@ -150,16 +151,17 @@ std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::ve
 /// Another version of this program may word its findings differently, which alone would change the root. So
 /// an archive that is as it was sealed is cut under that seal's manifest, a countersigned one if there is
 /// any.
-void adopt_seal(const Archive& archive, const Stocktake& stock, Rows& excerpt, const std::vector<Finding>& bearing, Excerpted& made) {
+void adopt_seal(const Archive& archive, const Stocktake& stock, Rows& excerpt,
+                const std::vector<Finding>& bearing, Excerpted& made) {
   Cut& cut = made.cut;
   const Cut fresh = cut;
   for (const Seal& seal : seals_of(archive)) {
-    if (!seal.manifest || !stock.is_covered_by(*seal.manifest) || !cut.countersignature.empty())
-      continue;
+    if (!seal.manifest || !stock.is_covered_by(*seal.manifest) || !cut.countersignature.empty()) continue;
     std::vector<Finding> added;
     std::vector<Finding> owed;
     for (const Finding& finding : bearing) {
-      const bool beside = is_new_to(*seal.manifest, finding) && backing_of(finding, excerpt, *archive.roster()) == Backing::evidence;
+      const bool beside = is_new_to(*seal.manifest, finding) &&
+                          backing_of(finding, excerpt, *archive.roster()) == Backing::evidence;
       (beside ? added : owed).push_back(finding);
     }
     if (const std::string objection = objection_to(*seal.manifest, fresh, owed); !objection.empty()) {
@@ -203,22 +205,23 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
     std::map<DeviceId, std::vector<LogSpan>> spans;
     std::vector<Row> proofs;
     std::vector<Row> early_proofs;
-    const Stocktake stock = take_stock(judge, threads,
-                      [&](DeviceId device, Rows& volume, const Inventory& inventory, const Dossier& dossier) {
-                        NoteBook notes(judge, device, dossier);
-                        notes.sign_amendments();
-                        if (!notes.problems().empty())
-                          throw NotProven(fmt::format("device {}: {}. Run `meshtime reconcile` again", device,
-                                                      notes.problems()[0]));
-                        Cutter cutter(notes, selection, device, volume, judge.flags().is_astray());
-                        const std::vector<LogSpan>& chosen = cutter.choose(inventory);
-                        const std::lock_guard lock(mutex);
-                        spans[device] = chosen;
-                        made.cut.overlooked += cutter.overlooked();
-                        made.records += cutter.copy(excerpt);
-proofs.push_back(cutter.proof(inventory.items));
-early_proofs.push_back(cutter.proof(inventory.early_items));
-                      });
+    const Stocktake stock =
+        take_stock(judge, threads,
+                   [&](DeviceId device, Rows& volume, const Inventory& inventory, const Dossier& dossier) {
+                     NoteBook notes(judge, device, dossier);
+                     notes.sign_amendments();
+                     if (!notes.problems().empty())
+                       throw NotProven(fmt::format("device {}: {}. Run `meshtime reconcile` again", device,
+                                                   notes.problems()[0]));
+                     Cutter cutter(notes, selection, device, volume, judge.flags().is_astray());
+                     const std::vector<LogSpan>& chosen = cutter.choose(inventory);
+                     const std::lock_guard lock(mutex);
+                     spans[device] = chosen;
+                     made.cut.overlooked += cutter.overlooked();
+                     made.records += cutter.copy(excerpt);
+                     proofs.push_back(cutter.proof(inventory.items));
+                     early_proofs.push_back(cutter.proof(inventory.early_items));
+                   });
     archive.require_current_roster();
     made.cut.manifest = stock.manifest;
     std::vector<Finding> bearing;
@@ -231,7 +234,8 @@ early_proofs.push_back(cutter.proof(inventory.early_items));
     }
     adopt_seal(archive, stock, excerpt, bearing, made);
     const auto is_shown = [&](const Finding& finding) {
- return names_any_of(finding, spans[finding.log.device]) || bears_on(finding, selection, {}); };
+      return names_any_of(finding, spans[finding.log.device]) || bears_on(finding, selection, {});
+    };
     for (const Row& row : excerpt_header(*archive.roster(), made.cut, is_shown)) excerpt.put(row);
     for (const Row& row : made.cut.manifest.version < 3 ? early_proofs : proofs) excerpt.put(row);
     excerpt.commit();

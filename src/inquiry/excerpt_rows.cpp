@@ -18,7 +18,8 @@ void expect_logs(Rows& file, const Scheme& scheme, Expected& rows) {
     for (Row& row : trail_rows(entry)) rows[to_hex(row.key)] = std::move(row.value);
   };
   const auto on_receipt = [&](const Receipt& receipt) { rows[to_hex(archived_receipt_key(receipt))]; };
-  for (const LogSpan& span : file.logs()) file.walk(span.log, {.on_entry = on_entry, .on_receipt = on_receipt});
+  for (const LogSpan& span : file.logs())
+    file.walk(span.log, {.on_entry = on_entry, .on_receipt = on_receipt});
 }
 
 Expected expected_rows(Rows& file, const Cut& cut, const Scheme& scheme) {
@@ -30,7 +31,8 @@ Expected expected_rows(Rows& file, const Cut& cut, const Scheme& scheme) {
     if (!share.second.items) continue;
     rows[to_hex(device_key(kProofTable, device))];
     file.scan(device_key(Table::checkpoints, device), [&](const Row& row) { rows[to_hex(row.key)]; });
-    file.scan(device_key(kNotesTable, device), [&](const Row& row) { rows[to_hex(excerpt_note(device, row.value).key)]; });
+    file.scan(device_key(kNotesTable, device),
+              [&](const Row& row) { rows[to_hex(excerpt_note(device, row.value).key)]; });
   }
   expect_logs(file, scheme, rows);
   return rows;

@@ -89,7 +89,8 @@ Inventory inventory_of(Rows& volume, DeviceId device, bool astray) {
     const auto take_entry = [&](const Entry& entry) {
       if (std::exchange(place, entry.seq) != entry.seq) entry_there = found.items.size();
       found.items.push_back(widened(found.early_items.emplace_back(summary_of(entry)), entry, tries));
-      const auto undated = std::ranges::count_if(entry.stamps, [&](const Stamp& each) { return !is_dated(each.answer, astray); });
+      const auto undated = std::ranges::count_if(
+          entry.stamps, [&](const Stamp& each) { return !is_dated(each.answer, astray); });
       found.timeless += static_cast<std::uint64_t>(undated);
       Interval<MeshTime>& reach = found.reaches.try_emplace({entry.log, entry.seq}, kNoTime).first->second;
       reach = reach.hull(undated > 0 ? kAllTime : found.items.back().reach);
@@ -102,8 +103,9 @@ Inventory inventory_of(Rows& volume, DeviceId device, bool astray) {
   }
   list_checkpoints(volume, device, found);
   for (const Table table : {kDamageTable, kOwnDiskTable}) {
-    volume.scan(device_key(table, device),
-                [&](const Row& row) { found.items.push_back(found.early_items.emplace_back(summary_of(row))); });
+    volume.scan(device_key(table, device), [&](const Row& row) {
+      found.items.push_back(found.early_items.emplace_back(summary_of(row)));
+    });
   }
   return found;
 }
@@ -115,7 +117,8 @@ bool Stocktake::is_covered_by(const Manifest& sealed) const {
     if (share.items) theirs[device] = *share.items;
   }
   for (const auto& [device, early] : early_roots) {
-    if (const auto& root = sealed.version < 3 ? early : manifest.shares.at(device).items) ours[device] = *root;
+    if (const auto& root = sealed.version < 3 ? early : manifest.shares.at(device).items)
+      ours[device] = *root;
   }
   return sealed.roster == manifest.roster && sealed.source_list == manifest.source_list && ours == theirs;
 }

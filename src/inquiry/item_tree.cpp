@@ -30,7 +30,9 @@ Summary join(const Summary& left, const Summary& right) {
       item_digest('N', both.view()),
       {std::min(left.reach.earliest, right.reach.earliest), std::max(left.reach.latest, right.reach.latest)},
       left.stamps || right.stamps,
-      left.of_device || right.of_device, left.of_mine || right.of_mine, left.always || right.always};
+      left.of_device || right.of_device,
+      left.of_mine || right.of_mine,
+      left.always || right.always};
 }
 
 /// As in RFC 6962.
@@ -87,7 +89,7 @@ Summary summary_of(const Entry& entry) {
     if (const auto reach = reach_of(stamp.answer)) summary.reach = summary.reach.hull(*reach);
   }
   summary.always = std::any_of(entry.notes.begin(), entry.notes.end(),
-                                   [](const Note& note) { return note.kind == NoteKind::accusation; });
+                               [](const Note& note) { return note.kind == NoteKind::accusation; });
   return summary;
 }
 
@@ -113,13 +115,15 @@ void write_summary(Writer& out, const Summary& summary) {
   out.raw(summary.digest);
   out.word(static_cast<std::uint64_t>(summary.reach.earliest.ns));
   out.word(static_cast<std::uint64_t>(summary.reach.latest.ns));
-  out.varint((summary.stamps ? kStamps : 0U) | (summary.of_device ? kOfDevice : 0U) | (summary.of_mine ? kOfMine : 0U));
+  out.varint((summary.stamps ? kStamps : 0U) | (summary.of_device ? kOfDevice : 0U) |
+             (summary.of_mine ? kOfMine : 0U));
   out.varint(summary.always ? 1 : 0);
 }
 
 Summary read_summary(Reader& in) {
-  Summary read{in.array<sizeof(Digest)>(),
-          {{static_cast<Nanos>(in.word<std::uint64_t>())}, {static_cast<Nanos>(in.word<std::uint64_t>())}}};
+  Summary read{
+      in.array<sizeof(Digest)>(),
+      {{static_cast<Nanos>(in.word<std::uint64_t>())}, {static_cast<Nanos>(in.word<std::uint64_t>())}}};
   const std::uint64_t audience = in.varint(kStamps | kOfDevice | kOfMine);
   read.stamps = (audience & kStamps) != 0;
   read.of_device = (audience & kOfDevice) != 0;

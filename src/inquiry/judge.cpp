@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 
 #include "inquiry/continuity.h"
-#include "inquiry/order.h"
 #include "inquiry/excerpt_rows.h"
+#include "inquiry/order.h"
 #include "inquiry/readings.h"
 
 namespace meshtime::inquiry {

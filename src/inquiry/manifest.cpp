@@ -112,7 +112,8 @@ std::vector<std::string> stretch_lines(DeviceId device, const StretchesByStart& 
   for (const auto& [boot, start] : stretches) {
     for (const auto& [word, spans] : {std::pair("unbroken", &start.unbroken), {"rewound", &start.rewound}}) {
       for (const Interval<Counter>& span : *spans)
-        lines.push_back(fmt::format("{}\t{}\t{}\t{}\t{}", word, device, to_hex(boot), span.earliest.ns, span.latest.ns));
+        lines.push_back(
+            fmt::format("{}\t{}\t{}\t{}\t{}", word, device, to_hex(boot), span.earliest.ns, span.latest.ns));
     }
   }
   return lines;
@@ -142,7 +143,8 @@ void Manifest::add_source(Provenance source) {
 
 bool take_statement(const std::string& line, DeviceId device, Manifest::Share& share) {
   const Fields fields = split_text(line, '\t');
-  if (fields.size() < 5 || fields[4] != to_string(device) || !take_remark({fields.begin() + 3, fields.end()}, share))
+  if (fields.size() < 5 || fields[4] != to_string(device) ||
+      !take_remark({fields.begin() + 3, fields.end()}, share))
     return false;
   const Summary summary{.digest = statement_digest(line),
                         .reach = {{number<Nanos>(fields[1])}, {number<Nanos>(fields[2])}},
@@ -157,7 +159,9 @@ void give_account(DeviceId device, Manifest::Share& share, const Manifest::Reach
   const Manifest::Share told = std::exchange(share, {share.items, share.timeless});
   std::vector<Summary> leaves;
   const auto state = [&](bool to_all, Interval<MeshTime> reach, const std::string& remark) {
-    take_statement(fmt::format("{}\t{}\t{}\t{}", to_all ? "mine" : "device", reach.earliest.ns, reach.latest.ns, remark), device, share);
+    take_statement(
+        fmt::format("{}\t{}\t{}\t{}", to_all ? "mine" : "device", reach.earliest.ns, reach.latest.ns, remark),
+        device, share);
     leaves.push_back(share.statements.at(leaves.size()).summary);
   };
   for (const Finding& finding : told.findings)
@@ -209,10 +213,12 @@ std::string to_text(const Manifest& manifest) {
                                  manifest.roster_version, to_hex(manifest.roster));
   if (manifest.astray) text += "astray\n";
   const Manifest::SourceList& list = manifest.source_list;
-  text += manifest.version < 3 ? source_lines(manifest.sources)
-                               : fmt::format("sources\t{}\t{}\t{}\n", list.count, list.last_taken, to_hex(list.digest));
+  text += manifest.version < 3
+              ? source_lines(manifest.sources)
+              : fmt::format("sources\t{}\t{}\t{}\n", list.count, list.last_taken, to_hex(list.digest));
   for (const auto& [device, share] : manifest.shares) {
-    if (share.items) text += fmt::format("device\t{}\t{}\t{}\n", device, hex_of(*share.items), share.timeless);
+    if (share.items)
+      text += fmt::format("device\t{}\t{}\t{}\n", device, hex_of(*share.items), share.timeless);
     if (share.account) text += fmt::format("account\t{}\t{}\n", device, hex_of(*share.account));
     if (manifest.version > 2) continue;
     for (const Finding& finding : share.findings) text += join_fields(fields_of(finding)) + '\n';

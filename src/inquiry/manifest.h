@@ -44,7 +44,7 @@ struct Manifest {
   using ReachOf = std::function<Interval<MeshTime>(const Finding&)>;
 
   std::uint32_t roster_version = 0;
-  Digest roster{};  ///< SHA-256 of the roster's file.
+  Digest roster{};                  ///< SHA-256 of the roster's file.
   std::vector<Provenance> sources;  ///< Empty in an excerpt under version 3.
   SourceList source_list{sources};
   std::map<DeviceId, Share> shares;

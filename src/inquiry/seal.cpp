@@ -63,7 +63,8 @@ void mend_seal(const Seal& seal, const Seal& copy) {
     for (const char* name : {kReplyFile, kReplySumFile}) copy_file_of(copy, name, seal.folder);
   }
   if (is_whole(seal) || !is_whole(copy)) return;
-  for (const char* name : {kManifestFile, kAccountFile, kRequestFile, kItemsFile}) copy_file_of(copy, name, seal.folder);
+  for (const char* name : {kManifestFile, kAccountFile, kRequestFile, kItemsFile})
+    copy_file_of(copy, name, seal.folder);
 }
 
 void put_items(VolumeWriter& file, DeviceId device, std::span<const Summary> items) {
@@ -116,9 +117,7 @@ Seal make_seal(const Archive& archive, std::size_t threads) {
   }
   archive.require_current_roster();
   // A seal is dated by its sources, and a gateway's line is as old as its start.
-  const auto is_same = [&](const Seal& seal) {
-    return seal.manifest && stock.is_covered_by(*seal.manifest);
-  };
+  const auto is_same = [&](const Seal& seal) { return seal.manifest && stock.is_covered_by(*seal.manifest); };
   if (std::ranges::none_of(seals_of(archive), is_same) && archive.is_a_gateways()) {
     manifest.add_source(taken_now("sealed", "all that its gateway had added"));
     archive.add_sources({manifest.sources.back()});
@@ -151,7 +150,8 @@ void copy_seals(const Archive& from, const Archive& to, bool all) {
     if (fs::exists(folder) || !all) continue;
     const Draft draft(folder.parent_path() / "draft");
     make_folder(draft.path(), Owner::of_parent);
-    for (const char* name : {kManifestFile, kAccountFile, kRequestFile, kReplyFile, kReplySumFile, kItemsFile})
+    for (const char* name :
+         {kManifestFile, kAccountFile, kRequestFile, kReplyFile, kReplySumFile, kItemsFile})
       copy_file_of(seal, name, draft.path());
     rename_durably(draft.path(), folder);
   }

@@ -42,7 +42,8 @@ bool Selection::covers(const Selection& other) const {
 
 bool Selection::may_miss(const Finding& finding) const {
   if (!is_loss(finding.kind) && !is_blind_spot(finding.kind)) return false;
-  return (bears_on_all_devices(finding) || has(finding.log.device)) && (!during || hidden_by(finding).overlaps(*during));
+  return (bears_on_all_devices(finding) || has(finding.log.device)) &&
+         (!during || hidden_by(finding).overlaps(*during));
 }
 
 bool bears_on_all_devices(const Finding& finding) {

@@ -3,17 +3,21 @@
 import contextlib
 import csv
 import hashlib
+import itertools
 import os
 import re
 import shutil
 import sqlite3
+import struct
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 
 from mine import BUILD, FolderTest, run, text
 
 HERE = Path(__file__).resolve().parent
 BLAST = ("--from", "2027-01-15T08:02:20Z", "--to", "08:02:26Z")
+SUMMARY = struct.Struct(">32sqqBx")
 PAGE_DATA = re.compile(r'(?<=<script id="data" type="application/json">)[^<]*')
 
 
@@ -53,6 +57,30 @@ def stamps_in(folder: Path) -> set[bytes]:
                 places |= {key for key, in rows.execute("SELECT key FROM item")
                            if key[:1] == b"E" and len(key) == 20 and key[13] == key[19] == 0}
     return places
+
+
+def _summary(statements: list[list[str]]) -> tuple[bytes, int, int, int]:
+    if len(statements) == 1:
+        audience, earliest, latest, *_ = statements[0]
+        digest = hashlib.sha256(b"F" + "\t".join(statements[0]).encode()).digest()
+        return digest, int(earliest), int(latest), {"device": 2, "mine": 4}[audience]
+    half = 1 << (len(statements) - 1).bit_length() - 1
+    left, right = _summary(statements[:half]), _summary(statements[half:])
+    digest = hashlib.sha256(b"N" + SUMMARY.pack(*left) + SUMMARY.pack(*right)).digest()
+    return digest, min(left[1], right[1]), max(left[2], right[2]), left[3] | right[3]
+
+
+def doctor_seal(manifest: Path, edit: Callable[[list[list[str]]], list[list[str]]]) -> str:
+    """Changes the fields of a seal's statements, as its maker could have. Returns the new root."""
+    lines = [line.split("\t") for line in manifest.with_name("account").read_text().splitlines()]
+    statements = sorted(edit([each for each in lines if each[0] != "source"]), key=lambda each: int(each[4]))
+    head = [line.split("\t") for line in manifest.read_text().splitlines() if not line.startswith("account")]
+    for device, its in itertools.groupby(statements, lambda each: each[4]):
+        head.append(["account", device, SUMMARY.pack(*_summary(list(its))).hex()])
+    head.sort(key=lambda each: int(each[1]) if each[0] in ("device", "account") else -1)
+    for name, rows in (("manifest", head), ("account", [each for each in lines if each[0] == "source"] + statements)):
+        manifest.with_name(name).write_text("".join("\t".join(each) + "\n" for each in rows))
+    return manifest.parent.rename(manifest.parent.with_name(hashlib.sha256(manifest.read_bytes()).hexdigest())).name
 
 
 def check_bundle(folder: Path, *words: str) -> tuple[int, str]:

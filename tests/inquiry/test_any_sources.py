@@ -1,11 +1,10 @@
 """What `collect` reads, names and mends, among sources that are damaged, renamed or packed."""
 
-import hashlib
 import os
 import shutil
 from pathlib import Path
 
-from case import Case, change_store, checksum, stamps_in
+from case import Case, change_store, checksum, doctor_seal, stamps_in
 from mine import BUILD, ask, run, text
 from played import said
 
@@ -183,8 +182,7 @@ class AnySources(Case):
         manifest = Path(ask("seal", archive)["manifest"])
         self.assertEqual((listed := (archive / "sources").read_text()).count("\tsealed\t"), 1)
         # As another version might have worded it.
-        manifest.write_text(manifest.read_text().replace("its own disk", "its disk"))
-        manifest.parent.rename(manifest.parent.with_name(hashlib.sha256(manifest.read_bytes()).hexdigest()))
+        doctor_seal(manifest, lambda lines: [[*each[:-1], each[-1].replace("own disk", "disk")] for each in lines])
         text("seal", archive)
         self.assertEqual((archive / "sources").read_text(), listed)
 

@@ -13,11 +13,13 @@ Rows = list[dict[str, str]]
 
 def write_timelines(bundle: Path, rows: Rows) -> None:
     """As a forger would, so that the two agree."""
-    write_rows(bundle / "timeline.csv", rows)
+    cells = ([f'"{cell}"' if cell and column in ("name", "label", "place", "caution") else cell
+              for column, cell in row.items()] for row in rows)
+    (bundle / "timeline.csv").write_text("".join(",".join(line) + "\n" for line in (rows[0], *cells)))
     page = (bundle / "timeline.html").read_text()
     data = json.loads(PAGE_DATA.findall(page)[0])
     data["rows"] = [[row[column] for column in data["columns"]] for row in rows]
-    (bundle / "timeline.html").write_text(PAGE_DATA.sub(lambda _: json.dumps(data), page))
+    (bundle / "timeline.html").write_text(PAGE_DATA.sub(lambda _: json.dumps(data, separators=(",", ":")), page))
 
 
 def other_values(rows: Rows) -> Iterator[tuple[str, Rows]]:

@@ -6,7 +6,7 @@ import shutil
 import sqlite3
 from pathlib import Path
 
-from case import BLAST, Case, change_store, check_bundle, checksum, place_key
+from case import BLAST, Case, change_store, check_bundle, checksum, doctor_seal, place_key
 from mine import ask, run, text
 
 TSA = """
@@ -97,11 +97,9 @@ class Custody(Case):
         archive = self.copy(self.archive)
         self.assertIn("not sealed", text("export", archive, *BLAST, "--out", self.place("excerpt")))
         manifest = Path(ask("seal", archive)["manifest"])
-        reworded = manifest.read_text().replace("was accused", "was blamed")
-        root = hashlib.sha256(reworded.encode()).hexdigest()
+        root = doctor_seal(manifest, lambda lines: [
+            [*each[:-1], each[-1].replace("was accused", "was blamed")] for each in lines])
         self.assertNotEqual(root, manifest.parent.name)
-        manifest.write_text(reworded)
-        manifest.parent.rename(manifest.parent.with_name(root))
         made = ask("bundle", archive, *BLAST, "--out", self.place("bundle"))
         self.assertEqual((made["root"], made["sealed"]), (root, True))
         self.assertEqual(check_bundle(self.place("bundle"), "--root", root), (0, "VERIFIED"))
@@ -109,21 +107,21 @@ class Custody(Case):
     def test_an_excerpt_adds_no_finding_where_the_manifest_has_that_run_in_two(self) -> None:
         archive = self.copy(self.archive)
         manifest = Path(ask("seal", archive)["manifest"])
-        lines = [line.split("\t") for line in manifest.read_text().splitlines(True)]
-        at, whole = next((at, line) for at, line in enumerate(lines) if "was accused" in line[-1])
-        middle = (int(whole[4]) + int(whole[5])) // 2
-        lines[at:at + 1] = [*whole[:5], str(middle), *whole[6:]], [*whole[:4], str(middle + 1), *whole[5:]]
-        manifest.write_text("".join(map("\t".join, lines)))
-        manifest.parent.rename(manifest.parent.with_name(hashlib.sha256(manifest.read_bytes()).hexdigest()))
+
+        def split(lines: list[list[str]]) -> list[list[str]]:
+            at, whole = next((at, line) for at, line in enumerate(lines) if "was accused" in line[-1])
+            middle = (int(whole[7]) + int(whole[8])) // 2
+            lines[at:at + 1] = [*whole[:8], str(middle), *whole[9:]], [*whole[:7], str(middle + 1), *whole[8:]]
+            return lines
+
+        doctor_seal(manifest, split)
         self.assertTrue(ask("bundle", archive, "--out", self.place("bundle"))["sealed"])
         self.assertEqual(check_bundle(self.place("bundle")), (0, "VERIFIED"))
 
     def test_a_seal_whose_manifest_hides_a_finding_is_not_passed_on(self) -> None:
         archive = self.copy(self.archive)
         manifest = Path(ask("seal", archive)["manifest"])
-        doctored = "".join(line for line in manifest.read_text().splitlines(True) if "\tmissing disk\t" not in line)
-        manifest.write_text(doctored)
-        manifest.parent.rename(manifest.parent.with_name(hashlib.sha256(doctored.encode()).hexdigest()))
+        doctor_seal(manifest, lambda lines: [each for each in lines if "missing disk" not in each])
         said = text("bundle", archive, *BLAST, "--out", self.place("bundle"))
         self.assertIn("its own disk is missing", (self.place("bundle") / "README.html").read_text())
         self.assertRegex(said, "not sealed: the manifest of root .* leaves out a finding .missing disk")
@@ -132,11 +130,9 @@ class Custody(Case):
         archive, stamp = self.copy(self.archive), self.blast_stamp(faulty=False)
         manifest = Path(ask("seal", archive)["manifest"])
         device, boot, seq, _ = stamp.split("-")
-        lines = manifest.read_text().splitlines(True)
-        lines.insert(1 + next(at for at, line in enumerate(lines) if line.startswith(f"device\t{device}\t")),
-                     f"finding\t{device}\t{boot}\tstamps\t{seq}\t{seq}\t\t0\t{2**63 - 1}\tcontradicted\tby two\n")
-        manifest.write_text("".join(lines))
-        manifest.parent.rename(manifest.parent.with_name(hashlib.sha256(manifest.read_bytes()).hexdigest()))
+        always = ["0", str(2**63 - 1)]
+        doctor_seal(manifest, lambda lines: [
+            *lines, ["device", *always, "finding", device, boot, "stamps", seq, seq, "", *always, "contradicted", "x"]])
         said = text("bundle", archive, *BLAST, "--out", self.place("bundle"))
         self.assertIn("has a finding with no evidence (contradicted", said)
 

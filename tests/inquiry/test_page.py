@@ -64,6 +64,11 @@ class Page(Case):
         self.browser.click("#only option[value=unordered]")
         self.assertLessEqual({*close, *(number - 1 for number in close)}, self.numbers())
         self.assertLess(len(self.numbers()), len(rows))
+        device = rows[close[0] - 1]["device"]
+        wanted = {number for number in self.numbers() if rows[number - 1]["device"] == device}
+        self.browser.click(f"#device option[value='{device}']")
+        self.assertEqual(self.numbers(), wanted, "its rows are held against those of every device")
+        self.browser.click("#device option[value='']")
         self.browser.click("#only option[value=doubt]")
         self.assertEqual(self.numbers(), {int(row["row"]) for row in rows if row["in_doubt"] == "1"})
 

@@ -66,9 +66,11 @@ function show(start) {
 
 function filter(start = 0) {
   const [device, label, only] = FILTERS.map((id) => field(id).value.toLowerCase());
-  view.rows = (only === 'unordered' ? new SoundRows(allRows).unordered() : allRows).filter(
-      (row) => (!device || row.device === device) && row.label.toLowerCase().includes(label) &&
-          (only !== 'doubt' || row.doubt) && (only !== 'caution' || row.cell('caution')));
+  view.rows =
+      (only === 'unordered' ? new SoundRows(allRows).unordered() : allRows)
+          .filter(
+              (row) => (!device || row.device === device) && row.label.toLowerCase().includes(label) &&
+                  (only !== 'doubt' || row.doubt) && (only !== 'caution' || row.cell('caution')));
   const sound = new SoundRows(view.rows);
   byId('first').textContent = `This page lists ${eventsWords()}. ${firstWords(sound)}`;
   byId('unordered').textContent = sound.rows.length > 1 ? unorderedWords(sound) : '';

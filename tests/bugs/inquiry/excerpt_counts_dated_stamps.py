@@ -1,4 +1,4 @@
-"""Notes date the stamps of a mine's first second. An excerpt of a later span does not say that they may be in it."""
+"""Notes date the stamps of a mine's first second. An excerpt of a later span cannot tell, and says "at most"."""
 
 from pathlib import Path
 
@@ -14,4 +14,5 @@ def case(folder: Path) -> None:
     text("reconcile", archive)
     text("export", archive, *span, "--out", excerpt)
     whole, cut = (ask("timeline", each, *span, "--csv", folder / "rows.csv")["timeless"] for each in (archive, excerpt))
-    require(whole == cut, f"the archive counts {whole} stamps with no time, and its excerpt {cut}")
+    said = "".join(ask("timeline", excerpt, *span, "--csv", folder / "rows.csv")["warnings"])
+    require(whole <= cut and f"not listed: at most {cut}." in said, f"{whole} have no time, but: {said}")
