@@ -28,6 +28,7 @@ class Stamp(NamedTuple):
     own_clock_fault: bool
     earlier_capture: bool
     """Its event came in an earlier start, so its counter says nothing of when."""
+    era_name: bytes = b""
 
 
 class Binding(NamedTuple):
@@ -50,6 +51,8 @@ class Entry(NamedTuple):
     binding: Binding | None
     stamps: list[Stamp]
     notes: list[tuple[int, bytes]]
+    era_names: dict[int, bytes] = {}
+    """That of its own era, by number, once it is `named`."""
 
 
 def encode(value: object) -> bytes:

@@ -1,6 +1,6 @@
 #include "inquiry/inventory.h"
 
-#include "device/log/store/retry_keys.h"
+#include "device/record/tries.h"
 #include "device/roster/signed_roster.h"
 #include "host/os/workers.h"
 #include "inquiry/order.h"
@@ -14,14 +14,14 @@ constexpr Nanos kTrailMargin = 3 * kTrailGap;
 constexpr Interval<MeshTime> kNoTime = Summary{}.reach;
 
 /// From the first to the last try of each retry key. They are one event, so an excerpt with one has them all.
-using Tries = std::map<RetryKey, Interval<MeshTime>>;
+using Tries = std::map<EventName, Interval<MeshTime>>;
 
 Tries tries_in(Rows& volume, DeviceId device) {
   Tries tries;
   const auto take = [&](const Entry& entry) {
     for (const KeyedStamp& each : keyed_stamps(entry)) {
       if (each.id.index >= entry.stamps.size()) continue;
-      Interval<MeshTime>& all = tries.try_emplace(each.key, kNoTime).first->second;
+      Interval<MeshTime>& all = tries.try_emplace(each.event, kNoTime).first->second;
       all = all.hull(reach_of(entry.stamps[each.id.index].answer).value_or(kNoTime));
     }
   };
@@ -33,7 +33,7 @@ Tries tries_in(Rows& volume, DeviceId device) {
 
 Summary widened(Summary summary, const Entry& entry, const Tries& tries) {
   for (const KeyedStamp& each : keyed_stamps(entry)) {
-    if (tries.contains(each.key)) summary.reach = summary.reach.hull(tries.at(each.key));
+    if (tries.contains(each.event)) summary.reach = summary.reach.hull(tries.at(each.event));
   }
   if (entry.log.stream == Stream::stamps) return summary;
   summary.of_mine = true;

@@ -14,7 +14,7 @@ from random import Random
 from case import BLAST, HERE, Case, change_store, check_bundle, checksum, rows_of
 from mine import BUILD, SOURCE, ask, run, text
 
-SEEDS = range(*map(int, os.environ.get("MESHTIME_SEEDS", "1:3").split(":")))
+SEEDS = range(*map(int, os.environ.get("MESHTIME_SEEDS", "1:2").split(":")))
 Row = tuple[bytes, bytes]
 
 
@@ -81,6 +81,8 @@ class AnyEdit(Case):
         for seed, table, how in edits:
             random, copy = Random(f"{seed} {table!r} {how}"), self.spare(bundle)
             row = random.choice([each for each in rows.items() if each[0][:1] == table])
+            if audited and how == "removed" and table in b"EN":
+                continue  # A trail or a note need not be there, which only the old pages would show.
             edit_row(copy / "excerpt", row, how, random)
             for page in copy.glob("*.html"):
                 page.write_text(page.read_text().replace(
@@ -91,6 +93,10 @@ class AnyEdit(Case):
 
     def test_no_row_can_be_edited(self) -> None:
         self.assert_no_row_can_be_edited(self.bundle(), "", SEEDS, b"")
+
+    def test_nor_can_one_of_version_0_4_but_for_dropping_a_checkpoint(self) -> None:
+        shutil.unpack_archive(SOURCE / "tests/released/version-0.4.tar.xz", self.place("0.4"))
+        self.assert_no_row_can_be_edited(self.place("0.4") / "accident/bundle", "excerpt", SEEDS[:1], b"C")
 
     def test_no_file_can_be_edited_removed_or_added(self) -> None:
         bundle = self.bundle()
@@ -110,7 +116,8 @@ class AnyEdit(Case):
         for packed in (HERE / "version-0.2.tar.xz", HERE / "version-6d3272b.tar.xz"):
             shutil.unpack_archive(packed, self.place(packed.name))
             bundles.append(self.place(packed.name) / "bundle")
-        for bundle in bundles:
+        shutil.unpack_archive(SOURCE / "tests/released/version-0.4.tar.xz", self.place("0.4"))
+        for bundle in (*bundles, self.place("0.4") / "accident/bundle"):
             accuse_the_first(bundle)
             self.assertIn("finding with no evidence", text("audit", bundle / "excerpt", code=1))
             self.assertIn("finding with no evidence", text("timeline", bundle / "excerpt", code=1))

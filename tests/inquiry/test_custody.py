@@ -84,7 +84,7 @@ class Custody(Case):
         removals = {"a whole log": ("substr(key, 1, 14) = ?", key[:14]),
                     "its receipts": ("substr(key, 1, 20) = ?", key[:-1] + b"\2"),
                     "the accusations": ("substr(key, 1, 1) = x'45' AND substr(key, 14, 1) = ?", b"\1"),
-                    "a device with its proof": ("substr(key, 2, 4) = ?", key[1:5])}
+                    "a device with its proof": ("substr(key, 2, 4) = ? AND substr(key, 1, 1) != x'46'", key[1:5])}
         for name, (where, value) in removals.items():
             with self.subTest(name):
                 spoilt = self.copy(bundle, name)

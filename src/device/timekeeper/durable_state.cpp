@@ -32,7 +32,7 @@ MeshTime ceiling_of_version_1(const Recall& recall, const Ratings& ratings, Coun
 
 }  // namespace
 
-DurableState::DurableState(const MineRules& rules, std::uint32_t era, CalendarTime calendar_zero,
+DurableState::DurableState(const MineRules& rules, EraId era, CalendarTime calendar_zero,
                            const HostClocks& clocks)
     : rules_(rules),
       clocks_(clocks),
@@ -64,9 +64,8 @@ std::optional<MeshTime> DurableState::last_time_given(const Saved& old) const {
 std::optional<MeshTime> DurableState::floor(MeshTime latest, const Datum* followed, Counter now) const {
   const auto& recall = wanted_.recall;
   if (!recall || remembered_ || wanted_.recall_in_doubt) return std::nullopt;
-  const bool in_group =
-      followed != nullptr && recall->group != 0 && latest >= recall->bounds.earliest &&
-      (followed->group.name == recall->group || followed->charter.parent.name == recall->group);
+  const bool in_group = followed != nullptr && recall->group != 0 && latest >= recall->bounds.earliest &&
+                        (followed->group == recall->group || followed->charter.parent == recall->group);
   const bool by_counter = !wanted_.rebooted_since && recall->at &&
                           latest >= Mark{*recall->at, recall->bounds}.cone(now, rules_.ratings).earliest;
   return in_group || by_counter ? std::nullopt : time_reached();
@@ -104,20 +103,23 @@ void DurableState::renew_old_recall(Saved& saved, Counter now) const {
 }
 
 void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
-  Saved saved = decode_saved(bytes, calendar_zero_.value_or(CalendarTime{}), era.number, clocks_);
+  Saved saved = decode_saved(bytes, calendar_zero_.value_or(CalendarTime{}), era.id(), clocks_);
   // Its instants name no calendar, so they are put under this one now, or never believed again.
   dirty_ = dirty_ || saved.outdated;
   renew_old_recall(saved, now);
-  const bool of_last_era = saved.recall && saved.era + 1 == era.number;
+  // Before 0.5 a device could hold only one history, and kept only its era's number.
+  if (saved.era.name == 0 && saved.era.number == era.number) saved.era.name = era.name;
+  if (saved.era.name == 0 && saved.era.number + 1 == era.number) saved.era.name = era.follows;
+  const bool of_last_era = saved.recall && saved.era.name == era.follows;
   if (saved.of_version_1 && saved.recall &&
-      (saved.era != era.number || rules_.calendar == CalendarKind::none)) {
+      (saved.era != era.id() || rules_.calendar == CalendarKind::none)) {
     saved.ceiling = ceiling_of_version_1(*saved.recall, rules_.ratings, now) + saved.lead_s * kSecond +
                     rules_.calendar_tick;
     saved.recall.reset();
     dirty_ = true;
   }
-  if (saved.era != era.number) {
-    saved = {.era = era.number,
+  if (saved.era != era.id()) {
+    saved = {.era = era.id(),
              .ceiling = ceiling_is_latest_ ? saved.ceiling : last_time_given(saved),
              .ceiling_is_rough = saved.recall ? !saved.recall_is_brisk : saved.ceiling_is_rough};
     dirty_ = dirty_ || saved.ceiling;
