@@ -204,8 +204,12 @@ bool Manifest::is_timeless(const Answer& answer) const {
 }
 
 bool Manifest::names(const Roster& newest) const {
-  const RosterPtr then = newest.at_version(roster_version);
-  return then && sha256(roster_bytes(*then)) == roster;
+  const auto leads_to_it = [&](const Roster& history) {
+    const RosterPtr then = history.at_version(roster_version);
+    return then && sha256(roster_bytes(*then)) == roster;
+  };
+  return leads_to_it(newest) ||
+         std::ranges::any_of(newest.branches(), [&](const RosterPtr& each) { return leads_to_it(*each); });
 }
 
 std::string to_text(const Manifest& manifest) {

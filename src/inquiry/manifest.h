@@ -55,7 +55,7 @@ struct Manifest {
   /// Whether it counts a stamp as one that no span can be sure to select. Version 1 overlooks those that have
   /// any time at all.
   [[nodiscard]] bool is_timeless(const Answer& answer) const;
-  /// Whether that version of `newest` is the roster that it names.
+  /// Whether that version of `newest`, or of a branch that it has merged, is the roster that it names.
   [[nodiscard]] bool names(const Roster& newest) const;
 };
 

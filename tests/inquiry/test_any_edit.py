@@ -46,7 +46,8 @@ def edit_row(excerpt: Path, row: Row, how: str, random: Random) -> None:
 
 def accepts(bundle: Path, audited: str = "") -> tuple[bool, bool]:
     """By each verifier, from outside the bundle."""
-    first = run(BUILD / "bin/meshtime", "audit", bundle / audited, "--jobs", 1)
+    root = ("--root", hashlib.sha256((bundle / "manifest").read_bytes()).hexdigest()) if audited else ()
+    first = run(BUILD / "bin/meshtime", "audit", bundle / audited, *root, "--jobs", 1)
     second = run("env", "-C", SOURCE, "/usr/bin/python3", "-B", "-m", "verifier.bundle", bundle)
     assert first.returncode in (0, 1, 2) and "Traceback" not in second.stderr, first.stderr + second.stderr
     return first.returncode == 0, second.returncode == 0
@@ -141,5 +142,6 @@ class AnyEdit(Case):
     def test_the_second_verifier_prints_any_name_in_any_locale(self) -> None:
         bundle = self.bundle()
         (bundle / "zawał.html").touch()
-        done = run("env", "-C", bundle, "PYTHONIOENCODING=iso-8859-9", "/usr/bin/python3", "-Bm", "verifier.bundle", ".")
+        done = run("env", "-C", bundle, "PYTHONIOENCODING=iso-8859-9", "/usr/bin/python3", "-B", "-m",
+                   "verifier.bundle", ".")
         self.assertIn(r"zawa\u0142.html is no part of a bundle", done.stdout)

@@ -19,6 +19,7 @@ def case(folder: Path) -> None:
         require(not false, f"{len(false)} proven times are false, with no caution")
         require(any(row["reconciled"] == "1" for row in rows(each.with_suffix(".csv"))), f"{each} has lost its notes")
     require(rows(folder / "old.csv") == rows(folder / "bundle/timeline.csv"), "the bundle says less than its archive")
+    (folder / "bundle/excerpt.csv").unlink()
     for bundle, verdict in (("bundle", "VERIFIED"), ("old-bundle", "VERIFIED, WITH A CAUTION")):
         done = run("env", "-C", SOURCE, "/usr/bin/python3", "-B", "-m", "verifier.bundle", folder / bundle)
         require(done.returncode == 0 and done.stdout.splitlines()[-1].split(":")[0] == verdict,
