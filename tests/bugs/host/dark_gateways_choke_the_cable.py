@@ -22,7 +22,7 @@ def case(folder: Path) -> None:
 
     def in_touch() -> bool:
         looks = (run(BUILD / "bin/meshtime", "--json", "--device", mine.devices[number], "mine") for number in alive)
-        return all(json.loads(look.stdout)["gateways_out_of_touch"] == DARK for look in looks)
+        return all(len(json.loads(look.stdout)["gateways_out_of_touch"]) == DARK for look in looks)
 
     eventually(120, in_touch, "the live gateways do not find each other")
     for _ in range(15):

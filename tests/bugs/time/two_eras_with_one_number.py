@@ -5,6 +5,7 @@ import time
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
+import meshtime
 from rig import Mine, require, text, until
 
 HOUR_NS = 3600 * 10**9
@@ -31,3 +32,7 @@ def case(folder: Path) -> None:
         require(all(late.time_ns and early.time_ns and late.time_ns - early.time_ns > HOUR_NS // 2
                     for late, early in zip(ahead, behind)), "a device has lost its own era's time")
         time.sleep(1)
+    # Its holders are now all in the other era, and must not seem to contradict it.
+    mine.cut([4], range(4))
+    stamp, = mine.stamp(4, "at the border")
+    require(stamp.copies >= 3 and meshtime.verify(stamp, mine.roster)["verified"], "a sound stamp is refused")
