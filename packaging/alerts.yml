@@ -12,10 +12,14 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Neighbours say that the clock or the claims of {{ $labels.name }} cannot be right"}
       - alert: MeshtimeDeviceNeedsAttention
-        expr: max by (device, name, problem) (meshtime_mine_device_problem{problem!~"silent|flagged|backlog|records_lost"}) == 1
+        expr: max by (device, name, problem) (meshtime_mine_device_problem{problem!~"silent|flagged|exposed|backlog|records_lost"}) == 1
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.name }}: {{ $labels.problem }}. `meshtime mine --attention` says more"}
+      - alert: MeshtimeStampsExposed
+        expr: max by (device, name) (meshtime_mine_device_problem{problem="exposed"}) == 1
+        labels: {severity: critical}
+        annotations: {summary: "One fall could take stamps of {{ $labels.name }} that are over a minute old"}
       - alert: MeshtimeRecordsNotArchived
         expr: max by (device, name, problem) (meshtime_mine_device_problem{problem=~"backlog|records_lost"}) == 1
         for: 1m

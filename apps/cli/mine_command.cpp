@@ -20,15 +20,16 @@ constexpr std::size_t kMostTroubled = 20;
 constexpr Nanos kPatience = 10 * kSecond;
 
 Cells cells_of(const monitor::DeviceView& view) {
-  if (!view.heard) return {view.name, std::string(view.status()), "-", "-", "never"};
+  const std::string status = fmt::format("{}{}{}", view.status(), view.silent ? ": " : "", view.fate);
+  if (!view.heard) return {view.name, status, "-", "-", "never"};
   const Health& health = view.heard->health;
   return {view.name,
-          std::string(view.status()),
+          status,
           health.half_width && view.health() != nullptr ? format_span(*health.half_width) : "-",
           health.group_half_width ? monitor::group_text(health.group) : "-",
           fmt::format("{} s ago", view.heard->age / kSecond),
           std::to_string(view.flagged_by.size()),
-          view.health() != nullptr ? std::to_string(health.backlog) : "?",
+          view.current() != nullptr ? std::to_string(health.backlog) : "?",
           fmt::format("{:.1f} MB", static_cast<double>(health.disk_bytes) / 1e6),
           monitor::software_text(health.software),
           std::to_string(health.roster_version),

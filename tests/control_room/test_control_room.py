@@ -1,5 +1,6 @@
 """The real command, HTTP server and page, in front of a stand-in for the daemon of a large mine's gateway."""
 
+import base64
 import contextlib
 import json
 import os
@@ -14,6 +15,10 @@ from mine import BUILD, FolderTest, ask, free_ports, text, until
 
 STRETCH = "a stretch of 250 devices is cut off beyond post-3848, post-3849"
 SELECT = "getSelection().selectAllChildren(document.querySelector(arguments[0])); return getSelection().toString()"
+# The page gets `change` applied to each report from now on.
+REWRITE = """window.realFetch ??= fetch; const change = (mine) => { %s };
+window.fetch = async (...asked) => { const mine = await (await realFetch(...asked)).json(); change(mine);
+                                     return new Response(JSON.stringify(mine)); };"""
 
 
 class GatewayTest(FolderTest):
@@ -113,7 +118,7 @@ class PageTest(GatewayTest):
         self.assertEqual(page.text("#more-findings"), "Show more: 3 follow")
         page.type("#find", "post-4000")
         self.assertIn(STRETCH, page.text("#findings"))
-        self.assertRegex(page.text("#devices"), r"roster post-4000 <b>Level 40, 0 m silent .* unknown [^p]*$")
+        self.assertRegex(page.text("#devices"), r"roster post-4000 <b>Level 40, 0 m silent, cut off .* unknown [^p]*$")
         self.assertEqual(page.errors(), [])
 
     def test_text_stays_selected_while_it_updates_and_a_lost_server_is_unknown(self) -> None:
@@ -124,6 +129,43 @@ class PageTest(GatewayTest):
             self.assertEqual((bool(selected), page.run("return getSelection().toString()")), (True, selected))
         self.server.kill()
         page.wait_for("#verdict", r"^Unknown\.")
+
+    def test_it_finds_devices_by_its_own_words_and_names_them_all(self) -> None:
+        page = self.open(1280)
+        for words, first, more in (("Cut off", "post-3850", "150"), ("dead", "post-20", ""),
+                                   ("wide bound", "post-3000", ""), ("beside one liar", "post-2000", ""),
+                                   ("level 7/west", "post-780", "")):
+            page.type("#find", words)
+            hidden = page.run("return document.querySelector('#more-devices').hidden")
+            self.assertEqual((page.text("#devices td"), "" if hidden else page.text("#more-devices").split()[2]),
+                             (first, more), words)
+        page.type("#find", "cut off")
+        page.click("#findings button")
+        self.assertEqual(page.text("#findings .names").count("post-"), 244)
+
+    def test_a_print_has_its_date_every_finding_and_every_column(self) -> None:
+        page = self.open(718)  # A4, less its margins.
+        page.run(REWRITE % "mine.devices.forEach((each) => each.flagged_by = [each.name = 'pump_station_'.repeat(2)])")
+        page.wait_for("#devices td", "pump_station")
+        if pictures := os.environ.get("MESHTIME_PICTURES"):
+            Path(pictures, "mine.pdf").write_bytes(base64.b64decode(page.call("/print", {})))
+        page.call("/goog/cdp/execute", {"cmd": "Emulation.setEmulatedMedia", "params": {"media": "print"}})
+        page.run("dispatchEvent(new Event('beforeprint'))")
+        printed = page.run("return document.body.innerText")
+        self.assertRegex(printed, r"As of \d{4}-\d\d-\d\d \d\d:\d\d")
+        self.assertEqual(printed.count("To do: "), 53)
+        self.assertIn("And 3,600 with no known problem", printed)
+        self.assertLessEqual(page.run("return document.querySelector('table').getBoundingClientRect().right"), 718)
+
+    def test_a_bound_near_the_limit_does_not_make_the_banner_flash(self) -> None:
+        page = self.open(1280)
+        page.run(REWRITE % "mine.findings = mine.findings.filter(({kind}) => kind === 'wide'); mine.summary = 'Wide.'")
+        page.wait_for("#verdict", "Wide")
+        page.run(REWRITE % "Object.assign(mine, {findings: [], healthy: true, verdict: 'Healthy', summary: 'Well.'})")
+        until(lambda: page.run("return !document.querySelector('#settling').hidden"), "a healthy report")
+        self.assertEqual(page.text("#verdict"), "Not healthy. Wide.")
+        page.run("const now = performance.now.bind(performance); performance.now = () => now() + 120000")
+        page.wait_for("#verdict", r"^Healthy\. Well")
 
     def test_it_fits_a_phone(self) -> None:
         page = self.open(360)

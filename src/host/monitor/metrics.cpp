@@ -139,6 +139,8 @@ void add_records(MetricList& list, const LogReport& log) {
   list.family("entries_short_of_copies", "where", "Own entries that are still owed a copy.");
   list.sample("neighbours", log.short_of_copies);
   list.sample("far", log.short_of_far_copy);
+  list.single("exposed_entries", log.exposed, "Own entries of stamps that one fall could still take.");
+  list.single("oldest_exposed_seconds", seconds(log.exposed_for), "The age of the oldest of those.");
   list.single("stamps_issued_short_total", log.issued_short, "Stamps issued with fewer than three copies.");
   list.single("stamps_in_doubt_total", log.in_doubt, "Stamps that did not reach enough disks in time.");
   list.single("full_neighbours", log.full_neighbours.size(),
@@ -183,7 +185,12 @@ void add_devices(MetricList& list, const std::vector<DeviceView>& devices) {
   list.family("mine_device_backlog_entries", "device",
               "Its entries that wait for an archive, if it reports.");
   for (const DeviceView& view : devices) {
-    if (view.health() != nullptr) list.sample(view, view.health()->backlog);
+    if (view.current() != nullptr) list.sample(view, view.current()->backlog);
+  }
+  list.family("mine_device_oldest_exposed_seconds", "device",
+              "The age of its oldest stamp that one fall could take, if it reports.");
+  for (const DeviceView& view : devices) {
+    if (view.health() != nullptr) list.sample(view, seconds(view.health()->exposed_for));
   }
   each_heard("mine_device_disk_bytes", "The records and copies on its disk.",
              [](const DeviceView& view) { return view.heard->health.disk_bytes; });
@@ -217,6 +224,8 @@ void add_mine_metrics(std::vector<Metric>& metrics, const MineView& mine) {
               "Entries of stamps that wait for an archive, on devices that report.");
   list.single("mine_oldest_waiting_seconds", seconds(mine.oldest_waiting),
               "The oldest of those has waited at least this long.");
+  list.single("mine_oldest_exposed_seconds", seconds(mine.oldest_exposed),
+              "The age of the oldest stamp that one fall could take, on devices that report.");
   list.single("mine_archived_entries_total", mine.archived,
               "Entries of stamps that this gateway has archived.");
   list.family("mine_finding", "kind", "1 while `meshtime mine` has a finding of this kind.");
@@ -224,7 +233,8 @@ void add_mine_metrics(std::vector<Metric>& metrics, const MineView& mine) {
        {"no_spare_voter", "no_feed", "archive_failing", "cut_off", "late", "unseen", "forked_roster"})
     list.sample(kind, mine.has(kind));
   list.family("mine_devices", "status", "Devices, by status.");
-  for (const std::string_view status : {"synchronized", "holdover", "unsynchronized", "silent", "unknown"}) {
+  for (const std::string_view status :
+       {"synchronized", "holdover", "unsynchronized", "silent", "unknown", "parked"}) {
     list.sample(status, std::count_if(mine.devices.begin(), mine.devices.end(),
                                       [&](const DeviceView& view) { return view.status() == status; }));
   }

@@ -19,6 +19,7 @@ Json nanos(const std::optional<Nanos>& span) { return span ? Json(std::to_string
 Json to_json(const DeviceView& view) {
   const Health health = view.heard ? view.heard->health : Health{};
   const bool fresh = view.health() != nullptr;
+  const bool current = view.current() != nullptr;
   const auto if_heard = [&](const Json& value) { return view.heard ? value : Json(); };
   Json problems = Json::array();
   for (const Problem problem : view.problems)
@@ -34,12 +35,14 @@ Json to_json(const DeviceView& view) {
           {"anchored", health.anchored && fresh},
           {"last_heard_s", view.heard ? Json(view.heard->age / kSecond) : Json()},
           {"flagged_by", view.flagged_by},
-          {"backlog", fresh ? Json(health.backlog) : Json()},
-          {"oldest_waiting_s", fresh ? Json(health.backlog_age / kSecond) : Json()},
+          {"backlog", current ? Json(health.backlog) : Json()},
+          {"oldest_waiting_s", current ? Json(health.backlog_age / kSecond) : Json()},
+          {"oldest_exposed_s", fresh ? Json(health.exposed_for / kSecond) : Json()},
           {"disk_bytes", if_heard(health.disk_bytes)},
           {"software", if_heard(software_text(health.software))},
           {"roster_version", if_heard(health.roster_version)},
           {"problems", problems},
+          {"troubles", view.troubles()},
           {"advice", view.advice}};
 }
 
@@ -67,6 +70,7 @@ std::string mine_json(const MineView& mine) {
                  {"groups", mine.groups},
                  {"backlog", mine.backlog},
                  {"oldest_waiting_s", mine.oldest_waiting / kSecond},
+                 {"oldest_exposed_s", mine.oldest_exposed / kSecond},
                  {"archived", mine.archived},
                  {"records", mine.records()},
                  {"findings", findings},

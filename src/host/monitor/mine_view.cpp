@@ -20,6 +20,7 @@ constexpr std::array<std::string_view, kProblemNames.size()> kCounted{"silent",
                                                                       "with lost records",
                                                                       "unsynchronized",
                                                                       "with a failing disk",
+                                                                      "with exposed stamps",
                                                                       "in holdover",
                                                                       "with a wide bound",
                                                                       "short of copies",
@@ -57,7 +58,7 @@ class Judge {
     judge_roster();
     judge_time();
     judge_gateways();
-    for (const Silence& silence : explain_silence(report_, expected_, !out_of_touch_.empty())) tell(silence);
+    judge_silence();
     for (auto& [device, view] : views_) find_problems(view);
     for (const auto& [said, devices] : alike_) {
       const auto& [problem, what, remedy] = said;
@@ -256,6 +257,16 @@ class Judge {
         "check its power and cable, and that `[gateway]` has `listen` and `peers` on every gateway");
   }
 
+  void judge_silence() {
+    const std::vector<Silence> silences = explain_silence(report_, expected_, !out_of_touch_.empty());
+    another_may_run_ = std::ranges::any_of(out_of_touch_, [&](DeviceId gateway) {
+      return std::ranges::none_of(silences, [&](const Silence& each) {
+        return each.cause == Silence::Cause::gone && std::ranges::count(each.devices, gateway) > 0;
+      });
+    });
+    for (const Silence& silence : silences) tell(silence);
+  }
+
   void tell(const Silence& silence) {
     const auto unknown = [&](std::string_view kind, const char* what, const char* remedy) {
       clauses_.push_back(fmt::format("{} of {} devices {}", silence.devices.size(), views_.size(), what));
@@ -267,7 +278,8 @@ class Judge {
                        "the radio is busy or drops reports; if this lasts, stamp less or add a gateway");
       case Silence::Cause::unseen:
         return unknown("unseen", "may be reporting to a gateway that is out of touch",
-                       "run `meshtime mine` on that gateway");
+                       another_may_run_ ? "if that gateway still runs, `meshtime mine` there shows them"
+                                        : "bring that gateway back");
       case Silence::Cause::starting:
         return unknown("starting", "are yet to report to this gateway, which has just started",
                        "wait a minute");
@@ -286,7 +298,9 @@ class Judge {
     const bool stretch = silence.devices.size() > 1 && (age || !witnesses.empty());
     const char* remedy =
         "check power and aerials, or whether it has left the mine; revoke what is gone for good";
+    std::string_view fate = "dead or cut off";
     if (stretch) {
+      fate = "cut off";
       what += fmt::format(": a stretch of {} devices is cut off{}{}", silence.devices.size(),
                           witnesses.empty() ? "" : " beyond ", witnesses);
       remedy = "look there for a fall, a power cut or dead relays; devices beyond may still be stamping";
@@ -295,19 +309,17 @@ class Judge {
       what += fmt::format(": dead, or cut off beyond {}", witnesses);
       remedy = "look there for a fall, a power cut or dead relays; devices beyond may still be stamping";
     } else if (!witnesses.empty()) {
+      fate = "dead";
       what += fmt::format(": dead, as its neighbours still report and have lost it ({})", witnesses);
       remedy = "check its power and aerial, or replace it";
     } else {
       what += ": dead, or cut off";
     }
-    if (!out_of_touch_.empty()) {
-      what += "; or else moved, and reporting to a gateway that is out of touch";
-      remedy =
-          "run `meshtime mine` on that gateway; if it is not heard there either, check its power and aerial";
-    }
+    if (another_may_run_) what += "; or else moved, and reporting to a gateway that is out of touch";
     find(stretch ? "cut_off" : "silent", silence.devices, what, remedy);
     for (const DeviceId device : silence.devices) {
       views_[device].silent = true;
+      views_[device].fate = fate;
       note(views_[device], Problem::silent, what, remedy);
     }
   }
@@ -348,6 +360,10 @@ class Judge {
           fmt::format("unsynchronized: {}", describe(health->reason)), cure);
     check(health->disk_failing, Problem::disk_failing, "its disk is full or failing, so it refuses stamps",
           "free the disk with `meshtime collect --free`, or replace it");
+    check(health->exposed_for > kClearWithin, Problem::exposed,
+          fmt::format("its stamps have been exposed to one fall for over {}", age_text(kClearWithin)),
+          "mend the radio links out of its part of the mine; if they are sound, stamp less there, or add a "
+          "gateway");
     check(health->status == Status::holdover, Problem::holdover,
           fmt::format("in holdover: {}", describe(health->reason)), cure);
     // The half-width was rounded up on its way, so only one that is past the limit without that counts.
@@ -379,7 +395,9 @@ class Judge {
 
   void count(DeviceView view) {
     for (const Problem problem : view.problems) ++mine_.with_problem.at(static_cast<std::size_t>(problem));
-    if (const Health* health = view.health()) {
+    if (const Health* health = view.health())
+      mine_.oldest_exposed = std::max(mine_.oldest_exposed, health->exposed_for);
+    if (const Health* health = view.current()) {
       mine_.backlog += health->backlog;
       mine_.oldest_waiting = std::max(mine_.oldest_waiting, health->backlog_age);
     } else {
@@ -419,6 +437,7 @@ class Judge {
   std::set<DeviceId> twins_;  ///< By their neighbours' word.
   std::ptrdiff_t never_heard_ = 0;
   std::vector<DeviceId> out_of_touch_;
+  bool another_may_run_ = false;  ///< One of those is not known to be dead or cut off.
   /// Devices with the same problem, in the same words, share a finding.
   std::map<std::tuple<Problem, std::string, std::string>, std::vector<DeviceId>> alike_;
   std::vector<std::string> clauses_;
@@ -433,6 +452,14 @@ std::string_view DeviceView::status() const {
   return health() != nullptr ? meshtime::name(health()->status) : silent ? "silent" : "unknown";
 }
 
+std::string DeviceView::troubles() const {
+  std::vector<std::string_view> words;
+  words.reserve(problems.size());
+  for (const Problem problem : problems)
+    words.push_back(problem == Problem::silent ? fate : kCounted.at(static_cast<std::size_t>(problem)));
+  return fmt::to_string(fmt::join(words, ", "));
+}
+
 std::string Finding::who(std::size_t most) const {
   const std::span shown = std::span(devices).first(std::min(most, devices.size()));
   const std::size_t more = devices.size() - shown.size();
@@ -444,10 +471,14 @@ std::string_view MineView::verdict() const {
 }
 
 std::string MineView::records() const {
-  std::string text = fmt::format("Entries archived here: {}. Waiting: {}", archived, backlog);
+  std::string text = fmt::format("Entries archived here: {}. Waiting: ", archived);
+  if (unheard > 0) text += fmt::format("unknown for the {} not reporting; on the others, ", unheard);
+  text += std::to_string(backlog);
   if (oldest_waiting > 0) text += fmt::format(", the oldest for at least {}", age_text(oldest_waiting));
-  if (unheard > 0) text += fmt::format("; unknown for the {} not reporting", unheard);
-  return text + ".";
+  return fmt::format("{}. Oldest stamp exposed to a fall: {}.", text,
+                     oldest_exposed > 0 ? age_text(oldest_exposed)
+                     : unheard > 0      ? "none that is known"
+                                        : "none");
 }
 
 bool MineView::has(std::string_view kind) const {

@@ -14,6 +14,9 @@ inline constexpr Nanos kDefaultWithin = 200 * kMicrosecond;
 /// A record that has waited this long for an archive is failing to reach one.
 inline constexpr Nanos kLongWait = 60 * kSecond;
 
+/// After this, a device has missed a report.
+inline constexpr Nanos kReportDue = kHealthPeriod + 15 * kSecond;
+
 /// Why a device needs attention, the gravest first.
 enum class Problem : std::uint8_t {
   silent,
@@ -23,6 +26,7 @@ enum class Problem : std::uint8_t {
   records_lost,
   unsynchronized,
   disk_failing,
+  exposed,
   holdover,
   wide,
   short_of_copies,
@@ -34,10 +38,10 @@ enum class Problem : std::uint8_t {
 };
 
 /// For metrics and JSON.
-inline constexpr std::array<std::string_view, 15> kProblemNames{
-    "silent",         "cloned",       "forked_roster", "flagged",    "records_lost",
-    "unsynchronized", "disk_failing", "holdover",      "wide",       "short_of_copies",
-    "overdue_copies", "backlog",      "too_thin",      "old_roster", "newer_roster"};
+inline constexpr std::array<std::string_view, 16> kProblemNames{
+    "silent",       "cloned",   "forked_roster", "flagged",     "records_lost",    "unsynchronized",
+    "disk_failing", "exposed",  "holdover",      "wide",        "short_of_copies", "overdue_copies",
+    "backlog",      "too_thin", "old_roster",    "newer_roster"};
 
 struct DeviceView {
   DeviceId device = 0;
@@ -46,7 +50,8 @@ struct DeviceView {
   std::vector<std::string> zones;
   bool parked = false;  ///< Nothing is expected of it.
   std::optional<HeardDevice> heard;
-  bool silent = false;  ///< It is dead or cut off.
+  bool silent = false;
+  std::string_view fate;  ///< If so: `dead`, `cut off`, or `dead or cut off`.
   std::vector<std::string> flagged_by;
   /// Its one accuser is no neighbour of its, and so is itself at fault.
   bool flagged_from_afar = false;
@@ -57,10 +62,16 @@ struct DeviceView {
   [[nodiscard]] const Health* health() const {
     return heard && heard->age <= kSilentAfter ? &heard->health : nullptr;
   }
+  /// Its word on its records, which holds only until it misses a report.
+  [[nodiscard]] const Health* current() const {
+    return heard && heard->age <= kReportDue ? &heard->health : nullptr;
+  }
   [[nodiscard]] bool has(Problem problem) const;
   /// Its own, or `parked`, `silent`, or `unknown` if there is reason to think that only its reports are
   /// missing.
   [[nodiscard]] std::string_view status() const;
+  /// Its fate and its other problems, in the words of the summary.
+  [[nodiscard]] std::string troubles() const;
 };
 
 /// One thing for an operator to see to, however many devices it is about.
@@ -87,7 +98,8 @@ struct MineView {
   std::uint64_t archived = 0;
   std::uint64_t backlog = 0;  ///< Of the devices that report. That of the others is unknown.
   Nanos oldest_waiting = 0;
-  std::size_t unheard = 0;  ///< Those others.
+  Nanos oldest_exposed = 0;  ///< Of their stamps that one fall could still take.
+  std::size_t unheard = 0;   ///< Those others.
   std::array<std::size_t, kProblemNames.size()> with_problem{};
   std::string summary;              ///< One sentence.
   std::vector<Finding> findings;    ///< The gravest first.

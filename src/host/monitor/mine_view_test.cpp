@@ -276,6 +276,27 @@ TEST_F(MineViewTest, ATwinThatCannotReportIsNamedByItsNeighbours) {
   EXPECT_TRUE(go({.names = {"post-9"}}));
 }
 
+TEST_F(MineViewTest, AStampThatIsExposedForOverAMinuteIsNotHealthy) {
+  report.devices[1].health.exposed_for = kClearWithin;
+  EXPECT_TRUE(view().healthy);
+  EXPECT_THAT(view().records(), HasSubstr("exposed to a fall: 60 s."));
+  report.devices[2].health.exposed_for = 64 * kSecond;
+  EXPECT_EQ(view().summary, "1 of 5 devices needs attention (1 with exposed stamps).");
+  std::vector<Metric> metrics;
+  add_mine_metrics(metrics, view());
+  EXPECT_THAT(to_prometheus(metrics), HasSubstr("\nmeshtime_mine_oldest_exposed_seconds 64"));
+}
+
+TEST_F(MineViewTest, ItAdvisesNoCommandOnAGatewayThatIsDead) {
+  report.gateways_in_touch.clear();
+  report.devices[3].age = report.devices[4].age = 200 * kSecond;
+  const auto advises_it = testing::Contains(Field(&Finding::remedy, HasSubstr("`meshtime")));
+  EXPECT_THAT(view().findings, advises_it);
+  report.devices[2].health.lost = {4};
+  EXPECT_THAT(view().findings, testing::Not(advises_it));
+  EXPECT_EQ(view().devices.at(0).troubles(), "dead");
+}
+
 TEST_F(MineViewTest, StampsThatLackCopiesAreNotHealthy) {
   report.devices[1].health.overdue_copies = true;
   EXPECT_TRUE(view().has("overdue_copies"));
@@ -289,8 +310,10 @@ TEST_F(MineViewTest, ItIsNeverHealthyWhileRecordsFailToReachAnArchive) {
   health.backlog_age = 80 * kSecond;
   EXPECT_TRUE(view().has("backlog"));
   EXPECT_THAT(view().records(), HasSubstr("Waiting: 1, the oldest for at least 80 s."));
-  report.devices[1].age = 100 * kSecond;
-  EXPECT_THAT(view().records(), HasSubstr("Waiting: 0; unknown for the 1 not reporting."));
+  for (const Nanos age : {90 * kSecond, 100 * kSecond}) {
+    report.devices[1].age = age;
+    EXPECT_THAT(view().records(), HasSubstr("Waiting: unknown for the 1 not reporting; on the others, 0."));
+  }
   report.devices[1] = {1, 4, kSecond, report.devices[0].health};
   health.unrefillable = 1;
   EXPECT_EQ(view().summary, "1 of 5 devices needs attention (1 with lost records).");

@@ -5,9 +5,6 @@
 
 namespace meshtime::monitor {
 
-/// A device that has missed even one report is not ready.
-inline constexpr Nanos kOldestGo = kHealthPeriod + 15 * kSecond;
-
 struct Demand {
   std::vector<std::string> names;
   std::optional<std::string> place;  ///< A zone. It takes every device that may be there.

@@ -1,4 +1,4 @@
-"""A blast takes the dead device whose stretch reaches its level, in any words, and with zones none that is elsewhere."""
+"""A blast takes the dead device whose stretch reaches its level, in any words, and none in other zones."""
 
 import json
 from pathlib import Path
