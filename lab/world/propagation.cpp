@@ -41,6 +41,10 @@ bool Propagation::lose(const Transmission& transmission, Random& random, std::si
 }
 
 bool Propagation::faded(const Transmission& transmission, std::size_t place) {
+  const auto scripted = [&](DeviceNumber device) {
+    return std::ranges::count(settings_.faded_between, device) > 0;
+  };
+  if (scripted(receiver_) && scripted(transmission.sender)) return true;
   const double share = settings_.faded_share;
   if (share <= 0 || share >= 1) return share >= 1;
   const std::size_t pairs = (settings_.channels + 1) / 2;

@@ -87,7 +87,8 @@ void read_channels(Keys& keys, RadioSettings& radio) {
   keys.number("channel_bias_us", radio.channel_bias_us, 0, 1e6);
 }
 
-void read_radio(Keys keys, RadioSettings& radio, double range_m, double spacing_m) {
+void read_radio(Keys keys, RadioSettings& radio, double range_m, double spacing_m, DeviceNumber devices) {
+  if (const auto faded = keys.numbers("faded_between", "device", devices)) radio.faded_between = *faded;
   read_channels(keys, radio);
   radio.interference_m = range_m;
   keys.number("interference_m", radio.interference_m, 0, 4 * kMaxRangeInSpacings * spacing_m);
@@ -217,7 +218,8 @@ Scenario read_scenario(std::string_view text, const std::string& source_name,
   scenario.source = {std::string(text), layout_csv, overrides};
   scenario.layout = parse_layout(layout_csv, layout_name, read_mine(top.table("mine"), scenario.mine));
   read_oscillator(top.table("oscillator"), scenario.oscillator);
-  read_radio(top.table("radio"), scenario.radio, scenario.mine.range_m, scenario.layout.spacing_m());
+  read_radio(top.table("radio"), scenario.radio, scenario.mine.range_m, scenario.layout.spacing_m(),
+             scenario.devices());
   scenario.anchor = read_anchor(top.table("anchor"), scenario.layout);
   scenario.power = read_power(top.table("power"));
   scenario.gateways = read_gateways(top.table("gateways"), scenario.layout);

@@ -191,6 +191,7 @@ struct RadioSettings {
   double faded_share = 0;
   double faded_loss = 0.9;
   Nanos fade = 600 * kSecond;
+  std::vector<DeviceNumber> faded_between;  ///< The links among these are faded on every channel, for good.
   double channel_bias_us = 0;
 
   [[nodiscard]] Nanos fixed_delay() const { return static_cast<Nanos>(fixed_delay_us * 1e3); }

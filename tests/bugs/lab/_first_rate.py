@@ -20,8 +20,8 @@ def rates_ppm(answers: list[dict[str, str]], clock: str) -> list[float]:
     return [1e6 * ((last[1] - first[1]) / (last[0] - first[0]) - 1) for first, last in ends]
 
 
-def error_ppm(folder: Path, seed: int) -> float:
-    mine = Simulation(Path(__file__).with_name("_thin_loop.toml"), folder / str(seed), "--seed", seed)
+def error_ppm(folder: Path, seed: int, scenario: str = "_thin_loop.toml") -> float:
+    mine = Simulation(Path(__file__).with_name(scenario), folder / str(seed), "--seed", seed)
     mine.require_promises()
     answers = rows(mine.out / "answers.csv")
     return median(rates_ppm(answers, "time_ns")) - mean(rates_ppm(answers, "counter_ns"))

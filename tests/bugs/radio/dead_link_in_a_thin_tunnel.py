@@ -2,9 +2,8 @@
 
 from pathlib import Path
 
-from rig import Simulation
+from rig import require_rate
 
 
 def case(folder: Path) -> None:
-    scenario = Path(__file__).with_name("_every_other_beacon_lost.toml")
-    Simulation(scenario, folder / "out", "--seed", 8).require_what_it_expects()
+    require_rate(Path(__file__).with_name("_dead_link.toml"), folder, range(1, 21), misses=1)

@@ -2,12 +2,15 @@
 
 from pathlib import Path
 
-from rig import Simulation, require
+from rig import Simulation, require, require_rate
+
+
+def tight(mine: Simulation) -> None:
+    width = float(mine.report["half_width_p99_us"])
+    require(width <= 200, f"half_width_p99_us is {width}, not <= 200")
 
 
 def case(folder: Path) -> None:
-    for faded, seed in ((0.2, 2), (0.2, 3), (0.2, 4), (0.2, 12), (0.1, 31)):
-        run = Simulation(Path(__file__).with_name("_every_other_beacon_lost.toml"), folder / f"{faded}-{seed}",
-                         "--seed", seed, "--set", "radio.channels=8", "--set", f"radio.faded_share={faded}")
-        width = float(run.report["half_width_p99_us"])
-        require(width <= 200, f"half_width_p99_us is {width}, not <= 200")
+    for faded, seeds in ((0.2, range(1, 21)), (0.1, range(21, 41))):
+        require_rate(Path(__file__).with_name("_every_other_beacon_lost.toml"), folder, seeds,
+                     "--set", "radio.channels=8", "--set", f"radio.faded_share={faded}", judge=tight)

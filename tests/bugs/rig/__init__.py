@@ -4,8 +4,8 @@ from feeds import Bridge, NtpServer
 from mine import BUILD, SOURCE, ask, must, run, status, text, until
 
 from .daemons import Mine, archived, fill
-from .simulated import Simulation, rows
+from .simulated import Simulation, require_rate, rows
 from .verdict import Broken, eventually, require, within
 
 __all__ = ["BUILD", "SOURCE", "Bridge", "Broken", "Mine", "NtpServer", "Simulation", "archived", "ask", "eventually",
-           "fill", "must", "require", "rows", "run", "status", "text", "until", "within"]
+           "fill", "must", "require", "require_rate", "rows", "run", "status", "text", "until", "within"]

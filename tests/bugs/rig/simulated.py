@@ -5,14 +5,19 @@ import json
 import operator
 import re
 from collections import Counter
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
 from mine import BUILD, run
 
-from .verdict import require
+from .verdict import Broken, require
 
 LAST_NS = 30 * 10**9
+# Breaches that withhold an answer, and make none wrong.
+OF_SERVICE = {"no_time", "no_service", "slow_hand_over"}
 COMPARISONS = {"<=": operator.le, ">=": operator.ge}
 
 
@@ -61,3 +66,22 @@ class Simulation:
                 value = self.report[name]
                 require(value is not None and COMPARISONS[sign](float(value), float(limit)),
                         f"{name} is {value}, not {sign} {limit}")
+
+
+def require_rate(scenario: Path, folder: Path, seeds: Sequence[int], *more: object, misses: int = 0,
+                 judge: Callable[[Simulation], None] = Simulation.require_what_it_expects) -> None:
+    """`judge` may fail on so many seeds, and none may give a wrong answer. It stops once the rate is missed."""
+    def simulate(seed: int) -> Simulation:
+        return Simulation(scenario, folder / str(seed), "--seed", seed, *more)
+
+    missed = []
+    with ThreadPoolExecutor(2) as pool:
+        pairs = (pool.map(simulate, seeds[first:first + 2]) for first in range(0, len(seeds), 2))
+        for seed, mine in zip(seeds, chain.from_iterable(pairs)):
+            wrong = {breach["kind"] for breach in mine.report["broken"]} - OF_SERVICE
+            require(not wrong, f"seed {seed} breaks promises: {', '.join(sorted(wrong))}")
+            try:
+                judge(mine)
+            except Broken as broken:
+                missed.append(seed)
+                require(len(missed) <= misses, f"seeds {missed} fail, where {misses} of {len(seeds)} may: {broken}")

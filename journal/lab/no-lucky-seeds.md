@@ -1,0 +1,21 @@
+# Expected failures that do not rest on a lucky seed
+
+## Problem
+
+Any change to the air moves every draw. A bug that showed on one chosen seed then seems cured, and a test that passed on two chosen seeds seems broken.
+Three tests had also been cut down to the seeds that passed.
+
+## Decision
+
+Script the trigger where the world can. Otherwise run enough seeds that the bug cannot miss them all, and stop at the first miss, so that an open bug stays cheap.
+
+| bug | was | is | how often it shows |
+| --- | --- | --- | --- |
+| S3 | seed 8 | `faded_between` fades one link; 19 of 20 seeds must pass | on both seeds that ran |
+| S132 | seeds 1 and 22 | 100 seeds | 2 of 40 in 0.4. After a change to retry keys, both passed, and seed 34 failed |
+| S92 | five chosen seeds | 40 in a row | first on the second |
+| T61 | seed 99 | a tunnel in which only one set of four all hear each other; 150 seeds | 2 of 64, against 1 of 280 in the old tunnel |
+
+We guessed that one such set would script T61 outright. It does not: the rate is nearly always put right even there.
+
+The rooms of 41, 50 and 60 sleepers have their dropped seeds back, and the first its check of promises. A seed costs 20 to 40 s there, which is too much for a rate.
