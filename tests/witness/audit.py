@@ -107,5 +107,6 @@ def list_events(host: Host) -> None:
                 raise ValueError(f"no timeline of {archive}: {printed.get('error')}")
             with open(table, newline="") as lines:
                 for event in csv.DictReader(lines):
-                    out.add(Listed(archive != collected, event["id"], event["label"], event["in_doubt"] == "1"))
+                    out.add(Listed(archive != collected, event["id"], event["label"], event["in_doubt"] == "1",
+                                   event.get("other_tries", "")))
     out.close()

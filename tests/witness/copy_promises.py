@@ -1,9 +1,9 @@
 """Promise 4's copies: a stamp has as many as it can, each has a receipt, and each receipt tells the truth."""
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from history import BACK_WITHIN, CUTS, LIES, LOST_DISKS, NEVER, OUTAGES, Breach, History
-from record_promises import FULL_COPIES, covered, may_lack
+from record_promises import FULL_COPIES, covered, holders_may_be_away, may_lack
 from rows import UNANSWERED, Issued
 
 
@@ -57,12 +57,19 @@ def receipts_hold(history: History) -> Iterator[Breach]:
 
 def the_disks_agree(history: History) -> Iterator[Breach]:
     """Looks in the timelines for what no client was told of."""
-    ids = defaultdict(set)
+    ids: dict[str, set[str]] = defaultdict(set)
     for row in history.listed:
-        ids[row.label].add(row.id)
+        ids[row.label].update(row.tries)
+    events = Counter((row.label, row.at_surface) for row in history.listed)
+    named = {stamp.id for stamp in history.stamps} | {doubt.id for doubt in history.doubts}
     for key, ask in history.asks.items():
-        if len(ids[key]) > 1:
+        if max(events[key, False], events[key, True]) > len({start.host for start in history.starts}):
+            yield Breach(4, "listed_twice", f"{ask} has rows for {sorted(ids[key])}")
+        if len(ids[key]) > 1 and ids[key] - named and not holders_may_be_away(history, ask, NEVER):
             yield Breach(4, "stamped_twice", f"{ask} is listed as {sorted(ids[key])}")
+    for stamp in covered(history):
+        if history.listed and stamp.id not in ids[stamp.key] and any(row.sha for row in history.fetches[stamp.id]):
+            yield Breach(4, "not_listed", f"{stamp} is in no timeline")
     for failure in history.failures:
         if (ids[failure.key] and failure.key not in history.replies and failure.error != UNANSWERED
                 and not history.struck(LOST_DISKS, failure.device, history.asks[failure.key].at, failure.at)):

@@ -45,7 +45,7 @@ class History:
         self.doubts = [row for row in rows if isinstance(row, Doubted)]
         self.vouched = {row.id: row for row in rows if isinstance(row, Vouched)}
         self.listed = [row for row in rows if isinstance(row, Listed)]
-        self.archived = {row.id for row in self.listed if row.at_surface}
+        self.archived = {each for row in self.listed if row.at_surface for each in row.tries}
         self.assurances = [row for row in rows if isinstance(row, Assured)]
         self.surveys = [row for row in rows if isinstance(row, Surveyed)]
         self.era_of_boot = {row.answer.boot: row.answer.era for row in self.answers}

@@ -3,10 +3,11 @@ from collections.abc import Iterator
 from typing import Union
 
 from audit import VERIFIED
-from history import BACK_WITHIN, LOST_DISKS, NEVER, OUTAGES, Breach, History
-from rows import UNANSWERED, Asked, Doubted, Issued
+from history import BACK_WITHIN, LOST_DISKS, NEVER, OUTAGES, STOPS, Breach, History
+from rows import SECOND, UNANSWERED, Asked, Doubted, Issued
 
 FULL_COPIES = 3
+RESTORED_WITHIN = 30 * SECOND
 
 
 def covered(history: History) -> list[Issued]:
@@ -38,11 +39,32 @@ def kept(history: History) -> Iterator[Breach]:
                 yield Breach(4, "forgotten", f"{stamp} then {row}")
 
 
-def went_with_its_disk(history: History, first: Union[Issued, Doubted], by: int) -> bool:
-    """Only a stamp of which nothing is left can have its key forgotten. `kept` judges whether it might be lost."""
-    return (history.struck(LOST_DISKS, first.device, history.asks[first.key].at, by)
-            and not any(row.sha for row in history.fetches[first.id])
-            and not any(row.id == first.id for row in history.listed))
+def holders_may_be_away(history: History, ask: Asked, by: int) -> bool:
+    """Whether the device lost its disk, and another fault came before it could have fetched its stamps back."""
+    return any(other is not loss and other.since <= min(by, loss.until + RESTORED_WITHIN) and loss.since <= other.until
+               for loss in history.faults
+               if loss.kind in LOST_DISKS and ask.device in loss.devices and ask.at <= loss.until and loss.since <= by
+               for other in history.faults)
+
+
+def may_be_tried_again(history: History, first: Union[Issued, Doubted], by: int) -> bool:
+    """Only a try that is neither on the disk nor with a neighbour in reach. `kept` judges whether it might be lost."""
+    ask = history.asks[first.key]
+    unwritten = (isinstance(first, Doubted) and history.struck(["full"], first.device, ask.at, first.at)
+                 and history.struck(STOPS, first.device, first.at, by))
+    is_left = any(row.sha for row in history.fetches[first.id]) or any(first.id in row.tries for row in history.listed)
+    if is_left:
+        return unwritten or holders_may_be_away(history, ask, by)
+    return unwritten or history.struck(LOST_DISKS, first.device, ask.at, by)
+
+
+def is_as_asked(history: History, stamp: Issued) -> bool:
+    """A capture is stamped at its own reading, or after a restart with no time at all."""
+    ask, answer = history.asks[stamp.key], stamp.answer
+    if not ask.captured or ask.captured[1] == answer.boot:
+        return not ask.captured or ask.captured[0] == answer.counter
+    return (excused(history, ask, stamp.at)
+            and (answer.time, answer.interval, answer.group_interval, answer.true_interval) == (None,) * 4)
 
 
 def one_stamp_for_each_key(history: History) -> Iterator[Breach]:
@@ -50,14 +72,13 @@ def one_stamp_for_each_key(history: History) -> Iterator[Breach]:
     for stamp in history.stamps:
         if keys.setdefault(stamp.id, stamp.key) != stamp.key:
             yield Breach(4, "id_twice", f"{keys[stamp.id]} and {stamp}")
-        captured = history.asks[stamp.key].captured
-        if stamp.copies < 1 or (captured and captured[:2] != [stamp.answer.counter, stamp.answer.boot]):
+        if stamp.copies < 1 or not is_as_asked(history, stamp):
             yield Breach(4, "not_as_asked", f"{history.asks[stamp.key]} gave {stamp}")
     for replies in history.replies.values():
         for first, again in zip(replies, replies[1:]):
             if again.id == first.id and (again.sha, again.answer) != (first.sha, first.answer):
                 yield Breach(4, "changed", f"{first} then {again}")
-            if again.id != first.id and not went_with_its_disk(history, first, again.at):
+            if again.id != first.id and not may_be_tried_again(history, first, again.at):
                 yield Breach(4, "stamped_twice", f"{first} then {again}")
 
 
@@ -65,7 +86,7 @@ def doubts_are_settled(history: History) -> Iterator[Breach]:
     """The id of a stamp in doubt is the one that its key gets, and a key that has a stamp is never refused."""
     for doubt in history.doubts:
         for reply in history.replies.get(doubt.key, [])[:1]:
-            if doubt.id not in ("", reply.id) and not went_with_its_disk(history, doubt, reply.at):
+            if doubt.id not in ("", reply.id) and not may_be_tried_again(history, doubt, reply.at):
                 yield Breach(4, "stamped_twice", f"{doubt} then {reply}")
     for failure in history.failures:
         for reply in history.replies.get(failure.key, [])[:1]:

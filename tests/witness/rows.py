@@ -117,6 +117,11 @@ class Listed(NamedTuple):
     id: str
     label: str
     in_doubt: bool
+    other_tries: str = ""
+
+    @property
+    def tries(self) -> list[str]:
+        return [self.id, *self.other_tries.split()]
 
 
 class Assured(NamedTuple):

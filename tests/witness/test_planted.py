@@ -136,6 +136,21 @@ class Planted(unittest.TestCase):
         self.gives("", *stamp(copies=1), *stamp(stamp_id="b", at=40 * SECOND), found("b"), faults=(fault("empty"),))
         self.gives("not_as_asked", Asked(0, "k", AT, False, [AT - 1, 1, AT, AT]), stamp()[1], found())
 
+    def test_a_second_try_needs_a_lost_disk_and_holders_that_are_away(self) -> None:
+        twice = [*stamp(), *stamp(stamp_id="b", at=40 * SECOND), found(), found("b")]
+        away = (fault("empty"), fault("cut", until=45 * SECOND))
+        self.gives("stamped_twice", *twice, faults=away[1:])
+        self.gives("", *twice, Listed(False, "a", "k", False, "b"), faults=away)
+        self.gives("listed_twice", *twice, Listed(False, "a", "k", False), Listed(False, "b", "k", False), faults=away)
+        self.gives("not_listed", *twice, Listed(False, "a", "k", False), faults=away)
+
+    def test_a_capture_of_an_earlier_start_gets_no_time(self) -> None:
+        ask, restart = Asked(0, "k", AT, False, [5, 7, 0, 1]), (fault("power", since=SECOND, until=2 * SECOND),)
+        timeless = Answer(rows.UNSYNCHRONIZED, 1, 0, 1, None, None, False, 0, None, None, 0)
+        for expected, answer, faults in (("", timeless, restart), ("not_as_asked", timeless, ()),
+                                         ("not_as_asked", told(0, AT).answer, restart)):
+            self.gives(expected, ask, Issued(0, "k", AT, "a", 3, "sha", "", answer), found(), faults=faults)
+
     def test_stamping_goes_on(self) -> None:
         refused: list[Row] = [Asked(0, "k", 25 * SECOND, False, None), Failed(0, "k", 26 * SECOND, "no")]
         self.gives("", *refused, faults=(fault("full"),))
@@ -293,7 +308,7 @@ class Planted(unittest.TestCase):
     def test_the_disks_hold_no_surprise(self) -> None:
         record = [*stamp(), found(), Listed(False, "a", "k", False)]
         self.gives("", *record, Listed(True, "a", "k", False))
-        self.gives("stamped_twice", *record, Listed(False, "b", "k", False), faults=(fault("empty", since=AT),))
+        self.gives("stamped_twice", *record, Listed(True, "b", "k", False), faults=(fault("empty", since=AT),))
         self.gives("wrongly_doubted", *record, Listed(True, "a", "k", True))
 
     def test_a_faulty_neighbour_does_not_excuse_a_doubt(self) -> None:
