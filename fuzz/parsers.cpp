@@ -120,6 +120,11 @@ void records(ByteView input) {
   }
   if (const auto receipt = decode_receipt(input)) ensure_same(encode_receipt(*receipt), input);
   if (const auto receipts = decode_receipts(input)) ensure_same(encode_receipts(*receipts), input);
+  if (const auto proof = decode_cover_proof(input)) {
+    ensure_same(encode_cover_proof(*proof), input);
+    ensure(!proves_cover(*proof, {}, proof->first, {}, *sample_roster()),
+           "no proof leads to an unsigned cover");
+  }
   Reader brief(input);
   (void)read_brief(
       brief, {}, nullptr, [](const ShortTag&) { return nullptr; }, *sample_roster());

@@ -1,9 +1,9 @@
 """python3 -m verifier FILE... --roster ROSTER: one line of JSON for each record, with `meshtime verify`'s names.
 
-A FILE is a record, which is held against FILE.receipts if there is one. It may also be an archive, an excerpt, or a
-stopped device's folder, whose every stamp is held against the receipts in it.
+A FILE is a record, which is held against FILE.receipts and FILE.cover if they are there. It may also be an archive, an
+excerpt, or a stopped device's folder, whose every stamp is held against the receipts in it.
 
-Exits 0 if every record verifies, 1 if one does not, and 2 if a file cannot be read or the roster is bad.
+Exits 0 if every record verifies, 1 if one does not or is in doubt, and 2 if a file cannot be read or the roster is bad.
 """
 
 import argparse
@@ -13,25 +13,34 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from . import Refused, Roster, read_receipts, read_roster, verify
-from .entry import MAX_RECORD
+from .covers import covered_in, place_of, proves_cover
+from .entry import MAX_RECORD, read_entry, read_envelope
 from .receipts import Receipt
 from .report import report
-from .seals import spared_entries
 from .store import Store, stores_in
 from .wire import require
 
 
-def records_in(path: Path, roster: Roster) -> Iterator[tuple[bytes, list[Receipt], set[bytes] | None]]:
-    """Each with its receipts, and the entries that were sealed before their issuers were revoked."""
+def covered_beside(path: Path, record: bytes, roster: Roster) -> set[bytes]:
+    beside = Path(f"{path.resolve()}.cover")
+    if not beside.exists():
+        return set()
+    entry = read_entry(read_envelope(record)[2])
+    return {entry.hash} if proves_cover(beside.read_bytes(), place_of(entry), entry.hash, roster) else set()
+
+
+def records_in(path: Path, roster: Roster) -> Iterator[tuple[bytes, list[Receipt], set[bytes]]]:
+    """Each with its receipts, and the hashes of the entries that are under a cover."""
     stores = stores_in(path)
     for store in map(Store, stores):
-        spared = spared_entries(path, store, roster)
-        yield from ((record, receipts, spared) for record, receipts in store.stamps())
+        covered = covered_in(store, roster)
+        yield from ((record, receipts, covered) for record, receipts in store.stamps())
     if not stores:
         with path.open("rb") as file:
             record = file.read(MAX_RECORD + 1)
         beside = Path(f"{path.resolve()}.receipts")
-        yield record, read_receipts(beside.read_bytes()) if beside.exists() else [], None
+        receipts = read_receipts(beside.read_bytes()) if beside.exists() else []
+        yield record, receipts, covered_beside(path, record, roster)
 
 
 def main() -> int:
@@ -47,9 +56,11 @@ def main() -> int:
         require(arguments.authority in (None, roster.authority), "the roster is signed by another authority")
         event = arguments.event.read_bytes() if arguments.event else None
         for path in arguments.records:
-            for record, receipts, spared in records_in(path, roster):
+            for record, receipts, covered in records_in(path, roster):
                 try:
-                    print(json.dumps(report(verify(record, roster, event, receipts, spared))))
+                    verified = verify(record, roster, event, receipts, covered)
+                    print(json.dumps(report(verified)))
+                    status |= verified.in_doubt
                 except Refused as why:
                     print(json.dumps({"verified": False, "file": str(path), "error": str(why)}))
                     status = 1

@@ -15,13 +15,13 @@ from pathlib import Path
 from .audit import Audit
 from .civil import WRITERS_LIST_ENDS
 from .countersignature import read_countersignature
+from .early import voided_places
 from .events import Event, Evidence
 from .excerpt import Excerpt
 from .excerpt_rows import check_rows
 from .manifest import FAULTS
 from .pages import Page
 from .roster import Roster
-from .seals import spared_entries
 from .store import Store
 from .timeline import Timeline, read_csv, write_csv
 from .wire import SECOND, Refused, require
@@ -102,6 +102,9 @@ def _check_audit(lines: list[str], page: Page, audit: Audit, has_faults: bool) -
 
 def _unproven(events: list[Event], timeline: Timeline, roster: Roster, page: Page) -> Iterator[str]:
     """What the release that wrote a bundle took for proven, and this one does not."""
+    if page.version < 4 and (revoked := sum(bool(roster.devices[each.issuer.device].revoked) and not each.doubt
+                                            for each in events)):
+        yield f"{revoked} rows are in doubt, as their devices were revoked, and only dates told them from a thief's"
     if narrowed := sum(any(not note.allows_for_steps for note in event.notes) for event in events):
         yield (f"the times and orders of {narrowed} rows are not proven, as notes of an early release narrow them, "
                "and allow for no step of a counter")
@@ -123,7 +126,7 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[li
     if page.version < 3:
         excerpt.disorder = 120 * SECOND
     excerpt.manifest.findings += excerpt.manifest.unread(by_path=page.version < 3)
-    evidence = Evidence(excerpt, spared_entries(folder / "excerpt", excerpt.store, excerpt.roster), page.version)
+    evidence = Evidence(excerpt, page.version, voided_places(text("audit.txt")))
     audit = Audit(excerpt, evidence, page.zone, page.facts["Span"], page.version)
     check_rows(excerpt)
     _check_files(folder)
@@ -142,7 +145,7 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[li
     rows = read_csv(text("timeline.csv"))
     events = evidence.events
     timeline = Timeline(events, excerpt.roster, page.zone)
-    mistakes = timeline.check_csv(rows, old)
+    mistakes = timeline.check_csv(rows, page.version)
     page.check_rows(rows)
     doubted = sum(event.doubt for event in events)
     require(not doubted or "IN DOUBT" in page.facts["Audit"], "the audit's verdict hides that some times are in doubt")
@@ -154,6 +157,8 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[li
     print(f"Timeline: {len(rows)} events, {doubted} of them in doubt; its times and orders hold if issuers were honest")
     if not old:
         print(f"Rows whose order against the row above is an issuer's word: {on_word}")
+    if page.version < 4:
+        print("Not checked, as its roster has no survey: that the witnesses of its rows were neighbours")
     if excerpt.manifest.version == 1:
         print("Not checked, as its root is of an early release: whether counters were watched where a row is narrowed "
               "later, how many stamps with only a group's time may belong in the span, and which disks were read early")

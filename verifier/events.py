@@ -4,16 +4,19 @@ from collections import defaultdict
 from collections.abc import Container
 from typing import NamedTuple
 
+from . import early
 from .accusations import Accusations
 from .answer import Answer
 from .civil import show_time
+from .covers import covered_in
 from .entry import Entry, Stamp, read_entry, read_envelope
 from .excerpt import Excerpt
 from .manifest import ALL_TIME, DOUBTS, Finding
 from .names import named
 from .notes import Note, apply_note, estimate, moment_of, open_note, spans_relied_on
-from .receipts import Place, Receipt, read_receipt, receipt_problem
-from .record import check_entry, check_stamp, is_anchored, require_unrefuted
+from .receipts import Place, Receipt, read_receipt
+from .record import check_entry, check_stamp, disowned, history_of, key_caution, require_unrefuted, survey_for
+from .survey import Survey
 from .trails import Moment
 from .wire import Bounds, Refused, Start, require
 
@@ -35,6 +38,7 @@ class Event(NamedTuple):
     caution: str
     place: str
     witnesses: int
+    vouched: bool
     within: int | None
     witnessed: Moment
     unbroken: Bounds | None
@@ -63,8 +67,11 @@ def _only_dates(receipt: Receipt, entry: Entry) -> bool:
 class Evidence:
     """`events` has the selected stamps. `faults` says what does not verify, or proves an issuer faulty."""
 
-    def __init__(self, excerpt: Excerpt, spared: Container[bytes], version: int) -> None:
-        """By the rules of that version of a bundle."""
+    def __init__(self, excerpt: Excerpt, version: int, voided: Container[Place] = ()) -> None:
+        """By the rules of that version of a bundle. An early one leaves out the `voided` entries of revoked keys."""
+        self._early, self._voided = version < 4, voided
+        self._covered = covered_in(excerpt.store, excerpt.roster)
+        self._disowned: dict[bytes, str] = {}
         self._excerpt, self._version = excerpt, version
         self.events: list[Event] = []
         self.faults: list[str] = []
@@ -80,8 +87,8 @@ class Evidence:
             require(place == receipt.place, f"a receipt for device {place.device} is misplaced")
             self._receipts[receipt.place].append(receipt)
         for place, record in excerpt.store.records:
-            self._take_record(place, record, spared)
-        for place in sorted(self._receipts):
+            self._take_record(place, record)
+        for place in sorted({*self._entries, *self._receipts}):
             self._find_keys(place)
         for finding in excerpt.manifest.findings:
             self._findings[finding.device, finding.boot].append(finding)
@@ -93,24 +100,29 @@ class Evidence:
             for entry in entries:
                 self._take_stamps(place, entry)
 
-    def _take_record(self, place: Place, record: bytes, spared: Container[bytes]) -> None:
+    def _take_record(self, place: Place, record: bytes) -> None:
         _, _, payload, signature = read_envelope(record)
-        entry, receipts = read_entry(payload), self._receipts[place]
+        entry, roster = read_entry(payload), self._excerpt.roster
         require(place == (*entry.issuer, entry.stream, entry.seq), f"an entry of device {place.device} is misplaced")
         try:
-            self._key_cautions[entry.hash] = check_entry(entry, payload, signature, self._excerpt.roster, receipts,
-                                                         entry.hash in spared)
-            self._entries[place].append(named(entry, self._excerpt.roster))
+            key = check_entry(entry, payload, signature, roster)
+            stolen = disowned(entry, key, roster, self._covered)
+            require(not (stolen and self._early and place in self._voided), stolen)
+            self._disowned[entry.hash] = "" if self._early else stolen
+            self._key_cautions[entry.hash] = (early.key_caution if self._early else key_caution)(entry, key, roster)
+            self._entries[place].append(named(entry, history_of(entry, roster)))
         except Refused as why:
             self.faults.append(f"entry {entry.seq} of device {entry.issuer.device}: {why}")
 
     def _find_keys(self, place: Place) -> None:
         """As in the audit, one caution on neighbouring entries of a block makes one finding."""
-        anchored = any(map(is_anchored, self._entries.get(place, [])))
-        problems = (receipt_problem(each, self._excerpt.roster, anchored) for each in self._receipts[place])
-        for detail in filter(None, [*(self._key_cautions[each.hash] for each in self._entries.get(place, [])),
-                                    *(f"a receipt for it: {each}" for each in problems if each)]):
-            new = Finding(place.device, place.boot, bool(place.stream), place.seq, place.seq, None, ALL_TIME, "key",
+        entries = self._entries.get(place, [])
+        found = [("disowned" if self._disowned[each.hash] and each.stamps else "key",
+                  self._disowned[each.hash] or self._key_cautions[each.hash]) for each in entries]
+        found += [("key", f"a receipt for it: {problem}") for each in self._receipts[place]
+                  if self._early and (problem := early.misdated(each, self._excerpt.roster, entries))]
+        for kind, detail in (each for each in found if each[1]):
+            new = Finding(place.device, place.boot, bool(place.stream), place.seq, place.seq, None, ALL_TIME, kind,
                           detail)
             last = self.key_findings[-1] if self.key_findings else None
             if (last and last._replace(first=place.seq, last=place.seq) == new and place.seq <= last.last + 1
@@ -122,7 +134,9 @@ class Evidence:
         """Anybody can sign a note, so it counts only as far as the root bears it out."""
         device = note.issuer.device
         require(int.from_bytes(key[1:5], "big") == device, f"a note on device {device} is misplaced")
-        for place, index, item in note.origins:
+        for place, index, item, needs_cover in note.origins:
+            require(self._early or not needs_cover or needs_cover in self._covered,
+                    f"a note on device {device} has a landmark that a thief may have made")
             require(item in self._excerpt.proven[device], f"a note on device {device} has a landmark that is not "
                                                           "under the root")
             require(place.stream or self._judgement(place, index).keys().isdisjoint(DOUBTS),
@@ -150,7 +164,7 @@ class Evidence:
                        for each in self._findings[place.device, place.boot]
                        if each.covers(place.device, place.boot, place.seq) and each.stamp in (None, index))
         details = {kind: detail for _, _, detail, kind in named}
-        return {kind: details[kind] for kind in (*DOUBTS, "unwitnessed") if kind in details}
+        return {kind: details[kind] for kind in (*DOUBTS, "accused", "unwitnessed") if kind in details}
 
     def _narrow(self, issuer: Start, stamp: Stamp) -> tuple[Answer, list[Note]]:
         answer, applied = stamp.answer, []
@@ -160,15 +174,28 @@ class Evidence:
                 applied.append(note)
         return answer, applied
 
+    def _is_convicted(self, device: int, stated: Bounds | None, survey: Survey) -> bool:
+        accusers = self._flags.accusers(device, stated)
+        return len(accusers) > self._excerpt.roster.terms.tolerated_faults and (
+            len(accusers) == 1 or not survey.links(device) or survey.has_pair(accusers))
+
+    def _heeded(self, place: Place, entry: Entry) -> list[Receipt]:
+        if not self._early:
+            return self._receipts[place]
+        return [each for each in self._receipts[place] if not early.misdated(each, self._excerpt.roster, [entry])
+                and ((place.device, each.said.holder) not in self._excerpt.manifest.unheeded
+                     or _only_dates(each, entry))]
+
     def _take_stamps(self, place: Place, entry: Entry) -> None:
         roster, manifest = self._excerpt.roster, self._excerpt.manifest
         successors = self._entries.get(place._replace(seq=place.seq + 1), [])
         hashes = {other.hash for other in self._entries[place]}
         forked = len(hashes) > 1 or any(after.prev not in hashes for after in successors[:1])
+        survey = early.AnyTwo(roster, roster, roster.version) if self._early else survey_for(entry, roster)
+        forked &= self._early or not survey.is_revoked(place.device)
         if forked:
             self.faults.append(f"device {place.device} signed different entries for place {place.seq}")
-        receipts = [each for each in self._receipts[place]
-                    if (place.device, each.said.holder) not in manifest.unheeded or _only_dates(each, entry)]
+        receipts = self._heeded(place, entry)
         for index, stamp in enumerate(entry.stamps):
             name = f"{place.device}-{place.boot:016x}-{place.seq}-{index}"
             try:
@@ -176,17 +203,19 @@ class Evidence:
             except Refused as why:
                 self.faults.append(f"{name}: {why}")
                 continue
-            neighbours, _ = check_stamp(entry, stamp, roster, receipts)
+            neighbours, _ = check_stamp(entry, stamp, roster, receipts, survey)
             against = neighbours.contradicting
             denied = len(against) > 1 or any(each.said.holder in against - self._flags.accused for each in receipts)
             try:
-                require_unrefuted(neighbours, roster)
+                require_unrefuted(neighbours)
             except Refused as why:
                 self.faults.append(f"{name}: {why}")
             named = self._judgement(place, index)
             doubt = (forked or denied or not named.keys().isdisjoint(DOUBTS)
-                     or len(self._flags.accusers(place.device, stamp.answer.interval)) > roster.terms.tolerated_faults)
-            cautions = [*(f"{kind}: {detail}" for kind, detail in named.items()), self._key_cautions[entry.hash]]
+                     or bool(self._disowned[entry.hash])
+                     or self._is_convicted(place.device, stamp.answer.interval, survey))
+            cautions = [*(f"{kind}: {detail}" for kind, detail in named.items()), self._disowned[entry.hash],
+                        self._key_cautions[entry.hash]]
             answer, notes = self._narrow(entry.issuer, stamp)
             guess = None if answer.rough else estimate(self.notes.get(entry.issuer, []), entry.issuer, stamp, roster)
             if guess:
@@ -201,11 +230,13 @@ class Evidence:
                 self.timeless[place.device] -= 1
             if self._excerpt.chosen(place.device) and selected:
                 moment = moment_of(stamp, answer)
+                span = early.span(neighbours) if self._early else neighbours.bounds()
                 self.events.append(Event(
                     entry.issuer, place.seq, index, stamp, answer, moment, notes, doubt,
                     "; ".join(filter(None, cautions)),
                     roster.devices[place.device].place(entry.roster_version, date and date.earliest,
                                                        self._version == 1),
-                    len(neighbours.vouching()), neighbours.most_backdated(), moment._replace(scales=neighbours.span()),
+                    len(neighbours.vouching), neighbours.vouched, neighbours.most_backdated(),
+                    moment._replace(scales=span if neighbours.vouched else (None, None, None)),
                     manifest.stretch(entry.issuer, stamp.counter) if self._version > 2 else ANY_READING,
                     manifest.is_rewound(entry.issuer, stamp.counter), guess))

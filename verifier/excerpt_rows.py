@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from hashlib import sha256
 
+from .covers import proven_by_row
 from .entry import read_entry, read_envelope
 from .excerpt import Excerpt
 from .receipts import Place, read_receipt
@@ -48,6 +49,8 @@ def _of_the_cut(excerpt: Excerpt) -> Expected:
     for key, value in excerpt.store.rows.items():
         if key[:1] in (b"C", b"N") and int.from_bytes(key[1:5], "big") in manifest.shares:
             yield key if key[:1] == b"C" else key[:5] + sha256(value).digest(), None
+        if key[:1] == b"V" and proven_by_row(key, value, excerpt.roster):
+            yield key, None
 
 
 def check_rows(excerpt: Excerpt) -> None:

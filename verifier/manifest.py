@@ -8,9 +8,9 @@ from .wire import Bounds, Reader, Start, require
 
 LOSSES = ["damaged", "gap", "lost tail", "unread", "left out"]
 FAULTS = [*LOSSES, "fork", "rewritten", "backdated", "postdated", "contradicted", "overlap"]
-DOUBTS = [*FAULTS[len(LOSSES):], "flagged", "disputed"]
+DOUBTS = [*FAULTS[len(LOSSES):], "flagged", "disowned", "disputed"]
 BLIND_SPOTS = ["missing disk", "uncovered"]
-KINDS = [*FAULTS, *DOUBTS, "unwitnessed", "key", "torn tail", "spoilt copy", *BLIND_SPOTS]
+KINDS = [*FAULTS, *DOUBTS, "accused", "unwitnessed", "key", "torn tail", "spoilt copy", *BLIND_SPOTS]
 ALL_TIME = Bounds(0, 2**63 - 1)
 WHOLE_ARCHIVE = 2**32 - 1
 STAMPS, OF_DEVICE, OF_MINE = 1, 2, 4

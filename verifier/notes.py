@@ -10,7 +10,7 @@ from .carry import LOWER, UPPER, Freedom, Point, Sample, drift, freedom
 from .entry import Stamp, choose_stamp, read_entry, read_envelope, write_record
 from .receipts import Place
 from .names import named
-from .record import check_entry, check_stamp
+from .record import check_entry, check_stamp, history_of
 from .roster import Roster, Terms
 from .trails import Moment, trails_in
 from .wire import SECOND, Bounds, Reader, Start, require, signed_by
@@ -27,6 +27,7 @@ class Origin(NamedTuple):
     place: Place
     stamp: int
     item: bytes
+    needs_cover: bytes | None
     """Its digest in an archive's tree."""
 
 
@@ -53,10 +54,10 @@ def _open_landmark(data: bytes, issuer: Start, roster: Roster) -> tuple[Moment, 
     _, unprotected, payload, signature = read_envelope(record)
     entry = read_entry(payload)
     require(entry.issuer == issuer, "a note's landmark is from another device or another start")
-    check_entry(entry, payload, signature, roster, spared=True)
-    entry = named(entry, roster)
+    revoked = roster.owner(issuer.device, check_entry(entry, payload, signature, roster)).revoked
+    entry = named(entry, history_of(entry, roster))
     origin = Origin(Place(*issuer, entry.stream, entry.seq), 0,
-                    sha256(b"E" + write_record(payload, signature, 0)).digest())
+                    sha256(b"E" + write_record(payload, signature, 0)).digest(), entry.hash if revoked else None)
     if not entry.stamps:
         trails = trails_in(entry)
         require(trail < len(trails), "a note's landmark holds neither a stamp nor a trail")

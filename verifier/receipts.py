@@ -2,14 +2,12 @@
 
 from typing import NamedTuple
 
-from .civil import show_time
 from .roster import MAX_DEVICES, Key, Roster
-from .wire import SECOND, Bounds, Reader, require, signed_by
+from .wire import Bounds, Reader, require, signed_by
 
 MICROSECOND = 1000
 MAX_MICROS = 2**52
 HELD, MESH, GROUP, TRUTH, AGE, GAIN, ERA = (1 << bit for bit in range(7))
-KEY_DATE_SLACK = 600 * SECOND
 
 
 class Place(NamedTuple):
@@ -85,25 +83,10 @@ def read_receipts(data: bytes) -> list[Receipt]:
     return receipts
 
 
-def too_early(key: Key, device: int, latest: int) -> str:
-    if key.began is None or latest + KEY_DATE_SLACK >= key.began:
-        return ""
-    return (f"it is dated before {show_time(key.began, 'UTC')}, when the key of device {device} that signed it "
-            "came in, so one of those dates is false")
-
-
-def receipt_problem(receipt: Receipt, roster: Roster, anchored: bool) -> str | None:
-    """Why the receipt does not count, if so. Its mesh time dates it only if its entry is `anchored`."""
+def signing_key(receipt: Receipt, roster: Roster) -> Key | None:
+    """The key of its holder that signed it, if any did. No device holds its own entries."""
     holder = receipt.said.holder
     known = holder < len(roster.devices) and holder != receipt.place.device
     keys = {key.public: key for key in roster.devices[holder].keys} if known else {}
     signer = signed_by(keys, receipt.message, receipt.signature)
-    if signer is None:
-        return "its signature is false"
-    key, date = keys[signer], receipt.said.truth or (receipt.said.held if anchored or roster.mesh_time_dates else None)
-    if date and (problem := too_early(key, holder, date.latest)):
-        return problem
-    if not date or not key.ended or date.earliest < max(key.ended.effective, key.ended.signed or 0):
-        return None
-    return (f"it is dated after {show_time(key.ended.effective, 'UTC')}, when the key of device {holder} that "
-            f"signed it was {'revoked' if roster.devices[holder].revoked else 'retired'}")
+    return None if signer is None else keys[signer]

@@ -15,14 +15,14 @@ def _times(scales: Scales, **others: int | None) -> dict[str, object]:
 def report(verified: Verified) -> dict[str, object]:
     stamp, answer, said = verified.stamp, verified.stamp.answer, verified.neighbours
     neighbours: dict[str, object] = {
-        "holders": sorted(said.holders()),
-        "vouching": sorted(said.vouching()),
+        "holders": sorted(said.holders),
+        "vouching": sorted(said.vouching),
         "contradicting": sorted(said.contradicting),
-        **_times((said.bounds("mesh"), said.bounds("group"), said.bounds("truth")),
-                 existed_by_ns=said.existed_by(), most_backdated_ns=said.most_backdated()),
+        **_times(said.bounds(), existed_by_ns=said.existed_by(), most_backdated_ns=said.most_backdated()),
     }
     return {
-        "verified": True,
+        "verified": not verified.in_doubt,
+        "in_doubt": verified.in_doubt,
         "id": verified.id,
         "device": verified.issuer.device,
         "boot": f"{verified.issuer.boot:016x}",
@@ -38,6 +38,6 @@ def report(verified: Verified) -> dict[str, object]:
         "place": verified.device.place(verified.roster_version, answer.date and answer.date.earliest),
         "roster_version": verified.roster_version,
         "caution": verified.caution,
-        "issuers_word": len(said.vouching()) < 2,
+        "issuers_word": not said.vouched,
         "neighbours": neighbours,
     }

@@ -46,18 +46,6 @@ class Change(NamedTuple):
     signed: int | None = None
     other: OtherDates = OtherDates()
 
-    def precedes(self, answer: Answer, era: int) -> bool:
-        """Whether it was signed before that answer was given, by the mine's clock."""
-        return answer.interval is not None and era == self.other.era and answer.interval.earliest > self.other.signed
-
-    def seems_in_effect(self, answer: Answer, era: int, lead: int) -> bool:
-        """For an answer with no true time. Without a date in its era, `lead` is allowed for each era."""
-        if answer.true_interval or not answer.interval:
-            return False
-        if era == self.other.era and self.other.effective != NEVER:
-            return answer.interval.earliest >= self.other.effective
-        return answer.interval.earliest - era * lead >= max(1, self.effective)
-
 
 @dataclass
 class Key:

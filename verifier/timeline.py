@@ -17,6 +17,8 @@ Row = dict[str, str]
 FREE_TEXT = ("name", "label", "place", "caution")
 ORDER_COLUMNS = ("surely_after_row", "after_all_to_row", "could_be_first", "witnessed_before_row", "after_own_row",
                  "unordered_with")
+WITNESSED_EDGES = (("witnessed_earliest_ns", "witnessed_latest_ns"),
+                   ("witnessed_true_earliest_ns", "witnessed_true_latest_ns"))
 
 
 def as_cell(text: str) -> str:
@@ -45,7 +47,9 @@ def _own_cells(event: Event, roster: Roster, zone: str) -> dict[str, object]:
             **_edges("true_earliest_ns", "true_latest_ns", answer.true_interval),
             "digest": event.stamp.digest.hex(), "label": event.stamp.label, "place": event.place,
             "in_doubt": int(event.doubt), "caution": event.caution, "witnesses": event.witnesses,
-            "witnessed_within_ns": event.within}
+            "witnessed_within_ns": event.within, "issuers_word": int(not event.vouched),
+            **_edges(*WITNESSED_EDGES[0], event.witnessed.scales[0]),
+            **_edges(*WITNESSED_EDGES[1], event.witnessed.scales[2])}
 
 
 def _against(above: Event | None, event: Event, roster: Roster) -> dict[str, object]:
@@ -96,11 +100,13 @@ class Timeline:
         return bool(other) and compare(self._events[int(other) - 1]._replace(unbroken=None), self._events[number - 1],
                                        self._terms).order == BEFORE
 
-    def check_csv(self, rows: list[Row], old: bool) -> list[str]:
+    def check_csv(self, rows: list[Row], version: int) -> list[str]:
         """Raises Refused, naming the first row that is wrong. Returns what an old bundle got wrong in good faith."""
-        mistakes = []
+        mistakes, old = [], version == 1
         for number, (row, true) in enumerate(zip(rows, self.rows), 1):
             wanted = {column: as_cell(cell) if column in FREE_TEXT else cell for column, cell in true.items()}
+            for column in ("issuers_word", *WITNESSED_EDGES[0], *WITNESSED_EDGES[1]) if version < 4 else ():
+                del wanted[column]
             if old and row.get("caution"):
                 wanted["caution"] = row["caution"]
             if old:

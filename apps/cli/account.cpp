@@ -158,8 +158,8 @@ class Teller {
     account.say("  It relied on {}: {} +- {}, and its link +- {}.", exhibits_.describe(voucher.device),
                 is_signed ? "its signed claim is" : "by the issuer's account it claimed",
                 format_span(voucher.claim), format_span(voucher.link));
-    const std::string caution = judge_witness(*exhibits_.roster(), voucher.device, earliest_instant(answer_));
-    if (!caution.empty()) account.say("    Caution: {}.", caution);
+    if (is_revoked(*exhibits_.roster(), *exhibits_.roster(), voucher.device))
+      account.say("    That device has been revoked.");
     return Json::object()
         .set("device", voucher.device)
         .set("claim_ns", Json::nanos(voucher.claim))

@@ -62,9 +62,8 @@ int export_record(const Archive& archive, const Arguments& arguments, const Dest
   const StampId id = id_in(arguments);
   const Bytes bytes = archive.record(id);
   const Judge judge(archive, jobs_of(arguments));
-  Verifier verifier(archive.roster());
-  (void)judge.check_entry(verifier, decode_record(bytes).entry);
-  const VerifiedRecord record = verifier.verify(bytes, {}, true);
+  VerifiedRecord record = verify_record(bytes, archive.roster());
+  record.disowned = !judge.covers().stands(record.entry);
   std::vector<std::pair<Destination, Bytes>> files{{out, bytes}};
   NoteBook notes(judge, id.log.device, judge.dossier(id.log.device));
   notes.sign_amendments();
@@ -73,6 +72,11 @@ int export_record(const Archive& archive, const Arguments& arguments, const Dest
   for (const OpenNote* note : notes.apply(timing, &judgement))
     files.emplace_back(Destination(fmt::format("{}.{}.note", out.path().string(), files.size())),
                        note->bytes);
+  if (const auto proof = judge.covers().proof(id.log, id.seq, record.hash)) {
+    files.emplace_back(Destination(cover_beside(out.path())), encode_cover_proof(*proof));
+  } else if (!record.disowned && is_revoked(*archive.roster(), record.entry)) {
+    warn("the archive lacks earlier entries of this record's cover, so it verifies only with --archive");
+  }
   std::vector<Receipt> receipts;
   archive.volume(id.log.device).walk({id.log, id.seq, id.seq + 1}, {.on_receipt = [&](const Receipt& each) {
                                        receipts.push_back(each);
@@ -82,7 +86,11 @@ int export_record(const Archive& archive, const Arguments& arguments, const Dest
   for (const auto& [file, content] : files) {
     file.write(content);
     names.push(file.path().string());
-    if (!arguments.json()) print_row(file.path() == out.path() ? "Record" : "Note", file.path().string());
+    if (!arguments.json())
+      print_row(file.path() == out.path()             ? "Record"
+                : file.path().extension() == ".cover" ? "Cover"
+                                                      : "Note",
+                file.path().string());
   }
   if (!arguments.json()) print_row("Receipts", receipts_beside(out.path()).string());
   for (const std::string& problem : notes.problems()) warn(problem);
@@ -96,7 +104,7 @@ int export_record(const Archive& archive, const Arguments& arguments, const Dest
   } else if (!judgement.caution.empty()) {
     print_row(judgement.in_doubt ? "IN DOUBT" : "Caution", judgement.caution);
   }
-  return notes.problems().empty() && !judgement.refuted ? kYes : kNo;
+  return notes.problems().empty() && !judgement.in_doubt ? kYes : kNo;
 }
 
 int export_span(const Archive& archive, const Selection& selection, const Arguments& arguments,

@@ -127,15 +127,18 @@ std::string describe_event(const Event& event, const Roster& roster) {
 }
 
 std::string describe_witnessing(const Witnessing& witnessing) {
-  const auto& [vouching, within, span] = witnessing;
-  const std::string who = vouching > 1    ? fmt::format("{} neighbours vouch for its time", vouching)
-                          : vouching == 1 ? "only one neighbour vouches for its time"
-                                          : "its time is the issuer's word";
+  const auto& [vouching, within, span, vouched] = witnessing;
+  const std::string who =
+      vouched         ? fmt::format("{} neighbours vouch for its time", vouching)
+      : vouching > 1  ? "its time is the issuer's word, as no survey shows that its witnesses were neighbours"
+      : vouching == 1 ? "only one neighbour vouches for its time"
+                      : "its time is the issuer's word";
   return within ? fmt::format("{}; neighbours had it within {}", who, format_span(*within)) : who;
 }
 
 Json with_witnessing(Json json, const Witnessing& witnessing) {
   return json.set("witnesses", witnessing.vouching)
+      .set("issuers_word", !witnessing.vouched)
       .set("witnessed_within_ns", Json::nanos(witnessing.within));
 }
 

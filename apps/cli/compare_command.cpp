@@ -116,7 +116,7 @@ int run_compare(const Arguments& arguments) {
   const Comparison found = compare(first.timing, second.timing);
   const auto& gap = found.gap;
   const bool in_doubt = first.timing.in_doubt || second.timing.in_doubt;
-  const int code = first.judgement.refuted || second.judgement.refuted ? kNo : kYes;
+  const int code = in_doubt ? kNo : kYes;
   if (arguments.json()) {
     print(Json::object()
               .set("order", name(found.order))

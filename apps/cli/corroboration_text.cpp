@@ -37,9 +37,11 @@ void print_neighbours(const VerifiedRecord& record, const Roster& roster) {
     return print_row("Receipts", "none came with the record, so its time is the issuer's word");
   }
   print_row("Receipts", describe_devices(roster, said.holders));
-  if (!is_vouched_for(record))
+  if (!said.vouched)
     print_row("Witnesses",
-              "fewer than two vouch for all of it, so any line below may be one neighbour's word");
+              said.vouching.size() > 1
+                  ? "no survey in its roster puts two of them together, so the lines below are their word"
+                  : "fewer than two vouch for all of it, so any line below may be one neighbour's word");
   const Answer& stated = record.stamp().answer;
   print_bounds("Interval", stated.interval, said.bounds.interval, false);
   print_bounds("Group interval", stated.group_interval, said.bounds.group_interval, false);
@@ -53,8 +55,6 @@ void print_neighbours(const VerifiedRecord& record, const Roster& roster) {
 }
 
 }  // namespace
-
-bool is_vouched_for(const VerifiedRecord& record) { return record.corroboration.vouching.size() > 1; }
 
 void print_label_and_place(const VerifiedRecord& record, const Exhibits& exhibits) {
   if (!record.stamp().label.empty()) print_row("Label", record.stamp().label);
@@ -82,7 +82,7 @@ Json with_neighbours(Json json, const VerifiedRecord& record, const Exhibits& ex
   return json.set("label", record.stamp().label)
       .set("device_name", exhibits.roster()->entry(record.entry.log.device).value_or(RosterEntry{}).name)
       .set("place", exhibits.place(record))
-      .set("issuers_word", !is_vouched_for(record))
+      .set("issuers_word", !said.vouched)
       .set("neighbours", neighbours);
 }
 

@@ -7,9 +7,6 @@
 
 namespace meshtime::cli {
 
-/// Whether two neighbours bear out the stamp's time.
-bool is_vouched_for(const VerifiedRecord& record);
-
 void print_label_and_place(const VerifiedRecord& record, const Exhibits& exhibits);
 /// The stamp's own bounds, then the neighbours', under a heading each.
 void print_both_bounds(const VerifiedRecord& record, const Roster& roster);

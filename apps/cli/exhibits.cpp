@@ -115,13 +115,10 @@ VerifiedRecord Exhibits::verify(const std::string& name,
   for (const std::string& more : receipt_files) std::ranges::for_each(read_receipts(more), add);
   if (archive_)
     archive_->volume(entry.log.device).walk({entry.log, entry.seq, entry.seq + 1}, {.on_receipt = add});
-  std::erase_if(receipts,
-                [&](const Receipt& each) { return judge_ && judge_->flags().oversteps(each, entry); });
-  VerifiedRecord record =
-      Verifier(roster_).verify(file.bytes, receipts, judge_ && judge_->custody().predates_revocation(entry));
-  // An archive keeps such a record, in doubt.
-  if (!judge_ && may_follow_revocation(entry, receipts, *roster_))
-    throw NotProven(std::string(kMayFollowRevocation) + ". Give its receipts, or --archive");
+  VerifiedRecord record = Verifier(roster_).verify(file.bytes, receipts);
+  if (judge_ && judge_->covers().stands(entry)) record.disowned = false;
+  if (const auto proof = record.disowned && !id ? read_cover_beside(name) : std::nullopt)
+    record.disowned = !proves_cover(*proof, entry.log, entry.seq, record.hash, *roster_);
   return record;
 }
 
@@ -137,7 +134,7 @@ VerifiedRecord Exhibits::open(const std::string& name) const {
 }
 
 inquiry::Judgement Exhibits::judge(const VerifiedRecord& record) const {
-  inquiry::Judgement judgement = judge_ ? judge_->on(record) : inquiry::Judgement{record.caution};
+  inquiry::Judgement judgement = judge_ ? judge_->on(record) : inquiry::Dossier({}).on(record.id(), record);
   if (!judge_) {
     const std::string dispute = record.corroboration.dispute(*roster_);
     judgement.add(dispute, !dispute.empty());

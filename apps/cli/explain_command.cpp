@@ -53,7 +53,7 @@ int explain(const Arguments& arguments) {
   add_assumptions(account, record.entry.terms);
   const Json reconciled = add_notes(account, record, exhibits, judgement);
   const std::string id = to_string(record.id());
-  const int code = judgement.refuted ? kNo : kYes;
+  const int code = judgement.in_doubt ? kNo : kYes;
   if (arguments.json()) {
     Json assumptions = Json::array();
     for (const std::string& assumption : account.assumptions) assumptions.push(assumption);
@@ -69,7 +69,9 @@ int explain(const Arguments& arguments) {
     return code;
   }
   print_row("Stamp", fmt::format("{}, by {}; {}", id, exhibits.describe(record.entry.log.device),
-                                 judgement.refuted ? "the archive refutes it" : "it verifies"));
+                                 judgement.refuted    ? "the archive refutes it"
+                                 : judgement.in_doubt ? "it is in doubt"
+                                                      : "it verifies"));
   print_label_and_place(record, exhibits);
   exhibits.print_judgement(judgement);
   print_both_bounds(record, *exhibits.roster());

@@ -51,4 +51,15 @@ void save_receipts(const fs::path& record_file, ByteView record, ByteView fetche
   publish_file(receipts_beside(record_file), encode_receipts(receipts), Publish::replace);
 }
 
+fs::path cover_beside(const fs::path& record) { return fs::path(record).concat(".cover"); }
+
+std::optional<CoverProof> read_cover_beside(const fs::path& record) {
+  std::error_code error;
+  const fs::path file = cover_beside(fs::weakly_canonical(record, error));
+  if (error || !fs::exists(file, error)) return std::nullopt;
+  auto proof = decode_cover_proof(map_file(file, kMaxRecordBytes).bytes);
+  if (!proof) throw BadInput(fmt::format("{} is damaged: export the record again", file.string()));
+  return proof;
+}
+
 }  // namespace meshtime::cli

@@ -1,10 +1,11 @@
-// The file of receipts that lies beside a record.
+// The files that lie beside a record: its receipts, and the proof of any cover.
 #pragma once
 
 #include <filesystem>
 #include <vector>
 
 #include "device/record/receipt.h"
+#include "verify/cover.h"
 
 namespace meshtime::cli {
 
@@ -18,5 +19,10 @@ std::vector<Receipt> read_receipts_beside(const std::filesystem::path& record);
 
 /// Writes `fetched` beside the record, keeping any receipts that are already there for the same entry.
 void save_receipts(const std::filesystem::path& record_file, ByteView record, ByteView fetched);
+
+/// RECORD.cover
+std::filesystem::path cover_beside(const std::filesystem::path& record);
+/// Absent if there is no such file. Throws BadInput if it is damaged.
+std::optional<CoverProof> read_cover_beside(const std::filesystem::path& record);
 
 }  // namespace meshtime::cli

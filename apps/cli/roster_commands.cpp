@@ -19,6 +19,8 @@ void add_roster_commands(Commands& commands) {
   add_roster_detail_commands(commands);
   add_roster_device_commands(commands);
   add_roster_update_commands(commands);
+  add_roster_key_commands(commands);
+  add_roster_survey_command(commands);
   add_roster_seat_commands(commands);
   add_roster_show_command(commands);
 }
@@ -40,6 +42,14 @@ TrueTime checked_date(const Arguments& arguments, const Mine& mine) try {
 } catch (const std::runtime_error& error) {
   warn(fmt::format("no device checks the roster or the clock: {}", error.what()));
   return calendar_now();
+}
+
+void require_not_behind(const Roster& own, const Roster& archived) {
+  if (archived.version() <= own.version()) return;
+  throw NotProven(
+      fmt::format("the archive holds roster version {}, and the authority's folder only {}: first copy the "
+                  "archive's roster into that folder",
+                  archived.version(), own.version()));
 }
 
 Parameter date_parameter() {
@@ -72,6 +82,19 @@ std::vector<DeviceId> named_devices(const Arguments& arguments, const std::strin
                                     const Roster& roster) {
   std::vector<DeviceId> devices;
   for (const std::string& text : arguments.list(parameter)) devices.push_back(resolve_device(roster, text));
+  return devices;
+}
+
+std::vector<DeviceId> named_devices_even_if_ended(const Arguments& arguments, const Roster& roster) {
+  std::multimap<std::string, DeviceId> by_name;
+  for (DeviceId device = 0; device < roster.size(); ++device)
+    by_name.emplace(roster.entry(device).value_or(RosterEntry{}).name, device);
+  std::vector<DeviceId> devices;
+  for (const std::string& text : arguments.list("DEVICE")) {
+    const bool is_one_name =
+        by_name.count(text) == 1 && text.find_first_not_of("0123456789") != std::string::npos;
+    devices.push_back(is_one_name ? by_name.find(text)->second : resolve_device(roster, text));
+  }
   return devices;
 }
 

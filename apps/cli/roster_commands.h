@@ -15,6 +15,8 @@ void add_roster_detail_commands(Commands& commands);
 void add_roster_update_commands(Commands& commands);
 /// For use on a device.
 void add_roster_device_commands(Commands& commands);
+void add_roster_key_commands(Commands& commands);
+void add_roster_survey_command(Commands& commands);
 void add_roster_seat_commands(Commands& commands);
 void add_roster_show_command(Commands& commands);
 
@@ -24,6 +26,9 @@ TrueTime calendar_now();
 /// That, moved into the running device's bounds on true time, for an update that needs no device. Throws if
 /// the device shows that the update would give the mine two histories.
 TrueTime checked_date(const Arguments& arguments, const Mine& mine);
+/// Throws if an archive holds a later roster than the authority's, as an update would then start a second
+/// history.
+void require_not_behind(const Roster& own, const Roster& archived);
 /// `--date` if it is given, else this host's calendar.
 TrueTime stated_date(const Arguments& arguments);
 /// A time that has come, if the parameter is given.
@@ -34,6 +39,8 @@ Parameter alive_parameter();
 /// The devices that a parameter names.
 std::vector<DeviceId> named_devices(const Arguments& arguments, const std::string& parameter,
                                     const Roster& roster);
+/// The same for DEVICE, where a name that no device in service has may be that of one which was shut out.
+std::vector<DeviceId> named_devices_even_if_ended(const Arguments& arguments, const Roster& roster);
 CalendarKind parse_calendar(const std::string& word);
 Nanos calendar_tick_from(const Arguments& arguments, const std::string& parameter);
 

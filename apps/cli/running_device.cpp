@@ -7,7 +7,6 @@
 
 #include "common/base/error.h"
 #include "host/provision/folder.h"
-#include "key_dates.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -101,9 +100,10 @@ CensusReport RunningDevice::census(const Mine& mine, TrueTime now) {
 
 Answer RunningDevice::now() { return call<Answer>(ipc::Now{}); }
 
-TrueTime RunningDevice::correct(TrueTime time) { return Moment{now(), time}.corrected(); }
-
-bool RunningDevice::reads_other_dates() const { return ipc::is_after_0_3(folder_, kPatience); }
+TrueTime RunningDevice::correct(TrueTime time) {
+  const auto proven = now().true_interval;
+  return proven ? std::clamp(time, proven->earliest, proven->latest) : time;
+}
 
 Bytes RunningDevice::stamp(const Digest& digest) {
   return call<ipc::Stamped>(ipc::Stamp{{{.digest = digest, .label = "roster seats"}}}).record;

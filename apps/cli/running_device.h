@@ -27,8 +27,6 @@ class RunningDevice {
   [[nodiscard]] Answer now();
   /// `time`, moved into its bounds on true time if it has any.
   [[nodiscard]] TrueTime correct(TrueTime time);
-  /// Whether it takes an update that has `OtherDates`.
-  [[nodiscard]] bool reads_other_dates() const;
   /// A fresh record, or nothing if it cannot stamp just now.
   Bytes stamp(const Digest& digest);
 

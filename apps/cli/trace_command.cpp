@@ -105,7 +105,7 @@ int run_trace(const Arguments& arguments) {
     exhibits.print_judgement(judgement);
     for (const Strand& strand : strands) print_strand(strand, exhibits);
   }
-  return verdict == TraceVerdict::traced && !judgement.refuted ? kYes : kNo;
+  return verdict == TraceVerdict::traced && !judgement.in_doubt ? kYes : kNo;
 }
 
 }  // namespace

@@ -12,16 +12,19 @@ namespace {
 
 std::string headline(const VerifiedRecord& record, const inquiry::Judgement& judgement) {
   const Answer& answer = record.stamp().answer;
-  if (judgement.in_doubt) return "VERIFIED, BUT IN DOUBT: the signatures hold, yet the time may be false";
+  if (judgement.in_doubt) return "IN DOUBT: the signatures hold, yet the record may be false";
   if (!judgement.caution.empty())
     return "VERIFIED, WITH A CAUTION: the signatures hold and the evidence gives exactly this bound";
   if (!answer.interval && !answer.group_interval && !answer.true_interval)
     return "VERIFIED: the signature holds, but the device had no mesh time to give";
   if (const std::string late = record.corroboration.lateness(); !late.empty())
     return "VERIFIED: the signatures hold and the evidence gives exactly this bound, but " + late;
-  if (is_vouched_for(record))
+  if (record.corroboration.vouched)
     return "VERIFIED: the signatures hold, the evidence gives exactly this bound, and neighbours vouch for "
            "it";
+  if (record.corroboration.vouching.size() > 1)
+    return "VERIFIED: the signatures hold and the evidence gives exactly this bound, but it is the issuer's "
+           "word, as no survey shows that its witnesses were neighbours";
   if (!record.corroboration.vouching.empty())
     return "VERIFIED: the signatures hold and the evidence gives exactly this bound, but only one neighbour "
            "vouches for it";
@@ -33,14 +36,15 @@ std::string headline(const VerifiedRecord& record, const inquiry::Judgement& jud
                "issuer's word";
 }
 
-void show(const VerifiedRecord& record, const Exhibits& exhibits, const Arguments& arguments) {
+int show(const VerifiedRecord& record, const Exhibits& exhibits, const Arguments& arguments) {
   const Stamp& stamp = record.stamp();
   const Terms& terms = record.entry.terms;
   const inquiry::Judgement judgement = exhibits.judge(record);
   if (judgement.refuted) throw NotProven(judgement.caution);
+  const int code = judgement.in_doubt ? kNo : kYes;
   if (arguments.json()) {
     const Json json = to_json(stamp.answer)
-                          .set("verified", true)
+                          .set("verified", !judgement.in_doubt)
                           .set("id", to_string(record.id()))
                           .set("device", record.entry.log.device)
                           .set("digest", to_hex(stamp.digest))
@@ -48,10 +52,15 @@ void show(const VerifiedRecord& record, const Exhibits& exhibits, const Argument
                           .set("authority", to_hex(terms.authority))
                           .set("roster_version", terms.roster_version)
                           .set("roster_digest", terms.binding ? Json(to_hex(terms.binding->digest)) : Json());
-    return print(with_neighbours(exhibits.with_judgement(json, judgement), record, exhibits));
+    print(with_neighbours(exhibits.with_judgement(json, judgement), record, exhibits));
+    return code;
   }
   print_line(headline(record, judgement));
   exhibits.print_judgement(judgement);
+  if (record.disowned && !arguments.has("--archive"))
+    print_row(
+        "Cover",
+        "if the authority has signed one, give --archive, or `meshtime export` the record with its proof");
   print_row("Stamp",
             fmt::format("{}, by {}", to_string(record.id()), exhibits.describe(record.entry.log.device)));
   print_label_and_place(record, exhibits);
@@ -61,11 +70,10 @@ void show(const VerifiedRecord& record, const Exhibits& exhibits, const Argument
             fmt::format("{}, roster version {}{}", to_hex(terms.authority), terms.roster_version,
                         terms.binding ? "" : " (this old record does not bind the roster's names)"));
   print_both_bounds(record, *exhibits.roster());
-  if (!arguments.has("--archive") && !record.corroboration.holders.empty())
-    print_row("Nearness", "not checked that these devices were its neighbours: give --archive");
+  return code;
 }
 
-void check(const Arguments& arguments) {
+int check(const Arguments& arguments) {
   const Exhibits exhibits(arguments);
   std::optional<Digest> event;
   if (arguments.has("--event")) event = digest_file(arguments.text("--event"));
@@ -74,17 +82,14 @@ void check(const Arguments& arguments) {
     throw NotProven(fmt::format("the record is sound, but {} is not the event that it stamps",
                                 arguments.text("--event")));
   }
-  show(record, exhibits, arguments);
+  return show(record, exhibits, arguments);
 }
 
 int verify(const Arguments& arguments) {
   try {
-    check(arguments);
-    return kYes;
+    return check(arguments);
   } catch (const NotProven& failure) {
-    std::string why = failure.what();
-    if (!arguments.has("--archive") && dynamic_cast<const Contradicted*>(&failure) != nullptr)
-      why += ". That shows it false only if they were near its issuer, which --archive checks";
+    const std::string why = failure.what();
     if (arguments.json()) {
       print(Json::object().set("verified", false).set("error", why).set("exit_code", kNo));
     } else {

@@ -4,9 +4,11 @@
 #include <cmath>
 #include <numeric>
 
+#include "common/base/error.h"
 #include "device/roster/builder.h"
 #include "lab/world/chance.h"
 #include "lab/world/feed.h"
+#include "lab/world/mine.h"
 #include "lab/world/power.h"
 #include "lab/world/radio.h"
 
@@ -66,7 +68,17 @@ MineRules Cast::rules() const {
 }
 
 RosterPtr Cast::roster(const Scheme& scheme) const {
-  return open_roster(build_roster(authority(scheme), rules(), entries(scheme), scheme, kSealed), scheme);
+  const RosterPtr founded =
+      open_roster(build_roster(authority(scheme), rules(), entries(scheme), scheme, kSealed), scheme);
+  const Mine mine(*scenario_);
+  std::map<DeviceId, std::set<DeviceId>> links;
+  for (DeviceNumber device = 0; device < scenario_->layout.fixed_devices(); ++device) {
+    for (const Nearby& other : mine.neighbourhood(device)) {
+      if (other.device != device && links[id_of(device)].size() < kMaxLinks)
+        links[id_of(device)].insert(id_of(other.device));
+    }
+  }
+  return links.empty() ? founded : RosterAuthority(authority(scheme), kSealed).survey(*founded, links);
 }
 
 std::vector<DeviceNumber> Cast::voters(const Roster& roster) const {
@@ -109,8 +121,11 @@ RosterPtr Cast::change_keys(const Roster& roster, const Happening& event, std::v
 
 Bytes updates_of(const Roster& roster) {
   Writer updates;
-  for (std::uint32_t version = 2; version <= roster.version(); ++version)
-    updates.raw(roster.section(version));
+  for (std::uint32_t version = 2; version <= roster.version(); ++version) {
+    Reader section(roster.section(version));
+    if (roster_format::read_update(section).or_throw<BadInput>().effective != kSealed)
+      updates.raw(roster.section(version));
+  }
   return updates.take();
 }
 

@@ -30,6 +30,7 @@ class Cast {
   /// What the roster holds, in its order.
   [[nodiscard]] std::vector<RosterEntry> entries(const Scheme& scheme) const;
   [[nodiscard]] MineRules rules() const;
+  /// The roster that devices start on: sealed, and then surveyed with every link between fixed devices.
   [[nodiscard]] RosterPtr roster(const Scheme& scheme) const;
   [[nodiscard]] std::vector<DeviceNumber> voters(const Roster& roster) const;
   /// The roster after the authority has begun an era at `at`, with voters from the devices `reached`. Null if
@@ -49,7 +50,7 @@ class Cast {
   std::vector<DeviceNumber> numbers_;
 };
 
-/// Every update since the roster was sealed, laid end to end.
+/// Every update since the roster was sealed and surveyed, laid end to end.
 Bytes updates_of(const Roster& roster);
 
 /// The last version in which the device was not revoked. What it stamped before it heard the news is refused

@@ -37,11 +37,15 @@ class BlockCheck {
 
  private:
   void take(const Entry& entry) {
-    if (is_anchored(entry)) anchored_.insert(entry.seq);
     Finding finding{entry.log, entry.seq, entry.seq};
     try {
-      if (std::string caution = judge_.check_entry(verifier_, entry).caution; !caution.empty())
-        keys_.add({entry.log, entry.seq, entry.seq, std::nullopt, FindingKind::key, std::move(caution)});
+      const SignatureCheck checked = judge_.check_entry(verifier_, entry);
+      const bool doubt = checked.disowned && !entry.stamps.empty();
+      if (checked.disowned || !checked.caution.empty()) {
+        keys_.add({entry.log, entry.seq, entry.seq, std::nullopt,
+                   doubt ? FindingKind::disowned : FindingKind::key,
+                   checked.disowned ? describe_disowned(entry.log.device) : checked.caution});
+      }
     } catch (const NotProven& failure) {
       finding.detail = failure.what();
       return report_(finding);
@@ -60,10 +64,7 @@ class BlockCheck {
   }
 
   void take(const Receipt& receipt) {
-    if (const auto misdated = judge_receipt(receipt, roster_, anchored_.contains(receipt.seq))) {
-      if (!misdated->empty())
-        keys_.add({receipt.log, receipt.seq, receipt.seq, std::nullopt, FindingKind::key,
-                   "a receipt for it: " + *misdated});
+    if (verify_receipt(receipt, roster_)) {
       ++counts_.receipts;
       return;
     }
@@ -78,7 +79,6 @@ class BlockCheck {
   AuditCounts& counts_;
   const Report& report_;
   Runs keys_;
-  std::set<Seq> anchored_;
 };
 
 /// Longest first, so that the threads finish together.

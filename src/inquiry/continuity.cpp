@@ -11,7 +11,6 @@
 #include "inquiry/starts.h"
 #include "inquiry/suspicion.h"
 #include "inquiry/trail_book.h"
-#include "verify/standing.h"
 #include "verify/verify.h"
 
 namespace meshtime::inquiry {
@@ -83,8 +82,7 @@ class LogCheck {
         log_(log),
         ending_(shared.endings[log]),
         dating_(roster_, log, shared.counters.of(log.boot), allowed_delay, shared.report),
-        suspicion_(shared.flags, shared.counters, shared.report),
-        unplaced_(shared.report) {}
+        suspicion_(shared.flags, shared.counters, shared.report) {}
 
   void run() {
     for (const Checkpoint& checkpoint : checkpoints_of(volume_, log_)) {
@@ -96,7 +94,6 @@ class LogCheck {
     volume_.blocks(log_, [&](const LogSpan& block) { take_block(block); });
     dating_.finish();
     suspicion_.finish();
-    unplaced_.flush();
   }
 
  private:
@@ -123,7 +120,7 @@ class LogCheck {
     for (auto& [seq, held] : places) {
       if (!held.entries.empty()) take_place(seq, held);
       for (const Receipt& receipt : held.receipts) {
-        if (held.entries.empty() && may_testify(receipt, false))
+        if (held.entries.empty() && verify_receipt(receipt, roster_))
           ending_.attest(seq + 1, "the receipt of " + describe_device(roster_, receipt.holder));
       }
     }
@@ -137,8 +134,6 @@ class LogCheck {
   }
 
   void take_place(Seq seq, Held& held) {
-    std::erase_if(held.receipts,
-                  [&](const Receipt& each) { return shared_.flags.oversteps(each, held.entries[0]); });
     const bool next = seq == ending_.held;
     const auto stated = dated_span(held.entries[0], shared_.flags.is_astray());
     if (!next && !may_start_at(held.entries[0])) {
@@ -168,8 +163,6 @@ class LogCheck {
     check_root(entry, hashes[0]);
     dating_.take(entry, linked, both_genuine);
     check_receipts(held, hashes);
-    if (may_follow_revocation(entry, held.receipts, roster_) && !shared_.custody.predates_revocation(entry))
-      unplaced_.add({log_, seq, seq, std::nullopt, FindingKind::disputed, kMayFollowRevocation});
     for (const Entry& each : held.entries) {
       suspicion_.take(each, held.receipts);
       shared_.starts.take(each);
@@ -193,32 +186,17 @@ class LogCheck {
     if (roots_.contains(tree_.size())) checked_ = tree_.size();
   }
 
-  /// The date of an update is the authority's word, so it cannot silence a witness after a seal.
-  [[nodiscard]] bool may_testify(const Receipt& receipt, bool anchored) const {
-    return judge_receipt(receipt, roster_, anchored) == "" ||
-           shared_.custody.counted_when_sealed(receipt, anchored);
-  }
-
-  /// A thief can give a receipt any date.
-  [[nodiscard]] bool may_be_a_thiefs(const Receipt& receipt) const {
-    return revoked_by(roster_, receipt.holder, TrueTime::never()) &&
-           !shared_.custody.predates_revocation(receipt);
-  }
-
   /// The other half of the audit reports a receipt whose signature is bad.
   void check_receipts(Held& held, const std::vector<Digest>& hashes) {
     const Entry& entry = held.entries[0];
-    std::set<DeviceId> others;
-    std::set<DeviceId> trusted;
-    for (const Receipt& receipt : held.receipts) {
-      if (std::count(hashes.begin(), hashes.end(), receipt.hash) > 0) continue;
-      if (!may_testify(receipt, is_anchored(entry)) || !shared_.genuine(entry)) continue;
-      others.insert(receipt.holder);
-      if (!may_be_a_thiefs(receipt)) trusted.insert(receipt.holder);
-    }
-    if (!others.empty()) {
-      const bool proven = trusted.size() > static_cast<std::size_t>(roster_.rules().tolerated_faults);
-      shared_.find(log_, entry.seq, entry.seq, proven ? FindingKind::rewritten : FindingKind::disputed,
+    std::vector<Receipt> strays;
+    std::ranges::copy_if(held.receipts, std::back_inserter(strays), [&](const Receipt& each) {
+      return std::ranges::count(hashes, each.hash) == 0 && verify_receipt(each, roster_);
+    });
+    const bool denied = !strays.empty() && !entry.stamps.empty() && shared_.genuine(entry);
+    const Corroboration heard = denied ? corroborate(entry, 0, hashes[0], strays, roster_) : Corroboration();
+    if (const auto& others = heard.contradicting; !others.empty()) {
+      shared_.find(log_, entry.seq, entry.seq, heard.refuted ? FindingKind::rewritten : FindingKind::disputed,
                    fmt::format("{} of its neighbours, first {}, signed for another entry in this place",
                                others.size(), describe_device(roster_, *others.begin())));
     }
@@ -229,17 +207,14 @@ class LogCheck {
 
   void check_time(Held& held, std::size_t index, const Digest& hash) {
     const Entry& entry = held.entries[0];
-    if (corroborate(entry, index, hash, held.receipts).contradicting.empty() || !shared_.genuine(entry))
+    if (corroborate(entry, index, hash, held.receipts, roster_).contradicting.empty() ||
+        !shared_.genuine(entry))
       return;
-    std::erase_if(held.receipts, [&](const Receipt& each) { return !may_testify(each, is_anchored(entry)); });
-    Corroboration found = corroborate(entry, index, hash, held.receipts);
+    std::erase_if(held.receipts, [&](const Receipt& each) { return !verify_receipt(each, roster_); });
+    Corroboration found = corroborate(entry, index, hash, held.receipts, roster_);
     if (found.contradicting.empty() || shared_.flags.dismisses(found, entry)) return;
-    for (const Receipt& receipt : held.receipts) {
-      if (found.contradicting.contains(receipt.holder) && may_be_a_thiefs(receipt))
-        found.revoked.insert(receipt.holder);
-    }
     const FindingKind fault = found.postdated ? FindingKind::postdated : FindingKind::contradicted;
-    shared_.report({log_, entry.seq, entry.seq, index, found.refutes() ? fault : FindingKind::disputed,
+    shared_.report({log_, entry.seq, entry.seq, index, found.refuted ? fault : FindingKind::disputed,
                     found.dispute(roster_)});
   }
 
@@ -250,7 +225,6 @@ class LogCheck {
   Ending& ending_;
   Dating dating_;
   Suspicion suspicion_;
-  Runs unplaced_;
   std::multimap<Seq, Digest> roots_;
   MerkleTree tree_;
   Seq checked_ = 0;    ///< The size of the last checkpoint that held.

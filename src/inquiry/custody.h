@@ -16,12 +16,6 @@ class Custody {
   /// The roster, the sources and the countersignatures.
   void check_whole(const Report& report) const;
   void check_device(DeviceId device, const Report& report) const;
-  /// Whether its issuer was revoked, and a root from before that update covers it.
-  [[nodiscard]] bool predates_revocation(const Entry& entry) const;
-  /// The same for a receipt and its holder.
-  [[nodiscard]] bool predates_revocation(const Receipt& receipt) const;
-  /// Whether a seal covers it, and it counted by the roster of that time.
-  [[nodiscard]] bool counted_when_sealed(const Receipt& receipt, bool anchored) const;
   /// Whether the archive holds the entry with this digest, or an excerpt proves that its root does.
   [[nodiscard]] bool covers(const StampId& id, const Digest& item) const;
   /// What was read from the device's own disk. Nobody signs that, so while the sources are as they were
@@ -31,10 +25,6 @@ class Custody {
   [[nodiscard]] std::set<DeviceId> devices() const;
 
  private:
-  /// Whether a seal whose manifest `counts` covers the receipt.
-  [[nodiscard]] bool is_sealed(const Receipt& receipt,
-                               const std::function<bool(const Manifest&)>& counts) const;
-  void report_spared(DeviceId device, const Report& report) const;
   void report_unwitnessing(DeviceId device, const std::vector<Summary>& sealed,
                            const std::vector<Summary>& gone, const Report& report) const;
   void check_proof(const Cut& cut, DeviceId device, const Report& report) const;
@@ -42,8 +32,6 @@ class Custody {
   const Archive& archive_;
   std::vector<Seal> seals_;
   std::vector<std::size_t> current_;  ///< The seals that have all of the archive's sources.
-  /// For each revoked device, the items that were sealed before it was, and the root of each.
-  std::map<DeviceId, std::map<Digest, std::size_t>> spared_;
 };
 
 }  // namespace meshtime::inquiry

@@ -15,13 +15,6 @@ constexpr std::size_t kMaxUndated = 65'536;
 /// However busy the air, a stamp waits no longer than this for its copies.
 constexpr Nanos kLongestCopying = 20 * kSecond;
 
-/// The other half of the audit checks every signature. Here one matters only if its key came or went.
-bool key_could_sign(const Receipt& receipt, const Roster& roster, bool anchored) {
-  const auto dated = [](const KeyTerm& term) { return term.began || term.ended; };
-  return std::ranges::none_of(roster.keys(receipt.holder), dated) ||
-         judge_receipt(receipt, roster, anchored) == "";
-}
-
 }  // namespace
 
 Dating::Dating(const Roster& roster, const LogId& log, const Stretches& counter, Nanos allowed,
@@ -53,7 +46,7 @@ void Dating::take(const Entry& entry, bool linked, const std::function<bool()>& 
   if (entry.stamps.empty()) return;
   first_ = entry.stamps[0].answer.counter;
   Undated undated{.seq = entry.seq, .reading = *first_};
-  anchored_ = is_anchored(entry);
+  named_ = named_roster(entry, roster_);
   const std::optional<Answer> newest_before = newest_;
   for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
     const Answer& answer = entry.stamps[index].answer;
@@ -78,7 +71,7 @@ void Dating::take(const Entry& entry, bool linked, const std::function<bool()>& 
 void Dating::take(const std::vector<Receipt>& receipts) {
   if (receipts.empty() || undated_.empty()) return;
   for (const Receipt& receipt : receipts) {
-    if (!key_could_sign(receipt, roster_, anchored_)) continue;
+    if (!named_ || !is_by_known_key(receipt, *named_, roster_)) continue;
     for (Undated& entry : undated_) hear(receipt, entry);
   }
   // One witness may be in league with the issuer.

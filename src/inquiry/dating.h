@@ -49,7 +49,7 @@ class Dating {
   Runs runs_;
   std::deque<Undated> undated_;
   std::optional<Answer> newest_;  ///< That of the greatest reading in the entries so far.
-  bool anchored_ = false;         ///< Of the last entry.
+  RosterPtr named_;               ///< By the last entry.
   std::optional<Counter> first_;  ///< The first reading in the last entry, from which its receipts count.
 };
 

@@ -87,17 +87,14 @@ class DeviceEvents {
       try {
         if (!signature) {
           signature = judge_.check_entry(verifier_, entry);
-          std::erase_if(receipts, [&](const Receipt& each) {
-            return judge_receipt(each, roster, is_anchored(entry)) != "" ||
-                   judge_.flags().oversteps(each, entry);
-          });
+          std::erase_if(receipts, [&](const Receipt& each) { return !verify_receipt(each, roster); });
         }
         verifier_.check_stamp(entry, index);
         event.timing.witnessing =
-            witnessing_of(stamp.answer, corroborate(entry, index, signature->hash, receipts));
+            witnessing_of(stamp.answer, corroborate(entry, index, signature->hash, receipts, roster));
         event.place = whereabouts_.of(entry, event.timing.likely());
         of_notes.add(whereabouts_.caution(entry, event.timing.likely()), false);
-        add(std::move(event), signature->caution, of_notes);
+        add(std::move(event), *signature, of_notes);
       } catch (const NotProven& failure) {
         found_.missing.push_back(
             {entry.log, entry.seq, entry.seq, index, FindingKind::damaged, failure.what()});
@@ -109,12 +106,12 @@ class DeviceEvents {
     return archive_.cut() != nullptr && archive_.cut()->manifest.is_timeless(answer);
   }
 
-  void add(Event event, const std::string& caution, const Judgement& of_notes) {
+  void add(Event event, const SignatureCheck& signature, const Judgement& of_notes) {
     if (total_++ >= query_.most) {
       throw BadInput(fmt::format("that is more than {} events: choose fewer with --from, --to or --devices",
                                  query_.most));
     }
-    Judgement judgement = dossier_.on(event.id, caution);
+    Judgement judgement = dossier_.on(event.id, signature);
     judgement.add(of_notes.caution, false);
     event.timing.in_doubt = judgement.in_doubt;
     event.caution = std::move(judgement.caution);

@@ -42,7 +42,10 @@ class Cutter {
   }
 
   /// Returns how many records it copied.
-  std::uint64_t copy(VolumeWriter& excerpt) {
+  std::uint64_t copy(const CoverBook& covers, VolumeWriter& excerpt) {
+    const auto prove_cover = [&](const LogSpan& span) {
+      for (const Row& row : covers.proof_rows(span)) excerpt.put(row);
+    };
     std::uint64_t records = 0;
     for (const LogSpan& span : spans_) {
       std::optional<Seq> last;
@@ -56,6 +59,7 @@ class Cutter {
         held_.insert(summary_of(receipt, {}).digest);
       };
       volume_.walk(span, {.on_entry = copy_entry, .on_receipt = copy_receipt});
+      prove_cover(span);
     }
     volume_.scan(device_key(Table::checkpoints, device_), [&](const Row& row) {
       if (held_.contains(summary_of(row).digest)) excerpt.put(row);
@@ -63,7 +67,10 @@ class Cutter {
     for (const OpenNote& note : notes_.notes()) {
       if (records == 0) break;
       excerpt.put(excerpt_note(device_, note.bytes));
-      for (const LandmarkEntry& origin : note.origins) held_.insert(origin.item);
+      for (const LandmarkEntry& origin : note.origins) {
+        held_.insert(origin.item);
+        prove_cover({origin.id.log, origin.id.seq, origin.id.seq + 1});
+      }
     }
     return records;
   }
@@ -98,12 +105,21 @@ class Cutter {
   std::uint64_t overlooked_ = 0;
 };
 
+/// Earlier releases took any two witnesses for neighbours, and any accuser at its word, so they gave some
+/// findings a graver kind.
+bool is_same_kind(const Manifest& manifest, FindingKind sealed, FindingKind found) {
+  using enum FindingKind;
+  const bool refutes = sealed == rewritten || sealed == postdated || sealed == contradicted;
+  return sealed == found || (manifest.version < 3 &&
+                             ((found == disputed && refutes) || (found == accused && sealed == flagged)));
+}
+
 /// Whether a manifest tells of all that the finding does, in whatever words.
 bool owns_up_to(const Manifest& manifest, const Finding& finding) {
   const auto share = manifest.shares.find(finding.log.device);
   if (share == manifest.shares.end()) return false;
   return names_every_place(share->second.findings, finding, [&](const Finding& each) {
-    return each.kind == finding.kind && (!each.stamp || each.stamp == finding.stamp) &&
+    return is_same_kind(manifest, each.kind, finding.kind) && (!each.stamp || each.stamp == finding.stamp) &&
            each.when.hull(finding.when) == each.when;
   });
 }
@@ -120,7 +136,8 @@ bool looked_for(const Manifest& manifest, FindingKind kind) {
 
 /// How a seal's manifest would mislead the reader of an excerpt, for whoever sealed the archive wrote it.
 /// Empty if it would not. `bearing` are the findings that show in the excerpt.
-std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::vector<Finding>& bearing) {
+std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::vector<Finding>& bearing,
+                         const Roster& roster) {
   for (const Finding& finding : bearing) {
     if (!owns_up_to(sealed, finding) && looked_for(sealed, finding.kind))
       return fmt::format("leaves out a finding ({}: {})", name(finding.kind), finding.subject());
@@ -135,14 +152,18 @@ std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::ve
     const Manifest::Share truth = found == fresh.manifest.shares.end() ? Manifest::Share() : found->second;
     for (const Finding& finding : share.findings) {
       const auto alike = [&](const Finding& each) {
-        return is_loss(finding.kind) ? is_loss(each.kind) : each.kind == finding.kind;
+        return is_loss(finding.kind) ? is_loss(each.kind) : is_same_kind(sealed, finding.kind, each.kind);
       };
+      // They also held a revoked key's entries against dates and seals.
+      const bool by_dates = finding.kind == FindingKind::key ||
+                            (finding.kind == FindingKind::disputed && is_revoked(roster, roster, device));
+      if (sealed.version < 3 && by_dates) continue;
       if (finding.kind <= FindingKind::key && !names_every_place(truth.findings, finding, alike))
         return fmt::format("has a finding with no evidence ({}: {})", name(finding.kind), finding.subject());
     }
     if (sealed.version > 1 ? share.timeless != truth.timeless : share.timeless > truth.timeless)
       return fmt::format("miscounts the stamps of device {} that have no time", device);
-    if (sealed.version > 1 && (share.unheeded != truth.unheeded || share.stretches != truth.stretches))
+    if (sealed.version > 1 && share.stretches != truth.stretches)
       return fmt::format("gives another account of the counter of device {}", device);
   }
   return {};
@@ -164,7 +185,8 @@ void adopt_seal(const Archive& archive, const Stocktake& stock, Rows& excerpt,
                           backing_of(finding, excerpt, *archive.roster()) == Backing::evidence;
       (beside ? added : owed).push_back(finding);
     }
-    if (const std::string objection = objection_to(*seal.manifest, fresh, owed); !objection.empty()) {
+    if (const std::string objection = objection_to(*seal.manifest, fresh, owed, *archive.roster());
+        !objection.empty()) {
       made.passed_over =
           fmt::format("the manifest of root {} {}", seal.folder.filename().string(), objection);
       continue;
@@ -186,7 +208,7 @@ bool names_any_of(const Finding& finding, const std::vector<LogSpan>& spans) {
 /// Whether a finding shows in the timeline of an excerpt that holds these spans.
 bool bears_on(const Finding& finding, const Selection& selection, const std::vector<LogSpan>& spans) {
   return selection.may_miss(finding) || (casts_doubt(finding.kind) && selection.has(finding.log.device)) ||
-         (finding.kind == FindingKind::unwitnessed && names_any_of(finding, spans));
+         (is_remark(finding.kind) && names_any_of(finding, spans));
 }
 
 }  // namespace
@@ -218,7 +240,7 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
                      const std::lock_guard lock(mutex);
                      spans[device] = chosen;
                      made.cut.overlooked += cutter.overlooked();
-                     made.records += cutter.copy(excerpt);
+                     made.records += cutter.copy(judge.covers(), excerpt);
                      proofs.push_back(cutter.proof(inventory.items));
                      early_proofs.push_back(cutter.proof(inventory.early_items));
                    });

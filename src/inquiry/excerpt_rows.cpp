@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "device/record/archive_rows.h"
+#include "inquiry/covers.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -22,7 +23,7 @@ void expect_logs(Rows& file, const Scheme& scheme, Expected& rows) {
     file.walk(span.log, {.on_entry = on_entry, .on_receipt = on_receipt});
 }
 
-Expected expected_rows(Rows& file, const Cut& cut, const Scheme& scheme) {
+Expected expected_rows(Rows& file, const Cut& cut, const Roster& roster) {
   Expected rows{{to_hex(table_key(kHeaderTable)), {}}, {to_hex(table_key(kCutTable)), {}}};
   if (cut.sealed || cut.manifest.version > 1) rows[to_hex(key_after(table_key(kCutTable)))];
   for (const auto& share : cut.manifest.shares) {
@@ -31,10 +32,13 @@ Expected expected_rows(Rows& file, const Cut& cut, const Scheme& scheme) {
     if (!share.second.items) continue;
     rows[to_hex(device_key(kProofTable, device))];
     file.scan(device_key(Table::checkpoints, device), [&](const Row& row) { rows[to_hex(row.key)]; });
+    file.scan(device_key(kCoverTable, device), [&](const Row& row) {
+      if (CoverBook::open_row(row, roster)) rows[to_hex(row.key)];
+    });
     file.scan(device_key(kNotesTable, device),
               [&](const Row& row) { rows[to_hex(excerpt_note(device, row.value).key)]; });
   }
-  expect_logs(file, scheme, rows);
+  expect_logs(file, roster.scheme(), rows);
   return rows;
 }
 
@@ -46,7 +50,7 @@ std::string problem_with_rows(const Archive& excerpt) {
   StoredRows file = excerpt.volume(0, StoreReader::Check::whole);
   const Cut* cut = excerpt.cut();
   if (cut == nullptr || !file.breakage().empty()) return file.breakage();
-  Expected expected = expected_rows(file, *cut, excerpt.roster()->scheme());
+  Expected expected = expected_rows(file, *cut, *excerpt.roster());
   std::vector<Bytes> damaged;
   KeyRange rest{.to = Bytes(kPastAllKeys, 0xFF), .limit = kPageRows};
   for (std::vector<Row> page = file.read(rest, damaged); !page.empty(); page = file.read(rest, damaged)) {

@@ -10,9 +10,9 @@ namespace meshtime::inquiry {
 
 std::string_view name(FindingKind kind) {
   constexpr std::array<std::string_view, kFindingKinds> kNames{
-      "damaged",   "gap",       "lost tail",    "unread",       "left out", "fork",     "rewritten",
-      "backdated", "postdated", "contradicted", "overlap",      "flagged",  "disputed", "unwitnessed",
-      "key",       "torn tail", "spoilt copy",  "missing disk", "uncovered"};
+      "damaged",   "gap",         "lost tail",    "unread",    "left out",    "fork",         "rewritten",
+      "backdated", "postdated",   "contradicted", "overlap",   "flagged",     "disowned",     "disputed",
+      "accused",   "unwitnessed", "key",          "torn tail", "spoilt copy", "missing disk", "uncovered"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 

@@ -26,21 +26,27 @@ enum class FindingKind : std::uint8_t {
   contradicted,  ///< Neighbours signed for another time at its counter reading.
   overlap,       ///< Two starts of one device ran at once.
   flagged,       ///< Its issuer was accused, at the time or just after.
-  disputed,      ///< One receipt contradicts it, so the issuer or that holder was faulty.
+  disowned,      ///< Its issuer was revoked, and no cover holds it, so a thief may have made it.
+  disputed,      ///< Receipts contradict it, so the issuer or their holders were faulty.
+  accused,       ///< Its issuer was accused, but another neighbour watched it and found no fault.
   unwitnessed,   ///< No neighbour's receipt dates it closely.
-  key,           ///< Signed with a key that has since been revoked, or was already retired.
+  key,           ///< Dated outside its key's term, or a revoked key has signed something against it.
   torn_tail,     ///< Unreadable, after the last entry that anybody vouches for.
   spoilt_copy,   ///< One copy or receipt was damaged, but the entry survives.
   missing_disk,  ///< The device's own disk is not here, so its log may have gone on.
   uncovered,     ///< The same for a start that the disk that is here does not cover.
 };
-inline constexpr std::size_t kFindingKinds = 19;
+inline constexpr std::size_t kFindingKinds = 21;
 
 constexpr bool is_fault(FindingKind kind) { return kind < FindingKind::flagged; }
 /// Something that existed is missing or damaged.
 constexpr bool is_loss(FindingKind kind) { return kind < FindingKind::fork; }
 /// The time of the stamps that it names may be false.
 constexpr bool casts_doubt(FindingKind kind) { return !is_loss(kind) && kind <= FindingKind::disputed; }
+/// A caution that is shown beside each stamp that it names.
+constexpr bool is_remark(FindingKind kind) {
+  return kind == FindingKind::accused || kind == FindingKind::unwitnessed;
+}
 constexpr bool is_blind_spot(FindingKind kind) { return kind >= FindingKind::missing_disk; }
 std::string_view name(FindingKind kind);
 

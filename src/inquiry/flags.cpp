@@ -39,15 +39,14 @@ bool is_far_from_true_time(const Entry& entry) {
 /// What all of one device's logs tell of others.
 struct Diary {
   std::vector<LoggedSpell> spells;
-  Nearness::Heard neighbours;
+  std::vector<Vigil> vigils;
   HeardReadings readings;
-  std::set<LogId> linked;
   MeshTime end;
   bool astray = false;
   std::size_t journals = 0;
 };
 
-Diary read_diary(const Archive& archive, const Custody& custody, DeviceId device) {
+Diary read_diary(const Archive& archive, const CoverBook& covers, DeviceId device) {
   Diary diary;
   StoredRows volume = archive.volume(device);
   const bool has_true_time = archive.roster()->has_anchors();
@@ -60,31 +59,33 @@ Diary read_diary(const Archive& archive, const Custody& custody, DeviceId device
       if (has_true_time && !diary.astray) volume.walk(span.log, {.on_entry = look, .on_receipt = hear});
       continue;
     }
-    JournalSpells journal(archive, custody);
+    JournalSpells journal(archive);
+    JournalVigils vigils(diary.vigils);
     volume.walk(span.log, {.on_entry = [&](const Entry& entry) {
                   journal.take(entry);
+                  if (covers.stands(entry)) vigils.take(entry);
                   look(entry);
                 }});
     journal.end_by_stamps(volume, {device, span.log.boot});
     std::ranges::move(journal.spells(), std::back_inserter(diary.spells));
-    for (const auto& [neighbour, starts] : journal.heard())
-      diary.neighbours[neighbour].insert(starts.begin(), starts.end());
+    vigils.finish();
     for (const auto& [start, readings] : journal.readings()) take_in(diary.readings, start, readings);
-    if (!journal.heard().empty()) diary.linked.insert({device, span.log.boot});
     diary.end = std::max(diary.end, journal.end());
     ++diary.journals;
   }
   return diary;
 }
 
-/// Destroyed devices are revoked too, so a revoked key's word counts if it was sealed in time; or else if it
-/// is from a start that another device heard, and from before the revocation reaches back to.
-bool is_discredited(const LoggedSpell& logged, const Nearness& nearness, const Roster& roster) {
-  const FlagSpell& spell = logged.spell;
-  if (logged.sealed || !revoked_by(roster, spell.accuser, TrueTime::never())) return false;
-  const auto truth = spell.began.find({Timescale::true_time});
-  return nearness.hearers(spell.accuser, logged.boot).empty() ||
-         (truth != spell.began.end() && revoked_by(roster, spell.accuser, TrueTime{truth->second.earliest}));
+std::set<DeviceId> accusers_in(const std::vector<const FlagSpell*>& spells) {
+  std::set<DeviceId> accusers;
+  for (const FlagSpell* spell : spells) accusers.insert(spell->accuser);
+  return accusers;
+}
+
+/// The manifest of an earlier release lists accusers that its whole archive showed to be far away.
+bool is_unheeded(const Cut* cut, DeviceId accuser, DeviceId accused) {
+  return cut != nullptr && cut->manifest.shares.contains(accused) &&
+         cut->manifest.shares.at(accused).unheeded.contains(accuser);
 }
 
 }  // namespace
@@ -108,35 +109,26 @@ Occasion occasion_in(const Course& course, BootId boot, Interval<Counter> readin
           !whole || readings.latest > whole->latest - kEnds};
 }
 
-FlagBook::FlagBook(const Archive& archive, const Custody& custody, std::size_t threads)
+FlagBook::FlagBook(const Archive& archive, const CoverBook& covers, std::size_t threads)
     : roster_(archive.roster()), excerpted_(archive.cut() != nullptr) {
   const std::vector<DeviceId> devices = archive.devices();
   std::map<DeviceId, Diary> diaries;
   for (const DeviceId device : devices) diaries[device];
   run_jobs(threads, devices.size(),
-           [&](std::size_t job) { diaries.at(devices[job]) = read_diary(archive, custody, devices[job]); });
-  if (const Cut* cut = archive.cut()) {
-    for (const auto& [device, share] : cut->manifest.shares) unheeded_[device] = share.unheeded;
-  }
-  for (auto& [device, diary] : diaries) {
-    nearness_.add(device, std::move(diary.neighbours));
-    linked_.merge(diary.linked);
-    for (const auto& [start, readings] : diary.readings) take_in(readings_, start, readings);
-  }
+           [&](std::size_t job) { diaries.at(devices[job]) = read_diary(archive, covers, devices[job]); });
   std::vector<MeshTime> ends;
-  for (const auto& [device, diary] : diaries) {
+  for (auto& [device, diary] : diaries) {
     journals_ += diary.journals;
     astray_ = astray_ || diary.astray;
     ends.push_back(diary.end);
+    for (const auto& [start, readings] : diary.readings) take_in(readings_, start, readings);
+    for (Vigil& vigil : diary.vigils) {
+      std::vector<Vigil>& kept = vigils_[vigil.watched.device];
+      kept.push_back(std::move(vigil));
+    }
     for (const LoggedSpell& logged : diary.spells) {
-      const bool may_testify =
-          excerpted_ ? !is_unheeded(device, logged.accused)
-                     : !is_stranger(device, logged.accused) && !is_discredited(logged, nearness_, *roster_);
-      if (may_testify) {
+      if (!is_unheeded(archive.cut(), device, logged.accused))
         spells_[logged.accused].push_back(logged.spell);
-      } else {
-        unheeded_[logged.accused].insert(device);
-      }
     }
   }
   if (const Cut* cut = archive.cut()) astray_ = cut->manifest.astray;
@@ -145,44 +137,13 @@ FlagBook::FlagBook(const Archive& archive, const Custody& custody, std::size_t t
   if (ends.size() > liars) horizon_ = ends[liars];
 }
 
-/// A vehicle may have gone anywhere since its last trail.
-bool FlagBook::is_stranger(DeviceId witness, DeviceId about) const {
-  return nearness_.is_stranger(witness, about) &&
-         !roster_->entry(about).value_or(RosterEntry{.vehicle = true}).vehicle;
-}
-
-bool FlagBook::is_unheeded(DeviceId witness, DeviceId about) const {
-  return unheeded_.contains(about) && unheeded_.at(about).contains(witness);
-}
-
-bool FlagBook::oversteps(const Receipt& receipt, const Entry& entry) const {
-  const DeviceId holder = receipt.holder;
-  // A new neighbour's links may all be in the trails that an accident took.
-  const bool far = excerpted_ ? is_unheeded(holder, entry.log.device)
-                              : linked_.contains(entry.log) && is_stranger(holder, entry.log.device) &&
-                                    nearness_.is_placed(holder);
-  if (!far) return false;
-  const auto postdates = [&](const Stamp& stamp) {
-    const auto& stated = stamp.answer.interval;
-    return receipt.interval && stated && receipt.era == stamp.answer.era.number &&
-           receipt.interval->latest < stated->earliest;
-  };
-  return receipt.reading != ReadingBounds() || std::ranges::any_of(entry.stamps, postdates) ||
-         receipt.hash != entry_hash(encode_payload(entry), roster_->scheme());
-}
-
-std::set<DeviceId> FlagBook::unheeded(DeviceId device, Rows& volume) const {
-  std::set<DeviceId> witnesses = unheeded_.contains(device) ? unheeded_.at(device) : std::set<DeviceId>();
-  std::optional<Entry> last;
-  const auto take = [&](const Receipt& receipt) {
-    if (last && last->log == receipt.log && last->seq == receipt.seq && oversteps(receipt, *last))
-      witnesses.insert(receipt.holder);
-  };
-  for (const LogSpan& span : volume.logs(device)) {
-    if (span.log.stream == Stream::stamps)
-      volume.walk(span.log, {.on_entry = [&](const Entry& entry) { last = entry; }, .on_receipt = take});
+std::set<DeviceId> FlagBook::hearers(const Member& start) const {
+  std::set<DeviceId> others;
+  if (!vigils_.contains(start.device)) return others;
+  for (const Vigil& vigil : vigils_.at(start.device)) {
+    if (vigil.watched == start) others.insert(vigil.watcher);
   }
-  return witnesses;
+  return others;
 }
 
 /// With no scale in common, a spell may be against any moment of a start that its accuser heard, or of one
@@ -215,36 +176,58 @@ bool FlagBook::doubts_counter(DeviceId device, const Occasion& occasion) const {
                              [](const FlagSpell* spell) { return spell->verdict != Verdict::bad_feed; });
 }
 
-bool FlagBook::convicting(const std::vector<const FlagSpell*>& spells) const {
-  std::set<DeviceId> accusers;
-  for (const FlagSpell* spell : spells) accusers.insert(spell->accuser);
-  return std::ssize(accusers) > roster_->rules().tolerated_faults;
+Neighbourhoods FlagBook::survey_at(const Occasion& occasion) const {
+  return {occasion.roster ? *occasion.roster : *roster_, *roster_};
 }
 
+/// Any accuser may have been near a device that is not surveyed.
 bool FlagBook::convicted(DeviceId device, const Occasion& occasion) const {
-  return convicting(against(device, occasion));
+  const std::set<DeviceId> accusers = accusers_in(against(device, occasion));
+  const Neighbourhoods survey = survey_at(occasion);
+  return std::ssize(accusers) > roster_->rules().tolerated_faults &&
+         (accusers.size() == 1 || !survey.is_surveyed(device) || survey.one_is_sound(accusers));
 }
 
 bool FlagBook::dismisses(const Corroboration& heard, const Entry& entry) const {
   if (heard.contradicting.size() != 1) return false;
   const DeviceId witness = *heard.contradicting.begin();
-  return convicted(witness, {occasion_of(entry).stated}) || (excerpted_ && ever_accused(witness));
+  return convicted(witness, {.stated = occasion_of(entry).stated, .roster = named_roster(entry, *roster_)}) ||
+         (excerpted_ && ever_accused(witness));
 }
 
-std::string FlagBook::case_against(DeviceId accused, const Occasion& occasion) const {
+/// Were the accused faulty, all its neighbours would be sound, and one that watched would soon accuse it too.
+bool FlagBook::is_outweighed(const FlagSpell& spell, DeviceId accused, const Occasion& occasion) const {
+  if (spell.accuser == accused || !vigils_.contains(accused)) return false;
+  std::set<DeviceId> accusers = accusers_in(against(accused, occasion));
+  accusers.merge(accusers_in(against(accused, {spell.began})));
+  const Neighbourhoods survey = survey_at(occasion);
+  if (convicted(accused, {.stated = spell.began, .roster = occasion.roster})) return false;
+  return std::ranges::any_of(vigils_.at(accused), [&](const Vigil& vigil) {
+    return !accusers.contains(vigil.watcher) &&
+           (vigil.spans(spell.began, kFlagDelay) || vigil.spans(occasion.stated, kFlagDelay)) &&
+           (!survey.is_surveyed(accused) || survey.one_is_sound(accused, vigil.watcher));
+  });
+}
+
+std::optional<Charge> FlagBook::case_against(DeviceId accused, const Occasion& occasion) const {
   std::vector<const FlagSpell*> spells = against(accused, occasion);
-  if (!convicting(spells))
-    std::erase_if(spells, [&](const FlagSpell* spell) { return convicted(spell->accuser, {spell->began}); });
-  if (spells.empty()) return {};
-  std::set<DeviceId> accusers;
+  const bool proven = convicted(accused, occasion);
+  std::erase_if(spells, [&](const FlagSpell* spell) {
+    return !proven && convicted(spell->accuser, {.stated = spell->began, .roster = occasion.roster});
+  });
+  if (spells.empty()) return std::nullopt;
+  const bool outweighed = !proven && std::ranges::all_of(spells, [&](const FlagSpell* spell) {
+    return is_outweighed(*spell, accused, occasion);
+  });
+  const std::set<DeviceId> accusers = accusers_in(spells);
   std::set<std::string_view> verdicts;
-  for (const FlagSpell* spell : spells) {
-    accusers.insert(spell->accuser);
-    verdicts.insert(charge(spell->verdict));
-  }
-  return fmt::format("its device was accused of {}, then or within a minute, on the signed word of {}{}",
-                     fmt::join(verdicts, " and "), describe_devices(*roster_, accusers),
-                     accusers.size() == 1 ? " alone" : "");
+  for (const FlagSpell* spell : spells) verdicts.insert(charge(spell->verdict));
+  return Charge{
+      outweighed ? FindingKind::accused : FindingKind::flagged,
+      fmt::format("its device was accused of {}, then or within a minute, on the signed word of {}{}{}",
+                  fmt::join(verdicts, " and "), describe_devices(*roster_, accusers),
+                  accusers.size() == 1 ? " alone" : "",
+                  outweighed ? ", but another neighbour watched it and found no fault" : "")};
 }
 
 }  // namespace meshtime::inquiry

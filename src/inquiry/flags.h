@@ -4,9 +4,9 @@
 #include <set>
 
 #include "common/base/verdict.h"
-#include "inquiry/custody.h"
-#include "inquiry/nearness.h"
-#include "inquiry/when.h"
+#include "inquiry/covers.h"
+#include "inquiry/vigils.h"
+#include "verify/neighbourhoods.h"
 
 namespace meshtime::inquiry {
 
@@ -22,6 +22,7 @@ struct Occasion {
   /// Whether it may be in the first minute of that start, and in the last.
   bool opens = true;
   bool closes = true;
+  RosterPtr roster;  ///< The one whose survey says who was near. If null, the newest.
 };
 
 /// On every scale that its stamps state.
@@ -43,22 +44,22 @@ struct FlagSpell {
   bool at_end = false;     ///< It lasts into the last minute of its accuser's journal.
 };
 
+struct Charge {
+  FindingKind kind = FindingKind::flagged;  ///< Or `accused`.
+  std::string detail;
+};
+
 class FlagBook {
  public:
-  /// Reads every journal. Only soundly signed accusations count, and only those of a neighbour in good
-  /// standing. An excerpt has too few trails to date a spell, so it keeps only the part that the spell's own
-  /// entries date; its manifest has the whole archive's findings.
-  FlagBook(const Archive& archive, const Custody& custody, std::size_t threads);
+  /// Reads every journal. Only soundly signed accusations count. An excerpt has too few trails to date a
+  /// spell, so it keeps only the part that the spell's own entries date; its manifest has the whole archive's
+  /// findings.
+  FlagBook(const Archive& archive, const CoverBook& covers, std::size_t threads);
 
   [[nodiscard]] bool ever_accused(DeviceId device) const { return spells_.contains(device); }
-  /// Whether a receipt speaks for or against the time of an entry, or names another, though its holder was
-  /// nowhere near. One from far away may still date it.
-  [[nodiscard]] bool oversteps(const Receipt& receipt, const Entry& entry) const;
-  /// Those whose accusations of the device, or whose receipts in its volume, were set aside.
-  [[nodiscard]] std::set<DeviceId> unheeded(DeviceId device, Rows& volume) const;
-  /// Why the device may have been faulty within a minute of the occasion, in words. Empty if nobody says so
-  /// but a lone accuser that was itself shown to be faulty.
-  [[nodiscard]] std::string case_against(DeviceId accused, const Occasion& occasion) const;
+  /// Why the device may have been faulty within a minute of the occasion. Absent if nobody says so but
+  /// accusers that were themselves convicted.
+  [[nodiscard]] std::optional<Charge> case_against(DeviceId accused, const Occasion& occasion) const;
   /// Whether anybody accused it of more than a faulty feed, within a minute of the occasion.
   [[nodiscard]] bool doubts_counter(DeviceId device, const Occasion& occasion) const;
   /// More devices accused it than can have been lying, within a minute of the occasion. Two neighbours are
@@ -70,7 +71,9 @@ class FlagBook {
   [[nodiscard]] bool leaves_lone_witnesses_to_manifest() const { return excerpted_; }
   /// More devices' journals go on to this mesh time than can have been lying.
   [[nodiscard]] MeshTime horizon() const { return horizon_; }
-  [[nodiscard]] const Nearness& nearness() const { return nearness_; }
+  /// The other devices that had a link to that start.
+  [[nodiscard]] std::set<DeviceId> hearers(const Member& start) const;
+  [[nodiscard]] const Roster& roster() const { return *roster_; }
   [[nodiscard]] const HeardReadings& readings() const { return readings_; }
   /// Whether mesh time is known to have been over a second from true time. It then places nothing in a span.
   [[nodiscard]] bool is_astray() const { return astray_; }
@@ -80,18 +83,14 @@ class FlagBook {
   /// The spells that may lie within a minute of the occasion, in order of accuser.
   [[nodiscard]] std::vector<const FlagSpell*> against(DeviceId accused, const Occasion& occasion) const;
   [[nodiscard]] bool may_meet(const FlagSpell& spell, const Occasion& occasion) const;
-  [[nodiscard]] bool convicting(const std::vector<const FlagSpell*>& spells) const;
-
-  [[nodiscard]] bool is_stranger(DeviceId witness, DeviceId about) const;
-  [[nodiscard]] bool is_unheeded(DeviceId witness, DeviceId about) const;
+  [[nodiscard]] Neighbourhoods survey_at(const Occasion& occasion) const;
+  [[nodiscard]] bool is_outweighed(const FlagSpell& spell, DeviceId accused, const Occasion& occasion) const;
 
   RosterPtr roster_;
   bool excerpted_;
-  std::map<DeviceId, std::vector<FlagSpell>> spells_;
-  std::map<DeviceId, std::set<DeviceId>> unheeded_;
-  Nearness nearness_;
+  std::map<DeviceId, std::vector<FlagSpell>> spells_;  ///< By the accused.
+  std::map<DeviceId, std::vector<Vigil>> vigils_;      ///< By the device that was watched.
   HeardReadings readings_;
-  std::set<LogId> linked_;  ///< The logs of stamps whose starts have trails with links.
   std::size_t journals_ = 0;
   MeshTime horizon_;
   bool astray_ = false;

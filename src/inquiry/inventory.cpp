@@ -141,7 +141,6 @@ Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVis
     const Dossier dossier = judge.dossier(device);
     share.findings = discreetly(dossier.findings());
     share.stretches = dossier.counters().all();
-    share.unheeded = judge.flags().unheeded(devices[job], volume);
     give_account(device, share, [&](const Finding& finding) { return inventory.reach_of(finding); });
     if (inventory.items.empty()) return;
     share.items = root_of(inventory.items);

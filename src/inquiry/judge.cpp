@@ -26,11 +26,11 @@ Dossier::Dossier(std::vector<Finding> findings, CounterBook counters)
   }
 }
 
-Judgement Dossier::on(const StampId& id, const std::string& caution) const {
+Judgement Dossier::on(const StampId& id, const SignatureCheck& signature) const {
   Judgement judgement;
   for (std::size_t number = 0; number < kFindingKinds && !findings_.empty(); ++number) {
     const auto kind = static_cast<FindingKind>(number);
-    if (!casts_doubt(kind) && kind != FindingKind::unwitnessed) continue;
+    if (!casts_doubt(kind) && !is_remark(kind)) continue;
     const auto end = std::partition_point(findings_.begin(), findings_.end(), [&](const Finding& each) {
       return std::tie(each.kind, each.log, each.first) <= std::tie(kind, id.log, id.seq);
     });
@@ -43,21 +43,28 @@ Judgement Dossier::on(const StampId& id, const std::string& caution) const {
       break;
     }
   }
-  judgement.add(caution, false);
+  if (signature.disowned) judgement.add(describe_disowned(id.log.device), true);
+  judgement.add(signature.caution, false);
   return judgement;
 }
 
 Judge::Judge(const Archive& archive, std::size_t threads, Nanos allowed_delay)
     : archive_(archive),
       custody_(archive),
-      flags_(archive, custody_, threads),
+      covers_(archive),
+      flags_(archive, covers_, threads),
       allowed_delay_(allowed_delay) {}
 
 CounterBook Judge::examine(DeviceId device, const Report& report) const {
   custody_.check_device(device, report);
+  const bool revoked = is_revoked(*archive_.roster(), *archive_.roster(), device);
   const std::vector<Finding> known = inherited(device);
   for (const Finding& finding : known) report(finding);
   return check_continuity(archive_, flags_, custody_, device, allowed_delay_, [&](Finding finding) {
+    // A thief can sign a second history. Only the one that the authority covers stands anyway.
+    const bool second_history = finding.kind == FindingKind::fork || finding.kind == FindingKind::rewritten ||
+                                finding.kind == FindingKind::overlap;
+    if (second_history && revoked) finding.kind = FindingKind::key;
     // An excerpt may join runs that the archive tells apart. With no notes of damage, it also takes a damaged
     // entry for a missing one, and with no seals a refuted one for a disputed one.
     const auto tells_of_it = [&](const Finding& other) {
@@ -95,7 +102,7 @@ Dossier Judge::dossier(DeviceId device) const {
 
 Judgement Judge::on(const VerifiedRecord& record) const {
   const Entry& entry = record.entry;
-  Judgement judgement = dossier(entry.log.device).on(record.id(), record.caution);
+  Judgement judgement = dossier(entry.log.device).on(record.id(), record);
   const Verifier verifier(archive_.roster());
   const Bytes payload = encode_payload(entry);
   bool same = false;
@@ -113,28 +120,21 @@ Judgement Judge::on(const VerifiedRecord& record) const {
   if (receipted && !judgement.in_doubt && !flags_.dismisses(heard, entry))
     judgement.add(heard.dispute(*archive_.roster()), true);
   if (same) return judgement;
-  if (other) {
+  if (other && !is_revoked(*archive_.roster(), entry)) {
     judgement.add("fork: the archive holds another entry that its issuer signed under this id", true);
     judgement.refuted = true;
     return judgement;
   }
   judgement.add("the archive does not hold it", false);
   judgement.add(heard.lateness(), false);
-  if (may_follow_revocation(entry, heard.holders.size(), *archive_.roster()))
-    judgement.add(kMayFollowRevocation, true);
-  const std::string accusation = flags_.case_against(entry.log.device, occasion_of(entry));
-  if (!accusation.empty()) judgement.add("flagged: " + accusation, true);
+  if (const auto charge = flags_.case_against(entry.log.device, occasion_of(entry)))
+    judgement.add(fmt::format("{}: {}", name(charge->kind), charge->detail), casts_doubt(charge->kind));
   return judgement;
 }
 
 SignatureCheck Judge::check_entry(const Verifier& verifier, const Entry& entry) const {
   SignatureCheck checked = verifier.check_signature(entry);
-  if (!checked.revoked || custody_.predates_revocation(entry)) return checked;
-  std::vector<Receipt> receipts;
-  archive_.volume(entry.log.device)
-      .walk({entry.log, entry.seq, entry.seq + 1},
-            {.on_receipt = [&](const Receipt& each) { receipts.push_back(each); }});
-  require_standing(entry, checked, receipts, *archive_.roster());
+  checked.disowned = checked.disowned && !covers_.holds(entry.log, entry.seq, checked.hash);
   return checked;
 }
 

@@ -6,6 +6,7 @@
 
 #include "device/bounds/windows.h"
 #include "inquiry/counters.h"
+#include "inquiry/covers.h"
 #include "inquiry/custody.h"
 #include "inquiry/flags.h"
 
@@ -28,8 +29,7 @@ class Dossier {
  public:
   explicit Dossier(std::vector<Finding> findings, CounterBook counters = {});
 
-  /// `caution` is what checking the record's signature gave.
-  [[nodiscard]] Judgement on(const StampId& id, const std::string& caution = "") const;
+  [[nodiscard]] Judgement on(const StampId& id, const SignatureCheck& signature = {}) const;
   [[nodiscard]] const std::vector<Finding>& findings() const { return findings_; }
   [[nodiscard]] const CounterBook& counters() const { return counters_; }
 
@@ -52,8 +52,9 @@ class Judge {
   /// For a record from anywhere, which is also held against the archive's entry of the same id.
   [[nodiscard]] Judgement on(const VerifiedRecord& record) const;
 
-  /// `Verifier::check_signature`, and then that no revocation voids the entry.
+  /// `Verifier::check_signature`, with the archive's proof of any cover.
   [[nodiscard]] SignatureCheck check_entry(const Verifier& verifier, const Entry& entry) const;
+  [[nodiscard]] const CoverBook& covers() const { return covers_; }
   [[nodiscard]] const Custody& custody() const { return custody_; }
 
   /// The findings that are about no one device: on its sources, its seals, or its being empty.
@@ -70,6 +71,7 @@ class Judge {
 
   const Archive& archive_;
   Custody custody_;
+  CoverBook covers_;
   FlagBook flags_;
   Nanos allowed_delay_;
 };

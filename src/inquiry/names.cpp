@@ -52,10 +52,11 @@ Whereabouts::Whereabouts(const Roster& newest, DeviceId device) : newest_(newest
 }
 
 std::string Whereabouts::of(const Entry& entry, const Answer& answer) const {
-  const RosterPtr then = newest_.at_version(entry.terms.roster_version);
+  const RosterPtr then = named_roster(entry, newest_);
   std::string bound = then ? then->entry(entry.log.device).value_or(RosterEntry{}).place : "";
   std::string place = bound;
-  std::optional<TrueTime> made = earliest_instant(answer);
+  std::optional<TrueTime> made =
+      answer.true_interval ? std::optional(answer.true_interval->earliest) : std::nullopt;
   if (!made && answer.interval) made = TrueTime{answer.interval->earliest.ns};
   const auto next = std::ranges::upper_bound(placings_, entry.terms.roster_version, {}, &Placing::version);
   if (bound.empty() && next != placings_.end() && !next->moved) place = next->place;

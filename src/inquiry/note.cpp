@@ -25,8 +25,10 @@ Answer open_landmark(ByteView bytes, OpenNote& note, Verifier& verifier) {
   const Entry& entry = record.entry;
   if (Member{entry.log.device, entry.log.boot} != note.issuer)
     throw NotProven("a note's landmark is from another device or another start");
-  (void)verifier.check_signature(entry);
-  note.origins.push_back({{entry.log, entry.seq, record.index}, summary_of(entry).digest});
+  const SignatureCheck checked = verifier.check_signature(entry);
+  note.origins.push_back({{entry.log, entry.seq, record.index},
+                          summary_of(entry).digest,
+                          checked.disowned ? std::optional(checked.hash) : std::nullopt});
   if (const auto trails = trails_in(entry); trail < trails.size() && entry.stamps.empty())
     return trails[trail].answer;
   if (entry.stamps.empty()) throw NotProven("a note's landmark holds neither a stamp nor a trail");

@@ -15,7 +15,8 @@ inline constexpr std::size_t kMaxSignedNoteBytes = kMaxLandmarks * kMaxRecordByt
 /// The entry that a landmark was taken from.
 struct LandmarkEntry {
   StampId id;
-  Digest item{};  ///< Its digest in an archive's tree.
+  Digest item{};                      ///< Its digest in an archive's tree.
+  std::optional<Digest> needs_cover;  ///< Its hash, if its issuer is revoked.
 };
 
 /// How closely neighbours watched a counter, from a note's first instant to its last.

@@ -51,13 +51,11 @@ void amend(std::vector<OpenNote>& notes, const Judge& judge, const CounterBook& 
 }  // namespace
 
 bool is_doubted(const OpenNote& note, const Judge& judge, const Dossier& dossier) {
-  if (std::ranges::any_of(note.origins,
-                          [&](const LandmarkEntry& each) { return dossier.on(each.id).in_doubt; }))
-    return true;
-  const auto is_thiefs = [&](const Answer& landmark) {
-    return revoked_by(*judge.archive().roster(), note.issuer.device, earliest_instant(landmark)).has_value();
+  const auto is_in_doubt = [&](const LandmarkEntry& each) {
+    return dossier.on(each.id).in_doubt ||
+           (each.needs_cover && !judge.covers().holds(each.id.log, each.id.seq, *each.needs_cover));
   };
-  if (std::ranges::any_of(note.landmarks, is_thiefs)) return true;
+  if (std::ranges::any_of(note.origins, is_in_doubt)) return true;
   if (note.watch.unwatched) return false;
   const Interval<Counter> reach = reach_of(note);
   const Cut* cut = judge.archive().cut();

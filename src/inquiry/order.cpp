@@ -92,16 +92,15 @@ bool witnessed_before(const Timing& earlier, const Timing& later) {
 }  // namespace
 
 Witnessing witnessing_of(const Answer& stated, const Corroboration& heard) {
-  Witnessing found{heard.vouching.size(), heard.most_backdated, {.era = stated.era, .group = stated.group}};
-  const Nanos within = heard.most_backdated.value_or(kMaxTime);
-  if (found.vouching < 2 || heard.dating < 2 || within > kMaxCounter) return found;
-  const auto set = [&](auto& span, const auto& vouched, const auto& own) {
-    if (vouched && own && in_range(own)) span = {vouched->earliest, own->latest + within};
-  };
-  set(found.span.interval, heard.bounds.interval, stated.interval);
-  set(found.span.group_interval, heard.bounds.group_interval, stated.group_interval);
-  set(found.span.true_interval, heard.bounds.true_interval, stated.true_interval);
-  return found;
+  if (!heard.vouched) return {heard.vouching.size(), heard.most_backdated};
+  return {heard.vouching.size(),
+          heard.most_backdated,
+          {.era = stated.era,
+           .interval = heard.bounds.interval,
+           .group = stated.group,
+           .group_interval = heard.bounds.group_interval,
+           .true_interval = heard.bounds.true_interval},
+          true};
 }
 
 Answer Timing::likely() const {

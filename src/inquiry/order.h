@@ -12,10 +12,11 @@ namespace meshtime::inquiry {
 
 /// How far a stamp rests on more than its issuer's word. See docs/evidence.md.
 struct Witnessing {
-  std::size_t vouching = 0;     ///< Neighbours that bear out every bound that it states.
+  std::size_t vouching = 0;     ///< Holders that bear out every bound that it states.
   std::optional<Nanos> within;  ///< They had its record at most this long after its stated time.
-  /// On each scale, from its counter reading until they had its record. Empty unless two signed for both.
+  /// On each scale, from its counter reading until they had its record. Empty unless a pair vouches.
   Answer span;
+  bool vouched = false;  ///< A pair is among those holders.
 };
 Witnessing witnessing_of(const Answer& stated, const Corroboration& heard);
 

@@ -48,11 +48,7 @@ void JournalSpells::take(const Entry& entry, const LoggedAccusation& logged) {
   if (!is_flag(accusation.verdict) || accusation.verdict > Verdict::bad_frame) return;
   const auto [open, fresh] = open_.emplace(accusation.accused, raised_.size());
   if (fresh) {
-    raised_.push_back({{accusation.accused,
-                        {entry.log.device, accusation.verdict, when, when},
-                        entry.log.boot,
-                        !excerpted_ && custody_.predates_revocation(entry)},
-                       last_});
+    raised_.push_back({{accusation.accused, {entry.log.device, accusation.verdict, when, when}}, last_});
     unheard_.emplace(accusation.accused, open->second);
     if (last_heard_.contains(accusation.accused))
       raised_.back().logged.spell.heard = {last_heard_.at(accusation.accused)};
@@ -86,7 +82,6 @@ void JournalSpells::end_by_stamps(Rows& volume, const Member& start) {
 }
 
 void JournalSpells::hear(const Member& neighbour) {
-  heard_[neighbour.device].insert(neighbour.boot);
   last_heard_[neighbour.device] = neighbour.boot;
   const auto note = [&](std::size_t index) { raised_[index].logged.spell.heard.insert(neighbour.boot); };
   if (open_.contains(neighbour.device)) note(open_.at(neighbour.device));

@@ -9,14 +9,12 @@ namespace meshtime::inquiry {
 struct LoggedSpell {
   DeviceId accused = 0;
   FlagSpell spell;
-  BootId boot = 0;      ///< The accuser's.
-  bool sealed = false;  ///< A root covered it before its accuser was revoked.
 };
 
 class JournalSpells {
  public:
-  JournalSpells(const Archive& archive, const Custody& custody)
-      : custody_(custody), excerpted_(archive.cut() != nullptr), verifier_(archive.roster()) {}
+  explicit JournalSpells(const Archive& archive)
+      : excerpted_(archive.cut() != nullptr), verifier_(archive.roster()) {}
 
   /// Takes the journal's entries in order.
   void take(const Entry& entry);
@@ -25,8 +23,6 @@ class JournalSpells {
   /// accused.
   void end_by_stamps(Rows& volume, const Member& start);
   [[nodiscard]] std::vector<LoggedSpell> spells() const;
-  /// The starts of each device that its trails have links to.
-  [[nodiscard]] const std::map<DeviceId, std::set<BootId>>& heard() const { return heard_; }
   [[nodiscard]] const HeardReadings& readings() const { return readings_; }
   /// The last mesh time in it.
   [[nodiscard]] MeshTime end() const { return end_; }
@@ -43,7 +39,6 @@ class JournalSpells {
   void hear(const Member& neighbour);
   Counter charge_ration(const Accusation& accusation);
 
-  const Custody& custody_;
   bool excerpted_;
   Verifier verifier_;
   Course course_;
@@ -51,7 +46,6 @@ class JournalSpells {
   std::map<DeviceId, std::size_t> open_;
   std::map<DeviceId, Counter> paid_at_;
   std::map<DeviceId, std::vector<Counter>> accused_at_;
-  std::map<DeviceId, std::set<BootId>> heard_;
   HeardReadings readings_;
   std::map<DeviceId, BootId> last_heard_;
   std::multimap<DeviceId, std::size_t> unheard_;  ///< Spells with no link to their accused since they began.

@@ -2,6 +2,7 @@
 
 #include "common/base/wide.h"
 #include "inquiry/order.h"
+#include "verify/standing.h"
 
 namespace meshtime::inquiry {
 
@@ -10,6 +11,7 @@ Occasion Suspicion::occasion(const Entry& entry, const std::vector<Receipt>& rec
       std::ranges::minmax_element(entry.stamps, {}, [](const Stamp& stamp) { return stamp.answer.counter; });
   Occasion found = occasion_in(counters_.course(entry.log.boot), entry.log.boot,
                                {first->answer.counter, last->answer.counter}, occasion_of(entry).stated);
+  found.roster = named_roster(entry, flags_.roster());
   if (found.stated.empty()) found.stated = found.carried;
   // A faulty issuer's own time may be far out, so the first receipt dates the entry too.
   const Receipt* held = nullptr;
@@ -27,11 +29,9 @@ void Suspicion::take(const Entry& entry, const std::vector<Receipt>& receipts) {
   if (entry.stamps.empty()) return;
   if (flags_.ever_accused(entry.log.device)) {
     const Occasion when = occasion(entry, receipts);
-    std::string accusation = flags_.case_against(entry.log.device, when);
-    if (!accusation.empty() &&
-        (!flags_.leaves_lone_witnesses_to_manifest() || flags_.convicted(entry.log.device, when)))
-      accused_.add(
-          {entry.log, entry.seq, entry.seq, std::nullopt, FindingKind::flagged, std::move(accusation)});
+    auto charge = flags_.case_against(entry.log.device, when);
+    if (charge && (!flags_.leaves_lone_witnesses_to_manifest() || flags_.convicted(entry.log.device, when)))
+      accused_.add({entry.log, entry.seq, entry.seq, std::nullopt, charge->kind, std::move(charge->detail)});
   }
 
   const Counter now = entry.stamps.back().answer.counter;

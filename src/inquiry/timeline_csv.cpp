@@ -79,7 +79,12 @@ Cells cells_of(const TimelineRow& row, std::size_t index, const Roster& roster, 
           {"order_witnessed", row.previous.order == Order::cannot_tell ? "" : flag(row.previous.witnessed)},
           {"witnessed_before_row", row_number(row.witnessed_before)},
           {"after_own_row", row_number(row.after_own)},
-          {"unordered_with", describe(row.unordered)}};
+          {"unordered_with", describe(row.unordered)},
+          {"issuers_word", flag(!witnessing.vouched)},
+          {"witnessed_earliest_ns", edge(witnessing.span.interval, false)},
+          {"witnessed_latest_ns", edge(witnessing.span.interval, true)},
+          {"witnessed_true_earliest_ns", edge(witnessing.span.true_interval, false)},
+          {"witnessed_true_latest_ns", edge(witnessing.span.true_interval, true)}};
 }
 
 std::string timeline_csv(const std::vector<TimelineRow>& rows, const Roster& roster, const Zone& zone) {

@@ -50,13 +50,6 @@ std::string_view name(TraceVerdict verdict) {
 }
 
 std::vector<Strand> Tracer::trace(const Record& record) {
-  std::vector<Strand> strands = follow_all(record);
-  // A thief can give a trail any date, so a contradiction must stand without those of revoked keys.
-  return verdict_of(strands) == TraceVerdict::contradicted ? Tracer(judge_, false).follow_all(record)
-                                                           : strands;
-}
-
-std::vector<Strand> Tracer::follow_all(const Record& record) {
   const Answer& answer = record.stamp().answer;
   const Member issuer{record.entry.log.device, answer.boot};
   const auto logged = book_.round_at(issuer, answer.counter);

@@ -36,7 +36,11 @@ std::string_view name(TraceVerdict verdict);
 class Tracer {
  public:
   /// The judge must outlive it.
-  explicit Tracer(const Judge& judge) : Tracer(judge, true) {}
+  explicit Tracer(const Judge& judge)
+      : judge_(judge),
+        archive_(judge.archive()),
+        verifier_(archive_.roster()),
+        book_(archive_, judge.covers()) {}
 
   /// One strand for each scale that the stamp bounds. The record must have been verified.
   std::vector<Strand> trace(const Record& record);
@@ -51,13 +55,6 @@ class Tracer {
         usable;  ///< The issuer's readings from which its counter may carry a bound to the stamp.
   };
 
-  Tracer(const Judge& judge, bool heeds_revoked)
-      : judge_(judge),
-        archive_(judge.archive()),
-        verifier_(archive_.roster()),
-        book_(archive_, heeds_revoked) {}
-
-  std::vector<Strand> follow_all(const Record& record);
   Strand follow(const Source& source, const Member& issuer, const Answer& answer, std::int64_t last_round);
   /// True if the round reaches enough of the rulers.
   bool sample(std::int64_t number, const Origin& origin, const Member& issuer, Reach& reach, Strand& strand);

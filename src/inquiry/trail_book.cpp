@@ -63,11 +63,10 @@ bool is_indexed(Rows& volume, const Entry& entry) {
 std::vector<SignedTrail> TrailBook::read(Rows& volume, const LogId& log, Seq seq) {
   const auto entry = volume.entry(log, seq);
   const auto role = archive_.roster()->entry(log.device);
-  if (!entry || !role || (role->revoked && !heeds_revoked_) || !is_signed(verifier_, *entry)) return {};
+  if (!entry || !role || !covers_.stands(*entry) || !is_signed(verifier_, *entry)) return {};
   std::vector<SignedTrail> trails;
   for (SignedTrail& trail : linked_trails(*entry, *archive_.roster())) {
-    if (trail.group == 0 || revoked_by(*archive_.roster(), log.device, earliest_instant(trail.answer)))
-      continue;
+    if (trail.group == 0) continue;
     if (!role->anchor) trail.pulse.reset();
     trails.push_back(std::move(trail));
   }

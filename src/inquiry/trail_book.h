@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "inquiry/archive.h"
+#include "inquiry/covers.h"
 
 namespace meshtime::inquiry {
 
@@ -19,12 +19,11 @@ std::vector<SignedTrail> linked_trails(const Entry& entry, const Roster& roster)
 /// Whether the volume's index leads to each trail of an entry, or to another at the same reading.
 bool is_indexed(Rows& volume, const Entry& entry);
 
-/// Not thread-safe. The archive must outlive it.
+/// Not thread-safe. The archive and the covers must outlive it.
 class TrailBook {
  public:
-  /// With `heeds_revoked`, a revoked key's trails count up to the date that its revocation reaches back to.
-  explicit TrailBook(const Archive& archive, bool heeds_revoked = true)
-      : archive_(archive), verifier_(archive.roster()), heeds_revoked_(heeds_revoked) {}
+  TrailBook(const Archive& archive, const CoverBook& covers)
+      : archive_(archive), covers_(covers), verifier_(archive.roster()) {}
 
   /// Every device's trail of that round. Valid until the next call.
   const std::vector<SignedTrail>& round(std::int64_t number);
@@ -37,8 +36,8 @@ class TrailBook {
   void load(Rows& volume, const LogId& log, std::int64_t first);
 
   const Archive& archive_;
+  const CoverBook& covers_;
   Verifier verifier_;
-  bool heeds_revoked_;
   std::map<std::int64_t, std::vector<SignedTrail>> rounds_;
 };
 

@@ -6,6 +6,8 @@
 
 #include "device/record/testimony.h"
 #include "device/roster/signed_roster.h"
+#include "verify/neighbourhoods.h"
+#include "verify/standing.h"
 
 namespace meshtime {
 namespace {
@@ -45,79 +47,141 @@ std::optional<Nanos> overrun(const std::optional<Interval<T>>& stated, const std
   return std::max<Nanos>(0, distance(stated->latest.ns, distance(-*age, said->latest.ns)));
 }
 
-/// The second least of what different witnesses said, or what the only one did.
-class SecondLeast {
+/// Whether two witnesses count together.
+using Pairing = std::function<bool(DeviceId, DeviceId)>;
+
+/// An upper bound, from what each witness said of it.
+class Ceiling {
  public:
   void add(DeviceId witness, Nanos value) {
     Nanos& least = said_.try_emplace(witness, value).first->second;
     least = std::min(least, value);
   }
 
-  [[nodiscard]] std::size_t witnesses() const { return said_.size(); }
-  [[nodiscard]] std::optional<Nanos> value() const {
-    std::vector<Nanos> values;
-    for (const auto& [witness, value] : said_) values.push_back(value);
-    std::sort(values.begin(), values.end());
-    return values.empty() ? std::nullopt : std::optional(values[values.size() > 1 ? 1 : 0]);
+  /// The least that both of some pair allow. A lone witness is paired with itself.
+  [[nodiscard]] std::optional<Nanos> value(const Pairing& is_pair) const {
+    std::optional<Nanos> least;
+    for (const auto& [higher, value] : said_) {
+      for (const auto& [lower, other] : said_) {
+        if (other <= value && (lower != higher || said_.size() == 1) && is_pair(lower, higher))
+          least = std::min(least.value_or(value), value);
+      }
+    }
+    return least;
   }
 
  private:
   std::map<DeviceId, Nanos> said_;
 };
 
+/// On one scale, from the stamp's counter reading until witnesses had its record.
 template <class T>
-class SecondBest {
+class Span {
  public:
-  void add(DeviceId witness, const std::optional<Interval<T>>& said) {
-    if (!said) return;
-    negated_earliest_.add(witness, -said->earliest.ns);
-    latest_.add(witness, said->latest.ns);
+  void add(DeviceId witness, const std::optional<Interval<T>>& reading, std::optional<Nanos> age,
+           const std::optional<Interval<T>>& held = std::nullopt) {
+    if (!reading) return;
+    negated_earliest_.add(witness, -reading->earliest.ns);
+    if (held) {
+      latest_.add(witness, held->latest.ns);
+    } else if (age) {
+      latest_.add(witness, distance(-*age, reading->latest.ns));
+    }
   }
 
-  [[nodiscard]] std::optional<Interval<T>> bounds() const {
-    const auto earliest = negated_earliest_.value();
-    const auto latest = latest_.value();
+  [[nodiscard]] std::optional<Interval<T>> bounds(const Pairing& is_pair) const {
+    const auto earliest = negated_earliest_.value(is_pair);
+    const auto latest = latest_.value(is_pair);
     if (!earliest || !latest || -*earliest > *latest) return std::nullopt;
     return Interval<T>{{-*earliest}, {*latest}};
   }
 
  private:
-  SecondLeast negated_earliest_, latest_;
+  Ceiling negated_earliest_, latest_;
+};
+
+struct Objection {
+  enum Weight : std::uint8_t {
+    late_key,  ///< See `is_by_known_key`.
+    receipt,
+    relied_on,  ///< The issuer itself gave this witness's signed claim as its neighbour's.
+  };
+
+  DeviceId witness = 0;
+  Weight weight = receipt;
+  std::string words;
+  bool postdates = false;
 };
 
 class Hearing {
  public:
-  Hearing(const Entry& entry, std::size_t index)
-      : entry_(entry), index_(index), stated_(entry.stamps.at(index).answer) {}
+  Hearing(const Entry& entry, std::size_t index, const Roster& named, const Roster& newest)
+      : entry_(entry),
+        index_(index),
+        stated_(entry.stamps.at(index).answer),
+        named_(named),
+        newest_(newest),
+        survey_(named, newest) {}
 
-  void object(DeviceId witness, const std::string& objection) {
-    if (objection.empty()) return;
-    if (found_.contradicting.empty()) found_.first_objection = {witness, objection};
-    found_.contradicting.insert(witness);
+  void hear(const v1::WitnessClaim& claim) {
+    const auto& [witness, said] = claim;
+    object({witness, Objection::relied_on,
+            clash(stated_, {said.interval, said.group_interval, said.true_interval})});
   }
 
-  void hear(const Receipt& receipt) {
+  void hear(const Receipt& receipt, const Digest& hash) {
     const DeviceId holder = receipt.holder;
+    // Whoever has the key of a device that was already shut out has no say.
+    if (named_.entry(holder).value_or(RosterEntry{}).revoked) return;
+    const auto weight = is_by_known_key(receipt, named_, newest_) ? Objection::receipt : Objection::late_key;
+    if (receipt.hash != hash) return object({holder, weight, "was given another entry under this id"});
     const bool same_era = receipt.era == stated_.era.number;
     ReadingBounds said = bounds_at_stamp(receipt, entry_, index_);
     if (!same_era) said.interval.reset();
-    found_.holders.insert(holder);
-    object(holder, clash(stated_, said));
     static constexpr std::optional<Interval<MeshTime>> kNone;
     const auto& held = same_era ? receipt.interval : kNone;
+    found_.holders.insert(holder);
+    object({holder, weight, clash(stated_, said)});
+    if (held && stated_.interval && held->latest < stated_.interval->earliest)
+      object({holder, weight, "held it before its stated time", true});
+    if (said.age && *said.age < 0)
+      object({holder, weight, "held it before the issuer's counter had that reading"});
+    if (weight == Objection::receipt) count(holder, said, held);
+  }
+
+  Corroboration finish() {
+    for (const Objection& each : objections_) found_.vouching.erase(each.witness);
+    found_.vouched = survey_.one_is_sound(found_.vouching);
+    found_.refuted =
+        objectors(Objection::relied_on).size() > 1 || survey_.one_is_sound(objectors(Objection::receipt));
+    if (!found_.refuted) dismiss_strangers();
+    found_.contradicting = objectors(Objection::late_key);
+    if (!objections_.empty()) found_.first_objection = {objections_[0].witness, objections_[0].words};
+    found_.postdated = std::ranges::any_of(objections_, &Objection::postdates);
+
+    const Pairing is_pair = [&](DeviceId first, DeviceId second) {
+      return !found_.vouched || survey_.one_is_sound(first, second);
+    };
+    found_.bounds = {mesh_.bounds(is_pair), group_.bounds(is_pair), truth_.bounds(is_pair)};
+    if (const auto latest = existed_by_.value(is_pair)) found_.existed_by = MeshTime{*latest};
+    found_.most_backdated = overrun_.value(is_pair);
+    return std::move(found_);
+  }
+
+ private:
+  void object(Objection objection) {
+    if (!objection.words.empty()) objections_.push_back(std::move(objection));
+  }
+
+  void count(DeviceId holder, const ReadingBounds& said, const std::optional<Interval<MeshTime>>& held) {
     if (held) existed_by_.add(holder, held->latest.ns);
-    if (held && stated_.interval && held->latest < stated_.interval->earliest) {
-      found_.postdated = true;
-      object(holder, "held it before its stated time");
-    }
-    if (said.age && *said.age < 0) object(holder, "held it before the issuer's counter had that reading");
     const auto most = std::max({overrun(stated_.interval, held, 0),
                                 overrun(stated_.group_interval, said.group_interval, said.age),
                                 overrun(stated_.true_interval, said.true_interval, said.age)});
     if (most) overrun_.add(holder, *most);
-    mesh_.add(holder, said.interval);
-    group_.add(holder, said.group_interval);
-    truth_.add(holder, said.true_interval);
+    mesh_.add(holder, said.interval, said.age, held);
+    group_.add(holder, said.group_interval, said.age);
+    truth_.add(holder, said.true_interval, said.age);
     const bool states_any = stated_.interval || stated_.group_interval || stated_.true_interval;
     if (states_any && (said.interval || !stated_.interval) &&
         (said.group_interval || !stated_.group_interval) && (said.true_interval || !stated_.true_interval)) {
@@ -125,23 +189,34 @@ class Hearing {
     }
   }
 
-  Corroboration finish() {
-    for (const DeviceId witness : found_.contradicting) found_.vouching.erase(witness);
-    found_.bounds = {mesh_.bounds(), group_.bounds(), truth_.bounds()};
-    if (const auto latest = existed_by_.value()) found_.existed_by = MeshTime{*latest};
-    found_.most_backdated = overrun_.value();
-    found_.dating = overrun_.witnesses();
-    return std::move(found_);
+  [[nodiscard]] std::set<DeviceId> objectors(Objection::Weight least) const {
+    std::set<DeviceId> witnesses;
+    for (const Objection& each : objections_) {
+      if (each.weight >= least) witnesses.insert(each.witness);
+    }
+    return witnesses;
   }
 
- private:
+  /// The issuer may have been moved since the survey, unless a neighbour from the survey still bears it out.
+  void dismiss_strangers() {
+    const DeviceId issuer = entry_.log.device;
+    const auto is_neighbour = [&](DeviceId each) { return survey_.one_is_sound(issuer, each); };
+    std::erase_if(objections_, [&](const Objection& each) {
+      return survey_.are_apart(issuer, each.witness) && std::ranges::any_of(found_.vouching, is_neighbour);
+    });
+  }
+
   const Entry& entry_;
   std::size_t index_;
   const Answer& stated_;
+  const Roster& named_;
+  const Roster& newest_;
+  Neighbourhoods survey_;
   Corroboration found_;
-  SecondBest<MeshTime> mesh_, group_;
-  SecondBest<TrueTime> truth_;
-  SecondLeast existed_by_, overrun_;
+  std::vector<Objection> objections_;
+  Span<MeshTime> mesh_, group_;
+  Span<TrueTime> truth_;
+  Ceiling existed_by_, overrun_;
 };
 
 }  // namespace
@@ -149,9 +224,10 @@ class Hearing {
 std::string Corroboration::dispute(const Roster& roster) const {
   if (contradicting.empty()) return {};
   const std::string first = describe_device(roster, first_objection.first) + " " + first_objection.second;
-  if (!refutes()) return first + ", so either it or the issuer was faulty";
-  return fmt::format("its time is contradicted by what {} signed: {}",
-                     describe_devices(roster, contradicting), first);
+  if (contradicting.size() == 1) return first + ", so either it or the issuer was faulty";
+  return fmt::format("its time is {} by what {} signed: {}{}", refuted ? "contradicted" : "disputed",
+                     describe_devices(roster, contradicting), first,
+                     refuted ? "" : ". The roster does not show that one of them must have been sound");
 }
 
 std::string Corroboration::lateness() const {
@@ -162,19 +238,13 @@ std::string Corroboration::lateness() const {
 }
 
 Corroboration corroborate(const Entry& entry, std::size_t index, const Digest& hash,
-                          std::span<const Receipt> receipts, std::span<const v1::WitnessClaim> claims) {
-  Hearing hearing(entry, index);
-  for (const Receipt& receipt : receipts) {
-    if (receipt.hash == hash) {
-      hearing.hear(receipt);
-    } else {
-      hearing.object(receipt.holder, "was given another entry under this id");
-    }
-  }
-  for (const auto& [witness, said] : claims) {
-    hearing.object(witness, clash(entry.stamps.at(index).answer,
-                                  {said.interval, said.group_interval, said.true_interval}));
-  }
+                          std::span<const Receipt> receipts, const Roster& newest,
+                          std::span<const v1::WitnessClaim> claims) {
+  const RosterPtr named = named_roster(entry, newest);
+  if (!named) return {};
+  Hearing hearing(entry, index, *named, newest);
+  for (const Receipt& receipt : receipts) hearing.hear(receipt, hash);
+  for (const v1::WitnessClaim& claim : claims) hearing.hear(claim);
   return hearing.finish();
 }
 

@@ -1,49 +1,31 @@
-// What a signature is worth, given everything that the authority has said since it was made.
+// What a signature is worth, given everything that the authority has said since it was made. No clock decides
+// that: a date can only add a caution.
 #pragma once
 
-#include "common/base/answer.h"
+#include <string>
+
 #include "device/record/entry.h"
 #include "device/record/receipt.h"
 
 namespace meshtime {
 
-/// The earliest that an answer can have been given. The authority's dates are in true time, and mesh time may
-/// be any distance from that, so it is absent for an answer with no bounds on true time.
-std::optional<TrueTime> earliest_instant(const Answer& answer);
+/// The roster that an entry says it was signed under. Null if `newest` does not hold that version.
+RosterPtr named_roster(const Entry& entry, const Roster& newest);
 
-/// The latest, on the same scale.
-std::optional<TrueTime> latest_instant(const Answer& answer);
+/// Whether a thief may hold the keys of the device that had this number `then`. Its entries stand only under
+/// a cover: see verify/cover.h. False for a device that was retired.
+bool is_revoked(const Roster& newest, const Roster& then, DeviceId device);
+/// The same for an entry's issuer.
+bool is_revoked(const Roster& newest, const Entry& entry);
+/// Why an entry of such a device is in doubt, in words.
+std::string describe_disowned(DeviceId device);
 
-/// How far the authority's clock may be ahead of the mine's when it dates a new key.
-inline constexpr Nanos kKeyDateSlack = 600 * kSecond;
+/// Throws NotProven unless a key that was live in the roster that the entry `named` signed `payload`. Returns
+/// a caution if the entry's own bounds on true time lie outside that key's term, and otherwise nothing.
+std::string judge_signature(const Entry& entry, ByteView payload, const Roster& named, const Roster& newest);
 
-/// Checks a statement that names roster `version` and dates itself no earlier than `made`. A thief can name
-/// any old version, so the key is also held against `newest`.
-///
-/// Throws NotProven if `newest` lacks `version`, or if no key that was live in it made the signature.
-/// Otherwise returns a caution to show, which is empty for a key in good standing, and for one that was
-/// retired after `made`. It also cautions if the key came in after `made_by`. The caller must see to
-/// `revoked_by`.
-std::string judge_signature(const Roster& newest, std::uint32_t version, DeviceId device, ByteView message,
-                            const Signature& signature, std::optional<TrueTime> made,
-                            std::optional<TrueTime> made_by = std::nullopt);
-
-/// The device's last key, if its revocation reaches back to `made`. What it signed then counts only if
-/// something else shows that it existed before the revocation did.
-std::optional<KeyTerm> revoked_by(const Roster& newest, DeviceId device, std::optional<TrueTime> made);
-/// Whether the entry's mesh time is after that at which its issuer's revocation was signed.
-bool mesh_time_follows_signing(const Entry& entry, const KeyTerm& last);
-/// As in `device 3's key was revoked from T, by an update signed at S`.
-std::string describe_revocation(const KeyTerm& last, DeviceId device);
-
-/// Absent unless `verify_receipt` holds. Otherwise why its key cannot have signed at that date, or empty.
-/// `anchored`: its entry `is_anchored`, so that its mesh time dates it too.
-std::optional<std::string> judge_receipt(const Receipt& receipt, const Roster& newest, bool anchored);
-/// Whether the mine's clock was true time when the entry was made.
-bool is_anchored(const Entry& entry);
-
-/// For a device whose statements are evidence for an answer: a caution if it had been revoked by `made`,
-/// which a sound issuer may not yet have heard. Otherwise empty.
-std::string judge_witness(const Roster& newest, DeviceId device, std::optional<TrueTime> made);
+/// Whether a soundly signed receipt is by a key that was live in the roster that its entry `named`. The
+/// authority could have made any later key for the purpose, so that one can only cast doubt.
+bool is_by_known_key(const Receipt& receipt, const Roster& named, const Roster& newest);
 
 }  // namespace meshtime

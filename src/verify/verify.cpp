@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "common/base/error.h"
-#include "common/base/wide.h"
 #include "device/roster/signed_roster.h"
 #include "verify/standing.h"
 
@@ -35,25 +34,8 @@ void check_terms(const Terms& stated, const Roster& roster) {
   if (stated != terms) throw NotProven("the record's ratings are not the roster's");
 }
 
-/// A new era may start this far ahead of the last.
-constexpr Nanos kEraLead = 660 * kSecond;
-
-/// With no true time, that is a hint and no proof. Where the revocation has no date in the stamp's era,
-/// `lead` is allowed for each era.
-bool seems_to_follow_revocation(const Entry& entry, const Roster& newest, Nanos lead) {
-  const auto dates = revoked_by(newest, entry.log.device, TrueTime::never()).value_or(KeyTerm{}).other_dates;
-  return std::ranges::any_of(entry.stamps, [&](const Stamp& stamp) {
-    const Answer& answer = stamp.answer;
-    if (answer.true_interval || !answer.interval) return false;
-    if (dates && dates->era == answer.era.number && dates->effective != MeshTime::never())
-      return answer.interval->earliest >= dates->effective;
-    const Wide made = answer.interval->earliest.ns - Wide{answer.era.number} * lead;
-    return made > 0 && revoked_by(newest, entry.log.device, TrueTime{static_cast<Nanos>(made)});
-  });
-}
-
 void require_unrefuted(const Corroboration& corroboration, const Roster& roster) {
-  if (corroboration.refutes()) throw Contradicted(corroboration.dispute(roster));
+  if (corroboration.refuted) throw NotProven(corroboration.dispute(roster));
 }
 
 /// The receipts that count for the record. It adds a caution for the first that does not.
@@ -63,9 +45,9 @@ std::vector<Receipt> sound_receipts(VerifiedRecord& record, std::span<const Rece
   std::string first_problem;
   for (const Receipt& receipt : receipts) {
     const bool here = receipt.log == record.entry.log && receipt.seq == record.entry.seq;
-    const std::string problem =
-        here ? judge_receipt(receipt, newest, is_anchored(record.entry)).value_or("its signature is false")
-             : "it is for another record";
+    const std::string problem = !here                             ? "it is for another record"
+                                : verify_receipt(receipt, newest) ? ""
+                                                                  : "its signature is false";
     if (problem.empty()) sound.push_back(receipt);
     if (!problem.empty() && first_problem.empty())
       first_problem = fmt::format("the receipt of {} was set aside: {}",
@@ -77,53 +59,11 @@ std::vector<Receipt> sound_receipts(VerifiedRecord& record, std::span<const Rece
 
 }  // namespace
 
-void require_standing(const Entry& entry, const SignatureCheck& checked, std::span<const Receipt> receipts,
-                      const Roster& newest) {
-  if (!checked.revoked) return;
-  // An update may have been signed at any time if it has no date, or one from before there was a roster.
-  const auto& dated = checked.revoked->end_signed;
-  const Nanos signed_at =
-      (dated && *dated >= newest.sealed() - kKeyDateSlack ? *dated : TrueTime::never()).ns;
-  const bool anchored = is_anchored(entry);
-  std::set<DeviceId> in_time;
-  for (const Receipt& receipt : receipts) {
-    const auto& [mesh, group, truth, age] = receipt.reading;
-    const bool early = (anchored && receipt.interval && receipt.interval->latest.ns < signed_at) ||
-                       (truth && age && truth->latest.ns + *age < signed_at);
-    if (early && receipt.hash == checked.hash && judge_receipt(receipt, newest, anchored) == "")
-      in_time.insert(receipt.holder);
-  }
-  if (std::ssize(in_time) > newest.rules().tolerated_faults) return;
-  throw NotProven(
-      describe_revocation(*checked.revoked, entry.log.device) +
-      "; that reaches back to this record, and neither a seal nor its receipts place it before the update");
-}
-
-bool may_follow_revocation(const Entry& entry, std::size_t holders, const Roster& newest) {
-  const auto last = revoked_by(newest, entry.log.device, TrueTime::never());
-  if (last && mesh_time_follows_signing(entry, *last)) return true;
-  // The clock of an authority that signs before there was a roster dates nothing.
-  if (!last || (last->end_signed && *last->end_signed < newest.sealed() - kKeyDateSlack)) return false;
-  return std::cmp_less_equal(holders, newest.rules().tolerated_faults) &&
-         seems_to_follow_revocation(entry, newest, kEraLead);
-}
-
-bool may_follow_revocation(const Entry& entry, std::span<const Receipt> receipts, const Roster& newest) {
-  if (!may_follow_revocation(entry, 0, newest)) return false;
-  const Digest hash = entry_hash(encode_payload(entry), newest.scheme());
-  std::set<DeviceId> holders;
-  for (const Receipt& receipt : receipts) {
-    if (receipt.hash == hash && judge_receipt(receipt, newest, is_anchored(entry)) == "")
-      holders.insert(receipt.holder);
-  }
-  return may_follow_revocation(entry, holders.size(), newest);
-}
-
 RosterPtr Verifier::roster_of(const Entry& entry) const {
   if (entry.terms.authority != newest_->authority()) {
     throw NotProven("the record names another mine's authority than the roster's");
   }
-  RosterPtr roster = newest_->at_version(entry.terms.roster_version);
+  RosterPtr roster = named_roster(entry, *newest_);
   if (!roster) {
     throw NotProven(
         fmt::format("the record was signed under roster version {}, and this roster is version {}",
@@ -135,22 +75,11 @@ RosterPtr Verifier::roster_of(const Entry& entry) const {
 SignatureCheck Verifier::check_signature(const Entry& entry) const {
   const RosterPtr roster = roster_of(entry);
   const Bytes payload = encode_payload(entry);
-  std::optional<TrueTime> made;
-  std::optional<TrueTime> made_by;
-  for (const Stamp& stamp : entry.stamps) {
-    made = std::max(made, earliest_instant(stamp.answer));
-    if (const auto latest = latest_instant(stamp.answer))
-      made_by = std::min(made_by.value_or(*latest), *latest);
-  }
-  std::string caution =
-      judge_signature(*newest_, roster->version(), entry.log.device, signed_bytes(entry.log.device, payload),
-                      entry.signature, made, made_by);
-  if (seems_to_follow_revocation(entry, *newest_, 0))
-    caution += "; by the mine's clock, which may be far from UTC, it was made after then";
+  std::string caution = judge_signature(entry, payload, *roster, *newest_);
   check_terms(entry.terms, *roster);
   if (entry.seq == 0 && entry.previous != Digest{}) throw NotProven("a log's first entry links to another");
   return {entry_hash(payload, roster->scheme()), std::move(caution),
-          revoked_by(*newest_, entry.log.device, made)};
+          is_revoked(*newest_, *roster, entry.log.device)};
 }
 
 std::vector<PartPtr> Verifier::open_parts(const Entry& entry, std::size_t index) {
@@ -158,7 +87,7 @@ std::vector<PartPtr> Verifier::open_parts(const Entry& entry, std::size_t index)
   std::vector<PartPtr> opened;
   for (const std::uint8_t part : entry.stamps.at(index).parts) {
     const Bytes& bytes = *entry.parts.at(part);
-    std::pair key{roster->version(), std::string(bytes.begin(), bytes.end())};
+    std::pair key{roster->head(), std::string(bytes.begin(), bytes.end())};
     auto found = fresh_.find(key);
     if (found == fresh_.end()) {
       const auto old = stale_.find(key);
@@ -180,24 +109,20 @@ std::vector<v1::WitnessClaim> Verifier::check_stamp(const Entry& entry, std::siz
     throw NotProven(fmt::format("the record's {} is not the one that its evidence gives", field));
   }
   std::vector<v1::WitnessClaim> claims = v1::witness_claims(parts, reading);
-  require_unrefuted(corroborate(entry, index, {}, {}, claims), *newest_);
+  if (!claims.empty()) require_unrefuted(corroborate(entry, index, {}, {}, *newest_, claims), *newest_);
   return claims;
 }
 
-VerifiedRecord Verifier::verify(ByteView record, std::span<const Receipt> receipts, bool spared) {
+VerifiedRecord Verifier::verify(ByteView record, std::span<const Receipt> receipts) {
   Record decoded = decode_record(record);
   name_timescales(decoded.entry, *newest_);
   SignatureCheck checked = check_signature(decoded.entry);
-  if (!spared) require_standing(decoded.entry, checked, receipts, *newest_);
   if (decoded.entry.stamps.empty())
     throw NotProven("this entry of a log is soundly signed, but holds no stamp");
   const std::vector<v1::WitnessClaim> claims = check_stamp(decoded.entry, decoded.index);
   VerifiedRecord verified{std::move(decoded), std::move(checked)};
   verified.corroboration = corroborate(verified.entry, verified.index, verified.hash,
-                                       sound_receipts(verified, receipts, *newest_), claims);
-  for (const DeviceId witness : verified.corroboration.contradicting) {
-    if (revoked_by(*newest_, witness, TrueTime::never())) verified.corroboration.revoked.insert(witness);
-  }
+                                       sound_receipts(verified, receipts, *newest_), *newest_, claims);
   require_unrefuted(verified.corroboration, *newest_);
   return verified;
 }

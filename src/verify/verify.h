@@ -16,27 +16,8 @@ struct SignatureCheck {
   Digest hash{};  ///< The entry's.
   std::string
       caution;  ///< To show to the user, if a key was not in good standing or a receipt was set aside.
-  std::optional<KeyTerm> revoked;  ///< Set if its issuer's revocation reaches back to it.
-};
-
-/// Throws NotProven for an entry that a revocation reaches back to, unless the receipts, which are untrusted,
-/// show that neighbours held it before the revocation was signed.
-void require_standing(const Entry& entry, const SignatureCheck& checked, std::span<const Receipt> receipts,
-                      const Roster& newest);
-
-/// With no true time: whether the mine's clock puts an entry after its key's revocation, and fewer neighbours
-/// signed for it than show that they had not yet heard of that. Nothing then tells it from a thief's.
-/// No receipt helps one whose mesh time is after that of the signing.
-bool may_follow_revocation(const Entry& entry, std::size_t holders, const Roster& newest);
-/// The same by its receipts, which are untrusted.
-bool may_follow_revocation(const Entry& entry, std::span<const Receipt> receipts, const Roster& newest);
-inline constexpr const char* kMayFollowRevocation =
-    "by the mine's clock it was made after its key was revoked, and neither a seal nor its receipts place it "
-    "before the update. So a thief may have made it, or that clock was ahead of UTC";
-
-/// Two witnesses deny a stamp. Only an archive shows whether those were near its issuer.
-struct Contradicted : NotProven {
-  using NotProven::NotProven;
+  /// Its issuer was revoked, and no cover has been shown to hold it. It is then in doubt.
+  bool disowned = false;
 };
 
 struct VerifiedRecord : Record, SignatureCheck {
@@ -53,10 +34,10 @@ class Verifier {
   explicit Verifier(RosterPtr newest) : newest_(std::move(newest)) {}
 
   /// Checks everything about the record of a stamp, and holds it against the receipts, which are untrusted.
-  /// Throws BadInput for what is no record at all. `spared`: it is known to be older than any revocation.
-  VerifiedRecord verify(ByteView record, std::span<const Receipt> receipts = {}, bool spared = false);
+  /// Throws BadInput for what is no record at all. One that is `disowned` or disputed is still returned.
+  VerifiedRecord verify(ByteView record, std::span<const Receipt> receipts = {});
 
-  /// Checks an entry's terms and signature. See also `require_standing`.
+  /// Checks an entry's terms and signature.
   [[nodiscard]] SignatureCheck check_signature(const Entry& entry) const;
   /// Checks the signatures in a stamp's evidence, and that they give exactly its answer. Returns what its
   /// witnesses claimed, of which at most one contradicts it.
@@ -68,8 +49,8 @@ class Verifier {
 
  private:
   RosterPtr newest_;
-  /// By roster version and content. When the first is full it replaces the second.
-  std::map<std::pair<std::uint32_t, std::string>, PartPtr> fresh_, stale_;
+  /// By the roster's head and the content. When the first is full it replaces the second.
+  std::map<std::pair<Digest, std::string>, PartPtr> fresh_, stale_;
 };
 
 /// `Verifier::verify`, for one record.

@@ -66,37 +66,31 @@ TEST(Verify, CatchesARosterThatWasSignedAgainWithNamesSwapped) {
               ThrowsMessage<NotProven>(HasSubstr("has signed two")));
 }
 
-/// Of a record that is dated `made` and has no receipts.
-void require_alone(const Roster& newest, DeviceId device, TrueTime made) {
-  require_standing({.log = {device}}, {.revoked = revoked_by(newest, device, made)}, {}, newest);
+TEST(Verify, ARevokedKeyCannotHideBehindAnOldVersionOrAnyDate) {
+  const TestMine mine(3);
+  const Bytes record = signed_record(untimed_entry(*mine.roster), test_key(1));
+  for (const TrueTime date : {TrueTime{}, kNoon, TrueTime{2 * kNoon.ns}}) {
+    const RosterAuthority authority(mine.authority, date);
+    const RosterPtr retired = authority.withdraw(*eventful(mine), {{1}});
+    EXPECT_FALSE(verify_record(record, retired).disowned);
+    EXPECT_EQ(verify_record(record, retired).caution, "");
+    const RosterPtr revoked = authority.revoke(*retired, {{1}});
+    EXPECT_TRUE(verify_record(record, revoked).disowned);
+    EXPECT_THROW(verify_record(signed_record(untimed_entry(*revoked), test_key(101)), revoked), NotProven);
+  }
 }
 
-TEST(Standing, ARevokedKeyCannotHideBehindAnOldVersion) {
-  const RosterPtr newest = eventful(TestMine(6));
-  const auto judge = [&](DeviceId device, std::uint32_t version, std::optional<TrueTime> made) {
-    return judge_signature(*newest, version, device, statement(), signed_with(device), made);
-  };
-  EXPECT_EQ(judge(0, 1, kNoon + 1), "");
-  EXPECT_THAT([&] { require_alone(*newest, 2, kNoon); }, ThrowsMessage<NotProven>(HasSubstr("revoked")));
-  EXPECT_FALSE(revoked_by(*newest, 2, kNoon - 1) || revoked_by(*newest, 2, std::nullopt) ||
-               revoked_by(*newest, 1, kNoon + 1));
-  EXPECT_THAT(judge(2, 1, kNoon - 1), HasSubstr("backdated"));
-  EXPECT_THAT(judge(2, 1, std::nullopt), HasSubstr("backdated"));
-  EXPECT_THROW(judge(2, 5, kNoon - 1), NotProven);
-  EXPECT_THROW(judge(0, 6, kNoon), NotProven);
-  // A sound device that was cut off goes on with a key that it does not know to be retired.
-  EXPECT_EQ(judge(1, 1, kNoon - 1), "");
-  EXPECT_THAT(judge(1, 1, kNoon + 1), HasSubstr("retired"));
-  EXPECT_THAT(judge_witness(*newest, 2, kNoon), HasSubstr("revoked"));
-  EXPECT_EQ(judge_witness(*newest, 2, kNoon - 1) + judge_witness(*newest, 1, kNoon), "");
-}
-
-TEST(Standing, ALaterRevocationDoesNotReachBackToARetirement) {
+TEST(Verify, ARetiredKeyHasACautionOnlyOnWhatIsDatedWellAfterItsEnd) {
   const TestMine mine(6);
-  const RosterPtr newest = RosterAuthority(mine.authority, kNoon + kSecond).revoke(*eventful(mine), {{1}});
-  EXPECT_THAT(judge_signature(*newest, 1, 1, statement(), signed_with(1), kNoon + 1), HasSubstr("backdated"));
-  EXPECT_FALSE(revoked_by(*newest, 1, kNoon + 1));
-  EXPECT_THROW(require_alone(*newest, 1, kNoon + kSecond), NotProven);
+  const auto caution_at = [&](TrueTime made) {
+    Entry entry = untimed_entry(*mine.roster);
+    entry.stamps[0].answer.true_interval = {made, made};
+    return Verifier(eventful(mine))
+        .check_signature(decode_record(signed_record(entry, test_key(1))).entry)
+        .caution;
+  };
+  EXPECT_EQ(caution_at(kNoon + 300 * kSecond), "");
+  EXPECT_THAT(caution_at(kNoon + 3600 * kSecond), HasSubstr("retired"));
 }
 
 }  // namespace

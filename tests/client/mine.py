@@ -120,6 +120,12 @@ class HostMine:
     def _provision(self, *words: object) -> Any:
         return json.loads(must(self.build / "bin/meshtime", "--json", "roster", *words))
 
+    def survey(self) -> None:
+        self._provision("survey", "--mine", self.roster.parent,
+                        *(f"--together=post-{number}" for number in range(len(self.devices))))
+        for device in self.devices:
+            self._provision("install", self.roster, "--device", device)
+
     def configure(self, device: Path, radio: str) -> None:
         device.with_suffix(".toml").write_text(f'folder = "{device}"\n[radio]\n{radio}\n')
 
@@ -204,6 +210,7 @@ def shared_mine() -> HostMine:
     folder = tempfile.mkdtemp(prefix="meshtime-")
     atexit.register(shutil.rmtree, folder)
     mine = HostMine(Path(folder), 5)
+    mine.survey()
     atexit.register(mine.close)
     return mine
 

@@ -6,6 +6,7 @@
 #include "device/record/accusation.h"
 #include "device/roster/builder.h"
 #include "host/provision/keys.h"
+#include "inquiry/chain.h"
 #include "inquiry/events.h"
 #include "inquiry/excerpt.h"
 #include "inquiry/note_book.h"
@@ -76,10 +77,9 @@ class Tampering : public testing::Test {
     return Intake(*archive).take(rows, "a disk");
   }
   /// In the journal of a start that never ran.
-  void accuse_for_all_time(DeviceId accuser) const {
+  void accuse(DeviceId accuser, Interval<MeshTime> when) const {
     Entry entry{.log = {accuser, 1, Stream::journal}, .terms = entries[0].terms};
-    const Interval<MeshTime> always{{0}, {2 * entries[20].stamps[0].answer.time.value().ns}};
-    entry.notes.push_back({NoteKind::accusation, encode_accusation({{.accused = log.device}, always})});
+    entry.notes.push_back({NoteKind::accusation, encode_accusation({{.accused = log.device}, when})});
     entry.signature = ed25519().sign(accident.key(accuser), signed_bytes(accuser, encode_payload(entry)));
     VolumeWriter volume = archive->writer(accuser);
     volume.put(entry, false);
@@ -103,6 +103,18 @@ class Tampering : public testing::Test {
   [[nodiscard]] RosterPtr with_revoked(const std::vector<DeviceId>& devices) const {
     const TrueTime later{entries.back().stamps[0].answer.time.value().ns + 3600 * kSecond};
     return RosterAuthority(accident.cast.authority(ed25519()), later).revoke(*accident.roster, devices);
+  }
+
+  /// Revokes the issuer, and covers its entries up to this one.
+  void revoke_after(Seq trusted) const {
+    std::vector<LogCover> covers;
+    {
+      StoredRows volume = accident.archive().volume(log.device);
+      const Chains chains(volume, log.device, accident.roster);
+      covers = chains.covers_through({chains.head_at({log, trusted})});
+    }
+    archive->keep_roster(
+        RosterAuthority(accident.cast.authority(ed25519()), {}).cover(*with_revoked({log.device}), covers));
   }
 
   [[nodiscard]] bool is_in_doubt() const {
@@ -249,11 +261,10 @@ TEST_F(Tampering, NoNoteRestsOnALandmarkFromAfterItsKeyWasRevoked) {
                                             {encode_landmark(entries[40], 0)}, generate_key()),
                                   verifier);
   EXPECT_FALSE(is_doubted(note, before, before.dossier(log.device)));
-  const TrueTime stolen = entries[40].stamps[0].answer.true_interval.value().earliest;
-  const RosterAuthority authority(accident.cast.authority(ed25519()), stolen);
-  archive->keep_roster(authority.revoke(*accident.roster, std::array{log.device}));
+  revoke_after(39);
   const Judge after(*archive, 1);
-  EXPECT_TRUE(is_doubted(note, after, after.dossier(log.device)));
+  Verifier informed(archive->roster());
+  EXPECT_TRUE(is_doubted(open_note(note.bytes, informed), after, after.dossier(log.device)));
 }
 
 TEST_F(Tampering, AStampOfACaptureFromUnderTwoMinutesAgoIsNoFault) {
@@ -277,21 +288,25 @@ TEST_F(Tampering, AStampThatWaitedOutAPauseIsNoFault) {
   EXPECT_THAT(found(), IsEmpty());
 }
 
-TEST_F(Tampering, AnAccusationFromFarAwayIsSetAside) {
-  archive = std::make_unique<Archive>(accident.collect(folder.path / "whole"));
-  accuse_for_all_time(accident.cast.id_of(30));
-  EXPECT_FALSE(is_in_doubt());
-  accuse_for_all_time(accident.cast.id_of(5));
+TEST_F(Tampering, NoAllowedAccusersPutAWatchedStampInDoubtButTwoNeighboursDo) {
+  const Interval<MeshTime> then = entries[20].stamps[0].answer.interval.value();
+  for (const lab::DeviceNumber liar : {2U, 3U, 5U, 6U}) {
+    archive = std::make_unique<Archive>(accident.collect(folder.path / std::to_string(liar)));
+    for (const lab::DeviceNumber accuser : {liar, 18U, 30U}) {
+      accuse(accident.cast.id_of(accuser), then);
+      const Judgement judgement = Judge(*archive, 2).dossier(log.device).on({log, 20});
+      EXPECT_FALSE(judgement.in_doubt) << judgement.caution;
+      EXPECT_THAT(judgement.caution, testing::StartsWith("accused: "));
+    }
+  }
+  accuse(accident.cast.id_of(5), then);
   EXPECT_TRUE(is_in_doubt());
 }
 
-TEST_F(Tampering, ARevokedKeysAccusationFromAStartThatNobodyHeardIsSetAside) {
-  archive = std::make_unique<Archive>(accident.collect(folder.path / "whole"));
-  const DeviceId stolen = accident.cast.id_of(5);
-  accuse_for_all_time(stolen);
-  const RosterAuthority authority(accident.cast.authority(ed25519()), accident.roster->sealed());
-  archive->keep_roster(authority.revoke(*accident.roster, std::array{stolen}));
-  EXPECT_FALSE(is_in_doubt());
+TEST_F(Tampering, ALoneAccuserCastsDoubtIfNobodyElseWasWatching) {
+  collect();
+  accuse(accident.cast.id_of(5), entries[20].stamps[0].answer.interval.value());
+  EXPECT_TRUE(is_in_doubt());
 }
 
 TEST_F(Tampering, TwoKeysFromFarAwayDoNotRefuteAStampInAnArchive) {
@@ -304,7 +319,7 @@ TEST_F(Tampering, TwoKeysFromFarAwayDoNotRefuteAStampInAnArchive) {
   EXPECT_FALSE(is_in_doubt());
 }
 
-TEST_F(Tampering, RevokedWitnessesCanOnlyPutAStampInDoubtUnlessTheyWereSealed) {
+TEST_F(Tampering, TwoRevokedWitnessesCanOnlyPutAStampInDoubt) {
   std::vector<DeviceId> stolen;
   for (Receipt& lie : receipts) {
     if (lie.seq != 20 || stolen.size() == 2) continue;
@@ -313,21 +328,12 @@ TEST_F(Tampering, RevokedWitnessesCanOnlyPutAStampInDoubtUnlessTheyWereSealed) {
     stolen.push_back(lie.holder);
   }
   collect();
-  std::filesystem::copy(archive->path(), folder.path / "sealed", std::filesystem::copy_options::recursive);
-  make_seal(Archive(folder.path / "sealed"), 2);
   const RosterPtr revoked = with_revoked(stolen);
   std::erase_if(receipts, [](const Receipt& each) { return each.seq != 20; });
   EXPECT_THROW(verify_record(encode_record(entries[20], 0), accident.roster, receipts), NotProven);
   EXPECT_NO_THROW(verify_record(encode_record(entries[20], 0), revoked, receipts));
   archive->keep_roster(revoked);
   EXPECT_THAT(found(), ElementsAre("disputed 20 20"));
-
-  Archive sealed(folder.path / "sealed", revoked);
-  write_excerpt(sealed, {.devices = {log.device}}, folder.path / "excerpt", 2);
-  for (const char* name : {"sealed", "excerpt"}) {
-    archive = std::make_unique<Archive>(folder.path / name, revoked);
-    EXPECT_THAT(found(), ElementsAre("postdated 20 20")) << name;
-  }
 }
 
 TEST_F(Tampering, TheTrailsOfRevokedKeysDoNotContradictAStamp) {
@@ -396,7 +402,7 @@ TEST_F(Tampering, AnAgeThatIsCountedAcrossAStepDoesNotMakeAStampLate) {
   EXPECT_THAT(found(true), IsEmpty()) << "their own clocks show that they had it in time";
 }
 
-TEST_F(Tampering, DISABLED_TwoKeysFromFarAwayDoNotRefuteARecordByItself) {
+TEST_F(Tampering, TwoKeysFromFarAwayDoNotRefuteARecordByItself) {
   EXPECT_NO_THROW(verify_record(encode_record(entries[20], 0), accident.roster, lies_from_far_away()));
 }
 
@@ -515,15 +521,36 @@ TEST_F(Tampering, RevokingItsWitnessesUnderAFalseDateDoesNotClearASealedStamp) {
   EXPECT_THAT(in_doubt(), ElementsAre(30));
 }
 
-TEST_F(Tampering, RecordsOutliveTheirKeyUpToItsRevocation) {
+TEST_F(Tampering, RecordsOutliveTheirKeyUpToTheirCover) {
   collect();
-  const TrueTime stolen = entries[40].stamps[0].answer.true_interval.value().earliest;
-  const RosterAuthority authority(accident.cast.authority(ed25519()), stolen);
-  archive->keep_roster(authority.revoke(*accident.roster, std::array{log.device}));
-  const std::vector<std::string> lines = found();
-  EXPECT_EQ(sound_entries, 40U);
-  EXPECT_THAT(lines, Contains(testing::StartsWith("key 0 ")));
-  EXPECT_THAT(lines, Contains("damaged 40 40"));
+  revoke_after(39);
+  const std::set<Seq> doubted = in_doubt();
+  EXPECT_EQ(*doubted.begin(), 40U);
+  EXPECT_EQ(doubted.size(), entries.size() - 40);
+  EXPECT_THAT(found(), testing::Each(testing::StartsWith("disowned ")));
+}
+
+TEST_F(Tampering, AThiefsForkBelowTheCoverNeitherStandsNorVoidsTheTrueEntries) {
+  const std::vector<Entry> sound = entries;
+  for (const Seq fork : {1U, 20U, 39U, 40U}) {
+    Archive::create(folder.path / std::to_string(fork), *accident.roster);
+    archive = std::make_unique<Archive>(folder.path / std::to_string(fork));
+    if (fork % 2 == 0) collect();
+    for (Seq seq = fork; seq < entries.size(); ++seq) {
+      for (Stamp& stamp : entries[seq].stamps) stamp.label = "forged";
+    }
+    rewrite_from(fork);
+    collect();
+    entries = sound;
+    collect();
+    revoke_after(39);
+    std::set<Seq> standing;
+    for (const Event& event : select_events(*archive, {}).verified) {
+      EXPECT_EQ(event.timing.in_doubt, event.label == "forged" || event.id.seq > 39) << event.caution;
+      if (!event.timing.in_doubt) standing.insert(event.id.seq);
+    }
+    EXPECT_EQ(standing.size(), 40U);
+  }
 }
 
 /// A source that is lost after so many reads.

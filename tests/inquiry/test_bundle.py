@@ -137,7 +137,7 @@ class Bundle(Case):
                 (both[1:], "You need not trust", "You can trust", "README.html was altered"),
                 (both[1:], " in doubt</dd>", "0 in doubt</dd>", "README.html does not say what timeline.html does"),
                 (both, "from 2027-01-15T08:02:20Z", "from 2027-01-15T08:00:20Z", "another span"),
-                (both, "roster version 1", "roster version 2", "another authority or root"),
+                (both, "roster version 2", "roster version 3", "another authority or root"),
                 (both, blind_spot, "All is well", "do not say what is missing")]
         for number, (pages, true, false, cause) in enumerate(lies):
             with self.subTest(cause):

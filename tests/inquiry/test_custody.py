@@ -146,7 +146,7 @@ class Custody(Case):
             moved = key[:14] + (1000).to_bytes(5, "big") + key[19:]
             change_store(store, "UPDATE item SET key = ?, sum = ? WHERE key = ?", moved, checksum(moved, value), key)
         self.assertIn("left out", text("audit", archive, "--root", root, code=1))
-        self.assertTrue(ask("verify", stamp, "--archive", archive)["in_doubt"])
+        self.assertTrue(ask("verify", stamp, "--archive", archive, code=1)["in_doubt"])
 
     def test_a_word_added_after_a_seal_does_not_hide_a_missing_disk(self) -> None:
         archive = self.copy(self.archive)

@@ -26,7 +26,8 @@ class Guide(FolderTest):
         results = re.findall(rf"(.*?){MARK}(\d+)\n", done.stdout, re.S)
         for (command, *shown), (printed, code) in zip(steps, results, strict=True):
             with self.subTest(command):
-                self.assertEqual(int(code), int(any("NOT " in line for line in shown)), printed)
+                is_no = any("NOT " in line or "a stamp is in doubt" in line for line in shown)
+                self.assertEqual(int(code), int(is_no), printed)
                 lines = map(masked, printed.splitlines())
                 for line in shown:
                     start = masked(line.removesuffix("...")) if line.endswith(" ...") else None

@@ -32,10 +32,11 @@ class Judgement(Case):
     def test_every_command_gives_the_same_judgement(self) -> None:
         faulty, sound = self.blast_stamp(faulty=True), self.blast_stamp(faulty=False)
         caution = {row["id"]: row["caution"] for row in self.timeline(self.archive)}[faulty]
-        found = ask("compare", faulty, sound, "--archive", self.archive)
+        found = ask("compare", faulty, sound, "--archive", self.archive, code=1)
         self.assertEqual((found["order"], found["gap_least_ns"], found["flags_checked"]), ("cannot tell", None, True))
         self.assertEqual((found["first"]["caution"], found["second"]["caution"]), (caution, None))
-        self.assertEqual(ask("export", self.archive, faulty, "--out", self.place("record"))["caution"], caution)
+        exported = ask("export", self.archive, faulty, "--out", self.place("record"), code=1)
+        self.assertEqual(exported["caution"], caution)
         text("export", self.archive, *BLAST, "--out", self.place("excerpt"))
         self.assertEqual({row["id"]: row["caution"] for row in self.timeline(self.place("excerpt"))}[faulty], caution)
         self.assertIn("IN DOUBT", text("audit", self.archive))

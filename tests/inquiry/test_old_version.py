@@ -38,6 +38,16 @@ def unwidened(old: list[dict[str, str]], new: list[dict[str, str]]) -> list[dict
     return rows
 
 
+def unsurveyed(rows: list[dict[str, str]]) -> list[dict[str, str]]:
+    """An old timeline as it is now: no survey shows that its witnesses were neighbours."""
+    for row in rows:
+        row["issuers_word"] = "1"
+        row |= {f"witnessed_{scale}{edge}_ns": "" for scale in ("", "true_") for edge in ("earliest", "latest")}
+        if "order_witnessed" in row:
+            row |= {"order_witnessed": row["order_witnessed"] and "0", "witnessed_before_row": ""}
+    return rows
+
+
 class FirstRelease(FolderTest):
     @classmethod
     def setUpClass(cls) -> None:
@@ -99,7 +109,7 @@ class ThirdRelease(FolderTest):
     def said_and_says(self, path: Path) -> tuple[list[dict[str, str]], list[dict[str, str]]]:
         self.assertEqual(ask("audit", path), json.loads((self.folder / f"{path.name}.json").read_text()))
         text("timeline", path, "--csv", self.folder / "new.csv")
-        return rows_of(self.folder / f"{path.name}.csv"), rows_of(self.folder / "new.csv")
+        return unsurveyed(rows_of(self.folder / f"{path.name}.csv")), rows_of(self.folder / "new.csv")
 
     def test_the_excerpt_says_the_same(self) -> None:
         self.assertEqual(*self.said_and_says(self.folder / "bundle/excerpt"))
@@ -170,7 +180,7 @@ class SecondRelease(FolderTest):
         for path in (self.folder / "archive", self.folder / "bundle/excerpt"):
             self.assertEqual(ask("audit", path), json.loads((self.folder / f"{path.name}.json").read_text()))
             text("timeline", path, "--csv", self.folder / "new.csv")
-            old = rows_of(self.folder / f"{path.name}.csv")
+            old = unsurveyed(rows_of(self.folder / f"{path.name}.csv"))
             new = unwidened(old, rows_of(self.folder / "new.csv"))
             self.assertEqual([{key: row[key] for key in old[0]} for row in new], old)
             printed = second_verifier(self.folder, "verifier", str(path), "--roster", "archive/roster").stdout

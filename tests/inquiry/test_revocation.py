@@ -1,122 +1,152 @@
-"""An authority that is itself under inquiry revokes devices, and dates that before their stamps."""
+"""Keys are stolen and retired in a mine of real daemons. Covers decide what stands, and no clock does."""
 
 import json
 import shutil
 import subprocess
-import time
+from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
-from case import change_store, check_bundle, rows_of
+from case import change_store, check_bundle, place_key, rows_of
 from feeds import Bridge
-from mine import SOURCE, FolderTest, MineTest, ask, status, text, until
+from mine import BUILD, SOURCE, FolderTest, HostMine, ask, run, status, text, until
+
+STOLEN = 5
+ALIVE = [f"--alive=post-{each}" for each in range(STOLEN)]
+HONEST, FORGED = ("shift", "gas", "shot"), ("all-clear", "afresh")
 
 
-def second_verdicts(path: Path, roster: Path) -> list[bool]:
+def second_verdicts(path: Path, roster: Path) -> dict[str, bool]:
     done = subprocess.run(["/usr/bin/python3", "-B", "-m", "verifier", path, "--roster", roster], cwd=SOURCE,
                           capture_output=True, check=False)
-    return [json.loads(line)["verified"] for line in done.stdout.splitlines()]
+    verdicts = {said["label"]: said["verified"] for said in map(json.loads, done.stdout.splitlines())}
+    assert done.returncode == (not all(verdicts.values())), done
+    return verdicts
 
 
-class Unanchored(MineTest):
-    def test_only_receipts_or_a_seal_tell_a_late_record_from_a_thiefs(self) -> None:
-        record, mine, roster = self.folder / "shot.record", self.mine.roster.parent, self.mine.roster
-        text("--device", self.device, "stamp", self.write("shot"), "--out", record)
-        alone = Path(shutil.copy(record, self.folder / "alone.record"))
-        self.mine.stop(self.device)
-        witnessed, bare, sealed = (self.folder / name for name in ("witnessed", "bare", "sealed"))
-        for archive in (witnessed, bare):
-            text("collect", archive, self.device)
-        change_store(bare / "logs/0/store.db", "DELETE FROM item WHERE hex(key) LIKE ?", "45" + "_" * 36 + "02%")
-        text("seal", shutil.copytree(bare, sealed))
-        alive = [f"--alive=post-{each}" for each in range(1, len(self.mine.devices))]
-        text("roster", "revoke", "post-0", "--effective", "2025-06-01", "--mine", mine, *alive)
+class WithNoFeed(FolderTest):
+    """A device stamps in two starts. A thief goes on in the second and in a third, and neighbours sign for it all."""
 
-        said = ask("verify", record, "--roster", roster)
-        self.assertRegex(said["caution"], "could have backdated this.*by the mine's clock.*made after then")
-        self.assertEqual((said["in_doubt"], second_verdicts(record, roster)), (False, [True]))
-        self.assertIn("a thief may have made it", text("verify", alone, "--roster", roster, code=1))
-        self.assertEqual(second_verdicts(alone, roster), [False])
-        # The mine's clock may be ahead of UTC, so an archive never drops such a record.
-        for archive, in_doubt in ((witnessed, False), (sealed, False), (bare, True)):
-            shutil.copy(roster, archive / "roster")
-            self.assertEqual(ask("verify", alone, "--archive", archive)["in_doubt"], in_doubt)
-            self.assertEqual(second_verdicts(archive, roster), [True])
-            text("bundle", archive, "--out", bundle := archive.with_suffix(".bundle"))
-            self.assertEqual([row["in_doubt"] for row in rows_of(bundle / "timeline.csv")], [str(int(in_doubt))])
-            self.assertEqual(check_bundle(bundle), (0, "VERIFIED"))
+    anchors = 0
+    mine: HostMine
+    archive: Path
+    ids: dict[str, str]
 
+    @classmethod
+    def setUpClass(cls) -> None:
+        super().setUpClass()
+        cls.mine = mine = HostMine(cls.folder / "mine", 6, anchors=cls.anchors)
+        cls.addClassCleanup(mine.close)
+        for anchor in mine.devices[:cls.anchors]:
+            mine.add_config(anchor, cls.enterClassContext(Bridge(anchor, 0)).config)
+        cls.ids, device = {}, mine.devices[STOLEN]
+        for start in (("shift",), ("gas", "shot", "all-clear"), ("afresh",)):
+            mine.settle()
+            until(lambda: not cls.anchors or status(device)["true_earliest_ns"], "true time")
+            for label in start:
+                cls.ids[label] = ask("--device", device, "stamp", __file__, "--label", label,
+                                     "--out", cls.folder / label)["id"]
+            mine.stop(device)
+        for other in mine.devices[:STOLEN]:
+            mine.stop(other)
+        cls.archive = cls.folder / "archive"
+        text("collect", cls.archive, *mine.devices)
+        text("reconcile", cls.archive)
+        text("seal", cls.archive)
 
-class Revocation(FolderTest):
     def setUp(self) -> None:
-        self.mine = self.own_mine(5, anchors=3)
-        self.device = self.mine.devices[0]
-        for anchor in self.mine.devices[:3]:
-            self.mine.add_config(anchor, self.enterContext(Bridge(anchor, 0)).config)
-        self.mine.settle()
-        until(lambda: all(status(each)["true_earliest_ns"] for each in self.mine.devices), "true time")
+        self.begin(self._testMethodName)
 
-    def stamp(self, name: str) -> Path:
-        text("--device", self.device, "stamp", self.write(name), "--out", self.folder / f"{name}.record")
-        return self.folder / f"{name}.record"
+    def begin(self, name: str) -> None:
+        """With an authority and an archive of its own."""
+        self.here = self.folder / name
+        self.authority = Path(shutil.copytree(self.mine.roster.parent, self.here / "authority"))
+        self.copy = Path(shutil.copytree(self.archive, self.here / "archive"))
+        self.roster = self.authority / "roster"
 
-    def assert_kept(self, archive: Path, record: Path) -> None:
-        said = ask("verify", record, "--archive", archive)
-        self.assertRegex(said["caution"], r"revoked from 2025-.*, by an update signed at 20.*stands only on a seal")
-        self.assertEqual(ask("audit", archive)["faults"], 0)
-        bundle = archive.with_suffix(".bundle")
-        text("bundle", archive, "--out", bundle)
-        self.assertEqual([(row["id"], row["caution"]) for row in rows_of(bundle / "timeline.csv")],
-                         [(said["id"], said["caution"])])
-        self.assertEqual(check_bundle(bundle), (0, "VERIFIED"))
-        for path in (archive, bundle / "excerpt"):
-            self.assertEqual(second_verdicts(path, self.mine.roster), [True])
-        text("export", archive, said["id"], "--out", archive.with_suffix(".record"))
+    def sign(self, command: str, *words: object, code: int = 0) -> str:
+        return text("roster", command, f"post-{STOLEN}", "--mine", self.authority, *words,
+                    *ALIVE * (command != "cover"), code=code)
 
-    def test_only_what_nothing_places_before_the_update_is_void(self) -> None:
-        mine, collector, roster = self.mine.roster.parent, self.folder / "collector", self.mine.roster
-        text("roster", "enrol", ask("roster", "keygen", "--device", collector)["key"], "--role", "collector",
-             "--mine", mine)
-        for device in self.mine.devices:
-            text("roster", "install", roster, "--device", device)
-        shot = self.stamp("shot")
-        witnessed, bare, sealed, late = (self.folder / name for name in ("witnessed", "bare", "sealed", "late"))
-        text("collect", witnessed, *self.mine.devices, "--key", collector, "--roster", roster)
-        shutil.copytree(witnessed, bare)
-        change_store(bare / "logs/0/store.db", "DELETE FROM item WHERE hex(key) LIKE ?", "45" + "_" * 36 + "02%")
-        text("seal", shutil.copytree(bare, sealed))
-        unsealed = self.folder / "unsealed"
-        text("export", bare, "--devices", "post-0", "--out", unsealed)
-        alone = Path(shutil.copy(shot, self.folder / "alone.record"))
-        time.sleep(3)  # The mine's clock may be a second or two from this host's.
-        text("roster", "revoke", "post-0", "post-1", "post-2", "--effective", "2025-06-01", "--mine", mine,
-             "--new-era", "--alive", "post-3")
-        update = ask("roster", "show", roster)["history"][-2]
-        self.assertGreater(int(update["signed_ns"]), int(update["effective_ns"]) + 10**15)
+    def assert_stand(self, labels: tuple[str, ...]) -> None:
+        """Just those verify: in the archive, exported and in a bundle, by both verifiers. The rest keep their rows."""
+        wanted = {label: label in labels for label in self.ids}
+        shutil.copy(self.roster, self.copy / "roster")
+        shutil.rmtree(bundle := self.here / "bundle", ignore_errors=True)
+        text("bundle", self.copy, "--out", bundle)
+        self.assertEqual({row["label"]: row["in_doubt"] == "0" for row in rows_of(bundle / "timeline.csv")}, wanted)
+        self.assertEqual(check_bundle(bundle)[0], 0, check_bundle(bundle))
+        for source in (self.copy, bundle / "excerpt"):
+            self.assertEqual(second_verdicts(source, self.roster), wanted)
+        for label, stands in wanted.items():
+            record, code = self.here / label, int(not stands)
+            text("export", self.copy, self.ids[label], "--out", record, code=code)
+            for words in (("--roster", self.roster), ("--archive", self.copy), ("--archive", bundle / "excerpt")):
+                said = ask("verify", record, *words, code=code)
+                self.assertEqual((said["verified"], "revoked" in (said["caution"] or "")), (stands, not stands))
+            self.assertEqual(second_verdicts(record, self.roster), {label: stands})
 
-        text("collect", late, witnessed, "--roster", roster)
-        sealed_late = self.folder / "sealed-late"
-        text("collect", sealed_late, bare)
-        text("seal", sealed_late)
-        text("export", sealed_late, "--devices", "post-0", "--out", cut_late := self.folder / "cut-late")
-        for archive in (witnessed, bare, sealed, sealed_late):
-            shutil.copy(roster, archive / "roster")
-        for archive in (witnessed, late, sealed):
-            self.assert_kept(archive, alone)
-        self.assertIn("a thief may have made it", ask("verify", alone, "--archive", sealed_late)["caution"])
-        self.assertTrue(ask("verify", alone, "--archive", sealed_late)["in_doubt"])
-        self.assertIn("WITH A CAUTION", text("verify", shot, "--roster", roster))
-        self.assertEqual(second_verdicts(shot, roster), [True])
+    def test_no_clock_changes_a_verdict(self) -> None:
+        for hours, stolen_since in ((0, []), (-0.1, ["--effective", "2025-06-01"]), (9000, [])):
+            self.begin(f"clock{hours}")
+            date = (datetime.now(timezone.utc) + timedelta(hours=hours)).isoformat(timespec="seconds")
+            self.sign("revoke", "--archive", self.copy, "--through", self.ids["shot"], "--date", date, *stolen_since)
+            self.assert_stand(HONEST)
 
-        text("seal", bare)
-        time.sleep(3)
-        for void in (alone, self.stamp("after")):
-            self.assertIn("neither a seal nor its receipts", text("verify", void, "--roster", roster, code=1))
-            self.assertEqual(second_verdicts(void, roster), [False])
-        # An earlier release's excerpt does not say whether it was sealed, so the dates of its sources decide.
-        change_store(old := Path(shutil.copy(unsealed, self.folder / "old")), "DELETE FROM item WHERE key = x'5300'")
-        text("verify", alone, "--roster", roster, "--archive", old)
-        self.assertEqual(second_verdicts(old, roster), [True])
-        for archive in (bare, unsealed, cut_late):
-            said = text("verify", alone, "--roster", roster, "--archive", archive, code=1)
-            self.assertIn("neither a seal nor its receipts", said)
-            self.assertEqual(second_verdicts(archive, roster), [False])
+    def test_a_cover_can_be_extended(self) -> None:
+        self.assertIn("roster cover", self.sign("revoke"))
+        self.assert_stand(())
+        said = self.sign("cover", "--archive", self.copy, "--through", self.folder / "gas")
+        self.assertIn(f"In doubt: {self.ids['shot']} to ", said)
+        self.assert_stand(HONEST[:2])
+        self.sign("cover", "--archive", self.copy, "--all")
+        self.assert_stand(HONEST + FORGED)
+        self.assertIn("adds nothing", self.sign("cover", "--archive", self.copy, "--all"))
+
+    def test_a_proof_serves_only_its_own_record(self) -> None:
+        self.sign("revoke", "--archive", self.copy, "--through", self.ids["shot"])
+        text("export", self.copy, self.ids["shot"], "--roster", self.roster, "--out", record := self.here / "record")
+        for command in (["verify"], ["explain"], ["compare", record]):
+            text(*command, record, "--roster", self.roster)
+            text(*command, self.folder / "all-clear", "--roster", self.roster, code=1)
+        shutil.copy(self.folder / "all-clear", record)
+        self.assertIn("a thief may have made it", text("verify", record, "--roster", self.roster, code=1))
+        self.assertEqual(second_verdicts(record, self.roster), {"all-clear": False})
+
+    def test_an_excerpt_of_part_of_a_cover_proves_it(self) -> None:
+        self.sign("revoke", "--archive", self.copy, "--through", self.ids["all-clear"])
+        text("timeline", self.copy, "--csv", table := self.here / "all.csv")
+        end = next(row["time"] for row in rows_of(table) if row["label"] == "gas")
+        text("bundle", self.copy, "--roster", self.roster, "--to", f"{end.rstrip('Z')}Z", "--out", self.here / "part")
+        rows = {row["label"]: row["in_doubt"] for row in rows_of(self.here / "part/timeline.csv")}
+        self.assertEqual((rows["gas"], set(rows.values())), ("0", {"0"}))
+        self.assertEqual(check_bundle(self.here / "part")[0], 0)
+
+    def test_a_lost_entry_does_not_take_the_later_ones_with_it(self) -> None:
+        self.sign("revoke", "--archive", self.copy, "--through", self.ids["shot"])
+        change_store(self.copy / f"logs/{STOLEN}/store.db", "DELETE FROM item WHERE key = ?",
+                     place_key(self.ids["gas"]))
+        text("verify", self.ids["shot"], "--archive", self.copy, "--roster", self.roster)
+
+    def test_a_planned_end_leaves_the_past_alone(self) -> None:
+        self.assertIn("--for-good", self.sign("retire", code=2))
+        key = ask("roster", "keygen", "--device", self.here / "new-unit")["key"]
+        text("roster", "rotate", f"post-{STOLEN}", key, "--mine", self.authority)
+        for words in ([], ["--for-good"]):
+            self.sign("retire", *words)
+            self.assertIsNone(ask("verify", self.folder / "shot", "--roster", self.roster)["caution"])
+        self.assert_stand(HONEST + FORGED)
+        self.assertNotIn("caution key", run(BUILD / "bin/meshtime", "audit", self.copy).stdout)
+        self.sign("revoke", "--archive", self.copy, "--through", self.ids["shot"])
+        self.assert_stand(HONEST)
+
+    def test_nothing_is_signed_on_an_unclear_word(self) -> None:
+        absent = self.ids["shot"].rsplit("-", 2)[0] + "-99-0"
+        for words in (["--archive", self.copy], ["--all"], ["--archive", self.copy, "--through", absent],
+                      ["--archive", self.copy, "--through", "0" + absent[1:]]):
+            self.sign("revoke", *words, code=2)
+        self.assertIn("is not revoked", self.sign("cover", "--archive", self.copy, "--all", code=2))
+        self.assertEqual(self.roster.read_bytes(), self.mine.roster.read_bytes())
+
+
+class WithFeeds(WithNoFeed):
+    anchors = 3

@@ -163,7 +163,7 @@ int main(int argc, char** argv) try {
   if (words.size() < 3) throw std::runtime_error("usage: forge-records SCENARIO OUT RECORD...");
   const lab::Scenario scenario = lab::load_scenario(words[0]);
   const lab::Cast cast(scenario);
-  const RosterPtr roster = cast.roster(ed25519());
+  const RosterPtr roster = cast.roster(ed25519())->at_version(1);
   make_folder(words[1]);
   for (std::size_t each = 2; each < words.size(); ++each) Forger(cast, roster, words[each], words[1]).forge();
   return 0;

@@ -34,9 +34,8 @@ class Commands(FolderTest):
         early = self.roster("revoke", "gas-1", "--date", f"@{int(time.time()) - 86_400}", code=2)
         self.assertIn("before the roster was sealed", early["error"])
         later = time.time() + 400 * 86_400
-        said = text("roster", "revoke", "gas-1", "--date", f"@{int(later)}", *self.mine)
-        self.assertRegex(said, "from (" + "|".join(time.strftime("%Y-%m-%d", time.gmtime(later + days * 86_400))
-                                                   for days in (-1, 0, 1)) + ")")
+        text("roster", "revoke", "gas-1", "--date", f"@{int(later)}", *self.mine)
+        self.assertAlmostEqual(int(self.roster("show")["history"][-1]["effective_ns"]) / 1e9, later, delta=100)
 
     def test_presets_hold_for_the_worst_ordinary_hardware(self) -> None:
         for preset in (["wired"], ["radio", "--bit-rate", "250000", "--fixed-delay-us", "100"]):

@@ -40,9 +40,9 @@ def agreed_verdict(record: bytes, roster: bytes, receipts: bytes | None = None) 
     try:
         second = report(verify(record, read_roster(roster), receipts=read_receipts(receipts) if receipts else ()))
     except Refused as why:
-        assert not first["verified"], f"only the second verifier refuses: {why}"
+        assert "error" in first, f"only the second verifier refuses: {why}"
         return first
-    assert first["verified"], f"only the first verifier refuses: {first}"
+    assert "error" not in first, f"only the first verifier refuses: {first}"
     assert bool(first["caution"]) == bool(second.pop("caution")), f"only one verifier cautions: {first}"
     assert second.items() <= first.items(), f"the answers differ: {first}, {second}"
     return first

@@ -104,7 +104,8 @@ class Rosters(unittest.TestCase):
 
     def outcome(self, draft: Draft, key: SigningKey | None = None) -> str:
         verdict = agreed_verdict(draft.signed(key), self.mint.file)
-        return "refused" if not verdict["verified"] else "caution" if verdict["caution"] else "good"
+        return ("refused" if "error" in verdict else "in doubt" if verdict["in_doubt"]
+                else "caution" if verdict["caution"] else "good")
 
     def test_rotation(self) -> None:
         self.mint.update(ROTATE, u32(self.device) + bytes(self.new_key.verify_key))
@@ -116,13 +117,13 @@ class Rosters(unittest.TestCase):
 
     def test_a_key_used_after_it_was_retired(self) -> None:
         self.mint.update(ROTATE, u32(self.device) + bytes(self.new_key.verify_key))
-        self.mint.update(RETIRE, u32(self.device), self.date)
+        self.mint.update(RETIRE, u32(self.device), self.date - 601 * 10**9)
         self.assertEqual(self.outcome(self.early), "caution")
 
     def test_revocation(self) -> None:
-        for effective, outcome in ((self.date + 1, "caution"), (self.date, "refused")):
+        for effective in (0, self.date, 2**62):
             self.mint = Mint(ROSTER).update(REVOKE, u32(self.device), effective)
-            self.assertEqual([self.outcome(self.early), self.outcome(draft_in(self.mint))], [outcome, "refused"])
+            self.assertEqual([self.outcome(self.early), self.outcome(draft_in(self.mint))], ["in doubt", "refused"])
 
     def test_evidence_may_use_a_key_from_the_version_that_brought_it(self) -> None:
         count = len(read_roster(ROSTER).devices)

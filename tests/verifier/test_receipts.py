@@ -10,7 +10,7 @@ from both import SAMPLES, agreed_verdict, samples
 from mint import COUNTER, GROUP_INTERVAL, INTERVAL, TRUE_INTERVAL, Draft, Mint, key_of, varint
 from verifier import read_roster
 from verifier.entry import encode
-from verifier.roster import RETIRE, REVOKE, ROTATE
+from verifier.roster import REVOKE, ROTATE, SURVEY
 
 FORGED = SAMPLES / "forged"
 
@@ -41,36 +41,45 @@ def receipt(draft: Draft, holder: int, random: Random) -> bytes:
     return body + key_of(holder, rarely()).sign(b"meshtime receipt" + body).signature
 
 
+def survey(mint: Mint, devices: list[int]) -> None:
+    """They stand in a single file."""
+    for at, device in enumerate(devices):
+        first, *rest = sorted({*devices[max(at - 1, 0):at + 2]} - {device})
+        links = zigzag(first - device) + b"".join(varint(each - first - 1) for each in rest)
+        mint.update(SURVEY, varint(device) + b"\0" + varint(len(links)) + links)
+
+
 class Receipts(unittest.TestCase):
     def test_they_agree_on_any_receipts(self) -> None:
         outcomes: Counter[str] = Counter()
         for kind, (record, roster) in samples().items():
             mint = Mint(roster).update(REVOKE, struct.pack(">I", 158))
             mint.update(ROTATE, struct.pack(">I", 159) + bytes(key_of(159, 1).verify_key), 2**62)
+            issuer = Draft(record, read_roster(mint.file)).issuer.device
+            survey(mint, [issuer, *(each for each in range(153, 160) if each != issuer)])
             draft = Draft(record, read_roster(mint.file))
+            mint.update(ROTATE, struct.pack(">I", 154) + bytes(key_of(154, 1).verify_key))
+            mint.update(REVOKE, struct.pack(">II", 155, 156))
             for seed in range(25):
                 random = Random(f"{kind} {seed}")
-                signed = [receipt(draft, holder, random) for holder in random.choices(range(150, 160), k=3)]
-                file = b"meshtime receipts\n\3" + b"".join(varint(len(each)) + each for each in signed)
+                signed = [receipt(draft, holder, random) for holder in random.choices(range(152, 160), k=4)]
+                file = b"meshtime receipts\n\4" + b"".join(varint(len(each)) + each for each in signed)
                 with self.subTest(kind, seed=seed):
                     verdict = agreed_verdict(draft.signed(), mint.file, file)
-                    outcomes["refused" if not verdict["verified"] else "caution" if verdict["caution"]
+                    outcomes["refused" if "error" in verdict else "in doubt" if verdict["in_doubt"]
+                             else "caution" if verdict["caution"]
                              else "unconfirmed" if verdict["issuers_word"] else "vouched for"] += 1
-        self.assertEqual(len(outcomes), 4)
+        self.assertEqual(len(outcomes), 5)
         self.assertGreater(min(outcomes.values()), 3, outcomes)
 
-    def test_a_revocation_also_ends_a_key_that_was_retired_from_a_later_date(self) -> None:
+    def test_a_holder_has_no_say_on_a_record_from_after_its_revocation(self) -> None:
         record, roster = samples()["v2/anchored"]
-        receipts = (SAMPLES / "v2/anchored.record.receipts").read_bytes()
-        holder = agreed_verdict(record, roster, receipts)["neighbours"]["holders"][0]
-        number = struct.pack(">I", holder)
-        mint = Mint(roster).update(ROTATE, number + bytes(key_of(holder, 1).verify_key)).update(RETIRE, number, 2**62)
-        draft = Draft(record, read_roster(Mint(roster).file))
-        signed = receipt(draft, holder, Random(0))
-        file = b"meshtime receipts\n\1" + varint(len(signed)) + signed
-        self.assertEqual(agreed_verdict(draft.signed(), mint.file, file)["neighbours"]["holders"], [holder])
-        mint.update(REVOKE, number)
-        self.assertEqual(agreed_verdict(draft.signed(), mint.file, file)["neighbours"]["holders"], [])
+        revoked = Mint(roster).update(REVOKE, struct.pack(">I", 150), 2**62).file
+        for named, holders in ((Mint(roster).file, [150]), (revoked, [])):
+            draft = Draft(record, read_roster(named))
+            signed = receipt(draft, 150, Random(0))
+            file = b"meshtime receipts\n\1" + varint(len(signed)) + signed
+            self.assertEqual(agreed_verdict(draft.signed(), revoked, file)["neighbours"]["holders"], holders)
 
     def test_receipts_of_version_1_date_a_record_but_do_not_vouch_for_it(self) -> None:
         verdict = agreed_verdict(*samples()["stored"], (SAMPLES / "stored.record.receipts").read_bytes())
@@ -82,6 +91,5 @@ class Receipts(unittest.TestCase):
         for name in ("ten-seconds-early", "year-2020"):
             verdict = agreed_verdict((FORGED / f"{name}.record").read_bytes(), (FORGED / "roster").read_bytes())
             self.assertIn("contradicted by what device 1, device 39, device 105 signed", verdict["error"])
-            self.assertIn("only if they were near its issuer", verdict["error"])
         verdict = agreed_verdict((FORGED / "key-from-july.record").read_bytes(), (FORGED / "roster-july").read_bytes())
         self.assertIn("dated before 2027-07-14", verdict["caution"])

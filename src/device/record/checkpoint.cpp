@@ -17,10 +17,6 @@ Bytes joined(std::initializer_list<ByteView> pieces) {
   return out.take();
 }
 
-Digest parent(const Digest& left, const Digest& right, const Scheme& scheme) {
-  return scheme.digest(joined({Bytes{1}, left, right}));
-}
-
 std::string base64(ByteView bytes) {
   std::string text(sodium_base64_encoded_len(bytes.size(), sodium_base64_VARIANT_ORIGINAL), '\0');
   sodium_bin2base64(text.data(), text.size(), bytes.data(), bytes.size(), sodium_base64_VARIANT_ORIGINAL);
@@ -30,10 +26,14 @@ std::string base64(ByteView bytes) {
 
 }  // namespace
 
+Digest merkle_parent(const Digest& left, const Digest& right, const Scheme& scheme) {
+  return scheme.digest(joined({Bytes{1}, left, right}));
+}
+
 void MerkleTree::append(const Digest& leaf, const Scheme& scheme) {
   Digest peak = leaf;
   for (Seq below = size_++; below % 2 == 1; below /= 2) {
-    peak = parent(peaks_.back(), peak, scheme);
+    peak = merkle_parent(peaks_.back(), peak, scheme);
     peaks_.pop_back();
   }
   peaks_.push_back(peak);
@@ -42,7 +42,7 @@ void MerkleTree::append(const Digest& leaf, const Scheme& scheme) {
 Digest MerkleTree::root(const Scheme& scheme) const {
   if (peaks_.empty()) return scheme.digest({});
   Digest root = peaks_.back();
-  for (std::size_t i = peaks_.size() - 1; i-- > 0;) root = parent(peaks_[i], root, scheme);
+  for (std::size_t i = peaks_.size() - 1; i-- > 0;) root = merkle_parent(peaks_[i], root, scheme);
   return root;
 }
 

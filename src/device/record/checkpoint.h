@@ -10,6 +10,8 @@
 
 namespace meshtime {
 
+Digest merkle_parent(const Digest& left, const Digest& right, const Scheme& scheme);
+
 /// The root of a growing tree, in memory that grows with the logarithm of its size.
 class MerkleTree {
  public:

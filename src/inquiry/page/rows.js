@@ -160,6 +160,6 @@ function witnessWords(row) {
 
 /** @param {Row} row */
 function isWeaklyWitnessed(row) {
-  return Number(row.cell('witnesses')) < 2 ||
+  return row.cell('issuers_word') === '1' ||
       Number(row.cell('witnessed_within_ns') || Infinity) > USUAL_DELAY_NS;
 }

@@ -1,0 +1,145 @@
+#include "seating.h"
+
+#include <fmt/core.h>
+
+#include "common/base/error.h"
+#include "newest_roster.h"
+#include "output.h"
+
+namespace meshtime::cli {
+namespace {
+
+constexpr Nanos kCensusLasts = 300 * kSecond;
+/// With nobody to ask, a device whose old key was retired this lately may have been silenced by it.
+constexpr Nanos kRetirementInDoubt = 86'400 * kSecond;
+/// A clock that is further out than this is not corrected, but refused.
+constexpr Nanos kClockTolerance = 600 * kSecond;
+
+/// The voters that can be counted on when nobody can be asked.
+std::vector<DeviceId> presumed_alive(const Roster& roster) {
+  std::vector<DeviceId> voters(roster.voters().begin(), roster.voters().end());
+  std::erase_if(voters, [&](DeviceId voter) {
+    return std::ranges::any_of(roster.keys(voter), [](const KeyTerm& term) {
+      return term.ended && calendar_now() - *term.ended < kRetirementInDoubt;
+    });
+  });
+  return voters;
+}
+
+}  // namespace
+
+Seating::Seating(const Arguments& arguments, bool revokes)
+    : mine(arguments.text("--mine")),
+      arguments_(arguments),
+      device_(RunningDevice::find(arguments.device(), mine.roster())) {
+  (void)mine.authority({});  // A draft has no seats to change.
+  if (!device_) return;
+  device_->require_follower_of(mine.roster());
+  require_none_ahead(
+      mine.roster(), arguments.device(),
+      revokes ? named_devices_even_if_ended(arguments, mine.roster()) : std::vector<DeviceId>());
+}
+
+std::vector<DeviceId> Seating::alive(const Roster& roster) {
+  if (is_told()) return named_devices(arguments_, "--alive", mine.roster());
+  if (!counted_ || host_now() - *counted_ >= kCensusLasts) {
+    RunningDevice& asked = device();
+    tell("Asking the mine which devices are alive. On a slow radio this takes a minute or two.");
+    census_ = asked.census(mine, calendar_now());
+    counted_ = host_now();
+  }
+  std::vector<DeviceId> devices;
+  for (const Bytes& answer : census_.answers) {
+    if (const auto device = census_answerer(answer, census_.number, roster)) devices.push_back(*device);
+  }
+  return devices;
+}
+
+TrueTime Seating::checked_now() {
+  const TrueTime stated =
+      arguments_.has("--date") ? stated_date(arguments_) + (host_now() - began_) : calendar_now();
+  const TrueTime corrected = device_ ? device_->correct(stated) : stated;
+  const bool too_early = stated + kClockTolerance < mine.roster().sealed();
+  if (!too_early && std::abs(corrected - stated) <= kClockTolerance) return corrected;
+  throw BadInput(fmt::format("it cannot be {} now, {}: set this computer's clock, or give the right --date",
+                             zone().format(stated.ns),
+                             too_early ? "before the roster was sealed" : "by the mine's anchor"));
+}
+
+RosterPtr Seating::with_new_era(const Roster& roster) {
+  const TrueTime checked = era_date(roster);
+  const HostTime then = host_now();
+  const std::vector<DeviceId> voters = draw_voters(roster, alive(roster));
+  if (voters.empty())
+    throw NotProven("no fixed device in good standing is alive with a disk that works, so nobody could vote");
+  return mine.authority(checked + (host_now() - then)).new_era(roster, voters);
+}
+
+void Seating::tell(const std::string& progress) const {
+  if (!arguments_.json()) print_line(progress);
+  (void)std::fflush(stdout);
+}
+
+/// The stated date, moved into what the mine can prove of true time.
+TrueTime Seating::era_date(const Roster& roster) {
+  const TrueTime stated = stated_date(arguments_);
+  const TrueTime date = std::max(roster.sealed(), device_ ? device_->correct(stated) : stated);
+  if (std::abs(date - stated) < 60 * kSecond) return date;
+  const std::string problem = fmt::format("it cannot be {} now: by {} it is {} {}", zone().format(stated.ns),
+                                          date == roster.sealed() ? "the roster" : "the mine's anchor",
+                                          date > stated ? "at least" : "at most", zone().format(date.ns));
+  if (arguments_.has("--date")) throw BadInput("--date is wrong, as " + problem);
+  warn("this computer's clock is wrong, as " + problem + ". The era takes that date");
+  return date;
+}
+
+RunningDevice& Seating::device() {
+  if (device_) return *device_;
+  throw BadInput(fmt::format(
+      "no daemon of this mine runs in {}. Name a running device's folder with --device; or, away from "
+      "the mine, name each live device with --alive, and give `reseat` a --proof",
+      arguments_.device()));
+}
+
+std::string describe_era(const Roster& roster) {
+  return fmt::format("Era {} begins at {}, with {} voters. Each device restarts when it hears of it.",
+                     roster.era().number, zone().format(roster.era().date.ns), roster.voters().size());
+}
+
+void guard_quorum(Seating& seating, const Roster& next, std::span<const DeviceId> devices,
+                  std::string_view remedy) {
+  const Roster& roster = seating.mine.roster();
+  if (live_voters(roster, devices) == 0) return;
+  const bool counted = seating.can_count();
+  const std::size_t left = live_voters(next, counted ? seating.alive(next) : presumed_alive(next));
+  if (left >= next.quorum() && !counted) {
+    warn(
+        fmt::format("that leaves {} voters to count on, and a quorum is {}. No running device could say how "
+                    "many are alive: "
+                    "check `meshtime status` before you install it",
+                    left, next.quorum()));
+  }
+  if (left >= next.quorum()) return;
+  // A census shows only who is in reach. The rest may be keeping time beyond a cut.
+  const std::size_t at_most =
+      live_voters(roster, seating.is_told() ? seating.alive(roster) : all_devices(roster));
+  if (at_most < roster.quorum()) return warn("the mine has no quorum already: run `meshtime roster new-era`");
+  if (const std::size_t found = counted ? live_voters(roster, seating.alive(roster)) : at_most;
+      found < roster.quorum()) {
+    if (at_most - found < roster.quorum() && live_voters(next, all_devices(next)) >= next.quorum())
+      return warn(
+          "too few voters answer for a quorum: if the rest are gone for good, run `meshtime roster new-era`");
+    throw BadInput(
+        fmt::format("only {} voters answer here, and a quorum is {}, so that may take away a quorum that the "
+                    "rest of the mine "
+                    "still has. Use a --device that is in touch with it, or name the live devices with "
+                    "--alive; if the quorum is "
+                    "gone for good, start a new era",
+                    found, roster.quorum()));
+  }
+  throw BadInput(fmt::format(
+      "that would leave {} voters to count on, and a quorum is {}. {}{}", left, next.quorum(), remedy,
+      counted ? "" : ". To have the live ones counted, give a running --device, or name them with --alive"));
+}
+
+}  // namespace meshtime::cli

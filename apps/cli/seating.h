@@ -1,0 +1,48 @@
+// What the `meshtime roster` commands share that must know which voters are alive.
+#pragma once
+
+#include "host/os/host_clock.h"
+#include "roster_commands.h"
+
+namespace meshtime::cli {
+
+/// The authority's folder, with the running device if there is one.
+class Seating {
+ public:
+  explicit Seating(const Arguments& arguments, bool revokes = false);
+
+  [[nodiscard]] bool is_told() const { return arguments_.has("--alive"); }
+  [[nodiscard]] bool can_count() const { return device_ || is_told(); }
+  /// The devices that could vote with a key that is live in `roster`: by the operator's word, or by a fresh
+  /// census.
+  std::vector<DeviceId> alive(const Roster& roster);
+  /// Now, by this computer's clock or --date, within the device's bounds. Throws if that is plainly wrong.
+  TrueTime checked_now();
+  /// Gives the roster to the running device. False if there is none.
+  bool install() { return device_ && device_->offer(mine.roster()) >= mine.roster().version(); }
+  /// Does not save the result.
+  RosterPtr with_new_era(const Roster& roster);
+  void tell(const std::string& progress) const;
+  /// Throws BadInput if none runs.
+  RunningDevice& device();
+
+  Mine mine;
+
+ private:
+  TrueTime era_date(const Roster& roster);
+
+  const Arguments& arguments_;
+  std::unique_ptr<RunningDevice> device_;
+  HostTime began_ = host_now();
+  CensusReport census_;
+  std::optional<HostTime> counted_;
+};
+
+std::string describe_era(const Roster& roster);
+
+/// Refuses a change to `devices` that takes away a quorum that the mine has, with the `remedy`. Warns of one
+/// that it lacks or may lack.
+void guard_quorum(Seating& seating, const Roster& next, std::span<const DeviceId> devices,
+                  std::string_view remedy);
+
+}  // namespace meshtime::cli

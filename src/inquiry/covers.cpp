@@ -1,0 +1,72 @@
+#include "inquiry/covers.h"
+
+#include "inquiry/chain.h"
+#include "verify/standing.h"
+
+namespace meshtime::inquiry {
+
+CoverBook::CoverBook(const Archive& archive) : roster_(archive.roster()) {
+  for (const DeviceId device : archive.devices()) {
+    const std::vector<LogCover> covers = roster_->covers(device);
+    if (covers.empty()) continue;
+    StoredRows volume = archive.volume(device);
+    const Chains chains(volume, device, roster_);
+    for (const LogCover& cover : covers) {
+      const LogId log = log_of(cover);
+      const std::vector<Digest> hashes =
+          chains.back_from(log, {log.boot, cover.end, cover.last}, cover.first);
+      Seq seq = cover.end - hashes.size();
+      const auto tree = seq == cover.first && !hashes.empty()
+                            ? std::make_shared<const CoverTree>(log, seq, hashes, roster_->scheme())
+                            : nullptr;
+      for (const Digest& hash : hashes) {
+        auto& known = covered_[{log, seq++, hash}];
+        if (!known) known = tree;
+      }
+    }
+    volume.scan(device_key(kCoverTable, device), [&](const Row& row) {
+      if (auto proven = open_row(row, *roster_)) proofs_.insert(std::move(*proven));
+    });
+  }
+}
+
+std::optional<std::pair<CoverBook::Place, CoverProof>> CoverBook::open_row(const Row& row,
+                                                                           const Roster& roster) {
+  Reader key(ByteView(row.key).subspan(1));
+  const Place place{read_log_id(key), key.word<Seq>(), key.array<sizeof(Digest)>()};
+  const auto& [log, seq, hash] = place;
+  auto proof = decode_cover_proof(row.value);
+  if (!key.done() || !proof || !proves_cover(*proof, log, seq, hash, roster)) return std::nullopt;
+  return std::pair(place, std::move(*proof));
+}
+
+bool CoverBook::stands(const Entry& entry) const {
+  return !is_revoked(*roster_, entry) ||
+         holds(entry.log, entry.seq, entry_hash(encode_payload(entry), roster_->scheme()));
+}
+
+bool CoverBook::holds(const LogId& log, Seq seq, const Digest& hash) const {
+  return covered_.contains({log, seq, hash}) || proofs_.contains({log, seq, hash});
+}
+
+std::optional<CoverProof> CoverBook::proof(const LogId& log, Seq seq, const Digest& hash) const {
+  if (const auto kept = proofs_.find({log, seq, hash}); kept != proofs_.end()) return kept->second;
+  const auto found = covered_.find({log, seq, hash});
+  return found != covered_.end() && found->second ? std::optional(found->second->proof(seq)) : std::nullopt;
+}
+
+std::vector<Row> CoverBook::proof_rows(const LogSpan& span) const {
+  std::vector<Row> rows;
+  const auto end = covered_.lower_bound({span.log, span.end, {}});
+  for (auto each = covered_.lower_bound({span.log, span.first, {}}); each != end; ++each) {
+    const auto& [log, seq, hash] = each->first;
+    Writer key;
+    key.raw(log_key(kCoverTable, log));
+    key.word(seq);
+    key.raw(hash);
+    if (each->second) rows.push_back({key.take(), encode_cover_proof(each->second->proof(seq))});
+  }
+  return rows;
+}
+
+}  // namespace meshtime::inquiry

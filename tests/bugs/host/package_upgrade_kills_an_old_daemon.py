@@ -1,0 +1,34 @@
+"""The package's script kills a daemon of before 0.4, which must leave its page, and restarts a later one in order.
+
+`systemctl` is a stand-in that notes what it is told.
+"""
+
+import os
+from pathlib import Path
+
+from rig import SOURCE, must, require, run
+
+
+def script(file: Path, body: str) -> None:
+    file.parent.mkdir(parents=True, exist_ok=True)
+    file.write_text(f"#!/bin/sh\n{body}\n")
+    file.chmod(0o755)
+
+
+def case(folder: Path) -> None:
+    told, programs = folder / "told", folder / "bin"
+    script(folder / "share/meshtime/setup-host", "true")
+    must("mount", "-t", "overlay", "-o", f"lowerdir={folder}/share:/usr/share", "overlay", "/usr/share")
+    Path("/run/systemd/system").mkdir(parents=True)
+    kill, restart = "kill --signal KILL meshtimed.service", "try-restart meshtimed.service"
+    # A first install has no daemon to restart. `systemctl kill` fails if none runs.
+    for earlier, wanted, code in (("0.1.0", kill, 0), ("0.2.0", kill, 1), ("0.3.9", kill, 0), ("0.4.0", restart, 0),
+                                  ("0.10.0", restart, 1), ("", restart, 0)):
+        script(programs / "systemctl", f'echo "$@" >> {told}; exit {code}')
+        told.write_text("")
+        done = run("env", f"PATH={programs}:{os.environ['PATH']}", "sh", SOURCE / "packaging/debian/postinst",
+                   "configure", earlier)
+        require(done.returncode == 0, f"from {earlier!r}, the install fails: {done.stderr}")
+        require(told.read_text() == wanted + "\n", f"from {earlier!r}, systemd is told {told.read_text()!r}")
+    unit = (SOURCE / "packaging/meshtimed.service").read_text().splitlines()
+    require("Restart=always" in unit, "nothing starts the new daemon after the kill")
