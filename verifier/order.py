@@ -6,6 +6,7 @@ from typing import NamedTuple
 from .carry import drift, freedom
 from .events import Event
 from .notes import TIMELINE_PPB
+from .parts import SEAM
 from .roster import Terms
 from .trails import Moment
 from .wire import SECOND, Bounds
@@ -62,6 +63,15 @@ def _overlap(gaps: Gaps) -> Comparison:
                       min(gaps, key=lambda each: each[0].latest - each[0].earliest)[1])
 
 
+def _rests_on_calendars(first: Event, second: Event, gap: Bounds) -> bool:
+    """No counter or group outlasts a blackout, and true time owes nothing to calendars."""
+    seams = [[part for part in each.stamp.parts if part[:1] == bytes([SEAM])] for each in (first, second)]
+    if seams[0] == seams[1] or first.moment.era != second.moment.era or first.issuer.boot == second.issuer.boot:
+        return False
+    groups = [{moment.group for moment in (each.moment, *each.landmarks)} - {0} for each in (first, second)]
+    return (gap, "true time") not in _by_scales(first.moment, second.moment) and groups[0].isdisjoint(groups[1])
+
+
 def compare(first: Event, second: Event, terms: Terms) -> Comparison:
     if first.doubt or second.doubt:
         return Comparison()
@@ -71,7 +81,8 @@ def compare(first: Event, second: Event, terms: Terms) -> Comparison:
     unbroken = first.unbroken and first.unbroken.earliest <= second.stamp.counter <= first.unbroken.latest
     if one_counter and (abs(second.stamp.counter - first.stamp.counter) <= COUNTER_MEMORY or not gaps and unbroken):
         gaps.append((_counted(first.moment, second.moment, terms), "counter"))
-    return _overlap(gaps)
+    found = _overlap(gaps)
+    return found._replace(basis="calendars") if found.gap and _rests_on_calendars(first, second, found.gap) else found
 
 
 def witnessed(earlier: Event, later: Event) -> bool:

@@ -4,8 +4,11 @@
 
 #include <cstdlib>
 
+#include <set>
+
 #include "common/base/wide.h"
 #include "device/bounds/windows.h"
+#include "device/evidence/part.h"
 #include "device/wire/claim.h"
 #include "inquiry/volume.h"
 
@@ -83,6 +86,26 @@ void add_landmarks(Tally& tally, const Timing& first, const Timing& second) {
                      counted(to.counter, second.answer.counter, second.ratings, second.excess_ppb));
 }
 
+std::set<GroupId> groups_of(const Timing& timing) {
+  std::set<GroupId> groups{timing.answer.group};
+  for (const Answer& landmark : timing.landmarks) groups.insert(landmark.group);
+  groups.erase(0);
+  return groups;
+}
+
+/// No counter or group outlasts a blackout, and true time owes nothing to calendars.
+bool rests_on_calendars(const Timing& first, const Timing& second, const Comparison& found) {
+  if (first.seam == second.seam || !found.gap || first.answer.era != second.answer.era ||
+      first.answer.boot == second.answer.boot)
+    return false;
+  Tally by_truth;
+  by_truth.add_scales({.true_interval = first.answer.true_interval},
+                      {.true_interval = second.answer.true_interval}, std::nullopt);
+  const std::set<GroupId> groups = groups_of(first);
+  return by_truth.result().gap != found.gap &&
+         std::ranges::none_of(groups_of(second), [&](GroupId group) { return groups.contains(group); });
+}
+
 bool witnessed_before(const Timing& earlier, const Timing& later) {
   Tally tally;
   tally.add_scales(earlier.witnessing.span, later.witnessing.span, std::nullopt);
@@ -111,11 +134,15 @@ Answer Timing::likely() const {
 
 Timing timing_of(const Entry& entry, std::size_t index, const Stretches& counter) {
   const Answer& answer = entry.stamps.at(index).answer;
+  Seam seam{};
+  for (const std::uint8_t part : entry.stamps[index].parts)
+    seam = std::max(seam, seam_in(*entry.parts.at(part)));
   return {.device = entry.log.device,
           .answer = answer,
           .ratings = entry.terms.ratings,
           .unbroken = counter.around(answer.counter),
-          .rewound = counter.is_rewound(answer.counter) || answer.reason == Reason::earlier_capture};
+          .rewound = counter.is_rewound(answer.counter) || answer.reason == Reason::earlier_capture,
+          .seam = seam};
 }
 
 std::optional<Interval<MeshTime>> rough_interval(const Answer& answer) {
@@ -151,6 +178,7 @@ Comparison compare(const Timing& first, const Timing& second) {
                       (tally.empty() && first.unbroken && first.unbroken->contains(b.counter))))
     tally.add(counted(a.counter, b.counter, first.ratings), Basis::counter);
   Comparison found = tally.result();
+  if (rests_on_calendars(first, second, found)) found.basis = Basis::calendars;
   found.witnessed = found.order == Order::before
                         ? witnessed_before(first, second)
                         : found.order == Order::after && witnessed_before(second, first);
@@ -175,8 +203,8 @@ std::string_view name(Order order) {
 }
 
 std::string_view name(Basis basis) {
-  constexpr std::array<std::string_view, 6> kNames{"none",      "counter",   "group",
-                                                   "mine-wide", "true time", "notes"};
+  constexpr std::array<std::string_view, 7> kNames{"none",      "counter", "group",    "mine-wide",
+                                                   "true time", "notes",   "calendars"};
   return kNames.at(static_cast<std::size_t>(basis));
 }
 

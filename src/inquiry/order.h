@@ -5,6 +5,7 @@
 
 #include "device/bounds/track.h"
 #include "device/record/record.h"
+#include "device/wire/datum.h"
 #include "inquiry/stretches.h"
 #include "verify/corroboration.h"
 
@@ -36,6 +37,7 @@ struct Timing {
   /// For a stamp with no time: when it was if its issuer's counter was sound, which nobody was there to see.
   /// It proves nothing.
   std::optional<Interval<MeshTime>> estimate;
+  Seam seam{};
 
   /// With any estimate as its interval: for saying where its device was, and not for proving.
   [[nodiscard]] Answer likely() const;
@@ -45,7 +47,7 @@ struct Timing {
 Timing timing_of(const Entry& entry, std::size_t index, const Stretches& counter = {});
 
 enum class Order : std::uint8_t { before, after, cannot_tell };
-enum class Basis : std::uint8_t { none, counter, group, mine, true_time, landmarks };
+enum class Basis : std::uint8_t { none, counter, group, mine, true_time, landmarks, calendars };
 
 struct Comparison {
   Order order = Order::cannot_tell;  ///< Of the first event, against the second.
