@@ -18,6 +18,7 @@ from .receipts import Place, Receipt, read_receipt
 from .record import check_entry, check_stamp, disowned, history_of, key_caution, require_unrefuted, survey_for
 from .survey import Survey
 from .trails import Moment
+from .tries import StampId, Tries, fold, keys_in
 from .wire import Bounds, Refused, Start, require
 
 BLOCK_PLACES = 32
@@ -46,6 +47,7 @@ class Event(NamedTuple):
     rewound: bool
     estimate: Bounds | None
     """For a stamp with no time: when it was, if a counter that nobody watched was sound."""
+    other_tries: list[StampId]
 
     @property
     def landmarks(self) -> list[Moment]:
@@ -96,9 +98,18 @@ class Evidence:
                                   excerpt.manifest.unheeded)
         for key in sorted(key for key in excerpt.store.rows if key[:1] == b"N" and version > 1):
             self._take_note(key, open_note(excerpt.store.rows[key], excerpt.roster))
+        self._tries = fold((entry, index, key) for entries in self._entries.values() for entry in entries[:1]
+                           for index, key in keys_in(entry) if version > 3 and self._is_sound(entry, index))
         for place, entries in self._entries.items():
             for entry in entries:
                 self._take_stamps(place, entry)
+
+    def _is_sound(self, entry: Entry, index: int) -> bool:
+        try:
+            check_stamp(entry, entry.stamps[index], self._excerpt.roster, [])
+        except Refused:
+            return False
+        return not self._disowned[entry.hash]
 
     def _take_record(self, place: Place, record: bytes) -> None:
         _, _, payload, signature = read_envelope(record)
@@ -197,7 +208,8 @@ class Evidence:
             self.faults.append(f"device {place.device} signed different entries for place {place.seq}")
         receipts = self._heeded(place, entry)
         for index, stamp in enumerate(entry.stamps):
-            name = f"{place.device}-{place.boot:016x}-{place.seq}-{index}"
+            own = StampId(place.device, place.boot, place.seq, index)
+            name, tries = str(own), self._tries.get(own, Tries(own, [], ""))
             try:
                 require_unrefuted(check_stamp(entry, stamp, roster, [])[0])
             except Refused as why:
@@ -210,6 +222,9 @@ class Evidence:
                 require_unrefuted(neighbours)
             except Refused as why:
                 self.faults.append(f"{name}: {why}")
+            if tries.first != own:
+                self.timeless[place.device] -= self._is_timeless(stamp.answer)
+                continue
             named = self._judgement(place, index)
             doubt = (forked or denied or not named.keys().isdisjoint(DOUBTS)
                      or bool(self._disowned[entry.hash])
@@ -225,7 +240,7 @@ class Evidence:
             if self._version > 2:
                 cautions.append(roster.devices[place.device].place_caution(entry.roster_version, likely))
             date = likely.date if self._version > 2 else stamp.answer.date
-            selected = any(map(self._excerpt.in_span, (answer.rough, answer.true_interval, guess)))
+            selected = any(map(self._excerpt.in_span, (answer.rough, answer.true_interval, guess, tries.others)))
             if self._is_timeless(stamp.answer) and (selected or not self._is_timeless(answer)):
                 self.timeless[place.device] -= 1
             if self._excerpt.chosen(place.device) and selected:
@@ -233,7 +248,7 @@ class Evidence:
                 span = early.span(neighbours) if self._early else neighbours.bounds()
                 self.events.append(Event(
                     entry.issuer, place.seq, index, stamp, answer, moment, notes, doubt,
-                    "; ".join(filter(None, cautions)),
+                    "; ".join(filter(None, [*cautions, tries.caution])),
                     roster.devices[place.device].place(entry.roster_version, date and date.earliest,
                                                        self._version == 1),
                     len(neighbours.vouching), neighbours.vouched, neighbours.most_backdated(),

@@ -46,6 +46,7 @@ def _own_cells(event: Event, roster: Roster, zone: str) -> dict[str, object]:
             **_edges("group_earliest_ns", "group_latest_ns", answer.group_interval),
             **_edges("true_earliest_ns", "true_latest_ns", answer.true_interval),
             "digest": event.stamp.digest.hex(), "label": event.stamp.label, "place": event.place,
+            "other_tries": " ".join(map(str, event.other_tries)),
             "in_doubt": int(event.doubt), "caution": event.caution, "witnesses": event.witnesses,
             "witnessed_within_ns": event.within, "issuers_word": int(not event.vouched),
             **_edges(*WITNESSED_EDGES[0], event.witnessed.scales[0]),
@@ -105,7 +106,7 @@ class Timeline:
         mistakes, old = [], version == 1
         for number, (row, true) in enumerate(zip(rows, self.rows), 1):
             wanted = {column: as_cell(cell) if column in FREE_TEXT else cell for column, cell in true.items()}
-            for column in ("issuers_word", *WITNESSED_EDGES[0], *WITNESSED_EDGES[1]) if version < 4 else ():
+            for column in ("issuers_word", "other_tries", *WITNESSED_EDGES[0], *WITNESSED_EDGES[1]) if version < 4 else ():
                 del wanted[column]
             if old and row.get("caution"):
                 wanted["caution"] = row["caution"]

@@ -3,6 +3,7 @@
 
 #include "archive_report.h"
 #include "common/base/error.h"
+#include "device/record/tries.h"
 #include "exhibits.h"
 #include "host/os/files.h"
 #include "inquiry/names.h"
@@ -27,7 +28,7 @@ Party party_of(const Exhibits& exhibits, const Arguments& arguments, const std::
     const MappedFile note = map_file(file, kMaxSignedNoteBytes);
     notes.emplace_back(note.bytes.begin(), note.bytes.end());
   }
-  Party party{exhibits.open(name)};
+  Party party{exhibits.open_event(name)};
   Timed timed = exhibits.time(party.record, notes);
   if (!timed.problems.empty()) throw NotProven(timed.problems[0]);
   party.judgement = exhibits.judge(party.record);
@@ -75,6 +76,8 @@ void print_party(std::string_view label, const Party& party, Basis basis, const 
   print_range_used(party.timing, basis);
   print_row("", describe_witnessing(party.timing.witnessing));
   for (const std::string& signer : party.signers) print_row("", "with notes signed by " + signer);
+  for (const Tries tries = exhibits.tries_of(event.id).value_or(Tries{}); const StampId& id : tries.others)
+    print_row("", "also tried as " + to_string(id));
   exhibits.print_judgement(party.judgement);
 }
 
@@ -109,11 +112,22 @@ void print_order(const Comparison& found, const Timing& earlier, const Exhibits&
                 : verdict);
 }
 
+bool are_tries_of_one_event(const VerifiedRecord& first, const VerifiedRecord& second) {
+  if (first.id() == second.id() || first.entry.log.device != second.entry.log.device) return false;
+  for (const KeyedStamp& one : keyed_stamps(first.entry)) {
+    for (const KeyedStamp& other : keyed_stamps(second.entry)) {
+      if (one.id == first.id() && other.id == second.id() && one.event == other.event) return true;
+    }
+  }
+  return false;
+}
+
 int run_compare(const Arguments& arguments) {
   const Exhibits exhibits(arguments);
   const Party first = party_of(exhibits, arguments, arguments.text("FIRST"));
   const Party second = party_of(exhibits, arguments, arguments.text("SECOND"));
-  const Comparison found = compare(first.timing, second.timing);
+  const bool one_event = are_tries_of_one_event(first.record, second.record);
+  const Comparison found = one_event ? Comparison{} : compare(first.timing, second.timing);
   const auto& gap = found.gap;
   const bool in_doubt = first.timing.in_doubt || second.timing.in_doubt;
   const int code = in_doubt ? kNo : kYes;
@@ -133,7 +147,8 @@ int run_compare(const Arguments& arguments) {
   }
   print_order(found, (found.order == Order::after ? second : first).timing, exhibits);
   if (gap) print_row("Gap", fmt::format("second minus first is {} of true time", format_gap(*gap)));
-  print_row("Rests on", in_doubt ? "nothing: the time of a stamp is in doubt"
+  print_row("Rests on", one_event  ? "nothing: they are tries of one event"
+                        : in_doubt ? "nothing: the time of a stamp is in doubt"
                         : found.conflict
                             ? "nothing: their scales contradict each other, so an issuer was faulty"
                             : describe(found.basis));

@@ -133,6 +133,19 @@ VerifiedRecord Exhibits::open(const std::string& name) const {
   }
 }
 
+std::optional<inquiry::Tries> Exhibits::tries_of(const StampId& stamp) const {
+  if (!judge_) return std::nullopt;
+  const auto* tries =
+      try_books_.try_emplace(stamp.log.device, *judge_, stamp.log.device).first->second.of(stamp);
+  return tries != nullptr ? std::optional(*tries) : std::nullopt;
+}
+
+VerifiedRecord Exhibits::open_event(const std::string& name) const {
+  VerifiedRecord record = open(name);
+  const auto tries = tries_of(record.id());
+  return tries && tries->first != record.id() ? open(to_string(tries->first)) : record;
+}
+
 inquiry::Judgement Exhibits::judge(const VerifiedRecord& record) const {
   inquiry::Judgement judgement = judge_ ? judge_->on(record) : inquiry::Dossier({}).on(record.id(), record);
   if (!judge_) {
@@ -142,6 +155,10 @@ inquiry::Judgement Exhibits::judge(const VerifiedRecord& record) const {
   }
   const inquiry::Whereabouts whereabouts(*roster_, record.entry.log.device);
   judgement.add(whereabouts.caution(record.entry, best_answer(record)), false);
+  if (const auto tries = tries_of(record.id())) {
+    const std::string retry = "it is another try of the event that was stamped as " + to_string(tries->first);
+    judgement.add(tries->first == record.id() ? tries->caution : retry, false);
+  }
   return judgement;
 }
 

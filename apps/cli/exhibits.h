@@ -8,6 +8,7 @@
 #include "command.h"
 #include "inquiry/events.h"
 #include "inquiry/note_book.h"
+#include "inquiry/try_book.h"
 #include "json.h"
 
 namespace meshtime::cli {
@@ -52,6 +53,9 @@ class Exhibits {
                                       const std::vector<std::string>& receipt_files) const;
   /// The same, naming the record in any failure.
   [[nodiscard]] VerifiedRecord open(const std::string& name) const;
+  /// The same, but for a retry it gives the try that stands for its event in the archive.
+  [[nodiscard]] VerifiedRecord open_event(const std::string& name) const;
+  [[nodiscard]] std::optional<inquiry::Tries> tries_of(const StampId& stamp) const;
   /// What the archive holds against a record. With none, only the record's own caution.
   [[nodiscard]] inquiry::Judgement judge(const VerifiedRecord& record) const;
   /// What is known of a record's instant, with any archive's notes and then `more` applied.
@@ -76,6 +80,7 @@ class Exhibits {
 
   std::unique_ptr<inquiry::Archive> archive_;
   std::unique_ptr<inquiry::Judge> judge_;
+  mutable std::map<DeviceId, inquiry::TryBook> try_books_;
   RosterPtr roster_;
 };
 

@@ -28,7 +28,9 @@ Zone& chosen_zone() {
 }
 
 /// False for the answer that stands in for a daemon which cannot be reached.
-bool has_reading(const Answer& answer) { return answer.boot != 0 || answer.counter.ns != 0; }
+bool has_reading(const Answer& answer) {
+  return (answer.boot != 0 || answer.counter.ns != 0) && answer.reason != Reason::earlier_capture;
+}
 
 }  // namespace
 

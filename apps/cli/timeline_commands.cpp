@@ -84,17 +84,21 @@ int run_find(const Arguments& arguments) {
   Json stamps = Json::array();
   for (const TimelineRow& row : rows) {
     const Event& event = row.event;
+    Json others = Json::array();
+    for (const StampId& id : event.other_tries) others.push(to_string(id));
     stamps.push(with_witnessing(to_json(event.timing.answer), event.timing.witnessing)
                     .set("id", to_string(event.id))
                     .set("device", event.id.log.device)
                     .set("name", roster.entry(event.id.log.device).value_or(RosterEntry{}).name)
                     .set("place", event.place)
                     .set("label", event.label)
+                    .set("other_tries", others)
                     .set("caution", event.caution.empty() ? Json() : Json(event.caution))
                     .set("in_doubt", event.timing.in_doubt));
     if (arguments.json()) continue;
     print_row("Stamp", describe_event(event, roster));
     print_row("", describe_witnessing(event.timing.witnessing));
+    for (const StampId& id : event.other_tries) print_row("Also tried as", to_string(id));
     if (!event.caution.empty()) print_row(event.timing.in_doubt ? "IN DOUBT" : "Caution", event.caution);
   }
   if (arguments.json()) {

@@ -64,7 +64,10 @@ void Dating::take(const Entry& entry, bool linked, const std::function<bool()>& 
     undated.latest = std::min(undated.latest.value_or(answer.interval->latest), answer.interval->latest);
     undated.era = answer.era.number;
   }
-  undated_.push_back(std::move(undated));
+  const auto claims_no_instant = [](const Stamp& each) {
+    return each.answer.reason == Reason::earlier_capture;
+  };
+  if (!std::ranges::all_of(entry.stamps, claims_no_instant)) undated_.push_back(std::move(undated));
   if (undated_.size() > kMaxUndated) give_up_oldest();
 }
 

@@ -9,6 +9,7 @@
 #include "host/os/workers.h"
 #include "inquiry/names.h"
 #include "inquiry/note_book.h"
+#include "inquiry/try_book.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -42,12 +43,13 @@ class DeviceEvents {
     for (const Finding& finding : cut != nullptr ? cut->findings_on(device_) : dossier_.findings()) {
       if (casts_doubt(finding.kind)) found_.doubted.insert(device_);
     }
+    const TryBook tries(judge_, device_);
     const NoteBook notes(judge_, device_, dossier_);
     for (const std::string& problem : notes.problems())
       found_.missing.push_back({.log = {device_}, .detail = problem});
     for (const LogSpan& span : volume_.logs(device_)) {
       if (span.log.stream == Stream::stamps)
-        volume_.blocks(span.log, [&](const LogSpan& block) { take(block, notes); });
+        volume_.blocks(span.log, [&](const LogSpan& block) { take(block, notes, tries); });
     }
     // An excerpt holds only some of the stamps that have no time of their own.
     if (const std::uint64_t all =
@@ -58,22 +60,27 @@ class DeviceEvents {
   }
 
  private:
-  void take(const LogSpan& block, const NoteBook& notes) {
+  void take(const LogSpan& block, const NoteBook& notes, const TryBook& tries) {
     std::vector<Entry> entries;
     std::map<Seq, std::vector<Receipt>> receipts;
     volume_.walk(block, {.on_entry = [&](const Entry& entry) { entries.push_back(entry); },
                          .on_receipt = [&](const Receipt& each) { receipts[each.seq].push_back(each); }});
-    for (const Entry& entry : entries) take(entry, receipts[entry.seq], notes);
+    for (const Entry& entry : entries) take(entry, receipts[entry.seq], notes, tries);
   }
 
   /// Checks signatures only once a stamp is selected, and then drops the receipts that do not count.
-  void take(const Entry& entry, std::vector<Receipt>& receipts, const NoteBook& notes) {
+  void take(const Entry& entry, std::vector<Receipt>& receipts, const NoteBook& notes, const TryBook& book) {
     const Roster& roster = *archive_.roster();
     std::optional<SignatureCheck> signature;
     for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
       const Stamp& stamp = entry.stamps[index];
       Event event{.id = {entry.log, entry.seq, index}, .digest = stamp.digest, .label = stamp.label};
       if (query_.digest.value_or(stamp.digest) != stamp.digest || !mentions(stamp.label, words_)) continue;
+      const Tries* tries = book.of(event.id);
+      if (tries != nullptr && tries->first != event.id) {
+        placed_ += is_timeless(stamp.answer) ? 1U : 0U;
+        continue;
+      }
       event.timing = timing_of(entry, index, dossier_.counters().of(entry.log.boot));
       Judgement of_notes;
       event.reconciled = !notes.apply(event.timing, &of_notes).empty();
@@ -94,7 +101,7 @@ class DeviceEvents {
             witnessing_of(stamp.answer, corroborate(entry, index, signature->hash, receipts, roster));
         event.place = whereabouts_.of(entry, event.timing.likely());
         of_notes.add(whereabouts_.caution(entry, event.timing.likely()), false);
-        add(std::move(event), *signature, of_notes);
+        add(std::move(event), *signature, of_notes, tries);
       } catch (const NotProven& failure) {
         found_.missing.push_back(
             {entry.log, entry.seq, entry.seq, index, FindingKind::damaged, failure.what()});
@@ -106,13 +113,17 @@ class DeviceEvents {
     return archive_.cut() != nullptr && archive_.cut()->manifest.is_timeless(answer);
   }
 
-  void add(Event event, const SignatureCheck& signature, const Judgement& of_notes) {
+  void add(Event event, const SignatureCheck& signature, const Judgement& of_notes, const Tries* tries) {
     if (total_++ >= query_.most) {
       throw BadInput(fmt::format("that is more than {} events: choose fewer with --from, --to or --devices",
                                  query_.most));
     }
     Judgement judgement = dossier_.on(event.id, signature);
     judgement.add(of_notes.caution, false);
+    if (tries != nullptr) {
+      judgement.add(tries->caution, false);
+      event.other_tries = tries->others;
+    }
     event.timing.in_doubt = judgement.in_doubt;
     event.caution = std::move(judgement.caution);
     found_.verified.push_back(std::move(event));

@@ -117,7 +117,8 @@ class Reconciler {
   /// It has no time, and was made while nobody watched the counter.
   [[nodiscard]] bool is_unwatched(const Answer& answer) const {
     return !rough_interval(answer) && answer.reason != Reason::own_clock_fault &&
-           !counter_.around(answer.counter) && !counter_.is_rewound(answer.counter);
+           answer.reason != Reason::earlier_capture && !counter_.around(answer.counter) &&
+           !counter_.is_rewound(answer.counter);
   }
 
   /// The record of the landmark at one end of a stretch: one of true time if there is any. Empty for none.

@@ -32,6 +32,12 @@ std::string describe(const std::vector<RowRun>& runs) {
   return text;
 }
 
+std::string listed(const std::vector<StampId>& stamps) {
+  std::string text;
+  for (const StampId& id : stamps) text.append(text.empty() ? 0 : 1, ' ').append(to_string(id));
+  return text;
+}
+
 /// What is proven about a row against the one above.
 std::string_view relation(const TimelineRow& row) {
   const Order order = row.previous.order;
@@ -84,7 +90,8 @@ Cells cells_of(const TimelineRow& row, std::size_t index, const Roster& roster, 
           {"witnessed_earliest_ns", edge(witnessing.span.interval, false)},
           {"witnessed_latest_ns", edge(witnessing.span.interval, true)},
           {"witnessed_true_earliest_ns", edge(witnessing.span.true_interval, false)},
-          {"witnessed_true_latest_ns", edge(witnessing.span.true_interval, true)}};
+          {"witnessed_true_latest_ns", edge(witnessing.span.true_interval, true)},
+          {"other_tries", listed(event.other_tries)}};
 }
 
 std::string timeline_csv(const std::vector<TimelineRow>& rows, const Roster& roster, const Zone& zone) {

@@ -1,10 +1,10 @@
-"""An empty disk is collected with `--free` while two old holders are off. When they are back, no key stamps twice."""
+"""An empty disk is collected with `--free` while two old holders are off. Each is one event."""
 
 import time
 from pathlib import Path
 
-import meshtime
-from rig import Mine, require, text, until
+from _tries import require_one_event_each, try_again
+from rig import Mine, text, until
 
 
 def case(folder: Path) -> None:
@@ -31,13 +31,5 @@ def case(folder: Path) -> None:
     time.sleep(10)
     free()
     mine.start(1, 2)
-
-    def ask(label: str) -> object:
-        event = meshtime.Event.of(label.encode(), retry_key=label, label=label)
-        return mine.client(0).stamp_all([event], timeout_s=60)[0]
-
-    until(lambda: isinstance(ask("new"), meshtime.Stamp), "the keys to come back")
-    again = {label: ask(label) for label in first}
-    twice = [f"{label}: {first[label]} and {stamp.id}" for label, stamp in again.items()
-             if isinstance(stamp, meshtime.Stamp) and stamp.id != first[label]]
-    require(not twice, f"a retry key has two stamps: {twice}")
+    try_again(mine, list(first))
+    require_one_event_each(mine, first)

@@ -1,4 +1,4 @@
-"""Keyed stamps are in doubt on a disk that takes no writes, and the device restarts out of reach. None stamps twice."""
+"""Keyed stamps are in doubt on a disk that takes no writes, and the device restarts out of reach. Each is one event."""
 
 import re
 import resource
@@ -6,7 +6,8 @@ import time
 from pathlib import Path
 
 import meshtime
-from rig import Mine, archived, require, text, until
+from _tries import require_one_event_each, try_again
+from rig import Mine, until
 
 
 def case(folder: Path) -> None:
@@ -19,15 +20,12 @@ def case(folder: Path) -> None:
     labels = [f"event {number}" for number in range(20)]
     events = [meshtime.Event.of(label.encode(), retry_key=label, label=label) for label in labels]
     first = mine.client(0).stamp_all(events, timeout_s=40)
-    print(first[0])
-    assert any(re.search("signed as", str(outcome)) for outcome in first), first
+    signed = {label: found[1] for label, outcome in zip(labels, first)
+              if (found := re.search("signed as ([^,]+)", str(outcome)))}
+    assert signed, first
     time.sleep(3)
     mine.stop(0)
     mine.cut([0], [1, 2, 3])
     mine.start(0)
-    print(mine.client(0).stamp_all(events, timeout_s=40)[0])
-    mine.heal()
-    time.sleep(10)
-    text("collect", folder / "archive", *mine.devices, "--key", mine.collector)
-    twice = {label: ids for label, ids in archived(folder / "archive").items() if label in labels and len(ids) > 1}
-    require(not twice, f"{len(twice)} of {len(labels)} retry keys stamped twice, such as {list(twice.items())[:1]}")
+    try_again(mine, labels)
+    require_one_event_each(mine, signed)

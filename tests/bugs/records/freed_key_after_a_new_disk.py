@@ -1,9 +1,10 @@
-"""Keyed stamps are collected and freed, and their device then gets an empty disk. The keys must not stamp twice."""
+"""Keyed stamps are collected and freed, and their device then gets an empty disk. Each is one event."""
 
 from pathlib import Path
 
 import meshtime
-from rig import Mine, eventually, require, text, until
+from _tries import require_one_event_each, try_again
+from rig import Mine, require, text, until
 
 
 def holds(mine: Mine, number: int, stamp: meshtime.Stamp) -> bool:
@@ -25,12 +26,6 @@ def case(folder: Path) -> None:
     mine.stop(0)
     mine.wipe(0)
     mine.start(0)
-
-    def all_archived() -> bool:
-        events = [meshtime.Event.of(label.encode(), retry_key=label, label=label) for label in labels]
-        again = mine.client(0).stamp_all(events)
-        require(not any(isinstance(one, meshtime.Stamp) for one in again), "one retry key has two stamps")
-        return all(isinstance(one, meshtime.Archived) and first.id in str(one) for first, one in zip(stamps, again))
-
-    eventually(60, all_archived, "the keys stay in doubt")
     require(mine.stamp(0, "a new event", keyed=True)[0].copies == 3, "a new key has too few copies")
+    try_again(mine, labels)
+    require_one_event_each(mine, {label: stamp.id for label, stamp in zip(labels, stamps)})

@@ -1,10 +1,11 @@
-"""A device at a junction loses its disk while two branches have no power. Its retry keys must not stamp twice."""
+"""A device at a junction loses its disk while two branches have no power. Each is one event."""
 
 import time
 from pathlib import Path
 
 import meshtime
-from rig import Mine, require
+from _tries import require_one_event_each, try_again
+from rig import Mine
 
 # Device 0 is at the junction, and each branch has three devices. A radio reaches two places.
 PLACES = {0: (0, 0), **{3 * branch + step: (branch, step) for branch in range(3) for step in (1, 2, 3)}}
@@ -37,8 +38,5 @@ def case(folder: Path) -> None:
     mine.stop(0, *dark)
     mine.wipe(0)
     mine.start(0)
-    began = time.monotonic()
-    again, = mine.client(0).stamp_all([meshtime.Event.of(b"roof fall", retry_key="roof fall", label="roof fall")])
-    print("holders", holders, "; after", round(time.monotonic() - began), "s:", again)
-    require(isinstance(again, meshtime.InDoubt) or isinstance(again, meshtime.Stamp) and again.id == first.id,
-            "one retry key has two stamps")
+    try_again(mine, ["roof fall"])
+    require_one_event_each(mine, {"roof fall": first.id})

@@ -1,11 +1,11 @@
-"""An older `store.db` is found old on a full disk. Room is made, and it restarts out of reach. No key stamps twice."""
+"""An older `store.db` is found old on a full disk. Room is made, and it restarts out of reach. Each is one event."""
 
 import signal
 import time
 from pathlib import Path
 
-import meshtime
-from rig import Mine, fill, require, until
+from _tries import require_one_event_each, try_again
+from rig import Mine, fill, until
 
 
 def case(folder: Path) -> None:
@@ -29,7 +29,5 @@ def case(folder: Path) -> None:
     mine.stop(0)
     filler.unlink()
     mine.start(0)
-    events = [meshtime.Event.of(label.encode(), retry_key=label, label=label) for label in labels]
-    again = mine.client(0).stamp_all(events, timeout_s=40)
-    twice = [new.id for old, new in zip(first, again) if isinstance(new, meshtime.Stamp) and new.id != old.id]
-    require(not twice, f"{len(twice)} of {len(first)} retry keys stamped twice, such as {twice[:1]}")
+    try_again(mine, labels)
+    require_one_event_each(mine, {label: stamp.id for label, stamp in zip(labels, first)})

@@ -1,10 +1,10 @@
-"""Two vehicles hold a device's stamps, and are away for a minute as it starts on an empty disk. No key stamps twice."""
+"""Two vehicles hold a device's stamps, and are away for a minute as it starts on an empty disk. Each is one event."""
 
 import time
 from pathlib import Path
 
-import meshtime
-from rig import Mine, require, until
+from _tries import require_one_event_each, try_again
+from rig import Mine, until
 
 VEHICLES, FIXED = [1, 2], [3, 4]
 
@@ -29,7 +29,5 @@ def case(folder: Path) -> None:
     mine.cut(VEHICLES, [0, *FIXED])
     mine.start(0)
     time.sleep(10)
-    events = [meshtime.Event.of(label.encode(), retry_key=label, label=label) for label in labels]
-    again = mine.client(0).stamp_all(events, timeout_s=40)
-    twice = [new.id for old, new in zip(first, again) if isinstance(new, meshtime.Stamp) and new.id != old.id]
-    require(not twice, f"{len(twice)} of {len(first)} retry keys stamped twice, such as {twice[:1]}")
+    try_again(mine, labels)
+    require_one_event_each(mine, {label: stamp.id for label, stamp in zip(labels, first)})

@@ -35,8 +35,11 @@ constexpr int kRivalsInACrowd = 3;
 constexpr Nanos kDatedWithin = 120 * kSecond - kInDoubtAfter;
 
 StampResult result_of(const OpenedEntry& open, std::size_t index, int copies, std::vector<Receipt> receipts) {
+  Answer answer = open.entry.stamps[index].answer;
+  // A client could otherwise take that reading for the event's, and ask for its time.
+  if (answer.reason == Reason::earlier_capture) answer = {.reason = answer.reason, .era = answer.era};
   return {.id = to_string({open.entry.log, open.entry.seq, index}),
-          .answer = open.entry.stamps[index].answer,
+          .answer = answer,
           .copies = copies,
           .record = encode_record(open.entry, open.payload, index),
           .receipts = std::move(receipts)};
