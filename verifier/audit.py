@@ -7,14 +7,17 @@ from .civil import LAST_LEAP, show_time
 from .countersignature import read_countersignature
 from .events import Evidence
 from .excerpt import Excerpt
-from .manifest import ALL_TIME, BLIND_SPOTS, DOUBTS, FAULTS, KINDS, WHOLE_ARCHIVE, Finding
+from .manifest import ALL_TIME, BLIND_SPOTS, DOUBTS, FAULTS, KINDS, LOSSES, OPEN_TAILS, WHOLE_ARCHIVE, Finding, general
+from .roster import GATEWAY
 from .wire import SECOND, Bounds, require
 
 END_OF_TIME = 2**62
 LAST_SEQ = 2**40 - 2
 MOST_BLIND_SPOTS, MOST_NAMED = 40, 24
 PLAIN_WORDS = {"missing disk": "its own disk is missing, so it may have recorded more",
-               "uncovered": "it may have recorded more since its disk was last read"}
+               "awaited": "some of its records have not arrived",
+               **dict.fromkeys(("uncovered", "past head"), "it may have recorded more than was read")}
+EARLY_WORDS = {**PLAIN_WORDS, "uncovered": "it may have recorded more since its disk was last read"}
 
 
 def _counted(count: int, noun: str) -> str:
@@ -36,7 +39,17 @@ class Audit:
         """In the words of that version of a bundle."""
         self._stated_span, self._version = stated_span, version
         self._excerpt, self._evidence, self._zone = excerpt, evidence, zone
-        self._missing = sorted(excerpt.missing(), key=lambda each: (
+        unread = ["unread"] * (version < 4)
+        self.faults = FAULTS + unread
+        self._gateways = [number for number, each in enumerate(excerpt.roster.devices)
+                          if each.flags & GATEWAY and not each.revoked]
+        self.unread_gateways = [
+            general("missing gateway", f"the archive of a gateway, {self._describe(each)}, was not read")
+            for each in self._gateways if excerpt.manifest.version < 3 and not excerpt.manifest.has_read(each)]
+        """Under an early root, which has no such findings."""
+        excerpt.manifest.findings += (excerpt.manifest.unread(by_path=version < 3) if version < 4
+                                      else excerpt.manifest.failed_readings() + self.unread_gateways)
+        self._missing = sorted(excerpt.missing(LOSSES + unread), key=lambda each: (
             *each[:4], each.stamp is not None, each.stamp, KINDS.index(each.kind), each.detail))
         held = defaultdict(list)
         for place, _ in excerpt.store.records:
@@ -44,7 +57,7 @@ class Audit:
         self._logs = held.keys()
         missing = set(self._missing)
         self.findings = evidence.key_findings + [
-            each for each in excerpt.manifest.findings if each in missing
+            each for each in excerpt.manifest.findings if each in missing or each.device == WHOLE_ARCHIVE
             or (seqs := held.get(each[:3])) and seqs[0] <= each.last and each.first <= seqs[-1]]
 
     def _when(self, when: Bounds) -> str:
@@ -57,18 +70,31 @@ class Audit:
         return "The archive" if device == WHOLE_ARCHIVE else self._excerpt.roster.describe(device)
 
     def line(self, finding: Finding) -> str:
-        rank = "FAULT  " if finding.kind in FAULTS else "unknown" if finding.kind in BLIND_SPOTS else "caution"
+        rank = "FAULT  " if finding.kind in self.faults else "unknown" if finding.kind in BLIND_SPOTS else "caution"
         name = self._describe(finding.device).partition(" ")[2].partition(" ")[2]
         return (f"{rank} {finding.kind}: {_subject(finding)}{name and ' ' + name}: {finding.detail}"
                 + self._when(finding.when))
 
     def verdict(self) -> str:
         kinds = [each.kind for each in self.findings if each.kind not in BLIND_SPOTS]
-        faults = sum(kind in FAULTS for kind in kinds)
+        faults = sum(kind in self.faults for kind in kinds)
         cautions = _counted(len(kinds) - faults, "caution")
+        awaited = sum(each.last - each.first + 1 for each in self.findings if each.kind == "awaited")
+        unread = self._count_unread_gateways()
         verdict = (f"NOT SOUND: {_counted(faults, 'fault')}, {cautions}; records that no finding names still verify"
-                   if faults else f"SOUND: no fault, {cautions}")
+                   if faults else f"INCOMPLETE: no fault, {cautions}; gateways not read: {unread}; "
+                   f"entries awaited: {awaited}" if unread or awaited else f"SOUND: no fault, {cautions}")
         return verdict + ". The times of some stamps are IN DOUBT" * any(kind in DOUBTS for kind in kinds)
+
+    def _count_unread_gateways(self) -> int:
+        return sum(each.kind == "missing gateway" for each in self.findings)
+
+    def _reading(self) -> dict[str, str]:
+        gateways = len(self._gateways)
+        read = f"{gateways - self._count_unread_gateways()} of {_counted(gateways, 'gateway')}; " * bool(gateways)
+        logs = ("each log up to its last signed head" if self._excerpt.manifest.version > 2
+                else "its root is of an early release, so any log may have gone on unseen")
+        return {"Read": read + logs} if self._version > 3 else {}
 
     def facts(self) -> dict[str, str]:
         def brief(instant: int) -> str:
@@ -86,7 +112,8 @@ class Audit:
             digest, _, words = read_countersignature(excerpt.countersignature)
             require(digest == excerpt.manifest.root, "the countersignature is for another root")
             origin = f"with a countersignature dated {words} (check it with `openssl ts -verify`)"
-        return {"Span": f"from {brief(start) if start else 'the start'} to "
+        return {**self._reading(),
+                "Span": f"from {brief(start) if start else 'the start'} to "
                         f"{brief(end) if end < END_OF_TIME else 'the end'}",
                 "Devices": f"only {', '.join(map(roster.describe, excerpt.devices))}" if excerpt.devices else "all",
                 "Authority": f"{roster.authority.hex()}, roster version {roster.version}",
@@ -103,7 +130,8 @@ class Audit:
         return [self.verdict(), *(f"{name:<16}: {value}" for name, value in {**facts, **self.facts()}.items())]
 
     def _in_plain_words(self, finding: Finding) -> str:
-        what = PLAIN_WORDS.get(finding.kind, "something is damaged: " * (finding.kind == "damaged") + finding.detail)
+        words = PLAIN_WORDS if self._version > 3 else EARLY_WORDS
+        what = words.get(finding.kind, "something is damaged: " * (finding.kind == "damaged") + finding.detail)
         if finding.kind in ("gap", "lost tail"):
             what = ("part of its diary of its neighbours is missing" if finding.journal
                     else "some of its records are missing")
@@ -127,9 +155,12 @@ class Audit:
         if not any(journal for _, _, journal in self._logs):
             lines.append("The events were not checked for flags against their devices, "
                          "as the archive holds no journal.")
-        blind = [each for each in self._missing if each.kind in BLIND_SPOTS]
-        lines += [self._in_plain_words(each) for each in self._missing if each.kind not in BLIND_SPOTS]
+        blind = [each for each in self._missing if each.kind in OPEN_TAILS]
+        lines += [self._in_plain_words(each) for each in self._missing if each.kind not in OPEN_TAILS]
         if len(blind) > MOST_BLIND_SPOTS:
-            lines.append(f"The own disks of {len({each.device for each in blind})} of the devices are not here, "
-                         "so they may have recorded more. The audit names them.")
+            devices = len({each.device for each in blind})
+            lines.append(f"The logs of {devices} of the devices are not known to be complete, so they may have "
+                         "recorded more. The audit says from when." if self._version > 3 else
+                         f"The own disks of {devices} of the devices are not here, so they may have recorded more. "
+                         "The audit names them.")
         return lines + [self._in_plain_words(each) for each in blind if len(blind) <= MOST_BLIND_SPOTS]

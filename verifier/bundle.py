@@ -18,7 +18,6 @@ from .countersignature import read_countersignature
 from .events import Event, Evidence
 from .excerpt import Excerpt
 from .excerpt_rows import check_rows
-from .manifest import FAULTS
 from .pages import Page
 from .roster import Roster
 from .seals import spared_entries
@@ -110,8 +109,8 @@ def _unproven(events: list[Event], timeline: Timeline, roster: Roster, page: Pag
         yield "some gaps or orders are not proven, as they go by a counter for over 54 s, and that may have stepped"
 
 
-def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[list[str], list[str]]:
-    """Raises Refused if the bundle is false. Returns the faults that it must own up to, and any cautions."""
+def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[list[str], list[str], bool]:
+    """Raises Refused if the bundle is false. Returns its faults, any cautions, and whether more is known to exist."""
     def text(name: str) -> str:
         return (folder / name).read_bytes().decode(errors="replace")
 
@@ -122,7 +121,6 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[li
     excerpt.roster.mesh_time_dates = page.version < 3
     if page.version < 3:
         excerpt.disorder = 120 * SECOND
-    excerpt.manifest.findings += excerpt.manifest.unread(by_path=page.version < 3)
     evidence = Evidence(excerpt, spared_entries(folder / "excerpt", excerpt.store, excerpt.roster), page.version)
     audit = Audit(excerpt, evidence, page.zone, page.facts["Span"], page.version)
     check_rows(excerpt)
@@ -133,6 +131,9 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[li
         print(f"Archive, by its maker's word alone: {page.facts['Archive']!r}")
     print(f"Span: {page.facts['Span']}; devices: {page.facts['Devices']}")
     print(f"Excerpt: {len(excerpt.store.records)} entries, and no stamp with a time in its span was left out of it")
+    for each in dict.fromkeys(audit.unread_gateways + audit.findings):
+        if each.kind in ("missing gateway", "awaited"):
+            print(f"Not in the archive: {audit.line(each)}")
     if audit.timeless():
         print(f"Not listed: at most {audit.timeless()} stamps that have no time, and so may have come first")
 
@@ -161,10 +162,11 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[li
         print("Not checked, as an early release cut it: doubts that it did not look for, which only its archive shows")
     print("Not checked: " + ("in this old bundle, the wording of cautions, the audit's totals, and which orders "
                              "rest on an issuer's word" if old else "what README.html lists under 'It does not check'"))
-    faults = [*mistakes, *evidence.faults, *(audit.line(each) for each in audit.findings if each.kind in FAULTS),
+    faults = [*mistakes, *evidence.faults, *(audit.line(each) for each in audit.findings if each.kind in audit.faults),
               *(f"audit.txt says this, but the evidence here does not show it: {line}" for line in unfounded)]
-    return faults, [*_unproven(events, timeline, excerpt.roster, page),
-                    *(f"only its maker's word is behind this: {audit.line(each)}" for each in excerpt.on_its_word)]
+    cautions = [*_unproven(events, timeline, excerpt.roster, page),
+                *(f"only its maker's word is behind this: {audit.line(each)}" for each in excerpt.on_its_word)]
+    return faults, cautions, page.facts["Audit"].startswith("INCOMPLETE")
 
 
 def main() -> int:
@@ -176,7 +178,7 @@ def main() -> int:
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")
     try:
-        faults, cautions = check(arguments.folder, arguments.authority, arguments.root)
+        faults, cautions, incomplete = check(arguments.folder, arguments.authority, arguments.root)
     except OSError as error:
         print(f"verifier: {error}", file=sys.stderr)
         return 2
@@ -189,6 +191,7 @@ def main() -> int:
         print(f"Fault: {fault}")
     print("VERIFIED, WITH FAULTS: the bundle is true to its evidence, but that has faults" if faults else
           "VERIFIED, WITH A CAUTION: its records hold, but its timeline claims more than they prove" if cautions else
+          "VERIFIED, BUT INCOMPLETE: its archive lacked a gateway, or records on their way" if incomplete else
           "VERIFIED")
     return 1 if faults else 0
 

@@ -100,10 +100,10 @@ class Excerpt:
         during = self.during
         return not during or bool(edges and max(edges.earliest, during.earliest) <= min(edges.latest, during.latest))
 
-    def missing(self) -> list[Finding]:
+    def missing(self, losses: list[str]) -> list[Finding]:
         """The losses and blind spots that may hide a selected stamp, or a flag against one."""
         return [each for each in self.manifest.findings
-                if each.kind in LOSSES + BLIND_SPOTS
+                if each.kind in losses + BLIND_SPOTS and (self.during or each.kind != "past head")
                 and (each.journal or each.device == WHOLE_ARCHIVE or self.chosen(each.device))
                 and self.in_span(Bounds(each.when.earliest - self.disorder, each.when.latest + self.disorder))]
 

@@ -6,11 +6,12 @@ from typing import NamedTuple
 
 from .wire import Bounds, Reader, Start, require
 
-LOSSES = ["damaged", "gap", "lost tail", "unread", "left out"]
+LOSSES = ["damaged", "gap", "lost tail", "left out"]
 FAULTS = [*LOSSES, "fork", "rewritten", "backdated", "postdated", "contradicted", "overlap"]
 DOUBTS = [*FAULTS[len(LOSSES):], "flagged", "disputed"]
-BLIND_SPOTS = ["missing disk", "uncovered"]
-KINDS = [*FAULTS, *DOUBTS, "unwitnessed", "key", "torn tail", "spoilt copy", *BLIND_SPOTS]
+OPEN_TAILS = ["missing disk", "uncovered", "past head"]
+BLIND_SPOTS = ["missing gateway", "awaited", *OPEN_TAILS]
+KINDS = [*FAULTS, *DOUBTS, "unwitnessed", "key", "torn tail", "spoilt copy", "unread", *BLIND_SPOTS]
 ALL_TIME = Bounds(0, 2**63 - 1)
 WHOLE_ARCHIVE = 2**32 - 1
 STAMPS, OF_DEVICE, OF_MINE = 1, 2, 4
@@ -52,6 +53,10 @@ class Finding(NamedTuple):
 
     def covers(self, device: int, boot: int, seq: int) -> bool:
         return (self.device, self.boot, self.journal) == (device, boot, False) and self.first <= seq <= self.last
+
+
+def general(kind: str, detail: str) -> Finding:
+    return Finding(WHOLE_ARCHIVE, 0, False, 0, 0, None, ALL_TIME, kind, detail)
 
 
 class Source(NamedTuple):
@@ -134,10 +139,24 @@ class Manifest:
             unread = [each for each in unread if not each.is_read_again(source, by_path)]
             unread += [source] if source.problem else []
         settled = {self._lines.get(each.digest) for each in self._sources if each.kind == "settled"}
-        found = [Finding(WHOLE_ARCHIVE, 0, False, 0, 0, None, ALL_TIME, "unread",
-                         f"{each.name} was not read in full: {each.problem}")
+        found = [general("unread", f"{each.name} was not read in full: {each.problem}")
                  for each in unread if each not in settled]
         return found if by_path else list(dict.fromkeys(found))
+
+    def failed_readings(self) -> list[Finding]:
+        """As a bundle of version 4 has them."""
+        failed: list[Source] = []
+        for source in self._sources:
+            failed = [each for each in failed if each.name != source.name
+                      or not (source.kind == "settled" or f"{source.kind} ".startswith(f"{each.kind} "))]
+            failed += [source] if source.problem else []
+        return [general("unread", f"{each.name} was not read in full: {each.problem}") for each in failed]
+
+    def has_read(self, gateway: int) -> bool:
+        """By a list of sources, which version 3 does not show."""
+        archives = {each.name for each in self._sources if each.kind == "gateway"}
+        read = archives or {each.kind for each in self._sources}
+        return not read.isdisjoint((f"device {gateway}", f"disk {gateway}"))
 
     def last_taken(self) -> str:
         """The date of its latest source, by the collecting host's clock."""

@@ -21,7 +21,7 @@ KNOWN_PAGES = {
 KEYS = {1: {"zone", "facts", "missing", "devices", "rows"},
         2: {"zone", "leap_list_ends", "facts", "missing", "columns", "rows"},
         3: {"version", "zone", "leap_list_ends", "facts", "missing", "columns", "rows"}}
-FACTS = ["Archive", "Audit", "Span", "Devices", "Authority", "Cut from root"]
+FACTS = ["Archive", "Audit", "Read", "Span", "Devices", "Authority", "Cut from root"]
 UNUSED_COLUMNS = {"row", "device", "utc", "against_previous", "status", "digest", "could_be_first"}
 
 
@@ -66,7 +66,8 @@ class Page:
         require(self._data.keys() == KEYS[min(self.version, 3)] and self._data.get("version", self.version)
                 == self.version, "timeline.html was altered: it has other data")
         self._text = pieces[1]
-        require([name for name, _ in self._data["facts"]] == FACTS, "timeline.html has another heading")
+        require([name for name, _ in self._data["facts"]] == [
+            name for name in FACTS if name != "Read" or self.version > 3], "timeline.html has another heading")
         self.facts: dict[str, str] = dict(self._data["facts"])
         self.missing: list[str] = self._data["missing"]
         self.leap_list_ends: int = self._data["leap_list_ends"] if self.version > 1 else 2**62

@@ -6,6 +6,7 @@
 #include "common/base/error.h"
 #include "device/roster/signed_roster.h"
 #include "inquiry/countersignature.h"
+#include "inquiry/readings.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -43,7 +44,8 @@ std::string in_plain_words(const Finding& finding, const Roster& roster) {
   if (finding.kind == FindingKind::damaged) what = "something is damaged: " + what;
   if (finding.kind == FindingKind::missing_disk)
     what = "its own disk is missing, so it may have recorded more";
-  if (finding.kind == FindingKind::uncovered) what = "it may have recorded more since its disk was last read";
+  if (finding.kind >= FindingKind::uncovered) what = "it may have recorded more than was read";
+  if (finding.kind == FindingKind::awaited) what = "some of its records have not arrived";
   return fmt::format(
       "{}: {}{}.{}",
       finding.log == kWholeArchive ? "The archive" : describe_device(roster, finding.log.device), what,
@@ -51,10 +53,11 @@ std::string in_plain_words(const Finding& finding, const Roster& roster) {
       finding.log.boot == 0 ? "" : fmt::format(" In the audit, this is \"{}\".", finding.subject()));
 }
 
+bool is_open_tail(FindingKind kind) { return is_blind_spot(kind) && !is_outstanding(kind); }
+
 std::string describe_unseen(std::size_t devices) {
   return fmt::format(
-      "The own disks of {} of the devices are not here, so they may have recorded more. The audit names "
-      "them.",
+      "The logs of {} of the devices are not known to be complete, so they may have recorded more. The audit says from when.",
       devices);
 }
 
@@ -105,11 +108,11 @@ int warn_of_missing(const std::vector<Finding>& missing, const Roster& roster, b
   std::set<DeviceId> unseen;
   int code = kYes;
   for (const Finding& finding : missing) {
-    if (is_blind_spot(finding.kind)) {
+    if (is_open_tail(finding.kind)) {
       unseen.insert(finding.log.device);
     } else {
       if (!json) warn(finding_line(finding, roster));
-      code = kNo;
+      if (finding.kind != FindingKind::missing_gateway) code = kNo;
     }
   }
   if (!unseen.empty() && !json) warn(describe_unseen(unseen.size()));
@@ -172,15 +175,26 @@ Facts custody_facts(const Archive& archive) {
 
 void AuditVerdict::count(const Finding& finding) {
   if (!is_blind_spot(finding.kind)) ++(is_fault(finding.kind) ? faults : cautions);
+  if (finding.kind == FindingKind::missing_gateway) ++missing_gateways;
+  if (finding.kind == FindingKind::awaited) awaited += finding.last - finding.first + 1;
   doubts = doubts || casts_doubt(finding.kind);
 }
 
 std::string AuditVerdict::sentence() const {
   const std::string verdict =
-      faults == 0 ? fmt::format("SOUND: no fault, {}", counted(cautions, "caution"))
+      is_sound() ? fmt::format("SOUND: no fault, {}", counted(cautions, "caution"))
+      : faults == 0 ? fmt::format("INCOMPLETE: no fault, {}; gateways not read: {}; entries awaited: {}", counted(cautions, "caution"), missing_gateways, awaited)
                   : fmt::format("NOT SOUND: {}, {}; records that no finding names still verify",
                                 counted(faults, "fault"), counted(cautions, "caution"));
   return verdict + (doubts ? ". The times of some stamps are IN DOUBT" : "");
+}
+
+std::string describe_reading(const Archive& archive, const AuditVerdict& verdict) {
+  const std::size_t gateways = gateways_of(*archive.roster()).size();
+  const bool is_early = archive.excerpt() && (archive.cut() == nullptr || archive.cut()->manifest.version < 3);
+  return fmt::format("{}{}", gateways == 0 ? "" : fmt::format("{} of {}; ", gateways - std::min<std::size_t>(gateways, verdict.missing_gateways), counted(gateways, "gateway")),
+                     is_early ? "its root is of an early release, so any log may have gone on unseen"
+                              : "each log up to its last signed head");
 }
 
 std::vector<std::string> reservations(const Archive& archive, const EventQuery& query, const Events& events) {
@@ -212,7 +226,7 @@ std::vector<std::string> reservations(const Archive& archive, const EventQuery& 
 Heading heading_of(const Archive& archive, const std::string& name, const EventQuery& query,
                    const Events& events, const AuditVerdict& verdict) {
   const Roster& roster = *archive.roster();
-  Heading heading{{{"Archive", name}, {"Audit", verdict.sentence()}}, reservations(archive, query, events)};
+  Heading heading{{{"Archive", name}, {"Audit", verdict.sentence()}, {"Read", describe_reading(archive, verdict)}}, reservations(archive, query, events)};
   for (const Facts& facts : {selection_facts(query.selection, roster), custody_facts(archive)})
     heading.facts.insert(heading.facts.end(), facts.begin(), facts.end());
   if (!query.label.empty())
@@ -222,8 +236,8 @@ Heading heading_of(const Archive& archive, const std::string& name, const EventQ
   std::vector<std::string> blind_spots;
   std::set<DeviceId> unseen;
   for (const Finding& finding : events.missing) {
-    (is_blind_spot(finding.kind) ? blind_spots : heading.missing).push_back(in_plain_words(finding, roster));
-    if (is_blind_spot(finding.kind)) unseen.insert(finding.log.device);
+    (is_open_tail(finding.kind) ? blind_spots : heading.missing).push_back(in_plain_words(finding, roster));
+    if (is_open_tail(finding.kind)) unseen.insert(finding.log.device);
   }
   if (blind_spots.size() > kMostBlindSpots) blind_spots = {describe_unseen(unseen.size())};
   heading.missing.insert(heading.missing.end(), blind_spots.begin(), blind_spots.end());

@@ -32,11 +32,17 @@ Facts custody_facts(const inquiry::Archive& archive);
 struct AuditVerdict {
   std::uint64_t faults = 0;
   std::uint64_t cautions = 0;
+  std::uint64_t missing_gateways = 0;
+  std::uint64_t awaited = 0;  ///< Entries.
   bool doubts = false;  ///< The time of some stamp is in doubt.
 
   void count(const inquiry::Finding& finding);
+  [[nodiscard]] bool is_sound() const { return faults + missing_gateways + awaited == 0; }
   [[nodiscard]] std::string sentence() const;
 };
+
+/// How many of the gateways' archives were read, and whether its root knows of signed heads.
+std::string describe_reading(const inquiry::Archive& archive, const AuditVerdict& verdict);
 
 /// Audits it, and hands the report to `write` piece by piece, in bounded memory.
 AuditVerdict write_audit(const inquiry::Archive& archive, const inquiry::AuditOptions& options, bool json,

@@ -25,6 +25,12 @@ class AuditReport {
     const std::lock_guard lock(mutex_);
     verdict_.count(finding);
     if (finding.kind == FindingKind::missing_disk) missing_disks_.insert(finding.log.device);
+    if (finding.kind >= FindingKind::awaited && finding.when.latest == kAllTime.latest) {
+      MeshTime& head = complete_to_.try_emplace(finding.log.device, kAllTime.latest).first->second;
+      head = std::min(head, finding.when.earliest);
+    }
+    // Every device has one, so they are summed up unless they reach into a span.
+    if (finding.kind == FindingKind::past_head && !archive_.excerpt()) return;
     (is_blind_spot(finding.kind) ? uncovered_ : batch_).push_back(std::move(finding));
     if (batch_.size() == kBatch) flush();
   }
@@ -70,8 +76,11 @@ class AuditReport {
                       .set("to_ns", Json::nanos(during.latest.ns))
                       .set("devices", list(cut->selection.devices));
     }
+    Json heads = Json::array();
+    for (const auto& [device, time] : complete_to_)
+      heads.push(Json::object().set("device", device).set("complete_to_ns", time.ns > 0 ? Json::nanos(time.ns) : Json()));
     Json totals = Json::object();
-    totals.set("sound", verdict_.faults == 0)
+    totals.set("sound", verdict_.is_sound())
         .set("faults", verdict_.faults)
         .set("cautions", verdict_.cautions)
         .set("in_doubt", verdict_.doubts)
@@ -83,7 +92,10 @@ class AuditReport {
         .set("absent_devices", list(absent_devices()))
         .set("missing_disks", list(missing_disks_))
         .set("uncovered", to_json(uncovered_, roster_))
-        .set("sources", archive_.sources().size())
+        .set("missing_gateways", verdict_.missing_gateways)
+.set("awaited", verdict_.awaited)
+.set("heads", heads)
+        .set("sources", cut != nullptr ? cut->manifest.source_list.count : archive_.sources().size())
         .set("roots", list(roots_of(archive_)))
         .set("excerpt", archive_.excerpt())
         .set("selection", selection)
@@ -100,6 +112,16 @@ class AuditReport {
                        names.size() < devices.size() ? ", ..." : "");
   }
 
+  [[nodiscard]] std::string describe_heads() const {
+    std::multiset<MeshTime> times;
+    for (const auto& [device, time] : complete_to_) times.insert(time);
+    const std::size_t undated = times.erase(MeshTime{});
+    if (times.empty()) return "none has a date";
+    const auto show = [](MeshTime time) { return format_time(time.ns, false).substr(0, 19); };
+    return fmt::format("from {} to {} by the mine's clock{}", show(*times.begin()), show(*times.rbegin()),
+                       undated == 0 ? "" : fmt::format("; those of {} devices have no date", undated));
+  }
+
   void finish_text(const AuditCounts& counts) const {
     for (const Finding& each : uncovered_) write_(finding_line(each, roster_) + '\n');
     write_(verdict_.sentence() + '\n');
@@ -108,6 +130,8 @@ class AuditReport {
                                  counts.entries.load(), counts.receipts.load(), counts.notes.load())},
         {"Logs of", fmt::format("{} devices{}", counts.devices.load(),
                                 archive_.excerpt() ? ", each cut to this excerpt's span" : "")}};
+    facts.emplace_back("Read", describe_reading(archive_, verdict_));
+    if (!archive_.excerpt()) facts.emplace_back("Last heads", describe_heads());
     if (!missing_disks_.empty())
       facts.emplace_back("Disks missing", name_devices({missing_disks_.begin(), missing_disks_.end()}));
     if (const auto absent = absent_devices(); !absent.empty())
@@ -131,6 +155,7 @@ class AuditReport {
   std::vector<Finding> batch_;
   std::vector<Finding> uncovered_;
   std::set<DeviceId> missing_disks_;
+  std::map<DeviceId, MeshTime> complete_to_;
 };
 
 /// Of a bundle, its excerpt, once the other files are found true to that.

@@ -72,7 +72,7 @@ int run_bundle(const Arguments& arguments) {
     print(Json::object()
               .set("folder", out.string())
               .set("events", made.events)
-              .set("sound", made.verdict.faults == 0)
+              .set("sound", made.verdict.is_sound())
               .set("root", to_hex(root_of(excerpt.cut.manifest)))
               .set("sealed", excerpt.cut.sealed == true)
               .set("missing", to_json(made.missing, *archive.roster())));

@@ -1,6 +1,5 @@
 // The command that gathers logs into an archive.
 #include <fmt/core.h>
-#include <sys/stat.h>
 
 #include <map>
 #include <set>
@@ -15,7 +14,6 @@
 #include "host/os/folder.h"
 #include "host/os/workers.h"
 #include "host/provision/folder.h"
-#include "host/store/newest_row.h"
 #include "host/store/raw_file.h"
 #include "host/store/store.h"
 #include "inquiry/archive_intake.h"
@@ -59,31 +57,6 @@ Digest digest_of_disk_file(const fs::path& path) {
   return digest;
 }
 
-/// Of a store's files as they lie, for when their bytes cannot be read.
-Digest identity_unread(const std::set<fs::path>& files) {
-  std::string marks;
-  for (const fs::path& file : files) {
-    struct stat found {};
-    (void)stat(file.c_str(), &found);
-    marks += fmt::format("{} {} {} {}\n", found.st_ino, found.st_size, found.st_mtim.tv_sec,
-                         found.st_mtim.tv_nsec);
-  }
-  return sha256(bytes_of(marks));
-}
-
-/// Of their bytes, and those of the file that shows whether the store has lost its end.
-Digest identity_read(const fs::path& source, const std::vector<Provenance>& files) {
-  std::string marks;
-  for (const Provenance& file : files) marks += to_hex(file.digest.value_or(Digest{}));
-  try {
-    marks += to_hex(digest_of_disk_file(source / kNewestRowFile));
-  } catch (const std::runtime_error&) {
-    marks += "unreadable";
-  }
-  return sha256(bytes_of(marks));
-}
-
-/// Null if it has none that can be read, which leaves its logs to be checked against the archive's.
 /// Empty if a daemon runs there.
 Descriptor lock_unless_running(const fs::path& source) {
   try {
@@ -94,6 +67,7 @@ Descriptor lock_unless_running(const fs::path& source) {
   }
 }
 
+/// Null if it has none that can be read, which leaves its logs to be checked against the archive's.
 RosterPtr roster_in(const fs::path& source) {
   constexpr Nanos kPatience = 5 * kSecond;
   try {
@@ -128,11 +102,8 @@ std::vector<fs::path> in_order(const std::set<fs::path>& sources) {
   return ordered;
 }
 
-/// What became of one source.
-struct Reading {
-  std::vector<Provenance> lines;
-  std::set<Digest> identities;  ///< Of what was read in full.
-};
+/// The lines that one source adds to the archive's list.
+using Reading = std::vector<Provenance>;
 
 class Collection {
  public:
@@ -203,14 +174,7 @@ class Collection {
 
   void list_sources() {
     std::vector<Provenance> lines;
-    std::set<Digest> read;
-    for (Reading& each : taken_) {
-      lines.insert(lines.end(), each.lines.begin(), each.lines.end());
-      read.merge(each.identities);
-    }
-    std::vector<Provenance> all = archive_.sources();
-    all.insert(all.end(), lines.begin(), lines.end());
-    std::ranges::move(settlements(all, archive_, read), std::back_inserter(lines));
+    for (const Reading& each : taken_) lines.insert(lines.end(), each.begin(), each.end());
     archive_.add_sources(lines);
   }
 
@@ -251,22 +215,18 @@ class Collection {
   void take(const fs::path& source, Reading& taken) {
     if (is_archive(source)) return take_other_archive(source, taken);
     const Descriptor lock = lock_unless_running(source);
-    if (!lock) return take_live(source, taken.lines);
+    if (!lock) return take_live(source, taken);
     const std::set<fs::path> files = store_files(source);
-    for (const fs::path& file : files) taken.lines.push_back(taken_now("disk", file));
+    for (const fs::path& file : files) taken.push_back(taken_now("disk", file));
     if (files.empty())
       throw BadInput(fmt::format("there is no file {}. If it was packed or renamed, undo that", kStoreFile));
-    Missed missed{.identity = identity_unread(files)};
-    std::set<Digest> identities{identity_unread(files)};
-    noting_problem(taken.lines.front(), missed, [&] {
-      for (Provenance& file : taken.lines) file.digest = digest_of_disk_file(file.name);
-      identities.insert(missed.identity.emplace(identity_read(source, taken.lines)));
-      take_disk(source, taken.lines.front(), missed);
+    noting_problem(taken.front(), [&] {
+      for (Provenance& file : taken) file.digest = digest_of_disk_file(file.name);
+      take_disk(source, taken.front());
     });
-    taken.identities = std::move(identities);
   }
 
-  void take_disk(const fs::path& source, Provenance& line, Missed& missed) {
+  void take_disk(const fs::path& source, Provenance& line) {
     StoredRows disk(source / kStoreFile, {}, StoreReader::Check::whole);
     line.kind = kind_of_source("disk", intake_.owner_of(disk));
     try {
@@ -274,22 +234,17 @@ class Collection {
       if (!disk.breakage().empty()) throw BadInput(disk.breakage());
     } catch (const std::exception&) {
       require_same_history(source);
-      if (disk.is_sound()) missed.contents = intake_.contents_of(disk);
-      if (!disk.is_sound()) missed.contents = contents_by_keys(source / kStoreFile);
-      if (const ContentsList listed = ContentsList::read(source / kContentsName); listed.complete)
-        missed.contents = listed.contents;
       throw;
     }
     require_same_history(source);
   }
 
-  /// The archive remembers a source that was not read in full, for the audit to name. `read` may add to what
-  /// is known of it.
-  void noting_problem(Provenance& source, const Missed& missed, const std::function<void()>& read) const {
+  /// The archive remembers a source that was not read in full, for the audit to name.
+  static void noting_problem(Provenance& source, const std::function<void()>& read) {
     try {
       read();
     } catch (const std::exception& error) {
-      mark_unread(source, error.what(), missed, archive_);
+      source.problem = error.what();
       throw;
     }
   }
@@ -297,15 +252,15 @@ class Collection {
   void take_other_archive(const fs::path& source, Reading& taken) {
     std::string damage;
     std::optional<Archive> other;
-    TakenArchive whole;
-    taken.lines = {taken_now("archive", source)};
-    noting_problem(taken.lines[0], {}, [&] {
+    Reading whole;
+    taken = {taken_now("archive", source)};
+    noting_problem(taken[0], [&] {
       whole = take_archive(intake_, other.emplace(open_source(source, damage)), jobs_of(arguments_));
     });
-    taken = {std::move(whole.lines), std::move(whole.identities)};
+    taken = std::move(whole);
     if (other) take_seals(*other, !forked_.contains(source));
-    noting_problem(taken.lines.back(), {}, [&] { require_same_history(source); });
-    if (!whole.problem.empty()) throw BadInput(whole.problem);
+    noting_problem(taken.back(), [&] { require_same_history(source); });
+    if (!taken.back().problem.empty()) throw BadInput(taken.back().problem);
     if (!damage.empty()) throw BadInput(damage + ". All else in it was taken");
   }
 
@@ -331,11 +286,10 @@ class Collection {
     if (!collector_) throw BadInput("the device is running, so it needs a collector's --key");
     LiveSource device(source, *collector_);
     // A device that refuses outright was never a source.
-    Missed missed{outline_of(device.logs(), device.device())};
+    (void)device.logs();
     std::vector<LogSpan> safe;
     Provenance& read = taken.emplace_back(taken_now(kind_of_source("device", device.device()), source));
-    noting_problem(read, missed, [&] {
-      missed.contents = intake_.contents_of(device);
+    noting_problem(read, [&] {
       safe = intake_.take(device, source);
       require_same_history(source);
     });

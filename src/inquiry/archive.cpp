@@ -28,7 +28,9 @@ constexpr const char* kMarkFile = "format";
 constexpr const char* kLogsFolder = "logs";
 constexpr const char* kNotesFolder = "notes";
 constexpr const char* kSourcesFile = "sources";
-constexpr const char* kOldGatewaysFolder = "old-gateways";
+constexpr const char* kHeadsFolder = "heads";
+/// Version 0.4 kept a file in it for each volume.
+constexpr const char* kContentsName = "contents";
 constexpr const char* kLockFile = "lock";
 constexpr std::size_t kMaxSourcesBytes = std::size_t{1} << 30U;
 constexpr std::string_view kMark = "meshtime archive 1\n";
@@ -183,12 +185,12 @@ bool Archive::has_remains(const fs::path& path) {
   std::error_code error;
   const auto has = [&](const char* name) { return fs::is_regular_file(path / name, error); };
   if (!fs::is_directory(path / kLogsFolder, error)) return has(kMarkFile) && has(kRosterFile);
-  return has(kMarkFile) || has(kSourcesFile) || fs::is_directory(path / kContentsName, error);
+  return has(kMarkFile) || has(kSourcesFile) || fs::is_directory(path / kHeadsFolder, error) || fs::is_directory(path / kContentsName, error);
 }
 
 bool Archive::owns(const fs::path& file) {
   static const std::set<fs::path> names{kMarkFile,   kRosterFile,  kKeyFile,     kSourcesFile, kLockFile,
-                                        kLogsFolder, kNotesFolder, kSealsFolder, kGatewayFile, kContentsName};
+                                        kLogsFolder, kNotesFolder, kSealsFolder, kGatewayFile, kHeadsFolder, kContentsName};
   std::error_code error;
   for (fs::path part = file; part.has_relative_path(); part = part.parent_path()) {
     const fs::path folder = part.parent_path();
@@ -263,7 +265,9 @@ std::vector<DeviceId> Archive::devices() const {
         devices.insert(*device);
     }
   };
-  if (fs::is_directory(path_ / kContentsName)) add_those_in(path_ / kContentsName);
+  for (const char* name : {kHeadsFolder, kContentsName}) {
+ if (fs::is_directory(path_ / name)) add_those_in(path_ / name);
+}
   if (devices.empty() || fs::exists(path_ / kLogsFolder)) add_those_in(path_ / kLogsFolder);
   return {devices.begin(), devices.end()};
 }
@@ -278,7 +282,7 @@ StoredRows Archive::volume(DeviceId device, StoreReader::Check check) const {
 
 bool Archive::lost_volume(DeviceId device) const {
   const fs::path file = volume_file(device);
-  return (fs::exists(file.parent_path()) || fs::exists(listing(device).apart)) &&
+  return (fs::exists(file.parent_path()) || fs::exists(heads_folder(device)) || fs::exists(path_ / kContentsName / std::to_string(device))) &&
          (!fs::exists(file) || fs::is_empty(file));
 }
 
@@ -294,97 +298,23 @@ std::vector<Provenance> Archive::sources() const {
   return sources;
 }
 
-std::optional<ListState> Archive::state_of_sources() const {
-  const Bytes bytes = bytes_if_readable(folder() / kContentsName / kSourcesFile, 4096);
-  Reader in(bytes);
-  const ListState state{in.word<std::uint64_t>(), in.array<sizeof(Digest)>()};
-  return bytes_of_state(state) == bytes ? std::optional(state) : std::nullopt;
-}
-
-std::vector<Provenance> Archive::unlisted_sources() const try {
-  std::vector<Provenance> all = sources();
-  if (const std::optional<ListState> stated = state_of_sources()) {
-    all.erase(all.begin(), all.begin() + static_cast<std::ptrdiff_t>(std::min(stated->lines, all.size())));
-  } else {
-    // This release's gateway leaves its mark before its line.
-    std::erase_if(all, [&, marked = fs::exists(path_ / kGatewayFile)](const Provenance& each) {
-      return marked || !is_a_gateway(each);
-    });
-  }
-  return all;
-} catch (const BadInput&) {
-  return {};
-}
-
-bool Archive::has_unlisted_writes() const {
-  return !files_in(path_ / kContentsName / kOldGatewaysFolder).empty() || !unlisted_sources().empty();
-}
-
-ContentsList Archive::contents(DeviceId device) const {
-  if (excerpt_) return {};
-  ContentsList list = listing(device).read();
-  // A gateway's archive is copied while it is in use, so only the list beside a volume is as new as that.
-  list.complete = list.complete && !has_unlisted_writes() &&
-                  (ContentsList::read(listing(device).beside()).complete || !is_a_gateways());
-  return list;
-}
-
 bool Archive::is_a_gateways() const try {
   return fs::exists(path_ / kGatewayFile) || is_fed_by_a_gateway(sources());
 } catch (const BadInput&) {
   return true;
 }
 
-Contents Archive::listed(DeviceId device) const {
-  return excerpt_ ? Contents{} : listing(device).read().contents;
-}
-
-void Archive::copy_contents(DeviceId device, const fs::path& beside) const {
-  if (const ContentsList list = contents(device); list.complete && !fs::exists(beside / kContentsName))
-    list.write(beside / kContentsName);
-}
-
-/// A gateway lists itself only when it starts, so one of an earlier release may run until it starts as this
-/// one.
-void Archive::note_old_gateways(const Provenance* starting) const {
-  const fs::path folder = path_ / kContentsName / kOldGatewaysFolder;
-  const auto mark_of = [&](const Provenance& gateway) {
-    return folder / to_hex(sha256(bytes_of(gateway.name)));
-  };
-  if (starting != nullptr && fs::exists(path_ / kGatewayFile)) return void(fs::remove_all(folder));
-  for (const Provenance& line : unlisted_sources()) {
-    if (!is_a_gateway(line)) continue;
-    make_folder(folder, Owner::of_parent);
-    publish_file(mark_of(line), {}, Publish::replace);
-  }
-  if (starting != nullptr && fs::is_directory(folder)) fs::remove(mark_of(*starting));
-}
-
 void Archive::add_sources(const std::vector<Provenance>& taken) const {
   const auto alone = lock();
-  for (const DeviceId device : has_unlisted_writes() ? devices() : std::vector<DeviceId>())
-    ContentsList::mark_incomplete(listing(device).apart);
-  note_old_gateways(taken.size() == 1 && is_a_gateway(taken[0]) ? taken.data() : nullptr);
   std::vector<Provenance> all = sources();
   all.insert(all.end(), taken.begin(), taken.end());
   std::set<std::string> listed;
   std::string text;
-  ListState state;
   for (const Provenance& source : all) {
     const auto [line, fresh] = listed.insert(to_line(source));
-    if (!fresh) continue;
-    text += *line + '\n';
-    state = state.after(source);
+    if (fresh) text += *line + '\n';
   }
-  // The state must never be that of an earlier list.
-  const fs::path stated = path_ / kContentsName / kSourcesFile;
-  if (fs::is_regular_file(stated) && fs::remove(stated)) sync_folder(stated.parent_path());
   publish_file(path_ / kSourcesFile, bytes_of(text), Publish::replace);
-  try {
-    make_folder(stated.parent_path(), Owner::of_parent);
-    publish_file(stated, bytes_of_state(state), Publish::replace);
-  } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): it is unknown until the next source.
-  }
 }
 
 std::shared_ptr<const void> Archive::lock_notes() const {
@@ -431,7 +361,7 @@ VolumeWriter Archive::writer(DeviceId device) const {
   Descriptor lock = lock_volume(device);
   const fs::path file = volume_file(device);
   if (!fs::exists(file)) publish_file(file, {}, Publish::new_secret);
-  return {file, roster_->scheme(), std::move(lock), listing(device)};
+  return {file, roster_->scheme(), std::move(lock), heads_folder(device)};
 }
 
 void Archive::put_note(DeviceId device, const std::string& name, ByteView note) const {
@@ -457,8 +387,8 @@ fs::path Archive::volume_file(DeviceId device) const {
   return path_ / kLogsFolder / std::to_string(device) / kStoreFile;
 }
 
-Listing Archive::listing(DeviceId device) const {
-  return {device, volume_file(device), path_ / kContentsName / std::to_string(device)};
+fs::path Archive::heads_folder(DeviceId device) const {
+  return path_ / kHeadsFolder / std::to_string(device);
 }
 
 fs::path Archive::notes_folder(DeviceId device) const {

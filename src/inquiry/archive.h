@@ -5,15 +5,13 @@
 #include <set>
 
 #include "inquiry/cut.h"
+#include "inquiry/kept_heads.h"
 
 namespace meshtime::inquiry {
 
 inline constexpr const char* kSealsFolder = "seals";
 /// Names the one gateway that adds to the archive.
 inline constexpr const char* kGatewayFile = "gateway";
-
-/// A folder in an archive, or a file beside a volume that has been set aside.
-inline constexpr const char* kContentsName = "contents";
 
 /// Another program has the volume open. Nothing is wrong with it.
 struct VolumeBusy : SourceLost {
@@ -46,21 +44,14 @@ class Archive {
   /// Waits for any writer of the same device, and keeps writers out for as long as it lives.
   [[nodiscard]] StoredRows volume(DeviceId device,
                                   StoreReader::Check check = StoreReader::Check::quick) const;
-  /// It has a folder for the device's logs, or a list of them, and no logs.
+  /// It has a folder for the device's logs, or for their heads, and no logs.
   [[nodiscard]] bool lost_volume(DeviceId device) const;
   /// In the order that they were added.
   [[nodiscard]] std::vector<Provenance> sources() const;
   /// Whether a gateway may add to it, which it does without listing a source each time.
   [[nodiscard]] bool is_a_gateways() const;
-  /// What `sources` was when it was last added to, from a file of its own. Absent if that is not known.
-  [[nodiscard]] std::optional<ListState> state_of_sources() const;
-  /// All that the device's volume has ever held. An excerpt keeps no such list. It is not complete if a write
-  /// may have passed it by.
-  [[nodiscard]] ContentsList contents(DeviceId device) const;
-  /// What that list names, whether or not it is complete.
-  [[nodiscard]] Contents listed(DeviceId device) const;
-  /// Puts that list beside a copy of the volume, unless one is there. The caller holds the volume's lock.
-  void copy_contents(DeviceId device, const std::filesystem::path& beside) const;
+  /// None for an excerpt.
+  [[nodiscard]] KeptHeads heads(DeviceId device) const { return {heads_folder(device), device, roster_}; }
   /// The bytes of each note about the device's stamps; see inquiry/note.h.
   [[nodiscard]] std::vector<Bytes> notes(DeviceId device) const;
   /// The record of a stamp, unverified. Throws NotProven if the archive lacks it.
@@ -98,13 +89,7 @@ class Archive {
 
  private:
   [[nodiscard]] std::filesystem::path notes_folder(DeviceId device) const;
-  [[nodiscard]] Listing listing(DeviceId device) const;
-  /// The lines of `sources` that an earlier release, which keeps no lists of contents, has added since this
-  /// one.
-  [[nodiscard]] std::vector<Provenance> unlisted_sources() const;
-  /// Whether such a release may have written since the lists were, or may yet.
-  [[nodiscard]] bool has_unlisted_writes() const;
-  void note_old_gateways(const Provenance* starting) const;
+  [[nodiscard]] std::filesystem::path heads_folder(DeviceId device) const;
   void use_roster(const RosterPtr& other);
   void require_folder() const;
   void open_excerpt();

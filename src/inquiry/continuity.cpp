@@ -41,6 +41,7 @@ struct Shared {
   const Report& report;
   Verifier verifier;
   Starts starts;
+  Tails tails;
   std::map<LogId, Ending> endings;
   std::vector<Head> heads;
 
@@ -58,7 +59,8 @@ struct Shared {
             damage.discreet() + more});
   }
 
-  /// Accounts for each place in [first, end), which holds no sound entry.
+  /// Accounts for each place in [first, end), which holds no sound entry. In a running mine entries arrive in any
+  /// order, so one is lost only if its issuer's own disk was read past it.
   void miss(const LogId& log, Seq first, Seq end, FindingKind kind, const std::string& detail,
             MeshTime until = kAllTime.latest) {
     const MeshTime since = endings[log].last_time;
@@ -66,7 +68,9 @@ struct Shared {
     auto& unreadable = endings[log].unreadable;
     for (auto bad = unreadable.lower_bound(first); first < end; bad = unreadable.erase(bad)) {
       const Seq next = bad == unreadable.end() ? end : std::min(end, bad->first);
-      if (next > first) find(log, first, next - 1, kind, detail, when);
+      const Seq due = std::clamp(custody.is_growing() ? tails.end_on_own_disk(log) : next, first, next);
+      if (due > first) find(log, first, due - 1, kind, detail, when);
+      if (next > due) find(log, due, next - 1, FindingKind::awaited, detail + "; they may still be in the mine", when);
       if (next == end) return;
       find(log, bad->second, FindingKind::damaged, "", when);
       first = next + 1;
@@ -133,7 +137,7 @@ class LogCheck {
   [[nodiscard]] bool may_start_at(const Entry& entry) const {
     if (log_.stream == Stream::stamps) return shared_.archive.excerpt() && ending_.held == 0;
     return shared_.archive.excerpt() ||
-           (entry.version() > 1 && !shared_.starts.was_on_own_disk({log_, ending_.held, entry.seq}));
+           (entry.version() > 1 && !shared_.tails.was_on_own_disk({log_, ending_.held, entry.seq}));
   }
 
   void take_place(Seq seq, Held& held) {
@@ -173,6 +177,7 @@ class LogCheck {
     for (const Entry& each : held.entries) {
       suspicion_.take(each, held.receipts);
       shared_.starts.take(each);
+      shared_.tails.take(each);
     }
     if (!entry.follows.empty() && shared_.genuine(entry))
       shared_.heads.insert(shared_.heads.end(), entry.follows.begin(), entry.follows.end());
@@ -279,7 +284,10 @@ void check_heads(Shared& shared, Rows& volume, DeviceId device) {
 
 void check_endings(Shared& shared) {
   for (auto& [log, ending] : shared.endings) {
-    if (log.stream == Stream::stamps) shared.starts.attest(log.boot, std::max(ending.held, ending.attested));
+    if (log.stream == Stream::stamps) {
+      shared.starts.attest(log.boot, std::max(ending.held, ending.attested));
+      shared.tails.attest(log.boot, std::max(ending.held, ending.attested));
+    }
     if (!shared.archive.excerpt()) {
       shared.miss(
           log, ending.held, ending.attested, FindingKind::lost_tail,
@@ -303,16 +311,20 @@ CounterBook check_continuity(const Archive& archive, const FlagBook& flags, cons
                 counters,
                 report,
                 Verifier(archive.roster()),
-                Starts(archive, device, custody.own_disk(volume, device), counters, flags.is_astray())};
+                Starts(archive, device, counters), Tails(archive.roster(), device, custody.own_disk(volume, device), flags.is_astray())};
   for (const LogId& log : logs_named(volume, device)) LogCheck(shared, volume, log, allowed_delay).run();
   check_heads(shared, volume, device);
-  for (const LogSpan& last : archive.listed(device).last_stamps())
-    shared.endings[last.log].attest(last.end, "the archive's list of its contents");
+  for (const auto& [boot, size] : shared.tails.settle(volume))
+    shared.endings[{device, boot}].attest(size, "its issuer's signed head");
+  for (const LogSpan& last : archive.heads(device).logs())
+    shared.endings[last.log].attest(last.end, "the head that the archive kept");
   check_endings(shared);
   shared.starts.report_overlaps(volume, report);
   if (archive.excerpt()) return counters;
-  shared.starts.hear(flags.readings());
-  shared.starts.report_uncovered(flags.horizon(), report);
+  const HeardReadings& heard = flags.readings();
+  for (auto each = heard.lower_bound({device}); each != heard.end() && each->first.device == device; ++each)
+    shared.tails.attest(each->first.boot, 0);
+  shared.tails.report(custody.stamping(), report);
   if (archive.lost_volume(device))
     shared.find({device}, 0, 0, FindingKind::damaged, "its file in the archive is gone or empty");
   if (!volume.breakage().empty()) {

@@ -1,7 +1,9 @@
 // Holds an archive against its seals, and an excerpt against the root that it was cut from.
 #pragma once
 
+#include "inquiry/readings.h"
 #include "inquiry/seal.h"
+#include "inquiry/tails.h"
 
 namespace meshtime::inquiry {
 
@@ -27,6 +29,9 @@ class Custody {
   /// What was read from the device's own disk. Nobody signs that, so while the sources are as they were
   /// sealed, only what the seal covers counts.
   [[nodiscard]] std::vector<LogSpan> own_disk(Rows& volume, DeviceId device) const;
+  /// See `is_of_a_running_mine` and `time_of_stamping`. An excerpt has neither.
+  [[nodiscard]] bool is_growing() const { return growing_; }
+  [[nodiscard]] const std::optional<Interval<MeshTime>>& stamping() const { return stamping_; }
   /// Those that any manifest names.
   [[nodiscard]] std::set<DeviceId> devices() const;
 
@@ -41,6 +46,8 @@ class Custody {
 
   const Archive& archive_;
   std::vector<Seal> seals_;
+  bool growing_ = !archive_.excerpt() && is_of_a_running_mine(archive_.sources());
+  std::optional<Interval<MeshTime>> stamping_ = archive_.excerpt() ? std::nullopt : time_of_stamping(archive_);
   std::vector<std::size_t> current_;  ///< The seals that have all of the archive's sources.
   /// For each revoked device, the items that were sealed before it was, and the root of each.
   std::map<DeviceId, std::map<Digest, std::size_t>> spared_;

@@ -147,6 +147,7 @@ Events select_events(const Archive& archive, const EventQuery& query) {
            [&](std::size_t job) { shares[job] = DeviceEvents(judge, query, devices[job], total).gather(); });
   archive.require_current_roster();
   Events events{.missing = judge.general_findings(), .flags_checked = judge.knows_of_flags()};
+  std::erase_if(events.missing, [&](const Finding& each) { return !query.selection.may_miss(each); });
   if (const Cut* cut = archive.cut()) {
     // With no span, it asks for the excerpt's own.
     const Selection asked{query.selection.during ? query.selection.during : cut->selection.during,

@@ -115,7 +115,7 @@ bool is_new_to(const Manifest& manifest, const Finding& finding) {
 
 /// What an earlier release did not look for is no lie, and readers say that such a root cannot show it.
 bool looked_for(const Manifest& manifest, FindingKind kind) {
-  return manifest.version > 1 || (kind != FindingKind::unwitnessed && !is_blind_spot(kind));
+  return manifest.version > (is_blind_spot(kind) ? 2 : kind == FindingKind::unwitnessed ? 1 : 0);
 }
 
 /// How a seal's manifest would mislead the reader of an excerpt, for whoever sealed the archive wrote it.
@@ -127,7 +127,8 @@ std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::ve
   }
   for (const Finding& finding :
        sealed.version > 2 ? fresh.findings_on(kWholeArchive.device) : std::vector<Finding>()) {
-    if (!owns_up_to(sealed, finding)) return fmt::format("leaves out a finding ({})", name(finding.kind));
+    const auto alike = [&](const Cut& cut) { return std::ranges::count(cut.findings_on(kWholeArchive.device), finding.kind, &Finding::kind); };
+    if (alike({.manifest = sealed}) < alike(fresh)) return fmt::format("leaves out a finding ({})", name(finding.kind));
   }
   for (const auto& [device, share] : sealed.shares) {
     if (!fresh.selection.has(device)) continue;
@@ -135,7 +136,7 @@ std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::ve
     const Manifest::Share truth = found == fresh.manifest.shares.end() ? Manifest::Share() : found->second;
     for (const Finding& finding : share.findings) {
       const auto alike = [&](const Finding& each) {
-        return is_loss(finding.kind) ? is_loss(each.kind) : each.kind == finding.kind;
+        return is_loss(finding.kind) ? is_loss(each.kind) || is_outstanding(each.kind) : each.kind == finding.kind;
       };
       if (finding.kind <= FindingKind::key && !names_every_place(truth.findings, finding, alike))
         return fmt::format("has a finding with no evidence ({}: {})", name(finding.kind), finding.subject());
@@ -198,6 +199,7 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
         "an excerpt can be cut only from the whole archive, which proves that nothing is left out");
   const Judge judge(archive, threads);
   Excerpted made{.cut = {selection}, .missing = judge.general_findings()};
+  std::erase_if(made.missing, [&](const Finding& each) { return !selection.may_miss(each); });
   const Draft draft(file);
   {
     VolumeWriter excerpt(draft.path(), archive.roster()->scheme());

@@ -177,47 +177,6 @@ bool is_another_mines(Rows& source, const LogSpan& span, const Roster& roster) {
 
 }  // namespace
 
-Contents outline_of(const std::vector<LogSpan>& spans, std::optional<DeviceId> owner) {
-  Contents contents;
-  for (const LogSpan& span : spans) {
-    if (span.log.stream == Stream::stamps) {
-      contents.add_length(span.log, span.end);
-    } else if (span.log.device == owner) {
-      contents.add_own_disk(span.log, span.end);
-    } else {
-      contents.add_entries(span);
-    }
-  }
-  return contents;
-}
-
-Contents Intake::contents_of(Rows& source) const {
-  const Roster& roster = *archive_.roster();
-  const Verifier verifier(archive_.roster());
-  const std::optional<DeviceId> owner = owner_of(source);
-  Contents contents;
-  const auto on_entry = [&](const Entry& entry) {
-    const Digest hash = entry_hash(encode_payload(entry), roster.scheme());
-    contents.add(entry.log, entry.seq, is_signed(verifier, entry) ? std::optional(hash) : std::nullopt);
-  };
-  const auto on_receipt = [&](const Receipt& receipt) {
-    if (verify_receipt(receipt, roster)) contents.add(receipt);
-  };
-  for (LogSpan span : source.logs()) {
-    if (is_another_mines(source, span, roster)) continue;
-    const bool is_part = span.log.stream == Stream::journal && span.log.device != owner;
-    if (!is_part) contents.add(outline_of({span}, owner));
-    if (span.log.stream == Stream::stamps) span.first = span.end - 1;
-    if (is_part || span.log.stream == Stream::stamps)
-      source.walk(span, {.on_entry = on_entry, .on_receipt = on_receipt});
-  }
-  walk_checkpoints(source.view(), [&](const Checkpoint& each) {
-    if (verify_checkpoint(each, roster)) contents.add_length(each.log, each.size);
-  });
-  contents.shorten();
-  return contents;
-}
-
 std::optional<DeviceId> Intake::owner_of(Rows& source) const {
   const Roster& roster = *archive_.roster();
   const std::optional<DiskOwner> owner = source.owner();

@@ -20,10 +20,6 @@ struct IntakeCounts {
   std::atomic<std::uint64_t> foreign;  ///< Copies of logs of another mine, which are left out.
 };
 
-/// The most that a source with these logs can hold. A log of stamps needs only its length, as the audit names
-/// any gap in it. A device erases its own journal from the start, so that needs a reading which goes as far.
-Contents outline_of(const std::vector<LogSpan>& spans, std::optional<DeviceId> owner);
-
 /// Takes only what is soundly signed, so that a forged copy cannot take a true one's place. Everything else
 /// is set aside for the audit. It only ever adds, so it can be stopped at any point and run again.
 class Intake {
@@ -42,9 +38,6 @@ class Intake {
   /// DatabaseError, and in the end BadInput if the roster lacks the issuer of some log, or is older than an
   /// entry.
   std::vector<LogSpan> take(Rows& source, const std::string& name);
-  /// As `outline_of`, with what is in the last place of each log of stamps, and in others' journals. Throws
-  /// SourceLost.
-  [[nodiscard]] Contents contents_of(Rows& source) const;
   /// The device of this mine whose own disk the source is, if any.
   [[nodiscard]] std::optional<DeviceId> owner_of(Rows& source) const;
   /// The same as `take` for a volume of another archive, with what that knows of damage and of whose disks

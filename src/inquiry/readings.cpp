@@ -2,15 +2,64 @@
 
 #include <fmt/core.h>
 
-#include "inquiry/unread.h"
+#include "device/roster/signed_roster.h"
 
 namespace meshtime::inquiry {
+namespace {
+
+/// Version 0.4 wrote a line of its own for that.
+bool reads_again(const Provenance& later, const Provenance& failed) {
+  return later.name == failed.name && (later.kind == "settled" || (later.kind + ' ').starts_with(failed.kind + ' '));
+}
+
+std::vector<Provenance> failed_readings(const std::vector<Provenance>& sources) {
+  std::vector<Provenance> failed;
+  for (const Provenance& source : sources) {
+    std::erase_if(failed, [&](const Provenance& each) { return reads_again(source, each); });
+    if (!source.problem.empty()) failed.push_back(source);
+  }
+  return failed;
+}
+
+/// An archive of disks alone needs no gateway's archive, as whatever they have erased shows as a gap.
+std::vector<DeviceId> unread_gateways(const std::vector<Provenance>& sources, const Roster& roster) {
+  const bool has_archives = std::ranges::any_of(sources, is_a_gateway);
+  std::set<std::string> read;
+  for (const Provenance& source : sources) {
+    if (is_a_gateway(source) == has_archives) read.insert(has_archives ? source.name : source.kind);
+  }
+  std::vector<DeviceId> gateways = gateways_of(roster);
+  std::erase_if(gateways, [&](DeviceId each) {
+    return read.contains(kind_of_source("device", each)) || read.contains(kind_of_source("disk", each));
+  });
+  return gateways;
+}
+
+}  // namespace
+
+std::vector<DeviceId> gateways_of(const Roster& roster) {
+  std::vector<DeviceId> gateways;
+  for (DeviceId device = 0; device < roster.size(); ++device) {
+    if (const auto entry = roster.entry(device); entry && entry->gateway && !entry->revoked) gateways.push_back(device);
+  }
+  return gateways;
+}
+
+bool is_of_a_running_mine(const std::vector<Provenance>& sources) {
+  return std::ranges::any_of(sources, [](const Provenance& each) { return is_a_gateway(each) || each.kind.starts_with("device"); });
+}
 
 std::vector<Finding> findings_on_sources(const Archive& archive) {
   if (const Cut* cut = archive.cut(); cut != nullptr && cut->manifest.version > 2)
     return cut->findings_on(kWholeArchive.device);
+  const std::vector<Provenance> sources = archive.sources();
   std::vector<Finding> findings;
-  for (const Provenance& source : unread_sources(archive.sources())) {
+  for (const DeviceId gateway : archive.excerpt() && archive.cut() == nullptr ? std::vector<DeviceId>() : unread_gateways(sources, *archive.roster())) {
+    findings.push_back({.log = kWholeArchive,
+                        .kind = FindingKind::missing_gateway,
+                        .detail = fmt::format("the archive of a gateway, {}, was not read", describe_device(*archive.roster(), gateway))});
+  }
+  for (const Provenance& source : failed_readings(sources)) {
     findings.push_back(
         {.log = kWholeArchive,
          .kind = FindingKind::unread,

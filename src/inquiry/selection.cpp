@@ -1,14 +1,10 @@
 #include "inquiry/selection.h"
 
-#include "device/bounds/windows.h"
 #include "inquiry/order.h"
 #include "inquiry/volume.h"
 
 namespace meshtime::inquiry {
 namespace {
-
-/// A stamp may be about a reading that was captured this long before, so a log is only roughly in order.
-constexpr Nanos kDisorder = kHistory + 10 * kSecond;
 
 std::optional<Interval<MeshTime>> true_span(const Answer& answer) {
   const auto& truth = answer.true_interval;
@@ -42,6 +38,7 @@ bool Selection::covers(const Selection& other) const {
 
 bool Selection::may_miss(const Finding& finding) const {
   if (!is_loss(finding.kind) && !is_blind_spot(finding.kind)) return false;
+  if (finding.kind == FindingKind::past_head && !during) return false;
   return (bears_on_all_devices(finding) || has(finding.log.device)) &&
          (!during || hidden_by(finding).overlaps(*during));
 }
@@ -51,6 +48,7 @@ bool bears_on_all_devices(const Finding& finding) {
 }
 
 Interval<MeshTime> hidden_by(const Finding& finding) {
+  if (finding.kind == FindingKind::past_head) return finding.when;
   return {std::max(finding.when.earliest, MeshTime{kDisorder}) - kDisorder,
           std::min(finding.when.latest, kAllTime.latest - kDisorder) + kDisorder};
 }

@@ -4,11 +4,15 @@
 #include <vector>
 
 #include "common/base/answer.h"
+#include "device/bounds/windows.h"
 #include "device/record/entry.h"
 #include "inquiry/findings.h"
 #include "inquiry/order.h"
 
 namespace meshtime::inquiry {
+
+/// A stamp may be about a reading that was captured this long before, so a log is only roughly in order.
+inline constexpr Nanos kDisorder = kHistory + 10 * kSecond;
 
 struct Selection {
   /// A stamp is in if any of its interval, or of its bounds on true time, is. One with no time at all is in

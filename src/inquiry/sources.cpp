@@ -52,10 +52,6 @@ std::string to_line(const Provenance& source) {
       {source.taken, source.kind, source.digest ? to_hex(*source.digest) : "", source.name, source.problem});
 }
 
-ListState ListState::after(const Provenance& line) const {
-  return {lines + 1, sha256(bytes_of(to_hex(digest) + to_line(line)))};
-}
-
 Provenance damaged_source(std::string_view line) {
   return {.name = join_fields({std::string(line)}), .problem = "this line of the list of sources is damaged"};
 }

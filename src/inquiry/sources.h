@@ -33,14 +33,6 @@ Provenance taken_now(std::string kind, std::string name, std::optional<Digest> d
 std::string join_fields(const std::vector<std::string>& fields);
 std::vector<std::string> split_text(std::string_view text, char separator);
 
-/// Names a list of sources as it was at one time. Lines are only ever added to it.
-struct ListState {
-  std::size_t lines = 0;
-  Digest digest{};
-
-  [[nodiscard]] ListState after(const Provenance& line) const;
-};
-
 std::string to_line(const Provenance& source);
 /// Stands for a line that is malformed or cut short. It alone has no kind.
 Provenance damaged_source(std::string_view line);

@@ -3,6 +3,7 @@
 #include "common/base/error.h"
 #include "device/record/archive_rows.h"
 #include "device/record/record.h"
+#include "inquiry/kept_heads.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -137,10 +138,9 @@ bool is_signed(const Verifier& verifier, const Entry& entry) {
 }
 
 VolumeWriter::VolumeWriter(const std::filesystem::path& file, const Scheme& scheme, Descriptor lock,
-                           std::optional<Listing> listing)
+                           std::filesystem::path heads)
     : lock_(std::move(lock)),
-      listing_(std::move(listing)),
-      list_(listing_ ? listing_->read_to_extend() : ContentsList{}),
+      heads_(std::move(heads)),
       scheme_(scheme),
       database_(file, Database::Access::write) {}
 
@@ -158,7 +158,7 @@ void VolumeWriter::put(const Entry& entry, bool fork) {
   const Digest hash = entry_hash(encode_payload(entry), scheme_);
   put(Row{fork ? fork_key(entry.log, entry.seq, hash) : entry_key(entry.log, entry.seq),
           pack_entry(entry, blobs)});
-  if (listing_) listed().add(entry.log, entry.seq, hash);
+  if (!heads_.empty() && !entry.stamps.empty() && entry.seq >= new_heads_[entry.log].seq) new_heads_[entry.log] = entry;
   for (const Row& row : fork ? std::vector<Row>() : trail_rows(entry)) put(row);
 }
 
@@ -181,12 +181,10 @@ void VolumeWriter::put_twin(const Row& blob) { begin().put_apart({key_after(blob
 
 void VolumeWriter::put(const Receipt& receipt) {
   put(Row{archived_receipt_key(receipt), encode_receipt(receipt)});
-  if (listing_) listed().add(receipt);
 }
 
 void VolumeWriter::put(const Checkpoint& checkpoint, bool again) {
   put(Row{checkpoint_keys(checkpoint).at(again ? 1 : 0), encode_checkpoint(checkpoint)});
-  if (listing_) listed().add_length(checkpoint.log, checkpoint.size);
 }
 
 void VolumeWriter::put(const LogId& log, const Damage& damage, ByteView offered) {
@@ -210,29 +208,10 @@ Database& VolumeWriter::begin() {
 
 void VolumeWriter::put(const Row& row) { begin().put(row); }
 
-Contents& VolumeWriter::listed() {
-  adds_ = true;
-  return list_.contents;
-}
-
 void VolumeWriter::commit() {
-  // A list must never pass for complete while the volume has more.
-  if (listing_ && std::exchange(adds_, false)) ContentsList::mark_incomplete(listing_->apart);
-  const bool wrote = std::exchange(writing_, false);
-  if (wrote) database_.commit();
+  if (std::exchange(writing_, false)) database_.commit();
+  for (const auto& [log, entry] : std::exchange(new_heads_, {})) keep_head(heads_, entry);
   database_.empty_log();
-  if (listing_ && (wrote || !list_.complete)) extend_list(*listing_);
-}
-
-void VolumeWriter::extend_list(const Listing& listing) try {
-  if (!list_.complete) {
-    database_.check_structure();
-    list_.contents.add(contents_of_volume(*this, listing.device, scheme_));
-    list_.complete = true;
-  }
-  list_.contents.shorten();
-  listing.write(list_.contents);
-} catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): a damaged volume's list stays incomplete.
 }
 
 }  // namespace meshtime::inquiry

@@ -7,7 +7,7 @@
 
 #include "device/evidence/trail.h"
 #include "device/record/layout.h"
-#include "inquiry/contents_list.h"
+#include "inquiry/rows.h"
 #include "verify/verify.h"
 
 namespace meshtime::inquiry {
@@ -57,9 +57,9 @@ bool is_signed(const Verifier& verifier, const Entry& entry);
 /// DatabaseError.
 class VolumeWriter final : public Rows {
  public:
-  /// `lock` and `listing` are those of an archive's volume. An excerpt has neither.
+  /// `lock` and the folder of `heads` are those of an archive's volume. An excerpt has neither.
   VolumeWriter(const std::filesystem::path& file, const Scheme& scheme, Descriptor lock = {},
-               std::optional<Listing> listing = {});
+               std::filesystem::path heads = {});
 
   std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged) override;
   /// With `fork`, the place already holds another entry. Throws NotProven if storing its evidence would
@@ -80,13 +80,10 @@ class VolumeWriter final : public Rows {
  private:
   Database& begin();
   void put_blob(const Entry& entry, const Blob& blob);
-  Contents& listed();
-  void extend_list(const Listing& listing);
 
   Descriptor lock_;
-  std::optional<Listing> listing_;
-  ContentsList list_;  ///< With what is not committed yet.
-  bool adds_ = false;  ///< Something that the list tells of is not committed yet.
+  std::filesystem::path heads_;
+  std::map<LogId, Entry> new_heads_;  ///< Not committed yet.
   const Scheme& scheme_;
   Database database_;
   bool writing_ = false;

@@ -33,7 +33,6 @@ SetAside set_aside(const inquiry::Archive& archive, DeviceId device) {
       if (fs::exists(each) && !fs::exists(folder / each.filename()))
         fs::create_hard_link(each, folder / each.filename());
     }
-    archive.copy_contents(device, folder);
     sync_folder(folder);
     return old;
   }

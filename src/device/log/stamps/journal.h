@@ -1,10 +1,11 @@
-// The log that a device keeps of itself: trails, and accusations with their evidence.
+// The log that a device keeps of itself: trails, accusations with their evidence, and the heads of its log of stamps.
 #pragma once
 
 #include <map>
 
 #include "device/log/stamps/log_writer.h"
 #include "device/log/store/log_store.h"
+#include "device/record/signed_head.h"
 
 namespace meshtime {
 
@@ -15,8 +16,9 @@ class Journal {
   /// To spare the flash, trails wait for this many, or half as many if a write is made anyway.
   static constexpr std::size_t kTrailsPerWrite = 6;
 
-  Journal(Context& context, LogStore& store)
-      : context_(context), store_(store), writer_(context, Stream::journal) {}
+  /// `stamped` says how many entries of stamps this start has signed.
+  Journal(Context& context, LogStore& store, std::function<Seq()> stamped)
+      : context_(context), store_(store), stamped_(std::move(stamped)), writer_(context, Stream::journal) {}
 
   void add_trail(Bytes trail);
   /// The journal never calls a flag cleared while it is up. So that a liar cannot fill the disk by mending
@@ -25,6 +27,9 @@ class Journal {
   void add_accusation(const Accusation& accusation, const Answer& answer);
   /// Writes the trails that wait, if there are at least so many.
   void write_trails(std::size_t least = 1);
+  /// Writes them, and a dated head. Nothing may be stamped after a closing one.
+  void sign_head(SignedHead::Occasion occasion);
+  [[nodiscard]] bool is_closed() const { return closed_; }
   /// Writes the accusations and clearings that have waited. True if there were any.
   bool run();
   [[nodiscard]] Deadline next_timer() const { return due_; }
@@ -44,11 +49,14 @@ class Journal {
 
   Context& context_;
   LogStore& store_;
+  std::function<Seq()> stamped_;
   LogWriter writer_;
   std::vector<Note> trails_;
   std::size_t unsynced_ = 0;
   std::map<DeviceId, Accused> accused_;
   Deadline due_;
+  std::optional<std::pair<Uptime, Seq>> last_asked_;
+  bool closed_ = false;
 };
 
 }  // namespace meshtime

@@ -1,0 +1,65 @@
+// How far one device's logs are known to be complete. A log is complete up to its issuer's last signed head.
+// Unless that closes it, it has an open tail up to the device's next start. See journal/archive/signed-heads.md.
+#pragma once
+
+#include "device/record/signed_head.h"
+#include "inquiry/archive.h"
+
+namespace meshtime::inquiry {
+
+/// From the first stamp to the last, going by the ends of each log. Absent if none has a time.
+std::optional<Interval<MeshTime>> time_of_stamping(const Archive& archive);
+
+class Tails {
+ public:
+  /// `own_disk` is what was read from the device's own disk. For `astray`, see `FlagBook::is_astray`.
+  Tails(RosterPtr roster, DeviceId device, std::vector<LogSpan> own_disk, bool astray);
+
+  /// Takes each log's entries in order.
+  void take(const Entry& entry);
+  /// Once all are taken, checks the signatures of the last heads. Returns how long they say each log was.
+  std::map<BootId, Seq> settle(Rows& volume);
+  /// Somebody's signature shows that there was such a start, with at least this many entries of stamps.
+  void attest(BootId boot, Seq size);
+
+  /// Whether the device's own disk had any of these places.
+  [[nodiscard]] bool was_on_own_disk(const LogSpan& span) const;
+  /// How far it had the log.
+  [[nodiscard]] Seq end_on_own_disk(const LogId& log) const;
+
+  /// Reports each time in which it may have made stamps that nothing attests.
+  void report(const std::optional<Interval<MeshTime>>& stamping, const Report& report) const;
+
+ private:
+  struct Start {
+    std::optional<Interval<MeshTime>> began;  ///< From before its first entry to its first time.
+    MeshTime ran_until;
+    MeshTime stamped_until;
+    MeshTime signed_until;  ///< The date of its last head that has one,
+    Seq dated_at = 0;       ///< and where that is in the journal.
+    std::optional<SignedHead> head;
+    Seq head_at = 0;
+    Counter first_reading = Counter::never();
+    Seq entries = 0;
+    std::set<BootId> followers;
+
+    [[nodiscard]] bool has(SignedHead::Occasion occasion) const {
+      return head && head->occasion == occasion && head->size == entries;
+    }
+  };
+
+  /// Returns how late the answer shows it to be. Zero if it has no date.
+  MeshTime note(const Answer& answer, Start& start) const;
+  /// By when the next start was running.
+  [[nodiscard]] MeshTime end_of(const Start& start) const;
+  [[nodiscard]] Finding tail_of(BootId boot, const Start& start, MeshTime last_stamp) const;
+
+  RosterPtr roster_;
+  DeviceId device_;
+  std::vector<LogSpan> own_disk_;
+  bool has_disk_ = !own_disk_.empty();
+  bool astray_;
+  std::map<BootId, Start> starts_;
+};
+
+}  // namespace meshtime::inquiry
