@@ -62,6 +62,8 @@ void Tails::take(const Entry& entry) {
       date = std::max(date, head->mesh_time);
     }
     if (date == MeshTime{}) continue;
+    start.began = start.began.value_or(Interval<MeshTime>{date, std::max(date, head->mesh_time)});
+    start.ran_until = std::max(start.ran_until, date);
     start.signed_until = date;
     start.dated_at = entry.seq;
   }

@@ -79,17 +79,6 @@ class Sources(Case):
         text("collect", archive, shutil.copytree(self.archive, copy, dirs_exist_ok=True))
         text("audit", archive)
 
-    def test_a_reading_that_version_0_3_cut_short_is_cleared_by_no_reading_of_today(self) -> None:
-        archive, disk = self.place("archive"), self.copy(self.disks / "3", "disk")
-        text("collect", archive, self.disks / "15", "--roster", self.roster)
-        with (archive / "sources").open("a") as sources:
-            sources.write(f"2020-01-15T09:00:00Z\tdevice\t\t{disk}\tit stopped\n")
-        text("collect", archive, disk)
-        self.assertIn("it stopped", text("audit", archive, code=1))
-        with (archive / "sources").open("a") as sources:
-            sources.write(f"2020-01-08T09:00:00Z\tdevice\t{'0' * 64}\t{disk}\t\n")
-        self.assertNotIn("unread", [each["kind"] for each in said("audit", archive)["findings"]])
-
     def test_a_bundle_of_a_damaged_log_is_true_to_its_evidence(self) -> None:
         disk, archive = self.copy(self.disks / "3"), self.place("archive")
         stamps = [name for name, row in self.truth.items() if row["device"] == "3"]

@@ -1,9 +1,10 @@
-"""The last holder of a stamp cannot be collected. A reading of the empty disk that replaces its own clears nothing."""
+"""The last holder of a stamp cannot be collected. A reading of the empty disk that replaces its own hides nothing."""
 
 import shutil
 import signal
 from pathlib import Path
 
+from _tails import is_named
 from rig import BUILD, Mine, archived, require, run, text
 
 
@@ -12,7 +13,7 @@ def case(folder: Path) -> None:
     mine.settle()
     mine.stamp(1, "shift begins")
     text("collect", archive, *mine.devices, "--key", mine.collector)
-    assert mine.stamp(1, "roof fall")[0].copies == 3
+    assert (stamp := mine.stamp(1, "roof fall")[0]).copies == 3
     mine.stop()
     shutil.copytree(mine.devices[2], old_disk, ignore=lambda _, names: [each for each in names if "store" not in each])
     volume = archive / "logs/1"
@@ -28,7 +29,6 @@ def case(folder: Path) -> None:
     mine.stop(2, how=signal.SIGTERM)
     text("collect", archive, mine.devices[2])
     assert "roof fall" not in archived(archive)
-    done = run(BUILD / "bin/meshtime", "audit", archive)
-    require("unread" in done.stdout, f"the old disk was never read, but audit exits {done.returncode}\n{done.stdout}")
+    require(is_named(archive, stamp.id), "the old disk was never read, and its stamp is in no gap or tail")
     text("collect", archive, old_disk)
     require(run(BUILD / "bin/meshtime", "audit", archive).returncode == 0, "the old disk clears nothing")

@@ -1,4 +1,4 @@
-"""A gateway's archive is damaged, and collected. An older backup of it, at the same path, does not clear the fault."""
+"""A gateway's archive is damaged, and collected. An older backup of it, at the same path, hides no stamp."""
 
 import os
 import shutil
@@ -28,6 +28,4 @@ def case(folder: Path) -> None:
     shutil.rmtree(surface)
     backup.rename(surface)
     run(BUILD / "bin/meshtime", "collect", archive, surface)
-    assert set(archived(archive)) == {"shift begins"}
-    done = run(BUILD / "bin/meshtime", "audit", archive)
-    require("unread" in done.stdout, f"an older copy cleared the fault: audit exits {done.returncode}\n{done.stdout}")
+    require(set(archived(archive)) == {"shift begins", "roof fall"}, "the head of the damaged volume was not kept")

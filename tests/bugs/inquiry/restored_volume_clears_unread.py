@@ -1,4 +1,4 @@
-"""A gateway's volume loses a stamp, and `collect` names it. An older backup of it clears no fault.
+"""A gateway's volume loses a stamp, and `collect` names it. Its head outlasts that, and an older backup.
 
 `HOW=none` is the control.
 """
@@ -30,10 +30,9 @@ def case(folder: Path) -> None:
     for file in (surface / "logs/3").iterdir():
         os.truncate(file, min(file.stat().st_size, 1000))
     text("collect", archive, surface, code=1)
-    assert "unread" in text("audit", archive, code=1)
+    assert "unread" in text("audit", archive)
+    shutil.rmtree(archive)
     if HOW == "restore":
         must("cp", "-r", backup / "logs/3", surface / "logs")
-    print(run(BUILD / "bin/meshtime", "collect", archive, surface))
-    assert "roof fall" not in archived(archive)
-    done = run(BUILD / "bin/meshtime", "audit", archive)
-    require("unread" in done.stdout, f"an older copy cleared the fault: audit exits {done.returncode}\n{done.stdout}")
+    done = run(BUILD / "bin/meshtime", "collect", archive, surface)
+    require(done.returncode == 1 and "roof fall" in archived(archive), f"an older copy hid the loss: {done}")

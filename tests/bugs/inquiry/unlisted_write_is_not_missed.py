@@ -1,11 +1,12 @@
 """A `collect` of version 0.3 adds to a volume that this version has listed, and is killed. The volume is destroyed.
 
-It had changed nothing but the volume's file. An older backup of the archive clears no fault.
+It had changed nothing but the volume's file. An older backup of the archive leaves its stamp in an open tail.
 """
 
 import shutil
 from pathlib import Path
 
+from _tails import is_named
 from _tunnel import collected
 from rig import BUILD, archived, require, run, text
 
@@ -21,5 +22,4 @@ def case(folder: Path) -> None:
     (broken / volume / "store.db").write_bytes(b"")
     text("collect", archive, broken, code=1)
     run(BUILD / "bin/meshtime", "collect", archive, backup)
-    done = run(BUILD / "bin/meshtime", "audit", archive)
-    require("unread" in done.stdout, f"a stamp is absent, and the audit exits {done.returncode}")
+    require(is_named(archive, stamps[0]["id"]), "a stamp is absent, and in no gap or tail")

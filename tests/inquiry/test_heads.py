@@ -1,6 +1,6 @@
 """Seeded histories of collecting disks and archives that are damaged, old, empty, restored, copied and merged.
 
-An archive is SOUND only if it has every stamp that any source had held, and honest whole readings make it so again.
+Every issued stamp is in the archive, or in a gap or an open tail that it names. Whole readings make it sound again.
 MESHTIME_SEEDS=FIRST:END tries other seeds.
 """
 
@@ -9,17 +9,16 @@ import os
 import shutil
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from hashlib import sha256
 from pathlib import Path
 from random import Random
 
-from case import check_bundle, stamps_in
+from case import check_bundle, rows_of, stamps_in
 from mine import BUILD, FolderTest, run, text
-from played import said
+from played import SECOND, said
 
 SEEDS = range(*map(int, os.environ.get("MESHTIME_SEEDS", "1:11").split(":")))
 DEVICES, AGES_S = 4, (70, 76, 110)
-SPOILT_VOLUMES = ("cut short", "emptied", "file gone", "folder gone", "bad page", "restored")
+SPOILT_VOLUMES = ("cut short", "emptied", "file gone", "folder gone", "bad page", "restored", "heads gone too")
 SPOILT_FILES = ("none", "none", "sources", "format", "format and lock", "roster")
 Places = set[bytes]
 
@@ -27,9 +26,7 @@ Places = set[bytes]
 def make_a_gateways(archive: Path) -> None:
     """Its list of sources tells nothing of what it holds."""
     line = "2020-01-15T09:00:00Z\tgateway\t\tdevice 0\t"
-    state = (1).to_bytes(8, "big") + sha256(("00" * 32 + line).encode()).digest()
     (archive / "sources").write_text(line + "\n")
-    (archive / "contents/sources").write_bytes(state + sha256(state).digest())
     (archive / "gateway").write_text("0\n")
 
 
@@ -40,11 +37,10 @@ class Kept:
     path: Path
     owed: Places = field(default_factory=set)
     whole: list[Path] = field(default_factory=list)
-    curable: bool = True
     backups: list["Kept"] = field(default_factory=list)
 
     def copy(self, path: Path) -> "Kept":
-        return Kept(shutil.copytree(self.path, path), set(self.owed), list(self.whole), self.curable)
+        return Kept(shutil.copytree(self.path, path), set(self.owed), list(self.whole))
 
 
 class History:
@@ -104,7 +100,6 @@ class History:
         self.offer(into, mounted, how, stamps_in(disk), stamps_in(disk) if how == "sound" else set())
         into.owed |= stamps_in(disk)
         into.whole.append(disk)
-        into.curable &= how != "damaged"
 
     def spoil_page(self, store: Path, first: int) -> None:
         with store.open("r+b") as file:
@@ -115,7 +110,9 @@ class History:
         volume = self.random.choice(sorted(each.parent for each in copy.glob("logs/*/store.db")))
         how, store = self.random.choice(SPOILT_VOLUMES), volume / "store.db"
         size = store.stat().st_size
-        if how in ("folder gone", "restored"):
+        if how == "heads gone too":
+            shutil.rmtree(copy / "heads", ignore_errors=True)
+        if how in ("folder gone", "restored", "heads gone too"):
             shutil.rmtree(volume)
             older = self.random.choice(original.backups or [original]).path / "logs" / volume.name
             if how == "restored" and older.exists():
@@ -142,9 +139,7 @@ class History:
         if how.startswith("damaged"):
             how += f" ({(damage := self.spoil(mounted.path, original))})"
             spared = held - stamps_in(whole.path / "logs" / damage.split()[0])
-            # A gateway's archive may have been copied in use, so it needs the list that lies beside the volume.
-            into.curable &= not (mounted.path / "gateway").exists() or (
-                mounted.path / "logs" / damage.split()[0] / "store.list").exists()
+            held = spared if "heads gone" in how or "restored" in how else held
         if "topped up" in how and (mounted.path / "format").exists() and how.endswith("none)"):
             into.whole.append(self.random.choice(self.disks[0]))
             self.collect(mounted, into.whole[-1])
@@ -152,7 +147,6 @@ class History:
         self.offer(into, mounted.path, how, held, spared)
         into.owed |= whole.owed
         into.whole += [whole.path, *whole.whole]
-        into.curable &= whole.curable
 
     def step(self) -> Kept:
         into = self.random.choice(self.kept)
@@ -165,7 +159,7 @@ class History:
         return into
 
 
-class Unread(FolderTest):
+class Heads(FolderTest):
     disks: list[list[Path]]
 
     @classmethod
@@ -188,8 +182,21 @@ class Unread(FolderTest):
         found = said("audit", archive.path, "--jobs", 2)
         return [f"{each['kind']}: {each['detail']}" for each in found["findings"] if each["fault"]]
 
-    def unread(self, archive: Kept) -> list[str]:
-        return [each for each in self.faults(archive) if each.startswith("unread")]
+    def assert_each_stamp_is_held_or_named(self, archive: Kept, told: list[str]) -> None:
+        table = self.folder / "rows.csv"
+        missing = said("timeline", archive.path, "--from", "2020-01-01", "--csv", table, "--jobs", 2)["missing"]
+        held = {row["id"] for row in rows_of(table)}
+        for stamp in rows_of(self.folder / "at150/stamps.csv"):
+            if stamp["id"] in held or not (stamp["issued_ns"] and stamp["earliest_ns"]):
+                continue
+            device, boot, seq, _ = stamp["id"].split("-")
+            its = [each for each in missing if each["device"] == int(device)]
+            # A start of which nothing is known lies in the tail of an earlier one.
+            places = [each for each in its if each["subject"].startswith(f"{device}-{boot}-")]
+            its = [each for each in places if each["first"] <= int(seq) <= (
+                int(seq) if each["last"] is None else each["last"])] if places else its
+            self.assertTrue(any(int(each["after_ns"] or 0) - SECOND <= int(stamp["earliest_ns"])
+                                <= int(each["before_ns"] or 2**63) for each in its), (stamp, missing, told))
 
     def assert_both_verifiers_agree(self, archive: Kept, bundle: Path) -> None:
         sound = said("bundle", archive.path, "--out", bundle, "--jobs", 2)["sound"]
@@ -199,37 +206,32 @@ class Unread(FolderTest):
         history = History(self.folder / str(seed), self.disks, self.folder / f"at{AGES_S[0]}/roster", seed)
         for _ in range(8):
             archive = history.step()
-            self.assertTrue(archive.owed <= stamps_in(archive.path) or self.unread(archive), history.told)
-        # Any `collect` settles what the archive held already, but could not read when a source failed.
-        history.collect(archive, archive.whole[0])
+            self.assert_each_stamp_is_held_or_named(archive, history.told)
         self.assertTrue(history.collect(copied := Kept(history.fresh()), archive.path))
-        self.assertEqual(self.unread(copied), self.unread(archive), "copying it is no evidence")
+        self.assert_each_stamp_is_held_or_named(copied, history.told)
         self.assert_both_verifiers_agree(archive, history.fresh())
         for archive in history.kept:
             for source in history.random.sample(sources := sorted(set(archive.whole)), len(sources)):
                 self.assertTrue(history.collect(archive, source), history.told)
             self.assertLessEqual(archive.owed, stamps_in(archive.path))
-            unread = self.unread(archive)
-            self.assertTrue(all("start a new archive" in each and not archive.curable for each in unread),
-                            (unread, history.told))
             # A holder has only some of a log, which leaves gaps.
             history.collect(archive, *self.disks[-2], *self.disks[-1])
-            self.assertEqual(self.faults(archive), unread, history.told)
+            self.assertEqual(self.faults(archive), [], history.told)
         self.assert_both_verifiers_agree(archive, history.fresh())
         shutil.rmtree(history.home)
 
-    def test_sound_only_with_every_stamp_and_again_after_whole_readings(self) -> None:
+    def test_every_stamp_is_held_or_named_and_whole_readings_leave_no_fault(self) -> None:
         for seed in SEEDS:
             with self.subTest(seed=seed):
                 self.check(seed)
 
-    def test_a_failed_reading_says_what_is_missing_and_any_source_of_that_clears_it(self) -> None:
+    def test_a_lost_volume_leaves_its_head_and_any_source_fills_the_gap(self) -> None:
         archive, roster = self.folder / "archive", self.folder / f"at{AGES_S[0]}/roster"
         text("collect", archive, *self.disks[0], "--roster", roster)
         text("collect", broken := self.folder / "broken", *self.disks[2], "--roster", roster)
         (broken / "logs/1/store.db").write_bytes(b"")
         text("collect", archive, broken, code=1)
         text("collect", archive, *self.disks[1])
-        self.assertRegex(text("audit", archive, code=1), "unread: .*all that it had: stamps of device 1")
+        self.assertRegex(text("audit", archive, code=1), "FAULT   gap: 1-")
         text("collect", archive, *self.disks[2])
         text("audit", archive)
