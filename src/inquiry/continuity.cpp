@@ -150,7 +150,8 @@ class LogCheck {
                    stated.value_or(kAllTime).latest);
     }
     if (stated) ending_.last_time = stated->earliest;
-    if (const auto spoilt = ending_.unreadable.extract(seq))
+    // What an earlier roster refused may be the very entry that a later one has let in.
+    if (const auto spoilt = ending_.unreadable.extract(seq); spoilt && spoilt.mapped().offered != sha256(encode_record(held.entries[0], 0)))
       shared_.find(log_, spoilt.mapped(), FindingKind::spoilt_copy, "; a sound copy is archived");
     ending_.held = seq + 1;
 

@@ -56,7 +56,7 @@ std::vector<Damage> recorded_damage(Rows& volume, const LogId& log) {
   volume.scan(log_key(kDamageTable, log), [&](const Row& row) {
     Reader in(row.value);
     const ByteView problem = in.sized();
-    all.push_back({number_in(row), {problem.begin(), problem.end()}, in.done()});
+    all.push_back({number_in(row), {problem.begin(), problem.end()}, in.done(), sha256(in.rest())});
   });
   return all;
 }
