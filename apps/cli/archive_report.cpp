@@ -57,7 +57,8 @@ bool is_open_tail(FindingKind kind) { return is_blind_spot(kind) && !is_outstand
 
 std::string describe_unseen(std::size_t devices) {
   return fmt::format(
-      "The logs of {} of the devices are not known to be complete, so they may have recorded more. The audit says from when.",
+      "The logs of {} of the devices are not known to be complete, so they may have recorded more. The audit "
+      "says from when.",
       devices);
 }
 
@@ -182,19 +183,26 @@ void AuditVerdict::count(const Finding& finding) {
 
 std::string AuditVerdict::sentence() const {
   const std::string verdict =
-      is_sound() ? fmt::format("SOUND: no fault, {}", counted(cautions, "caution"))
-      : faults == 0 ? fmt::format("INCOMPLETE: no fault, {}; gateways not read: {}; entries awaited: {}", counted(cautions, "caution"), missing_gateways, awaited)
-                  : fmt::format("NOT SOUND: {}, {}; records that no finding names still verify",
-                                counted(faults, "fault"), counted(cautions, "caution"));
+      is_sound()    ? fmt::format("SOUND: no fault, {}", counted(cautions, "caution"))
+      : faults == 0 ? fmt::format("INCOMPLETE: no fault, {}; gateways not read: {}; entries awaited: {}",
+                                  counted(cautions, "caution"), missing_gateways, awaited)
+                    : fmt::format("NOT SOUND: {}, {}; records that no finding names still verify",
+                                  counted(faults, "fault"), counted(cautions, "caution"));
   return verdict + (doubts ? ". The times of some stamps are IN DOUBT" : "");
 }
 
 std::string describe_reading(const Archive& archive, const AuditVerdict& verdict) {
   const std::size_t gateways = gateways_of(*archive.roster()).size();
-  const bool is_early = archive.excerpt() && (archive.cut() == nullptr || archive.cut()->manifest.version < 3);
-  return fmt::format("{}{}", gateways == 0 ? "" : fmt::format("{} of {}; ", gateways - std::min<std::size_t>(gateways, verdict.missing_gateways), counted(gateways, "gateway")),
-                     is_early ? "its root is of an early release, so any log may have gone on unseen"
-                              : "each log up to its last signed head");
+  const bool is_early =
+      archive.excerpt() && (archive.cut() == nullptr || archive.cut()->manifest.version < 3);
+  return fmt::format(
+      "{}{}",
+      gateways == 0
+          ? ""
+          : fmt::format("{} of {}; ", gateways - std::min<std::size_t>(gateways, verdict.missing_gateways),
+                        counted(gateways, "gateway")),
+      is_early ? "its root is of an early release, so any log may have gone on unseen"
+               : "each log up to its last signed head");
 }
 
 std::vector<std::string> reservations(const Archive& archive, const EventQuery& query, const Events& events) {
@@ -226,7 +234,9 @@ std::vector<std::string> reservations(const Archive& archive, const EventQuery& 
 Heading heading_of(const Archive& archive, const std::string& name, const EventQuery& query,
                    const Events& events, const AuditVerdict& verdict) {
   const Roster& roster = *archive.roster();
-  Heading heading{{{"Archive", name}, {"Audit", verdict.sentence()}, {"Read", describe_reading(archive, verdict)}}, reservations(archive, query, events)};
+  Heading heading{
+      {{"Archive", name}, {"Audit", verdict.sentence()}, {"Read", describe_reading(archive, verdict)}},
+      reservations(archive, query, events)};
   for (const Facts& facts : {selection_facts(query.selection, roster), custody_facts(archive)})
     heading.facts.insert(heading.facts.end(), facts.begin(), facts.end());
   if (!query.label.empty())

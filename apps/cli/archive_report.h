@@ -34,7 +34,7 @@ struct AuditVerdict {
   std::uint64_t cautions = 0;
   std::uint64_t missing_gateways = 0;
   std::uint64_t awaited = 0;  ///< Entries.
-  bool doubts = false;  ///< The time of some stamp is in doubt.
+  bool doubts = false;        ///< The time of some stamp is in doubt.
 
   void count(const inquiry::Finding& finding);
   [[nodiscard]] bool is_sound() const { return faults + missing_gateways + awaited == 0; }

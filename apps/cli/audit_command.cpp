@@ -78,7 +78,9 @@ class AuditReport {
     }
     Json heads = Json::array();
     for (const auto& [device, time] : complete_to_)
-      heads.push(Json::object().set("device", device).set("complete_to_ns", time.ns > 0 ? Json::nanos(time.ns) : Json()));
+      heads.push(Json::object()
+                     .set("device", device)
+                     .set("complete_to_ns", time.ns > 0 ? Json::nanos(time.ns) : Json()));
     Json totals = Json::object();
     totals.set("sound", verdict_.is_sound())
         .set("faults", verdict_.faults)
@@ -93,8 +95,8 @@ class AuditReport {
         .set("missing_disks", list(missing_disks_))
         .set("uncovered", to_json(uncovered_, roster_))
         .set("missing_gateways", verdict_.missing_gateways)
-.set("awaited", verdict_.awaited)
-.set("heads", heads)
+        .set("awaited", verdict_.awaited)
+        .set("heads", heads)
         .set("sources", cut != nullptr ? cut->manifest.source_list.count : archive_.sources().size())
         .set("roots", list(roots_of(archive_)))
         .set("excerpt", archive_.excerpt())

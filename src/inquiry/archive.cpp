@@ -185,12 +185,14 @@ bool Archive::has_remains(const fs::path& path) {
   std::error_code error;
   const auto has = [&](const char* name) { return fs::is_regular_file(path / name, error); };
   if (!fs::is_directory(path / kLogsFolder, error)) return has(kMarkFile) && has(kRosterFile);
-  return has(kMarkFile) || has(kSourcesFile) || fs::is_directory(path / kHeadsFolder, error) || fs::is_directory(path / kContentsName, error);
+  return has(kMarkFile) || has(kSourcesFile) || fs::is_directory(path / kHeadsFolder, error) ||
+         fs::is_directory(path / kContentsName, error);
 }
 
 bool Archive::owns(const fs::path& file) {
-  static const std::set<fs::path> names{kMarkFile,   kRosterFile,  kKeyFile,     kSourcesFile, kLockFile,
-                                        kLogsFolder, kNotesFolder, kSealsFolder, kGatewayFile, kHeadsFolder, kContentsName};
+  static const std::set<fs::path> names{kMarkFile,    kRosterFile,  kKeyFile,     kSourcesFile,
+                                        kLockFile,    kLogsFolder,  kNotesFolder, kSealsFolder,
+                                        kGatewayFile, kHeadsFolder, kContentsName};
   std::error_code error;
   for (fs::path part = file; part.has_relative_path(); part = part.parent_path()) {
     const fs::path folder = part.parent_path();
@@ -266,8 +268,8 @@ std::vector<DeviceId> Archive::devices() const {
     }
   };
   for (const char* name : {kHeadsFolder, kContentsName}) {
- if (fs::is_directory(path_ / name)) add_those_in(path_ / name);
-}
+    if (fs::is_directory(path_ / name)) add_those_in(path_ / name);
+  }
   if (devices.empty() || fs::exists(path_ / kLogsFolder)) add_those_in(path_ / kLogsFolder);
   return {devices.begin(), devices.end()};
 }
@@ -282,7 +284,8 @@ StoredRows Archive::volume(DeviceId device, StoreReader::Check check) const {
 
 bool Archive::lost_volume(DeviceId device) const {
   const fs::path file = volume_file(device);
-  return (fs::exists(file.parent_path()) || fs::exists(heads_folder(device)) || fs::exists(path_ / kContentsName / std::to_string(device))) &&
+  return (fs::exists(file.parent_path()) || fs::exists(heads_folder(device)) ||
+          fs::exists(path_ / kContentsName / std::to_string(device))) &&
          (!fs::exists(file) || fs::is_empty(file));
 }
 

@@ -19,7 +19,8 @@ std::string take_list(const Archive& other, std::vector<Provenance>& lines) {
   } catch (const BadInput&) {  // NOLINT(bugprone-empty-catch): then none of it is sound.
   }
   for (const Seal& seal : seals_of(other)) {
-    if (seal.manifest) lines.insert(lines.end(), seal.manifest->sources.begin(), seal.manifest->sources.end());
+    if (seal.manifest)
+      lines.insert(lines.end(), seal.manifest->sources.begin(), seal.manifest->sources.end());
   }
   return "its list of sources is damaged";
 }
@@ -32,7 +33,9 @@ std::string take_volume(Intake& intake, const Archive& other, DeviceId device) t
   intake.merge(volume, device, other.path());
   if (other.lost_volume(device)) return "its file in the archive is gone or empty";
   const auto is_lost = [&](const LogSpan& head) { return !volume.entry(head.log, head.first); };
-  return volume.is_sound() && std::ranges::any_of(heads.logs(), is_lost) ? "it has lost stamps that it once had" : volume.breakage();
+  return volume.is_sound() && std::ranges::any_of(heads.logs(), is_lost)
+             ? "it has lost stamps that it once had"
+             : volume.breakage();
 } catch (const std::exception& error) {
   return error.what();
 }
@@ -40,7 +43,8 @@ std::string take_volume(Intake& intake, const Archive& other, DeviceId device) t
 /// What its seals cover and it lacks was not read either.
 std::string hold_against_seals(const Archive& other, std::size_t threads, std::optional<Digest>& root) try {
   const Manifest manifest =
-      take_stock(Judge(other, threads), threads, [](DeviceId, Rows&, const Inventory&, const Dossier&) {}).manifest;
+      take_stock(Judge(other, threads), threads, [](DeviceId, Rows&, const Inventory&, const Dossier&) {
+      }).manifest;
   root = root_of(manifest);
   for (const auto& [device, share] : manifest.shares) {
     for (const Finding& finding : share.findings) {

@@ -5,8 +5,9 @@
 
 namespace meshtime::inquiry {
 
-/// Returns lines for the list of sources: its own sources, and then itself, with the first thing that was not read
-/// in full. Damage in one part of it costs no other part. Throws std::runtime_error only if its volumes cannot be listed.
+/// Returns lines for the list of sources: its own sources, and then itself, with the first thing that was not
+/// read in full. Damage in one part of it costs no other part. Throws std::runtime_error only if its volumes
+/// cannot be listed.
 std::vector<Provenance> take_archive(Intake& intake, const Archive& other, std::size_t threads);
 
 }  // namespace meshtime::inquiry

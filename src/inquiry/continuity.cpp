@@ -59,8 +59,8 @@ struct Shared {
             damage.discreet() + more});
   }
 
-  /// Accounts for each place in [first, end), which holds no sound entry. In a running mine entries arrive in any
-  /// order, so one is lost only if its issuer's own disk was read past it.
+  /// Accounts for each place in [first, end), which holds no sound entry. In a running mine entries arrive in
+  /// any order, so one is lost only if its issuer's own disk was read past it.
   void miss(const LogId& log, Seq first, Seq end, FindingKind kind, const std::string& detail,
             MeshTime until = kAllTime.latest) {
     const MeshTime since = endings[log].last_time;
@@ -70,7 +70,8 @@ struct Shared {
       const Seq next = bad == unreadable.end() ? end : std::min(end, bad->first);
       const Seq due = std::clamp(custody.is_growing() ? tails.end_on_own_disk(log) : next, first, next);
       if (due > first) find(log, first, due - 1, kind, detail, when);
-      if (next > due) find(log, due, next - 1, FindingKind::awaited, detail + "; they may still be in the mine", when);
+      if (next > due)
+        find(log, due, next - 1, FindingKind::awaited, detail + "; they may still be in the mine", when);
       if (next == end) return;
       find(log, bad->second, FindingKind::damaged, "", when);
       first = next + 1;
@@ -151,7 +152,8 @@ class LogCheck {
     }
     if (stated) ending_.last_time = stated->earliest;
     // What an earlier roster refused may be the very entry that a later one has let in.
-    if (const auto spoilt = ending_.unreadable.extract(seq); spoilt && spoilt.mapped().offered != sha256(encode_record(held.entries[0], 0)))
+    if (const auto spoilt = ending_.unreadable.extract(seq);
+        spoilt && spoilt.mapped().offered != sha256(encode_record(held.entries[0], 0)))
       shared_.find(log_, spoilt.mapped(), FindingKind::spoilt_copy, "; a sound copy is archived");
     ending_.held = seq + 1;
 
@@ -312,7 +314,8 @@ CounterBook check_continuity(const Archive& archive, const FlagBook& flags, cons
                 counters,
                 report,
                 Verifier(archive.roster()),
-                Starts(archive, device, counters), Tails(archive.roster(), device, custody.own_disk(volume, device), flags.is_astray())};
+                Starts(archive, device, counters),
+                Tails(archive.roster(), device, custody.own_disk(volume, device), flags.is_astray())};
   for (const LogId& log : logs_named(volume, device)) LogCheck(shared, volume, log, allowed_delay).run();
   check_heads(shared, volume, device);
   for (const auto& [boot, size] : shared.tails.settle(volume))

@@ -47,7 +47,8 @@ class Custody {
   const Archive& archive_;
   std::vector<Seal> seals_;
   bool growing_ = !archive_.excerpt() && is_of_a_running_mine(archive_.sources());
-  std::optional<Interval<MeshTime>> stamping_ = archive_.excerpt() ? std::nullopt : time_of_stamping(archive_);
+  std::optional<Interval<MeshTime>> stamping_ =
+      archive_.excerpt() ? std::nullopt : time_of_stamping(archive_);
   std::vector<std::size_t> current_;  ///< The seals that have all of the archive's sources.
   /// For each revoked device, the items that were sealed before it was, and the root of each.
   std::map<DeviceId, std::map<Digest, std::size_t>> spared_;

@@ -127,8 +127,11 @@ std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::ve
   }
   for (const Finding& finding :
        sealed.version > 2 ? fresh.findings_on(kWholeArchive.device) : std::vector<Finding>()) {
-    const auto alike = [&](const Cut& cut) { return std::ranges::count(cut.findings_on(kWholeArchive.device), finding.kind, &Finding::kind); };
-    if (alike({.manifest = sealed}) < alike(fresh)) return fmt::format("leaves out a finding ({})", name(finding.kind));
+    const auto alike = [&](const Cut& cut) {
+      return std::ranges::count(cut.findings_on(kWholeArchive.device), finding.kind, &Finding::kind);
+    };
+    if (alike({.manifest = sealed}) < alike(fresh))
+      return fmt::format("leaves out a finding ({})", name(finding.kind));
   }
   for (const auto& [device, share] : sealed.shares) {
     if (!fresh.selection.has(device)) continue;
@@ -136,7 +139,8 @@ std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::ve
     const Manifest::Share truth = found == fresh.manifest.shares.end() ? Manifest::Share() : found->second;
     for (const Finding& finding : share.findings) {
       const auto alike = [&](const Finding& each) {
-        return is_loss(finding.kind) ? is_loss(each.kind) || is_outstanding(each.kind) : each.kind == finding.kind;
+        return is_loss(finding.kind) ? is_loss(each.kind) || is_outstanding(each.kind)
+                                     : each.kind == finding.kind;
       };
       if (finding.kind <= FindingKind::key && !names_every_place(truth.findings, finding, alike))
         return fmt::format("has a finding with no evidence ({}: {})", name(finding.kind), finding.subject());

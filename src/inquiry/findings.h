@@ -11,30 +11,30 @@
 
 namespace meshtime::inquiry {
 
-/// Those before `flagged` are faults. Those from `missing_gateway` on only say what the archive cannot know. The
-/// rest are cautions: the records that they name still verify.
+/// Those before `flagged` are faults. Those from `missing_gateway` on only say what the archive cannot know.
+/// The rest are cautions: the records that they name still verify.
 enum class FindingKind : std::uint8_t {
-  damaged,       ///< An entry or stamp that cannot be read, or does not verify.
-  gap,           ///< Entries are missing before the end of a log.
-  lost_tail,     ///< A receipt, checkpoint or later log shows that the log went on.
-  left_out,      ///< Something that the archive's root covers is not here.
-  fork,          ///< The issuer signed two entries for one place.
-  rewritten,     ///< A link, receipt or checkpoint shows that a place once held something else.
-  backdated,     ///< Signed long after the instant that it names.
-  postdated,     ///< Neighbours held it before the instant that it names.
-  contradicted,  ///< Neighbours signed for another time at its counter reading.
-  overlap,       ///< Two starts of one device ran at once.
-  flagged,       ///< Its issuer was accused, at the time or just after.
-  disputed,      ///< One receipt contradicts it, so the issuer or that holder was faulty.
-  unwitnessed,   ///< No neighbour's receipt dates it closely.
-  key,           ///< Signed with a key that has since been revoked, or was already retired.
-  torn_tail,     ///< Unreadable, after the last entry that anybody vouches for.
-  spoilt_copy,   ///< One copy or receipt was damaged, but the entry survives.
-  unread,  ///< A source was not read in full. What that may have cost is in the gaps and open tails.
+  damaged,          ///< An entry or stamp that cannot be read, or does not verify.
+  gap,              ///< Entries are missing before the end of a log.
+  lost_tail,        ///< A receipt, checkpoint or later log shows that the log went on.
+  left_out,         ///< Something that the archive's root covers is not here.
+  fork,             ///< The issuer signed two entries for one place.
+  rewritten,        ///< A link, receipt or checkpoint shows that a place once held something else.
+  backdated,        ///< Signed long after the instant that it names.
+  postdated,        ///< Neighbours held it before the instant that it names.
+  contradicted,     ///< Neighbours signed for another time at its counter reading.
+  overlap,          ///< Two starts of one device ran at once.
+  flagged,          ///< Its issuer was accused, at the time or just after.
+  disputed,         ///< One receipt contradicts it, so the issuer or that holder was faulty.
+  unwitnessed,      ///< No neighbour's receipt dates it closely.
+  key,              ///< Signed with a key that has since been revoked, or was already retired.
+  torn_tail,        ///< Unreadable, after the last entry that anybody vouches for.
+  spoilt_copy,      ///< One copy or receipt was damaged, but the entry survives.
+  unread,           ///< A source was not read in full. What that may have cost is in the gaps and open tails.
   missing_gateway,  ///< A gateway's archive was not read.
-  awaited,  ///< Entries that are known to exist, and may still be on their way.
-  missing_disk,  ///< An open tail of a device whose own disk is not here.
-  uncovered,  ///< Any other open tail: nothing signed says that the log ended there.
+  awaited,          ///< Entries that are known to exist, and may still be on their way.
+  missing_disk,     ///< An open tail of a device whose own disk is not here.
+  uncovered,        ///< Any other open tail: nothing signed says that the log ended there.
   past_head,  ///< The time after a device stopped, or was read, if nothing suggests that it stamped then.
 };
 inline constexpr std::size_t kFindingKinds = static_cast<std::size_t>(FindingKind::past_head) + 1;
@@ -46,7 +46,9 @@ constexpr bool is_loss(FindingKind kind) { return kind < FindingKind::fork; }
 constexpr bool casts_doubt(FindingKind kind) { return !is_loss(kind) && kind <= FindingKind::disputed; }
 constexpr bool is_blind_spot(FindingKind kind) { return kind >= FindingKind::missing_gateway; }
 /// More is known to exist, so the archive is not sound until that is collected.
-constexpr bool is_outstanding(FindingKind kind) { return is_blind_spot(kind) && kind <= FindingKind::awaited; }
+constexpr bool is_outstanding(FindingKind kind) {
+  return is_blind_spot(kind) && kind <= FindingKind::awaited;
+}
 std::string_view name(FindingKind kind);
 
 /// In place of a log, for a finding about no one device.

@@ -62,7 +62,8 @@ CounterBook Judge::examine(DeviceId device, const Report& report) const {
     // entry for a missing one, and with no seals a refuted one for a disputed one.
     const auto tells_of_it = [&](const Finding& other) {
       return other.stamp == finding.stamp &&
-             (other.kind == finding.kind || (finding.kind == FindingKind::gap && (is_loss(other.kind) || is_outstanding(other.kind))) ||
+             (other.kind == finding.kind ||
+              (finding.kind == FindingKind::gap && (is_loss(other.kind) || is_outstanding(other.kind))) ||
               (finding.kind == FindingKind::disputed && is_fault(other.kind) && casts_doubt(other.kind)));
     };
     // The receipts that date an entry may lie outside an excerpt.
@@ -146,8 +147,7 @@ std::vector<Finding> Judge::general_findings() const {
   std::ranges::move(findings_on_sources(archive_), std::back_inserter(findings));
   const auto has_no_log = [&](DeviceId device) { return archive_.volume(device).logs(device).empty(); };
   if (std::ranges::all_of(archive_.devices(), has_no_log))
-    findings.push_back(
-        {.log = kWholeArchive, .kind = FindingKind::gap, .detail = "it holds no log at all"});
+    findings.push_back({.log = kWholeArchive, .kind = FindingKind::gap, .detail = "it holds no log at all"});
   return findings;
 }
 

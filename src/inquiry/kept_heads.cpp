@@ -42,7 +42,8 @@ KeptHeads::KeptHeads(const fs::path& folder, DeviceId device, const RosterPtr& r
     if (!entry || entry->log.device != device || !is_signed(verifier, *entry)) continue;
     const std::vector<Blob> blobs = blobs_of(*entry, roster->scheme());
     rows_[memory_key(entry_key(entry->log, entry->seq))] = pack_entry(*entry, blobs);
-    for (const Blob& blob : blobs) rows_[memory_key(blob_key(entry->log, entry->seq, blob.tag))] = *blob.bytes;
+    for (const Blob& blob : blobs)
+      rows_[memory_key(blob_key(entry->log, entry->seq, blob.tag))] = *blob.bytes;
   }
 }
 

@@ -9,7 +9,8 @@ namespace {
 
 /// Version 0.4 wrote a line of its own for that.
 bool reads_again(const Provenance& later, const Provenance& failed) {
-  return later.name == failed.name && (later.kind == "settled" || (later.kind + ' ').starts_with(failed.kind + ' '));
+  return later.name == failed.name &&
+         (later.kind == "settled" || (later.kind + ' ').starts_with(failed.kind + ' '));
 }
 
 std::vector<Provenance> failed_readings(const std::vector<Provenance>& sources) {
@@ -40,13 +41,15 @@ std::vector<DeviceId> unread_gateways(const std::vector<Provenance>& sources, co
 std::vector<DeviceId> gateways_of(const Roster& roster) {
   std::vector<DeviceId> gateways;
   for (DeviceId device = 0; device < roster.size(); ++device) {
-    if (const auto entry = roster.entry(device); entry && entry->gateway && !entry->revoked) gateways.push_back(device);
+    if (const auto entry = roster.entry(device); entry && entry->gateway && !entry->revoked)
+      gateways.push_back(device);
   }
   return gateways;
 }
 
 bool is_of_a_running_mine(const std::vector<Provenance>& sources) {
-  return std::ranges::any_of(sources, [](const Provenance& each) { return is_a_gateway(each) || each.kind.starts_with("device"); });
+  return std::ranges::any_of(
+      sources, [](const Provenance& each) { return is_a_gateway(each) || each.kind.starts_with("device"); });
 }
 
 std::vector<Finding> findings_on_sources(const Archive& archive) {
@@ -54,10 +57,13 @@ std::vector<Finding> findings_on_sources(const Archive& archive) {
     return cut->findings_on(kWholeArchive.device);
   const std::vector<Provenance> sources = archive.sources();
   std::vector<Finding> findings;
-  for (const DeviceId gateway : archive.excerpt() && archive.cut() == nullptr ? std::vector<DeviceId>() : unread_gateways(sources, *archive.roster())) {
+  for (const DeviceId gateway : archive.excerpt() && archive.cut() == nullptr
+                                    ? std::vector<DeviceId>()
+                                    : unread_gateways(sources, *archive.roster())) {
     findings.push_back({.log = kWholeArchive,
                         .kind = FindingKind::missing_gateway,
-                        .detail = fmt::format("the archive of a gateway, {}, was not read", describe_device(*archive.roster(), gateway))});
+                        .detail = fmt::format("the archive of a gateway, {}, was not read",
+                                              describe_device(*archive.roster(), gateway))});
   }
   for (const Provenance& source : failed_readings(sources)) {
     findings.push_back(

@@ -9,7 +9,8 @@ namespace meshtime::inquiry {
 
 class Starts {
  public:
-  Starts(const Archive& archive, DeviceId device, const CounterBook& counters) : archive_(archive), device_(device), counters_(counters) {}
+  Starts(const Archive& archive, DeviceId device, const CounterBook& counters)
+      : archive_(archive), device_(device), counters_(counters) {}
 
   /// Takes each log's entries in order.
   void take(const Entry& entry);

@@ -20,7 +20,8 @@ std::optional<Interval<MeshTime>> time_of_stamping(const Archive& archive) {
     StoredRows volume = archive.volume(device);
     for (const LogSpan& span : volume.logs(device)) {
       if (span.log.stream != Stream::stamps) continue;
-      for (const Seq seq : {span.first, span.end - 1}) volume.walk({span.log, seq, seq + 1}, {.on_entry = take});
+      for (const Seq seq : {span.first, span.end - 1})
+        volume.walk({span.log, seq, seq + 1}, {.on_entry = take});
     }
   }
   return time;
@@ -43,7 +44,8 @@ MeshTime Tails::note(const Answer& answer, Start& start) const {
 
 void Tails::take(const Entry& entry) {
   Start& start = starts_[entry.log.boot];
-  for (const Stamp& stamp : entry.stamps) start.stamped_until = std::max(start.stamped_until, note(stamp.answer, start));
+  for (const Stamp& stamp : entry.stamps)
+    start.stamped_until = std::max(start.stamped_until, note(stamp.answer, start));
   MeshTime date;
   for (const Trail& trail : trails_in(entry)) {
     date = std::max(date, note(trail.answer, start));
@@ -74,8 +76,12 @@ std::map<BootId, Seq> Tails::settle(Rows& volume) {
   const Verifier verifier(roster_);
   std::map<BootId, Seq> sizes;
   for (auto& [boot, start] : starts_) {
-    for (const Seq seq : start.head ? std::set{start.head_at, start.signed_until > MeshTime{} ? start.dated_at : start.head_at} : std::set<Seq>()) {
-      if (const auto entry = volume.entry({device_, boot, Stream::journal}, seq); entry && is_signed(verifier, *entry)) continue;
+    for (const Seq seq : start.head ? std::set{start.head_at, start.signed_until > MeshTime{} ? start.dated_at
+                                                                                              : start.head_at}
+                                    : std::set<Seq>()) {
+      if (const auto entry = volume.entry({device_, boot, Stream::journal}, seq);
+          entry && is_signed(verifier, *entry))
+        continue;
       start.head.reset();
       start.signed_until = {};
     }
@@ -101,16 +107,19 @@ Seq Tails::end_on_own_disk(const LogId& log) const {
 MeshTime Tails::end_of(const Start& start) const {
   MeshTime end = kAllTime.latest;
   for (const auto& [boot, other] : starts_) {
-    if (other.began && (start.followers.contains(boot) ||
-         (start.began && other.ran_until > start.ran_until && other.began->latest > start.ran_until)))
+    if (other.began && (start.followers.contains(boot) || (start.began && other.ran_until > start.ran_until &&
+                                                           other.began->latest > start.ran_until)))
       end = std::min(end, other.began->latest);
   }
   return std::max(end, start.ran_until);
 }
 
 Finding Tails::tail_of(BootId boot, const Start& start, MeshTime last_stamp) const {
-  const MeshTime from = std::max({start.began.value_or(kAllTime).earliest, start.stamped_until, start.signed_until});
-  Finding tail{.log = {device_, boot}, .first = start.entries, .last = kMaxSeq,
+  const MeshTime from =
+      std::max({start.began.value_or(kAllTime).earliest, start.stamped_until, start.signed_until});
+  Finding tail{.log = {device_, boot},
+               .first = start.entries,
+               .last = kMaxSeq,
                .kind = has_disk_ ? FindingKind::uncovered : FindingKind::missing_disk,
                .when = {from, std::max(from, end_of(start))}};
   const bool is_last = tail.when.latest == kAllTime.latest;
@@ -121,7 +130,8 @@ Finding Tails::tail_of(BootId boot, const Start& start, MeshTime last_stamp) con
     tail.detail = "it was read this far while it ran, and may have stamped since";
     if (from >= last_stamp) tail.kind = FindingKind::past_head;
   } else {
-    tail.detail = fmt::format("{}nothing signed says that this log ended here", has_disk_ ? "" : "its own disk is not here, and ");
+    tail.detail = fmt::format("{}nothing signed says that this log ended here",
+                              has_disk_ ? "" : "its own disk is not here, and ");
   }
   return tail;
 }

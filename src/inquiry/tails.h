@@ -1,5 +1,6 @@
 // How far one device's logs are known to be complete. A log is complete up to its issuer's last signed head.
-// Unless that closes it, it has an open tail up to the device's next start. See journal/archive/signed-heads.md.
+// Unless that closes it, it has an open tail up to the device's next start. See
+// journal/archive/signed-heads.md.
 #pragma once
 
 #include "device/record/signed_head.h"

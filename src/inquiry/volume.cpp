@@ -158,7 +158,8 @@ void VolumeWriter::put(const Entry& entry, bool fork) {
   const Digest hash = entry_hash(encode_payload(entry), scheme_);
   put(Row{fork ? fork_key(entry.log, entry.seq, hash) : entry_key(entry.log, entry.seq),
           pack_entry(entry, blobs)});
-  if (!heads_.empty() && !entry.stamps.empty() && entry.seq >= new_heads_[entry.log].seq) new_heads_[entry.log] = entry;
+  if (!heads_.empty() && !entry.stamps.empty() && entry.seq >= new_heads_[entry.log].seq)
+    new_heads_[entry.log] = entry;
   for (const Row& row : fork ? std::vector<Row>() : trail_rows(entry)) put(row);
 }
 

@@ -26,7 +26,7 @@ struct Damage {
   Seq seq = 0;
   std::string problem;
   bool unreadable = false;  ///< The source's bytes made no entry, as after a write that was cut short.
-  Digest offered{};  ///< Of the record that they made.
+  Digest offered{};         ///< Of the record that they made.
 
   /// The problem without the name of the source.
   [[nodiscard]] std::string discreet() const { return problem.substr(0, problem.find(" (on ")); }

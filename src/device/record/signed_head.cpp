@@ -18,7 +18,9 @@ std::optional<SignedHead> decode_head(const Note& note) {
   Reader in(note.body);
   const SignedHead head{
       static_cast<SignedHead::Occasion>(in.varint(static_cast<std::uint8_t>(SignedHead::Occasion::closing))),
-      in.varint(kMaxSeq), {in.natural(kMaxTime)}, {in.natural(kMaxTime)}};
+      in.varint(kMaxSeq),
+      {in.natural(kMaxTime)},
+      {in.natural(kMaxTime)}};
   return in.done() ? std::optional(head) : std::nullopt;
 }
 

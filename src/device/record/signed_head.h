@@ -1,4 +1,5 @@
-// A note in a journal that says how long that start's log of stamps was. An archive is complete only up to one.
+// A note in a journal that says how long that start's log of stamps was. An archive is complete only up to
+// one.
 #pragma once
 
 #include "device/record/entry.h"

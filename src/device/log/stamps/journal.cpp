@@ -35,7 +35,7 @@ void Journal::write_trails(std::size_t least) {
     bytes += note.body.size();
     notes.push_back(std::move(note));
   }
-  if (!closed_) notes.push_back(head_note({.size = stamped_()}));
+  if (!closed_) notes.push_back(head_note({.size = stamped()}));
   add(std::move(notes), false);
 }
 
@@ -44,12 +44,14 @@ void Journal::sign_head(SignedHead::Occasion occasion) {
   if (closed_) return;
   closed_ = occasion == SignedHead::Occasion::closing;
   // Any local client may ask, and must not wear out the flash.
-  const bool is_a_repeat = last_asked_ && last_asked_->second == stamped_() && context_.now - last_asked_->first < kSecond;
+  const bool is_a_repeat =
+      last_asked_ && last_asked_->second == stamped() && context_.now - last_asked_->first < kSecond;
   if ((is_a_repeat && !closed_) || !writable()) return;
-  last_asked_ = {context_.now, stamped_()};
+  last_asked_ = {context_.now, stamped()};
   const Answer now = context_.head_confirmed ? context_.time.answer(context_.time.counter()) : Answer{};
-  add({head_note({occasion, stamped_(), now.interval ? now.interval->earliest : MeshTime{},
-                  now.true_interval ? now.true_interval->earliest : TrueTime{}})}, false);
+  add({head_note({occasion, stamped(), now.interval ? now.interval->earliest : MeshTime{},
+                  now.true_interval ? now.true_interval->earliest : TrueTime{}})},
+      false);
 }
 
 Uptime Journal::Accused::can_pay_at() const { return paid_at - (kAccusationsAtOnce - 1) * kAccusationEvery; }

@@ -1,4 +1,5 @@
-// The log that a device keeps of itself: trails, accusations with their evidence, and the heads of its log of stamps.
+// The log that a device keeps of itself: trails, accusations with their evidence, and the heads of its log of
+// stamps.
 #pragma once
 
 #include <map>
@@ -16,9 +17,8 @@ class Journal {
   /// To spare the flash, trails wait for this many, or half as many if a write is made anyway.
   static constexpr std::size_t kTrailsPerWrite = 6;
 
-  /// `stamped` says how many entries of stamps this start has signed.
-  Journal(Context& context, LogStore& store, std::function<Seq()> stamped)
-      : context_(context), store_(store), stamped_(std::move(stamped)), writer_(context, Stream::journal) {}
+  Journal(Context& context, LogStore& store)
+      : context_(context), store_(store), writer_(context, Stream::journal) {}
 
   void add_trail(Bytes trail);
   /// The journal never calls a flag cleared while it is up. So that a liar cannot fill the disk by mending
@@ -44,12 +44,13 @@ class Journal {
     [[nodiscard]] Uptime can_pay_at() const;
   };
 
+  /// How many entries of stamps this start has signed.
+  [[nodiscard]] Seq stamped() const { return store_.state({context_.self(), context_.boot()}).end; }
   [[nodiscard]] bool writable() const;
   void add(std::vector<Note> notes, bool far);
 
   Context& context_;
   LogStore& store_;
-  std::function<Seq()> stamped_;
   LogWriter writer_;
   std::vector<Note> trails_;
   std::size_t unsynced_ = 0;
