@@ -45,14 +45,6 @@ Bytes bytes_if_readable(const fs::path& file, std::size_t most) {
   }
 }
 
-Bytes bytes_of_state(const ListState& state) {
-  Writer out;
-  out.word(std::uint64_t{state.lines});
-  out.raw(state.digest);
-  out.raw(sha256(out.view()));
-  return out.take();
-}
-
 /// False if it is damaged. Throws if it is a sound mark of another format.
 bool has_sound_mark(const fs::path& path) {
   const Bytes bytes = bytes_if_readable(path / kMarkFile, 4096);

@@ -26,7 +26,7 @@ void keep_head(const fs::path& folder, const Entry& entry) try {
   if (const auto kept = read_head(file); kept && kept->log == entry.log && kept->seq >= entry.seq) return;
   const Bytes record = encode_record(entry, 0);
   const Descriptor old(open(file.c_str(), O_WRONLY | O_CLOEXEC | O_NOFOLLOW));
-  if (old && write(old.get(), record.data(), record.size()) == std::ssize(record) &&
+  if (old && ::write(old.get(), record.data(), record.size()) == std::ssize(record) &&
       ftruncate(old.get(), std::ssize(record)) == 0)
     return;
   make_folder(folder, Owner::of_parent);

@@ -309,8 +309,8 @@ void Log::keep(KeeperOutput& output, std::function<void(bool durable)> saved, Up
   finish();
 }
 
-void Log::flush(Uptime now) {
-  begin(now).journal.write_trails();
+void Log::flush(Uptime now, bool closing) {
+  begin(now).journal.sign_head(closing ? SignedHead::Occasion::closing : SignedHead::Occasion::asked);
   parts_->store.begin_collection();
   finish();
 }
@@ -340,7 +340,7 @@ void Log::on_timer(Uptime now) {
   if (!next_timer_.due(now) && !parts.watch.is_due() && !parts.network.surroundings.next_timer().due(now))
     return;
   parts.finder.run();
-  parts.issuer.run();
+  if (!parts.journal.is_closed()) parts.issuer.run();
   finish();
 }
 

@@ -53,8 +53,9 @@ class Log {
   void load_state(std::function<void(ByteView state)> done, Uptime now);
   /// Writes whatever the timekeeper has put out, other than messages, with one sync. `saved` answers a save.
   void keep(KeeperOutput& output, std::function<void(bool durable)> saved, Uptime now);
-  /// Writes what has been waiting in memory to share a sync.
-  void flush(Uptime now);
+  /// Writes what has been waiting in memory to share a sync, and a signed head. With `closing`, it stamps no
+  /// more.
+  void flush(Uptime now, bool closing = false);
 
   /// For the kinds `record` and `uplink`.
   void on_message(DeviceId from, MessageKind kind, ByteView body, Uptime now);

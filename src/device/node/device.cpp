@@ -140,7 +140,7 @@ class Device::Impl {
   bool flush_for_restart(Counter now) {
     flush_by.no_later_than(enter(now) + kLongestFlush);
     if (disk.is_writing() && !flush_by.due(clock.now())) return false;
-    log.flush(clock.now());
+    log.flush(clock.now(), true);
     drain(now);
     return true;
   }
@@ -365,6 +365,11 @@ void Device::begin_stop(Counter now) { impl_->keeper.begin_stop(now); }
 bool Device::may_stop(Counter now) const { return impl_->keeper.may_stop(now); }
 
 void Device::flush(Counter now) {
+  impl_->log.flush(impl_->enter(now), true);
+  impl_->drain(now);
+}
+
+void Device::sign_head(Counter now) {
   impl_->log.flush(impl_->enter(now));
   impl_->drain(now);
 }

@@ -88,8 +88,10 @@ class Device {
   void begin_stop(Counter now);
   /// After `begin_stop`, whether nobody relies on it any more. It is true within `kLongestStop` in any case.
   [[nodiscard]] bool may_stop(Counter now) const;
-  /// Writes the trails and receipts that wait in memory to share a sync. Call it before a clean stop.
+  /// For a clean stop: writes the trails and receipts that wait in memory, and closes its log of stamps.
   void flush(Counter now);
+  /// The same for a collector, but the log goes on after a dated head.
+  void sign_head(Counter now);
   /// Takes signed roster updates, laid end to end, and spreads them. A refusal changes nothing.
   Problem offer_roster(ByteView updates, Counter now);
   /// As `Membership::census`.

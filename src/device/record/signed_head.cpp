@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "device/wire/claim.h"
+
 namespace meshtime {
 
 Note head_note(const SignedHead& head) {

@@ -32,7 +32,7 @@ ipc::Challenge LogDesk::challenge(std::uint64_t client) const {
 }
 
 void LogDesk::handle(const ReplyTo& to, const ipc::AskChallenge& /*request*/, Counter now) {
-  device_.flush(now);
+  device_.sign_head(now);
   clients_.reply(to, challenge(to.client));
 }
 
