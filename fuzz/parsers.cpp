@@ -23,6 +23,7 @@
 #include "host/linux/feed_socket.h"
 #include "host/ntp/exchange.h"
 #include "host/provision/list_changes.h"
+#include "device/record/signed_head.h"
 #include "inquiry/manifest.h"
 #include "inquiry/note.h"
 #include "verify/verify.h"
@@ -120,12 +121,18 @@ void records(ByteView input) {
   }
   if (const auto receipt = decode_receipt(input)) ensure_same(encode_receipt(*receipt), input);
   if (const auto receipts = decode_receipts(input)) ensure_same(encode_receipts(*receipts), input);
+  if (const auto proof = decode_cover_proof(input)) {
+    ensure_same(encode_cover_proof(*proof), input);
+    ensure(!proves_cover(*proof, {}, proof->first, {}, *sample_roster()),
+           "no proof leads to an unsigned cover");
+  }
   Reader brief(input);
   (void)read_brief(
       brief, {}, nullptr, [](const ShortTag&) { return nullptr; }, *sample_roster());
   if (const auto checkpoint = decode_checkpoint(input)) (void)checkpoint_note(*checkpoint, *sample_roster());
   (void)decode_acknowledgement(input);
   (void)decode_accusation(input);
+  if (const auto head = decode_head({NoteKind::head, {input.begin(), input.end()}})) ensure_same(head_note(*head).body, input);
 }
 
 void rosters(ByteView input) {
@@ -139,6 +146,8 @@ void local(ByteView input) {
   allowing_refusal([&] { (void)ipc::decode_reply(ipc::encode(ipc::decode_reply(input))); });
   allowing_refusal([&] { (void)parse_time(std::string(as_text(input)), {}); });
   allowing_refusal([&] { (void)inquiry::parse_manifest(as_text(input)); });
+  inquiry::Manifest manifest;
+  (void)inquiry::take_account(as_text(input), manifest);
   (void)inquiry::open_proof(input);
   allowing_refusal([&] { (void)parse_feed_line(as_text(input)); });
   if (const auto packet = ntp::decode(input)) {

@@ -25,9 +25,11 @@ enum class FindingKind : std::uint8_t {
   contradicted,     ///< Neighbours signed for another time at its counter reading.
   overlap,          ///< Two starts of one device ran at once.
   flagged,          ///< Its issuer was accused, at the time or just after.
-  disputed,         ///< One receipt contradicts it, so the issuer or that holder was faulty.
+  disowned,      ///< Its issuer was revoked, and no cover holds it, so a thief may have made it.
+  disputed,      ///< Receipts contradict it, so the issuer or their holders were faulty.
+  accused,       ///< Its issuer was accused, but another neighbour watched it and found no fault.
   unwitnessed,      ///< No neighbour's receipt dates it closely.
-  key,              ///< Signed with a key that has since been revoked, or was already retired.
+  key,              ///< Dated outside its key's term, or a revoked key has signed something against it.
   torn_tail,        ///< Unreadable, after the last entry that anybody vouches for.
   spoilt_copy,      ///< One copy or receipt was damaged, but the entry survives.
   unread,           ///< A source was not read in full. What that may have cost is in the gaps and open tails.
@@ -44,6 +46,10 @@ constexpr bool is_fault(FindingKind kind) { return kind < FindingKind::flagged; 
 constexpr bool is_loss(FindingKind kind) { return kind < FindingKind::fork; }
 /// The time of the stamps that it names may be false.
 constexpr bool casts_doubt(FindingKind kind) { return !is_loss(kind) && kind <= FindingKind::disputed; }
+/// A caution that is shown beside each stamp that it names.
+constexpr bool is_remark(FindingKind kind) {
+  return kind == FindingKind::accused || kind == FindingKind::unwitnessed;
+}
 constexpr bool is_blind_spot(FindingKind kind) { return kind >= FindingKind::missing_gateway; }
 /// More is known to exist, so the archive is not sound until that is collected.
 constexpr bool is_outstanding(FindingKind kind) {

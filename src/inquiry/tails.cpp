@@ -13,15 +13,16 @@ std::optional<Interval<MeshTime>> time_of_stamping(const Archive& archive) {
   const auto take = [&](const Entry& entry) {
     const auto span = dated_span(entry, false);
     if (!span) return;
-    const Interval<MeshTime> surely{span->latest, span->earliest};
+    // Devices are stopped one after another, so a trail counts only well after the rest.
+    const Interval<MeshTime> surely = entry.stamps.empty() ? Interval<MeshTime>{{kMaxTime}, span->earliest - kDisorder}
+                                                           : Interval<MeshTime>{span->latest, span->earliest};
     time = surely.hull(time.value_or(surely));
   };
   for (const DeviceId device : archive.devices()) {
     StoredRows volume = archive.volume(device);
     for (const LogSpan& span : volume.logs(device)) {
-      if (span.log.stream != Stream::stamps) continue;
-      for (const Seq seq : {span.first, span.end - 1})
-        volume.walk({span.log, seq, seq + 1}, {.on_entry = take});
+      // A journal may end with a head, which has no trail.
+      for (const Seq seq : {span.first, std::max<Seq>(span.end, 2) - 2}) volume.walk({span.log, seq, seq + 2}, {.on_entry = take});
     }
   }
   return time;
