@@ -10,6 +10,7 @@
 #include "device/record/accusation.h"
 #include "device/record/brief.h"
 #include "device/record/checkpoint.h"
+#include "device/record/signed_head.h"
 #include "device/roster/builder.h"
 #include "device/wire/beacon_reader.h"
 #include "device/wire/envelope.h"
@@ -23,7 +24,6 @@
 #include "host/linux/feed_socket.h"
 #include "host/ntp/exchange.h"
 #include "host/provision/list_changes.h"
-#include "device/record/signed_head.h"
 #include "inquiry/manifest.h"
 #include "inquiry/note.h"
 #include "verify/verify.h"
@@ -132,7 +132,8 @@ void records(ByteView input) {
   if (const auto checkpoint = decode_checkpoint(input)) (void)checkpoint_note(*checkpoint, *sample_roster());
   (void)decode_acknowledgement(input);
   (void)decode_accusation(input);
-  if (const auto head = decode_head({NoteKind::head, {input.begin(), input.end()}})) ensure_same(head_note(*head).body, input);
+  if (const auto head = decode_head({NoteKind::head, {input.begin(), input.end()}}))
+    ensure_same(head_note(*head).body, input);
 }
 
 void rosters(ByteView input) {

@@ -25,7 +25,8 @@ class AuditReport {
     const std::lock_guard lock(mutex_);
     verdict_.count(finding);
     if (finding.kind == FindingKind::missing_disk) missing_disks_.insert(finding.log.device);
-    if (finding.kind >= FindingKind::awaited && finding.log != kWholeArchive && finding.when.latest == kAllTime.latest) {
+    if (finding.kind >= FindingKind::awaited && finding.log != kWholeArchive &&
+        finding.when.latest == kAllTime.latest) {
       MeshTime& head = complete_to_.try_emplace(finding.log.device, kAllTime.latest).first->second;
       head = std::min(head, finding.when.earliest);
     }

@@ -156,7 +156,8 @@ std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::ve
     const Manifest::Share truth = found == fresh.manifest.shares.end() ? Manifest::Share() : found->second;
     for (const Finding& finding : share.findings) {
       const auto alike = [&](const Finding& each) {
-        return is_loss(finding.kind) ? is_loss(each.kind) || is_outstanding(each.kind) : is_same_kind(sealed, finding.kind, each.kind);
+        return is_loss(finding.kind) ? is_loss(each.kind) || is_outstanding(each.kind)
+                                     : is_same_kind(sealed, finding.kind, each.kind);
       };
       // They also held a revoked key's entries against dates and seals.
       const bool by_dates = finding.kind == FindingKind::key ||

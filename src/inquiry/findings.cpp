@@ -10,10 +10,10 @@ namespace meshtime::inquiry {
 
 std::string_view name(FindingKind kind) {
   constexpr std::array<std::string_view, kFindingKinds> kNames{
-      "damaged",     "gap",          "lost tail",    "left out",    "fork",    "rewritten",
-      "backdated",   "postdated",    "contradicted", "overlap",     "flagged", "disowned", "disputed", "accused",
-      "unwitnessed", "key",          "torn tail",    "spoilt copy", "unread",  "missing gateway",
-      "awaited",     "missing disk", "uncovered",    "past head"};
+      "damaged",      "gap",          "lost tail", "left out",    "fork",     "rewritten",       "backdated",
+      "postdated",    "contradicted", "overlap",   "flagged",     "disowned", "disputed",        "accused",
+      "unwitnessed",  "key",          "torn tail", "spoilt copy", "unread",   "missing gateway", "awaited",
+      "missing disk", "uncovered",    "past head"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 

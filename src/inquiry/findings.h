@@ -25,9 +25,9 @@ enum class FindingKind : std::uint8_t {
   contradicted,     ///< Neighbours signed for another time at its counter reading.
   overlap,          ///< Two starts of one device ran at once.
   flagged,          ///< Its issuer was accused, at the time or just after.
-  disowned,      ///< Its issuer was revoked, and no cover holds it, so a thief may have made it.
-  disputed,      ///< Receipts contradict it, so the issuer or their holders were faulty.
-  accused,       ///< Its issuer was accused, but another neighbour watched it and found no fault.
+  disowned,         ///< Its issuer was revoked, and no cover holds it, so a thief may have made it.
+  disputed,         ///< Receipts contradict it, so the issuer or their holders were faulty.
+  accused,          ///< Its issuer was accused, but another neighbour watched it and found no fault.
   unwitnessed,      ///< No neighbour's receipt dates it closely.
   key,              ///< Dated outside its key's term, or a revoked key has signed something against it.
   torn_tail,        ///< Unreadable, after the last entry that anybody vouches for.

@@ -14,15 +14,17 @@ std::optional<Interval<MeshTime>> time_of_stamping(const Archive& archive) {
     const auto span = dated_span(entry, false);
     if (!span) return;
     // Devices are stopped one after another, so a trail counts only well after the rest.
-    const Interval<MeshTime> surely = entry.stamps.empty() ? Interval<MeshTime>{{kMaxTime}, span->earliest - kDisorder}
-                                                           : Interval<MeshTime>{span->latest, span->earliest};
+    const Interval<MeshTime> surely = entry.stamps.empty()
+                                          ? Interval<MeshTime>{{kMaxTime}, span->earliest - kDisorder}
+                                          : Interval<MeshTime>{span->latest, span->earliest};
     time = surely.hull(time.value_or(surely));
   };
   for (const DeviceId device : archive.devices()) {
     StoredRows volume = archive.volume(device);
     for (const LogSpan& span : volume.logs(device)) {
       // A journal may end with a head, which has no trail.
-      for (const Seq seq : {span.first, std::max<Seq>(span.end, 2) - 2}) volume.walk({span.log, seq, seq + 2}, {.on_entry = take});
+      for (const Seq seq : {span.first, std::max<Seq>(span.end, 2) - 2})
+        volume.walk({span.log, seq, seq + 2}, {.on_entry = take});
     }
   }
   return time;

@@ -8,7 +8,8 @@
 
 namespace meshtime::inquiry {
 
-/// From the first stamp to the last sign that the mine was at work, going by the ends of each log. Absent if none has a time.
+/// From the first stamp to the last sign that the mine was at work, going by the ends of each log. Absent if
+/// none has a time.
 std::optional<Interval<MeshTime>> time_of_stamping(const Archive& archive);
 
 class Tails {
