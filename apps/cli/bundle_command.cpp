@@ -26,7 +26,7 @@ void put(const fs::path& file, ByteView bytes) { publish_file(file, bytes, Publi
 void open_to_all(const fs::path& path) {
   const fs::perms enter =
       fs::is_directory(path) ? fs::perms::group_exec | fs::perms::others_exec : fs::perms::none;
-  fs::permissions(path, fs::perms::group_read | fs::perms::others_read | enter, fs::perm_options::add);
+  change_mode(path, fs::perms::group_read | fs::perms::others_read | enter, fs::perm_options::add);
 }
 
 /// A folder that exists may be a mounted disk, which cannot be replaced. The cover comes last.

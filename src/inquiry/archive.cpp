@@ -202,7 +202,7 @@ void Archive::create(const fs::path& path, const Roster& roster) {
     throw BadInput(fmt::format("{} is not an archive, and not an empty folder", path.string()));
   if (fs::exists(path / kRosterFile)) require_authority(*load_roster(path / kRosterFile), roster.authority());
   make_folder(path);
-  fs::permissions(path, fs::perms::owner_all);
+  change_mode(path, fs::perms::owner_all);
   make_folder(path / kLogsFolder, Owner::of_parent);
   make_folder(path / kNotesFolder, Owner::of_parent);
   save_roster(path / kRosterFile, roster);
@@ -374,8 +374,12 @@ void Archive::drop_notes(DeviceId device) const {
 
 KeyPair Archive::own_key() const {
   require_folder();
-  if (!fs::exists(path_ / kKeyFile)) write_key(path_ / kKeyFile, generate_key());
-  return read_key(path_ / kKeyFile);
+  const fs::path file = path_ / kKeyFile;
+  if (!fs::exists(file)) write_key(file, generate_key());
+  // One that others can read, as on a file system with no modes, is no secret. Each use then has a new key.
+  const bool is_open =
+      (status(file).permissions() & (fs::perms::group_all | fs::perms::others_all)) != fs::perms::none;
+  return is_open ? generate_key() : read_key(file);
 }
 
 fs::path Archive::volume_file(DeviceId device) const {

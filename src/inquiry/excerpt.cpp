@@ -269,7 +269,7 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
     excerpt.commit();
   }
   using std::filesystem::perms;
-  permissions(draft.path(), perms::group_read | perms::others_read, std::filesystem::perm_options::add);
+  change_mode(draft.path(), perms::group_read | perms::others_read, std::filesystem::perm_options::add);
   if (made.records > 0) rename_durably(draft.path(), file);
   return made;
 }

@@ -24,7 +24,6 @@ class JournalSpells {
   void end_by_stamps(Rows& volume, const Member& start);
   [[nodiscard]] std::vector<LoggedSpell> spells() const;
   [[nodiscard]] const HeardReadings& readings() const { return readings_; }
-  /// The last mesh time in it.
 
  private:
   struct Raised {

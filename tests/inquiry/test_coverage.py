@@ -61,16 +61,17 @@ class Sources(Case):
         self.assertIn("unread", [each["kind"] for each in found["findings"]])
         self.assertGreater(found["entries"], whole / 4)
 
-    def test_a_whole_archive_does_not_clear_a_damaged_one_that_was_at_its_path(self) -> None:
+    def test_a_whole_archive_hides_nothing_of_a_damaged_one_that_was_at_its_path(self) -> None:
         archive, mounted = self.place("archive"), self.copy(self.archive, "mounted")
         (mounted / "logs/3/store.db").write_bytes(b"")
         text("collect", archive, mounted, code=1)
         shutil.rmtree(mounted)
         text("collect", mounted, self.disks / "0", "--roster", self.roster)
         text("collect", archive, mounted)
-        self.assertIn("was not read in full", text("audit", archive, code=1))
-        text("bundle", archive, "--out", self.place("bundle"), code=1)
-        self.assertRegex(check_bundle(self.place("bundle"))[1], "^VERIFIED, WITH FAULTS")
+        self.assertIn(3, said("audit", archive)["missing_disks"])
+        said("bundle", archive, "--out", self.place("bundle"))
+        self.assertIn("missing disk: 3-", (self.place("bundle") / "audit.txt").read_text())
+        self.assertRegex(check_bundle(self.place("bundle"))[1], "^VERIFIED")
 
     def test_a_whole_copy_of_the_same_archive_clears_one_that_was_cut_short(self) -> None:
         archive, copy = self.place("archive"), self.copy(self.archive)

@@ -146,10 +146,11 @@ class Live(MineTest):
         self.assertEqual([(row["label"], row["place"]) for row in rows_of(bundle / "timeline.csv")],
                          [("'" * label.startswith("=") + label, "'" + PLACE) for label in LABELS])
         self.assertIn("Überhau", text("timeline", archive, "--label", "üBERHAU"))
+        text("timeline", archive, "--html", self.folder / "whole.html")
         browser = Browser()
         self.addCleanup(browser.close)
-        for page, shown in (("timeline.html", [*LABELS, PLACE]), ("README.html", [archive.name])):
-            browser.open((bundle / page).as_uri())
+        for page, shown in ((bundle / "timeline.html", [*LABELS, PLACE]), (self.folder / "whole.html", [archive.name])):
+            browser.open(page.as_uri())
             self.assertEqual([each for each in shown if each not in browser.text("body")], [])
             self.assertEqual(browser.run("return document.querySelectorAll('img, u, small i').length"), 0)
         self.assertEqual(browser.errors(), [])

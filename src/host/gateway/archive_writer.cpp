@@ -125,6 +125,9 @@ void ArchiveWriter::open(const RosterPtr& roster, DeviceId self, const inquiry::
   archive_.emplace(path_, roster, mount_note_.empty() ? std::nullopt : std::optional(self), source);
   if (!mount_note_.empty() && noted != mount) publish_file(mount_note_, bytes_of(mount), Publish::replace);
   opened_ = true;
+  inquiry::Archive archive(path_, roster);
+  archive.set_patience(kAwaitBusy);
+  for (const DeviceId device : archive.devices()) finish_commit(archive, device);
 }
 
 void ArchiveWriter::write(std::vector<ArchiveBatch>& batches, const RosterPtr& roster) {

@@ -1,12 +1,17 @@
 #include "host/gateway/mending.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "common/base/text.h"
 #include "host/os/files.h"
 #include "host/os/folder.h"
+#include "host/store/old_formats.h"
+#include "host/store/raw_file.h"
 #include "host/store/salvage.h"
 #include "host/store/store.h"
+#include "inquiry/draft.h"
 #include "inquiry/intake.h"
 
 namespace meshtime {
@@ -21,6 +26,17 @@ bool is_still_in_use(const inquiry::Archive& archive, const SetAside& old) {
   return fs::exists(old.file) && fs::exists(volume) && fs::equivalent(old.file, volume);
 }
 
+void link_or_copy(const fs::path& from, const fs::path& to) {
+  std::error_code no_links;
+  fs::create_hard_link(from, to, no_links);
+  if (!no_links) return;
+  const inquiry::Draft draft(to);
+  copy_raw(from, draft.path());
+  const Descriptor copy(open(draft.path().c_str(), O_RDWR | O_CLOEXEC));
+  if (fsync(copy.get()) != 0) throw_errno("cannot write " + to.string());
+  rename_durably(draft.path(), to);
+}
+
 /// Gives the volume's files second names, which takes no room and leaves them in use.
 SetAside set_aside(const inquiry::Archive& archive, DeviceId device) {
   const fs::path volume = archive.volume_file(device);
@@ -31,7 +47,7 @@ SetAside set_aside(const inquiry::Archive& archive, DeviceId device) {
     make_folder(folder);
     for (const fs::path& each : {volume, log_of(volume)}) {
       if (fs::exists(each) && !fs::exists(folder / each.filename()))
-        fs::create_hard_link(each, folder / each.filename());
+        link_or_copy(each, folder / each.filename());
     }
     sync_folder(folder);
     return old;
@@ -69,6 +85,15 @@ SetAside mend_volume(const inquiry::Archive& archive, DeviceId device) {
   spdlog::error("the archive's logs of device {} were damaged: {}. The old files are in {}", device, found,
                 old.file.parent_path().string());
   return old;
+}
+
+void finish_commit(const inquiry::Archive& archive, DeviceId device) try {
+  const fs::path log = log_of(archive.volume_file(device));
+  if (fs::exists(log) && !fs::is_empty(log) && !archive.lost_volume(device) &&
+      read_old_wal(log).hidden_commits == 0)
+    archive.writer(device).commit();
+} catch (const std::exception& error) {
+  spdlog::debug("device {}'s volume is left for scrubbing: {}", device, error.what());
 }
 
 std::vector<SetAside> volumes_set_aside(const inquiry::Archive& archive) {

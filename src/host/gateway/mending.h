@@ -13,6 +13,10 @@ struct SetAside {
   std::filesystem::path file;
 };
 
+/// Takes a sound log that a crash has left into its volume. Until then, each reader needs a copy of both in
+/// /tmp.
+void finish_commit(const inquiry::Archive& archive, DeviceId device);
+
 // These throw as `Archive::writer` does, and may be cut short anywhere.
 
 /// Builds a new volume from the sound rows of the old, and only then puts it in the old one's place.

@@ -34,12 +34,15 @@ Descriptor open_folder_of(const fs::path& file) {
   return own(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open the folder", folder);
 }
 
+/// As a file system answers that has no owners, modes or hard links.
+bool is_unsupported(int error) { return error == EPERM || error == EOPNOTSUPP || error == ENOSYS; }
+
 void give_to_folder_owner(int fd, const fs::path& file) {
   if (geteuid() != 0) return;
   struct stat folder {};
   require(fstat(open_folder_of(file).get(), &folder) == 0, "write", file);
   // In a container, root may have no name for the owner, or no right to give files away.
-  require(fchown(fd, folder.st_uid, folder.st_gid) == 0 || errno == EINVAL || errno == EPERM,
+  require(fchown(fd, folder.st_uid, folder.st_gid) == 0 || errno == EINVAL || is_unsupported(errno),
           "set the owner of", file);
 }
 
@@ -65,14 +68,20 @@ MappedFile map_file(const fs::path& file, std::size_t max_bytes) {
   return {*copy, copy};
 }
 
+void change_mode(const fs::path& path, fs::perms mode, fs::perm_options how) {
+  std::error_code error;
+  permissions(path, mode, how, error);
+  if (error && !is_unsupported(error.value()))
+    throw BadInput(fmt::format("cannot set the mode of {}: {}", path.string(), error.message()));
+}
+
 void make_folder(const fs::path& folder, Owner owner) {
   std::error_code error;
   std::vector<fs::path> missing;
   for (fs::path step = fs::absolute(folder, error); step.has_relative_path() && !exists(step, error);
        step = step.parent_path())
     missing.push_back(step);
-  if (create_directories(folder, error))
-    permissions(folder, fs::perms::others_all, fs::perm_options::remove, error);
+  if (create_directories(folder, error)) change_mode(folder, fs::perms::others_all, fs::perm_options::remove);
   if (error) throw BadInput(fmt::format("cannot make the folder {}: {}", folder.string(), error.message()));
   std::ranges::reverse(missing);
   for (const fs::path& made : missing) {
@@ -90,7 +99,8 @@ void publish_file(const fs::path& file, ByteView bytes, Publish how) {
   const Descriptor fd = own(mkostemp(draft.data(), O_CLOEXEC), "write", file);
   const std::unique_ptr<const char, int (*)(const char*)> remove_draft(draft.c_str(), unlink);
   give_to_folder_owner(fd.get(), file);
-  require(fchmod(fd.get(), how == Publish::replace ? 0644 : 0600) == 0, "set the mode of", file);
+  require(fchmod(fd.get(), how == Publish::replace ? 0644 : 0600) == 0 || is_unsupported(errno),
+          "set the mode of", file);
   while (!bytes.empty()) {
     const ssize_t written = write(fd.get(), bytes.data(), bytes.size());
     require(written > 0, "write", file);
@@ -98,7 +108,13 @@ void publish_file(const fs::path& file, ByteView bytes, Publish how) {
   }
   require(fsync(fd.get()) == 0, "write", file);
   if (how == Publish::replace) return rename_durably(draft, file);
-  require(link(draft.c_str(), file.c_str()) == 0 && unlink(draft.c_str()) == 0, "create", file);
+  if (link(draft.c_str(), file.c_str()) != 0) {
+    // With no hard links, an empty file claims the name.
+    require(is_unsupported(errno), "create", file);
+    own(open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), "create", file);
+    return rename_durably(draft, file);
+  }
+  require(unlink(draft.c_str()) == 0, "create", file);
   require(fsync(open_folder_of(file).get()) == 0, "write", file);
 }
 
@@ -107,12 +123,13 @@ void rename_durably(const fs::path& from, const fs::path& to) {
 }
 
 std::shared_ptr<const void> lock_file(const fs::path& file) {
-  Descriptor fd(open(file.c_str(), O_RDONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  // Over NFS, only a file that is open for writing can be locked.
+  Descriptor fd(open(file.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (fd) {
     give_to_folder_owner(fd.get(), file);
   } else {
     require(errno == EEXIST, "create", file);
-    fd = own(open(file.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW), "open", file);
+    fd = own(open(file.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW), "open", file);
   }
   require(flock(fd.get(), LOCK_EX) == 0, "lock", file);
   return std::make_shared<const Descriptor>(std::move(fd));

@@ -22,6 +22,10 @@ enum class Owner : std::uint8_t { maker, of_parent };
 /// users.
 void make_folder(const std::filesystem::path& folder, Owner owner = Owner::maker);
 
+/// Does nothing where the file system has no modes, as on exFAT and many network shares.
+void change_mode(const std::filesystem::path& path, std::filesystem::perms mode,
+                 std::filesystem::perm_options how = std::filesystem::perm_options::replace);
+
 enum class Publish : std::uint8_t {
   replace,     ///< Readable by all. Readers see the old file or the new one.
   new_secret,  ///< Mode 0600. Refuses to replace a file.

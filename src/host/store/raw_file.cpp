@@ -9,6 +9,10 @@
 #include <cerrno>
 #include <utility>
 
+#include <fstream>
+
+#include "common/base/text.h"
+
 namespace meshtime {
 
 ReadOutcome read_patiently(const std::function<bool()>& read, std::uint64_t file_bytes,
@@ -66,6 +70,15 @@ Bytes RawFile::read(std::uint64_t offset, std::size_t count) const {
     bytes.insert(bytes.end(), next.begin(), next.end());
   }
   return bytes;
+}
+
+void copy_raw(const std::filesystem::path& from, const std::filesystem::path& to) {
+  constexpr std::uint64_t kStepBytes = 256 << 10;
+  const RawFile file(from);
+  std::ofstream copy(to, std::ios::binary);
+  for (std::uint64_t at = 0; at < file.size(); at += kStepBytes)
+    copy << as_text(file.read(at, std::min(kStepBytes, file.size() - at)));
+  if (!copy.flush()) throw_errno("cannot copy " + from.string() + " to " + to.parent_path().string());
 }
 
 }  // namespace meshtime

@@ -39,4 +39,7 @@ class RawFile {
   mutable bool has_bad_sector_ = false;
 };
 
+/// With zeros for any bad sector. The copy is not synced.
+void copy_raw(const std::filesystem::path& from, const std::filesystem::path& to);
+
 }  // namespace meshtime

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <fstream>
-
 #include "common/base/error.h"
 #include "common/base/text.h"
 #include "host/store/newest_row.h"
@@ -63,18 +61,12 @@ std::vector<Row> StoreReader::read(const KeyRange& range, std::vector<Bytes>& da
 }
 
 void StoreReader::copy_files() {
-  constexpr std::size_t kStepBytes = 256 << 10;
   if (!copy_.empty()) return;
   std::string folder = fs::temp_directory_path() / "meshtime-store-XXXXXX";
   if (mkdtemp(folder.data()) == nullptr) throw_errno("cannot make " + folder);
   copy_ = folder / file_.filename();
   for (const fs::path& each : files_of_store(file_)) {
-    if (!fs::exists(each)) continue;
-    const RawFile from(each);
-    std::ofstream to(folder / each.filename(), std::ios::binary);
-    for (std::uint64_t at = 0; at < from.size(); at += kStepBytes)
-      to << as_text(from.read(at, std::min<std::uint64_t>(kStepBytes, from.size() - at)));
-    if (!to.flush()) throw_errno(fmt::format("cannot copy {} to {}", each.string(), folder));
+    if (fs::exists(each)) copy_raw(each, folder / each.filename());
   }
 }
 

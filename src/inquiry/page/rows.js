@@ -56,6 +56,8 @@ function toRow(cells, index) {
     number: index + 1,
     cell,
     device: cell('id').split('-')[0],
+    // After rosters are merged, two devices may have had one number.
+    name: cell('name') || `device ${cell('id').split('-')[0]}`,
     label: cell('label'),
     // With no range it is an estimate, which the row's caution gives.
     time: outer ? cell('time') : '',

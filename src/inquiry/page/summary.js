@@ -41,7 +41,7 @@ class SoundRows {
 
 /** @param {Row} row */
 function rowName(row) {
-  return `row ${count(row.number)} (${row.label ? `"${row.label}", ` : ''}${deviceName(row.device)})`;
+  return `row ${count(row.number)} (${row.label ? `"${row.label}", ` : ''}${row.name})`;
 }
 
 /** @param {SoundRows} sound */

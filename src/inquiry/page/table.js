@@ -82,7 +82,7 @@ function drawRow(row, axis) {
           'td', 'event', row.label ? element('bdi', '', row.label) : 'No label',
           element('small', '', row.cell('id')),
           element('small', isWeaklyWitnessed(row) ? 'weak' : '', witnessWords(row))),
-      element('td', 'device', deviceName(row.device), element('small', '', row.cell('place')), ...group),
+      element('td', 'device', row.name, element('small', '', row.cell('place')), ...group),
       element(
           'td', 'order', orderWords(row), element('small', '', gapWords(row)),
           element('small', '', trustWords(row))),
