@@ -39,4 +39,7 @@ INCOMPLETE exits 0, as a gateway's own archive always is that in a mine with two
 It ends one log. It cannot show that no later start followed, on a disk that was then lost or put back to an earlier state. So the time from there to the next known start is `past head`: listed by
 any span that reaches it, and otherwise only summed up. It becomes an open tail if the device is not heard of again while the mine goes on stamping.
 
+So is the time before its first known start. At first that was named only if others had been stamping for minutes, and the third seed of `tests/inquiry/test_heads.py` lost a whole start in that margin.
+The margin now only chooses between the two kinds of finding.
+
 An event that was captured before a collector came, and stamped after it left, is past the head too, though its time is not.

@@ -152,11 +152,13 @@ void Tails::report(const std::optional<Interval<MeshTime>>& stamping, const Repo
       report(tail_of(boot, start, stamping ? stamping->latest : MeshTime{}));
   }
   // A disk that was replaced looks like one that was new.
-  if (starts_.empty() || (is_dated && stamping && stamping->earliest + kDisorder < unseen.when.latest)) {
-    unseen.detail = has_disk_ ? "no start of it is known, but it may have run with another disk"
-                              : "its own disk is not here, so it may have made stamps that nobody copied";
-    report(std::move(unseen));
-  }
+  if (!is_dated && !starts_.empty()) return;
+  if (is_dated && (!stamping || unseen.when.latest <= stamping->earliest + kDisorder))
+    unseen.kind = FindingKind::past_head;
+  unseen.detail = unseen.kind == FindingKind::missing_disk
+                      ? "its own disk is not here, so it may have made stamps that nobody copied"
+                      : "no start of it is known, but it may have run with another disk";
+  report(std::move(unseen));
 }
 
 }  // namespace meshtime::inquiry

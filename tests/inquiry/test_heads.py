@@ -200,7 +200,7 @@ class Heads(FolderTest):
 
     def assert_both_verifiers_agree(self, archive: Kept, bundle: Path) -> None:
         sound = said("bundle", archive.path, "--out", bundle, "--jobs", 2)["sound"]
-        self.assertRegex(check_bundle(bundle)[1], "^VERIFIED$" if sound else "^VERIFIED, WITH FAULTS")
+        self.assertRegex(check_bundle(bundle)[1], "^VERIFIED$" if sound else "^VERIFIED, (WITH FAULTS|BUT INCOMPLETE)")
 
     def check(self, seed: int) -> None:
         history = History(self.folder / str(seed), self.disks, self.folder / f"at{AGES_S[0]}/roster", seed)
