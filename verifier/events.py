@@ -15,7 +15,7 @@ from .manifest import ALL_TIME, DOUBTS, Finding
 from .names import named
 from .notes import Note, apply_note, estimate, moment_of, open_note, spans_relied_on
 from .receipts import Place, Receipt, read_receipt
-from .record import check_entry, check_stamp, disowned, history_of, key_caution, require_unrefuted, survey_for
+from .record import check_entry, check_stamp, disowned, history_of, issuer_of, key_caution, require_unrefuted, survey_for
 from .survey import Survey
 from .trails import Moment
 from .wire import Bounds, Refused, Start, require
@@ -46,6 +46,7 @@ class Event(NamedTuple):
     rewound: bool
     estimate: Bounds | None
     """For a stamp with no time: when it was, if a counter that nobody watched was sound."""
+    issuer_name: str
 
     @property
     def landmarks(self) -> list[Moment]:
@@ -221,9 +222,10 @@ class Evidence:
             if guess:
                 cautions.append("its time is not proven: by its issuer's counter, which nobody watched then, it was "
                                 f"between {' and '.join(show_time(each, 'UTC', False) for each in guess)}")
+            issuer = issuer_of(entry, roster)
             likely = answer._replace(interval=guess or answer.interval)
             if self._version > 2:
-                cautions.append(roster.devices[place.device].place_caution(entry.roster_version, likely))
+                cautions.append(issuer.place_caution(entry.roster_version, likely))
             date = likely.date if self._version > 2 else stamp.answer.date
             selected = any(map(self._excerpt.in_span, (answer.rough, answer.true_interval, guess)))
             if self._is_timeless(stamp.answer) and (selected or not self._is_timeless(answer)):
@@ -234,9 +236,8 @@ class Evidence:
                 self.events.append(Event(
                     entry.issuer, place.seq, index, stamp, answer, moment, notes, doubt,
                     "; ".join(filter(None, cautions)),
-                    roster.devices[place.device].place(entry.roster_version, date and date.earliest,
-                                                       self._version == 1),
+                    issuer.place(entry.roster_version, date and date.earliest, self._version == 1),
                     len(neighbours.vouching), neighbours.vouched, neighbours.most_backdated(),
                     moment._replace(scales=span if neighbours.vouched else (None, None, None)),
                     manifest.stretch(entry.issuer, stamp.counter) if self._version > 2 else ANY_READING,
-                    manifest.is_rewound(entry.issuer, stamp.counter), guess))
+                    manifest.is_rewound(entry.issuer, stamp.counter), guess, issuer.name))

@@ -1,6 +1,7 @@
 """Takes a record through the steps of "Verifying a record" in docs/formats-records.md."""
 
 from collections.abc import Container, Iterable, Sequence
+from dataclasses import replace
 from hashlib import sha256
 from typing import NamedTuple
 
@@ -32,6 +33,13 @@ class Verified(NamedTuple):
 def history_of(entry: Entry, newest: Roster) -> Roster:
     """The roster, or the branch that it has merged, under which the entry was signed."""
     return entry.binding and newest.find(entry.roster_version, entry.binding[0]) or newest
+
+
+def issuer_of(entry: Entry, roster: Roster) -> Device:
+    """A merge may have given it another number. It has the places that the entry's own branch gave it."""
+    then = history_of(entry, roster).devices[entry.issuer.device]
+    first = next(key for key in roster.devices[entry.issuer.device].keys if key.public == then.keys[0].public)
+    return replace(roster.owner(entry.issuer.device, first), places=then.places)
 
 
 def survey_for(entry: Entry, roster: Roster) -> Survey:
@@ -144,7 +152,7 @@ def verify(record: bytes, roster: Roster, event: bytes | None = None, receipts: 
     require_unrefuted(neighbours)
     stolen = disowned(entry, key, roster, covered)
     require(event is None or sha256(event).digest() == stamp.digest, "the event is not the one that was stamped")
-    device = roster.owner(entry.issuer.device, key)
+    device = issuer_of(entry, roster)
     caution = "; ".join(filter(None, [stolen, key_caution(entry, key, roster), *cautions,
                                       device.place_caution(entry.roster_version, stamp.answer)]))
     return Verified(name, entry.issuer, entry.roster_version, stamp, caution or None, neighbours, device,

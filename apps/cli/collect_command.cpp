@@ -236,8 +236,7 @@ class Collection {
 
   void require_same_history(const fs::path& source) const {
     if (forked_.contains(source))
-      throw BadInput(
-          "its roster is of another history. What was signed under that needs an archive of its own");
+      throw BadInput("its roster is of another history. Run `meshtime roster merge`, and collect it again");
   }
 
   void attempt(std::size_t source, const std::function<void()>& step) {

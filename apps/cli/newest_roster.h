@@ -1,5 +1,4 @@
-// Shows that no device holds an update which a roster lacks. To sign after that roster would otherwise give
-// the mine two histories.
+// Looks for updates that a roster lacks. To sign after it would fork the mine, and the merge costs an era.
 #pragma once
 
 #include <filesystem>
@@ -9,13 +8,10 @@
 
 namespace meshtime::cli {
 
-/// On the gateway in `folder`, waits until every device in service but those `excepted` has reported anew,
-/// and throws unless all do so with no later version. Throws too on a running device that is no gateway, if
-/// the mine has one. With nobody to ask it can only warn.
-void require_newest(const Roster& roster, const std::filesystem::path& folder,
-                    std::span<const DeviceId> excepted, Nanos timeout);
+/// Throws if the device in `folder` holds a later version, running or not, or as below.
+void require_newest(const Roster& roster, const std::filesystem::path& folder);
 
-/// For an update that cannot wait for every device. Throws if the gateway in `folder` has already heard of a
+/// Throws if the gateway in `folder` has already heard of a
 /// later version from more devices than may lie, and warns if from fewer. Those that the update revokes do
 /// not count.
 void require_none_ahead(const Roster& roster, const std::filesystem::path& folder,

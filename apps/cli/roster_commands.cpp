@@ -22,6 +22,7 @@ void add_roster_commands(Commands& commands) {
   add_roster_key_commands(commands);
   add_roster_survey_command(commands);
   add_roster_seat_commands(commands);
+  add_roster_merge_command(commands);
   add_roster_show_command(commands);
 }
 

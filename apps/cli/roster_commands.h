@@ -18,6 +18,7 @@ void add_roster_device_commands(Commands& commands);
 void add_roster_key_commands(Commands& commands);
 void add_roster_survey_command(Commands& commands);
 void add_roster_seat_commands(Commands& commands);
+void add_roster_merge_command(Commands& commands);
 void add_roster_show_command(Commands& commands);
 
 Parameter mine_parameter();

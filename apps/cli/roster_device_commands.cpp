@@ -32,9 +32,7 @@ int run_keygen(const Arguments& arguments) {
 
 /// A daemon of an earlier release would not start again from an update that it cannot read, so it is asked
 /// before that is saved.
-void offer_to_an_earlier_release(const fs::path& folder, const Roster& roster) try {
-  constexpr Nanos kPatience = 5 * kSecond;
-  if (ipc::is_after_0_3(folder, kPatience)) return;
+void offer_first(const fs::path& folder, const Roster& roster) try {
   if (const auto daemon = RunningDevice::find(folder, roster)) daemon->offer(roster);
 } catch (const NotProven&) {
   throw;
@@ -51,7 +49,7 @@ int run_install(const Arguments& arguments) {
   const auto device = find_device(*roster, key);
   if (!device)
     throw BadInput(fmt::format("this device's key, {}, is not in that roster: enrol it first", to_hex(key)));
-  offer_to_an_earlier_release(folder, *roster);
+  offer_first(folder, *roster);
   update_folder(folder, *roster);
   const std::uint32_t saved = load_roster(folder / kRosterFile)->version();
   const auto daemon = RunningDevice::find(folder, *roster);

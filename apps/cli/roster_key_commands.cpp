@@ -120,7 +120,7 @@ int shut_out(const Arguments& arguments, Seating& seating, RosterPtr next, std::
 }
 
 int run_retire(const Arguments& arguments) {
-  Seating seating(arguments, arguments.has("--for-good"));
+  Seating seating(arguments, arguments.has("--for-good") ? Seating::Purpose::revoke : Seating::Purpose::other);
   Mine& mine = seating.mine;
   const std::vector<DeviceId> devices = named_devices(arguments, "DEVICE", mine.roster());
   const std::string names = describe_devices(mine.roster(), devices);
@@ -148,7 +148,7 @@ int run_retire(const Arguments& arguments) {
 }
 
 int run_revoke(const Arguments& arguments) {
-  Seating seating(arguments, true);
+  Seating seating(arguments, Seating::Purpose::revoke);
   const Roster& roster = seating.mine.roster();
   const std::vector<DeviceId> devices = named_devices_even_if_ended(arguments, roster);
   const Covering covering(arguments, roster, devices);

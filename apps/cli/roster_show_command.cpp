@@ -30,7 +30,6 @@ struct Step {
   std::vector<DeviceId> devices;  ///< Those changed; for a change of seats, the new voters.
   TrueTime effective;
   std::optional<TrueTime> signed_at;
-  std::optional<OtherDates> other_dates;
 };
 
 Step step_to(const Roster& roster, std::uint32_t version) {
@@ -44,8 +43,7 @@ Step step_to(const Roster& roster, std::uint32_t version) {
   Step step{kNames.at(std::min(static_cast<std::size_t>(update.change), kNames.size()) - 1),
             {},
             update.effective,
-            update.signed_at,
-            update.other_dates};
+            update.signed_at};
   const Change change = update.change;
   if (change == Change::enrol) {
     step.devices.resize(update.items.size() / roster_format::kEntryBytes);
@@ -115,14 +113,6 @@ void print_json(const Roster& roster, bool due) {
                     .set("effective_ns", Json::nanos(step.effective.ns))
                     .set("change", step.change)
                     .set("devices", to_json(step.devices));
-    if (const auto& other = step.other_dates) {
-      json.set("signer_clock_ns", Json::nanos(other->by_signer.ns));
-      if (other->signed_at != MeshTime::never()) {
-        json.set("mesh_era", other->era)
-            .set("mesh_effective_ns", Json::nanos(other->effective.ns))
-            .set("mesh_signed_ns", Json::nanos(other->signed_at.ns));
-      }
-    }
     history.push(step.signed_at ? json.set("signed_ns", Json::nanos(step.signed_at->ns)) : json);
   }
   print(Json::object()

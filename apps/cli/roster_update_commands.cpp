@@ -43,8 +43,7 @@ int run_spare(const Arguments& arguments) {
 
 int run_recover(const Arguments& arguments) {
   const RosterPtr roster = load_roster(std::filesystem::path(arguments.text("--mine")) / kRosterFile);
-  require_newest(*roster, arguments.device(), named_devices(arguments, "--except", *roster),
-                 arguments.seconds("--timeout-s"));
+  require_newest(*roster, arguments.device());
   const Mine mine = Mine::recover(arguments.text("--mine"), arguments.text("--spare"), calendar_now());
   return report_change(arguments, mine,
                        fmt::format("A new {} signs from now on, and the old one no longer counts. The mine "
@@ -72,15 +71,11 @@ void add_roster_update_commands(Commands& commands) {
                       "Make a spare key, which can replace the authority's if that is lost",
                       {mine_parameter(), {"--out", Parameter::required, "The new file to write it to"}},
                       run_spare});
-  commands.push_back(
-      {"roster recover",
-       "Replace a lost authority key, by means of the spare",
-       {{"--mine", Parameter::required, "A folder with a copy of a running device's roster"},
-        {"--spare", Parameter::required, "The spare key's file"},
-        {"--except", Parameter::any_number,
-         "A device that cannot report, and was given no later roster; repeat it for each"},
-        {"--timeout-s", Parameter::optional, "How long to wait for every device to report", "150"}},
-       run_recover});
+  commands.push_back({"roster recover",
+                      "Replace a lost authority key, by means of the spare",
+                      {{"--mine", Parameter::required, "A folder with a copy of a running device's roster"},
+                       {"--spare", Parameter::required, "The spare key's file"}},
+                      run_recover});
 }
 
 }  // namespace meshtime::cli

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "common/base/error.h"
+#include "host/monitor/ask_mine.h"
 #include "host/provision/folder.h"
 #include "output.h"
 
@@ -20,6 +21,13 @@ std::unique_ptr<RunningDevice> connect(const std::filesystem::path& folder) try 
   return std::make_unique<RunningDevice>(folder);
 } catch (const ipc::Unreachable&) {
   return nullptr;
+}
+
+[[noreturn]] void refuse(const Roster& held, const Roster& roster) {
+  throw NotProven(fmt::format(
+      "the device holds roster version {}, {} {}: first run `meshtime roster merge`", held.version(),
+      includes(held, roster) ? "and the authority's folder only" : "of another branch than this",
+      roster.version()));
 }
 
 }  // namespace
@@ -56,30 +64,27 @@ Reply RunningDevice::call(ipc::RequestBody request) {
   return std::get<Reply>(std::move(reply));
 }
 
+RosterPtr RunningDevice::roster() { return monitor::running_roster(daemon_, kPatience); }
+
+RosterPtr RunningDevice::rival() { return monitor::running_roster(daemon_, kPatience, true); }
+
 std::uint32_t RunningDevice::offer(const Roster& roster) {
-  // The first offer is empty, and only learns where the daemon is.
-  for (Writer updates;;) {
-    const std::uint32_t held = call<ipc::RosterTaken>(ipc::OfferRoster{updates.take()}).version;
-    if (held >= roster.version()) return held;
-    updates = {};
-    for (std::uint32_t version = held + 1; version <= roster.version() && updates.view().size() < kOfferBytes;
-         ++version) {
-      updates.raw(roster.section(version));
-    }
+  const RosterPtr held = this->roster();
+  if (includes(*held, roster)) return held->version();
+  if (!includes(roster, *held)) refuse(*held, roster);
+  Writer updates;
+  for (std::uint32_t version = last_shared_version(roster, *held) + 1; version <= roster.version();
+       ++version) {
+    // A device on a merged branch keeps each part, and says that it refuses all but the last.
+    if (updates.view().size() >= kOfferBytes)
+      daemon_.call(ipc::OfferRoster{std::exchange(updates, {}).take()}, kPatience);
+    updates.raw(roster.section(version));
   }
+  return call<ipc::RosterTaken>(ipc::OfferRoster{updates.take()}).version;
 }
 
 void RunningDevice::require_follower_of(const Roster& roster) {
-  const std::uint32_t held = call<ipc::RosterTaken>(ipc::OfferRoster{}).version;
-  if (held > roster.version()) {
-    throw NotProven(
-        fmt::format("the device holds roster version {}, and the authority's folder only {}: first copy "
-                    "the device's roster into that folder",
-                    held, roster.version()));
-  }
-  // It refuses an update that differs from its own of that version.
-  const ByteView last = held > roster_format::kFirstVersion ? roster.section(held) : ByteView();
-  call<ipc::RosterTaken>(ipc::OfferRoster{{last.begin(), last.end()}});
+  if (const RosterPtr held = this->roster(); !includes(roster, *held)) refuse(*held, roster);
 }
 
 CensusReport RunningDevice::census(const Mine& mine, TrueTime now) {

@@ -17,9 +17,12 @@ class RunningDevice {
   static bool is_closed_to_user(const std::filesystem::path& folder);
   explicit RunningDevice(const std::filesystem::path& folder) : folder_(folder), daemon_(folder) {}
 
+  [[nodiscard]] RosterPtr roster();
+  /// See `Membership::rival`.
+  [[nodiscard]] RosterPtr rival();
   /// Hands over the updates that it lacks, and returns the version that it then holds.
   std::uint32_t offer(const Roster& roster);
-  /// Throws unless its roster is `roster`, or an earlier version of it.
+  /// Throws unless its roster is included in `roster`.
   void require_follower_of(const Roster& roster);
   /// Answers from the voters that it can reach, and from those whom a fresh draw among all in reach would
   /// seat.

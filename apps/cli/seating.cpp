@@ -28,32 +28,34 @@ std::vector<DeviceId> presumed_alive(const Roster& roster) {
 
 }  // namespace
 
-Seating::Seating(const Arguments& arguments, bool revokes)
+Seating::Seating(const Arguments& arguments, Purpose purpose)
     : mine(arguments.text("--mine")),
       arguments_(arguments),
       device_(RunningDevice::find(arguments.device(), mine.roster())) {
   (void)mine.authority({});  // A draft has no seats to change.
-  if (!device_) return;
+  if (!device_ || purpose == Purpose::merge) return;
   device_->require_follower_of(mine.roster());
   require_none_ahead(
       mine.roster(), arguments.device(),
-      revokes ? named_devices_even_if_ended(arguments, mine.roster()) : std::vector<DeviceId>());
+      purpose == Purpose::revoke ? named_devices_even_if_ended(arguments, mine.roster()) : std::vector<DeviceId>());
 }
 
 std::vector<DeviceId> Seating::alive(const Roster& roster) {
   if (is_told()) return named_devices(arguments_, "--alive", mine.roster());
-  if (!counted_ || host_now() - *counted_ >= kCensusLasts) {
-    RunningDevice& asked = device();
-    tell("Asking the mine which devices are alive. On a slow radio this takes a minute or two.");
-    census_ = asked.census(mine, calendar_now());
-    counted_ = host_now();
-  }
+  if (!counted_ || host_now() - *counted_ >= kCensusLasts) take_census();
   std::vector<DeviceId> devices;
   for (const Bytes& answer : census_.answers) {
     if (const auto device = census_answerer(answer, census_.number, roster)) devices.push_back(*device);
   }
   return devices;
 }
+
+void Seating::take_census() {
+    RunningDevice& asked = device();
+    tell("Asking the mine which devices are alive. On a slow radio this takes a minute or two.");
+    census_ = asked.census(mine, calendar_now());
+    counted_ = host_now();
+  }
 
 TrueTime Seating::checked_now() {
   const TrueTime stated =
@@ -66,13 +68,14 @@ TrueTime Seating::checked_now() {
                              too_early ? "before the roster was sealed" : "by the mine's anchor"));
 }
 
-RosterPtr Seating::with_new_era(const Roster& roster) {
+RosterPtr Seating::with_new_era(const Roster& roster, const Roster* branch) {
   const TrueTime checked = era_date(roster);
   const HostTime then = host_now();
   const std::vector<DeviceId> voters = draw_voters(roster, alive(roster));
   if (voters.empty())
     throw NotProven("no fixed device in good standing is alive with a disk that works, so nobody could vote");
-  return mine.authority(checked + (host_now() - then)).new_era(roster, voters);
+  const RosterAuthority signer = mine.authority(checked + (host_now() - then));
+return branch != nullptr ? signer.merge(roster, *branch, voters) : signer.new_era(roster, voters);
 }
 
 void Seating::tell(const std::string& progress) const {

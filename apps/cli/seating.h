@@ -9,19 +9,23 @@ namespace meshtime::cli {
 /// The authority's folder, with the running device if there is one.
 class Seating {
  public:
-  explicit Seating(const Arguments& arguments, bool revokes = false);
+  enum class Purpose : std::uint8_t { other, revoke, merge };
+
+  /// Throws if an update would fork the roster, unless it is a merge.
+  explicit Seating(const Arguments& arguments, Purpose purpose = Purpose::other);
 
   [[nodiscard]] bool is_told() const { return arguments_.has("--alive"); }
   [[nodiscard]] bool can_count() const { return device_ || is_told(); }
   /// The devices that could vote with a key that is live in `roster`: by the operator's word, or by a fresh
   /// census.
   std::vector<DeviceId> alive(const Roster& roster);
+  void take_census();
   /// Now, by this computer's clock or --date, within the device's bounds. Throws if that is plainly wrong.
   TrueTime checked_now();
   /// Gives the roster to the running device. False if there is none.
   bool install() { return device_ && device_->offer(mine.roster()) >= mine.roster().version(); }
-  /// Does not save the result.
-  RosterPtr with_new_era(const Roster& roster);
+  /// It begins with the merge of a `branch`, if one is given. Does not save the result.
+  RosterPtr with_new_era(const Roster& roster, const Roster* branch = nullptr);
   void tell(const std::string& progress) const;
   /// Throws BadInput if none runs.
   RunningDevice& device();

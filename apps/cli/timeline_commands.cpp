@@ -87,7 +87,7 @@ int run_find(const Arguments& arguments) {
     stamps.push(with_witnessing(to_json(event.timing.answer), event.timing.witnessing)
                     .set("id", to_string(event.id))
                     .set("device", event.id.log.device)
-                    .set("name", roster.entry(event.id.log.device).value_or(RosterEntry{}).name)
+                    .set("name", roster.entry(event.issuer).value_or(RosterEntry{}).name)
                     .set("place", event.place)
                     .set("label", event.label)
                     .set("caution", event.caution.empty() ? Json() : Json(event.caution))

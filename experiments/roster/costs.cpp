@@ -55,6 +55,24 @@ std::vector<RosterEntry> newcomers(DeviceId count) {
   return entries;
 }
 
+/// Drives of 50 devices, 30 m apart on a national grid, each of which hears four on either side.
+RosterPtr with_sites_and_links(const TestMine& mine) {
+  const DeviceId size = mine.roster->size();
+  Sites sites;
+  std::map<DeviceId, std::set<DeviceId>> links;
+  Random random(1);
+  for (DeviceId device = 0; device < size; ++device) {
+    sites[device] = {
+        {fmt::format("level-{}/drive-{}", device / 500, device / 50)},
+        Coordinates{500'000'000 + device * 30'000, 7'000'000'000 + random.below(9'000), -850'000}};
+    for (DeviceId other = device - std::min(device, 4U); other < std::min(device + 5, size); ++other) {
+      if (other != device && random.below(10) > 0) links[device].insert(other);
+    }
+  }
+  const RosterAuthority authority(mine.authority, {});
+  return authority.survey(*authority.set_sites(*mine.roster, sites), links);
+}
+
 void opening(const std::filesystem::path& file) {
   save_roster(file, *TestMine(kDevices).roster);
   measure("20,000 founders, mapped", [&] { return load_roster(file); });
@@ -63,6 +81,11 @@ void opening(const std::filesystem::path& file) {
   save_roster(file, *RosterAuthority(small.authority, {}).enrol(*small.roster, newcomers(kDevices - 8)));
   measure("20,000 by updates, last signature checked", [&] { return load_roster(file); });
   measure("20,000 by updates, every signature checked", [&] { return check_every_signature(file); });
+  const RosterPtr full = with_sites_and_links(TestMine(kDevices));
+  save_roster(file, *full);
+  measure("20,000 founders, then zones, positions and links", [&] { return load_roster(file); });
+  fmt::print("  which are {} updates of {} KiB in all\n", full->version() - 1,
+             (file_size(file) - full->section(1).size()) / 1024);
   remove(file);
 }
 

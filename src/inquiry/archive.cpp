@@ -214,9 +214,7 @@ void Archive::create(const fs::path& path, const Roster& roster) {
 }
 
 bool Archive::is_of_another_history(const Roster& other) const {
-  const std::uint32_t shared = std::min(other.version(), roster_->version());
-  return other.authority() == roster_->authority() &&
-         other.at_version(shared)->head() != roster_->at_version(shared)->head();
+  return other.authority() == roster_->authority() && have_parted(other, *roster_);
 }
 
 void Archive::use_roster(const RosterPtr& other) {

@@ -15,6 +15,7 @@ struct Event {
   std::string label;
   std::string caution;  ///< From its judgement, as is `timing.in_doubt`.
   std::string place;    ///< See `Whereabouts`.
+  DeviceId issuer = id.log.device;  ///< See `issuer_now`.
 };
 
 struct EventQuery {

@@ -11,11 +11,21 @@
 namespace meshtime::inquiry {
 namespace {
 
+/// The device of that number, and any that had it on a branch that was merged.
+std::vector<DeviceId> holders_of(DeviceId number, const Roster& roster) {
+  std::vector<DeviceId> holders{number};
+  for (const KeyTerm& term : roster.keys(number)) {
+    if (term.heir) holders.push_back(*term.heir);
+  }
+  return holders;
+}
+
 /// A device that was replaced may have passed its name on, and one's name may be another's number.
 std::vector<DeviceId> named(std::string_view name, const Roster& roster) {
   std::vector<DeviceId> devices;
+  const auto is_so_named = [&](DeviceId device) { return name == roster.entry(device).value_or(RosterEntry{}).name; };
   for (DeviceId device = 0; device < roster.size() && !name.empty(); ++device) {
-    if (name == std::to_string(device) || name == roster.entry(device).value_or(RosterEntry{}).name)
+    if (name == std::to_string(device) || std::ranges::any_of(holders_of(device, roster), is_so_named))
       devices.push_back(device);
   }
   return devices;
@@ -37,18 +47,36 @@ std::vector<DeviceId> parse_devices(std::string_view text, const Roster& roster)
   return devices;
 }
 
+DeviceId issuer_now(const Entry& entry, const Roster& newest) {
+  const DeviceId number = entry.log.device;
+  for (const KeyTerm& term : newest.keys(number)) {
+    const RosterPtr then = term.heir ? named_roster(entry, newest) : nullptr;
+    if (then && then->entry(number).value_or(RosterEntry{}).key == term.key) return term.heir.value_or(number);
+  }
+  return number;
+}
+
 Whereabouts::Whereabouts(const Roster& newest, DeviceId device) : newest_(newest) {
   using namespace roster_format;
+  const std::vector<DeviceId> holders = holders_of(device, newest);
   for (std::uint32_t version = kFirstVersion + 1; version <= newest.version(); ++version) {
     Reader section(newest.section(version));
     const Update update = read_update(section).or_throw<BadInput>();
     for (Reader in(update.items); update.change == Change::place && !in.rest().empty();) {
       const ByteView item = in.raw(kPlaceItemBytes);
-      if (Reader(item).word<DeviceId>() == device)
+      if (const auto placed = Reader(item).word<DeviceId>(); std::ranges::count(holders, placed) > 0)
         placings_.push_back(
-            {version, update.effective, update.effective < update.signed_at, read_place(item)});
+            {placed, version, update.effective, update.effective < update.signed_at, read_place(item)});
     }
   }
+}
+
+std::vector<Whereabouts::Placing> Whereabouts::placings_after(const Entry& entry) const {
+  std::vector<Placing> later;
+  std::ranges::copy_if(placings_, std::back_inserter(later), [&](const Placing& each) {
+    return each.version > entry.terms.roster_version && each.device == issuer_now(entry, newest_);
+  });
+  return later;
 }
 
 std::string Whereabouts::of(const Entry& entry, const Answer& answer) const {
@@ -58,23 +86,20 @@ std::string Whereabouts::of(const Entry& entry, const Answer& answer) const {
   std::optional<TrueTime> made =
       answer.true_interval ? std::optional(answer.true_interval->earliest) : std::nullopt;
   if (!made && answer.interval) made = TrueTime{answer.interval->earliest.ns};
-  const auto next = std::ranges::upper_bound(placings_, entry.terms.roster_version, {}, &Placing::version);
-  if (bound.empty() && next != placings_.end() && !next->moved) place = next->place;
-  for (auto later = next; later != placings_.end(); ++later) {
-    if (later->since <= made) place = later->place;
+  const std::vector<Placing> later = placings_after(entry);
+  if (bound.empty() && !later.empty() && !later.front().moved) place = later.front().place;
+  for (const Placing& each : later) {
+    if (each.since <= made) place = each.place;
   }
   if (place == bound) return bound;
   return fmt::format("{} (entered later{})", place, bound.empty() ? "" : ", in place of " + bound);
 }
 
 std::string Whereabouts::caution(const Entry& entry, const Answer& answer) const {
-  const auto moved_since = [&](const Placing& each) {
-    return each.moved && each.version > entry.terms.roster_version;
-  };
   // One with no time at all may be from after any move.
   const MeshTime latest = answer.interval ? answer.interval->latest : kAllTime.latest;
   const std::string unmoved = of(entry, {});
-  if (answer.true_interval || (std::ranges::none_of(placings_, moved_since) && of(entry, answer) == unmoved &&
+  if (answer.true_interval || (std::ranges::none_of(placings_after(entry), &Placing::moved) && of(entry, answer) == unmoved &&
                                of(entry, {.interval = {{latest, latest}}}) == unmoved))
     return {};
   return "its device was moved, and with no true time it may have been at either place";

@@ -11,7 +11,10 @@ namespace meshtime::inquiry {
 /// From numbers and names with commas between them. Throws BadInput for one that the roster lacks.
 std::vector<DeviceId> parse_devices(std::string_view text, const Roster& roster);
 
-/// Where one device has been. The roster must outlive it.
+/// The number that the entry's issuer has now. A merge of two branches may have given it another.
+DeviceId issuer_now(const Entry& entry, const Roster& newest);
+
+/// Where the issuers of one number's logs have been. The roster must outlive it.
 class Whereabouts {
  public:
   Whereabouts(const Roster& newest, DeviceId device);
@@ -24,11 +27,15 @@ class Whereabouts {
 
  private:
   struct Placing {
+    DeviceId device = 0;
     std::uint32_t version = 0;
     TrueTime since;
     bool moved = false;  ///< It says when the device came there, so before then it was elsewhere.
     std::string place;
   };
+
+  /// Its issuer's, from versions above the entry's.
+  [[nodiscard]] std::vector<Placing> placings_after(const Entry& entry) const;
 
   const Roster& newest_;
   std::vector<Placing> placings_;

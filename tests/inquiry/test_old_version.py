@@ -219,6 +219,8 @@ class SecondRelease(FolderTest):
         mine, spare = self.folder / "mine", self.folder / "spare"
         said, says = json.loads((self.folder / "roster.json").read_text()), ask("roster", "show", "--mine", mine)
         self.assertLessEqual(said.pop("rules").items(), says["rules"].items())
+        for then, now in zip(said.pop("devices"), says["devices"], strict=True):
+            self.assertEqual({key: now[key] for key in then}, then)
         self.assertEqual({key: says[key] for key in said}, said)
         text("roster", "spare", "--mine", mine, "--out", spare)
         (mine / "authority.key").unlink()

@@ -433,6 +433,10 @@ bool Device::has_live_key() const { return impl_->membership.has_live_key(); }
 
 std::optional<std::uint32_t> Device::roster_fork() const { return impl_->membership.fork(); }
 
+RosterPtr Device::rival_roster() const { return impl_->membership.rival(); }
+
+DeviceId Device::number() const { return impl_->restarts.identity().device; }
+
 BootId Device::boot() const { return impl_->restarts.identity().boot; }
 
 Counter Device::next_timer() const {

@@ -105,6 +105,10 @@ class Device {
   [[nodiscard]] bool has_live_key() const;
   /// The version from which a neighbour's roster is proven to have another history.
   [[nodiscard]] std::optional<std::uint32_t> roster_fork() const;
+  /// See `Membership::rival`.
+  [[nodiscard]] RosterPtr rival_roster() const;
+  /// The restart for a merge can change it.
+  [[nodiscard]] DeviceId number() const;
 
   // These matter only on a gateway.
 

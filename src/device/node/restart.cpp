@@ -18,10 +18,16 @@ std::optional<Credentials> Restarts::take(const Credentials& credentials) {
     return roster->era().id() != identity_.roster->era().id();
   };
   RosterPtr last = credentials.roster;
-  if (!is_later(last)) return credentials;
+  if (!is_later(last)) {
+    identity_.roster = last;
+    return credentials;
+  }
   next_ = credentials;
+  // The versions before a merge are another branch's, in which the same numbers mean other seatings.
+  if (last_shared_version(*last, *identity_.roster) < identity_.roster->version()) return std::nullopt;
   while (is_later(last)) last = last->at_version(last->version() - 1);
   if (!is_live(*last, identity_.device, credentials.key.public_key)) return std::nullopt;
+  identity_.roster = last;
   return Credentials{last, credentials.key};
 }
 
@@ -29,6 +35,7 @@ void Restarts::restart(DeviceOutput& output) {
   if (!next_) return;
   identity_.roster = std::move(next_->roster);
   identity_.key = next_->key;
+  identity_.device = next_->renumbered.value_or(identity_.device);
   next_.reset();
   Writer seed;
   seed.word(identity_.boot);

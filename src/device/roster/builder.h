@@ -55,8 +55,7 @@ class RosterAuthority {
   [[nodiscard]] RosterPtr rotate(const Roster& roster, std::span<const NewKey> keys) const;
   /// Ends a rotation: the older key no longer counts.
   [[nodiscard]] RosterPtr retire(const Roster& roster, std::span<const DeviceId> devices) const;
-  [[nodiscard]] RosterPtr revoke(const Roster& roster, std::span<const DeviceId> devices,
-                                 const std::optional<OtherDates>& other_dates = {}) const;
+  [[nodiscard]] RosterPtr revoke(const Roster& roster, std::span<const DeviceId> devices) const;
   /// Adds to what is trusted of devices' logs, revoked or not.
   [[nodiscard]] RosterPtr cover(const Roster& roster, std::span<const LogCover> covers) const;
   /// The planned end of devices. Their keys end, and are not revoked.
@@ -69,7 +68,7 @@ class RosterAuthority {
   /// Takes each entry's role, and whether it is parked.
   [[nodiscard]] RosterPtr set_roles(const Roster& roster, const std::map<DeviceId, RosterEntry>& roles) const;
   /// Keeps the branch `other` whole, and begins an era. `roster` must have its devices and revocations
-  /// already: see device/roster/unite.h.
+  /// already: see host/provision/unite.h.
   [[nodiscard]] RosterPtr merge(const Roster& roster, const Roster& other,
                                 std::span<const DeviceId> voters) const;
   /// The caller must first have seen that a quorum has voted in the roster's present seating.
@@ -88,12 +87,10 @@ class RosterAuthority {
   [[nodiscard]] RosterPtr name_successor(const Roster& roster, const PublicKey& successor) const;
 
  private:
-  [[nodiscard]] RosterPtr sign(const Roster& roster, roster_format::Change change, ByteView items,
-                               const std::optional<OtherDates>& other_dates = {}) const;
+  [[nodiscard]] RosterPtr sign(const Roster& roster, roster_format::Change change, ByteView items) const;
   /// One update for each block of items.
   [[nodiscard]] RosterPtr sign_each(const Roster& roster, roster_format::Change change,
-                                    const std::vector<Bytes>& blocks,
-                                    const std::optional<OtherDates>& other_dates = {}) const;
+                                    const std::vector<Bytes>& blocks) const;
 
   KeyPair key_;
   TrueTime now_;

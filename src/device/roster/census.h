@@ -14,6 +14,7 @@ namespace meshtime {
 struct Credentials {
   RosterPtr roster;
   KeyPair key;
+  std::optional<DeviceId> renumbered;  ///< The device's number, if a merge has given it another.
 };
 
 /// What a device has heard of the latest census.

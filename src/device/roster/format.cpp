@@ -22,8 +22,9 @@ constexpr std::uint8_t kRatedFormat = 3;
 constexpr std::uint8_t kSparedFormat = 4;
 /// From this format on, an update says when it was signed.
 constexpr std::uint8_t kDatedFormat = 3;
-/// An update with `OtherDates`. Earlier programs would read format 4 as format 3.
+/// Version 0.4's revocations had dates by other clocks too, on which nothing now turns.
 constexpr std::uint8_t kScaledFormat = 5;
+constexpr std::size_t kOtherDatesBytes = 28;
 /// Laid out as format 3. It marks the changes from `withdraw` on, so that earlier programs say what they
 /// lack.
 constexpr std::uint8_t kFleetFormat = 6;
@@ -203,17 +204,11 @@ std::string read_place(ByteView item) { return read_text(item.subspan(sizeof(Dev
 void write_update(Writer& out, const Update& update) {
   out.raw(kUpdateMagic);
   const std::uint8_t dated = update.change >= Change::withdraw ? kFleetFormat : kDatedFormat;
-  out.byte(update.other_dates ? kScaledFormat : update.signed_at ? dated : kPlainFormat);
+  out.byte(update.signed_at ? dated : kPlainFormat);
   out.word(update.version);
   out.raw(update.previous);
   write_signed(out, update.effective.ns);
   if (update.signed_at) write_signed(out, update.signed_at->ns);
-  if (const auto& other = update.other_dates) {
-    write_signed(out, other->by_signer.ns);
-    out.word(other->era);
-    write_signed(out, other->effective.ns);
-    write_signed(out, other->signed_at.ns);
-  }
   out.byte(static_cast<std::uint8_t>(update.change));
   out.word(static_cast<std::uint16_t>(update.items.size()));
   out.raw(update.items);
@@ -228,7 +223,7 @@ Checked<Update> read_update(Reader& in) {
   update.effective = {read_signed(in)};
   if (format >= kDatedFormat) update.signed_at = {read_signed(in)};
   if (format == kScaledFormat)
-    update.other_dates = {{read_signed(in)}, in.word<std::uint32_t>(), {read_signed(in)}, {read_signed(in)}};
+    in.raw(kOtherDatesBytes);
   update.change = static_cast<Change>(in.byte());
   update.items = in.raw(in.word<std::uint16_t>());
   if (in.rest().size() < sizeof(Signature)) return Problem("a roster update is cut short");

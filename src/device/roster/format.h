@@ -70,7 +70,6 @@ struct Update {
   Change change = Change::enrol;
   ByteView items;
   std::optional<TrueTime> signed_at;      ///< Absent before format 3.
-  std::optional<OtherDates> other_dates;  ///< Only in format 5.
 };
 
 /// 0 where items have no fixed size.

@@ -163,6 +163,7 @@ Problem RosterHistory::change_settings(const roster_format::Update& update) {
     next.spare = in.array<sizeof(PublicKey)>();
   } else if (update.change == Change::successor) {
     next.signer = in.array<sizeof(PublicKey)>();
+    next.signer_since = update.version;
   } else if (update.change == Change::calendar) {
     while (!in.rest().empty()) {
       roster_format::read_calendar(in, next.rules);
@@ -208,7 +209,7 @@ Problem RosterHistory::change_keys(const roster_format::Update& update) {
     if (held.front().revoked) return Problem("device ", device, " has been revoked");
     if (held.front().ended && update.change != Change::revoke)
       return Problem("device ", device, " has been retired");
-    KeyEvent event{update.version, update.change, update.effective, update.signed_at};
+    KeyEvent event{update.version, update.change, update.effective};
     if (update.change == Change::rotate) {
       if (rotating) return Problem("device ", device, " still has two live keys: retire the older");
       if (held.size() >= kMaxKeysPerDevice) {
@@ -339,15 +340,10 @@ std::vector<KeyTerm> RosterHistory::own_keys(DeviceId device, std::uint32_t vers
       held.insert(held.begin(), {.key = event.key, .began = event.effective});
     } else if (event.change == Change::retire) {
       held[1].ended = event.effective;
-      held[1].end_signed = event.signed_at;
     } else if (event.change != Change::merge) {
       for (KeyTerm& term : held) {
-        term = {term.key,
-                std::min(term.ended.value_or(event.effective), event.effective),
-                event.change == Change::revoke,
-                term.began,
-                term.ended ? term.end_signed : event.signed_at,
-                update_of(event.version).other_dates};
+        term.ended = std::min(term.ended.value_or(event.effective), event.effective);
+        term.revoked = event.change == Change::revoke;
       }
     }
   }

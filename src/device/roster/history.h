@@ -77,7 +77,6 @@ class RosterHistory {
     std::uint32_t version = 0;
     roster_format::Change change = roster_format::Change::rotate;
     TrueTime effective;
-    std::optional<TrueTime> signed_at;
     PublicKey key{};
     DeviceId heir = 0;  ///< For a merge.
   };

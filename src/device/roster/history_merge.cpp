@@ -89,7 +89,7 @@ Problem RosterHistory::inherit_keys(const RosterHistory& branch, DeviceId shared
         return Problem("the merge leaves out the other branch's device ", device, ", or its revocation");
       if (std::ranges::count(keys(device, update.version), term.key, &KeyTerm::key) > 0) continue;
       events_[device].push_back({update.version, Change::merge, term.ended.value_or(update.effective),
-                                 update.signed_at, term.key, *heir});
+                                 term.key, *heir});
     }
   }
   return {};

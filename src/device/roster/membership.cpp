@@ -27,14 +27,15 @@ Membership::Membership(DeviceId device, Credentials start, std::uint64_t seed, C
       spreader_(start.roster, seed, clock_.now()),
       census_(device, mix(seed)),
       in_use_(std::move(start)),
-      saved_(in_use_.roster->version()) {
+      saved_(in_use_.roster),
+      read_(saved_->version()) {
   load();
 }
 
 void Membership::on_message(ByteView body, Counter now) {
   const std::uint32_t before = roster()->version();
   if (const auto behind = spreader_.on_message(body, clock_.read(now))) on_neighbour_behind(*behind);
-  census_.on_message(body, *roster(), clock_.now());
+  if (census_.on_message(body, *roster(), clock_.now())) spreader_.share_rivals(clock_.now());
   if (roster()->version() != before) settle();
 }
 
@@ -70,35 +71,33 @@ void Membership::on_timer(Counter now) {
 }
 
 Problem Membership::offer(ByteView updates, Counter now) {
-  clock_.read(now);
-  if (Problem problem = take(updates)) return problem;
+  if (Problem problem = spreader_.take(updates, clock_.read(now))) return problem;
   settle();
+  for (const Histories::Held& rival : spreader_.histories().rivals()) {
+    const ByteView last = rival.roster->section(rival.roster->version());
+    if (updates.size() >= last.size() && std::ranges::equal(updates.last(last.size()), last))
+      return Problem("this device holds another branch of the roster: see `meshtime roster merge`");
+  }
   return {};
 }
 
-Problem Membership::take(ByteView updates) {
-  for (Reader in(updates); !in.rest().empty(); updates = in.rest()) {
-    const auto [update, unreadable] = roster_format::read_update(in);
-    if (unreadable) return unreadable;
-    const std::uint32_t version = update.version;
-    if (version > roster()->version()) break;
-    in.raw(sizeof(Signature));
-    const ByteView held = roster()->section(version);
-    if (!std::equal(held.begin(), held.end(), updates.data(), in.rest().data())) {
-      return Problem("this device holds a different roster version ", version);
-    }
-  }
-  if (updates.empty()) return {};
-  const auto [longer, problem] = roster()->extended(updates);
-  if (problem) return problem;
-  spreader_.adopt(longer, clock_.now());
-  return {};
+std::optional<std::uint32_t> Membership::fork() const {
+  const std::span rivals = spreader_.histories().rivals();
+  if (rivals.empty()) return std::nullopt;
+  return last_shared_version(*roster(), *rivals.front().roster) + 1;
+}
+
+RosterPtr Membership::rival() const {
+  const std::span rivals = spreader_.histories().rivals();
+  const auto whole = std::ranges::find_if(rivals, &Histories::Held::whole);
+  return whole == rivals.end() ? nullptr : whole->roster;
 }
 
 Checked<CensusReport> Membership::census(ByteView call, Counter now) {
   const Uptime at = clock_.read(now);
   if (!call.empty() && !census_.on_message(call, *roster(), at))
     return Problem("the call is not a new one from this mine's authority");
+  if (!call.empty()) spreader_.share_rivals(at);
   return census_.report(*roster(), at);
 }
 
@@ -116,28 +115,37 @@ Counter Membership::next_timer() const {
 
 void Membership::load() {
   disk_busy_ = true;
-  output_.disk.push_back({.token = kLoadToken, .reads = {{row_key(saved_ + 1), row_key(~0U), kRowsAtOnce}}});
+  output_.disk.push_back({.token = kLoadToken, .reads = {{row_key(read_ + 1), row_key(~0U), kRowsAtOnce}}});
 }
 
 bool Membership::restore(const std::vector<Row>& rows) {
   Writer updates;
-  std::uint32_t last = saved_;
+  std::uint32_t last = read_;
+  std::size_t taken = 0;
   for (const Row& row : rows) {
-    if (row.key != row_key(last + 1)) break;
+    const auto version = Reader(ByteView(row.key).subspan(1)).word<std::uint32_t>();
+    if (version > std::max(last, roster()->version()) + 1) break;
     updates.raw(row.value);
-    ++last;
+    last = version;
+    ++taken;
   }
-  if (take(updates.view())) return false;  // Neighbours will send sound copies, which overwrite these.
-  const bool more = last - saved_ == kRowsAtOnce;
-  saved_ = last;
-  return more;
+  if (spreader_.take(updates.view(), clock_.now())) {
+    // They may be of a merge, which began before the end of the roster that it was started with. Otherwise
+    // neighbours will send sound copies, which overwrite these.
+    return std::exchange(read_, roster_format::kFirstVersion) > roster_format::kFirstVersion &&
+           !std::exchange(rereading_, true);
+  }
+  saved_ = roster();
+  read_ = last;
+  return taken == kRowsAtOnce;
 }
 
 void Membership::save() {
-  if (saved_ >= roster()->version()) return;
-  saving_ = std::min(roster()->version(), saved_ + kRowsAtOnce);
+  if (saved_->head() == roster()->head()) return;
+  const std::uint32_t shared = last_shared_version(*saved_, *roster());
+  saving_ = roster()->at_version(std::min(roster()->version(), shared + kRowsAtOnce));
   DiskRequest request{.token = kSaveToken};
-  for (std::uint32_t version = saved_ + 1; version <= saving_; ++version) {
+  for (std::uint32_t version = shared + 1; version <= saving_->version(); ++version) {
     const ByteView update = roster()->section(version);
     request.puts.push_back({row_key(version), {update.begin(), update.end()}});
   }
@@ -147,6 +155,11 @@ void Membership::save() {
 
 void Membership::choose_key() {
   const Uptime now = clock_.now();
+  for (const KeyTerm& term : roster()->keys(device_)) {
+    if (term.key != in_use_.key.public_key || term.heir.value_or(device_) == device_) continue;
+    in_use_.renumbered = device_ = term.heir.value_or(device_);
+    census_ = Census(device_, mix(device_));
+  }
   const bool old_live = is_live(*roster(), device_, in_use_.key.public_key);
   const bool next_live = next_key_ && is_live(*roster(), device_, next_key_->public_key);
   if (!next_live) switch_at_.clear();

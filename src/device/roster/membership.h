@@ -34,7 +34,8 @@ class Membership {
   /// For results whose token has the bit `kDiskToken`.
   void on_disk(const DiskResult& result, Counter now);
   void on_timer(Counter now);
-  /// Takes signed updates laid end to end, skipping those that it holds. A refusal changes nothing.
+  /// Takes signed updates laid end to end, skipping those that it holds. A refusal leaves its roster as it
+  /// is. Those of another branch are refused until they end in a merge of its own.
   Problem offer(ByteView updates, Counter now);
   /// Starts a census, unless `call` is empty, and reports on the latest. The call must be new, and the
   /// authority's.
@@ -45,8 +46,10 @@ class Membership {
   /// A device that cannot save a pledge cannot vote, and so answers no census.
   void set_able_to_vote(bool able) { able_to_vote_ = able; }
 
-  /// See `Spreader::fork`.
-  [[nodiscard]] std::optional<std::uint32_t> fork() const { return spreader_.fork(clock_.now()); }
+  /// The first version of which it has lately been shown another signed update than it holds.
+  [[nodiscard]] std::optional<std::uint32_t> fork() const;
+  /// Another branch that some device goes by, or null. After a census, it is known across the mine.
+  [[nodiscard]] RosterPtr rival() const;
   [[nodiscard]] Counter next_timer() const;
   MembershipOutput& output() { return output_; }
   /// The newest version heard of.
@@ -60,7 +63,6 @@ class Membership {
   void load();
   /// True if the disk may hold more.
   bool restore(const std::vector<Row>& rows);
-  Problem take(ByteView updates);
   void on_neighbour_behind(std::uint32_t version);
   void save();
   void choose_key();
@@ -75,8 +77,10 @@ class Membership {
   Deadline switch_at_;
   std::uint32_t awaited_ = 0;    ///< A version that has the next key,
   std::uint32_t caught_up_ = 0;  ///< and the highest before it that a neighbour has announced.
-  std::uint32_t saved_;          ///< Versions up to this are on the disk, or came with the start.
-  std::uint32_t saving_ = 0;     ///< What `saved_` becomes if the write in hand succeeds.
+  RosterPtr saved_;              ///< It is on the disk, or came with the start.
+  RosterPtr saving_;             ///< What `saved_` becomes if the write in hand succeeds.
+  std::uint32_t read_;           ///< Rows up to this version have been loaded.
+  bool rereading_ = false;
   bool loaded_ = false;
   bool disk_busy_ = false;
   bool able_to_vote_ = true;

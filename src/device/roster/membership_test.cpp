@@ -164,17 +164,6 @@ TEST(Membership, AStrayHistoryHoldsUpNoUpdateAmongItsNeighbours) {
   EXPECT_EQ(mesh.holding(next->version()), 4U);
 }
 
-TEST(Membership, DISABLED_TwoHistoriesBecomeOne) {
-  TestMesh mesh(4, 2, 0);
-  mesh.cut_before = 2;
-  mesh.offer(0, *grown(mesh, 1));
-  mesh.offer(3, *authority_of(mesh).place(*mesh.mine.roster, {{{1, "face"}}}));
-  mesh.run(kMinute);
-  mesh.cut_before = 0;
-  mesh.run(60 * kMinute);
-  EXPECT_EQ(mesh.at(0).roster()->head(), mesh.at(3).roster()->head()) << "the histories stay apart";
-}
-
 TEST(Membership, ALongRunOfUpdatesSpreadsSoonAndTheNewKeyWaitsForIt) {
   TestMesh mesh(3, 2, 0.05);
   const RosterPtr last = authority_of(mesh).rotate(*grown(mesh, 2000), {{{0, test_key(100).public_key}}});

@@ -57,16 +57,6 @@ struct LogCover {
   friend bool operator==(const LogCover&, const LogCover&) = default;
 };
 
-/// A revocation's dates by the clocks that may be any distance from true time. A time is held only against a
-/// date on its own scale.
-struct OtherDates {
-  TrueTime by_signer;     ///< What the signing computer's clock read, as that dates its seals too.
-  std::uint32_t era = 0;  ///< That of the mesh times.
-  /// The latest that mesh time can have been when it took effect, and at its signing. `never()` if unknown.
-  MeshTime effective = MeshTime::never();
-  MeshTime signed_at = MeshTime::never();
-};
-
 /// One of the keys that a device has held.
 struct KeyTerm {
   PublicKey key{};
@@ -75,10 +65,6 @@ struct KeyTerm {
   bool revoked = false;  ///< The device was revoked, as opposed to the key being retired after a rotation.
   /// The date of the update that brought the key in. Absent for a founding key.
   std::optional<TrueTime> began;
-  /// When the update that ended it was signed, if that says. A revocation may reach back before then.
-  std::optional<TrueTime> end_signed;
-  /// Of the device's revocation, if that was signed beside a running device.
-  std::optional<OtherDates> other_dates;
   /// Set if the key had this number only on a branch that was merged: the number that its device has now.
   std::optional<DeviceId> heir;
 };

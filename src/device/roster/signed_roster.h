@@ -18,6 +18,8 @@ Bytes roster_bytes(const Roster& roster, std::uint64_t offset = 0, std::size_t m
 inline bool includes(const Roster& roster, const Roster& other) {
   return roster.find(other.version(), other.head()) != nullptr;
 }
+/// True if each has an update that the other lacks.
+inline bool have_parted(const Roster& a, const Roster& b) { return !includes(a, b) && !includes(b, a); }
 /// The last version before their files differ, or 0 if they were founded apart.
 std::uint32_t last_shared_version(const Roster& a, const Roster& b);
 

@@ -6,14 +6,14 @@
 #include "common/base/message.h"
 #include "common/base/random.h"
 #include "device/roster/allowance.h"
-#include "device/roster/roster.h"
+#include "device/roster/histories.h"
 
 namespace meshtime {
 
 /// Devices announce their version, ever more rarely while all agree. One that hears a lower version sends the
 /// update that follows it. Updates prove themselves, so messages are not signed, and anybody may forge an
-/// announcement: what that can cost is capped by an `Allowance`. Where two histories meet, devices trade
-/// updates backwards until each holds the first signed one that differs from its own.
+/// announcement: what that can cost is capped by an `Allowance`. Where two branches meet, devices search
+/// for the version at which they part, and pass on what follows it in the same way.
 class Spreader {
  public:
   static constexpr Nanos kShortestInterval = 500 * kMillisecond;
@@ -22,14 +22,17 @@ class Spreader {
   /// one more of both, so a long run of true updates is not held to that rate.
   static constexpr int kBurst = 1024;
   static constexpr Nanos kSteadyGap = 5 * kSecond;
+  static constexpr Nanos kRivalsShared = 3'600 * kSecond;
 
   Spreader(RosterPtr roster, std::uint64_t seed, Uptime now);
 
   /// The body of a `MessageKind::roster` message, untrusted. It may advance `roster()`. Returns the
   /// version of a neighbour that says that it is behind.
   std::optional<std::uint32_t> on_message(ByteView body, Uptime now);
-  /// Takes a newer version that arrived some other way.
-  void adopt(RosterPtr roster, Uptime now);
+  /// Takes signed updates, laid end to end, that may have arrived some other way.
+  Problem take(ByteView updates, Uptime now);
+  /// Passes rival branches on for a while, so that they reach the authority. They otherwise go one hop.
+  void share_rivals(Uptime now);
   /// A neighbour said something that a newer roster might explain. Asks at once, and ever more rarely if the
   /// doubt goes on.
   void on_doubt(Uptime now);
@@ -37,13 +40,28 @@ class Spreader {
   void on_timer(Uptime now, std::vector<Message>& out);
 
   [[nodiscard]] Uptime next_timer() const;
-  [[nodiscard]] const RosterPtr& roster() const { return roster_; }
-  /// The version of which a neighbour has lately shown another signed update than this device holds.
-  [[nodiscard]] std::optional<std::uint32_t> fork(Uptime now) const;
+  [[nodiscard]] const RosterPtr& roster() const { return histories_.own(); }
+  [[nodiscard]] const Histories& histories() const { return histories_; }
 
  private:
-  void on_announcement(std::uint32_t version, std::uint32_t head, Uptime now);
-  void want(std::uint32_t version, Uptime now);
+  /// A version, and its `head_tag`.
+  struct Tip {
+    std::uint32_t version = 0;
+    std::uint32_t tag = 0;
+
+    friend bool operator==(const Tip&, const Tip&) = default;
+  };
+
+  std::optional<std::uint32_t> on_announcement(Reader& in, Uptime now);
+  /// True if one of the tips is an earlier version of `roster`.
+  bool serve(const Roster& roster, std::span<const Tip> tips, Uptime now);
+  /// Asks which of some versions, in the `span` after `shared`, neighbours hold.
+  void search(const Roster& roster, std::uint32_t shared, std::uint32_t span, Uptime now);
+  void on_search(bool is_answer, Reader& in, Uptime now);
+  void say_soon(Bytes message, Uptime now);
+  [[nodiscard]] std::span<const Histories::Held> offered(Uptime now) const;
+  /// Null if there is no such update.
+  void want(const RosterPtr& through, Uptime now);
   void on_update(ByteView bytes, Uptime now);
   void start_interval(Nanos length, Uptime now);
   void ask_soon(Uptime now);
@@ -51,7 +69,7 @@ class Spreader {
   void send_update(Uptime now, std::vector<Message>& out);
   Uptime soon(Uptime now);
 
-  RosterPtr roster_;
+  Histories histories_;
   Random random_;
   Nanos interval_ = 0;
   Uptime interval_ends_;
@@ -59,14 +77,15 @@ class Spreader {
   int agreeing_ = 0;  ///< Announcements of the same version heard in this interval.
   int owed_ = 0;      ///< Announcements to make even if others have made the same.
   std::uint32_t highest_heard_ = 0;
-  std::vector<std::uint32_t> wanted_;  ///< Updates that neighbours lack.
+  std::vector<Tip> wanted_;  ///< Updates that neighbours lack.
+  Bytes search_;             ///< A question or an answer, to send next.
+  Uptime search_at_ = Uptime::never();
   Uptime send_at_ = Uptime::never();
   Uptime quiet_until_;  ///< Keeps updates to a small share of the air.
   Uptime doubt_ignored_until_;
   Nanos doubt_gap_ = kShortestInterval;
   std::uint32_t sent_through_ = 0;  ///< Each version is passed on once at no charge.
-  std::uint32_t fork_ = 0;
-  Uptime fork_known_until_;
+  Uptime sharing_until_;
   Allowance announcements_{kSteadyGap, kBurst};
   Allowance updates_{kSteadyGap, kBurst};
 };

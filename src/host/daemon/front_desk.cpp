@@ -98,8 +98,9 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::AskMine& /*request*/) {
 }
 
 void FrontDesk::handle(const ReplyTo& to, const ipc::AskRoster& request) {
-  clients_.reply(to,
-                 ipc::RosterBytes{roster_bytes(*device_.roster(), request.offset, ipc::RosterBytes::kMost)});
+  const RosterPtr roster = request.rival ? device_.rival_roster() : device_.roster();
+  clients_.reply(to, ipc::RosterBytes{roster ? roster_bytes(*roster, request.offset, ipc::RosterBytes::kMost)
+                                             : Bytes()});
 }
 
 ipc::Report FrontDesk::report() {
@@ -121,8 +122,7 @@ ipc::Report FrontDesk::report() {
         "this device has been revoked, or its key retired, so its neighbours ignore it");
   if (const auto fork = device_.roster_fork()) {
     report.warnings.push_back(fmt::format(
-        "a neighbour holds another history of the roster, from version {} on, so the stamps of either side "
-        "verify only with that side's roster. See \"Two histories\" in the guide to the roster",
+        "some devices hold another branch of the roster, from version {} on: run `meshtime roster merge`",
         *fork));
   }
   if (report.keeper.lone_feed) {

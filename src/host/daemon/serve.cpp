@@ -215,7 +215,10 @@ class Daemon final : public Port {
         result.rows.empty() || result.rows[0].empty() ? std::nullopt : decode_owner(result.rows[0][0].value);
     if (!owner) return;
     const bool same_mine = owner->authority.value_or(roster().authority()) == roster().authority();
-    if (same_mine && owner->device == status_.device) return;
+    const auto was_its_number = [&](const KeyTerm& term) { return term.heir == status_.device; };
+    if (same_mine && (owner->device == status_.device ||
+                      std::ranges::any_of(roster().keys(owner->device), was_its_number)))
+      return;
     throw BadInput(
         fmt::format("the store in {} is that of device {}{}: collect its records, then move "
                     "store.db, store.db-journal and newest-row away",
@@ -251,6 +254,7 @@ class Daemon final : public Port {
     DeviceOutput& output = device_.output();
     if (const auto boot = std::exchange(output.restarted, std::nullopt)) {
       spdlog::warn("era {} begins: restarted as boot {}", device_.roster()->era().number, to_hex(*boot));
+      status_.device = device_.number();
       platform_.on_restart(*boot);
       outlook_changed_ = true;
     }

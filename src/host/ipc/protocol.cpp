@@ -137,7 +137,10 @@ struct Fields<Mine> {
 };
 template <>
 struct Fields<AskRoster> {
-  static void list(auto& io, auto& v) { io(v.offset); }
+  static void list(auto& io, auto& v) {
+    io(v.offset);
+    io.since(3, v.rival);
+  }
 };
 template <>
 struct Fields<RosterBytes> {

@@ -98,6 +98,7 @@ struct AskMine {};
 /// Answered by `RosterBytes`.
 struct AskRoster {
   std::uint64_t offset = 0;
+  bool rival = false;  ///< Asks for another branch that it knows of. There are no bytes if it knows none.
 };
 
 struct Stamped {

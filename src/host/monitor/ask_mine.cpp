@@ -25,10 +25,10 @@ RosterPtr saved_roster(const std::filesystem::path& folder) {
 
 }  // namespace
 
-RosterPtr running_roster(ipc::Connection& daemon, Nanos patience) {
+RosterPtr running_roster(ipc::Connection& daemon, Nanos patience, bool rival) {
   for (Bytes file;;) {
-    const Bytes more = ask<ipc::RosterBytes>(daemon, ipc::AskRoster{file.size()}, patience).bytes;
-    if (more.empty()) return open_roster(std::move(file));
+    const Bytes more = ask<ipc::RosterBytes>(daemon, ipc::AskRoster{file.size(), rival}, patience).bytes;
+    if (more.empty()) return rival && file.empty() ? nullptr : open_roster(std::move(file));
     file.insert(file.end(), more.begin(), more.end());
   }
 }

@@ -32,10 +32,7 @@ constexpr std::array<std::string_view, kProblemNames.size()> kCounted{"silent",
 
 /// By then each device has named as many of its neighbours as a gateway keeps.
 constexpr Nanos kNeighboursNamed = 5 * kHealthPeriod;
-constexpr std::string_view kForkRemedy =
-    "revoke and erase nothing, and keep a copy of each side's `roster`, which alone verifies its stamps; "
-    "then "
-    "see \"Two histories\" in the guide to the roster";
+constexpr std::string_view kForkRemedy = "run `meshtime roster merge` on any running device";
 
 bool by_name(const std::string& a, const std::string& b) { return strverscmp(a.c_str(), b.c_str()) < 0; }
 
@@ -136,15 +133,21 @@ class Judge {
     return around > 1;
   }
 
+  /// Whether this gateway's roster includes the one that the device goes by.
+  [[nodiscard]] bool is_known(const Health& health) const {
+    return era_of(health, roster_) || std::ranges::any_of(roster_.branches(), [&](const RosterPtr& branch) {
+             return era_of(health, *branch).has_value();
+           });
+  }
+
   void judge_roster() {
     const auto hearing = reporting([](const Health& health) { return health.hears_fork; });
     if (!hearing.empty())
       find_for_mine("forked_roster", hearing,
-                    "the roster has two histories, which have met here in the last 20 minutes",
+                    "the roster has two histories, and these devices have been shown both",
                     std::string(kForkRemedy));
-    mine_.roster_in_doubt =
-        std::ssize(reporting([&](const Health& health) { return !era_of(health, roster_); })) >
-        roster_.rules().tolerated_faults;
+    mine_.roster_in_doubt = std::ssize(reporting([&](const Health& health) { return !is_known(health); })) >
+                            roster_.rules().tolerated_faults;
   }
 
   /// The devices whose fresh report meets the test.
@@ -342,7 +345,7 @@ class Judge {
           true, Problem::cloned, "two units run under the same key, as when a disk has been copied",
           "switch the copy off and collect its records; then empty its folder, and enrol it with a new key");
     }
-    check(health != nullptr && health->roster_version <= roster_.version() && !era_of(*health, roster_),
+    check(health != nullptr && health->roster_version <= roster_.version() && !is_known(*health),
           Problem::forked_roster,
           "it holds another history of the roster, so its stamps neither verify with this one nor reach this "
           "archive",
@@ -382,7 +385,7 @@ class Judge {
           "collect`");
     check(health->too_thin, Problem::too_thin, "too few neighbours to keep a tight bound beside one liar",
           "add or move devices, until it hears three on each side");
-    check(health->roster_version < roster_.version() && era_of(*health, roster_), Problem::old_roster,
+    check(health->roster_version < roster_.version() && is_known(*health), Problem::old_roster,
           fmt::format("it has version {} of the roster, not {}", health->roster_version, roster_.version()),
           "wait five minutes; then run `sudo meshtime roster install` there");
     // The cable carries no roster, so such a device may be in an era that this gateway knows nothing of.

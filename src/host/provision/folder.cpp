@@ -22,12 +22,6 @@ std::optional<KeyPair> read_next_key(const fs::path& folder) {
   return read_key(folder / kNextKeyFile);
 }
 
-/// True if the two are versions of one history.
-bool related(const Roster& a, const Roster& b) {
-  const std::uint32_t common = std::min(a.version(), b.version());
-  return a.at_version(common)->head() == b.at_version(common)->head();
-}
-
 /// Whether a roster's file, however damaged, still names an authority that is far from this one's.
 bool names_another_authority(const fs::path& file, const Roster& roster) {
   constexpr std::size_t kMagicBytes = 4;
@@ -45,10 +39,10 @@ bool names_another_authority(const fs::path& file, const Roster& roster) {
 }
 
 [[noreturn]] void refuse_as_foreign(const fs::path& file) {
-  throw BadInput(fmt::format(
-      "{} belongs to another mine, or to another history of this one. To move a device to another "
-      "mine, collect its records and empty its whole folder",
-      file.string()));
+  throw BadInput(
+      fmt::format("{} belongs to another mine. To move a device to another "
+                  "mine, collect its records and empty its whole folder",
+                  file.string()));
 }
 
 /// A damaged one is moved aside, not lost, as it may be the only copy of a later version.
@@ -143,7 +137,10 @@ void update_folder(const fs::path& folder, const Roster& roster) {
   const KeyPair key = read_key(folder / kKeyFile);
   const fs::path file = folder / kRosterFile;
   const RosterPtr held = sound_roster_or_none(file, roster);
-  if (held && !related(*held, roster)) refuse_as_foreign(file);
+  if (held && last_shared_version(*held, roster) == 0) refuse_as_foreign(file);
+  if (held && have_parted(*held, roster))
+    throw BadInput(
+        fmt::format("{} is another branch of that roster: see `meshtime roster merge`", file.string()));
   if (!held || held->version() < roster.version()) {
     save_roster(file, roster);
     try {

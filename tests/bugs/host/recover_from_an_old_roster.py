@@ -12,7 +12,8 @@ def case(folder: Path) -> None:
     mine.install(2, 3)
     mine.cut([0, 1], [2, 3])
     mine.start()
-    until(lambda: any(each["roster_version"] == 2 for each in status(mine.devices[0], "mine")["devices"]), "the cable")
+    until(lambda: [each["roster_version"] for each in status(mine.devices[0], "mine")["devices"]].count(2) == 2,
+          "the cable")
     spare = shutil.move(mine.authority / "spare.key", folder)
     shutil.rmtree(mine.authority)
     mine.authority.mkdir()
@@ -31,7 +32,7 @@ def case(folder: Path) -> None:
     require(refused.returncode == 2 and "sudo" in refused.stderr, f"it takes a closed folder for no device: {refused}")
     mine.devices[0].chmod(0o750)
     shutil.copy(mine.devices[3] / "roster", mine.roster)
-    text(*recover, "--except", "post-3", "--except", "post-2")
+    text(*recover)
 
     backup = shutil.copytree(mine.authority, folder / "backup")
     text("roster", "place", "--mine", mine.authority, "post-1", "ramp")

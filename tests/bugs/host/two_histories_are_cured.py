@@ -1,6 +1,6 @@
-"""The roster forks in a mine with a gateway on each side, and the steps of docs/roster.md are followed.
+"""Two copies of the authority each enrol a device and begin an era across a cut. One `roster merge` heals the mine.
 
-Nothing then waits or stops a blast, and every stamp of both sides verifies in an archive.
+No daemon is touched. Nothing then waits or stops a blast, and every stamp of both sides verifies in both archives.
 """
 
 import json
@@ -8,64 +8,79 @@ import shutil
 from pathlib import Path
 from typing import Any
 
-from rig import BUILD, Mine, archived, eventually, require, run, status, text, until, within
+from rig import BUILD, SOURCE, Mine, archived, ask, eventually, require, run, status, text, until, within
 
-KEPT, OTHERS = (0, 1, 2, 3), (4, 5, 6)
+OURS, THEIRS = (0, 1, 2, 3, 8), (4, 5, 6, 7, 9)
+
+
+def fork(mine: Mine) -> Path:
+    """The last device of each side is enrolled there, so both get the same number. Gives the other authority."""
+    copy = shutil.copytree(mine.authority, mine.folder / "copy")
+    mine.cut(OURS, THEIRS)
+    for authority, (first, *_, new) in ((mine.authority, OURS), (copy, THEIRS)):
+        shutil.rmtree(mine.devices[new])
+        key = ask("roster", "keygen", "--device", mine.devices[new])["key"]
+        text("roster", "enrol", "--mine", authority, key, "--name", f"new-{new}", "--place", f"bay {new}")
+        text("--device", mine.devices[first], "roster", "new-era", "--mine", authority)
+        text("roster", "install", authority / "roster", "--device", mine.devices[new])
+        mine.start(new)
+    return Path(copy)
+
+
+def check_records(mine: Mine, ids: dict[str, str]) -> None:
+    record = mine.folder / "record"
+    for label, stamp in ids.items():
+        number = int(label.split()[1])
+        text("export", mine.archives[0], stamp, "--out", record)
+        first = run(BUILD / "bin/meshtime", "--json", "verify", record, "--roster", mine.roster)
+        second = run("env", f"PYTHONPATH={SOURCE}", "/usr/bin/python3", "-Bm", "verifier", record, "--roster",
+                     mine.roster, "--json")
+        in_archive = run(BUILD / "bin/meshtime", "--json", "verify", stamp, "--archive", mine.archives[7])
+        issuer = (f"new-{number}", f"bay {number}") if number > 7 else (f"post-{number}", "")
+        for done in (first, second, in_archive):
+            require(done.returncode == 0, f"{label}: {done}")
+            said = json.loads(done.stdout)
+            require((said["device_name"], said["place"]) == issuer, f"{label} is given to another device: {done}")
+        for file in mine.folder.glob("record*"):
+            file.unlink()
 
 
 def case(folder: Path) -> None:
-    mine, other = Mine(folder, 7, reach=6, gateways=[0, 6]), folder / "other"
-    other_roster = shutil.copytree(mine.authority, folder / "lost") / "roster"
+    mine = Mine(folder, 10, reach=9, gateways=[0, 7], voters=range(8))
+    text("roster", "park", "--mine", mine.authority, "post-8", "post-9")
+    mine.install(*range(8))
+    mine.start(*range(8))
     mine.settle()
-    ids = {f"before {each}": mine.stamp(each, f"before {each}")[0].id for each in mine.running}
+    ids: dict[str, str] = {}
 
-    mine.cut(KEPT, OTHERS)
-    text("roster", "place", "--mine", other_roster.parent, "post-5", "face")
-    text("roster", "revoke", "--mine", other_roster.parent, "collector")
-    text("roster", "install", other_roster, "--device", mine.devices[5])
-    text("roster", "place", "--mine", mine.authority, "post-1", "portal")
-    mine.install(0)
-    until(lambda: [status(each)["roster_version"] for each in mine.devices] == [2] * 4 + [3] * 3, "two histories")
-    mine.heal()
-    mine.settle()
-    ids |= {f"apart {each}": mine.stamp(each, f"apart {each}")[0].id for each in mine.running}
+    def stamp_in_era(era: int) -> None:
+        eventually(240, lambda: all(mine.client(each).now().era == era for each in mine.running) and mine.synchronized(),
+                   f"the mine has no time in era {era}")
+        ids.update({f"{era} {each}": mine.stamp(each, f"{era} {each}")[0].id for each in mine.running})
 
     def view(*names: str) -> dict[str, Any]:
         said = run(BUILD / "bin/meshtime", "--json", "--device", mine.devices[0], "mine", "--within-us", 1_000_000,
                    *names)
         return dict(json.loads(said.stdout))
 
-    eventually(120, lambda: "forked_roster" in str(view()), "the gateway does not name the fork")
-    for number in OTHERS:
-        device, aside = mine.devices[number], folder / f"aside{number}"
-        mine.stop(number)
-        run(BUILD / "bin/meshtime", "collect", other, device, "--roster", other_roster)
-        aside.mkdir()
-        for file in (device / "roster", device / "newest-row", *device.glob("store.db*")):
-            shutil.move(file, aside)
-        if number in mine.archives:
-            run(BUILD / "bin/meshtime", "collect", other, shutil.move(mine.archives[number], aside))
-        mine.install(number)
-        mine.start(number)
-        eventually(120, lambda: mine.synchronized(number), f"device {number} has no time on its new side")
-    text("roster", "revoke", "--mine", mine.authority, "collector")
-    mine.install(0)
-    until(lambda: all(status(each)["roster_version"] == 3 for each in mine.devices), "one history")
-    ids |= {f"after {each}": mine.stamp(each, f"after {each}")[0].id for each in mine.running}
+    stamp_in_era(0)
+    copy = fork(mine)
+    text("roster", "revoke", "--mine", copy, "collector")
+    text("roster", "install", copy / "roster", "--device", mine.devices[5])
+    shutil.rmtree(copy)
+    stamp_in_era(1)
+    mine.heal()
+    until(lambda: "forked_roster" in str(view()) or "newer_roster" in str(view()), "the gateway to hear of the fork")
 
-    theirs = {f"apart {each}" for each in OTHERS}
+    done = run(BUILD / "bin/meshtime", "--device", mine.devices[0], "roster", "merge", "--mine", mine.authority)
+    require(done.returncode == 0 and "revokes device 10" in done.stdout, f"the histories stay apart: {done}")
+    stamp_in_era(2)
+    require([status(mine.devices[new])["device"] for new in (8, 9)] == [11, 12], "two devices share a number")
     for archive in mine.archives.values():
-        eventually(240, lambda: set(ids) - theirs <= set(archived(archive)), f"{archive} lacks stamps of its side")
-    for label, stamp in ids.items():
-        done = run(BUILD / "bin/meshtime", "--json", "verify", stamp, "--archive",
-                   other if label in theirs else mine.archives[0])
-        require(done.returncode == 0 and not json.loads(done.stdout)["in_doubt"], f"{label}: {done}")
-
-    def troubles() -> list[str]:
-        said = view()
-        # That is remembered for longer than a test may take.
-        found = [each["what"] for each in said["findings"] if "in the last 20 minutes" not in each["what"]]
-        return found + [f"{each['name']} has a backlog" for each in said["devices"] if each["backlog"] != 0]
-
-    require(within(240, lambda: not troubles()), f"the mine is not healed: {troubles()}")
-    require(view(*(f"post-{each}" for each in mine.running))["go"], "a blast still gets no GO")
+        require(within(240, lambda: set(ids) <= set(archived(archive))),
+                f"{archive} lacks {set(ids) - set(archived(archive))}")
+    check_records(mine, ids)
+    mine.stop(9)
+    mine.start(9)
+    require(within(240, lambda: view()["healthy"]), f"the mine is not healed: {view()['findings']}")
+    require(view("--place", "anywhere")["go"], "a blast still gets no GO")

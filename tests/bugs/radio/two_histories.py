@@ -1,4 +1,4 @@
-"""The authority is recovered from a roster that lacks an update. The fork is named, and its cure loses no stamp."""
+"""The authority is recovered from a roster that lacks an update. The fork is named, and a merge loses no stamp."""
 
 import json
 import shutil
@@ -24,7 +24,7 @@ def case(folder: Path) -> None:
     def said(number: int, *words: object) -> str:
         return run(BUILD / "bin/meshtime", "--device", mine.devices[number], *words).stdout
 
-    eventually(60, lambda: all("another history" in said(number, "status") for number in (0, 5)),
+    eventually(60, lambda: all("another branch" in said(number, "status") for number in (0, 5)),
                "no device names the fork")
     eventually(90, lambda: "forked_roster" in said(0, "mine", "--json"), "the gateway does not name the fork")
     require(not json.loads(said(0, "mine", "post-1", "post-5", "--within-us", 100_000, "--json"))["go"],
@@ -32,16 +32,12 @@ def case(folder: Path) -> None:
 
     for number in OTHERS:
         mine.stamp(number, f"before {number}")
-    for number in OTHERS:
-        mine.stop(number)
-        aside = shutil.copytree(mine.devices[number], folder / f"aside{number}",
-                                ignore=shutil.ignore_patterns("socket", "clock"))
-        run(BUILD / "bin/meshtime", "collect", folder / "other-history", aside)
-        mine.wipe(number)
-        (mine.devices[number] / "roster").unlink()
-        mine.install(number)
-        mine.start(number)
-        mine.settle()
-    require({"before 4", "before 5"} <= set(archived(folder / "other-history")), "stamps of the other history are lost")
+    merge = (BUILD / "bin/meshtime", "--device", mine.devices[0], "roster", "merge", "--mine", mine.authority)
+    refused = run(*merge)
+    require(refused.returncode == 1 and "place 'face'" in refused.stderr, f"a lost key's word is taken: {refused}")
+    done = run(*merge, "--trust-other-key")
+    require(done.returncode == 0, f"the histories stay apart: {done}")
+    eventually(120, lambda: mine.client(5).now().era == 1 and mine.synchronized(), "the other side does not follow")
     mine.stamp(5, "after")
-    eventually(120, lambda: "after" in archived(mine.archives[0]), "a device that has changed sides is not archived")
+    eventually(120, lambda: {"before 4", "before 5", "after"} <= set(archived(mine.archives[0])),
+               "stamps of the other side are not archived")

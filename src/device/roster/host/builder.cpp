@@ -178,9 +178,8 @@ RosterPtr RosterAuthority::retire(const Roster& roster, std::span<const DeviceId
   return sign(roster, Change::retire, device_list(devices));
 }
 
-RosterPtr RosterAuthority::revoke(const Roster& roster, std::span<const DeviceId> devices,
-                                  const std::optional<OtherDates>& other_dates) const {
-  return sign(roster, Change::revoke, device_list(devices), other_dates);
+RosterPtr RosterAuthority::revoke(const Roster& roster, std::span<const DeviceId> devices) const {
+  return sign(roster, Change::revoke, device_list(devices));
 }
 
 RosterPtr RosterAuthority::reseat(const Roster& roster, std::span<const DeviceId> voters) const {
@@ -268,8 +267,7 @@ RosterPtr RosterAuthority::name_successor(const Roster& roster, const PublicKey&
   return sign(roster, Change::successor, successor);
 }
 
-RosterPtr RosterAuthority::sign(const Roster& roster, Change change, ByteView items,
-                                const std::optional<OtherDates>& other_dates) const {
+RosterPtr RosterAuthority::sign(const Roster& roster, Change change, ByteView items) const {
   const std::size_t each = roster_format::item_bytes(change);
   const std::size_t most = roster_format::kMaxPayloadBytes / each * each;
   std::vector<Bytes> blocks;
@@ -277,16 +275,15 @@ RosterPtr RosterAuthority::sign(const Roster& roster, Change change, ByteView it
     const ByteView block = in.raw(std::min(in.rest().size(), most));
     blocks.emplace_back(block.begin(), block.end());
   }
-  return sign_each(roster, change, blocks, other_dates);
+  return sign_each(roster, change, blocks);
 }
 
-RosterPtr RosterAuthority::sign_each(const Roster& roster, Change change, const std::vector<Bytes>& blocks,
-                                     const std::optional<OtherDates>& other_dates) const {
+RosterPtr RosterAuthority::sign_each(const Roster& roster, Change change, const std::vector<Bytes>& blocks) const {
   const bool by_spare = change == Change::successor;
   if (key_.public_key != (by_spare ? roster.spare() : roster.signer()))
     throw BadInput(by_spare ? "that key is not this roster's spare"
                             : "that key is not this roster's authority");
-  roster_format::Update update{roster.version(), roster.head(), effective_, change, {}, now_, other_dates};
+  roster_format::Update update{roster.version(), roster.head(), effective_, change, {}, now_};
   Writer all;
   for (const Bytes& block : blocks) {
     ++update.version;

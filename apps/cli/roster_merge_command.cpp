@@ -1,0 +1,87 @@
+// `meshtime roster merge`.
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "common/base/error.h"
+#include "host/provision/folder.h"
+#include "host/provision/unite.h"
+#include "output.h"
+#include "seating.h"
+
+namespace meshtime::cli {
+namespace {
+
+/// A census has every device that meets another branch pass it on.
+RosterPtr fetch_other_branch(Seating& seating, Nanos timeout) {
+  RunningDevice& device = seating.device();
+  if (RosterPtr held = device.roster(); !includes(seating.mine.roster(), *held)) return held;
+  seating.install();
+  seating.take_census();
+  seating.tell("Waiting for the other branch to arrive by radio.");
+  for (const HostTime deadline = host_now() + timeout;;
+       std::this_thread::sleep_for(std::chrono::seconds(1))) {
+    if (RosterPtr rival = device.rival()) return rival;
+    if (host_now() < deadline) continue;
+    throw NotProven(
+        "no other branch has come, so nothing is signed. If there is one, mend the radio link to it, give a "
+        "longer --timeout-s, or name a copy of its roster");
+  }
+}
+
+std::string as_list(const std::vector<std::string>& lines) {
+  return lines.empty() ? " changes nothing more." : fmt::format(":\n  {}", fmt::join(lines, "\n  "));
+}
+
+int run_merge(const Arguments& arguments) {
+  Seating seating(arguments, Seating::Purpose::merge);
+  Mine& mine = seating.mine;
+  const RosterPtr ours = mine.roster().at_version(mine.roster().version());
+  const RosterPtr other = arguments.has("OTHER")
+                              ? load_roster(arguments.text("OTHER"))
+                              : fetch_other_branch(seating, arguments.seconds("--timeout-s"));
+  if (includes(*ours, *other))
+    return report_change(arguments, mine, "The roster has all of that one already.", {}, seating.install());
+  if (includes(*other, *ours)) {
+    if (other->signer() != ours->signer())
+      throw BadInput("that roster has all of this one, and has replaced this folder's key");
+    mine.commit(other);
+    return report_change(arguments, mine, "That roster has all of this one, so it takes its place.", {},
+                         seating.install());
+  }
+
+  const TrueTime now = seating.checked_now();
+  const auto [united, taken, disputed] =
+      unite([&](std::optional<TrueTime> effective) { return mine.authority(now, effective); }, ours, other);
+  // A trial, so that a refusal comes before the wait for a census.
+  (void)mine.authority(now).merge(*united, *other, draw_voters(*united, all_devices(*united)));
+  if (other->signer() != ours->signer() && !arguments.has("--trust-other-key")) {
+    throw NotProven(fmt::format(
+        "nothing is signed, as the other branch is signed by a key that this one has replaced. If it is "
+        "yours, and no thief's, add --trust-other-key. It{}",
+        as_list(taken)));
+  }
+  mine.commit(seating.with_new_era(*united, other.get()));
+  for (const std::string& line : disputed) warn(line);
+  const std::string what =
+      fmt::format("Merged a branch that parted after version {}. It{}\n{}",
+                  last_shared_version(*ours, *other), as_list(taken), describe_era(mine.roster()));
+  return report_change(arguments, mine, what, mine.roster().voters(), seating.install());
+}
+
+}  // namespace
+
+void add_roster_merge_command(Commands& commands) {
+  commands.push_back(
+      {"roster merge",
+       "Heal a roster that two copies of the authority have both changed",
+       {mine_parameter(),
+        {"OTHER", Parameter::optional, "The other branch's roster file (default: fetch it from the mine)"},
+        {"--trust-other-key", Parameter::flag, "Take what a key that has been replaced signed"},
+        {"--timeout-s", Parameter::optional, "How long to wait for the other branch", "600"},
+        date_parameter(),
+        alive_parameter()},
+       run_merge});
+}
+
+}  // namespace meshtime::cli

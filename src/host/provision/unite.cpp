@@ -1,0 +1,256 @@
+#include "host/provision/unite.h"
+
+#include <fmt/core.h>
+
+#include <deque>
+
+#include "common/base/error.h"
+#include "host/provision/details.h"
+#include "host/provision/zones.h"
+
+namespace meshtime {
+namespace {
+
+/// Oldest first. A device is known across branches by the first.
+std::vector<KeyTerm> own_keys(const Roster& roster, DeviceId device) {
+  std::vector<KeyTerm> held = roster.keys(device);
+  std::erase_if(held, [](const KeyTerm& term) { return term.heir.has_value(); });
+  std::ranges::reverse(held);
+  return held;
+}
+
+std::vector<PublicKey> live_keys(const Roster& roster, DeviceId device) {
+  std::vector<PublicKey> live;
+  for (const KeyTerm& term : own_keys(roster, device)) {
+    if (!term.ended) live.push_back(term.key);
+  }
+  return live;
+}
+
+std::map<PublicKey, DeviceId> by_first_key(const Roster& roster) {
+  std::map<PublicKey, DeviceId> numbers;
+  for (const DeviceId device : all_devices(roster)) numbers[own_keys(roster, device).front().key] = device;
+  return numbers;
+}
+
+/// The latest version that both include. After an earlier merge, that is later than where their files part.
+RosterPtr common_base(const Roster& a, const Roster& b) {
+  for (std::uint32_t version = std::min(a.version(), b.version()); version > 0; --version) {
+    if (RosterPtr base = a.find(version, b.at_version(version)->head())) return base;
+    if (RosterPtr base = b.find(version, a.at_version(version)->head())) return base;
+  }
+  throw BadInput("that roster is another mine's: the two were founded apart");
+}
+
+class Union {
+ public:
+  Union(const Signer& signer, const RosterPtr& ours, const Roster& theirs)
+      : signer_(signer),
+        now_(signer({})),
+        theirs_(theirs),
+        base_(common_base(*ours, theirs)),
+        united_{ours} {}
+
+  United run() && {
+    enrol();
+    take_details();
+    take_links();
+    // A device has at most two live keys.
+    rotate();
+    rotate();
+    end_keys();
+    take_covers();
+    take_settings();
+    return std::move(united_);
+  }
+
+ private:
+  [[nodiscard]] const Roster& ours() const { return *united_.roster; }
+  [[nodiscard]] std::string who(DeviceId device) const { return describe_device(ours(), device); }
+  void note(const char* what, std::span<const DeviceId> devices) {
+    if (!devices.empty())
+      united_.taken.push_back(fmt::format("{} {}", what, describe_devices(ours(), devices)));
+  }
+
+  // Those whose numbers are taken fill any gaps, so that the rest keep theirs.
+  void enrol() {
+    const std::map<PublicKey, DeviceId> known = by_first_key(ours());
+    std::deque<DeviceId> displaced;
+    std::deque<DeviceId> others;
+    for (const DeviceId device : all_devices(theirs_)) {
+      if (!known.contains(own_keys(theirs_, device).front().key))
+        (device < ours().size() ? displaced : others).push_back(device);
+    }
+    std::vector<RosterEntry> entries;
+    std::vector<DeviceId> fresh;
+    for (DeviceId number = ours().size(); !displaced.empty() || !others.empty(); fresh.push_back(number++)) {
+      auto& queue = displaced.empty() || (!others.empty() && others.front() == number) ? others : displaced;
+      RosterEntry& entry = entries.emplace_back(details_of(theirs_, queue.front()).entry);
+      entry.key = own_keys(theirs_, queue.front()).front().key;
+      entry.revoked = false;
+      if (queue.front() != number) {
+        united_.disputed.push_back(fmt::format("the other branch's {} is device {} from now on",
+                                               describe_device(theirs_, queue.front()), number));
+      }
+      queue.pop_front();
+    }
+    united_.roster = now_.enrol(ours(), entries);
+    note("enrols", fresh);
+    const std::map<PublicKey, DeviceId> here = by_first_key(ours());
+    const std::map<PublicKey, DeviceId> before = by_first_key(*base_);
+    for (const DeviceId device : all_devices(theirs_)) {
+      const PublicKey key = own_keys(theirs_, device).front().key;
+      numbers_.push_back({device, here.at(key), before.contains(key) ? before.at(key) : kMaxDevices});
+    }
+  }
+
+  void take_details() {
+    std::map<DeviceId, Details> wanted;
+    for (const auto& [there, here, before] : numbers_) {
+      const Details base = details_of(*base_, before);
+      const Details theirs = details_of(theirs_, there);
+      const Details held = details_of(ours(), here);
+      Details next = held;
+      for (const Detail detail : kDetails) {
+        const std::string said = text_of(detail, theirs);
+        if (said == text_of(detail, base) || said == text_of(detail, held)) continue;
+        const bool possible = detail != Detail::role || (!held.entry.vehicle && !theirs.entry.vehicle);
+        if (possible && text_of(detail, held) == text_of(detail, base)) {
+          copy_detail(detail, theirs, next);
+          continue;
+        }
+        if (detail == Detail::zones) next.site.zones = either(held.site.zones, theirs.site.zones);
+        united_.disputed.push_back(
+            printable(fmt::format("{} has the {} '{}' here and '{}' there, and now '{}'", who(here),
+                                  name_of(detail), text_of(detail, held), said, text_of(detail, next))));
+      }
+      const std::string changes = describe_changes(held, next);
+      if (changes.empty()) continue;
+      united_.taken.push_back(fmt::format("gives {} the {}", who(here), changes));
+      wanted[here] = next;
+    }
+    united_.roster = with_details(now_, ours(), wanted);
+  }
+
+  /// No zone at all means everywhere.
+  static std::vector<std::string> either(const std::vector<std::string>& a,
+                                         const std::vector<std::string>& b) {
+    if (a.empty() || b.empty()) return {};
+    std::set<std::string> zones(a.begin(), a.end());
+    zones.insert(b.begin(), b.end());
+    const std::vector<std::string> all(zones.begin(), zones.end());
+    return zones_text(all).size() <= kMaxZonesBytes ? all : std::vector<std::string>();
+  }
+
+  void take_links() {
+    std::map<DeviceId, std::set<DeviceId>> lists;
+    for (const auto& [there, here, before] : numbers_) {
+      const std::vector<DeviceId> base = base_->links(before);
+      const std::vector<DeviceId> said = theirs_.links(there);
+      if (said == base || ours().links(here) != base) continue;
+      std::set<DeviceId>& list = lists[here];
+      for (const DeviceId other : said) list.insert(numbers_[other].here);
+    }
+    united_.roster = now_.survey(ours(), lists);
+    if (!lists.empty()) united_.taken.push_back(fmt::format("surveys the links of {} devices", lists.size()));
+  }
+
+  void rotate() {
+    std::vector<NewKey> keys;
+    std::vector<DeviceId> rotated;
+    std::vector<DeviceId> full;
+    for (const auto& [there, here, before] : numbers_) {
+      const std::size_t live = live_keys(ours(), here).size();
+      for (const PublicKey& key : live_keys(theirs_, there)) {
+        if (live == 0 || std::ranges::count(ours().keys(here), key, &KeyTerm::key) > 0) continue;
+        if (live > 1) full.push_back(here);
+        keys.push_back({here, key});
+        rotated.push_back(here);
+        break;
+      }
+    }
+    united_.roster = now_.rotate(*now_.retire(ours(), full), keys);
+    note("rotates the key of", rotated);
+  }
+
+  void end_keys() {
+    std::map<TrueTime, std::vector<DeviceId>> revoked;
+    std::vector<DeviceId> withdrawn;
+    std::vector<DeviceId> retired;
+    for (const auto& [there, here, before] : numbers_) {
+      const std::vector<KeyTerm> said = theirs_.keys(there);
+      const std::vector<PublicKey> live = live_keys(ours(), here);
+      const auto ends_the_older = [&](const KeyTerm& term) { return term.ended && term.key == live.front(); };
+      if (const KeyTerm& newest = said.front(); newest.ended && newest.revoked) {
+        if (!ours().keys(here).front().revoked) revoked[*newest.ended].push_back(here);
+      } else if (newest.ended) {
+        if (!live.empty()) withdrawn.push_back(here);
+      } else if (live.size() > 1 && std::ranges::any_of(said, ends_the_older)) {
+        retired.push_back(here);
+      }
+    }
+    united_.roster = now_.withdraw(*now_.retire(ours(), retired), withdrawn);
+    note("ends the old key of", retired);
+    note("retires", withdrawn);
+    for (const auto& [since, devices] : revoked) {
+      united_.roster = signer_(since).revoke(ours(), devices);
+      note("revokes", devices);
+    }
+  }
+
+  // A cover names a log, which keeps the number under which it was written.
+  void take_covers() {
+    std::vector<LogCover> covers;
+    for (const DeviceId device : all_devices(theirs_)) {
+      const std::vector<LogCover> held = ours().covers(device);
+      std::ranges::copy_if(theirs_.covers(device), std::back_inserter(covers),
+                           [&](const LogCover& cover) { return std::ranges::count(held, cover) == 0; });
+    }
+    united_.roster = now_.cover(ours(), covers);
+    if (!covers.empty())
+      united_.taken.push_back(fmt::format("trusts {} checkpoints of revoked devices", covers.size()));
+  }
+
+  void take_settings() {
+    if (const auto& spare = theirs_.spare(); spare && spare != base_->spare() && spare != ours().spare()) {
+      if (ours().spare() == base_->spare()) {
+        united_.roster = now_.name_spare(ours(), *spare);
+        united_.taken.emplace_back("replaces the spare key");
+      } else {
+        united_.disputed.emplace_back("each branch has made a spare key, and only this one's counts");
+      }
+    }
+    MineRules rules = theirs_.rules();
+    if (rules == base_->rules() || rules == ours().rules()) return;
+    if (ours().rules() != base_->rules()) {
+      if (rules.calendar != ours().rules().calendar) rules.calendar = CalendarKind::none;
+      rules.calendar_tick = std::max(rules.calendar_tick, ours().rules().calendar_tick);
+      united_.disputed.emplace_back(
+          "each branch has rated the calendars, and only what both allow is assumed");
+    }
+    united_.roster = now_.rate_calendar(ours(), rules.calendar, rules.calendar_tick);
+    united_.taken.emplace_back("rates the calendars");
+  }
+
+  /// One of their devices, on each branch and in the base, where it may be beyond the last.
+  struct Numbers {
+    DeviceId there = 0;
+    DeviceId here = 0;
+    DeviceId before = 0;
+  };
+
+  const Signer& signer_;
+  RosterAuthority now_;
+  const Roster& theirs_;
+  RosterPtr base_;
+  United united_;
+  std::vector<Numbers> numbers_;
+};
+
+}  // namespace
+
+United unite(const Signer& signer, const RosterPtr& ours, const RosterPtr& theirs) {
+  return Union(signer, ours, *theirs).run();
+}
+
+}  // namespace meshtime

@@ -1,0 +1,23 @@
+// The first half of a merge: says again, on one branch of a roster, what only another has said.
+#pragma once
+
+#include <functional>
+
+#include "device/roster/builder.h"
+
+namespace meshtime {
+
+struct United {
+  RosterPtr roster;
+  std::vector<std::string> taken;     ///< What the other branch brought, for people.
+  std::vector<std::string> disputed;  ///< What the two had changed in different ways, and what came of it.
+};
+
+/// Signs now, with effect from then or from an earlier time.
+using Signer = std::function<RosterAuthority(std::optional<TrueTime> effective)>;
+
+/// `ours` with the devices, keys, revocations and other changes of `theirs`, ready for
+/// `RosterAuthority::merge`. A device whose number is taken gets another. Throws BadInput.
+United unite(const Signer& signer, const RosterPtr& ours, const RosterPtr& theirs);
+
+}  // namespace meshtime

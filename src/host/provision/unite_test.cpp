@@ -1,0 +1,235 @@
+#include "host/provision/unite.h"
+
+#include <gmock/gmock.h>
+
+#include "device/roster/test_history.h"
+#include "device/roster/test_mesh.h"
+#include "host/provision/details.h"
+
+namespace meshtime {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr Nanos kMinute = 60 * kSecond;
+constexpr DeviceId kDevices = 9;
+
+RosterPtr merged(const KeyPair& key, const RosterPtr& ours, const RosterPtr& theirs) {
+  const auto signer = [&](std::optional<TrueTime> effective) {
+    return RosterAuthority(key, kNoon, effective);
+  };
+  const RosterPtr united = unite(signer, ours, theirs).roster;
+  return signer({}).merge(*united, *theirs, {{0}});
+}
+
+/// Copies of one authority, which sign whatever they may.
+class Authorities {
+ public:
+  Authorities(const KeyPair& key, std::uint64_t seed) : key_(key), random_(seed) {}
+
+  RosterPtr after_some_updates(RosterPtr roster) {
+    for (const auto last = roster->version() + 1 + random_.below(8); roster->version() < last;) {
+      try {
+        roster = after_an_update(*roster);
+        all_signed.push_back(roster);
+      } catch (const BadInput&) {  // NOLINT(bugprone-empty-catch): another is drawn.
+      }
+    }
+    return roster;
+  }
+
+  std::vector<RosterPtr> all_signed;
+
+ private:
+  RosterPtr after_an_update(const Roster& roster) {
+    const RosterAuthority signer(key_, kNoon + ++count_);
+    const std::array one{static_cast<DeviceId>(random_.below(roster.size()))};
+    const auto word = joined_text("word ", count_);
+    switch (random_.below(12)) {
+      case 0:
+        return signer.rotate(roster, {{{one[0], test_key(1000 + count_).public_key}}});
+      case 1:
+        return signer.retire(*signer.rotate(roster, {{{one[0], test_key(1000 + count_).public_key}}}), one);
+      case 2:
+        return signer.retire(roster, one);
+      case 3:
+        return signer.cover(*signer.revoke(roster, one), {{{one[0], count_, 0, 0, 5}}});
+      case 4:
+        return signer.withdraw(roster, one);
+      case 5:
+        return signer.new_era(roster, draw_voters(roster, all_devices(roster)));
+      case 6:
+        return signer.reseat(roster, roster.voters().subspan(1));
+      case 7:
+        return signer.set_sites(roster, {{one[0], {{word}}}});
+      case 8:
+        return signer.survey(*signer.rename(roster, {{one[0], word}}), {{one[0], {0}}, {0, {one[0]}}});
+      default:  // From few keys, so that both sides often enrol the same.
+        return signer.enrol(roster,
+                            {{{test_key(100 + static_cast<std::uint32_t>(random_.below(12))).public_key}}});
+    }
+  }
+
+  KeyPair key_;
+  Random random_;
+  std::uint32_t count_ = 0;
+};
+
+void expect_all_kept(const Roster& newest, const Roster& then) {
+  const RosterPtr found = newest.find(then.version(), then.head());
+  ASSERT_TRUE(found);
+  EXPECT_EQ(roster_bytes(*found), roster_bytes(then));
+  EXPECT_EQ(found->era().id(), then.era().id());
+  EXPECT_TRUE(newest.era().number > then.era().number && newest.seating() > then.seating());
+  for (const DeviceId device : all_devices(then)) {
+    EXPECT_THAT(newest.covers(device), testing::IsSupersetOf(then.covers(device)));
+    for (const KeyTerm& term : then.keys(device)) {
+      const std::vector<KeyTerm> now = newest.keys(device);
+      const auto same = std::ranges::find(now, term.key, &KeyTerm::key);
+      ASSERT_NE(same, now.end()) << "its records no longer verify";
+      EXPECT_TRUE(same->revoked || !term.revoked);
+      EXPECT_FALSE(term.ended && !term.heir && is_live(newest, same->heir.value_or(device), term.key));
+    }
+  }
+}
+
+/// As `roster merge` does, beside that device.
+RosterPtr fetched(TestMesh& mesh, DeviceId device) {
+  const Bytes call = RosterAuthority(mesh.mine.authority, kNoon)
+                         .call_census(*mesh.at(device).roster(), static_cast<std::uint64_t>(mesh.now.ns));
+  mesh.at(device).census(call, mesh.now).problem.raise<BadInput>();
+  for (int waits = 0; waits < 60 && !mesh.at(device).rival(); ++waits) mesh.run(10 * kSecond);
+  return mesh.at(device).rival();
+}
+
+void expect_one_history(TestMesh& mesh, const Roster& roster) {
+  for (DeviceId device = 0; device < mesh.nodes.size(); ++device) {
+    EXPECT_EQ(mesh.at(device).fork(), std::nullopt) << device;
+    EXPECT_EQ(mesh.start(device).roster()->version(), roster.version()) << device;
+    EXPECT_EQ(head_tag(*mesh.at(device).roster()), head_tag(roster)) << device;
+  }
+}
+
+TEST(Merge, OneHealsWhateverTwoAuthoritiesSignAcrossACut) {
+  for (std::uint64_t seed = 0; seed < 25; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    TestMesh mesh(kDevices, static_cast<DeviceId>(1 + seed % 3), 0.15);
+    Authorities authorities(mesh.mine.authority, seed);
+    RosterPtr roster = mesh.mine.roster;
+    for (int cuts = 0; cuts < 2; ++cuts) {
+      mesh.cut_before = static_cast<DeviceId>(1 + random.below(kDevices - 1));
+      for (const DeviceId end : {0U, kDevices - 1}) mesh.offer(end, *authorities.after_some_updates(roster));
+      mesh.run(10 * kMinute);
+      mesh.cut_before = 0;
+      const DeviceId end = random.below(2) == 0 ? 0 : kDevices - 1;
+      const RosterPtr other = fetched(mesh, end);
+      ASSERT_TRUE(other);
+      roster = open_roster(roster_bytes(*merged(mesh.mine.authority, mesh.at(end).roster(), other)));
+      mesh.offer(end, *roster);
+      mesh.run(10 * kMinute);
+      expect_one_history(mesh, *roster);
+    }
+    for (const RosterPtr& then : authorities.all_signed) expect_all_kept(*roster, *then);
+  }
+}
+
+TEST(Merge, LosesNothingWhenBranchesGoOnAndMergeEachOther) {
+  for (std::uint64_t seed = 0; seed < 25; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    TestMesh mesh(kDevices, 2, 0.1);
+    Authorities authorities(mesh.mine.authority, seed);
+    std::vector<RosterPtr> branches(3, mesh.mine.roster);
+    const auto merge = [&](std::size_t into, std::size_t from) {
+      branches[into] = merged(mesh.mine.authority, branches[into], branches[from]);
+    };
+    for (int round = 0; round < 3; ++round) {
+      for (RosterPtr& branch : branches) branch = authorities.after_some_updates(branch);
+      const auto into = static_cast<std::size_t>(random.below(3));
+      if (round < 2) merge(into, (into + 1 + seed % 2) % 3);
+    }
+    for (DeviceId device = 0; device < kDevices; ++device) mesh.offer(device, *branches[device % 3]);
+    mesh.run(5 * kMinute);
+    merge(0, 1);
+    merge(0, 2);
+    for (const RosterPtr& then : authorities.all_signed) expect_all_kept(*branches[0], *then);
+    mesh.offer(4, *branches[0]);
+    mesh.run(20 * kMinute);
+    expect_one_history(mesh, *branches[0]);
+  }
+}
+
+TEST(Merge, LongBranchesFindEachOtherAndADeviceThatWasGivenOneKeepsTheMerge) {
+  TestMesh mesh(2, 1, 0.2);
+  const RosterAuthority signer(mesh.mine.authority, kNoon);
+  const auto longer = [&](const RosterPtr& roster, const char* place) {
+    return signer.place(*roster, std::vector<NewPlace>(std::size_t{12} * 300, {1, place}));
+  };
+  const RosterPtr shared = longer(mesh.mine.roster, "portal");
+  const RosterPtr theirs = longer(shared, "east");
+  const auto start_on_theirs = [&] {
+    mesh.nodes[1].running.emplace(1, Credentials{theirs, test_key(1)}, 1, mesh.now);
+    mesh.drain(1);
+  };
+  start_on_theirs();
+  const RosterPtr roster = merged(mesh.mine.authority, longer(shared, "west"), theirs);
+  mesh.offer(0, *roster);
+  mesh.run(30 * kMinute);
+  start_on_theirs();
+  EXPECT_EQ(mesh.holding(roster->version()), 2U);
+}
+
+TEST(Merge, TakesWhatOnlyTheOtherChangedAndTheZonesOfBoth) {
+  const TestMine mine(4);
+  const RosterAuthority signer(mine.authority, kNoon);
+  const auto side = [&](const std::string& name, std::uint32_t key, const Sites& sites) {
+    return signer.set_sites(*signer.enrol(*mine.roster, {{{.key = test_key(key).public_key, .name = name}}}),
+                            sites);
+  };
+  const RosterPtr theirs = side("fan", 41, {{1, {{"west"}}}, {2, {{"ramp"}}}, {4, {{"face"}}}});
+  const RosterPtr roster = merged(mine.authority, side("pump", 40, {{1, {{"east"}}}}),
+                                  signer.survey(*theirs, {{3, {4}}, {4, {3}}}));
+  const auto said = [&](DeviceId device) { return describe_changes({}, details_of(*roster, device)); };
+  EXPECT_THAT(
+      (std::array{said(1), said(2), said(4), said(5)}),
+      testing::ElementsAre("zones 'east; west'", "zones 'ramp'", "name 'pump'", "name 'fan', zones 'face'"));
+  EXPECT_THAT(roster->links(3), testing::ElementsAre(5));
+  EXPECT_TRUE(roster->verify(5, statement(), signed_with(41)) &&
+              roster->verify_past(4, statement(), signed_with(41)));
+  EXPECT_FALSE(roster->verify_evidence(4, statement(), signed_with(41)));
+  EXPECT_TRUE(signer.revoke(*roster, {{5}})->keys(4).back().revoked);
+  EXPECT_FALSE(signer.revoke(*roster, {{4}})->keys(4).back().revoked);
+}
+
+TEST(Merge, AKeyThatWasReplacedCannotTakeTheMineBack) {
+  TestMesh mesh(2, 1, 0);
+  const KeyPair& lost = mesh.mine.authority;
+  const KeyPair spare = test_key(50);
+  const auto recovered = [](const KeyPair& by, const RosterPtr& roster, std::uint32_t key) {
+    return RosterAuthority(by, kNoon).name_successor(*roster, test_key(key).public_key);
+  };
+  const RosterPtr before = RosterAuthority(lost, kNoon).name_spare(*mesh.mine.roster, spare.public_key);
+  const RosterPtr stolen =
+      RosterAuthority(lost, kNoon).place(*before, std::vector<NewPlace>(4000, {1, "face"}));
+  const RosterPtr second = recovered(spare, before, 51);
+  const auto is_refused = ThrowsMessage<BadInput>(HasSubstr("does not accept"));
+  EXPECT_EQ(merged(test_key(51), second, stolen)->signer(), test_key(51).public_key);
+  EXPECT_THAT([&] { merged(lost, stolen, second); }, is_refused);
+  const RosterPtr own_spare = RosterAuthority(lost, kNoon).name_spare(*before, test_key(60).public_key);
+  EXPECT_THAT([&] { merged(test_key(61), recovered(test_key(60), own_spare, 61), second); }, is_refused);
+  const RosterPtr stolen_too = RosterAuthority(test_key(51), kNoon).revoke(*second, {{1}});
+  EXPECT_THAT([&] { merged(test_key(51), stolen_too, recovered(spare, second, 52)); }, is_refused);
+
+  mesh.offer(0, *second);
+  mesh.offer(1, *stolen);
+  mesh.run(20 * kMinute);
+  EXPECT_TRUE(mesh.at(0).fork() && !mesh.at(0).rival()) << "it keeps all that a thief signs";
+  mesh.nodes[1].running.reset();
+  mesh.run(30 * kMinute);
+  EXPECT_EQ(mesh.at(0).fork(), std::nullopt);
+}
+
+}  // namespace
+}  // namespace meshtime
