@@ -134,14 +134,24 @@ std::vector<Column> read_header(const SheetRow& header, std::vector<std::string>
   return columns;
 }
 
-ListedDevice read_row(const SheetRow& row, const std::vector<Column>& columns) {
+bool has_decimal_commas(std::span<const SheetRow> rows, const std::vector<Column>& columns) {
+  for (const SheetRow& row : rows) {
+    for (std::size_t i = 0; i < std::min(row.cells.size(), columns.size()); ++i) {
+      const bool is_axis = columns[i] == &DeviceCells::x || columns[i] == &DeviceCells::y || columns[i] == &DeviceCells::z;
+      if (is_axis && has_decimal_comma(row.cells[i])) return true;
+    }
+  }
+  return false;
+}
+
+ListedDevice read_row(const SheetRow& row, const std::vector<Column>& columns, bool decimal_commas) {
   if (row.cells.size() > columns.size()) throw BadInput("the row has more cells than the header");
   DeviceCells cells;
   for (std::size_t i = 0; i < columns.size(); ++i) {
     if (columns[i] != nullptr) cells.*columns[i] = i < row.cells.size() ? std::string_view(row.cells[i]) : "";
   }
   if (cells.key == "") throw BadInput("the row has no key");
-  ListedDevice device = parse_device(cells);
+  ListedDevice device = parse_device(cells, decimal_commas);
   device.line = row.line;
   return device;
 }
@@ -155,7 +165,7 @@ bool parse_parked(std::string_view cell) {
 
 }  // namespace
 
-ListedDevice parse_device(const DeviceCells& cells) {
+ListedDevice parse_device(const DeviceCells& cells, bool decimal_commas) {
   ListedDevice device;
   auto& [entry, site] = device.details;
   entry.key = parse_public_key(cells.key.value_or(""));
@@ -164,7 +174,7 @@ ListedDevice parse_device(const DeviceCells& cells) {
   entry.place = parse_place(cells.place.value_or(""));
   entry.parked = parse_parked(cells.parked.value_or(""));
   site = {parse_zones(cells.zones.value_or("")),
-          parse_position({cells.x.value_or(""), cells.y.value_or(""), cells.z.value_or("")})};
+          parse_position({cells.x.value_or(""), cells.y.value_or(""), cells.z.value_or("")}, decimal_commas)};
   if (!entry.name.empty()) device.stated.push_back(Detail::name);
   if (!cells.role.value_or("").empty()) device.stated.push_back(Detail::role);
   if (!entry.place.empty()) device.stated.push_back(Detail::place);
@@ -184,10 +194,11 @@ DeviceList parse_device_list(std::string_view text) {
   rows.erase(rows.begin(), std::ranges::find_if(rows, is_header));
   DeviceList list;
   const std::vector<Column> columns = read_header(rows.front(), list.ignored_columns);
+  const bool decimal_commas = has_decimal_commas(rows, columns);
   for (const SheetRow& row : std::span(rows).subspan(1)) {
     if (row.cells == rows.front().cells) continue;
     try {
-      list.devices.push_back(read_row(row, columns));
+      list.devices.push_back(read_row(row, columns, decimal_commas));
     } catch (const BadInput& error) {
       throw BadInput(on_line(row.line, error.what()));
     }

@@ -17,7 +17,7 @@ struct DeviceCells {
 };
 
 /// An empty name, role or place states nothing.
-ListedDevice parse_device(const DeviceCells& cells);
+ListedDevice parse_device(const DeviceCells& cells, bool decimal_commas = false);
 
 struct DeviceList {
   std::vector<ListedDevice> devices;

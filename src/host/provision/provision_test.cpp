@@ -150,6 +150,8 @@ TEST(DeviceList, ReadsZonesAndMetresAndGuessesAtNeither) {
   EXPECT_THAT([&] { site("/"); }, refusal("no name"));
   EXPECT_THAT([&] { site("a\t1\t2"); }, refusal("all of x, y and z"));
   EXPECT_THAT([&] { site("a\t1,250\t2\t3"); }, refusal("decimals or thousands"));
+  EXPECT_THAT([&] { site("a\t1.250\t2,5\t3"); }, refusal("decimals or thousands"));
+  EXPECT_EQ(site("a\t1,250\t2,5\t3").position, (Coordinates{1'250, 2'500, 3'000}));
   for (const std::string bad : {"nan", "inf", "1e9", "12 ft", "1,250.5"})
     EXPECT_THAT([&] { site("a\t1\t2\t" + bad); }, refusal("no coordinate"));
   EXPECT_THAT([&] { summary("key,zone 1,zone 2\n" + hex_key(0)); }, refusal("in one column"));

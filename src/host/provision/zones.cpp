@@ -24,17 +24,26 @@ std::vector<std::string_view> pieces(std::string_view text, char separator) {
   return found;
 }
 
-std::int64_t parse_metres(std::string_view cell) {
-  std::string text(cell.substr(cell.starts_with('+') ? 1 : 0));
+/// Without its unit, and with a plain sign.
+std::string bare_number(std::string_view cell) {
+  if (cell.starts_with('+')) cell.remove_prefix(1);
+  if (cell.ends_with('m')) cell.remove_suffix(1);
+  std::string text(trimmed(cell));
   if (const std::string_view minus = "\u2212"; text.starts_with(minus)) text.replace(0, minus.size(), "-");
-  if (text.ends_with('m')) text = std::string(trimmed(std::string_view(text).substr(0, text.size() - 1)));
-  if (const std::size_t comma = text.find(','); comma != std::string::npos) {
-    const std::size_t first = text.starts_with('-') ? 1 : 0;
-    if (text.size() == comma + 4 && comma <= first + 3 && text[first] != '0')
-      throw BadInput(
-          fmt::format("the comma in '{}' may mark decimals or thousands: write it with a point", cell));
-    text[comma] = '.';
-  }
+  return text;
+}
+
+bool may_mark_thousands(std::string_view number, char mark) {
+  if (number.starts_with('-')) number.remove_prefix(1);
+  const std::size_t at = number.find(mark);
+  return at <= 3 && number.size() == at + 4 && number[0] != '0';
+}
+
+std::int64_t parse_metres(std::string_view cell, bool decimal_commas) {
+  std::string text = bare_number(cell);
+  if (may_mark_thousands(text, decimal_commas ? '.' : ','))
+    throw BadInput(fmt::format("the mark in '{}' may be for decimals or thousands: write all coordinates with a decimal point", cell));
+  std::ranges::replace(text, ',', '.');
   const double millimetres = parse_number<double>(text).value_or(NAN) * 1e3;
   if (std::abs(millimetres) <= static_cast<double>(kMaxCoordinate)) return std::llround(millimetres);
   throw BadInput(
@@ -105,11 +114,15 @@ std::vector<std::pair<std::string, std::string>> lookalike_zones(const Roster& r
   return pairs;
 }
 
-std::optional<Coordinates> parse_position(const std::array<std::string_view, 3>& metres) {
+bool has_decimal_comma(std::string_view metres) {
+  return std::ranges::count(metres, ',') == 1 && !may_mark_thousands(bare_number(metres), ',');
+}
+
+std::optional<Coordinates> parse_position(const std::array<std::string_view, 3>& metres, bool decimal_commas) {
   const auto missing = std::ranges::count(metres, "");
   if (missing == std::ssize(metres)) return std::nullopt;
   if (missing > 0) throw BadInput("give all of x, y and z, or none of them");
-  return Coordinates{parse_metres(metres[0]), parse_metres(metres[1]), parse_metres(metres[2])};
+  return Coordinates{parse_metres(metres[0], decimal_commas), parse_metres(metres[1], decimal_commas), parse_metres(metres[2], decimal_commas)};
 }
 
 std::string metres_text(std::int64_t millimetres) {

@@ -24,8 +24,10 @@ std::map<std::string, std::size_t> count_zones(const Roster& roster);
 /// Pairs such as `level 3` and `Level-03`, which are two zones and may have been meant as one.
 std::vector<std::pair<std::string, std::string>> lookalike_zones(const Roster& roster);
 
-/// From metres: all three, or none.
-std::optional<Coordinates> parse_position(const std::array<std::string_view, 3>& metres);
+/// Whether a number has a comma that cannot mark thousands.
+bool has_decimal_comma(std::string_view metres);
+/// From metres: all three, or none. `decimal_commas` if another number beside them has one.
+std::optional<Coordinates> parse_position(const std::array<std::string_view, 3>& metres, bool decimal_commas = false);
 std::string metres_text(std::int64_t millimetres);
 
 }  // namespace meshtime
