@@ -15,7 +15,8 @@ from .manifest import ALL_TIME, DOUBTS, Finding
 from .names import named
 from .notes import Note, apply_note, estimate, moment_of, open_note, spans_relied_on
 from .receipts import Place, Receipt, read_receipt
-from .record import check_entry, check_stamp, disowned, history_of, issuer_of, key_caution, require_unrefuted, survey_for
+from .record import (check_entry, check_stamp, disowned, history_of, issuer_of, key_caution, require_unrefuted,
+                     survey_for)
 from .survey import Survey
 from .trails import Moment
 from .wire import Bounds, Refused, Start, require

@@ -120,8 +120,7 @@ std::string describe_event(const Event& event, const Roster& roster) {
   const auto shown = shown_time(event.timing);
   return fmt::format(
       "{}{}, by {}{}, {}", to_string(event.id), event.label.empty() ? "" : " \"" + event.label + '"',
-      describe_device(roster, event.issuer),
-      event.place.empty() ? "" : " at " + printable(event.place),
+      describe_device(roster, event.issuer), event.place.empty() ? "" : " at " + printable(event.place),
       !shown ? "with no time"
              : format_bounds(shown->bounds, shown->utc) + (shown->utc ? "" : " (not proven UTC)"));
 }

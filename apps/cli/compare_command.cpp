@@ -46,7 +46,10 @@ Json to_json(const Party& party, const Exhibits& exhibits) {
   return with_witnessing(json, party.timing.witnessing)
       .set("id", to_string(party.record.id()))
       .set("device", party.timing.device)
-      .set("name", exhibits.roster()->entry(party.timing.device).value_or(RosterEntry{}).name)
+      .set("name", exhibits.roster()
+                       ->entry(issuer_now(party.record.entry, *exhibits.roster()))
+                       .value_or(RosterEntry{})
+                       .name)
       .set("label", party.record.stamp().label)
       .set("place", place_of(party.record.entry, party.timing.likely(), *exhibits.roster()))
       .set("note_signers", signers);

@@ -4,6 +4,7 @@
 
 #include "common/base/text.h"
 #include "device/roster/signed_roster.h"
+#include "inquiry/names.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -80,7 +81,10 @@ Json with_neighbours(Json json, const VerifiedRecord& record, const Exhibits& ex
   neighbours.set("existed_by_ns", said.existed_by ? Json::nanos(said.existed_by->ns) : Json())
       .set("most_backdated_ns", Json::nanos(said.most_backdated));
   return json.set("label", record.stamp().label)
-      .set("device_name", exhibits.roster()->entry(inquiry::issuer_now(record.entry, *exhibits.roster())).value_or(RosterEntry{}).name)
+      .set("device_name", exhibits.roster()
+                              ->entry(inquiry::issuer_now(record.entry, *exhibits.roster()))
+                              .value_or(RosterEntry{})
+                              .name)
       .set("place", exhibits.place(record))
       .set("issuers_word", !said.vouched)
       .set("neighbours", neighbours);

@@ -120,7 +120,8 @@ int shut_out(const Arguments& arguments, Seating& seating, RosterPtr next, std::
 }
 
 int run_retire(const Arguments& arguments) {
-  Seating seating(arguments, arguments.has("--for-good") ? Seating::Purpose::revoke : Seating::Purpose::other);
+  Seating seating(arguments,
+                  arguments.has("--for-good") ? Seating::Purpose::revoke : Seating::Purpose::other);
   Mine& mine = seating.mine;
   const std::vector<DeviceId> devices = named_devices(arguments, "DEVICE", mine.roster());
   const std::string names = describe_devices(mine.roster(), devices);

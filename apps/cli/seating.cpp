@@ -35,9 +35,9 @@ Seating::Seating(const Arguments& arguments, Purpose purpose)
   (void)mine.authority({});  // A draft has no seats to change.
   if (!device_ || purpose == Purpose::merge) return;
   device_->require_follower_of(mine.roster());
-  require_none_ahead(
-      mine.roster(), arguments.device(),
-      purpose == Purpose::revoke ? named_devices_even_if_ended(arguments, mine.roster()) : std::vector<DeviceId>());
+  require_none_ahead(mine.roster(), arguments.device(),
+                     purpose == Purpose::revoke ? named_devices_even_if_ended(arguments, mine.roster())
+                                                : std::vector<DeviceId>());
 }
 
 std::vector<DeviceId> Seating::alive(const Roster& roster) {
@@ -51,11 +51,11 @@ std::vector<DeviceId> Seating::alive(const Roster& roster) {
 }
 
 void Seating::take_census() {
-    RunningDevice& asked = device();
-    tell("Asking the mine which devices are alive. On a slow radio this takes a minute or two.");
-    census_ = asked.census(mine, calendar_now());
-    counted_ = host_now();
-  }
+  RunningDevice& asked = device();
+  tell("Asking the mine which devices are alive. On a slow radio this takes a minute or two.");
+  census_ = asked.census(mine, calendar_now());
+  counted_ = host_now();
+}
 
 TrueTime Seating::checked_now() {
   const TrueTime stated =
@@ -75,7 +75,7 @@ RosterPtr Seating::with_new_era(const Roster& roster, const Roster* branch) {
   if (voters.empty())
     throw NotProven("no fixed device in good standing is alive with a disk that works, so nobody could vote");
   const RosterAuthority signer = mine.authority(checked + (host_now() - then));
-return branch != nullptr ? signer.merge(roster, *branch, voters) : signer.new_era(roster, voters);
+  return branch != nullptr ? signer.merge(roster, *branch, voters) : signer.new_era(roster, voters);
 }
 
 void Seating::tell(const std::string& progress) const {

@@ -5,6 +5,7 @@
 #include "corroboration_text.h"
 #include "exhibits.h"
 #include "files.h"
+#include "inquiry/names.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -62,7 +63,7 @@ int show(const VerifiedRecord& record, const Exhibits& exhibits, const Arguments
         "Cover",
         "if the authority has signed one, give --archive, or `meshtime export` the record with its proof");
   print_row("Stamp",
-            fmt::format("{}, by {}", to_string(record.id()), exhibits.describe(record.entry.log.device)));
+            fmt::format("{}, by {}", to_string(record.id()), exhibits.describe(inquiry::issuer_now(record.entry, *exhibits.roster()))));
   print_label_and_place(record, exhibits);
   print_row("Event", fmt::format("SHA-256 {} ({})", to_hex(stamp.digest),
                                  arguments.has("--event") ? "matches the file" : "no file was checked"));

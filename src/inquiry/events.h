@@ -13,8 +13,8 @@ struct Event {
   Timing timing;
   bool reconciled = false;  ///< A note was applied.
   std::string label;
-  std::string caution;  ///< From its judgement, as is `timing.in_doubt`.
-  std::string place;    ///< See `Whereabouts`.
+  std::string caution;              ///< From its judgement, as is `timing.in_doubt`.
+  std::string place;                ///< See `Whereabouts`.
   DeviceId issuer = id.log.device;  ///< See `issuer_now`.
 };
 

@@ -23,7 +23,9 @@ std::vector<DeviceId> holders_of(DeviceId number, const Roster& roster) {
 /// A device that was replaced may have passed its name on, and one's name may be another's number.
 std::vector<DeviceId> named(std::string_view name, const Roster& roster) {
   std::vector<DeviceId> devices;
-  const auto is_so_named = [&](DeviceId device) { return name == roster.entry(device).value_or(RosterEntry{}).name; };
+  const auto is_so_named = [&](DeviceId device) {
+    return name == roster.entry(device).value_or(RosterEntry{}).name;
+  };
   for (DeviceId device = 0; device < roster.size() && !name.empty(); ++device) {
     if (name == std::to_string(device) || std::ranges::any_of(holders_of(device, roster), is_so_named))
       devices.push_back(device);
@@ -51,7 +53,8 @@ DeviceId issuer_now(const Entry& entry, const Roster& newest) {
   const DeviceId number = entry.log.device;
   for (const KeyTerm& term : newest.keys(number)) {
     const RosterPtr then = term.heir ? named_roster(entry, newest) : nullptr;
-    if (then && then->entry(number).value_or(RosterEntry{}).key == term.key) return term.heir.value_or(number);
+    if (then && then->entry(number).value_or(RosterEntry{}).key == term.key)
+      return term.heir.value_or(number);
   }
   return number;
 }
@@ -99,8 +102,9 @@ std::string Whereabouts::caution(const Entry& entry, const Answer& answer) const
   // One with no time at all may be from after any move.
   const MeshTime latest = answer.interval ? answer.interval->latest : kAllTime.latest;
   const std::string unmoved = of(entry, {});
-  if (answer.true_interval || (std::ranges::none_of(placings_after(entry), &Placing::moved) && of(entry, answer) == unmoved &&
-                               of(entry, {.interval = {{latest, latest}}}) == unmoved))
+  if (answer.true_interval ||
+      (std::ranges::none_of(placings_after(entry), &Placing::moved) && of(entry, answer) == unmoved &&
+       of(entry, {.interval = {{latest, latest}}}) == unmoved))
     return {};
   return "its device was moved, and with no true time it may have been at either place";
 }

@@ -222,8 +222,7 @@ Checked<Update> read_update(Reader& in) {
   update.previous = in.array<sizeof(Digest)>();
   update.effective = {read_signed(in)};
   if (format >= kDatedFormat) update.signed_at = {read_signed(in)};
-  if (format == kScaledFormat)
-    in.raw(kOtherDatesBytes);
+  if (format == kScaledFormat) in.raw(kOtherDatesBytes);
   update.change = static_cast<Change>(in.byte());
   update.items = in.raw(in.word<std::uint16_t>());
   if (in.rest().size() < sizeof(Signature)) return Problem("a roster update is cut short");

@@ -69,7 +69,7 @@ struct Update {
   TrueTime effective;
   Change change = Change::enrol;
   ByteView items;
-  std::optional<TrueTime> signed_at;      ///< Absent before format 3.
+  std::optional<TrueTime> signed_at;  ///< Absent before format 3.
 };
 
 /// 0 where items have no fixed size.

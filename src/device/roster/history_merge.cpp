@@ -88,8 +88,8 @@ Problem RosterHistory::inherit_keys(const RosterHistory& branch, DeviceId shared
           (term.revoked && !own_keys(*heir, update.version).front().revoked))
         return Problem("the merge leaves out the other branch's device ", device, ", or its revocation");
       if (std::ranges::count(keys(device, update.version), term.key, &KeyTerm::key) > 0) continue;
-      events_[device].push_back({update.version, Change::merge, term.ended.value_or(update.effective),
-                                 term.key, *heir});
+      events_[device].push_back(
+          {update.version, Change::merge, term.ended.value_or(update.effective), term.key, *heir});
     }
   }
   return {};

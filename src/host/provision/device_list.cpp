@@ -137,7 +137,8 @@ std::vector<Column> read_header(const SheetRow& header, std::vector<std::string>
 bool has_decimal_commas(std::span<const SheetRow> rows, const std::vector<Column>& columns) {
   for (const SheetRow& row : rows) {
     for (std::size_t i = 0; i < std::min(row.cells.size(), columns.size()); ++i) {
-      const bool is_axis = columns[i] == &DeviceCells::x || columns[i] == &DeviceCells::y || columns[i] == &DeviceCells::z;
+      const bool is_axis =
+          columns[i] == &DeviceCells::x || columns[i] == &DeviceCells::y || columns[i] == &DeviceCells::z;
       if (is_axis && has_decimal_comma(row.cells[i])) return true;
     }
   }

@@ -128,7 +128,8 @@ class Union {
       if (changes.empty()) continue;
       united_.taken.push_back(fmt::format("gives {} the {}", who(here), changes));
       wanted[here] = next;
-      if (const auto moves = theirs_.moves(there); next.entry.place != held.entry.place && !moves.empty() && moves.back().place == next.entry.place)
+      if (const auto moves = theirs_.moves(there);
+          next.entry.place != held.entry.place && !moves.empty() && moves.back().place == next.entry.place)
         united_.roster = signer_(moves.back().since).place(ours(), {{{here, next.entry.place}}});
     }
     united_.roster = with_details(now_, ours(), wanted);

@@ -42,7 +42,9 @@ bool may_mark_thousands(std::string_view number, char mark) {
 std::int64_t parse_metres(std::string_view cell, bool decimal_commas) {
   std::string text = bare_number(cell);
   if (may_mark_thousands(text, decimal_commas ? '.' : ','))
-    throw BadInput(fmt::format("the mark in '{}' may be for decimals or thousands: write all coordinates with a decimal point", cell));
+    throw BadInput(fmt::format(
+        "the mark in '{}' may be for decimals or thousands: write all coordinates with a decimal point",
+        cell));
   std::ranges::replace(text, ',', '.');
   const double millimetres = parse_number<double>(text).value_or(NAN) * 1e3;
   if (std::abs(millimetres) <= static_cast<double>(kMaxCoordinate)) return std::llround(millimetres);
@@ -118,11 +120,13 @@ bool has_decimal_comma(std::string_view metres) {
   return std::ranges::count(metres, ',') == 1 && !may_mark_thousands(bare_number(metres), ',');
 }
 
-std::optional<Coordinates> parse_position(const std::array<std::string_view, 3>& metres, bool decimal_commas) {
+std::optional<Coordinates> parse_position(const std::array<std::string_view, 3>& metres,
+                                          bool decimal_commas) {
   const auto missing = std::ranges::count(metres, "");
   if (missing == std::ssize(metres)) return std::nullopt;
   if (missing > 0) throw BadInput("give all of x, y and z, or none of them");
-  return Coordinates{parse_metres(metres[0], decimal_commas), parse_metres(metres[1], decimal_commas), parse_metres(metres[2], decimal_commas)};
+  return Coordinates{parse_metres(metres[0], decimal_commas), parse_metres(metres[1], decimal_commas),
+                     parse_metres(metres[2], decimal_commas)};
 }
 
 std::string metres_text(std::int64_t millimetres) {

@@ -27,7 +27,8 @@ std::vector<std::pair<std::string, std::string>> lookalike_zones(const Roster& r
 /// Whether a number has a comma that cannot mark thousands.
 bool has_decimal_comma(std::string_view metres);
 /// From metres: all three, or none. `decimal_commas` if another number beside them has one.
-std::optional<Coordinates> parse_position(const std::array<std::string_view, 3>& metres, bool decimal_commas = false);
+std::optional<Coordinates> parse_position(const std::array<std::string_view, 3>& metres,
+                                          bool decimal_commas = false);
 std::string metres_text(std::int64_t millimetres);
 
 }  // namespace meshtime

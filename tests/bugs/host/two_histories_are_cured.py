@@ -34,7 +34,7 @@ def check_records(mine: Mine, ids: dict[str, str]) -> None:
         text("export", mine.archives[0], stamp, "--out", record)
         first = run(BUILD / "bin/meshtime", "--json", "verify", record, "--roster", mine.roster)
         second = run("env", f"PYTHONPATH={SOURCE}", "/usr/bin/python3", "-Bm", "verifier", record, "--roster",
-                     mine.roster, "--json")
+                     mine.roster)
         in_archive = run(BUILD / "bin/meshtime", "--json", "verify", stamp, "--archive", mine.archives[7])
         issuer = (f"new-{number}", f"bay {number}") if number > 7 else (f"post-{number}", "")
         for done in (first, second, in_archive):
@@ -43,6 +43,15 @@ def check_records(mine: Mine, ids: dict[str, str]) -> None:
             require((said["device_name"], said["place"]) == issuer, f"{label} is given to another device: {done}")
         for file in mine.folder.glob("record*"):
             file.unlink()
+
+
+def check_archive(archive: Path) -> None:
+    done = run(BUILD / "bin/meshtime", "audit", archive)
+    require(done.returncode == 0, f"the archive is not sound: {done}")
+    bundle = archive.with_name("bundle")
+    text("bundle", archive, "--out", bundle)
+    done = run("env", "-C", bundle, "/usr/bin/python3", "-Bm", "verifier.bundle", ".")
+    require(done.returncode == 0, f"the second verifier refuses its bundle: {done}")
 
 
 def case(folder: Path) -> None:
@@ -54,7 +63,7 @@ def case(folder: Path) -> None:
     ids: dict[str, str] = {}
 
     def stamp_in_era(era: int) -> None:
-        eventually(240, lambda: all(mine.client(each).now().era == era for each in mine.running) and mine.synchronized(),
+        eventually(240, lambda: {mine.client(each).now().era for each in mine.running} == {era} and mine.synchronized(),
                    f"the mine has no time in era {era}")
         ids.update({f"{era} {each}": mine.stamp(each, f"{era} {each}")[0].id for each in mine.running})
 
@@ -84,3 +93,6 @@ def case(folder: Path) -> None:
     mine.start(9)
     require(within(240, lambda: view()["healthy"]), f"the mine is not healed: {view()['findings']}")
     require(view("--place", "anywhere")["go"], "a blast still gets no GO")
+    mine.stop()
+    for archive in mine.archives.values():
+        check_archive(archive)

@@ -278,7 +278,8 @@ RosterPtr RosterAuthority::sign(const Roster& roster, Change change, ByteView it
   return sign_each(roster, change, blocks);
 }
 
-RosterPtr RosterAuthority::sign_each(const Roster& roster, Change change, const std::vector<Bytes>& blocks) const {
+RosterPtr RosterAuthority::sign_each(const Roster& roster, Change change,
+                                     const std::vector<Bytes>& blocks) const {
   const bool by_spare = change == Change::successor;
   if (key_.public_key != (by_spare ? roster.spare() : roster.signer()))
     throw BadInput(by_spare ? "that key is not this roster's spare"
