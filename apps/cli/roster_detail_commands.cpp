@@ -37,16 +37,6 @@ std::string describe_amendments(const Roster& roster, const std::map<DeviceId, D
   return fmt::to_string(fmt::join(lines, "\n"));
 }
 
-/// A slip in a zone's spelling would leave a device out of a blast's GO.
-void warn_of_new_lookalikes(const Roster& before, const Roster& after) {
-  const auto known = lookalike_zones(before);
-  for (const auto& pair : lookalike_zones(after)) {
-    if (std::ranges::count(known, pair) == 0)
-      warn(fmt::format("'{}' and '{}' are two zones. If they are meant as one, spell them alike", pair.first,
-                       pair.second));
-  }
-}
-
 std::vector<ListedDevice> read_list(const std::string& file) {
   const MappedFile mapped = map_file(file, kMaxDeviceListBytes);
   DeviceList list = parse_device_list(as_text(mapped.bytes));
@@ -92,7 +82,6 @@ int run_enrol(const Arguments& arguments) {
   for (const std::string& line : stale) warn("the list is out of date: " + line);
   if (!fresh.empty() || !amended.empty()) mine.change(amended, fresh, checked_date(arguments, mine));
   if (!rows.empty()) note_listed(mine.folder() / kListedFile, rows);
-  warn_of_new_lookalikes(*before, mine.roster());
   std::vector<DeviceId> numbers(fresh.size());
   std::iota(numbers.begin(), numbers.end(), before->size());
   std::string what = describe_amendments(*before, amended) + (amended.empty() ? "" : "\n");
@@ -111,7 +100,6 @@ int amend(const Arguments& arguments, const std::function<void(Details&)>& edit,
   std::map<DeviceId, Details> wanted;
   for (const DeviceId device : devices) edit(wanted[device] = details_of(*before, device));
   mine.change(wanted, {}, checked_date(arguments, mine), since);
-  warn_of_new_lookalikes(*before, mine.roster());
   return report_change(arguments, mine, describe_amendments(*before, wanted), devices);
 }
 

@@ -223,7 +223,7 @@ TEST_F(MineViewTest, GoHoldsExactlyWhenEveryDeviceThatMayBeInTheZoneIsReady) {
   EXPECT_GT(std::min(verdicts[true], verdicts[false]), 150);
 }
 
-TEST_F(MineViewTest, AZoneIsKnownInAnyCaseAndSpacingAndASlipIsRefused) {
+TEST_F(MineViewTest, AZoneIsKnownInAnySpellingAndASlipIsRefused) {
   report.devices[2].age = 200 * kSecond;
   EXPECT_FALSE(go({.place = "anywhere, at all"})) << "a roster with no zones";
   EXPECT_THROW((void)go({.names = {"portal"}, .place = ""}), BadInput) << "as from a variable that is unset";
@@ -231,6 +231,8 @@ TEST_F(MineViewTest, AZoneIsKnownInAnyCaseAndSpacingAndASlipIsRefused) {
   EXPECT_TRUE(go({.place = " O\u0308ST  level\u00a03 / A"}));
   for (const char* slip : {"\u00f6st level", "\u00f6st level 3/b", "a"})
     EXPECT_THROW((void)go({.place = slip}), BadInput) << slip;
+  update(authority.set_sites(*roster, {{2, {{"Ost_level\u201303"}}}}));
+  EXPECT_FALSE(go({.place = "\u00f6st level 3"}));
 }
 
 TEST_F(MineViewTest, AParkedDeviceRaisesNoAlarmAndNeverGetsAGo) {

@@ -9,7 +9,6 @@
 #include "host/provision/keys.h"
 #include "host/provision/list_changes.h"
 #include "host/provision/mine.h"
-#include "host/provision/zones.h"
 
 namespace {
 std::vector<std::filesystem::path> synced;
@@ -147,7 +146,9 @@ TEST(DeviceList, ReadsZonesAndMetresAndGuessesAtNeither) {
             (Site{{"Level-3/east", "ramp"}, Coordinates{7'000'000'125, -12'500, 125}}));
   EXPECT_EQ(site(""), Site{});
   EXPECT_THAT([&] { site("level-3, level-4"); }, refusal("line 2: the `,` in the zones"));
-  EXPECT_THAT([&] { site("/"); }, refusal("no name"));
+  for (const char* blank : {"/", "-", "N/A", "#REF!", "#DIV/0!", "level-3/?"})
+    EXPECT_THAT([&] { site(blank); }, refusal("no name"));
+  EXPECT_EQ(site("#2 shaft").zones.size(), 1U);
   EXPECT_THAT([&] { site("a\t1\t2"); }, refusal("all of x, y and z"));
   EXPECT_THAT([&] { site("a\t1,250\t2\t3"); }, refusal("decimals or thousands"));
   EXPECT_THAT([&] { site("a\t1.250\t2,5\t3"); }, refusal("decimals or thousands"));
@@ -172,8 +173,7 @@ TEST_F(Folder, AnEditedCellChangesADeviceAndAnUneditedOneUndoesNothing) {
   mine.seal({});
   EXPECT_EQ(load("b,west,yes", "a,ramp,"), "name 'b', zones 'west', parked 'yes'");
   EXPECT_EQ(load("a,east,"), "name 'a', zones 'east'");
-  mine.commit(mine.authority({}).set_sites(mine.roster(), {{0, {{"Level 3"}}}, {1, {{"level-03/a"}}}}));
-  EXPECT_THAT(lookalike_zones(mine.roster()), testing::ElementsAre(std::pair("level 3", "level-03")));
+  mine.commit(mine.authority({}).set_sites(mine.roster(), {{0, {{"Level 3"}}}}));
   mine.commit(mine.authority({}).withdraw(mine.roster(), {{1}}));
   EXPECT_EQ(load("c,east,"), "name 'c', zones 'Level 3'");
   remove(folder / "listed");

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <cmath>
-#include <set>
 
 #include "common/base/error.h"
 #include "common/base/text.h"
@@ -22,6 +21,15 @@ std::vector<std::string_view> pieces(std::string_view text, char separator) {
       found.push_back(piece);
   }
   return found;
+}
+
+/// As a spreadsheet shows a formula that has failed, or as people fill a cell that they cannot.
+bool stands_for_nothing(std::string_view zone) {
+  const ZonePath path = zone_path(zone);
+  const std::array blanks{"", "n/a", "n a", "na", "nan", "none", "null", "unknown", "tbd", "tbc"};
+  const bool is_error = zone.starts_with('#') && zone.find_first_of("0123456789") != 1;
+  return is_error || std::ranges::count(path, "") > 0 ||
+         std::ranges::count(blanks, fmt::to_string(fmt::join(path, "/"))) > 0;
 }
 
 /// Without its unit, and with a plain sign.
@@ -55,10 +63,9 @@ std::int64_t parse_metres(std::string_view cell, bool decimal_commas) {
 }  // namespace
 
 ZonePath zone_path(std::string_view zone) {
-  const std::string folded = fold_case(zone);
   ZonePath path;
-  for (const std::string_view part : pieces(folded, '/'))
-    path.push_back(fmt::to_string(fmt::join(pieces(part, ' '), " ")));
+  for (const std::string_view part : pieces(zone, '/'))
+    path.push_back(fmt::to_string(fmt::join(words_of(part), " ")));
   return path;
 }
 
@@ -76,9 +83,12 @@ std::vector<std::string> parse_zones(std::string_view text) {
                     line[mark], line));
   }
   std::map<ZonePath, std::string> zones;
-  for (const std::string_view zone : pieces(line, ';'))
+  for (const std::string_view zone : pieces(line, ';')) {
+    if (stands_for_nothing(zone))
+      throw BadInput(
+          fmt::format("'{}' is no name for a zone: leave it empty if the device may be anywhere", zone));
     zones.emplace(zone_path(zone), fmt::to_string(fmt::join(pieces(zone, '/'), "/")));
-  if (zones.contains({})) throw BadInput(fmt::format("a zone in '{}' has no name", line));
+  }
   std::vector<std::string> sorted;
   sorted.reserve(zones.size());
   for (auto& [path, zone] : zones) sorted.push_back(std::move(zone));
@@ -98,22 +108,6 @@ std::map<std::string, std::size_t> count_zones(const Roster& roster) {
     for (const std::string& zone : zones) ++counts[zone];
   }
   return counts;
-}
-
-std::vector<std::pair<std::string, std::string>> lookalike_zones(const Roster& roster) {
-  std::set<ZonePath> paths;
-  for (const auto& [zone, devices] : count_zones(roster)) {
-    for (ZonePath path = zone_path(zone); !path.empty(); path.pop_back()) paths.insert(path);
-  }
-  std::map<std::pair<ZonePath, std::vector<std::string>>, std::string> by_words;
-  std::vector<std::pair<std::string, std::string>> pairs;
-  for (const ZonePath& path : paths) {
-    const std::string text = fmt::to_string(fmt::join(path, "/"));
-    const auto [first, fresh] =
-        by_words.try_emplace({{path.begin(), path.end() - 1}, words_of(path.back())}, text);
-    if (!fresh) pairs.emplace_back(first->second, text);
-  }
-  return pairs;
 }
 
 bool has_decimal_comma(std::string_view metres) {

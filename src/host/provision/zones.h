@@ -9,7 +9,8 @@ namespace meshtime {
 
 inline constexpr std::size_t kMaxZonesBytes = 600;
 
-/// The parts of a path such as `Level-3/East`, the same in any letter case and with any spacing.
+/// The parts of a path such as `Level-3/East`, by their words and numbers alone. If `level 03` were
+/// another zone than `Level-3`, a slip would leave a device out of a GO.
 using ZonePath = std::vector<std::string>;
 ZonePath zone_path(std::string_view zone);
 /// True if `inner` is `outer`, or a part of it.
@@ -21,8 +22,6 @@ std::string zones_text(const std::vector<std::string>& zones);
 
 /// How many devices in service name each zone. Those with none count under the empty name.
 std::map<std::string, std::size_t> count_zones(const Roster& roster);
-/// Pairs such as `level 3` and `Level-03`, which are two zones and may have been meant as one.
-std::vector<std::pair<std::string, std::string>> lookalike_zones(const Roster& roster);
 
 /// Whether a number has a comma that cannot mark thousands.
 bool has_decimal_comma(std::string_view metres);
