@@ -10,6 +10,7 @@
 #include "device/record/accusation.h"
 #include "device/record/brief.h"
 #include "device/record/checkpoint.h"
+#include "device/record/signed_head.h"
 #include "device/roster/builder.h"
 #include "device/wire/beacon_reader.h"
 #include "device/wire/envelope.h"
@@ -131,6 +132,8 @@ void records(ByteView input) {
   if (const auto checkpoint = decode_checkpoint(input)) (void)checkpoint_note(*checkpoint, *sample_roster());
   (void)decode_acknowledgement(input);
   (void)decode_accusation(input);
+  if (const auto head = decode_head({NoteKind::head, {input.begin(), input.end()}}))
+    ensure_same(head_note(*head).body, input);
 }
 
 void rosters(ByteView input) {
@@ -144,6 +147,8 @@ void local(ByteView input) {
   allowing_refusal([&] { (void)ipc::decode_reply(ipc::encode(ipc::decode_reply(input))); });
   allowing_refusal([&] { (void)parse_time(std::string(as_text(input)), {}); });
   allowing_refusal([&] { (void)inquiry::parse_manifest(as_text(input)); });
+  inquiry::Manifest manifest;
+  (void)inquiry::take_account(as_text(input), manifest);
   (void)inquiry::open_proof(input);
   allowing_refusal([&] { (void)parse_feed_line(as_text(input)); });
   if (const auto packet = ntp::decode(input)) {

@@ -99,6 +99,7 @@ class DeviceEvents {
         verifier_.check_stamp(entry, index);
         event.timing.witnessing =
             witnessing_of(stamp.answer, corroborate(entry, index, signature->hash, receipts, roster));
+        event.issuer = issuer_now(entry, *archive_.roster());
         event.place = whereabouts_.of(entry, event.timing.likely());
         of_notes.add(whereabouts_.caution(entry, event.timing.likely()), false);
         add(std::move(event), *signature, of_notes, tries);
@@ -155,6 +156,7 @@ Events select_events(const Archive& archive, const EventQuery& query) {
            [&](std::size_t job) { shares[job] = DeviceEvents(judge, query, devices[job], total).gather(); });
   archive.require_current_roster();
   Events events{.missing = judge.general_findings(), .flags_checked = judge.knows_of_flags()};
+  std::erase_if(events.missing, [&](const Finding& each) { return !query.selection.may_miss(each); });
   if (const Cut* cut = archive.cut()) {
     // With no span, it asks for the excerpt's own.
     const Selection asked{query.selection.during ? query.selection.during : cut->selection.during,

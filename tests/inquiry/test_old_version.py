@@ -48,6 +48,14 @@ def unsurveyed(rows: list[dict[str, str]]) -> list[dict[str, str]]:
     return rows
 
 
+def audit_then_and_now(saved: Path, archive: Path) -> tuple[object, object]:
+    """In the fields that it had. Today's must have an open tail wherever that did, and may have more."""
+    said, says = json.loads(saved.read_text()), ask("audit", archive)
+    then, now = ({(each["kind"], each["subject"], each["after_ns"]) for each in audit.pop("uncovered")}
+                 for audit in (said, says))
+    return (said, then), ({key: says[key] for key in said}, then & now)
+
+
 class FirstRelease(FolderTest):
     @classmethod
     def setUpClass(cls) -> None:
@@ -107,7 +115,7 @@ class ThirdRelease(FolderTest):
         shutil.unpack_archive(HERE / "version-6d3272b.tar.xz", cls.folder)
 
     def said_and_says(self, path: Path) -> tuple[list[dict[str, str]], list[dict[str, str]]]:
-        self.assertEqual(ask("audit", path), json.loads((self.folder / f"{path.name}.json").read_text()))
+        self.assertEqual(*audit_then_and_now(self.folder / f"{path.name}.json", path))
         text("timeline", path, "--csv", self.folder / "new.csv")
         return unsurveyed(rows_of(self.folder / f"{path.name}.csv")), rows_of(self.folder / "new.csv")
 
@@ -178,7 +186,7 @@ class SecondRelease(FolderTest):
 
     def test_the_archive_and_the_excerpt_say_the_same_in_both_verifiers(self) -> None:
         for path in (self.folder / "archive", self.folder / "bundle/excerpt"):
-            self.assertEqual(ask("audit", path), json.loads((self.folder / f"{path.name}.json").read_text()))
+            self.assertEqual(*audit_then_and_now(self.folder / f"{path.name}.json", path))
             text("timeline", path, "--csv", self.folder / "new.csv")
             old = unsurveyed(rows_of(self.folder / f"{path.name}.csv"))
             new = unwidened(old, rows_of(self.folder / "new.csv"))
@@ -219,6 +227,8 @@ class SecondRelease(FolderTest):
         mine, spare = self.folder / "mine", self.folder / "spare"
         said, says = json.loads((self.folder / "roster.json").read_text()), ask("roster", "show", "--mine", mine)
         self.assertLessEqual(said.pop("rules").items(), says["rules"].items())
+        for then, now in zip(said.pop("devices"), says["devices"], strict=True):
+            self.assertEqual({key: now[key] for key in then}, then)
         self.assertEqual({key: says[key] for key in said}, said)
         text("roster", "spare", "--mine", mine, "--out", spare)
         (mine / "authority.key").unlink()
