@@ -19,6 +19,7 @@ ORDER_COLUMNS = ("surely_after_row", "after_all_to_row", "could_be_first", "witn
                  "unordered_with")
 WITNESSED_EDGES = (("witnessed_earliest_ns", "witnessed_latest_ns"),
                    ("witnessed_true_earliest_ns", "witnessed_true_latest_ns"))
+SINCE_VERSION_4 = ("issuers_word", "other_tries", *WITNESSED_EDGES[0], *WITNESSED_EDGES[1])
 
 
 def as_cell(text: str) -> str:
@@ -35,7 +36,7 @@ def _own_cells(event: Event, roster: Roster, zone: str) -> dict[str, object]:
     shown = answer.rough if answer.anchored else answer.true_interval or answer.rough or event.estimate
     proven = bool(shown and (answer.anchored or answer.true_interval) and not event.doubt
                   and utc_is_known(shown.latest))
-    return {"id": event.id, "device": event.issuer.device, "name": roster.devices[event.issuer.device].name,
+    return {"id": event.id, "device": event.issuer.device, "name": event.issuer_name,
             "utc": show_time(sum(shown) // 2, "UTC") if shown and proven else None,
             "time": shown and show_time(sum(shown) // 2, zone, proven),
             "half_width_ns": shown and (shown.latest - shown.earliest + 1) // 2,
@@ -46,6 +47,7 @@ def _own_cells(event: Event, roster: Roster, zone: str) -> dict[str, object]:
             **_edges("group_earliest_ns", "group_latest_ns", answer.group_interval),
             **_edges("true_earliest_ns", "true_latest_ns", answer.true_interval),
             "digest": event.stamp.digest.hex(), "label": event.stamp.label, "place": event.place,
+            "other_tries": " ".join(map(str, event.other_tries)),
             "in_doubt": int(event.doubt), "caution": event.caution, "witnesses": event.witnesses,
             "witnessed_within_ns": event.within, "issuers_word": int(not event.vouched),
             **_edges(*WITNESSED_EDGES[0], event.witnessed.scales[0]),
@@ -105,7 +107,7 @@ class Timeline:
         mistakes, old = [], version == 1
         for number, (row, true) in enumerate(zip(rows, self.rows), 1):
             wanted = {column: as_cell(cell) if column in FREE_TEXT else cell for column, cell in true.items()}
-            for column in ("issuers_word", *WITNESSED_EDGES[0], *WITNESSED_EDGES[1]) if version < 4 else ():
+            for column in SINCE_VERSION_4 if version < 4 else ():
                 del wanted[column]
             if old and row.get("caution"):
                 wanted["caution"] = row["caution"]

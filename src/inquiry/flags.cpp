@@ -41,7 +41,6 @@ struct Diary {
   std::vector<LoggedSpell> spells;
   std::vector<Vigil> vigils;
   HeardReadings readings;
-  MeshTime end;
   bool astray = false;
   std::size_t journals = 0;
 };
@@ -70,7 +69,6 @@ Diary read_diary(const Archive& archive, const CoverBook& covers, DeviceId devic
     std::ranges::move(journal.spells(), std::back_inserter(diary.spells));
     vigils.finish();
     for (const auto& [start, readings] : journal.readings()) take_in(diary.readings, start, readings);
-    diary.end = std::max(diary.end, journal.end());
     ++diary.journals;
   }
   return diary;
@@ -116,11 +114,9 @@ FlagBook::FlagBook(const Archive& archive, const CoverBook& covers, std::size_t 
   for (const DeviceId device : devices) diaries[device];
   run_jobs(threads, devices.size(),
            [&](std::size_t job) { diaries.at(devices[job]) = read_diary(archive, covers, devices[job]); });
-  std::vector<MeshTime> ends;
   for (auto& [device, diary] : diaries) {
     journals_ += diary.journals;
     astray_ = astray_ || diary.astray;
-    ends.push_back(diary.end);
     for (const auto& [start, readings] : diary.readings) take_in(readings_, start, readings);
     for (Vigil& vigil : diary.vigils) {
       std::vector<Vigil>& kept = vigils_[vigil.watched.device];
@@ -132,9 +128,6 @@ FlagBook::FlagBook(const Archive& archive, const CoverBook& covers, std::size_t 
     }
   }
   if (const Cut* cut = archive.cut()) astray_ = cut->manifest.astray;
-  std::ranges::sort(ends, std::greater<>());
-  const auto liars = static_cast<std::size_t>(roster_->rules().tolerated_faults);
-  if (ends.size() > liars) horizon_ = ends[liars];
 }
 
 std::set<DeviceId> FlagBook::hearers(const Member& start) const {

@@ -24,8 +24,6 @@ class JournalSpells {
   void end_by_stamps(Rows& volume, const Member& start);
   [[nodiscard]] std::vector<LoggedSpell> spells() const;
   [[nodiscard]] const HeardReadings& readings() const { return readings_; }
-  /// The last mesh time in it.
-  [[nodiscard]] MeshTime end() const { return end_; }
 
  private:
   struct Raised {
@@ -50,7 +48,6 @@ class JournalSpells {
   std::map<DeviceId, BootId> last_heard_;
   std::multimap<DeviceId, std::size_t> unheard_;  ///< Spells with no link to their accused since they began.
   Counter last_;
-  MeshTime end_;
 };
 
 }  // namespace meshtime::inquiry

@@ -140,7 +140,7 @@ class Device::Impl {
   bool flush_for_restart(Counter now) {
     flush_by.no_later_than(enter(now) + kLongestFlush);
     if (disk.is_writing() && !flush_by.due(clock.now())) return false;
-    log.flush(clock.now());
+    log.flush(clock.now(), true);
     drain(now);
     return true;
   }
@@ -365,6 +365,11 @@ void Device::begin_stop(Counter now) { impl_->keeper.begin_stop(now); }
 bool Device::may_stop(Counter now) const { return impl_->keeper.may_stop(now); }
 
 void Device::flush(Counter now) {
+  impl_->log.flush(impl_->enter(now), true);
+  impl_->drain(now);
+}
+
+void Device::sign_head(Counter now) {
   impl_->log.flush(impl_->enter(now));
   impl_->drain(now);
 }
@@ -432,6 +437,10 @@ const RosterPtr& Device::roster() const { return impl_->membership.roster(); }
 bool Device::has_live_key() const { return impl_->membership.has_live_key(); }
 
 std::optional<std::uint32_t> Device::roster_fork() const { return impl_->membership.fork(); }
+
+RosterPtr Device::rival_roster() const { return impl_->membership.rival(); }
+
+DeviceId Device::number() const { return impl_->restarts.identity().device; }
 
 BootId Device::boot() const { return impl_->restarts.identity().boot; }
 

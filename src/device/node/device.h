@@ -88,8 +88,10 @@ class Device {
   void begin_stop(Counter now);
   /// After `begin_stop`, whether nobody relies on it any more. It is true within `kLongestStop` in any case.
   [[nodiscard]] bool may_stop(Counter now) const;
-  /// Writes the trails and receipts that wait in memory to share a sync. Call it before a clean stop.
+  /// For a clean stop: writes the trails and receipts that wait in memory, and closes its log of stamps.
   void flush(Counter now);
+  /// The same for a collector, but the log goes on after a dated head.
+  void sign_head(Counter now);
   /// Takes signed roster updates, laid end to end, and spreads them. A refusal changes nothing.
   Problem offer_roster(ByteView updates, Counter now);
   /// As `Membership::census`.
@@ -105,6 +107,10 @@ class Device {
   [[nodiscard]] bool has_live_key() const;
   /// The version from which a neighbour's roster is proven to have another history.
   [[nodiscard]] std::optional<std::uint32_t> roster_fork() const;
+  /// See `Membership::rival`.
+  [[nodiscard]] RosterPtr rival_roster() const;
+  /// The restart for a merge can change it.
+  [[nodiscard]] DeviceId number() const;
 
   // These matter only on a gateway.
 

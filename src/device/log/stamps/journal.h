@@ -1,10 +1,12 @@
-// The log that a device keeps of itself: trails, and accusations with their evidence.
+// The log that a device keeps of itself: trails, accusations with their evidence, and the heads of its log of
+// stamps.
 #pragma once
 
 #include <map>
 
 #include "device/log/stamps/log_writer.h"
 #include "device/log/store/log_store.h"
+#include "device/record/signed_head.h"
 
 namespace meshtime {
 
@@ -25,6 +27,9 @@ class Journal {
   void add_accusation(const Accusation& accusation, const Answer& answer);
   /// Writes the trails that wait, if there are at least so many.
   void write_trails(std::size_t least = 1);
+  /// Writes them, and a dated head. Nothing may be stamped after a closing one.
+  void sign_head(SignedHead::Occasion occasion);
+  [[nodiscard]] bool is_closed() const { return closed_; }
   /// Writes the accusations and clearings that have waited. True if there were any.
   bool run();
   [[nodiscard]] Deadline next_timer() const { return due_; }
@@ -39,6 +44,8 @@ class Journal {
     [[nodiscard]] Uptime can_pay_at() const;
   };
 
+  /// How many entries of stamps this start has signed.
+  [[nodiscard]] Seq stamped() const { return store_.state({context_.self(), context_.boot()}).end; }
   [[nodiscard]] bool writable() const;
   void add(std::vector<Note> notes, bool far);
 
@@ -49,6 +56,8 @@ class Journal {
   std::size_t unsynced_ = 0;
   std::map<DeviceId, Accused> accused_;
   Deadline due_;
+  std::optional<std::pair<Uptime, Seq>> last_asked_;
+  bool closed_ = false;
 };
 
 }  // namespace meshtime
