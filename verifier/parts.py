@@ -8,6 +8,7 @@ from .roster import MAX_DEVICES, Roster
 from .wire import MAX_COUNTER, SECOND, Bounds, Reader, Refused, Start, require
 
 GROUP_DATUM, OTHER_DATUM, GROUP_BEARING, OTHER_BEARING, TRUE_BEARING, MARK = range(0x20, 0x26)
+SEAM = 0x28
 WHOLE_NAMES = 6
 """What 0.5 adds to the kind of a datum."""
 EXACT, GRANTED, ANCHORED_BEFORE, ANCHORED = 1, 2, 4, 8
@@ -58,9 +59,9 @@ class Opener(Reader):
         self.roster = roster
         self.version = version
 
-    def open(self) -> tuple[int, Datum | Bearing | Sample]:
+    def open(self) -> tuple[int, Datum | Bearing | Sample | int]:
         kind = self.u(8)
-        part: Datum | Bearing | Sample
+        part: Datum | Bearing | Sample | int
         if kind in (GROUP_DATUM, OTHER_DATUM):
             part = self.datum(whole_names=False)
         elif kind - WHOLE_NAMES in (GROUP_DATUM, OTHER_DATUM):
@@ -69,6 +70,9 @@ class Opener(Reader):
             part = self.bearing()
         elif kind == MARK:
             part = Sample(self.z(MAX_COUNTER), self.bounds())
+        elif kind == SEAM:
+            part = self.v(2 * (2**61 // SECOND))
+            require(part, "a seam is 0")
         else:
             raise Refused("a part of the evidence is of an unknown kind")
         require(not self.left(), "a part of the evidence has bytes left over")

@@ -49,7 +49,8 @@ def _own_cells(event: Event, roster: Roster, zone: str) -> dict[str, object]:
             "digest": event.stamp.digest.hex(), "label": event.stamp.label, "place": event.place,
             "other_tries": " ".join(map(str, event.other_tries)),
             "in_doubt": int(event.doubt), "caution": event.caution, "witnesses": event.witnesses,
-            "witnessed_within_ns": event.within, "issuers_word": int(not event.vouched),
+            "witnessed_within_ns": event.within, "era_name": event.stamp.era_name.hex(),
+            "issuers_word": int(not event.vouched),
             **_edges(*WITNESSED_EDGES[0], event.witnessed.scales[0]),
             **_edges(*WITNESSED_EDGES[1], event.witnessed.scales[2])}
 

@@ -65,7 +65,8 @@ void print_range_used(const Timing& timing, Basis basis) {
     if (bounds != shown->bounds) print_row("", fmt::format("{}, {}", scale, format_bounds(bounds, utc)));
   };
   if (basis == Basis::group) print_range("by its group's clock", timing.answer.group_interval, false);
-  if (basis == Basis::mine) print_range("by the mine's clock", timing.answer.interval, false);
+  if (basis == Basis::mine || basis == Basis::calendars)
+    print_range("by the mine's clock", timing.answer.interval, false);
   if (basis == Basis::true_time) print_range("in true time", timing.answer.true_interval, true);
   if (basis == Basis::counter) print_row("", fmt::format("by its counter, {} ns", timing.answer.counter.ns));
 }
@@ -85,13 +86,15 @@ void print_party(std::string_view label, const Party& party, Basis basis, const 
 }
 
 std::string_view describe(Basis basis) {
-  constexpr std::array<std::string_view, 6> kWords{
+  constexpr std::array<std::string_view, 7> kWords{
       "nothing: they share no scale",
       "their one device's counter, if it kept its rating in between",
       "the intervals of their one group",
       "the mine-wide intervals",
       "the bounds on true time",
-      "notes, which tie them through their own counters to moments when both had good time"};
+      "notes, which tie them through their own counters to moments when both had good time",
+      "calendars, which carried the mine's time through a blackout between them. If most were set meanwhile, "
+      "the gap is wrong by as much"};
   return kWords.at(static_cast<std::size_t>(basis));
 }
 

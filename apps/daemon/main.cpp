@@ -18,7 +18,7 @@ int run(int argc, char** argv) {
   std::string file = "/etc/meshtime/meshtimed.toml";
   bool check_only = false;
   app.add_option("-c,--config", file, "The configuration file")->capture_default_str();
-  app.add_flag("--check", check_only, "Check the configuration, the key and the roster, then exit");
+  app.add_flag("--check", check_only, "Check the configuration, the key, the roster and the host, then exit");
   app.set_version_flag("--version", "meshtimed " MESHTIME_VERSION);
   try {
     app.parse(argc, argv);
@@ -29,6 +29,7 @@ int run(int argc, char** argv) {
   const meshtime::Config config = meshtime::load_config(file);
   meshtime::check_device(config);
   if (check_only) {
+    for (const std::string& doubt : meshtime::doubts_about_host(config)) spdlog::warn("{}", doubt);
     std::cout << file << ": ok\n";
     return 0;
   }

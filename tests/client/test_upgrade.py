@@ -26,12 +26,12 @@ check()
 print("watching", flush=True)
 while not select.select([sys.stdin], [], [], 0.005)[0]:
     check()
-assert all(device.wait(20_000, 200) for device in devices)
-check()
 try:
     stamp = devices[0].stamp(meshtime.Event.of(b"old program"))
 except Exception as refusal:
     sys.exit(print(refusal))
+assert all(device.wait(20_000, 200) for device in devices)
+check()
 assert devices[0].get(stamp.id).record == stamp.record
 print(stamp.record.hex())"""
 

@@ -3,18 +3,16 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
-#include "common/base/ids.h"
 #include "common/base/time.h"
 
 namespace meshtime {
 
-/// What a start had last published when it was killed, at a reading of this start's counter.
-struct LastWord {
-  EraId era;
-  Counter at;
-  Interval<MeshTime> bounds;
-  MeshTime time;
+/// Another clock, against which an earlier start may have saved its instants.
+struct CalendarAlias {
+  std::uint64_t name = 0;
+  Nanos shift = 0;  ///< The calendar less what that clock would read, had it run on.
 };
 
 /// The clock that the calendar is read from.
@@ -23,7 +21,9 @@ struct CalendarBase {
   Nanos shift = 0;              ///< The calendar less that clock.
   bool follows_unnamed = true;  ///< Instants that were saved with no name count as they stand.
   Nanos tick = 0;               ///< It counts for nothing while the roster rates calendars as any finer.
-  std::optional<LastWord> last_word;  ///< Stands in for instants with no name that do not count.
+  std::optional<Nanos> lag;  ///< How far behind a reading usually is at most, where that is less than a tick.
+  std::vector<CalendarAlias> aliases;
+  bool doubted = false;  ///< It may not have run on since the last start.
 };
 
 /// The clock that the counter is read from, if it runs on while the device is stopped.

@@ -15,6 +15,7 @@ struct Grounds {
   Footing other;             ///< A group that is being left or joined, which may have a lease too.
   std::optional<Mark> mark;  ///< An earlier mine-wide interval.
   std::shared_ptr<const Bearing> truth;
+  Seam seam{};  ///< No bound depends on it.
 };
 
 /// What grounds say of mesh time.

@@ -33,7 +33,7 @@ void History::add(const Grounds& grounds, Counter now) {
     }
   }
   entries_.push_back({now, grounds.group.datum, grounds.other.datum, keep(grounds.group.bearing),
-                      keep(grounds.other.bearing), keep(grounds.truth), grounds.mark});
+                      keep(grounds.other.bearing), keep(grounds.truth), grounds.mark, grounds.seam});
   while (entries_.size() > 1 && now - entries_[1].since > kHistory) entries_.pop_front();
   latest_ = grounds;
   pack_unused();
@@ -52,7 +52,8 @@ const Grounds& History::at(Counter reading) const {
   recalled_ = {{entry.group_datum, recall(entry.group)},
                {entry.other_datum, recall(entry.other)},
                entry.mark,
-               recall(entry.truth)};
+               recall(entry.truth),
+               entry.seam};
   pack_unused();
   return recalled_;
 }
@@ -89,6 +90,10 @@ Evidence History::evidence(const Grounds& grounds, Counter reading, bool has_tim
   if (mine && mine->uses_other) add_footing(Role::other, grounds.other);
   if (mine && mine->uses_mark && grounds.mark)
     parts.push_back(std::make_shared<const Bytes>(encode_part(*grounds.mark)));
+  if (grounds.seam == Seam{}) return parts;
+  if (encoded_seam_.first != grounds.seam)
+    encoded_seam_ = {grounds.seam, std::make_shared<const Bytes>(encode_part(grounds.seam))};
+  parts.push_back(encoded_seam_.second);
   return parts;
 }
 

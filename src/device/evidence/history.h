@@ -34,6 +34,7 @@ class History {
     std::shared_ptr<const Datum> group_datum, other_datum;
     Kept group, other, truth;
     std::optional<Mark> mark;
+    Seam seam{};
   };
   struct Encoded {
     std::shared_ptr<const void> source;
@@ -53,6 +54,7 @@ class History {
   mutable Grounds recalled_;
   mutable std::vector<Kept> unpacked_;
   mutable std::vector<Encoded> encoded_;  ///< Most recently used last.
+  mutable std::pair<Seam, SharedBytes> encoded_seam_;
 };
 
 }  // namespace meshtime

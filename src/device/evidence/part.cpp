@@ -6,7 +6,8 @@ namespace meshtime {
 namespace {
 
 // The first byte: the format's version, then the kind, to which a role is added.
-constexpr std::uint8_t kHalfNamedDatum = kFirstPartKind, kBearing = 0x22, kMark = 0x25, kDatum = 0x26;
+constexpr std::uint8_t kHalfNamedDatum = kFirstPartKind, kBearing = 0x22, kMark = 0x25, kDatum = 0x26,
+                       kSeam = 0x28;
 constexpr std::size_t kMaxNeighboursNamed = 64;
 constexpr unsigned kAllRulers = (1U << kMaxMembers) - 1;
 
@@ -168,6 +169,18 @@ Bytes encode_part(const Mark& mark) {
   return out.take();
 }
 
+Bytes encode_part(Seam seam) {
+  Writer out = begin_part(kSeam, Role::group);
+  write(out, seam);
+  return out.take();
+}
+
+Seam seam_in(ByteView part) {
+  Reader in(part);
+  const Seam seam = in.byte() == kSeam ? read_seam(in) : Seam{};
+  return in.done() ? seam : Seam{};
+}
+
 bool is_common_part(ByteView part) {
   return v1::is_certificate(part) || (!part.empty() && names_in(part[0]));
 }
@@ -180,6 +193,7 @@ GroupId group_in(ByteView part, const Roster& roster) {
 Checked<PartPtr> read_part(ByteView bytes, const Roster& roster) {
   Reader in(bytes);
   const std::uint8_t kind = in.byte();
+  if (const Seam seam = seam_in(bytes); seam != Seam{}) return hold(seam);
   if (const auto names = names_in(kind)) return open_datum(in, static_cast<Role>(kind % 2), *names, roster);
   if (kind < kBearing || kind > kMark)
     return Problem("a part of the evidence is of an unknown kind or version");
@@ -188,6 +202,7 @@ Checked<PartPtr> read_part(ByteView bytes, const Roster& roster) {
 
 Checked<Grounds> sort_parts(std::span<const PartPtr> parts, const Reading& reading, const Roster& roster) {
   Grounds grounds;
+  std::optional<Seam> seam;
   Problem twice;
   const auto set_once = [&](auto& slot, auto value) {
     if (slot) twice = Problem("the evidence holds two parts of one kind");
@@ -200,6 +215,7 @@ Checked<Grounds> sort_parts(std::span<const PartPtr> parts, const Reading& readi
     if (const auto* held = std::get_if<DatumPart>(&part->content))
       set_once(footing(held->role).datum, held->datum);
     if (const auto* mark = std::get_if<Mark>(&part->content)) set_once(grounds.mark, *mark);
+    if (const auto* held = std::get_if<Seam>(&part->content)) set_once(seam, grounds.seam = *held);
   }
   Viewpoint view{.self = {reading.device, reading.boot},
                  .vehicle = roster.entry(reading.device).value_or(RosterEntry{}).vehicle,

@@ -25,12 +25,15 @@ struct BearingPart {
 };
 
 struct Part {
-  std::variant<DatumPart, BearingPart, Mark, v1::ProvenCertificate, v1::StatedFix> content;
+  std::variant<DatumPart, BearingPart, Mark, Seam, v1::ProvenCertificate, v1::StatedFix> content;
 };
 
 Bytes encode_part(Role role, const Datum& datum);
 Bytes encode_part(Role role, const Bearing& bearing);
 Bytes encode_part(const Mark& mark);
+Bytes encode_part(Seam seam);
+/// 0 for any other part.
+Seam seam_in(ByteView part);
 
 /// A part's first byte is this or more, unless it is of version 1.
 inline constexpr std::uint8_t kFirstPartKind = 0x20;

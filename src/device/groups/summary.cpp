@@ -82,6 +82,7 @@ Summary summarize(const Datum& datum, const Roster& roster) {
                   .exact_until = lines.highest(&Line::exact_until),
                   .leased_until = lines.highest(leased_until),
                   .pedigree = lines.highest(&Line::pedigree),
+                  .seam = lines.highest(&Line::seam),
                   .on_truth = lines.highest(&Line::on_truth),
                   .quorate = lines.highest(&Line::quorate),
                   .asks = lines.highest(&Line::asks),

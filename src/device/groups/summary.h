@@ -13,6 +13,7 @@ struct Summary {
   std::optional<MeshTime> exact_until;
   std::optional<MeshTime> leased_until;  ///< With a margin or without.
   Pedigree pedigree = Pedigree::roster_date;
+  Seam seam{};
   bool on_truth = false;
   bool quorate = false;
   bool asks = false;

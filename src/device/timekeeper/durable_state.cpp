@@ -22,6 +22,10 @@ bool is_outdated(const Undertaking& held, const Undertaking& fresh) {
          !fresh.at || *fresh.at - *held.at > kUndertakingGap;
 }
 
+bool has_instants(const Saved& saved) {
+  return (saved.recall && saved.recall->at) || (saved.undertaking && saved.undertaking->at);
+}
+
 // An upgrade is a restart with the power on. Without its calendar, time would leap 20 minutes for good.
 MeshTime ceiling_of_version_1(const Recall& recall, const Ratings& ratings, Counter now) {
   const MeshTime last = recall.bounds.latest + 2 * kEarlierRecallGap;
@@ -38,6 +42,7 @@ DurableState::DurableState(const MineRules& rules, EraId era, CalendarTime calen
       clocks_(clocks),
       calendar_zero_(calendar_zero),
       latest_zero_(calendar_zero),
+      zeros_since_write_{calendar_zero, calendar_zero},
       wanted_{.era = era},
       on_disk_(wanted_) {}
 
@@ -80,18 +85,13 @@ bool DurableState::is_rated(const Saved& saved) const {
   return saved.outdated ? rules_.calendar == CalendarKind::battery : has_battery();
 }
 
-// An earlier release's recall may be ten minutes old, and names none of its clocks. Its page does better on
-// both counts. With no page, a calendar that has run with no reboot shows how far its time can have got.
+// An earlier release's recall may be ten minutes old. A calendar that has run with no reboot shows how far
+// its time can have got.
 void DurableState::renew_old_recall(Saved& saved, Counter now) const {
   auto& recall = saved.recall;
   if (!saved.outdated || saved.of_version_1 || !recall) return;
   const auto then = is_rated(saved) ? recall->at : std::nullopt;
-  if (const auto& word = clocks_.calendar.last_word; word && word->era == saved.era) {
-    if (!then) forget_instants(saved);
-    recall = {word->at, word->bounds, word->time, recall->ppb, recall->past_truth};
-    saved.by_counter = !then;
-    saved.recall_is_brisk = true;
-  } else if (then && *then <= now && now - *then < kEarlierRecallGap + kEarlierWrite) {
+  if (then && *then <= now && now - *then < kEarlierRecallGap + kEarlierWrite) {
     const Trend course{then->ns, recall->guess.ns, static_cast<double>(recall->ppb)};
     recall = {now,
               Mark{*then, recall->bounds}.cone(now, rules_.ratings),
@@ -124,20 +124,24 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
              .ceiling_is_rough = saved.recall ? !saved.recall_is_brisk : saved.ceiling_is_rough};
     dirty_ = dirty_ || saved.ceiling;
   }
-  // No calendar runs backward, so one that seems to have was reset.
-  const auto ahead = [&](const auto& item) {
-    return item && item->at > now + rules_.calendar_tick + 2 * longest_lease(rules_);
-  };
-  if ((!is_rated(saved) && !saved.by_counter) || !calendar_zero_ || ahead(saved.recall) ||
-      ahead(saved.undertaking))
+  // A start that cannot place the instants leaves them on the disk, for one whose calendar can be read.
+  const bool placed = saved.recall && saved.recall->at;
+  // No calendar runs backward, so one that seems to have was reset. Only an undertaking looks ahead.
+  const Counter latest = now + rules_.calendar_tick + kMillisecond;
+  const bool reset = (saved.recall && saved.recall->at > latest) ||
+                     (saved.undertaking && saved.undertaking->at > latest + 2 * longest_lease(rules_));
+  if ((!saved.by_counter && (!is_rated(saved) || clocks_.calendar.doubted)) || !calendar_zero_ || reset) {
     forget_instants(saved);
+    dirty_ = dirty_ || placed;
+  }
   // The calendar was read to a tick at each of the two starts.
   const Nanos tick =
       (saved.by_counter ? 0 : rules_.calendar_tick + rules_.calendar_tick / 1000) + rules_.ratings.tick_ns;
   if (saved.recall) saved.recall->bounds = saved.recall->bounds.widened(tick);
   if (saved.undertaking) saved.undertaking->bounds = saved.undertaking->bounds.widened(tick);
   misread_ = 2 * tick;
-  if (saved.recall && !saved.by_counter) dirty_ = !std::exchange(saved.rebooted_since, true) || dirty_;
+  if (saved.recall && !saved.by_counter)
+    dirty_ = (!std::exchange(saved.rebooted_since, true) && placed) || dirty_;
   saved.ceiling_is_older = !of_last_era;
   saved.history = saved.history || wanted_.history;
   saved.ceiling = std::max(saved.ceiling, wanted_.ceiling);
@@ -179,6 +183,11 @@ bool DurableState::on_calendar(CalendarTime zero, Counter now) {
   counter_strayed_ = counter_strayed_ || (astray && !has_battery());
   if (!calendar_zero_ || (astray && !has_battery())) calendar_zero_ = zero;
   if (readings_astray_ == 0 || parted) latest_zero_ = zero;
+  // Readings of one unset calendar differ by less than their lag. Any further, and the next start would allow
+  // one tick for both the lag and the change.
+  zeros_since_write_ = zeros_since_write_.hull({zero, zero});
+  if (zeros_since_write_.width() > clocks_.calendar.lag.value_or(calendar_tick()) + kMillisecond)
+    dirty_ = dirty_ || (has_battery() && has_instants(wanted_));
   return parted;
 }
 
@@ -271,6 +280,7 @@ std::optional<Bytes> DurableState::poll(Counter now) {
   if (!restored_ || !dirty_ || writing_ || (failed_ && now - *failed_ < kRetryAfter)) return std::nullopt;
   dirty_ = false;
   writing_ = wanted_;
+  zeros_since_write_ = {latest_zero_, latest_zero_};
   if (!std::exchange(undertaking_written_, true) && perhaps_on_disk_.size() < kMostInDoubt)
     perhaps_on_disk_.push_back(wanted_);
   return encode_saved(wanted_, has_battery() && calendar_zero_ ? std::optional(latest_zero_) : std::nullopt,

@@ -301,6 +301,58 @@ TEST(DurableState, AnInstantCountsOnlyOnTheCalendarThatItWasSavedAgainst) {
   EXPECT_FALSE(instant_in(disk, later, {{8, 5 * kSecond}}));
 }
 
+TEST(DurableState, OrOnOneThatTheHostHasTiedToThatAndDoesNotDoubt) {
+  const Bytes disk =
+      encode_saved({.recall = recall_at({})}, CalendarTime{kCalendarEpoch}, {{7, 5 * kSecond}});
+  const CalendarTime later{kCalendarEpoch + 60 * kSecond};
+  EXPECT_EQ(instant_in(disk, later, {{.name = 8, .aliases = {{7, 45 * kSecond}}}}), Counter{-20 * kSecond});
+  EXPECT_FALSE(instant_in(disk, later, {{.name = 7, .doubted = true}}));
+}
+
+TEST(DurableState, AStartWithNoChipLeavesTheInstantsOnTheDiskAndOneThatFindsItResetDoesNot) {
+  const Bytes disk = encode_saved({.recall = recall_at({})}, CalendarTime{kCalendarEpoch}, {{7}});
+  for (const bool has_chip : {false, true}) {
+    DurableState durable(on_battery(kSecond), {}, {kCalendarEpoch - 3 * kSecond}, {{has_chip ? 7U : 8U}});
+    durable.restore(disk, {}, {});
+    EXPECT_FALSE(durable.carried());
+    EXPECT_EQ(instant_in(durable.poll({}).value_or(disk), {kCalendarEpoch + 60 * kSecond}, {{7}}).has_value(),
+              !has_chip);
+  }
+}
+
+TEST(DurableState, ACalendarThatIsSetByAnyAmountBeforeABlackoutMovesNoBound) {
+  Random random(1);
+  int kept = 0;
+  for (int trial = 0; trial < 2'000; ++trial) {
+    // Half of the hosts find the edge of each second. The others see a change only as they read across one.
+    const bool fine = trial % 2 == 0;
+    const HostClocks clocks{{.lag = fine ? std::optional(50 * kMillisecond) : std::nullopt}};
+    Nanos zero = kCalendarEpoch + random.below(kSecond);
+    const auto read = [&](Nanos at) {
+      return CalendarTime{zero + at - (fine ? random.below(50 * kMillisecond) : (zero + at) % kSecond)};
+    };
+    DurableState durable(on_battery(kSecond), {}, read(0), clocks);
+    durable.restore({}, {}, {});
+    durable.remember(recall_at({}));
+    Bytes disk;
+    for (Nanos at = 0; at < 28 * kSecond; at += 618 * kMillisecond) {
+      durable.on_calendar(read(at) - at, {at});
+      disk = durable.poll({at}).value_or(disk);
+      durable.on_saved(true, {at});
+      if (at == 0) zero += random.below(3 * kSecond) - 3 * kSecond / 2;
+    }
+    const Nanos back = 30 * kSecond + random.below(kSecond);
+    DurableState next(on_battery(kSecond), {}, read(back), clocks);
+    next.restore(disk, {}, {});
+    const auto mark = next.carried();
+    kept += mark ? 1 : 0;
+    ASSERT_TRUE(!mark ||
+                mark->cone(Counter{}, {}).widened(fine ? 0 : 60 * kMillisecond).contains(kGiven + back))
+        << trial;
+  }
+  EXPECT_GT(kept, 800);
+}
+
 TEST(DurableState, ACounterThatNobodySeesCarriesTheRecallOnlyWhileItKeepsToTheCalendar) {
   DurableState durable({}, {0}, {kCalendarEpoch});
   durable.restore({}, {}, {});

@@ -60,6 +60,34 @@ TEST_F(Forecasting, EachFigureHoldsIfNothingMoreIsHeardThoughTheLeaseEnds) {
   }
 }
 
+TEST_F(Forecasting, ThePageKeepsEachFigureWhereALeaseAndAMarkEachGiveOneEdge) {
+  for (int trial = 0; trial < 300; ++trial) {
+    const Nanos margin = random.below(30 * kMillisecond >> trial % 8) / kMicrosecond * kMicrosecond;
+    const MeshTime time{std::llround(group.time(now))};
+    const MeshTime exact_from = trial % 3 == 0 ? time + random.below(8 * kSecond) : MeshTime::never();
+    Datum datum = group.datum(now);
+    for (auto& line : datum.lines) line->grant = {time + 200 * kSecond, margin, exact_from};
+    Grounds grounds{TestGroup::footing_on(datum, group.bearing(own, now, 50 * kMicrosecond))};
+    const Nanos far = random.below(3 * margin + 1);
+    grounds.mark = {counter(), {time - 10'000 - far * (trial % 2), time + 10'000 + far * (1 - trial % 2)}};
+    forecasts.clear();
+    const std::vector<Forecast> figures = give(grounds);
+    for (const Forecast& figure : std::span(figures).first(4)) {
+      for (Nanos later = 0; later <= figure.after; later += kSecond / 4) {
+        const Answer then = answer(grounds, counter() + later);
+        MeshClock steered{Ratings{}};
+        steered.set(then.counter, then.time.value(), 0);
+        const Outlook page = make_outlook(grounds, then, steered, {});
+        for (const Nanos age : {Nanos{0}, std::min(page.horizon, figure.after - later)}) {
+          const Interval<MeshTime> shown = page.at(page.base + age).interval.value();
+          ASSERT_LE(shown.half_width(), figure.half_width.value()) << trial << " " << later;
+          ASSERT_TRUE(shown.holds(answer(grounds, page.base + age).interval.value())) << trial;
+        }
+      }
+    }
+  }
+}
+
 TEST_F(Forecasting, NothingIsForecastWithoutGrounds) {
   for (const Forecast& figure : give({})) EXPECT_FALSE(figure.half_width || figure.group_half_width);
 }

@@ -59,6 +59,22 @@ std::optional<Band> through_ageing(const std::shared_ptr<const Bearing>& bearing
   return band;
 }
 
+// Both hold mesh time, as in `mine_wide`. Bounds are widest at the horizon, so that is where it chooses.
+Band inner_edges(Band band, const std::optional<Band>& other) {
+  if (!other) return band;
+  if (!band.first.overlaps(other->first) || !band.last.overlaps(other->last))
+    return {band.span, band.first.hull(other->first), band.last.hull(other->last)};
+  if (other->last.earliest > band.last.earliest) {
+    band.first.earliest = other->first.earliest;
+    band.last.earliest = other->last.earliest;
+  }
+  if (other->last.latest < band.last.latest) {
+    band.first.latest = other->first.latest;
+    band.last.latest = other->last.latest;
+  }
+  return band;
+}
+
 // Each edge keeps to true time or to the tolerance all the way, as a mixture of the two would not be
 // straight.
 Band covering(const Band& line, const std::optional<Band>& truth) {
@@ -146,8 +162,7 @@ Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClo
     }
     const Interval<MeshTime> times = band->first.hull(band->last);
     const auto margin = footing->lease(times).margin;
-    if (margin && (!line || band->last.width() + 2 * *margin < line->last.width()))
-      line = band->widened(*margin);
+    if (margin) line = inner_edges(band->widened(*margin), line);
     leased = leased || margin;
     nobody_anchored = nobody_anchored || footing->lease(times).nobody_anchored;
     nobody_later =

@@ -54,13 +54,21 @@ bool former_leads(const Grounds& grounds, const Situation& situation) {
   return !followed || followed->width() > time->width();
 }
 
+// Until it has seen a group, a device that has come through a power cut cannot tell that the mine ran on.
+Seam seam_now(const Grounds& last, const Situation& situation) {
+  const auto& view = situation.followed;
+  if (view && (view->leased() || !last.mark)) return view->summary.seam;
+  if (last.mark) return last.seam;
+  return Seam{static_cast<std::int64_t>(situation.seam) + (situation.by_calendars ? 1 : 0)};
+}
+
 }  // namespace
 
 Grounds renew_grounds(const Grounds& last, const Situation& situation, std::shared_ptr<const Bearing> truth,
                       Slip slip) {
   const Ratings& ratings = situation.rules().ratings;
   const Counter now = situation.now;
-  Grounds grounds{.mark = last.mark, .truth = std::move(truth)};
+  Grounds grounds{.mark = last.mark, .truth = std::move(truth), .seam = seam_now(last, situation)};
   if (situation.followed) grounds.group = renewed(last, *situation.followed, situation);
   if (situation.former) grounds.other = renewed(last, *situation.former, situation);
 

@@ -1,6 +1,7 @@
 // Whole rooms that stop and start again: time comes back, and never earlier than it was.
 #include <gtest/gtest.h>
 
+#include "device/evidence/part.h"
 #include "device/timekeeper/durable_state.h"
 #include "device/timekeeper/test_room.h"
 #include "device/wire/fields.h"
@@ -11,6 +12,8 @@ namespace {
 void start_all(TestRoom& room, Nanos calendar_error = 0) {
   for (DeviceId device = 0; device < room.nodes.size(); ++device) room.start(device, calendar_error);
 }
+
+void set_feeds(TestRoom& room, Nanos ahead) { room.nodes[0].feed_ahead = room.nodes[1].feed_ahead = ahead; }
 
 void sign_an_era(TestRoom& room, Nanos dated_ahead = 0) {
   room.roster = RosterAuthority(test_key(~0U), {TestRoom::kEpoch + room.now + dated_ahead})
@@ -64,21 +67,25 @@ TEST(Restart, CalendarsThatAreAllSetBackInABlackoutTurnNoTimeBack) {
       const MeshTime given = room.answer(5).time.value();
       if (new_era) sign_an_era(room);
       start_all(room, -behind);
-      EXPECT_GT(first_time(room, 200 * kSecond), given) << new_era << " " << behind;
+      // Calendars that are behind what was saved against them are known to be wrong.
+      const auto first = first_time(room, 200 * kSecond);
+      EXPECT_EQ(first.has_value(), new_era || behind < kRecallGap) << new_era << " " << behind;
+      EXPECT_GT(first.value_or(MeshTime::never()), given) << new_era << " " << behind;
     }
   }
 }
 
 TEST(Restart, ADaemonThatStartsAgainWhileItWaitsForItsCeilingGoesOnWaiting) {
   for (const Nanos behind : {45 * kSecond, 140 * kSecond}) {
-    TestRoom room(6, 0, 3, {.calendar = CalendarKind::battery});
-    start_all(room);
+    TestRoom room(6, 2, 3);
+    set_feeds(room, behind);
     room.run(178 * kSecond);
     const MeshTime given = room.answer(5).time.value();
     for (TestRoom::Node& node : room.nodes) node.counter_base.name = 1;
-    start_all(room, -behind);
+    set_feeds(room, 0);
+    start_all(room);
     ASSERT_FALSE(first_time(room, behind - 22 * kSecond));
-    room.start(5, -behind);
+    room.start(5, 0);
     EXPECT_GT(first_time(room, 80 * kSecond), given) << behind;
   }
 }
@@ -86,16 +93,18 @@ TEST(Restart, ADaemonThatStartsAgainWhileItWaitsForItsCeilingGoesOnWaiting) {
 TEST(Restart, ADeviceThatStartsLateInAShiftedMineTurnsNoTimeBack) {
   constexpr Nanos kBehind = 140 * kSecond;
   for (const bool rebooted : {true, false}) {
-    TestRoom room(7, 0, 3, {.calendar = CalendarKind::battery, .calendar_tick = kMicrosecond});
+    TestRoom room(7, 2, 3);
+    set_feeds(room, kBehind);
     room.nodes[5].counter_base.name = rebooted ? 0 : 1;
     start_all(room);
     room.run(118 * kSecond);
     const MeshTime given = room.answer(5).time.value();
     room.nodes[5].paused = true;
-    for (const DeviceId device : {0U, 1U, 2U, 3U, 4U, 6U}) room.start(device, -kBehind);
+    set_feeds(room, 0);
+    for (const DeviceId device : {0U, 1U, 2U, 3U, 4U, 6U}) room.start(device, 0);
     room.run(kBehind - 22 * kSecond);
     room.nodes[5].paused = false;
-    room.start(5, -kBehind);
+    room.start(5, 0);
     EXPECT_GT(first_time(room, 80 * kSecond), given) << rebooted;
   }
 }
@@ -110,15 +119,40 @@ TEST(Restart, ADeviceThatRebootsInItsOwnGroupDoesNotWaitForItsCeiling) {
   }
 }
 
-TEST(Restart, DISABLED_CalendarsThatAreAllSetInABlackoutShiftNoInterval) {
-  TestRoom room(6, 0, 3, {.calendar = CalendarKind::battery});
-  start_all(room);
-  room.run(100 * kSecond);
-  const MeshTime given = room.answer(5).time.value();
-  start_all(room, 60 * kSecond);
-  if (!first_time(room, 120 * kSecond)) return;
-  EXPECT_TRUE(room.answer(5).interval.value().contains(given + (room.now - 100 * kSecond)))
-      << "the time line has shifted";
+/// That of the evidence for a stamp made now, which must be the same on every device.
+Seam seam_of(const TestRoom& room) {
+  std::vector<Seam> seams(room.nodes.size());
+  for (DeviceId device = 0; device < room.nodes.size(); ++device) {
+    EXPECT_TRUE(room.answer(device).time) << device;
+    for (const SharedBytes& part : room.nodes[device].keeper->evidence(room.counter(device)))
+      seams[device] = std::max(seams[device], seam_in(*part));
+    EXPECT_EQ(seams[device], seams[0]) << device;
+  }
+  return seams[0];
+}
+
+// Nothing tells calendars that were all set forward from a longer blackout, so records say what they rest on.
+TEST(Restart, TheSeamChangesExactlyWhenCalendarsCarryTheTime) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    const bool fed = seed % 3 == 1;
+    const bool counters_run_on = seed % 3 == 2;
+    TestRoom room(6, fed ? 2 : 0, seed, {.calendar = CalendarKind::battery});
+    for (TestRoom::Node& node : room.nodes) node.counter_base.name = counters_run_on ? 1 : 0;
+    start_all(room);
+    room.run(80 * kSecond);
+    EXPECT_EQ(seam_of(room), Seam{});
+    start_all(room);
+    room.run(100 * kSecond);
+    const Seam after = seam_of(room);
+    EXPECT_EQ(after != Seam{}, !fed && !counters_run_on);
+    // It outlasts the datum, and a device that reboots alone makes no other.
+    const DeviceId member = room.nodes[5].keeper->datum()->charter.members.back().device;
+    if (seed > 3) room.nodes[member].disk.clear();
+    room.start(member, 0);
+    room.run(100 * kSecond);
+    EXPECT_EQ(seam_of(room), after);
+  }
 }
 
 void start_in_a_hand_over(const MineRules& rules) {
@@ -318,38 +352,18 @@ TEST(Restart, AnEarlierReleasesFineCalendarCountsThoughTheChipIsCoarse) {
 TEST(Restart, AnEraAtAnUpgradeOfRatedCalendarsIsNotMinutesAhead) {
   constexpr MeshTime kSaved{TestRoom::kEpoch};
   constexpr MeshTime kLastGiven = kSaved + 95 * kSecond;
-  for (const bool page : {false, true}) {
-    HostClocks clocks;
-    if (page) clocks.calendar.last_word = {{}, {-5 * kSecond}, {kLastGiven, kLastGiven}, kLastGiven};
-    // With a page, it does not matter how late the calendar is.
-    const CalendarTime zero{TestRoom::kEpoch + (page ? 845 : 145) * kSecond};
-    DurableState next({.calendar = CalendarKind::battery}, {1}, zero, clocks);
-    next.restore(in_version_2({{}, {kSaved, kSaved}, kSaved}), {.number = 1}, {});
-    EXPECT_GT(next.known().ceiling, kLastGiven);
-    EXPECT_LT(next.known().ceiling, kLastGiven + 60 * kSecond);
-  }
+  const CalendarTime zero{TestRoom::kEpoch + 145 * kSecond};
+  DurableState next({.calendar = CalendarKind::battery}, {1}, zero);
+  next.restore(in_version_2({{}, {kSaved, kSaved}, kSaved}), {.number = 1}, {});
+  EXPECT_GT(next.known().ceiling, kLastGiven);
+  EXPECT_LT(next.known().ceiling, kLastGiven + 60 * kSecond);
 }
 
-void upgrade_all(TestRoom& room, bool pages_are_left) {
-  for (DeviceId device = 0; device < room.nodes.size(); ++device) {
-    TestRoom::Node& node = room.nodes[device];
-    const Answer last = room.answer(device);
+void upgrade_all(TestRoom& room) {
+  for (TestRoom::Node& node : room.nodes) {
     node.disk = in_version_2(decode_saved(node.disk, {}, {}).recall.value());
-    if (pages_are_left) node.calendar_base.last_word = {{}, {}, last.interval.value(), last.time.value()};
   }
   start_all(room);
-}
-
-TEST(Restart, AnUpgradeKeepsTheTimeByThePagesThatKilledDaemonsLeft) {
-  TestRoom room(6, 0, 3);
-  room.run(100 * kSecond);
-  const MeshTime given = room.answer(5).time.value();
-  upgrade_all(room, true);
-  ASSERT_GT(first_time(room, 120 * kSecond), given);
-  const Nanos since = room.now - 100 * kSecond;
-  const Interval<MeshTime> interval = room.answer(5).interval.value();
-  EXPECT_TRUE(interval.widened(since / 2'000).contains(given + since));
-  EXPECT_LT(interval.half_width(), 100 * kMillisecond);
 }
 
 /// An earlier release saved its recall only at multiples of ten minutes.
@@ -362,9 +376,11 @@ void stop_an_earlier_release(TestRoom& room) {
                               .recall = Recall{{}, {then, then}, then, 0, saved.recall.value().past_truth},
                               .undertaking = saved.undertaking},
                              std::nullopt);
-    // Version 2 lacks only the clocks.
+    // Version 2 lacks only the era's name, the byte with its flag, and the clocks.
     node.disk.front() = 2;
-    node.disk.erase(node.disk.begin() + 4);
+    node.disk.erase(node.disk.begin() + 5, node.disk.begin() + 22);
+    node.disk.erase(node.disk.begin() + 2);
+    node.disk[1] &= 0x7FU;
   }
 }
 
@@ -395,10 +411,10 @@ TEST(Restart, AnEraThatFollowsAnUpgradeAtOnceWaitsForTheCalendars) {
   EXPECT_LT(std::abs(first.ns - TestRoom::kEpoch - kAhead - room.now), kSecond);
 }
 
-TEST(Restart, DISABLED_AnUpgradeKeepsTheTimeWithNoPage) {
+TEST(Restart, DISABLED_AnUpgradeFromVersion3KeepsTheTime) {
   TestRoom room(6, 0, 3);
   room.run(100 * kSecond);
-  upgrade_all(room, false);
+  upgrade_all(room);
   EXPECT_TRUE(first_time(room, 120 * kSecond)) << "the time does not come back";
 }
 

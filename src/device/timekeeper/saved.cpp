@@ -20,7 +20,7 @@ enum Flag : unsigned {
 };
 enum ClockFlag : unsigned { kByCalendar = 1, kByCounter = 2 };
 enum ItemFlag : unsigned { kHasInstant = 1, kHasTruth = 2, kSettled = 4, kUnanchored = 8, kWholeGroup = 16 };
-enum RecallFlag : unsigned { kHasGroup = 4, kHasPrediction = 8, kHasWholeGroup = 16 };
+enum RecallFlag : unsigned { kHasGroup = 4, kHasPrediction = 8, kHasWholeGroup = 16, kHasSeam = 32 };
 
 // What to add to a saved instant, for a reading of this start's counter.
 using Carry = std::optional<Nanos>;
@@ -50,19 +50,27 @@ void write_clocks(Writer& out, std::optional<CalendarTime> calendar_zero, const 
   out.zigzag(clocks.counter.origin);
 }
 
+std::optional<Nanos> shift_of(std::uint64_t name, const CalendarBase& calendar) {
+  if (name == calendar.name) return calendar.shift;
+  const auto alias = std::ranges::find(calendar.aliases, name, &CalendarAlias::name);
+  return alias == calendar.aliases.end() ? std::nullopt : std::optional(alias->shift);
+}
+
 Carry read_clocks(Reader& in, CalendarTime calendar_zero, const HostClocks& clocks, Saved& saved) {
   const std::uint64_t flags = in.varint(kByCalendar | kByCounter);
-  const auto read_clock = [&](std::uint64_t name, Nanos zero) -> Carry {
-    const bool same = in.word<std::uint64_t>() == name;
+  const auto read_clock = [&](bool same, Nanos zero) -> Carry {
     const Nanos then = in.zigzag(kMaxTime);
     const Carry carry = same ? carry_to(zero) : std::nullopt;
     return carry ? carry_to(-(then + *carry)) : std::nullopt;
   };
   Carry by_calendar;
   Carry by_counter;
-  if ((flags & kByCalendar) != 0)
-    by_calendar = read_clock(clocks.calendar.name, calendar_zero.ns - clocks.calendar.shift);
-  if ((flags & kByCounter) != 0) by_counter = read_clock(clocks.counter.name, clocks.counter.origin);
+  if ((flags & kByCalendar) != 0) {
+    const auto shift = shift_of(in.word<std::uint64_t>(), clocks.calendar);
+    by_calendar = read_clock(shift.has_value(), calendar_zero.ns - shift.value_or(0));
+  }
+  if ((flags & kByCounter) != 0)
+    by_counter = read_clock(in.word<std::uint64_t>() == clocks.counter.name, clocks.counter.origin);
   // A counter is far finer, and nobody can have set it.
   saved.by_counter = by_counter.has_value();
   return by_counter ? by_counter : by_calendar;
@@ -73,7 +81,8 @@ MeshTime read_time(Reader& in) { return {in.zigzag(kMaxTime)}; }
 void write_recall(Writer& out, const Recall& recall) {
   out.varint(flag_if(recall.at.has_value(), kHasInstant) | flag_if(recall.past_truth.has_value(), kHasTruth) |
              flag_if(recall.group != 0, kHasWholeGroup) |
-             flag_if(recall.predicted_ppb.has_value(), kHasPrediction));
+             flag_if(recall.predicted_ppb.has_value(), kHasPrediction) |
+             flag_if(recall.seam != Seam{}, kHasSeam));
   if (recall.at) out.zigzag(recall.at->ns);
   out.zigzag(recall.guess.ns);
   write_interval(out, recall.bounds, recall.guess);
@@ -81,10 +90,11 @@ void write_recall(Writer& out, const Recall& recall) {
   if (recall.past_truth) out.zigzag(*recall.past_truth);
   if (recall.group != 0) write_name(out, recall.group);
   if (recall.predicted_ppb) out.zigzag(*recall.predicted_ppb);
+  if (recall.seam != Seam{}) write(out, recall.seam);
 }
 
 void read_recall(Reader& in, Carry carry, Saved& saved) {
-  const std::uint64_t flags = in.varint(2 * kHasWholeGroup - 1);
+  const std::uint64_t flags = in.varint(2 * kHasSeam - 1);
   Recall& recall = saved.recall.emplace();
   if ((flags & kHasInstant) != 0) recall.at = read_instant(in, carry);
   recall.guess = read_time(in);
@@ -94,6 +104,7 @@ void read_recall(Reader& in, Carry carry, Saved& saved) {
   if ((flags & kHasGroup) != 0) recall.group = in.word<std::uint64_t>();
   if ((flags & kHasWholeGroup) != 0) recall.group = read_name(in);
   if ((flags & kHasPrediction) != 0) recall.predicted_ppb = in.zigzag(kMaxRatePpb);
+  if ((flags & kHasSeam) != 0) recall.seam = read_seam(in);
 }
 
 void write_undertaking(Writer& out, const Undertaking& undertaking) {

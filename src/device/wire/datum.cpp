@@ -18,7 +18,8 @@ enum OtherFlag : unsigned {
   kFirstTurn = 16,
   kLeaving = 32,
   kPedigreeUnit = 64,
-  kObstacleUnit = 512
+  kObstacleUnit = 512,
+  kHasSeam = 4096
 };
 enum GrantFlag : unsigned { kEnds = 1, kUnanchored = 2, kEnded = 4 };
 
@@ -73,6 +74,14 @@ GroupId group_of(const Charter& charter, const Roster& roster) {
   write(out, charter);
   const Name name = name_from(roster.scheme().digest(out.view()));
   return {name.high | 1U, name.low | 1U};  // A half that is 0 means none.
+}
+
+void write(Writer& out, Seam seam) { out.natural(static_cast<std::int64_t>(seam)); }
+
+Seam read_seam(Reader& in) {
+  const Seam seam{in.natural(2 * kMaxSeconds)};
+  if (seam == Seam{}) in.fail();
+  return seam;
 }
 
 void write(Writer& out, const Grant& grant, MeshTime near) {
@@ -136,7 +145,7 @@ void write(Writer& out, const Line& line, MeshTime born) {
              flag_if(line.quorate, kQuorate) | flag_if(line.asks, kAsks) |
              flag_if(line.first_turn_ppb.has_value(), kFirstTurn) | flag_if(line.leaving, kLeaving) |
              static_cast<unsigned>(line.pedigree) * kPedigreeUnit |
-             static_cast<unsigned>(line.obstacle) * kObstacleUnit);
+             static_cast<unsigned>(line.obstacle) * kObstacleUnit | flag_if(line.seam != Seam{}, kHasSeam));
   if (line.first_turn_ppb) out.zigzag(*line.first_turn_ppb);
   if (line.mine_wide) write_interval(out, *line.mine_wide, line.knee);
   out.varint(line.seats_silent);
@@ -144,20 +153,21 @@ void write(Writer& out, const Line& line, MeshTime born) {
   out.zigzag(line.turn_ppb);
   out.natural(line.leeway_ppb / kPpm);
   out.varint(line.reach);
+  if (line.seam != Seam{}) write(out, line.seam);
 }
 
 Line read_line(Reader& in, MeshTime born) {
   Line line = read_bounds(in, born);
   line.serial = in.byte();
   if (line.serial < 1 || line.serial > 15) in.fail();
-  const std::uint64_t flags =
-      in.varint((static_cast<unsigned>(Obstacle::other_time) + 1) * kObstacleUnit - 1);
+  const std::uint64_t flags = in.varint(2 * kHasSeam - 1);
   if ((flags & kFirstTurn) != 0) line.first_turn_ppb = in.zigzag(kMaxRatePpb);
   if ((flags & kMineWide) != 0) line.mine_wide = read_interval(in, line.knee);
   line.on_truth = (flags & kOnTruth) != 0;
   line.pedigree = static_cast<Pedigree>(flags % kObstacleUnit / kPedigreeUnit);
   if (line.pedigree > Pedigree::kept) in.fail();
-  line.obstacle = static_cast<Obstacle>(flags / kObstacleUnit);
+  line.obstacle = static_cast<Obstacle>(flags % kHasSeam / kObstacleUnit);
+  if (line.obstacle > Obstacle::other_time) in.fail();
   line.quorate = (flags & kQuorate) != 0;
   line.asks = (flags & kAsks) != 0;
   line.leaving = (flags & kLeaving) != 0;
@@ -166,6 +176,7 @@ Line read_line(Reader& in, MeshTime born) {
   line.turn_ppb = in.zigzag(kMaxTurnPpb);
   line.leeway_ppb = in.natural(kMaxRatePpb / kPpm) * kPpm;
   line.reach = static_cast<std::uint8_t>(in.varint(kUnknownReach));
+  if ((flags & kHasSeam) != 0) line.seam = read_seam(in);
   return line;
 }
 

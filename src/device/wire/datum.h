@@ -41,6 +41,10 @@ enum class Pedigree : std::uint8_t {
   kept,           ///< It carries on a time line that had a lease.
 };
 
+/// Names the last blackout through which calendars carried mesh time, by the second in which a group took
+/// that time up again. 0 if there was none. A gap between times with different seams rests on calendars.
+enum class Seam : std::int64_t {};
+
 /// Why a voter grants nothing, or a group has no lease.
 enum class Obstacle : std::uint8_t {
   none,
@@ -86,6 +90,7 @@ struct Line {
   /// Without an exact lease: bounds on mesh time at `counter`, for devices that have none of their own.
   std::optional<Interval<MeshTime>> mine_wide;
   Pedigree pedigree = Pedigree::roster_date;
+  Seam seam{};
   bool on_truth = false;  ///< The line keeps to live feeds.
   bool quorate = false;   ///< A quorum of voters is in reach, or lately was of its parent.
   bool asks = false;      ///< It wants votes that bind.
@@ -127,6 +132,10 @@ Line read_line(Reader& in, MeshTime born);
 /// Only the fields that a record depends on.
 void write_bounds(Writer& out, const Line& line, MeshTime born);
 Line read_bounds(Reader& in, MeshTime born);
+
+void write(Writer& out, Seam seam);
+/// Never 0, which is not written.
+Seam read_seam(Reader& in);
 
 void write(Writer& out, const Grant& grant, MeshTime near);
 Grant read_grant(Reader& in, MeshTime near);

@@ -1,11 +1,13 @@
 #include "host/linux/address.h"
 
 #include <fmt/core.h>
+#include <net/if.h>
 #include <netdb.h>
 #include <netinet/in.h>
 
 #include <array>
 #include <cstring>
+#include <utility>
 
 #include "common/base/error.h"
 #include "common/base/text.h"
@@ -28,6 +30,12 @@ Address Address::parse(const std::string& text, std::uint16_t default_port) {
   const addrinfo hints{.ai_flags = AI_NUMERICHOST | AI_NUMERICSERV, .ai_socktype = SOCK_DGRAM};
   addrinfo* found = nullptr;
   Address address;
+  if (const std::size_t mark = host.find('%');
+      mark != std::string::npos && host.find(':') < mark && host.size() - mark <= IFNAMSIZ &&
+      host.find_first_not_of("0123456789", mark + 1) != std::string::npos) {
+    address.interface = host.substr(mark + 1);
+    host.resize(mark);
+  }
   if (getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &found) == 0) {
     address.size = found->ai_addrlen;
     std::memcpy(&address.storage, found->ai_addr, address.size);
@@ -39,7 +47,22 @@ Address Address::parse(const std::string& text, std::uint16_t default_port) {
     throw BadInput(
         fmt::format("\"{}\" is not an IP address such as 192.0.2.1 (names are not looked up)", text));
   }
+  address.follow_interface();
   return address;
+}
+
+bool Address::follow_interface() {
+  if (interface.empty()) return false;
+  const unsigned index = if_nametoindex(interface.c_str());
+  // It also fails for want of a descriptor, and nothing can use an interface that is out.
+  return index != 0 &&
+         std::exchange(reinterpret_cast<sockaddr_in6*>(&storage)->sin6_scope_id, index) != index;
+}
+
+bool Address::lacks_interface() const { return !interface.empty() && if_nametoindex(interface.c_str()) == 0; }
+
+bool operator==(const Address& a, const Address& b) {
+  return a.size == b.size && std::memcmp(a.get(), b.get(), a.size) == 0;
 }
 
 Address Address::bound_to(int socket) {
@@ -54,8 +77,9 @@ std::string Address::text() const {
   std::array<char, 8> port{};
   getnameinfo(get(), size, host.data(), host.size(), port.data(), port.size(),
               NI_NUMERICHOST | NI_NUMERICSERV);
-  return fmt::format(fmt::runtime(storage.ss_family == AF_INET6 ? "[{}]:{}" : "{}:{}"), host.data(),
-                     port.data());
+  std::string name = host.data();
+  if (!interface.empty()) name = name.substr(0, name.find('%')) + '%' + interface;
+  return fmt::format(fmt::runtime(storage.ss_family == AF_INET6 ? "[{}]:{}" : "{}:{}"), name, port.data());
 }
 
 Descriptor udp_socket(const Address& of_family) {
@@ -65,7 +89,8 @@ Descriptor udp_socket(const Address& of_family) {
   return made;
 }
 
-Descriptor udp_listener(const Address& local) {
+Descriptor udp_listener(Address local) {
+  local.follow_interface();
   Descriptor listener = udp_socket(local);
   if (local.storage.ss_family == AF_INET6) {
     set_option(listener, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);

@@ -1,14 +1,16 @@
 #include "host/linux/calendar.h"
 
+#include <fmt/core.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
-#include <condition_variable>
 #include <fstream>
 #include <thread>
 
 #include "common/base/error.h"
 #include "common/base/text.h"
 #include "common/utc/utc.h"
+#include "device/wire/claim.h"
 #include "host/ipc/page.h"
 #include "host/os/entropy.h"
 #include "host/os/files.h"
@@ -19,25 +21,24 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::uint64_t kChipName = 1;
-/// A reading that took longer than this could be too far behind.
-constexpr Nanos kSlowestRead = 50 * kMillisecond;
+/// Version 0.4 gave this name to the chip that set the host's clock, or else to rtc0.
+constexpr std::uint64_t kUnnamedChip = 1;
 constexpr Nanos kFirstReadWithin = 3 * kSecond;
-constexpr Nanos kReadEvery = 4 * kSecond;
+constexpr Nanos kLookEvery = kSecond;
 constexpr Nanos kLongestUnread = 600 * kSecond;
 
-std::optional<std::uint32_t> number_in(const fs::path& file) {
-  std::uint32_t number = 0;
-  return std::ifstream(file) >> number ? std::optional(number) : std::nullopt;
+bool relies_on_chips(const MineRules& rules) {
+  return rules.calendar == CalendarKind::battery && rules.calendar_tick >= kSecond;
 }
 
-/// The one from which the kernel set its clock, or else the first.
-fs::path chip_among(const fs::path& chips) {
-  std::error_code none;
-  for (const fs::path& chip : fs::directory_iterator(chips, none)) {
-    if (number_in(chip / "hctosys") == 1) return chip;
+ChipTies read_ties(const fs::path& file) {
+  ChipTies ties;
+  std::ifstream in(file);
+  for (ChipTies::key_type name = 0; in >> name;) {
+    Nanos& reading = ties[name];
+    if (!(in >> reading) || reading < kEarliestChipDate || reading > kMaxTime) return {};
   }
-  return chips / "rtc0";
+  return ties;
 }
 
 /// Earlier releases saved their instants by CLOCK_REALTIME, which a reboot moves.
@@ -56,16 +57,6 @@ bool written_since_boot(const fs::path& folder) {
   return store > now - read_clock(CLOCK_BOOTTIME) && std::max(store, written(folder)) <= now;
 }
 
-/// A daemon that was killed leaves its page, which can be read for as long as the raw clock has run on.
-std::optional<LastWord> last_word(const fs::path& folder, const Oscillator& oscillator) {
-  ipc::Snapshot page;
-  if (Counter theirs; !ipc::PageReader(folder).read(page, theirs)) return std::nullopt;
-  const Answer answer = page.outlook.at(page.outlook.base);
-  if (!answer.time || !answer.interval) return std::nullopt;
-  return LastWord{answer.era, oscillator.at({page.counter.origin + answer.counter.ns}), *answer.interval,
-                  *answer.time};
-}
-
 /// The first start itself writes to the store, so only it can tell. It leaves its finding for the rest.
 bool follows_unnamed(const fs::path& folder, std::uint64_t this_run) {
   const fs::path note = folder / "first-run";
@@ -81,68 +72,101 @@ bool follows_unnamed(const fs::path& folder, std::uint64_t this_run) {
 
 }  // namespace
 
-struct Calendar::Chip {
-  std::mutex mutex;
-  std::condition_variable changed;
-  bool tried = false;
-  bool unwanted = false;
-  std::optional<RawTime> read_at;
-  Nanos less_raw = 0;
-
-  void follow(const fs::path& chips) {
-    const fs::path file = chip_among(chips) / "since_epoch";
-    int tries_left = 10;
-    for (bool done = false; !done;) {
-      const RawTime before = raw_now();
-      const auto seconds = number_in(file);
-      const RawTime after = raw_now();
-      std::unique_lock lock(mutex);
-      if (seconds && after - before < kSlowestRead) {
-        less_raw = *seconds * kSecond - after.ns;
-        read_at = after;
-      }
-      tried = !seconds || read_at || --tries_left == 0;
-      changed.notify_all();
-      done = tried && (!read_at || changed.wait_for(lock, std::chrono::nanoseconds(kReadEvery),
-                                                    [this] { return unwanted; }));
-      done = done || unwanted;
-    }
+std::vector<ChipReading> await_chips(CalendarChips& chips, bool running) {
+  const auto ready = [&](const ChipReading& chip) {
+    return running ? chip.ticked.has_value() : chip.answered;
+  };
+  for (const RawTime end = raw_now() + kFirstReadWithin;;
+       std::this_thread::sleep_for(std::chrono::milliseconds(5))) {
+    std::vector<ChipReading> readings = chips.read();
+    if (std::ranges::all_of(readings, ready) || raw_now() > end) return readings;
   }
-};
+}
 
-Calendar::Calendar(const fs::path& folder, Nanos tick, const Oscillator& oscillator, const fs::path& chips)
-    : oscillator_(oscillator), chip_(std::make_shared<Chip>()) {
-  std::thread([chip = chip_, chips] { chip->follow(chips); }).detach();
-  std::unique_lock lock(chip_->mutex);
-  chip_->changed.wait_for(lock, std::chrono::nanoseconds(kFirstReadWithin), [this] { return chip_->tried; });
-  has_chip_ = chip_->read_at.has_value();
-  outlasts_power_cuts_ = has_chip_ && tick >= kSecond;
-  lock.unlock();
+std::string calendar_warning(const MineRules& rules, std::span<const ChipReading> chips) {
+  if (rules.calendar != CalendarKind::battery) return "";
+  std::string why = chips.empty() ? "this host has no chip" : "";
+  for (const ChipReading& chip : chips)
+    why += fmt::format("{}the chip {} {}", why.empty() ? "" : " and ", chip.label, fault_of(chip, raw_now()));
+  if (!ties_of(chips, raw_now()).empty()) {
+    if (relies_on_chips(rules)) return "";
+    why = "this host's chip counts only whole seconds, which is coarser than the roster's tick";
+  }
+  return fmt::format(
+      "the roster rates calendars as kept by a battery, but {}. So this device will not carry the time "
+      "through a power cut",
+      why);
+}
+
+Calendar::Calendar(const fs::path& folder, const MineRules& rules, const Oscillator& oscillator,
+                   const fs::path& chips)
+    : oscillator_(oscillator),
+      ties_file_(folder / "chips"),
+      chips_(chips),
+      readings_(await_chips(chips_, relies_on_chips(rules))),
+      kept_ties_(read_ties(ties_file_)),
+      read_at_(raw_now()) {
   const std::uint64_t this_run = oscillator.host() != 0 ? oscillator.host() : random_word();
-  base_ = {.name = has_chip_ ? kChipName : this_run,
-           .follows_unnamed = follows_unnamed(folder, this_run),
-           .tick = has_chip_ ? kSecond : 0,
-           .last_word = last_word(folder, oscillator)};
-  const Nanos date = tai_from_posix(read_clock(CLOCK_REALTIME));
-  base_.shift = date - at(raw_now()).ns;
+  const ChipTies sound = ties_of(readings_, read_at_);
+  std::ranges::stable_sort(readings_, std::greater(), &ChipReading::set_host);
+  // A later roster may come to rely on a chip that this start did not wait for.
+  const auto chip = std::ranges::find_if(readings_, [&](const ChipReading& each) {
+    return relies_on_chips(rules) ? sound.contains(each.name)
+                                  : read_at_.ns + each.less_raw >= kEarliestChipDate;
+  });
+  base_.name = this_run;
+  if (chip != readings_.end()) {
+    base_ = base_for(chip->name, kept_ties_, sound);
+    if (chip == readings_.begin() && (chip->set_host || chip->label == "rtc0"))
+      base_.aliases.push_back({kUnnamedChip});
+    less_raw_ = chip->less_raw;
+    ticked_ = read_at_;
+  }
+  base_.follows_unnamed = follows_unnamed(folder, this_run);
+  base_.shift = tai_from_posix(read_clock(CLOCK_REALTIME)) - at(raw_now()).ns;
+  for (CalendarAlias& alias : base_.aliases) alias.shift += base_.shift;
 }
 
-Calendar::~Calendar() {
-  const std::lock_guard lock(chip_->mutex);
-  chip_->unwanted = true;
-  chip_->changed.notify_all();
-}
-
-CalendarTime Calendar::at(RawTime now) const {
-  const std::lock_guard lock(chip_->mutex);
-  return {now.ns + (has_chip_ ? chip_->less_raw : 0) + base_.shift};
-}
-
-void Calendar::require(const MineRules& rules, RawTime now) const {
-  if (rules.calendar != CalendarKind::battery || rules.calendar_tick < base_.tick) return;
-  const std::lock_guard lock(chip_->mutex);
-  if (has_chip_ && now - chip_->read_at.value_or(now) > kLongestUnread)
+void Calendar::tend(const MineRules& rules, RawTime now) {
+  if (now - read_at_ < kLookEvery) return;
+  read_at_ = now;
+  readings_ = chips_.read();
+  const auto own = std::ranges::find(readings_, base_.name, &ChipReading::name);
+  if (own != readings_.end() && own->ticked) {
+    less_raw_ = own->less_raw;
+    ticked_ = own->ticked;
+  }
+  const ChipTies sound = ties_of(readings_, now);
+  keep_ties(sound);
+  if (!relies_on_chips(rules)) return;
+  if (ticked_ && now - *ticked_ > kLongestUnread)
     throw CounterBroken("the calendar's chip cannot be read", oscillator_.at(now));
+  const bool lacks_one =
+      !ticked_ || (!sound.contains(base_.name) && oscillator_.at(now).ns > 2 * kFirstReadWithin);
+  if (lacks_one && !sound.empty())
+    throw CounterBroken("a sound calendar chip has been found", oscillator_.at(now));
+}
+
+// Timekeeping does not wait for the disk. Ties that are out of date would be worse than none.
+void Calendar::keep_ties(const ChipTies& ties) {
+  const bool busy =
+      keeping_.valid() && keeping_.wait_for(std::chrono::seconds(0)) != std::future_status::ready;
+  // Without its own chip they are all that leads back to that, and a lone chip needs none.
+  if (busy || !ties.contains(base_.name) || (ties.size() == 1 && kept_ties_.empty()) ||
+      !have_moved(kept_ties_, ties))
+    return;
+  kept_ties_ = ties;
+  std::packaged_task<void()> write([ties, file = ties_file_] {
+    std::string text;
+    for (const auto& [name, reading] : ties) text += fmt::format("{} {}\n", name, reading);
+    try {
+      publish_file(file, bytes_of(text), Publish::replace);
+    } catch (const std::runtime_error&) {
+      unlink(file.c_str());
+    }
+  });
+  keeping_ = write.get_future();
+  std::thread(std::move(write)).detach();
 }
 
 }  // namespace meshtime

@@ -2,42 +2,50 @@
 #pragma once
 
 #include <filesystem>
-#include <memory>
+#include <future>
 
-#include "common/base/host_clocks.h"
+#include "host/linux/chip_choice.h"
 #include "host/linux/oscillator.h"
 
 namespace meshtime {
 
-/// CLOCK_REALTIME gives the date, once, but measures nothing: Linux sets it from the battery's chip at boot,
-/// and it then drifts from the chip without limit. So the calendar follows the chip itself. With no chip it
-/// follows the raw clock, under a name that ends with this run of the kernel.
+inline constexpr const char* kChipsFolder = "/sys/class/rtc";
+
+/// CLOCK_REALTIME gives the date, once, but measures nothing: Linux sets it from a chip at boot, and it then
+/// drifts from that without limit. So the calendar follows a chip itself. With no sound chip it follows the
+/// raw clock, under a name that ends with this run of the kernel.
 class Calendar {
  public:
-  /// The chip counts whole seconds, so it serves only while the roster's tick allows for that. `tick` is the
-  /// roster's at the start.
-  Calendar(const std::filesystem::path& folder, Nanos tick, const Oscillator& oscillator,
-           const std::filesystem::path& chips = "/sys/class/rtc");
-  ~Calendar();
-  Calendar(const Calendar&) = delete;
-  Calendar& operator=(const Calendar&) = delete;
+  /// If the rules rely on chips, it waits a second or so to see that they run.
+  Calendar(const std::filesystem::path& folder, const MineRules& rules, const Oscillator& oscillator,
+           const std::filesystem::path& chips = kChipsFolder);
 
-  /// Never waits for the chip.
-  [[nodiscard]] CalendarTime at(RawTime now) const;
-  /// Throws CounterBroken if the roster relies on a chip that has long been unreadable.
-  void require(const MineRules& rules, RawTime now) const;
+  /// Never waits for a chip.
+  [[nodiscard]] CalendarTime at(RawTime now) const { return {now.ns + less_raw_ + base_.shift}; }
+  /// Call before `at`. Throws CounterBroken if the rules rely on chips, and a new start would do better: its
+  /// own has long been silent, or it has none and one has come.
+  void tend(const MineRules& rules, RawTime now);
   [[nodiscard]] const CalendarBase& base() const { return base_; }
-  [[nodiscard]] bool outlasts_power_cuts() const { return outlasts_power_cuts_; }
+  [[nodiscard]] const std::vector<ChipReading>& chips() const { return readings_; }
 
  private:
-  /// Shared with the thread that reads the chip, which may hang on its bus for good.
-  struct Chip;
+  void keep_ties(const ChipTies& ties);
 
   const Oscillator& oscillator_;
-  std::shared_ptr<Chip> chip_;
-  bool has_chip_ = false;
-  bool outlasts_power_cuts_ = false;
+  std::filesystem::path ties_file_;
+  CalendarChips chips_;
+  std::vector<ChipReading> readings_;
+  ChipTies kept_ties_;
+  std::future<void> keeping_;
+  RawTime read_at_;
+  std::optional<RawTime> ticked_;  ///< Of the chip that it follows. Absent if there is none.
+  Nanos less_raw_ = 0;
   CalendarBase base_;
 };
+
+/// Waits until each chip has answered and, if `running`, been seen to run, but for only a few seconds.
+std::vector<ChipReading> await_chips(CalendarChips& chips, bool running);
+/// Why the host would not carry the time through a power cut, though the rules say so. Otherwise empty.
+std::string calendar_warning(const MineRules& rules, std::span<const ChipReading> chips);
 
 }  // namespace meshtime

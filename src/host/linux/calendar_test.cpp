@@ -4,7 +4,10 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
-#include "host/ipc/page.h"
+#include <set>
+#include <thread>
+
+#include "common/base/random.h"
 #include "host/os/test_folder.h"
 #include "host/store/store.h"
 
@@ -13,14 +16,29 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr MineRules kRated{.calendar = CalendarKind::battery};
+constexpr std::int64_t kToday = 1'800'000'000;
+constexpr std::int64_t kYear2000 = 946'684'800;
+
 class CalendarTest : public testing::Test {
  protected:
-  void set_chip(const std::string& name, std::int64_t seconds) const {
-    fs::create_directory(chips.path / name);
-    chips.write(name + "/since_epoch", std::to_string(seconds) + "\n");
+  /// A chip that runs for as long as the result lives.
+  [[nodiscard]] std::jthread fit(const std::string& label, const std::string& name,
+                                 std::int64_t seconds) const {
+    fs::create_directory(chips.path / "next");
+    chips.write("next/name", name + "\n");
+    chips.write("next/since_epoch", std::to_string(seconds) + "\n");
+    fs::remove_all(chips.path / label);
+    fs::rename(chips.path / "next", chips.path / label);
+    return std::jthread([=, this, began = raw_now() - 700 * kMillisecond](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
+        chips.write(label + "/next", std::to_string(seconds + (raw_now() - began) / kSecond) + "\n");
+        fs::rename(chips.path / label / "next", chips.path / label / "since_epoch");
+      }
+    });
   }
-  [[nodiscard]] Calendar start(Nanos tick = kSecond) const {
-    return {folder.path, tick, oscillator, chips.path};
+  [[nodiscard]] Calendar start(const MineRules& rules = kRated) const {
+    return {folder.path, rules, oscillator, chips.path};
   }
   /// The reading of the clock behind it, which is what a saved instant is kept against.
   static double seconds_of(const Calendar& calendar) {
@@ -32,16 +50,61 @@ class CalendarTest : public testing::Test {
   Oscillator oscillator;
 };
 
-TEST_F(CalendarTest, MeasuresByTheChipThatSetTheHostsClock) {
-  set_chip("rtc0", 5);
-  set_chip("rtc1", 1000);
-  chips.write("rtc1/hctosys", "1\n");
-  const Calendar before = start();
-  EXPECT_NEAR(seconds_of(before), 1000, 100);
-  set_chip("rtc1", 9000);
-  EXPECT_NEAR(seconds_of(start()), 9000, 100);
-  EXPECT_EQ(start().base().name, before.base().name);
-  EXPECT_NE(before.base().name, oscillator.host());
+TEST_F(CalendarTest, MeasuresByTheChipThatKeptItsDateWhateverItsNumber) {
+  std::set<std::uint64_t> names;
+  for (const bool swapped : {false, true}) {
+    const auto bare = fit(swapped ? "rtc1" : "rtc0", "snvs_rtc", kYear2000);
+    const auto backed = fit(swapped ? "rtc0" : "rtc1", "rtc-ds1307 1-0068", kToday);
+    chips.write("rtc0/hctosys", "1\n");
+    const Calendar calendar = start();
+    EXPECT_NEAR(seconds_of(calendar), kToday, 100);
+    EXPECT_EQ(calendar_warning(kRated, calendar.chips()), "");
+    names.insert(calendar.base().name);
+  }
+  EXPECT_THAT(names, testing::ElementsAre(testing::Ne(oscillator.host())));
+}
+
+TEST_F(CalendarTest, AChipThatComesLateEndsAStartThatHasNoSoundOne) {
+  std::ignore = fit("rtc0", "stopped", kToday);
+  const auto bare = fit("rtc1", "bare", kYear2000);
+  Calendar calendar = start();
+  EXPECT_EQ(calendar.base().name, oscillator.host());
+  EXPECT_THAT(calendar_warning(kRated, calendar.chips()),
+              testing::ContainsRegex("rtc0 has stopped.*rtc1 has lost its date"));
+  const auto backed = fit("rtc2", "backed", kToday);
+  const auto tend = [&] {
+    for (int step = 0; step < 600; ++step, std::this_thread::sleep_for(std::chrono::milliseconds(50)))
+      calendar.tend(kRated, raw_now());
+  };
+  EXPECT_THROW(tend(), CounterBroken);
+}
+
+// Each of up to three chips runs on through a blackout, loses its date, goes missing or stands still.
+TEST(ChipChoice, ABlackoutIsMeasuredRightlyOrNotAtAllSoLongAsOneChipRanOn) {
+  Random random(1);
+  for (int trial = 0; trial < 5'000; ++trial) {
+    const Nanos off = 5 * kSecond + random.below(3'000 * kSecond);
+    std::vector<ChipReading> chips;
+    for (std::uint64_t name = 1 + random.next() % 3; name > 0; --name)
+      chips.push_back({name, "", false, true, kToday * kSecond + random.below(100 * kSecond), RawTime{}});
+    const ChipTies then = ties_of(chips, {});
+    const std::uint64_t backed = 1 + random.next() % chips.size();
+    bool one_stood_still = false;
+    for (ChipReading& chip : chips) {
+      const std::int64_t fate = chip.name == backed ? 0 : random.below(4);
+      if (fate == 0) chip.less_raw += off;
+      if (fate == 1) chip.less_raw = kYear2000 * kSecond;
+      if (fate == 2) chip.answered = false;
+      one_stood_still = one_stood_still || fate == 3;
+    }
+    const ChipTies now = ties_of(chips, {});
+    const auto [followed, reading] = *std::next(now.begin(), random.below(std::ssize(now)));
+    const CalendarBase base = base_for(followed, then, now);
+    ASSERT_EQ(base.doubted, one_stood_still) << trial;
+    ASSERT_EQ(base.aliases.size(), base.doubted ? 0 : chips.size()) << trial;
+    for (const CalendarAlias& alias : base.aliases)
+      ASSERT_EQ(reading - alias.shift - then.at(alias.name), off) << trial;
+  }
 }
 
 TEST_F(CalendarTest, WithNoChipItEndsWithThisRunOfTheKernel) {
@@ -54,40 +117,23 @@ TEST_F(CalendarTest, ASleepThatTheKernelTimesButDoesNotCountEndsThatRun) {
 }
 
 TEST_F(CalendarTest, AChipThatStaysUnreadableEndsTheStartIfTheRosterReliesOnIt) {
-  set_chip("rtc0", 1000);
-  const Calendar calendar = start();
-  EXPECT_NO_THROW(calendar.require({.calendar = CalendarKind::battery}, raw_now() + 10 * kSecond));
-  EXPECT_NO_THROW(calendar.require({}, raw_now() + 3600 * kSecond));
-  EXPECT_THROW(calendar.require({.calendar = CalendarKind::battery}, raw_now() + 3600 * kSecond),
-               CounterBroken);
+  const auto chip = fit("rtc0", "chip", kToday);
+  Calendar calendar = start();
+  EXPECT_NO_THROW(calendar.tend({.calendar = CalendarKind::battery}, raw_now() + 10 * kSecond));
+  EXPECT_NO_THROW(calendar.tend({}, raw_now() + 3600 * kSecond));
+  EXPECT_THROW(calendar.tend({.calendar = CalendarKind::battery}, raw_now() + 3602 * kSecond), CounterBroken);
 }
 
 TEST_F(CalendarTest, AChipThatIsCoarserThanItsRatingIsFollowedButNotReliedOn) {
-  set_chip("rtc0", 1000);
-  const Calendar calendar = start(kMillisecond);
-  EXPECT_NEAR(seconds_of(calendar), 1000, 100);
+  const auto chip = fit("rtc0", "chip", kToday);
+  Calendar calendar = start({.calendar = CalendarKind::battery, .calendar_tick = kMillisecond});
+  EXPECT_NEAR(seconds_of(calendar), kToday, 100);
   EXPECT_EQ(calendar.base().tick, kSecond);
-  EXPECT_FALSE(calendar.outlasts_power_cuts());
-  EXPECT_NO_THROW(calendar.require({.calendar = CalendarKind::battery, .calendar_tick = kMillisecond},
-                                   raw_now() + 3600 * kSecond));
-}
-
-TEST_F(CalendarTest, APageThatIsLeftGivesItsLastBoundsOnThisStartsCounter) {
-  EXPECT_FALSE(start().base().last_word);
-  HostCounter earlier = oscillator.counter();
-  earlier.origin -= 50 * kSecond;
-  const ipc::PageWriter page(folder.path, earlier,
-                             {.base = {20 * kSecond},
-                              .horizon = kSecond,
-                              .refuse_after = kSecond,
-                              .time_before = {700},
-                              .turn = kSecond,
-                              .interval = {{600}, {900}, true},
-                              .status = Status::synchronized,
-                              .era = {3}});
-  const LastWord word = start().base().last_word.value();
-  EXPECT_EQ(std::tuple(word.era.number, word.at.ns, word.time.ns), std::tuple(3U, -30 * kSecond, 700));
-  EXPECT_TRUE(word.bounds.holds({{600}, {900}}));
+  EXPECT_NE(
+      calendar_warning({.calendar = CalendarKind::battery, .calendar_tick = kMillisecond}, calendar.chips()),
+      "");
+  EXPECT_NO_THROW(calendar.tend({.calendar = CalendarKind::battery, .calendar_tick = kMillisecond},
+                                raw_now() + 3600 * kSecond));
 }
 
 TEST_F(CalendarTest, WhatAnEarlierReleaseSavedDoesNotCountIfItStoppedInTheFuture) {
@@ -103,7 +149,7 @@ TEST_F(CalendarTest, AChipThatHangsCountsAsNone) {
   const fs::path file = chips.path / "rtc0/since_epoch";
   fs::create_directory(file.parent_path());
   ASSERT_EQ(mkfifo(file.c_str(), 0600), 0);
-  EXPECT_FALSE(start().outlasts_power_cuts());
+  EXPECT_EQ(start().base().name, oscillator.host());
   const Descriptor release(open(file.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
 }
 

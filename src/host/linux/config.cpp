@@ -19,7 +19,7 @@ namespace {
 
 constexpr std::size_t kMaxFileBytes = 16U << 10U;
 constexpr std::size_t kMaxLinks = 32;
-constexpr std::size_t kMaxGateways = 64;
+constexpr std::size_t kMaxGateways = 256;
 /// Set aside for experiments by RFC 4727. No router forwards it, and it needs no address on the interface.
 constexpr const char* kDefaultGroup = "224.0.0.254";
 

@@ -43,9 +43,9 @@ TEST_F(ConfigTest, ReadsAFileSavedWithAByteOrderMarkAndCarriageReturns) {
 
 TEST_F(ConfigTest, TakesTheGatewaysOfALargeMineOnOneCable) {
   std::string text = minimal + "[gateway]\nlisten = \"127.0.2.1\"\npeers = [";
-  for (int host = 1; host <= 64; ++host) text.append("\"127.0.2.").append(std::to_string(host)).append("\",");
+  for (int host = 0; host < 256; ++host) text.append("\"127.0.2.").append(std::to_string(host)).append("\",");
   EXPECT_NO_THROW(load(text + "]"));
-  EXPECT_THAT([&] { load(text + "\"127.0.2.65\"]"); }, ThrowsMessage<BadInput>(HasSubstr("at most 64")));
+  EXPECT_THAT([&] { load(text + "\"127.0.3.1\"]"); }, ThrowsMessage<BadInput>(HasSubstr("at most 256")));
 }
 
 TEST_F(ConfigTest, NamesTheLineAndCauseOfEachMistake) {

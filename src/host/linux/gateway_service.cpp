@@ -1,5 +1,8 @@
 #include "host/linux/gateway_service.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
 #include <algorithm>
 
 #include "common/base/error.h"
@@ -8,8 +11,19 @@
 namespace meshtime {
 namespace {
 
-/// A gateway that has been silent for this long may have moved.
-constexpr Nanos kAddressLasts = 10 * kSecond;
+/// About what the kernel charges a socket for a small datagram.
+constexpr int kDatagramCharge = 1024;
+
+/// Datagrams for dark addresses may fill only a quarter of the socket's buffer.
+std::size_t room_for_probes(const Descriptor& socket) {
+  int queued = 0;
+  int buffer = 0;
+  socklen_t size = sizeof buffer;
+  if (ioctl(socket.get(), SIOCOUTQ, &queued) != 0 ||
+      getsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &buffer, &size) != 0)
+    return 1;
+  return static_cast<std::size_t>(std::max(buffer / 4 - queued, 0) / kDatagramCharge);
+}
 
 }  // namespace
 
@@ -31,6 +45,12 @@ HostTime GatewayService::next_wake() const {
 }
 
 void GatewayService::on_wake() {
+  for (Address& peer : config_.peers) peer.follow_interface();
+  if (config_.listen && config_.listen->follow_interface() && socket_) {
+    port_->unwatch(socket_.get());
+    socket_ = Descriptor();
+    retry_at_ = {};
+  }
   if (port_->device().roster()->version() != roster_version_ || retry_at_ <= host_now()) follow_roster();
   if (!writer_) return;
   writer_->look_for_stall();
@@ -68,6 +88,7 @@ void GatewayService::follow_roster() {
 void GatewayService::open_cable() {
   Descriptor opened = udp_listener(config_.listen.value());
   set_option(opened, SOL_SOCKET, SO_RCVBUF, 4 << 20);
+  set_option(opened, SOL_SOCKET, SO_SNDBUF, 4 << 20);
   socket_ = std::move(opened);
   port_->watch(socket_.get(), [this] { receive(); });
 }
@@ -92,14 +113,8 @@ void GatewayService::archive(ArchiveBatch batch) {
 
 void GatewayService::send(const CableMessage& message) {
   if (!socket_) return;
-  std::erase_if(addresses_, [](const auto& each) { return host_now() - each.second.at > kAddressLasts; });
-  const auto known = addresses_.find(message.to);
-  for (const Address& peer : config_.peers) {
-    // Until it has been heard from, a gateway may be at any address that is not known to be another's.
-    const auto is_here = [&](const auto& gateway) { return gateway.second.from == peer; };
-    if (known != addresses_.end() ? !is_here(*known)
-                                  : std::any_of(addresses_.begin(), addresses_.end(), is_here))
-      continue;
+  for (const std::size_t address : book_.route(message.to, room_for_probes(socket_), host_now())) {
+    const Address& peer = config_.peers[address];
     const bool sent =
         sendto(socket_.get(), message.bytes.data(), message.bytes.size(), 0, peer.get(), peer.size) >= 0;
     trouble_.note(sent ? "" : errno_text());
@@ -111,10 +126,13 @@ void GatewayService::receive() {
   Address from{.size = sizeof(sockaddr_storage)};
   const ssize_t size = recvfrom(socket_.get(), bytes.data(), bytes.size(), 0,
                                 reinterpret_cast<sockaddr*>(&from.storage), &from.size);
-  if (size < 0 || std::find(config_.peers.begin(), config_.peers.end(), from) == config_.peers.end()) return;
+  const auto address =
+      static_cast<std::size_t>(std::ranges::find(config_.peers, from) - config_.peers.begin());
+  if (size < 0 || address == config_.peers.size()) return;
   bytes.resize(static_cast<std::size_t>(size));
+  book_.on_datagram(address, host_now());
   if (const auto sender = port_->device().on_cable(bytes, platform_.now()))
-    addresses_[*sender] = {from, host_now()};
+    book_.on_gateway(address, *sender, host_now());
 }
 
 }  // namespace meshtime

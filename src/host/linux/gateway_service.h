@@ -1,9 +1,8 @@
 // A gateway's cable on a real host: an archive in a folder, and UDP to the other gateways.
 #pragma once
 
-#include <map>
-
 #include "host/gateway/archive_writer.h"
+#include "host/linux/cable_book.h"
 #include "host/linux/config.h"
 #include "host/linux/service.h"
 
@@ -26,11 +25,6 @@ class GatewayService final : public Service {
   void send(const CableMessage& message);
 
  private:
-  struct Heard {
-    Address from;
-    HostTime at;
-  };
-
   void follow_roster();
   // These throw std::runtime_error.
   void open_cable();
@@ -42,8 +36,7 @@ class GatewayService final : public Service {
   Platform& platform_;
   Port* port_ = nullptr;
   Descriptor socket_;
-  std::map<DeviceId, Heard>
-      addresses_;  ///< Which of the configured peers each gateway was lately heard from.
+  CableBook book_{config_.peers.size()};
   HostTime retry_at_ = HostTime::never();
   std::uint32_t roster_version_ = 0;  ///< The last that it has looked at.
   HostTime look_at_ = HostTime::never();

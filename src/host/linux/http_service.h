@@ -16,6 +16,9 @@ class HttpService final : public Service {
   HttpService& operator=(const HttpService&) = delete;
 
   void start(Port& port) override;
+  void close(Port& port) override {
+    if (child_ != 0) port.unwatch(line_.get());
+  }
   [[nodiscard]] HostTime next_wake() const override { return retry_at_; }
   void on_wake() override;
   void report(ipc::Report& report) const override { trouble_.report(report); }

@@ -37,6 +37,7 @@ void NtpAnchor::on_wake() {
   nonce_ = random_word();
   if (!std::exchange(answering_, false)) {
     // A connection keeps the address that the host had when it was made.
+    config_.server.follow_interface();
     const sockaddr none{.sa_family = AF_UNSPEC};
     if (connect(socket_.fd(), &none, sizeof none) != 0 ||
         connect(socket_.fd(), config_.server.get(), config_.server.size) != 0)
@@ -66,6 +67,8 @@ void NtpAnchor::take(const Datagram& datagram) {
 
 NtpServer::NtpServer(const Address& listen, Oscillator& oscillator, ForeignClock& wall)
     : oscillator_(oscillator), socket_(udp_listener(listen), wall) {}
+
+void NtpServer::close(Port& port) { port.unwatch(socket_.fd()); }
 
 void NtpServer::start(Port& port) {
   const auto serve = [this, &port](const Datagram& datagram) {

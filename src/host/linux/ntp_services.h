@@ -38,6 +38,7 @@ class NtpServer final : public Service {
   NtpServer(const Address& listen, Oscillator& oscillator, ForeignClock& wall);
 
   void start(Port& port) override;
+  void close(Port& port) override;
 
  private:
   Oscillator& oscillator_;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "host/linux/address.h"
 #include "host/linux/service.h"
 
 namespace meshtime {
@@ -14,17 +15,22 @@ class OptionalService final : public Service {
   /// Throws std::runtime_error if the service cannot be opened.
   using Open = std::function<std::unique_ptr<Service>()>;
 
-  OptionalService(std::string name, Open open) : open_(std::move(open)), trouble_(std::move(name)) {}
+  /// It is opened again whenever the interface that `listen` names is plugged in again.
+  OptionalService(std::string name, Open open, Address listen = {})
+      : open_(std::move(open)), listen_(std::move(listen)), trouble_(std::move(name)) {}
 
   void start(Port& port) override;
-  [[nodiscard]] HostTime next_wake() const override { return service_ ? service_->next_wake() : retry_at_; }
-  void on_wake() override { service_ ? service_->on_wake() : start(*port_); }
+  [[nodiscard]] HostTime next_wake() const override {
+    return std::min(retry_at_, service_ ? service_->next_wake() : HostTime::never());
+  }
+  void on_wake() override;
   void report(ipc::Report& report) const override {
     service_ ? service_->report(report) : trouble_.report(report);
   }
 
  private:
   Open open_;
+  Address listen_;
   Trouble trouble_;
   Port* port_ = nullptr;
   std::unique_ptr<Service> service_;

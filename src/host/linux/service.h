@@ -17,6 +17,8 @@ class Service {
  public:
   virtual ~Service() = default;
   virtual void start(Port& port) = 0;
+  /// Called before it is replaced while the device runs on.
+  virtual void close(Port& /*port*/) {}
   [[nodiscard]] virtual HostTime next_wake() const { return HostTime::never(); }
   virtual void on_wake() {}
   /// Adds its warnings and counts.

@@ -75,6 +75,10 @@ void UdpLink::open() {
   opened_ = host_now();
   failing_ = false;
   if (route_.listen) {
+    route_.listen->follow_interface();
+    route_.to.follow_interface();
+    if (route_.listen->lacks_interface())
+      return note("this host has no interface of that name, so the daemon waits for it");
     Descriptor socket = peer_socket(*route_.listen, route_.to);
     if (!socket) return note("cannot be reached from " + route_.listen->text() + " yet");
     socket_.emplace(std::move(socket), wall_);
@@ -101,7 +105,8 @@ void UdpLink::reopen() {
 
 void UdpLink::tend(bool interfaces_changed) {
   ++beacons_unheard_;
-  const bool replaced = interfaces_changed && !route_.listen && index_of(route_.interface) != index_;
+  const bool replaced = interfaces_changed &&
+                        (route_.listen ? route_.to.follow_interface() : index_of(route_.interface) != index_);
   const bool suspect = !socket_ || failing_ || hears_nobody();
   const Nanos patience = spare_ || (socket_ && !failing_) ? kSilence : kSecond;
   if (replaced || (suspect && host_now() - opened_ > patience)) {

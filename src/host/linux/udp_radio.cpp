@@ -34,7 +34,7 @@ UdpRadio::UdpRadio(const RadioConfig& config, const Oscillator& oscillator, Fore
     links_.emplace_back(UdpLink::Route{spare_group(config.group), interface}, wall, true);
   }
   // The peers' sockets share a port, so first make sure that nothing else has it.
-  if (config.listen) udp_listener(*config.listen);
+  if (config.listen && !config.listen->lacks_interface()) udp_listener(*config.listen);
   for (const Address& peer : config.peers) links_.emplace_back(UdpLink::Route{peer, "", config.listen}, wall);
 }
 

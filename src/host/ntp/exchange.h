@@ -32,6 +32,8 @@ class ReplyJudge {
   std::optional<Nanos> unknown_leap_;  ///< The POSIX time for which one is announced.
   Sample last_;                        ///< The last that was good, and its moment.
   Counter last_at_;
+  std::uint32_t reference_id_ = 0;
+  Counter reference_since_;
 };
 
 /// The gap between requests from this reply on, as RFC 5905 section 7.4 demands: longer after each kiss code

@@ -164,6 +164,23 @@ TEST(NtpSample, RefusesAServerThatSaysItRunsFreeOrSmooths) {
   }
 }
 
+TEST(NtpSample, TellsASmearFromTheDigestOfAnIpv6SourceByWhetherItMoves) {
+  // A smear over a whole day moves its id by 48 in a second.
+  for (const std::uint32_t step : {0U, 48U}) {
+    for (std::uint32_t id = 0xFE000000; id < 0xFEFF0000; id += 0x10101) {
+      ReplyJudge judge(0);
+      for (std::uint32_t second = 0; second < 30; ++second) {
+        Packet reply = reply_at(kSomeDay + second * kSecond);
+        reply.stratum = 2;
+        reply.reference_id = id + second * step;
+        const Counter at{second * kSecond};
+        ASSERT_EQ(judge.judge(reply, {at, at + kMillisecond}, kSomeDay).problem.empty(),
+                  step == 0 && second > 5);
+      }
+    }
+  }
+}
+
 TEST(NtpReply, IsUnsynchronizedWithoutABoundAndAnswersOnlyClients) {
   const Nanos tai = tai_from_posix(kSomeDay);
   const Packet reply = reply_to({}, std::nullopt, std::nullopt).value();

@@ -20,7 +20,8 @@ function joinClusters(clusters, belongs) {
     const [a, b] = [last?.rows[0], next.rows[0]];
     const from = last && last.from < next.from ? last.from : next.from;
     const to = last && last.to > next.to ? last.to : next.to;
-    const fits = last && a.era === b.era && !a.tight === !b.tight && last.rows.length < MOST_ROWS_ON_AN_AXIS;
+    const fits = last && a.cell('era_name') === b.cell('era_name') && !a.tight === !b.tight &&
+        last.rows.length < MOST_ROWS_ON_AN_AXIS;
     if (fits && belongs(last, next, Number(to - from))) {
       const narrowest = Math.min(last.narrowest, next.narrowest);
       joined[joined.length - 1] = {rows: [...last.rows, ...next.rows], from, to, narrowest};

@@ -100,7 +100,8 @@ function duration(ns, round) {
 
 const BASIS_WORDS = new Map([
   ['counter', 'their device\'s counter'], ['group', 'their group\'s clock'], ['mine-wide', 'the mine clock'],
-  ['true time', 'true time'], ['notes', 'their devices\' counters and later answers']
+  ['true time', 'true time'], ['notes', 'their devices\' counters and later answers'],
+  ['calendars', 'calendars that ran through a blackout, unless they were set']
 ]);
 
 /** @param {Row} row */

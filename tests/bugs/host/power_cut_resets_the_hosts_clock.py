@@ -1,10 +1,9 @@
 """The hosts' clocks have gained a minute on their chips, and a power cut sets them back. Mesh time goes on."""
 
-import time
 from pathlib import Path
 
-from _chip import fit_chip, reboot
-from rig import Mine, eventually, must, require
+from _chip import fit_chip, require_one_time_line
+from rig import Mine, must
 
 GAINED = """
 #define _GNU_SOURCE
@@ -29,12 +28,4 @@ def case(folder: Path) -> None:
         mine.launch(number, "env", f"LD_PRELOAD={folder}/gained.so")
     mine.settle()
     mine.stamp(0, "before")
-    before, then = mine.client(0).now().interval, time.monotonic_ns()
-    mine.stop()
-
-    reboot(folder)
-    mine.start()
-    eventually(200, lambda: mine.client(0).now().interval, "the time does not come back")
-    passed, after = time.monotonic_ns() - then, mine.client(0).now().interval
-    assert before and after
-    require(after.latest_ns >= before.earliest_ns + passed * 999 // 1000, "mesh time has fallen behind")
+    require_one_time_line(mine, mine.start)

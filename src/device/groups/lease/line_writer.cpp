@@ -87,6 +87,13 @@ double inherited_slew_ppb(const Charter& charter, const Trend& course, Nanos spa
   return std::clamp(per_span(truth->course.at(course.x) - course.y, span), -most, most);
 }
 
+Seam seam_of(const Charter& charter, const Origin& start, const Situation& situation) {
+  if (start.pedigree == Pedigree::kept)
+    return std::max(situation.seam, situation.followed ? situation.followed->summary.seam : Seam{});
+  const bool by_calendars = situation.by_calendars && start.pedigree != Pedigree::disk_and_feed;
+  return by_calendars ? Seam{charter.born.ns / kSecond} : situation.seam;
+}
+
 MeshTime leased_until(const Line& line) {
   return std::max(line.exact_until.value_or(MeshTime{}), line.grant ? line.grant->until : MeshTime{});
 }
@@ -156,6 +163,7 @@ LineWriter::LineWriter(const Datum& datum, const Origin& start, const Situation&
            .after = after,
            .slope_ppb = allowed(piece.ppb),
            .pedigree = start.pedigree,
+           .seam = seam_of(charter, start, situation),
            .on_truth = start.on_truth,
            .correction_ppb = allowed(piece.ppb) - allowed(course.ppb)};
   line_.slope_before_ppb = line_.slope_ppb;
@@ -321,6 +329,7 @@ void LineWriter::state_lease(Line& line, const GroupView& view, const Situation&
   line.grant = count.grant;
   if (line.exact_until < line.knee - kSegment) line.exact_until.reset();
   if (line.exact_until || line.grant) line.pedigree = Pedigree::kept;
+  line.seam = std::max(line.seam, view.summary.seam);
   line.mine_wide.reset();
   if (const auto& mark = situation.mine_wide; mark && line.exact_until < line.until()) {
     const Interval<MeshTime> cone = mark->cone(Counter{line.counter}, situation.rules().ratings);

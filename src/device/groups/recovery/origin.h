@@ -21,6 +21,7 @@ struct Recall {
   std::optional<Nanos> past_truth;            ///< How far the guess was ahead of true time.
   GroupId group = 0;                          ///< The leased group that it followed, or 0.
   std::optional<std::int64_t> predicted_ppb;  ///< Its say in the ensemble, once that is fixed.
+  Seam seam{};
 };
 
 /// What a device has to go by besides groups and feeds.

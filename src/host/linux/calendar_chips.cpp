@@ -1,0 +1,96 @@
+#include "host/linux/calendar_chips.h"
+
+#include <fstream>
+#include <mutex>
+#include <thread>
+
+#include "common/base/random.h"
+
+namespace meshtime {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Nanos kReadEvery = 2 * kSecond;
+constexpr Nanos kPollEvery = 10 * kMillisecond;
+/// A second that began within a longer span than this is not placed well enough.
+constexpr Nanos kVaguestEdge = 400 * kMillisecond;
+
+std::optional<std::uint32_t> number_in(const fs::path& file) {
+  std::uint32_t number = 0;
+  return std::ifstream(file) >> number ? std::optional(number) : std::nullopt;
+}
+
+/// By its driver and its place on its bus.
+std::uint64_t name_of(const fs::path& chip) {
+  std::string text;
+  std::getline(std::ifstream(chip / "name"), text);
+  std::error_code none;
+  text += fs::read_symlink(chip / "device", none).filename();
+  std::uint64_t name = 0;
+  for (const char letter : text.empty() ? chip.filename().string() : text)
+    name = mix(name + static_cast<std::uint8_t>(letter));
+  return name;
+}
+
+void sleep_for(Nanos span) { std::this_thread::sleep_for(std::chrono::nanoseconds(span)); }
+
+}  // namespace
+
+struct CalendarChips::Chip {
+  fs::path path;
+  std::mutex mutex;
+  ChipReading reading;
+
+  /// A chip counts whole seconds, so it is read until it begins another. Returns how long to rest.
+  Nanos find_edge() {
+    std::optional<std::pair<std::uint32_t, RawTime>> last;
+    for (const RawTime end = raw_now() + kSecond + kVaguestEdge; raw_now() < end; sleep_for(kPollEvery)) {
+      const RawTime before = raw_now();
+      const auto seconds = number_in(path / "since_epoch");
+      const RawTime after = raw_now();
+      if (!seconds) return kSecond / 2;
+      const bool edge = last && *seconds == last->first + 1 && after - last->second < kVaguestEdge;
+      last = {*seconds, before};
+      // Another chip may have taken its number.
+      if ((reading.answered && !edge) || name_of(path) != reading.name) continue;
+      const std::lock_guard lock(mutex);
+      reading.answered = true;
+      reading.less_raw = *seconds * kSecond - after.ns;
+      if (!edge) continue;
+      reading.ticked = after;
+      return kReadEvery - 4 * kPollEvery;
+    }
+    return kReadEvery;
+  }
+};
+
+std::vector<ChipReading> CalendarChips::read() {
+  decltype(chips_) present;
+  std::error_code none;
+  for (fs::directory_iterator each(folder_, none), end; each != end; each.increment(none)) {
+    const fs::path& path = each->path();
+    const std::pair key{path.filename().string(), name_of(path)};
+    std::shared_ptr<Chip>& chip = present[key] = chips_[key];
+    if (chip) continue;
+    chip = std::make_shared<Chip>();
+    chip->path = path;
+    chip->reading = {key.second, key.first, number_in(path / "hctosys") == 1};
+    std::thread([wanted = std::weak_ptr(chip)] {
+      for (Nanos rest = 0; !wanted.expired(); sleep_for(rest)) {
+        if (const auto held = wanted.lock()) rest = held->find_edge();
+      }
+    }).detach();
+  }
+  // With no descriptor to spare, nothing can be listed, and nothing has gone.
+  if (!none || none == std::errc::no_such_file_or_directory) chips_ = std::move(present);
+  std::vector<ChipReading> readings;
+  for (const auto& [key, chip] : chips_) {
+    if (!chip) continue;
+    const std::lock_guard lock(chip->mutex);
+    readings.push_back(chip->reading);
+  }
+  return readings;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,41 @@
+// The calendar chips that Linux shows. Each is read on a thread of its own, as it may hang on its bus for
+// good.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "host/linux/foreign_clock.h"
+
+namespace meshtime {
+
+struct ChipReading {
+  std::uint64_t name = 0;  ///< Of the chip itself. Its number changes with the order in which drivers load.
+  std::string label;       ///< As in `rtc0`.
+  bool set_host = false;   ///< The kernel set its clock from it.
+  bool answered = false;
+  Nanos less_raw = 0;  ///< The chip less the raw clock: never more than that, and under a second less.
+  /// When it was last seen to begin a second. `less_raw` is usually within `CalendarChips::kLag` from then
+  /// on.
+  std::optional<RawTime> ticked;
+};
+
+class CalendarChips {
+ public:
+  static constexpr Nanos kLag = 100 * kMillisecond;
+
+  explicit CalendarChips(std::filesystem::path folder) : folder_(std::move(folder)) {}
+
+  /// Looks for chips that have come or gone, and gives what is known of each. It never waits for one.
+  std::vector<ChipReading> read();
+
+ private:
+  struct Chip;
+
+  std::filesystem::path folder_;
+  std::map<std::pair<std::string, std::uint64_t>, std::shared_ptr<Chip>> chips_;  ///< By label and name.
+};
+
+}  // namespace meshtime
