@@ -19,7 +19,7 @@ ORDER_COLUMNS = ("surely_after_row", "after_all_to_row", "could_be_first", "witn
                  "unordered_with")
 WITNESSED_EDGES = (("witnessed_earliest_ns", "witnessed_latest_ns"),
                    ("witnessed_true_earliest_ns", "witnessed_true_latest_ns"))
-SINCE_VERSION_4 = ("issuers_word", "other_tries", *WITNESSED_EDGES[0], *WITNESSED_EDGES[1])
+SINCE_VERSION_4 = ("era_name", "issuers_word", "other_tries", *WITNESSED_EDGES[0], *WITNESSED_EDGES[1])
 
 
 def as_cell(text: str) -> str:

@@ -90,5 +90,20 @@ TEST(Gap, IsShownRoundedOutward) {
   EXPECT_EQ(format_gap({-2'000'000'001, -1'000'000'999}), "-2.000001 to -1.000000 s");
 }
 
+TEST(Compare, AGapAcrossASeamRestsOnCalendarsUnlessAGroupOrTrueTimeGivesIt) {
+  Timing first = stamp(1, 0, kSecond, 1);
+  Timing second = stamp(2, 100 * kSecond, kSecond, 2);
+  second.answer.boot = first.answer.boot + 1;
+  EXPECT_EQ(compare(first, second).basis, Basis::mine);
+  second.seam = Seam{5};
+  EXPECT_EQ(compare(first, second).basis, Basis::calendars);
+  first.answer.true_interval = {{0}, {1}};
+  second.answer.true_interval = {{100 * kSecond}, {100 * kSecond}};
+  EXPECT_EQ(compare(first, second).basis, Basis::true_time);
+  first.answer.true_interval.reset();
+  second.answer.group = 1;
+  EXPECT_NE(compare(first, second).basis, Basis::calendars);
+}
+
 }  // namespace
 }  // namespace meshtime::inquiry

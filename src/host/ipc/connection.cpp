@@ -74,14 +74,4 @@ ReplyBody Connection::call(RequestBody body, Nanos timeout) {
   throw Unreachable("the daemon did not reply in time");
 }
 
-bool is_after_0_3(const std::filesystem::path& folder, Nanos timeout) {
-  const AskRoster past_its_end{std::numeric_limits<std::uint64_t>::max()};
-  Connection daemon(folder);
-  try {
-    return std::holds_alternative<RosterBytes>(daemon.call(past_its_end, timeout));
-  } catch (const BadInput&) {
-    return false;  // Version 0.2 refuses in the first version of the protocol.
-  }
-}
-
 }  // namespace meshtime::ipc

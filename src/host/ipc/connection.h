@@ -39,7 +39,4 @@ class Connection {
   std::uint64_t last_tag_ = 0;
 };
 
-/// Whether the daemon is of a later release than 0.3, which refuses the newer requests and hangs up.
-bool is_after_0_3(const std::filesystem::path& folder, Nanos timeout);
-
 }  // namespace meshtime::ipc

@@ -3,11 +3,12 @@
 The second carries the time, and the gap across the blackout says that it rests on calendars.
 """
 
+import sys
 import time
 from pathlib import Path
 
 from _chip import add_chip, hide_chips, require_one_time_line
-from rig import Mine, ask, require, rows, status, text
+from rig import SOURCE, Mine, ask, require, rows, run, status, text
 
 YEAR_2000 = 946_684_800
 
@@ -39,3 +40,6 @@ def case(folder: Path) -> None:
     text("timeline", archive, "--csv", table)
     require([row["basis"] == "calendars" for row in rows(table)] == [False, True, False], "the timeline does not say")
     require(ask("compare", before.id, after.id, "--archive", archive)["basis"] == "calendars", "compare does not say")
+    text("bundle", archive, "--out", folder / "bundle")
+    checked = run("env", f"PYTHONPATH={SOURCE}", sys.executable, "-m", "verifier.bundle", folder / "bundle")
+    require(checked.returncode == 0, f"the second verifier differs: {checked.stdout}{checked.stderr}")
