@@ -20,7 +20,7 @@ A chip that has lost its power reads a date in its maker's past, so one that rea
 stands in for the one that was followed. Two that disagree on the blackout are both set aside. A chip is named by its driver and address, as numbers change with the order in which drivers load.
 
 A chip can also be missing at the start, as when its module loads late. The daemon used to give up on it, and then wrote its state again without the instants. Waiting for it would hold stamps up. So the device starts, leaves the instants on the disk, and
-starts again when a sound chip appears.
+starts again when a sound chip appears. The readings outlast that start, or a chip that seldom answers would end one start after another.
 
 The price: a chip that has a battery but was never set is no longer used until it is set. `--check` and `status` say so.
 

@@ -99,14 +99,14 @@ std::string calendar_warning(const MineRules& rules, std::span<const ChipReading
 }
 
 Calendar::Calendar(const fs::path& folder, const MineRules& rules, const Oscillator& oscillator,
-                   const fs::path& chips)
+                   CalendarChips& chips)
     : oscillator_(oscillator),
       ties_file_(folder / "chips"),
-      chips_(chips),
+      run_(oscillator.host() != 0 ? oscillator.host() : random_word()),
+      chips_(chips.in_run(run_)),
       readings_(await_chips(chips_, relies_on_chips(rules))),
       kept_ties_(read_ties(ties_file_)),
       read_at_(raw_now()) {
-  const std::uint64_t this_run = oscillator.host() != 0 ? oscillator.host() : random_word();
   const ChipTies sound = ties_of(readings_, read_at_);
   std::ranges::stable_sort(readings_, std::greater(), &ChipReading::set_host);
   // A later roster may come to rely on a chip that this start did not wait for.
@@ -114,7 +114,7 @@ Calendar::Calendar(const fs::path& folder, const MineRules& rules, const Oscilla
     return relies_on_chips(rules) ? sound.contains(each.name)
                                   : read_at_.ns + each.less_raw >= kEarliestChipDate;
   });
-  base_.name = this_run;
+  base_.name = run_;
   if (chip != readings_.end()) {
     base_ = base_for(chip->name, kept_ties_, sound);
     if (chip == readings_.begin() && (chip->set_host || chip->label == "rtc0"))
@@ -122,7 +122,7 @@ Calendar::Calendar(const fs::path& folder, const MineRules& rules, const Oscilla
     less_raw_ = chip->less_raw;
     ticked_ = read_at_;
   }
-  base_.follows_unnamed = follows_unnamed(folder, this_run);
+  base_.follows_unnamed = follows_unnamed(folder, run_);
   base_.shift = tai_from_posix(read_clock(CLOCK_REALTIME)) - at(raw_now()).ns;
   for (CalendarAlias& alias : base_.aliases) alias.shift += base_.shift;
 }

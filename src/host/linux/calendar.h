@@ -16,9 +16,10 @@ inline constexpr const char* kChipsFolder = "/sys/class/rtc";
 /// raw clock, under a name that ends with this run of the kernel.
 class Calendar {
  public:
-  /// If the rules rely on chips, it waits a second or so to see that they run.
+  /// If the rules rely on chips, it waits a second or so to see that they run. `chips` should outlast the
+  /// start, so that the next has the chip that this one found.
   Calendar(const std::filesystem::path& folder, const MineRules& rules, const Oscillator& oscillator,
-           const std::filesystem::path& chips = kChipsFolder);
+           CalendarChips& chips);
 
   /// Never waits for a chip.
   [[nodiscard]] CalendarTime at(RawTime now) const { return {now.ns + less_raw_ + base_.shift}; }
@@ -33,7 +34,8 @@ class Calendar {
 
   const Oscillator& oscillator_;
   std::filesystem::path ties_file_;
-  CalendarChips chips_;
+  std::uint64_t run_;
+  CalendarChips& chips_;
   std::vector<ChipReading> readings_;
   ChipTies kept_ties_;
   std::future<void> keeping_;

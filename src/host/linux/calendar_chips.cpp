@@ -3,6 +3,7 @@
 #include <fstream>
 #include <mutex>
 #include <thread>
+#include <utility>
 
 #include "common/base/random.h"
 
@@ -49,7 +50,8 @@ struct CalendarChips::Chip {
       const RawTime before = raw_now();
       const auto seconds = number_in(path / "since_epoch");
       const RawTime after = raw_now();
-      if (!seconds) return kSecond / 2;
+      if (!seconds && !last) return kSecond / 2;
+      if (!seconds) continue;
       const bool edge = last && *seconds == last->first + 1 && after - last->second < kVaguestEdge;
       last = {*seconds, before};
       // Another chip may have taken its number.
@@ -64,6 +66,11 @@ struct CalendarChips::Chip {
     return kReadEvery;
   }
 };
+
+CalendarChips& CalendarChips::in_run(std::uint64_t run) {
+  if (std::exchange(run_, run) != run) chips_.clear();
+  return *this;
+}
 
 std::vector<ChipReading> CalendarChips::read() {
   decltype(chips_) present;

@@ -30,11 +30,14 @@ class CalendarChips {
 
   /// Looks for chips that have come or gone, and gives what is known of each. It never waits for one.
   std::vector<ChipReading> read();
+  /// Readings hold only while the raw clock runs on, so they are dropped when that gets another name.
+  CalendarChips& in_run(std::uint64_t run);
 
  private:
   struct Chip;
 
   std::filesystem::path folder_;
+  std::uint64_t run_ = 0;
   std::map<std::pair<std::string, std::uint64_t>, std::shared_ptr<Chip>> chips_;  ///< By label and name.
 };
 

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
+#include <deque>
 #include <set>
 #include <thread>
 
@@ -37,8 +38,8 @@ class CalendarTest : public testing::Test {
       }
     });
   }
-  [[nodiscard]] Calendar start(const MineRules& rules = kRated) const {
-    return {folder.path, rules, oscillator, chips.path};
+  [[nodiscard]] Calendar start(const MineRules& rules = kRated) {
+    return {folder.path, rules, oscillator, readers.emplace_back(chips.path)};
   }
   /// The reading of the clock behind it, which is what a saved instant is kept against.
   static double seconds_of(const Calendar& calendar) {
@@ -48,6 +49,7 @@ class CalendarTest : public testing::Test {
   TestFolder folder;
   TestFolder chips;
   Oscillator oscillator;
+  std::deque<CalendarChips> readers;
 };
 
 TEST_F(CalendarTest, MeasuresByTheChipThatKeptItsDateWhateverItsNumber) {
@@ -71,12 +73,15 @@ TEST_F(CalendarTest, AChipThatComesLateEndsAStartThatHasNoSoundOne) {
   EXPECT_EQ(calendar.base().name, oscillator.host());
   EXPECT_THAT(calendar_warning(kRated, calendar.chips()),
               testing::ContainsRegex("rtc0 has stopped.*rtc1 has lost its date"));
-  const auto backed = fit("rtc2", "backed", kToday);
+  auto backed = fit("rtc2", "backed", kToday);
   const auto tend = [&] {
     for (int step = 0; step < 600; ++step, std::this_thread::sleep_for(std::chrono::milliseconds(50)))
       calendar.tend(kRated, raw_now());
   };
   EXPECT_THROW(tend(), CounterBroken);
+  backed = {};
+  EXPECT_NE(Calendar(folder.path, kRated, oscillator, readers.back()).base().name, oscillator.host())
+      << "a chip that seldom answers would end one start after another";
 }
 
 // Each of up to three chips runs on through a blackout, loses its date, goes missing or stands still.

@@ -3,7 +3,6 @@
 The second carries the time, and the gap across the blackout says that it rests on calendars.
 """
 
-import sys
 import time
 from pathlib import Path
 
@@ -41,5 +40,5 @@ def case(folder: Path) -> None:
     require([row["basis"] == "calendars" for row in rows(table)] == [False, True, False], "the timeline does not say")
     require(ask("compare", before.id, after.id, "--archive", archive)["basis"] == "calendars", "compare does not say")
     text("bundle", archive, "--out", folder / "bundle")
-    checked = run("env", f"PYTHONPATH={SOURCE}", sys.executable, "-m", "verifier.bundle", folder / "bundle")
+    checked = run("env", f"PYTHONPATH={SOURCE}", "/usr/bin/python3", "-m", "verifier.bundle", folder / "bundle")
     require(checked.returncode == 0, f"the second verifier differs: {checked.stdout}{checked.stderr}")

@@ -24,7 +24,9 @@ def case(folder: Path) -> None:
         mine.settings[number] = {"radio": {"listen": own, "peers": listed}, "ntp_server": {"listen": own}}
         if number != ODD:
             plug(number)
-    mine.start()
+    mine.start(*range(ODD))
+    mine.launch(ODD)
+    eventually(20, lambda: mine.answers(ODD), "it does not start without its adapter")
     for when in ("first", "again"):
         plug(ODD)
         eventually(120, lambda: mine.synchronized() and mine.stamp(ODD, when)[0].copies >= 3,
