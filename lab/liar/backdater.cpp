@@ -79,7 +79,7 @@ class Backdater final : public Forger {
                            .serial = serial_,
                            .index = index,
                            .last = last,
-                           .more = !last,
+                           .follow = !last ? kManyFollow : std::uint8_t{0},
                            .bytes = bytes,
                            .mine = mine_tag(roster())};
     launcher_.add(now_, encode(piece), channel_);

@@ -74,7 +74,7 @@ class Drainer final : public Forger {
                              .to = to,
                              .priority = Priority::groups,
                              .serial = static_cast<std::uint8_t>(random().below(kSerials)),
-                             .more = true,
+                             .follow = kManyFollow,
                              .mine = mine_tag(roster())});
   }
   /// Each vote costs its receiver the check of a signature.

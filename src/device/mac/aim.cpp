@@ -3,21 +3,14 @@
 #include "common/base/random.h"
 
 namespace meshtime {
-namespace {
 
-constexpr int kMostSpread = 3;  // Cells.
-constexpr int kMostSpreadOnOneChannel = 8;
-constexpr int kMostAlertSpread = 4;
-
-// Senders that aim at one cell cannot sense each other. So after failures each uses only one cell in so
-// many, drawn by lot. A wait would not do: all that end during the beacons would meet in the next free cell.
-std::int64_t spread(const Station& station, bool alert, bool crowded, bool meek) {
-  const int failures = station.failures + station.drops / 2;
-  return alert ? std::min(1 + failures + (crowded ? 1 : 0), kMostAlertSpread)
-               : std::min(1 + failures / 2, meek ? kMostSpreadOnOneChannel : kMostSpread);
+// Senders that aim at one cell cannot sense each other, so each draws one cell from every run of so many. A
+// wait would not do: all that end during the beacons would meet in the next free cell.
+bool Aim::is_drawn(std::int64_t cell, std::int64_t one_in) const {
+  const auto run = static_cast<std::uint64_t>(divide_down(cell, one_in));
+  return mix(run << 20U ^ context_.device) % static_cast<std::uint64_t>(one_in) ==
+         static_cast<std::uint64_t>(remainder_of(cell, one_in));
 }
-
-}  // namespace
 
 Nanos Aim::cell_gap(const Station& station, Uptime at) const {
   // One that is neither heard nor answers may have gone back to sleep.
@@ -46,7 +39,7 @@ Nanos Aim::guess_delay(const Station& station) const {
   }
 }
 
-Chance Aim::next_cell(const Station& station, Uptime from, Nanos length, bool crowded) const {
+Chance Aim::next_cell(const Station& station, Uptime from, Nanos length, Nanos window) const {
   Trend clock = station.rhythm.uptime();
   clock.x -= guess_delay(station);
   const Nanos gap = cell_gap(station, from);
@@ -54,17 +47,26 @@ Chance Aim::next_cell(const Station& station, Uptime from, Nanos length, bool cr
   const Uptime first{next_phase(clock, phase, gap, from.ns)};
   Uptime cell = first;
   const auto channel = [&] { return context_.hopping.cell_channel(station.device, clock.at(cell.ns)); };
-  const std::int64_t one_in =
-      spread(station, gap < context_.pace.cell_gap, crowded, context_.must_not_insist());
-  const auto is_drawn = [&] {
-    const auto number = static_cast<std::uint64_t>(divide_down(clock.at(cell.ns) - phase + gap / 2, gap));
-    return mix(number << 20U ^ context_.device) % static_cast<std::uint64_t>(one_in) == 0;
+  // Two that have met must be able to part, however far apart the cells are.
+  const std::int64_t one_in = std::max<std::int64_t>(window / gap, station.failures > 2 ? 2 : 1);
+  const auto is_free = [&] {
+    return schedule_.is_free(cell, length, channel()) && schedule_.is_free_at(station, cell, length);
   };
-  while (cell < first + context_.pace.period && (!is_drawn() || !schedule_.is_free(cell, length, channel()) ||
-                                                 !schedule_.is_free_at(station, cell, length)))
-    cell = {next_phase(clock, phase, gap, cell.ns + gap / 2)};
-  if (cell >= first + context_.pace.period) cell = first;
-  return {cell, channel(), cell == first ? Waiting::cell : Waiting::beacons};
+  for (; cell < first + context_.pace.period; cell = {next_phase(clock, phase, gap, cell.ns + gap / 2)}) {
+    if (is_drawn(cell.ns / gap, one_in) && is_free())
+      return {cell, channel(), cell == first ? Waiting::cell : Waiting::beacons};
+  }
+  return {.waits_for = Waiting::beacons};
+}
+
+Chance Aim::next_moment(Uptime from, Nanos length, Nanos window, bool minds_beacons) const {
+  const Nanos step = std::max(length, kMillisecond);
+  for (Uptime at = from; at < from + 2 * context_.pace.period; at = at + step - remainder_of(at.ns, step)) {
+    if (minds_beacons) at = schedule_.next_free(at, length, true);
+    if (at == Uptime::never()) break;
+    if (is_drawn(at.ns / step, std::max<Nanos>(window / step, 1))) return {at, 0, Waiting::beacons};
+  }
+  return {.waits_for = Waiting::beacons};
 }
 
 Chance Aim::next_cell_for_all(Uptime from, Nanos length, bool has_body) const {

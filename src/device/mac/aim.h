@@ -14,7 +14,6 @@ struct Chance {
   Uptime at = Uptime::never();
   std::uint8_t channel = 0;
   Waiting waits_for = Waiting::nothing;
-  bool follows_beacons = false;  ///< It is the first moment after some, which others wait for too.
 };
 
 class Aim {
@@ -26,13 +25,17 @@ class Aim {
   [[nodiscard]] Nanos cell_gap(const Station& station, Uptime at) const;
   /// How much sooner than its cell a frame must leave.
   [[nodiscard]] Nanos guess_delay(const Station& station) const;
-  /// The neighbour's first cell that leaves both devices free of beacons for `length`, among those that this
-  /// one may try.
-  [[nodiscard]] Chance next_cell(const Station& station, Uptime from, Nanos length, bool crowded) const;
+  /// The neighbour's first cell that leaves both devices free of beacons for `length`. This device may try
+  /// only one in each `window`, drawn by lot.
+  [[nodiscard]] Chance next_cell(const Station& station, Uptime from, Nanos length, Nanos window) const;
+  /// The same for a receiver that always listens.
+  [[nodiscard]] Chance next_moment(Uptime from, Nanos length, Nanos window, bool minds_beacons) const;
   /// This device's own next cell for all.
   [[nodiscard]] Chance next_cell_for_all(Uptime from, Nanos length, bool has_body) const;
 
  private:
+  [[nodiscard]] bool is_drawn(std::int64_t cell, std::int64_t one_in) const;
+
   const MacContext& context_;
   const NeighbourTable& table_;
   const Schedule& schedule_;

@@ -41,8 +41,6 @@ struct Parcel {
   /// reply, so that several repliers do not collide.
   bool expects_reply = false;
   bool is_reply = false;
-  /// It goes towards a gateway, or answers a request. A packed room keeps air for those.
-  bool is_owed = false;
 };
 
 struct Delivery {

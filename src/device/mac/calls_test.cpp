@@ -14,9 +14,7 @@ TestAir room(std::int64_t channels = 1) {
   return TestAir(3, rules, true, kGateway);
 }
 
-Parcel upload() {
-  return {.to = kGateway, .body = Bytes(300, 1), .token = 1, .expects_reply = true, .is_owed = true};
-}
+Parcel upload() { return {.to = kGateway, .body = Bytes(300, 1), .token = 1, .expects_reply = true}; }
 
 TEST(Calls, ASleeperReachesAGatewayThatIsNoPeerAndHearsALateAnswer) {
   TestAir air = room();
@@ -24,8 +22,7 @@ TEST(Calls, ASleeperReachesAGatewayThatIsNoPeerAndHearsALateAnswer) {
   ASSERT_TRUE(air.send(0, upload()));
   air.run(5 * kSecond);
   EXPECT_EQ(air.nodes[kGateway].received.size(), 1U);
-  ASSERT_TRUE(
-      air.send(kGateway, {.priority = Priority::health, .to = 0, .body = Bytes(200, 2), .is_owed = true}));
+  ASSERT_TRUE(air.send(kGateway, {.priority = Priority::health, .to = 0, .body = Bytes(200, 2)}));
   air.run(2 * air.pace.period);
   EXPECT_EQ(air.nodes[0].received.size(), 1U);
 }

@@ -8,79 +8,79 @@ namespace meshtime {
 namespace {
 
 constexpr Nanos kExchange = 5 * kMillisecond;
-constexpr Uptime kStart{1'000 * kSecond};
 
-/// A sleeper among fifty.
-struct PackedRoom {
+struct Neighbourhood {
   static MineRules rules_for(std::int64_t channels) {
     MineRules rules = TestAir::kChannels;
     rules.ratings.channels = channels;
     return rules;
   }
-  PackedRoom(std::int64_t channels, bool settled) : context(0, 0, rules_for(channels)) {
-    context.packed = 56;
-    context.settled = settled;
+  Neighbourhood(std::int64_t channels, DeviceId neighbours) : context(0, 0, rules_for(channels)) {
+    for (DeviceId device = 1; device <= neighbours; ++device)
+      table.admit(device, Precedence::proven_fixed, now);
   }
 
-  /// How many frames it may send in 100 s, if it always has one.
-  int frames(const Outbound& message) {
-    int count = 0;
-    for (Uptime at = std::max(kStart, contention.earliest(message)); at < kStart + 100 * kSecond;
-         at = contention.earliest(message), ++count)
-      contention.rest_after(message, at, kExchange, true);
-    return count;
+  void calls(Share share, bool answered, int count) {
+    for (; count > 0; --count) contention.note(share, answered, now);
+  }
+  /// The share of the time that it takes, if it always has a frame and one call in `one_in` is answered.
+  double air_taken(Share share, int one_in) {
+    constexpr int kFrames = 2'000;
+    const Uptime began = now;
+    for (int n = 0; n < kFrames; ++n) {
+      contention.charge(share, now, kExchange);
+      contention.note(share, n % one_in == 0, now);
+      now = std::max(now + kExchange, contention.earliest(share));
+    }
+    return static_cast<double>(kFrames * kExchange) / static_cast<double>(now - began);
   }
 
+  Uptime now{1'000 * kSecond};
   MacContext context;
+  NeighbourTable table{context};
   Random random{1};
-  Contention contention{context, random};
+  Contention contention{context, table, random};
 };
 
-Outbound map() { return {.kind = MessageKind::map, .priority = Priority::health}; }
-Outbound owed(Priority priority) { return {.priority = priority, .to = 1, .is_owed = true}; }
-
-TEST(Contention, InAPackedRoomMapsRestForEverybodyButOnlyOnOneChannel) {
-  EXPECT_LT(PackedRoom(1, true).frames(map()), 25);
-  EXPECT_GT(PackedRoom(2, true).frames(map()), 2'000);
-}
-
-TEST(Contention, WhatIsOwedGetsMoreOfAPackedRoomOnlyWhileItsTimeIsSettled) {
-  for (const Priority priority : {Priority::health, Priority::bulk}) {
-    EXPECT_GT(PackedRoom(1, true).frames(owed(priority)), 150);
-    EXPECT_LT(PackedRoom(1, true).frames(owed(priority)), 250);
-    EXPECT_LT(PackedRoom(1, false).frames(owed(priority)), 25);
+TEST(Contention, AllTheBulkOfANeighbourhoodThatCollidesLeavesMostOfItsAirFree) {
+  for (const std::int64_t channels : {1, 2, 4, 8, 16}) {
+    for (const DeviceId neighbours : {4U, 8U, 24U, 47U}) {
+      const double all = (neighbours + 1) * Neighbourhood(channels, neighbours).air_taken(Share::bulk, 10);
+      EXPECT_LT(all, 0.25 * static_cast<double>(channels)) << channels << " " << neighbours;
+    }
   }
 }
 
-TEST(Contention, InAPackedRoomUploadsYieldForAMinuteToAStampThatIsSlow) {
-  PackedRoom prompt(1, true);
-  PackedRoom slow(1, true);
-  prompt.contention.note_stamp(kSecond, kStart);
-  slow.contention.note_stamp(2 * kSecond, kStart);
-  for (PackedRoom* room : {&prompt, &slow})
-    room->contention.rest_after(owed(Priority::bulk), kStart, kExchange, true);
-  EXPECT_LT(prompt.contention.earliest(owed(Priority::bulk)), kStart + kSecond);
-  EXPECT_GT(slow.contention.earliest(owed(Priority::bulk)), kStart + 4 * kSecond);
-  EXPECT_LT(slow.contention.earliest(owed(Priority::health)), kStart + kSecond);
-  EXPECT_GT(slow.frames(owed(Priority::bulk)), 100);
+TEST(Contention, PlainLossDoesNotSlowATunnelWithChannelsToSpare) {
+  EXPECT_GT(Neighbourhood(16, 8).air_taken(Share::bulk, 3), 0.8);
 }
 
-TEST(Contention, InAPackedRoomAReportWaitsNeitherForMapsNorForUploads) {
-  PackedRoom room(1, false);
-  room.contention.rest_after(map(), kStart, kExchange, true);
-  room.contention.rest_after(owed(Priority::bulk), kStart, kExchange, true);
-  EXPECT_LT(room.contention.earliest(owed(Priority::health)), kStart + room.context.pace.period);
+TEST(Contention, LowSharesMakeWayForHighOnesAndNeverHoldThemBack) {
+  Neighbourhood room(1, 20);
+  room.air_taken(Share::bulk, 100);
+  room.contention.charge(Share::bulk, room.now, kExchange);
+  room.contention.charge(Share::notices, room.now, kExchange);
+  for (const Share share : {Share::time, Share::stamps, Share::health}) {
+    EXPECT_EQ(room.contention.rivals(share, room.now), 1);
+    EXPECT_LE(room.contention.earliest(share), room.now);
+  }
+  Neighbourhood other(1, 20);
+  other.calls(Share::time, false, 5);
+  EXPECT_GT(other.contention.parts(Share::bulk, other.now),
+            50 * other.contention.parts(Share::time, other.now));
 }
 
-TEST(Contention, WhatAPackedRoomsBeaconsHeldUpStartsThroughoutTheRestOfTheRound) {
-  PackedRoom room(1, true);
-  const Pace& pace = room.context.pace;
-  const Nanos rest = pace.period - room.context.packed * pace.slot;
-  Nanos latest = 0;
-  for (int n = 0; n < 100; ++n) latest = std::max(latest, room.contention.spread(kStart, true));
-  EXPECT_GT(latest, rest / 2);
-  EXPECT_LT(latest, rest);
-  EXPECT_EQ(room.contention.spread(kStart, false), 0);
+TEST(Contention, NoticesCountEveryNeighbourAsARival) {
+  EXPECT_LT(48 * Neighbourhood(1, 47).air_taken(Share::notices, 1), 0.1);
+}
+
+TEST(Contention, AJammerCostsBoundedPartsThatAreSoonForgotten) {
+  Neighbourhood tunnel(1, 8);
+  tunnel.calls(Share::stamps, false, 1'000);
+  EXPECT_LT(tunnel.contention.parts(Share::stamps, tunnel.now), 30);
+  EXPECT_EQ(tunnel.contention.rivals(Share::bulk, tunnel.now + 20 * kSecond), 1);
+  tunnel.calls(Share::stamps, true, 8);
+  EXPECT_EQ(tunnel.contention.rivals(Share::bulk, tunnel.now), 1);
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ constexpr unsigned kAnnounces = 0x04;
 constexpr unsigned kSleeps = 0x08;
 constexpr unsigned kThreeBits = 0x07;
 constexpr unsigned kKindShift = 5;
-constexpr std::size_t kFewPiecesBytes = 31 * (kMinFrameBytes - 11);  // Their indexes take one byte.
+constexpr std::size_t kFewPiecesBytes = 4 * (kMinFrameBytes - 11);  // Their indexes take one byte.
 
 void put(Writer& out, unsigned bits) { out.byte(static_cast<std::uint8_t>(bits)); }
 std::uint8_t take(unsigned byte, unsigned mask) { return static_cast<std::uint8_t>(byte & mask); }
@@ -41,8 +41,9 @@ PieceFrame read_piece(unsigned head, Reader& in) {
   frame.kind = static_cast<MessageKind>(name >> kKindShift);
   if (frame.kind > MessageKind::greeting) in.fail();
   frame.serial = take(name, kSerials - 1U);
-  frame.index = place / 4;
-  frame.more = (place & 2U) != 0;
+  frame.index = place / 32;
+  frame.follow = static_cast<std::uint8_t>(place / 4 % 8);
+  frame.goes_on = (place & 2U) != 0;
   frame.last = place % 2 != 0;
   frame.bytes = in.rest();
   return frame;
@@ -58,7 +59,8 @@ AnswerFrame read_answer(unsigned head, Reader& in) {
   const std::size_t state = in.varint(kMaxMessageBytes);
   frame.held = state / 2;
   frame.refused = state % 2 != 0;
-  if (!in.rest().empty()) frame.awaits = in.byte();
+  if (!in.rest().empty()) frame.stays = in.byte();
+  if (!in.rest().empty()) frame.ahead = static_cast<std::uint16_t>(in.varint((1U << kPiecesAhead) - 1));
   return frame;
 }
 
@@ -110,7 +112,7 @@ Bytes encode(const PieceFrame& frame) {
   out.varint(frame.from);
   out.varint(frame.to ? *frame.to + 1 : 0);
   put(out, static_cast<unsigned>(frame.kind) << kKindShift | frame.serial);
-  out.varint(4 * frame.index + bit(frame.more, 2) + bit(frame.last, 1));
+  out.varint(32 * frame.index + std::size_t{4} * frame.follow + bit(frame.goes_on, 2) + bit(frame.last, 1));
   out.raw(frame.bytes);
   return out.take();
 }
@@ -124,7 +126,8 @@ Bytes encode(const AnswerFrame& frame) {
   out.varint(frame.to);
   put(out, static_cast<unsigned>(frame.priority) << kKindShift | frame.serial);
   out.varint(2 * frame.held + bit(frame.refused, 1));
-  if (frame.awaits != 0) out.byte(frame.awaits);
+  if (frame.stays != 0 || frame.ahead != 0) out.byte(frame.stays);
+  if (frame.ahead != 0) out.varint(frame.ahead);
   return out.take();
 }
 

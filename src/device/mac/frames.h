@@ -10,8 +10,11 @@ namespace meshtime {
 
 inline constexpr std::size_t kMinFrameBytes = 80;
 inline constexpr std::size_t kTurnHeaderBytes = 3;
-inline constexpr std::size_t kAnswerBytes = 10;  ///< As a rule. It is 9 among the first 16,000 devices.
+inline constexpr std::size_t kAnswerBytes = 12;  ///< As a rule, at most.
 inline constexpr std::size_t kSizeUnit = 8;
+/// A receiver keeps this many pieces past the first that it lacks.
+inline constexpr std::size_t kPiecesAhead = 14;
+inline constexpr std::uint8_t kManyFollow = 7;
 inline constexpr std::uint8_t kSerials = 32;
 /// In place of an attempt, for a beacon that was queued and may have waited.
 inline constexpr std::uint8_t kQueuedAttempt = 3;
@@ -46,7 +49,9 @@ struct PieceFrame {
   std::uint8_t serial = 0;  ///< Counts the messages of one class to one receiver.
   std::size_t index = 0;
   bool last = false;
-  bool more = false;  ///< Another frame follows at once, for which the receiver should stay on.
+  /// How many more frames the receiver should stay on for. `kManyFollow` stands for any more, too.
+  std::uint8_t follow = 0;
+  bool goes_on = false;  ///< The next piece of a train follows at once, so this one gets no answer.
   ByteView bytes;
   MineTag mine = 0;
 
@@ -63,8 +68,9 @@ struct AnswerFrame {
   bool refused = false;
   bool sleeps = false;
   bool more = false;  ///< A piece of its own follows at once, for which the asker should stay on.
-  std::uint8_t awaits =
-      0;  ///< The size of the frame that comes next, in `kSizeUnit`, so that others keep quiet.
+  /// How long it stays for the asker's next frames, in `MacContext::stay_unit`. Others keep quiet meanwhile.
+  std::uint8_t stays = 0;
+  std::uint16_t ahead = 0;  ///< Bit N is set if it has piece `held` + 1 + N.
   MineTag mine = 0;
 };
 

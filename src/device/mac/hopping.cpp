@@ -60,7 +60,14 @@ Nanos Hopping::cell_phase(DeviceId device) const { return draw(device, cycle() /
 std::uint8_t Hopping::cell_channel(DeviceId device, Nanos time) const {
   const std::int64_t cell =
       remainder_of(time - cell_phase(device) + cell_gap(true) / 2, cycle()) / cell_gap(true);
-  return static_cast<std::uint8_t>(draw(device, cell, channels_));
+  std::int64_t place = draw(device, cell, cell_channels());
+  for (std::int64_t n = 0; n < channels_ - cell_channels() && nth_beacon_channel(n) <= place; ++n) ++place;
+  return static_cast<std::uint8_t>(place);
+}
+
+// Messages leave the beacons' channels alone, if enough others are left to get round a fade.
+std::int64_t Hopping::cell_channels() const {
+  return channels_ - beacon_channels_ >= kEnoughChannels ? channels_ - beacon_channels_ : channels_;
 }
 
 Nanos Hopping::next_cell_for_all(DeviceId device, Nanos time) const {

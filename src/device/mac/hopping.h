@@ -42,13 +42,13 @@ class Hopping {
   [[nodiscard]] Nanos next_cell_for_all(DeviceId device, Nanos time) const;
 
   [[nodiscard]] std::int64_t beacon_channels() const { return beacon_channels_; }
+  /// How many channels have cells.
+  [[nodiscard]] std::int64_t cell_channels() const;
   [[nodiscard]] bool carries_beacons(std::uint8_t channel) const;
   /// Whether beacons and messages have but one channel.
   [[nodiscard]] bool shared() const { return channels_ == 1; }
   /// Whether neighbours can mostly exchange messages at once without spoiling each other's.
   [[nodiscard]] bool roomy() const { return channels_ >= kEnoughChannels; }
-  /// Whether a frame that fails has more likely met another than been lost.
-  [[nodiscard]] bool has_few_channels() const { return channels_ <= kEnoughChannels; }
   [[nodiscard]] Nanos cycle() const { return kRoundsInCycle * period_; }
   [[nodiscard]] Nanos phase_unit() const { return divide_up(cycle(), 1 << 16); }
   [[nodiscard]] std::uint16_t phase_of(Uptime time) const {

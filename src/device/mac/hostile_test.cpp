@@ -101,6 +101,28 @@ TEST(HostileAir, AnotherMineNeitherDeliversNorAcknowledges) {
   EXPECT_THAT(air.nodes[0].deliveries, testing::IsEmpty());
 }
 
+TEST(HostileAir, ForgedAnswersToATrainNeverChangeAMessage) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    TestAir air(2);
+    Random random(seed);
+    Bytes body(3000);
+    for (std::uint8_t& byte : body) byte = static_cast<std::uint8_t>(random.next());
+    air.send(0, {.to = 1, .body = body});
+    for (int n = 0; n < 300; ++n, air.run(random.below(4 * kMillisecond))) {
+      for (std::uint8_t serial = 0; serial < kSerials; ++serial)
+        air.inject(0,
+                   encode(AnswerFrame{.from = 1,
+                                      .serial = serial,
+                                      .held = random.next() % 20,
+                                      .stays = static_cast<std::uint8_t>(random.next()),
+                                      .ahead = static_cast<std::uint16_t>(random.below(1 << kPiecesAhead))}));
+    }
+    air.run(5 * kSecond);
+    EXPECT_THAT(air.nodes[1].received, testing::ElementsAre(testing::Field(&TestAir::Received::body, body)))
+        << seed;
+  }
+}
+
 TEST(HostileAir, MessagesForDeadNeighboursLeaveRoomForTheLiving) {
   TestAir air(4, kNetwork, false);
   air.is_cut = [](DeviceId from, DeviceId to) { return from >= 2 || to >= 2; };

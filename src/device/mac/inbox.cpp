@@ -30,11 +30,10 @@ std::vector<Unfinished> unfinished(NeighbourTable& table, const Pace& pace, Upti
   for (Station& station : table.all()) {
     Unfinished* sender = is_proven(station, pace, now) ? nullptr : &all.front();
     for (Inbound& inbound : station.inbound) {
-      if (inbound.bytes.empty()) continue;
+      if (inbound.size() == 0) continue;
       if (sender == nullptr) sender = &all.emplace_back();
-      sender->bytes += inbound.bytes.size();
-      if (sender->longest == nullptr || inbound.bytes.size() > sender->longest->bytes.size())
-        sender->longest = &inbound;
+      sender->bytes += inbound.size();
+      if (sender->longest == nullptr || inbound.size() > sender->longest->size()) sender->longest = &inbound;
     }
   }
   return all;
@@ -56,6 +55,31 @@ void shed_excess(NeighbourTable& table, const Pace& pace, Uptime now) {
     if (held <= Inbox::kMaxHeldBytes) return;
     *std::ranges::max_element(all, {}, &Unfinished::bytes)->longest = {};
   }
+}
+
+bool is_wanted(const PieceFrame& piece, const Inbound& inbound) {
+  return !inbound.whole && !piece.only_asks() && piece.index >= inbound.held &&
+         piece.index <= inbound.held + (piece.to ? kPiecesAhead : 0) &&
+         std::ranges::count(inbound.ahead, piece.index, &Inbound::Piece::index) == 0;
+}
+
+void add(const PieceFrame& piece, Inbound& inbound) {
+  inbound.ahead.push_back({piece.index, piece.last, {piece.bytes.begin(), piece.bytes.end()}});
+  while (!inbound.whole) {
+    const auto next = std::ranges::find(inbound.ahead, inbound.held, &Inbound::Piece::index);
+    if (next == inbound.ahead.end()) return;
+    inbound.bytes.insert(inbound.bytes.end(), next->bytes.begin(), next->bytes.end());
+    inbound.whole = next->last;
+    ++inbound.held;
+    inbound.ahead.erase(next);
+  }
+  inbound.ahead = std::vector<Inbound::Piece>();
+}
+
+std::uint16_t mask_ahead(const Inbound& inbound) {
+  unsigned mask = 0;
+  for (const Inbound::Piece& piece : inbound.ahead) mask |= 1U << (piece.index - inbound.held - 1);
+  return static_cast<std::uint16_t>(mask);
 }
 
 }  // namespace
@@ -85,38 +109,39 @@ bool Inbox::waits_for_room(const PieceFrame& piece, Inbound& inbound, NeighbourT
   return now - *inbound.waits_since < context_.pace.period;
 }
 
-Inbox::Taken Inbox::take(const PieceFrame& piece, Station& sender, NeighbourTable& table, bool pressed,
-                         Uptime now) {
+Inbox::Taken Inbox::take(const PieceFrame& piece, Station& sender, NeighbourTable& table, Uptime now) {
   const Nanos ahead = charge(piece, sender, now);
   if (ahead > kIgnored) return {};
   Inbound& inbound = sender.inbound.at(piece.to ? static_cast<std::size_t>(piece.priority) : kPriorities);
   if (piece.bytes.size() > kMaxMessageBytes) return {};
   drop_expired(table, now);
-  const bool too_long = piece.index == inbound.held && !piece.only_asks() &&
-                        inbound.bytes.size() + piece.bytes.size() > kMaxMessageBytes;
+  const bool too_long =
+      is_wanted(piece, inbound) && inbound.bytes.size() + piece.bytes.size() > kMaxMessageBytes;
   if (inbound.serial != piece.serial || too_long) inbound = {};
   const auto rank = static_cast<std::size_t>(piece.priority);
-  const bool low = is_low(piece.priority) && piece.to;
-  const Nanos since_low = now - low_burst_at_;
-  if (low && (!pressed || since_low > context_.pace.period / 2))
-    low_burst_at_ = pressed ? now : now - context_.pace.period / 4;
-  const bool waits = low && pressed && now - low_burst_at_ > context_.pace.period / 8 && !inbound.whole;
-  const bool refused = waits || (inbound.held == 0 && (refusing_.at(rank) ||
-                                                       ahead > kCredit - static_cast<Nanos>(rank) * kSecond ||
-                                                       waits_for_room(piece, inbound, table, now)));
+  const bool refused = inbound.held == 0 && inbound.ahead.empty() &&
+                       (refusing_.at(rank) || ahead > kCredit - static_cast<Nanos>(rank) * kSecond ||
+                        waits_for_room(piece, inbound, table, now));
 
-  Taken taken{.stays_on = piece.more && !refused};
-  if (!refused && !inbound.whole && piece.index == inbound.held && !piece.only_asks()) {
-    inbound.bytes.insert(inbound.bytes.end(), piece.bytes.begin(), piece.bytes.end());
-    ++inbound.held;
-    inbound.whole = piece.last;
-    if (piece.last) taken.message = std::exchange(inbound.bytes, {});
+  Taken taken{.welcome = !refused};
+  if (!refused && is_wanted(piece, inbound)) {
+    add(piece, inbound);
+    if (inbound.bytes.size() > kMaxMessageBytes) inbound = {};
+    if (inbound.whole) taken.message = std::exchange(inbound.bytes, {});
     shed_excess(table, context_.pace, now);
   }
   inbound.serial = piece.serial;
-  inbound.expires = now + context_.pace.silence;
+  // Its sender may have a long rest to take before it goes on.
+  inbound.expires = now + (inbound.whole ? 1 : 2) * context_.pace.silence;
   if (piece.to)
-    taken.answer = {context_.device, piece.from, piece.priority, piece.serial, inbound.held, refused};
+    taken.answer = {.from = context_.device,
+                    .to = piece.from,
+                    .priority = piece.priority,
+                    .serial = piece.serial,
+                    .held = inbound.held,
+                    .refused = refused,
+                    .ahead = mask_ahead(inbound),
+                    .mine = context_.mine};
   return taken;
 }
 

@@ -14,14 +14,13 @@ class Inbox {
 
   struct Taken {
     std::optional<AnswerFrame> answer;
-    bool stays_on = false;  ///< For the next frame of the burst.
+    bool welcome = false;  ///< It was neither refused nor ignored.
     std::optional<Bytes> message;
   };
 
   Inbox(const MacContext& context, bool on_battery) : context_(context), on_battery_(on_battery) {}
 
-  /// While the device is `pressed` by higher classes, it takes only a burst of the lower ones now and then.
-  Taken take(const PieceFrame& piece, Station& sender, NeighbourTable& table, bool pressed, Uptime now);
+  Taken take(const PieceFrame& piece, Station& sender, NeighbourTable& table, Uptime now);
   void set_accepting(Priority priority, bool accepting) {
     refusing_.at(static_cast<std::size_t>(priority)) = !accepting;
   }
@@ -35,7 +34,6 @@ class Inbox {
   const MacContext& context_;
   bool on_battery_;
   std::array<bool, kPriorities> refusing_{};
-  Uptime low_burst_at_;
   Uptime strangers_paid_at_;  ///< Anybody can make strangers up, so they share one ration.
 };
 

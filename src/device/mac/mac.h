@@ -92,6 +92,7 @@ class Mac final : public Air {
   void attempt_turn();
   std::optional<Incoming> on_piece(const PieceFrame& piece, Counter arrived, std::size_t frame_bytes,
                                    std::uint8_t channel);
+  [[nodiscard]] std::uint8_t stay_for(const PieceFrame& piece, const AnswerFrame& answer, Uptime answered);
   void overhear(const Frame& frame, Uptime came);
   std::optional<Incoming> on_turn(const TurnFrame& turn, Arrival arrival, std::uint8_t channel);
   void linger(Uptime came, Nanos answering, Nanos burst, std::uint8_t channel, Priority priority);

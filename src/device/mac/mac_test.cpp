@@ -80,9 +80,25 @@ TEST(Mac, AMessageWaitsForOneCellAndGoesInOneBurst) {
   air.run(air.nodes[0].mac.hop_time(300));
   ASSERT_EQ(air.nodes[1].received.size(), 1U);
   EXPECT_EQ(air.nodes[1].received[0].body, numbered(300));
-  ASSERT_EQ(air.sent.size(), 6U);
+  ASSERT_EQ(air.sent.size(), 5U) << "a call and a train of two, each with its answer";
   for (const OutgoingFrame& frame : air.sent) EXPECT_EQ(frame.channel, air.sent[0].channel);
   EXPECT_TRUE(air.nodes[0].deliveries.at(0).delivered);
+}
+
+TEST(Mac, ATrainHasOneAnswerAndOnlyItsLostPiecesGoAgain) {
+  TestAir air(2);
+  air.run(air.pace.period / 4);
+  std::map<std::size_t, int> tries;
+  air.is_lost = [&](DeviceId /*from*/, const OutgoingFrame& frame) {
+    const Frame decoded = decode_frame(frame.bytes);
+    const auto* piece = std::get_if<PieceFrame>(&decoded);
+    return piece != nullptr && ++tries[piece->index] == 1 && piece->index % 5 == 3;
+  };
+  air.send(0, parcel_for(1, 2200, Priority::bulk));
+  air.run(air.pace.period / 3);
+  EXPECT_EQ(air.nodes[1].received.at(0).body, numbered(2200));
+  for (const auto& [index, count] : tries) EXPECT_EQ(count, index % 5 == 3 ? 2 : 1) << index;
+  EXPECT_LE(std::ranges::count_if(air.sent, is_answer), 5);
 }
 
 TEST(Mac, ALostAnswerCostsOnlyAShortQuestion) {

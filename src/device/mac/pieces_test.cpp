@@ -30,7 +30,7 @@ class Pieces : public testing::Test {
   std::size_t take(const PieceFrame& piece) {
     Station* sender = table_.admit(piece.from, Precedence{}, now_);
     if (sender == nullptr) return 0;
-    Inbox::Taken taken = inbox_.take(piece, *sender, table_, false, now_);
+    Inbox::Taken taken = inbox_.take(piece, *sender, table_, now_);
     if (taken.message) messages_.push_back(std::move(*taken.message));
     return taken.answer.value_or(AnswerFrame{}).held;
   }
@@ -38,7 +38,7 @@ class Pieces : public testing::Test {
   std::size_t held_bytes() {
     std::size_t bytes = 0;
     for (const Station& station : table_.all()) {
-      for (const Inbound& inbound : station.inbound) bytes += inbound.bytes.size();
+      for (const Inbound& inbound : station.inbound) bytes += inbound.size();
     }
     return bytes;
   }
@@ -87,6 +87,19 @@ TEST_F(Pieces, ThoseOfTwoMessagesAreNeverJoined) {
   now_ = now_ + 2 * context_.pace.silence;
   EXPECT_EQ(take(piece_of(second, 100, 1, 3)), 0U) << "its serial has come round again";
   EXPECT_THAT(messages_, testing::IsEmpty());
+}
+
+TEST_F(Pieces, ThoseAheadOfAGapCountAgainstTheLimit) {
+  const Bytes body = noise(random_, kMaxMessageBytes);
+  for (DeviceId from = 1; from < 40; ++from) {
+    for (std::size_t index = 1; index <= kPiecesAhead; ++index) {
+      PieceFrame piece = piece_of(body, 1000, index);
+      piece.from = from;
+      ASSERT_EQ(take(piece), 0U);
+      ASSERT_LE(held_bytes(), Inbox::kMaxHeldBytes);
+    }
+  }
+  EXPECT_GT(held_bytes(), kMaxMessageBytes);
 }
 
 TEST_F(Pieces, AFloodOfUnfinishedMessagesIsBounded) {

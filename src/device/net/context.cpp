@@ -66,7 +66,7 @@ const RadioPeer* Context::peer(DeviceId device) const {
 }
 
 std::size_t Context::usual_bytes() const {
-  return std::min<std::size_t>({12 * air.frame_payload(), 4000, kMaxMessageBytes * 3 / 4});
+  return std::min<std::size_t>({24 * air.frame_payload(), 4000, kMaxMessageBytes * 3 / 4});
 }
 
 std::optional<PublicKey> Context::check_mac(DeviceId device, ByteView message, std::uint64_t claimed,

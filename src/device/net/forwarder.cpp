@@ -221,8 +221,7 @@ void Forwarder::hand_over(Queue::iterator first) {
                           .body = out.take(),
                           .token = last_token_ + 1,
                           .expects_reply = any_asks && (alone || context_.air.can_call(to)),
-                          .is_reply = alone && !asks,
-                          .is_owed = !asks || first->packet.heading.rule == Rule::inward})) {
+                          .is_reply = alone && !asks})) {
     lacks_room_ = true;
     if (context_.peer(to) != nullptr) return;
     retry_at_.no_later_than(context_.now + kNeighbourWait / 16);
