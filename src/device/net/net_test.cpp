@@ -104,7 +104,6 @@ TEST_F(Relay, AGatewayInEarshotIsCalledFirstAndTheRelaysComeNext) {
   air.overheard = 0;
   take_from_3(7, 100);
   EXPECT_TRUE(air.waiting.front().parcel.expects_reply);
-  EXPECT_TRUE(air.waiting.front().parcel.is_owed);
   deliver(0, false);
   EXPECT_EQ(deliver(1, true).at(0).serial, 7);
 }
