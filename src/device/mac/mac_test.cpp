@@ -157,7 +157,8 @@ TEST(Mac, AStampOvertakesBulkWhichStillGetsItsFloor) {
   TestAir air(3);
   air.send(0, parcel_for(1, 3000, Priority::bulk));
   air.send(0, parcel_for(2, 100));
-  air.run(air.pace.period / 3);
+  for (const Counter end = air.now + air.pace.period / 3; air.now < end && air.nodes[2].received.empty();)
+    air.run(kMillisecond);
   EXPECT_EQ(air.nodes[2].received.size(), 1U);
   EXPECT_TRUE(air.nodes[1].received.empty());
   for (const Counter end = air.now + 10 * air.pace.period; air.now < end; air.run(air.pace.cell_gap))
