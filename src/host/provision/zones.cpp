@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <cmath>
-#include <set>
 
 #include "common/base/error.h"
 #include "common/base/text.h"
@@ -24,17 +23,37 @@ std::vector<std::string_view> pieces(std::string_view text, char separator) {
   return found;
 }
 
-std::int64_t parse_metres(std::string_view cell) {
-  std::string text(cell.substr(cell.starts_with('+') ? 1 : 0));
+/// As a spreadsheet shows a formula that has failed, or as people fill a cell that they cannot.
+bool stands_for_nothing(std::string_view zone) {
+  const ZonePath path = zone_path(zone);
+  const std::array blanks{"", "n/a", "n a", "na", "nan", "none", "null", "unknown", "tbd", "tbc"};
+  const bool is_error = zone.starts_with('#') && zone.find_first_of("0123456789") != 1;
+  return is_error || std::ranges::count(path, "") > 0 ||
+         std::ranges::count(blanks, fmt::to_string(fmt::join(path, "/"))) > 0;
+}
+
+/// Without its unit, and with a plain sign.
+std::string bare_number(std::string_view cell) {
+  if (cell.starts_with('+')) cell.remove_prefix(1);
+  if (cell.ends_with('m')) cell.remove_suffix(1);
+  std::string text(trimmed(cell));
   if (const std::string_view minus = "\u2212"; text.starts_with(minus)) text.replace(0, minus.size(), "-");
-  if (text.ends_with('m')) text = std::string(trimmed(std::string_view(text).substr(0, text.size() - 1)));
-  if (const std::size_t comma = text.find(','); comma != std::string::npos) {
-    const std::size_t first = text.starts_with('-') ? 1 : 0;
-    if (text.size() == comma + 4 && comma <= first + 3 && text[first] != '0')
-      throw BadInput(
-          fmt::format("the comma in '{}' may mark decimals or thousands: write it with a point", cell));
-    text[comma] = '.';
-  }
+  return text;
+}
+
+bool may_mark_thousands(std::string_view number, char mark) {
+  if (number.starts_with('-')) number.remove_prefix(1);
+  const std::size_t at = number.find(mark);
+  return at <= 3 && number.size() == at + 4 && number[0] != '0';
+}
+
+std::int64_t parse_metres(std::string_view cell, bool decimal_commas) {
+  std::string text = bare_number(cell);
+  if (may_mark_thousands(text, decimal_commas ? '.' : ','))
+    throw BadInput(fmt::format(
+        "the mark in '{}' may be for decimals or thousands: write all coordinates with a decimal point",
+        cell));
+  std::ranges::replace(text, ',', '.');
   const double millimetres = parse_number<double>(text).value_or(NAN) * 1e3;
   if (std::abs(millimetres) <= static_cast<double>(kMaxCoordinate)) return std::llround(millimetres);
   throw BadInput(
@@ -44,10 +63,9 @@ std::int64_t parse_metres(std::string_view cell) {
 }  // namespace
 
 ZonePath zone_path(std::string_view zone) {
-  const std::string folded = fold_case(zone);
   ZonePath path;
-  for (const std::string_view part : pieces(folded, '/'))
-    path.push_back(fmt::to_string(fmt::join(pieces(part, ' '), " ")));
+  for (const std::string_view part : pieces(zone, '/'))
+    path.push_back(fmt::to_string(fmt::join(words_of(part), " ")));
   return path;
 }
 
@@ -65,9 +83,12 @@ std::vector<std::string> parse_zones(std::string_view text) {
                     line[mark], line));
   }
   std::map<ZonePath, std::string> zones;
-  for (const std::string_view zone : pieces(line, ';'))
+  for (const std::string_view zone : pieces(line, ';')) {
+    if (stands_for_nothing(zone))
+      throw BadInput(
+          fmt::format("'{}' is no name for a zone: leave it empty if the device may be anywhere", zone));
     zones.emplace(zone_path(zone), fmt::to_string(fmt::join(pieces(zone, '/'), "/")));
-  if (zones.contains({})) throw BadInput(fmt::format("a zone in '{}' has no name", line));
+  }
   std::vector<std::string> sorted;
   sorted.reserve(zones.size());
   for (auto& [path, zone] : zones) sorted.push_back(std::move(zone));
@@ -89,27 +110,17 @@ std::map<std::string, std::size_t> count_zones(const Roster& roster) {
   return counts;
 }
 
-std::vector<std::pair<std::string, std::string>> lookalike_zones(const Roster& roster) {
-  std::set<ZonePath> paths;
-  for (const auto& [zone, devices] : count_zones(roster)) {
-    for (ZonePath path = zone_path(zone); !path.empty(); path.pop_back()) paths.insert(path);
-  }
-  std::map<std::pair<ZonePath, std::vector<std::string>>, std::string> by_words;
-  std::vector<std::pair<std::string, std::string>> pairs;
-  for (const ZonePath& path : paths) {
-    const std::string text = fmt::to_string(fmt::join(path, "/"));
-    const auto [first, fresh] =
-        by_words.try_emplace({{path.begin(), path.end() - 1}, words_of(path.back())}, text);
-    if (!fresh) pairs.emplace_back(first->second, text);
-  }
-  return pairs;
+bool has_decimal_comma(std::string_view metres) {
+  return std::ranges::count(metres, ',') == 1 && !may_mark_thousands(bare_number(metres), ',');
 }
 
-std::optional<Coordinates> parse_position(const std::array<std::string_view, 3>& metres) {
+std::optional<Coordinates> parse_position(const std::array<std::string_view, 3>& metres,
+                                          bool decimal_commas) {
   const auto missing = std::ranges::count(metres, "");
   if (missing == std::ssize(metres)) return std::nullopt;
   if (missing > 0) throw BadInput("give all of x, y and z, or none of them");
-  return Coordinates{parse_metres(metres[0]), parse_metres(metres[1]), parse_metres(metres[2])};
+  return Coordinates{parse_metres(metres[0], decimal_commas), parse_metres(metres[1], decimal_commas),
+                     parse_metres(metres[2], decimal_commas)};
 }
 
 std::string metres_text(std::int64_t millimetres) {
