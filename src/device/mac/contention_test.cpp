@@ -21,15 +21,15 @@ struct Neighbourhood {
   }
 
   void calls(Share share, bool answered, int count) {
-    for (; count > 0; --count) contention.note(share, answered, now);
+    for (; count > 0; --count) contention.note(share, answered ? 0 : 1, now);
   }
-  /// The share of the time that it takes, if it always has a frame and one call in `one_in` is answered.
+  /// The share of the time that it takes, if it always has a frame and the air is free for one call in `one_in`.
   double air_taken(Share share, int one_in) {
     constexpr int kFrames = 2'000;
     const Uptime began = now;
     for (int n = 0; n < kFrames; ++n) {
       contention.charge(share, now, kExchange);
-      contention.note(share, n % one_in == 0, now);
+      contention.note(share, n % one_in == 0 ? 0 : 1, now);
       now = std::max(now + kExchange, contention.earliest(share));
     }
     return static_cast<double>(kFrames * kExchange) / static_cast<double>(now - began);
