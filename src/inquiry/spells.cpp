@@ -19,7 +19,6 @@ void JournalSpells::take(const Entry& entry) {
   for (const Trail& trail : trails_in(entry)) {
     last_ = trail.answer.counter;
     if (!excerpted_) course_.add(last_, when_of(trail.answer));
-    if (trail.answer.interval && in_range(trail.answer.interval)) end_ = trail.answer.interval->earliest;
     for (const TrailLink& link : trail.links) {
       hear(link.neighbour);
       const Counter theirs{std::clamp(link.theirs, -kMaxCounter, kMaxCounter)};

@@ -32,7 +32,7 @@ class Damage(Case):
         os.truncate(largest, largest.stat().st_size // 2)
         self.assertIn(str(disk), text("collect", archive, disk, "--roster", self.roster, code=1))
         self.assertIn("was not read in full", text("audit", archive, code=1))
-        self.assertIn("was not read in full", text("timeline", archive, "--csv", self.place("csv"), code=1))
+        self.assertIn("not known to be complete", text("timeline", archive, "--csv", self.place("csv"), code=1))
 
     def test_an_emptied_archive_is_not_sound(self) -> None:
         archive = self.copy(self.archive)

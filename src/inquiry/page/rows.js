@@ -56,6 +56,8 @@ function toRow(cells, index) {
     number: index + 1,
     cell,
     device: cell('id').split('-')[0],
+    // After rosters are merged, two devices may have had one number.
+    name: cell('name') || `device ${cell('id').split('-')[0]}`,
     label: cell('label'),
     // With no range it is an estimate, which the row's caution gives.
     time: outer ? cell('time') : '',
@@ -98,7 +100,8 @@ function duration(ns, round) {
 
 const BASIS_WORDS = new Map([
   ['counter', 'their device\'s counter'], ['group', 'their group\'s clock'], ['mine-wide', 'the mine clock'],
-  ['true time', 'true time'], ['notes', 'their devices\' counters and later answers']
+  ['true time', 'true time'], ['notes', 'their devices\' counters and later answers'],
+  ['calendars', 'calendars that ran through a blackout, unless they were set']
 ]);
 
 /** @param {Row} row */
