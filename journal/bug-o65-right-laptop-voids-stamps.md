@@ -21,3 +21,5 @@ A date is never moved back to the mine's clock, which has [a field of its own](a
 ## Cost
 
 See that entry.
+
+No date decides this any more: see [revocation by covers](archive/revocation-by-covers.md), whose tests replace those on clocks.

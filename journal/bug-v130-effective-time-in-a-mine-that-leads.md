@@ -28,3 +28,5 @@ To refuse until the operator says which clock was read would be exact. It needs 
 ## Test
 
 `tests/bugs/host/effective_time_in_a_mine_that_leads.py`, which is expected to fail.
+
+No date decides this any more: see [revocation by covers](archive/revocation-by-covers.md), whose tests replace those on clocks.

@@ -33,3 +33,5 @@ That is V2 again, so it was undone. The record verifies with a caution that says
 
 `tests/bugs/inquiry/revoked_key_with_no_feed.py`, and `test_only_receipts_or_a_seal_tell_a_late_record_from_a_thiefs` in `tests/inquiry/test_revocation.py`. That replaces a test which
 asserted that such a record verifies. `tests/bugs/host/revocation_on_three_clocks.py` has a running device. The rest is `tests/bugs/inquiry/thief_whose_neighbours_have_not_heard.py`.
+
+No date decides this any more: see [revocation by covers](archive/revocation-by-covers.md), whose tests replace those on clocks.

@@ -28,3 +28,8 @@ Where the links had been wide for under 50 s, the step mostly left no note. Wher
 ## Test
 
 `tests/bugs/inquiry/step_just_before_a_blackout.py`
+
+## What was done in the end
+
+The issuer's own answer cannot be saved, but `verify` also showed the neighbours' bounds on the *reading* under "Even if it was not", and those missed by 4.9 ms.
+They now run on to when the neighbours had the record, in both verifiers and in the timeline. That widens them from about 0.1 ms to the time that a copy takes, which is all that a neighbour sees.

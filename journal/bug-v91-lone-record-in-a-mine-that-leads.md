@@ -22,3 +22,5 @@ No slack can part the two: by the mine's clock the sound record is about 120 s a
 ## Test
 
 `tests/bugs/host/revocation_on_three_clocks.py`. Open: `tests/bugs/inquiry/lone_record_in_a_mine_that_leads.py`
+
+No date decides this any more: see [revocation by covers](archive/revocation-by-covers.md), whose tests replace those on clocks.

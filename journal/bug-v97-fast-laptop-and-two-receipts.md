@@ -21,3 +21,5 @@ The date of signing is corrected, and seals are held against the computer's cloc
 ## Cost
 
 See that entry.
+
+No date decides this any more: see [revocation by covers](archive/revocation-by-covers.md), whose tests replace those on clocks.

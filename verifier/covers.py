@@ -28,7 +28,7 @@ def proves_cover(proof: bytes, place: Place, digest: bytes, roster: Roster) -> b
         return below and sha256(b"\1" + (below + steps[-1] if index < half else steps[-1] + below)).digest()
 
     return first <= place.seq < end and place.device < len(roster.devices) and (
-        place.boot, place.stream, first, end, root(place.seq - first, end - first, path)
+        place.boot, place.stream, first, end, root(place.seq - first, end - first, path) or b""
     ) in (cover[:5] for cover in roster.devices[place.device].covers)
 
 

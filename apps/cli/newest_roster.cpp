@@ -58,7 +58,7 @@ void require_none_ahead(const Roster& roster, const std::filesystem::path& folde
       fmt::join(ahead, ", "));
   if (std::ssize(ahead) <= roster.rules().tolerated_faults) return warn(problem);
   throw NotProven(problem +
-                  ". If not, or if they are gone for good, revoke them, or run this away from the gateways");
+                  ". If not, or if they are gone for good, retire them, or run this away from the gateways");
 }
 
 }  // namespace meshtime::cli

@@ -159,8 +159,9 @@ std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::ve
         return is_loss(finding.kind) ? is_loss(each.kind) || is_outstanding(each.kind)
                                      : is_same_kind(sealed, finding.kind, each.kind);
       };
-      // They also held a revoked key's entries against dates and seals.
+      // They also held entries and receipts against the dates of keys.
       const bool by_dates = finding.kind == FindingKind::key ||
+                            (finding.kind == FindingKind::unwitnessed && roster.version() > 1) ||
                             (finding.kind == FindingKind::disputed && is_revoked(roster, roster, device));
       if (sealed.version < 3 && by_dates) continue;
       if (finding.kind <= FindingKind::key && !names_every_place(truth.findings, finding, alike))

@@ -45,7 +45,7 @@ struct Diary {
   std::size_t journals = 0;
 };
 
-Diary read_diary(const Archive& archive, const CoverBook& covers, DeviceId device) {
+Diary read_diary(const Archive& archive, DeviceId device) {
   Diary diary;
   StoredRows volume = archive.volume(device);
   const bool has_true_time = archive.roster()->has_anchors();
@@ -59,15 +59,12 @@ Diary read_diary(const Archive& archive, const CoverBook& covers, DeviceId devic
       continue;
     }
     JournalSpells journal(archive);
-    JournalVigils vigils(diary.vigils);
     volume.walk(span.log, {.on_entry = [&](const Entry& entry) {
                   journal.take(entry);
-                  if (covers.stands(entry)) vigils.take(entry);
                   look(entry);
                 }});
     journal.end_by_stamps(volume, {device, span.log.boot});
     std::ranges::move(journal.spells(), std::back_inserter(diary.spells));
-    vigils.finish();
     for (const auto& [start, readings] : journal.readings()) take_in(diary.readings, start, readings);
     ++diary.journals;
   }
@@ -113,30 +110,37 @@ FlagBook::FlagBook(const Archive& archive, const CoverBook& covers, std::size_t 
   std::map<DeviceId, Diary> diaries;
   for (const DeviceId device : devices) diaries[device];
   run_jobs(threads, devices.size(),
-           [&](std::size_t job) { diaries.at(devices[job]) = read_diary(archive, covers, devices[job]); });
-  for (auto& [device, diary] : diaries) {
+           [&](std::size_t job) { diaries.at(devices[job]) = read_diary(archive, devices[job]); });
+  for (const auto& [device, diary] : diaries) {
     journals_ += diary.journals;
     astray_ = astray_ || diary.astray;
-    for (const auto& [start, readings] : diary.readings) take_in(readings_, start, readings);
-    for (Vigil& vigil : diary.vigils) {
-      std::vector<Vigil>& kept = vigils_[vigil.watched.device];
-      kept.push_back(std::move(vigil));
+    for (const auto& [start, readings] : diary.readings) {
+      take_in(readings_, start, readings);
+      if (start.device != device) hearers_[start].insert(device);
     }
     for (const LoggedSpell& logged : diary.spells) {
       if (!is_unheeded(archive.cut(), device, logged.accused))
         spells_[logged.accused].push_back(logged.spell);
     }
   }
+  // Links come and go all day, so only the vigils over the accused are kept.
+  run_jobs(threads, devices.size(), [&](std::size_t job) {
+    Diary& diary = diaries.at(devices[job]);
+    std::set<DeviceId> watched;
+    for (const auto& [start, readings] : diary.readings) {
+      if (start.device != devices[job] && ever_accused(start.device)) watched.insert(start.device);
+    }
+    diary.vigils = vigils_by(devices[job], watched, archive, covers);
+  });
+  for (const auto& [device, diary] : diaries) {
+    for (const Vigil& vigil : diary.vigils) vigils_[vigil.watched.device].push_back(vigil);
+  }
   if (const Cut* cut = archive.cut()) astray_ = cut->manifest.astray;
 }
 
 std::set<DeviceId> FlagBook::hearers(const Member& start) const {
-  std::set<DeviceId> others;
-  if (!vigils_.contains(start.device)) return others;
-  for (const Vigil& vigil : vigils_.at(start.device)) {
-    if (vigil.watched == start) others.insert(vigil.watcher);
-  }
-  return others;
+  const auto found = hearers_.find({start.device, start.boot});
+  return found != hearers_.end() ? found->second : std::set<DeviceId>();
 }
 
 /// With no scale in common, a spell may be against any moment of a start that its accuser heard, or of one
@@ -191,13 +195,18 @@ bool FlagBook::dismisses(const Corroboration& heard, const Entry& entry) const {
 /// Were the accused faulty, all its neighbours would be sound, and one that watched would soon accuse it too.
 bool FlagBook::is_outweighed(const FlagSpell& spell, DeviceId accused, const Occasion& occasion) const {
   if (spell.accuser == accused || !vigils_.contains(accused)) return false;
-  std::set<DeviceId> accusers = accusers_in(against(accused, occasion));
-  accusers.merge(accusers_in(against(accused, {spell.began})));
   const Neighbourhoods survey = survey_at(occasion);
-  if (convicted(accused, {.stated = spell.began, .roster = occasion.roster})) return false;
+  const std::set<DeviceId> accusers = accusers_in(against(accused, occasion));
+  const auto clears = [&](const Vigil& vigil, const When& when) {
+    const Occasion moment{.stated = when, .roster = occasion.roster};
+    return vigil.spans(when, kFlagDelay) && !convicted(accused, moment) &&
+           !accusers_in(against(accused, moment)).contains(vigil.watcher);
+  };
+  // The last trails are often lost. A spell that was unfounded at one moment counts for nothing after it.
   return std::ranges::any_of(vigils_.at(accused), [&](const Vigil& vigil) {
     return !accusers.contains(vigil.watcher) &&
-           (vigil.spans(spell.began, kFlagDelay) || vigil.spans(occasion.stated, kFlagDelay)) &&
+           (clears(vigil, occasion.stated) ||
+            clears(vigil, vigil.last_between(spell.began, occasion.stated, kFlagDelay))) &&
            (!survey.is_surveyed(accused) || survey.one_is_sound(accused, vigil.watcher));
   });
 }

@@ -87,7 +87,8 @@ class FlagBook {
   RosterPtr roster_;
   bool excerpted_;
   std::map<DeviceId, std::vector<FlagSpell>> spells_;  ///< By the accused.
-  std::map<DeviceId, std::vector<Vigil>> vigils_;      ///< By the device that was watched.
+  std::map<DeviceId, std::vector<Vigil>> vigils_;      ///< Likewise.
+  std::map<LogId, std::set<DeviceId>> hearers_;
   HeardReadings readings_;
   std::size_t journals_ = 0;
   bool astray_ = false;

@@ -3,8 +3,7 @@
 
 #include <vector>
 
-#include "device/evidence/trail.h"
-#include "device/record/entry.h"
+#include "inquiry/covers.h"
 #include "inquiry/when.h"
 
 namespace meshtime::inquiry {
@@ -19,24 +18,12 @@ struct Vigil {
 
   /// Whether it began before the moment, and lasted until `after` past it.
   [[nodiscard]] bool spans(const When& moment, Nanos after) const;
+  /// The latest moment that it `spans`, on the scales that put it after `from` and before `to`.
+  [[nodiscard]] When last_between(const When& from, const When& to, Nanos after) const;
 };
 
-/// Adds one journal's vigils to a list.
-class JournalVigils {
- public:
-  explicit JournalVigils(std::vector<Vigil>& found) : found_(found) {}
-
-  /// Takes the journal's entries in order.
-  void take(const Entry& entry);
-  void finish() { keep_only({}); }
-
- private:
-  void keep_only(const std::vector<TrailLink>& links);
-
-  std::vector<Vigil>& found_;
-  std::vector<Vigil> open_;
-  Answer last_;  ///< Of the last trail.
-  Seq next_ = 0;
-};
+/// Those that one device kept over any of `watched`. A revoked key's trails count only under a cover.
+std::vector<Vigil> vigils_by(DeviceId watcher, const std::set<DeviceId>& watched, const Archive& archive,
+                             const CoverBook& covers);
 
 }  // namespace meshtime::inquiry

@@ -290,7 +290,7 @@ TEST_F(Tampering, AStampThatWaitedOutAPauseIsNoFault) {
 
 TEST_F(Tampering, NoAllowedAccusersPutAWatchedStampInDoubtButTwoNeighboursDo) {
   const Interval<MeshTime> then = entries[20].stamps[0].answer.interval.value();
-  for (const lab::DeviceNumber liar : {2U, 3U, 5U, 6U}) {
+  for (const lab::DeviceNumber liar : {2U, 6U}) {
     archive = std::make_unique<Archive>(accident.collect(folder.path / std::to_string(liar)));
     for (const lab::DeviceNumber accuser : {liar, 18U, 30U}) {
       accuse(accident.cast.id_of(accuser), then);

@@ -117,7 +117,8 @@ class ThirdRelease(FolderTest):
     def said_and_says(self, path: Path) -> tuple[list[dict[str, str]], list[dict[str, str]]]:
         self.assertEqual(*audit_then_and_now(self.folder / f"{path.name}.json", path))
         text("timeline", path, "--csv", self.folder / "new.csv")
-        return unsurveyed(rows_of(self.folder / f"{path.name}.csv")), rows_of(self.folder / "new.csv")
+        old = unsurveyed(rows_of(self.folder / f"{path.name}.csv"))
+        return old, [{key: row[key] for key in old[0]} for row in rows_of(self.folder / "new.csv")]
 
     def test_the_excerpt_says_the_same(self) -> None:
         self.assertEqual(*self.said_and_says(self.folder / "bundle/excerpt"))

@@ -300,7 +300,7 @@ class Judge {
     const std::string witnesses = about({silence.witnesses.begin(), silence.witnesses.end()}).who(3);
     const bool stretch = silence.devices.size() > 1 && (age || !witnesses.empty());
     const char* remedy =
-        "check power and aerials, or whether it has left the mine; revoke what is gone for good";
+        "check power and aerials, or whether it has left the mine; retire what is gone for good";
     std::string_view fate = "dead or cut off";
     if (stretch) {
       fate = "cut off";
