@@ -11,6 +11,7 @@
 #include "device/record/brief.h"
 #include "device/record/checkpoint.h"
 #include "device/roster/builder.h"
+#include "device/roster/spreader.h"
 #include "device/wire/beacon_reader.h"
 #include "device/wire/envelope.h"
 #include "device/wire/hop_map.h"
@@ -78,6 +79,23 @@ void use_roster(const Roster& roster) {
   ensure(Pace(roster.rules()).period > 0, "any rules that a roster may state give a pace");
 }
 
+// The input is messages, each after its length, and less the start that names the mine.
+void spread_rosters(ByteView input) {
+  Uptime now;
+  Spreader spreader(sample_roster()->at_version(roster_format::kFirstVersion), 1, now);
+  spreader.share_rivals(now);
+  std::vector<Message> sent;
+  for (Reader in(input); !in.rest().empty(); spreader.on_timer(now = spreader.next_timer(), sent)) {
+    const RosterPtr before = spreader.roster();
+    Writer body;
+    body.byte(1);
+    body.raw(ByteView(before->authority()).first(4));
+    body.raw(in.sized());
+    spreader.on_message(body.view(), now);
+    ensure(includes(*spreader.roster(), *before), "a device never loses an update");
+  }
+}
+
 // All of a beacon is read before its MAC is checked.
 void read_beacon(ByteView input, const Roster& roster) {
   auto outline = outline_of(input, 0, {});
@@ -134,6 +152,7 @@ void records(ByteView input) {
 }
 
 void rosters(ByteView input) {
+  spread_rosters(input);
   allowing_refusal([&] { use_roster(*open_roster(input, nullptr, credulous_scheme())); });
   allowing_refusal([&] { use_roster(*sample_roster()->extended(input).or_throw<BadInput>()); });
   allowing_refusal([&] { (void)list_changes(*sample_roster(), parse_device_list(as_text(input)).devices); });

@@ -116,7 +116,23 @@ void spreading(double loss) {
   mesh.offer(0, *roster);
   mesh.run(kHour);
   mesh.cut_before = 0;
-  fmt::print("; across a healed cut {} s\n", seconds_to_spread(mesh, roster->version()));
+  fmt::print("; across a healed cut {} s", seconds_to_spread(mesh, roster->version()));
+
+  mesh.cut_before = 140;
+  const auto branch = [&](const char* place) {
+    return authority.place(*roster, std::vector<NewPlace>(120, {1, place}));
+  };
+  mesh.offer(0, *branch("east"));
+  mesh.offer(160, *branch("west"));
+  mesh.run(kHour);
+  mesh.cut_before = 0;
+  const Counter called = mesh.now;
+  (void)mesh.at(0).census(authority.call_census(*roster, 1), mesh.now);
+  while (!mesh.at(0).rival()) mesh.run(kSecond);
+  fmt::print("; a branch of ten fetched {} s", (mesh.now - called) / kSecond);
+  roster = authority.merge(*branch("east"), *mesh.at(0).rival(), roster->voters());
+  mesh.offer(0, *roster);
+  fmt::print(", and merged {} s\n", seconds_to_spread(mesh, roster->version()));
 }
 
 }  // namespace

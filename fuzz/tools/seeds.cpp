@@ -76,9 +76,19 @@ void add_rosters(const Folder& folder) {
         authority.enrol(*first, std::array{RosterEntry{.key = key(2), .name = "pump"}})}) {
     folder.add(roster_bytes(*roster));
     folder.add(roster->section(roster->version()));
+    Writer messages;
+    for (const RosterPtr& branch : {rotated, roster}) {
+      for (std::uint32_t version = 2; version <= branch->version(); ++version) {
+        messages.varint(1 + branch->section(version).size());
+        messages.byte(1);
+        messages.raw(branch->section(version));
+      }
+    }
+    folder.add(messages.view());
   }
-  folder.add(
-      bytes_of(fmt::format("Devices\r\nkey,name,role\r\n{},\"fan, east\",anchor\r\n", to_hex(key(3)))));
+  folder.add(bytes_of(fmt::format(
+      "Devices\r\nkey,name,role,zones,x,y,z,parked\r\n{},\"fan, east\",anchor,3/east;ramp,1.5,-2,3,no\r\n",
+      to_hex(key(3)))));
 }
 
 void add_local(const Folder& folder) {

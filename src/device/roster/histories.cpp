@@ -10,11 +10,14 @@ bool has_tag(const Roster& roster, std::uint32_t version, std::uint32_t tag) {
   return then && head_tag(*then) == tag;
 }
 
-bool Histories::holds(std::uint32_t version, std::uint32_t tag) const {
-  const auto has = [&](const RosterPtr& roster) { return has_tag(*roster, version, tag); };
-  return std::ranges::any_of(held_, [&](const Held& each) {
-    return has(each.roster) || std::ranges::any_of(each.roster->branches(), has);
-  });
+RosterPtr Histories::with_tag(std::uint32_t version, std::uint32_t tag) const {
+  for (const Held& each : held_) {
+    if (has_tag(*each.roster, version, tag)) return each.roster->at_version(version);
+    for (const RosterPtr& branch : each.roster->branches()) {
+      if (has_tag(*branch, version, tag)) return branch->at_version(version);
+    }
+  }
+  return nullptr;
 }
 
 RosterPtr Histories::find(std::uint32_t version, const Digest& head) const {

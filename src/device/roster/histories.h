@@ -27,8 +27,8 @@ class Histories {
   /// Its own, then the rivals. None includes another.
   [[nodiscard]] std::span<const Held> all() const { return held_; }
   [[nodiscard]] std::span<const Held> rivals() const { return all().subspan(1); }
-  /// Whether any has a version with that `head_tag`, or has merged one.
-  [[nodiscard]] bool holds(std::uint32_t version, std::uint32_t tag) const;
+  /// The version with that `head_tag`, if any has it or has merged it; else null.
+  [[nodiscard]] RosterPtr with_tag(std::uint32_t version, std::uint32_t tag) const;
 
   /// Takes signed updates of one branch, laid end to end. Gives what they lead to, or null if it had them.
   Checked<RosterPtr> take(ByteView updates, Uptime now);

@@ -1,6 +1,7 @@
 #include "device/roster/spreader.h"
 
 #include "device/roster/format.h"
+#include "device/roster/signed_roster.h"
 
 namespace meshtime {
 namespace {
@@ -70,7 +71,7 @@ std::optional<std::uint32_t> Spreader::on_announcement(Reader& in, Uptime now) {
   bool differs = false;
   for (const Histories::Held& held : offered(now)) differs = serve(*held.roster, tips, now) || differs;
   for (const Tip& tip : std::span(tips).first(now < sharing_until_ ? tips.size() : 1)) {
-    if (histories_.holds(tip.version, tip.tag)) continue;
+    if (histories_.with_tag(tip.version, tip.tag)) continue;
     highest_heard_ = tip.version;
     if (interval_ > kShortestInterval) start_interval(kShortestInterval, now);
     ask_soon(now);
@@ -91,10 +92,17 @@ bool Spreader::serve(const Roster& roster, std::span<const Tip> tips, Uptime now
     want(roster.at_version(tip.version + 1), now);
     return tip.version < roster.version();
   }
-  // A later version that is unknown here most likely follows from this one.
-  const Tip& theirs = tips.front();
-  if (theirs.version <= roster.version() || histories_.holds(theirs.version, theirs.tag))
-    search(roster, roster_format::kFirstVersion, roster.version() - roster_format::kFirstVersion, now);
+  if (const RosterPtr theirs = histories_.with_tag(tips.front().version, tips.front().tag)) {
+    // So a merge needs no search, which a liar could drown.
+    const RosterPtr first = roster.at_version(last_shared_version(roster, *theirs) + 1);
+    if (first && !includes(*theirs, *first)) {
+      want(first, now);
+      if (tips.size() == 1) return true;
+    }
+  } else if (tips.front().version > roster.version()) {
+    return false;  // It most likely follows from this one.
+  }
+  search(roster, roster_format::kFirstVersion, roster.version() - roster_format::kFirstVersion, now);
   return false;
 }
 
@@ -125,7 +133,7 @@ void Spreader::on_search(bool is_answer, Reader& in, Uptime now) {
   }
   const auto is_that = [&](const Histories::Held& held) { return head_tag(*held.roster) == branch; };
   if (std::ranges::any_of(histories_.all(), is_that)) return;
-  while (!in.rest().empty() && histories_.holds(shared + step, in.word<std::uint32_t>())) shared += step;
+  while (!in.rest().empty() && histories_.with_tag(shared + step, in.word<std::uint32_t>())) shared += step;
   Writer out = start_message(Body::found, *roster());
   out.word(branch);
   out.varint(shared);

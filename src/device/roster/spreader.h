@@ -53,7 +53,7 @@ class Spreader {
   };
 
   std::optional<std::uint32_t> on_announcement(Reader& in, Uptime now);
-  /// True if one of the tips is an earlier version of `roster`.
+  /// True if it knows which update of `roster` the holder of these tips needs next.
   bool serve(const Roster& roster, std::span<const Tip> tips, Uptime now);
   /// Asks which of some versions, in the `span` after `shared`, neighbours hold.
   void search(const Roster& roster, std::uint32_t shared, std::uint32_t span, Uptime now);

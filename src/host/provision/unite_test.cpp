@@ -181,6 +181,35 @@ TEST(Merge, LongBranchesFindEachOtherAndADeviceThatWasGivenOneKeepsTheMerge) {
   EXPECT_EQ(mesh.holding(roster->version()), 2U);
 }
 
+TEST(Merge, ReachesTheOtherSidePastALiarThatForgesSearches) {
+  TestMesh mesh(2, 1, 0);
+  Authorities authorities(mesh.mine.authority, 1);
+  for (const DeviceId device : {0U, 1U})
+    mesh.offer(device, *authorities.after_some_updates(mesh.mine.roster));
+  Random random(1);
+  const auto flood = [&](Nanos span) {
+    for (const Counter end = mesh.now + span; mesh.now < end; mesh.run(100 * kMillisecond)) {
+      Writer out;
+      out.byte(1);
+      out.raw(ByteView(mesh.mine.authority.public_key).first(4));
+      out.byte(random.below(2) == 0 ? 5 : 6);
+      out.word(random.below(2) == 0 ? head_tag(*mesh.at(0).roster()) : 0);
+      for (int field = 0; field < 2; ++field) out.natural(1 + random.below(4));
+      for (const DeviceId device : {0U, 1U}) mesh.at(device).on_message(out.view(), mesh.now);
+    }
+  };
+  flood(20 * kMinute);
+  mesh.take_sent();
+  flood(10 * kMinute);
+  EXPECT_LE(mesh.nodes[0].sent, 2 * (10 * kMinute / Spreader::kSteadyGap + 1));
+  const RosterPtr roster = merged(mesh.mine.authority, mesh.at(0).roster(), mesh.at(1).roster());
+  mesh.offer(0, *roster);
+  int minutes = 0;
+  for (; minutes < 60 && mesh.holding(roster->version()) < 2; ++minutes) flood(kMinute);
+  EXPECT_LT(minutes, 60);
+  printf("MINUTES %d for %u\n", minutes, roster->version());
+}
+
 TEST(Merge, TakesWhatOnlyTheOtherChangedAndTheZonesOfBoth) {
   const TestMine mine(4);
   const RosterAuthority signer(mine.authority, kNoon);
