@@ -13,7 +13,7 @@ KNOWN_PAGES = {
     "timeline.html": {"cd8ce18bc22aa3fb3db4219dc7899f955430a5a5f5be3c8972761e2b323fcb1c": 1,
                       "eb1cddf45dd00d85106b73836195082680b6a73a9876e30a2e69b7ee7a92c7e7": 2,
                       "48c1f1350286161d4cb70500dec9bab6d12b8210505f64c9f06f9dd757eff97a": 2,
-                      "f9b87a7f693b8762e5708e3135f5da1acec303cf9a7741a323a04370d1aff337": 4},
+                      "297b264df32b84e048a0976964050db4c6be9056547e062ac01c6884c5f729df": 4},
     "README.html": {"81215af717d381523567cf641123a1277b91a4629d064db9caea14e0ec0759ec": 1,
                     "7898e016fa09398f75971ad5d36d19c38af17e932a5389e58f75be90b15c33bf": 2,
                     "c4252ee5de1fcb441dc2b69e4f74d18468903fb7dffe52e182bd3cb5a40afb80": 4},
@@ -21,7 +21,7 @@ KNOWN_PAGES = {
 KEYS = {1: {"zone", "facts", "missing", "devices", "rows"},
         2: {"zone", "leap_list_ends", "facts", "missing", "columns", "rows"},
         3: {"version", "zone", "leap_list_ends", "facts", "missing", "columns", "rows"}}
-FACTS = ["Archive", "Audit", "Span", "Devices", "Authority", "Cut from root"]
+FACTS = ["Archive", "Audit", "Read", "Span", "Devices", "Authority", "Cut from root"]
 UNUSED_COLUMNS = {"row", "device", "utc", "against_previous", "status", "digest", "could_be_first"}
 
 
@@ -66,7 +66,8 @@ class Page:
         require(self._data.keys() == KEYS[min(self.version, 3)] and self._data.get("version", self.version)
                 == self.version, "timeline.html was altered: it has other data")
         self._text = pieces[1]
-        require([name for name, _ in self._data["facts"]] == FACTS, "timeline.html has another heading")
+        require([name for name, _ in self._data["facts"]] == [
+            name for name in FACTS if name != "Read" or self.version > 3], "timeline.html has another heading")
         self.facts: dict[str, str] = dict(self._data["facts"])
         self.missing: list[str] = self._data["missing"]
         self.leap_list_ends: int = self._data["leap_list_ends"] if self.version > 1 else 2**62

@@ -69,8 +69,6 @@ class FlagBook {
   [[nodiscard]] bool dismisses(const Corroboration& heard, const Entry& entry) const;
   /// An excerpt's journals are too short to show whether a lone witness was itself at fault.
   [[nodiscard]] bool leaves_lone_witnesses_to_manifest() const { return excerpted_; }
-  /// More devices' journals go on to this mesh time than can have been lying.
-  [[nodiscard]] MeshTime horizon() const { return horizon_; }
   /// The other devices that had a link to that start.
   [[nodiscard]] std::set<DeviceId> hearers(const Member& start) const;
   [[nodiscard]] const Roster& roster() const { return *roster_; }
@@ -92,7 +90,6 @@ class FlagBook {
   std::map<DeviceId, std::vector<Vigil>> vigils_;      ///< By the device that was watched.
   HeardReadings readings_;
   std::size_t journals_ = 0;
-  MeshTime horizon_;
   bool astray_ = false;
 };
 

@@ -198,16 +198,12 @@ TEST(Merge, ReachesTheOtherSidePastALiarThatForgesSearches) {
       for (const DeviceId device : {0U, 1U}) mesh.at(device).on_message(out.view(), mesh.now);
     }
   };
-  flood(20 * kMinute);
-  mesh.take_sent();
-  flood(10 * kMinute);
-  EXPECT_LE(mesh.nodes[0].sent, 2 * (10 * kMinute / Spreader::kSteadyGap + 1));
+  flood(60 * kMinute);
+  EXPECT_LE(mesh.nodes[0].sent, 2 * (Spreader::kBurst + 60 * kMinute / Spreader::kSteadyGap));
   const RosterPtr roster = merged(mesh.mine.authority, mesh.at(0).roster(), mesh.at(1).roster());
   mesh.offer(0, *roster);
-  int minutes = 0;
-  for (; minutes < 60 && mesh.holding(roster->version()) < 2; ++minutes) flood(kMinute);
-  EXPECT_LT(minutes, 60);
-  printf("MINUTES %d for %u\n", minutes, roster->version());
+  flood(15 * kMinute);
+  EXPECT_EQ(mesh.holding(roster->version()), 2U);
 }
 
 TEST(Merge, TakesWhatOnlyTheOtherChangedAndTheZonesOfBoth) {
