@@ -80,7 +80,7 @@ class FaultsTest(MineTest):
         self.assertEqual(self.client.stamp(event).record, stamp.record)
         self.assertRaises(meshtime.Refused, self.client.stamp, Event.of(b"stale capture", moment))
 
-    def test_a_stamp_in_flight_survives_a_restart_or_is_refused(self) -> None:
+    def test_a_stamp_in_flight_survives_a_restart_or_is_logged_with_no_time(self) -> None:
         events = [Event.of(b"blast", self.client.capture(), f"shot {number}") for number in range(2000)]
         with ThreadPoolExecutor(1) as pool:
             batch = pool.submit(self.client.stamp_all, events, PATIENCE_S)
@@ -88,12 +88,10 @@ class FaultsTest(MineTest):
             self.mine.stop(self.device, signal.SIGKILL)
             self.mine.start(self.device)
         for event, first, again in zip(events, batch.result(), self.client.stamp_all(events), strict=True):
-            if isinstance(first, meshtime.Stamp):
-                assert isinstance(again, meshtime.Stamp), again
-                self.assertEqual((first.record, first.answer.moment), (again.record, event.at))
-            else:
-                self.assertNotIsInstance(first, meshtime.InDoubt)
-                self.assertIsInstance(again, meshtime.Refused)
+            assert isinstance(first, meshtime.Stamp) and isinstance(again, meshtime.Stamp), (first, again)
+            self.assertEqual(first.record, again.record)
+            if first.answer.moment != event.at:
+                self.assertIn("unsynchronized: the event was captured before", repr(first.answer))
 
     def test_a_restored_backup(self) -> None:
         with self.mine.paused(self.device):
