@@ -40,3 +40,16 @@ Six of twelve served, and none kept to two time frames a second. We had guessed 
 All five that collapsed have eight channels or fewer, and a device that hears over 20.
 
 None of them broke a promise, as the checker then stood. `no_time` waits 300 s after a start, and nothing looked at exposed stamps.
+
+At full size, with `--calm`, 3 of 8 served. The hundred that the target asks for have not been run.
+
+| seed | shape | fixed + vehicles | hears: median/most | channels | loss | tight | not issued | time frames a second | witnessed | clear |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1000 | vein | 148+4 | 8/14 | 16 | 4% | 100 | 0 | 2.2 | 48 | 100 |
+| 1001 | grid | 183+4 | 16/26 | 4 | 12% | 0 | 1125 | 17.4 | 6 | 13 |
+| 1002 | level | 157+7 | 16/20 | 16 | 6% | 99.97 | 0 | 2.4 | 32 | 81 |
+| 1003 | decline | 235+22 | 10/18 | 8 | 8% | 70.25 | 0 | 8.2 | 12 | 27 |
+| 1004 | vein | 258+28 | 8/13 | 16 | 19% | 98.42 | 0 | 3.6 | 1 | 17 |
+| 1005 | grid | 201+20 | 15/25 | 6 | 4% | 0 | 1611 | 16.5 | 12 | 19 |
+| 1006 | level | 98+12 | 19/27 | 12 | 5% | 90.58 | 17 | 7.3 | 3 | 10 |
+| 1007 | decline | 133+2 | 8/15 | 16 | 4% | 99.97 | 0 | 2.3 | 27 | 88 |

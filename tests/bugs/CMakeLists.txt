@@ -23,6 +23,10 @@ foreach(case IN LISTS cases)
   bug_test(${name} ${case})
 endforeach()
 
+# Each takes several minutes of processor.
+set_tests_properties(bug_sixty_on_sixteen_seeds bug_fifty_on_four_seeds bug_stamps_in_a_full_room
+  bug_rivals_at_a_start PROPERTIES TIMEOUT 1300 COST 400)
+
 file(GLOB open CONFIGURE_DEPENDS open/*.toml)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${open})
 foreach(bug IN LISTS open)

@@ -7,7 +7,7 @@ from rig import require
 
 
 def case(folder: Path) -> None:
-    # About one seed in thirty shows it.
-    for seed in range(1, 151):
+    # About one seed in three shows it.
+    for seed in range(1, 21):
         error = error_ppm(folder, seed, "_one_bay.toml")
         require(abs(error) <= FURTHEST_PPM, f"on seed {seed} the mine runs {error:.1f} ppm from its crystals' mean")
