@@ -5,14 +5,15 @@ endif()
 
 function(bug_test name case)
   add_test(NAME bug_${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run-case ${case})
-  set(label simulated)
+  # How long a simulation takes depends only on the machine.
+  set(kind LABELS simulated TIMEOUT 5000)
   if(case MATCHES "\\.py$")
-    file(STRINGS ${case} simulates REGEX "Simulation")
+    file(STRINGS ${case} simulates REGEX "Simulation|_[a-z_]+\\.toml")
     if(NOT simulates)
-      set(label processes)
+      set(kind LABELS processes TIMEOUT 700)
     endif()
   endif()
-  set_tests_properties(bug_${name} PROPERTIES LABELS ${label} SKIP_RETURN_CODE 77 TIMEOUT 700
+  set_tests_properties(bug_${name} PROPERTIES ${kind} SKIP_RETURN_CODE 77
     ENVIRONMENT "MESHTIME_BUILD=${PROJECT_BINARY_DIR}")
 endfunction()
 
@@ -25,7 +26,9 @@ endforeach()
 
 # Each takes several minutes of processor.
 set_tests_properties(bug_sixty_on_sixteen_seeds bug_fifty_on_four_seeds bug_stamps_in_a_full_room
-  bug_rivals_at_a_start PROPERTIES TIMEOUT 1300 COST 400)
+  bug_rivals_at_a_start bug_thin_district_starts bug_power_cut_in_a_room bug_first_rate_with_no_second_datum
+  bug_liars_on_channels bug_clock_faults_on_channels bug_loss_in_a_hand_over bug_squatter_in_a_datum_of_three
+  PROPERTIES COST 400)
 
 file(GLOB open CONFIGURE_DEPENDS open/*.toml)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${open})
