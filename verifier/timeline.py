@@ -19,7 +19,7 @@ ORDER_COLUMNS = ("surely_after_row", "after_all_to_row", "could_be_first", "witn
                  "unordered_with")
 WITNESSED_EDGES = (("witnessed_earliest_ns", "witnessed_latest_ns"),
                    ("witnessed_true_earliest_ns", "witnessed_true_latest_ns"))
-SINCE_VERSION_4 = ("issuers_word", "other_tries", *WITNESSED_EDGES[0], *WITNESSED_EDGES[1])
+SINCE_VERSION_4 = ("era_name", "issuers_word", "other_tries", *WITNESSED_EDGES[0], *WITNESSED_EDGES[1])
 
 
 def as_cell(text: str) -> str:
@@ -49,7 +49,8 @@ def _own_cells(event: Event, roster: Roster, zone: str) -> dict[str, object]:
             "digest": event.stamp.digest.hex(), "label": event.stamp.label, "place": event.place,
             "other_tries": " ".join(map(str, event.other_tries)),
             "in_doubt": int(event.doubt), "caution": event.caution, "witnesses": event.witnesses,
-            "witnessed_within_ns": event.within, "issuers_word": int(not event.vouched),
+            "witnessed_within_ns": event.within, "era_name": event.stamp.era_name.hex(),
+            "issuers_word": int(not event.vouched),
             **_edges(*WITNESSED_EDGES[0], event.witnessed.scales[0]),
             **_edges(*WITNESSED_EDGES[1], event.witnessed.scales[2])}
 
