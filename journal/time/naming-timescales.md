@@ -28,6 +28,9 @@ that are closer than their width are no longer ordered.
 "The era just before" was the one with the previous number, and neighbours who saw that era's time carry on excuse a device from waiting for its ceiling. After a merge two eras have that number, and one may be an hour ahead.
 So an era names the one that it follows, and a device from any other waits for its own ceiling.
 
+The first test of a merge expected every device to have a time in five minutes. The side that was an hour ahead waits that hour, with only its group interval. Founding the merged era on the later time would end the wait,
+but would leave the whole mine an hour ahead for good, so that is left to the merge's `--date`.
+
 Health reports grew from 33 to 41 bytes where a relay holds them.
 
 ## Tests

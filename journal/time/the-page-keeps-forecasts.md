@@ -9,4 +9,6 @@ That is exact while the margin is constant. A margin that is closing is widest a
 Shortening the horizon was rejected, as the page would then say `holdover` between two rounds. Adding a horizon's widening to every forecast was too: that is 0.6 ms, several times the usual bound.
 Forecasts age the mark by a horizon only where a closing lease also holds, so they grow by no more than its margin.
 
+In the test's first trial the page was ±1.72 ms against a forecast of ±0.99. Inner edges alone make it ±1.12, which still breaks that. The aged mark alone makes the forecast ±1.32, which does too.
+
 Test: `Forecasting.ThePageKeepsEachFigureWhereALeaseAndAMarkEachGiveOneEdge`.

@@ -29,6 +29,7 @@ while not select.select([sys.stdin], [], [], 0.005)[0]:
 try:
     stamp = devices[0].stamp(meshtime.Event.of(b"old program"))
 except Exception as refusal:
+    assert not any(device.now().interval for device in devices), "a page that has been replaced gives a time"
     sys.exit(print(refusal))
 assert all(device.wait(20_000, 200) for device in devices)
 check()

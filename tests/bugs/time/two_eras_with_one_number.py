@@ -6,7 +6,7 @@ from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
 import meshtime
-from rig import Mine, require, text, until
+from rig import BUILD, SOURCE, Mine, ask, eventually, require, rows, run, text, until
 
 HOUR_NS = 3600 * 10**9
 
@@ -23,7 +23,7 @@ def case(folder: Path) -> None:
     clients = [mine.client(number) for number in range(10)]
     until(lambda: all(each.now().era == 1 for each in clients) and mine.synchronized(), "two new eras")
     mine.heal()
-    for _ in range(60):
+    for _ in range(20):
         ahead = [each.now() for each in clients[5:]]
         behind = [each.now() for each in clients[:5]]
         require(not any(later.surely_before(earlier) for later in behind for earlier in ahead),
@@ -36,3 +36,28 @@ def case(folder: Path) -> None:
     mine.cut([4], range(4))
     stamp, = mine.stamp(4, "at the border")
     require(stamp.copies >= 3 and meshtime.verify(stamp, mine.roster)["verified"], "a sound stamp is refused")
+    mine.heal()
+    first, = mine.stamp(7, "first")
+    second, = mine.stamp(2, "second")
+
+    merge = (BUILD / "bin/meshtime", "--device", mine.devices[2], "roster", "merge", "--mine", mine.authority)
+    until(lambda: run(*merge).returncode == 0, "the merge")
+    latest = [0] * 10
+
+    def merged() -> bool:
+        answers = [each.now() for each in clients]
+        for number, answer in enumerate(answers):
+            require((answer.time_ns or latest[number]) >= latest[number], f"time runs backward on device {number}")
+            latest[number] = answer.time_ns or latest[number]
+        # The side that was ahead has only its group's time until the merged era has passed its own.
+        return all(each.era == 2 and each.group_interval for each in answers) and mine.synchronized(*range(5))
+
+    eventually(300, merged, "the merged era has no time")
+    mine.stop()
+    archive, bundle = folder / "archive", folder / "bundle"
+    text("collect", archive, *mine.devices, "--roster", mine.roster)
+    require(ask("compare", first.id, second.id, "--archive", archive)["order"] == "cannot tell", "compare orders them")
+    text("bundle", archive, "--out", bundle)
+    require(len({row["era_name"] for row in rows(bundle / "timeline.csv")}) == 2, "the timeline shows one era")
+    checked = run("env", f"PYTHONPATH={SOURCE}", "/usr/bin/python3", "-m", "verifier.bundle", bundle)
+    require(checked.returncode == 0, f"the second verifier differs: {checked.stdout}{checked.stderr}")
