@@ -139,11 +139,16 @@ class Drainer final : public Forger {
       beacon.depth = 0;
       beacon.busy = beacons_ / 8 % 2 == 0 ? UINT32_MAX : 0;
     }
+    if (does(Way::floods_neighbours)) {
+      beacon.timing.encores = true;
+      beacon.timing.moves_by = random().below(Pace(roster().rules()).period);
+      for (Echo& echo : beacon.echoes) echo.lacks_group = true;
+    }
     if (does(Way::seems_to_restart)) beacon.claim.boot ^= mix(beacons_ / 8);
     if (!does(Way::seems_to_restart) && !does(Way::lacks_every_line)) return;
     for (Echo& echo : beacon.echoes) {
       echo.need = Need::introduction;
-      echo.holding = Holding::unknown;
+      echo.holding.reset();
       if (does(Way::seems_to_restart)) echo.holds = 0;
     }
   }

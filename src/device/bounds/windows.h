@@ -18,12 +18,9 @@ inline constexpr Nanos kTwoFaultWindow = 118 * kSecond;
 inline constexpr Nanos kSourceWindow = 20 * kSecond;
 
 /// A liar that is cut off makes way for another at once, so its last words must second nobody for long. A
-/// neighbour's bounds count until it has missed a turn. Neither limit applies beside a flagged neighbour,
-/// which is the one fault there, and leaves no source to spare.
+/// neighbour's bounds and lines count until it has missed a turn. That does not apply beside a flagged
+/// neighbour, which is the one fault there, and leaves no source to spare.
 constexpr Nanos bounds_count_for(Nanos round) { return round + round / 4; }
-/// A line that it has told seconds only those who told it by this long after it was last heard. That is time
-/// for the next few turns of a sweep. With none, each hop would take a round.
-constexpr Nanos line_seconds_for(Nanos round) { return round / 8; }
 
 /// How many of the devices that one hears together may be faulty. A vehicle's reach is no neighbourhood, but
 /// lies within those of the two fixed devices that it is between.

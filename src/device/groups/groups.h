@@ -39,6 +39,7 @@ class Groups {
   [[nodiscard]] bool held_back() const { return teller_.held_back(); }
   /// Those who most need the last payload.
   [[nodiscard]] const std::vector<DeviceId>& audience() const { return teller_.audience(); }
+  [[nodiscard]] bool invites() const { return invites_; }
   [[nodiscard]] Counter next_timer() const { return std::min(relay_.next_timer(), landmarks_.next_timer()); }
   void poll(const Roster& roster, const KeyPair& key, std::vector<Message>& out, Counter now);
 
@@ -50,6 +51,7 @@ class Groups {
 
   Member self_;
   bool vehicle_;
+  bool invites_ = false;  ///< The last payload had a charter.
   Pace pace_;
   Peers peers_;
   Allegiance allegiance_;

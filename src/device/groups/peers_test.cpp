@@ -92,7 +92,7 @@ TEST(Peers, NoVehicleReplayOrFlaggedNeighbourSecondsALine) {
 }
 
 TEST(Peers, TheTwoMustSpeakWithinOneFaultAndTheFirstMustStillBeHeard) {
-  for (const Nanos gap : {kSecond / 10, kSecond, 3 * kSecond, 21 * kSecond}) {
+  for (const Nanos gap : {kSecond * 3 / 4, kSecond, 3 * kSecond, 21 * kSecond}) {
     Listener listener;
     listener.hear(Listener::neighbour(8), line_at(0));
     listener.now = {gap};
@@ -117,8 +117,9 @@ bool believes_a_lease_from_two_that_spoke_apart(Nanos gap) {
   return listener.believes(forged);
 }
 
-TEST(Peers, TheLastWordsOfANeighbourSecondNoLeaseATenthOfASecondLater) {
-  EXPECT_FALSE(believes_a_lease_from_two_that_spoke_apart(kSecond / 10));
+TEST(Peers, TheLastWordsOfANeighbourSecondNoLeaseOnceItHasMissedATurn) {
+  const Nanos round = Pace(Listener().mine.roster->rules()).period;
+  EXPECT_FALSE(believes_a_lease_from_two_that_spoke_apart(round + round / 4 + 1));
 }
 
 TEST(Peers, BesideAFlaggedNeighbourTheOtherTwoNeedNotSpeakTogether) {

@@ -15,7 +15,8 @@ constexpr std::uint8_t kFurthestAhead = 32;
 constexpr std::int64_t kDoubtRounds = 64;
 // A forger gets this many tries at a short MAC in `kDoubtRounds`. Meanwhile the true sender uses long ones.
 constexpr int kShortTries = 4;
-constexpr int kPartlyRead = 6;  // By then it should have been told of the group, if that were of use to it.
+constexpr int kPartlyRead = 12;  // By then it should have been told of the group, if that were of use to it.
+constexpr std::uint64_t kShortUnanswered = 12;  // Beacons. It may be asking for long echoes in vain.
 constexpr unsigned kEagerIntroductions = 4;
 
 bool recent(Counter when, const Pace& pace, Counter now) {
@@ -90,17 +91,18 @@ Opened Contact::open(ByteView body, const Outline& outline, const SentBeacon& ec
   if (is_short && short_failures_ >= kShortTries) return Opened::unproven;
 
   const auto own_guess = [&](Reference::Part part) {
-    for (std::int64_t& middle : part.middles) middle -= echo_offset_.value_or(0) / kTimeUnit;
+    for (std::int64_t& middle : part.middles) middle -= echo_offset(self.claimed.at * kTimeUnit) / kTimeUnit;
     return part;
   };
   // An aside was written before the beacon whose sequence it borrows, which may have overtaken it.
   const bool overtaken =
       outline.timing.aside && held_ && static_cast<std::uint8_t>(held_->sequence) == outline.low_sequence;
   const std::optional<Reference>& held = overtaken ? held_before_ : held_;
+  const Nanos soonest = soonest_arrival(echoed, self).value_or(now.ns);
   Knowledge knowledge{.reader = self.device,
                       .echoed_sequence = echoed.sequence,
                       .echoed_name = echoed.name,
-                      .expected_echo = soonest_arrival(echoed, self).value_or(0) + echo_offset_.value_or(0),
+                      .expected_echo = soonest + echo_offset(soonest),
                       .held = held ? &*held : nullptr,
                       .guesses = {told_, own_guess(self.claimed.parts[0]), own_guess(self.claimed.parts[1])}};
   for (std::size_t index = 0; index < keys_.size(); ++index) {
@@ -138,7 +140,7 @@ void Contact::accept(const Beacon& beacon, const Reference& reference, const Sen
     turn_.reset();
   }
   // One that is heard again must be answered before it lapses, however long the gaps have grown.
-  if (started || (!moves_ && !proven(pace, now) && echo.holding == Holding::unknown)) {
+  if (started || (!moves_ && !proven(pace, now) && !echo.holding)) {
     awaits_answer_ = true;
     introductions_ = 0;
   }
@@ -148,31 +150,44 @@ void Contact::accept(const Beacon& beacon, const Reference& reference, const Sen
   partly_read_ = reference.whole ? 0 : partly_read_ + 1;
   echoed_ = std::max(echoed_, echoed.sequence);
   need_ = echo.need;
+  if (echo.holding) needs_names_ = echo.lacks_group;
   chose_us_ = echo.chosen;
   if (echoed.in_turn) unanswered_ = 0;
-  const std::uint64_t before = echo.holding == Holding::echoed ? 0 : kRecentlyOpened;
-  if (echo.holding != Holding::unknown && echoed.sequence > before) {
-    holds_ = std::max(holds_, echoed.sequence - before);
+  if (echo.holding && echoed.sequence > *echo.holding && need_ != Need::introduction) {
+    holds_ = std::max(holds_, echoed.sequence - *echo.holding);
     introductions_ = 0;
   }
   if (need_ == Need::introduction) holds_ = 0;
 
   if (echoed.frame_bytes == 0) return;
   const auto soonest = soonest_arrival(echoed, self);
-  const auto offset = soonest ? std::optional(echo.received - *soonest) : std::nullopt;
+  if (!soonest) return echo_offset_.reset();
+  const Nanos offset = echo.received - *soonest;
   const Nanos guessable = kTimeUnit << (pace.format.short_time_bits - 1);
-  if (followed_on && offset && echo_offset_ && std::abs(*offset - *echo_offset_) > guessable)
+  if (followed_on && echo_offset_ && std::abs(offset - echo_offset(*soonest)) > guessable)
     long_echoes_until_ = std::max(long_echoes_until_, now + kDoubtRounds / 2 * pace.period);
-  echo_offset_ = offset;
+  double ppb = echo_offset_ ? echo_offset_->ppb : 0;
+  // A frame that may have waited for the air shows no rate.
+  const Ratings& ratings = self.roster->rules().ratings;
+  if (echo_offset_ && ratings.timed_frames && *soonest > echo_offset_->x) {
+    const auto most = static_cast<double>(2 * ratings.offset_ppb);
+    const auto gained = static_cast<double>(offset - (echo_offset_->y - echo_offset_->x));
+    ppb = std::clamp(1e9 * gained / static_cast<double>(*soonest - echo_offset_->x), -most, most);
+  }
+  echo_offset_ = {*soonest, echo.received, ppb};
 }
+
+Nanos Contact::echo_offset(Nanos at) const { return echo_offset_ ? echo_offset_->at(at) - at : 0; }
 
 void Contact::overhear(const Frame& frame, const Pace& pace, Random& random) {
   const Counter now = frame.arrived;
   if (hearsay_ && hearsay_->name == frame.name) return;
   if (proven(pace, now)) {
     if (ahead(frame.low_sequence) == 0 || ahead(frame.low_sequence) > kFurthestAhead) return;
-    if (hearsay_ && ahead(frame.low_sequence) <= ahead(hearsay_->low_sequence))
+    if (hearsay_ && ahead(frame.low_sequence) <= ahead(hearsay_->low_sequence)) {
+      if (!frame.timed) return;  // A message can be overtaken by its sender's next turn.
       deceived_until_ = now + kDoubtRounds * pace.period;
+    }
   } else {
     // Nothing tells its beacons from forgeries yet, so each gets a fair chance of being the one echoed.
     rivals_ = hearsay_ && heard_since_served_ && now - hearsay_->arrived < pace.period ? rivals_ + 1 : 0;
@@ -197,13 +212,40 @@ Opened Contact::receive(ByteView body, const Outline& outline, Arrival arrival, 
   const SentBeacon& echoed = sent.named(outline.entry ? outline.entry->echoed : 0);
   Reference reference;
   const Opened opened = open(body, outline, echoed, self, now, beacon, reference);
-  if (opened == Opened::unproven) overhear(frame, self.pace, random);
+  if (opened != Opened::unproven) return take(opened, frame, beacon, reference, sent, self);
+  overhear(frame, self.pace, random);
+  if (frame.timed && !outline.entry && heard_ == now) unread_ = {{body.begin(), body.end()}, arrival};
+  return opened;
+}
+
+Opened Contact::receive_sequel(ByteView sequel, Outline& outline, const SentLog& sent, const Speaker& self,
+                               Counter now, Beacon& beacon) {
+  const Counter came = unread_.arrival.counter;
+  const auto turn = outline_of(unread_.body, self.device, self.pace.format);
+  if (!turn || !outline.entry || turn->low_sequence != outline.low_sequence || came != heard_ || now < came ||
+      now - came > self.pace.period)
+    return Opened::unproven;
+  outline = with_sequel(*turn, unread_.body.size(), outline);
+  Bytes both = unread_.body;
+  both.insert(both.end(), sequel.begin(), sequel.end());
+  Reference reference;
+  const Opened opened = open(both, outline, sent.named(outline.entry->echoed), self, now, beacon, reference);
+  if (opened == Opened::unproven) return opened;
+  return take(opened, {turn->low_sequence, name_of(unread_.body, self.roster->scheme()), came}, beacon,
+              reference, sent, self);
+}
+
+Opened Contact::take(Opened opened, const Frame& frame, const Beacon& beacon, const Reference& reference,
+                     const SentLog& sent, const Speaker& self) {
+  const Counter now = frame.arrived;
+  const SentBeacon& echoed = sent.named(beacon.echoes.front().sequence);
   if (opened == Opened::sound && twins_.hear(reference.boot, echoed.sequence, sent.latest()))
     ran_twice_ = now;
-  if (opened == Opened::unproven || !is_news(reference, echoed)) return Opened::unproven;
+  if (!is_news(reference, echoed)) return Opened::unproven;
   if (opened == Opened::absurd) return opened;
 
-  if (hearsay_ && proven(self.pace, now) && ahead(hearsay_->low_sequence) >= ahead(frame.low_sequence))
+  if (frame.timed && hearsay_ && hearsay_->name != frame.name && proven(self.pace, now) &&
+      ahead(hearsay_->low_sequence) >= ahead(frame.low_sequence))
     deceived_until_ = now + kDoubtRounds * self.pace.period;
   accept(beacon, reference, echoed, self, now);
   opened_ = frame;
@@ -246,27 +288,32 @@ std::optional<Echo> Contact::echo(std::uint64_t sequence, const Speaker& self, C
   const auto& key = shared_key(is_proven ? 0 : introductions_ % keys_.size(), self);
   if (!key) return std::nullopt;
 
-  const bool guesses = echo_offset_ && !misread_ && now >= long_echoes_until_ && is_proven;
+  // Once the rate between the counters is known, a guess is good for as long as the link lasts.
+  const bool follows = is_proven || (self.pace.attempts > 1 && in_touch(self.pace, now));
+  const bool guesses = echo_offset_ && !misread_ && now >= long_echoes_until_ && follows;
   const auto since_opened = static_cast<std::int8_t>(ahead(frame->low_sequence));
-  return Echo{.device = device_,
-              .sequence = frame->low_sequence,
-              .name = frame->name,
-              .received = frame->arrived.ns,
-              .holding = !is_proven || !held_->whole                         ? Holding::unknown
-                         : since_opened <= 0                                 ? Holding::echoed
-                         : since_opened <= static_cast<int>(kRecentlyOpened) ? Holding::recent
-                                                                             : Holding::unknown,
-              .need = !held_ || partly_read_ >= kPartlyRead ? Need::introduction
-                      : guesses                             ? Need::nothing
-                                                            : Need::long_echo,
-              .chosen = chosen,
-              .is_short = need_ == Need::nothing && frame->timed && holds_ != 0 &&
-                          sequence - holds_ <= kEchoReach + kRecentlyOpened,
-              .key = *key,
-              .holds = introduced(sequence) ? holds_ : 0};
+  const bool holds_one = since_opened > 0 ? in_touch(self.pace, now) : is_proven;
+  return Echo{
+      .device = device_,
+      .sequence = frame->low_sequence,
+      .name = frame->name,
+      .received = frame->arrived.ns,
+      .holding = holds_one ? std::optional<std::uint8_t>(std::max<int>(since_opened, 0)) : std::nullopt,
+      .lacks_group = holds_one && !held_->whole,
+      .need = !held_ || partly_read_ >= kPartlyRead ? Need::introduction
+              : guesses                             ? Need::nothing
+                                                    : Need::long_echo,
+      .chosen = chosen,
+      .is_short = need_ == Need::nothing && frame->timed && introduced(sequence) &&
+                  (is_proven || sequence - holds_ <= kShortUnanswered),
+      .key = *key,
+      .holds = introduced(sequence) ? holds_ : 0,
+      .needs_names = needs_names_};
 }
 
-void Contact::on_spoken(bool served, bool in_turn, std::uint64_t sequence) {
+void Contact::on_spoken(Service service, bool in_turn, std::uint64_t sequence) {
+  const bool served = service != Service::none;
+  if (in_turn) left_out_ = service == Service::in_frame ? 0 : std::min(left_out_ + 1, kFurthestAhead + 0);
   unanswered_ += in_turn ? 1 : 0;
   if (in_turn) turn_.reset();
   served_ = served_ << 1U | (served ? 1U : 0U);

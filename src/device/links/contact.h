@@ -9,6 +9,7 @@
 #include "device/links/sent_log.h"
 #include "device/links/twin_watch.h"
 #include "device/mac/pace.h"
+#include "device/steering/estimator.h"
 #include "device/wire/beacon_reader.h"
 
 namespace meshtime {
@@ -24,20 +25,31 @@ struct Speaker {
 
 class Contact {
  public:
+  enum class Service : std::uint8_t { none, in_sequel, in_frame };
+  /// Its last turn that had no echo for this device.
+  struct Unread {
+    Bytes body;
+    Arrival arrival;
+  };
+
   Contact(DeviceId device, bool moves) : device_(device), moves_(moves) {}
 
   /// Tries the echo for this device. A beacon that is not `sound` may still be echoed: if it was forged, only
   /// that echo fails.
   Opened receive(ByteView body, const Outline& outline, Arrival arrival, const SentLog& sent,
                  const Speaker& self, Random& random, Beacon& beacon);
-  /// The same for an aside, or a beacon that another has passed on. Only a device heard directly is opened
-  /// that way, and the frame is never echoed.
+  /// Tries the echo in a sequel on the `unread` turn, whose outline then takes the place of the sequel's.
+  Opened receive_sequel(ByteView sequel, Outline& outline, const SentLog& sent, const Speaker& self,
+                        Counter now, Beacon& beacon);
+  [[nodiscard]] const Unread& unread() const { return unread_; }
+  /// As `receive`, for an aside, or a beacon that another has passed on. Only a device heard directly is
+  /// opened that way, and the frame is never echoed.
   bool receive_untimed(ByteView body, const Outline& outline, const SentLog& sent, const Speaker& self,
                        Counter now, Beacon& beacon);
   /// The echo for the next beacon, if there is a frame to echo. `sequence` is that beacon's.
   std::optional<Echo> echo(std::uint64_t sequence, const Speaker& self, Counter now);
   /// Call for each beacon sent.
-  void on_spoken(bool served, bool in_turn, std::uint64_t sequence);
+  void on_spoken(Service service, bool in_turn, std::uint64_t sequence);
   /// Agrees the key now, so that no beacon has to wait for that.
   void prepare_key(const Speaker& self);
   /// After a change of the roster, or of this device's key.
@@ -58,6 +70,8 @@ class Contact {
   [[nodiscard]] bool awaits_answer() const { return awaits_answer_; }
   /// One bit for each of this device's beacons that had an echo for it. The latest is bit 0.
   [[nodiscard]] std::uint32_t served() const { return served_; }
+  /// For how many turns in a row this device's frame has had no echo for it.
+  [[nodiscard]] int left_out() const { return left_out_; }
   /// How many of this device's turns have passed since it echoed one.
   [[nodiscard]] std::uint32_t unanswered() const { return unanswered_; }
   /// Whether either has chosen the other. No other is served or listened for.
@@ -93,8 +107,13 @@ class Contact {
   Opened open(ByteView body, const Outline& outline, const SentBeacon& echoed, const Speaker& self,
               Counter now, Beacon& beacon, Reference& reference);
   [[nodiscard]] bool is_news(const Reference& reference, const SentBeacon& echoed) const;
+  /// Takes a beacon whose MAC holds, if it is new.
+  Opened take(Opened opened, const Frame& frame, const Beacon& beacon, const Reference& reference,
+              const SentLog& sent, const Speaker& self);
   void accept(const Beacon& beacon, const Reference& reference, const SentBeacon& echoed, const Speaker& self,
               Counter now);
+  /// By how much an echo of a frame that arrived then should be ahead of this counter.
+  [[nodiscard]] Nanos echo_offset(Nanos at) const;
   void overhear(const Frame& frame, const Pace& pace, Random& random);
   [[nodiscard]] const Frame* frame_to_echo(const Pace& pace, Counter now) const;
   /// How many beacons after the last one opened.
@@ -121,13 +140,16 @@ class Contact {
   std::uint64_t echoed_ = 0;  ///< The latest of this device's beacons that it echoed,
   std::uint64_t holds_ = 0;   ///< and that it opened.
   Need need_ = Need::introduction;
-  std::optional<Nanos> echo_offset_;  ///< Its last echo's time, less the soonest that it could have been.
+  bool needs_names_ = false;
+  std::optional<Trend> echo_offset_;  ///< Its echoes' times, against the soonest that they could have been.
   Counter long_echoes_until_{-kMaxCounter};
   int short_failures_ = 0;
   Counter failures_until_{-kMaxCounter};  ///< Those count until then.
   bool misread_ = false;                  ///< One came after the last beacon opened.
 
+  Unread unread_;
   std::uint32_t served_ = 0;
+  int left_out_ = 0;
   std::uint32_t unanswered_ = 0;
   unsigned introductions_ = 0;  ///< Since it last answered.
   bool heard_since_served_ = false;

@@ -11,19 +11,27 @@ namespace meshtime {
 class TurnKeeper {
  public:
   TurnKeeper(const Pace& pace, Trend clock, std::int64_t slot)
-      : period_(pace.period), clock_(clock), course_(clock), slot_(slot), wanted_(slot) {}
+      : period_(pace.period),
+        slot_length_(pace.slot),
+        clock_(clock),
+        course_(clock),
+        slot_(slot),
+        wanted_(slot) {}
 
   /// Moves at once.
   void jump(const std::optional<Trend>& course, std::int64_t slot);
   /// Call once a turn in its place, where moves are dear.
   void approach(const std::optional<Trend>& course, std::int64_t slot, Counter now);
 
+  /// For `BeaconTiming::moves_by`.
+  [[nodiscard]] std::optional<Nanos> moves_by(Counter now) const;
   /// By which it counts its rounds. At rest it is group time, so neighbours keep in step.
   [[nodiscard]] const Trend& clock() const { return clock_; }
   [[nodiscard]] std::int64_t slot() const { return slot_; }
 
  private:
   Nanos period_;
+  Nanos slot_length_;
   Trend clock_;
   Trend course_;
   std::int64_t slot_;

@@ -14,6 +14,8 @@ constexpr unsigned kTurn = 0x10;
 constexpr unsigned kPiece = 0x08;
 constexpr unsigned kAnswer = 0x04;
 constexpr unsigned kMiddle = 0x02;
+constexpr unsigned kEncore = 0x01;
+constexpr unsigned kLastPart = 0x04;
 constexpr unsigned kTwoBits = 0x03;
 constexpr unsigned kAnnounces = 0x04;
 constexpr unsigned kSleeps = 0x08;
@@ -84,6 +86,9 @@ Frame decode_frame(ByteView frame) {
     decoded = read_answer(head, in);
   } else if ((head & kMiddle) != 0) {
     decoded = MiddleFrame{in.rest()};
+  } else if ((head & kEncore) != 0) {
+    const unsigned place = in.byte();  // Its high bits are left for later versions.
+    decoded = EncoreFrame{read_device(in), take(place, kTwoBits), (place & kLastPart) != 0, in.rest()};
   }
   return in.ok() ? decoded : Frame{};
 }
@@ -100,6 +105,15 @@ Bytes encode(const TurnFrame& frame) {
 Bytes encode(const MiddleFrame& frame) {
   Writer out;
   put(out, kVersion | kMiddle);
+  out.raw(frame.bytes);
+  return out.take();
+}
+
+Bytes encode(const EncoreFrame& frame) {
+  Writer out;
+  put(out, kVersion | kEncore);
+  put(out, frame.part | bit(frame.last, kLastPart));
+  out.varint(frame.from);
   out.raw(frame.bytes);
   return out.take();
 }

@@ -40,6 +40,14 @@ struct MiddleFrame {
   ByteView bytes;
 };
 
+/// Part of a beacon that goes to all in its sender's encores.
+struct EncoreFrame {
+  DeviceId from = 0;
+  std::uint8_t part = 0;
+  bool last = false;
+  ByteView bytes;
+};
+
 /// Part of a message.
 struct PieceFrame {
   DeviceId from = 0;
@@ -75,11 +83,12 @@ struct AnswerFrame {
 };
 
 /// Views point into the frame. It is empty for what is malformed, or of a version or kind that is unknown.
-using Frame = std::variant<std::monostate, TurnFrame, MiddleFrame, PieceFrame, AnswerFrame>;
+using Frame = std::variant<std::monostate, TurnFrame, MiddleFrame, EncoreFrame, PieceFrame, AnswerFrame>;
 
 Frame decode_frame(ByteView frame);
 Bytes encode(const TurnFrame& frame);
 Bytes encode(const MiddleFrame& frame);
+Bytes encode(const EncoreFrame& frame);
 Bytes encode(const PieceFrame& frame);
 Bytes encode(const AnswerFrame& frame);
 

@@ -5,6 +5,7 @@
 
 #include "device/mac/courier.h"
 #include "device/mac/earshot.h"
+#include "device/mac/encores.h"
 #include "device/mac/inbox.h"
 #include "device/mac/radio.h"
 #include "device/mac/throng.h"
@@ -63,7 +64,7 @@ class Mac final : public Air {
   void on_dropped(std::uint32_t token);
   /// Call last in each call of the device. `listen` is set only if the plan has changed.
   void poll(std::vector<OutgoingFrame>& frames, std::optional<std::vector<Listening>>& listen);
-  [[nodiscard]] Deadline next_timer() const { return courier_.next_timer(); }
+  [[nodiscard]] Deadline next_timer() const { return std::min(courier_.next_timer(), encores_.next_timer()); }
 
   std::vector<Delivery> take_deliveries() { return outbox_.take_deliveries(); }
   /// Whether a class has gained room since the last call.
@@ -73,6 +74,8 @@ class Mac final : public Air {
   void set_filter(std::function<bool(Parcel&)> filter) { filter_ = std::move(filter); }
 
  private:
+  static constexpr std::uint32_t kEncoreToken = UINT32_MAX;
+
   /// A beacon in its turn, while it has attempts left.
   struct Turn {
     Bytes beacon;
@@ -89,7 +92,11 @@ class Mac final : public Air {
   /// Of a piece or an answer.
   template <class Addressed>
   [[nodiscard]] bool is_for_here(const Addressed& frame) const;
+  void begin_turn(OutgoingBeacon beacon, Uptime done);
   void attempt_turn();
+  bool add_encore(ByteView beacon, Uptime ready);
+  void poll_encores();
+  std::optional<Incoming> on_encore(const EncoreFrame& frame, Counter arrived);
   std::optional<Incoming> on_piece(const PieceFrame& piece, Counter arrived, std::size_t frame_bytes,
                                    std::uint8_t channel);
   [[nodiscard]] std::uint8_t stay_for(const PieceFrame& piece, const AnswerFrame& answer, Uptime answered);
@@ -118,6 +125,7 @@ class Mac final : public Air {
   Outbox outbox_;
   Inbox inbox_;
   Courier courier_;
+  Encores encores_{context_};
 
   Shunning shunning_{context_.hopping.beacon_channels()};
   Failures dropped_{};

@@ -9,7 +9,7 @@ namespace meshtime {
 namespace {
 
 constexpr std::int64_t kExpectedRounds = 24;
-constexpr std::int64_t kStrangerRounds = 4;
+constexpr std::int64_t kStrangerRounds = 8;  // For its first few introductions.
 constexpr std::int64_t kVehicleRounds = 8;
 constexpr std::int64_t kRememberedSilences = 8;
 constexpr std::int64_t kSilencesInReach = 2;

@@ -14,6 +14,7 @@ constexpr std::int64_t kHandOverBytes = 160;
 constexpr Nanos kShortestCellGap = 16 * kMillisecond;
 constexpr std::int64_t kSlotsPerCell = 4;
 constexpr std::int64_t kAttempts = 3;
+constexpr std::int64_t kChannelsForEncores = 4;
 constexpr Nanos kSlack = 10 * kMicrosecond;  // Covers the ticks and offsets of both counters.
 constexpr std::int64_t kBeaconPercent = 88;  // Of the budget. Votes and beacons out of turn have the rest.
 constexpr std::int64_t kEnclosingBeaconPercent = 86;  // There, few beacons are left out to pay for votes.
@@ -57,6 +58,9 @@ Pace::Pace(const MineRules& rules) {
     --format.frame_bytes;
   }
   cramped = ratings.max_frame_bytes < kHandOverBytes;
+  if (cramped && ratings.timed_frames && ratings.channels >= kChannelsForEncores)
+    encore_gap = slots / (kEncores + 1) * slot;
+  format.sequels = encore_gap != 0;
   format.echo_shift = cramped ? 2 : 0;
   slow = period > kSecond;
   if (encloses) envelope_bytes = bytes - kTurnHeaderBytes;

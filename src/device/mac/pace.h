@@ -9,6 +9,7 @@ namespace meshtime {
 
 struct Pace {
   static constexpr std::int64_t kAlertCells = 4;  ///< Divides `cell_gap`.
+  static constexpr std::int64_t kEncores = 3;     ///< In a round. See `Encores`.
 
   explicit Pace(const MineRules& rules);
 
@@ -24,6 +25,9 @@ struct Pace {
   /// A timed frame that is dropped goes again, up to this many times in all and this far apart.
   std::int64_t attempts = 1;
   Nanos attempt_gap = 0;
+  /// From a turn to its first encore, and on to each next one. 0 on a radio that has no air to spare for
+  /// them.
+  Nanos encore_gap = 0;
   Nanos lateness = 0;     ///< How long a frame that was queued is waited for.
   Nanos retuning = 0;     ///< Between listening for a frame to begin on one channel, and on another.
   Nanos answer_time = 0;  ///< From the arrival of a piece until its answer has arrived too.

@@ -93,7 +93,7 @@ class Device::Impl {
     if (const auto gateway = links.take_overheard()) mac.on_overheard(*gateway);
     for (Message& message : asked.messages) {
       if (message.kind == MessageKind::beacon) {
-        mac.send_beacon({std::move(message.body), message.stamp_token, links.readers()}, keeper_ready);
+        mac.send_beacon(links.for_the_air(std::move(message)), keeper_ready);
       } else {
         send(std::move(message));
       }

@@ -33,14 +33,6 @@ enum class Need : std::uint8_t {
   nothing,
 };
 
-/// Which of that neighbour's beacons the device has opened, so that later ones may refer to it.
-enum class Holding : std::uint8_t {
-  unknown,
-  recent,  ///< One at most `kRecentlyOpened` before the one echoed.
-  echoed,  ///< That one or a later.
-};
-inline constexpr std::uint64_t kRecentlyOpened = 4;
-
 /// "I received your beacon no later than this reading." It carries the MAC that lets that one neighbour
 /// believe the whole beacon.
 struct Echo {
@@ -48,15 +40,19 @@ struct Echo {
   std::uint64_t sequence = 0;  ///< Of the beacon echoed. Only its remainder by `kEchoReach` is sent.
   std::uint64_t name = 0;      ///< See `name_of`. It is not sent, but the MAC covers it.
   Nanos received = 0;
-  Holding holding = Holding::unknown;
+  /// The device has opened the beacon this many before that one, or a later, so the next may refer to it.
+  std::optional<std::uint8_t> holding;
+  bool lacks_group = false;  ///< It could not make out a group in that one, so the next must name theirs.
   Need need = Need::introduction;
   bool chosen =
       true;  ///< The sender wants the link for its own sake, and does not merely return the service.
 
   bool is_short = false;
+  bool pressing = false;  ///< If the turn has no room for it, that is worth a sequel.
   SharedKey key{};
   /// The latest of the sender's beacons that `device` is known to have opened, or 0.
   std::uint64_t holds = 0;
+  bool needs_names = false;  ///< `device` has said that it `lacks_group`.
 };
 
 /// When a device speaks.
@@ -68,10 +64,15 @@ struct BeaconTiming {
   std::optional<std::int64_t> stays_in;
   /// How far into its round its turn came, if not in the slot of its next.
   std::optional<Nanos> phase;
+  /// By how much its turns will come later, once it has moved within the next few rounds.
+  std::optional<Nanos> moves_by;
   bool in_turn = true;
   /// An aside is news between two turns. It borrows the next beacon's sequence, and is never echoed or
   /// referred to, so those that it is not sent to miss nothing.
   bool aside = false;
+  /// A sequel has only echoes and MACs: those for which the last turn, of the same sequence, had no room.
+  bool sequel = false;
+  bool encores = false;      ///< Of a turn: more may follow in this round. See `Encores`.
   std::uint8_t shunned = 0;  ///< One bit for each of the beacons' channels that its next turns leave out.
 };
 
@@ -80,7 +81,7 @@ struct Beacon {
   std::uint64_t sequence = 0;  ///< From 1.
   std::uint64_t nonce = 0;     ///< Sent only where the MACs do not make the beacon unpredictable.
   /// Transmit timestamps of earlier beacons, the latest first.
-  std::array<std::optional<Nanos>, 4> sent;
+  std::array<std::optional<Nanos>, kEchoReach - 1> sent;
   std::vector<Echo> echoes;  ///< The most needed first. A receiver gets only its own.
   BeaconTiming timing;
   std::int64_t depth = kUnknownDepth;
@@ -103,6 +104,7 @@ struct BeaconFormat {
   std::size_t frame_bytes = 1023;      ///< The longest beacon that travels in one frame.
   std::size_t second_frame_bytes = 0;  ///< What a second frame can add in a turn, where frames are tiny.
   unsigned echo_shift = 0;             ///< By which the unit of an echo's time is coarser.
+  bool sequels = false;                ///< A turn may have one.
 };
 
 /// What a receiver keeps of a beacon, to rebuild the high bits of later ones. Times are in `kTimeUnit`.

@@ -8,8 +8,7 @@ namespace meshtime::layout {
 
 inline constexpr unsigned kSequenceBits = 8;
 inline constexpr unsigned kEchoedBits = 3;
-inline constexpr unsigned kStateBits =
-    3;  ///< 0 for an introduction, or `Holding` and then whether echoes may be short.
+inline constexpr unsigned kNeedBits = 2;
 inline constexpr unsigned kTagBits = 8;
 inline constexpr int kUsualCount = 15;      ///< Of low bits.
 inline constexpr unsigned kNamingBits = 2;  ///< And one more for the last two.
@@ -37,6 +36,8 @@ enum Order : unsigned {
   kSlot = 6,
   kPhase = 14,
   kEchoCount = 3,
+  kHolding = 0,
+  kSentCount = 1,
   kCount = 2,
   kRounds = 0,
   kEchoTime = 21,
@@ -71,12 +72,6 @@ enum class Naming : std::uint8_t {
 /// know the salt or the claim's instant beforehand, so it cannot make one group pass for the other.
 std::uint64_t check_of(const Reference::Part& part, std::uint64_t salt, std::int64_t at,
                        const Scheme& scheme);
-
-constexpr std::uint64_t state_of(Need need, Holding holding) {
-  return need == Need::introduction
-             ? 0
-             : 2 * (static_cast<std::uint64_t>(holding) + 1) + (need == Need::nothing ? 1 : 0);
-}
 
 constexpr std::size_t mac_bytes(bool is_short) { return is_short ? kShortMacBytes : kLongMacBytes; }
 

@@ -144,8 +144,9 @@ bool read_content(Fields& in, const Outline& outline, const BeaconFormat& format
   const std::int64_t at = in.around(reference.at, kMaxCounter / kTimeUnit);
 
   beacon.sequence = reference.sequence;
-  for (auto& sent : beacon.sent) {
-    sent.reset();
+  beacon.sent = {};
+  const std::int64_t timestamps = in.within(in.natural(kSentCount), 0, std::ssize(beacon.sent));
+  for (auto& sent : std::span(beacon.sent).first(static_cast<std::size_t>(timestamps))) {
     if (in.flag()) sent = (at + (in.flag() ? in.offset(kSentTime) : 0)) * kTimeUnit;
   }
   reference.depth = !in.flag() ? held.depth : in.flag() ? in.natural(kDepth) : kUnknownDepth;
@@ -190,11 +191,15 @@ std::optional<Outline> outline_of(ByteView body, DeviceId reader, const BeaconFo
   outline.device = static_cast<DeviceId>(in.within(in.natural(kDevice), 0, kMaxDevices));
   outline.low_sequence = static_cast<std::uint8_t>(in.bits(kSequenceBits));
   outline.timing.in_turn = in.flag();
+  outline.timing.encores = outline.timing.in_turn && in.flag();
   outline.timing.aside = !outline.timing.in_turn && in.flag();
+  outline.timing.sequel = !outline.timing.in_turn && in.flag();
   outline.timing.slot = in.within(in.natural(kSlot), 0, kMaxSlots) - 1;
   if (in.flag()) outline.timing.stays_in = in.within(in.natural(kSlot), 0, kMaxSlots);
   if (in.flag())
     outline.timing.phase = in.within(in.natural(kPhase), 0, format.period / kPhaseUnit) * kPhaseUnit;
+  if (in.flag())
+    outline.timing.moves_by = in.within(in.natural(kPhase), 0, format.period / kPhaseUnit) * kPhaseUnit;
   if (in.flag()) outline.timing.shunned = static_cast<std::uint8_t>(in.bits(kShunnedBits));
 
   const std::uint8_t own_tag = tag_of(reader, outline.low_sequence);
@@ -203,8 +208,9 @@ std::optional<Outline> outline_of(ByteView body, DeviceId reader, const BeaconFo
   for (std::int64_t left = echoes; left > 0; --left) {
     Outline::Entry entry{.mac_offset = macs};
     const bool usual = in.flag();
-    const std::uint64_t state =
-        usual ? state_of(Need::nothing, in.flag() ? Holding::echoed : Holding::recent) : in.bits(kStateBits);
+    entry.need = usual ? Need::nothing : std::min(static_cast<Need>(in.bits(kNeedBits)), Need::nothing);
+    if (usual || in.flag()) entry.holding = in.within(in.natural(kHolding), 0, UINT8_MAX);
+    entry.lacks_group = !usual && in.flag();
     entry.chosen = usual || in.flag();
     entry.is_short = usual || in.flag();
     const auto named = static_cast<DeviceId>(
@@ -214,18 +220,21 @@ std::optional<Outline> outline_of(ByteView body, DeviceId reader, const BeaconFo
                                                  << format.echo_shift)
                      : in.offset(kEchoTime);
     entry.echoed = in.bits(kEchoedBits);
-    if (state >= 2) {
-      entry.holding = static_cast<Holding>(state / 2 - 1);
-      entry.need = state % 2 == 0 ? Need::long_echo : Need::nothing;
-    }
     macs += mac_bytes(entry.is_short);
     outline.tags[entry.is_short ? named : tag_of(named, outline.low_sequence)] = true;
     if (entry.is_short ? named == own_tag && !outline.entry : named == reader) outline.entry = entry;
   }
-  if (!in.ok() || in.absurd || in.position() / 8 + macs >= body.size()) return std::nullopt;
+  if (!in.ok() || in.absurd || (in.position() + 7) / 8 + macs > body.size()) return std::nullopt;
   outline.content_bit = in.position();
   outline.mac_byte = body.size() - macs;
   return outline;
+}
+
+Outline with_sequel(Outline turn, std::size_t turn_bytes, const Outline& sequel) {
+  turn.entry = sequel.entry;
+  turn.tags |= sequel.tags;
+  turn.sequel_mac_byte = turn_bytes + sequel.mac_byte;
+  return turn;
 }
 
 Opened open_beacon(ByteView body, const Outline& outline, const Knowledge& knowledge,
@@ -246,17 +255,19 @@ Opened open_beacon(ByteView body, const Outline& outline, const Knowledge& knowl
             .name = knowledge.echoed_name,
             .received = (at + in.around(received - at, 2 * kMaxOffset)) * kTimeUnit,
             .holding = entry.holding,
+            .lacks_group = entry.lacks_group,
             .need = entry.need,
             .chosen = entry.chosen,
             .is_short = entry.is_short,
             .key = knowledge.key};
-  const std::uint64_t mac = BitReader(body.subspan(outline.mac_byte + entry.mac_offset))
+  const std::size_t macs = outline.sequel_mac_byte.value_or(outline.mac_byte);
+  const std::uint64_t mac = BitReader(body.subspan(macs + entry.mac_offset))
                                 .bits(static_cast<unsigned>(8 * mac_bytes(entry.is_short)));
   Reference rebuilt = reference;
   for (std::size_t part = 0; part < kTruthPart; ++part) {
     if (work.checked[part]) rebuilt.parts[part] = {};
   }
-  if (mac != Macs(covered, rebuilt).of(echo, received, scheme)) return Opened::unproven;
+  if (mac != Macs(body.first(macs), rebuilt).of(echo, received, scheme)) return Opened::unproven;
   beacon.timing = outline.timing;
   beacon.echoes.assign(1, echo);
   return in.ok() && !in.absurd && (in.position() + 7) / 8 == covered.size() ? Opened::sound : Opened::absurd;

@@ -14,7 +14,8 @@ struct Outline {
     bool is_short = false;
     std::int64_t time = 0;  ///< Low bits if it is short, and otherwise the offset from the claim's instant.
     std::uint64_t echoed = 0;
-    Holding holding = Holding::unknown;
+    std::optional<std::uint8_t> holding;
+    bool lacks_group = false;
     Need need = Need::introduction;
     bool chosen = true;
     std::size_t mac_offset = 0;  ///< Among the MACs.
@@ -27,9 +28,12 @@ struct Outline {
   std::optional<Entry> entry;  ///< The echo that seems to be for the reader.
   std::size_t content_bit = 0;
   std::size_t mac_byte = 0;
+  std::optional<std::size_t> sequel_mac_byte;  ///< See `with_sequel`.
 };
 
 std::optional<Outline> outline_of(ByteView body, DeviceId reader, const BeaconFormat& format);
+/// The outline of a turn and its sequel, whose bytes are then opened one after the other, as one body.
+Outline with_sequel(Outline turn, std::size_t turn_bytes, const Outline& sequel);
 
 /// What the reader must supply.
 struct Knowledge {

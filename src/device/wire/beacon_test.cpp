@@ -98,6 +98,41 @@ TEST(Beacon, ComesBackWhole) {
   EXPECT_EQ(sealed(got), body);
 }
 
+TEST(Beacon, ASequelOpensOnlyItsOwnTurnForThoseThatItLeftOut) {
+  // The longer payloads leave the turn no echo at all, and then cost it claims.
+  for (const std::size_t payload : {0U, 20U, 36U}) {
+    constexpr BeaconFormat kFormat{.frame_bytes = 120, .sequels = true};
+    Beacon sent = test_beacon(2, 777, 9 * kSecond);
+    sent.payload.assign(payload, 1);
+    std::swap(sent.echoes.front(), sent.echoes.back());
+    sent.echoes.back().pressing = true;
+    const Echo echo = sent.echoes.back();
+    BeaconWriter writer(kFormat);
+    Bytes both = writer.seal(sent, ed25519());
+    const std::size_t turn_bytes = both.size();
+    const Bytes sequel = writer.take_sequel();
+    both.insert(both.end(), sequel.begin(), sequel.end());
+    ASSERT_LE(turn_bytes, kFormat.frame_bytes);
+
+    const auto opens = [&](ByteView bytes) {
+      const auto first = outline_of(bytes.first(turn_bytes), 0, kFormat);
+      const auto second = outline_of(bytes.subspan(turn_bytes), 0, kFormat);
+      Beacon got;
+      Reference reference;
+      return first && second &&
+             open_beacon(bytes, with_sequel(*first, turn_bytes, *second), {0, {}, echo.sequence, echo.name},
+                         kFormat, ed25519(), got, reference) == Opened::sound &&
+             got.payload == sent.payload && got.timing.encores;
+    };
+    EXPECT_TRUE(opens(both)) << payload;
+    for (std::size_t bit = 0; bit < 8 * (both.size() - 3 * layout::kLongMacBytes); ++bit) {
+      Bytes changed = both;
+      changed[bit / 8] ^= static_cast<std::uint8_t>(1U << bit % 8);
+      ASSERT_FALSE(opens(changed)) << bit;
+    }
+  }
+}
+
 TEST(Beacon, ATipGoesOnlyAsFarAsItHoldsForEveryRuler) {
   Beacon sent = test_beacon(2, 777, 9 * kSecond);
   sent.named = {5, 3999};

@@ -30,6 +30,7 @@ struct Rounded {
   std::array<std::array<std::optional<Ruler>, kMaxMembers>, 3> rulers;
   std::array<unsigned, 3> shifts{};         ///< By which each part's unit is coarser still.
   std::array<std::optional<Tips>, 3> tips;  ///< What holds for every ruler of a part.
+  bool names_groups = false;                ///< Some reader cannot take them from the beacon that it holds.
   bool checks = false;                      ///< A new group may be named `by_check`.
   std::uint64_t salt = 0;
   bool thrifty = false;  ///< Low bits give way to echoes.
@@ -73,6 +74,7 @@ Rounded rounded(const Beacon& beacon, const BeaconFormat& format, bool thrifty) 
   Rounded out{{claim.boot, beacon.sequence, divide_down(claim.at, kTimeUnit), beacon.depth}};
   out.thrifty = thrifty;
   out.checks = beacon.timing.in_turn && format.frame_bytes < kRoomyFrame;
+  out.names_groups = std::ranges::any_of(beacon.echoes, &Echo::needs_names);
   out.salt = low_bits(beacon.nonce, kSaltBits);
   const Nanos earlier_by = claim.at - out.reference.at * kTimeUnit;
   for (std::size_t part = 0; part < kTruthPart; ++part) {
@@ -162,11 +164,13 @@ Naming naming_of(const Rounded& claim, std::size_t part, Held held) {
   const Subject group = claim.reference.parts[part].subject;
   if (group == kTrueTime) return Naming::absent;
   if (held.empty()) return Naming::in_full;
+  const Naming afresh = claim.checks ? Naming::by_check : Naming::in_full;
+  if (claim.names_groups) return afresh;
   if (std::ranges::all_of(held, [&](const Reference& each) { return each.parts[0].subject == group; }))
     return Naming::as_followed;
   if (std::ranges::all_of(held, [&](const Reference& each) { return each.last_group().subject == group; }))
     return Naming::as_last;
-  return claim.checks ? Naming::by_check : Naming::in_full;
+  return afresh;
 }
 
 void write_datum(BitWriter& out, const Rounded& claim, std::size_t part, Held held, const Scheme& scheme) {
@@ -205,7 +209,10 @@ BitWriter content_of(const Beacon& beacon, const Rounded& claim, Held held, cons
     out.natural(static_cast<std::int64_t>(own.sequence >> kSequenceBits), kHighSequence);
   }
   write_at(out, own, held, format);
-  for (const auto& sent : beacon.sent) {
+  std::span<const std::optional<Nanos>> timestamps = beacon.sent;
+  while (!timestamps.empty() && !timestamps.back()) timestamps = timestamps.first(timestamps.size() - 1);
+  out.natural(std::ssize(timestamps), kSentCount);
+  for (const auto& sent : timestamps) {
     if (!out.flag(sent.has_value()) || !sent) continue;
     const std::int64_t offset = divide_down(*sent, kTimeUnit) - own.at;
     if (out.flag(offset != 0)) write_offset(out, offset, kSentTime, format);
@@ -247,23 +254,28 @@ BitWriter outline_of(const Beacon& beacon, std::span<const Echo> echoes, bool wi
   if (out.flag(with_nonce)) out.bits(beacon.nonce, 64);
   out.natural(beacon.claim.device, kDevice);
   out.bits(low_sequence, kSequenceBits);
-  if (!out.flag(beacon.timing.in_turn)) out.flag(beacon.timing.aside);
+  if (out.flag(beacon.timing.in_turn)) {
+    out.flag(beacon.timing.encores);
+  } else {
+    out.flag(beacon.timing.aside);
+    out.flag(beacon.timing.sequel);
+  }
   out.natural(beacon.timing.slot + 1, kSlot);
   if (out.flag(beacon.timing.stays_in.has_value())) out.natural(beacon.timing.next_slot(), kSlot);
   if (out.flag(beacon.timing.phase.has_value()))
     out.natural(beacon.timing.phase.value_or(0) / kPhaseUnit, kPhase);
+  if (out.flag(beacon.timing.moves_by.has_value()))
+    out.natural(beacon.timing.moves_by.value_or(0) / kPhaseUnit, kPhase);
   if (out.flag(beacon.timing.shunned != 0)) out.bits(beacon.timing.shunned, kShunnedBits);
   out.natural(std::ssize(echoes), kEchoCount);
   for (const Echo& echo : echoes) {
     const std::int64_t received = arrival_in(echo, format);
-    const bool usual =
-        echo.is_short && echo.need == Need::nothing && echo.holding != Holding::unknown && echo.chosen;
-    if (out.flag(usual)) {
-      out.flag(echo.holding == Holding::echoed);
-    } else {
-      out.bits(state_of(echo.need, echo.holding), kStateBits);
-      out.flag(echo.chosen);
-    }
+    const bool usual = out.flag(echo.is_short && echo.need == Need::nothing && echo.holding &&
+                                !echo.lacks_group && echo.chosen);
+    if (!usual) out.bits(static_cast<std::uint64_t>(echo.need), kNeedBits);
+    if (usual || out.flag(echo.holding.has_value())) out.natural(echo.holding.value_or(0), kHolding);
+    if (!usual) out.flag(echo.lacks_group);
+    if (!usual) out.flag(echo.chosen);
     if (usual || out.flag(echo.is_short)) {
       out.bits(tag_of(echo.device, low_sequence), kTagBits);
       out.bits(static_cast<std::uint64_t>(received >> format.echo_shift),
@@ -281,6 +293,37 @@ std::size_t bytes_with_macs(std::size_t bits, std::span<const Echo> echoes) {
   std::size_t bytes = (bits + 7) / 8;
   for (const Echo& echo : echoes) bytes += mac_bytes(echo.is_short);
   return bytes;
+}
+
+bool shed_a_claim(Beacon& beacon) {
+  if (std::exchange(beacon.claim.truth, std::nullopt)) return true;
+  auto& former = beacon.claim.former;
+  return former && std::ranges::any_of(std::exchange(former->rulers, {}),
+                                       [](const auto& ruler) { return ruler.has_value(); });
+}
+
+void append_macs(Bytes& body, const Reference& covered, std::span<const Echo> echoes,
+                 const BeaconFormat& format, const Scheme& scheme) {
+  Macs macs(body, covered);
+  for (const Echo& echo : echoes) {
+    const std::uint64_t mac = macs.of(echo, arrival_in(echo, format), scheme);
+    for (std::size_t n = mac_bytes(echo.is_short); n-- > 0;)
+      body.push_back(static_cast<std::uint8_t>(mac >> (8 * n)));
+  }
+}
+
+// Its MACs cover the whole turn too.
+Bytes sequel_to(Bytes turn, DeviceId device, const Reference& covered, std::span<const Echo> echoes,
+                const BeaconFormat& format, const Scheme& scheme) {
+  const Beacon head{.claim = {.device = device},
+                    .sequence = covered.sequence,
+                    .timing = {.in_turn = false, .sequel = true}};
+  BitWriter out = outline_of(head, echoes, false, covered.at, format);
+  const Bytes outline = out.take();
+  const std::ptrdiff_t turn_bytes = std::ssize(turn);
+  turn.insert(turn.end(), outline.begin(), outline.end());
+  append_macs(turn, covered, echoes, format, scheme);
+  return {turn.begin() + turn_bytes, turn.end()};
 }
 
 }  // namespace
@@ -304,9 +347,13 @@ Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
   BitWriter content = content_of(beacon, claim, held, format_, scheme);
   BitWriter out =
       outline_of(beacon, echoes, echoes.size() < kFewestEchoes && !beacon.timing.aside, at, format_);
+  const auto served = [&] {
+    const std::span<const Echo> all = beacon.echoes;
+    return echoes.empty() || std::ranges::any_of(all.subspan(echoes.size()), &Echo::pressing) ? all : echoes;
+  };
   // One in its turn must fit a frame, if it can at all. One out of turn has no slot to keep to.
   std::size_t room = format_.frame_bytes;
-  while (beacon.timing.in_turn && !echoes.empty() &&
+  while (beacon.timing.in_turn && !beacon.echoes.empty() &&
          bytes_with_macs(out.size() + content.size(), echoes) > room) {
     if (!claim.thrifty) {
       claim = rounded(beacon, format_, true);
@@ -315,30 +362,31 @@ Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
     }
     const bool widens =
         echoes.size() <= kFewestEchoes + 1 && room < format_.frame_bytes + format_.second_frame_bytes;
-    const bool hopeless = !widens && echoes.size() <= 1;
+    const bool hopeless = !widens && echoes.size() <= (format_.sequels ? 0 : 1);
+    // A turn that is not sent loses every neighbour, which costs more than any claim.
+    if (hopeless && format_.sequels && shed_a_claim(beacon)) return seal(beacon, scheme);
     if (widens) room += format_.second_frame_bytes;
     echoes = widens || hopeless ? std::span(beacon.echoes) : echoes.first(echoes.size() - 1);
-    if (const Held now_held = held_for(echoes); now_held.size() != held.size())
+    if (const Held now_held = held_for(served()); now_held.size() != held.size())
       content = content_of(beacon, claim, held = now_held, format_, scheme);
+    beacon.timing.encores = beacon.timing.encores || served().size() > echoes.size();
     out = outline_of(beacon, echoes, echoes.size() < kFewestEchoes, at, format_);
     if (hopeless) break;
   }
   if (beacon.timing.in_turn)
     bare_bytes_ = content.size() / 8 - std::min(content.size() / 8, beacon.payload.size());
-  beacon.echoes.resize(echoes.size());
-  if (!echoes.empty()) out.append(content);
+  beacon.echoes.resize(served().size());
+  in_frame_ = echoes.size();
+  if (!beacon.echoes.empty()) out.append(content);
 
   Bytes body = out.take();
   Reference covered = claim.reference;
   for (std::size_t part = 0; part < kTruthPart; ++part) {
     if (naming_of(claim, part, held) == Naming::by_check) covered.parts[part] = {};
   }
-  Macs macs(body, covered);
-  for (const Echo& echo : beacon.echoes) {
-    const std::uint64_t mac = macs.of(echo, arrival_in(echo, format_), scheme);
-    for (std::size_t n = mac_bytes(echo.is_short); n-- > 0;)
-      body.push_back(static_cast<std::uint8_t>(mac >> (8 * n)));
-  }
+  append_macs(body, covered, echoes, format_, scheme);
+  const auto rest = std::span(beacon.echoes).subspan(in_frame_);
+  sequel_ = rest.empty() ? Bytes{} : sequel_to(body, beacon.claim.device, covered, rest, format_, scheme);
   if (claim.tips[0]) claimed_ = claim.reference;
   if (beacon.timing.aside) return body;
   if (written_.size() == kRemembered) written_.erase(written_.begin());

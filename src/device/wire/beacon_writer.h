@@ -23,11 +23,17 @@ class BeaconWriter {
   /// What the last beacon with bounds on a group claimed, if only in an aside.
   [[nodiscard]] const Reference& claimed() const { return claimed_; }
 
+  /// How many of the last beacon's echoes were in its own frame. The others are in its sequel, if it has one.
+  [[nodiscard]] std::size_t in_frame() const { return in_frame_; }
+  Bytes take_sequel() { return std::move(sequel_); }
+
  private:
   /// The beacons that the receivers of these echoes may be holding. Empty if one may hold none.
   [[nodiscard]] std::span<const Reference> held_for(std::span<const Echo> echoes) const;
 
   BeaconFormat format_;
+  std::size_t in_frame_ = 0;
+  Bytes sequel_;
   std::size_t bare_bytes_ = 0;
   Reference claimed_;
   std::vector<Reference> written_;  ///< Oldest first.

@@ -137,14 +137,16 @@ bool LineTeller::is_owed(const Peer& peer, const Succession& lines, Counter now)
   const auto call = std::ranges::find(lines.calls, peer.member.device, &std::pair<DeviceId, Effort>::first);
   if (call != lines.calls.end()) {
     const Effort& effort = call->second;
-    const Nanos wait = std::min(effort.tries * kRoundsToShow * period_, kLongestWait);
+    // Until it has been heard again, nothing shows that it still lacks the line.
+    if (peer.heard <= effort.last && now - effort.last < kLongestWait) return false;
+    const Nanos wait = std::min(((effort.tries - 1) * kRoundsToShow + 1) * period_, kLongestWait);
     return now - effort.last >= (effort.acknowledged ? wait : period_) &&
            (has_spare_ || !effort.acknowledged || now - effort.last >= kLongestWait);
   }
   if (lines.effort.tries == 0) return lines.left_out;
   if (!pressed_ && now - lines.first_told < kRoundsForTurns * period_) return false;
   // One that is not heard may not be served either, and a message finds channels that are not faded.
-  if (now - peer.heard > 2 * period_ && now - lines.first_told > period_ / 2) return true;
+  if (thin_ && now - peer.heard > 2 * period_ && now - lines.first_told > period_ / 2) return true;
   return peer.heard > lines.first_told;
 }
 
@@ -219,7 +221,8 @@ void LineTeller::call_lacking(News& news, const Datums& datums, const Holdings& 
 
 bool LineTeller::is_due(const Effort& effort, int at_once, Counter heard, Counter now) const {
   if (effort.acknowledged)
-    return now - effort.last >= std::min(effort.tries * kRoundsToShow * period_, kLongestWait);
+    return (heard > effort.last + period_ || now - effort.last >= kLongestWait) &&
+           now - effort.last >= std::min(effort.tries * kRoundsToShow * period_, kLongestWait);
   if (effort.tries < at_once) return true;
   const Nanos wait = std::clamp(2 * (effort.tries - kEagerTries) * period_, Nanos{0}, kLongestWait);
   return (heard > effort.last || now - effort.last > 5 * period_ / 2) && now - effort.last >= wait;
@@ -334,7 +337,8 @@ void LineTeller::fill(News& news, const Holdings& holdings, const Peers& peers, 
   if (add_invitations(news, holdings, peers, room, now)) datums[0] = nullptr;
   if (add_parent(news, holdings, peers, room, now)) datums[1] = nullptr;
   has_spare_ = room.more_to_spare;
-  pressed_ = holdings.former != nullptr || holdings.urgent || has_few_tellers(peers);
+  thin_ = has_few_tellers(peers);
+  pressed_ = holdings.former != nullptr || holdings.urgent || thin_;
   // While first groups form, the air is too full for it.
   calls_ = room.acknowledged && !room.ample && (!holdings.urgent || holdings.former != nullptr);
   if (calls_ && room.out_of_turn) return call_lacking(news, datums, holdings, peers, room, now);

@@ -98,6 +98,7 @@ class LineTeller {
   Effort parent_;  ///< Spent on telling the former group whole.
   std::vector<DeviceId> audience_;
   bool held_back_ = false;
+  bool thin_ = false;       ///< Its neighbours have no teller to spare.
   bool pressed_ = false;    ///< A line that a neighbour has missed cannot wait for the next turns.
   bool calls_ = false;      ///< As of the last `fill`: lines out of turn go to each neighbour by itself,
   bool has_spare_ = false;  ///< and there are plenty of beacons for that.

@@ -65,7 +65,8 @@ void DatumDuty::found(const Situation& situation, Allegiance& allegiance) {
   const GroupId group = situation.followed ? situation.followed->datum().group : 0;
   const Cause hoped = cause_for(wanted, situation, Party::founder);
   if (hoped != wish_.cause || group != wish_.group) wish_ = {hoped, group};
-  if (hoped == Cause::none) return;
+  // Its turn depends on neighbours that it has yet to meet, and introductions are cheap until it has bounds.
+  if (hoped == Cause::none || (situation.meeting && !situation.followed)) return;
   wanted.members = choose_datum(situation, wish_.failures > 0, random_);
   const Cause cause = cause_for(wanted, situation, Party::founder);
   if (cause == Cause::none) return;

@@ -1,0 +1,59 @@
+# Why dense mines and busy roads lost their time
+
+Version 0.4 had no time in a dense level with 15 vehicles, and the target's mine broke into 90 groups with no fault. The guesses were that slots ran out, that vehicles disturbed slots,
+and that 100 hops were too many for a lease. All three were wrong.
+
+Counters were put in each turn, and summed for each 20 s. Figures are of one seed unless two are given, so small differences mean nothing. The mines have the working radio:
+
+| name | is | CPU |
+| --- | --- | --- |
+| level | 135 devices that hear up to 24, with 9 vehicles and no stamps. A member dies at 160 s, and figures are of the hand-over | 80 s |
+| trunk | 51 fixed devices in a line, and 75 vehicles | 50 s |
+| knot | 66 devices that nearly all interfere, on 6 channels with 15% loss | 40 s |
+| long | 401 fixed devices in a line, 50 vehicles, and feeds at one end that stop at 200 s | 150 s |
+
+## The cause
+
+**Long keeps one group throughout.** Length and the loss of the feeds break nothing. But vehicles that drive between random places gather on the road that joins the two halves of a mine: about two for
+each fixed device in the target's, by a rough model, after some minutes. **Trunk never gets a time.** That this is also what broke the target's mine is an inference: that mine was not run again.
+
+Trunk and level fail in one way. A frame has echoes for 7.2 neighbours in calm, and 3.9 in a hand-over. A device of the dense level wants 10.5, and one of trunk 13.
+Those left out were served every fourth to seventh beacon, but a link lasted only six rounds without. It then took long echoes, which left out more, and then introductions,
+which went to each reader as about five frames. Those drowned beacons: 62% were heard, against 86% in calm. Four more loops fed that one:
+
+- An introduction that was overtaken by its sender's next turn looked like a forgery. In unrest 10 to 14% of links were in that state, in which a turn with no echo counts for nothing.
+- A turn that was too long for its frame was not sent, but went to each reader as a message. With two groups to name, that was up to 10% of turns.
+- A move was told in one turn. Where 40% are lost, so were 40% of the mover's neighbours.
+- A neighbour that could not make out a group said that it held no beacon, so each link between two groups lapsed at each change of group.
+
+In a hand-over lines come four times as fast, and fit no turn. Each went to 4.3 readers one by one, which was most of the 19 frames a second.
+
+## What was tried
+
+| change, added to those kept above it | effect |
+| --- | --- |
+| a line is seconded for 1.25 rounds, as a claim is, and not for an eighth | level: p99 from 2,640 to 326 µs, frames from 19 to 16. Two liars that straddle a cut get 710 ms to forge a line, and not 71. That is outside the assumptions, by which a device stays a neighbour for 20 s |
+| *not kept:* six partners for eight | 12 frames, but on another run twice the width in calm |
+| *not kept:* slots scattered in a crowd; in no order at all | 615 µs; 5,590 µs. No more beacons were heard |
+| an overtaken message is no forgery | no false alarms. Beacons heard at a start, 66% to 72% |
+| links that bear gaps: the exact holding, seven timestamps, echoes guessed by rate | long echoes in a hand-over from 0.67 a turn to 0.30 |
+| news is repeated only on a later beacon | calls in calm from 0.03 a turn to 0.005. No gain in a hand-over, where nine in ten are first calls |
+| vehicles get only what the sweep leaves | trunk's fixed orphans from 5-25% to under 1%. The vehicles had no time |
+| *not kept:* sequels, introductions and news as [messages for all](../../experiments/air/sequels-as-messages-for-all.patch) | level 7 frames. Trunk still had no time: those cells meet others' beacons, and 30% of sequels were opened |
+| the same in encores; introductions in turn before a device has bounds; no founding before neighbours are met | trunk 99% synchronized, at 5.6 frames. Foundings at a start from 60 to 35-45 |
+| *not kept:* invitations in encores too | two unanswered frames arrive too seldom. This was not measured alone |
+| a turn is always sent; moves are told ahead; a link outlives an unknown group | level 268 and 277 µs, at 7 frames. Idle knot gets a time at 140 s. These were not measured singly |
+| a vehicle does not move for neighbours that it never spoke to | moves from 7% of its turns to 1.5% |
+| vehicles come before shallower neighbours | their p90 from 89 µs to 68 and 78; their p99 from 592 and none to 97 and 138 |
+| *not kept:* a sequel whenever a vehicle lacks a line | no gain |
+| no alarm from a device that only starts | beside a loop of reboots on two channels, the median current from 1.31 to 0.73 mA |
+
+Two mistakes cost time. A sequel's turn at first looked like a forgery of itself, and the flag for an unknown group was at first read from the wrong end of the link. Each made a good change seem bad.
+A new bit also showed an old fault: a beacon with no echoes was refused if its fields ended on a whole byte.
+
+## What is left
+
+- Knot under load takes 140 s to get a time on one run, and over 200 s on another. Its greetings, invitations and votes still share cells with records.
+- Small mines send 2.3 to 2.6 time frames a second in calm. In a tunnel of 125 the excess is votes.
+- A vein with four neighbours and four channels splits where a link has faded on both pairs of channels, which is one link in a hundred. One path is left there, which is not enough.
+- Radios with under four channels have no encores, and sweep seeds 9215 and 7510044 still have no time in calm. The second has a link in a thin tunnel that passes few beacons.

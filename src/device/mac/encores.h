@@ -1,0 +1,58 @@
+// Air that belongs to time alone. A device's slot comes again at each quarter of the round, on the beacons'
+// channels. What it would otherwise send to several neighbours one by one goes there, once and unanswered.
+// So however much goes wrong, that traffic is at most three frames a round.
+#pragma once
+
+#include <deque>
+
+#include "device/mac/neighbour_table.h"
+
+namespace meshtime {
+
+class Encores {
+ public:
+  /// One attempt at a frame.
+  struct Attempt {
+    Bytes frame;
+    Uptime at;
+    std::uint8_t channel = 0;
+  };
+
+  explicit Encores(const MacContext& context) : context_(context) {}
+
+  /// Call at each turn.
+  void begin_round(Uptime turn);
+  /// Takes a beacon that is written by `ready`. It may run on into the next round, where it leaves one
+  /// encore for the sequel. False if it does not fit.
+  bool add(ByteView beacon, Uptime ready);
+  /// The frame to hand to the radio now, if any.
+  std::optional<Attempt> poll(Uptime now);
+  /// The last one found the air busy, so it is tried on the next channel.
+  void on_dropped();
+
+  [[nodiscard]] Deadline next_timer() const;
+  /// When those that are in use begin.
+  [[nodiscard]] std::vector<Uptime> in_use() const;
+
+ private:
+  struct Encore {
+    Bytes frame;
+    std::int64_t number = 0;  ///< From 1. The next round's count on.
+    std::int64_t attempt = 0;
+  };
+
+  [[nodiscard]] Uptime time_of(std::int64_t number) const {
+    return turn_ + number * context_.pace.encore_gap;
+  }
+
+  const MacContext& context_;
+  Uptime turn_;
+  std::int64_t taken_ = 0;  ///< The number of the last that is in use.
+  std::deque<Encore> waiting_;
+  std::optional<Encore> sent_;
+};
+
+/// Adds a frame to what has come of its sender's beacon. True once that is whole.
+bool take_encore(const EncoreFrame& frame, Station& sender);
+
+}  // namespace meshtime
