@@ -45,7 +45,8 @@ In a hand-over lines come four times as fast, and fit no turn. Each went to 4.3 
 | a turn is always sent; moves are told ahead; a link outlives an unknown group | level 268 and 277 µs, at 7 frames. Idle knot gets a time at 140 s. These were not measured singly |
 | a vehicle does not move for neighbours that it never spoke to | moves from 7% of its turns to 1.5% |
 | vehicles come before shallower neighbours | their p90 from 89 µs to 68 and 78; their p99 from 592 and none to 97 and 138 |
-| *not kept:* a sequel whenever a vehicle lacks a line | no gain |
+| a sequel whenever a vehicle lacks a line | no gain on a level, so it was at first dropped. On trunk, 63% and 97% tight became 97.5% and 98.7% |
+| vehicles leave half of the ration of beacons out of turn | on trunk it had been empty in up to a fifth of turns. Its gain was not measured alone |
 | no alarm from a device that only starts | beside a loop of reboots on two channels, the median current from 1.31 to 0.73 mA |
 
 Two mistakes cost time. A sequel's turn at first looked like a forgery of itself, and the flag for an unknown group was at first read from the wrong end of the link. Each made a good change seem bad.
