@@ -27,9 +27,11 @@ def proves_cover(proof: bytes, place: Place, digest: bytes, roster: Roster) -> b
         below = root(index, half, steps[:-1]) if index < half else root(index - half, size - half, steps[:-1])
         return below and sha256(b"\1" + (below + steps[-1] if index < half else steps[-1] + below)).digest()
 
-    return first <= place.seq < end and place.device < len(roster.devices) and (
-        place.boot, place.stream, first, end, root(place.seq - first, end - first, path) or b""
-    ) in (cover[:5] for cover in roster.devices[place.device].covers)
+    if not first <= place.seq < end or place.device >= len(roster.devices):
+        return False
+    wanted = place.boot, place.stream, first, end, root(place.seq - first, end - first, path)
+    return any((each.boot, each.stream, each.first, each.end, each.root) == wanted
+               for each in roster.devices[place.device].covers)
 
 
 def place_of(entry: Entry) -> Place:

@@ -86,10 +86,11 @@ class WithNoFeed(FolderTest):
             self.assertEqual(second_verdicts(record, self.roster), {label: stands})
 
     def test_no_clock_changes_a_verdict(self) -> None:
-        for hours, stolen_since in ((0, []), (-0.1, ["--effective", "2025-06-01"]), (9000, [])):
+        for hours, backdated in ((0, False), (-0.1, True), (9000, False)):
             self.begin(f"clock{hours}")
             date = (datetime.now(timezone.utc) + timedelta(hours=hours)).isoformat(timespec="seconds")
-            self.sign("revoke", "--archive", self.copy, "--through", self.ids["shot"], "--date", date, *stolen_since)
+            self.sign("revoke", "--archive", self.copy, "--through", self.ids["shot"], "--date", date,
+                      *["--effective=2025-06-01"] * backdated)
             self.assert_stand(HONEST)
 
     def test_a_cover_can_be_extended(self) -> None:
@@ -105,7 +106,7 @@ class WithNoFeed(FolderTest):
     def test_a_proof_serves_only_its_own_record(self) -> None:
         self.sign("revoke", "--archive", self.copy, "--through", self.ids["shot"])
         text("export", self.copy, self.ids["shot"], "--roster", self.roster, "--out", record := self.here / "record")
-        for command in (["verify"], ["explain"], ["compare", record]):
+        for command in (["verify"], ["explain"], ["compare", str(record)]):
             text(*command, record, "--roster", self.roster)
             text(*command, self.folder / "all-clear", "--roster", self.roster, code=1)
         shutil.copy(self.folder / "all-clear", record)
@@ -131,8 +132,8 @@ class WithNoFeed(FolderTest):
         self.assertIn("--for-good", self.sign("retire", code=2))
         key = ask("roster", "keygen", "--device", self.here / "new-unit")["key"]
         text("roster", "rotate", f"post-{STOLEN}", key, "--mine", self.authority)
-        for words in ([], ["--for-good"]):
-            self.sign("retire", *words)
+        for whole in (False, True):
+            self.sign("retire", *["--for-good"] * whole)
             self.assertIsNone(ask("verify", self.folder / "shot", "--roster", self.roster)["caution"])
         self.assert_stand(HONEST + FORGED)
         self.assertNotIn("caution key", run(BUILD / "bin/meshtime", "audit", self.copy).stdout)
@@ -141,8 +142,8 @@ class WithNoFeed(FolderTest):
 
     def test_nothing_is_signed_on_an_unclear_word(self) -> None:
         absent = self.ids["shot"].rsplit("-", 2)[0] + "-99-0"
-        for words in (["--archive", self.copy], ["--all"], ["--archive", self.copy, "--through", absent],
-                      ["--archive", self.copy, "--through", "0" + absent[1:]]):
+        archive = f"--archive={self.copy}"
+        for words in ([archive], ["--all"], [archive, "--through", absent], [archive, "--through", "0" + absent[1:]]):
             self.sign("revoke", *words, code=2)
         self.assertIn("is not revoked", self.sign("cover", "--archive", self.copy, "--all", code=2))
         self.assertEqual(self.roster.read_bytes(), self.mine.roster.read_bytes())
