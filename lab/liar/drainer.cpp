@@ -18,9 +18,17 @@ class Drainer final : public Forger {
   }
   /// Just after a beacon, its readers are still listening.
   bool on_frame(ByteView frame, Counter /*arrived*/, Counter /*now*/, std::uint8_t channel) override {
-    if (!does(Way::calls_in_false_names) || !std::holds_alternative<TurnFrame>(decode_frame(frame)))
-      return true;
-    frames().push_back({{.bytes = false_call(victim()), .channel = channel}});
+    if (!std::holds_alternative<TurnFrame>(decode_frame(frame))) return true;
+    if (does(Way::calls_in_false_names))
+      frames().push_back({{.bytes = false_call(victim()), .channel = channel}});
+    if (does(Way::fakes_trains)) {
+      const AnswerFrame answer{.from = any_neighbour().value_or(0),
+                               .to = self().device,
+                               .stays = UINT8_MAX,
+                               .mine = mine_tag(roster())};
+      if (random().below(kMessagesInARound) == 0)
+        frames().push_back({{.bytes = encode(answer), .channel = channel}});
+    }
     return true;
   }
   void on_outgoing(OutgoingFrame frame, Counter now) override {
@@ -33,6 +41,19 @@ class Drainer final : public Forger {
     if (const auto* piece = std::get_if<PieceFrame>(&decoded);
         piece != nullptr && piece->kind == MessageKind::uplink && does(Way::calls_in_false_names))
       frame.bytes = false_call(piece->to);
+    if (auto* piece = std::get_if<PieceFrame>(&decoded);
+        piece != nullptr && piece->kind == MessageKind::record && does(Way::fakes_trains)) {
+      piece->index += random().next() % kPiecesAhead;
+      piece->last = false;
+      piece->follow = kManyFollow;
+      frame.bytes = encode(*piece);
+    }
+    if (auto* answer = std::get_if<AnswerFrame>(&decoded); answer != nullptr && does(Way::fakes_trains)) {
+      answer->held = random().next() % (answer->held + 1);
+      answer->ahead = static_cast<std::uint16_t>(random().below(1 << kPiecesAhead));
+      answer->stays = UINT8_MAX;
+      frame.bytes = encode(*answer);
+    }
     Forger::on_outgoing(std::move(frame), now);
   }
 
@@ -49,6 +70,7 @@ class Drainer final : public Forger {
     floods_neighbours,
     calls_in_false_names,
     spends_its_ration,  ///< On as many lines as it can, each as short as can be.
+    fakes_trains,       ///< They never end, and it tells all who hear to keep quiet for others.
     count
   };
   static constexpr std::size_t kFloodBytes = 1'000;
@@ -57,8 +79,8 @@ class Drainer final : public Forger {
   static constexpr std::uint64_t kRoundsToSpread = 3;
 
   [[nodiscard]] bool does(Way one) const {
-    const bool mixes =
-        one != Way::has_no_group && one != Way::seems_to_restart && one != Way::restates_its_line;
+    const bool mixes = one != Way::has_no_group && one != Way::seems_to_restart &&
+                       one != Way::restates_its_line && one != Way::fakes_trains;
     return way<Way>() == one || (way<Way>() == Way::all_that_mix && mixes);
   }
 
@@ -107,6 +129,7 @@ class Drainer final : public Forger {
   void edit_news(News& news, const Claim& /*claim*/) override {
     ++beacons_;
     for (std::size_t n = 0; n < kMessagesInARound; ++n) {
+      if (does(Way::fakes_trains)) send(MessageKind::record, Bytes(kFloodBytes), victim());
       if (does(Way::forges_votes)) forge_votes();
       if (does(Way::floods_neighbours)) send(MessageKind::map, Bytes(kFloodBytes), victim());
       if (does(Way::calls_in_false_names)) send(MessageKind::uplink, Bytes(1), victim());

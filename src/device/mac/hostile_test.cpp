@@ -101,13 +101,13 @@ TEST(HostileAir, AnotherMineNeitherDeliversNorAcknowledges) {
   EXPECT_THAT(air.nodes[0].deliveries, testing::IsEmpty());
 }
 
-TEST(HostileAir, ForgedAnswersToATrainNeverChangeAMessage) {
+TEST(HostileAir, ForgedAnswersToATrainNeitherChangeAMessageNorKeepItGoing) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     TestAir air(2);
     Random random(seed);
     Bytes body(3000);
     for (std::uint8_t& byte : body) byte = static_cast<std::uint8_t>(random.next());
-    air.send(0, {.to = 1, .body = body});
+    air.send(0, {.to = 1, .body = body, .token = 1});
     for (int n = 0; n < 300; ++n, air.run(random.below(4 * kMillisecond))) {
       for (std::uint8_t serial = 0; serial < kSerials; ++serial)
         air.inject(0,
@@ -117,9 +117,8 @@ TEST(HostileAir, ForgedAnswersToATrainNeverChangeAMessage) {
                                       .stays = static_cast<std::uint8_t>(random.next()),
                                       .ahead = static_cast<std::uint16_t>(random.below(1 << kPiecesAhead))}));
     }
-    air.run(5 * kSecond);
-    EXPECT_THAT(air.nodes[1].received, testing::ElementsAre(testing::Field(&TestAir::Received::body, body)))
-        << seed;
+    EXPECT_EQ(air.nodes[0].deliveries.size(), 1U) << "it is sent for ever, with seed " << seed;
+    EXPECT_THAT(air.nodes[1].received, testing::Each(testing::Field(&TestAir::Received::body, body))) << seed;
   }
 }
 

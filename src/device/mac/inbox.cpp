@@ -89,7 +89,10 @@ Nanos Inbox::charge(const PieceFrame& piece, Station& sender, Uptime now) {
   const bool proven = is_proven(sender, context_.pace, now);
   Uptime& paid_at = proven ? sender.paid_at : strangers_paid_at_;
   const bool in_bulk = piece.kind == MessageKind::record || piece.kind == MessageKind::roster;
-  const Nanos cost = context_.exchange_time(piece.bytes.size()) *
+  const std::size_t size = piece.bytes.size();
+  const bool in_train =
+      piece.goes_on && in_bulk && 2 * std::ssize(piece.bytes) > context_.ratings.max_frame_bytes;
+  const Nanos cost = (in_train ? context_.ratings.floor(size) : context_.exchange_time(size)) *
                      std::max(in_bulk ? kShare : kShareForNews, proven ? 0 : kStrangersShare);
   paid_at = std::min(std::max(paid_at, now) + cost, now + kIgnored + kSecond);
   return paid_at - now;

@@ -13,7 +13,13 @@ using Topic = Packet::Topic;
 constexpr Nanos kNeighbourWait = 2 * kSecond;
 /// In usual messages.
 constexpr std::size_t kQueueBeforeMarking = 3;
-constexpr std::size_t kQueueBeforeRefusing = 8;
+constexpr std::size_t kQueueBeforeRefusing = 5;
+/// On full air even one message takes this many times as long over a hop as in calm, or so many rounds.
+constexpr Nanos kSlowHop = 6;
+/// Among records, a packet counts as this much older for each hop that it has come. Otherwise the senders
+/// near a busy relay, whose answers come soonest, would take the share of those far off.
+constexpr Nanos kHeadStartForAHop = 500 * kMillisecond;
+constexpr std::ptrdiff_t kMostHopsCounted = 12;  // They are only the last relay's word.
 
 std::size_t size_of(const Packet& packet) {
   return 16 + packet.body.size() + 3 * (packet.behind.size() + packet.heading.ahead.size());
@@ -38,6 +44,13 @@ Allowance Forwarder::allowance(const Heading& heading, Priority priority) const 
 void Forwarder::send_for(Cause cause, Packet packet, Nanos linger) {
   const Uptime until =
       context_.now + (packet.priority == Priority::stamps ? kLongestUrgentWait : kLongestWait);
+  if (is_paced(packet.priority) && packet.heading.rule != Rule::along &&
+      context_.now < slow_until_.at(static_cast<std::size_t>(packet.priority)))
+    packet.crowded = true;
+  // Anybody can answer a call in the gateway's name. Once reports go missing, they take the relays too.
+  if (packet.topic == Topic::health && routes_.are_reports_lost() &&
+      context_.air.can_call(packet.heading.gateway))
+    route({packet, context_.now + linger, until, cause, {packet.heading.gateway}});
   route({std::move(packet), context_.now + linger, until, cause});
 }
 
@@ -148,7 +161,13 @@ void Forwarder::route(Waiting waiting) {
   waiting.tried.push_back(step->to);
   if (is_own(packet, packet.serial)) asked_[packet.serial] = waiting.tried;
   waiting.token = 0;
-  queue_.push_back(std::move(waiting));
+  const auto turn = [](const Waiting& one) {
+    return one.from - std::min(std::ssize(one.packet.behind), kMostHopsCounted) * kHeadStartForAHop;
+  };
+  const auto later = std::ranges::find_if(queue_, [&](const Waiting& one) {
+    return is_paced(packet.priority) && one.packet.priority == packet.priority && turn(one) > turn(waiting);
+  });
+  queue_.insert(later, std::move(waiting));
   retry_at_ = context_.now;
 }
 
@@ -175,7 +194,14 @@ void Forwarder::on_delivery(const Delivery& delivery) {
   for (auto next = queue_.begin(); next != queue_.end();) {
     if (const auto one = next++; one->token == delivery.token) ended.splice(ended.end(), queue_, one);
   }
-  if (delivery.delivered || ended.empty()) return;
+  if (ended.empty()) return;
+  if (delivery.delivered) {
+    const Nanos took = context_.now - ended.front().from;
+    const Nanos calm = std::max(context_.air.beacon_period(), context_.air.hop_time(context_.usual_bytes()));
+    slow_until_.at(static_cast<std::size_t>(ended.front().packet.priority)) =
+        context_.now + (took > kSlowHop * calm ? 2 * took : 0);
+    return;
+  }
   routes_.note_failure(ended.front().tried.back());
   for (Waiting& one : ended) route(std::move(one));
 }

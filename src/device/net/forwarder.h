@@ -80,6 +80,8 @@ class Forwarder {
   std::list<Packet> arrived_;
   std::map<std::uint8_t, Path> asked_;  ///< The neighbours that were given each request of this device's.
   Windows windows_;
+  /// By class: its last packet was slow to leave, so those that come before then are marked.
+  std::array<Uptime, kPriorities> slow_until_{};
   std::uint64_t last_token_ = 0;
   bool lacks_room_ = false;
   Deadline retry_at_;  ///< When to offer the radio what waits.

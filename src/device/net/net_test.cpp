@@ -100,6 +100,28 @@ TEST_F(Relay, AQueueMarksRequestsAndThenRefusesMore) {
   EXPECT_TRUE(deliver(1, true).at(0).reply(Topic::answer).crowded);
 }
 
+TEST_F(Relay, AHopThatIsSlowMarksRequestsThoughNoneQueue) {
+  for (const Nanos took : {20 * kSecond, kMillisecond}) {
+    take_from_3(1, 100);
+    context.enter(context.now + took);
+    deliver(1, true);
+    take_from_3(2, 100);
+    EXPECT_EQ(deliver(1, true).at(0).crowded, took > kSecond);
+  }
+}
+
+TEST_F(Relay, RecordsFromFarOffGoBeforeItsOwnButNotForEver) {
+  const auto own = [&](std::uint8_t serial) {
+    forwarder.send(
+        {.heading = {.rule = Heading::Rule::inward}, .serial = serial, .body = Bytes(context.usual_bytes())});
+  };
+  own(1);
+  context.enter(context.now + 10 * kSecond);
+  own(3);
+  take_from_3(2, context.usual_bytes());
+  for (const int serial : {1, 2, 3}) EXPECT_EQ(deliver(1, true).at(0).serial, serial);
+}
+
 TEST_F(Relay, AGatewayInEarshotIsCalledFirstAndTheRelaysComeNext) {
   air.overheard = 0;
   take_from_3(7, 100);

@@ -22,22 +22,28 @@ void Windows::on_ended(std::uint8_t serial, bool crowded, Uptime now) {
   const bool was_full = out_on(way) >= window.width;
   out_.erase(found);
   if (!crowded) {
+    window.rest = 0;
     if (was_full) window.width = std::min(window.width + 1, kWidest);
     return;
   }
   // Those that left before it last narrowed say nothing new.
   if (sent < window.narrowed) return;
   window.narrowed = now;
-  if (window.width == 1)
-    window.rests_until =
-        now + std::min(now - sent, way.second == Priority::bulk ? kLongestRest : kLongestExposedRest);
+  if (window.width == 1) {
+    window.rest = std::min(window.rest + (now - sent),
+                           way.second == Priority::bulk ? kLongestRest : kLongestExposedRest);
+    window.rests_until = now + window.rest;
+  }
   window.width = std::max<std::size_t>(window.width * 2 / 3, 1);
 }
 
 Deadline Windows::opens_at(Heading::Rule rule, Priority priority) const {
-  const auto found = windows_.find({rule, priority});
-  if (found == windows_.end()) return Uptime{};
-  return out_on(found->first) < found->second.width ? found->second.rests_until : Deadline();
+  Uptime opens;
+  for (const auto& [way, window] : windows_) {
+    if (way == Way{rule, priority} && out_on(way) >= window.width) return {};
+    if (way == Way{rule, priority} || way.second < priority) opens = std::max(opens, window.rests_until);
+  }
+  return opens;
 }
 
 }  // namespace meshtime::net

@@ -18,19 +18,20 @@ struct Allowance {
 class Windows {
  public:
   static constexpr std::size_t kWidest = 4;
-  static constexpr Nanos kLongestRest = 20 * kSecond;
-  static constexpr Nanos kLongestExposedRest = 3 * kSecond;
+  static constexpr Nanos kLongestRest = 40 * kSecond;
+  static constexpr Nanos kLongestExposedRest = 8 * kSecond;
 
   void on_sent(const Packet& request, Uptime now);
   /// It does nothing unless the request is still out.
   void on_ended(std::uint8_t serial, bool crowded, Uptime now);
-  /// Not set while the window is full.
+  /// Not set while the window is full. Bulk also waits out the rests of exposed records.
   [[nodiscard]] Deadline opens_at(Heading::Rule rule, Priority priority) const;
 
  private:
   using Way = std::pair<Heading::Rule, Priority>;
   struct Window {
     std::size_t width = 1;
+    Nanos rest = 0;
     Uptime narrowed;
     Uptime rests_until;
   };
