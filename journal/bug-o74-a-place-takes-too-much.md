@@ -1,6 +1,6 @@
 # O74: `--place` takes devices that are elsewhere
 
-Found by a reviewer of the tests (a model). It is the price of the fix of O66, and is open.
+Found by a reviewer of the tests (a model). It was the price of the fix of O66, until [zones](hosts/zones.md) closed it.
 
 ## How it showed
 

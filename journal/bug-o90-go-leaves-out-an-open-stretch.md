@@ -1,6 +1,6 @@
 # O90: GO leaves out a stretch that has a number at only one end
 
-Found by a reviewer of the code (a model). It is partly open.
+Found by a reviewer of the code (a model). This is how version 0.4 left it. [Zones](hosts/zones.md) closed it.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # V8: Recovering the authority forks the roster
 
-Found by a reviewer of the code (a model).
+Found by a reviewer of the code (a model). This is how version 0.4 left it. [A merge](hosts/merging-rosters.md) now heals it, and replaces the wait and the cure by hand.
 
 ## How it showed
 
