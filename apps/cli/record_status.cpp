@@ -5,6 +5,11 @@
 #include "output.h"
 
 namespace meshtime::cli {
+namespace {
+
+Nanos whole_seconds(Nanos span) { return (span + kSecond - 1) / kSecond; }
+
+}  // namespace
 
 Json records_json(const LogReport& log) {
   Json full = Json::array();
@@ -14,6 +19,8 @@ Json records_json(const LogReport& log) {
       .set("copy_bytes", log.copy_bytes)
       .set("short_of_copies", log.short_of_copies)
       .set("short_of_far_copy", log.short_of_far_copy)
+      .set("exposed", log.exposed)
+      .set("exposed_for_s", whole_seconds(log.exposed_for))
       .set("issued_short", log.issued_short)
       .set("in_doubt", log.in_doubt)
       .set("full_neighbours", full)
@@ -32,6 +39,10 @@ void print_records(const LogReport& log) {
                                    static_cast<double>(log.copy_bytes) / kMebibyte));
   print_row("Copies owed", fmt::format("{} entries on neighbours, and {} far away", log.short_of_copies,
                                        log.short_of_far_copy));
+  print_row("Exposed", log.exposed == 0
+                           ? "none: all its stamps are clear of a fall"
+                           : fmt::format("{} entries that one fall could take, the oldest for {} s",
+                                         log.exposed, whole_seconds(log.exposed_for)));
   if (log.issued_short + log.in_doubt > 0) {
     print_row("Short of copies", fmt::format("{} stamps issued with fewer than three, and {} left in doubt",
                                              log.issued_short, log.in_doubt));

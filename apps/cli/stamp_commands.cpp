@@ -165,6 +165,7 @@ Json to_json(const ipc::Stamped& stamp, const Destination& place) {
   return cli::to_json(stamp.answer)
       .set("id", stamp.id)
       .set("copies", stamp.copies)
+      .set("clear", stamp.clear)
       .set("label", label_of(stamp))
       .set("record", place.path().string())
       .set("receipts", receipts_beside(place.path()).string());
@@ -212,6 +213,9 @@ int deliver_one(const client::Outcome& outcome, const Destination& place, bool j
   print_row("Record", place.path().string());
   print_row("Receipts", receipts_beside(place.path()).string());
   print_row("Copies", std::to_string(outcome.stamp.copies));
+  print_row("Clear of a fall", !outcome.stamp.clear   ? "only its issuer can say"
+                               : *outcome.stamp.clear ? "yes"
+                                                      : "not yet");
   print_rows(outcome.stamp.answer);
   return kYes;
 }
@@ -257,13 +261,43 @@ int deliver_batch(const std::vector<client::Outcome>& outcomes, const std::vecto
   return failed == 0 ? kYes : kNo;
 }
 
+/// Fetches each stamp again until it has so many copies. False if some never have.
+bool await_copies(client::Client& device, std::vector<client::Outcome>& outcomes, std::int64_t least,
+                  HostTime deadline) {
+  bool all = true;
+  for (client::Outcome& outcome : outcomes) {
+    const auto is_short = [&] {
+      return outcome.fate == client::Fate::issued && outcome.stamp.copies < least;
+    };
+    while (is_short() && host_now() < deadline) {
+      try {
+        if (client::Outcome again = device.get(outcome.stamp.id, client::kPatience);
+            again.fate == client::Fate::issued)
+          outcome = std::move(again);
+      } catch (const std::runtime_error&) {
+        // The stamp is issued, so its record must still be written.
+      }
+      if (is_short()) std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    }
+    if (is_short())
+      warn(fmt::format("{} is issued, but has only {} of {} copies so far", outcome.stamp.id,
+                       outcome.stamp.copies, least));
+    all = all && !is_short();
+  }
+  return all;
+}
+
 int stamp(const Arguments& arguments) {
+  const std::int64_t least_copies = arguments.integer("--min-copies", 1, 3);
   const Nanos timeout = arguments.seconds("--timeout-s");
   client::Client device(arguments.device());
   const std::vector<Destination> places = destinations(arguments);
-  const std::vector<client::Outcome> outcomes = device.stamp(events(arguments), timeout);
-  if (arguments.has("--out")) return deliver_one(outcomes.front(), places.front(), arguments.json());
-  return deliver_batch(outcomes, places, arguments);
+  std::vector<client::Outcome> outcomes = device.stamp(events(arguments), timeout);
+  const bool copied = await_copies(device, outcomes, least_copies, host_now() + timeout);
+  const int delivered = arguments.has("--out")
+                            ? deliver_one(outcomes.front(), places.front(), arguments.json())
+                            : deliver_batch(outcomes, places, arguments);
+  return copied ? delivered : kNo;
 }
 
 int get(const Arguments& arguments) {
@@ -292,6 +326,8 @@ void add_stamp_commands(Commands& commands) {
         {"--label", Parameter::any_number,
          "A few words to sign with the stamp; once for all files, or once for each"},
         {"--retry-key", Parameter::optional, "Any text: the same key and file get the first stamp again"},
+        {"--min-copies", Parameter::optional,
+         "Then wait as long again for so many copies, and exit 1 without", "1"},
         timeout},
        stamp});
   commands.push_back({"get",

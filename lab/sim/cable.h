@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "device/log/cable.h"
+#include "device/log/archive_tally.h"
 #include "lab/world/scenario.h"
 
 namespace meshtime::lab {

@@ -46,8 +46,6 @@ class Context : public net::Context {
   bool neighbours_asked = false;
   /// Receipts have lately been slow. Until then stamps share entries for longer, and fewer go at once.
   Uptime strained_until;
-  /// Copies that no client waits for are held back for longer, as neighbours that do not stamp cannot tell.
-  Uptime background_at;
   DiskQueue disk;
   std::vector<StampResult> results;
 

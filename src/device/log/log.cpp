@@ -1,8 +1,8 @@
 #include "device/log/log.h"
 
 #include "device/health/health_reporter.h"
-#include "device/log/copies/far_copies.h"
 #include "device/log/copies/left_behind.h"
+#include "device/log/copies/mover.h"
 #include "device/log/copies/overdue_copies.h"
 #include "device/log/exchange/scrubber.h"
 #include "device/log/gateway/archiver.h"
@@ -30,8 +30,8 @@ struct Log::Parts {
     keys.open();
     store.has_lost_rows() ? scrubber.hurry() : scrubber.start();
     near.wake();
-    far.wake();
-    uploader.on_roster();
+    mover.wake();
+    archive_watch.on_roster();
   }
 
   void on_disk(DiskResult& result) {
@@ -56,9 +56,10 @@ struct Log::Parts {
   }
 
   void on_entry(const LogId& log) {
-    uploader.on_entry(log);
-    far.wake();
-    if (log.boot != context.boot()) near.wake();
+    mover.wake(log);
+    if (log.boot == context.boot()) return;
+    near.wake();
+    archive_watch.on_restored(log);
   }
 
   void on_damage(const LogId& log) {
@@ -68,8 +69,7 @@ struct Log::Parts {
 
   void on_copy_lost() {
     near.wake();
-    far.wake();
-    uploader.on_copy_lost();
+    mover.wake();
   }
 
   void on_packet(net::Packet packet) {
@@ -79,7 +79,9 @@ struct Log::Parts {
   }
 
   void on_round(const net::Advert& advert) {
-    uploader.on_round(advert);
+    archives.on_round();
+    archive_watch.on_round(advert);
+    mover.wake();
     watch.on_round(advert);
   }
 
@@ -90,12 +92,12 @@ struct Log::Parts {
 
   void on_checkpoint(const Checkpoint& checkpoint) {
     watch.share(checkpoint);
-    uploader.on_checkpoint(checkpoint);
+    archive_watch.on_checkpoint(checkpoint);
   }
 
   /// Takes on or gives up a gateway's work, as the roster says.
   void follow_roster() {
-    has_gateways.reset();
+    gateway_count.reset();
     if (!context.is_gateway(context.self())) archiver.reset();
     network.follow_roster();
     if (!network.gateway) return;
@@ -106,12 +108,13 @@ struct Log::Parts {
     if (collector) archiver->set_collector(collector->first, collector->second);
   }
 
-  [[nodiscard]] bool mine_has_gateways() const {
-    for (DeviceId device = 0; !has_gateways && device < context.roster().size(); ++device) {
-      if (context.is_gateway(device)) has_gateways = true;
-    }
-    has_gateways = has_gateways.value_or(false);
-    return *has_gateways;
+  /// It counts no further than two.
+  [[nodiscard]] int gateways() const {
+    if (gateway_count) return *gateway_count;
+    int count = 0;
+    for (DeviceId device = 0; count < 2 && device < context.roster().size(); ++device)
+      count += context.is_gateway(device) ? 1 : 0;
+    return gateway_count.emplace(count);
   }
 
   [[nodiscard]] UplinkReport uplink_report() const {
@@ -119,10 +122,10 @@ struct Log::Parts {
     if (const std::vector<const net::Route*> routes = network.routes.ranked(); !routes.empty())
       report = {routes[0]->advert.gateway, routes[0]->advert.hops};
     for (const auto& [log, state] : store.own_logs()) {
-      if (log.stream != Stream::stamps || !mine_has_gateways()) continue;
-      report.backlog += (state.stored - state.archived() - uploader.of_another_history(log)).count();
+      if (log.stream != Stream::stamps || gateways() == 0) continue;
+      report.backlog += (state.stored - state.archived()).count();
       report.archived += state.archived().count();
-      const RangeSet gone = uploader.has_heard_a_gateway() ? state.unrefillable() : RangeSet();
+      const RangeSet gone = archive_watch.has_heard_a_gateway() ? state.unrefillable() : RangeSet();
       report.unrefillable += gone.count();
       for (const RangeSet::Range range : gone.ranges()) {
         if (report.gone.size() < UplinkReport::kMaxGone)
@@ -136,6 +139,9 @@ struct Log::Parts {
     Health health = owner.health();
     const UplinkReport uplink = uplink_report();
     health.backlog = uplink.backlog;
+    const Mover::Exposure exposure = mover.exposure(context.now);
+    // Whoever reads this from a mine's only gateway takes that gateway's word already.
+    health.exposed_for = gateways() == 1 ? exposure.oldest_unarchived : exposure.oldest;
     health.unrefillable = uplink.unrefillable;
     health.roster_version = context.roster().version();
     health.archive_failing =
@@ -156,15 +162,15 @@ struct Log::Parts {
   void run() {
     if (state_at.due(context.now)) read_state();
     store.run();
-    if (journal.run()) uploader.hurry_journal();
+    journal.run();
     network.run();
     replicator.run();
     if (archiver) archiver->run();
     near.run();
     restorer.run();
     watch.run();
-    uploader.run();
-    far.run();
+    archive_watch.run();
+    mover.run();
     keys.run();
     scrubber.run();
     overdue.run();
@@ -176,9 +182,9 @@ struct Log::Parts {
   [[nodiscard]] Deadline next_timer() const {
     return std::min({network.next_timer(), replicator.next_timer(),
                      archiver ? archiver->next_timer() : Deadline(), near.next_timer(), restorer.next_timer(),
-                     watch.next_timer(), uploader.next_timer(), far.next_timer(), scrubber.next_timer(),
-                     issuer.next_timer(), finder.next_timer(), keys.next_timer(), journal.next_timer(),
-                     store.next_timer(), state_at, context.disk.next_timer()});
+                     watch.next_timer(), archive_watch.next_timer(), mover.next_timer(),
+                     scrubber.next_timer(), issuer.next_timer(), finder.next_timer(), keys.next_timer(),
+                     journal.next_timer(), store.next_timer(), state_at, context.disk.next_timer()});
   }
 
   Owner owner;
@@ -192,12 +198,12 @@ struct Log::Parts {
                     .date = [this] { return date(); }}};
   Replicator replicator{context, store, network.forwarder};
   Archives archives{context, store, replicator, network.routes};
-  Uploader uploader{context, store, replicator, archives, network.routes};
+  ArchiveWatch archive_watch{context, store, archives, [this](const LogId& log) { mover.wake(log); }};
   Restorer restorer{context, store, replicator, [this](DeviceId neighbour) { watch.doubt(neighbour); }};
   CatchUp catch_up{context, store, restorer, network.surroundings};
   KeyBook keys{context, store};
   TryFinder finder{context, store, keys, catch_up};
-  Pruner pruner{context, store, archives, uploader, keys};
+  Pruner pruner{context, store, archives, archive_watch, keys};
   Holder holder{context,
                 store,
                 pruner,
@@ -208,9 +214,9 @@ struct Log::Parts {
   OverdueCopies overdue{context, store};
   LeftBehind left_behind{context, store};
   HolderWatch watch{context, store, replicator, restorer, catch_up, network.surroundings};
-  FarCopies far{context, store, replicator, network.surroundings, uploader, watch, [this] {
-                  return issuer.sign_checkpoint();
-                }};
+  Mover mover{context,  store,         replicator, network.surroundings,
+              archives, archive_watch, watch,      [this] {
+                  return issuer.sign_checkpoint(); }};
   Scrubber scrubber{context, store, restorer};
   Journal journal{context, store};
   StampIssuer issuer{context, store, near, watch, holder, finder, [this](const Checkpoint& checkpoint) {
@@ -220,7 +226,7 @@ struct Log::Parts {
   HealthReporter reporter{context.boot()};
   std::function<void(ByteView)> on_state;
   Deadline state_at;                         ///< When the timekeeper's state is read again.
-  mutable std::optional<bool> has_gateways;  ///< By the roster, once that has been searched.
+  mutable std::optional<int> gateway_count;  ///< By the roster, once that has been searched.
   bool cable_up = false;
   bool archive_faulty = false;
   Uptime refilling_until;  ///< By then the devices will have said what the archive has lost.
@@ -250,7 +256,11 @@ void Log::finish() {
   parts.run();
   if (context.disk.has_open_write()) parts.journal.write_trails(Journal::kTrailsPerWrite / 2);
   context.disk.pump(context.now, output_.disk);
-  for (StampResult& result : std::exchange(context.results, {})) output_.stamps.push_back(std::move(result));
+  for (StampResult& result : std::exchange(context.results, {})) {
+    if (const auto id = parse_stamp_id(result.id); id && id->log.device == context.self())
+      result.clear = is_clear(id->log, id->seq);
+    output_.stamps.push_back(std::move(result));
+  }
   for (CableMessage& message : std::exchange(context.cable, {})) output_.cable.push_back(std::move(message));
   next_timer_ = std::max<Deadline>(parts.next_timer(), context.now);
 }
@@ -284,7 +294,7 @@ void Log::set_credentials(RosterPtr roster, const KeyPair& key, Uptime now) {
   begin(now).context.set_credentials(std::move(roster), key);
   parts_->follow_roster();
   parts_->store.drop_unqualified();
-  parts_->uploader.on_roster();
+  parts_->archive_watch.on_roster();
   next_timer_ = now;
 }
 
@@ -299,7 +309,6 @@ void Log::keep(KeeperOutput& output, std::function<void(bool durable)> saved, Up
   Context& context = parts.context;
   for (Bytes& trail : std::exchange(output.trails, {})) parts.journal.add_trail(std::move(trail));
   for (const Accusation& accusation : output.accusations) {
-    parts.uploader.hurry_journal();
     parts.journal.add_accusation(
         accusation, context.head_confirmed ? context.time.answer(context.time.counter()) : Answer{});
   }
@@ -399,11 +408,14 @@ std::optional<MineReport> Log::mine_report(Uptime now) const {
 
 bool Log::head_confirmed() const { return parts_->context.head_confirmed; }
 
+bool Log::is_clear(const LogId& log, Seq seq) const { return parts_->mover.is_clear(log, seq); }
+
 UplinkReport Log::uplink_report() const { return parts_->uplink_report(); }
 
 LogReport Log::report(Uptime now) const {
   const Parts& parts = *parts_;
   const std::string_view trouble = parts.context.disk.trouble(now);
+  const Mover::Exposure exposure = parts.mover.exposure(now);
   LogReport report{.entries = parts.issuer.entries(),
                    .copy_bytes = parts.store.copy_bytes(),
                    .restored = parts.restorer.restored(),
@@ -411,7 +423,7 @@ LogReport Log::report(Uptime now) const {
                    .restoring = parts.restorer.busy(),
                    .disk_error = std::string(trouble.empty() ? parts.store.read_trouble() : trouble),
                    .own_bytes = parts.store.own_bytes(),
-                   .short_of_far_copy = parts.far.backlog(),
+                   .short_of_far_copy = exposure.owed_afar,
                    .issued_short = parts.issuer.issued_short(),
                    .in_doubt = parts.issuer.in_doubt(),
                    .full_neighbours = parts.near.full_neighbours(),
@@ -419,7 +431,9 @@ LogReport Log::report(Uptime now) const {
                    .declining = parts.holder.is_declining(),
                    .scrub_passes = parts.scrubber.passes(),
                    .repaired = parts.store.repaired(),
-                   .overdue_copies = parts.overdue.count()};
+                   .overdue_copies = parts.overdue.count(),
+                   .exposed = exposure.entries,
+                   .exposed_for = exposure.oldest};
   for (const auto& [log, state] : parts.store.logs()) {
     report.damaged += state.damaged().count();
     if (log.device == parts.context.self() && log.stream == Stream::stamps)

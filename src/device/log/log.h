@@ -82,6 +82,8 @@ class Log {
   /// Until this is true the device must give no time: see `withheld`.
   [[nodiscard]] bool head_confirmed() const;
   [[nodiscard]] LogReport report(Uptime now) const;
+  /// Whether an entry is the device's own, and is known to be beyond any one fall.
+  [[nodiscard]] bool is_clear(const LogId& log, Seq seq) const;
   [[nodiscard]] UplinkReport uplink_report() const;
 
  private:

@@ -50,6 +50,7 @@ struct StampResult {
   bool in_doubt = false;
   /// With that: it was stamped as `id`, whose record is erased, as an archive has it. Asking again is no use.
   bool settled = false;
+  std::optional<bool> clear;  ///< It is beyond any one fall. Only its issuer can say.
 };
 
 /// How much of its disk a device lends to its neighbours. Past these it declines their copies.

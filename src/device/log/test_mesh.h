@@ -6,6 +6,7 @@
 #include <set>
 
 #include "common/base/error.h"
+#include "device/log/archive_tally.h"
 #include "device/log/log.h"
 #include "device/net/test_whole_air.h"
 #include "device/record/layout.h"

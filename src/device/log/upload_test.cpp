@@ -38,6 +38,18 @@ class Tunnel : public LogMesh {
     nodes[gateway].archive = {};
     nodes[gateway].tallies.clear();
   }
+  /// The gateway then starts, and reads its archive.
+  void lose_receipts(DeviceId gateway) {
+    Node& node = nodes[gateway];
+    std::erase_if(node.archive.rows, [](const auto& row) {
+      return parse_place(bytes_of(row.first)).value_or(RowPlace{}).kind == RowPlace::Kind::receipt;
+    });
+    for (auto& [log, tally] : node.tallies) {
+      tally = {};
+      tally.add({0, log, node.archive.read(keys_under(log_key(Table::entries, log), 1000))});
+    }
+    start(gateway);
+  }
   /// Restarts every device with no room for its own entries.
   void make_tight() {
     for (Node& node : nodes) {
@@ -284,49 +296,30 @@ TEST(Upload, ABacklogIsShownAndDrainsThroughLossOnceTheCableIsBack) {
   EXPECT_EQ(tunnel.uplink(15).backlog, 0);
 }
 
-/// Device 7 stamps on air so slow that its uploads wait. Returns once the archive has the last without its
-/// receipts.
-std::vector<StampResult> stamp_on_slow_air(Tunnel& tunnel) {
+TEST(Upload, EvenOnSlowAirAnEntryNeverArrivesWithoutItsReceipts) {
+  Tunnel tunnel(16, {0, 15});
   for (auto& node : tunnel.nodes) node.air.byte_time = 100 * kMicrosecond;
-  std::vector<StampResult> issued = tunnel.stamp_many(7, 1);
-  tunnel.nodes[0].busy_until = tunnel.now + 7 * kSecond;
-  tunnel.wait(12);
-  issued.push_back(tunnel.stamp_many(7, 1)[0]);
-  tunnel.wait(8);
-  EXPECT_EQ(tunnel.archived(0, issued), 2);
-  EXPECT_EQ(tunnel.receipts_in(0, 7), 2);
-  EXPECT_EQ(tunnel.uplink(7).backlog, 1);
-  return issued;
-}
-
-TEST(Upload, OnSlowAirAnEntryGoesAheadOfItsReceipts) {
-  Tunnel tunnel(16, {0, 15});
-  const std::size_t before = tunnel.nodes[0].entries_taken;
-  stamp_on_slow_air(tunnel);
-  tunnel.wait(30);
-  for (const DeviceId gateway : {0U, 15U}) EXPECT_EQ(tunnel.receipts_in(gateway, 7), 4);
+  std::vector<StampResult> issued;
+  for (int turn = 0; turn < 3; ++turn) {
+    issued.push_back(tunnel.stamp_many(7, 1)[0]);
+    tunnel.nodes[0].busy_until = tunnel.now + 7 * kSecond;
+    for (int look = 0; look < 120; ++look) {
+      tunnel.run(100 * kMillisecond);
+      ASSERT_EQ(tunnel.receipts_in(0, 7), 2 * tunnel.archived(0, issued));
+    }
+  }
   EXPECT_EQ(tunnel.uplink(7).backlog, 0);
-  EXPECT_EQ(tunnel.nodes[0].entries_taken - before, 2) << "no entry goes twice";
-}
-
-TEST(Upload, ReceiptsThatStayedBehindOutlastARestartAndAreSentBeforeAnythingIsErased) {
-  Tunnel tunnel(16, {0, 15});
-  const std::vector<StampResult> issued = stamp_on_slow_air(tunnel);
-  tunnel.nodes[7].log->flush(tunnel.nodes[7].now());
-  tunnel.wait(1);
-  tunnel.nodes[7].limits.own_bytes = 1;
-  tunnel.start(7);
-  tunnel.wait(400);
-  EXPECT_EQ(tunnel.on_own_disk(7, issued), 0);
-  for (const DeviceId gateway : {0U, 15U}) EXPECT_EQ(tunnel.receipts_in(gateway, 7), 4);
+  EXPECT_EQ(tunnel.nodes[0].entries_taken, 3) << "no entry goes twice";
 }
 
 TEST(Upload, ReceiptsThatAFullArchiveLeavesOutAreStillOwed) {
   Tunnel tunnel(16, {0});
-  stamp_on_slow_air(tunnel);
+  tunnel.stamp_many(7, 2);
+  tunnel.wait(20);
   tunnel.nodes[0].refuses = 7;
+  tunnel.lose_receipts(0);
   tunnel.wait(100);
-  EXPECT_EQ(tunnel.uplink(7).backlog, 1);
+  EXPECT_EQ(tunnel.uplink(7).backlog, 2);
   const std::size_t messages = tunnel.nodes[7].messages;
   tunnel.wait(100);
   EXPECT_LT(tunnel.nodes[7].messages - messages, 50) << "it rests";
@@ -335,26 +328,13 @@ TEST(Upload, ReceiptsThatAFullArchiveLeavesOutAreStillOwed) {
   EXPECT_EQ(tunnel.receipts_in(0, 7), 4);
 }
 
-TEST(Upload, AnArchiveThatLosesAnEntryBeforeItsReceiptsComeIsSentItAgain) {
-  Tunnel tunnel(16, {0});
-  const std::vector<StampResult> issued = stamp_on_slow_air(tunnel);
-  tunnel.lose_archive(0);
-  tunnel.wait(200);
-  EXPECT_EQ(tunnel.archived(0, issued), 2);
-  EXPECT_EQ(tunnel.receipts_in(0, 7), 4);
-}
-
-TEST(Upload, AnArchiveThatIsPutBackFromBeforeTheReceiptsCameIsSentThemAgain) {
+TEST(Upload, ArchivesThatLoseReceiptsAreSentThemAgainBeforeAnythingIsErased) {
   for (const bool erases : {false, true}) {
     Tunnel tunnel(16, {0, 15});
-    const std::vector<StampResult> issued = stamp_on_slow_air(tunnel);
-    const auto backup = std::pair(tunnel.nodes[0].archive, tunnel.nodes[0].tallies);
+    const std::vector<StampResult> issued = tunnel.stamp_many(7, 2);
     tunnel.wait(200);
     ASSERT_EQ(tunnel.receipts_in(0, 7), 4);
-    for (const DeviceId gateway : {0U, 15U}) {
-      std::tie(tunnel.nodes[gateway].archive, tunnel.nodes[gateway].tallies) = backup;
-      tunnel.start(gateway);
-    }
+    for (const DeviceId gateway : {0U, 15U}) tunnel.lose_receipts(gateway);
     if (erases) {
       tunnel.nodes[7].limits.own_bytes = 1;
       tunnel.start(7);
@@ -395,16 +375,13 @@ TEST(Upload, HoldersRefillAnArchiveWithBothReceiptsWhicheverIsFirst) {
   }
 }
 
-TEST(Upload, DISABLED_AnArchiveThatLosesAnEntrysOnlyReceiptIsSentItAgain) {
+TEST(Upload, AnArchiveThatLosesAnEntrysOnlyReceiptIsSentItAgain) {
   Tunnel tunnel(2, {0});
   tunnel.stamp_many(1, 1);
   tunnel.wait(60);
   ASSERT_EQ(tunnel.receipts_in(0, 1), 1);
-  std::erase_if(tunnel.nodes[0].archive.rows, [](const auto& row) {
-    return parse_place(bytes_of(row.first)).value_or(RowPlace{}).kind == RowPlace::Kind::receipt;
-  });
+  tunnel.lose_receipts(0);
   ASSERT_EQ(tunnel.receipts_in(0, 1), 0);
-  tunnel.start(0);
   tunnel.wait(700);
   EXPECT_EQ(tunnel.receipts_in(0, 1), 1) << "the receipt is not sent again";
 }

@@ -48,8 +48,6 @@ void Forwarder::on_message(DeviceId from, ByteView message) {
     Packet packet = read_packet(in);
     if (!in.ok() || from == context_.self() || from >= context_.roster().size()) return;
     if (is_unasked(packet, from)) continue;
-    if (packet.topic == Topic::answer && packet.heading.ahead.empty())
-      windows_.on_ended(packet.serial, packet.crowded, context_.now);
     if (packet.topic == Topic::request) packet.behind.push_back(from);
     const bool direct =
         packet.heading.rule == Rule::along && packet.heading.ahead.empty() && packet.behind.size() < 2;
@@ -58,9 +56,10 @@ void Forwarder::on_message(DeviceId from, ByteView message) {
       packet.behind = {*cause};
       arrived_.push_back(std::move(packet));
     } else if (contains(packet.behind, context_.self()) || contains(packet.heading.ahead, context_.self()) ||
-               is_padded(packet)) {
+               (packet.heading.rule == Rule::away && is_padded(packet))) {
       fail(packet, cause);
     } else {
+      if (packet.copy_serial) leave_copy(packet);
       send_for(cause, std::move(packet));
     }
   }
@@ -90,11 +89,22 @@ bool Forwarder::has_room(const Waiting& waiting) const {
 /// finds a neighbour of its own several places back. Two places are allowed, as links at the edge of range
 /// come and go.
 bool Forwarder::is_padded(const Packet& packet) const {
-  if (packet.heading.rule != Rule::away || packet.behind.size() <= 2) return false;
+  if (packet.behind.size() <= 2) return false;
   return std::any_of(packet.behind.begin(), packet.behind.end() - 2, [&](DeviceId device) {
     const RadioPeer* peer = context_.peer(device);
     return peer != nullptr && !peer->vehicle;
   });
+}
+
+void Forwarder::leave_copy(Packet& packet) {
+  // The copy is there to spare the issuer relying on the gateway.
+  if (is_padded(packet) || packet.heading.gateway == context_.self() || packet.behind.size() > kMaxHopsAway)
+    return packet.copy_serial.reset();
+  if (packet.heading.onward > 0) return;
+  const std::uint8_t serial = *std::exchange(packet.copy_serial, std::nullopt);
+  Packet& copy = arrived_.emplace_back(packet);
+  copy.heading = {.rule = Rule::away};
+  copy.serial = serial;
 }
 
 std::optional<Step> Forwarder::next_step(const Waiting& waiting) const {
@@ -137,6 +147,7 @@ void Forwarder::route(Waiting waiting) {
   const bool here = heading.rule == Rule::inward ? heading.gateway == context_.self()
                     : away                       ? heading.onward == 0 || packet.behind.size() >= kMaxHopsAway
                                                  : heading.ahead.empty();
+  if (here && packet.topic == Topic::answer) windows_.on_ended(packet.serial, packet.crowded, context_.now);
   const std::optional<Step> step = here ? std::nullopt : next_step(waiting);
   // Just after a start, anywhere would be taken for the end of the tunnel.
   if (here || (away && !step && waiting.tried.empty() && surroundings_.knows_places()))
@@ -146,7 +157,8 @@ void Forwarder::route(Waiting waiting) {
     packet.crowded =
         packet.crowded || queued(packet.priority, false) > kQueueBeforeMarking * context_.usual_bytes();
   waiting.tried.push_back(step->to);
-  if (is_own(packet, packet.serial)) asked_[packet.serial] = waiting.tried;
+  if (is_own(packet, packet.serial))
+    asked_[packet.serial] = asked_[packet.copy_serial.value_or(packet.serial)] = waiting.tried;
   waiting.token = 0;
   queue_.push_back(std::move(waiting));
   retry_at_ = context_.now;
@@ -208,7 +220,10 @@ void Forwarder::hand_over(Queue::iterator first) {
     Packet onward = one->packet;
     Heading& heading = onward.heading;
     if (!heading.ahead.empty()) heading.ahead.erase(heading.ahead.begin());
-    if (heading.rule == Rule::away) heading.onward -= std::min(heading.onward, surroundings_.distance(to));
+    // A way to a gateway never turns back.
+    if (heading.onward > 0)
+      heading.onward -=
+          std::min(heading.onward, surroundings_.gain(to, onward.copy_serial ? Path() : onward.behind));
     if (heading.rule == Rule::inward) heading.lane.sideways = routes_.is_sideways(heading.gateway, to);
     write_packet(out, onward, one == going.back());
   }

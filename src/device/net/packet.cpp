@@ -6,7 +6,7 @@ namespace {
 // The first byte: two bits each for the topic and the rule, three for the priority, and this.
 constexpr unsigned kHasLength = 128;
 // Of the byte after a heading, above the lane. An answer is marked by a rule that there is not.
-constexpr unsigned kCrowded = 64, kCrowdedAnswer = 3;
+constexpr unsigned kCrowded = 64, kLeavesACopy = 128, kCrowdedAnswer = 3;
 
 }  // namespace
 
@@ -29,7 +29,12 @@ void write_packet(Writer& out, const Packet& packet, bool last) {
   if (heading.rule != Heading::Rule::along) {
     out.varint(heading.rule == Heading::Rule::inward ? heading.gateway : heading.onward);
     out.byte(static_cast<std::uint8_t>(2 * heading.lane.number + (heading.lane.sideways ? 1U : 0U) +
-                                       (packet.crowded ? kCrowded : 0)));
+                                       (packet.crowded ? kCrowded : 0) +
+                                       (packet.copy_serial ? kLeavesACopy : 0)));
+  }
+  if (packet.copy_serial) {
+    out.byte(*packet.copy_serial);
+    out.varint(heading.onward);
   }
   if (heading.rule == Heading::Rule::along) write_devices(out, heading.ahead);
   if (request) write_devices(out, packet.behind);
@@ -54,7 +59,12 @@ Packet read_packet(Reader& in) {
   if (heading.rule != Heading::Rule::along) {
     const unsigned lane = in.byte();
     heading.lane = {static_cast<std::uint8_t>(lane % kCrowded / 2), lane % 2 != 0};
-    packet.crowded = lane >= kCrowded;
+    packet.crowded = (lane & kCrowded) != 0;
+    if ((lane & kLeavesACopy) != 0) {
+      packet.copy_serial = in.byte();
+      heading.onward = in.varint(kMaxOnward);
+      if (!request || heading.rule != Heading::Rule::inward) in.fail();
+    }
     if (heading.lane.number >= Lane::kCount) in.fail();
   }
   if (heading.rule == Heading::Rule::along) heading.ahead = read_devices(in, kMaxPath);

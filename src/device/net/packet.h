@@ -5,9 +5,9 @@
 
 namespace meshtime::net {
 
-/// In quarters of the range.
+/// See `Surroundings::gain`.
 inline constexpr std::size_t kMaxOnward = 32;
-inline constexpr std::size_t kMaxHopsAway = 10;
+inline constexpr std::size_t kMaxHopsAway = 24;
 inline constexpr std::size_t kMaxPath = 2 * std::size_t{kMaxHops};
 /// The most that a packet's body holds, however long its path.
 inline constexpr std::size_t kMaxBodyBytes = kMaxMessageBytes - 2 * kMaxPath - 16;
@@ -48,6 +48,9 @@ struct Packet {
   /// once it has arrived the neighbour that brought it.
   Path behind;
   Bytes body;
+  /// Of an inward request. The relay that lies `onward` along takes it too, as if it had come `away` under
+  /// this serial.
+  std::optional<std::uint8_t> copy_serial;
 
   /// A packet that goes back the way this one came.
   [[nodiscard]] Packet reply(Topic what, Bytes bytes = {}) const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <set>
 
 namespace meshtime::net {
 namespace {
@@ -11,10 +12,15 @@ constexpr Nanos kForgetAfter = 20 * kSecond;
 constexpr Nanos kMayBeBackWithin = 4 * kSecond;
 constexpr Nanos kTellWithin = 3 * kSecond;
 constexpr int kTellings = 4;
+constexpr std::size_t kMaxSlopes = 64;
 
 // In the units of `overlap`.
 constexpr double kCostOfPoor = 8;
 constexpr double kCostOfLeftBehind = 2;
+constexpr double kCostOfTheWrongSide = 9;
+constexpr double kCostOfNoGain = 6;
+/// For each of two hops. Every other detour ignores it, as a fall may have closed the longer way.
+constexpr double kCostOfEndingEarly = 4;
 /// Only breaks ties, as a liar can pad its list.
 constexpr double kWorthOfBeyond = 0.05;
 
@@ -97,6 +103,7 @@ void Surroundings::locate_all() {
   };
   for (Known& known : known_) {
     known.shared = 0;
+    known.distance.reset();
     for (std::size_t i = 0; i < known_.size(); ++i) {
       // Until its own list comes, the others' lists say who hears it.
       const Known& other = known_[i];
@@ -174,12 +181,80 @@ double Surroundings::cost(const RadioPeer& peer, DeviceId other) const {
          kWorthOfBeyond * (known == nullptr ? 0 : std::min(known->beyond, 8));
 }
 
-std::size_t Surroundings::distance(DeviceId device) const {
+bool Surroundings::are_opposite(DeviceId one, DeviceId other) const {
+  const auto misses = [&](DeviceId listener, DeviceId speaker) {
+    const Known* known = find(listener);
+    return known != nullptr && known->hears && !contains(*known->hears, speaker);
+  };
+  return one != other && misses(one, other) && misses(other, one);
+}
+
+// Each step towards it leaves behind more of this device's neighbours, or reaches more of those beyond.
+// Devices in a side tunnel add to the numbers, but not to the steps.
+std::size_t Surroundings::distance(const Known& target) const {
+  if (!target.hears) return 0;
+  std::vector<DeviceId> beyond;
+  std::ranges::copy_if(*target.hears, std::back_inserter(beyond),
+                       [&](DeviceId device) { return device != context_.self() && find(device) == nullptr; });
+  const auto left_by = [&](const Known& one) {
+    return static_cast<int>(known_.size()) - std::popcount(one.shared | target.shared);
+  };
+  std::set<std::pair<int, std::ptrdiff_t>> steps{{0, 0}};
+  for (std::size_t i = 0; i < known_.size(); ++i) {
+    const Known& between = known_[i];
+    // It hears all that both ends do, but for the odd poor link.
+    if ((target.shared >> i & 1U) == 0 || !between.hears ||
+        8 * std::popcount(target.shared & ~between.shared) > std::popcount(target.shared))
+      continue;
+    steps.emplace(left_by(between),
+                  std::ranges::count_if(beyond, [&](DeviceId one) { return contains(*between.hears, one); }));
+  }
+  // The longest run in which neither count falls.
+  std::vector<std::ptrdiff_t> ends;
+  for (const auto& [left, reached] : steps) {
+    const auto end = std::ranges::upper_bound(ends, reached);
+    end == ends.end() ? ends.push_back(reached) : void(*end = reached);
+  }
+  return ends.size() - 1;
+}
+
+void Surroundings::follow_survey() const {
+  if (std::exchange(survey_version_, context_.roster().version()) == context_.roster().version()) return;
+  slopes_.clear();
+  hops_.clear();
+  branches_.reset();
+}
+
+bool Surroundings::branches() const {
+  follow_survey();
+  if (!branches_) branches_ = branches_near(context_.roster(), context_.self());
+  return *branches_;
+}
+
+int Surroundings::surveyed_hops(DeviceId one, DeviceId other) const {
+  follow_survey();
+  if (hops_.size() == kMaxSlopes) hops_.clear();
+  const auto [known, fresh] = hops_.try_emplace(std::minmax(one, other));
+  if (fresh) known->second = hops_between(context_.roster(), one, other);
+  return known->second;
+}
+
+Slope Surroundings::slope(DeviceId device, const Path& behind) const {
+  const auto fixed = std::ranges::find_if(behind, [&](DeviceId one) { return !context_.is_vehicle(one); });
+  const DeviceId start = fixed == behind.end() ? context_.self() : *fixed;
+  follow_survey();
+  if (slopes_.size() == kMaxSlopes && !slopes_.contains(start)) slopes_.clear();
+  const auto [known, fresh] = slopes_.try_emplace(start);
+  if (fresh) known->second = slopes(context_.roster(), start, context_.self());
+  const auto found = std::ranges::find(known->second, device, &Slope::neighbour);
+  return found == known->second.end() ? Slope{} : *found;
+}
+
+std::size_t Surroundings::gain(DeviceId device, const Path& behind) const {
   const Known* known = find(device);
-  if (known == nullptr) return 0;
-  const std::size_t unheard = known_.size() - static_cast<std::size_t>(std::popcount(known->shared));
-  const std::size_t crowd = std::max(known_.size(), known->hears ? known->hears->size() : 0);
-  return std::min<std::size_t>(4, (8 * unheard + crowd / 2) / crowd);
+  if (known == nullptr || slope(device, behind).rise <= 0) return 0;
+  if (!known->distance) known->distance = distance(*known);
+  return std::min(kLongestHop, *known->distance);
 }
 
 std::optional<DeviceId> Surroundings::furthest(std::optional<DeviceId> away_from, const Path& behind,
@@ -193,8 +268,13 @@ std::optional<DeviceId> Surroundings::furthest(std::optional<DeviceId> away_from
       return earlier == peer.device || contains(*known->hears, earlier);
     };
     if (behind.empty() ? known->beyond == 0 : std::ranges::any_of(behind, is_near)) continue;
+    const Slope leads = slope(peer.device, behind);
+    if (leads.rise < 0) continue;
     const auto chance = static_cast<double>(detour == 0 ? 0 : mix(peer.device * 256ULL + detour) % 5);
-    const double sum = cost(peer, away_from.value_or(peer.device)) + cost(peer, peer.device) / 2 + chance;
+    const bool wrong_side = behind.empty() && away_from && !are_opposite(peer.device, *away_from);
+    const double sum = (wrong_side ? kCostOfTheWrongSide : 0) + cost(peer, away_from.value_or(peer.device)) +
+                       cost(peer, peer.device) / 2 + chance + (leads.rise == 0 ? kCostOfNoGain : 0) +
+                       (detour % 2 == 0 ? kCostOfEndingEarly * std::min<int>(leads.ends_early_by, 2) : 0);
     if (best && sum >= least) continue;
     best = peer.device;
     least = sum;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "device/net/context.h"
+#include "device/net/slopes.h"
 #include "device/net/trickle.h"
 
 namespace meshtime::net {
@@ -12,6 +13,7 @@ namespace meshtime::net {
 class Surroundings {
  public:
   static constexpr std::size_t kMaxKnown = 64;
+  static constexpr std::size_t kLongestHop = 4;
 
   explicit Surroundings(Context& context) : context_(context), listening_since_(context.now) {}
 
@@ -37,10 +39,17 @@ class Surroundings {
   [[nodiscard]] double overlap(DeviceId one, DeviceId other) const;
   /// That, and more for a neighbour that is unlikely to answer or to stay.
   [[nodiscard]] double cost(const RadioPeer& peer, DeviceId other) const;
-  /// About how far away it is, in quarters of the range. At the end of a tunnel the answer is too small.
-  [[nodiscard]] std::size_t distance(DeviceId device) const;
-  /// The neighbour that lies furthest from here and from `away_from`, and hears none of `behind`. With none
-  /// behind, it must hear somebody new. Each `detour` but 0 leads through some others than the best.
+  /// See device/net/slopes.h.
+  [[nodiscard]] bool branches() const;
+  [[nodiscard]] int surveyed_hops(DeviceId one, DeviceId other) const;
+  /// Whether the two lie on different sides, as neither hears the other.
+  [[nodiscard]] bool are_opposite(DeviceId one, DeviceId other) const;
+  /// About how many devices further from its start a hop to this neighbour takes a packet that has left those
+  /// `behind`. A hop counts for at most `kLongestHop`, which limits what a liar can add.
+  [[nodiscard]] std::size_t gain(DeviceId device, const Path& behind) const;
+  /// The neighbour that lies furthest from here and from `away_from`, hears none of `behind`, and leads not
+  /// back to them. With none behind, it must hear somebody new. Each `detour` but 0 leads through some others
+  /// than the best.
   [[nodiscard]] std::optional<DeviceId> furthest(std::optional<DeviceId> away_from, const Path& behind,
                                                  std::uint8_t detour, const Path& not_to = {}) const;
 
@@ -53,9 +62,15 @@ class Surroundings {
     int beyond = 0;            ///< How many of its neighbours cannot be heard here.
     BootId boot = 0;
     std::uint64_t edition = 0;  ///< Of its list, if that is from this boot.
+    mutable std::optional<std::size_t> distance;
   };
 
   [[nodiscard]] const Known* find(DeviceId device) const;
+  /// The devices from here to that neighbour along the tunnels.
+  [[nodiscard]] std::size_t distance(const Known& target) const;
+  /// A way is taken to lead on, unless the survey says otherwise.
+  [[nodiscard]] Slope slope(DeviceId device, const Path& behind) const;
+  void follow_survey() const;
   void refresh();
   void locate_all();
   void tell();
@@ -64,6 +79,11 @@ class Surroundings {
   Context& context_;
   std::vector<Known> known_;   ///< The fixed neighbours.
   std::uint64_t edition_ = 1;  ///< Grows as `known_` changes.
+  // What has been worked out from this version of the roster's survey:
+  mutable std::uint32_t survey_version_ = 0;
+  mutable std::map<DeviceId, std::vector<Slope>> slopes_;  ///< By the start of the way.
+  mutable std::map<std::pair<DeviceId, DeviceId>, int> hops_;
+  mutable std::optional<bool> branches_;
   Trickle trickle_;
   Uptime listening_since_;
   Uptime awake_at_ = context_.now;

@@ -128,6 +128,8 @@ PackedHead read_head(Reader& in) {
   PackedHead head{.log = read_log_id(in), .seq = in.varint(kMaxSeq)};
   head.tags.resize(1 + in.varint(kMaxParts));
   for (Tag& tag : head.tags) tag = in.array<sizeof(Tag)>();
+  head.previous = in.array<sizeof(Digest)>();
+  head.signature = in.array<sizeof(Signature)>();
   return head;
 }
 
@@ -189,9 +191,9 @@ std::optional<Entry> unpack_entry(ByteView packed, std::span<const Blob> blobs) 
   const auto terms = unpack_terms(*blobs[0].bytes);
   if (!terms) return std::nullopt;
 
-  Entry entry{.log = head.log, .seq = head.seq, .previous = in.array<32>(), .terms = *terms};
+  Entry entry{.log = head.log, .seq = head.seq, .previous = head.previous, .terms = *terms};
   for (const Blob& part : blobs.subspan(1)) entry.parts.push_back(part.bytes);
-  entry.signature = in.array<64>();
+  entry.signature = head.signature;
   read_follows_and_notes(in, entry);
   entry.stamps.resize(in.varint(head.log.stream == Stream::stamps ? kMaxStamps : 0));
   TimeCoder times;

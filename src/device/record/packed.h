@@ -30,6 +30,8 @@ struct PackedHead {
   LogId log;
   Seq seq = 0;
   std::vector<Tag> tags;  ///< Of its terms, then its parts.
+  Digest previous{};
+  Signature signature{};
 };
 
 /// These two take untrusted bytes, and check no signature.

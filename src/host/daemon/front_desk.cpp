@@ -189,7 +189,8 @@ void FrontDesk::conclude(const Pending& pending, StampResult result) {
                               .copies = result.settled ? ipc::Stamped::kArchived : result.copies,
                               .record = pending.want_record ? std::move(result.record) : Bytes(),
                               .receipts = pending.want_record ? encode_receipts(result.receipts) : Bytes(),
-                              .in_doubt = result.in_doubt});
+                              .in_doubt = result.in_doubt,
+                              .clear = result.clear});
 }
 
 }  // namespace meshtime

@@ -81,8 +81,13 @@ class BatchRows final : public inquiry::Rows {
   MemoryRows rows_;
 };
 
-LogVisitor counting(ArchiveTally& tally) {
-  return {.on_entry = [&](const Entry& entry) { tally.add_entry(entry.seq); },
+LogVisitor counting(ArchiveTally& tally, RangeSet::Range reread = {}) {
+  return {.on_entry =
+              [&tally, reread](const Entry& entry) {
+                tally.add_entry(entry.seq);
+                if (reread.first <= entry.seq && entry.seq < reread.end)
+                  tally.add_signature(entry.seq, entry.signature);
+              },
           .on_receipt = [&](const Receipt& receipt) { tally.add_receipt(receipt); }};
 }
 
@@ -205,7 +210,8 @@ bool KeptArchive::recount(DeviceId device, StoreReader::Check check) {
     const LogHolding had = std::exchange(tally, {}).holding(log);
     rows.walk(log, counting(tally));
     const LogHolding has = tally.holding(log);
-    only_grown = only_grown && (had.held - has.held).empty() && ((has.thin & had.held) - had.thin).empty();
+    only_grown =
+        only_grown && (had.held - has.held).empty() && (has.thin.worse_than(had.thin) & had.held).empty();
   }
   volume.mark = FileMark::of(archive_.volume_file(device));
   if (!only_grown) {
@@ -316,7 +322,7 @@ bool KeptArchive::read_for(const std::vector<ArchiveBatch>& batches, Volume& vol
       rows.reset(new auto(archive_.volume(batch.log.device)));  // NOLINT(modernize-make-unique): cannot move
     ArchiveTally& tally = volume.logs[batch.log];
     const RangeSet had = tally.forget(batch.recheck);
-    const LogVisitor count = counting(tally);
+    const LogVisitor count = counting(tally, batch.recheck);
     known ? rows->walk(LogSpan{batch.log, batch.recheck.first, batch.recheck.end}, count)
           : rows->walk(batch.log, count);
     if (const RangeSet lost = had - tally.holding(batch.log).held; !lost.empty())
@@ -367,7 +373,9 @@ std::vector<LogHolding> KeptArchive::holdings_for(const std::vector<ArchiveBatch
   auto& logs = volumes_[batches.at(0).log.device].logs;
   std::vector<LogHolding> holdings;
   holdings.reserve(batches.size());
-  for (const ArchiveBatch& batch : batches) holdings.push_back(logs[batch.log].holding(batch.log));
+  for (const ArchiveBatch& batch : batches)
+    holdings.push_back(logs[batch.log].holding(batch.log, batch.recheck));
+  for (const ArchiveBatch& batch : batches) logs[batch.log].drop_signatures();
   return holdings;
 }
 

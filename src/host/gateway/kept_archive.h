@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "device/log/cable.h"
+#include "device/log/archive_tally.h"
 #include "host/gateway/mending.h"
 #include "host/os/host_clock.h"
 

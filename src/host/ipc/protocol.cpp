@@ -86,6 +86,7 @@ template <>
 struct Fields<Stamped> {
   static void list(auto& io, auto& v) {
     io(v.index, v.error, v.id, v.answer, v.copies, v.record, v.receipts, v.in_doubt);
+    io.since(3, v.clear);
   }
 };
 template <>
@@ -118,7 +119,7 @@ struct Fields<Health> {
        v.group_half_width, v.group.high, v.backlog, v.disk_bytes, v.software, v.roster_version, v.accuses,
        v.no_spare_voter, v.archive_failing, v.cloned, v.backlog_age, v.unrefillable, v.lost, v.roster_head,
        v.overdue_copies, v.hears_fork, v.twins);
-    io.since(3, v.group.low);
+    io.since(3, v.group.low, v.exposed_for);
   }
 };
 template <>
@@ -166,6 +167,7 @@ struct Fields<LogReport> {
     io(v.entries, v.short_of_copies, v.copy_bytes, v.restored, v.head_confirmed, v.restoring, v.disk_error,
        v.own_bytes, v.short_of_far_copy, v.issued_short, v.in_doubt, v.full_neighbours, v.declined,
        v.declining, v.scrub_passes, v.damaged, v.repaired);
+    io.since(3, v.exposed, v.exposed_for);
   }
 };
 template <>

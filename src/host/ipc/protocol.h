@@ -111,8 +111,9 @@ struct Stamped {
   Answer answer;
   int copies = 0;
   Bytes record;
-  Bytes receipts;         ///< The file that goes beside the record.
-  bool in_doubt = false;  ///< With an error: the event may be logged, and its retry key gets it later.
+  Bytes receipts;             ///< The file that goes beside the record.
+  bool in_doubt = false;      ///< With an error: the event may be logged, and its retry key gets it later.
+  std::optional<bool> clear;  ///< It is beyond any one fall. Only its issuer can say.
 };
 
 struct Answers {

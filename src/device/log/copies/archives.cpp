@@ -5,8 +5,9 @@
 namespace meshtime {
 namespace {
 
-/// Longer than a gateway waits for its partner.
-constexpr Nanos kPatienceWhenPrompt = 6 * kSecond;
+/// After an outage, devices begin over this long.
+constexpr Nanos kStartSpread = 10 * kSecond;
+constexpr Nanos kLongQueues = 10 * kSecond;
 constexpr Nanos kCalmAfter = 300 * kSecond;
 
 /// Four lanes are tried to the nearest gateway, then two to the next, and so on in turn.
@@ -24,53 +25,96 @@ std::vector<const net::Route*> Archives::usable() const {
   return routes;
 }
 
+void Archives::on_round() {
+  const std::vector<const net::Route*> able = usable();
+  const auto is_nearer = [&](const net::Route* other) {
+    return std::ranges::all_of(able,
+                               [&](const net::Route* one) { return other->advert.hops < one->advert.hops; });
+  };
+  const Outlet outlet = able.empty()                                       ? Outlet::none
+                        : std::ranges::any_of(routes_.ranked(), is_nearer) ? Outlet::further
+                                                                           : Outlet::nearest;
+  if (std::exchange(outlet_, outlet) == outlet) return;
+  // Cables often fail and return together. The last to fail, or the first back, must not draw the whole mine.
+  progress_.rest_until(context_.now + context_.random.below(kStartSpread) +
+                       (outlet == Outlet::further ? net::Routes::kOverdueAfter : 0));
+}
+
+bool Archives::flows() const {
+  // One lost request says nothing, and in long queues several are lost.
+  const int telling = progress_.round_trip() > kLongQueues ? 4 : 2;
+  return first() != nullptr && progress_.failures() < telling &&
+         (outlet_ == Outlet::nearest || progress_.state(context_.now) == Progress::State::flowing);
+}
+
+const net::Route* Archives::first() const {
+  const std::vector<const net::Route*> routes = usable();
+  return routes.empty() ? nullptr : routes[0];
+}
+
+const net::Route* Archives::second_for(const LogState& state, RangeSet& places) const {
+  const std::vector<const net::Route*> routes = usable();
+  for (const net::Route* route : routes) {
+    const Copy* copy = state.copy_at(route->advert.gateway, Copy::Kind::archive);
+    // The nearest passes on even what it has already, if it has a partner.
+    if (copy == nullptr || (vouched_ == Vouched::by_two && route == routes[0])) return route;
+    if ((places - copy->held).empty()) continue;
+    places = places - copy->held;
+    return route;
+  }
+  return nullptr;
+}
+
+std::optional<DeviceId> Archives::first_relay() const {
+  const net::Route* route = first();
+  const std::optional<net::Step> step =
+      route == nullptr ? std::nullopt : routes_.step(route->advert.gateway, {}, {});
+  return step ? std::optional(step->to) : std::nullopt;
+}
+
 void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
-  if (failures_ == 0 && context_.now >= calm_at_) attempt_ = 0;
+  if (progress_.failures() == 0 && context_.now >= calm_at_) attempt_ = 0;
   const DeviceId gateway = route.advert.gateway;
   const auto lane =
       static_cast<std::uint8_t>(attempt_ == 0 ? 0 : 1 + (attempt_ - 1) % (net::Lane::kCount - 1));
-  const Nanos calm =
-      route.advert.hops * (context_.air.hop_time(context_.usual_bytes()) + context_.air.hop_time(1));
-  job.heading = {.rule = net::Heading::Rule::inward, .gateway = gateway, .lane = {lane}};
-  // A batch that is only slow must not be sent again: that would slow the rest.
-  job.patience =
-      std::max((kLeastPatience + 6 * calm) << (std::min(failures_ / 2, 2) + (context_.on_battery() ? 1 : 0)),
-               3 * round_trip_);
-  // Where answers have just been prompt there are no queues, so a silence soon means a loss.
-  if (failures_ == 0 && round_trip_ > 0 && round_trip_ < kSecond && !context_.on_battery())
-    job.patience = kPatienceWhenPrompt + 6 * calm;
+  job.heading = {net::Heading::Rule::inward, {}, gateway, job.heading.onward, {lane}};
+  job.patience = progress_.patience(route.advert.hops, replicator_.calm_hop());
+  progress_.on_sent();
   const bool asks = job.request.everywhere;
   const LogId log = job.log;
-  replicator_.start(std::move(job), [this, log, gateway, calm, asks, attempt = attempt_, answers = answers_,
+  replicator_.start(std::move(job), [this, log, gateway, asks, attempt = attempt_, answers = answers_,
                                      done = std::move(done)](const Replicator::Outcome& outcome) {
     // Answers can overtake each other, and an old one must not pass for a loss.
     const bool in_order = answers == answers_;
     const Copy* known = store_.state(log).copy_at(gateway, Copy::Kind::archive);
     // One that takes back its word has failed too, or it could be sent the same entries for ever.
     const RangeSet due = outcome.sent | (known != nullptr && in_order && !asks ? known->held : RangeSet());
-    Result result{.sent = outcome.sent,
-                  .round_trip = outcome.round_trip,
-                  .queued = outcome.round_trip - calm,
-                  .crowded = outcome.crowded || outcome.round_trip > kLeastPatience / 2 + 3 * calm};
+    Result result{.sent = outcome.sent};
     result.is_spare = (outcome.sent - store_.state(log).archived()).empty();
     note(log, outcome, asks || in_order, result);
     const auto own = std::ranges::find(result.fresh, gateway, &Copy::device);
     if (const Statement* said = outcome.by(gateway); said != nullptr && own != result.fresh.end()) {
       const RangeSet covered = said->covers(log);
       // A first copy is as good in a partner's archive. For a second, that may be where the first is.
-      RangeSet taken = own->held | (result.unsent & outcome.bare);
+      RangeSet taken = own->held;
       for (const Copy& copy : result.fresh) {
         if (!result.is_spare) taken = taken | (copy.held & outcome.sent);
       }
       result.refused = !outcome.sent.empty() && (outcome.sent & taken).empty();
       result.answered = !result.refused && ((due & covered) - taken).empty();
     }
+    progress_.on_ended();
+    if (result.answered && !outcome.sent.empty()) {
+      progress_.on_round_trip(outcome.round_trip);
+      vouched_ = (outcome.sent - held_twice(result.fresh, Copy::Kind::archive)).empty() ? Vouched::by_two
+                 : (outcome.sent - safely_archived(result.fresh)).empty() ? Vouched::by_a_collector
+                                                                          : Vouched::by_one;
+    }
     if (result.answered) {
       ++answers_;
-      failures_ = 0;
-      if (!outcome.sent.empty()) round_trip_ = outcome.round_trip;
+      progress_.on_answer();
     } else if (attempt == attempt_ && !(result.refused && result.is_spare)) {
-      ++failures_;
+      progress_.on_failure(context_.now, context_.random);
       const bool must_turn = result.refused && usable().size() > 1;
       // A refusal is the gateway's own word, which no other way to it would change.
       for (++attempt_; must_turn && is_for_the_next(attempt_) == is_for_the_next(attempt);) ++attempt_;
@@ -95,24 +139,28 @@ void Archives::note(const LogId& log, const Replicator::Outcome& outcome, bool r
     const Copy* known = find_copy(state.copies, holder);
     const RangeSet before = known == nullptr ? RangeSet() : known->held;
     // An archive that lacks an entry's receipts is owed them, unless it has had all that this disk can give.
-    const RangeSet thin = statement.logs[0].thin & state.stored;
-    const RangeSet sent_whole = outcome.sent - outcome.bare;
-    store_.note_thin(log, thin & sent_whole);
-    const RangeSet unsent = thin - (before & state.thin) - sent_whole;
+    const Thinness thin = statement.logs[0].thin.within(state.stored);
+    const RangeSet taken = (outcome.sent & statement.logs[0].held) - thin.worse_than(outcome.thin);
+    store_.note_thin(log, taken, thin);
+    const RangeSet unsent = (thin.worse_than(state.thin) | (thin.any() - before)) - taken;
     result.unsent = result.unsent | unsent;
     const RangeSet covered = statement.covers(log);
     const Copy& copy = result.fresh.emplace_back(holder.with((statement.logs[0].held & covered) - unsent));
     store_.note_copy(log, holder.with(copy.held | (replace ? before - covered : before)));
     if (replace) store_.note_withdrawn(log, (before & covered) - copy.held);
+    if (statement.proof)
+      result.proofs.push_back(
+          {holder.with(statement.logs[0].held), outcome.challenge.digest, *statement.proof});
     result.until = std::min(result.until, covered.end());
   }
 }
 
-bool Archives::survey(const LogId& log, RangeSet::Range span, Done done) {
+bool Archives::survey(const LogId& log, RangeSet::Range span, const RangeSet& compared, Done done) {
   const std::vector<const net::Route*> routes = usable();
   if (routes.empty()) return false;
-  const Replicator::Job job{
-      .priority = Priority::health, .log = log, .request = {.everywhere = true, .span = span}};
+  const Replicator::Job job{.priority = Priority::health,
+                            .log = log,
+                            .request = {.everywhere = true, .span = span, .compared = compared}};
   send(job, *routes[0], [this, job, done = std::move(done)](Result first) {
     const std::vector<const net::Route*> others = usable();
     const auto unheard = std::ranges::find_if(others, [&](const net::Route* route) {
@@ -124,6 +172,7 @@ bool Archives::survey(const LogId& log, RangeSet::Range span, Done done) {
         std::erase_if(first.fresh, [&](const Copy& old) { return old.is_at(copy); });
         first.fresh.push_back(copy);
       }
+      first.proofs.insert(first.proofs.begin(), second.proofs.begin(), second.proofs.end());
       first.until = std::min(first.until, second.until);
       done(std::move(first));
     });

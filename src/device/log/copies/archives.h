@@ -1,43 +1,57 @@
 // Chooses the gateway and the way for each request, and notes what the archives say that they have.
 #pragma once
 
+#include "device/log/copies/progress.h"
 #include "device/log/exchange/replicator.h"
 
 namespace meshtime {
 
 class Archives {
  public:
-  /// What a request may spend in queues, and at a gateway that waits for its partner.
-  static constexpr Nanos kLeastPatience = 16 * kSecond;
-
+  /// An archive's `proof_of` those of the compared places that it has.
+  struct Proof {
+    Copy by;
+    std::uint64_t nonce = 0;
+    std::uint64_t proof = 0;
+  };
   struct Result {
     bool answered = false;  ///< And the gateway has all that was sent.
     RangeSet sent;
-    Nanos round_trip = 0;
-    Nanos queued = 0;         ///< What that took beyond the way itself.
-    bool crowded = false;     ///< A relay says so, or it was slow.
-    std::vector<Copy> fresh;  ///< What each archive has now, of the places that it spoke of.
-    bool refused = false;     ///< The gateway answered, and has not taken what was sent.
-    bool is_spare = false;    ///< Some archive had all of it before.
-    Seq until = kMaxSeq + 1;  ///< Some archive said nothing from here on, for want of room.
-    RangeSet unsent;          ///< Some archive has these, and may lack receipts that are here.
+    std::vector<Copy> fresh;    ///< What each archive has now, of the places that it spoke of.
+    bool refused = false;       ///< The gateway answered, and has not taken what was sent.
+    bool is_spare = false;      ///< Some archive had all of it before.
+    Seq until = kMaxSeq + 1;    ///< Some archive said nothing from here on, for want of room.
+    RangeSet unsent;            ///< Some archive has these, and may lack receipts that are here.
+    std::vector<Proof> proofs;  ///< The latest first.
   };
   using Done = std::function<void(Result result)>;
 
   Archives(Context& context, LogStore& store, Replicator& replicator, const net::Routes& routes)
       : context_(context), store_(store), replicator_(replicator), routes_(routes) {}
 
-  /// The nearest gateways that can take records, at most two. The one to try next comes first.
-  [[nodiscard]] std::vector<const net::Route*> usable() const;
+  /// A gateway has begun a round.
+  void on_round();
+  /// The way for an entry that no archive has. Null if there is none.
+  [[nodiscard]] const net::Route* first() const;
+  /// The way for some of these places, which one archive has. The rest are taken out. Null if there is none.
+  [[nodiscard]] const net::Route* second_for(const LogState& state, RangeSet& places) const;
   /// Fills in the job's heading and patience. Neither of these calls `done` from within itself.
   void send(Replicator::Job job, const net::Route& route, Done done);
   /// Asks every archive within reach, by cable or by radio, what it has of a log now. They read `span` again
   /// first. False if there is no gateway to ask.
-  bool survey(const LogId& log, RangeSet::Range span, Done done);
+  bool survey(const LogId& log, RangeSet::Range span, const RangeSet& compared, Done done);
 
-  [[nodiscard]] int failures() const { return failures_; }
+  [[nodiscard]] const Progress& progress() const { return progress_; }
+  /// Whether new entries are reaching an archive.
+  [[nodiscard]] bool flows() const;
+  /// Whether one gateway alone answered for the last batch.
+  [[nodiscard]] bool has_only_one_word() const { return vouched_ == Vouched::by_one; }
+  /// The neighbour through which entries now go to a gateway.
+  [[nodiscard]] std::optional<DeviceId> first_relay() const;
 
  private:
+  /// The nearest gateways that can take records, at most two. The one to try next comes first.
+  [[nodiscard]] std::vector<const net::Route*> usable() const;
   void note(const LogId& log, const Replicator::Outcome& outcome, bool replace, Result& result);
 
   Context& context_;
@@ -46,8 +60,11 @@ class Archives {
   const net::Routes& routes_;
   unsigned attempt_ = 0;  ///< Picks the lane and the gateway. It stays while it works.
   Uptime calm_at_;        ///< When it may go back to the shortest way.
-  int failures_ = 0;      ///< In a row.
-  Nanos round_trip_ = 0;
+  Progress progress_;
+  /// Which of the gateways in reach take records.
+  enum class Outlet : std::uint8_t { none, nearest, further } outlet_ = Outlet::none;
+  /// Who answered for the last batch.
+  enum class Vouched : std::uint8_t { unknown, by_one, by_a_collector, by_two } vouched_ = Vouched::unknown;
   std::uint64_t answers_ = 0;
 };
 

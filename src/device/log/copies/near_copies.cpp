@@ -204,12 +204,7 @@ void NearCopies::on_outcome(Flight& flight, DeviceId holder, const Replicator::O
     round_trip_ += (waited - round_trip_) / 4;
     const Nanos slow =
         std::max(kSecond / 2, kHopsOfStrain * context_.air.hop_time(flight.open.parcel.packed.bytes->size()));
-    if (round_trip_ > slow) {
-      context_.strained_until = context_.now + 4 * round_trip_;
-      // A device that is always busy must still upload, so one pause does not follow another at once.
-      if (context_.now >= context_.background_at + 30 * round_trip_)
-        context_.background_at = context_.now + 5 * round_trip_ + context_.random.below(10 * round_trip_);
-    }
+    if (round_trip_ > slow) context_.strained_until = context_.now + 4 * round_trip_;
   }
   if (outcome.receipt) {
     last_receipt_at_ = context_.now;

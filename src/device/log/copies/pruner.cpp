@@ -86,7 +86,7 @@ bool Pruner::needs_room(const LogId& log) const {
 }
 
 void Pruner::free_if_needed() {
-  if (!queue_.empty() || surveying_ || context_.now < look_at_ || !uploader_.has_heard_a_gateway()) return;
+  if (!queue_.empty() || surveying_ || context_.now < look_at_ || !watch_.has_heard_a_gateway()) return;
   look_at_ = context_.now + kLookEvery;
   std::erase_if(turns_, [&](const auto& turn) { return !store_.logs().contains(turn.first); });
   const LogIndex::value_type* oldest = nullptr;
@@ -103,16 +103,50 @@ void Pruner::free_if_needed() {
   const Seq from = turns_[log].from < stored.end() ? turns_[log].from : 0;
   const Seq first = stored.run_from(from).first;
   const RangeSet::Range span{first, (first / kBlockEntries + 1) * kBlockEntries};
-  surveying_ = archives_.survey(log, span,
-                                [this, log, asked = stored & RangeSet(span.first, span.end)](
-                                    const Archives::Result& result) { on_survey(log, asked, result); });
+  survey(log, span);
 }
 
-void Pruner::on_survey(const LogId& log, const RangeSet& asked, const Archives::Result& result) {
+void Pruner::survey(const LogId& log, RangeSet::Range span) {
+  surveying_ = true;
+  context_.disk.read(
+      {place_range(log, span.first, span.end, kMaxBlockRows)},
+      [this, log, span, asked = store_.state(log).stored & RangeSet(span)](DiskResult& block) {
+        EntrySignatures here = block.rows.empty() ? EntrySignatures() : signatures_in(block.rows[0]);
+        RangeSet compared;
+        for (const auto& [seq, signature] : here) compared.add({seq, seq + 1});
+        surveying_ = archives_.survey(
+            log, span, compared,
+            [this, log, asked, compared, here = std::move(here)](const Archives::Result& result) {
+              on_survey(log, asked, result, safely_archived(with_the_same(log, here, compared, result)));
+            });
+      });
+}
+
+std::vector<Copy> Pruner::with_the_same(const LogId& log, const EntrySignatures& here,
+                                        const RangeSet& compared, const Archives::Result& result) {
+  std::vector<Copy> same;
+  for (const Copy& copy : result.fresh) {
+    const auto said =
+        std::ranges::find_if(result.proofs, [&](const Archives::Proof& one) { return one.by.is_at(copy); });
+    if (said == result.proofs.end()) continue;
+    const RangeSet places = compared & said->by.held;
+    if (said->proof == proof_of(here, places, said->nonce, context_.scheme())) {
+      same.push_back(copy.with(copy.held & places));
+    } else if (RangeSet& disputed = turns_[log].disputed; !(places - disputed).empty()) {
+      store_.owe_archives(log, places - disputed);
+      disputed = disputed | places;
+      watch_.adopt(log);
+    }
+  }
+  return same;
+}
+
+void Pruner::on_survey(const LogId& log, const RangeSet& asked, const Archives::Result& result,
+                       const RangeSet& proven) {
   surveying_ = false;
   const LogState& state = store_.state(log);
   const RangeSet safe = safely_archived(result.fresh);
-  const RangeSet going = (safe & asked) - state.awaited - state.unwritten - state.bettered;
+  const RangeSet going = (proven & asked) - state.awaited - state.unwritten - state.bettered;
   if (!going.empty() && log.device != context_.self()) made_room_until_ = context_.now + kMadeRoomLasts;
   if (!going.empty()) add({log, going});
   // Next comes whatever else the archives have. Failing that it rests, and starts again from the oldest.
@@ -135,7 +169,7 @@ void Pruner::on_survey(const LogId& log, const RangeSet& asked, const Archives::
   // Its issuer has gone on past them, so it is left to this holder.
   if (log.device != context_.self() &&
       blocked.first() < (held_once(result.fresh, Copy::Kind::archive) | result.unsent).end())
-    uploader_.adopt(log);
+    watch_.adopt(log);
 }
 
 void Pruner::find_block() {

@@ -3,7 +3,7 @@
 
 #include <list>
 
-#include "device/log/copies/uploader.h"
+#include "device/log/copies/archive_watch.h"
 #include "device/log/keys/key_book.h"
 
 namespace meshtime {
@@ -14,8 +14,8 @@ class Pruner {
  public:
   static constexpr std::size_t kMaxQueued = 1024;
 
-  Pruner(Context& context, LogStore& store, Archives& archives, Uploader& uploader, KeyBook& keys)
-      : context_(context), store_(store), archives_(archives), uploader_(uploader), keys_(keys) {}
+  Pruner(Context& context, LogStore& store, Archives& archives, ArchiveWatch& watch, KeyBook& keys)
+      : context_(context), store_(store), archives_(archives), watch_(watch), keys_(keys) {}
 
   /// Takes a collector's verified acknowledgement, and erases its entries now, but for those `spared`. False
   /// if too much is waiting to be erased. Otherwise `done`, if given, is called later.
@@ -40,13 +40,20 @@ class Pruner {
   struct Turn {
     Seq from = 0;
     Uptime not_before;
-    int failures = 0;  ///< In a row.
+    int failures = 0;   ///< In a row.
+    RangeSet disputed;  ///< An archive had other entries among these, and has been sent them.
   };
 
   /// An archive may have more of an own log than this disk. Those must still come back, for their retry keys.
   [[nodiscard]] RangeSet freeable(const LogId& log) const;
   [[nodiscard]] bool needs_room(const LogId& log) const;
-  void on_survey(const LogId& log, const RangeSet& asked, const Archives::Result& result);
+  void survey(const LogId& log, RangeSet::Range span);
+  /// The archives that have proven the very entries that are `here`. An issuer may have signed two for one
+  /// place, and then these are the only evidence of that: the other archives are owed them.
+  std::vector<Copy> with_the_same(const LogId& log, const EntrySignatures& here, const RangeSet& compared,
+                                  const Archives::Result& result);
+  void on_survey(const LogId& log, const RangeSet& asked, const Archives::Result& result,
+                 const RangeSet& proven);
   void add(Job job);
   void find_block();
   void read_block(Seq first);
@@ -59,7 +66,7 @@ class Pruner {
   Context& context_;
   LogStore& store_;
   Archives& archives_;
-  Uploader& uploader_;
+  ArchiveWatch& watch_;
   KeyBook& keys_;
   std::map<LogId, Turn> turns_;
   bool surveying_ = false;

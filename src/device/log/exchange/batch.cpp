@@ -66,31 +66,6 @@ Receipt read_short_receipt(Reader& in, const PackedEntry& entry) {
   return receipt;
 }
 
-void write_receipts(Writer& out, const std::vector<Receipt>& receipts) {
-  out.varint(receipts.size());
-  const Receipt* last = nullptr;
-  for (const Receipt& receipt : receipts) {
-    const bool same_entry = last != nullptr && last->seq == receipt.seq && last->hash == receipt.hash;
-    out.varint(same_entry ? 0 : receipt.seq + 1);
-    if (!same_entry) out.raw(receipt.hash);
-    write_short_receipt(out, receipt);
-    last = &receipt;
-  }
-}
-
-std::vector<Receipt> read_receipts(Reader& in, const LogId& log) {
-  std::vector<Receipt> receipts;
-  PackedEntry entry{log};
-  for (std::size_t left = in.varint(kMaxEntries * kMaxReceiptsSent); left > 0 && in.ok(); --left) {
-    if (const Seq after = in.varint(kMaxSeq + 1); after > 0) {
-      entry.seq = after - 1;
-      entry.hash = in.array<sizeof(Digest)>();
-    }
-    receipts.push_back(read_short_receipt(in, entry));
-  }
-  return receipts;
-}
-
 void write_entry(Writer& out, const StoredEntry& entry, Form form, Thread& thread,
                  const std::function<bool(const Blob&)>& known, const Roster& roster) {
   const std::vector<Blob>& blobs = entry.parcel.blobs;

@@ -39,8 +39,5 @@ std::optional<std::vector<StoredEntry>> read_entries(ByteView bytes, Thread& thr
 /// A receipt without what its entry says.
 void write_short_receipt(Writer& out, const Receipt& receipt);
 Receipt read_short_receipt(Reader& in, const PackedEntry& entry);
-/// Receipts of one log that travel without their entries.
-void write_receipts(Writer& out, const std::vector<Receipt>& receipts);
-std::vector<Receipt> read_receipts(Reader& in, const LogId& log);
 
 }  // namespace meshtime

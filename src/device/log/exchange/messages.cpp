@@ -1,6 +1,5 @@
 #include "device/log/exchange/messages.h"
 
-#include "device/log/exchange/batch.h"
 #include "device/net/packet.h"
 
 namespace meshtime {
@@ -9,7 +8,7 @@ namespace {
 // The flags of a request.
 constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kEverywhere = 8, kShrunk = 16,
                    kHasNonce = 32, kHasCheckpoint = 64, kHasAcknowledgement = 128, kLacking = 256,
-                   kArchived = 512, kHasReceipts = 1024;
+                   kArchived = 512, kCompares = 1024;
 // The flags of a statement, around the number of its MACs.
 constexpr unsigned kNoRoom = 1, kHasWay = 2, kListsLogs = 4, kMacCountShift = 3, kMadeRoom = 32, kIsCut = 64,
                    kHasAcquaintance = 128, kHasProof = 256;
@@ -37,9 +36,15 @@ Bytes covered(const Challenge& challenge, ByteView statement) {
   return out.take();
 }
 
-/// Where the range after the first `most` begins, if there is one.
-Seq cut_after(const RangeSet& set, std::size_t most) {
-  return set.ranges().size() > most ? set.ranges()[most].first : kMaxSeq + 1;
+/// Where a statement that begins at `first` must end, so that no set has too many ranges.
+Seq cut_of(const LogHolding& holding, Seq first) {
+  const auto cut = [first](const RangeSet& set) {
+    const RangeSet rest = set & RangeSet(first, kMaxSeq + 1);
+    return rest.ranges().size() > kMaxStatedRanges ? rest.ranges()[kMaxStatedRanges].first : kMaxSeq + 1;
+  };
+  Seq end = cut(holding.held);
+  for (const RangeSet& set : holding.thin.lacking) end = std::min(end, cut(set));
+  return end;
 }
 
 }  // namespace
@@ -51,11 +56,9 @@ void Statement::list(const LogHolding& holding, Seq first) {
     until = {holding.log, first};
     return;
   }
-  const RangeSet rest(first, kMaxSeq + 1);
-  const RangeSet part(first, std::min(cut_after(holding.held & rest, kMaxStatedRanges),
-                                      cut_after(holding.thin & rest, kMaxStatedRanges)));
-  if (part != rest) until = {holding.log, part.end()};
-  logs.push_back({holding.log, holding.held & part, holding.thin & part});
+  const RangeSet part(first, cut_of(holding, first));
+  if (part.end() <= kMaxSeq) until = {holding.log, part.end()};
+  logs.push_back({holding.log, holding.held & part, holding.thin.within(part)});
 }
 
 RangeSet Statement::covers(const LogId& log) const {
@@ -64,7 +67,7 @@ RangeSet Statement::covers(const LogId& log) const {
 }
 
 Statement statement_of(DeviceId signer, const LogHolding& holding, Seq first) {
-  const bool fits = std::max(holding.held.ranges().size(), holding.thin.ranges().size()) <= kMaxStatedRanges;
+  const bool fits = cut_of(holding, 0) > kMaxSeq;
   Statement statement{.signer = signer, .from = {holding.log, fits ? 0 : first}};
   statement.list(holding, statement.from.seq);
   return statement;
@@ -72,7 +75,7 @@ Statement statement_of(DeviceId signer, const LogHolding& holding, Seq first) {
 
 Bytes encode_request(const Request& request) {
   Writer out;
-  out.varint((request.receipts.empty() ? 0 : kHasReceipts) | (request.archived ? kArchived : 0) |
+  out.varint((request.compared.empty() ? 0 : kCompares) | (request.archived ? kArchived : 0) |
              (request.lacking ? kLacking : 0) | (request.log ? kHasLog : 0) |
              (request.inventory ? kInventory : 0) | (request.wants_receipt ? kWantsReceipt : 0) |
              (request.everywhere ? kEverywhere : 0) | (request.shrunk ? kShrunk : 0) |
@@ -89,14 +92,14 @@ Bytes encode_request(const Request& request) {
     out.sized(request.acknowledgement);
     request.spared.write(out);
   }
-  if (!request.receipts.empty()) write_receipts(out, request.receipts);
+  if (!request.compared.empty()) request.compared.write(out);
   out.raw(request.entries);
   return out.take();
 }
 
 std::optional<Request> decode_request(ByteView bytes) {
   Reader in(bytes);
-  const std::uint64_t flags = in.varint(2 * kHasReceipts - 1);
+  const std::uint64_t flags = in.varint(2 * kCompares - 1);
   Request request{.inventory = (flags & kInventory) != 0,
                   .wants_receipt = (flags & kWantsReceipt) != 0,
                   .everywhere = (flags & kEverywhere) != 0,
@@ -114,7 +117,7 @@ std::optional<Request> decode_request(ByteView bytes) {
     request.acknowledgement = copy_of(in.sized());
     request.spared = RangeSet::read(in);
   }
-  if ((flags & kHasReceipts) != 0) request.receipts = read_receipts(in, request.log.value_or(LogId{}));
+  if ((flags & kCompares) != 0) request.compared = RangeSet::read(in) & RangeSet(request.span);
   request.entries = copy_of(in.rest());
   return in.ok() ? std::optional(std::move(request)) : std::nullopt;
 }
@@ -125,6 +128,16 @@ std::uint64_t proof_of(const OpenedEntry& open, std::uint64_t nonce, const Schem
   out.word(nonce);
   out.raw(open.payload);
   out.raw(open.entry.signature);
+  return Reader(scheme.digest(out.view())).word<std::uint64_t>();
+}
+
+std::uint64_t proof_of(const EntrySignatures& signatures, const RangeSet& places, std::uint64_t nonce,
+                       const Scheme& scheme) {
+  Writer out;
+  out.word(nonce);
+  for (const auto& [seq, signature] : signatures) {
+    if (places.contains(seq)) out.raw(signature);
+  }
   return Reader(scheme.digest(out.view())).word<std::uint64_t>();
 }
 
@@ -191,7 +204,7 @@ std::optional<Statement> read_statement(Reader& in, const Challenge& challenge, 
   const bool lists = (flags & kListsLogs) != 0;
   statement.logs.resize(lists ? in.varint(kMaxInventory) : 1);
   for (LogHolding& holding : statement.logs)
-    holding = {lists ? read_short_log(in) : challenge.log, RangeSet::read(in), RangeSet::read(in)};
+    holding = {lists ? read_short_log(in) : challenge.log, RangeSet::read(in), Thinness::read(in)};
   const Bytes text = covered(challenge, start.first(start.size() - in.rest().size()));
   bool sound = false;
   for (std::uint64_t left = flags >> kMacCountShift & kMaxMacs; left > 0; --left) {

@@ -40,8 +40,8 @@ struct Request {
   Bytes checkpoint;       ///< In its short form, or empty.
   Bytes acknowledgement;  ///< A collector's, or empty.
   RangeSet spared;        ///< With that: the places which it does not free.
-  /// Of entries that an archive has without them. Their log is the request's.
-  std::vector<Receipt> receipts;
+  /// Within `span`. An archive proves which entries it has at these places: see `proof_of`.
+  RangeSet compared;
   Bytes entries;  ///< See device/log/exchange/batch.h.
 };
 
@@ -82,6 +82,10 @@ Statement statement_of(DeviceId signer, const LogHolding& holding, Seq first);
 
 /// What only a device that has the whole entry can work out for a fresh nonce.
 std::uint64_t proof_of(const OpenedEntry& open, std::uint64_t nonce, const Scheme& scheme);
+
+/// The same for all the entries at some places. It differs if any of those is a fork.
+std::uint64_t proof_of(const EntrySignatures& signatures, const RangeSet& places, std::uint64_t nonce,
+                       const Scheme& scheme);
 
 /// Ties a statement to the request that it answers, so that no other will pass for it.
 struct Challenge {

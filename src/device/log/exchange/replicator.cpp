@@ -2,13 +2,15 @@
 
 #include <algorithm>
 
+#include "common/base/error.h"
+
 namespace meshtime {
 namespace {
 
 using Rule = net::Heading::Rule;
 
 constexpr std::size_t kMaxEntries = 32;
-constexpr std::size_t kStampsWorthReceipts = 6;
+constexpr Nanos kRiderLag = 2 * kSecond;
 /// About what one takes on the air.
 constexpr std::size_t kReceiptBytes = 90;
 
@@ -19,12 +21,22 @@ const Statement* Replicator::Outcome::by(DeviceId signer) const {
   return found == statements.end() ? nullptr : &*found;
 }
 
+net::Allowance Replicator::allowance(const net::Heading& heading, Priority priority) const {
+  for (const auto& [ticket, exchange] : open_) {
+    if (!exchange.serial && exchange.job.heading.rule == heading.rule && exchange.job.priority <= priority)
+      return {0, context_.now + std::max(kReadWithin, context_.now - exchange.sent_at)};
+  }
+  return forwarder_.allowance(heading, priority);
+}
+
 Replicator::Ticket Replicator::start(Job job, Done done, const OpenedEntry* entry) {
   const Ticket ticket = ++last_ticket_;
   Exchange& exchange = open_[ticket] = {std::move(job), std::move(done)};
   exchange.entries = std::move(exchange.job.given);
   if (entry != nullptr) exchange.entries.push_back({*entry});
   exchange.places = exchange.job.owed;
+  exchange.sent_at = context_.now;
+  ensure(exchange.job.owed.empty() || exchange.job.bytes > 0, "a batch has an allowance");
   if (open_.size() > kMaxOpen) {
     exchange.until = context_.now;
   } else {
@@ -36,36 +48,25 @@ Replicator::Ticket Replicator::start(Job job, Done done, const OpenedEntry* entr
 void Replicator::gather(Ticket ticket) {
   Exchange& exchange = open_.at(ticket);
   Job& job = exchange.job;
-  if (job.owed.empty() || exchange.bytes >= context_.usual_bytes() || exchange.entries.size() == kMaxEntries)
+  if (job.owed.empty() || exchange.bytes >= job.bytes || exchange.entries.size() == kMaxEntries)
     return transmit(exchange);
   const RangeSet::Range place{job.owed.first(), job.owed.first() + 1};
   job.owed.remove(place);
-  const bool upload = job.heading.rule == Rule::inward;
-  // No archive's answer would show that it lacks better receipts than those it has.
-  const bool bettered = upload && store_.state(job.log).bettered.contains(place.first);
-  const Load load = bettered && job.load == Load::bare ? Load::whole : job.load;
-  if (upload) store_.note_sending(job.log, place.first);
+  if (job.heading.rule == Rule::inward) store_.note_sending(job.log, place.first);
   // The receiver checks the signatures.
-  store_.load(job.log, place, Check::none, [this, ticket, load](Seq, std::optional<StoredEntry> stored) {
+  store_.load(job.log, place, Check::none, [this, ticket](Seq, std::optional<StoredEntry> stored) {
     const auto found = open_.find(ticket);
     if (found == open_.end()) return;
-    if (!stored) found->second.bytes += context_.usual_bytes() / kMaxEntries;
-    if (stored) take(found->second, std::move(*stored), load);
+    Exchange& reading = found->second;
+    if (stored) {
+      stored->receipts.resize(std::min(stored->receipts.size(), kMaxReceiptsSent));
+      reading.bytes += stored->parcel.packed.bytes->size() + kReceiptBytes * stored->receipts.size();
+      reading.entries.push_back(std::move(*stored));
+    } else {
+      reading.bytes += reading.job.bytes / kMaxEntries + 1;
+    }
     gather(ticket);
   });
-}
-
-void Replicator::take(Exchange& exchange, StoredEntry stored, Load load) {
-  std::vector<Receipt>& receipts = stored.receipts;
-  const bool bare =
-      load == Load::bare && stored.entry.stamps.size() < kStampsWorthReceipts && !receipts.empty();
-  // Far copies that fill the room of the receipts are lost more often.
-  const bool saves_room = bare && exchange.job.heading.rule == Rule::inward;
-  exchange.bytes += (load == Load::receipts ? sizeof(Digest) : stored.parcel.packed.bytes->size()) +
-                    (saves_room ? 0 : kReceiptBytes * receipts.size());
-  if (bare) exchange.bare.add({stored.parcel.seq, stored.parcel.seq + 1});
-  receipts.resize(bare ? 0 : std::min(receipts.size(), kMaxReceiptsSent));
-  exchange.entries.push_back(std::move(stored));
 }
 
 std::optional<Replicator::Partner> Replicator::partner_of(const net::Heading& heading) {
@@ -73,32 +74,17 @@ std::optional<Replicator::Partner> Replicator::partner_of(const net::Heading& he
   return Partner{heading.rule, heading.rule == Rule::inward ? heading.gateway : heading.ahead.back()};
 }
 
-Bytes Replicator::encode_receipts(Exchange& exchange) {
-  Request request{.log = exchange.job.log, .nonce = context_.random.next()};
-  ArchiveTally tally;
-  for (const StoredEntry& entry : exchange.entries) {
-    tally.add_entry(entry.parcel.seq);
-    for (const Receipt& receipt : entry.receipts) tally.add_receipt(request.receipts.emplace_back(receipt));
-  }
-  const LogHolding if_taken = tally.holding(exchange.job.log);
-  exchange.places = if_taken.held;
-  exchange.bare = if_taken.held - if_taken.thin;
-  if (!exchange.places.empty()) request.span = {exchange.places.first(), exchange.places.first()};
-  return encode_request(request);
-}
-
 Bytes Replicator::encode(Exchange& exchange, Thread& thread) {
   const Job& job = exchange.job;
   const Rule rule = job.heading.rule;
   Request request = job.request;
   exchange.places = {};
-  if (job.load == Load::receipts) return encode_receipts(exchange);
   if (exchange.entries.empty() && !request.nonce) request.nonce = context_.random.next();
   if (request.nonce || !thread.last || thread.log != job.log) request.log = job.log;
   if (!request.nonce) thread.turn_to(job.log);
   const auto known = [&](const Blob& blob) {
     return context_.time.is_common(*blob.bytes) &&
-           (rule == Rule::along || context_.is_widely_known(blob, rule == Rule::inward));
+           (rule == Rule::along || context_.is_widely_known(blob, rule == Rule::inward && !job.on_the_way));
   };
   const std::size_t room = net::kMaxBodyBytes - encode_request(request).size();
   Writer out;
@@ -122,24 +108,44 @@ void Replicator::transmit(Exchange& exchange) {
   const std::optional<Partner> partner = partner_of(job.heading);
   if (partner && threads_.size() >= kMaxThreads && !threads_.contains(*partner)) threads_.clear();
   Thread fresh;
-  Thread& thread =
-      partner && !exchange.entries.empty() && job.load != Load::receipts ? threads_[*partner] : fresh;
+  Thread& thread = partner && !exchange.entries.empty() ? threads_[*partner] : fresh;
   // Over many hops, one that is still out may well be lost or overtaken.
   const bool unsure = job.heading.rule == Rule::inward && std::ranges::any_of(open_, [&](const auto& other) {
                         return other.second.serial && !other.second.entries.empty() &&
-                               other.second.job.load != Load::receipts &&
                                partner_of(other.second.job.heading) == partner;
                       });
-  if (exchange.form != Form::lean || unsure) thread = {};
+  if (exchange.form != Form::lean || unsure || job.on_the_way) thread = {};
   Bytes body = encode(exchange, thread);
-  const auto in_use = [&](const auto& other) { return other.second.serial == last_serial_; };
-  for (++last_serial_; std::ranges::any_of(open_, in_use);) ++last_serial_;
-  exchange.serial = last_serial_;
+  exchange.serial = next_serial();
   exchange.challenge = Challenge::of(context_.self(), job.log, body, context_.scheme());
   exchange.sent_at = context_.now;
   exchange.until = context_.now + job.patience;
-  forwarder_.send(
-      {.priority = job.priority, .heading = job.heading, .serial = last_serial_, .body = std::move(body)});
+  net::Packet packet{
+      .priority = job.priority, .heading = job.heading, .serial = *exchange.serial, .body = std::move(body)};
+  if (job.on_the_way) packet.copy_serial = add_rider(exchange);
+  forwarder_.send(std::move(packet));
+}
+
+std::uint8_t Replicator::next_serial() {
+  const auto in_use = [&](const auto& other) { return other.second.serial == last_serial_; };
+  for (++last_serial_; std::ranges::any_of(open_, in_use);) ++last_serial_;
+  return last_serial_;
+}
+
+std::uint8_t Replicator::add_rider(Exchange& exchange) {
+  const Job& job = exchange.job;
+  const std::uint8_t serial = next_serial();
+  exchange.rider = ++last_ticket_;
+  // It is never sent again in another form.
+  open_[exchange.rider] = {.job = {.heading = {Rule::away}, .log = job.log, .patience = job.patience},
+                           .done = std::exchange(exchange.job.on_the_way, {}),
+                           .places = exchange.places,
+                           .form = Form::packed,
+                           .serial = serial,
+                           .challenge = exchange.challenge,
+                           .sent_at = exchange.sent_at,
+                           .until = exchange.until};
+  return serial;
 }
 
 void Replicator::cancel(Ticket ticket) {
@@ -159,7 +165,11 @@ void Replicator::finish(Ticket ticket, Outcome outcome) {
   // Receipts that came meanwhile have yet to go.
   if (exchange.job.heading.rule == Rule::inward)
     outcome.sent = outcome.sent - store_.state(exchange.job.log).rewitnessed;
-  outcome.bare = exchange.bare;
+  // A relay's answer has less far to come than the gateway's.
+  if (const auto rider = open_.find(exchange.rider); rider != open_.end())
+    rider->second.until.no_later_than(context_.now + kRiderLag);
+  for (const StoredEntry& entry : exchange.entries) outcome.thin.add(entry.parcel.seq, entry.receipts);
+  outcome.challenge = exchange.challenge;
   outcome.round_trip = context_.now - exchange.sent_at;
   if (outcome.end == Outcome::End::answered) exchange.entries.clear();
   cancel(ticket);
@@ -221,7 +231,7 @@ void Replicator::on_reply(const net::Packet& packet) {
     // Anybody on the way can forge these, so a true answer from far away still has time to come.
     return exchange.until.no_later_than(exchange.sent_at + exchange.job.patience / 4);
   }
-  Outcome outcome{.end = Outcome::End::answered, .crowded = packet.crowded};
+  Outcome outcome{.end = Outcome::End::answered};
   if (read_answer(exchange, Reader(packet.body), outcome)) finish(ticket, std::move(outcome));
 }
 

@@ -13,25 +13,26 @@ class Replicator {
  public:
   static constexpr std::size_t kMaxOpen = 192;
   static constexpr std::size_t kMaxThreads = 32;
+  /// What a batch takes is known only once it has been read, which is usually this soon.
+  static constexpr Nanos kReadWithin = 50 * kMillisecond;
 
-  /// What goes of each entry.
-  enum class Load : std::uint8_t {
-    whole,
-    bare,      ///< Not its receipts, where those would nearly double it.
-    receipts,  ///< The receiver has the rest.
-  };
+  struct Outcome;
+  /// Called once, unless the job is cancelled, and never from within `start`.
+  using Done = std::function<void(Outcome& outcome)>;
 
   struct Job {
     net::Heading heading;
     Priority priority = Priority::bulk;
     LogId log;
     Request request;  ///< But for its log and entries. One with no entries gets a nonce, if it has none.
-    /// The first of these go with it, as many as suit one message.
+    /// The first of these go with it, until they take `bytes`.
     RangeSet owed;
-    Load load = Load::whole;
+    std::size_t bytes = 0;
     Nanos patience = 0;
     std::vector<StoredEntry>
         given;  ///< Entries that are not read from the store, to go in place of any owed.
+    /// With an inward heading: the relay that lies `onward` along keeps the entries too, and this is told.
+    Done on_the_way;
   };
 
   /// Everything in it is verified.
@@ -40,9 +41,9 @@ class Replicator {
 
     End end = End::silent;
     RangeSet sent;
-    RangeSet bare;  ///< An archive that calls one of these thin is still owed its receipts.
     Nanos round_trip = 0;
-    bool crowded = false;  ///< Only the relays' word.
+    Challenge challenge;
+    Thinness thin;  ///< Of what was sent.
     std::vector<Statement> statements;
     std::optional<Receipt> receipt;
     std::vector<StoredEntry> supplied;
@@ -50,13 +51,17 @@ class Replicator {
     /// Null if that device made none.
     [[nodiscard]] const Statement* by(DeviceId signer) const;
   };
-  /// Called once, unless the job is cancelled, and never from within `start`.
-  using Done = std::function<void(Outcome& outcome)>;
   using Ticket = std::uint64_t;
 
   Replicator(Context& context, LogStore& store, net::Forwarder& forwarder)
       : context_(context), store_(store), forwarder_(forwarder) {}
 
+  /// The forwarder's, once the batches that are being read have gone to it.
+  [[nodiscard]] net::Allowance allowance(const net::Heading& heading, Priority priority) const;
+  /// What one hop takes a full batch and its answer, on empty air.
+  [[nodiscard]] Nanos calm_hop() const {
+    return context_.air.hop_time(context_.usual_bytes()) + context_.air.hop_time(1);
+  }
   /// With `entry`, that goes in place of any that are owed.
   Ticket start(Job job, Done done, const OpenedEntry* entry = nullptr);
   void cancel(Ticket ticket);
@@ -75,20 +80,21 @@ class Replicator {
     Done done;
     std::vector<StoredEntry> entries;
     RangeSet places;  ///< Of the entries, or of all that may still be read.
-    RangeSet bare;
     std::size_t bytes = 0;
     Form form = Form::lean;
     std::optional<std::uint8_t> serial;  ///< Once it has been sent.
     Challenge challenge;
     Uptime sent_at;
     Deadline until;
+    Ticket rider = 0;
   };
   using Partner = std::pair<net::Heading::Rule, DeviceId>;
 
   void gather(Ticket ticket);
-  static void take(Exchange& exchange, StoredEntry stored, Load load);
   void transmit(Exchange& exchange);
-  Bytes encode_receipts(Exchange& exchange);
+  std::uint8_t next_serial();
+  /// Opens the exchange in which a relay answers for the same request, and returns its serial.
+  std::uint8_t add_rider(Exchange& exchange);
   Bytes encode(Exchange& exchange, Thread& thread);
   [[nodiscard]] bool read_answer(const Exchange& exchange, Reader in, Outcome& outcome);
   void finish(Ticket ticket, Outcome outcome);

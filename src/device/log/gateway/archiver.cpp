@@ -26,9 +26,6 @@ std::vector<Row> rows_of(const RequestReader::Opened& opened) {
     for (const Receipt& receipt : stored.receipts)
       rows.push_back({receipt_key(receipt), encode_receipt(receipt)});
   }
-  for (const Receipt& receipt : opened.request.receipts) {
-    if (receipt.log == opened.challenge.log) rows.push_back({receipt_key(receipt), encode_receipt(receipt)});
-  }
   return rows;
 }
 
@@ -62,6 +59,7 @@ void Archiver::on_request(net::Packet packet) {
   askers_.insert(challenge.asker);
   const ArchiveBatch& batch =
       output_.emplace_back(ArchiveBatch{last_token_, challenge.log, rows_of(*opened), opened->request.span});
+  pending.compared = opened->request.compared;
   pending.has_rows = !batch.rows.empty();
   if (opened->request.everywhere && batch.rows.empty()) {
     pending.awaited = peers_.in_touch();
@@ -70,7 +68,7 @@ void Archiver::on_request(net::Packet packet) {
   }
   if (pending.awaited.empty()) return;
   pending.awaited_until = context_.now + kPartnerPatience;
-  const Bytes request = partner_request(challenge, pending.from, batch);
+  const Bytes request = partner_request(challenge, pending.from, pending.compared, batch);
   for (const DeviceId partner : pending.awaited) peers_.send(partner, CableTopic::request, request);
 }
 
@@ -80,6 +78,7 @@ void Archiver::on_partner_request(DeviceId from, ByteView body) {
   const Challenge challenge{net::read_device(in), read_log_id(in), in.word<std::uint64_t>()};
   ArchiveBatch batch{++last_token_, challenge.log};
   const Seq stated_from = in.varint(kMaxSeq);
+  const RangeSet compared = RangeSet::read(in);
   batch.recheck.first = in.varint(kMaxSeq);
   batch.recheck.end = batch.recheck.first + in.varint(kMaxSpan);
   while (!in.rest().empty()) {
@@ -90,6 +89,7 @@ void Archiver::on_partner_request(DeviceId from, ByteView body) {
   }
   if (!in.ok() || challenge.log.device >= context_.roster().size() || !has_place_for(challenge.asker)) return;
   pending_[last_token_] = {.challenge = challenge, .partner = std::pair(from, token), .from = stated_from};
+  pending_[last_token_].compared = compared;
   for (const Row& row : batch.rows) {
     if (const auto place = parse_place(row.key); place && place->kind == RowPlace::Kind::entry)
       pending_[last_token_].offered.add({place->seq, place->seq + 1});
@@ -125,6 +125,9 @@ void Archiver::on_archived(std::uint64_t token, const std::optional<LogHolding>&
   // A partner cannot read a statement that is made for a device. It turns to another only on a failure.
   if (holding && (pending.offered.empty() || !(pending.offered & holding->held).empty())) {
     Statement statement = statement_of(context_.self(), *holding, pending.from);
+    if (!pending.compared.empty())
+      statement.proof = proof_of(holding->signatures, pending.compared & statement.logs[0].held,
+                                 pending.challenge.digest, context_.scheme());
     write_statement(own, statement, pending.challenge, context_.macs, context_);
     if (collector_ && is_collector()) {
       statement.signer = collector_->first;

@@ -55,6 +55,7 @@ class Archiver {
     std::vector<DeviceId> awaited;
     Deadline awaited_until;
     Writer statements;
+    RangeSet compared;  ///< See `Request::compared`.
   };
 
   [[nodiscard]] bool is_collector() const;

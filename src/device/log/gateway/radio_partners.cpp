@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "device/log/copies/archives.h"
+#include "device/log/copies/progress.h"
 
 namespace meshtime {
 namespace {
@@ -99,9 +99,8 @@ Replicator::Job RadioPartners::request(const LogId& log, const RangeSet& places,
 Nanos RadioPartners::send(Replicator::Job job, DeviceId peer, int attempt,
                           std::function<void(const Statement&)> on_answer) {
   const net::Route* route = routes_.find(peer);
-  const Nanos calm = (route != nullptr ? route->advert.hops : 0) *
-                     (context_.air.hop_time(context_.usual_bytes()) + context_.air.hop_time(1));
-  const Nanos patience = (Archives::kLeastPatience + 6 * calm) << (attempt / 2);
+  const Nanos patience =
+      Progress().patience(route != nullptr ? route->advert.hops : 0, replicator_.calm_hop()) << (attempt / 2);
   job.heading = {
       .rule = net::Heading::Rule::inward, .gateway = peer, .lane = {static_cast<std::uint8_t>(attempt)}};
   job.patience = patience;

@@ -14,13 +14,15 @@ constexpr Nanos kLongSending = 10 * kSecond;
 
 }  // namespace
 
-Bytes partner_request(const Challenge& challenge, Seq from, const ArchiveBatch& batch) {
+Bytes partner_request(const Challenge& challenge, Seq from, const RangeSet& compared,
+                      const ArchiveBatch& batch) {
   Writer out;
   out.varint(batch.token);
   out.varint(challenge.asker);
   write_log_id(out, challenge.log);
   out.word(challenge.digest);
   out.varint(from);
+  compared.write(out);
   out.varint(batch.recheck.first);
   out.varint(batch.recheck.end - batch.recheck.first);
   for (const Row& row : batch.rows) {
@@ -146,9 +148,9 @@ void SecondArchive::ask_peers(Step step, const std::vector<DeviceId>& peers, std
   token_ = ++last_token_;
   challenge_ = {context_.self(), here_.log, context_.random.next()};
   radio_request_ = by_radio_ ? std::optional(radio_.request(here_.log, covered_, rows)) : std::nullopt;
-  request_ = partner_request(challenge_, covered_.first(), {token_, here_.log, std::move(rows)});
+  request_ = partner_request(challenge_, covered_.first(), {}, {token_, here_.log, std::move(rows)});
   awaited_ = peers;
-  held_ = witnessed_ = {};
+  held_ = matched_ = {};
   tries_ = 0;
   repeat_request();
 }
@@ -183,7 +185,7 @@ void SecondArchive::on_statement(DeviceId from, const std::optional<Statement>& 
     if (const RangeSet part = covered_ & said->covers(here_.log); step_ == Step::asking && !part.empty())
       covered_ = part;
     held_ = held_ | there.held;
-    witnessed_ = witnessed_ | (there.held - there.thin);
+    matched_ = matched_ | (there.held - there.thin.worse_than(here_.thin));
   }
   if (step_ == Step::sending && !(covered_ - held_).empty()) pass_over(from);
   if (awaited_.empty()) on_all_answers();
@@ -192,7 +194,7 @@ void SecondArchive::on_statement(DeviceId from, const std::optional<Statement>& 
 void SecondArchive::on_all_answers() {
   if (step_ == Step::asking) {
     here_.held = here_.held - covered_;
-    owed_ = (covered_ - held_) | (covered_ - here_.thin - witnessed_);
+    owed_ = covered_ - matched_;
   } else if (!(covered_ - held_).empty()) {
     unsent_ = true;
     // One that takes none of a log is not offered the rest.

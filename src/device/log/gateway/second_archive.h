@@ -95,12 +95,13 @@ class SecondArchive {
   std::vector<DeviceId> awaited_;
   int tries_ = 0;
   Uptime overdue_at_;
-  RangeSet covered_;    ///< The places that it is about, and that every answer speaks of.
-  RangeSet held_;       ///< By any of those that have answered,
-  RangeSet witnessed_;  ///< and with two receipts.
+  RangeSet covered_;  ///< The places that it is about, and that every answer speaks of.
+  RangeSet held_;     ///< By any of those that have answered,
+  RangeSet matched_;  ///< and as well witnessed as here.
 };
 
 /// The body of a request to another gateway. A statement that must be cut short begins at `from`.
-Bytes partner_request(const Challenge& challenge, Seq from, const ArchiveBatch& batch);
+Bytes partner_request(const Challenge& challenge, Seq from, const RangeSet& compared,
+                      const ArchiveBatch& batch);
 
 }  // namespace meshtime

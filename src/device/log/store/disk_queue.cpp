@@ -64,12 +64,12 @@ void DiskQueue::write(std::vector<Row> rows, OnFailure on_failure, Done done) {
 
 void DiskQueue::keep_too(std::vector<Row> rows) { append(kept_, std::move(rows)); }
 
-bool DiskQueue::write_lazily(Row row, Uptime now) {
+bool DiskQueue::write_lazily(Row row, Uptime now, Nanos within) {
   std::string name(as_text(row.key));
   if (lazy_.size() >= kMaxLazyRows && !lazy_.contains(name)) return false;
   supersede(row.key);
   lazy_.emplace(std::move(name), std::move(row));
-  flush_at_.no_later_than(lazy_failed_ || lazy_.size() < kFlushAtRows ? now + kIdleFlush : now);
+  flush_at_.no_later_than(lazy_failed_ || lazy_.size() < kFlushAtRows ? now + within : now);
   return true;
 }
 

@@ -18,6 +18,8 @@ class DiskQueue {
 
   /// How long rows that nobody waits for may stay in memory, in the hope of sharing a sync.
   static constexpr Nanos kIdleFlush = 150 * kSecond;
+  /// The same for rows that only others could give again.
+  static constexpr Nanos kPromptFlush = 2 * kSecond;
   static constexpr Nanos kRetryAfter = kSecond;
   /// A disk that leaves a request unanswered for this long has stalled.
   static constexpr Nanos kStalledAfter = 20 * kSecond;
@@ -33,7 +35,7 @@ class DiskQueue {
   void keep_too(std::vector<Row> rows);
   /// Replaces a waiting row of the same key. It is tried until it is written, so only a power cut loses it.
   /// False if too many are waiting.
-  [[nodiscard]] bool write_lazily(Row row, Uptime now);
+  [[nodiscard]] bool write_lazily(Row row, Uptime now, Nanos within = kIdleFlush);
   void flush() {
     if (!lazy_.empty()) open_write(true);
   }

@@ -5,8 +5,8 @@
 namespace meshtime {
 namespace {
 
-constexpr std::uint8_t kIndexVersion = 4;
-constexpr std::size_t kMaxWay = 16;
+constexpr std::uint8_t kIndexVersion = 5;
+constexpr std::size_t kMaxWay = 32;
 
 constexpr std::array kSavedSets{&LogState::stored,    &LogState::lost,      &LogState::erased,
                                 &LogState::collected, &LogState::copied,    &LogState::far,
@@ -43,6 +43,17 @@ RangeSet archived_in_old_row(Reader& in, std::uint8_t version) {
     for (std::size_t ways = in.varint(in.rest().size()); ways > 0; --ways) net::read_devices(in, kMaxWay);
   }
   return archived & RangeSet(0, end);
+}
+
+/// Before version 5, these counted as `far` once both ways had been tried.
+RangeSet only_stopped_short(const std::vector<Copy>& copies) {
+  RangeSet nearer;
+  RangeSet whole_way;
+  for (const Copy& copy : copies) {
+    RangeSet& set = copy.short_by > 0 ? nearer : whole_way;
+    if (copy.kind == Copy::Kind::far) set = set | copy.held;
+  }
+  return nearer - whole_way;
 }
 
 }  // namespace
@@ -110,16 +121,14 @@ Row index_row(const LogId& log, const LogState& state) {
   }
   out.varint(state.notices.size());
   for (const Acknowledgement& notice : state.notices) out.sized(encode_acknowledgement(notice));
-  if (!state.spared.empty() || !state.thin.empty() || !state.follows.empty()) {
-    for (const Copy& copy : state.copies) copy.shown.write(out);
-  }
-  if (!state.thin.empty() || !state.follows.empty()) state.thin.write(out);
+  for (const Copy& copy : state.copies) copy.shown.write(out);
+  state.thin.write(out);
   for (const BootId boot : state.follows) out.word(boot);
   return {log_key(Table::index, log), out.take()};
 }
 
 std::size_t ranges_in(const LogState& state) {
-  std::size_t count = state.thin.ranges().size();
+  std::size_t count = state.thin.any().ranges().size();
   for (const auto set : kSavedSets) count += (state.*set).ranges().size();
   for (const Copy& copy : state.copies) count += copy.held.ranges().size() + copy.shown.ranges().size();
   return count;
@@ -152,7 +161,8 @@ std::optional<LogState> decode_log_state(ByteView value) {
   if (!in.rest().empty()) {
     for (Copy& copy : state.copies) copy.shown = RangeSet::read(in);
   }
-  if (!in.rest().empty()) state.thin = RangeSet::read(in);
+  if (!in.rest().empty()) state.thin = version < 5 ? Thinness{{RangeSet::read(in)}} : Thinness::read(in);
+  if (version < 5) state.far = state.far - only_stopped_short(state.copies);
   while (in.ok() && !in.rest().empty()) state.follows.push_back(in.word<BootId>());
   return in.done() ? std::optional(std::move(state)) : std::nullopt;
 }

@@ -1,7 +1,7 @@
 // What is known of one log on this disk without reading it, and its row in the index.
 #pragma once
 
-#include "device/log/store/range_set.h"
+#include "device/log/store/thinness.h"
 #include "device/net/context.h"
 #include "device/record/layout.h"
 
@@ -22,6 +22,7 @@ struct Copy {
   [[nodiscard]] bool is_at(const Copy& other) const {
     return device == other.device && kind == other.kind && (kind != Kind::collector || way == other.way);
   }
+  [[nodiscard]] bool stopped_short() const { return kind == Kind::far && short_by > 0 && !way.empty(); }
   /// The same holder, with these places.
   [[nodiscard]] Copy with(RangeSet places) const {
     return {device, kind, std::move(places), way, short_by, shown};
@@ -51,7 +52,7 @@ struct LogState {
   RangeSet erased;          ///< On an archive's word.
   RangeSet collected;       ///< Those of them that a visiting collector has.
   RangeSet withdrawn;       ///< Those again that a gateway had, and then said that it lacks.
-  RangeSet thin;            ///< An archive was sent all their receipts, and still lacked two that date them.
+  Thinness thin;            ///< What an archive still lacked once it had been sent all their receipts.
   std::vector<Copy> copies;
 
   // These are kept for the device's own logs.
@@ -59,7 +60,7 @@ struct LogState {
   Seq linked = 0;          ///< The size that a later log has said it follows.
   std::uint64_t keys = 0;  ///< How many rows of retry keys it should have.
   RangeSet copied;         ///< Two neighbours have signed for these, and are not known to have lost them.
-  RangeSet far;            ///< Owed no copy further away.
+  RangeSet far;            ///< Their copies span more than a fall, or need not.
   RangeSet released;       ///< A neighbour has erased these to make room, as the archives had them.
   RangeSet spared;         ///< Holders may have receipts of these that this disk lacks. See `spared_at`.
   std::vector<Acknowledgement> notices;  ///< A collector's, for holders that have yet to hear of them.

@@ -55,19 +55,19 @@ Copy& add_copy(LogState& state, const Copy& like, bool vehicle) {
 }
 
 void erase_from(LogState& state, const RangeSet& places, std::uint64_t bytes) {
-  for (const auto set :
-       {&LogState::stored, &LogState::lost, &LogState::unread, &LogState::released, &LogState::thin})
+  for (const auto set : {&LogState::stored, &LogState::lost, &LogState::unread, &LogState::released})
     state.*set = state.*set - places;
+  state.thin.replace(places, {});
   state.erased = state.erased | places;
   state.bytes -= std::min(bytes, state.bytes);
 }
 
 /// An archive that has an entry without its receipts is owed it again.
-void owe_archives(LogState& state, RangeSet::Range place) {
-  state.rewitnessed.add(place);
-  state.thin.remove(place);
+void forget_archived(LogState& state, const RangeSet& places) {
+  state.rewitnessed = state.rewitnessed | places;
+  state.thin.replace(places, {});
   for (Copy& copy : state.copies) {
-    if (copy.kind >= Copy::Kind::archive) copy.held.remove(place);
+    if (copy.kind >= Copy::Kind::archive) copy.held = copy.held - places;
   }
   std::erase_if(state.copies, [](const Copy& copy) { return copy.held.empty(); });
 }
@@ -496,7 +496,8 @@ void LogStore::note_read(const LogId& log, const RangeSet& absent, const OpenedE
 void LogStore::keep(const Checkpoint& checkpoint) {
   if (!logs_.contains(checkpoint.log) || checkpoint.size <= state(checkpoint.log).checkpoint) return;
   if (!context_.disk.write_lazily(
-          {log_key(Table::checkpoints, checkpoint.log), encode_checkpoint(checkpoint)}, context_.now))
+          {log_key(Table::checkpoints, checkpoint.log), encode_checkpoint(checkpoint)}, context_.now,
+          DiskQueue::kPromptFlush))
     return;
   update(checkpoint.log, [&](LogState& changed) { changed.checkpoint = checkpoint.size; });
 }
@@ -532,7 +533,7 @@ void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receip
     const bool adds = adds_to(had, receipt);
     if (adds && rows_left > 0) {
       const std::vector<Row> rows = receipt_rows({receipt});
-      if (!context_.disk.write_lazily(rows[0], context_.now)) break;
+      if (!context_.disk.write_lazily(rows[0], context_.now, DiskQueue::kPromptFlush)) break;
       bytes += size_of(rows);
     }
     // More than one read takes would hide the first. The last rows are kept for first ones that come back.
@@ -549,7 +550,7 @@ void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receip
     if (changed.spared.contains(seq)) note_shown(changed, saved, place);
     if (bytes > 0 && collecting_) changed.uncollected.add(place);
     if (bytes > 0 && bettered) changed.bettered.add(place);
-    if (bytes > 0 && (bettered || had.size() < kWantedReceipts)) owe_archives(changed, place);
+    if (bytes > 0 && (bettered || had.size() < kWantedReceipts)) forget_archived(changed, RangeSet(place));
     if (signers < kWantedReceipts) return;
     changed.copied.add(place);
     changed.released.remove(place);
@@ -609,13 +610,14 @@ void LogStore::note_released(const LogId& log, const RangeSet& places) {
   if (!places.empty()) update(log, [&](LogState& changed) { changed.released = changed.released | places; });
 }
 
-void LogStore::note_thin(const LogId& log, const RangeSet& places) {
-  if (!places.empty()) update(log, [&](LogState& changed) { changed.thin = changed.thin | places; });
+void LogStore::note_thin(const LogId& log, const RangeSet& places, const Thinness& thin) {
+  if (state(log).thin.within(places) != thin.within(places))
+    update(log, [&](LogState& changed) { changed.thin.replace(places, thin); });
 }
 
 void LogStore::forget_thin_copies() {
   for (const auto& [log, state] : logs_) {
-    if (log.device != context_.self() && !state.thin.empty())
+    if (log.device != context_.self() && !state.thin.any().empty())
       update(log, [](LogState& changed) { changed.thin = {}; });
   }
 }
@@ -638,8 +640,11 @@ void LogStore::doubt_copies(const LogId& log, const RangeSet& places) {
   events_.on_copy_lost();
 }
 
-void LogStore::owe_far(const LogId& log, const RangeSet& places) {
-  if (!places.empty()) update(log, [&](LogState& changed) { changed.far = changed.far - places; });
+void LogStore::owe_archives(const LogId& log, const RangeSet& places) {
+  update(log, [&](LogState& changed) {
+    changed.bettered = changed.bettered | places;
+    forget_archived(changed, places);
+  });
 }
 
 void LogStore::note_far(const LogId& log, const RangeSet& places) {

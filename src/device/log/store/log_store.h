@@ -105,10 +105,11 @@ class LogStore {
   void note_withdrawn(const LogId& log, const RangeSet& places);
   /// These are owed all their copies in the mine again.
   void doubt_copies(const LogId& log, const RangeSet& places);
-  /// These are owed a far copy again.
-  void owe_far(const LogId& log, const RangeSet& places);
+  /// These are owed to an archive again, whatever it says that it has.
+  void owe_archives(const LogId& log, const RangeSet& places);
   void note_far(const LogId& log, const RangeSet& places);
-  void note_thin(const LogId& log, const RangeSet& places);
+  /// An archive has had all the receipts of these places, and says this of them.
+  void note_thin(const LogId& log, const RangeSet& places, const Thinness& thin);
   /// A holder has only one receipt, so it cannot tell a thin entry from one that has lost that.
   void forget_thin_copies();
   void note_oversize(const LogId& log, Seq seq);

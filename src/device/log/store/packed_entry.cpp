@@ -4,6 +4,16 @@
 
 namespace meshtime {
 
+EntrySignatures signatures_in(const std::vector<Row>& rows) {
+  EntrySignatures signatures;
+  for (const Row& row : rows) {
+    const std::optional<RowPlace> place = parse_place(row.key);
+    const auto head = place && place->kind != RowPlace::Kind::receipt ? peek_packed(row.value) : std::nullopt;
+    if (head) signatures.emplace(place->seq, head->signature);
+  }
+  return signatures;
+}
+
 Blob make_blob(Bytes bytes, const Scheme& scheme) {
   const Tag tag = tag_of(bytes, scheme);
   return {tag, std::make_shared<const Bytes>(std::move(bytes))};

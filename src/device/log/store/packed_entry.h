@@ -2,8 +2,10 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
+#include "device/record/layout.h"
 #include "device/record/packed.h"
 #include "device/record/receipt.h"
 
@@ -31,6 +33,11 @@ struct OpenedEntry {
 struct StoredEntry : OpenedEntry {
   std::vector<Receipt> receipts;
 };
+
+/// They tell apart two entries for one place.
+using EntrySignatures = std::set<std::pair<Seq, Signature>>;
+/// Those of the entries and forks among the rows of one log.
+EntrySignatures signatures_in(const std::vector<Row>& rows);
 
 enum class Check : std::uint8_t { signature, none };
 

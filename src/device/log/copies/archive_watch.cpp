@@ -1,0 +1,251 @@
+#include "device/log/copies/archive_watch.h"
+
+#include <algorithm>
+
+namespace meshtime {
+namespace {
+
+/// Devices begin a review over this long, and so do the holders of a missing device's copies.
+constexpr Nanos kStartSpread = 10 * kSecond;
+constexpr Nanos kReviewEvery = 6 * 3600 * kSecond;
+constexpr std::size_t kMaxEditions = 64;
+/// A gateway can start so many reviews at once, and one more each `kNoHurry`.
+constexpr Nanos kReviewsAtOnce = 4;
+constexpr Nanos kNoHurry = 300 * kSecond;
+/// Behind so many entries, each checkpoint goes at once.
+constexpr Seq kWorthACheckpoint = 64;
+
+RangeSet unarchived(const LogState& state) { return state.sendable() - state.archived(); }
+
+}  // namespace
+
+void ArchiveWatch::review(const LogId& log) {
+  using enum Watched::Survey;
+  Watched& watched = watched_[log];
+  watched.survey = watched.survey == done || watched.survey == wanted ? wanted : overtaken;
+  // An archive that has changed may take what it refused.
+  watched.refused_until = {};
+}
+
+void ArchiveWatch::review_all() {
+  review_at_ = context_.now + kReviewEvery;
+  rounds_since_review_ = 0;
+  store_.forget_thin_copies();
+  std::erase_if(watched_, [&](const auto& one) {
+    return one.second.survey == Watched::Survey::done && !store_.logs().contains(one.first);
+  });
+  for (const auto& [log, state] : store_.own_logs()) {
+    if (log.boot != context_.boot() || watched_.contains(log)) review(log);
+  }
+}
+
+bool ArchiveWatch::note_edition(const net::Advert& advert) {
+  if (editions_.size() == kMaxEditions && !editions_.contains(advert.gateway))
+    editions_.erase(editions_.begin());
+  const auto [found, first] = editions_.try_emplace(advert.gateway, Heard{advert.edition});
+  Heard& heard = found->second;
+  const bool back = !first && !heard.gone_at.is_set();
+  heard.gone_at = context_.now + kGoneAfter;
+  if (first || back) return true;
+  if (heard.edition == advert.edition || heard.paid_at - context_.now > (kReviewsAtOnce - 1) * kNoHurry)
+    return false;
+  heard.edition = advert.edition;
+  heard.paid_at = std::max(heard.paid_at, context_.now) + kNoHurry;
+  return true;
+}
+
+bool ArchiveWatch::has_lost_a_gateway() {
+  bool lost = false;
+  for (auto& [gateway, heard] : editions_) {
+    if (!heard.gone_at.due(context_.now)) continue;
+    const auto counts_on_it = [device = gateway](const auto& log) {
+      return log.second.copy_at(device, Copy::Kind::archive) != nullptr;
+    };
+    const bool counted = std::ranges::any_of(store_.own_logs(), counts_on_it);
+    heard.gone_at = counted ? Deadline() : context_.now + kGoneAfter;
+    lost = lost || counted;
+  }
+  return lost;
+}
+
+void ArchiveWatch::on_roster() {
+  // An entry may only have been ahead of the roster.
+  for (auto& [log, watched] : watched_) watched.refused_until = {};
+  // The unit that signed with a key that has ended may be gone, though its number lives on.
+  for (auto next = store_.logs().begin(); next != store_.logs().end();) {
+    const DeviceId issuer = next->first.device;
+    const LogStore::Logs logs = store_.logs_of(issuer);
+    next = logs.end();
+    if (issuer == context_.self() || issuer >= context_.roster().size()) continue;
+    const std::size_t ended = context_.roster().keys(issuer).size() - context_.live_keys(issuer).size();
+    if (ended == 0 || std::exchange(ended_keys_[issuer], ended) == ended) continue;
+    for (const auto& [log, state] : logs) {
+      if (!(state.stored - safely_archived(state.copies)).empty()) adopt(log);
+    }
+  }
+}
+
+void ArchiveWatch::on_round(const net::Advert& advert) {
+  if (!store_.loaded()) return;
+  const bool changed = note_edition(advert);
+  if (has_lost_a_gateway() || changed || context_.now >= review_at_) {
+    review_all();
+    quiet_until_ = context_.now + context_.random.below(kStartSpread);
+  }
+  for (auto& [log, unheard] : unheard_) {
+    if (context_.now < unheard.ask_at) continue;
+    unheard.ask_at = context_.now + kGoneAfter / 4;
+    review(log);
+  }
+  // Holders may have sent up what this device no longer has.
+  if (const unsigned rounds = ++rounds_since_review_; rounds < 16 || rounds % 16 == 0) {
+    for (const auto& [log, state] : store_.own_logs()) {
+      if (log.stream == Stream::stamps && !state.unrefillable().empty() && takes_at(log, false).is_set())
+        watched_[log].survey = Watched::Survey::wanted;
+    }
+  }
+  adopt_damaged();
+  for (const net::Missing& missing : advert.missing) adopt_missing(missing);
+  look_at_ = context_.now;
+}
+
+void ArchiveWatch::adopt_damaged() {
+  if (context_.now < damaged_at_) return;
+  damaged_at_ = context_.now + 3 * kHealthPeriod;
+  const std::set<LogId> before = std::exchange(damaged_, {});
+  for (const auto& [log, state] : store_.logs()) {
+    if (log.device == context_.self() || state.lost.empty() || state.damaged().empty()) continue;
+    damaged_.insert(log);
+    if (before.contains(log)) adopt(log);
+  }
+}
+
+void ArchiveWatch::adopt_missing(const net::Missing& missing) {
+  if (missing.device == context_.self()) return;
+  // A neighbour that is heard here has one chance to send its own, with all their receipts. It may be deaf.
+  std::erase_if(spared_, [&](DeviceId device) { return context_.peer(device) == nullptr; });
+  if (!missing.alive && context_.peer(missing.device) != nullptr && spared_.insert(missing.device).second)
+    return;
+  for (const auto& [log, state] : store_.logs_of(missing.device)) adopt(log);
+}
+
+void ArchiveWatch::adopt(const LogId& log) {
+  if (watched_.contains(log)) return;
+  to_adopt_.insert(log);
+  if (!editions_.empty()) look_at_.no_later_than(context_.now + context_.random.below(kStartSpread));
+}
+
+void ArchiveWatch::release(const LogId& log) {
+  const auto found = watched_.find(log);
+  if (log.device == context_.self() || found == watched_.end() ||
+      found->second.survey != Watched::Survey::done)
+    return;
+  watched_.erase(found);
+  if (!to_adopt_.empty()) look_at_ = context_.now;
+}
+
+void ArchiveWatch::on_restored(const LogId& log) {
+  if (has_heard_a_gateway() && watched_.try_emplace(log).second) look_at_ = context_.now;
+}
+
+void ArchiveWatch::on_checkpoint(const Checkpoint& checkpoint) {
+  checkpoint_ = checkpoint;
+  if (!editions_.empty()) look_at_ = context_.now;
+}
+
+Deadline ArchiveWatch::takes_at(const LogId& log, bool unsurveyed) const {
+  const auto found = watched_.find(log);
+  // A log of this start that has never been sent is in no archive.
+  if (found == watched_.end()) return log.boot == context_.boot() ? Uptime{} : Deadline();
+  return unsurveyed || found->second.survey == Watched::Survey::done ? found->second.refused_until
+                                                                     : Deadline();
+}
+
+// A log that archives will not take must not keep the others waiting.
+void ArchiveWatch::on_upload(const LogId& log, const Archives::Result& result) {
+  if (result.sent.empty() || (log.device != context_.self() && !watched_.contains(log))) return;
+  Watched& watched = watched_.try_emplace(log, Watched{Watched::Survey::done}).first->second;
+  if (result.answered) watched.refusals = 0;
+  if (result.refused && !result.is_spare && ++watched.refusals > 1)
+    watched.refused_until = context_.now + kNoHurry / 16 * std::min(watched.refusals, 16);
+}
+
+void ArchiveWatch::send_checkpoint(const net::Route& route) {
+  checkpoint_at_ = context_.now + kNoHurry;
+  const Checkpoint sent = *std::exchange(checkpoint_, std::nullopt);
+  archives_.send(
+      {.priority = Priority::health, .log = sent.log, .request = {.checkpoint = encode_checkpoint(sent)}},
+      route, [this, sent](const Archives::Result& result) {
+        if (!result.answered && !checkpoint_) checkpoint_ = sent;
+      });
+}
+
+void ArchiveWatch::survey_next() {
+  const std::size_t most = kMaxAdopted + (to_adopt_.empty() ? 0 : store_.own_logs().size());
+  for (; !to_adopt_.empty() && watched_.size() < most; to_adopt_.erase(to_adopt_.begin()))
+    watched_.try_emplace(*to_adopt_.begin());
+  // First those that hold up entries, and of them the device's own stamps.
+  std::optional<LogId> next;
+  std::array<bool, 3> greatest{};
+  for (const auto& [log, watched] : watched_) {
+    if (watched.survey == Watched::Survey::done) continue;
+    const std::array need{!unarchived(store_.state(log)).empty(), log.stream == Stream::stamps,
+                          log.device == context_.self()};
+    if (next && need <= greatest) continue;
+    next = log;
+    greatest = need;
+  }
+  if (!next) return;
+  Watched& watched = watched_[*next];
+  if (watched.survey == Watched::Survey::wanted) watched.survey = Watched::Survey::under_way;
+  surveying_ =
+      archives_.survey(*next, {watched.page, watched.page}, {},
+                       [this, log = *next](const Archives::Result& result) { on_survey(log, result); });
+}
+
+void ArchiveWatch::on_survey(const LogId& log, const Archives::Result& result) {
+  using enum Watched::Survey;
+  surveying_ = false;
+  look_at_ = context_.now;
+  if (!result.answered) return;
+  note_unheard(log, result.fresh);
+  Watched& watched = watched_[log];
+  const bool more = result.until < store_.state(log).end;
+  watched.page = more ? std::max(result.until, watched.page + 1) : 0;
+  if (!more) watched.survey = watched.survey == overtaken ? wanted : done;
+  if (watched.survey == done) on_surveyed_(log);
+}
+
+void ArchiveWatch::note_unheard(const LogId& log, const std::vector<Copy>& fresh) {
+  const LogState& state = store_.state(log);
+  std::vector<Copy> silent = state.copies;
+  std::erase_if(silent, [&](const Copy& copy) {
+    return copy.kind < Copy::Kind::archive || (copy.held & state.stored).empty() ||
+           find_copy(fresh, copy) != nullptr;
+  });
+  // A holder asks only once.
+  if (!silent.empty() && log.device == context_.self()) {
+    const Unheard& unheard =
+        unheard_.try_emplace(log, Unheard{context_.now, context_.now + kHealthPeriod}).first->second;
+    if (context_.now - unheard.since < kGoneAfter) return;
+  }
+  unheard_.erase(log);
+  for (const Copy& copy : silent) store_.note_copy(log, copy.with(copy.held - state.stored));
+}
+
+void ArchiveWatch::run() {
+  if (!next_timer().due(context_.now)) return;
+  look_at_.clear();
+  const net::Route* route = archives_.first();
+  if (route == nullptr) return;
+  if (checkpoint_ && (context_.now >= checkpoint_at_ ||
+                      unarchived(store_.state(checkpoint_->log)).count() > kWorthACheckpoint))
+    send_checkpoint(*route);
+  if (!surveying_) survey_next();
+}
+
+Deadline ArchiveWatch::next_timer() const {
+  return std::max<Deadline>({look_at_, quiet_until_, archives_.progress().opens_at()});
+}
+
+}  // namespace meshtime

@@ -1,0 +1,97 @@
+#include "device/log/copies/debts.h"
+
+namespace meshtime {
+namespace {
+
+using To = CopyRule::To;
+
+/// A way that still ends short must lead so many devices further to be worth another copy.
+constexpr std::size_t kWorthAnotherCopy = 4;
+
+/// The places whose far copies have gone as far as the mine allows.
+RangeSet hemmed_in(const LogState& state, const Terrain& terrain) {
+  if (!terrain.leads_on) return state.stored;
+  RangeSet once;
+  RangeSet both_ways;
+  RangeSet by_the_best;
+  RangeSet mated;
+  for (const Copy& copy : state.copies) {
+    if (!copy.stopped_short()) continue;
+    both_ways = both_ways | (terrain.has_other_side(copy) ? once & copy.held : copy.held);
+    once = once | copy.held;
+    if (!terrain.outdoes(copy)) by_the_best = by_the_best | copy.held;
+    if (terrain.has_mate(copy)) mated = mated | copy.held;
+  }
+  return (both_ways & by_the_best) - mated;
+}
+
+RangeSet unarchived(const LogStanding& log) { return log.state.stored - log.archived; }
+
+/// An accusation takes along the trails before it.
+RangeSet exposed_and_unarchived(const LogStanding& log) {
+  return unarchived(log) & (log.stream == Stream::journal ? RangeSet(0, log.exposed.end()) : log.exposed);
+}
+RangeSet only_on_neighbours(const LogStanding& log) { return log.exposed - log.hemmed_in - log.archived; }
+RangeSet on_one_gateways_word(const LogStanding& log) { return (log.exposed - log.hemmed_in) & log.archived; }
+template <Stream stream>
+RangeSet own_backlog(const LogStanding& log) {
+  return log.own && log.stream == stream ? unarchived(log) - log.exposed : RangeSet();
+}
+RangeSet adopted(const LogStanding& log) { return log.own ? RangeSet() : unarchived(log); }
+RangeSet in_one_archive(const LogStanding& log) {
+  return log.archived - held_twice(log.state.copies, Copy::Kind::archive);
+}
+
+Gathering at_once(const Terrain& /*terrain*/) { return {}; }
+Gathering briefly(const Terrain& terrain) {
+  const Nanos least = terrain.on_battery ? 10 * kSecond : 3 * kSecond;
+  return {least / 2, std::clamp(4 * terrain.upload_trip, least, 2 * least)};
+}
+Gathering in_good_time(const Terrain& terrain) {
+  return {1500 * kMillisecond, terrain.on_battery ? 25 * kSecond : 5 * kSecond};
+}
+Gathering after_a_gateways_chance(const Terrain& terrain) {
+  return terrain.gateway_flows ? Gathering{kGatewaysChance} : in_good_time(terrain);
+}
+template <Nanos minutes>
+Gathering after_minutes(const Terrain& /*terrain*/) {
+  return {minutes * 60 * kSecond, minutes * 60 * kSecond};
+}
+
+}  // namespace
+
+const std::array<CopyRule, kCopyRuleCount> kCopyRules{{
+    {To::first_archive, Priority::exposed, exposed_and_unarchived, briefly},
+    {To::far_holder, Priority::exposed, only_on_neighbours, after_a_gateways_chance},
+    {To::far_holder, Priority::bulk, on_one_gateways_word, in_good_time, 48},
+    {To::first_archive, Priority::bulk, own_backlog<Stream::stamps>, briefly},
+    {To::first_archive, Priority::bulk, adopted, at_once},
+    {To::first_archive, Priority::bulk, own_backlog<Stream::journal>, after_minutes<8>},
+    {To::second_archive, Priority::bulk, in_one_archive, after_minutes<5>},
+}};
+
+bool Terrain::outdoes(const Copy& copy) const {
+  return best_short_by && (*best_short_by == 0 || *best_short_by + kWorthAnotherCopy <= copy.short_by);
+}
+
+LogStanding standing(const LogState& state, Stream stream, bool own, const Terrain& terrain) {
+  LogStanding log{state, own, stream, state.archived()};
+  if (!own) return log;
+  const RangeSet within_a_fall =
+      state.stored - state.far - state.unwritten - state.collected - safely_archived(state.copies);
+  if (within_a_fall.empty()) return log;
+  log.hemmed_in = within_a_fall & hemmed_in(state, terrain);
+  log.exposed = within_a_fall - (log.hemmed_in & log.archived);
+  return log;
+}
+
+Debts debts(const LogStanding& log) {
+  Debts owed;
+  const RangeSet sendable = log.state.sendable();
+  if (sendable.empty()) return owed;
+  for (std::size_t rule = 0; rule < kCopyRuleCount; ++rule)
+    owed[rule] = kCopyRules[rule].owed(log) & sendable;
+  return owed;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,223 @@
+#include "device/log/copies/mover.h"
+
+#include <algorithm>
+
+namespace meshtime {
+namespace {
+
+using To = CopyRule::To;
+using Way = net::Heading::Rule;
+
+/// Behind this many entries, new ones go ahead.
+constexpr Seq kLongBacklog = 64;
+/// How often a device with no way to a far holder looks for one. It costs no air.
+constexpr Nanos kLookForAWayEvery = 3 * kSecond;
+constexpr Nanos kLongestRest = 600 * kSecond;
+
+/// About how many devices off a gateway is.
+std::size_t reach_of(const net::Route& route) { return route.advert.hops * net::Surroundings::kLongestHop; }
+
+bool is_near(const net::Route& route) { return reach_of(route) <= 2 * FarHolders::kDistance; }
+
+/// The oldest go first, but the newest do not wait for a long backlog.
+RangeSet first_in_line(const RangeSet& places, Seq newest_end) {
+  if (places.count() <= kLongBacklog || places.end() + kLongBacklog / 4 <= newest_end) return places;
+  const RangeSet::Range last = places.ranges().back();
+  return {last.end - last.first > kLongBacklog ? last.end - kLongBacklog / 4 : last.first, last.end};
+}
+
+}  // namespace
+
+Terrain Mover::terrain() const {
+  Terrain around = far_.terrain();
+  around.gateway_flows = archives_.flows();
+  around.upload_trip = archives_.progress().round_trip();
+  return around;
+}
+
+// Nothing says how old an entry of another start is, so it is taken to be overdue.
+Uptime Mover::birth_of(const LogId& log, Seq seq) const {
+  return is_current(log) ? births_[static_cast<std::size_t>(log.stream)].of(seq, context_.now)
+                         : started_ - kClearWithin;
+}
+
+Mover::Exposure Mover::exposure(Uptime now) const {
+  const Terrain around = terrain();
+  Exposure all;
+  for (const auto& [log, state] : store_.own_logs()) {
+    if (log.stream != Stream::stamps) continue;
+    const LogStanding stands = standing_of(log, around);
+    const RangeSet& places = stands.exposed;
+    if (places.empty()) continue;
+    all.entries += places.count();
+    all.oldest = std::max(all.oldest, now - birth_of(log, places.first()));
+    if (const RangeSet below = places - stands.archived; !below.empty())
+      all.oldest_unarchived = std::max(all.oldest_unarchived, now - birth_of(log, below.first()));
+    all.owed_afar += surroundings_.knows_places() ? (places - stands.hemmed_in).count() : 0;
+  }
+  return all;
+}
+
+bool Mover::is_clear(const LogId& log, Seq seq) const {
+  const LogState& state = store_.state(log);
+  if (log.device != context_.self()) return false;
+  if (!state.stored.contains(seq)) return state.erased.contains(seq) && !state.unrefillable().contains(seq);
+  const bool has_left =
+      state.far.contains(seq) || state.collected.contains(seq) || state.archived().contains(seq);
+  return has_left && !standing_of(log, terrain()).exposed.contains(seq);
+}
+
+void Mover::wake(const LogId& log) {
+  if (is_current(log))
+    births_[static_cast<std::size_t>(log.stream)].note(store_.state(log).end, context_.now);
+  indebted_.try_emplace(log);
+  look_at_ = context_.now;
+}
+
+void Mover::wake() {
+  for (const auto& [log, state] : store_.own_logs()) indebted_.try_emplace(log);
+  look_at_ = context_.now;
+}
+
+void Mover::run() {
+  if (!look_at_.due(context_.now)) return;
+  look_at_.clear();
+  const Terrain around = terrain();
+  Agenda agenda;
+  for (auto next = indebted_.begin(); next != indebted_.end();) {
+    const auto one = next++;
+    if (consider(one->first, one->second, around, agenda) || is_current(one->first)) continue;
+    watch_.release(one->first);
+    indebted_.erase(one);
+  }
+  for (std::size_t i = 0; i < kCopyRuleCount; ++i) {
+    const CopyRule& rule = kCopyRules[i];
+    if (agenda[i]) rule.to == To::far_holder ? pay_far(rule, *agenda[i]) : pay_archive(rule, *agenda[i]);
+  }
+}
+
+bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agenda& agenda) {
+  const LogState& state = store_.state(log);
+  const bool own = log.device == context_.self();
+  const LogStanding stands = standing_of(log, around);
+  Debts owed = debts(stands);
+  bool any = !stands.hemmed_in.empty();
+  if (any) around.leads_on ? explore(log) : look_at_.no_later_than(context_.now + 3 * kLookForAWayEvery);
+  for (std::size_t i = 0; i < kCopyRuleCount; ++i) {
+    const CopyRule& rule = kCopyRules[i];
+    const bool upload = rule.to != To::far_holder;
+    RangeSet& places = owed[i];
+    if (places.empty() || (upload && own && !watch_.has_heard_a_gateway())) continue;
+    if (rule.to == To::second_archive && archives_.second_for(state, places) == nullptr) continue;
+    any = true;
+    places = places - replicator_.in_flight(log, upload ? Way::inward : Way::away);
+    places = ripe(log, places, own ? rule.gathering(around) : Gathering{}, gates[i]);
+    if (places.empty()) continue;
+    // No answer of an archive's could make this start's exposed entries less pressing.
+    const Deadline from =
+        upload ? watch_.takes_at(log, is_current(log) && rule.priority < Priority::bulk) : Uptime{};
+    if (!from.due(context_.now)) {
+      look_at_.no_later_than(from);
+    } else if (!agenda[i] || (is_current(log) && !is_current(agenda[i]->log))) {
+      agenda[i] = {log, upload ? first_in_line(places, state.end) : places};
+    }
+  }
+  return any;
+}
+
+RangeSet Mover::ripe(const LogId& log, const RangeSet& places, Gathering gathering, Gate& gate) {
+  const RangeSet::Range waiting = places.run_from(gate.open_before);
+  if (waiting.first == waiting.end) return places;
+  const Uptime at = std::max(birth_of(log, waiting.first) + gathering.first / 100 * share_, gate.shut_until);
+  if (context_.now < at) {
+    look_at_.no_later_than(at);
+    return places & RangeSet(0, gate.open_before);
+  }
+  gate = {places.end(), context_.now + gathering.every / 100 * share_};
+  return places;
+}
+
+std::size_t Mover::allowed(const Progress& progress, Way way, Priority priority) {
+  const net::Allowance allowance = progress.opens_at().due(context_.now)
+                                       ? replicator_.allowance({.rule = way}, priority)
+                                       : net::Allowance{0, progress.opens_at()};
+  // The request that it waits for may be another's, whose end it is not told of.
+  if (allowance.bytes == 0)
+    look_at_.no_later_than(allowance.ask_again.when().value_or(context_.now + kSecond));
+  return allowance.bytes;
+}
+
+bool Mover::is_better_uploaded(const FarHolders::Way& way, const Terrain& around) const {
+  const std::optional<DeviceId> inward = archives_.first_relay();
+  if (!inward || !around.gateway_flows || !is_near(*archives_.first())) return false;
+  return around.best_short_by > 0 || !surroundings_.are_opposite(way.first_hop, *inward);
+}
+
+// It costs a second answer, which slow air can spare only if that clears the entries much sooner.
+bool Mover::is_worth_a_ride(const net::Route& route) const {
+  if (reach_of(route) <= FarHolders::kDistance) return false;
+  const Progress& uploads = archives_.progress();
+  const bool prompt =
+      uploads.state(context_.now) == Progress::State::flowing && uploads.round_trip() < kGatewaysChance / 4;
+  return prompt ? archives_.has_only_one_word() : !is_near(route);
+}
+
+void Mover::pay_far(const CopyRule& rule, Debt debt) {
+  if (rule.rest_per_wait > 0 && !spare_air_at_.due(context_.now))
+    return look_at_.no_later_than(spare_air_at_);
+  const std::size_t bytes = allowed(far_.progress(), Way::away, rule.priority);
+  if (bytes == 0) return;
+  const LogState& state = store_.state(debt.log);
+  const Terrain around = terrain();
+  const std::optional<DeviceId> inward = archives_.first_relay();
+  const std::optional<FarHolders::Way> way = far_.way_for(state, debt.places, around, inward);
+  if (!way || (rule.priority < Priority::bulk && is_current(debt.log) && is_better_uploaded(*way, around)))
+    return look_at_.no_later_than(context_.now + kLookForAWayEvery);
+  Replicator::Job job{.priority = rule.priority, .log = debt.log, .owed = debt.places, .bytes = bytes};
+  // If the entries behind these are buried, a checkpoint shows that they existed.
+  if (debt.places.count() > 1 && debt.log == LogId{context_.self(), context_.boot()}) {
+    if (!checkpoint_ || checkpoint_->size < state.end) checkpoint_ = sign_checkpoint_();
+    job.request.checkpoint = encode_checkpoint(*checkpoint_);
+  }
+  if (rule.rest_per_wait > 0) spare_air_at_.clear();
+  far_.send(std::move(job), *way, [this, &rule] {
+    if (rule.rest_per_wait > 0)
+      spare_air_at_ = context_.now + std::min(rule.rest_per_wait * far_.queued(), kLongestRest);
+  });
+  look_at_.no_later_than(context_.now + Replicator::kReadWithin);
+}
+
+void Mover::pay_archive(const CopyRule& rule, Debt debt) {
+  const LogState& state = store_.state(debt.log);
+  const net::Route* route =
+      rule.to == To::second_archive ? archives_.second_for(state, debt.places) : archives_.first();
+  const std::size_t bytes = route == nullptr ? 0 : allowed(archives_.progress(), Way::inward, rule.priority);
+  if (bytes == 0) return;
+  Replicator::Job job{.priority = rule.priority, .log = debt.log, .owed = debt.places, .bytes = bytes};
+  const std::optional<DeviceId> inward = archives_.first_relay();
+  if (inward && rule.priority < Priority::bulk && is_worth_a_ride(*route) &&
+      !(debt.places - state.far - replicator_.in_flight(debt.log, Way::away)).empty())
+    far_.ride_on(job, *inward);
+  archives_.send(std::move(job), *route,
+                 [this, log = debt.log](const Archives::Result& result) { on_upload(log, result); });
+  look_at_.no_later_than(context_.now + Replicator::kReadWithin);
+}
+
+void Mover::on_upload(const LogId& log, const Archives::Result& result) {
+  look_at_ = context_.now;
+  watch_.on_upload(log, result);
+  if (!indebted_.contains(log) || !result.refused || !result.is_spare) return;
+  // A second copy that is refused must hold up nothing else.
+  ensure(kCopyRules.back().to == To::second_archive, "the last rule is for a second archive");
+  indebted_[log].back() = {0, context_.now + kCopyRules.back().gathering(terrain()).every};
+  if (log.device == context_.self()) return;
+  watch_.release(log);
+  indebted_.erase(log);
+}
+
+void Mover::explore(const LogId& log) {
+  if (context_.now >= explore_at_) explore_at_ = context_.now + far_.explore(log);
+  look_at_.no_later_than(explore_at_);
+}
+
+}  // namespace meshtime

@@ -1,0 +1,102 @@
+// Pays the debts that no client waits for: far copies and uploads, in the order of the rules.
+#pragma once
+
+#include "device/log/copies/archive_watch.h"
+#include "device/log/copies/births.h"
+#include "device/log/copies/far_holders.h"
+
+namespace meshtime {
+
+/// It sends only what the forwarder allows, so past the air's capacity a backlog waits on disks, not in
+/// queues.
+class Mover {
+ public:
+  /// Of the device's own entries of stamps.
+  struct Exposure {
+    std::uint64_t entries = 0;
+    Nanos oldest = 0;
+    Nanos oldest_unarchived = 0;
+    std::uint64_t owed_afar = 0;  ///< Those of them that a far copy could yet help.
+  };
+
+  Mover(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
+        Archives& archives, ArchiveWatch& archive_watch, const HolderWatch& holder_watch,
+        std::function<Checkpoint()> sign_checkpoint)
+      : context_(context),
+        store_(store),
+        replicator_(replicator),
+        surroundings_(surroundings),
+        archives_(archives),
+        watch_(archive_watch),
+        sign_checkpoint_(std::move(sign_checkpoint)),
+        far_(context, store, replicator, surroundings, holder_watch, [this] { look_at_ = context_.now; }) {}
+
+  /// The log may have new debts.
+  void wake(const LogId& log);
+  /// Any of the device's own may.
+  void wake();
+  void run();
+  [[nodiscard]] Deadline next_timer() const { return look_at_; }
+
+  [[nodiscard]] Exposure exposure(Uptime now) const;
+  /// Whether an entry is the device's own, and is known to be beyond a fall.
+  [[nodiscard]] bool is_clear(const LogId& log, Seq seq) const;
+
+ private:
+  /// Lets the debts of one rule and log through, a batch at a time.
+  struct Gate {
+    Seq open_before = 0;
+    Uptime shut_until;
+  };
+  using Gates = std::array<Gate, kCopyRuleCount>;
+  struct Debt {
+    LogId log;
+    RangeSet places;
+  };
+  /// The debt that each rule would pay next.
+  using Agenda = std::array<std::optional<Debt>, kCopyRuleCount>;
+
+  [[nodiscard]] Terrain terrain() const;
+  [[nodiscard]] LogStanding standing_of(const LogId& log, const Terrain& around) const {
+    return standing(store_.state(log), log.stream, log.device == context_.self(), around);
+  }
+  [[nodiscard]] bool is_current(const LogId& log) const {
+    return log.device == context_.self() && log.boot == context_.boot();
+  }
+  [[nodiscard]] Uptime birth_of(const LogId& log, Seq seq) const;
+  /// Adds what is due of a log. False if nothing is owed, now or later.
+  bool consider(const LogId& log, Gates& gates, const Terrain& around, Agenda& agenda);
+  /// Those of the places that have gathered for long enough.
+  RangeSet ripe(const LogId& log, const RangeSet& places, Gathering gathering, Gate& gate);
+  /// The size of the batch that may go now, or 0.
+  std::size_t allowed(const Progress& progress, net::Heading::Rule way, Priority priority);
+  /// Whether a far copy would only cross, and slow, the uploads to a gateway that is about as near.
+  [[nodiscard]] bool is_better_uploaded(const FarHolders::Way& way, const Terrain& around) const;
+  /// Whether an upload should leave a far copy on its way.
+  [[nodiscard]] bool is_worth_a_ride(const net::Route& route) const;
+  void pay_far(const CopyRule& rule, Debt debt);
+  void pay_archive(const CopyRule& rule, Debt debt);
+  /// Has other ways tried now and then, for the sake of a log with entries that no known way gets clear.
+  void explore(const LogId& log);
+  void on_upload(const LogId& log, const Archives::Result& result);
+
+  Context& context_;
+  LogStore& store_;
+  Replicator& replicator_;
+  const net::Surroundings& surroundings_;
+  Archives& archives_;
+  ArchiveWatch& watch_;
+  std::function<Checkpoint()> sign_checkpoint_;
+  FarHolders far_;
+  std::map<LogId, Gates> indebted_;
+  std::array<Births, 2> births_;  ///< Of this start's logs, by stream.
+  Uptime started_ = context_.now;
+  /// Of each wait, in percent. Devices that felt the same blast must not all send at the same instant.
+  Nanos share_ = 75 + context_.random.below(26);
+  std::optional<Checkpoint> checkpoint_;
+  Deadline spare_air_at_ = Uptime{};  ///< See `CopyRule::rest_per_wait`.
+  Deadline look_at_;
+  Uptime explore_at_;
+};
+
+}  // namespace meshtime

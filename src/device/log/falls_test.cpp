@@ -1,0 +1,145 @@
+// In mines of drawn shapes, every stamp is beyond a fall within a minute, with its witnesses, and its issuer
+// never says so sooner than it is true.
+#include <gtest/gtest.h>
+
+#include "device/log/test_mesh.h"
+#include "device/record/record.h"
+
+namespace meshtime {
+namespace {
+
+constexpr int kFall = 20;
+
+enum class Surface : std::uint8_t { none, one_gateway, one_that_lies, two_gateways, two_that_go_dark };
+constexpr std::uint64_t kSurfaces = 5;
+
+enum class Shape : std::uint8_t { short_drive, headings, pillars };
+
+/// The devices between each two, along the tunnels. Device 0 is at the mouth of a drive.
+std::vector<std::vector<int>> draw_distances(Shape shape, Random random) {
+  const auto draw = [&](int least, int most) {
+    return static_cast<std::size_t>(least + random.below(most - least + 1));
+  };
+  const std::size_t length = shape == Shape::short_drive ? draw(32, 40) : draw(60, 66);
+  std::vector<std::pair<std::size_t, std::size_t>> tunnels;
+  std::size_t devices = 1;
+  const auto dig = [&](std::size_t from, std::size_t steps) {
+    for (; steps > 0; --steps) from = tunnels.emplace_back(from, devices++).second;
+    return from;
+  };
+  dig(0, length);
+  for (std::size_t along = draw(3, 12); shape != Shape::short_drive && along + 6 < length;
+       along += draw(7, 16)) {
+    const std::size_t end = dig(along, shape == Shape::pillars ? 9 : draw(1, 10));
+    if (shape == Shape::pillars) tunnels.emplace_back(end, along + draw(3, 6));
+  }
+  std::vector distances(devices, std::vector(devices, 1000));
+  for (std::size_t one = 0; one < devices; ++one) distances[one][one] = 0;
+  for (const auto& [one, other] : tunnels) distances[one][other] = distances[other][one] = 1;
+  for (std::size_t by = 0; by < devices; ++by) {
+    for (std::vector<int>& from : distances) {
+      for (std::size_t to = 0; to < devices; ++to)
+        from[to] = std::min(from[to], from[by] + distances[by][to]);
+    }
+  }
+  return distances;
+}
+
+class DrawnMine {
+ public:
+  explicit DrawnMine(std::uint64_t seed)
+      : surface(static_cast<Surface>(seed % kSurfaces)),
+        distances(draw_distances(static_cast<Shape>(seed % 3), Random(seed))),
+        mesh(static_cast<DeviceId>(distances.size()), seed, gateways(), 0) {
+    const int reach = 2 + static_cast<int>(seed % 4);
+    mesh.is_parted = [this, reach](DeviceId a, DeviceId b) { return distances[a][b] > reach; };
+    if (static_cast<Shape>(seed % 3) != Shape::short_drive) survey();
+    mesh.range = kMaxDevices;
+    mesh.loss = 0.2 * mesh.random.unit();
+    mesh.nodes[0].discards = surface == Surface::one_that_lies;
+    const bool batteries = mesh.random.below(2) == 0;
+    for (LogMesh::Node& node : mesh.nodes) {
+      node.on_battery = batteries && !gateways().contains(node.device);
+      mesh.start(node.device);
+    }
+    mesh.run(60 * kSecond);
+  }
+
+  /// Whether every fall leaves the record and both of its receipts.
+  [[nodiscard]] bool is_clear(const StampResult& stamp) const {
+    const StampId id = parse_stamp_id(stamp.id).value();
+    const auto is_witnessed_on = [&](const TestDisk& disk) {
+      std::set<DeviceId> signers;
+      walk_log(disk.view(), {id.log, id.seq, id.seq + 1},
+               {.on_receipt = [&](const Receipt& receipt) { signers.insert(receipt.holder); }});
+      return signers.size() >= kWantedReceipts;
+    };
+    if (std::ranges::any_of(gateways(),
+                            [&](DeviceId one) { return is_witnessed_on(mesh.nodes[one].archive); }))
+      return true;
+    const std::vector<DeviceId> holders = mesh.holders_of(stamp);
+    return std::ranges::any_of(holders, [&](DeviceId one) {
+      return one != id.log.device && is_witnessed_on(mesh.nodes[one].disk) &&
+             std::ranges::any_of(holders, [&](DeviceId other) { return distances[one][other] >= kFall; });
+    });
+  }
+
+  const Surface surface;
+  const std::vector<std::vector<int>> distances;
+  LogMesh mesh;
+
+ private:
+  void survey() {
+    std::map<DeviceId, std::set<DeviceId>> links;
+    for (DeviceId one = 0; one < distances.size(); ++one) {
+      for (DeviceId other = 0; other < distances.size(); ++other) {
+        if (one != other && !mesh.is_parted(one, other)) links[one].insert(other);
+      }
+    }
+    mesh.install(LogMesh::authority().survey(*mesh.roster, links));
+  }
+
+  [[nodiscard]] std::set<DeviceId> gateways() const {
+    if (surface == Surface::none) return {};
+    return surface < Surface::two_gateways ? std::set<DeviceId>{0} : std::set<DeviceId>{0, 1};
+  }
+};
+
+class Falls : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(Falls, EveryStampIsClearInAMinuteAndNoneIsCalledSoTooSoon) {
+  DrawnMine mine(GetParam());
+  LogMesh& mesh = mine.mesh;
+  std::list<std::pair<Nanos, StampResult>> exposed;
+  for (int turn = 0; turn < 60 || !exposed.empty(); ++turn) {
+    for (DeviceId gateway = 0; gateway < 2 && turn == 20 && mine.surface == Surface::two_that_go_dark;
+         ++gateway)
+      mesh.nodes[gateway].log->set_cable(false, mesh.nodes[gateway].now());
+    if (turn < 60) {
+      const auto issuer = static_cast<DeviceId>(mesh.random.next() % mesh.nodes.size());
+      const StampResult issued = mesh.await(mesh.stamp(issuer));
+      ASSERT_EQ(issued.copies, 3);
+      exposed.emplace_back(mesh.now, issued);
+    }
+    mesh.run(kSecond);
+    for (auto next = exposed.begin(); next != exposed.end();) {
+      const auto& [issued_at, stamp] = *next;
+      const StampId id = parse_stamp_id(stamp.id).value();
+      const bool said = mesh.nodes[id.log.device].log->is_clear(id.log, id.seq);
+      const Nanos age = mesh.now - issued_at;
+      ASSERT_TRUE(said || mesh.report(id.log.device).exposed_for >= age) << stamp.id << " is not reported";
+      const bool ended = said || age >= kClearWithin;
+      ASSERT_TRUE(!ended || mine.is_clear(stamp))
+          << stamp.id << (said ? " is called clear" : " is still exposed");
+      next = ended ? exposed.erase(next) : std::next(next);
+    }
+  }
+  mesh.run(kClearWithin);
+  for (const LogMesh::Node& node : mesh.nodes)
+    EXPECT_EQ(mesh.report(node.device).exposed, 0U) << "a false alarm from " << node.device;
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Falls, testing::Range<std::uint64_t>(0, 40));
+
+}  // namespace
+}  // namespace meshtime
