@@ -33,6 +33,21 @@ std::string as_list(const std::vector<std::string>& lines) {
   return lines.empty() ? " changes nothing more." : fmt::format(":\n  {}", fmt::join(lines, "\n  "));
 }
 
+/// No device's time can go back. So either the side that is ahead waits, or the whole mine leaps, for good.
+void require_choice_of_time(const Arguments& arguments, const Roster& ours, const Roster& other,
+                            TrueTime now) {
+  constexpr Nanos kHarmlessLead = 60 * kSecond;
+  const Nanos lead = std::max(ours.era().date, other.era().date) - now;
+  if (ours.era().id() == other.era().id() || lead <= kHarmlessLead || arguments.has("--alive")) return;
+  throw NotProven(
+      fmt::format("nothing is signed, as {} branch began an era at least {} min ahead of now. The new voters "
+                  "set the time, "
+                  "so name them with --alive. If they are of that side, the whole mine leaps ahead for good. "
+                  "If not, that "
+                  "side's devices have no mine-wide time until it has caught up with theirs",
+                  ours.era().date > other.era().date ? "this" : "the other", lead / (60 * kSecond)));
+}
+
 int run_merge(const Arguments& arguments) {
   Seating seating(arguments, Seating::Purpose::merge);
   Mine& mine = seating.mine;
@@ -61,8 +76,13 @@ int run_merge(const Arguments& arguments) {
         "yours, and no thief's, add --trust-other-key. It{}",
         as_list(taken)));
   }
+  require_choice_of_time(arguments, *ours, *other, now);
   mine.commit(seating.with_new_era(*united, other.get()));
   for (const std::string& line : disputed) warn(line);
+  if (ours->era().id() != other->era().id())
+    warn(
+        "the branches kept different times. A device whose time was ahead of the new one waits for it to "
+        "catch up");
   const std::string what =
       fmt::format("Merged a branch that parted after version {}. It{}\n{}",
                   last_shared_version(*ours, *other), as_list(taken), describe_era(mine.roster()));

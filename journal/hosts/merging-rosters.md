@@ -42,6 +42,8 @@ Idle traffic is unchanged. On ten daemons, all held the merge 11 s after the cut
 
 ## What it leaves
 
+- A tester (a model) dated one side's era an hour ahead. The merge exited 0, and that side stayed without a time, waiting for its own last. The only other way is for all to leap,
+  which cannot be undone, so the operator must now choose. The roster shows such a lead only while that date is still to come. After that there is just a warning.
 - The new voters come from the census of the merging side, so a `reseat` is due.
 - A renumbered device's old key still verifies under the old number in logs, as a retired key does. It is shut out of evidence, where it would speak for two.
 - A device keeps at most 256 updates of a branch that parted under a key which it has replaced. A longer one must be given as a file.

@@ -59,6 +59,7 @@ class Union {
     rotate();
     rotate();
     end_keys();
+    part_names();
     take_covers();
     take_settings();
     return std::move(united_);
@@ -199,6 +200,20 @@ class Union {
       united_.roster = signer_(since).revoke(ours(), devices);
       note("revokes", devices);
     }
+  }
+
+  /// Of two devices in service with one name, the later has its number added.
+  void part_names() {
+    std::set<std::string> taken;
+    std::map<DeviceId, std::string> renamed;
+    for (DeviceId device = 0; const auto entry = ours().entry(device); ++device) {
+      if (entry->revoked || entry->name.empty() || taken.insert(entry->name).second) continue;
+      std::string& name = renamed[device] = fmt::format("{}~{}", entry->name, device);
+      if (name.size() > kMaxNameBytes) name = fmt::format("device~{}", device);
+      united_.disputed.push_back(
+          fmt::format("{} has another's name, and is now '{}'", who(device), printable(name)));
+    }
+    united_.roster = now_.rename(ours(), renamed);
   }
 
   // A cover names a log, which keeps the number under which it was written.

@@ -213,13 +213,13 @@ TEST(Merge, TakesWhatOnlyTheOtherChangedAndTheZonesOfBoth) {
     return signer.set_sites(*signer.enrol(*mine.roster, {{{.key = test_key(key).public_key, .name = name}}}),
                             sites);
   };
-  const RosterPtr theirs = side("fan", 41, {{1, {{"west"}}}, {2, {{"ramp"}}}, {4, {{"face"}}}});
+  const RosterPtr theirs = side("pump", 41, {{1, {{"west"}}}, {2, {{"ramp"}}}, {4, {{"face"}}}});
   const RosterPtr roster = merged(mine.authority, side("pump", 40, {{1, {{"east"}}}}),
                                   signer.survey(*theirs, {{3, {4}}, {4, {3}}}));
   const auto said = [&](DeviceId device) { return describe_changes({}, details_of(*roster, device)); };
-  EXPECT_THAT(
-      (std::array{said(1), said(2), said(4), said(5)}),
-      testing::ElementsAre("zones 'east; west'", "zones 'ramp'", "name 'pump'", "name 'fan', zones 'face'"));
+  EXPECT_THAT((std::array{said(1), said(2), said(4), said(5)}),
+              testing::ElementsAre("zones 'east; west'", "zones 'ramp'", "name 'pump'",
+                                   "name 'pump~5', zones 'face'"));
   EXPECT_THAT(roster->links(3), testing::ElementsAre(5));
   EXPECT_TRUE(roster->verify(5, statement(), signed_with(41)) &&
               roster->verify_past(4, statement(), signed_with(41)));
