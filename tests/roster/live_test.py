@@ -173,9 +173,8 @@ def revoke(mine: Tunnel, device: int) -> None:
     unaware = mine.stamp(device)
     mine.in_service.remove(device)
     mine.publish()
-    assert "backdated" in mine.verify(before)
-    # With no anchor, nothing shows which came first.
-    assert "revoked" in (caution := mine.verify(unaware)) and "backdated" in caution
+    for uncovered in (before, unaware):
+        assert "revoked" in (said := mine.verify(uncovered, 1)) and json.loads(said)["in_doubt"]
     assert "revoked" in mine.on(device, "stamp", "device-0.toml", "--out", "refused", codes=(1,))["error"]
     mine.stop(device)
     for neighbour in mine.daemons:

@@ -84,6 +84,7 @@ class Judge {
   void list_devices() {
     for (DeviceId device = 0; device < roster_.size(); ++device) {
       const RosterEntry entry = roster_.entry(device).value_or(RosterEntry{});
+      expects_feed_ = expects_feed_ || (entry.anchor && !entry.parked && !entry.withdrawn);
       if (entry.revoked || entry.collector) continue;
       views_[device] = {.device = device,
                         .name = name_of(device),
@@ -226,7 +227,7 @@ class Judge {
           "no_spare_voter", absent, "one more lost voter would stop mine-wide time",
           "bring back the voters that `meshtime status` calls unheard, or run `meshtime roster reseat`");
     }
-    if (roster_.has_anchors() && keeping_time > 0 &&
+    if (expects_feed_ && keeping_time > 0 &&
         reporting([](const Health& health) { return health.anchored; }).empty()) {
       std::vector<DeviceId> anchors(expected_.begin(), expected_.end());
       std::erase_if(anchors,
@@ -437,6 +438,7 @@ class Judge {
   std::map<DeviceId, DeviceView> views_;
   std::vector<DeviceView> parked_;  ///< They are only listed.
   std::set<DeviceId> expected_;
+  bool expects_feed_ = false;
   std::set<DeviceId> twins_;  ///< By their neighbours' word.
   std::ptrdiff_t never_heard_ = 0;
   std::vector<DeviceId> out_of_touch_;
