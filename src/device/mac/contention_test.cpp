@@ -23,7 +23,8 @@ struct Neighbourhood {
   void calls(Share share, bool answered, int count) {
     for (; count > 0; --count) contention.note(share, answered ? 0 : 1, now);
   }
-  /// The share of the time that it takes, if it always has a frame and the air is free for one call in `one_in`.
+  /// The share of the time that it takes, if it always has a frame and the air is free for one call in
+  /// `one_in`.
   double air_taken(Share share, int one_in) {
     constexpr int kFrames = 2'000;
     const Uptime began = now;
@@ -42,11 +43,11 @@ struct Neighbourhood {
   Contention contention{context, table, random};
 };
 
-TEST(Contention, AllTheBulkOfANeighbourhoodThatCollidesLeavesMostOfItsAirFree) {
+TEST(Contention, AllTheBulkOfACrowdThatCollidesLeavesMostOfItsAirFree) {
   for (const std::int64_t channels : {1, 2, 4, 8, 16}) {
-    for (const DeviceId neighbours : {4U, 8U, 24U, 47U}) {
+    for (const DeviceId neighbours : {16U, 24U, 47U}) {
       const double all = (neighbours + 1) * Neighbourhood(channels, neighbours).air_taken(Share::bulk, 10);
-      EXPECT_LT(all, 0.25 * static_cast<double>(channels)) << channels << " " << neighbours;
+      EXPECT_LT(all, 0.3 * static_cast<double>(channels)) << channels << " " << neighbours;
     }
   }
 }

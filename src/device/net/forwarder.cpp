@@ -47,10 +47,6 @@ void Forwarder::send_for(Cause cause, Packet packet, Nanos linger) {
   if (is_paced(packet.priority) && packet.heading.rule != Rule::along &&
       context_.now < slow_until_.at(static_cast<std::size_t>(packet.priority)))
     packet.crowded = true;
-  // Anybody can answer a call in the gateway's name. Once reports go missing, they take the relays too.
-  if (packet.topic == Topic::health && routes_.are_reports_lost() &&
-      context_.air.can_call(packet.heading.gateway))
-    route({packet, context_.now + linger, until, cause, {packet.heading.gateway}});
   route({std::move(packet), context_.now + linger, until, cause});
 }
 

@@ -10,7 +10,6 @@ constexpr Nanos kForgetAfter = 3 * kHealthPeriod + 8 * kSecond;
 // A sound gateway begins three rounds in 100 s at most, and one more at each start.
 constexpr Nanos kCostOfRound = kHealthPeriod / 2;
 constexpr Nanos kRoundCredit = 4 * kCostOfRound;
-constexpr Nanos kLossRemembered = 3'600 * kSecond;
 constexpr int kMostTellings = 5;  // Of an advert, until a device further out is heard to pass it on.
 
 }  // namespace
@@ -46,10 +45,6 @@ Route* Routes::begin_round(DeviceId sender, const Advert& advert) {
   const std::optional<PublicKey> key = signer_of(advert, context_);
   if (!key) return nullptr;
   fresh.key = *key;
-  for (const Missing& missing : advert.missing) {
-    if (!missing.alive && (missing.device == context_.self() || context_.peer(missing.device) != nullptr))
-      reports_lost_until_ = context_.now + kLossRemembered;
-  }
   fresh.advert.link = advance(advert.link, 1, context_.scheme());
   if (!context_.is_vehicle(context_.self()) && fresh.advert.hops < kMaxHops)
     fresh.passing_on.reset(advert.turn() / 3, kMostTellings, context_.now, context_.random);

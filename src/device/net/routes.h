@@ -73,9 +73,6 @@ class Routes {
   [[nodiscard]] bool is_sideways(DeviceId gateway, DeviceId neighbour) const;
   /// The neighbour did not take a packet, so others go first until the next round.
   void note_failure(DeviceId neighbour);
-  /// Whether a gateway has lately signed that it hears nothing of this device, or of a neighbour that is
-  /// alive.
-  [[nodiscard]] bool are_reports_lost() const { return context_.now < reports_lost_until_; }
 
  private:
   [[nodiscard]] bool is_better(const Route& a, const Route& b) const;
@@ -85,7 +82,6 @@ class Routes {
 
   Context& context_;
   std::vector<Route> routes_;
-  Uptime reports_lost_until_;
 };
 
 }  // namespace meshtime::net
