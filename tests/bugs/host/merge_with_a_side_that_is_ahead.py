@@ -26,6 +26,6 @@ def case(folder: Path) -> None:
     merge = (BUILD / "bin/meshtime", "--device", mine.devices[0], "roster", "merge", "--mine", mine.authority)
     refused = run(*merge)
     require(refused.returncode == 1 and "min ahead" in refused.stderr, f"it chooses a time unasked: {refused}")
-    text(*merge, *voters)
+    text(*merge[1:], *voters)
     eventually(240, lambda: {mine.client(each).now().era for each in mine.running} == {2} and mine.synchronized(),
                "the mine has no one time")
