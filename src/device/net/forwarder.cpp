@@ -13,7 +13,13 @@ using Topic = Packet::Topic;
 constexpr Nanos kNeighbourWait = 2 * kSecond;
 /// In usual messages.
 constexpr std::size_t kQueueBeforeMarking = 3;
-constexpr std::size_t kQueueBeforeRefusing = 8;
+constexpr std::size_t kQueueBeforeRefusing = 5;
+/// On full air even one message takes this many times as long over a hop as in calm, or so many rounds.
+constexpr Nanos kSlowHop = 6;
+/// Among records, a packet counts as this much older for each hop that it has come. Otherwise the senders
+/// near a busy relay, whose answers come soonest, would take the share of those far off.
+constexpr Nanos kHeadStartForAHop = 500 * kMillisecond;
+constexpr std::ptrdiff_t kMostHopsCounted = 12;  // They are only the last relay's word.
 
 std::size_t size_of(const Packet& packet) {
   return 16 + packet.body.size() + 3 * (packet.behind.size() + packet.heading.ahead.size());
@@ -38,6 +44,9 @@ Allowance Forwarder::allowance(const Heading& heading, Priority priority) const 
 void Forwarder::send_for(Cause cause, Packet packet, Nanos linger) {
   const Uptime until =
       context_.now + (packet.priority == Priority::stamps ? kLongestUrgentWait : kLongestWait);
+  if (is_paced(packet.priority) && packet.heading.rule != Rule::along &&
+      context_.now < slow_until_.at(static_cast<std::size_t>(packet.priority)))
+    packet.crowded = true;
   route({std::move(packet), context_.now + linger, until, cause});
 }
 
@@ -48,8 +57,6 @@ void Forwarder::on_message(DeviceId from, ByteView message) {
     Packet packet = read_packet(in);
     if (!in.ok() || from == context_.self() || from >= context_.roster().size()) return;
     if (is_unasked(packet, from)) continue;
-    if (packet.topic == Topic::answer && packet.heading.ahead.empty())
-      windows_.on_ended(packet.serial, packet.crowded, context_.now);
     if (packet.topic == Topic::request) packet.behind.push_back(from);
     const bool direct =
         packet.heading.rule == Rule::along && packet.heading.ahead.empty() && packet.behind.size() < 2;
@@ -58,9 +65,10 @@ void Forwarder::on_message(DeviceId from, ByteView message) {
       packet.behind = {*cause};
       arrived_.push_back(std::move(packet));
     } else if (contains(packet.behind, context_.self()) || contains(packet.heading.ahead, context_.self()) ||
-               is_padded(packet)) {
+               (packet.heading.rule == Rule::away && is_padded(packet))) {
       fail(packet, cause);
     } else {
+      if (packet.copy_serial) leave_copy(packet);
       send_for(cause, std::move(packet));
     }
   }
@@ -90,11 +98,22 @@ bool Forwarder::has_room(const Waiting& waiting) const {
 /// finds a neighbour of its own several places back. Two places are allowed, as links at the edge of range
 /// come and go.
 bool Forwarder::is_padded(const Packet& packet) const {
-  if (packet.heading.rule != Rule::away || packet.behind.size() <= 2) return false;
+  if (packet.behind.size() <= 2) return false;
   return std::any_of(packet.behind.begin(), packet.behind.end() - 2, [&](DeviceId device) {
     const RadioPeer* peer = context_.peer(device);
     return peer != nullptr && !peer->vehicle;
   });
+}
+
+void Forwarder::leave_copy(Packet& packet) {
+  // The copy is there to spare the issuer relying on the gateway.
+  if (is_padded(packet) || packet.heading.gateway == context_.self() || packet.behind.size() > kMaxHopsAway)
+    return packet.copy_serial.reset();
+  if (packet.heading.onward > 0) return;
+  const std::uint8_t serial = *std::exchange(packet.copy_serial, std::nullopt);
+  Packet& copy = arrived_.emplace_back(packet);
+  copy.heading = {.rule = Rule::away};
+  copy.serial = serial;
 }
 
 std::optional<Step> Forwarder::next_step(const Waiting& waiting) const {
@@ -137,6 +156,7 @@ void Forwarder::route(Waiting waiting) {
   const bool here = heading.rule == Rule::inward ? heading.gateway == context_.self()
                     : away                       ? heading.onward == 0 || packet.behind.size() >= kMaxHopsAway
                                                  : heading.ahead.empty();
+  if (here && packet.topic == Topic::answer) windows_.on_ended(packet.serial, packet.crowded, context_.now);
   const std::optional<Step> step = here ? std::nullopt : next_step(waiting);
   // Just after a start, anywhere would be taken for the end of the tunnel.
   if (here || (away && !step && waiting.tried.empty() && surroundings_.knows_places()))
@@ -146,9 +166,16 @@ void Forwarder::route(Waiting waiting) {
     packet.crowded =
         packet.crowded || queued(packet.priority, false) > kQueueBeforeMarking * context_.usual_bytes();
   waiting.tried.push_back(step->to);
-  if (is_own(packet, packet.serial)) asked_[packet.serial] = waiting.tried;
+  if (is_own(packet, packet.serial))
+    asked_[packet.serial] = asked_[packet.copy_serial.value_or(packet.serial)] = waiting.tried;
   waiting.token = 0;
-  queue_.push_back(std::move(waiting));
+  const auto turn = [](const Waiting& one) {
+    return one.from - std::min(std::ssize(one.packet.behind), kMostHopsCounted) * kHeadStartForAHop;
+  };
+  const auto later = std::ranges::find_if(queue_, [&](const Waiting& one) {
+    return is_paced(packet.priority) && one.packet.priority == packet.priority && turn(one) > turn(waiting);
+  });
+  queue_.insert(later, std::move(waiting));
   retry_at_ = context_.now;
 }
 
@@ -175,7 +202,14 @@ void Forwarder::on_delivery(const Delivery& delivery) {
   for (auto next = queue_.begin(); next != queue_.end();) {
     if (const auto one = next++; one->token == delivery.token) ended.splice(ended.end(), queue_, one);
   }
-  if (delivery.delivered || ended.empty()) return;
+  if (ended.empty()) return;
+  if (delivery.delivered) {
+    const Nanos took = context_.now - ended.front().from;
+    const Nanos calm = std::max(context_.air.beacon_period(), context_.air.hop_time(context_.usual_bytes()));
+    slow_until_.at(static_cast<std::size_t>(ended.front().packet.priority)) =
+        context_.now + (took > kSlowHop * calm ? 2 * took : 0);
+    return;
+  }
   routes_.note_failure(ended.front().tried.back());
   for (Waiting& one : ended) route(std::move(one));
 }
@@ -208,7 +242,10 @@ void Forwarder::hand_over(Queue::iterator first) {
     Packet onward = one->packet;
     Heading& heading = onward.heading;
     if (!heading.ahead.empty()) heading.ahead.erase(heading.ahead.begin());
-    if (heading.rule == Rule::away) heading.onward -= std::min(heading.onward, surroundings_.distance(to));
+    // A way to a gateway never turns back.
+    if (heading.onward > 0)
+      heading.onward -=
+          std::min(heading.onward, surroundings_.gain(to, onward.copy_serial ? Path() : onward.behind));
     if (heading.rule == Rule::inward) heading.lane.sideways = routes_.is_sideways(heading.gateway, to);
     write_packet(out, onward, one == going.back());
   }
