@@ -64,6 +64,8 @@ class Forwarder {
   void route(Waiting waiting);
   [[nodiscard]] std::optional<Step> next_step(const Waiting& waiting) const;
   [[nodiscard]] bool is_padded(const Packet& packet) const;
+  /// See `Packet::copy_serial`.
+  void leave_copy(Packet& packet);
   [[nodiscard]] bool has_room(const Waiting& waiting) const;
   /// Whether it is an answer or a failure for this device, from a neighbour that was not given the request.
   [[nodiscard]] bool is_unasked(const Packet& packet, DeviceId from) const;
@@ -80,6 +82,8 @@ class Forwarder {
   std::list<Packet> arrived_;
   std::map<std::uint8_t, Path> asked_;  ///< The neighbours that were given each request of this device's.
   Windows windows_;
+  /// By class: its last packet was slow to leave, so those that come before then are marked.
+  std::array<Uptime, kPriorities> slow_until_{};
   std::uint64_t last_token_ = 0;
   bool lacks_room_ = false;
   Deadline retry_at_;  ///< When to offer the radio what waits.
