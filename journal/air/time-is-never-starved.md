@@ -47,6 +47,7 @@ In a hand-over lines come four times as fast, and fit no turn. Each went to 4.3 
 | vehicles come before shallower neighbours | their p90 from 89 µs to 68 and 78; their p99 from 592 and none to 97 and 138 |
 | a sequel whenever a vehicle lacks a line | no gain on a level, so it was at first dropped. On trunk, 63% and 97% tight became 97.5% and 98.7% |
 | vehicles leave half of the ration of beacons out of turn | on trunk it had been empty in up to a fifth of turns. Its gain was not measured alone |
+| vehicles are not invited to the young groups of a mine that has had no time | trunk has its time by 80 s on four seeds of five, and by 120 s on the last. Before, 100 to 140 s on three |
 | no alarm from a device that only starts | beside a loop of reboots on two channels, the median current from 1.31 to 0.73 mA |
 
 Two mistakes cost time. A sequel's turn at first looked like a forgery of itself, and the flag for an unknown group was at first read from the wrong end of the link. Each made a good change seem bad.

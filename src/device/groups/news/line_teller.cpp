@@ -260,7 +260,8 @@ bool LineTeller::should_invite(const Holdings& holdings, std::uint8_t rank, cons
   const std::size_t before = audience_.size();
   std::vector<std::size_t> waiting;
   for (const Peer& peer : peers.all()) {
-    if (!outside(peer)) continue;
+    // Most first groups are soon gone, and a vehicle passes none on.
+    if (!outside(peer) || (peer.vehicle && holdings.first_forming && !room.ample)) continue;
     auto found = std::ranges::find(outsiders_, peer.member.device, &std::pair<DeviceId, Effort>::first);
     if (found == outsiders_.end() && outsiders_.size() == 2 * kMaxNeighbours) continue;
     if (found == outsiders_.end()) found = outsiders_.insert(found, {peer.member.device, {}});

@@ -16,6 +16,7 @@ struct Holdings {
   bool urgent = false;                           ///< Everything at once, even if that takes more frames.
   const Neighbourhood* neighbourhood = nullptr;  ///< Needed where news is acknowledged.
   bool handing_over = false;  ///< The former has a lease, and answers are still given in it.
+  bool first_forming = false;  ///< The mine has had no time yet, and this group is young.
 };
 
 class LineTeller {
