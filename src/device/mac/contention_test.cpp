@@ -16,6 +16,7 @@ struct Neighbourhood {
     return rules;
   }
   Neighbourhood(std::int64_t channels, DeviceId neighbours) : context(0, 0, rules_for(channels)) {
+    context.settled = true;
     for (DeviceId device = 1; device <= neighbours; ++device)
       table.admit(device, Precedence::proven_fixed, now);
   }
@@ -69,6 +70,14 @@ TEST(Contention, LowSharesMakeWayForHighOnesAndNeverHoldThemBack) {
   other.calls(Share::time, false, 5);
   EXPECT_GT(other.contention.parts(Share::bulk, other.now),
             50 * other.contention.parts(Share::time, other.now));
+}
+
+TEST(Contention, BulkLeavesTheAirToAMineThatSeeksItsTimeButDoesNotStop) {
+  Neighbourhood tunnel(1, 8);
+  tunnel.context.settled = false;
+  const double all = 9 * tunnel.air_taken(Share::bulk, 1);
+  EXPECT_LT(all, 0.2);
+  EXPECT_GT(all, 0.1);
 }
 
 TEST(Contention, NoticesCountEveryNeighbourAsARival) {

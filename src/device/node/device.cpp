@@ -100,7 +100,7 @@ class Device::Impl {
     }
     asked.messages.clear();
     if (auto turns = links.take_turns()) {
-      turns->settled = turns->packed > 0 && keeper.answer(now).status == Status::synchronized;
+      turns->settled = keeper.answer(now).status == Status::synchronized;
       mac.set_turns(*turns);
     }
     if (asked.save || !asked.trails.empty() || !asked.accusations.empty()) {
