@@ -55,6 +55,10 @@ A new bit also showed an old fault: a beacon with no echoes was refused if its f
 
 ## What is left
 
+- **`dense-level.toml` keeps its time, but is not always tight.** Before the last three changes for vehicles, seeds 9411 to 9413 were 98.9%, 100% and 100% synchronized, with no broken promise.
+  Only 9412 was tight, at a p99 of 121 µs. The others went to 0.4 to 2 ms at about 250 s, as they became anchored, and the rate then wandered by several ppm. On 9413 the group interval stayed near 105 µs.
+  The likely cause, which is not proven: the datum is far from the feeds, so true time flows against the sweep, over links that are served every fourth turn. Two such sources are seldom fresh together.
+  Try serving all shallower neighbours in the same round, or moving a leased datum to the feeds now that hand-overs are cheaper.
 - Knot under load takes 140 s to get a time on one run, and over 200 s on another. Its greetings, invitations and votes still share cells with records.
 - Small mines send 2.3 to 2.6 time frames a second in calm. In a tunnel of 125 the excess is votes.
 - A vein with four neighbours and four channels splits where a link has faded on both pairs of channels, which is one link in a hundred. One path is left there, which is not enough.
