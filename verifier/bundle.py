@@ -46,7 +46,7 @@ def _check_form(folder: Path, page: Page, rows: list[dict[str, str]]) -> None:
     digest = sha256((folder / "excerpt").read_bytes()).hexdigest()
     require(page.facts["Archive"] == f"an excerpt, whose SHA-256 is {digest}", "the pages are of another excerpt")
     header, _, body = (folder / "timeline.csv").read_bytes().decode(errors="replace").partition("\n")
-    require(body == write_csv(rows) and header.split(",") == list((rows or [header.split(",")])[0]),
+    require(body == write_csv(rows) and all(header.split(",") == list(row) for row in rows[:1]),
             "timeline.csv was saved in another form")
     require((folder / "audit.txt").read_bytes().endswith(b"\n"), "audit.txt was cut short")
     page.check_form(header.split(","))
