@@ -181,6 +181,31 @@ TEST(Merge, LongBranchesFindEachOtherAndADeviceThatWasGivenOneKeepsTheMerge) {
   EXPECT_EQ(mesh.holding(roster->version()), 2U);
 }
 
+TEST(Merge, ReachesTheOtherSidePastALiarThatForgesSearches) {
+  TestMesh mesh(2, 1, 0);
+  Authorities authorities(mesh.mine.authority, 1);
+  for (const DeviceId device : {0U, 1U})
+    mesh.offer(device, *authorities.after_some_updates(mesh.mine.roster));
+  Random random(1);
+  const auto flood = [&](Nanos span) {
+    for (const Counter end = mesh.now + span; mesh.now < end; mesh.run(100 * kMillisecond)) {
+      Writer out;
+      out.byte(1);
+      out.raw(ByteView(mesh.mine.authority.public_key).first(4));
+      out.byte(random.below(2) == 0 ? 5 : 6);
+      out.word(random.below(2) == 0 ? head_tag(*mesh.at(0).roster()) : 0);
+      for (int field = 0; field < 2; ++field) out.natural(1 + random.below(4));
+      for (const DeviceId device : {0U, 1U}) mesh.at(device).on_message(out.view(), mesh.now);
+    }
+  };
+  flood(60 * kMinute);
+  EXPECT_LE(mesh.nodes[0].sent, 2 * (Spreader::kBurst + 60 * kMinute / Spreader::kSteadyGap));
+  const RosterPtr roster = merged(mesh.mine.authority, mesh.at(0).roster(), mesh.at(1).roster());
+  mesh.offer(0, *roster);
+  flood(15 * kMinute);
+  EXPECT_EQ(mesh.holding(roster->version()), 2U);
+}
+
 TEST(Merge, TakesWhatOnlyTheOtherChangedAndTheZonesOfBoth) {
   const TestMine mine(4);
   const RosterAuthority signer(mine.authority, kNoon);
@@ -188,13 +213,13 @@ TEST(Merge, TakesWhatOnlyTheOtherChangedAndTheZonesOfBoth) {
     return signer.set_sites(*signer.enrol(*mine.roster, {{{.key = test_key(key).public_key, .name = name}}}),
                             sites);
   };
-  const RosterPtr theirs = side("fan", 41, {{1, {{"west"}}}, {2, {{"ramp"}}}, {4, {{"face"}}}});
+  const RosterPtr theirs = side("pump", 41, {{1, {{"west"}}}, {2, {{"ramp"}}}, {4, {{"face"}}}});
   const RosterPtr roster = merged(mine.authority, side("pump", 40, {{1, {{"east"}}}}),
                                   signer.survey(*theirs, {{3, {4}}, {4, {3}}}));
   const auto said = [&](DeviceId device) { return describe_changes({}, details_of(*roster, device)); };
-  EXPECT_THAT(
-      (std::array{said(1), said(2), said(4), said(5)}),
-      testing::ElementsAre("zones 'east; west'", "zones 'ramp'", "name 'pump'", "name 'fan', zones 'face'"));
+  EXPECT_THAT((std::array{said(1), said(2), said(4), said(5)}),
+              testing::ElementsAre("zones 'east; west'", "zones 'ramp'", "name 'pump'",
+                                   "name 'pump~5', zones 'face'"));
   EXPECT_THAT(roster->links(3), testing::ElementsAre(5));
   EXPECT_TRUE(roster->verify(5, statement(), signed_with(41)) &&
               roster->verify_past(4, statement(), signed_with(41)));
