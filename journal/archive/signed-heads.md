@@ -32,6 +32,10 @@ The first plan was that a gap below any head is a fault. But uploads are out of 
 before the next. So once an archive has a running source, a missing entry is *awaited* unless its issuer's own disk was read past it. The verdict is then INCOMPLETE, as it is
 for a gateway that was not read. A grace period would have been another three-minute rule: an overload has no limit.
 
+At first any copy of a gateway's archive counted as read, and on 14 daemons a backup from 100 s before a span gave a plain VERIFIED. Its newest entry cannot date it, as a quiet gateway looks the same. So a gateway
+notes the time in its archive every few seconds, and is missing for any span after that if the rest of the archive goes on. The note is unsigned: it only ever adds to the tails, which are signed.
+A gateway that is dead looks like an old backup, until it is retired. Archives of 0.4 have no such note.
+
 INCOMPLETE exits 0, as a gateway's own archive always is that in a mine with two, and its nightly audit is there to find damage. `sound` is false.
 
 ## What a closing head does not show

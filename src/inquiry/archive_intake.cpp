@@ -65,6 +65,7 @@ std::vector<Provenance> take_archive(Intake& intake, const Archive& other, std::
   const std::vector<DeviceId> devices = other.devices();
   std::vector<std::string> problems(devices.size());
   problems.push_back(take_list(other, lines));
+  if (const auto reach = line_of_reach(other.path())) lines.push_back(*reach);
   run_jobs(threads, devices.size(), [&](std::size_t job) {
     if (const std::string problem = take_volume(intake, other, devices[job]); !problem.empty())
       problems[job] = fmt::format("device {}: {}", devices[job], problem);

@@ -134,6 +134,16 @@ bool looked_for(const Manifest& manifest, FindingKind kind) {
   return manifest.version > (is_blind_spot(kind) ? 2 : kind == FindingKind::unwitnessed ? 1 : 0);
 }
 
+/// An earlier version lists the sources themselves.
+bool tells_of_its_sources(const Manifest& sealed, const Cut& fresh) {
+  const std::vector<Finding> told = Cut{.manifest = sealed}.findings_on(kWholeArchive.device);
+  const std::vector<Finding> found = fresh.findings_on(kWholeArchive.device);
+  return sealed.version < 3 || std::ranges::all_of(found, [&](const Finding& each) {
+           return std::ranges::count(told, each.kind, &Finding::kind) >=
+                  std::ranges::count(found, each.kind, &Finding::kind);
+         });
+}
+
 /// How a seal's manifest would mislead the reader of an excerpt, for whoever sealed the archive wrote it.
 /// Empty if it would not. `bearing` are the findings that show in the excerpt.
 std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::vector<Finding>& bearing,
@@ -142,14 +152,7 @@ std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::ve
     if (!owns_up_to(sealed, finding) && looked_for(sealed, finding.kind))
       return fmt::format("leaves out a finding ({}: {})", name(finding.kind), finding.subject());
   }
-  for (const Finding& finding :
-       sealed.version > 2 ? fresh.findings_on(kWholeArchive.device) : std::vector<Finding>()) {
-    const auto alike = [&](const Cut& cut) {
-      return std::ranges::count(cut.findings_on(kWholeArchive.device), finding.kind, &Finding::kind);
-    };
-    if (alike({.manifest = sealed}) < alike(fresh))
-      return fmt::format("leaves out a finding ({})", name(finding.kind));
-  }
+  if (!tells_of_its_sources(sealed, fresh)) return "leaves out a finding about its sources";
   for (const auto& [device, share] : sealed.shares) {
     if (!fresh.selection.has(device)) continue;
     const auto found = fresh.manifest.shares.find(device);

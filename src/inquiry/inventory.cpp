@@ -149,7 +149,7 @@ Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVis
     visit(device, volume, inventory, dossier);
   });
   Manifest::Share general{.findings = discreetly(findings_on_sources(archive))};
-  give_account(kWholeArchive.device, general, [](const Finding&) { return kAllTime; });
+  give_account(kWholeArchive.device, general, hidden_by);
   if (general.account) manifest.shares[kWholeArchive.device] = std::move(general);
   return stock;
 }

@@ -1,8 +1,5 @@
 #include "inquiry/kept_heads.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include "device/record/archive_rows.h"
 #include "device/record/record.h"
 #include "host/os/files.h"
@@ -24,13 +21,8 @@ std::optional<Entry> read_head(const fs::path& file) try {
 void keep_head(const fs::path& folder, const Entry& entry) try {
   const fs::path file = folder / to_hex(entry.log.boot);
   if (const auto kept = read_head(file); kept && kept->log == entry.log && kept->seq >= entry.seq) return;
-  const Bytes record = encode_record(entry, 0);
-  const Descriptor old(open(file.c_str(), O_WRONLY | O_CLOEXEC | O_NOFOLLOW));
-  if (old && ::write(old.get(), record.data(), record.size()) == std::ssize(record) &&
-      ftruncate(old.get(), std::ssize(record)) == 0)
-    return;
   make_folder(folder, Owner::of_parent);
-  publish_file(file, record, Publish::replace);
+  overwrite_file(file, encode_record(entry, 0));
 } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): the next entry is tried in its turn.
 }
 

@@ -2,10 +2,17 @@
 
 #include <fmt/core.h>
 
+#include "common/base/text.h"
 #include "device/roster/signed_roster.h"
+#include "host/os/files.h"
+#include "inquiry/tails.h"
 
 namespace meshtime::inquiry {
 namespace {
+
+constexpr const char* kReached = "reached";
+/// A running gateway's note of it is younger than this.
+constexpr Nanos kOldestNote = 30 * kSecond;
 
 /// Version 0.4 wrote a line of its own for that.
 bool reads_again(const Provenance& later, const Provenance& failed) {
@@ -36,7 +43,43 @@ std::vector<DeviceId> unread_gateways(const std::vector<Provenance>& sources, co
   return gateways;
 }
 
+void find_stale_gateways(const Archive& archive, std::vector<Provenance> sources,
+                         std::vector<Finding>& findings) {
+  if (const auto own = line_of_reach(archive.path())) sources.push_back(*own);
+  std::map<std::string, Nanos> reached;
+  for (const Provenance& source : sources) {
+    if (const std::vector<std::string> words = split_text(source.kind, ' '); words[0] == kReached)
+      reached[source.name] = std::max(reached[source.name], parse_number<Nanos>(words.back()).value_or(0));
+  }
+  const auto stamping = reached.empty() ? std::nullopt : time_of_stamping(archive);
+  const std::vector<DeviceId> unread = unread_gateways(sources, *archive.roster());
+  for (const DeviceId gateway : gateways_of(*archive.roster())) {
+    const auto until = reached.find(kind_of_source("device", gateway));
+    if (!stamping || until == reached.end() || until->second >= stamping->latest.ns - kOldestNote ||
+        std::ranges::count(unread, gateway) > 0)
+      continue;
+    findings.push_back({.log = kWholeArchive,
+                        .kind = FindingKind::missing_gateway,
+                        .detail = fmt::format("the archive of a gateway, {}, ends before the rest",
+                                              describe_device(*archive.roster(), gateway)),
+                        .when = {{until->second}, kAllTime.latest}});
+  }
+}
+
 }  // namespace
+
+void note_reached(const std::filesystem::path& archive, DeviceId gateway, MeshTime now) try {
+  overwrite_file(archive / kReached, bytes_of(fmt::format("{} {}\n", gateway, now.ns)));
+} catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): it then seems older than it is.
+}
+
+std::optional<Provenance> line_of_reach(const std::filesystem::path& archive) try {
+  const std::vector<std::string> words =
+      split_text(split_text(as_text(map_file(archive / kReached, 64).bytes), '\n')[0], ' ');
+  return taken_now(fmt::format("{} {}", kReached, words.back()), "device " + words[0]);
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
 
 std::vector<DeviceId> gateways_of(const Roster& roster) {
   std::vector<DeviceId> gateways;
@@ -65,6 +108,7 @@ std::vector<Finding> findings_on_sources(const Archive& archive) {
                         .detail = fmt::format("the archive of a gateway, {}, was not read",
                                               describe_device(*archive.roster(), gateway))});
   }
+  if (!archive.excerpt()) find_stale_gateways(archive, sources, findings);
   for (const Provenance& source : failed_readings(sources)) {
     findings.push_back(
         {.log = kWholeArchive,

@@ -265,7 +265,7 @@ TEST(Journal, KeepsTrailsAndARationOfAccusationsOffTheAir) {
   std::vector<std::int64_t> rounds;
   for (const Entry& entry : entries_on(mesh.nodes[0].disk, entries[0].log)) {
     for (const Note& note : entry.notes) {
-      accusations += note.kind == NoteKind::trail ? 0 : 1;
+      accusations += note.kind == NoteKind::accusation ? 1 : 0;
       if (note.kind != NoteKind::trail) continue;
       for (const Trail& trail : decode_trails(note.body)) rounds.push_back(trail.round);
     }

@@ -10,6 +10,7 @@
 #include "common/base/text.h"
 #include "device/log/gateway/second_archive.h"
 #include "host/os/files.h"
+#include "inquiry/readings.h"
 
 namespace meshtime {
 namespace {
@@ -68,6 +69,7 @@ bool ArchiveWriter::stop() {
 }
 
 void ArchiveWriter::look_for_stall() {
+  if (const auto time = port_.device().answer(platform_.now()).time) time_ = *time;
   const bool stalled = host_now() - progress_.load() > kLongestStep;
   if (std::exchange(stalled_, stalled) == stalled) return;
   show_state();
@@ -180,6 +182,7 @@ void ArchiveWriter::work(DeviceId self) {
   const inquiry::Provenance source = inquiry::taken_now("gateway", "device " + std::to_string(self));
   std::vector<ArchiveBatch> batches;
   std::optional<std::string> told;
+  MeshTime noted;
   std::unique_lock lock(mutex_);
   while (!stopping_) {
     progress_ = host_now();
@@ -192,6 +195,8 @@ void ArchiveWriter::work(DeviceId self) {
     try {
       if (!archive_) open(roster, self, source);
       write(batches, roster);
+      if (const MeshTime time = time_; std::exchange(noted, time) != time)
+        inquiry::note_reached(path_, self, time);
       problem = archive_.value().trouble();
     } catch (const std::runtime_error& error) {
       archive_.reset();

@@ -63,6 +63,7 @@ class ArchiveWriter {
   bool stalled_ = false;
   std::string trouble_;
   std::atomic<HostTime> progress_ = host_now();  ///< When the thread last finished a step.
+  std::atomic<MeshTime> time_{};                 ///< The device's, when it last had one.
   // The thread's own.
   std::optional<KeptArchive> archive_;
   bool opened_ = false;

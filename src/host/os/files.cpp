@@ -118,6 +118,13 @@ void publish_file(const fs::path& file, ByteView bytes, Publish how) {
   require(fsync(open_folder_of(file).get()) == 0, "write", file);
 }
 
+void overwrite_file(const fs::path& file, ByteView bytes) {
+  const Descriptor old(open(file.c_str(), O_WRONLY | O_CLOEXEC | O_NOFOLLOW));
+  if (!old || write(old.get(), bytes.data(), bytes.size()) != std::ssize(bytes) ||
+      ftruncate(old.get(), std::ssize(bytes)) != 0)
+    publish_file(file, bytes, Publish::replace);
+}
+
 void rename_durably(const fs::path& from, const fs::path& to) {
   require(rename(from.c_str(), to.c_str()) == 0 && fsync(open_folder_of(to).get()) == 0, "write", to);
 }

@@ -33,6 +33,8 @@ enum class Publish : std::uint8_t {
 
 /// Writes a file whole or not at all, durably. When root writes, the file goes to the owner of its folder.
 void publish_file(const std::filesystem::path& file, ByteView bytes, Publish how);
+/// For a small file that changes often, and whose loss does no harm: it is synced only when it is new.
+void overwrite_file(const std::filesystem::path& file, ByteView bytes);
 void rename_durably(const std::filesystem::path& from, const std::filesystem::path& to);
 
 /// Waits until no other holder has the lock on `file`, which it creates, and holds it while the result lives.

@@ -1,8 +1,10 @@
 """A mine with two gateways is collected again and again while it stamps, and is never at fault.
 
-One gateway's archive is never called sound, nor is its bundle. A clean stop then leaves no open tail.
+One gateway's archive is never called sound, nor is its bundle, and an old backup of the other is no cure.
+A clean stop then leaves no open tail.
 """
 
+import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -14,6 +16,10 @@ from rig import BUILD, Mine, archived, ask, require, run, text, until
 def case(folder: Path) -> None:
     mine, whole = Mine(folder, 6, reach=3, gateways=[0, 5]), folder / "whole"
     mine.settle()
+    time.sleep(10)
+    with mine.paused(5):
+        backup = shutil.copytree(mine.archives[5], folder / "backup")
+    backed_up = time.monotonic()
 
     def stamp() -> None:
         for number in range(150):
@@ -35,6 +41,15 @@ def case(folder: Path) -> None:
     require("1 of 2 gateways" in (folder / "bundle/README.html").read_text(), "the bundle does not say what was read")
     checked = run("env", "-C", folder / "bundle", "/usr/bin/python3", "-B", "-m", "verifier.bundle", ".").stdout
     require("VERIFIED, BUT INCOMPLETE" in checked and "gateway, device 5" in checked, checked)
+
+    time.sleep(max(0, backed_up + 35 - time.monotonic()))
+    mine.stamp(1, "late")
+    until(lambda: "late" in archived(mine.archives[0]), "the last upload")
+    text("collect", folder / "stale", mine.archives[0], backup)
+    require(ask("audit", folder / "stale")["missing_gateways"] == 1, "an old backup counts as its gateway's archive")
+    run(BUILD / "bin/meshtime", "bundle", folder / "stale", "--out", folder / "later")
+    checked = run("env", "-C", folder / "later", "/usr/bin/python3", "-B", "-m", "verifier.bundle", ".").stdout
+    require("VERIFIED, BUT INCOMPLETE" in checked and "ends before the rest" in checked, checked)
 
     text("collect", whole, *mine.devices, mine.archives[0], mine.archives[5], "--key", mine.collector)
     running = ask("audit", whole)
