@@ -274,7 +274,9 @@ StoredRows Archive::volume(DeviceId device, StoreReader::Check check) const {
 
 bool Archive::lost_volume(DeviceId device) const {
   const fs::path file = volume_file(device);
-  return (fs::exists(file.parent_path()) || fs::exists(heads_folder(device)) ||
+  // A writer makes the folder, then locks it, and only then makes the file.
+  const Descriptor folder = lock_folder_within(file.parent_path(), Hold::shared, patience_);
+  return ((folder && !fs::is_empty(file.parent_path())) || fs::exists(heads_folder(device)) ||
           fs::exists(path_ / kContentsName / std::to_string(device))) &&
          (!fs::exists(file) || fs::is_empty(file));
 }
