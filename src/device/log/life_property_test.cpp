@@ -34,6 +34,7 @@ class Life : public LogMesh {
     work(node.device);
     loss = 0;
     run(60 * kSecond);
+    blind_.reset();
     for (int repeat = 0; repeat < 5 && !keyed_.empty(); ++repeat) ask(any_key());
     run(kCalm);
     sent.clear();
@@ -44,7 +45,8 @@ class Life : public LogMesh {
   void check() {
     const Found found = read_everything();
     for (const auto& [key, ids] : found.keys)
-      ASSERT_EQ(ids.size(), 1U) << "a retry key stamped twice: " << testing::PrintToString(ids);
+      ASSERT_LE(ids.size(), 1 + asked_blind_.count(key))
+          << "a retry key stamped twice: " << testing::PrintToString(ids);
     for (const auto& [ticket, event] : events_) {
       const auto result = results.find(ticket);
       if (result == results.end()) continue;
@@ -89,6 +91,9 @@ class Life : public LogMesh {
 
   std::uint64_t ask(const Event& event) {
     Node& node = nodes[event.device];
+    const auto is_same = [&](const auto& earlier) { return earlier.second.key == event.key; };
+    if (event.key && blind_ == event.device && std::ranges::any_of(events_, is_same))
+      asked_blind_.insert(memory_key(retry_row_key(event_name(*event.key, event.digest, ""))));
     events_[++last_ticket] = event;
     if (node.log) node.log->stamp({last_ticket, event.digest, node.counter(), event.key}, node.now());
     return last_ticket;
@@ -176,7 +181,9 @@ class Life : public LogMesh {
     ASSERT_TRUE(got.record == result.record || (erases_ && got.record.empty())) << result.id << got.error;
   }
 
-  bool erases_;  ///< In every other mine, devices erase what is archived to make room.
+  bool erases_;                    ///< In every other mine, devices erase what is archived to make room.
+  std::optional<DeviceId> blind_;  ///< Neither its disk nor its neighbours may be able to show it a stamp.
+  std::multiset<std::string> asked_blind_;  ///< The retries meanwhile, each of which may be a new try.
   int keys_ = 0;
   std::uint32_t key_pairs_ = 100;
   std::vector<Event> keyed_;
@@ -201,17 +208,23 @@ class Life : public LogMesh {
       {"a jam", [this](Node& node) { for_a_while(node, node.jammed); }},
       {"a disk that takes no writes",
        [this](Node& node) {
+         blind_ = node.device;
          node.capacity = erases_ ? 0 : 1 << 30;
          for_a_while(node, node.full);
          node.capacity = 1 << 30;
        }},
       {"a stalled disk", [this](Node& node) { for_a_while(node, node.stalled); }},
-      {"an unreadable disk", [this](Node& node) { for_a_while(node, node.unreadable); }},
+      {"an unreadable disk",
+       [this](Node& node) {
+         blind_ = node.device;
+         for_a_while(node, node.unreadable);
+       }},
       {"an empty disk", [this](Node& node) { lose_disk(node, [&] { wipe(node.device); }); }},
       {"an empty disk and a cut",
        [this](Node& node) {
          lose_disk(node, [&] { wipe(node.device); });
          run(random.below(kSecond));
+         blind_ = node.device;
          for_a_while(node, node.cut_off);
        }},
       {"an old disk",
