@@ -97,7 +97,8 @@ void run_credulous(ByteView input, bool busy) {
     run(input, credulous, busy);
   } catch (const BadInput& refusal) {
     // One that has believed a forged update rightly refuses the authority's, and that ends a simulation.
-    if (!std::string_view(refusal.what()).starts_with("this device holds another branch of the roster")) throw;
+    if (!std::string_view(refusal.what()).starts_with("this device holds another branch of the roster"))
+      throw;
   }
 }
 
