@@ -15,7 +15,7 @@ struct Holdings {
   const Datum* invitation = nullptr;             ///< A group that it has just drawn a first line for.
   bool urgent = false;                           ///< Everything at once, even if that takes more frames.
   const Neighbourhood* neighbourhood = nullptr;  ///< Needed where news is acknowledged.
-  bool handing_over = false;  ///< The former has a lease, and answers are still given in it.
+  bool handing_over = false;   ///< The former has a lease, and answers are still given in it.
   bool first_forming = false;  ///< The mine has had no time yet, and this group is young.
 };
 
