@@ -30,6 +30,11 @@ The minute runs from when the device has a way out, so a stamp that was sealed i
 Capacity is judged as a queue, since a mean rate would excuse a burst too long and its aftermath not at all. A device's stamps of one second count once: they share an entry, and one busy sensor must not excuse its district.
 Past the capacity the device must still say that its stamps are exposed, which 0.4 could not.
 
+## What it found
+
+Once copies went by rules, 9 of 12 small working mines still had stamps that were late within the capacity, and in two a vehicle understated its exposure.
+Making those fail every run would have turned the sweep of faults into one expected failure, which guards nothing. So they fail `mines`, and other runs count them.
+
 ## Tests
 
 `promises_test.cpp` doctors a history for each rule, beside the nearest one that is allowed. `journeys_test.cpp` does the same for the geometry.

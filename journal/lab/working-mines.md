@@ -53,3 +53,15 @@ At full size, with `--calm`, 3 of 8 served. The hundred that the target asks for
 | 1005 | grid | 201+20 | 15/25 | 6 | 4% | 0 | 1611 | 16.5 | 12 | 19 |
 | 1006 | level | 98+12 | 19/27 | 12 | 5% | 90.58 | 17 | 7.3 | 3 | 10 |
 | 1007 | decline | 133+2 | 8/15 | 16 | 4% | 99.97 | 0 | 2.3 | 27 | 88 |
+
+## The first steps of the air's redesign
+
+The same small mines, which nobody tuned on. Figures are medians.
+
+| build | seeds | served | p99 half-width, us | time frames a second | witnessed | clear |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.4 | 12 | 6 | 156 | 3.8 | 18 | 24 |
+| with trains | the first 8, of which 0.4 served 4 | 5 | 102 | 4.8 | 21 | 42 |
+| also copies by rules, and air of its own for time (255ed62b) | 12 | 8 | 77 | 3.2 | 86 | 82 |
+
+Seeds 1001, 1005, 1010 and 1011 still miss, and the last has no time.

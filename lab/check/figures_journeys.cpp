@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "lab/check/figures.h"
+#include "lab/check/promises.h"
 
 namespace meshtime::check {
 namespace {
@@ -75,11 +76,22 @@ void add_witnesses(const Index& index, Figures& figures) {
   add("urgent_archive_delay_p99_s", percentile(alarms, 0.99));
 }
 
+void add_exposure(const Index& index, Figures& figures) {
+  Violations found;
+  check_exposure(index, found);
+  for (const Breach& breach : {kNotClear, kExposureUnsaid}) {
+    const auto tally = found.by_kind().find(breach);
+    figures[std::string(breach.name)] =
+        tally == found.by_kind().end() ? 0 : static_cast<double>(tally->second.count);
+  }
+}
+
 }  // namespace
 
 void add_journeys(const Index& index, Figures& figures) {
   add_archive(index, figures);
   add_witnesses(index, figures);
+  add_exposure(index, figures);
   std::vector<double> delays = delays_to(index, &StampRow::clear_ns, kClearAfter);
   figures["clear_in_60s_share"] = share_within(index, &StampRow::clear_ns, kClearAfter);
   figures["clear_delay_p50_s"] = percentile(delays, 0.5);

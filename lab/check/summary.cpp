@@ -160,6 +160,7 @@ std::string figure_block(const Analysis& analysis) {
                "burst_archived_share", "archive_delay_p99_s"}) +
          line({"witnessed_in_120s_share", "witnessed_per_s", "clear_in_60s_share", "clear_delay_max_s",
                "urgent_archive_delay_p99_s"}) +
+         line({"not_clear", "exposure_unsaid"}) +
          fmt::format("figures: violations={} goals_missed={} goals_open={}\n", analysis.violations.total(),
                      std::ranges::count_if(analysis.goals, &Goal::missed),
                      std::ranges::count_if(analysis.goals, &Goal::open));

@@ -1,0 +1,14 @@
+"""In a small vein on four channels, each stamp that is within the capacity is beyond a fall in a minute."""
+
+from pathlib import Path
+
+from rig import BUILD, Simulation, must, require, require_rate
+
+
+def gets_clear(mine: Simulation) -> None:
+    require(mine.report["not_clear"] == 0, f"{mine.report['not_clear']} stamps were not clear in a minute")
+
+
+def case(folder: Path) -> None:
+    must(BUILD / "bin/meshtime-lab", "mines", "--small", "--calm", "--seed", 1004, "--draw-only", "--out", folder)
+    require_rate(folder / "mine-1004.toml", folder, range(1, 7), "--set", "duration_s=240", judge=gets_clear)
