@@ -127,6 +127,8 @@ void messages(ByteView input) {
   (void)net::ReportBundle::decode(input);
   if (const auto request = decode_request(input)) (void)encode_request(*request);
   (void)decode_log_state(input);
+  Reader thinness(input);
+  (void)Thinness::read(thinness);
 }
 
 void records(ByteView input) {

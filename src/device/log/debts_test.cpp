@@ -214,10 +214,6 @@ StampResult stamp_as_a_cut_heals(Nanos after_the_last) {
 
 TEST(NearDebt, AStampJustAfterACutHealsHasThreeCopies) { EXPECT_EQ(stamp_as_a_cut_heals(kSecond).copies, 3); }
 
-TEST(NearDebt, DISABLED_AStampJustAfterACutHealsHasThreeCopiesThoughItsClientIsInAHurry) {
-  EXPECT_EQ(stamp_as_a_cut_heals(0).copies, 3) << "it is issued short";
-}
-
 TEST(NearDebt, AStampThatWasIssuedShortIsCopiedAsSoonAsTheNeighboursAreHeard) {
   LogMesh mesh(4);
   mesh.nodes[0].cut_off = true;
@@ -281,6 +277,23 @@ TEST(FarDebt, ADestroyedHolderIsReplacedWithinMinutes) { expect_a_far_holder_to_
 TEST(FarDebt, ADestroyedHolderIsReplacedWithinMinutesOnABattery) { expect_a_far_holder_to_be_replaced(true); }
 
 TEST(FarDebt, AParkedVehicleReplacesADestroyedHolder) { expect_a_far_holder_to_be_replaced(false, {0}); }
+
+TEST(FarDebt, AVehiclesClearStampHasFixedCopiesAFallApartWhereverItWasSentFrom) {
+  for (const int sends_from : {8, 16, 24, 32}) {
+    LogMesh mesh(41, 1, {}, 0, {40});
+    int place = 20;
+    const auto place_of = [&](DeviceId device) { return device == 40 ? place : static_cast<int>(device); };
+    mesh.is_parted = [&](DeviceId a, DeviceId b) { return std::abs(place_of(a) - place_of(b)) > 4; };
+    mesh.range = kMaxDevices;
+    mesh.run(30 * kSecond);
+    const StampResult issued = mesh.await(mesh.stamp(40));
+    place = sends_from;
+    mesh.run(kClearWithin);
+    ASSERT_EQ(mesh.get(40, issued.id).clear, true) << sends_from;
+    const std::vector<DeviceId> holders = mesh.holders_of(issued);
+    EXPECT_GE(holders[holders.size() - 2] - holders[0], 20U) << sends_from;
+  }
+}
 
 TEST(ArchiveDebt, ANewGatewayIsFilledOnceTheOldIsRevokedOrGone) {
   for (const bool revoked : {true, false}) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "device/evidence/trail.h"
 #include "device/log/exchange/batch.h"
 #include "device/log/exchange/messages.h"
 #include "device/log/stamps/log_writer.h"
@@ -169,6 +170,27 @@ TEST(Survival, NoIssuedRecordIsLostToRandomPowerCutsAndFullDisks) {
   }
 }
 
+TEST(Survival, APowerCutSecondsAfterAStampLeavesItsIssuerTheReceipts) {
+  LogMesh mesh(3);
+  const StampResult issued = mesh.await(mesh.stamp(0));
+  mesh.run(3 * kSecond);
+  for (const DeviceId holder : {1U, 2U}) mesh.stop(holder);
+  mesh.start(0);
+  mesh.run(kSecond);
+  EXPECT_THAT(mesh.get(0, issued.id).receipts, testing::UnorderedElementsAreArray(issued.receipts));
+}
+
+TEST(Survival, DISABLED_APowerCutAMinuteAfterATrailLeavesIt) {
+  LogMesh mesh(3);
+  LogMesh::Node& node = mesh.nodes[0];
+  KeeperOutput output{.trails = {encode_trail({.round = 1})}};
+  node.log->keep(output, {}, node.now());
+  mesh.run(60 * kSecond);
+  mesh.stop(0);
+  EXPECT_TRUE(node.disk.rows.contains(memory_key(entry_key({0, node.boot, Stream::journal}, 0))))
+      << "the trail is lost";
+}
+
 TEST(Flood, ReplayedAndDamagedFramesCostNoSpaceAndStopNothing) {
   LogMesh mesh(3);
   mesh.stamp_many(0, 40);
@@ -199,9 +221,8 @@ TEST(Flood, OneIssuerCannotTakeMoreThanItsQuota) {
   EXPECT_EQ(mesh.await(mesh.stamp(2)).copies, 3);
 }
 
-TEST(Fork, AHolderKeepsBothEntriesAndReturnsTheFirst) {
-  LogMesh mesh(3);
-  const StampResult issued = mesh.await(mesh.stamp(0));
+/// Device 0 gives a holder another entry for its first place.
+PackedEntry fork_at(LogMesh& mesh, DeviceId holder) {
   LogMesh::Node& liar = mesh.nodes[0];
   Context context({0, liar.boot, test_key(0), mesh.roster}, liar, liar.air, Uptime{});
   const OpenedEntry open = LogWriter(context, Stream::stamps).seal({.stamps = {Stamp{}}}, {});
@@ -213,15 +234,56 @@ TEST(Fork, AHolderKeepsBothEntriesAndReturnsTheFirst) {
   net::write_packet(
       message, {.body = encode_request({.log = rewrite.log, .wants_receipt = true, .entries = entry.take()})},
       true);
-  mesh.nodes[1].log->on_message(0, MessageKind::record, message.view(), mesh.nodes[1].now());
+  mesh.nodes[holder].log->on_message(0, MessageKind::record, message.view(), mesh.nodes[holder].now());
   mesh.run(kSecond);
+  return rewrite;
+}
+
+int first_entries_on(const TestDisk& disk, const LogId& log) {
+  int entries = 0;
+  walk_log(disk.view(), {log, 0, 1}, {.on_entry = [&](const Entry&) { ++entries; }});
+  return entries;
+}
+
+/// Device 5 has only the entry that no other has.
+LogId fork_at_a_bystander(LogMesh& mesh) {
+  mesh.run(30 * kSecond);
+  EXPECT_EQ(mesh.on_disk(5, mesh.stamp_many(0, 1)), 0U);
+  const LogId log = fork_at(mesh, 5).log;
+  mesh.run(30 * kSecond);
+  EXPECT_EQ(first_entries_on(mesh.nodes[5].disk, log), 1);
+  return log;
+}
+
+TEST(Fork, AHolderThatNeedsRoomKeepsTheOnlyEvidenceAndSendsItUp) {
+  LogMesh mesh(6, 1, {3, 4});
+  const LogId log = fork_at_a_bystander(mesh);
+  mesh.nodes[5].capacity = 0;
+  mesh.stamp(5);
+  mesh.run(300 * kSecond);
+  EXPECT_EQ(first_entries_on(mesh.nodes[5].disk, log), 1);
+  for (const DeviceId gateway : {3U, 4U})
+    EXPECT_EQ(mesh.nodes[gateway].tallies[log].holding(log, {0, 1}).signatures.size(), 2U);
+  EXPECT_LE(mesh.nodes[3].entries_taken, 3U) << "it is sent again and again";
+}
+
+TEST(Fork, DISABLED_AHolderThatACollectorFreesKeepsTheOnlyEvidence) {
+  LogMesh mesh(6);
+  const LogId log = fork_at_a_bystander(mesh);
+  EXPECT_TRUE(mesh.nodes[0].log->acknowledge(LogMesh::acknowledgement(log, 1, 6), mesh.nodes[0].now()).value);
+  mesh.run(100 * kSecond);
+  EXPECT_EQ(first_entries_on(mesh.nodes[5].disk, log), 1) << "the evidence is erased";
+}
+
+TEST(Fork, AHolderKeepsBothEntriesAndReturnsTheFirst) {
+  LogMesh mesh(3);
+  const StampResult issued = mesh.await(mesh.stamp(0));
+  const PackedEntry rewrite = fork_at(mesh, 1);
   EXPECT_TRUE(
       mesh.nodes[1].log->acknowledge(LogMesh::acknowledgement(rewrite.log, 1, 3), mesh.nodes[1].now()).value);
   mesh.run(kSecond);
 
-  int entries = 0;
-  walk_log(mesh.nodes[1].disk.view(), {rewrite.log, 0, 1}, {.on_entry = [&](const Entry&) { ++entries; }});
-  EXPECT_EQ(entries, 2);
+  EXPECT_EQ(first_entries_on(mesh.nodes[1].disk, rewrite.log), 2);
   EXPECT_EQ(mesh.get(1, issued.id).record, issued.record);
 }
 

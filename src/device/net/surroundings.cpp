@@ -17,6 +17,7 @@ constexpr std::size_t kMaxSlopes = 64;
 // In the units of `overlap`.
 constexpr double kCostOfPoor = 8;
 constexpr double kCostOfLeftBehind = 2;
+constexpr double kCostOfStrangers = 4;
 constexpr double kCostOfTheWrongSide = 9;
 constexpr double kCostOfNoGain = 6;
 /// For each of two hops. Every other detour ignores it, as a fall may have closed the longer way.
@@ -176,8 +177,10 @@ double Surroundings::cost(const RadioPeer& peer, DeviceId other) const {
   const Nanos period = context_.air.beacon_period();
   const bool poor = peer.vehicle || peer.flagged || silence > 8 * period;
   const bool left_behind = vehicle_ && silence > period * 5 / 4;
-  return overlap(peer.device, other) + (poor ? kCostOfPoor : 0) + (left_behind ? kCostOfLeftBehind : 0) +
-         kCostOfPoor * std::max(0, 50 - peer.success_percent) / 100 -
+  // Two receipts vouch together only if their signers share a fixed neighbour.
+  const bool strangers = vehicle_ && overlap(peer.device, other) == 0;
+  return overlap(peer.device, other) + (strangers ? kCostOfStrangers : 0) + (poor ? kCostOfPoor : 0) +
+         (left_behind ? kCostOfLeftBehind : 0) + kCostOfPoor * std::max(0, 50 - peer.success_percent) / 100 -
          kWorthOfBeyond * (known == nullptr ? 0 : std::min(known->beyond, 8));
 }
 

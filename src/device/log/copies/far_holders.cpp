@@ -48,7 +48,7 @@ std::optional<DeviceId> FarHolders::opposite(DeviceId first_hop, std::uint8_t de
 // Among loops, another way of as many hops can be shorter by nearly one.
 std::size_t FarHolders::distance(bool backed) const {
   constexpr std::size_t kHop = net::Surroundings::kLongestHop;
-  return kDistance + (surroundings_.branches() ? kHop : backed ? 0 : kHop / 2);
+  return kDistance + (moves() ? kHop : 0) + (surroundings_.branches() ? kHop : backed ? 0 : kHop / 2);
 }
 
 FarHolders::Way FarHolders::whole_way(DeviceId first_hop, std::uint8_t detour) const {
@@ -80,7 +80,22 @@ std::optional<FarHolders::Way> FarHolders::way_for(const LogState& state, RangeS
   return first_hop ? std::optional(whole_way(*first_hop, detour_)) : std::nullopt;
 }
 
+// A vehicle may drive up to its far holder, so it first leaves a copy where the way begins.
 void FarHolders::send(Replicator::Job job, const Way& way, std::function<void()> done) {
+  if (job.owed.empty() || !moves()) return send_along(std::move(job), way, std::move(done));
+  job.heading = {net::Heading::Rule::away, {way.first_hop}};
+  job.patience = progress_.patience(1, replicator_.calm_hop());
+  progress_.on_sent();
+  replicator_.start(job, [this, job, way,
+                          done = std::move(done)](const Replicator::Outcome& outcome) mutable {
+    progress_.on_ended();
+    const Statement* said = outcome.by(way.first_hop);
+    job.owed = said != nullptr && said->logs.size() == 1 ? outcome.sent & said->logs[0].held : RangeSet();
+    job.owed.empty() ? conclude(way, std::nullopt, done) : send_along(std::move(job), way, std::move(done));
+  });
+}
+
+void FarHolders::send_along(Replicator::Job job, const Way& way, std::function<void()> done) {
   job.heading = {net::Heading::Rule::away, {way.first_hop}, 0, way.onward, {way.detour}};
   job.patience = progress_.patience(kUsualHops, replicator_.calm_hop());
   progress_.on_sent();
@@ -91,12 +106,16 @@ void FarHolders::send(Replicator::Job job, const Way& way, std::function<void()>
                                    outcome.statements[0].way[0] == way.first_hop;
         const auto end = came_this_way ? note(log, outcome, way) : std::nullopt;
         progress_.on_ended();
-        end ? progress_.on_answer() : progress_.on_failure(context_.now, context_.random);
         if (end && !outcome.sent.empty()) progress_.on_round_trip(outcome.round_trip);
-        if (!end || end->short_by > 0 || way.onward >= kDistance) learn(way, end);
-        if (done) done();
-        on_ended_();
+        conclude(way, end, done);
       });
+}
+
+void FarHolders::conclude(const Way& way, const std::optional<Copy>& end, const std::function<void()>& done) {
+  end ? progress_.on_answer() : progress_.on_failure(context_.now, context_.random);
+  if (!end || end->short_by > 0 || way.onward >= kDistance) learn(way, end);
+  if (done) done();
+  on_ended_();
 }
 
 void FarHolders::learn(const Way& way, const std::optional<Copy>& end) {
@@ -135,6 +154,7 @@ Nanos FarHolders::explore(const LogId& log) {
 }
 
 void FarHolders::ride_on(Replicator::Job& upload, DeviceId inward) {
+  if (moves()) return;
   const Way way = whole_way(inward, 0);
   upload.heading.onward = way.onward;
   upload.on_the_way = [this, way, log = upload.log](const Replicator::Outcome& outcome) {

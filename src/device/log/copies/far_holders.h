@@ -65,6 +65,9 @@ class FarHolders {
   [[nodiscard]] const Way* way_to_mate(const Copy& copy) const;
   /// Returns where the way ended; absent unless a holder there has all that was sent.
   std::optional<Copy> note(const LogId& log, const Replicator::Outcome& outcome, const Way& way);
+  [[nodiscard]] bool moves() const { return context_.is_vehicle(context_.self()); }
+  void send_along(Replicator::Job job, const Way& way, std::function<void()> done);
+  void conclude(const Way& way, const std::optional<Copy>& end, const std::function<void()>& done);
   void learn(const Way& way, const std::optional<Copy>& end);
 
   Context& context_;
