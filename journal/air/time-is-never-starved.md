@@ -57,8 +57,10 @@ A new bit also showed an old fault: a beacon with no echoes was refused if its f
 
 - **`dense-level.toml` keeps its time, but is not always tight.** Before the last three changes for vehicles, seeds 9411 to 9413 were 98.9%, 100% and 100% synchronized, with no broken promise.
   Only 9412 was tight, at a p99 of 121 µs. The others went to 0.4 to 2 ms at about 250 s, as they became anchored, and the rate then wandered by several ppm. On 9413 the group interval stayed near 105 µs.
-  The likely cause, which is not proven: the datum is far from the feeds, so true time flows against the sweep, over links that are served every fourth turn. Two such sources are seldom fresh together.
-  Try serving all shallower neighbours in the same round, or moving a leased datum to the feeds now that hand-overs are cheaper.
+  By their mean depths, 9412 had its datum near the feeds, and the others in the level. True time then flows against the sweep, over links that are served every fourth turn, and two such sources are seldom fresh together.
+  A level of about 125 devices behind 600 m of decline shows it in a minute of CPU, if its feeds are down for the first 130 s and its calendars are good to 1 ms.
+  There, [a sequel for those who lack true time](../../experiments/air/true-time-against-the-sweep.patch) takes p99 from 1,100 and 344 µs to 244 and 260, for 0.6 frames a second more on the calm seed.
+  In every other turn it gives 351 and 281. It has met no other mine yet. Moving a leased datum to the feeds, now that hand-overs are cheaper, should do better and cost no frames.
 - Knot under load takes 140 s to get a time on one run, and over 200 s on another. Its greetings, invitations and votes still share cells with records.
 - Small mines send 2.3 to 2.6 time frames a second in calm. In a tunnel of 125 the excess is votes.
 - A vein with four neighbours and four channels splits where a link has faded on both pairs of channels, which is one link in a hundred. One path is left there, which is not enough.
