@@ -8,6 +8,8 @@ namespace {
 /// After an outage, devices begin over this long.
 constexpr Nanos kStartSpread = 10 * kSecond;
 constexpr Nanos kLongQueues = 10 * kSecond;
+/// Beyond the usual round trip. A fall may have cut the way, and left no relay to say so.
+constexpr Nanos kLongestSilence = 35 * kSecond;
 constexpr Nanos kCalmAfter = 300 * kSecond;
 
 /// Four lanes are tried to the nearest gateway, then two to the next, and so on in turn.
@@ -44,6 +46,7 @@ bool Archives::flows() const {
   // One lost request says nothing, and in long queues several are lost.
   const int telling = progress_.round_trip() > kLongQueues ? 4 : 2;
   return first() != nullptr && progress_.failures() < telling &&
+         progress_.silence(context_.now) < kLongestSilence + progress_.round_trip() &&
          (outlet_ == Outlet::nearest || progress_.state(context_.now) == Progress::State::flowing);
 }
 
@@ -79,7 +82,7 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
       static_cast<std::uint8_t>(attempt_ == 0 ? 0 : 1 + (attempt_ - 1) % (net::Lane::kCount - 1));
   job.heading = {net::Heading::Rule::inward, {}, gateway, job.heading.onward, {lane}};
   job.patience = progress_.patience(route.advert.hops, replicator_.calm_hop());
-  progress_.on_sent();
+  progress_.on_sent(context_.now);
   const bool asks = job.request.everywhere;
   const LogId log = job.log;
   replicator_.start(std::move(job), [this, log, gateway, asks, attempt = attempt_, answers = answers_,
@@ -112,7 +115,7 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
     }
     if (result.answered) {
       ++answers_;
-      progress_.on_answer();
+      progress_.on_answer(context_.now);
     } else if (attempt == attempt_ && !(result.refused && result.is_spare)) {
       progress_.on_failure(context_.now, context_.random);
       const bool must_turn = result.refused && usable().size() > 1;

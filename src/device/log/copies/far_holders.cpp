@@ -72,8 +72,10 @@ std::optional<FarHolders::Way> FarHolders::way_for(const LogState& state, RangeS
   if (tried != nullptr) {
     const std::optional<DeviceId> other = opposite(tried->way[0], detour_);
     if (!other) return std::nullopt;
-    // Among loops the two sides may meet, so their distances do not add.
-    return Way{*other, detour_, surroundings_.branches() ? distance(false) : tried->short_by, true};
+    // Among loops the two sides may meet, and a vehicle has moved between them, so their distances do not
+    // add.
+    return Way{*other, detour_, surroundings_.branches() || moves() ? distance(false) : tried->short_by,
+               true};
   }
   if (!known_.empty() && context_.peer(known_[0].way.first_hop) != nullptr) return known_[0].way;
   const std::optional<DeviceId> first_hop = surroundings_.furthest(avoided_ ? avoided_ : inward, {}, detour_);
@@ -85,7 +87,7 @@ void FarHolders::send(Replicator::Job job, const Way& way, std::function<void()>
   if (job.owed.empty() || !moves()) return send_along(std::move(job), way, std::move(done));
   job.heading = {net::Heading::Rule::away, {way.first_hop}};
   job.patience = progress_.patience(1, replicator_.calm_hop());
-  progress_.on_sent();
+  progress_.on_sent(context_.now);
   replicator_.start(job, [this, job, way,
                           done = std::move(done)](const Replicator::Outcome& outcome) mutable {
     progress_.on_ended();
@@ -98,7 +100,7 @@ void FarHolders::send(Replicator::Job job, const Way& way, std::function<void()>
 void FarHolders::send_along(Replicator::Job job, const Way& way, std::function<void()> done) {
   job.heading = {net::Heading::Rule::away, {way.first_hop}, 0, way.onward, {way.detour}};
   job.patience = progress_.patience(kUsualHops, replicator_.calm_hop());
-  progress_.on_sent();
+  progress_.on_sent(context_.now);
   const LogId log = job.log;
   replicator_.start(
       std::move(job), [this, log, way, done = std::move(done)](const Replicator::Outcome& outcome) {
@@ -112,7 +114,7 @@ void FarHolders::send_along(Replicator::Job job, const Way& way, std::function<v
 }
 
 void FarHolders::conclude(const Way& way, const std::optional<Copy>& end, const std::function<void()>& done) {
-  end ? progress_.on_answer() : progress_.on_failure(context_.now, context_.random);
+  end ? progress_.on_answer(context_.now) : progress_.on_failure(context_.now, context_.random);
   if (!end || end->short_by > 0 || way.onward >= kDistance) learn(way, end);
   if (done) done();
   on_ended_();

@@ -25,6 +25,8 @@ class Progress {
   [[nodiscard]] Deadline opens_at() const { return failures_ > 0 && out_ > 0 ? Deadline() : rests_until_; }
   /// In a row.
   [[nodiscard]] int failures() const { return failures_; }
+  /// How long it has been asked without answering.
+  [[nodiscard]] Nanos silence(Uptime now) const { return now - unanswered_since_.when().value_or(now); }
   /// About the longest of late; 0 until there has been one.
   [[nodiscard]] Nanos round_trip() const { return round_trip_; }
   /// How long to wait for an answer, where each hop there and back takes `calm` on empty air. A batch that is
@@ -34,10 +36,16 @@ class Progress {
     return (kLeastPatience + 6 * hops * calm + queues) << std::min(failures_ / 2, 2);
   }
 
-  void on_sent() { ++out_; }
+  void on_sent(Uptime now) {
+    ++out_;
+    unanswered_since_.no_later_than(now);
+  }
   /// Follows each `on_sent`, whatever the end.
   void on_ended() { ensure(out_-- > 0, "a request ends only once"); }
-  void on_answer() { failures_ = 0; }
+  void on_answer(Uptime now) {
+    failures_ = 0;
+    unanswered_since_ = out_ > 0 ? now : Deadline();
+  }
   void on_round_trip(Nanos took) {
     round_trip_ = std::max(std::min(took, kLongestTrip), round_trip_ * 3 / 4);
   }
@@ -57,6 +65,7 @@ class Progress {
   int failures_ = 0;
   Nanos round_trip_ = 0;
   Uptime rests_until_;
+  Deadline unanswered_since_;
 };
 
 }  // namespace meshtime
