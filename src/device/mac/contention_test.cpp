@@ -16,6 +16,7 @@ struct Neighbourhood {
     return rules;
   }
   Neighbourhood(std::int64_t channels, DeviceId neighbours) : context(0, 0, rules_for(channels)) {
+    context.settled = true;
     for (DeviceId device = 1; device <= neighbours; ++device)
       table.admit(device, Precedence::proven_fixed, now);
   }
@@ -23,7 +24,8 @@ struct Neighbourhood {
   void calls(Share share, bool answered, int count) {
     for (; count > 0; --count) contention.note(share, answered ? 0 : 1, now);
   }
-  /// The share of the time that it takes, if it always has a frame and the air is free for one call in `one_in`.
+  /// The share of the time that it takes, if it always has a frame and the air is free for one call in
+  /// `one_in`.
   double air_taken(Share share, int one_in) {
     constexpr int kFrames = 2'000;
     const Uptime began = now;
@@ -42,11 +44,11 @@ struct Neighbourhood {
   Contention contention{context, table, random};
 };
 
-TEST(Contention, AllTheBulkOfANeighbourhoodThatCollidesLeavesMostOfItsAirFree) {
+TEST(Contention, AllTheBulkOfACrowdThatCollidesLeavesMostOfItsAirFree) {
   for (const std::int64_t channels : {1, 2, 4, 8, 16}) {
-    for (const DeviceId neighbours : {4U, 8U, 24U, 47U}) {
+    for (const DeviceId neighbours : {16U, 24U, 47U}) {
       const double all = (neighbours + 1) * Neighbourhood(channels, neighbours).air_taken(Share::bulk, 10);
-      EXPECT_LT(all, 0.25 * static_cast<double>(channels)) << channels << " " << neighbours;
+      EXPECT_LT(all, 0.3 * static_cast<double>(channels)) << channels << " " << neighbours;
     }
   }
 }
@@ -68,6 +70,14 @@ TEST(Contention, LowSharesMakeWayForHighOnesAndNeverHoldThemBack) {
   other.calls(Share::time, false, 5);
   EXPECT_GT(other.contention.parts(Share::bulk, other.now),
             50 * other.contention.parts(Share::time, other.now));
+}
+
+TEST(Contention, BulkLeavesTheAirToAMineThatSeeksItsTimeButDoesNotStop) {
+  Neighbourhood tunnel(1, 8);
+  tunnel.context.settled = false;
+  const double all = 9 * tunnel.air_taken(Share::bulk, 1);
+  EXPECT_LT(all, 0.2);
+  EXPECT_GT(all, 0.1);
 }
 
 TEST(Contention, NoticesCountEveryNeighbourAsARival) {

@@ -15,7 +15,8 @@ struct Holdings {
   const Datum* invitation = nullptr;             ///< A group that it has just drawn a first line for.
   bool urgent = false;                           ///< Everything at once, even if that takes more frames.
   const Neighbourhood* neighbourhood = nullptr;  ///< Needed where news is acknowledged.
-  bool handing_over = false;  ///< The former has a lease, and answers are still given in it.
+  bool handing_over = false;   ///< The former has a lease, and answers are still given in it.
+  bool first_forming = false;  ///< The mine has had no time yet, and this group is young.
 };
 
 class LineTeller {
@@ -98,6 +99,7 @@ class LineTeller {
   Effort parent_;  ///< Spent on telling the former group whole.
   std::vector<DeviceId> audience_;
   bool held_back_ = false;
+  bool thin_ = false;       ///< Its neighbours have no teller to spare.
   bool pressed_ = false;    ///< A line that a neighbour has missed cannot wait for the next turns.
   bool calls_ = false;      ///< As of the last `fill`: lines out of turn go to each neighbour by itself,
   bool has_spare_ = false;  ///< and there are plenty of beacons for that.
