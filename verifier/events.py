@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Container
+from functools import cache
 from typing import NamedTuple
 
 from . import early
@@ -100,11 +101,20 @@ class Evidence:
                                   excerpt.manifest.unheeded)
         for key in sorted(key for key in excerpt.store.rows if key[:1] == b"N" and version > 1):
             self._take_note(key, open_note(excerpt.store.rows[key], excerpt.roster))
-        self._tries = fold((entry, index, key) for entries in self._entries.values() for entry in entries[:1]
-                           for index, key in keys_in(entry) if version > 3 and self._is_sound(entry, index))
+        self._tries = fold(((entry, index, key) for entries in self._entries.values() for entry in entries[:1]
+                            for index, key in keys_in(entry) if version > 3 and self._is_sound(entry, index)),
+                           cache(self._date_of))
         for place, entries in self._entries.items():
             for entry in entries:
                 self._take_stamps(place, entry)
+
+    def _date_of(self, start: Start) -> int | None:
+        """By its first sound stamp with a mine-wide or true time."""
+        places = sorted(place for place in self._entries if (place.device, place.boot) == start)
+        return next((sum(when) // 2 for place in places for entry in self._entries[place]
+                     for index, stamp in enumerate(entry.stamps)
+                     if (when := stamp.answer.interval or stamp.answer.true_interval) and self._is_sound(entry, index)),
+                    None)
 
     def _is_sound(self, entry: Entry, index: int) -> bool:
         try:
@@ -250,7 +260,7 @@ class Evidence:
                 moment = moment_of(stamp, answer)
                 span = early.span(neighbours) if self._early else neighbours.bounds()
                 self.events.append(Event(
-                    entry.issuer, place.seq, index, stamp, answer, moment, notes, doubt,
+                    entry.issuer, place.seq, index, stamp, answer, moment, notes, doubt or bool(tries.caution),
                     "; ".join(filter(None, [*cautions, tries.caution])),
                     issuer.place(entry.roster_version, date and date.earliest, self._version == 1),
                     len(neighbours.vouching), neighbours.vouched, neighbours.most_backdated(),

@@ -1,10 +1,11 @@
 """Folds the tries of one retry key into one event: "In an inquiry" in docs/retries.md."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from .entry import Entry, Stamp
+from .wire import Start
 
 RETRY_KEYS = 2
 KEY_BYTES = 16
@@ -32,23 +33,20 @@ def keys_in(entry: Entry) -> list[tuple[int, bytes]]:
             for at in range(0, len(body) - KEY_BYTES, KEY_BYTES + 1) if body[at] < len(entry.stamps)]
 
 
-def _is_dated(stamp: Stamp) -> bool:
-    return bool(stamp.answer.interval or stamp.answer.true_interval)
+def _choose(tries: dict[StampId, Stamp], date_of: Callable[[Start], int | None]) -> Tries:
+    dates = {each: date_of(Start(each.device, each.boot)) for each in tries}
 
-
-def _choose(tries: dict[StampId, Stamp]) -> Tries:
-    def rank(each: StampId) -> tuple[bool, bool, bool, int, StampId]:
-        when = tries[each].answer.rough
-        return tries[each].earlier_capture, not _is_dated(tries[each]), not when, when.earliest if when else 0, each
+    def rank(each: StampId) -> tuple[bool, int, bool, StampId]:
+        return dates[each] is None, dates[each] or 0, tries[each].earlier_capture, each
 
     first = min({each.boot: each for each in sorted(tries, reverse=True)}.values(), key=rank)
     others = sorted(tries.keys() - {first})
     unplaced = [each for each in others
-                if each.boot != first.boot and not tries[each].earlier_capture and not _is_dated(tries[each])]
+                if each.boot != first.boot and not tries[each].earlier_capture and dates[each] is None]
     return Tries(first, others, f"its try {unplaced[-1]!s} has no time, and may have come first" if unplaced else "")
 
 
-def fold(sound: Iterable[tuple[Entry, int, bytes]]) -> dict[StampId, Tries]:
+def fold(sound: Iterable[tuple[Entry, int, bytes]], date_of: Callable[[Start], int | None]) -> dict[StampId, Tries]:
     """Takes each sound stamp's entry, index and key. Gives the event of each that is not its event's only try."""
     named: dict[tuple[int, bytes, bytes, str], dict[StampId, Stamp]] = defaultdict(dict)
     for entry, index, key in sound:
@@ -62,5 +60,5 @@ def fold(sound: Iterable[tuple[Entry, int, bytes]]) -> dict[StampId, Tries]:
     events: dict[StampId, Tries] = {}
     for stamp_id, group in groups.items():
         if stamp_id not in events:
-            events.update(dict.fromkeys(group, _choose(group)))
+            events.update(dict.fromkeys(group, _choose(group, date_of)))
     return events

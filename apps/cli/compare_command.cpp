@@ -33,6 +33,8 @@ Party party_of(const Exhibits& exhibits, const Arguments& arguments, const std::
   if (!timed.problems.empty()) throw NotProven(timed.problems[0]);
   party.judgement = exhibits.judge(party.record);
   party.judgement.add(timed.of_notes.caution, false);
+  const std::optional<Tries> tries = exhibits.tries_of(party.record.id());
+  if (tries && !tries->caution.empty()) party.judgement.in_doubt = true;
   party.signers = std::move(timed.signers);
   party.timing = std::move(timed.timing);
   party.timing.witnessing = witnessing_of(party.record.stamp().answer, party.record.corroboration);

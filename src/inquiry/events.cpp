@@ -122,7 +122,7 @@ class DeviceEvents {
     Judgement judgement = dossier_.on(event.id, signature);
     judgement.add(of_notes.caution, false);
     if (tries != nullptr) {
-      judgement.add(tries->caution, false);
+      judgement.add(tries->caution, !tries->caution.empty());
       event.other_tries = tries->others;
     }
     event.timing.in_doubt = judgement.in_doubt;

@@ -9,7 +9,7 @@ namespace meshtime::inquiry {
 struct Tries {
   StampId first;                ///< The earliest that is known, which stands for the event.
   std::vector<StampId> others;  ///< In order of id.
-  std::string caution;          ///< Empty unless one of those may have come before it.
+  std::string caution;          ///< Why the event's time is in doubt, if one of those may have come first.
 };
 
 /// Of one device. A stamp whose signature fails, or that a revocation disowns, is a try of nothing: it could

@@ -12,12 +12,13 @@ def try_again(mine: Mine, labels: list[str]) -> None:
 
 
 def require_one_event_each(mine: Mine, first: dict[str, str]) -> None:
-    """Each label has one row in a timeline of all the disks, and its first stamp is among that row's tries."""
+    """Each label has one row in a timeline of all the disks, under its first stamp, unless the row is in doubt."""
     mine.stop()
     archive, table = mine.folder / "archive", mine.folder / "events.csv"
     run(BUILD / "bin/meshtime", "collect", archive, *mine.devices, "--roster", mine.roster)
     run(BUILD / "bin/meshtime", "timeline", archive, "--csv", table)
     events = rows(table)
     for label, stamp in first.items():
-        tries = [[row["id"], *row["other_tries"].split()] for row in events if row["label"] == label]
-        require(len(tries) == 1 and stamp in tries[0], f"{label}, first stamped as {stamp}, has the rows {tries}")
+        found = [row for row in events if row["label"] == label]
+        may_stand = [[row["id"], *(row["other_tries"].split() if row["in_doubt"] == "1" else ())] for row in found]
+        require(len(found) == 1 and stamp in may_stand[0], f"{label}, first stamped as {stamp}, has the rows {found}")
