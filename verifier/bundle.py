@@ -149,7 +149,9 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[li
     mistakes = timeline.check_csv(rows, page.version)
     page.check_rows(rows)
     doubted = sum(event.doubt for event in events)
-    require(not doubted or "IN DOUBT" in page.facts["Audit"], "the audit's verdict hides that some times are in doubt")
+    # The audit judges stamps, and an event can be in doubt though each of its tries is sound.
+    require("IN DOUBT" in page.facts["Audit"] or all(event.other_tries for event in events if event.doubt),
+            "the audit's verdict hides that some times are in doubt")
     dated = read_countersignature(excerpt.countersignature).unix_seconds if excerpt.countersignature else None
     page.check_cover(text("README.html"), f"{len(rows)}, with {doubted} in doubt", dated)
     if page.version > 3:

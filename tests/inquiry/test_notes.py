@@ -48,7 +48,7 @@ class Notes(Case):
         first = self.copy(archive, "first")
         for accuser in set((first / "logs").iterdir()) - {first / f"logs/{device}"}:
             shutil.rmtree(accuser)
-            (first / "contents" / accuser.name).unlink()
+            shutil.rmtree(first / "heads" / accuser.name, ignore_errors=True)
         text("reconcile", first)
         self.assertIn("1", {row["reconciled"] for row in self.timeline(first)})
         run(BUILD / "bin/meshtime", "bundle", archive, "--out", bundle)
