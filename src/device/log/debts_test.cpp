@@ -295,6 +295,16 @@ TEST(FarDebt, AVehiclesClearStampHasFixedCopiesAFallApartWhereverItWasSentFrom) 
   }
 }
 
+TEST(FarDebt, DISABLED_HoldersSpreadWhatADeadIssuerLeftExposed) {
+  LogMesh mesh(30, 1, {}, 4);
+  mesh.run(20 * kSecond);
+  const StampResult issued = mesh.await(mesh.stamp(4));
+  destroy(mesh, 4);
+  mesh.run(900 * kSecond);
+  const std::vector<DeviceId> holders = mesh.holders_of(issued);
+  EXPECT_GE(holders.back() - holders.front(), 20U) << "it stays exposed";
+}
+
 TEST(ArchiveDebt, ANewGatewayIsFilledOnceTheOldIsRevokedOrGone) {
   for (const bool revoked : {true, false}) {
     LogMesh mesh(6, 1, {0});
