@@ -19,3 +19,5 @@ Script the trigger where the world can. Otherwise run enough seeds that the bug 
 We guessed that one such set of four would script T61 by itself. It gave 2 of 64, as the same four found the second datum too, and the 150 seeds that this needed took too long.
 
 The rooms of 41, 50 and 60 sleepers have their dropped seeds back, and the first its check of promises. A seed costs 20 to 40 s there, which is too much for a rate, so S135 may also pass.
+
+After the air's redesign began, the cases of S21, S133 and S134 passed on all 5, 7 and 6 seeds that were run. A bug is closed only on twenty, so they stay listed, and their cases may pass.
