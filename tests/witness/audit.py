@@ -22,8 +22,10 @@ def as_printed(stamp: Issued) -> dict[str, Any]:
 
     answer = stamp.answer
     return {"verified": True, "id": stamp.id, "digest": digest_of(stamp.key).hex(), "status": STATUSES[answer.status],
-            "time_ns": answer.time and str(answer.time), "anchored": answer.anchored, "boot": f"{answer.boot:016x}",
-            "counter_ns": str(answer.counter), "group": f"{answer.group:016x}" if answer.group_interval else None,
+            "time_ns": answer.time and str(answer.time), "anchored": answer.anchored,
+            "boot": f"{answer.boot:016x}" if answer.boot else None,
+            "counter_ns": str(answer.counter) if answer.boot else None,
+            "group": f"{answer.group:016x}" if answer.group_interval else None,
             "era": answer.era, "label": stamp.key,
             **edges("", answer.interval), **edges("group_", answer.group_interval),
             **edges("true_", answer.true_interval)}

@@ -105,6 +105,6 @@ class History:
     def readings(self) -> list[Told]:
         """Every answer and stamp that the promises cover, with the bracket of its instant."""
         told = [*self.answers, *self.exact,
-                *(Told(stamp.device, *self.bracket(stamp), stamp.answer) for stamp in self.stamps)]
+                *(Told(stamp.device, *self.bracket(stamp), stamp.answer) for stamp in self.stamps if stamp.answer.boot)]
         liars = {device for fault in self.faults if fault.kind in LIES for device in fault.devices}
         return [row for row in told if row.device not in liars or not self.lied(row.device, row.since, row.until)]

@@ -59,11 +59,11 @@ def may_be_tried_again(history: History, first: Union[Issued, Doubted], by: int)
 
 
 def is_as_asked(history: History, stamp: Issued) -> bool:
-    """A capture is stamped at its own reading, or after a restart with no time at all."""
+    """A capture is stamped at its own reading, or after a restart with no reading and no time."""
     ask, answer = history.asks[stamp.key], stamp.answer
     if not ask.captured or ask.captured[1] == answer.boot:
         return not ask.captured or ask.captured[0] == answer.counter
-    return (excused(history, ask, stamp.at)
+    return (excused(history, ask, stamp.at) and (answer.counter, answer.boot) == (0, 0)
             and (answer.time, answer.interval, answer.group_interval, answer.true_interval) == (None,) * 4)
 
 

@@ -146,7 +146,7 @@ class Planted(unittest.TestCase):
 
     def test_a_capture_of_an_earlier_start_gets_no_time(self) -> None:
         ask, restart = Asked(0, "k", AT, False, [5, 7, 0, 1]), (fault("power", since=SECOND, until=2 * SECOND),)
-        timeless = Answer(rows.UNSYNCHRONIZED, 1, 0, 1, None, None, False, 0, None, None, 0)
+        timeless = Answer(rows.UNSYNCHRONIZED, 1, 0, 0, None, None, False, 0, None, None, 0)
         for expected, answer, faults in (("", timeless, restart), ("not_as_asked", timeless, ()),
                                          ("not_as_asked", told(0, AT).answer, restart)):
             self.gives(expected, ask, Issued(0, "k", AT, "a", 3, "sha", "", answer), found(), faults=faults)
