@@ -27,6 +27,9 @@ Zones were first compared exactly, but for case and spacing, with a warning at e
 as a failed lookup leaves it. Both got a GO for `level-3`. So only a zone's words and numbers count, and cells that name nothing are refused. That makes `RL-50` and `RL+50` one zone,
 which can only give a NO GO that names its device. A misspelt word is still another zone: `roster show --zones` lists them with their counts.
 
+A `/` still counted, so a dead device in `level 3 east` was left out of `level-3/east` and of `level-3`. Refusing equal words would miss `level 3 west` where no `level-3/west` is listed.
+So any break between words may now be a `/`. The price is that `ramp-2` lies in `ramp`, if both are zones, which again can only give a NO GO.
+
 Of 68 ways to save one spreadsheet, none was misread. But a file with decimal commas was refused at `12,125`, which may be twelve thousand. One cell such as `40,25` now settles that for the file.
 
 ## Test

@@ -188,6 +188,11 @@ std::string random_zone(Random& random) {
   return zone;
 }
 
+std::string unparted(std::string zone) {
+  std::ranges::replace(zone, '/', ' ');
+  return zone;
+}
+
 TEST_F(MineViewTest, GoHoldsExactlyWhenEveryDeviceThatMayBeInTheZoneIsReady) {
   const RosterPtr founding = roster;
   std::map<bool, int> verdicts;
@@ -205,7 +210,7 @@ TEST_F(MineViewTest, GoHoldsExactlyWhenEveryDeviceThatMayBeInTheZoneIsReady) {
       const bool dead = random.below(4) == 0;
       report.devices[device].age = (dead ? 200 : 1) * kSecond;
       const auto overlaps = [&](const std::string& zone) {
-        return zone.starts_with(asked) || asked.starts_with(zone);
+        return unparted(zone).starts_with(unparted(asked)) || unparted(asked).starts_with(unparted(zone));
       };
       if (!zones.empty() && std::ranges::none_of(zones, overlaps)) continue;
       there.insert(device);
@@ -233,6 +238,20 @@ TEST_F(MineViewTest, AZoneIsKnownInAnySpellingAndASlipIsRefused) {
     EXPECT_THROW((void)go({.place = slip}), BadInput) << slip;
   update(authority.set_sites(*roster, {{2, {{"Ost_level\u201303"}}}}));
   EXPECT_FALSE(go({.place = "\u00f6st level 3"}));
+}
+
+TEST_F(MineViewTest, NoChoiceOfSeparatorsLeavesADeviceOutOfAGo) {
+  report.devices[2].age = 200 * kSecond;
+  const std::array spellings{"level-3/east", "level 3 east", "level-3 > east", "level/3 east", "level3east"};
+  for (const char* alive : spellings) {
+    for (const char* dead : spellings) {
+      update(authority.set_sites(*roster, {{1, {{alive, "level-3/west", "level-30"}}}, {2, {{dead}}}}));
+      for (const char* asked : {alive, dead, "level-3", "level-3\\east"})
+        EXPECT_FALSE(go({.place = asked})) << asked << " without " << dead;
+      for (const char* asked : {"level-3/west", "level 3 west", "level-30"})
+        EXPECT_TRUE(go({.place = asked})) << asked << " without " << dead;
+    }
+  }
 }
 
 TEST_F(MineViewTest, AParkedDeviceRaisesNoAlarmAndNeverGetsAGo) {

@@ -40,7 +40,9 @@ ZonePath known_zone(const MineView& mine, const std::string& place) {
   bool has_zones = false;
   for (const DeviceView& view : mine.devices) {
     for (const std::string& zone : view.zones) {
-      if (lies_in(zone_path(zone), asked)) return asked;
+      for (ZonePath path = zone_path(zone); !path.empty() && lies_in(path, asked); path.pop_back()) {
+        if (lies_in(asked, path)) return asked;
+      }
       has_zones = true;
     }
   }

@@ -69,8 +69,10 @@ ZonePath zone_path(std::string_view zone) {
   return path;
 }
 
+// Any break between words may be meant for a `/`, as in `level 3 east` or `level-3 > east`.
 bool lies_in(const ZonePath& inner, const ZonePath& outer) {
-  return std::ranges::mismatch(outer, inner).in1 == outer.end();
+  const auto words = [](const ZonePath& path) { return fmt::format("{} ", fmt::join(path, " ")); };
+  return words(inner).starts_with(words(outer));
 }
 
 std::vector<std::string> parse_zones(std::string_view text) {
