@@ -44,7 +44,7 @@ class Audit:
         self._gateways = [number for number, each in enumerate(excerpt.roster.devices)
                           if each.flags & GATEWAY and not each.revoked]
         self.unread_gateways = [
-            general("missing gateway", f"the archive of a gateway, {self._describe(each)}, was not read")
+            general("missing gateway", f"the archive of a gateway, {excerpt.roster.describe(each)}, was not read")
             for each in self._gateways if excerpt.manifest.version < 3 and not excerpt.manifest.has_read(each)]
         """Under an early root, which has no such findings."""
         excerpt.manifest.findings += (excerpt.manifest.unread(by_path=version < 3) if version < 4
@@ -67,7 +67,7 @@ class Audit:
         return f" ({' and '.join(ends)} by the mine's clock)" if ends else ""
 
     def _describe(self, device: int) -> str:
-        return "The archive" if device == WHOLE_ARCHIVE else self._excerpt.roster.describe(device)
+        return "The archive" if device == WHOLE_ARCHIVE else self._excerpt.roster.describe_holders(device)
 
     def line(self, finding: Finding) -> str:
         rank = "FAULT  " if finding.kind in self.faults else "unknown" if finding.kind in BLIND_SPOTS else "caution"

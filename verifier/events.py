@@ -101,7 +101,8 @@ class Evidence:
                                   excerpt.manifest.unheeded)
         for key in sorted(key for key in excerpt.store.rows if key[:1] == b"N" and version > 1):
             self._take_note(key, open_note(excerpt.store.rows[key], excerpt.roster))
-        self._tries = fold(((entry, index, key) for entries in self._entries.values() for entry in entries[:1]
+        self._tries = fold(((issuer_of(entry, excerpt.roster).keys[0].public, entry, index, key)
+                            for entries in self._entries.values() for entry in entries[:1]
                             for index, key in keys_in(entry) if version > 3 and self._is_sound(entry, index)),
                            cache(self._date_of))
         for place, entries in self._entries.items():

@@ -194,8 +194,13 @@ class Roster:
         return self.devices[number]
 
     def describe(self, number: int) -> str:
-        name = re.sub(r"[\0-\x1f\x7f]", "?", self.device(number, self.version).name)
-        return f"device {number} ({name})" if name else f"device {number}"
+        return _described(number, self.device(number, self.version).name)
+
+    def describe_holders(self, number: int) -> str:
+        """Also names any device that had the number on a merged branch."""
+        holders = {number if key.heir is None else key.heir for key in self.device(number, self.version).keys}
+        names = (self.devices[each].name or f"device {each}" for each in sorted(holders))
+        return _described(number, " or ".join(names)) if len(holders) > 1 else self.describe(number)
 
     def seating(self, number: int, version: int) -> Seating:
         require(number < len(self.seatings) and self.seatings[number].since <= version,
@@ -206,6 +211,11 @@ class Roster:
         """Any key that the device had held by that version will do."""
         keys = (key.public for key in self.device(number, version).keys if key.since <= version)
         require(signed_by(keys, message, signature), f"a signature in the evidence is not device {number}'s")
+
+
+def _described(number: int, name: str) -> str:
+    name = re.sub(r"[\0-\x1f\x7f]", "?", name)
+    return f"device {number} ({name})" if name else f"device {number}"
 
 
 def _text(padded: bytes) -> str:

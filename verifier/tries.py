@@ -46,12 +46,16 @@ def _choose(tries: dict[StampId, Stamp], date_of: Callable[[Start], int | None])
     return Tries(first, others, f"its try {unplaced[-1]!s} has no time, and may have come first" if unplaced else "")
 
 
-def fold(sound: Iterable[tuple[Entry, int, bytes]], date_of: Callable[[Start], int | None]) -> dict[StampId, Tries]:
-    """Takes each sound stamp's entry, index and key. Gives the event of each that is not its event's only try."""
-    named: dict[tuple[int, bytes, bytes, str], dict[StampId, Stamp]] = defaultdict(dict)
-    for entry, index, key in sound:
-        stamp = entry.stamps[index]
-        named[entry.issuer.device, key, stamp.digest, stamp.label][StampId(*entry.issuer, entry.seq, index)] = stamp
+def fold(sound: Iterable[tuple[bytes, Entry, int, bytes]],
+         date_of: Callable[[Start], int | None]) -> dict[StampId, Tries]:
+    """Gives the event of each stamp that is not its event's only try.
+
+    Takes each sound stamp's issuer, entry, index and key. An issuer is its first public key, as two may share a number.
+    """
+    named: dict[tuple[bytes, int, bytes, bytes, str], dict[StampId, Stamp]] = defaultdict(dict)
+    for issuer, entry, index, key in sound:
+        stamp, own = entry.stamps[index], StampId(*entry.issuer, entry.seq, index)
+        named[issuer, own.device, key, stamp.digest, stamp.label][own] = stamp
     groups: dict[StampId, dict[StampId, Stamp]] = {}
     for group in (each for each in named.values() if len(each) > 1):
         for joined in {id(groups[each]): groups[each] for each in group if each in groups}.values():

@@ -6,6 +6,7 @@
 #include "common/base/error.h"
 #include "device/roster/signed_roster.h"
 #include "inquiry/countersignature.h"
+#include "inquiry/issuers.h"
 #include "inquiry/readings.h"
 #include "output.h"
 
@@ -48,7 +49,7 @@ std::string in_plain_words(const Finding& finding, const Roster& roster) {
   if (finding.kind == FindingKind::awaited) what = "some of its records have not arrived";
   return fmt::format(
       "{}: {}{}.{}",
-      finding.log == kWholeArchive ? "The archive" : describe_device(roster, finding.log.device), what,
+      finding.log == kWholeArchive ? "The archive" : describe_holders(finding.log.device, roster), what,
       describe_when(finding),
       finding.log.boot == 0 ? "" : fmt::format(" In the audit, this is \"{}\".", finding.subject()));
 }
@@ -91,7 +92,7 @@ Json to_json(const Finding& finding, const Roster& roster) {
       .set("fault", is_fault(finding.kind))
       .set("subject", finding.subject())
       .set("device", whole ? Json() : Json(finding.log.device))
-      .set("name", roster.entry(finding.log.device).value_or(RosterEntry{}).name)
+      .set("name", names_of_holders(finding.log.device, roster))
       .set("first", finding.first)
       .set("last", finding.last == kMaxSeq ? Json() : Json(finding.last))
       .set("detail", finding.detail)
@@ -218,7 +219,7 @@ std::vector<std::string> reservations(const Archive& archive, const EventQuery& 
   for (const DeviceId device : query.selection.during ? events.doubted : std::set<DeviceId>()) {
     lines.push_back(
         fmt::format("Some times of {} are in doubt, so more of its events may belong in this span.",
-                    describe_device(*archive.roster(), device)));
+                    describe_holders(device, *archive.roster())));
   }
   if (!events.flags_checked)
     lines.emplace_back(

@@ -5,6 +5,7 @@
 #include "common/base/error.h"
 #include "device/roster/signed_roster.h"
 #include "exhibits.h"
+#include "inquiry/issuers.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -110,7 +111,7 @@ class AuditReport {
     constexpr std::size_t kMostNamed = 24;
     std::vector<std::string> names;
     for (const DeviceId device : std::span(devices).first(std::min(devices.size(), kMostNamed)))
-      names.push_back(describe_device(roster_, device));
+      names.push_back(describe_holders(device, roster_));
     return fmt::format("{}: {}{}", devices.size(), fmt::join(names, ", "),
                        names.size() < devices.size() ? ", ..." : "");
   }

@@ -17,6 +17,7 @@ using namespace inquiry;
 /// One side of a comparison.
 struct Party {
   VerifiedRecord record;
+  DeviceId issuer = 0;  ///< See `issuer_now`.
   Judgement judgement;
   Timing timing;
   std::set<std::string> signers;  ///< Of the notes that were applied.
@@ -29,6 +30,7 @@ Party party_of(const Exhibits& exhibits, const Arguments& arguments, const std::
     notes.emplace_back(note.bytes.begin(), note.bytes.end());
   }
   Party party{exhibits.open_event(name)};
+  party.issuer = issuer_now(party.record.entry, *exhibits.roster());
   Timed timed = exhibits.time(party.record, notes);
   if (!timed.problems.empty()) throw NotProven(timed.problems[0]);
   party.judgement = exhibits.judge(party.record);
@@ -49,10 +51,7 @@ Json to_json(const Party& party, const Exhibits& exhibits) {
   return with_witnessing(json, party.timing.witnessing)
       .set("id", to_string(party.record.id()))
       .set("device", party.timing.device)
-      .set("name", exhibits.roster()
-                       ->entry(issuer_now(party.record.entry, *exhibits.roster()))
-                       .value_or(RosterEntry{})
-                       .name)
+      .set("name", exhibits.roster()->entry(party.issuer).value_or(RosterEntry{}).name)
       .set("label", party.record.stamp().label)
       .set("place", place_of(party.record.entry, party.timing.likely(), *exhibits.roster()))
       .set("note_signers", signers);
@@ -77,7 +76,8 @@ void print_party(std::string_view label, const Party& party, Basis basis, const 
   const Event event{.id = party.record.id(),
                     .timing = party.timing,
                     .label = party.record.stamp().label,
-                    .place = place_of(party.record.entry, party.timing.likely(), *exhibits.roster())};
+                    .place = place_of(party.record.entry, party.timing.likely(), *exhibits.roster()),
+                    .issuer = party.issuer};
   print_row(label, describe_event(event, *exhibits.roster()));
   print_range_used(party.timing, basis);
   print_row("", describe_witnessing(party.timing.witnessing));
@@ -100,11 +100,11 @@ std::string_view describe(Basis basis) {
   return kWords.at(static_cast<std::size_t>(basis));
 }
 
-void print_order(const Comparison& found, const Timing& earlier, const Exhibits& exhibits) {
+void print_order(const Comparison& found, const Party& earlier, const Exhibits& exhibits) {
   if (found.order == Order::cannot_tell) return print_row("Order", name(found.order));
   print_row("Order", fmt::format("{0}{1}: the first event came {0} the second", name(found.order),
                                  found.witnessed ? "" : ", on the issuers' word"));
-  const auto& within = earlier.witnessing.within;
+  const auto& within = earlier.timing.witnessing.within;
   const Nanos least = std::min(std::abs(found.gap.value_or(Interval<Nanos>{}).earliest),
                                std::abs(found.gap.value_or(Interval<Nanos>{}).latest));
   std::string verdict = "two neighbours of each did not sign for enough to bear that order out";
@@ -112,7 +112,7 @@ void print_order(const Comparison& found, const Timing& earlier, const Exhibits&
     verdict = fmt::format(
         "neighbours first saw the earlier stamp up to {} after its time, so {} could have made it after the "
         "later event",
-        format_span(*within), exhibits.describe(earlier.device));
+        format_span(*within), exhibits.describe(earlier.issuer));
   }
   print_row("If one lied",
             found.witnessed
@@ -134,7 +134,7 @@ int run_compare(const Arguments& arguments) {
   const Exhibits exhibits(arguments);
   const Party first = party_of(exhibits, arguments, arguments.text("FIRST"));
   const Party second = party_of(exhibits, arguments, arguments.text("SECOND"));
-  const bool one_event = are_tries_of_one_event(first.record, second.record);
+  const bool one_event = first.issuer == second.issuer && are_tries_of_one_event(first.record, second.record);
   const Comparison found = one_event ? Comparison{} : compare(first.timing, second.timing);
   const auto& gap = found.gap;
   const bool in_doubt = first.timing.in_doubt || second.timing.in_doubt;
@@ -153,7 +153,7 @@ int run_compare(const Arguments& arguments) {
               .set("second", to_json(second, exhibits)));
     return code;
   }
-  print_order(found, (found.order == Order::after ? second : first).timing, exhibits);
+  print_order(found, found.order == Order::after ? second : first, exhibits);
   if (gap) print_row("Gap", fmt::format("second minus first is {} of true time", format_gap(*gap)));
   print_row("Rests on", one_event  ? "nothing: they are tries of one event"
                         : in_doubt ? "nothing: the time of a stamp is in doubt"

@@ -5,6 +5,8 @@
 #include "host/os/files.h"
 #include "inquiry/archive.h"
 #include "inquiry/chain.h"
+#include "inquiry/issuers.h"
+#include "inquiry/names.h"
 #include "output.h"
 #include "seating.h"
 #include "verify/cover.h"
@@ -38,17 +40,20 @@ class Covering {
     const RosterPtr own = roster.at_version(roster.version());
     const inquiry::Archive archive(arguments.text("--archive"), own);
     require_not_behind(roster, *archive.roster());
-    for (const DeviceId device : devices) {
-      inquiry::StoredRows volume = archive.volume(device);
-      chains_.emplace(device, inquiry::Chains(volume, device, own));
+    for (DeviceId number = 0; number < roster.size(); ++number) {
+      for (const DeviceId device : inquiry::holders_of(number, roster)) {
+        if (std::ranges::count(devices, device) == 0) continue;
+        inquiry::StoredRows volume = archive.volume(number);
+        chains_.emplace(Signer{device, number}, inquiry::Chains(volume, number, own, device));
+      }
     }
-    std::map<DeviceId, std::vector<Head>> trusted;
+    std::map<Signer, std::vector<Head>> trusted;
     for (const std::string& name : arguments.list("--through")) {
-      const auto [device, head] = head_of(name, own);
-      trusted[device].push_back(head);
+      const auto [signer, head] = head_of(name, archive, own);
+      trusted[signer].push_back(head);
     }
-    for (const auto& [device, chains] : chains_)
-      add(device, all ? chains.covers_of_all() : chains.covers_through(trusted[device]), roster);
+    for (const auto& [signer, chains] : chains_)
+      add(signer, all ? chains.covers_of_all() : chains.covers_through(trusted[signer]), roster);
   }
 
   /// Those that the roster lacks.
@@ -62,22 +67,31 @@ class Covering {
   }
 
  private:
-  [[nodiscard]] std::pair<DeviceId, Head> head_of(const std::string& name, const RosterPtr& roster) const {
-    const auto chains_of = [&](DeviceId device) -> const inquiry::Chains& {
-      if (chains_.contains(device)) return chains_.at(device);
-      throw BadInput(
-          fmt::format("{} is a record of {}, which is not named", name, describe_device(*roster, device)));
+  /// A device, and a number that it signed under. A merge may have given it a second.
+  using Signer = std::pair<DeviceId, DeviceId>;
+
+  [[nodiscard]] std::pair<Signer, Head> head_of(const std::string& name, const inquiry::Archive& archive,
+                                                const RosterPtr& roster) const {
+    const auto named = [&](const std::set<DeviceId>& issuers, DeviceId number) {
+      for (const DeviceId issuer : issuers) {
+        if (chains_.contains({issuer, number})) return Signer{issuer, number};
+      }
+      throw BadInput(fmt::format("{} is a record of {}, which is not named", name,
+                                 describe_device(*roster, *issuers.begin())));
     };
-    if (const auto id = std::filesystem::exists(name) ? std::nullopt : parse_stamp_id(name))
-      return {id->log.device, chains_of(id->log.device).head_at(*id)};
+    if (const auto id = std::filesystem::exists(name) ? std::nullopt : parse_stamp_id(name)) {
+      const Signer signer = named(inquiry::Issuers(archive, id->log.device).of(id->log.boot), id->log.device);
+      return {signer, chains_.at(signer).head_at(*id)};
+    }
     const VerifiedRecord record = verify_record(map_file(name, kMaxRecordBytes).bytes, roster);
     const LogId& log = record.entry.log;
-    (void)chains_of(log.device);
-    return {log.device, {log.boot, record.entry.seq + 1, record.hash}};
+    return {named({inquiry::issuer_now(record.entry, *roster)}, log.device),
+            {log.boot, record.entry.seq + 1, record.hash}};
   }
 
-  void add(DeviceId device, const std::vector<LogCover>& wanted, const Roster& roster) {
-    std::vector<LogCover> all = roster.covers(device);
+  void add(const Signer& signer, const std::vector<LogCover>& wanted, const Roster& roster) {
+    const auto [device, number] = signer;
+    std::vector<LogCover> all = roster.covers(number);
     Seq entries = 0;
     for (const LogCover& cover : wanted) {
       if (log_of(cover).stream == Stream::stamps) entries += cover.end - cover.first;
@@ -86,8 +100,9 @@ class Covering {
       all.push_back(cover);
     }
     account_ +=
-        fmt::format("\nEntries of {} that this keeps trusted: {}.", describe_device(roster, device), entries);
-    const std::vector<LogSpan> rest = chains_.at(device).runs_outside(all);
+        fmt::format("\nEntries of {}{} that this keeps trusted: {}.", describe_device(roster, device),
+                    number == device ? "" : fmt::format(" under its earlier number {}", number), entries);
+    const std::vector<LogSpan> rest = chains_.at(signer).runs_outside(all);
     for (const LogSpan& run : std::span(rest).first(std::min(rest.size(), kMostRunsShown)))
       account_ += fmt::format("\n  In doubt: {} to {}", to_string({run.log, run.first}),
                               to_string({run.log, run.end - 1}));
@@ -95,7 +110,7 @@ class Covering {
       account_ += fmt::format("\n  And {} more runs.", rest.size() - kMostRunsShown);
   }
 
-  std::map<DeviceId, inquiry::Chains> chains_;
+  std::map<Signer, inquiry::Chains> chains_;
   std::vector<LogCover> covers_;
   std::string account_;
 };

@@ -40,6 +40,12 @@ From `experiments/roster/roster_costs`: 40 hops, the border 35 hops from the aut
 
 Idle traffic is unchanged. On ten daemons, all held the merge 11 s after the cut healed, and had time in the new era about a minute later.
 
+## Two devices under one number
+
+The inquiry took a number for a device. The first test made one stamp on each of the two, and passed. With two each, in turn, their starts overlapped, so sound stamps were refuted.
+One retry key of both also became one event, and a cover of either took the wrong records. Overlaps, the ends of logs, tries and covers now go by the key that the entry's own roster gives that number.
+Findings and selections are stored with only the number. So a finding names both devices, and a selection takes both. Flags still go by number too, so one may put both in doubt.
+
 ## What it leaves
 
 - A tester (a model) dated one side's era an hour ahead. The merge exited 0, and that side stayed without a time, waiting for its own last. The only other way is for all to leap,
@@ -50,4 +56,4 @@ Idle traffic is unchanged. On ten daemons, all held the merge 11 s after the cut
 
 ## Test
 
-`src/host/provision/unite_test.cpp`; on daemons, `tests/bugs/host/two_histories_are_cured.py` and `tests/bugs/radio/two_histories.py`.
+`src/host/provision/unite_test.cpp`; on daemons, `tests/bugs/host/two_histories_are_cured.py`, `tests/bugs/inquiry/two_devices_with_one_number.py` and `tests/bugs/radio/two_histories.py`.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "inquiry/names.h"
 #include "inquiry/volume.h"
 #include "verify/cover.h"
 #include "verify/verify.h"
@@ -14,11 +15,11 @@ constexpr std::size_t kMaxJournalCovers = 32;
 
 }  // namespace
 
-Chains::Chains(Rows& volume, DeviceId device, const RosterPtr& roster)
+Chains::Chains(Rows& volume, DeviceId device, const RosterPtr& roster, std::optional<DeviceId> issuer)
     : device_(device), scheme_(roster->scheme()) {
   const Verifier verifier(roster);
   const auto take = [&](const Entry& entry) {
-    if (is_signed(verifier, entry))
+    if ((!issuer || issuer == issuer_now(entry, *roster)) && is_signed(verifier, entry))
       links_[{entry.log, entry.seq}][entry_hash(encode_payload(entry), scheme_)] = {entry.previous,
                                                                                     entry.follows};
   };

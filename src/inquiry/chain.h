@@ -9,8 +9,8 @@ namespace meshtime::inquiry {
 
 class Chains {
  public:
-  /// Reads the device's soundly signed entries.
-  Chains(Rows& volume, DeviceId device, const RosterPtr& roster);
+  /// Reads the soundly signed entries under a number: all, or those of one `issuer_now`.
+  Chains(Rows& volume, DeviceId device, const RosterPtr& roster, std::optional<DeviceId> issuer = {});
 
   /// The hashes of the head's entry and of those before it, in order: back to `first`, or to one that is
   /// missing. That one's hash is known from its successor. Empty for a head below `first`.

@@ -6,6 +6,7 @@
 
 #include "device/roster/signed_roster.h"
 #include "inquiry/dating.h"
+#include "inquiry/issuers.h"
 #include "inquiry/order.h"
 #include "inquiry/selection.h"
 #include "inquiry/starts.h"
@@ -40,10 +41,12 @@ struct Shared {
   const Report& report;
   Verifier verifier;
   Starts starts;
-  Tails tails;
+  Issuers issuers;
+  std::map<DeviceId, Tails> tails;  ///< By issuer: a start ends only the earlier ones of its own device.
   std::map<LogId, Ending> endings;
   std::vector<Head> heads;
 
+  Tails& tails_of(BootId boot) { return tails.at(*issuers.of(boot).begin()); }
   [[nodiscard]] bool genuine(const Entry& entry) const { return is_signed(verifier, entry); }
   [[nodiscard]] Digest hash(const Entry& entry) const {
     return entry_hash(encode_payload(entry), archive.roster()->scheme());
@@ -67,7 +70,8 @@ struct Shared {
     auto& unreadable = endings[log].unreadable;
     for (auto bad = unreadable.lower_bound(first); first < end; bad = unreadable.erase(bad)) {
       const Seq next = bad == unreadable.end() ? end : std::min(end, bad->first);
-      const Seq due = std::clamp(custody.is_growing() ? tails.end_on_own_disk(log) : next, first, next);
+      const Seq due =
+          std::clamp(custody.is_growing() ? tails_of(log.boot).end_on_own_disk(log) : next, first, next);
       if (due > first) find(log, first, due - 1, kind, detail, when);
       if (next > due)
         find(log, due, next - 1, FindingKind::awaited, detail + "; they may still be in the mine", when);
@@ -134,8 +138,8 @@ class LogCheck {
   /// An excerpt starts in the middle of a log, and others are sent only parts of a journal.
   [[nodiscard]] bool may_start_at(const Entry& entry) const {
     if (log_.stream == Stream::stamps) return shared_.archive.excerpt() && ending_.held == 0;
-    return shared_.archive.excerpt() ||
-           (entry.version() > 1 && !shared_.tails.was_on_own_disk({log_, ending_.held, entry.seq}));
+    return shared_.archive.excerpt() || (entry.version() > 1 && !shared_.tails_of(log_.boot).was_on_own_disk(
+                                                                    {log_, ending_.held, entry.seq}));
   }
 
   void take_place(Seq seq, Held& held) {
@@ -173,7 +177,7 @@ class LogCheck {
     for (const Entry& each : held.entries) {
       suspicion_.take(each, held.receipts);
       shared_.starts.take(each);
-      shared_.tails.take(each);
+      shared_.tails_of(log_.boot).take(each);
     }
     if (!entry.follows.empty() && shared_.genuine(entry))
       shared_.heads.insert(shared_.heads.end(), entry.follows.begin(), entry.follows.end());
@@ -263,7 +267,7 @@ void check_endings(Shared& shared) {
   for (auto& [log, ending] : shared.endings) {
     if (log.stream == Stream::stamps) {
       shared.starts.attest(log.boot, std::max(ending.held, ending.attested));
-      shared.tails.attest(log.boot, std::max(ending.held, ending.attested));
+      shared.tails_of(log.boot).attest(log.boot, std::max(ending.held, ending.attested));
     }
     if (!shared.archive.excerpt()) {
       shared.miss(
@@ -289,11 +293,16 @@ CounterBook check_continuity(const Archive& archive, const FlagBook& flags, cons
                 report,
                 Verifier(archive.roster()),
                 Starts(archive, device, counters),
-                Tails(archive.roster(), device, custody.own_disk(volume, device), flags.is_astray())};
+                Issuers(archive, device)};
+  for (const DeviceId holder : holders_of(device, *archive.roster()))
+    shared.tails.try_emplace(holder, archive.roster(), device, custody.own_disk(volume, device),
+                             flags.is_astray());
   for (const LogId& log : logs_named(volume, device)) LogCheck(shared, volume, log, allowed_delay).run();
   check_heads(shared, volume, device);
-  for (const auto& [boot, size] : shared.tails.settle(volume))
-    shared.endings[{device, boot}].attest(size, "its issuer's signed head");
+  for (auto& [holder, tails] : shared.tails) {
+    for (const auto& [boot, size] : tails.settle(volume))
+      shared.endings[{device, boot}].attest(size, "its issuer's signed head");
+  }
   for (const LogSpan& last : archive.heads(device).logs())
     shared.endings[last.log].attest(last.end, "the head that the archive kept");
   check_endings(shared);
@@ -301,8 +310,13 @@ CounterBook check_continuity(const Archive& archive, const FlagBook& flags, cons
   if (archive.excerpt()) return counters;
   const HeardReadings& heard = flags.readings();
   for (auto each = heard.lower_bound({device}); each != heard.end() && each->first.device == device; ++each)
-    shared.tails.attest(each->first.boot, 0);
-  shared.tails.report(custody.stamping(), report);
+    shared.tails_of(each->first.boot).attest(each->first.boot, 0);
+  // The time before a renumbered device's first start is told of under its new number.
+  const Report of_logs = [&](Finding finding) {
+    if (finding.log.boot != 0) report(std::move(finding));
+  };
+  for (const auto& [holder, tails] : shared.tails)
+    tails.report(custody.stamping(), holder == device ? report : of_logs);
   if (archive.lost_volume(device))
     shared.find({device}, 0, 0, FindingKind::damaged, "its file in the archive is gone or empty");
   if (!volume.breakage().empty()) {

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "device/roster/signed_roster.h"
+#include "inquiry/issuers.h"
 
 namespace meshtime::inquiry {
 
@@ -29,7 +30,7 @@ std::string Finding::subject() const {
 }
 
 std::string Finding::subject(const Roster& roster) const {
-  const std::string name = roster.entry(log.device).value_or(RosterEntry{}).name;
+  const std::string name = names_of_holders(log.device, roster);
   return name.empty() ? subject() : fmt::format("{} ({})", subject(), printable(name));
 }
 

@@ -4,6 +4,7 @@
 
 #include "inquiry/continuity.h"
 #include "inquiry/excerpt_rows.h"
+#include "inquiry/issuers.h"
 #include "inquiry/order.h"
 #include "inquiry/readings.h"
 
@@ -57,14 +58,18 @@ Judge::Judge(const Archive& archive, std::size_t threads, Nanos allowed_delay)
 
 CounterBook Judge::examine(DeviceId device, const Report& report) const {
   custody_.check_device(device, report);
-  const bool revoked = is_revoked(*archive_.roster(), *archive_.roster(), device);
+  const Issuers issuers(archive_, device);
+  const auto revoked = [&](DeviceId issuer) {
+    return is_revoked(*archive_.roster(), *archive_.roster(), issuer);
+  };
   const std::vector<Finding> known = inherited(device);
   for (const Finding& finding : known) report(finding);
   return check_continuity(archive_, flags_, custody_, device, allowed_delay_, [&](Finding finding) {
     // A thief can sign a second history. Only the one that the authority covers stands anyway.
     const bool second_history = finding.kind == FindingKind::fork || finding.kind == FindingKind::rewritten ||
                                 finding.kind == FindingKind::overlap;
-    if (second_history && revoked) finding.kind = FindingKind::key;
+    if (second_history && std::ranges::any_of(issuers.of(finding.log.boot), revoked))
+      finding.kind = FindingKind::key;
     // An excerpt may join runs that the archive tells apart. With no notes of damage, it also takes a damaged
     // entry for a missing one, and with no seals a refuted one for a disputed one.
     const auto tells_of_it = [&](const Finding& other) {

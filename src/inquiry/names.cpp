@@ -5,20 +5,12 @@
 #include "common/base/error.h"
 #include "device/roster/format.h"
 #include "inquiry/findings.h"
+#include "inquiry/issuers.h"
 #include "inquiry/sources.h"
 #include "verify/standing.h"
 
 namespace meshtime::inquiry {
 namespace {
-
-/// The device of that number, and any that had it on a branch that was merged.
-std::vector<DeviceId> holders_of(DeviceId number, const Roster& roster) {
-  std::vector<DeviceId> holders{number};
-  for (const KeyTerm& term : roster.keys(number)) {
-    if (term.heir) holders.push_back(*term.heir);
-  }
-  return holders;
-}
 
 /// A device that was replaced may have passed its name on, and one's name may be another's number.
 std::vector<DeviceId> named(std::string_view name, const Roster& roster) {
@@ -61,13 +53,13 @@ DeviceId issuer_now(const Entry& entry, const Roster& newest) {
 
 Whereabouts::Whereabouts(const Roster& newest, DeviceId device) : newest_(newest) {
   using namespace roster_format;
-  const std::vector<DeviceId> holders = holders_of(device, newest);
+  const std::set<DeviceId> holders = holders_of(device, newest);
   for (std::uint32_t version = kFirstVersion + 1; version <= newest.version(); ++version) {
     Reader section(newest.section(version));
     const Update update = read_update(section).or_throw<BadInput>();
     for (Reader in(update.items); update.change == Change::place && !in.rest().empty();) {
       const ByteView item = in.raw(kPlaceItemBytes);
-      if (const auto placed = Reader(item).word<DeviceId>(); std::ranges::count(holders, placed) > 0)
+      if (const auto placed = Reader(item).word<DeviceId>(); holders.contains(placed))
         placings_.push_back(
             {placed, version, update.effective, update.effective < update.signed_at, read_place(item)});
     }

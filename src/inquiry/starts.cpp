@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "inquiry/names.h"
 #include "inquiry/order.h"
 
 namespace meshtime::inquiry {
@@ -15,13 +16,14 @@ bool Starts::is_settled(BootId boot, Counter reading) const {
 
 void Starts::take(const Entry& entry) {
   Start& start = starts_[entry.log.boot];
+  const DeviceId issuer = issuer_now(entry, *archive_.roster());
   const auto mark = [&](const Answer& answer) {
     if (!answer.interval || !in_range(answer.interval) || !is_settled(entry.log.boot, answer.counter)) return;
     start.era = answer.era;
     if (!start.running_by || answer.interval->latest < start.running_by->time)
-      start.running_by = {answer.interval->latest, entry.log, entry.seq};
+      start.running_by = {answer.interval->latest, entry.log, entry.seq, issuer};
     if (!start.running_until || answer.interval->earliest > start.running_until->time)
-      start.running_until = {answer.interval->earliest, entry.log, entry.seq};
+      start.running_until = {answer.interval->earliest, entry.log, entry.seq, issuer};
   };
   for (const Stamp& stamp : entry.stamps) mark(stamp.answer);
   for (const Trail& trail : trails_in(entry)) mark(trail.answer);
@@ -35,9 +37,11 @@ void Starts::report_overlaps(Rows& volume, const Report& report) const {
     const auto entry = volume.entry(mark.log, mark.seq);
     return entry && is_signed(verifier, *entry);
   };
-  // Whether the first was surely running before the second had stopped.
+  // Whether one device was surely running as the first before it had stopped as the second.
   const auto began_before_end = [](const Start& first, const Start& second) {
-    return first.running_by && second.running_until && first.running_by->time < second.running_until->time;
+    return first.running_by && second.running_until &&
+           first.running_by->issuer == second.running_until->issuer &&
+           first.running_by->time < second.running_until->time;
   };
   const auto sound = [&](const Start& start) {
     return start.running_by && start.running_until && genuine(*start.running_by) &&

@@ -25,6 +25,7 @@ class Starts {
     MeshTime time;
     LogId log;
     Seq seq = 0;
+    DeviceId issuer = 0;  ///< See `issuer_now`.
   };
   struct Start {
     EraId era;

@@ -4,6 +4,7 @@
 
 #include "common/base/error.h"
 #include "device/record/tries.h"
+#include "inquiry/names.h"
 #include "inquiry/order.h"
 
 namespace meshtime::inquiry {
@@ -101,15 +102,19 @@ TryBook::TryBook(const Judge& judge, DeviceId device) {
   // A stamp with two keys joins the tries of both.
   std::map<StampId, std::shared_ptr<Answers>> groups;
   for (const auto& [event, ids] : repeats_in(volume, device)) {
-    const auto group = std::make_shared<Answers>();
+    std::map<DeviceId, std::shared_ptr<Answers>> by_issuer;
     for (const StampId& id : ids) {
       const std::optional<Entry> entry = volume.entry(id.log, id.seq);
       if (!entry || !signs(*entry, {event, id}) || !is_sound(judge, verifier, *entry, id.index)) continue;
+      auto& group = by_issuer[issuer_now(*entry, *judge.archive().roster())];
+      if (!group) group = std::make_shared<Answers>();
       if (!group->emplace(id, entry->stamps[id.index].answer).second) continue;
       if (const auto joined = groups.find(id); joined != groups.end())
         group->insert(joined->second->begin(), joined->second->end());
     }
-    for (const auto& [id, answer] : *group) groups[id] = group;
+    for (const auto& [issuer, group] : by_issuer) {
+      for (const auto& [id, answer] : *group) groups[id] = group;
+    }
   }
   StartDates dates(judge, verifier, volume);
   for (const auto& [id, group] : groups) {
