@@ -41,7 +41,7 @@ struct Neighbourhood {
   MacContext context;
   NeighbourTable table{context};
   Random random{1};
-  Contention contention{context, table, random};
+  Contention contention{context, table, true, random};
 };
 
 TEST(Contention, AllTheBulkOfACrowdThatCollidesLeavesMostOfItsAirFree) {
