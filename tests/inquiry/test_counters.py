@@ -34,8 +34,8 @@ class Counters(Played):
         self.play('duration_s = 600\nevent = [{at_s = 100, do = "cut", where = ["drive@400"], for_s = 360}]', 20)
         self.assertEqual(said("reconcile", self.archive)["withheld"], 0)
         self.assertTrue(list(self.archive.glob("notes/*/*-split-*")))
-        manifest = Path(said("seal", self.archive)["manifest"]).read_text()
-        self.assertEqual(manifest.count("\nunbroken\t"), 20)
+        account = Path(said("seal", self.archive)["manifest"]).with_name("account").read_text()
+        self.assertEqual(account.count("\tunbroken\t"), 20)
         self.assert_all_is_true()
 
     def test_no_note_crosses_a_step_that_slow_links_hid(self) -> None:
