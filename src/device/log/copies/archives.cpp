@@ -107,12 +107,7 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
       result.answered = !result.refused && ((due & covered) - taken).empty();
     }
     progress_.on_ended();
-    if (result.answered && !outcome.sent.empty()) {
-      progress_.on_round_trip(outcome.round_trip);
-      vouched_ = (outcome.sent - held_twice(result.fresh, Copy::Kind::archive)).empty() ? Vouched::by_two
-                 : (outcome.sent - safely_archived(result.fresh)).empty() ? Vouched::by_a_collector
-                                                                          : Vouched::by_one;
-    }
+    if (result.answered && !outcome.sent.empty()) note_batch(result, outcome.round_trip);
     if (result.answered) {
       ++answers_;
       progress_.on_answer(context_.now);
@@ -125,6 +120,13 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
     }
     done(std::move(result));
   });
+}
+
+void Archives::note_batch(const Result& result, Nanos round_trip) {
+  progress_.on_round_trip(round_trip);
+  vouched_ = (result.sent - held_twice(result.fresh, Copy::Kind::archive)).empty() ? Vouched::by_two
+             : (result.sent - safely_archived(result.fresh)).empty()               ? Vouched::by_a_collector
+                                                                                   : Vouched::by_one;
 }
 
 void Archives::note(const LogId& log, const Replicator::Outcome& outcome, bool replace, Result& result) {

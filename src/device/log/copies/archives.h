@@ -52,6 +52,7 @@ class Archives {
  private:
   /// The nearest gateways that can take records, at most two. The one to try next comes first.
   [[nodiscard]] std::vector<const net::Route*> usable() const;
+  void note_batch(const Result& result, Nanos round_trip);
   void note(const LogId& log, const Replicator::Outcome& outcome, bool replace, Result& result);
 
   Context& context_;
