@@ -57,7 +57,7 @@ The price is that a batch which is really lost waits 43 s among sleepers, and ca
 | uploads with no receipts at all, as a bound | 0 | 0% |
 
 So each extra is shed as round trips grow. A copy is left on the way only while uploads are prompt, or the gateway is over twice as far as a far holder. In long queues it takes four
-silences, not two, to give a gateway up. That alone kept a device behind a fall from its far copies for 110 s, so 35 s past the usual round trip with no answer ends it too. Batches of twice the size, gathered for 20 s, did harm on the old radio: 146 lost on one seed.
+silences, not two, to give a gateway up. That alone kept a device behind a fall from its far copies for 110 s, so silence with an overdue advert ends it too. Silence alone, 35 s past the usual round trip, also came in queues, and set off far copies that lengthened them. Batches of twice the size, gathered for 20 s, did harm on the old radio: 146 lost on one seed.
 
 The last row is what deleting the slow mode costs: at four stamps a second on one channel, bare entries would save records at the price of their witnesses.
 

@@ -8,8 +8,6 @@ namespace {
 /// After an outage, devices begin over this long.
 constexpr Nanos kStartSpread = 10 * kSecond;
 constexpr Nanos kLongQueues = 10 * kSecond;
-/// Beyond the usual round trip. A fall may have cut the way, and left no relay to say so.
-constexpr Nanos kLongestSilence = 35 * kSecond;
 constexpr Nanos kCalmAfter = 300 * kSecond;
 
 /// Four lanes are tried to the nearest gateway, then two to the next, and so on in turn.
@@ -43,10 +41,14 @@ void Archives::on_round() {
 }
 
 bool Archives::flows() const {
+  const net::Route* route = first();
+  // Adverts get through queues, but not through a fall.
+  if (route == nullptr || (context_.now - route->heard > net::Routes::kOverdueAfter &&
+                           progress_.silence(context_.now) > kLongQueues))
+    return false;
   // One lost request says nothing, and in long queues several are lost.
   const int telling = progress_.round_trip() > kLongQueues ? 4 : 2;
-  return first() != nullptr && progress_.failures() < telling &&
-         progress_.silence(context_.now) < kLongestSilence + progress_.round_trip() &&
+  return progress_.failures() < telling &&
          (outlet_ == Outlet::nearest || progress_.state(context_.now) == Progress::State::flowing);
 }
 
