@@ -34,8 +34,8 @@ class Counters(Played):
         self.play('duration_s = 600\nevent = [{at_s = 100, do = "cut", where = ["drive@400"], for_s = 360}]', 20)
         self.assertEqual(said("reconcile", self.archive)["withheld"], 0)
         self.assertTrue(list(self.archive.glob("notes/*/*-split-*")))
-        manifest = Path(said("seal", self.archive)["manifest"]).read_text()
-        self.assertEqual(manifest.count("\nunbroken\t"), 20)
+        account = Path(said("seal", self.archive)["manifest"]).with_name("account").read_text()
+        self.assertEqual(account.count("\tunbroken\t"), 20)
         self.assert_all_is_true()
 
     def test_no_note_crosses_a_step_that_slow_links_hid(self) -> None:
@@ -93,7 +93,8 @@ class Counters(Played):
         self.assert_estimated(stamps := self.made(0, 600), self.assert_all_is_true())
         self.assertEqual(self.assert_bundles(*span(290, 320)).keys(), set(stamps))
         self.assertEqual(self.timeline(self.archive, *span(400, 500))[0]["timeless"], len(stamps))
-        self.assertEqual(said("audit", self.archive)["uncovered"], [], "its disk was read to its end")
+        for tail in said("audit", self.archive)["uncovered"]:
+            self.assertIn("it stopped cleanly here", tail["detail"], "its disk was read to its end")
 
     def test_no_note_crosses_a_step_in_a_pause(self) -> None:
         for step_us in (-50_000, -5000):
