@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "common/base/error.h"
+#include "host/ipc/connection.h"
 #include "host/os/files.h"
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
@@ -30,6 +31,21 @@ int run_keygen(const Arguments& arguments) {
   return kYes;
 }
 
+/// A daemon of an earlier release would not start again from an update that it cannot read.
+void require_no_old_daemon(const fs::path& folder) {
+  std::optional<ipc::Connection> daemon;
+  try {
+    const ipc::ReplyBody reply = daemon.emplace(folder).call(ipc::Now{}, 5 * kSecond);
+    if (!std::holds_alternative<ipc::Refusal>(reply)) return;
+  } catch (const BadInput&) {
+    if (!daemon) return;
+  } catch (const std::runtime_error&) {
+    return;
+  }
+  throw NotProven(
+      "the running daemon refuses this command, as one of an earlier release does: restart it first");
+}
+
 int run_install(const Arguments& arguments) {
   const fs::path folder = arguments.device();
   const RosterPtr roster = load_roster(arguments.text("ROSTER"));
@@ -39,6 +55,7 @@ int run_install(const Arguments& arguments) {
   const auto device = find_device(*roster, key);
   if (!device)
     throw BadInput(fmt::format("this device's key, {}, is not in that roster: enrol it first", to_hex(key)));
+  require_no_old_daemon(folder);
   update_folder(folder, *roster);
   const std::uint32_t saved = load_roster(folder / kRosterFile)->version();
   const auto daemon = RunningDevice::find(folder, *roster);
