@@ -78,14 +78,17 @@ The lab's checker found vehicles that called a stamp clear and then drove toward
 
 ## Results
 
-These have trains, and relays that serve far senders first. Neither the rules nor the radio cured the dead end alone: the rules on 0.4's radio lost 56 and 0, and with trains 21 and 25. The seeds are those used for tuning, but for 9001 to 9004.
+These have trains, and relays that serve far senders first. Neither the rules nor the radio cured the dead end alone: the rules on 0.4's radio lost 56 and 0, and with trains 21 and 25. Only seeds from 7001 were not used for tuning.
 
 | | lost, 0.4 | lost | witnessed, 0.4 | witnessed |
 | --- | --- | --- | --- | --- |
-| the dead end, seeds 1 and 2 | 32, 0 | 10, 0 | 18%, 17% | 77%, 100% |
-| the same, seeds 9001 to 9004 | | none | | 100% |
-| one channel, four a second | 23, 2 | 1, 49 | 25%, 28% | 100%, 92% |
-| the same with no gateway | 216, 362 | 147, 31 | | |
+| the dead end, seeds 9001 and 9002 | 20, 64 | none | 17% | 100%, 98% |
+| the same, seeds 7001 to 7004 | | none | | 97 to 100% |
+| one channel, four a second, seeds 1 to 4 | 0, 11, 18, 2 | **4, 0, 191, 50** | about 26% | 64 to 100% |
+| the same with no gateway | 216 to 362 | 143, 178 | | |
 | 60 sleepers on one channel, two a second | | | 53%, 70% | 100%, 100% |
+
+Both of the first two loads are about what the air carries, so small changes to the radio tip them over. Holding bulk back until a device had mine-wide time, and letting stamps' collisions count twice as far,
+took the third row to 324 to 457, and the dead end to 41 on one seed. On close variants, the dead end's seed 1 lost 10 and 31.
 
 R5 stays open: past the air's capacity, a fall still takes old stamps.
