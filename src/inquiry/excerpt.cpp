@@ -144,6 +144,20 @@ bool tells_of_its_sources(const Manifest& sealed, const Cut& fresh) {
          });
 }
 
+bool lacks_evidence(const Manifest& sealed, const Finding& finding, const Manifest::Share& truth,
+                    DeviceId device, const Roster& roster) {
+  const auto alike = [&](const Finding& each) {
+    return is_loss(finding.kind) ? is_loss(each.kind) || is_outstanding(each.kind)
+                                 : is_same_kind(sealed, finding.kind, each.kind);
+  };
+  // They also held entries and receipts against the dates of keys.
+  const bool by_dates = finding.kind == FindingKind::key ||
+                        (finding.kind == FindingKind::unwitnessed && roster.version() > 1) ||
+                        (finding.kind == FindingKind::disputed && is_revoked(roster, roster, device));
+  if (sealed.version < 3 && by_dates) return false;
+  return finding.kind <= FindingKind::key && !names_every_place(truth.findings, finding, alike);
+}
+
 /// How a seal's manifest would mislead the reader of an excerpt, for whoever sealed the archive wrote it.
 /// Empty if it would not. `bearing` are the findings that show in the excerpt.
 std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::vector<Finding>& bearing,
@@ -158,16 +172,7 @@ std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::ve
     const auto found = fresh.manifest.shares.find(device);
     const Manifest::Share truth = found == fresh.manifest.shares.end() ? Manifest::Share() : found->second;
     for (const Finding& finding : share.findings) {
-      const auto alike = [&](const Finding& each) {
-        return is_loss(finding.kind) ? is_loss(each.kind) || is_outstanding(each.kind)
-                                     : is_same_kind(sealed, finding.kind, each.kind);
-      };
-      // They also held entries and receipts against the dates of keys.
-      const bool by_dates = finding.kind == FindingKind::key ||
-                            (finding.kind == FindingKind::unwitnessed && roster.version() > 1) ||
-                            (finding.kind == FindingKind::disputed && is_revoked(roster, roster, device));
-      if (sealed.version < 3 && by_dates) continue;
-      if (finding.kind <= FindingKind::key && !names_every_place(truth.findings, finding, alike))
+      if (lacks_evidence(sealed, finding, truth, device, roster))
         return fmt::format("has a finding with no evidence ({}: {})", name(finding.kind), finding.subject());
     }
     if (sealed.version > 1 ? share.timeless != truth.timeless : share.timeless > truth.timeless)
