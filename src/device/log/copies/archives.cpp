@@ -8,8 +8,6 @@ namespace {
 /// After an outage, devices begin over this long.
 constexpr Nanos kStartSpread = 10 * kSecond;
 constexpr Nanos kLongQueues = 10 * kSecond;
-/// Beyond the usual round trip. A fall may have cut the way, and left no relay to say so.
-constexpr Nanos kLongestSilence = 35 * kSecond;
 constexpr Nanos kCalmAfter = 300 * kSecond;
 
 /// Four lanes are tried to the nearest gateway, then two to the next, and so on in turn.
@@ -43,10 +41,14 @@ void Archives::on_round() {
 }
 
 bool Archives::flows() const {
+  const net::Route* route = first();
+  // Adverts get through queues, but not through a fall.
+  if (route == nullptr || (context_.now - route->heard > net::Routes::kOverdueAfter &&
+                           progress_.silence(context_.now) > kLongQueues))
+    return false;
   // One lost request says nothing, and in long queues several are lost.
   const int telling = progress_.round_trip() > kLongQueues ? 4 : 2;
-  return first() != nullptr && progress_.failures() < telling &&
-         progress_.silence(context_.now) < kLongestSilence + progress_.round_trip() &&
+  return progress_.failures() < telling &&
          (outlet_ == Outlet::nearest || progress_.state(context_.now) == Progress::State::flowing);
 }
 
@@ -107,12 +109,7 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
       result.answered = !result.refused && ((due & covered) - taken).empty();
     }
     progress_.on_ended();
-    if (result.answered && !outcome.sent.empty()) {
-      progress_.on_round_trip(outcome.round_trip);
-      vouched_ = (outcome.sent - held_twice(result.fresh, Copy::Kind::archive)).empty() ? Vouched::by_two
-                 : (outcome.sent - safely_archived(result.fresh)).empty() ? Vouched::by_a_collector
-                                                                          : Vouched::by_one;
-    }
+    if (result.answered && !outcome.sent.empty()) note_batch(result, outcome.round_trip);
     if (result.answered) {
       ++answers_;
       progress_.on_answer(context_.now);
@@ -125,6 +122,13 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
     }
     done(std::move(result));
   });
+}
+
+void Archives::note_batch(const Result& result, Nanos round_trip) {
+  progress_.on_round_trip(round_trip);
+  vouched_ = (result.sent - held_twice(result.fresh, Copy::Kind::archive)).empty() ? Vouched::by_two
+             : (result.sent - safely_archived(result.fresh)).empty()               ? Vouched::by_a_collector
+                                                                                   : Vouched::by_one;
 }
 
 void Archives::note(const LogId& log, const Replicator::Outcome& outcome, bool replace, Result& result) {
