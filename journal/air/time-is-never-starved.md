@@ -53,6 +53,27 @@ In a hand-over lines come four times as fast, and fit no turn. Each went to 4.3 
 Two mistakes cost time. A sequel's turn at first looked like a forgery of itself, and the flag for an unknown group was at first read from the wrong end of the link. Each made a good change seem bad.
 A new bit also showed an old fault: a beacon with no echoes was refused if its fields ended on a whole byte.
 
+## Two later failures
+
+**Trunk still had a start that took over 200 s.** Messages kept clear of every vehicle's beacon, and where fifteen gathered that left invitations few gaps. With 100 vehicles, none of four seeds had a time by 140 s.
+Now they keep clear of vehicles only on one channel, and all four have. Also not introducing vehicles at a group's front gave 60 to 66% synchronized, against 32 to 71%. That was not kept, as a neighbour that never joins would starve them.
+
+**One slow channel had become worse, after this work and the new back-off.** Sweep mine 118 has 24 sleepers, with interference to twice the range. These are the seeds on which it broke no promise:
+
+| | sound |
+| --- | --- |
+| 0.4 | 3 of 4 |
+| before this cure | 0 of 6 |
+| the air counts as strained at a twelfth of a round, as windows are now narrower | 2 of 4 |
+| **and votes always set out over time, and gather (kept)** | 5 of 8 |
+| and one carrier in a group's first two minutes; and while strained | 4 of 8; 2 of 8 |
+| strained, and rests between beacons out of turn, short or long | 4 of 6; 3 of 6 |
+| strained, and six partners from nine neighbours on | 2 of 6 |
+| encores | 2 of 4 |
+| time backs off further | 1 of 12 |
+
+So that mine is still a matter of luck, as it was in 0.4.
+
 ## What is left
 
 - **`dense-level.toml` keeps its time, but is not always tight.** Before the last three changes for vehicles, seeds 9411 to 9413 were 98.9%, 100% and 100% synchronized, with no broken promise.

@@ -92,7 +92,9 @@ void VoteRelay::note_lease(bool leased, std::optional<MeshTime> until, MeshTime 
     rounds_in_trouble_ = kVoteRoundsInTrouble << 2 * relapses_;
   }
   const bool is_dear = round_ / 2 >= kFirstDearRound && (round_ / 2 - kFirstDearRound) % 2 == 0;
-  unhurried_ = leased && time - born > 2 * gap && !pace_.slow;
+  // Votes that hurry on one slow channel drown the beacons, and with them the group that they are for.
+  const bool scant_air = pace_.cramped && rules_.ratings.channels == 1;
+  unhurried_ = ((leased && time - born > 2 * gap) || scant_air) && !pace_.slow;
   doubles_ = rules_.tolerated_faults > 0 && (rounds_in_trouble_ > 0 || (!leased && is_dear));
 }
 
