@@ -42,7 +42,7 @@ class Audit:
         unread = ["unread"] * (version < 4)
         self.faults = FAULTS + unread
         self._gateways = [number for number, each in enumerate(excerpt.roster.devices)
-                          if each.flags & GATEWAY and not each.revoked]
+                          if each.was_gateway or any(flags & GATEWAY for flags in (each.flags, *each.roles.values()))]
         self.unread_gateways = [
             general("missing gateway", f"the archive of a gateway, {excerpt.roster.describe(each)}, was not read")
             for each in self._gateways if excerpt.manifest.version < 3 and not excerpt.manifest.has_read(each)]

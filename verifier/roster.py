@@ -95,6 +95,7 @@ class Device:
     """Its own side of its links. Both are by the version that set each."""
     roles: dict[int, int] = field(default_factory=dict)
     """Later flags, by version."""
+    was_gateway: bool = False
 
     def is_anchor(self, version: int) -> bool:
         return bool([self.flags, *(flags for since, flags in self.roles.items() if since <= version)][-1] & ANCHOR)
@@ -241,6 +242,7 @@ def _move(roster: Roster, change: Change, reader: Reader) -> None:
 def _set_gateway(roster: Roster, reader: Reader) -> None:
     device, gateway = roster.device(reader.u(32), roster.version), reader.u(8)
     require(gateway <= 1, "an update of the roster is malformed")
+    device.was_gateway |= bool(device.flags & GATEWAY)
     device.flags = device.flags & ~GATEWAY | gateway * GATEWAY
 
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "common/base/text.h"
+#include "device/roster/format.h"
 #include "device/roster/signed_roster.h"
 #include "host/os/files.h"
 #include "inquiry/tails.h"
@@ -54,6 +55,8 @@ void find_stale_gateways(const Archive& archive, std::vector<Provenance> sources
   const auto stamping = reached.empty() ? std::nullopt : time_of_stamping(archive);
   const std::vector<DeviceId> unread = unread_gateways(sources, *archive.roster());
   for (const DeviceId gateway : gateways_of(*archive.roster())) {
+    const RosterEntry now = archive.roster()->entry(gateway).value_or(RosterEntry{});
+    if (!now.gateway || now.revoked) continue;
     const auto until = reached.find(kind_of_source("device", gateway));
     if (!stamping || until == reached.end() || until->second >= stamping->latest.ns - kOldestNote ||
         std::ranges::count(unread, gateway) > 0)
@@ -82,12 +85,22 @@ std::optional<Provenance> line_of_reach(const std::filesystem::path& archive) tr
 }
 
 std::vector<DeviceId> gateways_of(const Roster& roster) {
-  std::vector<DeviceId> gateways;
-  for (DeviceId device = 0; device < roster.size(); ++device) {
-    if (const auto entry = roster.entry(device); entry && entry->gateway && !entry->revoked)
-      gateways.push_back(device);
+  using roster_format::Change;
+  std::set<DeviceId> gateways;
+  const auto take = [&](const Roster& version) {
+    for (DeviceId device = 0; device < version.size(); ++device) {
+      if (const auto entry = version.entry(device); entry && entry->gateway) gateways.insert(device);
+    }
+  };
+  take(roster);
+  // One that is a gateway no longer may be alone with what it took.
+  for (std::uint32_t version = roster_format::kFirstVersion + 1; version <= roster.version(); ++version) {
+    Reader in(roster.section(version));
+    const Change change = roster_format::read_update(in).value.change;
+    if (change != Change::gateway && change != Change::role) continue;
+    if (const RosterPtr before = roster.at_version(version - 1)) take(*before);
   }
-  return gateways;
+  return {gateways.begin(), gateways.end()};
 }
 
 bool is_of_a_running_mine(const std::vector<Provenance>& sources) {

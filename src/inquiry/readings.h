@@ -5,7 +5,7 @@
 
 namespace meshtime::inquiry {
 
-/// Those that the roster has now.
+/// Every device that is a gateway, or ever was.
 std::vector<DeviceId> gateways_of(const Roster& roster);
 /// Whether any was a gateway's archive or a running device, to which entries come in any order.
 bool is_of_a_running_mine(const std::vector<Provenance>& sources);
