@@ -30,6 +30,7 @@ With no estimate at all, 16 channels did as well, but on four the time frames ro
   With a low one, the dense level waited 23 s, and with a high one 3.3. So bulk's deference and its limit both grow with those heard.
 - **Signs other than failure.** Forty awake devices sense each other, so few calls fail. Far copies filled the air, beacons queued, and nobody ever slept: 5.1 mA, and stamps unissued minutes after a burst.
   Slowing votes cured the stamps but put off the first time to 330 s. Longer time-outs did nothing. Counting the beacons' wait as rivals gave 2.8 mA and 1.3 s at p99, on three seeds; 0.4 had 2.0 mA and 9 s on one.
+  But a lone busy device among sleepers then archived nothing, as beacons in a room always wait a little. So the rule holds only while nobody sleeps, which gives 4.4 mA and 2.5 s in the minutes after a burst.
 - **A deaf receiver is no crowd.** One dead neighbour gave the low classes rests of seconds, so only its first failures count.
 - **Bulk waits for a group time, not for the lease.** Waiting for the lease, with a high limit, made a fall at a dead end take over 300 old stamps.
 
