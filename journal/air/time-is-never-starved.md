@@ -72,7 +72,7 @@ Now they keep clear of vehicles only on one channel, and all four have. Also not
 | encores | 2 of 4 |
 | time backs off further | 1 of 12 |
 
-So that mine is still a matter of luck, as it was in 0.4.
+Both changes at first applied to packed rooms too, where sixty devices then had no time, so those are left out. Mine 118 is still a matter of luck, as it was in 0.4.
 
 ## What is left
 

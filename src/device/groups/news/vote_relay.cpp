@@ -93,7 +93,7 @@ void VoteRelay::note_lease(bool leased, std::optional<MeshTime> until, MeshTime 
   }
   const bool is_dear = round_ / 2 >= kFirstDearRound && (round_ / 2 - kFirstDearRound) % 2 == 0;
   // Votes that hurry on one slow channel drown the beacons, and with them the group that they are for.
-  const bool scant_air = pace_.cramped && rules_.ratings.channels == 1;
+  const bool scant_air = pace_.cramped && rules_.ratings.channels == 1 && !beacons_apart_;
   unhurried_ = ((leased && time - born > 2 * gap) || scant_air) && !pace_.slow;
   doubles_ = rules_.tolerated_faults > 0 && (rounds_in_trouble_ > 0 || (!leased && is_dear));
 }

@@ -32,6 +32,9 @@ class VoteRelay {
   [[nodiscard]] bool in_trouble() const { return rounds_in_trouble_ > 0; }
   [[nodiscard]] std::int64_t distance() const { return distance_; }
 
+  /// See `Room::beacons_apart`.
+  void set_beacons_apart(bool apart) { beacons_apart_ = apart; }
+
  private:
   struct Kept {
     Vote vote;
@@ -50,6 +53,7 @@ class VoteRelay {
   Kept& keep(const Vote& vote);
 
   MineRules rules_;
+  bool beacons_apart_ = false;
   Pace pace_;
   Random random_;
   GroupId group_ = 0;
