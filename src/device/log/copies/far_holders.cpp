@@ -77,6 +77,15 @@ std::optional<FarHolders::Way> FarHolders::way_for(const LogState& state, RangeS
     return Way{*other, detour_, surroundings_.branches() || moves() ? distance(false) : tried->short_by,
                true};
   }
+  // One failure outward must not leave a device with only the way that its uploads take.
+  const auto leads_out = [&](const Known& one) {
+    return surroundings_.are_opposite(one.way.first_hop, *inward);
+  };
+  if (inward && terrain.gateway_flows && progress_.failures() == 0 &&
+      std::ranges::none_of(known_, leads_out)) {
+    if (const std::optional<DeviceId> outward = opposite(*inward, detour_))
+      return whole_way(*outward, detour_);
+  }
   if (!known_.empty() && context_.peer(known_[0].way.first_hop) != nullptr) return known_[0].way;
   const std::optional<DeviceId> first_hop = surroundings_.furthest(avoided_ ? avoided_ : inward, {}, detour_);
   return first_hop ? std::optional(whole_way(*first_hop, detour_)) : std::nullopt;
@@ -126,7 +135,7 @@ void FarHolders::learn(const Way& way, const std::optional<Copy>& end) {
            (end && old.end.device == end->device) || context_.peer(old.way.first_hop) == nullptr;
   });
   if (end) {
-    const auto place = std::ranges::upper_bound(known_, end->short_by, {},
+    const auto place = std::ranges::lower_bound(known_, end->short_by, {},
                                                 [](const Known& one) { return one.end.short_by; });
     known_.insert(place, {whole_way(way.first_hop, way.detour), *end});
     known_.resize(std::min(known_.size(), kMaxKnownWays));
