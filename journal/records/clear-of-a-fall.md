@@ -84,11 +84,13 @@ These have trains, and relays that serve far senders first. Neither the rules no
 | --- | --- | --- | --- | --- |
 | the dead end, seeds 9001 and 9002 | 20, 64 | none | 17% | 100%, 98% |
 | the same, seeds 7001 to 7004 | | none | | 97 to 100% |
-| one channel, four a second, seeds 1 to 4 | 0, 11, 18, 2 | **4, 0, 191, 50** | about 26% | 64 to 100% |
+| one channel, four a second, seeds 1 to 4 | 0, 11, 18, 2 | **4, 7, 96, 50** | about 26% | 78 to 100% |
 | the same with no gateway | 216 to 362 | 143, 178 | | |
 | 60 sleepers on one channel, two a second | | | 53%, 70% | 100%, 100% |
 
 Both of the first two loads are about what the air carries, so small changes to the radio tip them over. Holding bulk back until a device had mine-wide time, and letting stamps' collisions count twice as far,
 took the third row to 324 to 457, and the dead end to 41 on one seed. On close variants, the dead end's seed 1 lost 10 and 31.
+
+Mid-tunnel at four a second, one lost far copy turned a device to the gateway's side for good, where it made none. Trying outward again took late stamps from 108, 23 and 51 to 14, 15 and 46. Seed 3 still loses one.
 
 R5 stays open: past the air's capacity, a fall still takes old stamps.
