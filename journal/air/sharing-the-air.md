@@ -54,4 +54,4 @@ Senders near a gateway get their answers soonest and crowded out a dead end, so 
 
 - **One channel with far interference is worse than in 0.4.** On the working radio with one channel, the wait at p99 is 7 to 11 s for 2.8, and half of ten seeds lack a time at moments after 100 s. A vote takes 2 s over a hop there. Holding bulk back does not help.
 - **Waits on mains.** On 41 devices at 50 stamps a second the wait at p99 was 323 ms, and is about 180. With the low classes stopped it is 85. So most of it is far copies, whose frames of 8 ms collide with hidden senders.
-  It has not been measured again as processes.
+  `one-tunnel.toml` at 100 stamps a second waits 160 ms in the simulator, on a fresh seed. It has not been measured again as processes.

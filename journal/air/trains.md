@@ -38,7 +38,7 @@ Only a quarter to a third of calls are answered under load. We guessed that rece
 | answering, and the answer was lost | 11% |
 | at a beacon | 8% |
 
-So retries make their own devices deaf. The tunnel moves about 350 pieces of records a second, summed over hops, whatever the back-off. It reached 14 to 17 witnessed stamps a second, where 24 are wanted.
+So retries make their own devices deaf. The tunnel moves about 350 pieces of records a second, summed over hops, whatever the back-off. The whole scenario, on a fresh seed, has 14.4 witnessed stamps a second, and 14.3 at twice the load, where 24 are wanted.
 The rest must come from fewer bytes and fewer messages for each stamp.
 
 Ignoring stamps in hand, at both ends, gained under a tenth, and took the median wait from 480 ms to 630.
