@@ -81,7 +81,8 @@ Json to_json(const Answer& answer) {
   json.set("time_ns", answer.time ? Json::nanos(answer.time->ns) : Json());
   set_edges(json, "", answer.interval);
   json.set("anchored", answer.anchored);
-  json.set("era", has_reading(answer) ? Json(answer.era.number) : Json());
+  json.set("era", has_reading(answer) || answer.reason == Reason::earlier_capture ? Json(answer.era.number)
+                                                                                  : Json());
   json.set("era_name", answer.era.name != 0 ? Json(to_hex(answer.era.name)) : Json());
   json.set("group", answer.group_interval ? Json(to_hex(answer.group)) : Json());
   set_edges(json, "group_", answer.group_interval);

@@ -40,7 +40,8 @@ def case(folder: Path) -> None:
     first, = mine.stamp(7, "first")
     second, = mine.stamp(2, "second")
 
-    merge = (BUILD / "bin/meshtime", "--device", mine.devices[2], "roster", "merge", "--mine", mine.authority)
+    merge = (BUILD / "bin/meshtime", "--device", mine.devices[2], "roster", "merge", "--mine", mine.authority,
+             *(f"--alive=post-{number}" for number in range(5)))
     until(lambda: run(*merge).returncode == 0, "the merge")
     latest = [0] * 10
 
