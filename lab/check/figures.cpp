@@ -88,7 +88,7 @@ void add_stamps(const Index& index, Figures& figures) {
   double with_three = 0;
   double lost = 0;
   for (const StampRow& stamp : index.outcome().stamps) {
-    lost += stamp.issued_ns && !stamp.recovered && !stamp.seen.faulty ? 1 : 0;
+    lost += stamp.lost() && !stamp.seen.faulty ? 1 : 0;
     if (!counts(index, stamp.seen)) continue;
     (stamp.burst ? burst_waits : waits).push_back(wait_ms(stamp));
     if (stamp.archived_ns) archive_delays.push_back(archive_delay_s(stamp));
@@ -101,6 +101,8 @@ void add_stamps(const Index& index, Figures& figures) {
   figures["stamps_issued_per_s"] = ratio(issued, in_seconds(index.end_ns() - index.settled_ns()));
   figures["three_copies_share"] = ratio(with_three, asked);
   figures["stamps_not_recovered"] = lost;
+  figures["stamps_on_unread_disks"] =
+      static_cast<double>(std::ranges::count_if(index.outcome().stamps, &StampRow::unread));
   figures["archived_share"] =
       archive_delays.empty() ? kNotKnown : ratio(static_cast<double>(archive_delays.size()), issued);
   figures["archive_delay_p50_s"] = percentile(archive_delays, 0.5);

@@ -15,13 +15,16 @@ void add_record_goals(EventGoals& goals) {
   const Event& event = goals.event;
   double lost = 0;
   double oldest_s = 0;
+  bool unread = false;
   for (const StampRow& stamp : goals.index.outcome().stamps) {
-    if (!stamp.issued_ns || stamp.recovered || stamp.seen.faulty || stamp.seen.true_ns > event.from_ns ||
+    unread = unread || (stamp.unread && goals.chose(stamp.seen.device));
+    if (!stamp.lost() || stamp.seen.faulty || stamp.seen.true_ns > event.from_ns ||
         !goals.chose(stamp.seen.device))
       continue;
     lost += 1;
     oldest_s = std::max(oldest_s, in_seconds(event.from_ns - *stamp.issued_ns));
   }
+  if (unread && lost == 0) lost = oldest_s = kNotKnown;
   const bool large_fall = event.devices.size() > kSmallFall && !event.to_ns;
   goals.add("issued records that did not come back", "", lost, {large_fall ? kInfinity : 0});
   if (large_fall) goals.add("the oldest of them was issued before it by", "s", oldest_s, {60, 10});

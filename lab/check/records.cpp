@@ -131,7 +131,7 @@ void check_records(const Index& index, Violations& found) {
                               fmt::format("{} was issued with {} copies, and was on {} disks", stamp.id,
                                           stamp.copies, stamp.disks.value_or(0))});
     }
-    if (stamp.recovered) continue;
+    if (!stamp.lost()) continue;
     if (const std::string blame = fates.blame(stamp); !blame.empty()) {
       found.add(kLostRecord, {seen.true_ns, seen.device,
                               fmt::format("{}, issued with {} copies; {}", stamp.id, stamp.copies, blame)});

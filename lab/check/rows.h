@@ -46,6 +46,9 @@ struct StampRow {
   /// long.
   std::optional<Nanos> way_out_ns;
   std::optional<std::uint32_t> disks;  ///< How many had really saved it when it was issued, if that is known.
+  bool unread = false;                 ///< It was not found, but a disk that may hold it was not read.
+
+  [[nodiscard]] bool lost() const { return issued_ns && !recovered && !unread; }
 };
 
 /// A stamp is to be beyond a fall of so many adjacent devices, this long after it is issued.

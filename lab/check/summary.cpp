@@ -115,6 +115,11 @@ std::string violation_lines(const Analysis& analysis) {
       analysis.violations.total(), show(analysis.figures.at("answers_checked")),
       show(analysis.figures.at("stamps_checked")), show(analysis.figures.at("rate_changes_checked")),
       show(analysis.figures.at("forecasts_checked")), show(analysis.figures.at("outlooks_checked")));
+  if (const double unread = analysis.figures.at("stamps_on_unread_disks"); unread > 0) {
+    text +=
+        fmt::format("  NOT CHECKED: whether {} records survived, as disks that may hold them were not read\n",
+                    show(unread));
+  }
   for (const auto& [breach, tally] : analysis.violations.by_kind()) {
     text += fmt::format("  promise {}, {} times until {:.1f} s: {} [{}]\n", breach.promise, tally.count,
                         analysis.index.seconds(tally.last_ns), breach.meaning, breach.name);

@@ -78,11 +78,13 @@ void read_tables(const std::filesystem::path& folder, Outcome& outcome) {
     const auto reached = [&](std::string_view column) {
       return row.has(column) ? optional_time(row, column) : std::nullopt;
     };
-    outcome.stamps.push_back({observation_in(row), optional_time(row, "issued_ns"), row.flag("burst"),
-                              row.text("id"), row.number<std::uint32_t>("copies"), row.flag("recovered"),
-                              reached("archived_ns"), reached("witnessed_ns"), reached("clear_ns"),
-                              row.has("urgent") && row.flag("urgent"), reached("way_out_ns"),
-                              row.has("disks") ? row.optional<std::uint32_t>("disks") : std::nullopt});
+    const bool unread = row.text("recovered").empty();
+    outcome.stamps.push_back(
+        {observation_in(row), optional_time(row, "issued_ns"), row.flag("burst"), row.text("id"),
+         row.number<std::uint32_t>("copies"), !unread && row.flag("recovered"), reached("archived_ns"),
+         reached("witnessed_ns"), reached("clear_ns"), row.has("urgent") && row.flag("urgent"),
+         reached("way_out_ns"), row.has("disks") ? row.optional<std::uint32_t>("disks") : std::nullopt,
+         unread});
   });
   read_table(folder / "flags.csv", [&](const TableRow& row) {
     outcome.flags.push_back({time_in(row, "true_ns"), row.number<Device>("accuser"),

@@ -49,7 +49,7 @@ void write_tables(const Outcome& outcome, const std::filesystem::path& folder) {
                          ",archived_ns,witnessed_ns,clear_ns,urgent,way_out_ns,disks");
   for (const StampRow& row : outcome.stamps) {
     stamps.cells(row.seen.true_ns, row.issued_ns, row.seen.device, row.seen.component, row.seen.faulty,
-                 row.burst, row.id, row.copies, row.recovered);
+                 row.burst, row.id, row.copies, row.unread ? std::nullopt : std::optional(row.recovered));
     write_answer(stamps, row.seen.answer);
     stamps.cells(row.archived_ns, row.witnessed_ns, row.clear_ns, row.urgent, row.way_out_ns, row.disks);
     stamps.end_row();

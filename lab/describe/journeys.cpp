@@ -156,10 +156,16 @@ void Journeys::describe(const Mine& mine, check::Outcome& outcome) const {
   for (const auto& [when, exposure] : exposures) outcome.exposures.push_back(exposure);
 }
 
+std::vector<DeviceNumber> Journeys::keepers(const check::StampRow& stamp) const {
+  std::vector<DeviceNumber> devices = devices_that(Kind::saved, steps_of(stamp));
+  std::ranges::copy(devices_that(Kind::archived, steps_of(stamp)), std::back_inserter(devices));
+  return devices;
+}
+
 std::vector<check::Loss> Journeys::losses(const Mine& mine, const check::Outcome& outcome) const {
   std::vector<check::Loss> losses;
   for (const check::StampRow& stamp : outcome.stamps) {
-    if (!stamp.issued_ns || stamp.recovered) continue;
+    if (!stamp.lost()) continue;
     const Nanos issued = *stamp.issued_ns - kStart.ns;
     losses.push_back(
         {stamp.id, in_range_throughout(mine, stamp.seen.device, issued - check::kKnownFor, issued),

@@ -27,7 +27,9 @@ class Journeys {
 
   /// Sets what the stamps' rows say of their records, and the exposures.
   void describe(const Mine& mine, check::Outcome& outcome) const;
-  /// One for each issued stamp that was not recovered.
+  /// The devices that ever saved its entry, and the gateways that archived it.
+  [[nodiscard]] std::vector<DeviceNumber> keepers(const check::StampRow& stamp) const;
+  /// One for each stamp that was lost.
   [[nodiscard]] std::vector<check::Loss> losses(const Mine& mine, const check::Outcome& outcome) const;
 
  private:

@@ -237,12 +237,14 @@ class Conductor::Impl {
       logbook_.add(entry::Note{fmt::format("the clock of host {} strayed {} ms from the first host's",
                                            share_.plan.self, peers_->worst_offset() / kMillisecond)});
     }
-    progress_.say(complete ? "reading the records back from the disks" : "stopped");
-    if (complete) {
+    // A host's logbook may be all that is gathered from it.
+    const bool reads_back = complete || (opened && peers_ && !share_.plan.stay_up);
+    progress_.say(reads_back ? "reading the records back from the disks" : "stopped");
+    if (reads_back) {
       signals_.release();
       log_recovery();
     }
-    if (opened) logbook_.add(entry::Closed{complete});
+    if (opened) logbook_.add(entry::Closed{reads_back});
     logbook_.close();
   }
 

@@ -7,8 +7,10 @@
 
 #include "common/base/error.h"
 #include "host/provision/folder.h"
+#include "host/store/store.h"
 #include "lab/describe/describe.h"
 #include "lab/describe/journeys.h"
+#include "lab/device/cable.h"
 #include "lab/run/mine_folder.h"
 #include "lab/run/physical_limit.h"
 #include "lab/run/recovery.h"
@@ -47,12 +49,15 @@ entry::Opened check_same_run(const std::vector<History>& hosts, bool allow_missi
 /// Takes the rows of logbooks.
 struct Rows {
   const Replay* replay;
+  const Scenario* scenario;
   Nanos end;
   check::Recorder* recorder;
   std::vector<std::pair<check::StampRow, std::uint64_t>> stamps;  ///< With their records' fingerprints.
   std::unordered_set<std::uint64_t> recovered;
   std::map<DeviceNumber, Work> spent;
   Journeys journeys;
+  std::set<DeviceNumber> unread;  ///< Devices whose disks, or whose archives, may exist and were not read.
+  bool unlogged = false;          ///< Such a disk may hold what no logbook tells of.
 
   void operator()(const entry::Asked& asked) const {
     const entry::Seen& seen = asked.seen;
@@ -90,13 +95,36 @@ struct Rows {
   void read(const History& host) {
     read_logbook(host.folder / kLogbookFile, [this](const Entry& entry) { std::visit(*this, entry); });
     if (host.closed && host.closed->disks_read) return;
-    if (!std::filesystem::is_directory(host.folder / kDevicesFolder)) {
-      return (*this)(
-          entry::Note{"the disks of " + host.folder.filename().string() + " were never read back"});
+    if (const std::size_t absent = note_absent_disks(host); absent > 0) {
+      unlogged = unlogged || !host.closed;
+      (*this)(entry::Note{fmt::format("{} disks of {} were never read back: merge its whole folder", absent,
+                                      host.folder.string())});
     }
+    if (!is_directory(host.folder / kDevicesFolder)) return;
     const Recovery recovery = recover_records(host.folder);
     recovered.insert(recovery.records.begin(), recovery.records.end());
     for (const std::string& problem : recovery.problems) (*this)(entry::Note{problem});
+  }
+
+  std::size_t note_absent_disks(const History& host) {
+    std::set<DeviceNumber> absent;
+    for (const DeviceNumber device : host.opened.value_or(entry::Opened{}).devices.list()) {
+      if (!exists(host.folder / kDevicesFolder / std::to_string(device) / kStoreFile)) absent.insert(device);
+    }
+    for (const Event& event : replay->events()) {
+      if (event.action != Action::kill || event.to != kForever || !event.choice.devices) continue;
+      for (const DeviceNumber destroyed : *event.choice.devices) absent.erase(destroyed);
+    }
+    for (const DeviceNumber device : host.opened.value_or(entry::Opened{}).devices.list()) {
+      if (scenario->is_gateway(device) && !exists(host.folder / kArchiveFolder)) absent.insert(device);
+    }
+    unread.insert(absent.begin(), absent.end());
+    return absent.size();
+  }
+
+  [[nodiscard]] bool may_be_unread(const check::StampRow& row) const {
+    const auto is_unread = [this](DeviceNumber device) { return unread.contains(device); };
+    return unlogged || is_unread(row.seen.device) || std::ranges::any_of(journeys.keepers(row), is_unread);
   }
 
   void finish() {
@@ -105,6 +133,7 @@ struct Rows {
     });
     for (auto& [row, record] : std::exchange(stamps, {})) {
       row.recovered = row.issued_ns && recovered.contains(record);
+      row.unread = row.issued_ns && !row.recovered && may_be_unread(row);
       recorder->outcome().stamps.push_back(std::move(row));
     }
   }
@@ -176,7 +205,8 @@ Merged merge_logbooks(const std::vector<std::filesystem::path>& folders, const s
   check::Setup setup = describe_setup(mine, "run");
   setup.duration_ns = end;
   check::Recorder recorder(std::move(setup), out);
-  Rows rows{&replay, end, &recorder};
+  Rows rows{.replay = &replay, .scenario = &scenario, .end = end, .recorder = &recorder};
+  rows.unlogged = hosts.size() < run.hosts;
   for (const History& host : hosts) rows.read(host);
   rows.finish();
 

@@ -250,6 +250,31 @@ event = [
         self.assertEqual(len({row["device"] for row in report.rows("answers", None, 130) if row["time_ns"]}), DEVICES)
         self.assertEqual({row["recovered"] for row in report.rows("stamps") if row["issued_ns"]}, {"1"})
 
+    def test_a_record_is_lost_only_if_the_disks_that_had_it_were_read(self) -> None:
+        mine, out = self.folder / "mine", self.folder / "out"
+        lab = self.launch("run", self.scenario(3000), "--out", mine, "--speed", 20)
+        until(lambda: now(mine / "devices/0"), "the time")
+        lab.terminate()
+        self.assertEqual(lab.wait(PATIENCE_S), 1)
+
+        def recovered(code: int) -> set[str]:
+            self.expect(code, "merge", mine, "--out", out)
+            self.expect(code, "check", out)
+            return {row["recovered"] for row in Report(out).rows("stamps") if row["issued_ns"]}
+
+        self.assertEqual(recovered(0), {"1"})
+        stores = list(mine.glob("devices/*/store.db*"))
+        for store in stores:
+            store.write_bytes(b"")
+        self.assertIn("0", recovered(1))
+        for store in stores:
+            store.unlink()
+        self.assertEqual(recovered(0), {""})
+        shutil.rmtree(mine / "devices")
+        self.assertEqual(recovered(0), {""})
+        self.assertEqual(Report(out).figures["stamps_not_recovered"], 0)
+        self.assertIn("NOT CHECKED", finish("meshtime-lab", "merge", mine, "--out", out).stdout)
+
     def test_a_host_that_waited_in_vain_can_try_again_but_not_with_another_seed(self) -> None:
         words = ("run", self.scenario(60), "--hosts", self.hosts(2))
         first = (*words, "--out", self.folder / "first", "--host", 0)
