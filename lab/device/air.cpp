@@ -1,318 +1,202 @@
+// The order of an emulated radio's steps, and what each must wait for.
 #include "lab/device/air.h"
 
-#include <sys/socket.h>
-
 #include <algorithm>
-#include <cstring>
 #include <utility>
-
-#include "device/log/cable.h"
-#include "lab/device/udp.h"
 
 namespace meshtime::lab::processes {
 namespace {
 
-constexpr std::size_t kBatch = 8;
-constexpr std::size_t kMaxHeld = 4096;
-/// A delayed frame is judged this long after its end at the latest, while the air of that time is known.
-constexpr Nanos kJudgedWithin = 100 * kMillisecond;
-/// Host time after which a datagram that is still on its way counts as lost.
-constexpr Nanos kHostPatience = 500 * kMillisecond;
 /// Host time for which a frame waits for news of an overlapping one from another host.
 constexpr Nanos kRemoteGrace = kMillisecond;
-/// Host times for which the device's timer waits: for a frame that was sensed, and for an answer to begin.
-constexpr Nanos kSensedPatience = 20 * kMillisecond;
-/// It is no longer in true time either, or the waits after unanswered frames would add up.
-constexpr Nanos kAnswerPatience = 4 * kMillisecond;
-constexpr Nanos kRemoteMemory = 10 * kSecond;
+/// Host time after which a process looks again for a datagram.
+constexpr Nanos kLookAgain = kMillisecond;
+constexpr Nanos kLeeway = 50 * kMillisecond;
+/// Host time for which the air is remembered, to judge a frame that is heard of late.
+constexpr Nanos kLateNews = 100 * kMillisecond;
+constexpr Nanos kForgetPeriod = 250 * kMillisecond;
 
 }  // namespace
 
 Air::Air(const Board& board, Mine& mine, DeviceNumber device, const Oscillator& oscillator, Nanos started)
     : board_(&board),
-      mine_(&mine),
+      scenario_(&mine.scenario()),
+      oscillator_(&oscillator),
       device_(device),
+      fixed_delay_(scenario_->radio.fixed_delay()),
+      switch_(scenario_->radio.switch_ns),
       started_(started),
-      radio_(mine.scenario(), device, oscillator),
-      buffer_(kBatch * (sizeof(Envelope) + (mine.scenario().is_gateway(device)
-                                                ? kMaxCableBytes
-                                                : mine.scenario().radio.max_frame_bytes))) {
+      now_(started),
+      lockstep_(board, *scenario_),
+      postbox_(board, *scenario_, device, lockstep_.in_force()),
+      surroundings_(board, mine, device),
+      radio_(*scenario_, device, oscillator) {
   radio_.power_on(started);
-  Route& route = board.route(device);
-  socket_ = bind_udp(board.bind_address(), route.fixed ? route.port.load() : 0);
-  route.port = port_of(socket_);
+  const Listening always{{Counter{}, Counter::never()}};
+  board.slot(device).ear.plan({&always, 1}, Counter{}, started, 0);
+  lockstep_.set_neighbours(device, surroundings_.signals(started));
+  lockstep_.promise(device, started, started);
 }
 
 void Air::apply(const Event& event) {
   radio_.apply(event);
   if (event.action == Action::pause) pauses_.push_back({event.from, event.to});
+  faulty_counter_ = faulty_counter_ || event.action == Action::clock_fault;
 }
 
-void Air::send(AirFrame frame, Nanos now) {
-  transmit(now);
-  sense();
-  if (question_) question_->earliest = now - kJudgedWithin;
-  radio_.enqueue(std::move(frame), now, question_ ? &*question_ : nullptr);
-  transmit(now);
+Nanos Air::next_input() const {
+  return std::min(held_.empty() ? kForever : held_.front().due,
+                  cabled_.empty() ? kForever : cabled_.front().first);
 }
 
-void Air::listen(std::vector<Listening> windows, Nanos now) {
-  transmit(now);
-  sense();
-  radio_.listen(std::move(windows), now);
+Nanos Air::leeway(const Signal& signal) const {
+  return signal.pressing || !lockstep_.in_force() ? 0 : kLeeway;
 }
 
-void Air::send_cable(DeviceNumber gateway, ByteView bytes) {
-  const Route& route = board_->route(gateway);
-  if (route.port == 0 || !mine_->scenario().is_gateway(gateway)) return;
-  const Envelope envelope{
-      .run = board_->run(), .signal = {{.sender = device_}, {.to = gateway}}, .by_cable = 1};
-  Bytes datagram(sizeof envelope);
-  std::memcpy(datagram.data(), &envelope, sizeof envelope);
-  datagram.insert(datagram.end(), bytes.begin(), bytes.end());
-  const sockaddr_in to = endpoint(route.address, route.port);
-  sendto(fd(), datagram.data(), datagram.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to);
+Nanos Air::quiet_until(Nanos timer) const {
+  Nanos step = std::min(timer, cabled_.empty() ? kForever : cabled_.front().first);
+  for (auto frame = held_.begin(); frame != held_.end() && frame->due < step; ++frame)
+    step = std::min(step, frame->due + frame->leeway);
+  return std::min(radio_.next_start(), step + switch_);
 }
 
-Nanos Air::arrival_of(const Leaving& leaving) const {
-  const RadioSettings& radio = mine_->scenario().radio;
-  return leaving.sending.transmission.end + radio.fixed_delay();
-}
-
-Nanos Air::next_due() const {
-  Nanos due = cabled_.empty() && !radio_.has_reports() ? radio_.next_attempt() : 0;
-  if (!leaving_.empty()) due = std::min(due, arrival_of(leaving_.front()));
-  return held_.empty() ? due : std::min(due, held_.begin()->first);
-}
-
-Nanos Air::awaited_until(Nanos instant) {
-  sense();
-  Nanos until = answer_from_ <= instant ? answer_awaited_until_ : 0;
-  for (const auto& [sent, arrivals] : expected_) {
-    if (arrivals.count > 0 && arrivals.at[0] <= instant)
-      until = std::max(until, arrivals.at[0] + board_->true_span(kSensedPatience));
+Nanos Air::awaited_until(Nanos at) const {
+  Nanos until = 0;
+  for (const Query& query : asked_) {
+    if (query.arrives + switch_ < at) until = std::max(until, query.awaited_until);
   }
-  const Nanos last = instant + board_->true_span(kRemoteGrace);
-  for (auto held = held_.begin(); held != held_.end() && held->first <= last; ++held) {
-    if (held->second.at <= instant) until = std::max(until, held->first);
+  if (held_.empty() || held_.front().due > at) return until;
+  const Held& frame = held_.front();
+  if (frame.due < remote_until_)
+    until = std::max(until, frame.due + lockstep_.delay() + board_->true_span(kRemoteGrace));
+  if (lockstep_.in_force() && !frame.looked_for) return until;
+  if (frame.bytes || !lockstep_.keeps_up(frame.transmission.sender, now_)) return until;
+  return std::max(until, std::min(std::max(frame.due, frame.sensed) + lockstep_.patience(),
+                                  std::max(frame.due, now_) +
+                                      board_->true_span(kLookAgain) * (lockstep_.in_force() ? 1 : 20)));
+}
+
+Nanos Air::horizon() const {
+  return lockstep_.reachable(device_, now_ < remote_until_ ? now_ - lockstep_.delay() : now_, now_);
+}
+
+Nanos Air::reachable(Nanos now, Nanos timer) {
+  now_ = now;
+  Nanos at = std::min({horizon(), timer, radio_.next_attempt()});
+  sense();
+  for (const Query& query : asked_) {
+    if (query.awaited_until > now) at = std::min(at, query.arrives + switch_);
   }
-  return until;
+  return std::min(at, next_input());
 }
 
 void Air::advance(Nanos now, bool readable, Listener& listener) {
-  if (readable || (!held_.empty() && held_.begin()->first <= now)) sense();
-  for (;;) {
-    const Nanos attempt = radio_.next_attempt();
-    const Nanos due = held_.empty() ? attempt : std::min(attempt, held_.begin()->first);
-    if (radio_.has_reports()) {
+  now_ = now;
+  lockstep_.woke(device_);
+  if (readable) receive(false);
+  for (Nanos timer = listener.timer();;) {
+    while (radio_.has_reports()) {
       for (const FrameReport& report : std::exchange(radio_.reports(), {})) listener.on_report(report);
-    } else if (due > now ||
-               (due == attempt ? due : std::min(due, held_.begin()->second.at)) > listener.timer()) {
-      break;
-    } else if (due == attempt) {
-      listener.on_time(due);
-      transmit(due);
-    } else {
-      hand_over_first(now, listener);
+      timer = listener.timer();
     }
-  }
-  for (; !leaving_.empty() && arrival_of(leaving_.front()) <= now; leaving_.pop_front()) {
-    post(leaving_.front());
-    if (leaving_.front().sending.frame.departure != Departure::timed) continue;
-    answer_from_ = arrival_of(leaving_.front()) + mine_->scenario().radio.switch_ns + kAnswerGap;
-    answer_awaited_until_ = now + std::min(kAnswerPatience, board_->true_span(kAnswerPatience));
-  }
-  if (!cabled_.empty()) listener.on_time(now);
-  for (const Bytes& message : std::exchange(cabled_, {})) listener.on_cable(message);
-  forget(now);
-}
-
-void Air::transmit(Nanos now) {
-  while (radio_.next_attempt() <= now) {
-    // The links come first, so that as little as possible lies between sensing the air and taking it.
-    mine_->plan(now);
-    const std::vector<Link> links = mine_->signals_from(device_, radio_.next_attempt());
+    // A neighbour marks its frame before it promises more, so the promises are read first.
+    const Nanos reached = horizon();
     sense();
-    std::optional<Sending> sending = radio_.attempt();
-    if (!sending) continue;
-
-    const Nanos start = sending->transmission.start;
-    serial_ = std::max(serial_ + 1, start);
-    Leaving leaving{std::move(*sending), serial_};
-    std::vector<Link> local_links;
-    for (const Link& link : links) {
-      if (!board_->route(link.to).local) {
-        leaving.links.push_back(link);
-        continue;
-      }
-      board_->slot(link.to).antenna.post({leaving.sending.transmission, link, serial_});
-      if (!link.far) local_links.push_back(link);
+    const Nanos at = std::min({radio_.next_attempt(), next_input(), timer});
+    const Sending* leaving = radio_.leaving();
+    const bool leaves =
+        leaving != nullptr && at == leaving->transmission.start && at == radio_.next_attempt();
+    if (at > (leaves ? now : reached)) break;
+    if (!held_.empty() && at == held_.front().due && !held_.front().bytes) {
+      const std::size_t held = held_.size();
+      held_.front().looked_for = true;
+      receive(true);
+      if (held_.size() > held) continue;
     }
-    post(leaving);
-
-    const AirFrame& frame = leaving.sending.frame;
-    count(Count::all_frames, start);
-    count(Count::all_bytes, start, frame.air_bytes());
-    if (is_for_time(frame.kind)) {
-      count(Count::time_frames, start);
-      count(Count::time_bytes, start, frame.air_bytes());
+    if (awaited_until(at) > now) break;
+    listener.on_time(at);
+    if (at == radio_.next_attempt()) {
+      transmit(at);
+      continue;
     }
-    leaving.links = std::move(local_links);
-    leaving_.push_back(std::move(leaving));
+    if (!held_.empty() && at == held_.front().due) {
+      hand_over_first(listener);
+    } else if (at == timer) {
+      listener.on_timer();
+    } else {
+      const Bytes message = std::move(cabled_.front().second);
+      cabled_.erase(cabled_.begin());
+      listener.on_cable(message);
+    }
+    timer = listener.timer();
   }
 }
 
-void Air::post(const Leaving& leaving) {
-  struct Letter {
-    Envelope envelope;
-    sockaddr_in to;
-    std::array<iovec, 2> parts;
-  };
-  const AirFrame& frame = leaving.sending.frame;
-  const std::vector<Link>& links = leaving.links;
-  if (!frame.faces.empty() && !cast_) cast_.emplace(mine_->scenario());
+Nanos Air::rest(Nanos now, Nanos timer) {
+  now_ = now;
+  timer_ = timer;
+  while (!leaving_.empty() && arrival_of(leaving_.front().sending.transmission) <= now) {
+    post(leaving_.front(), Postbox::Kind::frame);
+    leaving_.erase(leaving_.begin());
+  }
+  Ear& ear = board_->slot(device_).ear;
+  ear.hold_open(faulty_counter_ || radio_.has_queued());
+  if (held_.empty()) ear.expect_nothing();
+  lockstep_.promise(device_, quiet_until(timer), now);
+  const std::size_t held = held_.size();
+  sense();
+  if (held_.size() > held) {
+    for (const Held& frame : held_) ear.expect(frame.transmission.channel);
+    lockstep_.rouse(device_, quiet_until(timer), now);
+  }
+
   std::vector<Letter> letters;
-  letters.reserve(links.size());
-  std::vector<mmsghdr> messages;
-  messages.reserve(links.size());
-  for (const Link& link : links) {
-    const Route& route = board_->route(link.to);
-    const std::uint16_t port = route.port;
-    if (port == 0) continue;
-    const Bytes& bytes = cast_ ? frame.bytes_for(cast_->id_of(link.to)) : frame.bytes;
-    Letter& letter = letters.emplace_back();
-    letter.envelope.run = board_->run();
-    letter.envelope.signal = {leaving.sending.transmission, link, leaving.serial};
-    letter.to = endpoint(route.address, port);
-    letter.parts = {iovec{&letter.envelope, sizeof(Envelope)},
-                    iovec{const_cast<std::uint8_t*>(bytes.data()), link.far ? 0 : bytes.size()}};
-    messages.push_back({.msg_hdr = {.msg_name = &letter.to,
-                                    .msg_namelen = sizeof letter.to,
-                                    .msg_iov = letter.parts.data(),
-                                    .msg_iovlen = letter.parts.size()}});
-  }
-  // A datagram that the host refuses is a lost frame, and must not hold back the rest.
-  for (std::size_t done = 0; done < messages.size();) {
-    const int sent = sendmmsg(fd(), &messages[done], static_cast<unsigned>(messages.size() - done), 0);
-    done += static_cast<std::size_t>(std::max(sent, 1));
-  }
-}
-
-void Air::sense() {
-  const std::size_t room = buffer_.size() / kBatch;
-  std::array<iovec, kBatch> parts{};
-  std::array<mmsghdr, kBatch> messages{};
-  for (std::size_t i = 0; i < kBatch; ++i) {
-    parts[i] = {&buffer_[i * room], room};
-    messages[i].msg_hdr = {.msg_iov = &parts[i], .msg_iovlen = 1};
-  }
-  // Datagrams first: after a pause they hold the oldest signals, which the antenna has since overwritten.
-  for (std::size_t got = kBatch, total = 0; got == kBatch && total < kMaxHeld; total += got) {
-    got = static_cast<std::size_t>(std::max(recvmmsg(fd(), messages.data(), kBatch, 0, nullptr), 0));
-    for (std::size_t i = 0; i < got; ++i) take_datagram({&buffer_[i * room], messages[i].msg_len});
-  }
-  while (const std::optional<Signal> signal = board_->slot(device_).antenna.read(cursor_)) {
-    if (const auto arrivals = hear(*signal); arrivals && !signal->link.far)
-      expected_.push_back({signal->transmission, *arrivals});
-  }
-}
-
-void Air::take_datagram(ByteView datagram) {
-  Envelope envelope;
-  if (datagram.size() < sizeof envelope) return;
-  std::memcpy(&envelope, datagram.data(), sizeof envelope);
-  const Transmission& sent = envelope.signal.transmission;
-  if (envelope.version != Envelope{}.version || envelope.run != board_->run() ||
-      envelope.signal.link.to != device_ || sent.sender >= mine_->scenario().devices() ||
-      sent.channel >= mine_->scenario().radio.channels) {
-    return;
-  }
-  if (envelope.by_cable != 0) {
-    cabled_.emplace_back(datagram.begin() + sizeof envelope, datagram.end());
-    return;
-  }
-  if (!board_->route(sent.sender).local) remote_until_ = sent.start + kRemoteMemory;
-
-  const auto expected = std::find_if(expected_.begin(), expected_.end(), [&](const Expected& each) {
-    return each.transmission.sender == sent.sender && each.transmission.start == sent.start;
+  std::erase_if(asked_, [&](const Query& query) { return query.awaited_until <= now; });
+  std::erase_if(owed_, [&](const Query& query) {
+    const auto is_its_frame = [&](const Held& frame) {
+      return frame.transmission.sender == query.other && arrival_of(frame.transmission) == query.arrives;
+    };
+    if (std::ranges::any_of(held_, is_its_frame)) return false;
+    letters.push_back(letter(Postbox::Kind::passed, query.other, query.serial));
+    return true;
   });
-  const auto arrivals = expected == expected_.end() ? hear(envelope.signal) : expected->arrivals;
-  if (expected != expected_.end()) expected_.erase(expected);
-  if (!arrivals) return;
+  postbox_.send(letters);
+  forget();
 
-  const ByteView frame = datagram.subspan(sizeof envelope);
-  const Nanos grace = sent.start < remote_until_ ? board_->true_span(kRemoteGrace) : 0;
-  for (std::size_t i = 0; i < arrivals->count && held_.size() < kMaxHeld; ++i) {
-    const Nanos at = arrivals->at.at(i);
-    held_.emplace(std::min(at, sent.end + kJudgedWithin) + grace,
-                  Held{sent, at, false, {frame.begin(), frame.end()}});
+  const Nanos post_at = leaving_.empty() ? kForever : arrival_of(leaving_.front().sending.transmission);
+  if (!lockstep_.in_force()) {
+    const Nanos due = std::min({radio_.next_attempt(), next_input(), timer});
+    return radio_.has_reports() ? now : std::min(std::max(due, awaited_until(due)), post_at);
   }
+  const Nanos due = quiet_until(timer) - switch_;
+  const bool sleeps = !radio_.has_reports() && lockstep_.sleep(device_, awaited_until(due), now);
+  lockstep_.wake_neighbours(device_, now);
+  // It shows that it is not stuck. A deadline that seldom moves saves setting the timer.
+  const Nanos beat = lockstep_.patience() / 3;
+  return sleeps ? std::min((std::max(due, now) / beat + 2) * beat, post_at) : now;
 }
 
-std::optional<Arrivals> Air::hear(const Signal& signal) {
-  const Transmission& sent = signal.transmission;
-  Nanos& last = last_serial_.try_emplace(sent.sender, -1).first->second;
-  if (sent.start < started_ || signal.serial <= last) return std::nullopt;
-  last = signal.serial;
-  if (sent.channel == last_handed_.channel && sent.start < last_handed_.end && last_handed_.start < sent.end)
-    count(Count::misjudged, sent.start);
-  return radio_.hear(sent, signal.link);
-}
-
-void Air::hand_over_first(Nanos now, Listener& listener) {
-  auto node = held_.extract(held_.begin());
-  Held& frame = node.mapped();
-  if (!frame.judged) {
-    listener.on_time(std::min(node.key(), frame.at));
-    if (!survives(frame)) return;
-  }
-  if (frame.at > node.key()) {
-    node.key() = frame.at;
-    held_.insert(std::move(node));
-    return;
-  }
-  const auto pause = std::find_if(pauses_.begin(), pauses_.end(), [&](const Pause& each) {
-    return each.from <= frame.at && frame.at < each.to;
-  });
-  if (pause != pauses_.end() && ++pause->waiting > kPausedFrames) return;
-  if (pause == pauses_.end()) count(Count::late_ns, frame.at, static_cast<std::uint64_t>(now - frame.at));
-  if (frame.transmission.departure == Departure::answer) answer_from_ = kForever;
-  listener.on_time(frame.at);
-  question_ = {frame.transmission, frame.at};
-  listener.on_arrival(frame.bytes, frame.at, frame.transmission.channel);
-  question_.reset();
-}
-
-bool Air::survives(Held& frame) {
-  frame.judged = true;
-  if (!radio_.awake_for(frame.transmission)) return false;
-  count(Count::reached, frame.at);
-  if (!radio_.clear(frame.transmission)) {
-    count(Count::collided, frame.at);
-    return false;
-  }
-  last_handed_ = frame.transmission;
-  return true;
-}
-
-void Air::forget(Nanos now) {
-  if (now < next_forget_) return;
-  next_forget_ = now + kSecond;
-  const Nanos before = now - kJudgedWithin - board_->true_span(kHostPatience);
+void Air::forget() {
+  const Nanos reached = std::min({now_, timer_, next_input(), radio_.next_attempt()});
+  if (reached < next_forget_) return;
+  next_forget_ = reached + kForgetPeriod;
+  const Nanos before = reached - kJudgedWithin - board_->true_span(kLateNews);
   radio_.forget_before(before);
   const AirCounts counted = std::exchange(radio_.counts(), {});
   for (std::size_t index = 0; index < AirCounts::kSize; ++index)
-    board_->slot(device_).air.at(index).fetch_add(counted.all.at(index), std::memory_order_relaxed);
-  std::erase_if(expected_, [&](const Expected& each) { return each.transmission.end < before; });
-  std::erase_if(last_serial_, [&](const auto& each) { return each.second < before - kRemoteMemory; });
+    count_up(board_->slot(device_).air.at(index), counted.all.at(index));
+  std::erase_if(senders_, [&](const Sender& each) {
+    return std::max(each.serial, each.heard) < before - kSenderMemory;
+  });
 }
 
 void Air::count(Count what, Nanos at, std::uint64_t amount) {
-  const Scenario& scenario = mine_->scenario();
-  if (at < scenario.settle || at >= scenario.duration) return;
-  board_->slot(device_)
-      .counts.at(static_cast<std::size_t>(what))
-      .fetch_add(amount, std::memory_order_relaxed);
+  if (at < scenario_->settle || at >= scenario_->duration) return;
+  count_up(board_->slot(device_).counts.at(static_cast<std::size_t>(what)), amount);
+}
+
+Air::Letter Air::letter(Postbox::Kind kind, DeviceNumber to, Nanos serial) const {
+  return {kind, {{.sender = device_}, {.to = to}, serial}};
 }
 
 }  // namespace meshtime::lab::processes

@@ -1,29 +1,32 @@
 // The emulated radio driver of one device process: the world's radio model, carried over UDP.
 #pragma once
 
-#include <deque>
-#include <map>
 #include <optional>
 #include <vector>
 
-#include "lab/device/board.h"
+#include "lab/device/lockstep.h"
+#include "lab/device/postbox.h"
+#include "lab/device/surroundings.h"
 #include "lab/world/cast.h"
 
 namespace meshtime::lab::processes {
 
-/// A receiver on this host senses a frame on the board as it starts, and gets the datagram as it arrives, so
-/// that it wakes once. A receiver on another host gets the datagram as the frame starts, and holds it.
+/// A receiver on this host senses a frame on the board. If its radio may be listening, it gets the datagram
+/// once the frame has arrived. A receiver on another host gets the datagram as the frame starts,
+/// and holds it.
+///
 /// It reads no clock: every instant comes from its caller or from the model. So after the host has kept it
-/// waiting, it does each thing as of its own instant. Not thread-safe.
+/// waiting, it takes each step as of its own instant, and in step with its neighbours. Not thread-safe.
 class Air {
  public:
   class Listener {
    public:
     virtual ~Listener() = default;
-    /// The device's time has come as far as `now`, and the next call is for then.
-    virtual void on_time(Nanos /*now*/) {}
-    /// When the device itself is next due. Nothing later is done before that.
+    /// The device's time has come as far as `at`, and the next call is for then.
+    virtual void on_time(Nanos /*at*/) {}
+    /// When `on_timer` is due.
     virtual Nanos timer() { return kForever; }
+    virtual void on_timer() {}
     /// An answer must be given to `send` before this returns.
     virtual void on_arrival(ByteView frame, Nanos at, std::uint8_t channel) = 0;
     virtual void on_report(const FrameReport& report) = 0;
@@ -37,45 +40,58 @@ class Air {
   /// Takes an event that chose this device.
   void apply(const Event& event);
   /// Queues a frame. A listener may call it.
-  void send(AirFrame frame, Nanos now);
+  void send(AirFrame frame, Nanos at);
   /// Sends a gateway a message that bypasses the radio, on the same socket.
   void send_cable(DeviceNumber gateway, ByteView bytes);
   /// As `Radio::listen` and `Radio::take_work`.
-  void listen(std::vector<Listening> windows, Nanos now);
-  Work take_work(Nanos now) { return radio_.take_work(std::min(now, radio_.next_attempt())); }
-  /// Does all that is due by `now`, in order, but stops at the listener's `timer`. Call it at `next_due`, and
-  /// with `readable` when `fd` has input.
+  void listen(std::vector<Listening> windows, Nanos at);
+  Work take_work(Nanos at) { return radio_.take_work(std::min(at, radio_.next_attempt())); }
+
+  /// Takes the steps that are due by `now`, in order, as far as other processes allow. Call it when `rest`
+  /// said, and with `readable` when `fd` has input.
   void advance(Nanos now, bool readable, Listener& listener);
+  /// Tells the neighbours how far this device has come, and returns when to wake if no `Bell` rings.
+  /// Call it before each sleep.
+  Nanos rest(Nanos now, Nanos timer);
+  /// How far the device's time may move with no step being passed over.
+  Nanos reachable(Nanos now, Nanos timer);
 
-  /// Until when to wait for frames that arrive by `instant` but are still on their way through the host:
-  /// those that it has sensed, and an answer to its last. It may be past.
-  Nanos awaited_until(Nanos instant);
-
-  [[nodiscard]] Nanos next_due() const;
-  [[nodiscard]] int fd() const { return socket_.get(); }
+  [[nodiscard]] const Lockstep& lockstep() const { return lockstep_; }
+  [[nodiscard]] int fd() const { return postbox_.fd(); }
 
  private:
-  struct Envelope {
-    std::uint64_t version = 2;
-    std::uint64_t run = 0;
-    Signal signal;
-    std::uint64_t by_cable = 0;
-  };
-  /// Sensed, while its datagram is still to come.
-  struct Expected {
-    Transmission transmission;
-    Arrivals arrivals;
-  };
+  /// A delayed frame is judged this long after its end at the latest, while the air of that time is known.
+  static constexpr Nanos kJudgedWithin = 100 * kMillisecond;
+  static constexpr Nanos kSenderMemory = 10 * kSecond;
+
+  using Letter = Postbox::Letter;
   struct Held {
-    Transmission transmission;
+    Nanos due = 0;  ///< When it is judged, and after that when it arrives.
     Nanos at = 0;
+    Nanos sensed = 0;  ///< When this process learnt of it.
+    Nanos leeway = 0;
+    Transmission transmission;
     bool judged = false;
-    Bytes bytes;
+    bool looked_for = false;
+    std::optional<Bytes> bytes;  ///< Absent until its datagram has come.
   };
   struct Leaving {
     Sending sending;
     Nanos serial = 0;
+    bool pressing = true;
     std::vector<Link> links;
+  };
+  struct Sender {
+    DeviceNumber device = 0;
+    Nanos serial = -1;        ///< Of its last frame.
+    Nanos heard = -kForever;  ///< When its process last showed that it runs.
+  };
+  /// A question between two hosts, which holds its sender up until the receiver has dealt with it.
+  struct Query {
+    DeviceNumber other = 0;
+    Nanos serial = 0;
+    Nanos arrives = 0;
+    Nanos awaited_until = 0;
   };
   struct Pause {
     Nanos from = 0;
@@ -83,39 +99,70 @@ class Air {
     std::size_t waiting = 0;
   };
 
-  void transmit(Nanos now);
-  void post(const Leaving& leaving);
-  void sense();
-  void take_datagram(ByteView datagram);
-  std::optional<Arrivals> hear(const Signal& signal);
-  void hand_over_first(Nanos now, Listener& listener);
-  bool survives(Held& frame);
-  void forget(Nanos now);
+  // air.cpp
+  [[nodiscard]] Nanos next_input() const;
+  /// How long the neighbours go on, while a frame waits to be handed over with the next.
+  [[nodiscard]] Nanos leeway(const Signal& signal) const;
+  [[nodiscard]] Nanos quiet_until(Nanos timer) const;
+  /// The time before which a step for `at` must wait for datagrams. It may be past.
+  [[nodiscard]] Nanos awaited_until(Nanos at) const;
+  /// Beside another host it keeps the `Lockstep::delay`, or it would run ahead of the frames from there.
+  [[nodiscard]] Nanos horizon() const;
+  void forget();
   void count(Count what, Nanos at, std::uint64_t amount = 1);
-  [[nodiscard]] Nanos arrival_of(const Leaving& leaving) const;
+  [[nodiscard]] Nanos arrival_of(const Transmission& sent) const { return sent.end + fixed_delay_; }
+  [[nodiscard]] Letter letter(Postbox::Kind kind, DeviceNumber to, Nanos serial = 0) const;
+
+  // air_sending.cpp
+  void transmit(Nanos at);
+  /// Tells the neighbours of the frame that the radio has just decided to send, if any.
+  void announce();
+  void announce(const Sending& sending);
+  /// Whether a device of this host could hear that frame, if it does nothing else before `quiet_until`.
+  [[nodiscard]] bool may_hear(DeviceNumber device, Nanos quiet_until, const Transmission& sent) const;
+  void post(const Leaving& leaving, Postbox::Kind kind);
+  void post_abroad(const Leaving& leaving);
+
+  // air_hearing.cpp
+  void receive(bool quiet);
+  void sense();
+  void read_antenna();
+  void take(const Letter& letter);
+  Sender& sender(DeviceNumber device);
+  void hear(const Signal& signal);
+  void hold(Held frame);
+  void hand_over_first(Listener& listener);
+  bool survives(const Held& frame);
 
   const Board* board_;
-  Mine* mine_;
+  const Scenario* scenario_;
+  const Oscillator* oscillator_;
   DeviceNumber device_;
+  bool faulty_counter_ = false;
+  bool announced_ = false;  ///< Of `Radio::leaving`.
+  Nanos fixed_delay_;
+  Nanos switch_;
   Nanos started_;
-  Descriptor socket_;
-  Radio radio_;
-  std::optional<Cast> cast_;  ///< Only for a liar with two faces.
-  Bytes buffer_;
+  Nanos now_;               ///< The host's time, when it was last given.
+  Nanos timer_ = kForever;  ///< The listener's, at the last `rest`.
   std::uint64_t cursor_ = 0;
-  std::map<DeviceNumber, Nanos> last_serial_;
-  std::vector<Expected> expected_;
-  std::multimap<Nanos, Held> held_;  ///< By when each next needs attention.
-  std::deque<Leaving> leaving_;
-  std::vector<Bytes> cabled_;
-  std::vector<Pause> pauses_;
-  Nanos answer_from_ = kForever;  ///< The earliest arrival of an answer to its last timed frame.
-  Nanos answer_awaited_until_ = 0;
   Nanos serial_ = 0;
-  std::optional<Question> question_;
-  Transmission last_handed_;
   Nanos remote_until_ = 0;  ///< Until then, a neighbour on another host may be sending.
   Nanos next_forget_ = 0;
+  std::vector<Held> held_;  ///< By `due`.
+  std::vector<Leaving> leaving_;
+  std::vector<std::pair<Nanos, Bytes>> cabled_;
+  std::vector<Sender> senders_;
+  std::vector<Query> asked_;
+  std::vector<Query> owed_;
+  std::vector<Pause> pauses_;
+  Lockstep lockstep_;
+  Postbox postbox_;
+  Surroundings surroundings_;
+  std::optional<Question> question_;
+  Transmission last_handed_;
+  Radio radio_;
+  std::optional<Cast> cast_;  ///< Only for a liar with two faces.
 };
 
 }  // namespace meshtime::lab::processes

@@ -3,6 +3,8 @@
 #include <arpa/inet.h>
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "lab/world/test_mines.h"
 
 namespace meshtime::lab::processes {
@@ -14,7 +16,7 @@ struct Heard {
   Nanos handed = 0;
 };
 
-struct Ear final : Air::Listener {
+struct Recorder final : Air::Listener {
   void on_arrival(ByteView frame, Nanos at, std::uint8_t /*channel*/) override {
     heard.push_back({{frame.begin(), frame.end()}, at, now});
     if (on_heard) on_heard();
@@ -64,10 +66,11 @@ class AirTest : public testing::TestWithParam<bool> {
           if (device == frozen) continue;
           ears[device].now = now;
           airs[device]->advance(now, true, ears[device]);
-          due = std::min(due, airs[device]->next_due());
+          due = std::min(due, airs[device]->rest(now, kForever));
         }
       }
       if (now == end) return;
+      if (airs[0]->lockstep().in_force()) due = std::min(due, now + kMillisecond);
       now = std::min(due, end);
     }
   }
@@ -77,7 +80,7 @@ class AirTest : public testing::TestWithParam<bool> {
   std::optional<Board> board;
   std::deque<Oscillator> oscillators;
   std::vector<std::unique_ptr<Air>> airs;
-  std::vector<Ear> ears;
+  std::vector<Recorder> ears;
   Nanos now = 0;
   std::optional<DeviceNumber> frozen;
 };
@@ -199,18 +202,24 @@ TEST_P(AirTest, ATimedFrameKeepsItsInstantAndALateAnswerItsSlotButArrivesNoSoone
   EXPECT_TRUE(ears[12].heard.empty());
 }
 
-TEST_P(AirTest, ATimerWaitsForAFrameThatWasSensedAndForAnAnswer) {
+TEST_P(AirTest, NeitherEndOfAQuestionGoesOnWhileTheOtherIsLate) {
   build("timestamps = 'mac'");
-  airs[10]->send(
-      {{Bytes(kBytes), MessageKind::record, 1, 0, Departure::timed, oscillators[10].counter(0, kSecond)}}, 0);
-  run_until(kSecond + kAirTime);
+  constexpr Nanos kLate = 20 * kMillisecond;
   const Nanos arrived = kSecond + kFloor + 10 * kMicrosecond;
-  EXPECT_EQ(airs[11]->awaited_until(kSecond + kAirTime), 0);
-  EXPECT_GT(airs[11]->awaited_until(arrived), arrived);
-  run_until(arrived + kMillisecond);
-  EXPECT_EQ(airs[11]->awaited_until(now), 0);
-  EXPECT_EQ(airs[10]->awaited_until(arrived), 0);
-  EXPECT_GT(airs[10]->awaited_until(now), now);
+  send(11, 1, kSecond / 2);
+  airs[10]->send(
+      {{Bytes(kBytes), MessageKind::record, 1, 0, Departure::timed, oscillators[10].counter(0, kSecond)}},
+      now);
+  run_until(kSecond - kMillisecond);
+  frozen = 11;
+  run_until(kSecond + kLate);
+  EXPECT_LT(airs[10]->reachable(now, kForever), arrived);
+  airs[11]->advance(kSecond, true, ears[11]);
+  EXPECT_LT(airs[11]->reachable(now, kForever), arrived);
+  frozen.reset();
+  run_until(now + kMillisecond);
+  EXPECT_EQ(ears[11].heard.size(), 1U);
+  EXPECT_GT(airs[10]->reachable(now, kForever), arrived + kLate / 2);
 }
 
 TEST_P(AirTest, ASenderBeyondRangeSpoilsAFrameAndIsNeverHeard) {

@@ -20,7 +20,10 @@ constexpr std::size_t kHeaderBytes = 4096;
 constexpr std::size_t kScriptBytes = std::size_t{256} << 20U;  // Only the pages in use take memory.
 
 std::size_t bytes_for(DeviceNumber devices) {
-  return kHeaderBytes + devices * (sizeof(Slot) + sizeof(Route)) + kScriptBytes;
+  return kHeaderBytes +
+         devices *
+             (sizeof(Slot) + sizeof(Promise) + sizeof(RoughPlace) + sizeof(Route) + sizeof(Neighbours)) +
+         alignof(Slot) + kScriptBytes;
 }
 
 }  // namespace
@@ -40,7 +43,11 @@ std::optional<Signal> Antenna::read(std::uint64_t& cursor) const {
   if (posted - cursor > cells_.size()) cursor = posted - cells_.size();
   while (cursor < posted) {
     const Cell& cell = cells_[cursor++ % cells_.size()];
-    if (cell.number.load(std::memory_order_acquire) != cursor) continue;
+    if (cell.number.load(std::memory_order_acquire) != cursor) {
+      if (cursor < posted) continue;
+      --cursor;  // The newest is still being written.
+      break;
+    }
     Words words{};
     for (std::size_t i = 0; i < kWords; ++i) words[i] = cell.words[i].load(std::memory_order_relaxed);
     std::atomic_thread_fence(std::memory_order_acquire);
@@ -78,9 +85,19 @@ void Board::map(DeviceNumber devices) {
   void* memory = mmap(nullptr, size_, PROT_READ | PROT_WRITE, MAP_SHARED, fd(), 0);
   if (memory == MAP_FAILED) throw_errno("cannot map the lab's shared memory");
   header_ = static_cast<Header*>(memory);
-  slots_ = {reinterpret_cast<Slot*>(static_cast<std::uint8_t*>(memory) + kHeaderBytes), devices};
-  routes_ = {reinterpret_cast<Route*>(slots_.data() + devices), devices};
-  script_ = reinterpret_cast<std::uint8_t*>(routes_.data() + devices);
+  // What every wake-up reads lies close together.
+  std::size_t used = kHeaderBytes;
+  const auto carve = [&]<class T>(std::span<T>& part) {
+    used = (used + alignof(T) - 1) / alignof(T) * alignof(T);
+    part = {reinterpret_cast<T*>(static_cast<std::uint8_t*>(memory) + used), devices};
+    used += part.size_bytes();
+  };
+  carve(promises_);
+  carve(routes_);
+  carve(places_);
+  carve(neighbours_);
+  carve(slots_);
+  script_ = static_cast<std::uint8_t*>(memory) + used;
 }
 
 void Board::set_clock(std::uint64_t run, HostTime origin) {

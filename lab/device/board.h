@@ -10,6 +10,7 @@
 
 #include "host/os/descriptor.h"
 #include "host/os/host_clock.h"
+#include "lab/device/ear.h"
 #include "lab/world/custody.h"
 #include "lab/world/radio.h"
 
@@ -47,6 +48,7 @@ struct Route {
   std::uint32_t address = 0;  ///< IPv4, in network order.
   /// 0 while nothing listens. A device with no `fixed` port takes a free one at each start.
   std::atomic<std::uint16_t> port = 0;
+  std::atomic<std::uint16_t> quiet_port = 0;  ///< See `Postbox`.
   bool fixed = false;
   bool local = false;
 };
@@ -55,8 +57,10 @@ struct Route {
 struct Signal {
   Transmission transmission;
   Link link;
-  Nanos serial =
-      0;  ///< Rises with each frame of one sender. It is `start`, but for an answer that came late.
+  /// Rises with each frame of one sender. It is `start`, but for an answer that came late.
+  Nanos serial = 0;
+  bool posted = false;   ///< Its bytes are sent to this receiver, as that may be listening.
+  bool pressing = true;  ///< It is an answer, or its sender listens for one.
 };
 
 /// The latest signals that reach one device. Many write and one reads. Nobody waits, so a process may be
@@ -66,6 +70,7 @@ class Antenna {
   void post(const Signal& signal);
   /// The next signal from `cursor` on, which it advances.
   std::optional<Signal> read(std::uint64_t& cursor) const;
+  [[nodiscard]] bool has_overwritten(std::uint64_t cursor) const { return posted_ - cursor > cells_.size(); }
 
  private:
   static constexpr std::size_t kWords = sizeof(Signal) / sizeof(std::uint64_t);
@@ -85,17 +90,61 @@ enum class Count : std::uint8_t {
   time_bytes,
   all_frames,
   all_bytes,
-  reached,    ///< Frames that reached it and were not lost by chance.
-  collided,   ///< Those of them that overlapped another.
-  misjudged,  ///< Frames handed over before a frame that overlapped them was known.
-  late_ns,    ///< The sum of the times from modelled arrival to handing over.
+  reached,     ///< Frames that reached it and were not lost by chance.
+  collided,    ///< Those of them that overlapped another.
+  misjudged,   ///< Frames handed over before a frame that overlapped them was known.
+  late_ns,     ///< The sum of the times from modelled arrival to handing over.
+  skipped_ns,  ///< Time that its device lost, because the host did not keep up.
 };
-inline constexpr std::size_t kCounts = 8;
+inline constexpr std::size_t kCounts = 9;
 
-struct Slot {
+/// For a count that only one thread writes.
+inline void count_up(std::atomic<std::uint64_t>& count, std::uint64_t more) {
+  if (more > 0) count.store(count.load(std::memory_order_relaxed) + more, std::memory_order_relaxed);
+}
+
+/// How far one process has come: see `Lockstep`.
+struct Promise {
+  static constexpr Nanos kAbsent = 0;
+
+  std::atomic<Nanos> quiet_until;  ///< `kAbsent` while its process is dead or frozen.
+  std::atomic<Nanos> made;
+  std::atomic<Nanos> held_until;
+  std::atomic<std::int32_t> process;
+  std::atomic<bool> asleep;
+};
+
+/// The devices of this host that one device's frames can reach, or the first so many of them.
+struct Neighbours {
+  std::atomic<std::uint32_t> count;
+  std::array<std::atomic<DeviceNumber>, 143> places;
+
+  [[nodiscard]] std::span<const std::atomic<DeviceNumber>> all() const { return {places.data(), count}; }
+};
+
+/// What has befallen all the processes of the host.
+struct HostPace {
+  std::atomic<Nanos> ticked = kForever;  ///< When the host was last seen to run, if anybody looks.
+  std::atomic<Nanos> resumed = 0;        ///< After it last stood still, which is no process's fault.
+  std::atomic<Nanos> skipped_to = 0;     ///< No device is given an earlier instant.
+};
+
+struct RoughPlace {
+  std::uint32_t tunnel = 0;
+  float metres = 0;
+};
+
+/// The span in which each vehicle was at its `RoughPlace`. Negative until all have one.
+struct Sightings {
+  std::atomic<Nanos> oldest = -1;
+  std::atomic<Nanos> newest = -1;
+};
+
+struct alignas(64) Slot {
   std::array<std::atomic<std::uint64_t>, kCounts> counts;
   std::array<std::atomic<std::uint64_t>, kWorkParts.size()> work;  ///< Over the same time.
   std::array<std::atomic<std::uint64_t>, AirCounts::kSize> air;    ///< The same.
+  Ear ear;
   Antenna antenna;
 };
 
@@ -116,6 +165,11 @@ class Board {
   [[nodiscard]] std::uint64_t run() const { return header_->run; }
   [[nodiscard]] Route& route(DeviceNumber device) const { return routes_[device]; }
   [[nodiscard]] Slot& slot(DeviceNumber device) const { return slots_[device]; }
+  [[nodiscard]] Promise& promise(DeviceNumber device) const { return promises_[device]; }
+  [[nodiscard]] std::atomic<RoughPlace>& place(DeviceNumber vehicle) const { return places_[vehicle]; }
+  [[nodiscard]] Neighbours& neighbours(DeviceNumber device) const { return neighbours_[device]; }
+  [[nodiscard]] Sightings& sightings() const { return header_->sightings; }
+  [[nodiscard]] HostPace& pace() const { return header_->pace; }
 
   /// Names the run, and fixes the host instant at which true time is 0 s.
   void set_clock(std::uint64_t run, HostTime origin);
@@ -123,7 +177,8 @@ class Board {
   void open();
   void wait_until_open() const;
 
-  [[nodiscard]] Nanos now() const { return true_span(host_now() - header_->origin); }
+  [[nodiscard]] Nanos now() const { return true_time(host_now()); }
+  [[nodiscard]] Nanos true_time(HostTime at) const { return true_span(at - header_->origin); }
   /// The true time that passes in a span of host time.
   [[nodiscard]] Nanos true_span(Nanos host_span) const {
     return static_cast<Nanos>(static_cast<double>(host_span) * header_->speed);
@@ -149,6 +204,8 @@ class Board {
     std::uint64_t run = 0;
     HostTime origin;
     std::atomic<std::uint64_t> script_bytes = 0;
+    HostPace pace;
+    Sightings sightings;
   };
 
   void map(DeviceNumber devices);
@@ -157,7 +214,10 @@ class Board {
   std::size_t size_ = 0;
   Header* header_ = nullptr;
   std::span<Slot> slots_;
+  std::span<Promise> promises_;
+  std::span<std::atomic<RoughPlace>> places_;
   std::span<Route> routes_;
+  std::span<Neighbours> neighbours_;
   std::uint8_t* script_ = nullptr;
 };
 

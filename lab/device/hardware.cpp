@@ -1,6 +1,5 @@
 #include "lab/device/hardware.h"
 
-#include <poll.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -13,8 +12,7 @@
 namespace meshtime::lab::processes {
 namespace {
 
-/// In host time. A device that is kept waiting longer than this finds that time has passed.
-constexpr Nanos kLongestCatchUp = 50 * kMillisecond;
+constexpr Nanos kSpendingPeriod = 250 * kMillisecond;
 
 }  // namespace
 
@@ -53,43 +51,88 @@ Nanos Hardware::present() {
   return present_;
 }
 
-Nanos Hardware::true_now() {
-  move_to(present());
-  return latest_;
+Counter Hardware::now() {
+  // Until it has started, the calendar and the counter are read as of one instant.
+  if (port_ != nullptr && !catching_up_) {
+    present();
+    skip_lost_time();
+    on_time(air_.reachable(present_, timer()));
+  }
+  return counter(latest_);
+}
+
+std::optional<Counter> Hardware::reading_since(HostTime asked) {
+  const Nanos wanted = board_->true_time(asked);
+  const Nanos earlier = std::exchange(wanted_, 0);
+  const Counter reading = now();
+  if (latest_ >= wanted) return reading;
+  wanted_ = earlier > latest_ ? std::min(earlier, wanted) : wanted;
+  return std::nullopt;
+}
+
+void Hardware::skip_lost_time() {
+  const Nanos due = board_->promise(device_).quiet_until;
+  const Nanos to = due == Promise::kAbsent ? present_ : std::min(board_->pace().skipped_to.load(), present_);
+  if (to <= latest_) return;
+  const Scenario& scenario = mine_->scenario();
+  if (due != Promise::kAbsent && due < to && to >= scenario.settle && to < scenario.duration) {
+    count_up(board_->slot(device_).counts.at(static_cast<std::size_t>(Count::skipped_ns)),
+             static_cast<std::uint64_t>(to - std::max(due, latest_)));
+  }
+  move_to(to);
 }
 
 void Hardware::move_to(Nanos at) {
+  if (at >= next_spending_) {
+    spend();
+    const Scenario& scenario = mine_->scenario();
+    next_spending_ = at + kSpendingPeriod;
+    for (const Nanos edge : {scenario.settle, scenario.duration}) {
+      if (edge > at) next_spending_ = std::min(next_spending_, edge);
+    }
+  }
   if (processor_) processor_->done_at();
   latest_ = std::max(latest_, at);
   if (processor_) processor_->begin(latest_);
 }
 
 Nanos Hardware::timer() {
+  Counter due = port_->device().next_timer();
+  if (liar_) due = std::min(due, liar_->parcels().empty() ? liar_->next_timer() : counter(latest_));
   // A timer that stays due must see time pass.
-  const Nanos at = std::max(instant_of(port_->device().next_timer()), last_timer_ + kMicrosecond);
-  return present_ - at > board_->true_span(kLongestCatchUp) ? present_ : at;
-}
-
-void Hardware::on_time(Nanos now) {
-  const bool missed =
-      present_ - now > board_->true_span(kLongestCatchUp) || active(Action::pause, now) != nullptr;
-  move_to(missed ? present_ : now);
-}
-
-void Hardware::await_frames() {
-  for (bool waited = true; waited && timer() <= present();) {
-    const Nanos until = air_.awaited_until(timer());
-    waited = until > present_;
-    if (waited) {
-      const Nanos left = std::max<Nanos>(board_->host_time(until) - host_now(), 0);
-      const timespec timeout{.tv_sec = left / kSecond, .tv_nsec = left % kSecond};
-      pollfd input{air_.fd(), POLLIN, 0};
-      ppoll(&input, 1, &timeout, nullptr);
-    }
-    advance(waited);
-    // An overdue timer waits no longer.
-    if (timer() == present_) return;
+  Nanos at =
+      std::max(std::min({instant_of(due), next_pulse_, next_cable_change()}), last_timer_ + kMicrosecond);
+  // The loop itself sees to these, once the device's time is there.
+  for (const Nanos stop : {wanted_, processor_ ? processor_->next_release() : kForever}) {
+    if (stop > latest_) at = std::min(at, stop);
   }
+  return at;
+}
+
+void Hardware::on_time(Nanos at) {
+  const Lockstep& lockstep = air_.lockstep();
+  const bool too_late = !lockstep.in_force() && present_ - at > lockstep.longest_lag();
+  move_to(too_late || active(Action::pause, at) != nullptr ? present_ : at);
+}
+
+void Hardware::on_timer() {
+  // In lockstep the neighbours are as late, so they skip together.
+  if (present_ - latest_ > air_.lockstep().longest_lag()) {
+    board_->pace().skipped_to = present_;
+    skip_lost_time();
+  }
+  last_timer_ = latest_;
+  pulse();
+  follow_cable();
+  if (Liar* lying = liar(latest_)) {
+    if (lying->next_timer() <= counter(latest_)) lying->on_timer(counter(latest_));
+    send_lies();
+    for (Parcel& parcel : std::exchange(lying->parcels(), {}))
+      port_->device().inject(std::move(parcel), counter(latest_));
+  }
+  tell_exposure();
+  port_->run_timer();
+  port_->transmit();
 }
 
 void Hardware::tell_exposure() {
@@ -97,17 +140,6 @@ void Hardware::tell_exposure() {
   next_exposure_ = latest_ + kExposurePeriod;
   const Nanos age = port_->device().log_report(counter(latest_)).exposed_for;
   tell({.kind = News::Kind::exposed, .device = device_, .at = latest_, .exposed_for = age});
-}
-
-Counter Hardware::timer_reading() {
-  tell_exposure();
-  // Only a device that keeps slots is harmed when its timer overtakes a frame.
-  if (mine_->scenario().radio.mac_timestamps) await_frames();
-  if (const Nanos at = timer(); at <= present()) {
-    on_time(at);
-    last_timer_ = latest_;
-  }
-  return counter(latest_);
 }
 
 void Hardware::follow_script() {
@@ -147,13 +179,15 @@ Nanos Hardware::instant_of(Counter reading) const {
   return oscillator_.when(started_, reading, latest_);
 }
 
-HostTime Hardware::host_time(Counter at) { return board_->host_time(instant_of(at)); }
-
 void Hardware::start(Port& port) {
   port_ = &port;
   port.device().set_taps(taps_for([this] { return liar(latest_); }, [this] { return counter(latest_); }));
   boot_ = port.answer(now()).boot;
   port.watch(air_.fd(), [this] { advance(true); });
+  port.watch(bell_.fd(), [this] {
+    bell_.silence();
+    advance(false);
+  });
   if (mine_->scenario().is_gateway(device_)) {
     const auto archived = [this](const ArchiveBatch& batch) {
       tell_custody(custody_of_archived(batch.rows, device_, latest_));
@@ -165,30 +199,15 @@ void Hardware::start(Port& port) {
   tell({.kind = News::Kind::listening, .device = device_, .at = started_, .boot = boot_});
 }
 
-HostTime Hardware::next_wake() const {
-  const Nanos liar_due = !liar_                     ? kForever
-                         : liar_->parcels().empty() ? instant_of(liar_->next_timer())
-                                                    : latest_;
-  return board_->host_time(std::min({air_.next_due(), processor_ ? processor_->next_release() : kForever,
-                                     next_pulse_, liar_due, next_cable_change()}));
-}
+void Hardware::before_sleep() { wake_ = board_->host_time(air_.rest(present(), timer())); }
 
 void Hardware::advance(bool readable) {
-  const Nanos now = present();
+  present();
+  skip_lost_time();
   catching_up_ = true;
-  air_.advance(now, readable, *this);
-  if (next_pulse_ <= timer()) pulse(now);
-  if (next_cable_change() <= now) on_time(next_cable_change());
+  air_.advance(present_, readable, *this);
   follow_cable();
-  if (Liar* lying = liar(latest_); lying != nullptr && instant_of(lying->next_timer()) <= now) {
-    on_time(now);
-    lying->on_timer(counter(latest_));
-    send_lies();
-  }
   catching_up_ = false;
-  if (!liar_) return;
-  for (Parcel& parcel : std::exchange(liar_->parcels(), {}))
-    port_->device().inject(std::move(parcel), counter(latest_));
 }
 
 Nanos Hardware::next_cable_change() const {
@@ -221,11 +240,10 @@ void Hardware::on_cable(ByteView bytes) {
   port_->transmit();
 }
 
-void Hardware::pulse(Nanos now) {
-  if (next_pulse_ > now) return;
-  const Nanos at = Feed::next_pulse(now - kSecond);  // A capture unit keeps only the last pulse.
-  on_time(at);
-  next_pulse_ = Feed::next_pulse(now);
+void Hardware::pulse() {
+  if (next_pulse_ > latest_) return;
+  const Nanos at = Feed::next_pulse(latest_ - kSecond);  // A capture unit keeps only the last pulse.
+  next_pulse_ = Feed::next_pulse(latest_);
   if (const auto reading = feed_.pulse(at)) port_->on_feed({counter(at), reading->time, reading->error});
   port_->transmit();
 }
@@ -254,13 +272,14 @@ void Hardware::pace(DeviceOutput& output, bool stopping) {
   if (processor_) processor_->pace(output, stopping ? kForever : present());
 }
 
-void Hardware::spend(Work work) {
+void Hardware::spend() {
   if (!on_battery_) return;
+  Work work = std::exchange(unspent_, {});
   work += meter_.take();
   if (latest_ < mine_->scenario().settle || latest_ >= mine_->scenario().duration) work = {};
   work += air_.take_work(latest_);
   for (std::size_t part = 0; part < kWorkParts.size(); ++part)
-    board_->slot(device_).work.at(part).fetch_add(work.*kWorkParts.at(part), std::memory_order_relaxed);
+    count_up(board_->slot(device_).work.at(part), work.*kWorkParts.at(part));
 }
 
 void Hardware::on_restart(BootId boot) {
@@ -304,7 +323,7 @@ void Hardware::on_report(const FrameReport& report) {
 
 void Hardware::on_disk_request(DiskRequest& request) {
   if (Liar* lying = liar(latest_)) lying->on_disk_request(request);
-  spend(writing_of(request));
+  unspent_ += writing_of(request);
   writes_.on_request(request);
 }
 

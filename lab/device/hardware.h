@@ -18,50 +18,50 @@ namespace meshtime::lab::processes {
 /// Its counter starts when it is made. It follows the board's script before each reading, so an event that is
 /// published ahead of its instant takes effect exactly then.
 ///
-/// After a short delay by the host, the device is given its frames and timers as of their own instants, in
-/// order, so that it keeps its slots. Its time never goes back, and what it sends never arrives before it was
-/// made.
+/// After a delay by the host, the device is given its frames and timers as of their own instants, in order,
+/// so that it keeps its slots. Its time never goes back, what it sends never arrives before it was made, and
+/// a client is served only once it has caught up with the request.
 class Hardware final : public Platform, private Air::Listener {
  public:
   /// The board and the mine must outlive it.
   Hardware(const Board& board, Mine& mine, DeviceNumber device, std::filesystem::path folder,
            LiarFactory make_liar);
 
-  Counter now() override { return counter(catching_up_ ? latest_ : true_now()); }
-  CalendarTime calendar() override { return oscillator_.calendar(port_ == nullptr ? true_now() : latest_); }
-  Counter timer_reading() override;
-  HostTime host_time(Counter at) override;
+  Counter now() override;
+  CalendarTime calendar() override { return oscillator_.calendar(latest_); }
+  std::optional<Counter> reading_since(HostTime asked) override;
+  HostTime host_time(Counter /*at*/) override { return HostTime::never(); }
   void start(Port& port) override;
   void send(const OutgoingFrame& frame) override;
-  [[nodiscard]] HostTime next_wake() const override;
+  void before_sleep() override;
+  [[nodiscard]] HostTime next_wake() const override { return wake_; }
   void on_wake() override { advance(false); }
   [[nodiscard]] bool on_battery() const override { return on_battery_; }
   void listen(std::vector<Listening>&& windows) override;
   [[nodiscard]] const Scheme& scheme() const override { return scheme_; }
-  void on_call() override { spend({.calls = 1}); }
+  void on_call() override { ++unspent_.calls; }
   std::function<Counter()> work_done_at() override;
   void pace(DeviceOutput& output, bool stopping) override;
   void on_restart(BootId boot) override;
   void archive(ArchiveBatch&& batch) override;
   void send_cable(const CableMessage& message) override;
   void on_accusation(const Accusation& accusation) override;
-  bool disk_full() override { return active(Action::disk_full, true_now()) != nullptr; }
+  bool disk_full() override { return active(Action::disk_full, latest_) != nullptr; }
   void on_disk_request(DiskRequest& request) override;
   void on_disk_result(DiskResult& result) override;
 
  private:
   Nanos timer() override;
-  void on_time(Nanos now) override;
+  void on_time(Nanos at) override;
+  void on_timer() override;
   void on_arrival(ByteView frame, Nanos at, std::uint8_t channel) override;
   void on_report(const FrameReport& report) override;
   void on_cable(ByteView bytes) override;
 
-  /// Brings the device's time up to the host's.
-  Nanos true_now();
   /// The host's time, with the script followed up to it.
   Nanos present();
-  /// Keeps a timer that is due from overtaking frames that the host has delayed.
-  void await_frames();
+  /// Passes over the time for which the process was frozen, or which the whole host has given up.
+  void skip_lost_time();
   void move_to(Nanos at);
   [[nodiscard]] Counter counter(Nanos at) const { return oscillator_.counter(started_, at); }
   [[nodiscard]] Nanos instant_of(Counter reading) const;
@@ -71,14 +71,14 @@ class Hardware final : public Platform, private Air::Listener {
   /// When a `gateway_down` next begins or ends.
   [[nodiscard]] Nanos next_cable_change() const;
   void follow_cable();
-  void pulse(Nanos now);
+  void pulse();
   /// The liar in charge now, if any.
   Liar* liar(Nanos now);
   void send_lies();
   void tell_exposure();
   void tell_custody(std::span<const Custody> changes) const;
-  /// Adds `work` to the board, with the cryptography and the radio's time since the last call.
-  void spend(Work work);
+  /// Adds the work since the last call to the board, with the cryptography and the radio's time.
+  void spend();
 
   const Board* board_;
   Mine* mine_;
@@ -89,8 +89,13 @@ class Hardware final : public Platform, private Air::Listener {
   Nanos latest_;       ///< The device's time.
   Nanos present_ = 0;  ///< The last reading of the host's.
   Nanos last_timer_ = -1;
+  Nanos wanted_ = 0;  ///< A client waits for the device's time to get here.
+  Nanos next_spending_ = 0;
+  HostTime wake_;
+  Work unspent_;
   bool catching_up_ = false;
   Oscillator oscillator_;
+  Bell bell_{*board_, device_};
   Air air_;
   Feed feed_;
   bool on_battery_;

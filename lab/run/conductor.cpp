@@ -5,11 +5,13 @@
 
 #include "common/base/error.h"
 #include "device/timekeeper/report.h"
+#include "lab/device/surroundings.h"
 #include "lab/run/console.h"
 #include "lab/run/progress.h"
 #include "lab/run/recovery.h"
 #include "lab/run/share.h"
 #include "lab/run/signals.h"
+#include "lab/run/ticker.h"
 #include "lab/world/cast.h"
 
 namespace meshtime::lab::processes {
@@ -94,8 +96,10 @@ class Conductor::Impl {
     stage_.catch_up(now);
     for (; rounds_.next() < std::min(now, scenario_.duration); rounds_.pop()) ++round_;
     while (stamps_.next() < std::min(now, scenario_.duration)) stamps_.pop();
+    publish_vehicles(board_, share_.mine, now);
     opened_ = true;
     board_.open();
+    ticker_.emplace(board_, scenario_, share_.devices);
     progress_.say(fmt::format("{} device processes are running in {}{}", share_.devices.size(),
                               plan.folder.string(),
                               now > 0 ? fmt::format(", from {} s", now / kSecond) : ""));
@@ -150,7 +154,10 @@ class Conductor::Impl {
     fleet_.take_start_requests();
     console_.serve();
     if (peers_) peers_->tick(stage_.wants_answers(now));
-    if (host_now() >= next_tally_) tally();
+    if (host_now() >= next_tally_) {
+      tally();
+      publish_vehicles(board_, share_.mine, std::max<Nanos>(now, 0));
+    }
     if (now < 0 || !progress_.due()) return;
     const std::string end = share_.plan.stay_up ? "" : fmt::format(" of {}", scenario_.duration / kSecond);
     progress_.show(fmt::format("{}{} s: {}, {} stamps", now / kSecond, end, describe_round(clients_.latest()),
@@ -273,6 +280,7 @@ class Conductor::Impl {
   Stage stage_;
   Console console_;
   std::optional<Peers> peers_;
+  std::optional<Ticker> ticker_;
   bool opened_ = false;
   std::uint32_t round_ = 0;
   std::size_t asked_ = 0;  ///< Devices so far in this round.

@@ -52,7 +52,6 @@ Fleet::Fleet(const Scenario& scenario, const Board& board, const MineFolder& fol
   inherited_news_ = above_inherited(Descriptor(ends[1]).get());
   fcntl(news_.get(), F_SETFL, O_NONBLOCK);
   // A device waits while the pipe is full, and in a burst thousands tell of their writes at once.
-  fcntl(news_.get(), F_SETPIPE_SZ, 1024 * 1024);
   fcntl(news_.get(), F_SETPIPE_SZ, kNewsPipeBytes);
   for (const DeviceNumber device : devices) {
     members_[device] = {.switch_on = switch_on_time(scenario, device), .cost = {.device = device}};
@@ -115,11 +114,15 @@ std::vector<News> Fleet::take_news() {
 std::vector<DeviceNumber> Fleet::reap() {
   std::vector<DeviceNumber> gone;
   int status = 0;
-  for (pid_t process = 0; (process = waitpid(-1, &status, WNOHANG)) > 0;) {
-    const auto node = processes_.extract(process);
-    if (node.empty()) continue;
-    gone.push_back(node.mapped());
-    ended(node.mapped(), status);
+  for (pid_t process = 0; (process = waitpid(-1, &status, WNOHANG | WUNTRACED)) > 0;) {
+    const auto found = processes_.find(process);
+    if (found == processes_.end()) continue;
+    const DeviceNumber device = found->second;
+    board_->promise(device).quiet_until = Promise::kAbsent;
+    if (WIFSTOPPED(status)) continue;
+    processes_.erase(found);
+    gone.push_back(device);
+    ended(device, status);
   }
   return gone;
 }

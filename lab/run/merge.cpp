@@ -159,11 +159,14 @@ void add_radio(const std::vector<History>& hosts, check::Outcome& outcome) {
   outcome.extra["misjudged_share"] = ratio(sum(Count::misjudged), reached);
   const double late_ns = ratio(sum(Count::late_ns), reached - sum(Count::collided));
   outcome.extra["handed_over_late_us"] = late_ns / kMicrosecond;
+  const double skipped =
+      static_cast<double>(sum(Count::skipped_ns)) / kSecond / std::max(outcome.radio.device_seconds, 1.0);
+  outcome.extra["skipped_share"] = skipped;
   if (late_ns < kOverloadedWhenLate) return;
   outcome.notes.push_back(
-      fmt::format("the machine did not keep up: frames were handed over {:.0f} ms late on average, which "
-                  "widens intervals and lengthens waits",
-                  late_ns / kMillisecond));
+      fmt::format("the machine did not keep up: frames were handed over {:.0f} ms late on average, and "
+                  "devices skipped {:.1f}% of their time. That lengthens waits and widens intervals",
+                  late_ns / kMillisecond, 100 * skipped));
 }
 
 /// Returns the number of crashes.
@@ -226,8 +229,8 @@ Merged merge_logbooks(const std::vector<std::filesystem::path>& folders, const s
   const std::filesystem::path saved = hosts.front().folder / kRosterFile;
   outcome.seatings = describe_seatings(cast, *(exists(saved) ? load_roster(saved) : cast.roster(ed25519())));
   add_physical_limits(mine, outcome);
-  add_radio(hosts, outcome);
   outcome.radio.device_seconds = replay.device_seconds(scenario.settle, end);
+  add_radio(hosts, outcome);
   for (const auto& [device, work] : rows.spent) {
     const Nanos running = replay.director().time_running(device, scenario.settle, end);
     if (const auto row = describe_power(scenario, device, work, running)) outcome.power.push_back(*row);

@@ -6,8 +6,8 @@
 namespace meshtime::lab::processes {
 
 Signals::Signals() {
-  const struct sigaction without_stops = {.sa_flags = SA_NOCLDSTOP};
-  sigaction(SIGCHLD, &without_stops, nullptr);
+  const struct sigaction with_stops {};
+  sigaction(SIGCHLD, &with_stops, nullptr);
   sigemptyset(&blocked_);
   for (const int signal : {SIGINT, SIGTERM, SIGCHLD}) sigaddset(&blocked_, signal);
   pthread_sigmask(SIG_BLOCK, &blocked_, nullptr);

@@ -87,9 +87,13 @@ void Mine::set_cuts(std::span<const Event> events) {
 void Mine::plan(Nanos until) {
   if (until <= planned_) return;
   planned_ = until;
-  for (DeviceNumber vehicle = 0; vehicle < routes_.size(); ++vehicle) {
-    while (routes_[vehicle].empty() || routes_[vehicle].back().to <= until) plan_trip(vehicle);
-  }
+  for (const DeviceNumber vehicle : vehicles_) plan_for(vehicle, until);
+}
+
+void Mine::plan_for(DeviceNumber device, Nanos until) {
+  if (!scenario_->is_vehicle(device)) return;
+  const DeviceNumber vehicle = device - vehicles_.front();
+  while (routes_[vehicle].empty() || routes_[vehicle].back().to <= until) plan_trip(vehicle);
 }
 
 void Mine::plan_trip(DeviceNumber vehicle) {

@@ -36,6 +36,8 @@ class Mine {
   void set_cuts(std::span<const Event> events);
   /// Plans the vehicles' routes. Call it before asking about any instant up to `until`; cheap when repeated.
   void plan(Nanos until);
+  /// The same for one device, if it is a vehicle. `set_cuts` undoes it.
+  void plan_for(DeviceNumber device, Nanos until);
 
   [[nodiscard]] const Scenario& scenario() const { return *scenario_; }
   [[nodiscard]] Place place_of(DeviceNumber device, Nanos at) const;

@@ -147,7 +147,7 @@ std::optional<Nanos> Radio::busy_until(std::uint8_t channel, Nanos now, Nanos en
   for (const OnAir& frame : air_) {
     if (frame.source == Source::far || (frame.source != Source::own && frame.channel != channel)) continue;
     // A process that wakes late may already know of a frame that would have sensed this one. It gives way.
-    const bool later = frame.start > now + 2 * settings_.switch_ns && frame.from < end;
+    const bool later = frame.senses && frame.start > now + 2 * settings_.switch_ns && frame.from < end;
     if (later || (frame.from <= now && frame.to > now - settings_.detect_ns))
       until = std::max(until.value_or(frame.to), frame.to);
   }
@@ -161,7 +161,8 @@ Radio::OnAir Radio::on_air(const Transmission& transmission, const Link& link) {
           .distance_m = link.distance_m,
           .sender = transmission.sender,
           .channel = transmission.channel,
-          .source = link.far ? Source::far : Source::in_range};
+          .source = link.far ? Source::far : Source::in_range,
+          .senses = transmission.departure != Departure::answer};
 }
 
 Arrivals Radio::hear_promptly(const Transmission& transmission, const Link& link) {

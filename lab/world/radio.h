@@ -64,6 +64,14 @@ class Radio {
   [[nodiscard]] Nanos next_attempt() const { return next_attempt_; }
   /// Does what is due at `next_attempt()`: tunes, senses the air, backs off, or starts a frame.
   std::optional<Sending> attempt();
+  /// The frame that will start at a later `attempt` whatever happens, short of a loss of power.
+  [[nodiscard]] const Sending* leaving() const { return leaving_ ? &*leaving_ : nullptr; }
+  /// No other frame that it has been given starts before this.
+  [[nodiscard]] Nanos next_start() const;
+  /// The receiver is on while such frames wait, whatever its plan.
+  [[nodiscard]] bool has_queued() const { return !queue_.empty() || !held_.empty(); }
+  /// The longest that the receiver is on before a timed frame starts.
+  [[nodiscard]] Nanos notice() const { return tuner_.lead() + settings_.detect_ns + settings_.switch_ns; }
   /// For frames with tokens, oldest first. The caller takes them away.
   std::vector<FrameReport>& reports() { return reports_; }
   [[nodiscard]] bool has_reports() const { return !reports_.empty(); }
@@ -100,6 +108,7 @@ class Radio {
     DeviceNumber sender = 0;
     std::uint8_t channel = 0;
     Source source = Source::own;
+    bool senses = true;  ///< An answer does not.
     Fate caught = Fate::asleep;
     Fate spoilt = Fate::heard;
     Fate passage = Fate::heard;

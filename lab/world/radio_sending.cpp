@@ -252,6 +252,12 @@ void Radio::plan() {
       std::min({kForever, leaves_at_, timed_due(), head_due_, held_.empty() ? kForever : held_.front().at});
 }
 
+Nanos Radio::next_start() const {
+  const Nanos queued = std::min(head_due_, held_.empty() ? kForever : held_.front().at);
+  const Nanos timed = timed_.empty() ? kForever : std::max(timed_.front().at, tuned_from_);
+  return std::min(queued + settings_.switch_ns, timed);
+}
+
 void Radio::prepare(Nanos now) {
   if (timed_due() == now) return attempt_timed(now);
   if (head_due_ == now) return attempt_head(now);

@@ -85,9 +85,10 @@ bool ClientServer::drop_idlest() {
 }
 
 void ClientServer::read(std::uint64_t id, Client& client) {
-  if (!client.waiting.empty()) return;
+  if (!client.waiting.empty()) return client.watch->set_reading(false);
   client.finished = !client.channel.fill();
-  client.arrived = clock_();
+  client.asked = host_now();
+  client.arrived = clock_(client.asked);
   std::vector<ipc::Request>& requests = client.waiting;
   try {
     while (const auto message = client.channel.next()) requests.push_back(ipc::decode_request(*message));
@@ -95,7 +96,7 @@ void ClientServer::read(std::uint64_t id, Client& client) {
     refuse(client.channel, error.what());
     client.finished = true;
   }
-  if (client.finished) client.watch->stop_reading();
+  if (client.finished) client.watch->set_reading(false);
   client.owed += requests.size();
   touch(id, client);
   if (requests.empty()) return;
@@ -112,10 +113,18 @@ void ClientServer::serve() {
     const auto found = clients_.find(turns_.front());
     if (found == clients_.end()) continue;
     auto& [id, client] = *found;
-    handler_(id, client.waiting.back(), client.arrived);
+    if (!client.arrived) client.arrived = clock_(client.asked);
+    awaiting_clock_ = !client.arrived;
+    if (!client.arrived) return;
+    handler_(id, client.waiting.back(), *client.arrived);
     client.waiting.pop_back();
     client.waiting.empty() ? client.waiting.shrink_to_fit() : turns_.push_back(id);
+    if (client.waiting.empty()) client.watch->set_reading(!client.finished);
   }
+}
+
+void ClientServer::resume() {
+  if (std::exchange(awaiting_clock_, false)) serve();
 }
 
 void ClientServer::owe(const ReplyTo& to, std::size_t more) {

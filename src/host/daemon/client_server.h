@@ -30,7 +30,8 @@ class ClientServer {
 
   /// Takes a request, with the counter at which it was read, and owes it its replies.
   using Handler = std::function<void(std::uint64_t client, const ipc::Request&, Counter arrived)>;
-  using Clock = std::function<Counter()>;
+  /// As `Platform::reading_since`. Requests wait for it, and `resume` asks again.
+  using Clock = std::function<std::optional<Counter>(HostTime asked)>;
 
   /// Listens in the folder, for its user and group. The caller holds the folder's lock.
   ClientServer(EventLoop& loop, const std::filesystem::path& folder, Clock clock, Handler handler);
@@ -41,6 +42,8 @@ class ClientServer {
   /// Notes that a request has `more` replies beyond the usual one.
   void owe(const ReplyTo& to, std::size_t more);
   void reply(const ReplyTo& to, ipc::ReplyBody body);
+  /// Serves the requests that were waiting for the clock, if it has come far enough.
+  void resume();
   /// Writes the replies so far, and closes connections that are finished.
   void flush();
 
@@ -56,7 +59,8 @@ class ClientServer {
     ipc::Channel channel;
     std::optional<DescriptorWatch> watch;
     std::vector<ipc::Request> waiting;  ///< Last first. No more is read until they have had their turn.
-    Counter arrived;
+    HostTime asked;
+    std::optional<Counter> arrived;
     std::size_t owed = 0;
     std::size_t buffered = 0;  ///< Its share of `buffered_`.
     bool finished = false;     ///< It will send no more.
@@ -85,6 +89,7 @@ class ClientServer {
   std::optional<DescriptorWatch> accepting_;
   HostTime accept_from_;
   std::deque<std::uint64_t> turns_;  ///< Clients that have requests waiting.
+  bool awaiting_clock_ = false;
   std::map<std::uint64_t, Client> clients_;
   std::vector<std::uint64_t> touched_;
   std::size_t buffered_ = 0;

@@ -22,7 +22,7 @@ TEST(ClientServer, AFloodOfSlowRequestsHoldsUpNeitherTheLoopNorAnotherClient) {
     std::this_thread::sleep_for(std::chrono::milliseconds(3));
   };
   ClientServer server(
-      loop, folder.path, [] { return Counter{}; }, handle);
+      loop, folder.path, [](HostTime) { return Counter{}; }, handle);
   const auto send = [&](const ipc::RequestBody& body, int times) {
     ipc::Channel channel(connect_local(folder.path / ipc::kSocketFile, SOCK_STREAM));
     while (times-- > 0) channel.queue(encode(ipc::Request{1, body}));
@@ -46,7 +46,7 @@ TEST(ClientServer, MakesItsSocketAgainOnlyInTheFolderThatItBeganIn) {
   create_directory(folder);
   EventLoop loop([] {}, [] {});
   ClientServer server(
-      loop, folder, [] { return Counter{}; }, [](auto&&...) {});
+      loop, folder, [](HostTime) { return Counter{}; }, [](auto&&...) {});
   remove(folder / ipc::kSocketFile);
   server.keep_listening();
   EXPECT_TRUE(exists(folder / ipc::kSocketFile));

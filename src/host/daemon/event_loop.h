@@ -1,4 +1,4 @@
-// Waiting for descriptors, one timer and signals. The only user of Asio.
+// Waiting for descriptors, one timer and signals.
 #pragma once
 
 #include <functional>
@@ -16,11 +16,11 @@ class SignalWitness {
   SignalWitness(const SignalWitness&) = delete;
   SignalWitness& operator=(const SignalWitness&) = delete;
 
-  [[nodiscard]] bool saw_one();
+  /// True once for each signal.
+  [[nodiscard]] bool take();
 
  private:
-  struct Impl;
-  std::unique_ptr<Impl> impl_;
+  unsigned taken_;
 };
 
 /// Only `post` may be called from another thread.
@@ -56,11 +56,12 @@ class DescriptorWatch {
   DescriptorWatch(const DescriptorWatch&) = delete;
   DescriptorWatch& operator=(const DescriptorWatch&) = delete;
 
-  void stop_reading();
+  void set_reading(bool reading);
   /// Calls `writable` once, unless an earlier call is still waiting.
   void await_room(EventLoop::Callback writable);
 
  private:
+  friend class EventLoop;
   class Impl;
   std::shared_ptr<Impl> impl_;
 };

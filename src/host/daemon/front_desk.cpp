@@ -21,8 +21,8 @@ FrontDesk::FrontDesk(EventLoop& loop, const std::filesystem::path& folder, Devic
     : device_(device),
       platform_(platform),
       status_(status),
-      clients_(
-          loop, folder, [&platform] { return platform.now(); }, std::bind_front(&FrontDesk::take, this)),
+      clients_(loop, folder, std::bind_front(&Platform::reading_since, &platform),
+               std::bind_front(&FrontDesk::take, this)),
       logs_(clients_, device, status.device, disk) {}
 
 void FrontDesk::take(std::uint64_t client, const ipc::Request& request, Counter arrived) {

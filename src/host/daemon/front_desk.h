@@ -22,6 +22,7 @@ class FrontDesk {
   /// Takes the result if it is a collector's, and says whether it was.
   bool finish(DiskResult& result) { return logs_.finish(result); }
   void keep_listening() { clients_.keep_listening(); }
+  void resume() { clients_.resume(); }
   void flush() { clients_.flush(); }
 
  private:

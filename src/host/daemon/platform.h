@@ -30,6 +30,8 @@ class Port {
   /// A timed frame with a `stamp_token` did not leave.
   virtual void on_dropped(std::uint32_t stamp_token) = 0;
   virtual void on_feed(const FeedPulse& pulse) = 0;
+  /// Gives the device its timer, if that is due by `Platform::now`. Not from within `send`.
+  virtual void run_timer() = 0;
   /// Gives the platform the device's frames and plan at once, as an answer needs. Not from within `send`.
   virtual void transmit() = 0;
 
@@ -58,10 +60,11 @@ class Platform {
   /// Called once, before `calendar`. Says which clocks the counter and the calendar follow.
   virtual HostClocks start_clocks(const MineRules& /*rules*/) { return {}; }
   virtual CalendarTime calendar() = 0;
-  /// The reading for the device's timer, just after any `on_wake`. Emulated hardware may leave out the host's
-  /// delay.
-  virtual Counter timer_reading() { return now(); }
+  /// A reading that is no older than a client's request. Emulated hardware has none until it has made up for
+  /// the host's delay, and wakes the loop then.
+  virtual std::optional<Counter> reading_since(HostTime /*asked*/) { return now(); }
   /// About when the counter will read `at`. The loop checks on waking, so early costs only another sleep.
+  /// Never, for a platform that calls `Port::run_timer` itself.
   virtual HostTime host_time(Counter at) = 0;
   /// Present if any process can read the counter from the host's clock. Only then is there a shared page.
   virtual std::optional<HostCounter> host_counter() { return std::nullopt; }
@@ -74,6 +77,8 @@ class Platform {
   /// When `on_wake` is next due. The loop asks again after everything that it does.
   [[nodiscard]] virtual HostTime next_wake() const { return HostTime::never(); }
   virtual void on_wake() {}
+  /// Called just before that question.
+  virtual void before_sleep() {}
 
   /// A radio that can sleep: the device then says when it must `listen`, as in `DeviceOutput`.
   [[nodiscard]] virtual bool on_battery() const { return false; }

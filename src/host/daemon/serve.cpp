@@ -153,7 +153,11 @@ class Daemon final : public Port {
   void on_timer() {
     if (platform_.next_wake() <= host_now()) platform_.on_wake();
     device_due_.reset();
-    const Counter now = platform_.timer_reading();
+    if (device_wake_ != HostTime::never()) run_timer();
+  }
+
+  void run_timer() override {
+    const Counter now = platform_.now();
     if (device_.next_timer() > now) return;
     platform_.on_call();
     device_.on_calendar(platform_.calendar(), now);
@@ -251,6 +255,7 @@ class Daemon final : public Port {
 
   /// Does all that the device has asked for, and sets the timer.
   void settle() {
+    desk_.resume();
     DeviceOutput& output = device_.output();
     if (const auto boot = std::exchange(output.restarted, std::nullopt)) {
       spdlog::warn("era {} begins: restarted as boot {}", device_.roster()->era().number, to_hex(*boot));
@@ -273,6 +278,7 @@ class Daemon final : public Port {
       device_due_ = due;
       device_wake_ = due == Counter::never() ? HostTime::never() : platform_.host_time(due);
     }
+    platform_.before_sleep();
     loop_.set_timer(std::min(device_wake_, platform_.next_wake()));
   }
 
@@ -340,7 +346,7 @@ void serve(const std::filesystem::path& folder, Platform& platform) {
         .run();
   } catch (const CounterBroken&) {
     // One that has been told to stop must not start again.
-    if (!signals.saw_one()) throw;
+    if (!signals.take()) throw;
   }
 }
 

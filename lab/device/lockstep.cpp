@@ -1,0 +1,126 @@
+#include "lab/device/lockstep.h"
+
+#include <sys/signalfd.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+
+namespace meshtime::lab::processes {
+namespace {
+
+/// In host time.
+constexpr Nanos kPatience = 50 * kMillisecond;
+constexpr Nanos kPatienceInStep = 500 * kMillisecond;
+constexpr Nanos kLongestLagInStep = 20 * kSecond;
+
+constexpr Nanos kDelay = 5 * kMillisecond;
+/// Ignored unless it is asked for, so it harms no other process that has been given the same number.
+constexpr int kRing = SIGURG;
+
+}  // namespace
+
+Lockstep::Lockstep(const Board& board, const Scenario& scenario)
+    : board_(&board),
+      in_force_(scenario.radio.mac_timestamps),
+      switch_(scenario.radio.switch_ns),
+      patience_(board.true_span(in_force_ ? kPatienceInStep : kPatience)) {}
+
+Nanos Lockstep::delay() const { return in_force_ ? kDelay : 0; }
+
+Nanos Lockstep::longest_lag() const { return in_force_ ? board_->true_span(kLongestLagInStep) : patience_; }
+
+bool Lockstep::keeps_up(DeviceNumber device, Nanos now) const {
+  const Promise& promise = board_->promise(device);
+  const Nanos quiet_until = promise.quiet_until;
+  const HostPace& pace = board_->pace();
+  const Nanos since = std::max({quiet_until, promise.made.load(), pace.resumed.load()});
+  return quiet_until != Promise::kAbsent && std::min(now, pace.ticked.load()) - since <= patience_;
+}
+
+void Lockstep::set_neighbours(DeviceNumber device, std::span<const Link> links) const {
+  if (!in_force_) return;
+  Neighbours& neighbours = board_->neighbours(device);
+  std::uint32_t count = 0;
+  for (const Link& link : links) {
+    if (count < neighbours.places.size() && board_->route(link.to).local)
+      neighbours.places[count++].store(link.to, std::memory_order_relaxed);
+  }
+  neighbours.count.store(count, std::memory_order_release);
+}
+
+Nanos Lockstep::reachable(DeviceNumber device, Nanos at, Nanos now) const {
+  if (!in_force_) return at;
+  for (const DeviceNumber neighbour : board_->neighbours(device).all()) {
+    const Nanos quiet_until = board_->promise(neighbour).quiet_until;
+    if (quiet_until < at && quiet_until != Promise::kAbsent && keeps_up(neighbour, now)) at = quiet_until;
+  }
+  return at;
+}
+
+void Lockstep::promise(DeviceNumber device, Nanos quiet_until, Nanos now) const {
+  Promise& promise = board_->promise(device);
+  promise.asleep.store(false, std::memory_order_relaxed);
+  promise.made.store(now, std::memory_order_relaxed);
+  promise.quiet_until.store(std::max(quiet_until, Promise::kAbsent + 1), std::memory_order_release);
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+}
+
+void Lockstep::rouse(DeviceNumber device, Nanos quiet_until, Nanos now) const {
+  // Either that device senses the frame after it has made its promise, or this sees the promise.
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  Promise& promise = board_->promise(device);
+  Nanos promised = promise.quiet_until;
+  quiet_until = std::max(quiet_until, Promise::kAbsent + 1);
+  if (promised <= quiet_until) return;
+  // A device that was idle is not to blame for a frame that is sent late.
+  if (promised > now) promise.made.store(now, std::memory_order_relaxed);
+  promise.held_until.store(0, std::memory_order_relaxed);
+  while (promised > quiet_until && !promise.quiet_until.compare_exchange_weak(promised, quiet_until)) {
+  }
+}
+
+bool Lockstep::take_if_ready(DeviceNumber device, Nanos now) const {
+  Promise& promise = board_->promise(device);
+  const Nanos quiet_until = promise.quiet_until;
+  const Nanos step = quiet_until - switch_;
+  return step + kDelay <= now && promise.asleep && quiet_until != Promise::kAbsent &&
+         promise.held_until <= now && reachable(device, step, now) == step && promise.asleep.exchange(false);
+}
+
+bool Lockstep::sleep(DeviceNumber device, Nanos held_until, Nanos now) const {
+  Promise& promise = board_->promise(device);
+  promise.held_until.store(held_until, std::memory_order_relaxed);
+  promise.asleep = true;
+  return !take_if_ready(device, now);
+}
+
+void Lockstep::woke(DeviceNumber device) const {
+  board_->promise(device).asleep.store(false, std::memory_order_relaxed);
+}
+
+void Lockstep::wake_if_ready(DeviceNumber device, Nanos now) const {
+  if (!take_if_ready(device, now)) return;
+  if (const pid_t process = board_->promise(device).process; process > 0) kill(process, kRing);
+}
+
+void Lockstep::wake_neighbours(DeviceNumber device, Nanos now) const {
+  for (const DeviceNumber neighbour : board_->neighbours(device).all()) wake_if_ready(neighbour, now);
+}
+
+Bell::Bell(const Board& board, DeviceNumber device) {
+  sigset_t ring;
+  sigemptyset(&ring);
+  sigaddset(&ring, kRing);
+  pthread_sigmask(SIG_BLOCK, &ring, nullptr);
+  source_ = Descriptor(signalfd(-1, &ring, SFD_NONBLOCK | SFD_CLOEXEC));
+  if (!source_) throw_errno("cannot wait for signals");
+  board.promise(device).process = getpid();
+}
+
+void Bell::silence() const {
+  signalfd_siginfo rung{};
+  static_cast<void>(!read(fd(), &rung, sizeof rung));
+}
+
+}  // namespace meshtime::lab::processes

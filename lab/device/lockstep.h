@@ -1,0 +1,68 @@
+// Keeps neighbouring processes of one host in the order of true time, however late the host runs them.
+#pragma once
+
+#include <span>
+
+#include "lab/device/board.h"
+
+namespace meshtime::lab::processes {
+
+/// Each process says on the board how long its radio will be quiet, and takes no step that a neighbour could
+/// still put a frame before. It sleeps until it can take one: a wake-up costs more than most steps do.
+/// Nobody waits for a process that is dead, frozen or stuck. See journal/lab/late-hosts.md.
+///
+/// All its state is on the board, so any thread or process may have one.
+class Lockstep {
+ public:
+  /// The board must outlive it.
+  Lockstep(const Board& board, const Scenario& scenario);
+
+  /// Only radios that keep slots need it. Others take each step when the host lets them.
+  [[nodiscard]] bool in_force() const { return in_force_; }
+  /// How long after its instant a step is woken for. A frame has then arrived by the time that it is sent.
+  [[nodiscard]] Nanos delay() const;
+  /// How long a process may neglect a step that is due, before the others go on without it.
+  [[nodiscard]] Nanos patience() const { return patience_; }
+  /// A device that is further behind than this skips to the present.
+  [[nodiscard]] Nanos longest_lag() const;
+  [[nodiscard]] bool keeps_up(DeviceNumber device, Nanos now) const;
+
+  /// Takes those that are on this host.
+  void set_neighbours(DeviceNumber device, std::span<const Link> links) const;
+  /// The latest instant up to `at` before which no neighbour can still start a frame.
+  [[nodiscard]] Nanos reachable(DeviceNumber device, Nanos at, Nanos now) const;
+  /// The device starts no further frame before `quiet_until`, unless it is sent one.
+  void promise(DeviceNumber device, Nanos quiet_until, Nanos now) const;
+  /// Cuts a device's promise short, as it has been sent a frame.
+  void rouse(DeviceNumber device, Nanos quiet_until, Nanos now) const;
+
+  /// The device is to be woken once it can take its next step, but not before `held_until`. False if it can
+  /// already.
+  [[nodiscard]] bool sleep(DeviceNumber device, Nanos held_until, Nanos now) const;
+  void woke(DeviceNumber device) const;
+  /// Rings its `Bell` if it sleeps, and can take a step.
+  void wake_if_ready(DeviceNumber device, Nanos now) const;
+  void wake_neighbours(DeviceNumber device, Nanos now) const;
+
+ private:
+  [[nodiscard]] bool take_if_ready(DeviceNumber device, Nanos now) const;
+
+  const Board* board_;
+  bool in_force_;
+  Nanos switch_;
+  Nanos patience_;
+};
+
+/// Becomes readable when this process is woken. Make it before any thread.
+class Bell {
+ public:
+  Bell(const Board& board, DeviceNumber device);
+
+  [[nodiscard]] int fd() const { return source_.get(); }
+  void silence() const;
+
+ private:
+  Descriptor source_;
+};
+
+}  // namespace meshtime::lab::processes
