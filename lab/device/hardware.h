@@ -28,6 +28,7 @@ class Hardware final : public Platform, private Air::Listener {
            LiarFactory make_liar);
 
   Counter now() override { return counter(catching_up_ ? latest_ : true_now()); }
+  HostClocks start_clocks(const MineRules& /*rules*/) override { return {{.one_crystal = true}}; }
   CalendarTime calendar() override { return oscillator_.calendar(port_ == nullptr ? true_now() : latest_); }
   Counter timer_reading() override;
   HostTime host_time(Counter at) override;

@@ -133,8 +133,10 @@ Identity Cast::identity(DeviceNumber device, Nanos started, const RosterPtr& ros
   // During a rotation it starts on the older key.
   const std::vector<KeyTerm> keys = roster->keys(id_of(device));
   const std::size_t rotations = keys.size() - (keys.size() > 1 && !keys[1].ended ? 2 : 1);
-  return {id_of(device), boot_id(*scenario_, device, started), key_of(device, roster->scheme(), rotations),
-          roster, on_battery(*scenario_, device)};
+  Identity identity{id_of(device), boot_id(*scenario_, device, started),
+                    key_of(device, roster->scheme(), rotations), roster, on_battery(*scenario_, device)};
+  identity.clocks.calendar.one_crystal = true;
+  return identity;
 }
 
 RosterPtr last_trusting(RosterPtr roster, DeviceId device) {

@@ -2,12 +2,14 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <vector>
 
 #include "common/base/time.h"
 
 namespace meshtime {
+
+/// A host that says how far its calendar lags has seen that tick within this.
+inline constexpr Nanos kEdgeLasts = 6 * kSecond;
 
 /// Another clock, against which an earlier start may have saved its instants.
 struct CalendarAlias {
@@ -21,9 +23,9 @@ struct CalendarBase {
   Nanos shift = 0;              ///< The calendar less that clock.
   bool follows_unnamed = true;  ///< Instants that were saved with no name count as they stand.
   Nanos tick = 0;               ///< It counts for nothing while the roster rates calendars as any finer.
-  std::optional<Nanos> lag;  ///< How far behind a reading usually is at most, where that is less than a tick.
   std::vector<CalendarAlias> aliases;
   bool doubted = false;  ///< It may not have run on since the last start.
+  bool one_crystal = false;  ///< It and the counter count the cycles of the same one.
 };
 
 /// The clock that the counter is read from, if it runs on while the device is stopped.

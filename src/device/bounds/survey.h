@@ -41,6 +41,8 @@ class Survey {
 
   /// Takes over what another survey knows of the rates of the rulers that both have.
   void inherit(const Survey& other);
+  /// Takes earlier bounds on a ruler that it has yet to survey.
+  void seed(std::size_t ruler, const Sample& sample) { baselines_[ruler].add(sample); }
   /// Surveys the counter value `at`. Sources must be in order of device. True if there is a new fix.
   bool update(std::span<Source> sources, const std::optional<Pulse>& pulse, Nanos at, Counter now);
 

@@ -31,6 +31,8 @@ class Groups {
   void serve(const Situation& situation, const std::optional<Vote>& own_vote);
   /// After a fault in this device's own clock, or when it could have had one unseen.
   void leave(Counter now);
+  /// After a restart: how far it was from its last datum.
+  void resume(std::int64_t distance) { relay_.resume(distance); }
 
   /// Fills in the neighbours, the groups and the reach.
   void describe(Situation& situation, const Surveyor& surveyor) const;

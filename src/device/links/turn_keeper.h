@@ -18,6 +18,8 @@ class TurnKeeper {
         slot_(slot),
         wanted_(slot) {}
 
+  /// Its next turn moves to this clock, which it keeps to until it has a group.
+  void resume(const Trend& course) { recalled_ = course; }
   /// Moves at once.
   void jump(const std::optional<Trend>& course, std::int64_t slot);
   /// Call once a turn in its place, where moves are dear.
@@ -34,6 +36,8 @@ class TurnKeeper {
   Nanos slot_length_;
   Trend clock_;
   Trend course_;
+  std::optional<Trend> recalled_;
+  bool resumed_ = false;
   std::int64_t slot_;
   std::int64_t wanted_;
   int slot_rested_ = 0;  ///< Turns since each last changed.

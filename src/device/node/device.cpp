@@ -244,9 +244,9 @@ bool Device::memory_is_low() const {
   return spare_memory_ <= kBytesForResult * static_cast<std::ptrdiff_t>(impl_->restarts.open_requests());
 }
 
-void Device::on_calendar(CalendarTime calendar, Counter now) {
+void Device::on_calendar(CalendarTime calendar, Counter now, std::optional<Nanos> lag) {
   impl_->restarts.on_calendar(calendar, now);
-  impl_->keeper.on_calendar(calendar, now);
+  impl_->keeper.on_calendar(calendar, now, lag);
 }
 
 void Device::set_taps(Taps taps) {

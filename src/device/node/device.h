@@ -68,8 +68,9 @@ class Device {
   /// Whether the disk is known to be read-only, or to have no room for a stamp. A new era forgets it.
   void set_disk_unwritable(bool unwritable);
   /// Call before each `on_timer`. Without it, a fault in the counter costs the device its calendar until it
-  /// restarts.
-  void on_calendar(CalendarTime calendar, Counter now);
+  /// restarts. The reading must be of the instant `now`. A host that cannot be sure of that, or finds the
+  /// edge of the tick itself, gives the `lag` by which the reading is behind at most.
+  void on_calendar(CalendarTime calendar, Counter now, std::optional<Nanos> lag = {});
   void on_timer(Counter now);
   /// For a driver that publishes outlooks: see `MeshClock::defer_turn`.
   Counter defer_turn(Counter published, Counter now);

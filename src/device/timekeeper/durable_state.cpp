@@ -6,6 +6,9 @@ namespace meshtime {
 namespace {
 
 constexpr Nanos kUndertakingGap = 300 * kSecond;
+constexpr Nanos kLongestSearch = 4 * kSecond;
+// A chip that is trimmed makes up for its crystal in steps, of up to 256 cycles.
+constexpr Nanos kTrimStep = 8 * kMillisecond;
 constexpr Nanos kEarlierRecallGap = 600 * kSecond;  // That of earlier releases,
 constexpr Nanos kEarlierWrite = 30 * kSecond;       // and how long their writes could take.
 constexpr int kReadingsToDoubt = 3;  // A host can be held up between reading its counter and its calendar.
@@ -37,12 +40,12 @@ MeshTime ceiling_of_version_1(const Recall& recall, const Ratings& ratings, Coun
 }  // namespace
 
 DurableState::DurableState(const MineRules& rules, EraId era, CalendarTime calendar_zero,
-                           const HostClocks& clocks)
+                           const HostClocks& clocks, Counter now)
     : rules_(rules),
       clocks_(clocks),
       calendar_zero_(calendar_zero),
       latest_zero_(calendar_zero),
-      zeros_since_write_{calendar_zero, calendar_zero},
+      edge_(rules.ratings, calendar_tick(), calendar_zero, now),
       wanted_{.era = era},
       on_disk_(wanted_) {}
 
@@ -102,6 +105,23 @@ void DurableState::renew_old_recall(Saved& saved, Counter now) const {
   }
 }
 
+bool DurableState::is_worth_waiting(ByteView bytes, Nanos uptime) const {
+  if (!has_battery() || !edge_.searching() || uptime + calendar_tick() > kLongestSearch) return false;
+  const Saved saved = decode_saved(bytes, edge_.zero().earliest, wanted_.era, clocks_);
+  return saved.era == wanted_.era && has_instants(saved) && saved.calendar_lag && !saved.by_counter;
+}
+
+Nanos DurableState::place_by_edge(Saved& saved, Counter now) const {
+  // The calendar was read to a tick at each of the two starts.
+  if (!saved.calendar_lag || !calendar_zero_) return rules_.calendar_tick;
+  const Interval<CalendarTime> zero = edge_.zero(now);
+  const Nanos later = *saved.calendar_lag / 2 - (zero.middle() - *calendar_zero_);
+  if (saved.recall && saved.recall->at) saved.recall->at = *saved.recall->at + later;
+  if (saved.undertaking && saved.undertaking->at) saved.undertaking->at = *saved.undertaking->at + later;
+  const Nanos unseen = kTrimStep + drift(kEdgeLasts, 2 * rules_.ratings.offset_ppb);
+  return *saved.calendar_lag / 2 + zero.half_width() + (clocks_.calendar.one_crystal ? 0 : 2 * unseen);
+}
+
 void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   Saved saved = decode_saved(bytes, calendar_zero_.value_or(CalendarTime{}), era.id(), clocks_);
   // Its instants name no calendar, so they are put under this one now, or never believed again.
@@ -134,12 +154,14 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
     forget_instants(saved);
     dirty_ = dirty_ || placed;
   }
-  // The calendar was read to a tick at each of the two starts.
-  const Nanos tick =
-      (saved.by_counter ? 0 : rules_.calendar_tick + rules_.calendar_tick / 1000) + rules_.ratings.tick_ns;
-  if (saved.recall) saved.recall->bounds = saved.recall->bounds.widened(tick);
-  if (saved.undertaking) saved.undertaking->bounds = saved.undertaking->bounds.widened(tick);
-  misread_ = 2 * tick;
+  Nanos doubt = saved.by_counter ? 0 : place_by_edge(saved, now);
+  doubt += doubt / 1000 + rules_.ratings.tick_ns;
+  if (saved.recall) saved.recall->bounds = saved.recall->bounds.widened(doubt);
+  // The last pledge ran on at the rate of a counter that has stopped since.
+  if (!saved.by_counter && !clocks_.calendar.one_crystal)
+    doubt += drift(longest_lease(rules_), 2 * rules_.ratings.offset_ppb);
+  if (saved.undertaking) saved.undertaking->bounds = saved.undertaking->bounds.widened(doubt);
+  misread_ = 2 * doubt;
   if (saved.recall && !saved.by_counter)
     dirty_ = (!std::exchange(saved.rebooted_since, true) && placed) || dirty_;
   saved.ceiling_is_older = !of_last_era;
@@ -153,6 +175,7 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
 void DurableState::on_rules(const MineRules& rules) {
   const bool rerated = rules.calendar != rules_.calendar || rules.calendar_tick != rules_.calendar_tick;
   rules_ = rules;
+  if (rerated) edge_ = {rules.ratings, calendar_tick(), edge_.zero().earliest, edge_.read_at()};
   if (!rerated || !restored_) return;
   // No calendar has watched the counter until now.
   if (calendar_zero_) calendar_zero_ = latest_zero_;
@@ -167,6 +190,7 @@ void DurableState::on_clock_fault(Counter now) {
 
 void DurableState::on_parting(Counter now) {
   calendar_zero_.reset();
+  edge_.start_afresh(now);
   forget_instants(wanted_);
   dirty_ = dirty_ || wanted_.recall;
   forget_instants(on_disk_);
@@ -183,12 +207,24 @@ bool DurableState::on_calendar(CalendarTime zero, Counter now) {
   counter_strayed_ = counter_strayed_ || (astray && !has_battery());
   if (!calendar_zero_ || (astray && !has_battery())) calendar_zero_ = zero;
   if (readings_astray_ == 0 || parted) latest_zero_ = zero;
-  // Readings of one unset calendar differ by less than their lag. Any further, and the next start would allow
-  // one tick for both the lag and the change.
-  zeros_since_write_ = zeros_since_write_.hull({zero, zero});
-  if (zeros_since_write_.width() > clocks_.calendar.lag.value_or(calendar_tick()) + kMillisecond)
-    dirty_ = dirty_ || (has_battery() && has_instants(wanted_));
   return parted;
+}
+
+Nanos DurableState::strayed(const std::optional<Interval<CalendarTime>>& written) const {
+  const Interval<CalendarTime> zero = edge_.zero();
+  return written ? std::max<Nanos>({written->earliest - zero.earliest, zero.latest - written->latest, 0}) : 0;
+}
+
+void DurableState::time_edge(CalendarTime zero, std::optional<Nanos> lag, Counter now) {
+  lag ? edge_.take(zero, *lag, now) : edge_.read(zero, now);
+  const bool finer = zero_written_ && !edge_.searching() && zero_written_->width() > 4 * zero_to_write(now).width();
+  if (finer || strayed(zero_written_) > 0) dirty_ = dirty_ || (has_battery() && has_instants(wanted_));
+}
+
+// With room for later readings, so that it need not be written again before the next recall.
+Interval<CalendarTime> DurableState::zero_to_write(Counter now) const {
+  const Nanos parting = drift(kRecallGap, rules_.ratings.offset_ppb);
+  return edge_.zero(now).widened(edge_.scatter() + (clocks_.calendar.one_crystal ? 0 : parting));
 }
 
 void DurableState::note_history() { dirty_ = !std::exchange(wanted_.history, true) || dirty_; }
@@ -261,11 +297,12 @@ DurableState::Security DurableState::secure(const Offer& offer, const Bearing* t
            undertaking->covers(exposure.widened(misread), truth);
   };
   const auto covers = [&](const Saved& saved) { return covers_within(saved, 0); };
-  const bool held = covers_within(on_disk_, misread_);
-  if (!covers(wanted_) || (!failed_ && is_outdated(wanted_.undertaking.value_or(fresh), fresh))) {
+  const bool held = covers_within(on_disk_, misread_ + strayed(zero_on_disk_));
+  // A fresh one leaves less of a margin, and can go with the next recall.
+  if (!covers(wanted_) || !failed_) {
+    dirty_ = dirty_ || !covers(wanted_) || is_outdated(writing_.value_or(on_disk_).undertaking.value_or(fresh), fresh);
     wanted_.undertaking = fresh;
     undertaking_written_ = false;
-    dirty_ = true;
   }
   dirty_ = dirty_ || (!held && !writing_);
   // A write that is under way may or may not have replaced the last.
@@ -280,17 +317,18 @@ std::optional<Bytes> DurableState::poll(Counter now) {
   if (!restored_ || !dirty_ || writing_ || (failed_ && now - *failed_ < kRetryAfter)) return std::nullopt;
   dirty_ = false;
   writing_ = wanted_;
-  zeros_since_write_ = {latest_zero_, latest_zero_};
   if (!std::exchange(undertaking_written_, true) && perhaps_on_disk_.size() < kMostInDoubt)
     perhaps_on_disk_.push_back(wanted_);
-  return encode_saved(wanted_, has_battery() && calendar_zero_ ? std::optional(latest_zero_) : std::nullopt,
-                      clocks_);
+  zero_written_ = has_battery() && calendar_zero_ ? std::optional(zero_to_write(now)) : std::nullopt;
+  if (!zero_written_) return encode_saved(wanted_, {}, clocks_);
+  return encode_saved(wanted_, zero_written_->earliest, clocks_, zero_written_->width());
 }
 
 void DurableState::on_saved(bool durable, Counter now) {
   if (durable && writing_) {
     on_disk_ = *writing_;
     misread_ = 0;
+    zero_on_disk_ = zero_written_;
     perhaps_on_disk_.clear();
   }
   writing_.reset();

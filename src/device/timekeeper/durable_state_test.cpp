@@ -326,7 +326,8 @@ TEST(DurableState, ACalendarThatIsSetByAnyAmountBeforeABlackoutMovesNoBound) {
   for (int trial = 0; trial < 2'000; ++trial) {
     // Half of the hosts find the edge of each second. The others see a change only as they read across one.
     const bool fine = trial % 2 == 0;
-    const HostClocks clocks{{.lag = fine ? std::optional(50 * kMillisecond) : std::nullopt}};
+    const HostClocks clocks;
+    const auto lag = fine ? std::optional(50 * kMillisecond) : std::nullopt;
     Nanos zero = kCalendarEpoch + random.below(kSecond);
     const auto read = [&](Nanos at) {
       return CalendarTime{zero + at - (fine ? random.below(50 * kMillisecond) : (zero + at) % kSecond)};
@@ -336,7 +337,9 @@ TEST(DurableState, ACalendarThatIsSetByAnyAmountBeforeABlackoutMovesNoBound) {
     durable.remember(recall_at({}));
     Bytes disk;
     for (Nanos at = 0; at < 28 * kSecond; at += 618 * kMillisecond) {
-      durable.on_calendar(read(at) - at, {at});
+      const CalendarTime reading = read(at) - at;
+      durable.time_edge(reading, lag, {at});
+      durable.on_calendar(reading, {at});
       disk = durable.poll({at}).value_or(disk);
       durable.on_saved(true, {at});
       if (at == 0) zero += random.below(3 * kSecond) - 3 * kSecond / 2;

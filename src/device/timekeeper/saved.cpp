@@ -16,8 +16,11 @@ enum Flag : unsigned {
   kInDoubt = 64,
   kRebooted = 128,
   kRoughCeiling = 256,
-  kNamedEra = 512
+  kNamedEra = 512,
+  kHasExtras = 1024
 };
+/// A reader skips those that it does not know, so each must be safe to lose.
+enum Extra : unsigned { kNoMore, kCalendarLag, kPlace };
 enum ClockFlag : unsigned { kByCalendar = 1, kByCounter = 2 };
 enum ItemFlag : unsigned { kHasInstant = 1, kHasTruth = 2, kSettled = 4, kUnanchored = 8, kWholeGroup = 16 };
 enum RecallFlag : unsigned { kHasGroup = 4, kHasPrediction = 8, kHasWholeGroup = 16, kHasSeam = 32 };
@@ -56,7 +59,7 @@ std::optional<Nanos> shift_of(std::uint64_t name, const CalendarBase& calendar) 
   return alias == calendar.aliases.end() ? std::nullopt : std::optional(alias->shift);
 }
 
-Carry read_clocks(Reader& in, CalendarTime calendar_zero, const HostClocks& clocks, Saved& saved) {
+Carry read_clocks(Reader& in, CalendarTime calendar_zero, const HostClocks& clocks, Saved& saved, bool& same_calendar) {
   const std::uint64_t flags = in.varint(kByCalendar | kByCounter);
   const auto read_clock = [&](bool same, Nanos zero) -> Carry {
     const Nanos then = in.zigzag(kMaxTime);
@@ -66,7 +69,9 @@ Carry read_clocks(Reader& in, CalendarTime calendar_zero, const HostClocks& cloc
   Carry by_calendar;
   Carry by_counter;
   if ((flags & kByCalendar) != 0) {
-    const auto shift = shift_of(in.word<std::uint64_t>(), clocks.calendar);
+    const auto name = in.word<std::uint64_t>();
+    const auto shift = shift_of(name, clocks.calendar);
+    same_calendar = name == clocks.calendar.name;
     by_calendar = read_clock(shift.has_value(), calendar_zero.ns - shift.value_or(0));
   }
   if ((flags & kByCounter) != 0)
@@ -156,6 +161,29 @@ Tie read_tie(Reader& in) {
   return tie;
 }
 
+void write_extras(Writer& out, const Saved& saved, std::optional<Nanos> lag) {
+  const auto add = [&](Extra kind, std::initializer_list<std::int64_t> fields) {
+    Writer extra;
+    for (const std::int64_t field : fields) extra.natural(field);
+    out.varint(kind);
+    out.sized(extra.view());
+  };
+  if (lag) add(kCalendarLag, {*lag});
+  if (const auto place = saved.recall ? saved.recall->place : std::nullopt)
+    add(kPlace, {place->distance, place->slot});
+  out.varint(kNoMore);
+}
+
+void read_extras(Reader& in, Saved& saved) {
+  for (std::uint64_t kind = in.varint(); kind != kNoMore; kind = in.varint()) {
+    Reader extra(in.sized());
+    if (kind == kCalendarLag) saved.calendar_lag = extra.natural(kMaxCounter / 8);
+    if (kind == kPlace && saved.recall)
+      saved.recall->place = {extra.natural(kUnknownDistance), extra.natural(kMaxSlots)};
+    if (!extra.ok()) in.fail();
+  }
+}
+
 // The first release kept a guess of mesh time, and the end of a voter's last pledge.
 Saved read_version_1(Reader& in, Carry carry) {
   constexpr unsigned kHasPledge = 4;
@@ -186,7 +214,7 @@ Saved read_version_1(Reader& in, Carry carry) {
 
 bool is_of_version_2(ByteView bytes) { return !bytes.empty() && bytes[0] == 2; }
 
-Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero, const HostClocks& clocks) {
+Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero, const HostClocks& clocks, std::optional<Nanos> lag) {
   Writer out;
   out.byte(kVersion);
   out.varint(flag_if(saved.history, kHasHistory) | flag_if(saved.recall.has_value(), kHasRecall) |
@@ -194,7 +222,7 @@ Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero
              flag_if(saved.ceiling.has_value(), kHasCeiling) | flag_if(saved.tie.has_value(), kHasTie) |
              flag_if(saved.recall_is_brisk, kBrisk) | flag_if(saved.recall_in_doubt, kInDoubt) |
              flag_if(saved.rebooted_since, kRebooted) | flag_if(saved.ceiling_is_rough, kRoughCeiling) |
-             kNamedEra);
+             kNamedEra | kHasExtras);
   out.varint(saved.era.number);
   out.natural(saved.lead_s);
   write_name(out, saved.era.name);
@@ -203,6 +231,7 @@ Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero
   if (saved.undertaking) write_undertaking(out, *saved.undertaking);
   if (saved.ceiling) out.zigzag(saved.ceiling->ns);
   if (saved.tie) write_tie(out, *saved.tie);
+  write_extras(out, saved, lag);
   return out.take();
 }
 
@@ -217,16 +246,19 @@ Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, EraId era, const 
     saved = read_version_1(in, carry);
   } else {
     if (version != 2 && version != kVersion) in.fail();
-    const std::uint64_t flags = in.varint(2 * kNamedEra - 1);
+    const std::uint64_t flags = in.varint(2 * kHasExtras - 1);
     saved = {{static_cast<std::uint32_t>(in.varint(UINT32_MAX))},
              (flags & kHasHistory) != 0,
              in.natural(kMaxLeadSeconds)};
     if ((flags & kNamedEra) != 0) saved.era.name = read_name(in);
-    if (version == kVersion) carry = read_clocks(in, calendar_zero, clocks, saved);
+    bool same_calendar = false;
+    if (version == kVersion) carry = read_clocks(in, calendar_zero, clocks, saved, same_calendar);
     if ((flags & kHasRecall) != 0) read_recall(in, carry, saved);
     if ((flags & kHasUndertaking) != 0) saved.undertaking = read_undertaking(in, carry);
     if ((flags & kHasCeiling) != 0) saved.ceiling = read_time(in);
     if ((flags & kHasTie) != 0) saved.tie = read_tie(in);
+    if ((flags & kHasExtras) != 0) read_extras(in, saved);
+    if (!same_calendar) saved.calendar_lag.reset();
     saved.recall_is_brisk = (flags & kBrisk) != 0;
     saved.recall_in_doubt = (flags & kInDoubt) != 0;
     saved.rebooted_since = (flags & kRebooted) != 0;

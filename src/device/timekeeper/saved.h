@@ -30,14 +30,17 @@ struct Saved {
   bool outdated = false;          ///< Written by an earlier release.
   bool of_version_1 = false;      ///< Written for a roster that could not rate its calendars.
   bool ceiling_is_older = false;  ///< It may be from before the last era.
+  /// If they came on the very calendar that they were saved against: how far its reading lagged then.
+  std::optional<Nanos> calendar_lag;
   bool by_counter = false;        ///< Its instants came on a counter that ran on, and on no calendar.
 };
 
 /// Such a state has instants against a calendar whatever its rating, and was watched only under `battery`.
 bool is_of_version_2(ByteView bytes);
-/// `calendar_zero` is the calendar's reading when this start's counter read 0, if it may be relied on.
+/// `calendar_zero` is the calendar's reading when this start's counter read 0, if it may be relied on. It is
+/// behind by up to `lag`, or else a tick.
 Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero,
-                   const HostClocks& clocks = {});
+                   const HostClocks& clocks = {}, std::optional<Nanos> lag = {});
 /// Instants come back on the counter that read 0 at `calendar_zero`: by a counter that ran on, or else by
 /// the calendar, taken at its word. Bytes that cannot be read count as a disk that has lost all but the fact
 /// that there was a time.

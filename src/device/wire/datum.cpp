@@ -7,6 +7,7 @@ namespace {
 
 constexpr Nanos kLongestPiece = 60 * kSecond;
 constexpr Nanos kMaxAge = Nanos{1} << 57U;
+constexpr int kMostLaterFields = 8;
 constexpr Nanos kNearby = Nanos{1} << 50U;
 
 enum BoundFlag : unsigned { kExact = 1, kGranted = 2, kAnchoredBefore = 4, kAnchored = 8 };
@@ -19,12 +20,33 @@ enum OtherFlag : unsigned {
   kLeaving = 32,
   kPedigreeUnit = 64,
   kObstacleUnit = 512,
-  kHasSeam = 4096
+  kHasSeam = 4096,
+  kRemapped = 8192,
+  kHasBridge = 16384,
+  kHasLaterFields = 32768
 };
 enum GrantFlag : unsigned { kEnds = 1, kUnanchored = 2, kEnded = 4 };
 
 void write_seconds(Writer& out, Nanos span) { out.zigzag(span / kSecond); }
 Nanos read_seconds(Reader& in) { return in.zigzag(kNearby / kSecond) * kSecond; }
+
+// About what the member's counter read at that time. A bridge is written from this.
+std::int64_t microseconds_at(const Line& line, MeshTime time) {
+  const std::int64_t seconds = (line.knee - time) / kSecond;
+  return (line.counter - seconds * (kSecond - line.slope_ppb)) / kMicrosecond;
+}
+
+Bridge read_bridge(Reader& in, const Line& line, MeshTime born) {
+  const Nanos ago = in.natural(Bridge::kLongestAgo / kSecond) * kSecond;
+  const Nanos earliest = (microseconds_at(line, born - ago) + in.zigzag(kNearby / kMicrosecond)) * kMicrosecond;
+  return {ago, {earliest, earliest + in.natural(kNearby / kMicrosecond) * kMicrosecond}};
+}
+
+Bytes read_later_fields(Reader& in) {
+  Writer fields;
+  for (int count = 0; count < kMostLaterFields && !in.rest().empty(); ++count) fields.varint(in.varint(UINT32_MAX));
+  return fields.take();
+}
 
 }  // namespace
 
@@ -145,7 +167,8 @@ void write(Writer& out, const Line& line, MeshTime born) {
              flag_if(line.quorate, kQuorate) | flag_if(line.asks, kAsks) |
              flag_if(line.first_turn_ppb.has_value(), kFirstTurn) | flag_if(line.leaving, kLeaving) |
              static_cast<unsigned>(line.pedigree) * kPedigreeUnit |
-             static_cast<unsigned>(line.obstacle) * kObstacleUnit | flag_if(line.seam != Seam{}, kHasSeam));
+             static_cast<unsigned>(line.obstacle) * kObstacleUnit | flag_if(line.seam != Seam{}, kHasSeam) |
+ flag_if(line.remaps != 0, kRemapped) | flag_if(line.bridge.has_value(), kHasBridge) | flag_if(!line.later_fields.empty(), kHasLaterFields));
   if (line.first_turn_ppb) out.zigzag(*line.first_turn_ppb);
   if (line.mine_wide) write_interval(out, *line.mine_wide, line.knee);
   out.varint(line.seats_silent);
@@ -154,13 +177,20 @@ void write(Writer& out, const Line& line, MeshTime born) {
   out.natural(line.leeway_ppb / kPpm);
   out.varint(line.reach);
   if (line.seam != Seam{}) write(out, line.seam);
+  if (line.remaps != 0) out.varint(line.remaps);
+  if (const auto& bridge = line.bridge) {
+    out.natural(bridge->ago / kSecond);
+    out.zigzag(bridge->counter.earliest / kMicrosecond - microseconds_at(line, born - bridge->ago));
+    out.natural(bridge->counter.width() / kMicrosecond);
+  }
+  out.raw(line.later_fields);
 }
 
 Line read_line(Reader& in, MeshTime born) {
   Line line = read_bounds(in, born);
   line.serial = in.byte();
   if (line.serial < 1 || line.serial > 15) in.fail();
-  const std::uint64_t flags = in.varint(2 * kHasSeam - 1);
+  const std::uint64_t flags = in.varint(2 * kHasLaterFields - 1);
   if ((flags & kFirstTurn) != 0) line.first_turn_ppb = in.zigzag(kMaxRatePpb);
   if ((flags & kMineWide) != 0) line.mine_wide = read_interval(in, line.knee);
   line.on_truth = (flags & kOnTruth) != 0;
@@ -177,6 +207,9 @@ Line read_line(Reader& in, MeshTime born) {
   line.leeway_ppb = in.natural(kMaxRatePpb / kPpm) * kPpm;
   line.reach = static_cast<std::uint8_t>(in.varint(kUnknownReach));
   if ((flags & kHasSeam) != 0) line.seam = read_seam(in);
+  if ((flags & kRemapped) != 0) line.remaps = static_cast<std::uint8_t>(in.varint(UINT8_MAX));
+  if ((flags & kHasBridge) != 0) line.bridge = read_bridge(in, line, born);
+  if ((flags & kHasLaterFields) != 0) line.later_fields = read_later_fields(in);
   return line;
 }
 

@@ -37,7 +37,8 @@ enum class Pedigree : std::uint8_t {
   calendar,
   feed,
   disk,           ///< Mesh time as it was saved, carried through a blackout by a calendar...
-  disk_and_feed,  ///< ...or by true time.
+  disk_and_feed,  ///< ...or by true time...
+  fine_disk,      ///< ...or for a few minutes by a counter, or the edge of a calendar's tick.
   kept,           ///< It carries on a time line that had a lease.
 };
 
@@ -64,6 +65,16 @@ struct Grant {
   MeshTime exact_from = MeshTime::never();
   bool unanchored = true;  ///< No earlier lease that is still running admits an anchor.
   friend bool operator==(const Grant&, const Grant&) = default;
+};
+
+/// What a member's counter read at an earlier time of the group's parent. Each device that followed the parent
+/// knows its own counter then, and so has the new ruler's rate at once.
+struct Bridge {
+  static constexpr Nanos kLongestAgo = 50 * kSecond;
+
+  Nanos ago = 0;            ///< Whole seconds before the birth.
+  Interval<Nanos> counter;  ///< Whole microseconds.
+  friend bool operator==(const Bridge&, const Bridge&) = default;
 };
 
 /// One member's word: two straight pieces that meet at a knee, and what it has seen voters grant.
@@ -103,6 +114,10 @@ struct Line {
   std::int64_t turn_ppb = 0;           ///< The sum of the changes of rate that the ensemble has asked for.
   std::int64_t leeway_ppb = 0;         ///< How far its notices let the next piece turn.
   std::uint8_t reach = kUnknownReach;  ///< Hops to the furthest landmark; 0 beside a live feed.
+  std::uint8_t remaps = 0;  ///< How often the landmark map has been begun again in this group.
+  std::optional<Bridge> bridge;
+  /// The varints that a later release adds. They are compared, and passed on, like any other field.
+  Bytes later_fields;
 
   [[nodiscard]] MeshTime until() const { return knee + after; }
   [[nodiscard]] std::int64_t natural_ppb() const { return slope_ppb - correction_ppb; }

@@ -22,6 +22,7 @@ enum Shape : unsigned {
   kAnchored = 8,
   kFirstTurn = 16,
   kMineWide = 32,
+  kBridge = 64,
 };
 
 unsigned shape_of(const Line& line) {
@@ -29,7 +30,7 @@ unsigned shape_of(const Line& line) {
   return flag_if(line.exact_until.has_value(), kExact) | flag_if(line.grant.has_value(), kGrant) |
          flag_if(exact_from != MeshTime{} && exact_from != MeshTime::never(), kGrantEnds) |
          flag_if(line.anchored, kAnchored) | flag_if(line.first_turn_ppb.has_value(), kFirstTurn) |
-         flag_if(line.mine_wide.has_value(), kMineWide);
+         flag_if(line.mine_wide.has_value(), kMineWide) | flag_if(line.bridge.has_value(), kBridge);
 }
 
 // A field that appears starts from what is written as 0.
@@ -43,6 +44,7 @@ void reshape(Line& line, unsigned shape) {
       {.until = line.knee, .exact_from = (shape & kGrantEnds) != 0 ? line.knee : MeshTime::never()});
   set(line.first_turn_ppb, kFirstTurn, std::int64_t{0});
   set(line.mine_wide, kMineWide, {line.knee, line.knee});
+  set(line.bridge, kBridge, {0, {line.counter, line.counter}});
   line.anchored = (shape & kAnchored) != 0;
 }
 
@@ -119,7 +121,7 @@ std::optional<Line> decode_line(ByteView bytes, const std::optional<Line>& held,
   if (kind < kChange) return read_whole(bytes, born);
   if (!held || (kind & ~(kNextPiece | kNewShape)) != (kChange | held->serial)) return std::nullopt;
   const auto shape =
-      (kind & kNewShape) != 0 ? static_cast<unsigned>(in.varint(2 * kMineWide - 1)) : shape_of(*held);
+      (kind & kNewShape) != 0 ? static_cast<unsigned>(in.varint(2 * kBridge - 1)) : shape_of(*held);
   std::vector<std::uint64_t> fields = guess_after(*held, (kind & kNextPiece) != 0, shape, born);
   const auto check = in.word<std::uint16_t>();
   const std::uint64_t changed = in.varint((std::uint64_t{1} << std::min(fields.size(), kMaxFields)) - 1);

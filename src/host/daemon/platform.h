@@ -48,6 +48,11 @@ class Port {
   virtual void stop() = 0;
 };
 
+struct CalendarReading {
+  CalendarTime time;
+  std::optional<Nanos> lag;
+};
+
 /// Called on the loop's thread only.
 class Platform {
  public:
@@ -58,6 +63,8 @@ class Platform {
   /// Called once, before `calendar`. Says which clocks the counter and the calendar follow.
   virtual HostClocks start_clocks(const MineRules& /*rules*/) { return {}; }
   virtual CalendarTime calendar() = 0;
+  /// For `Device::on_calendar`, at the last `timer_reading`.
+  virtual CalendarReading calendar_at(Counter /*reading*/) { return {calendar()}; }
   /// The reading for the device's timer, just after any `on_wake`. Emulated hardware may leave out the host's
   /// delay.
   virtual Counter timer_reading() { return now(); }

@@ -156,7 +156,8 @@ class Daemon final : public Port {
     const Counter now = platform_.timer_reading();
     if (device_.next_timer() > now) return;
     platform_.on_call();
-    device_.on_calendar(platform_.calendar(), now);
+    const CalendarReading calendar = platform_.calendar_at(now);
+    device_.on_calendar(calendar.time, now, calendar.lag);
     device_.on_timer(now);
     transmit();
     outlook_changed_ = true;

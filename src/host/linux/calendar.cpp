@@ -120,12 +120,16 @@ Calendar::Calendar(const fs::path& folder, const MineRules& rules, const Oscilla
     if (chip == readings_.begin() && (chip->set_host || chip->label == "rtc0"))
       base_.aliases.push_back({kUnnamedChip});
     less_raw_ = chip->less_raw;
-    ticked_ = read_at_;
+    lag_ = chip->lag;
+    ticked_ = chip->ticked.value_or(read_at_);
   }
   base_.follows_unnamed = follows_unnamed(folder, run_);
   base_.shift = tai_from_posix(read_clock(CLOCK_REALTIME)) - at(raw_now()).ns;
   for (CalendarAlias& alias : base_.aliases) alias.shift += base_.shift;
 }
+
+// The device allows for what the two crystals can part by in these few seconds.
+Nanos Calendar::lag(RawTime now) const { return ticked_ && now - *ticked_ < kEdgeLasts ? lag_ : kSecond; }
 
 void Calendar::tend(const MineRules& rules, RawTime now) {
   if (now - read_at_ < kLookEvery) return;
@@ -134,6 +138,7 @@ void Calendar::tend(const MineRules& rules, RawTime now) {
   const auto own = std::ranges::find(readings_, base_.name, &ChipReading::name);
   if (own != readings_.end() && own->ticked) {
     less_raw_ = own->less_raw;
+    lag_ = own->lag;
     ticked_ = own->ticked;
   }
   const ChipTies sound = ties_of(readings_, now);

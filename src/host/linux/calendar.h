@@ -23,6 +23,8 @@ class Calendar {
 
   /// Never waits for a chip.
   [[nodiscard]] CalendarTime at(RawTime now) const { return {now.ns + less_raw_ + base_.shift}; }
+  /// How far that can be behind the chip, were the chip not rounded to seconds.
+  [[nodiscard]] Nanos lag(RawTime now) const;
   /// Call before `at`. Throws CounterBroken if the rules rely on chips, and a new start would do better: its
   /// own has long been silent, or it has none and one has come.
   void tend(const MineRules& rules, RawTime now);
@@ -42,6 +44,7 @@ class Calendar {
   RawTime read_at_;
   std::optional<RawTime> ticked_;  ///< Of the chip that it follows. Absent if there is none.
   Nanos less_raw_ = 0;
+  Nanos lag_ = kSecond;
   CalendarBase base_;
 };
 

@@ -52,7 +52,9 @@ struct CalendarChips::Chip {
       const RawTime after = raw_now();
       if (!seconds && !last) return kSecond / 2;
       if (!seconds) continue;
-      const bool edge = last && *seconds == last->first + 1 && after - last->second < kVaguestEdge;
+      // The kernel asks the chip at each read, at some instant between the call and its return.
+      const Nanos lag = last && *seconds == last->first + 1 ? after - last->second : kSecond;
+      const bool edge = lag < kVaguestEdge;
       last = {*seconds, before};
       // Another chip may have taken its number.
       if ((reading.answered && !edge) || name_of(path) != reading.name) continue;
@@ -61,6 +63,7 @@ struct CalendarChips::Chip {
       reading.less_raw = *seconds * kSecond - after.ns;
       if (!edge) continue;
       reading.ticked = after;
+      reading.lag = lag;
       return kReadEvery - 4 * kPollEvery;
     }
     return kReadEvery;

@@ -17,15 +17,12 @@ struct ChipReading {
   bool set_host = false;   ///< The kernel set its clock from it.
   bool answered = false;
   Nanos less_raw = 0;  ///< The chip less the raw clock: never more than that, and under a second less.
-  /// When it was last seen to begin a second. `less_raw` is usually within `CalendarChips::kLag` from then
-  /// on.
-  std::optional<RawTime> ticked;
+  std::optional<RawTime> ticked;  ///< When it was last seen to begin a second.
+  Nanos lag = kSecond;  ///< By how much `less_raw` can have been too little then.
 };
 
 class CalendarChips {
  public:
-  static constexpr Nanos kLag = 100 * kMillisecond;
-
   explicit CalendarChips(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
   /// Looks for chips that have come or gone, and gives what is known of each. It never waits for one.

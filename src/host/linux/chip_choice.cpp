@@ -4,6 +4,7 @@ namespace meshtime {
 namespace {
 
 constexpr Nanos kLongestStill = 30 * kSecond;
+constexpr Nanos kTiesMove = 100 * kMillisecond;
 /// Two sound crystals part no faster.
 constexpr std::int64_t kChipsPartPpb = 400 * kPpm;
 
@@ -37,11 +38,11 @@ ChipTies ties_of(std::span<const ChipReading> chips, RawTime now) {
 bool have_moved(const ChipTies& then, const ChipTies& now) {
   const auto same_name = [](const auto& a, const auto& b) { return a.first == b.first; };
   return !std::ranges::equal(then, now, same_name) ||
-         counted(then, now).value_or(Interval<Nanos>{}).width() > CalendarChips::kLag;
+         counted(then, now).value_or(Interval<Nanos>{}).width() > kTiesMove;
 }
 
 CalendarBase base_for(std::uint64_t name, const ChipTies& then, const ChipTies& now) {
-  CalendarBase base{.name = name, .tick = kSecond, .lag = CalendarChips::kLag};
+  CalendarBase base{.name = name, .tick = kSecond};
   const auto spans = counted(then, now);
   // Of two that disagree on how long the host was off, either may have stood still, or been set.
   base.doubted =

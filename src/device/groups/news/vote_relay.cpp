@@ -72,7 +72,7 @@ void VoteRelay::review(const Datum* datum, std::int64_t round, bool member, cons
     calm_rounds_ = rounds_in_trouble_ > 0 ? 0 : calm_rounds_ + 1;
     ++leased_rounds_;
   }
-  if (has_news || regrouped)
+  if ((has_news && group != 0) || regrouped)
     distance_ = group == 0 ? kUnknownDistance : member ? 0 : find_distance(peers, now);
   std::erase_if(kept_, [&](const Kept& kept) { return kept.vote.round / 2 < round / 2 - 1; });
   if (!kept_.empty() && due_ == Counter::never()) due_ = now + random_.below(pace_.period);

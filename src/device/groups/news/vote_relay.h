@@ -20,6 +20,8 @@ class VoteRelay {
               bool has_news = true);
   /// Call it after `review`, with the lease, time and birth of the same group.
   void note_lease(bool leased, std::optional<MeshTime> until, MeshTime time, MeshTime born);
+  /// The distance that it states until it first has a group.
+  void resume(std::int64_t distance) { distance_ = group_ == 0 ? distance : distance_; }
   /// A packed room cannot hold each vote twice. Where two carriers are due, they take a round each in turn.
   void set_packed(bool packed) { packed_ = packed; }
   /// Takes an untrusted message, and returns the votes in it that are new here and verify.

@@ -132,7 +132,8 @@ bool is_its_turn(Cause cause, Nanos waited, const Situation& situation) {
                            order(situation.distance, situation.own_reach(), situation.self.device);
   });
   Nanos wait = ahead * kRoundsForATurn * round;
-  const bool behind =
+  // One that has just started cannot tell a neighbour that is gone from one that it has yet to hear.
+  const bool behind = !view ||
       ahead > rules.tolerated_faults || (cause == Cause::weak_datum && !is_beside_datum(situation));
   if (mends && (behind || ahead > 0) && situation.distance != kUnknownDistance) {
     // With a single neighbour ahead, the other way to the datum may be only a run of lost frames.

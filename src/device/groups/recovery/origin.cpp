@@ -11,6 +11,7 @@ namespace {
 constexpr Nanos kSurveyedDoubt = 2 * kMillisecond;
 constexpr Nanos kOpinionDoubt = 10 * kMillisecond;
 constexpr Nanos kWaitForRate = 20 * kSecond;
+constexpr std::int64_t kCoastingPpb = 10 * kPpm;  // What a crystal's rate may well move by, while it is off.
 constexpr double kRatesAgreePpb = 2'000;
 
 Origin from_group(const GroupView& view, const Situation& situation, const Memory& memory) {
@@ -51,6 +52,8 @@ Origin from_own_means(const Situation& situation, const Memory& memory) {
   const auto& recall = memory.recall;
   // What it has seen since it started was carried by its counter, which is far finer than a calendar.
   const bool seen = recall && recall->at > memory.started + situation.rules().calendar_tick + kSecond;
+  if (const auto course = recall && !seen ? recall->fine_course(memory.started) : std::nullopt)
+    return {*course, Pedigree::fine_disk};
   if (const auto fed = seen ? std::nullopt : from_feed(situation, recall)) return *fed;
   if (recall && recall->at)
     return {{recall->at->ns, recall->guess.ns, static_cast<double>(recall->ppb)},
@@ -124,6 +127,11 @@ std::optional<Origin> middle_of(std::vector<Origin> opinions, Pedigree pedigree,
 }
 
 }  // namespace
+
+std::optional<Trend> Recall::fine_course(Counter now) const {
+  if (!at || bounds.half_width() + drift(now - *at, kCoastingPpb) > kOpinionDoubt) return std::nullopt;
+  return Trend{at->ns, guess.ns, static_cast<double>(ppb)};
+}
 
 bool plausible_rate(double ppb, const Ratings& ratings) {
   return std::abs(ppb) <= static_cast<double>(2 * ratings.offset_ppb + 10 * kPpm);

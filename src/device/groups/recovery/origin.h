@@ -14,6 +14,15 @@ inline constexpr Nanos kLongestWrite = 15 * kSecond;
 
 /// What a device last knew of mesh time, for after a blackout.
 struct Recall {
+  /// Where it stood in its group.
+  struct Place {
+    std::int64_t distance = kUnknownDistance;
+    std::int64_t slot = 0;
+  };
+
+  /// Its guess, if that is still good to a few milliseconds.
+  [[nodiscard]] std::optional<Trend> fine_course(Counter now) const;
+
   std::optional<Counter> at;  ///< Absent if no calendar has carried it into this start.
   Interval<MeshTime> bounds;
   MeshTime guess;
@@ -22,6 +31,7 @@ struct Recall {
   GroupId group = 0;                          ///< The leased group that it followed, or 0.
   std::optional<std::int64_t> predicted_ppb;  ///< Its say in the ensemble, once that is fixed.
   Seam seam{};
+  std::optional<Place> place;
 };
 
 /// What a device has to go by besides groups and feeds.
