@@ -24,7 +24,7 @@ struct CalendarBase {
   bool follows_unnamed = true;  ///< Instants that were saved with no name count as they stand.
   Nanos tick = 0;               ///< It counts for nothing while the roster rates calendars as any finer.
   std::vector<CalendarAlias> aliases;
-  bool doubted = false;  ///< It may not have run on since the last start.
+  bool doubted = false;      ///< It may not have run on since the last start.
   bool one_crystal = false;  ///< It and the counter count the cycles of the same one.
 };
 

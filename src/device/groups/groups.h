@@ -18,7 +18,8 @@ class Groups {
     std::function<Sightings()> look;  ///< Empty while its own clock cannot be trusted.
   };
 
-  Groups(Member self, bool vehicle, const MineRules& rules, Counter now, std::uint64_t seed);
+  Groups(Member self, bool vehicle, const MineRules& rules, Counter now, std::uint64_t seed,
+         const History* history = nullptr);
 
   /// Takes a neighbour's latest beacon, which may have waited through a pause since it `arrived`. True if it
   /// now has news that should not wait for its turn.

@@ -175,7 +175,7 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
 void DurableState::on_rules(const MineRules& rules) {
   const bool rerated = rules.calendar != rules_.calendar || rules.calendar_tick != rules_.calendar_tick;
   rules_ = rules;
-  if (rerated) edge_ = {rules.ratings, calendar_tick(), edge_.zero().earliest, edge_.read_at()};
+  if (rerated) edge_ = {rules.ratings, calendar_tick(), latest_zero_, edge_.read_at()};
   if (!rerated || !restored_) return;
   // No calendar has watched the counter until now.
   if (calendar_zero_) calendar_zero_ = latest_zero_;
@@ -217,7 +217,8 @@ Nanos DurableState::strayed(const std::optional<Interval<CalendarTime>>& written
 
 void DurableState::time_edge(CalendarTime zero, std::optional<Nanos> lag, Counter now) {
   lag ? edge_.take(zero, *lag, now) : edge_.read(zero, now);
-  const bool finer = zero_written_ && !edge_.searching() && zero_written_->width() > 4 * zero_to_write(now).width();
+  const bool finer =
+      zero_written_ && !edge_.searching() && zero_written_->width() > 4 * zero_to_write(now).width();
   if (finer || strayed(zero_written_) > 0) dirty_ = dirty_ || (has_battery() && has_instants(wanted_));
 }
 
@@ -300,7 +301,8 @@ DurableState::Security DurableState::secure(const Offer& offer, const Bearing* t
   const bool held = covers_within(on_disk_, misread_ + strayed(zero_on_disk_));
   // A fresh one leaves less of a margin, and can go with the next recall.
   if (!covers(wanted_) || !failed_) {
-    dirty_ = dirty_ || !covers(wanted_) || is_outdated(writing_.value_or(on_disk_).undertaking.value_or(fresh), fresh);
+    dirty_ = dirty_ || !covers(wanted_) ||
+             is_outdated(writing_.value_or(on_disk_).undertaking.value_or(fresh), fresh);
     wanted_.undertaking = fresh;
     undertaking_written_ = false;
   }

@@ -20,7 +20,7 @@ enum Flag : unsigned {
   kHasExtras = 1024
 };
 /// A reader skips those that it does not know, so each must be safe to lose.
-enum Extra : unsigned { kNoMore, kCalendarLag, kPlace };
+enum Extra : unsigned { kCalendarLag = 1, kPlace };
 enum ClockFlag : unsigned { kByCalendar = 1, kByCounter = 2 };
 enum ItemFlag : unsigned { kHasInstant = 1, kHasTruth = 2, kSettled = 4, kUnanchored = 8, kWholeGroup = 16 };
 enum RecallFlag : unsigned { kHasGroup = 4, kHasPrediction = 8, kHasWholeGroup = 16, kHasSeam = 32 };
@@ -59,7 +59,8 @@ std::optional<Nanos> shift_of(std::uint64_t name, const CalendarBase& calendar) 
   return alias == calendar.aliases.end() ? std::nullopt : std::optional(alias->shift);
 }
 
-Carry read_clocks(Reader& in, CalendarTime calendar_zero, const HostClocks& clocks, Saved& saved, bool& same_calendar) {
+Carry read_clocks(Reader& in, CalendarTime calendar_zero, const HostClocks& clocks, Saved& saved,
+                  bool& same_calendar) {
   const std::uint64_t flags = in.varint(kByCalendar | kByCounter);
   const auto read_clock = [&](bool same, Nanos zero) -> Carry {
     const Nanos then = in.zigzag(kMaxTime);
@@ -161,7 +162,8 @@ Tie read_tie(Reader& in) {
   return tie;
 }
 
-void write_extras(Writer& out, const Saved& saved, std::optional<Nanos> lag) {
+Bytes extras_of(const Saved& saved, std::optional<Nanos> lag) {
+  Writer out;
   const auto add = [&](Extra kind, std::initializer_list<std::int64_t> fields) {
     Writer extra;
     for (const std::int64_t field : fields) extra.natural(field);
@@ -171,17 +173,19 @@ void write_extras(Writer& out, const Saved& saved, std::optional<Nanos> lag) {
   if (lag) add(kCalendarLag, {*lag});
   if (const auto place = saved.recall ? saved.recall->place : std::nullopt)
     add(kPlace, {place->distance, place->slot});
-  out.varint(kNoMore);
+  return out.take();
 }
 
-void read_extras(Reader& in, Saved& saved) {
-  for (std::uint64_t kind = in.varint(); kind != kNoMore; kind = in.varint()) {
+bool read_extras(Reader in, Saved& saved) {
+  while (!in.rest().empty()) {
+    const std::uint64_t kind = in.varint();
     Reader extra(in.sized());
     if (kind == kCalendarLag) saved.calendar_lag = extra.natural(kMaxCounter / 8);
     if (kind == kPlace && saved.recall)
       saved.recall->place = {extra.natural(kUnknownDistance), extra.natural(kMaxSlots)};
     if (!extra.ok()) in.fail();
   }
+  return in.ok();
 }
 
 // The first release kept a guess of mesh time, and the end of a voter's last pledge.
@@ -214,7 +218,9 @@ Saved read_version_1(Reader& in, Carry carry) {
 
 bool is_of_version_2(ByteView bytes) { return !bytes.empty() && bytes[0] == 2; }
 
-Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero, const HostClocks& clocks, std::optional<Nanos> lag) {
+Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero, const HostClocks& clocks,
+                   std::optional<Nanos> lag) {
+  const Bytes extras = extras_of(saved, lag);
   Writer out;
   out.byte(kVersion);
   out.varint(flag_if(saved.history, kHasHistory) | flag_if(saved.recall.has_value(), kHasRecall) |
@@ -222,7 +228,7 @@ Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero
              flag_if(saved.ceiling.has_value(), kHasCeiling) | flag_if(saved.tie.has_value(), kHasTie) |
              flag_if(saved.recall_is_brisk, kBrisk) | flag_if(saved.recall_in_doubt, kInDoubt) |
              flag_if(saved.rebooted_since, kRebooted) | flag_if(saved.ceiling_is_rough, kRoughCeiling) |
-             kNamedEra | kHasExtras);
+             kNamedEra | flag_if(!extras.empty(), kHasExtras));
   out.varint(saved.era.number);
   out.natural(saved.lead_s);
   write_name(out, saved.era.name);
@@ -231,7 +237,7 @@ Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero
   if (saved.undertaking) write_undertaking(out, *saved.undertaking);
   if (saved.ceiling) out.zigzag(saved.ceiling->ns);
   if (saved.tie) write_tie(out, *saved.tie);
-  write_extras(out, saved, lag);
+  if (!extras.empty()) out.sized(extras);
   return out.take();
 }
 
@@ -257,7 +263,7 @@ Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, EraId era, const 
     if ((flags & kHasUndertaking) != 0) saved.undertaking = read_undertaking(in, carry);
     if ((flags & kHasCeiling) != 0) saved.ceiling = read_time(in);
     if ((flags & kHasTie) != 0) saved.tie = read_tie(in);
-    if ((flags & kHasExtras) != 0) read_extras(in, saved);
+    if ((flags & kHasExtras) != 0 && !read_extras(Reader(in.sized()), saved)) in.fail();
     if (!same_calendar) saved.calendar_lag.reset();
     saved.recall_is_brisk = (flags & kBrisk) != 0;
     saved.recall_in_doubt = (flags & kInDoubt) != 0;

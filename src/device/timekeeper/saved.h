@@ -32,7 +32,7 @@ struct Saved {
   bool ceiling_is_older = false;  ///< It may be from before the last era.
   /// If they came on the very calendar that they were saved against: how far its reading lagged then.
   std::optional<Nanos> calendar_lag;
-  bool by_counter = false;        ///< Its instants came on a counter that ran on, and on no calendar.
+  bool by_counter = false;  ///< Its instants came on a counter that ran on, and on no calendar.
 };
 
 /// Such a state has instants against a calendar whatever its rating, and was watched only under `battery`.

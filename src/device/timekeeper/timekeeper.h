@@ -56,8 +56,8 @@ class Timekeeper {
   /// The transmit timestamp and length of the first frame of the message with this token.
   void on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes);
   void on_feed(const FeedPulse& pulse);
-  /// A later reading of the calendar, from which it sees whether the counter has kept step, and where its ticks
-  /// fall. See `Device::on_calendar`.
+  /// A later reading of the calendar, from which it sees whether the counter has kept step, and where its
+  /// ticks fall. See `Device::on_calendar`.
   void on_calendar(CalendarTime calendar, Counter now, std::optional<Nanos> lag = {});
   void on_timer(Counter now);
   /// As `MeshClock::defer_turn`.

@@ -21,9 +21,8 @@ enum OtherFlag : unsigned {
   kPedigreeUnit = 64,
   kObstacleUnit = 512,
   kHasSeam = 4096,
-  kRemapped = 8192,
-  kHasBridge = 16384,
-  kHasLaterFields = 32768
+  kHasBridge = 8192,
+  kHasLaterFields = 16384
 };
 enum GrantFlag : unsigned { kEnds = 1, kUnanchored = 2, kEnded = 4 };
 
@@ -38,13 +37,15 @@ std::int64_t microseconds_at(const Line& line, MeshTime time) {
 
 Bridge read_bridge(Reader& in, const Line& line, MeshTime born) {
   const Nanos ago = in.natural(Bridge::kLongestAgo / kSecond) * kSecond;
-  const Nanos earliest = (microseconds_at(line, born - ago) + in.zigzag(kNearby / kMicrosecond)) * kMicrosecond;
+  const Nanos earliest =
+      (microseconds_at(line, born - ago) + in.zigzag(kNearby / kMicrosecond)) * kMicrosecond;
   return {ago, {earliest, earliest + in.natural(kNearby / kMicrosecond) * kMicrosecond}};
 }
 
 Bytes read_later_fields(Reader& in) {
   Writer fields;
-  for (int count = 0; count < kMostLaterFields && !in.rest().empty(); ++count) fields.varint(in.varint(UINT32_MAX));
+  for (int count = 0; count < kMostLaterFields && !in.rest().empty(); ++count)
+    fields.varint(in.varint(UINT32_MAX));
   return fields.take();
 }
 
@@ -168,7 +169,8 @@ void write(Writer& out, const Line& line, MeshTime born) {
              flag_if(line.first_turn_ppb.has_value(), kFirstTurn) | flag_if(line.leaving, kLeaving) |
              static_cast<unsigned>(line.pedigree) * kPedigreeUnit |
              static_cast<unsigned>(line.obstacle) * kObstacleUnit | flag_if(line.seam != Seam{}, kHasSeam) |
- flag_if(line.remaps != 0, kRemapped) | flag_if(line.bridge.has_value(), kHasBridge) | flag_if(!line.later_fields.empty(), kHasLaterFields));
+             flag_if(line.bridge.has_value(), kHasBridge) |
+             flag_if(!line.later_fields.empty(), kHasLaterFields));
   if (line.first_turn_ppb) out.zigzag(*line.first_turn_ppb);
   if (line.mine_wide) write_interval(out, *line.mine_wide, line.knee);
   out.varint(line.seats_silent);
@@ -177,7 +179,6 @@ void write(Writer& out, const Line& line, MeshTime born) {
   out.natural(line.leeway_ppb / kPpm);
   out.varint(line.reach);
   if (line.seam != Seam{}) write(out, line.seam);
-  if (line.remaps != 0) out.varint(line.remaps);
   if (const auto& bridge = line.bridge) {
     out.natural(bridge->ago / kSecond);
     out.zigzag(bridge->counter.earliest / kMicrosecond - microseconds_at(line, born - bridge->ago));
@@ -207,7 +208,6 @@ Line read_line(Reader& in, MeshTime born) {
   line.leeway_ppb = in.natural(kMaxRatePpb / kPpm) * kPpm;
   line.reach = static_cast<std::uint8_t>(in.varint(kUnknownReach));
   if ((flags & kHasSeam) != 0) line.seam = read_seam(in);
-  if ((flags & kRemapped) != 0) line.remaps = static_cast<std::uint8_t>(in.varint(UINT8_MAX));
   if ((flags & kHasBridge) != 0) line.bridge = read_bridge(in, line, born);
   if ((flags & kHasLaterFields) != 0) line.later_fields = read_later_fields(in);
   return line;

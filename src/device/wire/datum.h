@@ -67,8 +67,8 @@ struct Grant {
   friend bool operator==(const Grant&, const Grant&) = default;
 };
 
-/// What a member's counter read at an earlier time of the group's parent. Each device that followed the parent
-/// knows its own counter then, and so has the new ruler's rate at once.
+/// What a member's counter read at an earlier time of the group's parent. Each device that followed the
+/// parent knows its own counter then, and so has the new ruler's rate at once.
 struct Bridge {
   static constexpr Nanos kLongestAgo = 50 * kSecond;
 
@@ -114,7 +114,6 @@ struct Line {
   std::int64_t turn_ppb = 0;           ///< The sum of the changes of rate that the ensemble has asked for.
   std::int64_t leeway_ppb = 0;         ///< How far its notices let the next piece turn.
   std::uint8_t reach = kUnknownReach;  ///< Hops to the furthest landmark; 0 beside a live feed.
-  std::uint8_t remaps = 0;  ///< How often the landmark map has been begun again in this group.
   std::optional<Bridge> bridge;
   /// The varints that a later release adds. They are compared, and passed on, like any other field.
   Bytes later_fields;

@@ -19,6 +19,7 @@ enum Flag : unsigned {
   kOpinion = 512,
   kMineWide = 1024,
   kCarried = 2048,
+  kLaterFields = 4096,
 };
 constexpr Nanos kMarkUnit = 100 * kMicrosecond;
 constexpr std::size_t kMaxTellings = 3;
@@ -74,7 +75,7 @@ void write_position(Writer& out, const Position& position) {
 }
 
 Position read_position(Reader& in) {
-  const std::uint64_t flags = in.varint(2 * kCarried - 1);
+  const std::uint64_t flags = in.varint(2 * kLaterFields - 1);
   Position position{.orphan = (flags & kOrphan) != 0,
                     .history = (flags & kHistory) != 0,
                     .era = {(flags & kOddEra) != 0 ? 1U : 0U},
@@ -103,6 +104,7 @@ Position read_position(Reader& in) {
     mark.bounds.earliest.ns = in.zigzag(kMaxTime / kMarkUnit) * kMarkUnit;
     mark.bounds.latest = mark.bounds.earliest + in.natural(kMaxCounter / kMarkUnit) * kMarkUnit;
   }
+  if ((flags & kLaterFields) != 0) in.sized();
   return position;
 }
 

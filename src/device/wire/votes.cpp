@@ -5,14 +5,23 @@
 namespace meshtime {
 namespace {
 
-enum Flag : unsigned { kGrant = 1, kParent = 2, kRegional = 4, kPlainRate = 8, kSeatUnit = 16 };
+enum Flag : unsigned {
+  kGrant = 1,
+  kParent = 2,
+  kRegional = 4,
+  kPlainRate = 8,
+  kLaterFields = 16,
+  kSeatUnit = 32
+};
 constexpr std::int64_t kMaxRound = std::int64_t{1} << 32U;
+constexpr std::size_t kMostLaterBytes = 32;
 
 // A vote's times are written from the end of its grant.
 void write_unsigned(Writer& out, const Vote& vote, MeshTime born) {
   out.varint(vote.seat * kSeatUnit +
              (flag_if(vote.grant.has_value(), kGrant) | flag_if(vote.grant && vote.parent_until, kParent) |
-              flag_if(vote.regional_ppb.has_value(), kRegional) | flag_if(vote.plain_rate, kPlainRate)));
+              flag_if(vote.regional_ppb.has_value(), kRegional) | flag_if(vote.plain_rate, kPlainRate) |
+              flag_if(!vote.later_fields.empty(), kLaterFields)));
   out.varint(vote.seating);
   out.natural(vote.round);
   if (const auto& grant = vote.grant) {
@@ -23,6 +32,7 @@ void write_unsigned(Writer& out, const Vote& vote, MeshTime born) {
     out.byte(static_cast<std::uint8_t>(vote.obstacle));
   }
   if (vote.regional_ppb) out.zigzag(*vote.regional_ppb);
+  if (!vote.later_fields.empty()) out.sized(vote.later_fields);
 }
 
 Vote read_vote(Reader& in, MeshTime born) {
@@ -40,6 +50,11 @@ Vote read_vote(Reader& in, MeshTime born) {
   }
   if ((head & kRegional) != 0) vote.regional_ppb = in.zigzag(kMaxTurnPpb);
   vote.plain_rate = (head & kPlainRate) != 0;
+  if ((head & kLaterFields) != 0) {
+    const ByteView later = in.sized();
+    if (later.empty() || later.size() > kMostLaterBytes) in.fail();
+    vote.later_fields.assign(later.begin(), later.end());
+  }
   vote.signature = in.array<sizeof(Signature)>();
   return vote;
 }

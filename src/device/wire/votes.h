@@ -22,6 +22,7 @@ struct Vote {
   /// The mean input of the oscillators around the voter.
   std::optional<std::int64_t> regional_ppb;
   bool plain_rate = false;  ///< Before the mine has a time, it is their plain mean rate against the group's.
+  Bytes later_fields;       ///< Those that a later release adds. They are signed, and passed on.
   Signature signature{};
 };
 

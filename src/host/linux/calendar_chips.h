@@ -18,7 +18,7 @@ struct ChipReading {
   bool answered = false;
   Nanos less_raw = 0;  ///< The chip less the raw clock: never more than that, and under a second less.
   std::optional<RawTime> ticked;  ///< When it was last seen to begin a second.
-  Nanos lag = kSecond;  ///< By how much `less_raw` can have been too little then.
+  Nanos lag = kSecond;            ///< By how much `less_raw` can have been too little then.
 };
 
 class CalendarChips {

@@ -173,11 +173,12 @@ LineWriter::LineWriter(const Datum& datum, const Origin& start, const Situation&
   line_.unanchored_until = line_.knee + (line_.anchored ? 0
                                          : truth        ? 2 * kSegment
                                                         : notice_span(situation.rules()));
-  if (const auto& parent = situation.followed;
-      parent &&
-      (!situation.adrift() || (charter.generation > 0 && charter.parent == parent->datum().group))) {
-    parent_seats_ = parent->summary.seats_heard;
-    line_.turn_ppb = parent->summary.turn_ppb;
+  line_.bridge = build_bridge(charter, situation.past, situation.now);
+  // A successor inherits no quorum. It may have rivals, which would take pledges, or a parent that is alive.
+  if (const auto& last = situation.followed) {
+    if (!situation.adrift()) parent_seats_ = last->summary.seats_heard;
+    if (!situation.adrift() || charter.map == last->datum().charter.map)
+      line_.turn_ppb = last->summary.turn_ppb;
   }
   if (const auto& mark = situation.mine_wide)
     line_.mine_wide = mark->cone(Counter{line_.counter}, situation.rules().ratings);
@@ -263,6 +264,9 @@ Line LineWriter::next_piece(const GroupView& view, const Situation& situation) {
   next.before = line_.after;
   next.after = length_from(next.knee, Pace(situation.rules()));
   next.slope_before_ppb = line_.slope_ppb;
+  if (next.bridge &&
+      view.time() - view.datum().charter.born + next.bridge->ago > Bridge::kLongestAgo - kLongestLead)
+    next.bridge.reset();
 
   // Links have been measured for longer than a young survey has. The survey stands in for one that is down.
   GroupView linked = view;
@@ -348,6 +352,10 @@ void LineWriter::state_support(Line& line, const Charter& charter, const Situati
   const std::uint32_t seating = roster.seating();
   const std::uint32_t heard = tally_.heard(seating, since);
   const bool answered = is_quorum(seating, heard) || is_quorum(seating - 1, tally_.heard(seating - 1, since));
+  // A parent that gains a quorum as it is handed over must not win its followers back.
+  if (const auto& former = situation.former;
+      parent_seats_ != 0 && former && former->datum().group == charter.parent)
+    parent_seats_ |= former->summary.seats_heard;
   const std::uint32_t inherited = born_ > since ? parent_seats_ : 0;
   line.quorate = answered || is_quorum(seating, heard | inherited);
   // For a group on another time that only sets its rank, as those voters may be pledging to the last time.
@@ -356,7 +364,11 @@ void LineWriter::state_support(Line& line, const Charter& charter, const Situati
   line.seats_silent = all_seats(*roster.seats(seating)) & (~backing | mute);
   if (!line.quorate) unbacked_at_ = situation.now;
   const Nanos open_for = std::min(situation.reach_known_for, situation.now - unbacked_at_);
-  line.reach = reach_to_state(line, charter, open_for, situation);
+  if ((heard & ~std::exchange(seats_heard_, heard)) != 0 && !line.asks) grown_at_ = situation.now;
+  // The middle of a part that is being joined to the rest is no place to move to.
+  const bool healing = line.pedigree == Pedigree::kept && situation.now - grown_at_ < 2 * gap;
+  line.reach = healing && !situation.at_feed(charter) ? kUnknownReach
+                                                      : reach_to_state(line, charter, open_for, situation);
   line.leaving = situation.stopping || situation.parted;
 
   std::vector<double> plain = tally_.regions(true, since);

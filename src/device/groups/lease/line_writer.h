@@ -59,6 +59,8 @@ class LineWriter {
   Line line_;
   Counter stated_;
   Counter unbacked_at_{-kMaxCounter};  ///< When it last had no quorum in reach.
+  Counter grown_at_{-kMaxCounter};     ///< When, with none, it last heard a new voter.
+  std::uint32_t seats_heard_ = 0;
   std::vector<Notice> notices_;
   Tally tally_;
   LineRation ration_;

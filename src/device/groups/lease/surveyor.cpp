@@ -107,11 +107,15 @@ bool Surveyor::blames_own_clock() const {
                      [](const auto& datum) { return datum->survey.blames_own_clock(); });
 }
 
-const Watch& Surveyor::try_out(const Datum& datum, Sightings& sightings, Counter now) {
+const Watch& Surveyor::try_out(const Datum& datum, Sightings& sightings, Counter now,
+                               const Samples& earlier) {
   auto watch = std::find_if(datums_.begin(), datums_.end(),
                             [&](const auto& each) { return each->survey.view().subject == datum.group; });
   if (watch == datums_.end()) {
     auto begun = std::make_unique<Watch>(make(datum.group, datum.charter));
+    for (std::size_t m = 0; m < datum.size(); ++m) {
+      if (const auto& sample = earlier[m]) begun->survey.seed(m, *sample);
+    }
     begun->survey.inherit(truth_.survey);
     for (const auto& other : datums_) begun->survey.inherit(other->survey);
     watch = datums_.insert(watch, std::move(begun));

@@ -47,8 +47,8 @@ class Surveyor {
   void on_slip(Slip found, Slip lately);
   [[nodiscard]] bool blames_own_clock() const;
 
-  /// Surveys a group's datum at once.
-  const Watch& try_out(const Datum& datum, Sightings& sightings, Counter now);
+  /// Surveys a group's datum at once. `earlier` are bounds on rulers that it has no survey of.
+  const Watch& try_out(const Datum& datum, Sightings& sightings, Counter now, const Samples& earlier = {});
   void keep_only(std::span<const GroupId> groups);
   /// Drops everything measured, after a fault in this device's own clock.
   void clear();

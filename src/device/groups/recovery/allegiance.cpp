@@ -15,6 +15,8 @@ constexpr Nanos kVagueHeir = 10 * kMillisecond;
 constexpr Nanos kShunFor = 600 * kSecond;
 constexpr Nanos kForgetSilence = 300 * kSecond;
 constexpr Nanos kLongestPatience = 30 * kSecond;
+constexpr std::int64_t kTruceRounds = 12;
+constexpr std::int64_t kFarFromDatum = 12 * kDistancePerHop;
 
 std::optional<MeshTime> time_of(const Datum& datum, const Surveyor& surveyor, Counter now) {
   const Watch* watch = surveyor.find(datum.group);
@@ -50,10 +52,11 @@ std::size_t count_deaf_to(const Member& member, const Charter& charter, const Me
 
 }  // namespace
 
-Allegiance::Allegiance(Member self, const MineRules& rules, Counter now)
+Allegiance::Allegiance(Member self, const MineRules& rules, Counter now, const History* history)
     : self_(self),
       tolerated_faults_(rules.tolerated_faults),
       pace_(rules),
+      past_{history, now},
       joined_(now),
       orphaned_(now),
       longest_silence_(pace_.silence / 2),
@@ -141,7 +144,10 @@ std::vector<Datum> Allegiance::candidates(const Peers& peers, const Roster& rost
   const auto is_pair = [&](const Datum& datum) {
     return std::ssize(datum.charter.members) <= 2 * tolerated_faults_;
   };
-  std::erase_if(groups, [&](const Datum& datum) { return followed_ && datum.group == followed_->group; });
+  std::erase_if(groups, [&](const Datum& datum) {
+    return followed_ &&
+           (datum.group == followed_->group || (is_between_rivals(now) && is_rival(datum.charter)));
+  });
   for (Datum& datum : groups) {
     if (!holds(datum.group)) peers.update(datum, std::nullopt, now);
   }
@@ -160,6 +166,28 @@ std::vector<Datum> Allegiance::candidates(const Peers& peers, const Roster& rost
   return groups;
 }
 
+bool Allegiance::is_rival(const Charter& charter) const {
+  return charter.parent == followed_->charter.parent && charter.generation == followed_->charter.generation;
+}
+
+// Successors start where their datum was lost. Two that meet head on, far from there, have come round the two
+// sides of a loop that is now open. One that has only overtaken another brings no news of that.
+void Allegiance::look_for_rivals(const Peers& peers, Counter now) {
+  if (!adopted_ || met_rival_ || now - joined_ > kTruceRounds * pace_.period) return;
+  const auto rivals = std::ranges::count_if(peers.all(), [&](const Peer& peer) {
+    if (peer.vehicle || peer.followed == followed_->group || peer.came_from != followed_->charter.parent ||
+        peer.position.distance < kFarFromDatum || peer.position.distance == kUnknownDistance)
+      return false;
+    const Charter* charter = peers.charter_of(peer.followed, {});
+    return charter != nullptr && is_rival(*charter);
+  });
+  if (rivals > tolerated_faults_) met_rival_ = now;
+}
+
+bool Allegiance::is_between_rivals(Counter now) const {
+  return met_rival_ && now - *met_rival_ < kTruceRounds * pace_.period;
+}
+
 // A group that was left is joined again only on fresh news from its datum.
 bool Allegiance::may_return(const Survey& survey) const {
   const Viewpoint& view = survey.view();
@@ -173,13 +201,14 @@ bool Allegiance::may_return(const Survey& survey) const {
 
 bool Allegiance::join_better(const Peers& peers, const Roster& roster, Surveyor& surveyor,
                              const std::function<Sightings()>& look, Counter now) {
+  look_for_rivals(peers, now);
   std::vector<Datum> groups = candidates(peers, roster, now);
   if (groups.empty()) return false;
   Sightings sightings = look();
   bool joined = false;
   for (std::size_t g = 0; g < groups.size() && !joined; ++g) {
     auto datum = std::make_shared<Datum>(std::move(groups[g]));
-    const Watch& watch = surveyor.try_out(*datum, sightings, now);
+    const Watch& watch = surveyor.try_out(*datum, sightings, now, cross_bridges(*datum, past_, now));
     // Only now can its lines be held against its time.
     const auto time = time_of(*datum, surveyor, now);
     if (!time) continue;
@@ -241,6 +270,9 @@ void Allegiance::join(DatumPtr datum, const Roster& roster, const Surveyor& surv
       rations_[1] = rations_[0];
     }
   }
+  adopted_ = followed_ && orphaned_ && datum->charter.parent == followed_->group &&
+             datum->charter.generation == followed_->charter.generation + 1;
+  met_rival_.reset();
   rations_[0] = {};
   followed_ = std::move(datum);
   joined_ = now;
@@ -326,7 +358,9 @@ void Allegiance::review(const Roster& roster, const Neighbourhood& neighbourhood
 
 void Allegiance::leave(Counter now) {
   followed_ = former_ = invitation_ = nullptr;
-  joined_ = reviewed_ = invited_ = now;
+  joined_ = reviewed_ = invited_ = past_.since = now;
+  adopted_ = false;
+  met_rival_.reset();
   orphaned_ = now;
   ailing_for_ = 0;
   shunned_.clear();
@@ -338,13 +372,14 @@ void Allegiance::describe(Situation& situation, const Surveyor& surveyor) const 
   situation.former = view_of(former_, *situation.roster, surveyor, now);
   situation.followed_for = now - joined_;
   if (orphaned_ || !situation.followed) situation.orphan_for = now - orphaned_.value_or(now);
+  situation.between_rivals = is_between_rivals(now);
+  situation.past = past_;
   situation.ailing_for = ailing_for_;
   situation.found_wanting = found_wanting_;
   situation.parted =
       situation.followed && is_parted(followed_->charter, surveyor.find(followed_->group)->survey, situation);
   // An orphan that has waited, and so the member of a pair, takes whoever it can get.
-  if (situation.orphan_for > orphans_patience(situation.rules()) ||
-      (!situation.orphan_for && situation.adrift()))
+  if (situation.orphan_for > orphans_patience(situation.rules()) || situation.standing() == Standing::paired)
     return;
   for (const auto& each : shunned_) situation.shunned.push_back(each.first);
   // One that leaves in good order is replaced at once, and is welcome again when it is back.

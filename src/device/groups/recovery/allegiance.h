@@ -14,7 +14,7 @@ namespace meshtime {
 
 class Allegiance {
  public:
-  Allegiance(Member self, const MineRules& rules, Counter now);
+  Allegiance(Member self, const MineRules& rules, Counter now, const History* history = nullptr);
 
   /// Takes in the lines that the neighbours now vouch for. True if there were any.
   bool take_lines(const Peers& peers, const Surveyor& surveyor, Counter now);
@@ -59,6 +59,9 @@ class Allegiance {
   [[nodiscard]] std::optional<GroupView> view_of(const DatumPtr& datum, const Roster& roster,
                                                  const Surveyor& surveyor, Counter now) const;
   [[nodiscard]] std::vector<Datum> candidates(const Peers& peers, const Roster& roster, Counter now) const;
+  [[nodiscard]] bool is_rival(const Charter& charter) const;
+  void look_for_rivals(const Peers& peers, Counter now);
+  [[nodiscard]] bool is_between_rivals(Counter now) const;
   [[nodiscard]] bool may_return(const Survey& survey) const;
   [[nodiscard]] Nanos patience() const;
   void join(DatumPtr datum, const Roster& roster, const Surveyor& surveyor, Counter now);
@@ -73,6 +76,9 @@ class Allegiance {
   DatumPtr former_;
   DatumPtr invitation_;
   std::array<std::array<LineRation, kMaxMembers>, 3> rations_;  ///< Of those three datums' members.
+  Past past_;
+  bool adopted_ = false;  ///< It came straight from a lost datum to a successor.
+  std::optional<Counter> met_rival_;
   Counter invited_;
   Counter joined_;
   std::optional<Counter> orphaned_;

@@ -29,7 +29,8 @@ bool will_do(const Charter& charter, const Situation& situation) {
   const std::size_t size = charter.members.size();
   const auto& view = situation.followed;
   if (!large_enough(size, situation.rules().tolerated_faults)) return false;
-  if (view && !situation.orphan_for)
+  if (view && situation.standing() == Standing::between_rivals) return size >= view->datum().size();
+  if (view && situation.standing() == Standing::paired)
     return size > view->datum().size() ||
            (situation.origin && situation.origin->pedigree > view->summary.pedigree);
   const Nanos patience = orphans_patience(situation.rules());
@@ -118,6 +119,13 @@ bool is_its_turn(Cause cause, Nanos waited, const Situation& situation) {
   const MineRules& rules = situation.rules();
   const Nanos round = Pace(rules).period;
   const auto& view = situation.followed;
+  if (situation.standing() == Standing::between_rivals) {
+    return waited >=
+           kRoundsForATurn * round * std::ranges::count_if(situation.peers->all(), [&](const Peer& peer) {
+             return peer.position.orphan && !peer.vehicle &&
+                    mix(peer.member.device + 1) < mix(situation.self.device + 1);
+           });
+  }
   const bool mends = cause == Cause::adrift || cause == Cause::weak_datum;
   const auto order = [&](std::int64_t distance, std::uint8_t reach, DeviceId device) {
     return std::tuple(mends ? distance : 0, reach, mix(device + 1));
@@ -133,8 +141,8 @@ bool is_its_turn(Cause cause, Nanos waited, const Situation& situation) {
   });
   Nanos wait = ahead * kRoundsForATurn * round;
   // One that has just started cannot tell a neighbour that is gone from one that it has yet to hear.
-  const bool behind = !view ||
-      ahead > rules.tolerated_faults || (cause == Cause::weak_datum && !is_beside_datum(situation));
+  const bool behind =
+      !view || ahead > rules.tolerated_faults || (cause == Cause::weak_datum && !is_beside_datum(situation));
   if (mends && (behind || ahead > 0) && situation.distance != kUnknownDistance) {
     // With a single neighbour ahead, the other way to the datum may be only a run of lost frames.
     const Nanos arrival = 3 * situation.distance * round / (2 * kDistancePerHop);
@@ -164,7 +172,10 @@ std::optional<std::pair<Charter, Origin>> draft_charter(std::vector<Member> memb
                   .reach = situation.own_reach()};
   if (const auto& parent = situation.followed; parent && origin->inherited) {
     charter.parent = parent->datum().group;
-    if (succeeds(cause, situation, Party::founder)) {
+    const bool between = situation.standing() == Standing::between_rivals;
+    // It takes the place of both rivals, and so succeeds the datum that they did.
+    if (between) charter.parent = parent->datum().charter.parent;
+    if (between || succeeds(cause, situation, Party::founder)) {
       charter.map = parent->datum().charter.map;
       charter.generation = parent->datum().charter.generation + 1;
       if (charter.reach == kUnknownReach)

@@ -1,6 +1,7 @@
 #include "device/groups/recovery/landmarks.h"
 
 #include <numeric>
+#include <utility>
 
 #include "common/base/extremes.h"
 
@@ -14,6 +15,7 @@ constexpr std::size_t kFewestLandmarks = 40;
 constexpr std::size_t kFurthest = 3;
 // A group that replaces a lost one needs the air for its votes first.
 constexpr Nanos kCalmAfter = 40 * kSecond;
+constexpr Nanos kLastingDetour = 90 * kSecond;  // The records of an accident need the air before that.
 
 std::size_t counts_per_frame(const Ratings& ratings) {
   const auto room = static_cast<std::size_t>(ratings.max_frame_bytes);
@@ -42,7 +44,36 @@ void Landmarks::tell(std::size_t landmark, std::uint8_t times, Counter now) {
   if (due_ == Counter::never()) due_ = std::max(now + gap() / 2, begins()) + random_.below(gap());
 }
 
+bool Landmarks::watch_for_detours(std::uint32_t map, std::int64_t distance, bool too_far, Counter now) {
+  if (std::exchange(first_edition_, map) != map) {
+    edition_ = 0;
+    later_editions_.clear();
+    least_distance_.reset();
+  }
+  least_distance_ = std::min(distance, least_distance_.value_or(distance));
+  if (!too_far || 2 * distance < 3 * *least_distance_) direct_at_ = now;
+  if (now - direct_at_ > kLastingDetour && edition_ < UINT8_MAX) {
+    ++edition_;
+    least_distance_.reset();
+  }
+  return edition_ > 0;
+}
+
+void Landmarks::hear_edition(const HopMap& map, const Neighbourhood& neighbourhood, Counter now) {
+  const std::uint32_t edition = (map.map - first_edition_) / 2;
+  if (edition < edition_ && map.fresh) greet_newcomer(now);
+  if (first_edition_ == 0 || edition <= edition_ || edition > UINT8_MAX) return;
+  std::erase_if(later_editions_, [&](const auto& each) {
+    return each.first == map.device || each.second <= edition_ || neighbourhood.find(each.first) == nullptr;
+  });
+  later_editions_.emplace_back(map.device, edition);
+  if (later_editions_.size() <= liars_) return;
+  edition_ = std::ranges::min(later_editions_, {}, &std::pair<DeviceId, std::uint8_t>::second).second;
+  least_distance_.reset();
+}
+
 void Landmarks::follow(std::uint32_t map, bool urgent, const Roster& roster, Counter now) {
+  if (map != 0) map += 2U * edition_;
   last_reach_ = reach(now).value_or(last_reach_);
   urgent_ = urgent;
   const auto stride = static_cast<DeviceId>(
@@ -54,7 +85,8 @@ void Landmarks::follow(std::uint32_t map, bool urgent, const Roster& roster, Cou
   hops_.assign(kMaxLandmarks, kUnknownReach);
   owed_.assign(kMaxLandmarks, 0);
   neighbours_.clear();
-  joined_ = changed_ = now;
+  changed_ = now;
+  joined_ = edition_ > 0 ? now - kCalmAfter : now;
   fresh_sends_ = kRepeats;
   due_ = map == 0 ? Counter::never() : begins() + random_.below(gap());
   if (self_ % stride != 0) return;
@@ -62,13 +94,17 @@ void Landmarks::follow(std::uint32_t map, bool urgent, const Roster& roster, Cou
   owed_[self_ / stride] = kRepeats;
 }
 
+// It has missed what was said before.
+void Landmarks::greet_newcomer(Counter now) {
+  if (map_ == 0 || now - begins() <= 8 * gap() || due_ != Counter::never()) return;
+  for (std::size_t landmark = 0; landmark < kMaxLandmarks; ++landmark) tell(landmark, 1, now);
+}
+
 Bytes& Landmarks::counts_of(DeviceId device, bool fresh, const Neighbourhood& neighbourhood, Counter now) {
   std::erase_if(neighbours_, [&](const auto& each) { return neighbourhood.find(each.first) == nullptr; });
   auto found = std::find_if(neighbours_.begin(), neighbours_.end(),
                             [&](const auto& each) { return each.first == device; });
-  // A newcomer has missed what was said before.
-  const bool newcomer = fresh && now - begins() > 8 * gap() && due_ == Counter::never();
-  for (std::size_t landmark = 0; newcomer && landmark < kMaxLandmarks; ++landmark) tell(landmark, 1, now);
+  if (fresh) greet_newcomer(now);
   if (found == neighbours_.end())
     found = neighbours_.insert(found, {device, Bytes(kMaxLandmarks, kUnknownReach)});
   return found->second;
@@ -76,9 +112,9 @@ Bytes& Landmarks::counts_of(DeviceId device, bool fresh, const Neighbourhood& ne
 
 void Landmarks::receive(const HopMap& map, const Neighbourhood& neighbourhood, Counter now) {
   const Neighbour* sender = neighbourhood.find(map.device);
-  if (map_ == 0 || map.map != map_ || map.stride != stride_ || sender == nullptr ||
-      !neighbourhood.sound(*sender, now))
-    return;
+  if (sender == nullptr || !neighbourhood.sound(*sender, now)) return;
+  hear_edition(map, neighbourhood, now);
+  if (map_ == 0 || map.map != map_ || map.stride != stride_) return;
   Bytes& theirs = counts_of(map.device, map.fresh, neighbourhood, now);
   for (const auto& [landmark, count] : map.counts) {
     theirs[landmark] = count;

@@ -18,6 +18,10 @@ class Landmarks {
 
   /// Call once a round with the group's map, or 0 for none. It is `urgent` while the mine waits for it.
   void follow(std::uint32_t map, bool urgent, const Roster& roster, Counter now);
+  /// Call before that with the charter's map, whether or not it is wanted. Counts only fall, so a device that
+  /// has long been a far longer way from the datum than it was begins a new edition. It must also be
+  /// `too_far`. Returns whether there is such an edition.
+  bool watch_for_detours(std::uint32_t map, std::int64_t distance, bool too_far, Counter now);
   void receive(const HopMap& map, const Neighbourhood& neighbourhood, Counter now);
 
   [[nodiscard]] Counter next_timer() const { return due_; }
@@ -34,6 +38,8 @@ class Landmarks {
   [[nodiscard]] Nanos gap() const;
   [[nodiscard]] Counter begins() const;
   void tell(std::size_t landmark, std::uint8_t times, Counter now);
+  void hear_edition(const HopMap& map, const Neighbourhood& neighbourhood, Counter now);
+  void greet_newcomer(Counter now);
   void repair(Counter now);
   Bytes& counts_of(DeviceId device, bool fresh, const Neighbourhood& neighbourhood, Counter now);
 
@@ -45,6 +51,11 @@ class Landmarks {
   Nanos quickest_;  ///< The least gap between its frames that leaves room for every neighbour's.
   Random random_;
 
+  std::uint32_t first_edition_ = 0;
+  std::uint8_t edition_ = 0;
+  std::vector<std::pair<DeviceId, std::uint8_t>> later_editions_;  ///< That neighbours have begun.
+  std::optional<std::int64_t> least_distance_;                     ///< In this edition.
+  Counter direct_at_;                                              ///< When it last was on no detour.
   std::uint32_t map_ = 0;
   DeviceId stride_ = 1;
   bool urgent_ = false;
