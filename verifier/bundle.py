@@ -27,18 +27,28 @@ from .wire import SECOND, Refused, require
 
 CAUSES = {"Span": "span than the excerpt's", "Devices": "choice of devices than the excerpt's"}
 FILES = {"README.html", "audit.txt", "excerpt", "manifest", "manifest.tsr", "roster", "timeline.csv", "timeline.html"}
-LITTER = {"lost+found", "Thumbs.db", "desktop.ini", "Desktop.ini", "$RECYCLE.BIN", "System Volume Information",
-          "__MACOSX", "@eaDir"}
+LITTER = re.compile(
+    r"\.(_.*|DS_Store|Spotlight-V100|Trash(es|-\d+)?|fseventsd|TemporaryItems|DocumentRevisions-V100|VolumeIcon\.icns|"
+    r"apdisk|localized|directory|~lock\..*#)|~\$.*|lost\+found|Thumbs\.db|[dD]esktop\.ini|\$RECYCLE\.BIN|"
+    r"System Volume Information|__MACOSX|@eaDir", re.ASCII)
+CODE = re.compile(r"verifier/(\w+\.py|__pycache__/\w[\w.-]*\.pyc)", re.ASCII)
 
 
-def _check_files(folder: Path) -> None:
-    for path in folder.rglob("*"):
-        name = path.relative_to(folder)
-        is_code = name.parts[0] == "verifier" and name.suffix in (".py", ".pyc")
-        is_left_by_a_desktop = (any(part.startswith(".") or part in LITTER for part in name.parts)
-                                and (name.name.startswith("._") or not name.suffix.startswith(".htm")))
-        is_own = not path.is_symlink() and (path.is_dir() or str(name) in FILES and path.stat().st_size)
-        require(is_own or is_code or is_left_by_a_desktop, f"{name} is no part of a bundle, and nothing vouches for it")
+def _unchecked_files(bundle: Path, folder: Path) -> Iterator[Path]:
+    """What a desktop has left, and code that is no part of this program. Anything else that was added is refused."""
+    for path in folder.iterdir():
+        name = path.relative_to(bundle)
+        if LITTER.fullmatch(path.name):
+            yield name
+        elif path.is_dir() and not path.is_symlink():
+            yield from _unchecked_files(bundle, path)
+        else:
+            is_code = CODE.fullmatch(name.as_posix())
+            require(not path.is_symlink() and (is_code or str(name) in FILES and path.stat().st_size),
+                    f"{name} is no part of a bundle, and nothing vouches for it")
+            if is_code and f"verifier.{name.stem}" not in sys.modules and name.stem not in ("__init__", "__main__",
+                                                                                            "bundle", "report"):
+                yield name.parent if name.suffix == ".pyc" else name
 
 
 def _check_form(folder: Path, page: Page, rows: list[dict[str, str]]) -> None:
@@ -127,7 +137,8 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[li
     evidence = Evidence(excerpt, page.version, voided_places(text("audit.txt")))
     audit = Audit(excerpt, evidence, page.zone, page.facts["Span"], page.version)
     check_rows(excerpt)
-    _check_files(folder)
+    if unchecked := sorted({str(name) for name in _unchecked_files(folder, folder)}):
+        print(f"Not checked, and no part of the evidence: {', '.join(map(repr, unchecked))}")
     _check_heading(page, audit)
     if page.version < 4:
         require(re.fullmatch("an excerpt of [^/]{1,255}", page.facts["Archive"]), "the pages do not name an archive")

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "common/base/error.h"
 #include "common/base/text.h"
@@ -18,6 +19,7 @@
 
 namespace meshtime {
 extern const char* const kBundleCover;
+extern const char* const kVerifierFiles;
 }  // namespace meshtime
 
 namespace meshtime::cli {
@@ -91,18 +93,36 @@ std::multiset<std::string> lines_in(const std::string& text) {
   return {lines.begin(), lines.end()};
 }
 
-void require_nothing_added(const fs::path& folder, const Bundled& wanted) {
+/// File managers and office programs leave these wherever they look.
+bool is_left_by_a_desktop(const fs::path& part) {
+  static const std::regex names(
+      R"(\.(_.*|DS_Store|Spotlight-V100|Trash(es|-\d+)?|fseventsd|TemporaryItems|DocumentRevisions-V100|)"
+      R"(VolumeIcon\.icns|apdisk|localized|directory|~lock\..*#)|~\$.*)");
+  const std::string name = part;
+  return std::regex_match(name, names) || (is_litter(part) && !name.starts_with('.'));
+}
+
+/// Returns what may be there though nothing vouches for it.
+std::set<std::string> require_nothing_added(const fs::path& folder, const Bundled& wanted) {
+  static const std::regex code(R"(verifier/(\w+\.py|__pycache__/\w[\w.-]*\.pyc))");
+  const std::vector<std::string> own_code = split_text(kVerifierFiles, '\f');
+  std::set<std::string> unchecked;
   for (auto each = fs::recursive_directory_iterator(folder); each != end(each); ++each) {
     const fs::path name = each->path().lexically_relative(folder);
-    const bool is_code =
-        *name.begin() == kVerifierFolder && (name.extension() == ".py" || name.extension() == ".pyc");
-    const bool is_left_by_a_desktop =
-        std::ranges::any_of(name, is_litter) &&
-        (name.filename().string().starts_with("._") || !name.extension().string().starts_with(".htm"));
-    if (!fs::is_directory(each->symlink_status()) && !is_code && !is_left_by_a_desktop &&
-        name != kExcerptFile && !wanted.files.contains(name))
+    const bool is_code = std::regex_match(name.string(), code);
+    if (is_left_by_a_desktop(name.filename())) {
+      unchecked.insert(name);
+      each.disable_recursion_pending();
+    } else if (is_code && fs::is_regular_file(each->symlink_status())) {
+      if (fs::is_empty(*each) ||
+          std::ranges::count(own_code, name.filename().string() + '\n' + text_of(*each)) == 0)
+        unchecked.insert(name.extension() == ".pyc" ? name.parent_path() : name);
+    } else if (!fs::is_directory(each->symlink_status()) && name != kExcerptFile &&
+               !wanted.files.contains(name)) {
       throw NotProven(fmt::format("{} is no part of a bundle, and nothing vouches for it", name.string()));
+    }
   }
+  return unchecked;
 }
 
 }  // namespace
@@ -132,7 +152,7 @@ bool is_bundle(const fs::path& folder) {
   return fs::exists(folder / kExcerptFile) && !Archive::exists(folder);
 }
 
-void check_bundle(const fs::path& folder, std::size_t threads) {
+std::set<std::string> check_bundle(const fs::path& folder, std::size_t threads) {
   const Archive excerpt(folder / kExcerptFile);
   if (excerpt.cut() == nullptr) throw NotProven("its excerpt names no root");
   if (const std::string problem = problem_with_rows(excerpt); !problem.empty())
@@ -144,7 +164,7 @@ void check_bundle(const fs::path& folder, std::size_t threads) {
   const std::string theirs = leap_list_words(follow_settings(page));
   const std::string ours = leap_list_words(leap_list().expires / kSecond);
   Bundled wanted = describe_excerpt(excerpt, threads);
-  require_nothing_added(folder, wanted);
+  std::set<std::string> unchecked = require_nothing_added(folder, wanted);
   for (auto& [name, text] : wanted.files) {
     if (name == kPageFile || name == kCoverFile) text.replace(text.find(ours), ours.size(), theirs);
     const std::string stated = text_of(folder / name);
@@ -155,6 +175,7 @@ void check_bundle(const fs::path& folder, std::size_t threads) {
             ? ""
             : fmt::format(". Its writer had another list of leap seconds, so {}", kOtherVerifier)));
   }
+  return unchecked;
 }
 
 }  // namespace meshtime::cli

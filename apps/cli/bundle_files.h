@@ -19,7 +19,8 @@ Bundled describe_excerpt(const inquiry::Archive& excerpt, std::size_t threads);
 
 bool is_bundle(const std::filesystem::path& folder);
 /// Works out every file again. Throws NotProven if one differs or was added, and BadInput if the bundle needs
-/// the second verifier. It leaves the bundle's zone in use.
-void check_bundle(const std::filesystem::path& folder, std::size_t threads);
+/// the second verifier. It leaves the bundle's zone in use. Returns the names of what it could not check: a
+/// desktop's own files, and code that is not this release's.
+std::set<std::string> check_bundle(const std::filesystem::path& folder, std::size_t threads);
 
 }  // namespace meshtime::cli

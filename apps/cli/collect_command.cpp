@@ -294,7 +294,7 @@ class Collection {
     });
     read.digest = device.digest();
     if (!arguments_.has("--free")) return;
-    device.free(safe);
+    device.free(safe, archive_);
     acknowledged_ += safe.size();
   }
 

@@ -76,14 +76,24 @@ std::vector<Row> LiveSource::read(const KeyRange& range, std::vector<Bytes>& /*d
   return rows;
 }
 
-void LiveSource::free(const std::vector<LogSpan>& spans) {
-  for (const LogSpan& span : spans) acknowledge(span);
+void LiveSource::free(const std::vector<LogSpan>& spans, const Archive& archive) {
+  // Holders erase what the last entry of a run links to, so each run is one chain in the archive.
+  std::vector<Acknowledgement> runs;
+  const auto take = [&](const Entry& entry) {
+    const bool same_log = !runs.empty() && runs.back().log == entry.log;
+    if (same_log && runs.back().end > entry.seq) return;
+    if (!same_log || runs.back().end != entry.seq || runs.back().last != entry.previous)
+      runs.push_back({.log = entry.log, .first = entry.seq, .collector = collector_.device});
+    runs.back().end = entry.seq + 1;
+    runs.back().last = entry_hash(encode_payload(entry), archive.roster()->scheme());
+  };
+  for (const LogSpan& span : spans) archive.volume(span.log.device).walk(span, {.on_entry = take});
+  for (const Acknowledgement& run : runs) acknowledge(run);
   // It erases in order, is busy for a span that it is still erasing, and then refuses if any erase failed.
-  if (!spans.empty()) acknowledge(spans.back());
+  if (!runs.empty()) acknowledge(runs.back());
 }
 
-void LiveSource::acknowledge(const LogSpan& span) {
-  Acknowledgement archived{span.log, span.first, span.end, collector_.device};
+void LiveSource::acknowledge(Acknowledgement archived) {
   archived.signature = ed25519().sign(collector_.key, signed_bytes(archived));
   for (int tries = 0; expect<ipc::Freeing>(call(ipc::FreeLogs{encode_acknowledgement(archived)})).busy;
        ++tries) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "host/ipc/connection.h"
-#include "inquiry/rows.h"
+#include "inquiry/archive.h"
 
 namespace meshtime::inquiry {
 
@@ -25,10 +25,10 @@ class LiveSource final : public Rows {
   /// Of the rows that it has sent so far, in order. Absent if there were none.
   [[nodiscard]] const std::optional<Digest>& digest() const { return digest_; }
   /// Has the device free these spans, which must be durable in the archive, and waits until it has.
-  void free(const std::vector<LogSpan>& spans);
+  void free(const std::vector<LogSpan>& spans, const Archive& archive);
 
  private:
-  void acknowledge(const LogSpan& span);
+  void acknowledge(Acknowledgement archived);
   ipc::ReplyBody call(const ipc::RequestBody& request);
 
   ipc::Connection connection_;

@@ -107,10 +107,25 @@ class AnyEdit(Case):
                 file = self.spare(bundle) / name
                 file.unlink() if edited is None else file.write_bytes(edited)
                 self.assertEqual(accepts(file.parent), (False, False), name)
-        for name in ("summary.html", ".index.html", "verifier/README.html", "more/a.txt", "manifest.tsr"):
+        for name in ("summary.html", ".index.html", "verifier/README.html", "more/a.txt", "manifest.tsr",
+                     ".verdict.txt", ".timeline.csv", ".hidden", ".more/a.pdf", "verifier/.verdict.py"):
             (file := self.spare(bundle) / name).parent.mkdir(exist_ok=True)
             file.write_text("Nobody was to blame")
             self.assertEqual(accepts(self.place("copy")), (False, False), name)
+
+    def test_what_a_desktop_leaves_passes_and_is_named(self) -> None:
+        bundle = self.bundle()
+        verifiers = (lambda: text("audit", bundle),
+                     lambda: run("env", "-C", bundle, "/usr/bin/python3", "-B", "-m", "verifier.bundle", ".").stdout)
+        for said in verifiers:
+            self.assertNotIn("no part of the evidence", said())
+        names = (".DS_Store", "._timeline.html", "Thumbs.db", ".~lock.timeline.csv#", "verifier/extra.py", ".Trashes")
+        for name in names:
+            (bundle / name).write_text("Nobody was to blame")
+        self.assertEqual(accepts(bundle), (True, True))
+        for said in verifiers:
+            [line] = [each for each in said().splitlines() if "no part of the evidence" in each]
+            self.assertEqual([name for name in names if name not in line], [])
 
     def test_no_accusation_can_be_put_beside_the_root_of_any_release(self) -> None:
         bundles = [self.bundle()]

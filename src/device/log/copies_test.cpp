@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "device/log/copies/holder_watch.h"
-#include "device/log/test_mesh.h"
+#include "device/log/test_collector.h"
 #include "device/record/record.h"
 
 namespace meshtime {
@@ -200,10 +200,7 @@ TEST(Space, FreeingAnIssuerReachesAFarHolderAndOneThatWasOff) {
   mesh->run(20 * kSecond);
   ASSERT_THAT(mesh->holders_of(issued[4]), ElementsAre(0, 3, 4, 24));
   mesh->stop(3);
-  EXPECT_TRUE(
-      mesh->nodes[0]
-          .log->acknowledge(LogMesh::acknowledgement({0, mesh->nodes[0].boot}, 5, 26), mesh->nodes[0].now())
-          .value);
+  EXPECT_TRUE(collect_from(*mesh, {0, mesh->nodes[0].boot}, 5, 26));
   mesh->run(200 * kSecond);
   EXPECT_THAT(mesh->holders_of(issued[4]), ElementsAre(3));
   mesh->start(0);

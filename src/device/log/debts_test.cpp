@@ -2,7 +2,7 @@
 // signers in good standing.
 #include <gmock/gmock.h>
 
-#include "device/log/test_mesh.h"
+#include "device/log/test_collector.h"
 
 namespace meshtime {
 namespace {
@@ -328,7 +328,7 @@ TEST(ArchiveDebt, CollectedRecordsThatARevokedGatewayHadAreNamed) {
   mesh.run(30 * kSecond);
   mesh.stamp_many(3, 10);
   mesh.run(30 * kSecond);
-  ASSERT_TRUE(node.log->acknowledge(LogMesh::acknowledgement({3, node.boot}, 10, 6), node.now()).value);
+  ASSERT_TRUE(collect_from(mesh, {3, mesh.nodes[3].boot}, 10, 6));
   mesh.run(10 * kSecond);
   EXPECT_EQ(node.log->uplink_report().unrefillable, 0U);
   destroy(mesh, 0);

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "device/log/store/log_state.h"
-#include "device/log/test_mesh.h"
+#include "device/log/test_collector.h"
 #include "device/record/record.h"
 
 namespace meshtime {
@@ -156,7 +156,7 @@ TEST(Collector, ReceiptsThatCameAfterItBeganToReadAreKeptForItsNextVisit) {
   LogMesh::Node& node = mesh.nodes[0];
   const LogId log{0, node.boot};
   const auto free_both = [&] {
-    EXPECT_TRUE(node.log->acknowledge(LogMesh::acknowledgement(log, 2, 3), node.now()).value);
+    EXPECT_TRUE(collect_from(mesh, log, 2, 3));
     mesh.run(10 * kSecond);
   };
   const std::vector<StampResult> before = mesh.stamp_many(0, 1);
@@ -180,7 +180,7 @@ TEST(Collector, HoldersKeepTheReceiptsThatAPowerCutTookFromTheIssuer) {
   mesh.start(0);
   mesh.run(kSecond);
   ASSERT_EQ(receipts_on(node.disk, log), 2U);
-  EXPECT_TRUE(node.log->acknowledge(LogMesh::acknowledgement(log, 2, 3), node.now()).value);
+  EXPECT_TRUE(collect_from(mesh, log, 2, 3));
   node.cut_off = false;
   mesh.run(100 * kSecond);
   EXPECT_EQ(mesh.disks_with(issued[0]), 0);
@@ -194,7 +194,7 @@ TEST(Collector, HoldersKeepTheReceiptsThatAFullDiskCouldNotShowIt) {
   node.full = true;
   node.log->flush(node.now());
   mesh.run(kSecond);
-  EXPECT_TRUE(node.log->acknowledge(LogMesh::acknowledgement({0, node.boot}, 2, 3), node.now()).value);
+  EXPECT_TRUE(collect_from(mesh, {0, mesh.nodes[0].boot}, 2, 3));
   mesh.run(100 * kSecond);
   EXPECT_EQ(mesh.disks_with(issued[0]), 0);
   EXPECT_THAT(mesh.holders_of(issued[1]), testing::ElementsAre(1, 2));

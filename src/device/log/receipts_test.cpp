@@ -1,7 +1,7 @@
 // A stamp's first receipts date it best. Nothing erases or replaces them before an archive has them.
 #include <gmock/gmock.h>
 
-#include "device/log/test_mesh.h"
+#include "device/log/test_collector.h"
 
 namespace meshtime {
 namespace {
@@ -28,7 +28,7 @@ std::vector<Receipt> collect_and_free(LogMesh& mesh, const LogId& log) {
   mesh.run(kSecond);
   std::vector<Receipt> receipts = receipts_on(node.disk);
   const auto collector = static_cast<DeviceId>(mesh.nodes.size());
-  EXPECT_TRUE(node.log->acknowledge(LogMesh::acknowledgement(log, 1, collector), node.now()).value);
+  EXPECT_TRUE(collect_from(mesh, log, 1, collector));
   for (LogMesh::Node& any : mesh.nodes) any.cut_off = false;
   mesh.run(100 * kSecond);
   for (const LogMesh::Node& any : mesh.nodes)

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "device/log/store/retry_keys.h"
-#include "device/log/test_mesh.h"
+#include "device/log/test_collector.h"
 #include "device/record/record.h"
 
 namespace meshtime {
@@ -385,7 +385,7 @@ TEST(Refusal, IsNeverGivenForAnEventThatIsLogged) {
 
   mesh.run(60 * kSecond);
   LogMesh::Node& node = mesh.nodes[0];
-  EXPECT_TRUE(node.log->acknowledge(LogMesh::acknowledgement({0, node.boot}, 1, 4), node.now()).value);
+  EXPECT_TRUE(collect_from(mesh, {0, mesh.nodes[0].boot}, 1, 4));
   mesh.run(kSecond);
   const StampResult erased = mesh.stamp_batch(0, 0, 1)[0];
   EXPECT_TRUE(erased.in_doubt && erased.id == issued[0].id) << erased.error;
@@ -405,7 +405,7 @@ TEST(Refusal, ThatComesWithTheRequestIsGivenOnlyForAKeyThatIsUnused) {
   LogMesh mesh(3);
   LogMesh::Node& node = mesh.nodes[0];
   const std::vector<StampResult> issued = mesh.stamp_many(0, 2, true);
-  EXPECT_TRUE(node.log->acknowledge(LogMesh::acknowledgement({0, node.boot}, 1, 3), node.now()).value);
+  EXPECT_TRUE(collect_from(mesh, {0, mesh.nodes[0].boot}, 1, 3));
   mesh.run(kSecond);
   const auto ask = [&](int number) {
     const RetryKey key = LogMesh::nth_key(number);

@@ -5,7 +5,7 @@
 #include "device/log/exchange/batch.h"
 #include "device/log/exchange/messages.h"
 #include "device/log/stamps/log_writer.h"
-#include "device/log/test_mesh.h"
+#include "device/log/test_collector.h"
 #include "device/net/packet.h"
 #include "device/record/record.h"
 
@@ -267,12 +267,28 @@ TEST(Fork, AHolderThatNeedsRoomKeepsTheOnlyEvidenceAndSendsItUp) {
   EXPECT_LE(mesh.nodes[3].entries_taken, 3U) << "it is sent again and again";
 }
 
-TEST(Fork, DISABLED_AHolderThatACollectorFreesKeepsTheOnlyEvidence) {
+TEST(Fork, AHolderThatACollectorFreesKeepsTheOnlyEvidence) {
   LogMesh mesh(6);
   const LogId log = fork_at_a_bystander(mesh);
-  EXPECT_TRUE(mesh.nodes[0].log->acknowledge(LogMesh::acknowledgement(log, 1, 6), mesh.nodes[0].now()).value);
+  EXPECT_TRUE(collect_from(mesh, {0, mesh.nodes[0].boot}, 1, 6));
   mesh.run(100 * kSecond);
   EXPECT_EQ(first_entries_on(mesh.nodes[5].disk, log), 1) << "the evidence is erased";
+}
+
+TEST(Fork, WhereverTheCollectedSpanEndsOnlyTheEntriesThatItLinksToAreErased) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    LogMesh mesh(6, seed);
+    mesh.run(30 * kSecond);
+    const std::vector<StampResult> issued = mesh.stamp_many(0, 6);
+    DeviceId bystander = 1;
+    while (mesh.on_disk(bystander, issued) > 0) ++bystander;
+    const LogId log = fork_at(mesh, bystander).log;
+    EXPECT_TRUE(collect_from(mesh, {0, mesh.nodes[0].boot}, seed, 6));
+    mesh.run(200 * kSecond);
+    EXPECT_EQ(first_entries_on(mesh.nodes[bystander].disk, log), 1) << seed;
+    for (std::size_t i = 0; i < issued.size(); ++i)
+      EXPECT_EQ(mesh.disks_with(issued[i]) == 0, i < seed) << seed;
+  }
 }
 
 TEST(Fork, AHolderKeepsBothEntriesAndReturnsTheFirst) {
@@ -292,8 +308,7 @@ TEST(Prune, FreeingAnIssuerFreesItsCopiesAndOnlyWhatACollectorHasAcknowledged) {
   const std::vector<StampResult> issued = mesh.stamp_many(0, 300, true);
   const LogId log{0, mesh.nodes[0].boot};
   const auto tell_all = [&](Seq end) {
-    EXPECT_TRUE(
-        mesh.nodes[0].log->acknowledge(LogMesh::acknowledgement(log, end, 3), mesh.nodes[0].now()).value);
+    EXPECT_TRUE(collect_from(mesh, {0, mesh.nodes[0].boot}, end, 3));
     mesh.run(40 * kSecond);
   };
   EXPECT_TRUE(

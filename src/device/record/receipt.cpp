@@ -82,11 +82,12 @@ void write_body(Writer& out, const Receipt& receipt) {
 }
 
 void write_body(Writer& out, const Acknowledgement& acknowledgement) {
-  out.byte(kAcknowledgementVersion);
+  out.byte(acknowledgement.last == Digest{} ? kAcknowledgementVersion : kAcknowledgementVersion + 1);
   write_log_id(out, acknowledgement.log);
   out.varint(acknowledgement.first);
   out.varint(acknowledgement.end);
   out.varint(acknowledgement.collector);
+  if (acknowledgement.last != Digest{}) out.raw(acknowledgement.last);
 }
 
 template <class Statement>
@@ -206,9 +207,12 @@ std::optional<std::vector<Receipt>> decode_receipts(ByteView bytes) {
 
 std::optional<Acknowledgement> decode_acknowledgement(ByteView bytes) {
   Reader in(bytes);
-  if (in.byte() != kAcknowledgementVersion) return std::nullopt;
-  const Acknowledgement read{read_log_id(in), in.varint(kMaxSeq), in.varint(kMaxSeq + 1),
-                             static_cast<DeviceId>(in.varint(kMaxDevices)), in.array<64>()};
+  const int version = in.byte();
+  Acknowledgement read{read_log_id(in), in.varint(kMaxSeq), in.varint(kMaxSeq + 1),
+                       static_cast<DeviceId>(in.varint(kMaxDevices))};
+  if (version > kAcknowledgementVersion) read.last = in.array<sizeof(Digest)>();
+  read.signature = in.array<64>();
+  if (version != kAcknowledgementVersion + (read.last == Digest{} ? 0 : 1)) in.fail();
   return in.done() && read.first < read.end ? std::optional(read) : std::nullopt;
 }
 

@@ -53,6 +53,7 @@ struct Acknowledgement {
   Seq end = 0;
   DeviceId collector = 0;
   Signature signature{};
+  Digest last{};  ///< The hash of entry `end` - 1, which fixes the rest. Zeros in version 1.
 };
 
 /// The receipt as it can be written: bounds rounded outward to microseconds, less any that do not fit.

@@ -140,7 +140,7 @@ void Holder::free(const TaskPtr& task) {
   if (!collected || collected->log != task->challenge.log || !store_.logs().contains(collected->log) ||
       collected->log.device == context_.self() || !verify_acknowledgement(*collected, context_.roster()))
     return;
-  if (pruner_.free(*collected, task->request.spared, [this, task] { release(task); })) ++task->holds;
+  if (pruner_.free_copies(*collected, task->request.spared, [this, task] { release(task); })) ++task->holds;
 }
 
 void Holder::supply(const TaskPtr& task) {

@@ -27,6 +27,8 @@ constexpr Nanos kCheckFarEvery = 120 * kSecond;
 constexpr Nanos kCheckWatchedOnBattery = 900 * kSecond;
 constexpr Nanos kFarPatience = 30 * kSecond;
 constexpr std::size_t kMaxDistrusted = 8;
+constexpr int kMostTellings = 3;
+constexpr std::size_t kMaxUnheeded = 96;
 
 /// A holder frees only what this disk has freed, and does not want back. No more ranges than a request can
 /// list.
@@ -138,7 +140,7 @@ const Acknowledgement* HolderWatch::notice_for(const Key& key) const {
   for (const auto& [log, state] : store_.own_logs()) {
     const Copy* copy = state.copy_at(key.second, key.first);
     for (const Acknowledgement& notice : state.notices) {
-      if (copy != nullptr &&
+      if (copy != nullptr && std::ranges::count(contacts_.at(key).unheeded, notice.last) < kMostTellings &&
           !((copy->held & RangeSet(notice.first, notice.end)) - spared_of(state, notice, key)).empty())
         return &notice;
     }
@@ -408,6 +410,8 @@ void HolderWatch::on_answer(const Key& key, const Statement& statement, bool inv
   contact.pages = 0;
   // It is told the next at once, unless it has failed to free the last.
   const Acknowledgement* next = notice_for(key);
+  if (next != nullptr && next == told) contact.unheeded.push_back(told->last);
+  if (contact.unheeded.size() > kMaxUnheeded) contact.unheeded.erase(contact.unheeded.begin());
   if (next != nullptr) contact.ask_at = context_.now + (next == told ? kGoneAfter / 10 : 0);
   contact.not_before =
       context_.now + (inventory && next == nullptr ? kSecond << std::min(contact.losses, 12) : 0);

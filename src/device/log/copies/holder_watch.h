@@ -77,6 +77,9 @@ class HolderWatch {
     Uptime checked;
     std::optional<Place> page;  ///< Where the inventory that is under way goes on.
     std::size_t pages = 0;
+    /// Once for each notice that it was told of in vain. It keeps copies that it cannot link to a
+    /// collector's.
+    std::vector<Digest> unheeded;
     bool again = false;  ///< It was doubted between two pages.
   };
   using Key = std::pair<Copy::Kind, DeviceId>;

@@ -76,6 +76,37 @@ bool Pruner::free(const Acknowledgement& acknowledgement, const RangeSet& spared
   return true;
 }
 
+bool Pruner::free_copies(const Acknowledgement& acknowledgement, const RangeSet& spared,
+                         std::function<void()> done) {
+  if (!following_.insert(acknowledgement.log).second) return false;
+  follow_links(acknowledgement, spared, acknowledgement.end, acknowledgement.last, std::move(done));
+  return true;
+}
+
+/// The collector has the entries from `end` on that this disk has, and before them one with this hash.
+void Pruner::follow_links(const Acknowledgement& acknowledgement, const RangeSet& spared, Seq end,
+                          const Digest& hash, std::function<void()> done) {
+  auto step = [this, same = acknowledgement, spared, end, hash, done = std::move(done)](
+                  Seq /*seq*/, const std::optional<StoredEntry>& stored) mutable {
+    const LogId log = same.log;
+    const bool is_linked = stored && stored->parcel.hash == hash;
+    if (is_linked && end - 1 > same.first)
+      return follow_links(same, spared, end - 1, stored->entry.previous, std::move(done));
+    following_.erase(log);
+    if (stored && !is_linked && !store_.state(log).collected.contains(end - 1)) {
+      store_.owe_archives(log, {end - 1, end});
+      watch_.adopt(log);
+    }
+    const RangeSet linked(is_linked ? end - 1 : end, same.end);
+    if (!linked.empty()) store_.note_collected(same, linked);
+    if (queue_.size() >= kMaxQueued) return done();
+    const LogState& state = store_.state(log);
+    add({log, (state.collected & RangeSet(same.first, same.end)) - spared - state.awaited - state.uncollected,
+         std::move(done)});
+  };
+  store_.load(acknowledgement.log, {end - 1, end}, Check::none, std::move(step));
+}
+
 bool Pruner::is_freeing(const LogId& log, Seq seq) const {
   return std::any_of(queue_.begin(), queue_.end(),
                      [&](const Job& job) { return job.log == log && job.places.contains(seq); });

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "device/log/copies/archive_watch.h"
 #include "device/log/keys/key_book.h"
@@ -20,6 +21,10 @@ class Pruner {
   /// Takes a collector's verified acknowledgement, and erases its entries now, but for those `spared`. False
   /// if too much is waiting to be erased. Otherwise `done`, if given, is called later.
   bool free(const Acknowledgement& acknowledgement, const RangeSet& spared, std::function<void()> done);
+  /// The same for one that an issuer has passed on. The collector did not read this disk, which may have the
+  /// only evidence of a fork, so only the entries that its last one links to are erased.
+  bool free_copies(const Acknowledgement& acknowledgement, const RangeSet& spared,
+                   std::function<void()> done);
   /// If the disk is full or a limit is near, asks the archives about the oldest entries, and erases those
   /// that two of them have.
   void free_if_needed();
@@ -54,6 +59,8 @@ class Pruner {
                                   const Archives::Result& result);
   void on_survey(const LogId& log, const RangeSet& asked, const Archives::Result& result,
                  const RangeSet& proven);
+  void follow_links(const Acknowledgement& acknowledgement, const RangeSet& spared, Seq end,
+                    const Digest& hash, std::function<void()> done);
   void add(Job job);
   void find_block();
   void read_block(Seq first);
@@ -69,6 +76,7 @@ class Pruner {
   ArchiveWatch& watch_;
   KeyBook& keys_;
   std::map<LogId, Turn> turns_;
+  std::set<LogId> following_;  ///< Their links.
   bool surveying_ = false;
   std::list<Job> queue_;  ///< The first is being worked on.
   Uptime look_at_;
