@@ -210,15 +210,6 @@ class Records(Case):
                 and any(0 <= fall - int(stamp["issued_ns"]) < JUST_BEFORE_NS for fall in self.falls_ns)
                 and sum(stamp["id"] in self.inquire(disk) for disk in near if disk.exists()) == 1)
 
-    def had_a_faulty_holder(self, event: dict[str, str], faulty: set[str]) -> bool:
-        """Such a one may sign a receipt with no time, which is the open bug V181."""
-        if event["caution"] != LONE_WITNESS:
-            return False
-        said = subprocess.run([BIN / "meshtime", "verify", event["id"], "--archive", self.out / "archive-devices"],
-                              capture_output=True, text=True, check=False).stdout
-        [receipts] = (line for line in said.splitlines() if line.startswith("Receipts"))
-        return receipts.count("(lab-") == 2 and any(f"(lab-{device})" in receipts for device in faulty)
-
     def compare_with_truth(self, events: dict[str, dict[str, str]]) -> None:
         stamps = [row for row in rows(self.out / "stamps.csv") if row["recovered"] == "1"]
         ever_faulty = {row["device"] for row in rows(self.out / "faults.csv")}
@@ -226,7 +217,7 @@ class Records(Case):
         for stamp in stamps:
             event = events[stamp["id"]]
             sound = stamp["device"] not in ever_faulty
-            if sound and not self.lost_a_receipt(stamp, event) and not self.had_a_faulty_holder(event, ever_faulty):
+            if sound and not self.lost_a_receipt(stamp, event):
                 self.assertEqual(event["caution"], "", stamp["id"])
             if event["true_earliest_ns"] and (sound or not event["caution"]):
                 self.assertLessEqual(int(event["true_earliest_ns"]), int(stamp["true_ns"]), stamp["id"])

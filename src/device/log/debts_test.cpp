@@ -285,6 +285,7 @@ TEST(FarDebt, AVehiclesClearStampHasFixedCopiesAFallApartWhereverItWasSentFrom) 
     const auto place_of = [&](DeviceId device) { return device == 40 ? place : static_cast<int>(device); };
     mesh.is_parted = [&](DeviceId a, DeviceId b) { return std::abs(place_of(a) - place_of(b)) > 4; };
     mesh.range = kMaxDevices;
+    mesh.survey();
     mesh.run(30 * kSecond);
     const StampResult issued = mesh.await(mesh.stamp(40));
     place = sends_from;
@@ -295,14 +296,44 @@ TEST(FarDebt, AVehiclesClearStampHasFixedCopiesAFallApartWhereverItWasSentFrom) 
   }
 }
 
-TEST(FarDebt, DISABLED_HoldersSpreadWhatADeadIssuerLeftExposed) {
-  LogMesh mesh(30, 1, {}, 4);
-  mesh.run(20 * kSecond);
+TEST(FarDebt, HoldersSpreadWhatADeadIssuerLeftExposedWithBothReceiptsAndNothingElse) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    LogMesh mesh(40, seed, {}, 4);
+    const auto issuer = static_cast<DeviceId>(mesh.random.below(40));
+    mesh.loss = 0.1;
+    mesh.run(20 * kSecond);
+    const StampResult clear = mesh.await(mesh.stamp(issuer));
+    mesh.run(30 * kSecond);
+    const int copies = mesh.disks_with(clear);
+    const StampResult issued = mesh.await(mesh.stamp(issuer));
+    destroy(mesh, issuer);
+    for (const DeviceId holder : seed % 2 == 0 ? mesh.holders_of(issued) : std::vector<DeviceId>())
+      mesh.start(holder);
+    mesh.run(kClearWithin);
+    const std::vector<DeviceId> holders = mesh.holders_of(issued);
+    EXPECT_GE(holders.back() - holders.front(), 20U) << "it stays exposed on seed " << seed;
+    for (const Receipt& receipt : issued.receipts) {
+      const auto has_it = [&](DeviceId one) {
+        return mesh.nodes[one].disk.rows.contains(memory_key(receipt_key(receipt)));
+      };
+      EXPECT_GE(std::ranges::count_if(holders, has_it), 2) << seed;
+    }
+    EXPECT_EQ(mesh.disks_with(clear), copies - 1) << seed;
+  }
+}
+
+TEST(FarDebt, HoldersReportADeadIssuersStampsWhileTheyCannotGetThemClear) {
+  LogMesh mesh(40, 1, {}, 4);
+  mesh.is_parted = [](DeviceId a, DeviceId b) { return (a < 12) != (b < 12); };
+  mesh.run(60 * kSecond);
   const StampResult issued = mesh.await(mesh.stamp(4));
   destroy(mesh, 4);
-  mesh.run(900 * kSecond);
-  const std::vector<DeviceId> holders = mesh.holders_of(issued);
-  EXPECT_GE(holders.back() - holders.front(), 20U) << "it stays exposed";
+  mesh.run(kClearWithin + kSecond);
+  for (const Receipt& receipt : issued.receipts) EXPECT_GT(mesh.report(receipt.holder).exposed_for, kClearWithin);
+  mesh.is_parted = {};
+  mesh.run(2 * kClearWithin);
+  EXPECT_GE(mesh.holders_of(issued).back(), 20U);
+  for (const Receipt& receipt : issued.receipts) EXPECT_EQ(mesh.report(receipt.holder).exposed, 0U);
 }
 
 TEST(ArchiveDebt, ANewGatewayIsFilledOnceTheOldIsRevokedOrGone) {

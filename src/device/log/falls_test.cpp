@@ -47,14 +47,14 @@ std::vector<std::vector<int>> draw_distances(Shape shape, Random random) {
 
 class DrawnMine {
  public:
-  explicit DrawnMine(std::uint64_t seed)
+  explicit DrawnMine(std::uint64_t seed, bool surveyed = true)
       : surface(static_cast<Surface>(seed % kSurfaces)),
         distances(draw_distances(static_cast<Shape>(seed % 3), Random(seed))),
         mesh(static_cast<DeviceId>(distances.size()), seed, gateways(), 0) {
     const int reach = 2 + static_cast<int>(seed % 4);
     mesh.is_parted = [this, reach](DeviceId a, DeviceId b) { return distances[a][b] > reach; };
-    if (static_cast<Shape>(seed % 3) != Shape::short_drive) survey();
     mesh.range = kMaxDevices;
+    if (surveyed && static_cast<Shape>(seed % 3) != Shape::short_drive) mesh.survey();
     mesh.loss = 0.2 * mesh.random.unit();
     mesh.nodes[0].discards = surface == Surface::one_that_lies;
     const bool batteries = mesh.random.below(2) == 0;
@@ -89,16 +89,6 @@ class DrawnMine {
   LogMesh mesh;
 
  private:
-  void survey() {
-    std::map<DeviceId, std::set<DeviceId>> links;
-    for (DeviceId one = 0; one < distances.size(); ++one) {
-      for (DeviceId other = 0; other < distances.size(); ++other) {
-        if (one != other && !mesh.is_parted(one, other)) links[one].insert(other);
-      }
-    }
-    mesh.install(LogMesh::authority().survey(*mesh.roster, links));
-  }
-
   [[nodiscard]] std::set<DeviceId> gateways() const {
     if (surface == Surface::none) return {};
     return surface < Surface::two_gateways ? std::set<DeviceId>{0} : std::set<DeviceId>{0, 1};
@@ -140,6 +130,45 @@ TEST_P(Falls, EveryStampIsClearInAMinuteAndNoneIsCalledSoTooSoon) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Falls, testing::Range<std::uint64_t>(0, 40));
+
+/// The parameter is one of the mines with no gateway and with branches.
+class ClearByAFarCopy : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(ClearByAFarCopy, IsSaidOnlyWhileItIsTrueThoughHoldersLieOrAreWipedOrDestroyed) {
+  DrawnMine mine(GetParam());
+  LogMesh& mesh = mine.mesh;
+  for (int turn = 0; turn < 6; ++turn) {
+    const auto issuer = static_cast<DeviceId>(turn * 11);
+    const StampResult issued = mesh.await(mesh.stamp(issuer));
+    mesh.run(kClearWithin);
+    ASSERT_EQ(mesh.get(issuer, issued.id).clear, true) << turn;
+    const DeviceId holder =
+        std::ranges::max(mesh.holders_of(issued), {}, [&](DeviceId one) { return mine.distances[issuer][one]; });
+    mesh.nodes[holder].disk = {};
+    if (turn % 3 == 1) mesh.start(holder);
+    if (turn % 3 == 2) mesh.stop(holder);
+    for (int look = 0; look < 5; ++look) {
+      mesh.run(3 * kSecond + kMillisecond);
+      EXPECT_TRUE(mesh.get(issuer, issued.id).clear != true || mine.is_clear(issued)) << turn;
+    }
+    mesh.wipe(holder);
+    mesh.run(30 * kSecond);
+  }
+}
+
+TEST_P(ClearByAFarCopy, IsNotSaidOfAWayThatMayHaveGoneRoundAnUnsurveyedLoop) {
+  DrawnMine mine(GetParam(), false);
+  LogMesh& mesh = mine.mesh;
+  std::vector<StampResult> issued;
+  for (const LogMesh::Node& node : mesh.nodes) issued.push_back(mesh.await(mesh.stamp(node.device)));
+  mesh.run(kClearWithin);
+  for (const LogMesh::Node& node : mesh.nodes) {
+    const StampResult& stamp = issued[node.device];
+    EXPECT_TRUE(mesh.get(node.device, stamp.id).clear != true || mine.is_clear(stamp)) << stamp.id;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ClearByAFarCopy, testing::Values(5, 10, 20, 35));
 
 }  // namespace
 }  // namespace meshtime

@@ -1,6 +1,7 @@
 #include "device/log/log.h"
 
 #include "device/health/health_reporter.h"
+#include "device/log/copies/clearance.h"
 #include "device/log/copies/left_behind.h"
 #include "device/log/copies/mover.h"
 #include "device/log/copies/overdue_copies.h"
@@ -65,6 +66,11 @@ struct Log::Parts {
   void on_damage(const LogId& log) {
     restorer.repair(log);
     watch.tell(log.device);
+  }
+
+  void inherit(const LogId& log) {
+    archive_watch.adopt(log);
+    mover.wake(log);
   }
 
   void on_copy_lost() {
@@ -169,7 +175,9 @@ struct Log::Parts {
     near.run();
     restorer.run();
     watch.run();
+    clearance.run();
     archive_watch.run();
+    lost_issuers.run();
     mover.run();
     keys.run();
     scrubber.run();
@@ -182,7 +190,7 @@ struct Log::Parts {
   [[nodiscard]] Deadline next_timer() const {
     return std::min({network.next_timer(), replicator.next_timer(),
                      archiver ? archiver->next_timer() : Deadline(), near.next_timer(), restorer.next_timer(),
-                     watch.next_timer(), archive_watch.next_timer(), mover.next_timer(),
+                     watch.next_timer(), archive_watch.next_timer(), mover.next_timer(), clearance.next_timer(),
                      scrubber.next_timer(), issuer.next_timer(), finder.next_timer(), keys.next_timer(),
                      journal.next_timer(), store.next_timer(), state_at, context.disk.next_timer()});
   }
@@ -214,9 +222,11 @@ struct Log::Parts {
   OverdueCopies overdue{context, store};
   LeftBehind left_behind{context, store};
   HolderWatch watch{context, store, replicator, restorer, catch_up, network.surroundings};
+  LostIssuers lost_issuers{context, store, network.surroundings, [this](const LogId& log) { inherit(log); }};
   Mover mover{context,  store,         replicator, network.surroundings,
-              archives, archive_watch, watch,      [this] {
+              archives, archive_watch, watch, lost_issuers, [this] {
                   return issuer.sign_checkpoint(); }};
+  Clearance clearance{context, store, watch, mover};
   Scrubber scrubber{context, store, restorer};
   Journal journal{context, store};
   StampIssuer issuer{context, store, near, watch, holder, finder, [this](const Checkpoint& checkpoint) {
@@ -258,7 +268,7 @@ void Log::finish() {
   context.disk.pump(context.now, output_.disk);
   for (StampResult& result : std::exchange(context.results, {})) {
     if (const auto id = parse_stamp_id(result.id); id && id->log.device == context.self())
-      result.clear = is_clear(id->log, id->seq);
+      result.clear = parts.clearance.verdict({id->log, id->seq});
     output_.stamps.push_back(std::move(result));
   }
   for (CableMessage& message : std::exchange(context.cable, {})) output_.cable.push_back(std::move(message));
@@ -271,7 +281,9 @@ void Log::stamp(const StampRequest& request, Uptime now) {
 }
 
 void Log::get(std::uint64_t ticket, const std::string& id, Uptime now) {
-  begin(now).issuer.get(ticket, id);
+  Parts& parts = begin(now);
+  const StampId stamp = parse_stamp_id(id).value_or(StampId{});
+  parts.clearance.confirm({stamp.log, stamp.seq}, [&parts, ticket, id] { parts.issuer.get(ticket, id); });
   finish();
 }
 

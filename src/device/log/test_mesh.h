@@ -169,6 +169,18 @@ class LogMesh {
     }
   }
 
+  /// Has the roster list the links that the fixed devices have now.
+  void survey() {
+    std::map<DeviceId, std::set<DeviceId>> links;
+    for (const Node& one : nodes) {
+      for (const Node& other : nodes) {
+        if (linked(one, other) && !vehicles_.contains(one.device) && !vehicles_.contains(other.device))
+          links[one.device].insert(other.device);
+      }
+    }
+    install(authority().survey(*roster, links));
+  }
+
   /// Returns the ticket. The event's digest depends on the ticket, or else on the retry key.
   std::uint64_t stamp(DeviceId device, std::optional<RetryKey> key = {}) {
     Node& node = nodes[device];

@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Any
 
 import meshtime
-from rig import Mine, ask, eventually, require
+from rig import Mine, ask, eventually, require, text
 
 DEVICES = 28
 FALL = range(20)
@@ -13,6 +13,9 @@ FALL = range(20)
 
 def case(folder: Path) -> None:
     mine = Mine(folder, DEVICES, reach=2)
+    for first in range(DEVICES - 2):
+        text("roster", "survey", "--mine", mine.authority, *(f"--together=post-{first + n}" for n in range(3)))
+    mine.install(*range(DEVICES))
     mine.start()
 
     def is_clear(stamp: meshtime.Stamp) -> bool:

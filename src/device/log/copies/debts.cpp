@@ -37,7 +37,7 @@ template <Stream stream>
 RangeSet own_backlog(const LogStanding& log) {
   return log.own && log.stream == stream ? unarchived(log) - log.exposed : RangeSet();
 }
-RangeSet adopted(const LogStanding& log) { return log.own ? RangeSet() : unarchived(log); }
+RangeSet adopted(const LogStanding& log) { return log.own ? RangeSet() : unarchived(log) - log.exposed; }
 RangeSet in_one_archive(const LogStanding& log) {
   return log.archived - held_twice(log.state.copies, Copy::Kind::archive);
 }
@@ -74,11 +74,11 @@ bool Terrain::outdoes(const Copy& copy) const {
   return best_short_by && (*best_short_by == 0 || *best_short_by + kWorthAnotherCopy <= copy.short_by);
 }
 
-LogStanding standing(const LogState& state, Stream stream, bool own, const Terrain& terrain) {
-  LogStanding log{state, own, stream, state.archived()};
-  if (!own) return log;
+LogStanding standing(const LogState& state, Stream stream, Duty duty, const Terrain& terrain) {
+  LogStanding log{state, duty == Duty::issuer, stream, state.archived()};
+  if (duty == Duty::holder) return log;
   const RangeSet within_a_fall =
-      state.stored - state.far - state.unwritten - state.collected - safely_archived(state.copies);
+      (log.own ? state.stored : (state.stored & state.entrusted) - log.archived) - state.far - state.unwritten - state.collected - safely_archived(state.copies);
   if (within_a_fall.empty()) return log;
   log.hemmed_in = within_a_fall & hemmed_in(state, terrain);
   log.exposed = within_a_fall - (log.hemmed_in & log.archived);

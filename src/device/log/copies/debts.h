@@ -28,19 +28,26 @@ struct Terrain {
   [[nodiscard]] bool outdoes(const Copy& copy) const;
 };
 
+/// What this device is to a log.
+enum class Duty : std::uint8_t {
+  issuer,
+  heir,  ///< A witness, whose issuer is lost.
+  holder,
+};
+
 /// What the rules go by.
 struct LogStanding {
   const LogState& state;
   bool own = false;
   Stream stream = Stream::stamps;
   RangeSet archived;
-  // Only its issuer can tell these.
+  // A mere holder cannot tell these.
   /// One fall could take every copy. A gateway may lie, so one archive counts only for what is hemmed in.
   RangeSet exposed;
   RangeSet hemmed_in;  ///< They want a far copy, for which no way is long enough.
 };
 
-LogStanding standing(const LogState& state, Stream stream, bool own, const Terrain& terrain);
+LogStanding standing(const LogState& state, Stream stream, Duty duty, const Terrain& terrain);
 
 /// Each batch costs a dozen messages, whatever it holds, so entries wait for company.
 struct Gathering {

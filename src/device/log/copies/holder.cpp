@@ -12,6 +12,10 @@ using Topic = net::Packet::Topic;
 constexpr std::size_t kMaxRivals = 8;
 constexpr std::size_t kRoomForAStatement = 64 + 12 * kMaxStatedRanges;
 
+bool is_signed_for(const StoredEntry& entry, DeviceId holder) {
+  return std::ranges::count(entry.receipts, holder, &Receipt::holder) > 0;
+}
+
 }  // namespace
 
 std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& packet) {
@@ -51,10 +55,16 @@ void Holder::on_request(net::Packet packet) {
   const DeviceId asker = task->challenge.asker;
   const LogId& log = task->challenge.log;
   const bool direct = task->packet.behind.size() == 1;
-  // Only its issuer has a log kept, and only a neighbour gets a receipt.
-  if (log.device != asker) task->entries.clear();
+  for (StoredEntry& entry : task->entries) {
+    std::erase_if(entry.receipts,
+                  [&](const Receipt& receipt) { return !verify_receipt(receipt, context_.roster()); });
+  }
+  // Only its issuer or a witness has an entry kept, and only an issuer in reach gets a receipt.
+  std::erase_if(task->entries, [&](const StoredEntry& entry) {
+    return log.device != asker && (!is_signed_for(entry, asker) || context_.is_revoked(log.device));
+  });
   request.wants_receipt =
-      request.wants_receipt && direct && task->entries.size() == 1 && log.stream == Stream::stamps;
+      request.wants_receipt && direct && log.device == asker && task->entries.size() == 1 && log.stream == Stream::stamps;
   if (request.wants_receipt) {
     std::erase_if(askers_, [&](const auto& old) { return old.first == asker; });
     if (askers_.size() == kMaxRivals) askers_.erase(askers_.begin());
@@ -63,11 +73,8 @@ void Holder::on_request(net::Packet packet) {
   if (request.shrunk && direct) events_.on_shrunk(asker);
   task->busy = request.inventory && !store_.lists_all();
   in_hand_.insert(asker);
-  for (StoredEntry& entry : task->entries) {
-    std::erase_if(entry.receipts,
-                  [&](const Receipt& receipt) { return !verify_receipt(receipt, context_.roster()); });
-    keep_unless_held(task, entry);
-  }
+  if (log.device == asker) store_.relieve(log, request.clear_before);
+  for (const StoredEntry& entry : task->entries) keep_unless_held(task, entry);
   const auto checkpoint = decode_checkpoint(request.checkpoint);
   if (checkpoint && checkpoint->log == log && checkpoint->size > store_.state(log).checkpoint &&
       store_.logs().contains(log) && verify_checkpoint(*checkpoint, context_.roster()))
@@ -99,7 +106,10 @@ void Holder::keep_unless_held(const TaskPtr& task, const StoredEntry& entry) {
                   if (held->receipts[i].holder == context_.self()) task->receipt = held->receipts[i];
                 }
                 task->stored_receipt = task->receipt.has_value();
-                if (!same || (task->request.wants_receipt && !task->receipt))
+                // Each witness of a lost issuer brings its own receipt.
+                const DeviceId asker = task->challenge.asker;
+                if (!same || (task->request.wants_receipt && !task->receipt) ||
+                    (is_signed_for(entry, asker) && !is_signed_for(*held, asker)))
                   keep(task, entry, held && !same);
                 release(task);
               });

@@ -23,6 +23,8 @@ constexpr Nanos kBackWithin = 60 * kSecond;
 constexpr Nanos kGoneAfterAStart = 180 * kSecond;
 /// The neighbours that the disk names are sought for this long after a start.
 constexpr Nanos kSeekFor = 40 * kSecond;
+/// A new far holder that keeps nothing is found out in time for another to be found.
+constexpr Nanos kFirstCheckAfter = 5 * kSecond;
 constexpr Nanos kCheckFarEvery = 120 * kSecond;
 constexpr Nanos kCheckWatchedOnBattery = 900 * kSecond;
 constexpr Nanos kFarPatience = 30 * kSecond;
@@ -77,7 +79,8 @@ void HolderWatch::share(const Checkpoint& checkpoint) {
       continue;
     replicator_.start({.heading = net::Heading::to(copy.device),
                        .log = checkpoint.log,
-                       .request = {.checkpoint = encode_checkpoint(checkpoint)},
+                       .request = {.checkpoint = encode_checkpoint(checkpoint),
+ .clear_before = store_.state(checkpoint.log).first_exposed()},
                        .patience = 20 * kSecond},
                       [](const Replicator::Outcome&) {});
   }
@@ -96,6 +99,22 @@ int HolderWatch::copies_of(const LogId& log, Seq seq) const {
   };
   return 1 + static_cast<int>(std::min(std::ranges::count_if(store_.state(log).copies, is_there),
                                        std::ptrdiff_t{kWantedReceipts}));
+}
+
+Uptime HolderWatch::ask_to_prove(const Copy& far, const Place& place) {
+  add_holder(far);
+  const auto found = contacts_.find({far.kind, far.device});
+  if (found == contacts_.end() || !can_reach(found->first, found->second)) return {};
+  Contact& contact = found->second;
+  if (contact.asking || contact.silences > 0) return contact.checked;
+  contact.to_check = true;
+  contact.to_prove = place;
+  return look_at_ = context_.now;
+}
+
+bool HolderWatch::has_proven_within(DeviceId far_holder, Nanos span) const {
+  const auto found = contacts_.find({Copy::Kind::far, far_holder});
+  return found != contacts_.end() && found->second.proven >= context_.now - span;
 }
 
 Nanos HolderWatch::known_for(DeviceId neighbour) const {
@@ -183,7 +202,7 @@ void HolderWatch::add_holder(const Copy& copy) {
   }
   const Nanos wait =
       notice_for(key) != nullptr ? kLongestWait : kAskEvery / 2 + context_.random.below(kAskEvery / 2);
-  if (Contact* contact = add(key, copy.way, now + wait)) contact->check_at = next_check();
+  if (Contact* contact = add(key, copy.way, now + wait)) contact->check_at = listed_ ? now + kFirstCheckAfter : next_check();
 }
 
 void HolderWatch::list_contacts() {
@@ -206,7 +225,7 @@ void HolderWatch::list_contacts() {
     auto& [key, contact] = *known;
     if (key.first != kNear && now >= contact.check_at) {
       contact.check_at = next_check();
-      contact.to_check = contact.to_check || !context_.on_battery() || now >= watched_until_ ||
+      contact.to_check = contact.to_check || !contact.proven || !context_.on_battery() || now >= watched_until_ ||
                          now - contact.checked >= kCheckWatchedOnBattery;
     }
     if (!is_gone(key, contact)) continue;
@@ -325,7 +344,8 @@ void HolderWatch::on_silence(const Key& key) {
 void HolderWatch::check(const Key& key, Contact& contact) {
   contact.to_check = false;
   contact.checked = context_.now;
-  const std::optional<Place> place = any_that_depends_on(key.second);
+  const std::optional<Place> place =
+      contact.to_prove ? std::exchange(contact.to_prove, std::nullopt) : any_that_depends_on(key.second);
   if (!place) return;
   contact.asking = true;
   store_.load(place->log, {place->seq, place->seq + 1}, Check::signature,
@@ -354,6 +374,7 @@ void HolderWatch::ask_for_proof(const Key& key, const OpenedEntry& entry) {
                       // A neighbour sends the entry itself.
                       const bool proven = said->proof == proof || (!outcome.supplied.empty() &&
                                                                    outcome.supplied[0].parcel.seq == seq);
+                      contact.proven = proven ? std::optional(context_.now) : std::nullopt;
                       // One that has lost anything is asked about all its logs.
                       if (note_holdings(key, *said, false)) contact.ask_at = context_.now;
                       if (proven || said->logs.size() != 1 || !said->logs[0].held.contains(seq)) return;

@@ -48,6 +48,9 @@ class HolderWatch {
 
   /// How many copies an entry of any log on this disk is known to have now, this one included.
   [[nodiscard]] int copies_of(const LogId& log, Seq seq) const;
+  /// Has a far holder prove this entry, unless it is being asked already. Returns since when it has been.
+  Uptime ask_to_prove(const Copy& far, const Place& place);
+  [[nodiscard]] bool has_proven_within(DeviceId far_holder, Nanos span) const;
   /// It has claimed an entry that it could not prove.
   [[nodiscard]] bool is_distrusted(DeviceId far_holder) const {
     return net::contains(distrusted_, far_holder);
@@ -75,6 +78,8 @@ class HolderWatch {
     Uptime check_at;         ///< When a far holder is next asked, if entries depend on it.
     bool to_check = false;
     Uptime checked;
+    std::optional<Place> to_prove;  ///< In place of one by chance.
+    std::optional<Uptime> proven;
     std::optional<Place> page;  ///< Where the inventory that is under way goes on.
     std::size_t pages = 0;
     bool again = false;  ///< It was doubted between two pages.

@@ -38,14 +38,14 @@ Terrain Mover::terrain() const {
 // Nothing says how old an entry of another start is, so it is taken to be overdue.
 Uptime Mover::birth_of(const LogId& log, Seq seq) const {
   return is_current(log) ? births_[static_cast<std::size_t>(log.stream)].of(seq, context_.now)
-                         : started_ - kClearWithin;
+                         : lost_.since(log.device).value_or(started_ - kClearWithin);
 }
 
 Mover::Exposure Mover::exposure(Uptime now) const {
   const Terrain around = terrain();
   Exposure all;
-  for (const auto& [log, state] : store_.own_logs()) {
-    if (log.stream != Stream::stamps) continue;
+  for (const auto& [log, state] : store_.logs()) {
+    if (log.stream != Stream::stamps || (log.device != context_.self() && state.entrusted.empty())) continue;
     const LogStanding stands = standing_of(log, around);
     const RangeSet& places = stands.exposed;
     if (places.empty()) continue;
@@ -111,7 +111,7 @@ bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agen
     if (rule.to == To::second_archive && archives_.second_for(state, places) == nullptr) continue;
     any = true;
     places = places - replicator_.in_flight(log, upload ? Way::inward : Way::away);
-    places = ripe(log, places, own ? rule.gathering(around) : Gathering{}, gates[i]);
+    places = ripe(log, places, own || !upload ? rule.gathering(around) : Gathering{}, gates[i]);
     if (places.empty()) continue;
     // No answer of an archive's could make this start's exposed entries less pressing.
     const Deadline from =

@@ -4,6 +4,7 @@
 #include "device/log/copies/archive_watch.h"
 #include "device/log/copies/births.h"
 #include "device/log/copies/far_holders.h"
+#include "device/log/copies/lost_issuers.h"
 
 namespace meshtime {
 
@@ -11,7 +12,7 @@ namespace meshtime {
 /// queues.
 class Mover {
  public:
-  /// Of the device's own entries of stamps.
+  /// Of the device's own entries of stamps, and those of lost issuers.
   struct Exposure {
     std::uint64_t entries = 0;
     Nanos oldest = 0;
@@ -21,13 +22,14 @@ class Mover {
 
   Mover(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
         Archives& archives, ArchiveWatch& archive_watch, const HolderWatch& holder_watch,
-        std::function<Checkpoint()> sign_checkpoint)
+        const LostIssuers& lost, std::function<Checkpoint()> sign_checkpoint)
       : context_(context),
         store_(store),
         replicator_(replicator),
         surroundings_(surroundings),
         archives_(archives),
         watch_(archive_watch),
+        lost_(lost),
         sign_checkpoint_(std::move(sign_checkpoint)),
         far_(context, store, replicator, surroundings, holder_watch, [this] { look_at_ = context_.now; }) {}
 
@@ -58,7 +60,8 @@ class Mover {
 
   [[nodiscard]] Terrain terrain() const;
   [[nodiscard]] LogStanding standing_of(const LogId& log, const Terrain& around) const {
-    return standing(store_.state(log), log.stream, log.device == context_.self(), around);
+    const Duty duty = log.device == context_.self() ? Duty::issuer : lost_.since(log.device) ? Duty::heir : Duty::holder;
+    return standing(store_.state(log), log.stream, duty, around);
   }
   [[nodiscard]] bool is_current(const LogId& log) const {
     return log.device == context_.self() && log.boot == context_.boot();
@@ -86,6 +89,7 @@ class Mover {
   const net::Surroundings& surroundings_;
   Archives& archives_;
   ArchiveWatch& watch_;
+  const LostIssuers& lost_;
   std::function<Checkpoint()> sign_checkpoint_;
   FarHolders far_;
   std::map<LogId, Gates> indebted_;

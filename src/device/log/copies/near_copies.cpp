@@ -28,6 +28,13 @@ constexpr Nanos kLongestRest = 30 * kSecond;
 // In the units of `Surroundings::cost`.
 constexpr double kCostOfSlow = 2.5;
 constexpr double kCostOfFailure = 4;
+constexpr double kCostOfNoWitness = 12;
+
+bool bears_out(const Receipt& receipt, const Entry& entry) {
+  const auto& claimed = entry.stamps.front().answer.interval;
+  const auto& seen = receipt.reading.interval;
+  return dates_its_entry(receipt) && (!claimed || !seen || seen->overlaps(*claimed));
+}
 
 }  // namespace
 
@@ -139,7 +146,8 @@ double NearCopies::cost_of(const Flight& flight, const RadioPeer& peer, const st
     return -kCostOfFailure *
            (std::ranges::count(flight.open.receipts, peer.device, &Receipt::holder) > 0 ? 1 : 2);
   return surroundings_.cost(peer, hoped.empty() ? peer.device : hoped[0]) + kCostOfFailure * failures +
-         (context_.now < record.slow_until ? kCostOfSlow : 0);
+         (context_.now < record.slow_until ? kCostOfSlow : 0) +
+         (peer.flagged || context_.now < record.no_witness_until ? kCostOfNoWitness : 0);
 }
 
 bool NearCopies::advance(Flights::iterator flight) {
@@ -150,7 +158,8 @@ bool NearCopies::advance(Flights::iterator flight) {
   const bool everybody = (surroundings_.knows_all() && !surroundings_.has_just_lost_one() &&
                           context_.now >= listen_until(*flight)) ||
                          flight->receipts.size() + 1 >= context_.roster().size();
-  if (flight->receipts.size() >= kWantedReceipts) return false;
+  const std::size_t wanted = kWantedReceipts + (context_.now < flight->third_until && !left.empty() ? 1 : 0);
+  if (flight->receipts.size() >= wanted) return false;
   if (everybody && (left.empty() || (left.size() == 1 && is_mute(*flight, left[0]->device)))) return false;
 
   std::vector<DeviceId> hoped;
@@ -168,7 +177,7 @@ bool NearCopies::advance(Flights::iterator flight) {
   }
   look_at_.no_later_than(next);
   const auto cost = [&](const RadioPeer* peer) { return cost_of(*flight, *peer, hoped); };
-  while (hoped.size() < kWantedReceipts && !left.empty()) {
+  while (hoped.size() < wanted && !left.empty()) {
     const auto best = std::ranges::min_element(left, {}, cost);
     ask(flight, hoped.emplace_back((*best)->device));
     left.erase(best);
@@ -185,7 +194,9 @@ void NearCopies::ask(Flights::iterator flight, DeviceId holder) {
       {.heading = net::Heading::to(holder),
        .priority = flight->priority,
        .log = flight->open.parcel.log,
-       .request = {.wants_receipt = true, .archived = flight->archived},
+       .request = {.wants_receipt = true,
+                   .archived = flight->archived,
+                   .clear_before = store_.state(flight->open.parcel.log).first_exposed()},
        .patience = std::max(kAskLasts, 3 * patience(*flight))},
       [this, flight, holder](const Replicator::Outcome& outcome) { on_outcome(*flight, holder, outcome); },
       &flight->open);
@@ -211,6 +222,7 @@ void NearCopies::on_outcome(Flight& flight, DeviceId holder, const Replicator::O
     flight.receipts.push_back(*outcome.receipt);
     flight.air_failed = flight.air_failed || asked.failures > 0 || waited > kMuteAfter / 4;
     record = {.tight_until = record.tight_until, .tight_for = flight.archived ? 0 : record.tight_for};
+    judge_witnesses(flight);
   } else if (const Statement* said = outcome.by(holder); said != nullptr && said->no_room) {
     const Nanos tight_for = std::clamp(2 * record.tight_for, kShortestTight,
                                        context_.on_battery() ? kLongestTightOnBattery : kLongestTightOnMains);
@@ -220,6 +232,17 @@ void NearCopies::on_outcome(Flight& flight, DeviceId holder, const Replicator::O
   } else {
     ++asked.failures;
   }
+}
+
+void NearCopies::judge_witnesses(Flight& flight) {
+  const Entry& entry = flight.open.entry;
+  if (flight.priority != Priority::stamps || !flight.open.receipts.empty() || entry.stamps.empty()) return;
+  const auto others = std::ranges::stable_partition(
+      flight.receipts, [&](const Receipt& receipt) { return bears_out(receipt, entry); });
+  // If neither does, the cause lies with the entry.
+  if (flight.receipts.size() != kWantedReceipts || others.size() != 1) return;
+  record_of(others.front().holder).no_witness_until = context_.now + kSlowFor;
+  flight.third_until = context_.now + kMostPatience;
 }
 
 void NearCopies::settle(Flights::iterator flight, bool in_doubt) {

@@ -57,6 +57,7 @@ class NearCopies {
     int strikes = 0;  ///< Entries in a row that did not wait for it.
     Uptime slow_until;
     Uptime mute_until;
+    Uptime no_witness_until;  ///< It has failed to bear out an entry that another did.
     Uptime tight_until;  ///< It has no room to spare for archived entries.
     Nanos tight_for = 0;
   };
@@ -76,6 +77,7 @@ class NearCopies {
     std::optional<Uptime> first_ask;
     bool archived = false;    ///< A holder has erased it, and only room to spare is asked for.
     bool air_failed = false;  ///< A neighbour that did sign was slow to.
+    Uptime third_until;       ///< One of its two receipts is no witness, so a third is sought.
   };
   using Flights = std::list<Flight>;
 
@@ -93,6 +95,8 @@ class NearCopies {
   bool is_mute(const Flight& flight, DeviceId holder);
   void ask(Flights::iterator flight, DeviceId holder);
   void on_outcome(Flight& flight, DeviceId holder, const Replicator::Outcome& outcome);
+  /// A holder whose clock has failed still signs, and is flagged only later.
+  void judge_witnesses(Flight& flight);
   void settle(Flights::iterator flight, bool in_doubt);
   /// The entries of a log that are short of copies, and that these neighbours could help.
   [[nodiscard]] RangeSet within_reach(const LogState& state,

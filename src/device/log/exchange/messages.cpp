@@ -6,9 +6,9 @@ namespace meshtime {
 namespace {
 
 // The flags of a request.
-constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kEverywhere = 8, kShrunk = 16,
+constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kHasClear = 8, kShrunk = 16,
                    kHasNonce = 32, kHasCheckpoint = 64, kHasAcknowledgement = 128, kLacking = 256,
-                   kArchived = 512, kCompares = 1024;
+                   kArchived = 512, kCompares = 1024, kEverywhere = 2048;
 // The flags of a statement, around the number of its MACs.
 constexpr unsigned kNoRoom = 1, kHasWay = 2, kListsLogs = 4, kMacCountShift = 3, kMadeRoom = 32, kIsCut = 64,
                    kHasAcquaintance = 128, kHasProof = 256;
@@ -75,7 +75,7 @@ Statement statement_of(DeviceId signer, const LogHolding& holding, Seq first) {
 
 Bytes encode_request(const Request& request) {
   Writer out;
-  out.varint((request.compared.empty() ? 0 : kCompares) | (request.archived ? kArchived : 0) |
+  out.varint((request.clear_before > 0 ? kHasClear : 0) | (request.compared.empty() ? 0 : kCompares) | (request.archived ? kArchived : 0) |
              (request.lacking ? kLacking : 0) | (request.log ? kHasLog : 0) |
              (request.inventory ? kInventory : 0) | (request.wants_receipt ? kWantsReceipt : 0) |
              (request.everywhere ? kEverywhere : 0) | (request.shrunk ? kShrunk : 0) |
@@ -93,13 +93,14 @@ Bytes encode_request(const Request& request) {
     request.spared.write(out);
   }
   if (!request.compared.empty()) request.compared.write(out);
+  if (request.clear_before > 0) out.varint(request.clear_before);
   out.raw(request.entries);
   return out.take();
 }
 
 std::optional<Request> decode_request(ByteView bytes) {
   Reader in(bytes);
-  const std::uint64_t flags = in.varint(2 * kCompares - 1);
+  const std::uint64_t flags = in.varint(2 * kEverywhere - 1);
   Request request{.inventory = (flags & kInventory) != 0,
                   .wants_receipt = (flags & kWantsReceipt) != 0,
                   .everywhere = (flags & kEverywhere) != 0,
@@ -118,6 +119,7 @@ std::optional<Request> decode_request(ByteView bytes) {
     request.spared = RangeSet::read(in);
   }
   if ((flags & kCompares) != 0) request.compared = RangeSet::read(in) & RangeSet(request.span);
+  if ((flags & kHasClear) != 0) request.clear_before = in.varint(kMaxSeq + 1);
   request.entries = copy_of(in.rest());
   return in.ok() ? std::optional(std::move(request)) : std::nullopt;
 }

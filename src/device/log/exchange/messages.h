@@ -42,6 +42,8 @@ struct Request {
   RangeSet spared;        ///< With that: the places which it does not free.
   /// Within `span`. An archive proves which entries it has at these places: see `proof_of`.
   RangeSet compared;
+  /// Its issuer has got the entries before this clear, so a holder need not if that is lost.
+  Seq clear_before = 0;
   Bytes entries;  ///< See device/log/exchange/batch.h.
 };
 

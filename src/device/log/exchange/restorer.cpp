@@ -44,17 +44,19 @@ bool Restorer::is_behind(DeviceId holder) const {
 
 void Restorer::repair(const LogId& log) {
   const LogState& state = store_.state(log);
-  if (log.stream != Stream::stamps || state.lost.empty()) return;
+  // Everybody may have erased a copy that is archived. If its issuer has not, that one sends it again.
+  const RangeSet lost = log.device == context_.self() ? state.lost : state.damaged();
+  if (log.stream != Stream::stamps || lost.empty()) return;
   for (const RadioPeer& peer : context_.peers()) {
     const auto same = [&](const Task& task) {
       return task.repair && task.holder == peer.device && task.log == log;
     };
     if (const auto old = std::ranges::find_if(tasks_, same); old != tasks_.end()) {
-      old->held = old->held | state.lost;
+      old->held = old->held | lost;
     } else if (tasks_.size() < kMaxRepairs) {
       const bool likely =
           peer.device == log.device || state.copy_at(peer.device, Copy::Kind::near) != nullptr;
-      tasks_.insert(likely ? tasks_.begin() : tasks_.end(), {peer.device, log, state.lost, true});
+      tasks_.insert(likely ? tasks_.begin() : tasks_.end(), {peer.device, log, lost, true});
     }
   }
 }

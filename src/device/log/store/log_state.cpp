@@ -10,8 +10,9 @@ constexpr std::size_t kMaxWay = 32;
 
 constexpr std::array kSavedSets{&LogState::stored,    &LogState::lost,      &LogState::erased,
                                 &LogState::collected, &LogState::copied,    &LogState::far,
-                                &LogState::released,  &LogState::withdrawn, &LogState::spared};
-constexpr std::size_t kSetsInVersion3 = 6;
+                                &LogState::released,  &LogState::withdrawn, &LogState::spared, &LogState::entrusted};
+/// How many of them each version has, from version 3 on.
+constexpr std::array<std::size_t, kIndexVersion - 2> kSetsInVersion{6, 9, kSavedSets.size()};
 /// It kept 48, and some of those may have joined since.
 constexpr std::size_t kManyRangesInVersion3 = 24;
 
@@ -146,7 +147,7 @@ std::optional<LogState> decode_log_state(ByteView value) {
   state.linked = in.varint();
   state.keys = in.varint();
   state.head = in.array<32>();
-  for (const auto set : std::span(kSavedSets).first(version == 3 ? kSetsInVersion3 : kSavedSets.size()))
+  for (const auto set : std::span(kSavedSets).first(kSetsInVersion.at(version - 3U)))
     state.*set = RangeSet::read(in);
   state.may_be_cut = version == 3 && state.stored.ranges().size() >= kManyRangesInVersion3;
   state.copies.resize(in.varint(kMaxCopies));

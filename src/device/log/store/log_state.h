@@ -54,13 +54,14 @@ struct LogState {
   RangeSet withdrawn;       ///< Those again that a gateway had, and then said that it lacks.
   Thinness thin;            ///< What an archive still lacked once it had been sent all their receipts.
   std::vector<Copy> copies;
+  RangeSet far;        ///< Their copies span more than a fall, or need not.
+  RangeSet entrusted;  ///< This device signed for these, and their issuer has not said that they have left.
 
   // These are kept for the device's own logs.
   Digest head{};           ///< The hash of entry `end` - 1.
   Seq linked = 0;          ///< The size that a later log has said it follows.
   std::uint64_t keys = 0;  ///< How many rows of retry keys it should have.
   RangeSet copied;         ///< Two neighbours have signed for these, and are not known to have lost them.
-  RangeSet far;            ///< Their copies span more than a fall, or need not.
   RangeSet released;       ///< A neighbour has erased these to make room, as the archives had them.
   RangeSet spared;         ///< Holders may have receipts of these that this disk lacks. See `spared_at`.
   std::vector<Acknowledgement> notices;  ///< A collector's, for holders that have yet to hear of them.
@@ -96,6 +97,11 @@ struct LogState {
   [[nodiscard]] RangeSet damaged() const { return lost - safely_archived(copies); }
   [[nodiscard]] RangeSet archived() const {
     return held_once(copies, Copy::Kind::archive) | held_once(copies, Copy::Kind::collector);
+  }
+  /// All before it have gone far, or to an archive.
+  [[nodiscard]] Seq first_exposed() const {
+    const RangeSet near = stored - far - collected - archived();
+    return near.empty() ? end : near.first();
   }
   /// Gone from this disk, and missing from an archive that was relied on.
   [[nodiscard]] RangeSet unrefillable() const {

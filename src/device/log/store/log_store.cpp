@@ -55,7 +55,7 @@ Copy& add_copy(LogState& state, const Copy& like, bool vehicle) {
 }
 
 void erase_from(LogState& state, const RangeSet& places, std::uint64_t bytes) {
-  for (const auto set : {&LogState::stored, &LogState::lost, &LogState::unread, &LogState::released})
+  for (const auto set : {&LogState::stored, &LogState::lost, &LogState::unread, &LogState::released, &LogState::entrusted})
     state.*set = state.*set - places;
   state.thin.replace(places, {});
   state.erased = state.erased | places;
@@ -313,6 +313,7 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
   state.end = std::max(state.end, place.end);
   if (!put.had) state.unwritten.add(place);
   if (is_own_stamps(log) && (log.boot != context_.boot() || put.repair)) state.spare(RangeSet(place));
+  if (!own && std::ranges::count(receipts, context_.self(), &Receipt::holder) > 0) state.entrusted.add(place);
   state.stored.add(place);
   state.lost.remove(place);
   state.erased.remove(place);
@@ -649,6 +650,10 @@ void LogStore::owe_archives(const LogId& log, const RangeSet& places) {
 
 void LogStore::note_far(const LogId& log, const RangeSet& places) {
   update(log, [&](LogState& changed) { changed.far = changed.far | places; });
+}
+
+void LogStore::relieve(const LogId& log, Seq end) {
+  if (logs_.contains(log)) logs_[log].entrusted.remove({0, end});
 }
 
 void LogStore::note_oversize(const LogId& log, Seq seq) {

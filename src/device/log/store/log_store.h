@@ -108,6 +108,8 @@ class LogStore {
   /// These are owed to an archive again, whatever it says that it has.
   void owe_archives(const LogId& log, const RangeSet& places);
   void note_far(const LogId& log, const RangeSet& places);
+  /// Its issuer says that the places before `end` are clear. That is saved with the log's next change.
+  void relieve(const LogId& log, Seq end);
   /// An archive has had all the receipts of these places, and says this of them.
   void note_thin(const LogId& log, const RangeSet& places, const Thinness& thin);
   /// A holder has only one receipt, so it cannot tell a thin entry from one that has lost that.

@@ -1,0 +1,45 @@
+#include "device/log/copies/lost_issuers.h"
+
+#include <algorithm>
+
+namespace meshtime {
+namespace {
+
+constexpr Nanos kLookEvery = 3 * kSecond;
+/// About how long the radio still lists a neighbour that has fallen silent.
+constexpr Nanos kListedFor = 12 * kSecond;
+
+}  // namespace
+
+std::optional<Uptime> LostIssuers::since(DeviceId issuer) const {
+  const auto found = absent_.find(issuer);
+  return found != absent_.end() && found->second.lost ? std::optional(found->second.since) : std::nullopt;
+}
+
+// A link can fade, and a crowd choose other partners, but then the neighbours still hear it. Nothing tells a
+// vehicle that is destroyed from one that has driven on.
+bool LostIssuers::is_gone(DeviceId issuer, Nanos silence) const {
+  const auto hears_it = [&](const RadioPeer& peer) {
+    return net::contains(surroundings_.heard_by(peer.device), issuer);
+  };
+  return silence >= kGoneAfter ||
+         (!context_.is_vehicle(issuer) && surroundings_.knows_all() && surroundings_.knows_places() &&
+          !context_.peers().empty() && std::ranges::none_of(context_.peers(), hears_it));
+}
+
+void LostIssuers::run() {
+  if (context_.now < look_at_) return;
+  look_at_ = context_.now + kLookEvery;
+  const std::map<DeviceId, Absence> before = std::exchange(absent_, {});
+  for (const auto& [log, state] : store_.logs()) {
+    if (state.entrusted.empty() || context_.peer(log.device) != nullptr || context_.is_revoked(log.device))
+      continue;
+    const auto known = before.find(log.device);
+    const Absence last = known == before.end() ? Absence{context_.now - kListedFor - kLookEvery} : known->second;
+    const bool lost = last.lost || is_gone(log.device, context_.now - last.since);
+    absent_[log.device] = {last.since, lost};
+    if (lost && !last.lost) on_lost_(log);
+  }
+}
+
+}  // namespace meshtime
