@@ -213,9 +213,11 @@ int deliver_one(const client::Outcome& outcome, const Destination& place, bool j
   print_row("Record", place.path().string());
   print_row("Receipts", receipts_beside(place.path()).string());
   print_row("Copies", std::to_string(outcome.stamp.copies));
-  print_row("Clear of a fall", !outcome.stamp.clear   ? "not known: that takes its issuer, a surveyed roster and a far holder's answer"
-                               : *outcome.stamp.clear ? "yes"
-                                                      : "not yet");
+  print_row("Clear of a fall",
+            !outcome.stamp.clear
+                ? "not known: that takes its issuer, a surveyed roster and a far holder's answer"
+            : *outcome.stamp.clear ? "yes"
+                                   : "not yet");
   print_rows(outcome.stamp.answer);
   return kYes;
 }

@@ -329,7 +329,8 @@ TEST(FarDebt, HoldersReportADeadIssuersStampsWhileTheyCannotGetThemClear) {
   const StampResult issued = mesh.await(mesh.stamp(4));
   destroy(mesh, 4);
   mesh.run(kClearWithin + kSecond);
-  for (const Receipt& receipt : issued.receipts) EXPECT_GT(mesh.report(receipt.holder).exposed_for, kClearWithin);
+  for (const Receipt& receipt : issued.receipts)
+    EXPECT_GT(mesh.report(receipt.holder).exposed_for, kClearWithin);
   mesh.is_parted = {};
   mesh.run(2 * kClearWithin);
   EXPECT_GE(mesh.holders_of(issued).back(), 20U);

@@ -142,8 +142,8 @@ TEST_P(ClearByAFarCopy, IsSaidOnlyWhileItIsTrueThoughHoldersLieOrAreWipedOrDestr
     const StampResult issued = mesh.await(mesh.stamp(issuer));
     mesh.run(kClearWithin);
     ASSERT_EQ(mesh.get(issuer, issued.id).clear, true) << turn;
-    const DeviceId holder =
-        std::ranges::max(mesh.holders_of(issued), {}, [&](DeviceId one) { return mine.distances[issuer][one]; });
+    const DeviceId holder = std::ranges::max(mesh.holders_of(issued), {},
+                                             [&](DeviceId one) { return mine.distances[issuer][one]; });
     mesh.nodes[holder].disk = {};
     if (turn % 3 == 1) mesh.start(holder);
     if (turn % 3 == 2) mesh.stop(holder);

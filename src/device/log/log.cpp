@@ -190,9 +190,10 @@ struct Log::Parts {
   [[nodiscard]] Deadline next_timer() const {
     return std::min({network.next_timer(), replicator.next_timer(),
                      archiver ? archiver->next_timer() : Deadline(), near.next_timer(), restorer.next_timer(),
-                     watch.next_timer(), archive_watch.next_timer(), mover.next_timer(), clearance.next_timer(),
-                     scrubber.next_timer(), issuer.next_timer(), finder.next_timer(), keys.next_timer(),
-                     journal.next_timer(), store.next_timer(), state_at, context.disk.next_timer()});
+                     watch.next_timer(), archive_watch.next_timer(), mover.next_timer(),
+                     clearance.next_timer(), scrubber.next_timer(), issuer.next_timer(), finder.next_timer(),
+                     keys.next_timer(), journal.next_timer(), store.next_timer(), state_at,
+                     context.disk.next_timer()});
   }
 
   Owner owner;
@@ -223,9 +224,10 @@ struct Log::Parts {
   LeftBehind left_behind{context, store};
   HolderWatch watch{context, store, replicator, restorer, catch_up, network.surroundings};
   LostIssuers lost_issuers{context, store, network.surroundings, [this](const LogId& log) { inherit(log); }};
-  Mover mover{context,  store,         replicator, network.surroundings,
-              archives, archive_watch, watch, lost_issuers, [this] {
-                  return issuer.sign_checkpoint(); }};
+  Mover mover{
+      context, store, replicator, network.surroundings, archives, archive_watch, watch, lost_issuers, [this] {
+        return issuer.sign_checkpoint();
+      }};
   Clearance clearance{context, store, watch, mover};
   Scrubber scrubber{context, store, restorer};
   Journal journal{context, store};

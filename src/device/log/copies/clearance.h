@@ -5,7 +5,8 @@
 
 namespace meshtime {
 
-/// A far holder may lie, or lose its disk. So an entry that rests on one is called clear only on a fresh proof.
+/// A far holder may lie, or lose its disk. So an entry that rests on one is called clear only on a fresh
+/// proof.
 class Clearance {
  public:
   static constexpr Nanos kProofLasts = 2 * kSecond;

@@ -77,8 +77,9 @@ bool Terrain::outdoes(const Copy& copy) const {
 LogStanding standing(const LogState& state, Stream stream, Duty duty, const Terrain& terrain) {
   LogStanding log{state, duty == Duty::issuer, stream, state.archived()};
   if (duty == Duty::holder) return log;
-  const RangeSet within_a_fall =
-      (log.own ? state.stored : (state.stored & state.entrusted) - log.archived) - state.far - state.unwritten - state.collected - safely_archived(state.copies);
+  const RangeSet within_a_fall = (log.own ? state.stored : (state.stored & state.entrusted) - log.archived) -
+                                 state.far - state.unwritten - state.collected -
+                                 safely_archived(state.copies);
   if (within_a_fall.empty()) return log;
   log.hemmed_in = within_a_fall & hemmed_in(state, terrain);
   log.exposed = within_a_fall - (log.hemmed_in & log.archived);

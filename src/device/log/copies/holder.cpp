@@ -63,8 +63,8 @@ void Holder::on_request(net::Packet packet) {
   std::erase_if(task->entries, [&](const StoredEntry& entry) {
     return log.device != asker && (!is_signed_for(entry, asker) || context_.is_revoked(log.device));
   });
-  request.wants_receipt =
-      request.wants_receipt && direct && log.device == asker && task->entries.size() == 1 && log.stream == Stream::stamps;
+  request.wants_receipt = request.wants_receipt && direct && log.device == asker &&
+                          task->entries.size() == 1 && log.stream == Stream::stamps;
   if (request.wants_receipt) {
     std::erase_if(askers_, [&](const auto& old) { return old.first == asker; });
     if (askers_.size() == kMaxRivals) askers_.erase(askers_.begin());

@@ -80,7 +80,7 @@ void HolderWatch::share(const Checkpoint& checkpoint) {
     replicator_.start({.heading = net::Heading::to(copy.device),
                        .log = checkpoint.log,
                        .request = {.checkpoint = encode_checkpoint(checkpoint),
- .clear_before = store_.state(checkpoint.log).first_exposed()},
+                                   .clear_before = store_.state(checkpoint.log).first_exposed()},
                        .patience = 20 * kSecond},
                       [](const Replicator::Outcome&) {});
   }
@@ -202,7 +202,8 @@ void HolderWatch::add_holder(const Copy& copy) {
   }
   const Nanos wait =
       notice_for(key) != nullptr ? kLongestWait : kAskEvery / 2 + context_.random.below(kAskEvery / 2);
-  if (Contact* contact = add(key, copy.way, now + wait)) contact->check_at = listed_ ? now + kFirstCheckAfter : next_check();
+  if (Contact* contact = add(key, copy.way, now + wait))
+    contact->check_at = listed_ ? now + kFirstCheckAfter : next_check();
 }
 
 void HolderWatch::list_contacts() {
@@ -225,8 +226,8 @@ void HolderWatch::list_contacts() {
     auto& [key, contact] = *known;
     if (key.first != kNear && now >= contact.check_at) {
       contact.check_at = next_check();
-      contact.to_check = contact.to_check || !contact.proven || !context_.on_battery() || now >= watched_until_ ||
-                         now - contact.checked >= kCheckWatchedOnBattery;
+      contact.to_check = contact.to_check || !contact.proven || !context_.on_battery() ||
+                         now >= watched_until_ || now - contact.checked >= kCheckWatchedOnBattery;
     }
     if (!is_gone(key, contact)) continue;
     if (!vehicle || (key.first == kNear && is_parked_since(contact.in_reach))) give_up(key);

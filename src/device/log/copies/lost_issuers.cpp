@@ -35,7 +35,8 @@ void LostIssuers::run() {
     if (state.entrusted.empty() || context_.peer(log.device) != nullptr || context_.is_revoked(log.device))
       continue;
     const auto known = before.find(log.device);
-    const Absence last = known == before.end() ? Absence{context_.now - kListedFor - kLookEvery} : known->second;
+    const Absence last =
+        known == before.end() ? Absence{context_.now - kListedFor - kLookEvery} : known->second;
     const bool lost = last.lost || is_gone(log.device, context_.now - last.since);
     absent_[log.device] = {last.since, lost};
     if (lost && !last.lost) on_lost_(log);

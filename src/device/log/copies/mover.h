@@ -60,7 +60,9 @@ class Mover {
 
   [[nodiscard]] Terrain terrain() const;
   [[nodiscard]] LogStanding standing_of(const LogId& log, const Terrain& around) const {
-    const Duty duty = log.device == context_.self() ? Duty::issuer : lost_.since(log.device) ? Duty::heir : Duty::holder;
+    const Duty duty = log.device == context_.self() ? Duty::issuer
+                      : lost_.since(log.device)     ? Duty::heir
+                                                    : Duty::holder;
     return standing(store_.state(log), log.stream, duty, around);
   }
   [[nodiscard]] bool is_current(const LogId& log) const {

@@ -237,11 +237,12 @@ void NearCopies::on_outcome(Flight& flight, DeviceId holder, const Replicator::O
 void NearCopies::judge_witnesses(Flight& flight) {
   const Entry& entry = flight.open.entry;
   if (flight.priority != Priority::stamps || !flight.open.receipts.empty() || entry.stamps.empty()) return;
-  const auto others = std::ranges::stable_partition(
-      flight.receipts, [&](const Receipt& receipt) { return bears_out(receipt, entry); });
+  std::vector<Receipt>& receipts = flight.receipts;
+  const auto others = std::stable_partition(
+      receipts.begin(), receipts.end(), [&](const Receipt& receipt) { return bears_out(receipt, entry); });
   // If neither does, the cause lies with the entry.
-  if (flight.receipts.size() != kWantedReceipts || others.size() != 1) return;
-  record_of(others.front().holder).no_witness_until = context_.now + kSlowFor;
+  if (receipts.size() != kWantedReceipts || receipts.end() - others != 1) return;
+  record_of(others->holder).no_witness_until = context_.now + kSlowFor;
   flight.third_until = context_.now + kMostPatience;
 }
 

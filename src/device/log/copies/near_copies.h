@@ -58,7 +58,7 @@ class NearCopies {
     Uptime slow_until;
     Uptime mute_until;
     Uptime no_witness_until;  ///< It has failed to bear out an entry that another did.
-    Uptime tight_until;  ///< It has no room to spare for archived entries.
+    Uptime tight_until;       ///< It has no room to spare for archived entries.
     Nanos tight_for = 0;
   };
   struct Ask {
