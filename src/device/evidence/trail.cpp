@@ -1,5 +1,7 @@
 #include "device/evidence/trail.h"
 
+#include "device/evidence/series.h"
+
 namespace meshtime {
 namespace {
 
@@ -11,38 +13,6 @@ constexpr unsigned kStatusBits = 3, kAnchored = 4, kHasTime = 8, kHasGroup = 16,
 constexpr Nanos kTimeUnit = 1'000;
 constexpr Nanos kLinkUnit = 250;
 constexpr std::size_t kMaxNeighboursInNote = kMaxTrailsInNote * kMaxTrailLinks;
-
-/// A number that is written as its distance from a guess: its last value, plus its last step if it is
-/// `steady`.
-class Series {
- public:
-  explicit Series(bool steady = false) : steady_(steady) {}
-
-  void write(Writer& out, std::int64_t value) {
-    out.zigzag(value - guess());
-    take(value);
-  }
-
-  /// `most` must be under 2^60.
-  std::int64_t read(Reader& in, std::int64_t most) {
-    const std::int64_t value = guess() + in.zigzag(4 * most);
-    if (std::abs(value) > most) in.fail();
-    take(in.ok() ? value : 0);
-    return last_;
-  }
-
- private:
-  [[nodiscard]] std::int64_t guess() const { return last_ + step_; }
-  void take(std::int64_t value) {
-    if (std::exchange(begun_, true) && steady_) step_ = value - last_;
-    last_ = value;
-  }
-
-  bool steady_;
-  bool begun_ = false;
-  std::int64_t last_ = 0;
-  std::int64_t step_ = 0;
-};
 
 /// Bounds, as a series of starts near some instant and one of widths.
 class BoundsSeries {
@@ -63,7 +33,7 @@ class BoundsSeries {
   }
 
  private:
-  Series starts_, widths_;
+  TrailSeries starts_, widths_;
 };
 
 template <class T>
@@ -137,7 +107,7 @@ class TrailCoder {
  private:
   struct Neighbour {
     Member member;
-    Series leads{true};  ///< Of its counter over the device's.
+    TrailSeries leads{true};  ///< Of its counter over the device's.
     BoundsSeries when;
   };
 
@@ -170,7 +140,7 @@ class TrailCoder {
   }
 
   GroupId group_ = 0;
-  Series rounds_{true}, counters_{true};
+  TrailSeries rounds_{true}, counters_{true};
   BoundsSeries mesh_, of_group_, truth_, pulses_;
   std::vector<Neighbour> neighbours_;
 };

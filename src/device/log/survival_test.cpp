@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "device/evidence/trail.h"
 #include "device/log/exchange/batch.h"
 #include "device/log/exchange/messages.h"
 #include "device/log/stamps/log_writer.h"
@@ -178,17 +177,6 @@ TEST(Survival, APowerCutSecondsAfterAStampLeavesItsIssuerTheReceipts) {
   mesh.start(0);
   mesh.run(kSecond);
   EXPECT_THAT(mesh.get(0, issued.id).receipts, testing::UnorderedElementsAreArray(issued.receipts));
-}
-
-TEST(Survival, DISABLED_APowerCutAMinuteAfterATrailLeavesIt) {
-  LogMesh mesh(3);
-  LogMesh::Node& node = mesh.nodes[0];
-  KeeperOutput output{.trails = {encode_trail({.round = 1})}};
-  node.log->keep(output, {}, node.now());
-  mesh.run(60 * kSecond);
-  mesh.stop(0);
-  EXPECT_TRUE(node.disk.rows.contains(memory_key(entry_key({0, node.boot, Stream::journal}, 0))))
-      << "the trail is lost";
 }
 
 TEST(Flood, ReplayedAndDamagedFramesCostNoSpaceAndStopNothing) {

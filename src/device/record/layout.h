@@ -21,6 +21,7 @@ enum class Table : std::uint8_t {
   owner = 'O',        ///< One row: the device whose disk this is, as a `u32`.
   erased_keys = 'Q',  ///< Only version 0.4 wrote these.
   retries = 'R',
+  unsigned_trails = 'U',  ///< One row. See device/log/stamps/waiting_trails.h.
 };
 
 /// A blob is stored once for each block of this many entries, so that blocks can be freed one by one.

@@ -1,34 +1,46 @@
 #include "device/log/stamps/journal.h"
 
-#include "device/evidence/trail.h"
 #include "device/record/accusation.h"
 
 namespace meshtime {
 namespace {
 
 constexpr std::size_t kMaxUnsynced = 32;
+constexpr std::size_t kDenseTrailsPerWrite = 15;
 constexpr Nanos kAccusationEvery = 300 * kSecond;
 constexpr Nanos kAccusationsAtOnce = 8;
 
 }  // namespace
 
-void Journal::add_trail(Bytes trail) {
-  if (trails_.size() + 1 == kMaxNotes) trails_.erase(trails_.begin());
-  if (trail.size() <= kMaxNoteBytes) trails_.push_back({NoteKind::trail, std::move(trail)});
-  write_trails(kTrailsPerWrite);
+void Journal::inherit_trails() {
+  context_.disk.read({keys_under(table_key(Table::unsigned_trails), 1)}, [this](DiskResult& result) {
+    if (!result.rows.empty() && !result.rows[0].empty() && trails_.inherit(result.rows[0][0].value))
+      write_trails();
+  });
+}
+
+void Journal::add_trail(Bytes trail, NoteKind kind) {
+  trails_.add({kind, std::move(trail)});
+  save_trails();
+  write_trails(trails_.count(kDenseTrails) < kDenseTrailsPerWrite ? kTrailsPerWrite : 0);
+}
+
+// A lazy row joins the next write, so trails leave it in the same step that puts them in an entry.
+void Journal::save_trails() {
+  if (!inherited_) return;
+  static_cast<void>(context_.disk.write_lazily({table_key(Table::unsigned_trails), trails_.row()},
+                                               context_.now, DiskQueue::kPromptFlush));
 }
 
 void Journal::write_trails(std::size_t least) {
-  if (trails_.size() < least || !writable()) return;
-  std::vector<Bytes> bodies(trails_.size());
-  std::transform(trails_.begin(), trails_.end(), bodies.begin(), [](const Note& note) { return note.body; });
-  if (Bytes joined = join_trails(bodies); joined.size() <= kMaxNoteBytes)
-    trails_ = {{NoteKind::trail, std::move(joined)}};
+  if (trails_.empty() || trails_.count(NoteKind::trail) < least || !writable()) return;
+  std::vector<Note> waiting = std::exchange(trails_, {}).notes();
+  save_trails();
   // An entry must fit one message.
   std::vector<Note> notes;
   std::size_t bytes = 0;
-  for (Note& note : std::exchange(trails_, {})) {
-    if (bytes + note.body.size() > kMaxNoteBytes) {
+  for (Note& note : waiting) {
+    if (bytes + note.body.size() > kMaxNoteBytes || notes.size() + 1 == kMaxNotes) {
       add(std::exchange(notes, {}), false);
       bytes = 0;
     }
@@ -73,6 +85,7 @@ void Journal::add_accusation(const Accusation& accusation, const Answer& answer)
 }
 
 bool Journal::run() {
+  if (store_.loaded() && !std::exchange(inherited_, true)) inherit_trails();
   if (!due_.due(context_.now)) return false;
   due_.clear();
   const Seq before = writer_.size();

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "device/log/stamps/log_writer.h"
+#include "device/log/stamps/waiting_trails.h"
 #include "device/log/store/log_store.h"
 #include "device/record/signed_head.h"
 
@@ -14,19 +15,20 @@ namespace meshtime {
 /// clearings wait.
 class Journal {
  public:
-  /// To spare the flash, trails wait for this many, or half as many if a write is made anyway.
+  /// To spare the air, this many trails share a signature, or half as many if a write is made anyway.
   static constexpr std::size_t kTrailsPerWrite = 6;
 
   Journal(Context& context, LogStore& store)
       : context_(context), store_(store), writer_(context, Stream::journal) {}
 
-  void add_trail(Bytes trail);
+  /// Of either kind. It is saved at once, and signed later.
+  void add_trail(Bytes trail, NoteKind kind = NoteKind::trail);
   /// The journal never calls a flag cleared while it is up. So that a liar cannot fill the disk by mending
   /// and lying again, a clearing waits until the ration would pay for the next accusation, which takes its
   /// place. Each is owed a far copy.
   void add_accusation(const Accusation& accusation, const Answer& answer);
-  /// Writes the trails that wait, if there are at least so many.
-  void write_trails(std::size_t least = 1);
+  /// Signs the trails that wait, if at least so many of them are not dense.
+  void write_trails(std::size_t least = 0);
   /// Writes them, and a dated head. Nothing may be stamped after a closing one.
   void sign_head(SignedHead::Occasion occasion);
   [[nodiscard]] bool is_closed() const { return closed_; }
@@ -47,16 +49,20 @@ class Journal {
   /// How many entries of stamps this start has signed.
   [[nodiscard]] Seq stamped() const { return store_.state({context_.self(), context_.boot()}).end; }
   [[nodiscard]] bool writable() const;
+  /// Signs the trails that earlier starts left unsigned.
+  void inherit_trails();
+  void save_trails();
   void add(std::vector<Note> notes, bool far);
 
   Context& context_;
   LogStore& store_;
   LogWriter writer_;
-  std::vector<Note> trails_;
+  WaitingTrails trails_;
   std::size_t unsynced_ = 0;
   std::map<DeviceId, Accused> accused_;
   Deadline due_;
   std::optional<std::pair<Uptime, Seq>> last_asked_;
+  bool inherited_ = false;
   bool closed_ = false;
 };
 
