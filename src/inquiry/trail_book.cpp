@@ -48,6 +48,21 @@ std::vector<SignedTrail> linked_trails(const Entry& entry, const Roster& roster)
   return trails;
 }
 
+std::vector<SignedTrail> inherited_trails(const Entry& entry, const Roster& roster) {
+  std::vector<SignedTrail> trails;
+  const bool vehicle = roster.entry(entry.log.device).value_or(RosterEntry{}).vehicle;
+  for (const auto& note : entry.notes) {
+    if (note.kind != NoteKind::trail) continue;
+    for (Trail& trail : read_trails(note.body)) {
+      const Member start{entry.log.device, trail.answer.boot};
+      if (start.boot == entry.log.boot) continue;
+      trails.push_back({std::move(trail), start, vehicle});
+      keep_sound_links(trails.back(), roster);
+    }
+  }
+  return trails;
+}
+
 bool is_indexed(Rows& volume, const Entry& entry) {
   return std::ranges::all_of(trails_in(entry), [&](const Trail& trail) {
     const Counter reading = trail.answer.counter;
@@ -60,17 +75,27 @@ bool is_indexed(Rows& volume, const Entry& entry) {
   });
 }
 
-std::vector<SignedTrail> TrailBook::read(Rows& volume, const LogId& log, Seq seq) {
+std::vector<SignedTrail> TrailBook::read(Rows& volume, const LogId& log, Seq seq,
+                                         decltype(linked_trails)* which) {
   const auto entry = volume.entry(log, seq);
   const auto role = archive_.roster()->entry(log.device);
-  if (!entry || !role || !covers_.stands(*entry) || !is_signed(verifier_, *entry)) return {};
-  std::vector<SignedTrail> trails;
-  for (SignedTrail& trail : linked_trails(*entry, *archive_.roster())) {
-    if (trail.group == 0) continue;
+  if (!entry || !role) return {};
+  std::vector<SignedTrail> trails = which(*entry, *archive_.roster());
+  std::erase_if(trails, [](const SignedTrail& trail) { return trail.group == 0; });
+  if (trails.empty() || !covers_.stands(*entry) || !is_signed(verifier_, *entry)) return {};
+  for (SignedTrail& trail : trails) {
     if (!role->anchor) trail.pulse.reset();
-    trails.push_back(std::move(trail));
   }
   return trails;
+}
+
+void TrailBook::keep(SignedTrail trail, std::int64_t first) {
+  if (trail.round < first || trail.round >= first + kStretch) return;
+  std::vector<SignedTrail>& round = rounds_[trail.round];
+  for (auto own = round.rbegin(); own != round.rend() && own->member.device == trail.member.device; ++own) {
+    if (own->member == trail.member) return;
+  }
+  round.push_back(std::move(trail));
 }
 
 std::optional<std::int64_t> TrailBook::round_at(const Member& member, Counter reading) {
@@ -124,12 +149,9 @@ void TrailBook::load(Rows& volume, const LogId& log, std::int64_t first) {
     if (counter < start + (kStretch + 1) * kTrailGap) places.insert(seq);
   }
   for (const Seq seq : places) {
-    for (SignedTrail& trail : read(volume, log, seq)) {
-      if (trail.round < first || trail.round >= first + kStretch) continue;
-      std::vector<SignedTrail>& round = rounds_[trail.round];
-      if (round.empty() || round.back().member != member) round.push_back(std::move(trail));
-    }
+    for (SignedTrail& trail : read(volume, log, seq)) keep(std::move(trail), first);
   }
+  for (SignedTrail& trail : read(volume, log, 0, inherited_trails)) keep(std::move(trail), first);
 }
 
 }  // namespace meshtime::inquiry

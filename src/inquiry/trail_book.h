@@ -15,6 +15,8 @@ struct SignedTrail : Trail {
 
 /// The trails of an entry, with the links that make sense. Its signature is not checked.
 std::vector<SignedTrail> linked_trails(const Entry& entry, const Roster& roster);
+/// The same for those that an earlier start saved, but lost power before it signed.
+std::vector<SignedTrail> inherited_trails(const Entry& entry, const Roster& roster);
 
 /// Whether the volume's index leads to each trail of an entry, or to another at the same reading.
 bool is_indexed(Rows& volume, const Entry& entry);
@@ -31,7 +33,9 @@ class TrailBook {
   std::optional<std::int64_t> round_at(const Member& member, Counter reading);
 
  private:
-  std::vector<SignedTrail> read(Rows& volume, const LogId& log, Seq seq);
+  std::vector<SignedTrail> read(Rows& volume, const LogId& log, Seq seq,
+                                decltype(linked_trails)* which = linked_trails);
+  void keep(SignedTrail trail, std::int64_t first);
   void load(std::int64_t first);
   void load(Rows& volume, const LogId& log, std::int64_t first);
 

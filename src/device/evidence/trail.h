@@ -7,6 +7,7 @@
 
 #include "common/base/answer.h"
 #include "device/bounds/fix.h"
+#include "device/evidence/dense_trail.h"
 
 namespace meshtime {
 
@@ -22,6 +23,11 @@ struct TrailLink {
   Interval<Nanos> when;
   /// Version 1 has this in place of `when`, which then follows from the ratings.
   std::optional<Crossing> crossing;
+
+  /// The same, as bounds on the neighbour's counter when the device's was exactly `counter`.
+  [[nodiscard]] DenseLink at(Nanos counter, const Freedom& freedom) const {
+    return {neighbour.device, boot_tag(neighbour.boot), carry({theirs, theirs}, when, {}, counter, freedom)};
+  }
 };
 
 struct Trail {

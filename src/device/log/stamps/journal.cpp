@@ -22,7 +22,7 @@ void Journal::inherit_trails() {
 void Journal::add_trail(Bytes trail, NoteKind kind) {
   trails_.add({kind, std::move(trail)});
   save_trails();
-  write_trails(trails_.count(kDenseTrails) < kDenseTrailsPerWrite ? kTrailsPerWrite : 0);
+  write_trails(trails_.count(NoteKind::links) < kDenseTrailsPerWrite ? kTrailsPerWrite : 0);
 }
 
 // A lazy row joins the next write, so trails leave it in the same step that puts them in an entry.

@@ -21,7 +21,7 @@ bool WaitingTrails::inherit(ByteView row) {
   for (std::size_t left = in.varint(row.size()); left > 0; --left) {
     const auto kind = static_cast<NoteKind>(in.byte());
     const ByteView body = in.sized();
-    const bool is_trail = kind == NoteKind::trail || kind == kDenseTrails;
+    const bool is_trail = kind == NoteKind::trail || kind == NoteKind::links;
     if (in.ok() && is_trail && left <= kMostInherited && body.size() <= kMaxNoteBytes)
       inherited_.push_back({kind, {body.begin(), body.end()}});
   }
@@ -34,7 +34,7 @@ std::size_t WaitingTrails::count(NoteKind kind) const {
 
 std::vector<Note> WaitingTrails::notes() const {
   std::vector<Note> notes = inherited_;
-  for (const NoteKind kind : {NoteKind::trail, kDenseTrails}) {
+  for (const NoteKind kind : {NoteKind::trail, NoteKind::links}) {
     std::vector<Bytes> bodies;
     for (const Note& each : own_) {
       if (each.kind == kind) bodies.push_back(each.body);

@@ -6,8 +6,6 @@
 
 namespace meshtime {
 
-inline constexpr NoteKind kDenseTrails{4};
-
 /// While nothing can be signed, the oldest give way.
 class WaitingTrails {
  public:
