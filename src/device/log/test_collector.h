@@ -8,7 +8,7 @@ namespace meshtime {
 /// Has the issuer free its log up to `end`, and pass that on.
 inline bool collect_from(LogMesh& mesh, const LogId& log, Seq end, DeviceId collector) {
   LogMesh::Node& node = mesh.nodes[log.device];
-  Acknowledgement archived{{issuer, node.boot}, 0, end, collector};
+  Acknowledgement archived{log, 0, end, collector};
   walk_log(node.disk.view(), {archived.log, end - 1, end}, {.on_entry = [&](const Entry& entry) {
              archived.last = entry_hash(encode_payload(entry), ed25519());
            }});
