@@ -55,10 +55,10 @@ class Claims:
         for at in range(len(sound)):
             self.unordered.append(self._unordered_above(at))
         timed = sorted((at for at, event in enumerate(sound) if event.answer.rough),
-                       key=lambda at: sound[at].issuer.device)
+                       key=lambda at: sound[at].issuer_now)
         counted = sorted(timed, key=lambda at: (sound[at].issuer, sound[at].stamp.counter))
         self.after_own = {at: last for last, at in (*itertools.pairwise(timed), *itertools.pairwise(counted))
-                          if sound[last].issuer.device == sound[at].issuer.device and self.before(last, at)}
+                          if sound[last].issuer_now == sound[at].issuer_now and self.before(last, at)}
         """For each, a row of the same device, with a time, that came first."""
 
     def before(self, first: int, second: int) -> bool:

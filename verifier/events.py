@@ -16,8 +16,8 @@ from .manifest import ALL_TIME, DOUBTS, Finding
 from .names import named
 from .notes import Note, apply_note, estimate, moment_of, open_note, spans_relied_on
 from .receipts import Place, Receipt, read_receipt
-from .record import (check_entry, check_stamp, disowned, history_of, issuer_of, key_caution, require_unrefuted,
-                     survey_for)
+from .record import (check_entry, check_stamp, disowned, history_of, issuer_of, key_caution, number_now,
+                     require_unrefuted, survey_for)
 from .survey import Survey
 from .trails import Moment
 from .tries import StampId, Tries, fold, keys_in
@@ -50,6 +50,8 @@ class Event(NamedTuple):
     estimate: Bounds | None
     """For a stamp with no time: when it was, if a counter that nobody watched was sound."""
     issuer_name: str
+    issuer_now: int
+    """The number that its issuer has now."""
     other_tries: list[StampId]
 
     @property
@@ -109,9 +111,10 @@ class Evidence:
             for entry in entries:
                 self._take_stamps(place, entry)
 
-    def _date_of(self, start: Start) -> int | None:
+    def _date_of(self, number: int, boot: int) -> int | None:
         """By its first sound stamp with a mine-wide or true time."""
-        places = sorted(place for place in self._entries if (place.device, place.boot) == start)
+        holders = self._excerpt.roster.holders
+        places = sorted(each for each in self._entries if each.boot == boot and holders(each.device) & holders(number))
         return next((sum(when) // 2 for place in places for entry in self._entries[place]
                      for index, stamp in enumerate(entry.stamps)
                      if (when := stamp.answer.interval or stamp.answer.true_interval) and self._is_sound(entry, index)),
@@ -219,7 +222,7 @@ class Evidence:
         forked &= self._early or not survey.is_revoked(place.device)
         if forked:
             self.faults.append(f"device {place.device} signed different entries for place {place.seq}")
-        receipts = self._heeded(place, entry)
+        receipts, now = self._heeded(place, entry), number_now(entry, roster)
         for index, stamp in enumerate(entry.stamps):
             own = StampId(place.device, place.boot, place.seq, index)
             name, tries = str(own), self._tries.get(own, Tries(own, [], ""))
@@ -257,7 +260,7 @@ class Evidence:
             selected = any(map(self._excerpt.in_span, (answer.rough, answer.true_interval, guess)))
             if self._is_timeless(stamp.answer) and (selected or not self._is_timeless(answer)):
                 self.timeless[place.device] -= 1
-            if self._excerpt.chosen(place.device) and selected:
+            if selected and now in (self._excerpt.devices or [now]):
                 moment = moment_of(stamp, answer)
                 span = early.span(neighbours) if self._early else neighbours.bounds()
                 self.events.append(Event(
@@ -267,4 +270,4 @@ class Evidence:
                     len(neighbours.vouching), neighbours.vouched, neighbours.most_backdated(),
                     moment._replace(scales=span if neighbours.vouched else (None, None, None)),
                     manifest.stretch(entry.issuer, stamp.counter) if self._version > 2 else ANY_READING,
-                    manifest.is_rewound(entry.issuer, stamp.counter), guess, issuer.name, tries.others))
+                    manifest.is_rewound(entry.issuer, stamp.counter), guess, issuer.name, now, tries.others))

@@ -94,7 +94,8 @@ class Excerpt:
         self._held[device].add(digest)
 
     def chosen(self, device: int) -> bool:
-        return not self.devices or device in self.devices
+        """Whether the logs under that number may hold its stamps."""
+        return not self.devices or not self.roster.holders(device).isdisjoint(self.devices)
 
     def in_span(self, edges: Bounds | None) -> bool:
         during = self.during

@@ -35,11 +35,21 @@ def history_of(entry: Entry, newest: Roster) -> Roster:
     return entry.binding and newest.find(entry.roster_version, entry.binding[0]) or newest
 
 
-def issuer_of(entry: Entry, roster: Roster) -> Device:
-    """A merge may have given it another number. It has the places that the entry's own branch gave it."""
+def _first_key(entry: Entry, roster: Roster) -> Key:
     then = history_of(entry, roster).devices[entry.issuer.device]
-    first = next(key for key in roster.devices[entry.issuer.device].keys if key.public == then.keys[0].public)
-    return replace(roster.owner(entry.issuer.device, first), places=then.places)
+    return next(key for key in roster.devices[entry.issuer.device].keys if key.public == then.keys[0].public)
+
+
+def number_now(entry: Entry, roster: Roster) -> int:
+    """A merge may have given its issuer another."""
+    heir = _first_key(entry, roster).heir
+    return entry.issuer.device if heir is None else heir
+
+
+def issuer_of(entry: Entry, roster: Roster) -> Device:
+    """It has the places that the entry's own branch gave it."""
+    then = history_of(entry, roster).devices[entry.issuer.device]
+    return replace(roster.devices[number_now(entry, roster)], places=then.places)
 
 
 def survey_for(entry: Entry, roster: Roster) -> Survey:

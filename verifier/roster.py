@@ -197,9 +197,14 @@ class Roster:
     def describe(self, number: int) -> str:
         return _described(number, self.device(number, self.version).name)
 
+    def holders(self, number: int) -> set[int]:
+        """The device of that number, and any that had it on a merged branch, by the numbers that they have now."""
+        keys = self.devices[number].keys if number < len(self.devices) else []
+        return {number, *(key.heir for key in keys if key.heir is not None)}
+
     def describe_holders(self, number: int) -> str:
         """Also names any device that had the number on a merged branch."""
-        holders = {number if key.heir is None else key.heir for key in self.device(number, self.version).keys}
+        holders = self.holders(number)
         names = (self.devices[each].name or f"device {each}" for each in sorted(holders))
         return _described(number, " or ".join(names)) if len(holders) > 1 else self.describe(number)
 

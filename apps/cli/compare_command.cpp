@@ -121,7 +121,7 @@ void print_order(const Comparison& found, const Party& earlier, const Exhibits& 
 }
 
 bool are_tries_of_one_event(const VerifiedRecord& first, const VerifiedRecord& second) {
-  if (first.id() == second.id() || first.entry.log.device != second.entry.log.device) return false;
+  if (first.id() == second.id()) return false;
   for (const KeyedStamp& one : keyed_stamps(first.entry)) {
     for (const KeyedStamp& other : keyed_stamps(second.entry)) {
       if (one.id == first.id() && other.id == second.id() && one.event == other.event) return true;

@@ -57,6 +57,7 @@ inquiry::Selection selection_of(const Arguments& arguments, const inquiry::Archi
   inquiry::Selection selection;
   if (arguments.has("--devices"))
     selection.devices = inquiry::parse_devices(arguments.text("--devices"), *archive.roster());
+  selection.former = inquiry::FormerNumbers(*archive.roster()).of(selection.devices);
   if (!arguments.has("--from") && !arguments.has("--to")) return selection;
   Interval<MeshTime> during{{0}, {kMaxTime}};
   const DefaultDay day = [&] {

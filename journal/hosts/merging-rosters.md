@@ -44,7 +44,11 @@ Idle traffic is unchanged. On ten daemons, all held the merge 11 s after the cut
 
 The inquiry took a number for a device. The first test made one stamp on each of the two, and passed. With two each, in turn, their starts overlapped, so sound stamps were refuted.
 One retry key of both also became one event, and a cover of either took the wrong records. Overlaps, the ends of logs, tries and covers now go by the key that the entry's own roster gives that number.
-Findings and selections are stored with only the number. So a finding names both devices, and a selection takes both. Flags still go by number too, so one may put both in doubt.
+A selection at first took both. It now stores the numbers that devices have today, and each reader works out their former ones from the roster, so a forger cannot drop one.
+Tries are folded across a renumbering, which is a restart and so the very moment at which clients retry.
+
+Flags and findings still name only a number. Sorting flags by the accuser's branch was designed and dropped: an accuser can log a flag after it has heard of the merge, so a true flag could miss its device.
+Holding it against both is true in either history. The reverse was not: one device's conviction silenced the other's accusations and receipts. A shared number is now never discredited.
 
 ## What it leaves
 

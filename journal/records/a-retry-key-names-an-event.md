@@ -39,3 +39,14 @@ of who else might hold a log, vehicles' announcements, the mark of an unstarted 
 ## What it costs
 
 After a lost disk, a key whose record had been erased everywhere but the archives gets a new stamp, where 0.4 answered with the old id. `--out` and `--out-dir` no longer find each other's stamps.
+
+## A try with its capture, and then one without
+
+A tester (a model) captured an event, tried it after a restart, restored the folder, and tried it again with no capture. The second try had a time and the first none, so the second stood for the event,
+and `compare` put it 7.85 s after one that it preceded. The usual history, a timed first try and then a retry with its capture, left the same two records.
+
+| option | result |
+| --- | --- |
+| tell clients always to give the same capture | was in the manual; the answer stayed wrong |
+| doubt every event with an undated retry | doubts the usual history, which is sound |
+| **sign the capture** | 17 bytes on a rare stamp. It counts as a try of the start that it names, so the two histories differ |

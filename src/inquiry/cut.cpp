@@ -4,6 +4,7 @@
 #include "common/base/text.h"
 #include "device/roster/signed_roster.h"
 #include "inquiry/beside_root.h"
+#include "inquiry/issuers.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -134,6 +135,7 @@ std::optional<ExcerptHeader> read_excerpt_header(Rows& file) {
   ExcerptHeader read{open_roster(Bytes(header.begin() + 1, header.end()))};
   if (header[0] == 1) return read;
   Cut& cut = read.cut.emplace(read_cut(row_at(file, table_key(kCutTable)).value_or(Bytes())));
+  cut.selection.former = FormerNumbers(*read.roster).of(cut.selection.devices);
   if (const auto unsealed = row_at(file, unsealed_key()))
     read_unsealed_part(*unsealed, file, *read.roster, cut);
   for (auto& [device, share] : cut.manifest.shares) {

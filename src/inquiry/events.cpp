@@ -71,6 +71,8 @@ class DeviceEvents {
   /// Checks signatures only once a stamp is selected, and then drops the receipts that do not count.
   void take(const Entry& entry, std::vector<Receipt>& receipts, const NoteBook& notes, const TryBook& book) {
     const Roster& roster = *archive_.roster();
+    const DeviceId issuer = issuer_now(entry, roster);
+    if (!query_.selection.has_issuer(issuer)) return;
     std::optional<SignatureCheck> signature;
     for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
       const Stamp& stamp = entry.stamps[index];
@@ -99,7 +101,7 @@ class DeviceEvents {
         verifier_.check_stamp(entry, index);
         event.timing.witnessing =
             witnessing_of(stamp.answer, corroborate(entry, index, signature->hash, receipts, roster));
-        event.issuer = issuer_now(entry, *archive_.roster());
+        event.issuer = issuer;
         event.place = whereabouts_.of(entry, event.timing.likely());
         of_notes.add(whereabouts_.caution(entry, event.timing.likely()), false);
         add(std::move(event), *signature, of_notes, tries);

@@ -4,6 +4,7 @@
 
 #include "device/roster/signed_roster.h"
 #include "host/os/workers.h"
+#include "inquiry/issuers.h"
 #include "inquiry/order.h"
 #include "inquiry/spells.h"
 #include "verify/standing.h"
@@ -185,10 +186,15 @@ bool FlagBook::convicted(DeviceId device, const Occasion& occasion) const {
          (accusers.size() == 1 || !survey.is_surveyed(device) || survey.one_is_sound(accusers));
 }
 
+bool FlagBook::is_discredited(DeviceId device, const Occasion& occasion) const {
+  return convicted(device, occasion) && holders_of(device, *roster_).size() == 1;
+}
+
 bool FlagBook::dismisses(const Corroboration& heard, const Entry& entry) const {
   if (heard.contradicting.size() != 1) return false;
   const DeviceId witness = *heard.contradicting.begin();
-  return convicted(witness, {.stated = occasion_of(entry).stated, .roster = named_roster(entry, *roster_)}) ||
+  return is_discredited(witness,
+                        {.stated = occasion_of(entry).stated, .roster = named_roster(entry, *roster_)}) ||
          (excerpted_ && ever_accused(witness));
 }
 
@@ -215,7 +221,7 @@ std::optional<Charge> FlagBook::case_against(DeviceId accused, const Occasion& o
   std::vector<const FlagSpell*> spells = against(accused, occasion);
   const bool proven = convicted(accused, occasion);
   std::erase_if(spells, [&](const FlagSpell* spell) {
-    return !proven && convicted(spell->accuser, {.stated = spell->began, .roster = occasion.roster});
+    return !proven && is_discredited(spell->accuser, {.stated = spell->began, .roster = occasion.roster});
   });
   if (spells.empty()) return std::nullopt;
   const bool outweighed = !proven && std::ranges::all_of(spells, [&](const FlagSpell* spell) {
@@ -226,7 +232,8 @@ std::optional<Charge> FlagBook::case_against(DeviceId accused, const Occasion& o
   for (const FlagSpell* spell : spells) verdicts.insert(charge(spell->verdict));
   return Charge{
       outweighed ? FindingKind::accused : FindingKind::flagged,
-      fmt::format("its device was accused of {}, then or within a minute, on the signed word of {}{}{}",
+      fmt::format("its device{} was accused of {}, then or within a minute, on the signed word of {}{}{}",
+                  holders_of(accused, *roster_).size() > 1 ? ", or another that had its number," : "",
                   fmt::join(verdicts, " and "), describe_devices(*roster_, accusers),
                   accusers.size() == 1 ? " alone" : "",
                   outweighed ? ", but another neighbour watched it and found no fault" : "")};

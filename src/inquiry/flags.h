@@ -62,8 +62,7 @@ class FlagBook {
   [[nodiscard]] std::optional<Charge> case_against(DeviceId accused, const Occasion& occasion) const;
   /// Whether anybody accused it of more than a faulty feed, within a minute of the occasion.
   [[nodiscard]] bool doubts_counter(DeviceId device, const Occasion& occasion) const;
-  /// More devices accused it than can have been lying, within a minute of the occasion. Two neighbours are
-  /// never faulty at once, so its word against another then counts for nothing.
+  /// More devices accused it than can have been lying, within a minute of the occasion.
   [[nodiscard]] bool convicted(DeviceId device, const Occasion& occasion) const;
   /// Whether the only witness against a stamp of the entry was convicted.
   [[nodiscard]] bool dismisses(const Corroboration& heard, const Entry& entry) const;
@@ -80,6 +79,9 @@ class FlagBook {
  private:
   /// The spells that may lie within a minute of the occasion, in order of accuser.
   [[nodiscard]] std::vector<const FlagSpell*> against(DeviceId accused, const Occasion& occasion) const;
+  /// Two neighbours are never faulty at once, so a convicted device's word against another counts for
+  /// nothing. An accusation names only a number, so that does not hold where two devices had it.
+  [[nodiscard]] bool is_discredited(DeviceId device, const Occasion& occasion) const;
   [[nodiscard]] bool may_meet(const FlagSpell& spell, const Occasion& occasion) const;
   [[nodiscard]] Neighbourhoods survey_at(const Occasion& occasion) const;
   [[nodiscard]] bool is_outweighed(const FlagSpell& spell, DeviceId accused, const Occasion& occasion) const;

@@ -13,25 +13,24 @@ namespace {
 constexpr Nanos kTrailMargin = 3 * kTrailGap;
 constexpr Interval<MeshTime> kNoTime = Summary{}.reach;
 
-/// From the first to the last try of each retry key. They are one event, so an excerpt with one has them all.
-using Tries = std::map<EventName, Interval<MeshTime>>;
-
-Tries tries_in(Rows& volume, DeviceId device) {
-  Tries tries;
+TrySpans try_spans(const Judge& judge, DeviceId device) {
+  TrySpans tries;
   const auto take = [&](const Entry& entry) {
     for (const KeyedStamp& each : keyed_stamps(entry)) {
-      if (each.id.index >= entry.stamps.size()) continue;
       Interval<MeshTime>& all = tries.try_emplace(each.event, kNoTime).first->second;
       all = all.hull(reach_of(entry.stamps[each.id.index].answer).value_or(kNoTime));
     }
   };
-  for (const LogSpan& span : volume.logs(device)) {
-    if (span.log.stream == Stream::stamps) volume.walk(span.log, {.on_entry = take});
+  for (const DeviceId number : judge.former_numbers().akin_to(device)) {
+    StoredRows volume = judge.archive().volume(number);
+    for (const LogSpan& span : volume.logs(number)) {
+      if (span.log.stream == Stream::stamps) volume.walk(span.log, {.on_entry = take});
+    }
   }
   return tries;
 }
 
-Summary widened(Summary summary, const Entry& entry, const Tries& tries) {
+Summary widened(Summary summary, const Entry& entry, const TrySpans& tries) {
   for (const KeyedStamp& each : keyed_stamps(entry)) {
     if (tries.contains(each.event)) summary.reach = summary.reach.hull(tries.at(each.event));
   }
@@ -80,9 +79,8 @@ Interval<MeshTime> Inventory::reach_of(const Finding& finding) const {
   return reach_of_places(*this, {finding.log, finding.first, finding.last + 1});
 }
 
-Inventory inventory_of(Rows& volume, DeviceId device, bool astray) {
+Inventory inventory_of(Rows& volume, DeviceId device, bool astray, const TrySpans& tries) {
   Inventory found;
-  const Tries tries = tries_in(volume, device);
   for (const LogSpan& span : volume.logs(device)) {
     std::optional<Seq> place;
     std::size_t entry_there = 0;
@@ -136,7 +134,7 @@ Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVis
   run_jobs(threads, devices.size(), [&](std::size_t job) {
     const DeviceId device = devices[job];
     StoredRows volume = archive.volume(device);
-    const Inventory inventory = inventory_of(volume, device, manifest.astray);
+    const Inventory inventory = inventory_of(volume, device, manifest.astray, try_spans(judge, device));
     Manifest::Share& share = manifest.shares.at(device);
     const Dossier dossier = judge.dossier(device);
     share.findings = discreetly(dossier.findings());

@@ -1,6 +1,7 @@
 // Lists what an archive holds, item by item, to make its manifest.
 #pragma once
 
+#include "device/record/tries.h"
 #include "inquiry/judge.h"
 
 namespace meshtime::inquiry {
@@ -20,9 +21,12 @@ struct Inventory {
   [[nodiscard]] Interval<MeshTime> reach_of(const Finding& finding) const;
 };
 
+/// From the first to the last try of each retry key. They are one event, so an excerpt with one has them all.
+using TrySpans = std::map<EventName, Interval<MeshTime>>;
+
 /// Every entry, receipt, checkpoint and note of damage that a volume has for a device. For `astray`, see
-/// `FlagBook::is_astray`; the items do not depend on it.
-Inventory inventory_of(Rows& volume, DeviceId device, bool astray = false);
+/// `FlagBook::is_astray`; the items do not depend on it, nor their digests on `tries`.
+Inventory inventory_of(Rows& volume, DeviceId device, bool astray = false, const TrySpans& tries = {});
 
 /// An archive as it is now.
 struct Stocktake {

@@ -30,6 +30,32 @@ std::string describe_holders(DeviceId number, const Roster& roster) {
   return names.empty() ? describe_device(roster, number) : fmt::format("device {} ({})", number, names);
 }
 
+FormerNumbers::FormerNumbers(const Roster& roster) {
+  for (DeviceId number = 0; number < roster.size(); ++number) {
+    for (const KeyTerm& term : roster.keys(number)) {
+      if (term.heir && term.heir != number) former_.emplace(*term.heir, number);
+    }
+  }
+}
+
+std::vector<DeviceId> FormerNumbers::of(const std::vector<DeviceId>& devices) const {
+  std::vector<DeviceId> numbers;
+  for (const auto& [device, number] : former_) {
+    if (std::ranges::count(devices, device) > 0) numbers.push_back(number);
+  }
+  return numbers;
+}
+
+std::set<DeviceId> FormerNumbers::akin_to(DeviceId number) const {
+  std::vector<DeviceId> holders{number};
+  for (const auto& [device, former] : former_) {
+    if (former == number) holders.push_back(device);
+  }
+  std::set<DeviceId> numbers(holders.begin(), holders.end());
+  for (const DeviceId former : of(holders)) numbers.insert(former);
+  return numbers;
+}
+
 Issuers::Issuers(const Archive& archive, DeviceId number) : number_(number) {
   const Roster& roster = *archive.roster();
   if (holders_of(number, roster).size() == 1) return;

@@ -16,6 +16,20 @@ std::string names_of_holders(DeviceId number, const Roster& roster);
 /// As in `device 11 (pump or fan)`.
 std::string describe_holders(DeviceId number, const Roster& roster);
 
+/// The numbers that merges took from devices.
+class FormerNumbers {
+ public:
+  explicit FormerNumbers(const Roster& roster);
+
+  /// Those that any of these devices had.
+  [[nodiscard]] std::vector<DeviceId> of(const std::vector<DeviceId>& devices) const;
+  /// That number, and every other under which one of its holders has logs.
+  [[nodiscard]] std::set<DeviceId> akin_to(DeviceId number) const;
+
+ private:
+  std::multimap<DeviceId, DeviceId> former_;  ///< By the number that the device has now.
+};
+
 /// Who made each start under one number. It reads the logs only if the number was shared.
 class Issuers {
  public:

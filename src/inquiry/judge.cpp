@@ -4,7 +4,6 @@
 
 #include "inquiry/continuity.h"
 #include "inquiry/excerpt_rows.h"
-#include "inquiry/issuers.h"
 #include "inquiry/order.h"
 #include "inquiry/readings.h"
 
@@ -51,6 +50,7 @@ Judgement Dossier::on(const StampId& id, const SignatureCheck& signature) const 
 
 Judge::Judge(const Archive& archive, std::size_t threads, Nanos allowed_delay)
     : archive_(archive),
+      former_numbers_(*archive.roster()),
       custody_(archive),
       covers_(archive),
       flags_(archive, covers_, threads),

@@ -9,6 +9,7 @@
 #include "inquiry/covers.h"
 #include "inquiry/custody.h"
 #include "inquiry/flags.h"
+#include "inquiry/issuers.h"
 
 namespace meshtime::inquiry {
 
@@ -64,12 +65,14 @@ class Judge {
   /// False if the archive holds no journal, so that it could not know of any flag.
   [[nodiscard]] bool knows_of_flags() const { return flags_.journals() > 0; }
   [[nodiscard]] const FlagBook& flags() const { return flags_; }
+  [[nodiscard]] const FormerNumbers& former_numbers() const { return former_numbers_; }
   [[nodiscard]] const Archive& archive() const { return archive_; }
 
  private:
   [[nodiscard]] std::vector<Finding> inherited(DeviceId device) const;
 
   const Archive& archive_;
+  FormerNumbers former_numbers_;
   Custody custody_;
   CoverBook covers_;
   FlagBook flags_;

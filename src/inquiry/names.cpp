@@ -15,11 +15,8 @@ namespace {
 /// A device that was replaced may have passed its name on, and one's name may be another's number.
 std::vector<DeviceId> named(std::string_view name, const Roster& roster) {
   std::vector<DeviceId> devices;
-  const auto is_so_named = [&](DeviceId device) {
-    return name == roster.entry(device).value_or(RosterEntry{}).name;
-  };
   for (DeviceId device = 0; device < roster.size() && !name.empty(); ++device) {
-    if (name == std::to_string(device) || std::ranges::any_of(holders_of(device, roster), is_so_named))
+    if (name == std::to_string(device) || name == roster.entry(device).value_or(RosterEntry{}).name)
       devices.push_back(device);
   }
   return devices;

@@ -14,8 +14,12 @@ std::optional<Interval<MeshTime>> true_span(const Answer& answer) {
 
 }  // namespace
 
-bool Selection::has(DeviceId device) const {
-  return devices.empty() || std::count(devices.begin(), devices.end(), device) > 0;
+bool Selection::has_issuer(DeviceId device) const {
+  return devices.empty() || std::ranges::count(devices, device) > 0;
+}
+
+bool Selection::has(DeviceId number) const {
+  return has_issuer(number) || std::ranges::count(former, number) > 0;
 }
 
 bool Selection::has(const Answer& answer) const {
@@ -31,9 +35,9 @@ bool Selection::has(const Timing& timing) const {
 
 bool Selection::covers(const Selection& other) const {
   const bool span = !during || (other.during && during->hull(*other.during) == *during);
-  return span && (devices.empty() ||
-                  (!other.devices.empty() && std::all_of(other.devices.begin(), other.devices.end(),
-                                                         [&](DeviceId device) { return has(device); })));
+  return span && (devices.empty() || (!other.devices.empty() &&
+                                      std::all_of(other.devices.begin(), other.devices.end(),
+                                                  [&](DeviceId device) { return has_issuer(device); })));
 }
 
 bool Selection::may_miss(const Finding& finding) const {

@@ -18,9 +18,12 @@ struct Selection {
   /// A stamp is in if any of its interval, or of its bounds on true time, is. One with no time at all is in
   /// only if this is absent.
   std::optional<Interval<MeshTime>> during;
-  std::vector<DeviceId> devices;  ///< Empty for all.
+  std::vector<DeviceId> devices;  ///< By the numbers that they have now. Empty for all.
+  std::vector<DeviceId> former;   ///< `FormerNumbers` of those.
 
-  [[nodiscard]] bool has(DeviceId device) const;
+  [[nodiscard]] bool has_issuer(DeviceId device) const;
+  /// Whether the logs under that number may hold its stamps.
+  [[nodiscard]] bool has(DeviceId number) const;
   [[nodiscard]] bool has(const Answer& answer) const;
   /// The same, or its estimate reaches into the span.
   [[nodiscard]] bool has(const Timing& timing) const;

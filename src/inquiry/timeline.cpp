@@ -137,7 +137,7 @@ class Orderer {
   void order_within_devices() const {
     std::map<DeviceId, std::vector<std::size_t>> devices;
     for (std::size_t at = 0; at < trusted_.size(); ++at) {
-      if (timed(at)) devices[row(at).event.timing.device].push_back(at);
+      if (timed(at)) devices[row(at).event.issuer].push_back(at);
     }
     const auto link = [&](const std::vector<std::size_t>& own) {
       for (std::size_t each = 1; each < own.size(); ++each) {

@@ -10,10 +10,36 @@
 namespace meshtime::inquiry {
 namespace {
 
-using Answers = std::map<StampId, Answer>;
+/// With each try, the earlier start whose capture it was given, if any.
+using Captures = std::map<StampId, std::optional<BootId>>;
+
+/// The logs under a number, and under any other that their issuers have had.
+class Volumes {
+ public:
+  Volumes(const Judge& judge, DeviceId number) {
+    for (const DeviceId each : judge.former_numbers().akin_to(number)) {
+      for (const LogSpan& span :
+           volumes_.try_emplace(each, judge.archive(), each).first->second.rows.logs(each)) {
+        if (span.log.stream == Stream::stamps) logs_.push_back(span.log);
+      }
+    }
+  }
+
+  [[nodiscard]] const std::vector<LogId>& logs() const { return logs_; }
+  Rows& of(const LogId& log) { return volumes_.at(log.device).rows; }
+
+ private:
+  struct Opened {
+    Opened(const Archive& archive, DeviceId number) : rows(archive.volume(number)) {}
+    StoredRows rows;
+  };
+
+  std::map<DeviceId, Opened> volumes_;
+  std::vector<LogId> logs_;
+};
 
 /// The stamps under each name that has several.
-std::map<EventName, std::set<StampId>> repeats_in(Rows& volume, DeviceId device) {
+std::map<EventName, std::set<StampId>> repeats_in(Volumes& volumes) {
   std::map<EventName, StampId> firsts;
   std::map<EventName, std::set<StampId>> repeats;
   const auto take = [&](const Entry& entry) {
@@ -22,9 +48,7 @@ std::map<EventName, std::set<StampId>> repeats_in(Rows& volume, DeviceId device)
         repeats[event].insert({first, id});
     }
   };
-  for (const LogSpan& span : volume.logs(device)) {
-    if (span.log.stream == Stream::stamps) volume.walk(span.log, {.on_entry = take});
-  }
+  for (const LogId& log : volumes.logs()) volumes.of(log).walk(log, {.on_entry = take});
   return repeats;
 }
 
@@ -47,14 +71,18 @@ bool signs(const Entry& entry, const KeyedStamp& stamp) {
 /// time does not fall from one to the next, even across eras.
 class StartDates {
  public:
-  StartDates(const Judge& judge, Verifier& verifier, Rows& volume)
-      : judge_(judge), verifier_(verifier), volume_(volume) {}
+  StartDates(const Judge& judge, Verifier& verifier, Volumes& volumes)
+      : judge_(judge), verifier_(verifier), volumes_(volumes) {}
 
-  std::optional<MeshTime> of(const LogId& log) {
-    const auto [known, is_new] = dates_.try_emplace(log);
+  std::optional<MeshTime> of(BootId boot) {
+    const auto [known, is_new] = dates_.try_emplace(boot);
     std::optional<MeshTime>& date = known->second;
-    if (is_new)
-      volume_.walk(log, {.on_entry = [&](const Entry& entry) { date = date ? date : date_of(entry); }});
+    if (!is_new) return date;
+    for (const LogId& log : volumes_.logs()) {
+      if (log.boot == boot)
+        volumes_.of(log).walk(log,
+                              {.on_entry = [&](const Entry& entry) { date = date ? date : date_of(entry); }});
+    }
     return date;
   }
 
@@ -70,25 +98,23 @@ class StartDates {
 
   const Judge& judge_;
   Verifier& verifier_;
-  Rows& volume_;
-  std::map<LogId, std::optional<MeshTime>> dates_;
+  Volumes& volumes_;
+  std::map<BootId, std::optional<MeshTime>> dates_;
 };
 
-Tries choose(const Answers& tries, StartDates& dates) {
-  std::map<LogId, StampId> candidates;
-  for (const auto& [id, answer] : tries) candidates.emplace(id.log, id);
-  const auto is_late_capture = [&](const StampId& id) {
-    return tries.at(id).reason == Reason::earlier_capture;
+/// A try with the capture of an earlier start counts as the last of that start, as the event was then.
+Tries choose(const Captures& tries, StartDates& dates) {
+  const auto start_of = [&](const StampId& id) { return tries.at(id).value_or(id.log.boot); };
+  const auto rank = [&](const auto& each) {
+    const auto& [id, captured] = each;
+    const std::optional<MeshTime> date = dates.of(start_of(id));
+    return std::tuple(!date, date.value_or(MeshTime{}), captured.has_value());
   };
-  const auto rank = [&](const auto& candidate) {
-    const std::optional<MeshTime> date = dates.of(candidate.first);
-    return std::tuple(!date, date.value_or(MeshTime{}), is_late_capture(candidate.second));
-  };
-  Tries chosen{std::ranges::min_element(candidates, {}, rank)->second};
-  for (const auto& [id, answer] : tries) {
+  Tries chosen{std::ranges::min_element(tries, {}, rank)->first};
+  for (const auto& [id, captured] : tries) {
     if (id == chosen.first) continue;
     chosen.others.push_back(id);
-    if (id.log != chosen.first.log && !is_late_capture(id) && !dates.of(id.log))
+    if (start_of(id) != start_of(chosen.first) && !dates.of(start_of(id)))
       chosen.caution = fmt::format("its try {} has no time, and may have come first", to_string(id));
   }
   return chosen;
@@ -97,18 +123,20 @@ Tries choose(const Answers& tries, StartDates& dates) {
 }  // namespace
 
 TryBook::TryBook(const Judge& judge, DeviceId device) {
-  StoredRows volume = judge.archive().volume(device);
+  Volumes volumes(judge, device);
   Verifier verifier(judge.archive().roster());
   // A stamp with two keys joins the tries of both.
-  std::map<StampId, std::shared_ptr<Answers>> groups;
-  for (const auto& [event, ids] : repeats_in(volume, device)) {
-    std::map<DeviceId, std::shared_ptr<Answers>> by_issuer;
+  std::map<StampId, std::shared_ptr<Captures>> groups;
+  for (const auto& [event, ids] : repeats_in(volumes)) {
+    std::map<DeviceId, std::shared_ptr<Captures>> by_issuer;
     for (const StampId& id : ids) {
-      const std::optional<Entry> entry = volume.entry(id.log, id.seq);
+      const std::optional<Entry> entry = volumes.of(id.log).entry(id.log, id.seq);
       if (!entry || !signs(*entry, {event, id}) || !is_sound(judge, verifier, *entry, id.index)) continue;
       auto& group = by_issuer[issuer_now(*entry, *judge.archive().roster())];
-      if (!group) group = std::make_shared<Answers>();
-      if (!group->emplace(id, entry->stamps[id.index].answer).second) continue;
+      if (!group) group = std::make_shared<Captures>();
+      const auto capture = capture_of(*entry, id.index);
+      const bool is_late = capture && entry->stamps[id.index].answer.reason == Reason::earlier_capture;
+      if (!group->emplace(id, is_late ? std::optional(capture->boot) : std::nullopt).second) continue;
       if (const auto joined = groups.find(id); joined != groups.end())
         group->insert(joined->second->begin(), joined->second->end());
     }
@@ -116,7 +144,7 @@ TryBook::TryBook(const Judge& judge, DeviceId device) {
       for (const auto& [id, answer] : *group) groups[id] = group;
     }
   }
-  StartDates dates(judge, verifier, volume);
+  StartDates dates(judge, verifier, volumes);
   for (const auto& [id, group] : groups) {
     if (group->size() < 2 || events_.contains(id)) continue;
     const auto tries = std::make_shared<const Tries>(choose(*group, dates));

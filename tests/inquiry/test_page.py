@@ -50,7 +50,7 @@ class Page(Case):
     def test_it_names_the_first_of_each_device(self) -> None:
         rows = [row for row in self.show() if row["time"] and row["in_doubt"] == "0"]
         for device in {row["device"] for row in rows}:
-            self.browser.click(f"#device option[value='{device}']")
+            self.browser.click(f"#device option[value='device {device}']")
             own = {row["row"]: row["id"] for row in rows if row["device"] == device}
             [first] = re.findall(r"the first was row (\d+) ", self.browser.text("#first"))
             for rival in {min(own, key=int), max(own, key=int)} - {first}:
@@ -66,7 +66,7 @@ class Page(Case):
         self.assertLess(len(self.numbers()), len(rows))
         device = rows[close[0] - 1]["device"]
         wanted = {number for number in self.numbers() if rows[number - 1]["device"] == device}
-        self.browser.click(f"#device option[value='{device}']")
+        self.browser.click(f"#device option[value='device {device}']")
         self.assertEqual(self.numbers(), wanted, "its rows are held against those of every device")
         self.browser.click("#device option[value='']")
         self.browser.click("#only option[value=doubt]")

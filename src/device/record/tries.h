@@ -15,6 +15,17 @@ EventName event_name(const RetryKey& key, const Digest& content, std::string_vie
 /// Adds a key to the entry's note, for the stamp that is added next.
 void note_retry_key(Entry& entry, const RetryKey& key);
 
+/// A reading of the issuer's counter, which a client took for an event.
+struct EarlierCapture {
+  BootId boot = 0;
+  Counter at;
+};
+
+/// Adds the capture of an earlier start that came with the stamp that is added next. It gives that stamp no
+/// time, but shows which other tries can have the event's.
+void note_capture(Entry& entry, const EarlierCapture& capture);
+std::optional<EarlierCapture> capture_of(const Entry& entry, std::size_t index);
+
 struct KeyedStamp {
   EventName event{};
   StampId id;

@@ -33,7 +33,7 @@ const ONLY_WORDS = new Map(
 function eventsWords() {
   const [device, label, only] = FILTERS.map((id) => field(id).value);
   return `${count(view.rows.length)} ${view.rows.length === 1 ? 'event' : 'events'}` +
-      (device ? ` from ${deviceName(device)}` : '') + (label ? ` with "${label}" in the label` : '') +
+      (device ? ` from ${device}` : '') + (label ? ` with "${label}" in the label` : '') +
       (ONLY_WORDS.get(only) ?? '');
 }
 
@@ -65,12 +65,12 @@ function show(start) {
 }
 
 function filter(start = 0) {
-  const [device, label, only] = FILTERS.map((id) => field(id).value.toLowerCase());
-  view.rows =
-      (only === 'unordered' ? new SoundRows(allRows).unordered() : allRows)
-          .filter(
-              (row) => (!device || row.device === device) && row.label.toLowerCase().includes(label) &&
-                  (only !== 'doubt' || row.doubt) && (only !== 'caution' || row.cell('caution')));
+  const [device, label, only] = FILTERS.map((id) => field(id).value);
+  view.rows = (only === 'unordered' ? new SoundRows(allRows).unordered() : allRows)
+                  .filter(
+                      (row) => (!device || row.name === device) &&
+                          row.label.toLowerCase().includes(label.toLowerCase()) &&
+                          (only !== 'doubt' || row.doubt) && (only !== 'caution' || row.cell('caution')));
   const sound = new SoundRows(view.rows);
   byId('first').textContent = `This page lists ${eventsWords()}. ${firstWords(sound)}`;
   byId('unordered').textContent = sound.rows.length > 1 ? unorderedWords(sound) : '';
@@ -154,7 +154,8 @@ function drawHeading() {
   }
   byId('missing').append(
       ...(items.length ? items : [element('li', '', 'Nothing that the archive knows of.')]));
-  const devices = [...deviceNames.keys()].map((device) => new Option(deviceName(device), device));
+  // By name, as two devices may have had one number before their rosters were merged.
+  const devices = [...new Set(allRows.map((row) => row.name))].map((name) => new Option(name, name));
   byId('device').append(...devices.sort((a, b) => a.text.localeCompare(b.text, 'en', {numeric: true})));
 }
 

@@ -55,8 +55,6 @@ function toRow(cells, index) {
   return {
     number: index + 1,
     cell,
-    device: cell('id').split('-')[0],
-    // After rosters are merged, two devices may have had one number.
     name: cell('name') || `device ${cell('id').split('-')[0]}`,
     label: cell('label'),
     // With no range it is an estimate, which the row's caution gives.
@@ -75,18 +73,12 @@ function toRow(cells, index) {
 }
 
 const allRows = data.rows.map(toRow);
-const deviceNames = new Map(allRows.map((row) => [row.device, row.cell('name')]));
 const USUAL_DELAY_NS = 5e9;
 const firstInDoubt = allRows.find((row) => row.doubt)?.number ?? Infinity;
 
 /** @param {number} number */
 function count(number) {
   return number.toLocaleString('en');
-}
-
-/** @param {string} device */
-function deviceName(device) {
-  return deviceNames.get(device) || `device ${device}`;
 }
 
 /**

@@ -336,6 +336,8 @@ void StampIssuer::seal() {
       stamp.parts.push_back(static_cast<std::uint8_t>(find_blob(parts, blob.tag) - parts.data()));
     }
     for (const RetryKey& key : keys_of(pending.request)) note_retry_key(entry, key);
+    if (stamp.answer.reason == Reason::earlier_capture)
+      note_capture(entry, {pending.request.boot.value_or(0), pending.request.at});
     entry.stamps.push_back(std::move(stamp));
     batch->requests.push_back(pending.request);
   }
