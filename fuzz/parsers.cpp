@@ -9,7 +9,9 @@
 #include "device/net/health/health_wave.h"
 #include "device/record/accusation.h"
 #include "device/record/brief.h"
+#include "device/record/brief_receipts.h"
 #include "device/record/checkpoint.h"
+#include "device/record/lean_bearing.h"
 #include "device/record/signed_head.h"
 #include "device/roster/builder.h"
 #include "device/roster/spreader.h"
@@ -131,6 +133,46 @@ void messages(ByteView input) {
   (void)Thinness::read(thinness);
 }
 
+/// Takes the input as each thing that the brief forms read, and as each that they write.
+void brief_forms(ByteView input) {
+  const Roster& roster = *sample_roster();
+  const auto bytes = std::make_shared<const Bytes>(input.begin(), input.end());
+  const auto find = [&](const ShortTag&) { return bytes; };
+  Entry entry;
+  allowing_refusal([&] { entry = decode_record(input).entry; });
+  const Predecessor before = as_predecessor(entry, {});
+  Reader in(input);
+  (void)read_brief(in, {}, &before, find, roster);
+
+  BearingCoder writer(roster);
+  BearingCoder reader(roster);
+  for (BearingCoder* end : {&writer, &reader}) end->turn_to(before.answer);
+  entry.parts.push_back(bytes);
+  for (const SharedBytes& exact : entry.parts) {
+    const SharedBytes part = lean_part(exact, std::ssize(input) * 100, roster);
+    BitCoder out;
+    if (!writer.code(out, part)) break;
+    const Bytes coded = out.take();
+    BitCoder back(coded);
+    const SharedBytes again = reader.code(back, nullptr);
+    ensure(again && *again == *part, "a part comes back");
+  }
+  BitCoder bits(input);
+  (void)reader.code(bits, nullptr);
+
+  in = Reader(input);
+  Receipt receipt = read_short_receipt(in, entry, {});
+  if (in.ok())
+    ensure(decode_receipt(encode_receipt(receipt)) == receipt, "a receipt that was read can be stored");
+  receipt = decode_receipt(input).value_or(receipt);
+  entry.log = receipt.log;
+  entry.seq = receipt.seq;
+  Writer out;
+  write_short_receipt(out, receipt, entry);
+  in = Reader(out.view());
+  ensure(read_short_receipt(in, entry, receipt.hash) == receipt, "a receipt comes back");
+}
+
 void records(ByteView input) {
   allowing_refusal([&] { use_record(input); });
   allowing_refusal([&] { ensure_same(encode_payload(decode_payload(input)), input); });
@@ -147,9 +189,7 @@ void records(ByteView input) {
     ensure(!proves_cover(*proof, {}, proof->first, {}, *sample_roster()),
            "no proof leads to an unsigned cover");
   }
-  Reader brief(input);
-  (void)read_brief(
-      brief, {}, nullptr, [](const ShortTag&) { return nullptr; }, *sample_roster());
+  brief_forms(input);
   if (const auto checkpoint = decode_checkpoint(input)) (void)checkpoint_note(*checkpoint, *sample_roster());
   (void)decode_acknowledgement(input);
   (void)decode_accusation(input);

@@ -28,6 +28,8 @@ class Stamp(NamedTuple):
     own_clock_fault: bool
     earlier_capture: bool
     """Its event came in an earlier start, so its counter says nothing of when."""
+    data: bytes | None = None
+    urgent: bool = False
     era_name: bytes = b""
 
 
@@ -100,22 +102,24 @@ def _label(value: Any) -> str:
 
 
 def _stamp(value: Any, parts: list[bytes], version: int) -> Stamp:
-    fields = _list(value, 11) + [0, ""] if version == 1 else _list(value, 13)
+    *fields, data, urgent = _list(value, 9 + 2 * version) + [0, "", None, False][2 * version - 2:]
     digest, reading, uses, status, reason, time, interval, anchored, group, group_interval, truth, era, label = fields
     _uint(reason, 255)
-    require(type(anchored) is bool, "`anchored` is not a boolean")
+    require(type(anchored) is bool and type(urgent) is bool, "`anchored` or `urgent` is not a boolean")
+    require(data is None or sha256(_bytes(data, 0, 256)).digest() == digest,
+            "a stamp's digest is not that of the data that it carries")
     answer = Answer(_uint(status, 2), None if time is None else _int(time), _edges(interval), anchored, _uint(group),
                     _edges(group_interval), _edges(truth))
     used = [parts[_uint(index, len(parts) - 1)] for index in _list(uses, 0, len(parts))]
     return Stamp(_bytes(digest, 32), _int(reading), used, answer, _uint(era, 2**32 - 1), _label(label),
-                 reason == OWN_CLOCK_FAULT, reason == EARLIER_CAPTURE)
+                 reason == OWN_CLOCK_FAULT, reason == EARLIER_CAPTURE, data, urgent)
 
 
 def read_entry(payload: bytes) -> Entry:
     """Checks the form alone."""
     fields = decode(payload)
     require(type(fields) is dict and list(fields) == ENTRY_KEYS, "the entry's fields are not those of a record")
-    version = _int(fields["v"], 1, 2)
+    version = _int(fields["v"], 1, 3)
     device, boot, stream = _list(fields["log"], 3)
     seq, prev = _uint(fields["seq"], 2**40 - 2), _bytes(fields["prev"], 32)
     require(seq or not any(prev), "the first entry of a log names one before it")

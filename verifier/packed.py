@@ -1,12 +1,14 @@
 """Turns a packed entry back into a record: "Packed entries" in docs/formats-records.md."""
 
 from collections.abc import Callable
+from hashlib import sha256
 from typing import Any
 
 from .entry import ENTRY_KEYS, encode, write_record
 from .wire import Reader, require
 
 TIME, INTERVAL, GROUP_INTERVAL, TRUE_INTERVAL, ANCHORED, STATE, GROUP, PARTS, ERA, LABEL = (1 << n for n in range(10))
+DATA, URGENT = 1024, 2048
 
 
 def _wrapped(value: int) -> int:
@@ -35,8 +37,9 @@ def _stamps(reader: Reader, version: int) -> list[list[Any]]:
         return [time(slot), time(slot + 1)] if present else None
 
     for _ in range(reader.v(64)):
-        flags = reader.u(8) if version == 1 else reader.v(2 * LABEL - 1)
-        digest = reader.take(32)
+        flags = reader.u(8) if version == 1 else reader.v(2 * (LABEL if version == 2 else URGENT) - 1)
+        data = reader.take(reader.v(256)) if flags & DATA else None
+        digest = reader.take(32) if data is None else sha256(data).digest()
         state = reader.v() if flags & STATE else state
         group = reader.u(64) if flags & GROUP else group
         parts = list(reader.take(reader.v())) if flags & PARTS else parts
@@ -44,8 +47,8 @@ def _stamps(reader: Reader, version: int) -> list[list[Any]]:
         label = reader.take(reader.v()).decode(errors="replace") if flags & LABEL else label
         stamp = [digest, time(0), parts, state % 4, state // 4, time(1) if flags & TIME else None,
                  edges(2, flags & INTERVAL), bool(flags & ANCHORED), group, edges(4, flags & GROUP_INTERVAL),
-                 edges(6, flags & TRUE_INTERVAL)]
-        stamps.append(stamp if version == 1 else [*stamp, era, label])
+                 edges(6, flags & TRUE_INTERVAL), era, label, data, bool(flags & URGENT)]
+        stamps.append(stamp[:9 + 2 * version])
     return stamps
 
 

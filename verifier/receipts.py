@@ -1,5 +1,6 @@
 """Reads receipts, and checks who signed them: "Receipt" in docs/formats-records.md."""
 
+from hashlib import sha256
 from typing import NamedTuple
 
 from .roster import MAX_DEVICES, Key, Roster
@@ -62,14 +63,26 @@ def _testimony(reader: Reader) -> Testimony:
     return Testimony(holder, bounds.get(HELD), bounds.get(MESH), bounds.get(GROUP), bounds.get(TRUTH), age, gain, era)
 
 
+def _chain_end(reader: Reader) -> bytes:
+    """Links what has been read so far to the testimonies before and after it."""
+    own = sha256(reader.since(0)).digest()
+    later, extends = divmod(reader.v(31), 2)
+    end = reader.take(32) if extends else bytes(32)
+    require(any(end) == bool(extends), "a receipt writes out a zero")
+    for testimony in [own, *(reader.take(32) for _ in range(later))]:
+        end = sha256(end + testimony).digest()
+    return end
+
+
 def read_receipt(data: bytes) -> Receipt:
     """Checks the form alone."""
     reader = Reader(data)
     version = reader.u(8)
-    require(version in (1, 2), "a receipt is of an unknown version")
+    require(version in (1, 2, 3), "a receipt is of an unknown version")
     place, digest = Place(reader.u(32), reader.u(64), reader.v(1), reader.v(2**40 - 2)), reader.take(32)
     said = _first_testimony(reader) if version == 1 else _testimony(reader)
-    receipt = Receipt(place, digest, said, b"meshtime receipt" + reader.since(0), reader.take(64))
+    signed = reader.since(0) if version < 3 else bytes([version]) + _chain_end(reader)
+    receipt = Receipt(place, digest, said, b"meshtime receipt" + signed, reader.take(64))
     require(not reader.left(), "a receipt has bytes left over")
     return receipt
 

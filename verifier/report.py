@@ -1,5 +1,7 @@
 """A verified stamp as JSON."""
 
+from base64 import b64encode
+
 from .answer import Scales
 from .names import group_text
 from .record import Verified
@@ -34,6 +36,8 @@ def report(verified: Verified) -> dict[str, object]:
         "era": stamp.era,
         "era_name": stamp.era_name.hex() or None,
         "label": stamp.label,
+        "data": None if stamp.data is None else b64encode(stamp.data).decode(),
+        "urgent": stamp.urgent,
         "device_name": verified.device.name,
         "place": verified.device.place(verified.roster_version, answer.date and answer.date.earliest),
         "roster_version": verified.roster_version,

@@ -3,6 +3,7 @@
 import csv
 import io
 import re
+from base64 import b64encode
 from collections.abc import Iterator
 
 from .arrange import Claims, in_order
@@ -14,17 +15,22 @@ from .roster import Roster
 from .wire import Bounds, require
 
 Row = dict[str, str]
-FREE_TEXT = ("name", "label", "place", "caution")
+FREE_TEXT = ("name", "label", "place", "caution", "data", "data_text")
 ORDER_COLUMNS = ("surely_after_row", "after_all_to_row", "could_be_first", "witnessed_before_row", "after_own_row",
                  "unordered_with")
 WITNESSED_EDGES = (("witnessed_earliest_ns", "witnessed_latest_ns"),
                    ("witnessed_true_earliest_ns", "witnessed_true_latest_ns"))
-SINCE_VERSION_4 = ("era_name", "issuers_word", "other_tries", *WITNESSED_EDGES[0], *WITNESSED_EDGES[1])
+SINCE_VERSION_4 = ("era_name", "issuers_word", "other_tries", "urgent", "data", "data_text",
+                   *WITNESSED_EDGES[0], *WITNESSED_EDGES[1])
 
 
 def as_cell(text: str) -> str:
     """Text that a spreadsheet would take for a formula has a quote before it."""
     return f"'{text}" if re.match(r"[=+\-@\t\r]", text) else text
+
+
+def _data_text(data: bytes) -> str:
+    return re.sub(rb"[^ -~]|\\", lambda found: b"\\x%02x" % found[0][0], data).decode()
 
 
 def _edges(earliest: str, latest: str, bounds: Bounds | None) -> dict[str, object]:
@@ -47,7 +53,8 @@ def _own_cells(event: Event, roster: Roster, zone: str) -> dict[str, object]:
             **_edges("group_earliest_ns", "group_latest_ns", answer.group_interval),
             **_edges("true_earliest_ns", "true_latest_ns", answer.true_interval),
             "digest": event.stamp.digest.hex(), "label": event.stamp.label, "place": event.place,
-            "other_tries": " ".join(map(str, event.other_tries)),
+            "other_tries": " ".join(map(str, event.other_tries)), "urgent": int(event.stamp.urgent),
+            "data": b64encode(event.stamp.data or b"").decode(), "data_text": _data_text(event.stamp.data or b""),
             "in_doubt": int(event.doubt), "caution": event.caution, "witnesses": event.witnesses,
             "witnessed_within_ns": event.within, "era_name": event.stamp.era_name.hex(),
             "issuers_word": int(not event.vouched),

@@ -59,6 +59,7 @@ void print_neighbours(const VerifiedRecord& record, const Roster& roster) {
 
 void print_label_and_place(const VerifiedRecord& record, const Exhibits& exhibits) {
   if (!record.stamp().label.empty()) print_row("Label", record.stamp().label);
+  print_cargo(record.stamp().data, record.stamp().urgent);
   if (const std::string place = exhibits.place(record); !place.empty()) print_row("Place", printable(place));
 }
 
@@ -80,7 +81,8 @@ Json with_neighbours(Json json, const VerifiedRecord& record, const Exhibits& ex
   set_edges(neighbours, "true_", said.bounds.true_interval);
   neighbours.set("existed_by_ns", said.existed_by ? Json::nanos(said.existed_by->ns) : Json())
       .set("most_backdated_ns", Json::nanos(said.most_backdated));
-  return json.set("label", record.stamp().label)
+  return with_cargo(json, record.stamp().data, record.stamp().urgent)
+      .set("label", record.stamp().label)
       .set("device_name", exhibits.roster()
                               ->entry(inquiry::issuer_now(record.entry, *exhibits.roster()))
                               .value_or(RosterEntry{})

@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "common/base/error.h"
+#include "device/record/label.h"
 #include "host/os/descriptor.h"
 #include "host/os/files.h"
 #include "host/provision/folder.h"
@@ -39,21 +40,34 @@ std::string_view evidence_in(const fs::path& file, Content content) {
   return content == Content::excerpt ? "" : "an excerpt";
 }
 
-}  // namespace
-
-Digest digest_file(const std::string& file) {
+void read_blocks(const std::string& file, const std::function<void(ByteView)>& take) {
   const Descriptor input(file == "-" ? dup(STDIN_FILENO) : open(file.c_str(), O_RDONLY | O_CLOEXEC));
   if (!input) refuse("read", file, errno_text());
-  crypto_hash_sha256_state state;
-  crypto_hash_sha256_init(&state);
   std::array<std::uint8_t, 65'536> block;
   while (const ssize_t size = read(input.get(), block.data(), block.size())) {
     if (size < 0) refuse("read", file, errno_text());
-    crypto_hash_sha256_update(&state, block.data(), static_cast<std::size_t>(size));
+    take(ByteView(block).first(static_cast<std::size_t>(size)));
   }
+}
+
+}  // namespace
+
+Digest digest_file(const std::string& file) {
+  crypto_hash_sha256_state state;
+  crypto_hash_sha256_init(&state);
+  read_blocks(file, [&](ByteView block) { crypto_hash_sha256_update(&state, block.data(), block.size()); });
   Digest digest{};
   crypto_hash_sha256_final(&state, digest.data());
   return digest;
+}
+
+Bytes data_in_file(const std::string& file) {
+  Bytes data;
+  read_blocks(file, [&](ByteView block) {
+    if (data.size() + block.size() > kMaxDataBytes) refuse("carry", file, std::string(kTooMuchData));
+    data.insert(data.end(), block.begin(), block.end());
+  });
+  return data;
 }
 
 Destination::Destination(const fs::path& file, Content content) {

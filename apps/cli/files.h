@@ -10,6 +10,8 @@ namespace meshtime::cli {
 
 /// SHA-256 of a file of any size, or of standard input for `-`.
 Digest digest_file(const std::string& file);
+/// The bytes themselves, for a stamp to carry. Refuses more than it can.
+Bytes data_in_file(const std::string& file);
 
 /// What a command writes. Only a record may replace a record, and only an excerpt an excerpt.
 enum class Content : std::uint8_t { record, excerpt, other };

@@ -7,6 +7,7 @@
 #include "common/base/bytes.h"
 #include "common/base/wide.h"
 #include "common/utc/utc.h"
+#include "device/record/label.h"
 
 namespace meshtime::cli {
 namespace {
@@ -113,6 +114,15 @@ void print_rows(const Answer& answer) {
   if (!utc) print_row("Caution", leap_list_advice());
   if (has_reading(answer))
     print_row("Counter", fmt::format("{} ns in boot {}", answer.counter.ns, to_hex(answer.boot)));
+}
+
+Json with_cargo(Json json, const std::optional<Bytes>& data, bool urgent) {
+  return json.set("data", data ? Json(to_base64(*data)) : Json()).set("urgent", urgent);
+}
+
+void print_cargo(const std::optional<Bytes>& data, bool urgent) {
+  if (data) print_row("Data", fmt::format("\"{}\" ({} bytes)", data_text(*data), data->size()));
+  if (urgent) print_row("Urgent", "yes");
 }
 
 }  // namespace meshtime::cli

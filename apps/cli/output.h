@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "common/base/answer.h"
+#include "common/base/bytes.h"
 #include "common/civil/civil.h"
 #include "json.h"
 
@@ -34,5 +35,9 @@ std::string format_bounds(Interval<Nanos> bounds, bool proven);
 Json to_json(const Answer& answer);
 /// The same for people, as rows.
 void print_rows(const Answer& answer);
+
+/// Sets a stamp's `data`, in base64 or null, and `urgent`.
+Json with_cargo(Json json, const std::optional<Bytes>& data, bool urgent);
+void print_cargo(const std::optional<Bytes>& data, bool urgent);
 
 }  // namespace meshtime::cli

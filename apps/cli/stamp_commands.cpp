@@ -106,7 +106,9 @@ std::vector<ipc::Event> events(const Arguments& arguments) {
     if (!labels.empty()) batch[i].label = labels[i % labels.size()];
     if (const auto problem = label_problem(batch[i].label); !problem.empty())
       throw BadInput(std::string(problem));
-    batch[i].digest = digest_file(files[i]);
+    batch[i].digest = arguments.has("--carry") ? sha256(batch[i].data.emplace(data_in_file(files[i])))
+                                               : digest_file(files[i]);
+    batch[i].urgent = arguments.has("--urgent");
     if (arguments.has("--retry-key"))
       batch[i].retry_key = client::retry_key(key_of(arguments, files[i]), batch[i].digest);
   }
@@ -162,10 +164,11 @@ std::optional<std::string> save(const client::Outcome& outcome, const Destinatio
 std::string label_of(const ipc::Stamped& stamp) { return decode_record(stamp.record).stamp().label; }
 
 Json to_json(const ipc::Stamped& stamp, const Destination& place) {
-  return cli::to_json(stamp.answer)
+  return with_cargo(cli::to_json(stamp.answer), stamp.data, stamp.urgent)
       .set("id", stamp.id)
       .set("copies", stamp.copies)
       .set("clear", stamp.clear)
+      .set("delivered", stamp.delivered)
       .set("label", label_of(stamp))
       .set("record", place.path().string())
       .set("receipts", receipts_beside(place.path()).string());
@@ -210,6 +213,7 @@ int deliver_one(const client::Outcome& outcome, const Destination& place, bool j
   }
   print_row("Stamp", outcome.stamp.id);
   if (const std::string label = label_of(outcome.stamp); !label.empty()) print_row("Label", label);
+  print_cargo(outcome.stamp.data, outcome.stamp.urgent);
   print_row("Record", place.path().string());
   print_row("Receipts", receipts_beside(place.path()).string());
   print_row("Copies", std::to_string(outcome.stamp.copies));
@@ -218,6 +222,7 @@ int deliver_one(const client::Outcome& outcome, const Destination& place, bool j
                 ? "not known: that takes its issuer, a surveyed roster and a far holder's answer"
             : *outcome.stamp.clear ? "yes"
                                    : "not yet");
+  if (outcome.stamp.delivered) print_row("At a gateway", *outcome.stamp.delivered ? "yes" : "not yet");
   print_rows(outcome.stamp.answer);
   return kYes;
 }
@@ -289,17 +294,47 @@ bool await_copies(client::Client& device, std::vector<client::Outcome>& outcomes
   return all;
 }
 
+/// False if a gateway does not have them all by then.
+bool await_delivery(client::Client& device, std::vector<client::Outcome>& outcomes, HostTime deadline) {
+  bool all = true;
+  for (auto& [fate, stamp] : outcomes) {
+    if (fate != client::Fate::issued) continue;
+    try {
+      stamp.delivered = device.wait_delivered(stamp.id, deadline - host_now());
+      if (*stamp.delivered) continue;
+      warn(fmt::format("{} is issued, but no gateway has it yet. The device keeps trying", stamp.id));
+    } catch (const std::runtime_error& error) {
+      warn(fmt::format("{} is issued, but may not have reached a gateway: {}", stamp.id, error.what()));
+    }
+    all = false;
+  }
+  return all;
+}
+
+void tell_of_rationing(const std::vector<client::Outcome>& outcomes) {
+  const auto ordinary = std::ranges::count_if(outcomes, [](const client::Outcome& each) {
+    return each.fate == client::Fate::issued && !each.stamp.urgent;
+  });
+  if (ordinary == 0) return;
+  warn(
+      fmt::format("{} issued as ordinary: the device is past its ration of urgent stamps, or the retry key "
+                  "already had a stamp",
+                  outcomes.size() == 1 ? "the stamp is" : fmt::format("{} of the stamps are", ordinary)));
+}
+
 int stamp(const Arguments& arguments) {
   const std::int64_t least_copies = arguments.integer("--min-copies", 1, 3);
   const Nanos timeout = arguments.seconds("--timeout-s");
   client::Client device(arguments.device());
   const std::vector<Destination> places = destinations(arguments);
   std::vector<client::Outcome> outcomes = device.stamp(events(arguments), timeout);
-  const bool copied = await_copies(device, outcomes, least_copies, host_now() + timeout);
-  const int delivered = arguments.has("--out")
-                            ? deliver_one(outcomes.front(), places.front(), arguments.json())
-                            : deliver_batch(outcomes, places, arguments);
-  return copied ? delivered : kNo;
+  if (arguments.has("--urgent") && !arguments.json()) tell_of_rationing(outcomes);
+  const HostTime deadline = host_now() + timeout;
+  const bool copied = await_copies(device, outcomes, least_copies, deadline);
+  const bool delivered = !arguments.has("--wait-delivered") || await_delivery(device, outcomes, deadline);
+  const int written = arguments.has("--out") ? deliver_one(outcomes.front(), places.front(), arguments.json())
+                                             : deliver_batch(outcomes, places, arguments);
+  return copied && delivered ? written : kNo;
 }
 
 int get(const Arguments& arguments) {
@@ -327,6 +362,10 @@ void add_stamp_commands(Commands& commands) {
         {"--at", Parameter::any_number, "Stamp this earlier capture; once for all files, or once for each"},
         {"--label", Parameter::any_number,
          "A few words to sign with the stamp; once for all files, or once for each"},
+        {"--carry", Parameter::flag, "Put the file's bytes, at most 256, in the record itself"},
+        {"--urgent", Parameter::flag, "An alarm, which goes to the surface first"},
+        {"--wait-delivered", Parameter::flag,
+         "Then wait as long again until a gateway has it, and exit 1 if not"},
         {"--retry-key", Parameter::optional, "Any text: the same key and file get the first stamp again"},
         {"--min-copies", Parameter::optional,
          "Then wait as long again for so many copies, and exit 1 without", "1"},

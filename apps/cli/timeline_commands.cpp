@@ -86,7 +86,8 @@ int run_find(const Arguments& arguments) {
     const Event& event = row.event;
     Json others = Json::array();
     for (const StampId& id : event.other_tries) others.push(to_string(id));
-    stamps.push(with_witnessing(to_json(event.timing.answer), event.timing.witnessing)
+    stamps.push(with_witnessing(with_cargo(to_json(event.timing.answer), event.data, event.urgent),
+                                event.timing.witnessing)
                     .set("id", to_string(event.id))
                     .set("device", event.id.log.device)
                     .set("name", roster.entry(event.issuer).value_or(RosterEntry{}).name)
@@ -98,6 +99,7 @@ int run_find(const Arguments& arguments) {
     if (arguments.json()) continue;
     print_row("Stamp", describe_event(event, roster));
     print_row("", describe_witnessing(event.timing.witnessing));
+    print_cargo(event.data, event.urgent);
     for (const StampId& id : event.other_tries) print_row("Also tried as", to_string(id));
     if (!event.caution.empty()) print_row(event.timing.in_doubt ? "IN DOUBT" : "Caution", event.caution);
   }

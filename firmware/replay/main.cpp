@@ -4,7 +4,7 @@
 
 #include "common/base/error.h"
 #include "common/base/text.h"
-#include "device/record/entry_fields.h"
+#include "device/record/bit_coder.h"
 #include "device/roster/signed_roster.h"
 #include "firmware/board/board.h"
 #include "firmware/replay/tape.h"

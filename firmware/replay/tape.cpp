@@ -2,7 +2,7 @@
 
 #include "common/base/text.h"
 #include "device/record/accusation.h"
-#include "device/record/entry_fields.h"
+#include "device/record/bit_coder.h"
 
 namespace meshtime::tape {
 namespace {

@@ -181,7 +181,7 @@ MESHTIME_MUST_CHECK meshtime_result meshtime_tick_in(meshtime_client* client, me
 
 typedef struct meshtime_event {
   uint8_t digest[MESHTIME_DIGEST_SIZE]; /* SHA-256 of whatever describes the event. */
-  const meshtime_moment* at;            /* When it happened, at most two minutes ago. NULL means now. */
+  const meshtime_moment* at;            /* When it happened, at most two minutes ago. NULL: this call. */
   /* The same key and digest get the first stamp again, even after a restart. NULL for none; not "".
    * With another label they may be another event, which is in doubt. */
   const char* retry_key;
@@ -216,6 +216,32 @@ MESHTIME_MUST_CHECK meshtime_result meshtime_stamp_labelled(meshtime_client* cli
                                                             const meshtime_event* events,
                                                             const char* const* labels, size_t count,
                                                             int64_t timeout_ns, meshtime_stamp* stamps);
+
+#define MESHTIME_MAX_DATA 256
+
+typedef struct meshtime_details {
+  const char* label; /* As above. */
+  /* The event itself, for the stamp to carry to the archive, or NULL. Its digest replaces the event's. */
+  const void* data;
+  size_t data_size; /* More than MESHTIME_MAX_DATA fails the whole call, with MESHTIME_BAD_INPUT. */
+  bool urgent;      /* An alarm, which goes first. Past the device's ration it is an ordinary stamp. */
+} meshtime_details;
+
+/* The same, with details for each event. */
+MESHTIME_MUST_CHECK meshtime_result meshtime_stamp_detailed(meshtime_client* client,
+                                                            const meshtime_event* events,
+                                                            const meshtime_details* details, size_t count,
+                                                            int64_t timeout_ns, meshtime_stamp* stamps);
+
+/* What the stamp carries, or NULL. The bytes last until the stamp is released. */
+const uint8_t* meshtime_data(const meshtime_stamp* stamp, size_t* size);
+/* False also for an alarm that was past the device's ration. */
+bool meshtime_is_urgent(const meshtime_stamp* stamp);
+
+/* Waits until a gateway has said that its archive has a stamp of this device's, or gives MESHTIME_TIMED_OUT.
+ * The stamp is sent whether or not anybody waits. */
+MESHTIME_MUST_CHECK meshtime_result meshtime_wait_delivered(meshtime_client* client, const char* id,
+                                                            int64_t timeout_ns);
 
 /* What neighbours signed about the stamp. Save it beside the record, as RECORD.receipts: without it the time
  * is only the issuer's word. The bytes last until the stamp is released. */

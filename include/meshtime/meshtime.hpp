@@ -115,6 +115,9 @@ struct Event {
   std::optional<std::string> retry_key = std::nullopt;
   std::optional<std::string> label =
       std::nullopt;  ///< One line of UTF-8, of at most MESHTIME_MAX_LABEL bytes.
+  /// The event itself, of at most MESHTIME_MAX_DATA bytes, for the stamp to carry. `digest` is then ignored.
+  std::optional<std::string> data = std::nullopt;
+  bool urgent = false;  ///< An alarm, which goes first.
 };
 
 struct Stamp {
@@ -123,6 +126,8 @@ struct Stamp {
   int copies = 0;
   std::vector<std::uint8_t> record;
   std::vector<std::uint8_t> receipts;  ///< To save beside the record, as RECORD.receipts.
+  std::optional<std::string> data = std::nullopt;
+  bool urgent = false;  ///< False also for an alarm that was past the device's ration.
 };
 
 /// The stamp of one event in a batch, or why there is none.
@@ -139,6 +144,8 @@ class Outcome {
                 raw.copies,
                 {raw.record, raw.record + raw.record_size},
                 {receipts, receipts + size}};
+      if (const std::uint8_t* data = meshtime_data(&raw, &size)) stamp_.data.emplace(data, data + size);
+      stamp_.urgent = meshtime_is_urgent(&raw);
     }
   }
 
@@ -239,16 +246,18 @@ class Client {
   [[nodiscard]] std::vector<Outcome> stamp_all(const std::vector<Event>& events,
                                                Duration timeout = kTimeout) const {
     std::vector<meshtime_event> raw(events.size());
-    std::vector<const char*> labels(events.size());
+    std::vector<meshtime_details> details(events.size());
     for (std::size_t i = 0; i < events.size(); ++i) {
       std::copy(events[i].digest.begin(), events[i].digest.end(), std::begin(raw[i].digest));
       raw[i].at = events[i].at ? &*events[i].at : nullptr;
       raw[i].retry_key = events[i].retry_key ? text(*events[i].retry_key) : nullptr;
-      labels[i] = events[i].label ? text(*events[i].label) : nullptr;
+      const std::optional<std::string>& data = events[i].data;
+      details[i] = {events[i].label ? text(*events[i].label) : nullptr, data ? data->data() : nullptr,
+                    data ? data->size() : 0, events[i].urgent};
     }
     Filled filled(events.size());
-    [[maybe_unused]] const meshtime_result first_failure = meshtime_stamp_labelled(
-        raw_.get(), raw.data(), labels.data(), raw.size(), timeout.count(), filled.stamps.data());
+    [[maybe_unused]] const meshtime_result first_failure = meshtime_stamp_detailed(
+        raw_.get(), raw.data(), details.data(), raw.size(), timeout.count(), filled.stamps.data());
     return std::vector<Outcome>(filled.stamps.begin(), filled.stamps.end());
   }
 
@@ -257,6 +266,13 @@ class Client {
     [[maybe_unused]] const meshtime_result result =
         meshtime_get(raw_.get(), text(id), timeout.count(), filled.stamps.data());
     return Outcome(filled.stamps.front()).stamp();
+  }
+
+  /// True once a gateway has said that its archive has this device's stamp; false at the timeout.
+  [[nodiscard]] bool wait_delivered(const std::string& id, Duration timeout = kTimeout) const {
+    const meshtime_result result = meshtime_wait_delivered(raw_.get(), text(id), timeout.count());
+    if (result != MESHTIME_TIMED_OUT) check(result);
+    return result == MESHTIME_OK;
   }
 
  private:

@@ -114,7 +114,9 @@ void Clients::stamp(const StampOrder& order) {
   if (!client.connection) return client.early.push_back(order);
   if (order.at < client.started) return;
   const ipc::Captured reading{client.oscillator.counter(client.started, order.at), client.boot};
-  client.orders[send(order.device, ipc::Stamp{{{order.digest(), reading}}})] = {order};
+  const ipc::Event event{
+      .digest = order.digest(), .at = reading, .data = order.reading(), .urgent = order.urgent};
+  client.orders[send(order.device, ipc::Stamp{{event}})] = {order};
 }
 
 void Clients::stamp(DeviceNumber device, const Digest& digest, OnStamp done) {

@@ -271,7 +271,11 @@ void Station::take_order() {
   const StampOrder order = orders_.front();
   orders_.pop_front();
   next_order_ = orders_.empty() ? kForever : orders_.front().at;
-  const StampRequest request{.ticket = order.ticket, .digest = order.digest(), .at = counter(order.at)};
+  const StampRequest request{.ticket = order.ticket,
+                             .digest = order.digest(),
+                             .at = counter(order.at),
+                             .data = order.reading(),
+                             .urgent = order.urgent};
   const MeteredCall metered = call();
   core_->stamp(request, counter(now_));
   drain();

@@ -36,6 +36,13 @@ Digest StampOrder::digest() const {
   return sha256(event.view());
 }
 
+std::optional<Bytes> StampOrder::reading() const {
+  constexpr std::size_t kBytes = 24;
+  if (!urgent) return std::nullopt;
+  const Digest noise = digest();
+  return Bytes(noise.begin(), noise.begin() + kBytes);
+}
+
 StampSchedule::StampSchedule(const Scenario& scenario)
     : random_(chance(scenario.seed, Purpose::load)),
       burst_random_(chance(scenario.seed, Purpose::burst)),

@@ -36,6 +36,8 @@ struct StampOrder {
 
   /// The digest of the event to stamp, different for each ticket.
   [[nodiscard]] Digest digest() const;
+  /// What the stamp carries instead, if it is an alarm.
+  [[nodiscard]] std::optional<Bytes> reading() const;
 };
 
 /// The load and the bursts, in order of time. It does not stop at the scenario's duration.

@@ -47,6 +47,10 @@ class Event(ctypes.Structure):
     _fields_ = [("digest", c_uint8 * 32), ("at", POINTER(Moment)), ("retry_key", c_char_p)]
 
 
+class Details(ctypes.Structure):
+    _fields_ = [("label", c_char_p), ("data", c_char_p), ("data_size", c_size_t), ("urgent", c_bool)]
+
+
 class Stamp(ctypes.Structure):
     _fields_ = [
         ("result", c_int),
@@ -112,7 +116,10 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "format_utc": (c_char_p, [c_int64, c_char_p]),
     "capture": (c_int, [c_void_p, POINTER(Moment)]),
     "receipts": (c_void_p, [POINTER(Stamp), POINTER(c_size_t)]),
-    "stamp_labelled": (c_int, [c_void_p, POINTER(Event), POINTER(c_char_p), c_size_t, c_int64, POINTER(Stamp)]),
+    "data": (c_void_p, [POINTER(Stamp), POINTER(c_size_t)]),
+    "is_urgent": (c_bool, [POINTER(Stamp)]),
+    "wait_delivered": (c_int, [c_void_p, c_char_p, c_int64]),
+    "stamp_detailed": (c_int, [c_void_p, POINTER(Event), POINTER(Details), c_size_t, c_int64, POINTER(Stamp)]),
     "get": (c_int, [c_void_p, c_char_p, c_int64, POINTER(Stamp)]),
     "release": (None, [POINTER(Stamp), c_size_t]),
 }

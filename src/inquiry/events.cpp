@@ -76,7 +76,11 @@ class DeviceEvents {
     std::optional<SignatureCheck> signature;
     for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
       const Stamp& stamp = entry.stamps[index];
-      Event event{.id = {entry.log, entry.seq, index}, .digest = stamp.digest, .label = stamp.label};
+      Event event{.id = {entry.log, entry.seq, index},
+                  .digest = stamp.digest,
+                  .label = stamp.label,
+                  .data = stamp.data,
+                  .urgent = stamp.urgent};
       if (query_.digest.value_or(stamp.digest) != stamp.digest || !mentions(stamp.label, words_)) continue;
       const Tries* tries = book.of(event.id);
       if (tries != nullptr && tries->first != event.id) {

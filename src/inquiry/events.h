@@ -17,6 +17,8 @@ struct Event {
   std::string place;                ///< See `Whereabouts`.
   DeviceId issuer = id.log.device;  ///< See `issuer_now`.
   std::vector<StampId> other_tries;
+  std::optional<Bytes> data;
+  bool urgent = false;
 };
 
 struct EventQuery {

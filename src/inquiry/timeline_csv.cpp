@@ -92,7 +92,10 @@ Cells cells_of(const TimelineRow& row, std::size_t index, const Roster& roster, 
           {"witnessed_latest_ns", edge(witnessing.span.interval, true)},
           {"witnessed_true_earliest_ns", edge(witnessing.span.true_interval, false)},
           {"witnessed_true_latest_ns", edge(witnessing.span.true_interval, true)},
-          {"other_tries", listed(event.other_tries)}};
+          {"other_tries", listed(event.other_tries)},
+          {"urgent", flag(event.urgent)},
+          {"data", event.data ? to_base64(*event.data) : ""},
+          {"data_text", event.data ? data_text(*event.data) : ""}};
 }
 
 std::string timeline_csv(const std::vector<TimelineRow>& rows, const Roster& roster, const Zone& zone) {
@@ -101,8 +104,8 @@ std::string timeline_csv(const std::vector<TimelineRow>& rows, const Roster& ros
   text.back() = '\n';
   for (std::size_t index = 0; index < rows.size(); ++index) {
     for (const auto& [column, cell] : cells_of(rows[index], index, roster, zone)) {
-      const bool free_text =
-          column == "name" || column == "label" || column == "place" || column == "caution";
+      const bool free_text = column == "name" || column == "label" || column == "place" ||
+                             column == "caution" || column == "data" || column == "data_text";
       (text += free_text ? csv_text(cell) : cell) += ',';
     }
     text.back() = '\n';

@@ -17,8 +17,8 @@ using nlohmann::json;
 /// The cells that the page shows.
 template <class Visit>
 json shown_cells(const Cells& cells, const Visit& visit) {
-  static const std::set<std::string_view> unused{"row",    "device", "utc",           "against_previous",
-                                                 "status", "digest", "could_be_first"};
+  static const std::set<std::string_view> unused{
+      "row", "device", "utc", "against_previous", "status", "digest", "could_be_first", "data"};
   json shown = json::array();
   for (const auto& cell : cells) {
     if (!unused.contains(cell.first)) shown.push_back(visit(cell));

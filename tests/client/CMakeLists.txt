@@ -8,6 +8,7 @@ endfunction()
 client_test(usage test_usage)
 client_test(install test_install)
 client_test(daemons test_commands test_library test_faults)
+client_test(readings test_readings)
 client_test(lab test_lab)
 client_test(inquiry test_inquiry)
 # Each of these waits a minute or more for a mine of its own, so they run side by side.

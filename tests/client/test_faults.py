@@ -94,6 +94,17 @@ class FaultsTest(MineTest):
             if again.answer.moment != event.at:
                 self.assertIn("unsynchronized: the event was captured before", repr(again.answer))
 
+    def test_an_event_with_no_capture_that_is_sent_again_is_about_an_instant_of_its_call(self) -> None:
+        with ThreadPoolExecutor(1) as pool:
+            with self.mine.paused(self.device):
+                call = pool.submit(self.client.stamp, Event.of(b"unread", retry_key="resent"), PATIENCE_S)
+                time.sleep(0.5)
+                self.mine.stop(self.device, signal.SIGKILL)
+            self.mine.start(self.device)
+        after, moment = self.client.capture(), call.result().answer.moment
+        self.assertEqual(moment.boot, after.boot)
+        self.assertLess(moment.counter_ns, after.counter_ns)
+
     def test_a_restored_backup(self) -> None:
         with self.mine.paused(self.device):
             shutil.copytree(self.device, self.folder / "backup", symlinks=True, ignore=shutil.ignore_patterns("socket"))

@@ -3,6 +3,8 @@
 #include <span>
 
 #include "client/capi/bridge.h"
+#include "common/base/error.h"
+#include "device/record/label.h"
 
 using meshtime::capi::checked_timeout;
 using meshtime::capi::client_of;
@@ -13,9 +15,17 @@ using meshtime::client::Outcome;
 namespace {
 
 static_assert(MESHTIME_MAX_BATCH == meshtime::client::kMaxEvents);
+static_assert(MESHTIME_MAX_DATA == meshtime::kMaxDataBytes);
 
-meshtime::ipc::Event to_event(const meshtime_event& given) {
-  meshtime::ipc::Event event{.digest = std::to_array(given.digest)};
+meshtime::ipc::Event to_event(const meshtime_event& given, const meshtime_details& details) {
+  meshtime::ipc::Event event{.digest = std::to_array(given.digest), .urgent = details.urgent};
+  if (details.label != nullptr) event.label = details.label;
+  if (details.data_size > MESHTIME_MAX_DATA) throw meshtime::BadInput(std::string(meshtime::kTooMuchData));
+  if (const auto* data = static_cast<const std::uint8_t*>(details.data)) {
+    event.digest = meshtime::sha256(event.data.emplace(data, data + details.data_size));
+  } else if (details.data_size > 0) {
+    throw meshtime::BadInput("an event's data is NULL, but its size is not 0");
+  }
   if (given.at != nullptr) event.at = {{given.at->counter_ns}, given.at->boot};
   if (given.retry_key != nullptr)
     event.retry_key = meshtime::client::retry_key(given.retry_key, event.digest);
@@ -97,12 +107,42 @@ meshtime_result meshtime_stamp_labelled(meshtime_client* client, const meshtime_
                                         meshtime_stamp* stamps) {
   return fill({stamps, count}, [&] {
     std::vector<meshtime::ipc::Event> batch(count);
-    std::transform(events, events + count, batch.begin(), to_event);
-    for (std::size_t i = 0; labels != nullptr && i < count; ++i) {
-      if (labels[i] != nullptr) batch[i].label = labels[i];
-    }
+    for (std::size_t i = 0; i < count; ++i)
+      batch[i] = to_event(events[i], {.label = labels != nullptr ? labels[i] : nullptr});
     return client_of(client).stamp(std::move(batch), checked_timeout(timeout_ns));
   });
+}
+
+meshtime_result meshtime_stamp_detailed(meshtime_client* client, const meshtime_event* events,
+                                        const meshtime_details* details, size_t count, int64_t timeout_ns,
+                                        meshtime_stamp* stamps) {
+  return fill({stamps, count}, [&] {
+    std::vector<meshtime::ipc::Event> batch(count);
+    for (std::size_t i = 0; i < count; ++i)
+      batch[i] = to_event(events[i], details != nullptr ? details[i] : meshtime_details{});
+    return client_of(client).stamp(std::move(batch), checked_timeout(timeout_ns));
+  });
+}
+
+meshtime_result meshtime_wait_delivered(meshtime_client* client, const char* id, int64_t timeout_ns) try {
+  if (client_of(client).wait_delivered(id, checked_timeout(timeout_ns))) return MESHTIME_OK;
+  return meshtime::capi::fail(MESHTIME_TIMED_OUT, "no gateway has the stamp yet");
+} catch (const std::exception&) {
+  return fail_by_exception();
+}
+
+const uint8_t* meshtime_data(const meshtime_stamp* stamp, size_t* size) {
+  static constexpr uint8_t kEmpty = 0;
+  const auto* owner = static_cast<const meshtime::ipc::Stamped*>(stamp->owner);
+  *size = 0;
+  if (owner == nullptr || !owner->data) return nullptr;
+  *size = owner->data->size();
+  return *size > 0 ? owner->data->data() : &kEmpty;
+}
+
+bool meshtime_is_urgent(const meshtime_stamp* stamp) {
+  const auto* owner = static_cast<const meshtime::ipc::Stamped*>(stamp->owner);
+  return owner != nullptr && owner->urgent;
 }
 
 meshtime_result meshtime_get(meshtime_client* client, const char* id, int64_t timeout_ns,

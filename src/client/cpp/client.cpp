@@ -116,6 +116,25 @@ Outcome Client::get(const std::string& id, Nanos timeout) {
   return outcome_of(ask<ipc::Stamped>(ipc::Get{id}, timeout));
 }
 
+bool Client::wait_delivered(const std::string& id, Nanos timeout) {
+  const HostTime began = host_now();
+  for (;;) {
+    try {
+      const auto found = ask<ipc::Stamped>(ipc::Get{id}, kPatience);
+      if (found.delivered.value_or(false)) return true;
+      if (!found.delivered && !found.in_doubt)
+        throw std::runtime_error(
+            found.error.empty() ? "only its issuer can say whether " + id + " is delivered" : found.error);
+    } catch (const ipc::Unreachable&) {
+      // Its next start goes on with the upload.
+    }
+    const Nanos waited = host_now() - began;
+    if (waited >= timeout) return false;
+    const Nanos pause = std::clamp(waited / 20, kPollPeriod, kSecond);
+    std::this_thread::sleep_for(std::chrono::nanoseconds(std::min(pause, timeout - waited)));
+  }
+}
+
 std::vector<Outcome> Client::stamp(std::vector<ipc::Event> events, Nanos timeout) {
   if (events.size() > kMaxEvents) {
     throw BadInput("one batch holds at most " + std::to_string(kMaxEvents) + " events");
@@ -126,6 +145,7 @@ std::vector<Outcome> Client::stamp(std::vector<ipc::Event> events, Nanos timeout
     if (event.at) continue;
     if (!moment) moment = ask<ipc::Captured>(ipc::Capture{}, timeout);
     event.at = moment;
+    event.at_call = true;
   }
   const Turnstile::Place place = stamping_.enter(deadline - host_now());
   if (!place) throw ipc::Unreachable("other threads' stamps held this client up; the event was not stamped");

@@ -42,7 +42,11 @@ class Client {
   std::vector<Answer> answers_at(std::span<const ipc::Captured> readings, Nanos timeout);
   ipc::Report report();
   Outcome get(const std::string& id, Nanos timeout);
-  /// See `stamp_all`. Events with no capture get one now. At most `kMaxEvents`.
+  /// True once a gateway has said that its archive has this device's stamp; false at the timeout. It waits
+  /// through restarts. Throws std::runtime_error if the device issued no such stamp.
+  bool wait_delivered(const std::string& id, Nanos timeout);
+  /// See `stamp_all`. Events with no capture get one now, or when they are sent again to a later start. At
+  /// most `kMaxEvents`.
   std::vector<Outcome> stamp(std::vector<ipc::Event> events, Nanos timeout);
 
  private:

@@ -26,8 +26,6 @@ bool Context::is_revoked(DeviceId device) const {
   return entry && entry->revoked;
 }
 
-ShortTag short_tag(const Tag& tag) { return Reader(tag).array<sizeof(ShortTag)>(); }
-
 Blob Context::tagged(const SharedBytes& part) {
   const auto found =
       std::find_if(tagged_.begin(), tagged_.end(), [&](const Blob& blob) { return blob.bytes == part; });

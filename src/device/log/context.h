@@ -63,8 +63,6 @@ class Context : public net::Context {
   Uptime common_noted_;
 };
 
-ShortTag short_tag(const Tag& tag);
-
 /// The answer of a device that has not yet confirmed the head of its log, given the timekeeper's.
 Answer withheld(const Answer& answer);
 

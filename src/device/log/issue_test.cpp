@@ -92,7 +92,8 @@ TEST(Issue, StampsShareEvidenceToSaveSpaceButNotAtTheCostOfTheirBound) {
       mesh.stamp(0);
       mesh.run(100 * kMillisecond);
     }
-    EXPECT_LT(mesh.nodes[0].disk.bytes() / 300, ageing == kMicrosecond ? 620U : 750U);
+    constexpr std::size_t kChainLinks = kWantedReceipts * sizeof(Digest);
+    EXPECT_LT(mesh.nodes[0].disk.bytes() / 300 - kChainLinks, ageing == kMicrosecond ? 620U : 750U);
     std::erase_if(mesh.nodes[0].disk.rows, [](const auto& row) {
       return parse_place(bytes_of(row.first)).value_or(RowPlace{}).kind == RowPlace::Kind::receipt;
     });

@@ -17,6 +17,10 @@ namespace meshtime {
 /// How long a stamp waits for neighbours that are heard but do not sign, before its client is told so.
 inline constexpr Nanos kInDoubtAfter = 20 * kSecond;
 
+/// A device's ration of urgent stamps: so many at once, and one more for each such span.
+inline constexpr Nanos kUrgentAtOnce = 8;
+inline constexpr Nanos kUrgentEvery = 10 * kSecond;
+
 /// As the boot of a request: its retry key is only looked up.
 inline constexpr BootId kOnlyLookUp = 0;
 
@@ -33,6 +37,8 @@ struct StampRequest {
   std::string refusal;
   /// Another key that finds the same stamp. A new one is issued only if neither has been used.
   std::optional<RetryKey> second_key;
+  std::optional<Bytes> data;  ///< The event itself, for the stamp to carry. `digest` is then ignored.
+  bool urgent = false;        ///< Past the device's ration, the stamp is an ordinary one.
 };
 
 /// The outcome of `stamp` or `get`.
@@ -50,7 +56,10 @@ struct StampResult {
   bool in_doubt = false;
   /// With that: it was stamped as `id`, whose record is erased, as an archive has it. Asking again is no use.
   bool settled = false;
-  std::optional<bool> clear;  ///< It is beyond any one fall. Only its issuer can say.
+  std::optional<bool> clear;      ///< It is beyond any one fall. Only its issuer can say.
+  std::optional<bool> delivered;  ///< A gateway has said that its archive has it. The same.
+  std::optional<Bytes> data;
+  bool urgent = false;
 };
 
 /// How much of its disk a device lends to its neighbours. Past these it declines their copies.

@@ -94,6 +94,22 @@ TEST(RetryKey, IsLoggedPromptlyWithNoWrongTimeAndAgainOnlyIfNoTryIsInReach) {
   }
 }
 
+TEST(RetryKey, NeverPutsAStampWithThreeCopiesBackInDoubt) {
+  for (const bool restarts : {false, true}) {
+    LogMesh mesh(4);
+    const StampResult issued = mesh.stamp_batch(0, 0, 1)[0];
+    mesh.run(3 * kSecond);
+    mesh.nodes[0].jammed = true;
+    if (restarts) mesh.start(0);
+    const StampResult again = mesh.stamp_batch(0, 0, 1)[0];
+    EXPECT_EQ(again.error, "");
+    EXPECT_EQ(again.record, issued.record);
+    EXPECT_THAT(again.receipts, testing::UnorderedElementsAreArray(issued.receipts));
+    EXPECT_EQ(again.copies, restarts ? 1 : 3);
+    for (int attempt = 0; attempt < 2; ++attempt) expect_in_doubt(mesh.stamp_batch(0, 1, 1)[0]);
+  }
+}
+
 TEST(RetryKey, WaitsForARestoreThatIsUnderWayButNotForOneThatIsCut) {
   for (const bool cut : {false, true}) {
     LogMesh mesh(4);

@@ -215,13 +215,13 @@ PackedEntry fork_at(LogMesh& mesh, DeviceId holder) {
   Context context({0, liar.boot, test_key(0), mesh.roster}, liar, liar.air, Uptime{});
   const OpenedEntry open = LogWriter(context, Stream::stamps).seal({.stamps = {Stamp{}}}, {});
   const PackedEntry& rewrite = open.parcel;
-  Writer entry;
+  BatchWriter batch;
   Thread thread;
-  write_entry(entry, {open}, Form::packed, thread, {}, *mesh.roster);
+  batch.add({open}, Form::packed, thread, {}, *mesh.roster);
   Writer message;
   net::write_packet(
-      message, {.body = encode_request({.log = rewrite.log, .wants_receipt = true, .entries = entry.take()})},
-      true);
+      message,
+      {.body = encode_request({.log = rewrite.log, .wants_receipt = true, .entries = batch.bytes()})}, true);
   mesh.nodes[holder].log->on_message(0, MessageKind::record, message.view(), mesh.nodes[holder].now());
   mesh.run(kSecond);
   return rewrite;

@@ -12,13 +12,16 @@ struct Predecessor {
   Seq seq = 0;
   Digest hash{};
   std::uint32_t roster_version = 0;
-  Answer answer;  ///< Of its last stamp.
+  Answer answer;  ///< These two are of its last stamp.
+  std::string label;
+  std::vector<SharedBytes> parts;
 };
 
 Predecessor as_predecessor(const Entry& entry, const Digest& hash);
 
 /// The start of a part's tag. A wrong match only makes the entry's signature fail.
 using ShortTag = std::array<std::uint8_t, 3>;
+inline ShortTag short_tag(const Tag& tag) { return Reader(tag).array<sizeof(ShortTag)>(); }
 
 /// Leaves out what follows from `before`, if that is given and is the entry before, and names the parts that
 /// are `known` by their tags. Absent if `read_brief` would not give the entry back, as for one of version 1.

@@ -1,6 +1,6 @@
 #include "device/record/checkpoint.h"
 
-#include <sodium.h>
+#include "device/record/label.h"
 
 #include "device/record/entry.h"
 
@@ -15,13 +15,6 @@ Bytes joined(std::initializer_list<ByteView> pieces) {
   Writer out;
   for (const ByteView piece : pieces) out.raw(piece);
   return out.take();
-}
-
-std::string base64(ByteView bytes) {
-  std::string text(sodium_base64_encoded_len(bytes.size(), sodium_base64_VARIANT_ORIGINAL), '\0');
-  sodium_bin2base64(text.data(), text.size(), bytes.data(), bytes.size(), sodium_base64_VARIANT_ORIGINAL);
-  text.pop_back();
-  return text;
 }
 
 }  // namespace
@@ -53,7 +46,7 @@ std::string checkpoint_origin(const LogId& log, const PublicKey& authority) {
 
 std::string checkpoint_text(const Checkpoint& checkpoint, const PublicKey& authority) {
   return joined_text(checkpoint_origin(checkpoint.log, authority), "\n", checkpoint.size, "\n",
-                     base64(checkpoint.root), "\n");
+                     to_base64(checkpoint.root), "\n");
 }
 
 bool verify_checkpoint(const Checkpoint& checkpoint, const Roster& roster) {
@@ -74,8 +67,8 @@ std::optional<SignedNote> checkpoint_note(const Checkpoint& checkpoint, const Ro
     signed_text.append("\n\u2014 ")
         .append(name)
         .append(" ")
-        .append(base64(joined({id, checkpoint.signature}))) += "\n";
-    verifier_key.append("+").append(to_hex(id)).append("+").append(base64(key));
+        .append(to_base64(joined({id, checkpoint.signature}))) += "\n";
+    verifier_key.append("+").append(to_hex(id)).append("+").append(to_base64(key));
     return note;
   }
   return std::nullopt;

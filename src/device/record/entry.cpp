@@ -17,12 +17,9 @@ void write_interval(CborWriter& out, const std::optional<Interval<T>>& interval)
   }
 }
 
-void write_stamp(CborWriter& out, const Stamp& stamp, bool first_version) {
+void write_stamp(CborWriter& out, const Stamp& stamp, std::uint8_t version) {
   const Answer& answer = stamp.answer;
-  out.array(stamp_fields(first_version))
-      .bytes(stamp.digest)
-      .integer(answer.counter.ns)
-      .array(stamp.parts.size());
+  out.array(stamp_fields(version)).bytes(stamp.digest).integer(answer.counter.ns).array(stamp.parts.size());
   for (const std::uint8_t part : stamp.parts) out.natural(part);
   out.natural(static_cast<std::uint8_t>(answer.status)).natural(static_cast<std::uint8_t>(answer.reason));
   if (answer.time) {
@@ -34,7 +31,8 @@ void write_stamp(CborWriter& out, const Stamp& stamp, bool first_version) {
   out.boolean(answer.anchored).natural(answer.group.high);
   write_interval(out, answer.group_interval);
   write_interval(out, answer.true_interval);
-  if (!first_version) out.natural(answer.era.number).text(stamp.label);
+  if (version >= 2) out.natural(answer.era.number).text(stamp.label);
+  if (version >= 3) (stamp.data ? out.bytes(*stamp.data) : out.null()).boolean(stamp.urgent);
 }
 
 void write_terms(CborWriter& out, const Terms& terms) {
@@ -53,6 +51,8 @@ void write_terms(CborWriter& out, const Terms& terms) {
 }
 
 }  // namespace
+
+bool Entry::is_urgent() const { return std::ranges::any_of(stamps, &Stamp::urgent); }
 
 Terms terms_of(const Roster& roster) {
   const MineRules& rules = roster.rules();
@@ -99,7 +99,7 @@ Bytes encode_payload(const Entry& entry) {
   for (const SharedBytes& part : entry.parts) out.bytes(*part);
   write_terms(out.text("terms"), entry.terms);
   out.text("stamps").array(entry.stamps.size());
-  for (const Stamp& stamp : entry.stamps) write_stamp(out, stamp, entry.version() == 1);
+  for (const Stamp& stamp : entry.stamps) write_stamp(out, stamp, entry.version());
   out.text("follows").array(entry.follows.size());
   for (const Head& head : entry.follows) out.array(3).natural(head.boot).natural(head.size).bytes(head.hash);
   return out.take();

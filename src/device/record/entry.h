@@ -8,12 +8,13 @@
 
 #include "common/base/answer.h"
 #include "device/record/ids.h"
+#include "device/record/label.h"
 #include "device/roster/roster.h"
 
 namespace meshtime {
 
 /// Of the entries that devices sign. Earlier ones are still read.
-inline constexpr std::uint8_t kEntryVersion = 2;
+inline constexpr std::uint8_t kEntryVersion = 3;
 inline constexpr std::size_t kMaxParts = 15;
 inline constexpr std::size_t kMaxPartBytes = 16'384;
 inline constexpr std::size_t kMaxNotes = 16;
@@ -21,7 +22,7 @@ inline constexpr std::size_t kMaxNoteBytes = 8'192;
 inline constexpr std::size_t kMaxFollows = 16;
 
 constexpr std::size_t terms_fields(bool first_version) { return first_version ? 11 : 14; }
-constexpr std::size_t stamp_fields(bool first_version) { return first_version ? 11 : 13; }
+constexpr std::size_t stamp_fields(std::uint8_t version) { return 9 + 2 * std::size_t{version}; }
 
 /// The terms that version 1 lacks.
 struct RosterBinding {
@@ -50,7 +51,9 @@ struct Stamp {
   Answer answer;    ///< Its `boot` is the log's. Its names are whole only after `name_timescales`.
   /// The entry's parts that the answer derives from, in the order that `derive_answer` takes them.
   std::vector<std::uint8_t> parts;
-  std::string label;  ///< See device/record/label.h. Empty if there is none.
+  std::string label;          ///< See device/record/label.h. Empty if there is none.
+  std::optional<Bytes> data;  ///< The event itself, if the stamp carries it. `digest` is then its SHA-256.
+  bool urgent = false;
 
   friend bool operator==(const Stamp&, const Stamp&) = default;
 };
@@ -90,9 +93,11 @@ struct Entry {
   std::vector<Note> notes;
   Signature signature{};
   EraId era;  ///< That of its terms. It is not written, so it is known only after `name_timescales`.
+  std::uint8_t format = kEntryVersion;  ///< Its version, if its terms have a binding.
 
-  /// Version 1 has no binding, labels or eras.
-  [[nodiscard]] std::uint8_t version() const { return terms.binding ? kEntryVersion : 1; }
+  /// Version 2 has no data or urgency. Version 1 has no binding, labels or eras either.
+  [[nodiscard]] std::uint8_t version() const { return terms.binding ? format : 1; }
+  [[nodiscard]] bool is_urgent() const;
 };
 
 /// An entry states only its era's number and the first half of a group's name, as its roster and its evidence

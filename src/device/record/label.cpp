@@ -1,8 +1,10 @@
 #include "device/record/label.h"
 
+#include <sodium.h>
 #include <array>
 #include <bit>
 #include <cstdint>
+
 #include <optional>
 
 namespace meshtime {
@@ -44,6 +46,22 @@ std::string_view label_problem(std::string_view text) {
     if (disturbs_a_line(*character)) return "a label cannot hold a line break, tab or other control code";
   }
   return {};
+}
+
+std::string to_base64(ByteView bytes) {
+  std::string text(sodium_base64_encoded_len(bytes.size(), sodium_base64_VARIANT_ORIGINAL), '\0');
+  sodium_bin2base64(text.data(), text.size(), bytes.data(), bytes.size(), sodium_base64_VARIANT_ORIGINAL);
+  text.pop_back();
+  return text;
+}
+
+std::string data_text(ByteView data) {
+  std::string text;
+  for (const std::uint8_t& byte : data) {
+    const bool is_plain = byte >= ' ' && byte <= '~' && byte != '\\';
+    text += is_plain ? std::string(1, static_cast<char>(byte)) : "\\x" + to_hex(ByteView(&byte, 1));
+  }
+  return text;
 }
 
 }  // namespace meshtime

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <limits>
 
-#include "device/record/entry_fields.h"
+#include "common/base/text.h"
+#include "device/record/bit_coder.h"
+#include "device/record/label.h"
 
 namespace meshtime {
 namespace {
@@ -22,6 +24,47 @@ constexpr unsigned kNewParts = 128U;
 // Version 1 lacks these, and writes its flags as one byte.
 constexpr unsigned kNewEra = 256U;
 constexpr unsigned kNewLabel = 512U;
+// Version 2 lacks these.
+constexpr unsigned kHasData = 1024U;
+constexpr unsigned kUrgent = 2048U;
+
+void write_follows_and_notes(Writer& out, const Entry& entry) {
+  out.varint(entry.follows.size());
+  for (const Head& head : entry.follows) {
+    out.word(head.boot);
+    out.varint(head.size);
+    out.raw(head.hash);
+  }
+  out.varint(entry.notes.size());
+  for (const Note& note : entry.notes) {
+    out.byte(static_cast<std::uint8_t>(note.kind));
+    out.sized(note.body);
+  }
+}
+
+void read_follows_and_notes(Reader& in, Entry& entry) {
+  entry.follows.resize(in.varint(kMaxFollows));
+  for (Head& followed : entry.follows) followed = {in.word<BootId>(), in.varint(kMaxSeq + 1), in.array<32>()};
+  entry.notes.resize(in.varint(kMaxNotes));
+  for (Note& note : entry.notes) {
+    note.kind = static_cast<NoteKind>(in.byte());
+    const ByteView body = in.raw(in.varint(kMaxNoteBytes));
+    note.body.assign(body.begin(), body.end());
+  }
+}
+
+std::vector<std::uint8_t> read_part_indexes(Reader& in, std::size_t part_count) {
+  const ByteView parts = in.raw(in.varint(part_count));
+  if (std::any_of(parts.begin(), parts.end(), [&](std::uint8_t part) { return part >= part_count; }))
+    in.fail();
+  return {parts.begin(), parts.end()};
+}
+
+std::string read_label(Reader& in) {
+  const std::string_view label = as_text(in.raw(in.varint(kMaxLabelBytes)));
+  if (!label_problem(label).empty()) in.fail();
+  return std::string(label);
+}
 
 /// Codes each time of a stamp as its distance from the time before it, less that distance in the last stamp.
 /// Within an entry those distances hardly change.
@@ -69,9 +112,10 @@ void write_stamp(Writer& out, const Stamp& stamp, const Stamp& last, TimeCoder& 
                          (answer.group.high != last.answer.group.high ? kNewGroup : 0) |
                          (stamp.parts != last.parts ? kNewParts : 0) |
                          (answer.era.number != last.answer.era.number ? kNewEra : 0) |
-                         (stamp.label != last.label ? kNewLabel : 0);
+                         (stamp.label != last.label ? kNewLabel : 0) | (stamp.data ? kHasData : 0) |
+                         (stamp.urgent ? kUrgent : 0);
   first_version ? out.byte(static_cast<std::uint8_t>(flags)) : out.varint(flags);
-  out.raw(stamp.digest);
+  stamp.data ? out.sized(*stamp.data) : out.raw(stamp.digest);
   if (new_state) out.varint(static_cast<unsigned>(answer.reason) * 4 + static_cast<unsigned>(answer.status));
   if ((flags & kNewGroup) != 0) out.word(answer.group.high);
   if ((flags & kNewParts) != 0) out.sized(stamp.parts);
@@ -87,8 +131,17 @@ void write_stamp(Writer& out, const Stamp& stamp, const Stamp& last, TimeCoder& 
 /// Turns the last stamp into the next.
 void read_stamp(Reader& in, Stamp& stamp, const Entry& entry, TimeCoder& times) {
   Answer& answer = stamp.answer;
-  const std::uint64_t flags = entry.version() == 1 ? in.byte() : in.varint(2 * kNewLabel - 1);
-  stamp.digest = in.array<32>();
+  const std::uint64_t flags =
+      entry.version() == 1 ? in.byte() : in.varint(2 * (entry.version() == 2 ? kNewLabel : kUrgent) - 1);
+  if ((flags & kHasData) != 0) {
+    const ByteView data = in.raw(in.varint(kMaxDataBytes));
+    stamp.data.emplace(data.begin(), data.end());
+    stamp.digest = sha256(data);
+  } else {
+    stamp.data.reset();
+    stamp.digest = in.array<32>();
+  }
+  stamp.urgent = (flags & kUrgent) != 0;
   if ((flags & kNewState) != 0) {
     const std::uint64_t state = in.varint(0x3FF);
     if (state % 4 > static_cast<unsigned>(Status::synchronized)) in.fail();
@@ -187,13 +240,15 @@ std::optional<Entry> unpack_entry(ByteView packed, std::span<const Blob> blobs) 
   Reader in(packed);
   const PackedHead head = read_head(in);
   const auto unfit = [](const Blob& blob) { return !blob.bytes || blob.bytes->size() > kMaxPartBytes; };
-  if (blobs.size() != head.tags.size() || std::any_of(blobs.begin(), blobs.end(), unfit)) return std::nullopt;
+  if (!in.ok() || blobs.size() != head.tags.size() || std::any_of(blobs.begin(), blobs.end(), unfit))
+    return std::nullopt;
   const auto terms = unpack_terms(*blobs[0].bytes);
   if (!terms) return std::nullopt;
 
   Entry entry{.log = head.log, .seq = head.seq, .previous = head.previous, .terms = *terms};
   for (const Blob& part : blobs.subspan(1)) entry.parts.push_back(part.bytes);
   entry.signature = head.signature;
+  entry.format = std::max<std::uint8_t>(packed[0], 2);
   read_follows_and_notes(in, entry);
   entry.stamps.resize(in.varint(head.log.stream == Stream::stamps ? kMaxStamps : 0));
   TimeCoder times;

@@ -1,6 +1,7 @@
 #include "device/record/receipt.h"
 
 #include <limits>
+#include <numeric>
 
 #include "common/base/text.h"
 
@@ -8,9 +9,9 @@ namespace meshtime {
 namespace {
 
 constexpr std::uint8_t kAcknowledgementVersion = 1;
+constexpr std::uint8_t kFirstChained = 3;
 constexpr std::string_view kFileMagic = "meshtime receipts\n";
 constexpr std::size_t kMaxReceiptsInFile = 64;
-constexpr Nanos kMaxMicros = Nanos{1} << 52U;
 constexpr unsigned kHeld = 1, kMesh = 2, kGroup = 4, kTruth = 8, kAge = 16, kGain = 32, kEra = 64;
 constexpr unsigned kFirstVersion = 128;  ///< In place of the flags above.
 
@@ -37,7 +38,7 @@ void round_outward(std::optional<Interval<T>>& bounds) {
   const Nanos earliest = divide_down(bounds->earliest.ns, kMicrosecond);
   const Nanos latest = divide_up(bounds->latest.ns, kMicrosecond);
   bounds.reset();
-  if (-kMaxMicros <= earliest && earliest <= latest && latest <= kMaxMicros)
+  if (-kMaxReceiptMicros <= earliest && earliest <= latest && latest <= kMaxReceiptMicros)
     bounds = {{earliest * kMicrosecond}, {latest * kMicrosecond}};
 }
 
@@ -53,9 +54,10 @@ void write_bounds(Writer& out, const std::optional<Interval<T>>& bounds, Nanos& 
 
 template <class T>
 Interval<T> read_bounds(Reader& in, Nanos& near) {
-  near += in.zigzag(2 * kMaxMicros);
-  const Nanos latest = near + in.natural(2 * kMaxMicros);
-  if (near >= -kMaxMicros && latest <= kMaxMicros) return {{near * kMicrosecond}, {latest * kMicrosecond}};
+  near += in.zigzag(2 * kMaxReceiptMicros);
+  const Nanos latest = near + in.natural(2 * kMaxReceiptMicros);
+  if (near >= -kMaxReceiptMicros && latest <= kMaxReceiptMicros)
+    return {{near * kMicrosecond}, {latest * kMicrosecond}};
   in.fail();
   return {};
 }
@@ -73,12 +75,35 @@ bool fits(const Receipt& receipt) {
   return out.view().size() <= kMaxWitnessBytes;
 }
 
-void write_body(Writer& out, const Receipt& receipt) {
+void write_testimony(Writer& out, const Receipt& receipt) {
   out.byte(receipt.version);
   write_log_id(out, receipt.log);
   out.varint(receipt.seq);
   out.raw(receipt.hash);
   receipt.version == 1 ? write_first_witness(out, receipt) : write_witness(out, receipt);
+}
+
+void write_body(Writer& out, const Receipt& receipt) {
+  write_testimony(out, receipt);
+  if (receipt.version < kFirstChained) return;
+  const bool extends = receipt.before != Digest{};
+  out.varint(2 * receipt.later.size() + (extends ? 1 : 0));
+  if (extends) out.raw(receipt.before);
+  for (const Digest& testimony : receipt.later) out.raw(testimony);
+}
+
+void read_chain(Reader& in, Receipt& receipt) {
+  const std::uint64_t head = in.varint(2 * kMaxLaterTestimonies + 1);
+  if (head % 2 != 0) receipt.before = in.array<sizeof(Digest)>();
+  if (head % 2 != 0 && receipt.before == Digest{}) in.fail();
+  receipt.later.resize(head / 2);
+  for (Digest& testimony : receipt.later) testimony = in.array<sizeof(Digest)>();
+}
+
+Digest extended(const Digest& end, const Digest& testimony) {
+  std::array<std::uint8_t, 2 * sizeof(Digest)> both{};
+  std::ranges::copy(testimony, std::ranges::copy(end, both.begin()).out);
+  return sha256(both);
 }
 
 void write_body(Writer& out, const Acknowledgement& acknowledgement) {
@@ -130,7 +155,7 @@ void read_witness(Reader& in, Receipt& receipt) {
   if ((flags & kMesh) != 0) receipt.reading.interval = read_bounds<MeshTime>(in, near);
   if ((flags & kGroup) != 0) receipt.reading.group_interval = read_bounds<MeshTime>(in, near);
   if ((flags & kTruth) != 0) receipt.reading.true_interval = read_bounds<TrueTime>(in, near);
-  if ((flags & kAge) != 0) receipt.reading.age = in.zigzag(kMaxMicros) * kMicrosecond;
+  if ((flags & kAge) != 0) receipt.reading.age = in.zigzag(kMaxReceiptMicros) * kMicrosecond;
   if ((flags & kGain) != 0) receipt.gain_ppm = in.zigzag(kMaxGainPpm);
   if (flags != flags_of(receipt)) in.fail();
 }
@@ -142,8 +167,8 @@ Receipt fitted(Receipt receipt) {
   round_outward(reading.group_interval);
   round_outward(reading.true_interval);
   if (reading.age) {
-    const Nanos age = std::max(divide_up(*reading.age, kMicrosecond), -kMaxMicros);
-    reading.age = age <= kMaxMicros ? std::optional(age * kMicrosecond) : std::nullopt;
+    const Nanos age = std::max(divide_up(*reading.age, kMicrosecond), -kMaxReceiptMicros);
+    reading.age = age <= kMaxReceiptMicros ? std::optional(age * kMicrosecond) : std::nullopt;
   }
   // Only bounds that are seconds wide do not fit, and then this one adds little to `receipt.interval`.
   if (!fits(receipt)) reading.interval.reset();
@@ -152,7 +177,24 @@ Receipt fitted(Receipt receipt) {
   return receipt;
 }
 
-Bytes signed_bytes(const Receipt& receipt) { return framed(bytes_of("meshtime receipt"), receipt, {}); }
+Digest testimony_digest(const Receipt& receipt) {
+  Writer out;
+  out.reserve(96);
+  write_testimony(out, receipt);
+  return sha256(out.view());
+}
+
+Digest chain_end(const Receipt& receipt) { return extended(receipt.before, testimony_digest(receipt)); }
+
+Bytes signed_bytes(const Receipt& receipt) {
+  const ByteView domain = bytes_of("meshtime receipt");
+  if (receipt.version < kFirstChained) return framed(domain, receipt, {});
+  Writer out;
+  out.raw(domain);
+  out.byte(receipt.version);
+  out.raw(std::accumulate(receipt.later.begin(), receipt.later.end(), chain_end(receipt), extended));
+  return out.take();
+}
 
 Bytes signed_bytes(const Acknowledgement& acknowledgement) {
   return framed(bytes_of("meshtime archived"), acknowledgement, {});
@@ -180,6 +222,8 @@ std::optional<Receipt> decode_receipt(ByteView bytes) {
   const std::uint8_t version = in.byte();
   Receipt receipt{.log = read_log_id(in), .seq = in.varint(kMaxSeq), .hash = in.array<32>()};
   version == 1 ? read_first_witness(in, receipt) : read_witness(in, receipt);
+  if (version == 2 && receipt.version != 1) receipt.version = version;
+  if (version >= kFirstChained) read_chain(in, receipt);
   receipt.signature = in.array<64>();
   return in.done() && version == receipt.version ? std::optional(receipt) : std::nullopt;
 }

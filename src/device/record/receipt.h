@@ -12,11 +12,13 @@
 
 namespace meshtime {
 
-inline constexpr std::uint8_t kReceiptVersion = 2;
+inline constexpr std::uint8_t kReceiptVersion = 3;
 /// What `write_witness` writes at most for a fitted receipt, so that it and its signature share a small
 /// frame.
 inline constexpr std::size_t kMaxWitnessBytes = 40;
 inline constexpr std::int64_t kMaxGainPpm = 2'000;
+inline constexpr Nanos kMaxReceiptMicros = Nanos{1} << 52U;
+inline constexpr std::size_t kMaxLaterTestimonies = 15;
 
 /// A holder's own bounds on the instant at which the issuer's counter had some reading.
 struct ReadingBounds {
@@ -30,6 +32,9 @@ struct ReadingBounds {
 
 /// The holder had the whole entry, evidence included, at an instant in `interval`. It sent this only once the
 /// entry was on its disk. As entries are linked, it also dates every earlier entry of the log.
+///
+/// A holder links its testimonies into a chain and signs the chain's end. So one signature proves a whole run
+/// of them, and only that one need travel.
 struct Receipt {
   LogId log;
   Seq seq = 0;
@@ -42,6 +47,9 @@ struct Receipt {
   /// For the entry's first stamp. `bounds_at_stamp` carries them to the others, at the rate below.
   ReadingBounds reading;
   std::int64_t gain_ppm = 0;
+  // Version 2 has no chain.
+  Digest before{};            ///< The chain's end before this testimony; zeros if this begins it.
+  std::vector<Digest> later;  ///< The digests of those after it, up to the one that was signed.
 
   friend bool operator==(const Receipt&, const Receipt&) = default;
 };
@@ -58,6 +66,11 @@ struct Acknowledgement {
 
 /// The receipt as it can be written: bounds rounded outward to microseconds, less any that do not fit.
 Receipt fitted(Receipt receipt);
+
+/// Of all that the holder says in it, whichever signature proves that.
+Digest testimony_digest(const Receipt& receipt);
+/// The chain's end just after this testimony, which is the `before` of one that extends it.
+Digest chain_end(const Receipt& receipt);
 
 /// What the signature covers.
 Bytes signed_bytes(const Receipt& receipt);
@@ -78,7 +91,7 @@ std::optional<Acknowledgement> decode_acknowledgement(ByteView bytes);
 Bytes encode_receipts(std::span<const Receipt> receipts);
 std::optional<std::vector<Receipt>> decode_receipts(ByteView bytes);
 
-/// The holder and its bounds, which is all that an issuer lacks of a receipt but the signature.
+/// The holder and its bounds.
 void write_witness(Writer& out, const Receipt& receipt);
 void read_witness(Reader& in, Receipt& receipt);
 

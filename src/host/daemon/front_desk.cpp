@@ -64,7 +64,8 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
     const bool looks_up = event.at && event.at->boot == ipc::kNoBoot;
     const auto ticket = admit({to, index++, !looks_up, request.want_records, event.retry_key.has_value()});
     if (!ticket) continue;
-    const ipc::Captured at = event.at.value_or(ipc::Captured{arrived_, device_.boot()});
+    const bool is_captured = event.at && (!event.at_call || event.at->boot == device_.boot());
+    const ipc::Captured at = is_captured ? *event.at : ipc::Captured{arrived_, device_.boot()};
     platform_.on_call();
     device_.stamp({.ticket = *ticket,
                    .digest = event.digest,
@@ -72,7 +73,9 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
                    .retry_key = event.retry_key,
                    .boot = at.boot,
                    .label = event.label,
-                   .second_key = event.second_key},
+                   .second_key = event.second_key,
+                   .data = event.data,
+                   .urgent = event.urgent},
                   now);
   }
 }
@@ -190,7 +193,10 @@ void FrontDesk::conclude(const Pending& pending, StampResult result) {
                               .record = pending.want_record ? std::move(result.record) : Bytes(),
                               .receipts = pending.want_record ? encode_receipts(result.receipts) : Bytes(),
                               .in_doubt = result.in_doubt,
-                              .clear = result.clear});
+                              .clear = result.clear,
+                              .delivered = result.delivered,
+                              .data = std::move(result.data),
+                              .urgent = result.urgent});
 }
 
 }  // namespace meshtime

@@ -49,7 +49,10 @@ struct Fields<Captured> {
 };
 template <>
 struct Fields<Event> {
-  static void list(auto& io, auto& v) { io(v.digest, v.at, v.retry_key, v.label); }
+  static void list(auto& io, auto& v) {
+    io(v.digest, v.at, v.retry_key, v.label);
+    io.since(3, v.data, v.urgent, v.at_call);
+  }
 };
 template <>
 struct Fields<Stamp> {
@@ -86,7 +89,7 @@ template <>
 struct Fields<Stamped> {
   static void list(auto& io, auto& v) {
     io(v.index, v.error, v.id, v.answer, v.copies, v.record, v.receipts, v.in_doubt);
-    io.since(3, v.clear);
+    io.since(3, v.clear, v.delivered, v.data, v.urgent);
   }
 };
 template <>

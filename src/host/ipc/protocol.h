@@ -45,6 +45,10 @@ struct Event {
   std::optional<std::array<std::uint8_t, 16>> retry_key;
   std::string label;
   std::optional<std::array<std::uint8_t, 16>> second_key;  ///< Only `StampUnderTwoKeys` carries it.
+  std::optional<Bytes> data;  ///< The event itself, for the stamp to carry. `digest` is then ignored.
+  bool urgent = false;
+  /// The caller named no instant, and `at` is only when its call began. A later start ignores that.
+  bool at_call = false;
 };
 
 /// Answered by `Answer`.
@@ -114,6 +118,9 @@ struct Stamped {
   Bytes receipts;             ///< The file that goes beside the record.
   bool in_doubt = false;      ///< With an error: the event may be logged, and its retry key gets it later.
   std::optional<bool> clear;  ///< It is beyond any one fall. Only its issuer can say.
+  std::optional<bool> delivered;  ///< A gateway has said that its archive has it. The same.
+  std::optional<Bytes> data;
+  bool urgent = false;  ///< False for one that was asked for past the device's ration.
 };
 
 struct Answers {

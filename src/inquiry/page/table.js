@@ -68,6 +68,13 @@ function timeCell(row) {
       element('small', '', date + (row.cell('reconciled') === '1' ? ', narrowed later' : '')), ...others);
 }
 
+/** @param {Row} row */
+function cargo(row) {
+  const lines = row.cell('urgent') === '1' ? ['Urgent'] : [];
+  if (row.cell('data_text')) lines.push(`Data: ${row.cell('data_text')}`);
+  return lines.map((line) => element('small', '', line));
+}
+
 /**
  * @param {Row} row
  * @param {Axis|null} axis
@@ -79,7 +86,7 @@ function drawRow(row, axis) {
   const line = element(
       'tr', row.doubt ? 'row doubt' : 'row', element('td', '', count(row.number)), timeCell(row),
       element(
-          'td', 'event', row.label ? element('bdi', '', row.label) : 'No label',
+          'td', 'event', row.label ? element('bdi', '', row.label) : 'No label', ...cargo(row),
           element('small', '', row.cell('id')),
           element('small', isWeaklyWitnessed(row) ? 'weak' : '', witnessWords(row))),
       element('td', 'device', row.name, element('small', '', row.cell('place')), ...group),

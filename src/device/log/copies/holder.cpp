@@ -35,7 +35,18 @@ std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& pack
   }
   const Seq from = entries->empty() ? request->span.first : entries->front().parcel.seq;
   return Opened{std::move(*request), Challenge::of(sender, thread.log, packet.body, context_.scheme()),
-                std::move(*entries), from};
+                std::move(*entries), from,
+                thread.chain && thread.chain->is_shared ? thread.chain->end : Digest{}};
+}
+
+void RequestReader::chain(Receipt& receipt, const Entry& entry) {
+  Thread& thread = threads_[entry.log.device];
+  // The key that signs a run must be live in the roster of each of its entries.
+  const std::uint32_t version = context_.roster().version();
+  if (thread.chain && thread.log == entry.log && thread.chain->roster_version == version &&
+      entry.terms.roster_version == version)
+    receipt.before = thread.chain->end;
+  thread.note(receipt, entry);
 }
 
 int Holder::rivals() const {
@@ -55,10 +66,7 @@ void Holder::on_request(net::Packet packet) {
   const DeviceId asker = task->challenge.asker;
   const LogId& log = task->challenge.log;
   const bool direct = task->packet.behind.size() == 1;
-  for (StoredEntry& entry : task->entries) {
-    std::erase_if(entry.receipts,
-                  [&](const Receipt& receipt) { return !verify_receipt(receipt, context_.roster()); });
-  }
+  drop_forged_receipts(task->entries, context_.roster());
   // Only its issuer or a witness has an entry kept, and only an issuer in reach gets a receipt.
   std::erase_if(task->entries, [&](const StoredEntry& entry) {
     return log.device != asker && (!is_signed_for(entry, asker) || context_.is_revoked(log.device));
@@ -133,7 +141,7 @@ void Holder::keep(const TaskPtr& task, const StoredEntry& entry, bool fork) {
   });
 }
 
-Receipt Holder::sign_for(const OpenedEntry& open) const {
+Receipt Holder::sign_for(const OpenedEntry& open) {
   const LogId& log = open.parcel.log;
   const auto answer_for = [&](Counter reading) {
     return context_.head_confirmed ? context_.time.answer_for({log.device, log.boot}, reading) : std::nullopt;
@@ -141,6 +149,7 @@ Receipt Holder::sign_for(const OpenedEntry& open) const {
   const Answer now = context_.time.answer(context_.time.counter());
   Receipt receipt = testify(open.entry, open.parcel.hash, context_.self(),
                             context_.head_confirmed ? now : withheld(now), answer_for);
+  reader_.chain(receipt, open.entry);
   receipt.signature = context_.sign(signed_bytes(receipt));
   return receipt;
 }
@@ -155,19 +164,16 @@ void Holder::free(const TaskPtr& task) {
 
 void Holder::supply(const TaskPtr& task) {
   RangeSet::Range& span = task->request.span;
-  if (span.first >= span.end || task->supplied.view().size() >= context_.usual_bytes()) return release(task);
-  store_.load(
-      task->thread.log, span, Check::signature,
-      [this, task, &span](Seq seq, const std::optional<StoredEntry>& stored) {
-        span.first = seq + 1;
-        Writer one;
-        // The asker may have lost the newer rosters with its disk.
-        if (stored) write_entry(one, *stored, Form::packed, task->thread, {}, context_.roster());
-        if (task->supplied.view().size() + one.view().size() > net::kMaxBodyBytes - kRoomForAStatement)
-          return release(task);
-        task->supplied.raw(one.view());
-        supply(task);
-      });
+  if (span.first >= span.end || task->supplied.size() >= context_.usual_bytes()) return release(task);
+  store_.load(task->thread.log, span, Check::signature,
+              [this, task, &span](Seq seq, const std::optional<StoredEntry>& stored) {
+                span.first = seq + 1;
+                // The asker may have lost the newer rosters with its disk.
+                if (stored && !task->supplied.add(*stored, Form::packed, task->thread, {}, context_.roster(),
+                                                  net::kMaxBodyBytes - kRoomForAStatement))
+                  return release(task);
+                supply(task);
+              });
 }
 
 void Holder::prove(const TaskPtr& task) {
@@ -212,14 +218,14 @@ void Holder::release(const TaskPtr& task) {
   if (task->busy) return forwarder_.send(task->packet.reply(Topic::failure));
   const std::optional<Receipt> receipt =
       task->request.wants_receipt && !task->no_room ? task->receipt : std::nullopt;
-  const bool supplies = !task->supplied.view().empty();
+  const bool supplies = task->supplied.size() > 0;
   Writer out = start_reply(receipt ? Reply::receipt : supplies ? Reply::supply : Reply::statements);
-  if (receipt) write_short_receipt(out, *receipt);
+  if (receipt) write_short_receipt(out, *receipt, task->entries.at(0).entry, task->chain_end);
   // An old receipt dates the entry better than a new one would, but a retired key cannot speak for the
   // present.
   if (!receipt || (task->stored_receipt && !is_by_a_live_key(*receipt, context_.roster())))
     write_statement(out, state(*task), task->challenge, context_.macs, context_);
-  out.raw(task->supplied.view());
+  out.raw(task->supplied.bytes());
   net::Packet answer = task->packet.reply(Topic::answer, out.take());
   if (supplies) answer.priority = task->packet.priority;
   forwarder_.send(std::move(answer));

@@ -16,7 +16,8 @@ class RequestReader {
     Request request;
     Challenge challenge;
     std::vector<StoredEntry> entries;
-    Seq from = 0;  ///< Where a statement that is cut short begins.
+    Seq from = 0;        ///< Where a statement that is cut short begins.
+    Digest chain_end{};  ///< Of this device's last receipt to the sender, if that knows it too.
   };
 
   RequestReader(Context& context, net::Forwarder& forwarder, std::size_t most_senders)
@@ -24,6 +25,8 @@ class RequestReader {
 
   /// Absent if the request is malformed, or lacks something. The sender is then told so.
   std::optional<Opened> open(const net::Packet& packet);
+  /// Makes an unsigned receipt extend the last one for its issuer, if that has asked for it.
+  void chain(Receipt& receipt, const Entry& entry);
 
  private:
   Context& context_;
@@ -70,13 +73,13 @@ class Holder {
     bool stored_receipt = false;  ///< It was signed for an earlier request.
     std::optional<std::uint64_t> proof;
     Thread thread;
-    Writer supplied;
+    BatchWriter supplied;
   };
   using TaskPtr = std::shared_ptr<Task>;
 
   void keep_unless_held(const TaskPtr& task, const StoredEntry& entry);
   void keep(const TaskPtr& task, const StoredEntry& entry, bool fork);
-  [[nodiscard]] Receipt sign_for(const OpenedEntry& open) const;
+  Receipt sign_for(const OpenedEntry& open);
   void free(const TaskPtr& task);
   void supply(const TaskPtr& task);
   void prove(const TaskPtr& task);

@@ -8,6 +8,9 @@ namespace {
 constexpr std::size_t kMaxEntries = 64;
 /// Added to the number of receipts, in an entry's first byte.
 constexpr std::size_t kIsPacked = kMaxReceiptsSent + 1;
+constexpr std::size_t kExtendsChain = 2 * kIsPacked;
+
+std::uint16_t quote_of(const Digest& end) { return Reader(end).word<std::uint16_t>(); }
 
 std::optional<OpenedEntry> read_brief_form(Reader& in, const Thread& thread, Context& context) {
   const auto find = [&](const ShortTag& tag) {
@@ -42,7 +45,13 @@ std::optional<OpenedEntry> read_packed_form(Reader& in, const Thread& thread, co
 }  // namespace
 
 void Thread::turn_to(const LogId& next) {
-  if (std::exchange(log, next) != next) last.reset();
+  if (std::exchange(log, next) == next) return;
+  last.reset();
+  chain.reset();
+}
+
+void Thread::note(const Receipt& receipt, const Entry& entry) {
+  if (entry.log == log) chain = {chain_end(receipt), entry.seq, entry.terms.roster_version};
 }
 
 void Thread::note(const OpenedEntry& open) {
@@ -54,20 +63,8 @@ void Thread::note(const OpenedEntry& open) {
   }
 }
 
-void write_short_receipt(Writer& out, const Receipt& receipt) {
-  write_witness(out, receipt);
-  out.raw(receipt.signature);
-}
-
-Receipt read_short_receipt(Reader& in, const PackedEntry& entry) {
-  Receipt receipt{entry.log, entry.seq, entry.hash};
-  read_witness(in, receipt);
-  receipt.signature = in.array<sizeof(Signature)>();
-  return receipt;
-}
-
-void write_entry(Writer& out, const StoredEntry& entry, Form form, Thread& thread,
-                 const std::function<bool(const Blob&)>& known, const Roster& roster) {
+bool BatchWriter::add(const StoredEntry& entry, Form form, Thread& thread, const Known& known,
+                      const Roster& roster, std::size_t room) {
   const std::vector<Blob>& blobs = entry.parcel.blobs;
   const auto was_sent = [&](const Blob& blob) { return find_blob(thread.blobs, blob.tag) != nullptr; };
   const auto is_known = [&](std::size_t part) {
@@ -77,28 +74,72 @@ void write_entry(Writer& out, const StoredEntry& entry, Form form, Thread& threa
                          ? std::nullopt
                          : write_brief(entry.entry, thread.last ? &*thread.last : nullptr, is_known, roster);
   const std::size_t receipts = std::min(entry.receipts.size(), kMaxReceiptsSent);
-  out.varint(receipts + (brief ? 0 : kIsPacked));
+  Writer out;
+  out.varint(receipts + (brief ? 0 : kIsPacked) + (thread.chain ? kExtendsChain : 0));
+  if (thread.chain) out.word(quote_of(thread.chain->end));
   brief ? out.raw(*brief) : out.sized(*entry.parcel.packed.bytes);
   for (std::size_t i = 0; !brief && i < blobs.size(); ++i)
     out.sized(was_sent(blobs[i]) ? ByteView() : *blobs[i].bytes);
-  for (std::size_t i = 0; i < receipts; ++i) write_short_receipt(out, entry.receipts[i]);
+  ReceiptRuns runs = runs_;
+  for (std::size_t i = 0; i < receipts; ++i) runs.write_testimony(out, entry.receipts[i], entry.entry);
+  Writer proofs;
+  runs.write_proofs(proofs);
+  if (proofs.view().size() + entries_.size() + out.view().size() > room) return false;
+  runs_ = std::move(runs);
+  proofs_ = proofs.take();
+  entries_.insert(entries_.end(), out.view().begin(), out.view().end());
   thread.note(entry);
+  return true;
+}
+
+Bytes BatchWriter::bytes() const {
+  Bytes all = proofs_;
+  all.insert(all.end(), entries_.begin(), entries_.end());
+  return all;
 }
 
 std::optional<std::vector<StoredEntry>> read_entries(ByteView bytes, Thread& thread, Context& context) {
   std::vector<StoredEntry> entries;
-  for (Reader in(bytes); !in.done();) {
-    const std::size_t first = in.varint(kIsPacked + kMaxReceiptsSent);
-    auto open =
-        first >= kIsPacked ? read_packed_form(in, thread, context) : read_brief_form(in, thread, context);
+  ReceiptRuns runs;
+  Reader in(bytes);
+  if (!bytes.empty()) runs.read_proofs(in);
+  while (!in.done()) {
+    const std::size_t first = in.varint(2 * kExtendsChain - 1);
+    const auto quoted = (first & kExtendsChain) != 0 ? std::optional(in.word<std::uint16_t>()) : std::nullopt;
+    if (!quoted) thread.chain.reset();
+    if (thread.chain) thread.chain->is_shared = quoted == quote_of(thread.chain->end);
+    auto open = (first & kIsPacked) != 0 ? read_packed_form(in, thread, context)
+                                         : read_brief_form(in, thread, context);
     if (!open || entries.size() == kMaxEntries) return std::nullopt;
     StoredEntry& entry = entries.emplace_back(StoredEntry{std::move(*open)});
-    while (entry.receipts.size() < first % kIsPacked)
-      entry.receipts.push_back(read_short_receipt(in, entry.parcel));
+    entry.receipts.resize(first % kIsPacked);
+    for (std::size_t i = 0; i < entry.receipts.size(); ++i)
+      runs.read_testimony(in, entry.entry, entry.parcel.hash);
     if (!in.ok()) return std::nullopt;
     thread.note(entry);
   }
+  std::vector<Receipt> receipts = runs.take();
+  auto next = receipts.begin();
+  for (StoredEntry& entry : entries) {
+    for (Receipt& receipt : entry.receipts) receipt = std::move(*next++);
+  }
   return entries;
+}
+
+void drop_forged_receipts(std::vector<StoredEntry>& entries, const Roster& roster) {
+  std::vector<Bytes> sound;
+  const auto is_forged = [&](const Receipt& receipt) {
+    Writer claim;
+    claim.varint(receipt.holder);
+    claim.raw(receipt.signature);
+    claim.raw(signed_bytes(receipt));
+    Bytes name = claim.take();
+    if (std::ranges::count(sound, name) > 0) return false;
+    if (!verify_receipt(receipt, roster)) return true;
+    sound.push_back(std::move(name));
+    return false;
+  };
+  for (StoredEntry& entry : entries) std::erase_if(entry.receipts, is_forged);
 }
 
 }  // namespace meshtime

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "device/log/context.h"
+#include "device/record/brief_receipts.h"
 
 namespace meshtime {
 
@@ -22,22 +23,44 @@ struct Thread {
   LogId log;
   std::optional<Predecessor> last;
   std::vector<Blob> blobs;  ///< Most recently used last.
+  /// The last receipt that passed. The sender of entries keeps it only while it wants the next to extend it.
+  struct Chain {
+    Digest end{};
+    Seq seq = 0;
+    std::uint32_t roster_version = 0;
+    bool is_shared = false;  ///< The sender has shown that it knows `end`.
+  };
+  std::optional<Chain> chain;
 
   /// Goes on with this log, or with another.
   void turn_to(const LogId& next);
   void note(const OpenedEntry& open);
+  void note(const Receipt& receipt, const Entry& entry);
 };
 
-/// Appends an entry, and notes it in the thread. Parts that are `known` are left out, as are the thread's.
-void write_entry(Writer& out, const StoredEntry& entry, Form form, Thread& thread,
-                 const std::function<bool(const Blob&)>& known, const Roster& roster);
+class BatchWriter {
+ public:
+  using Known = std::function<bool(const Blob&)>;
+
+  /// Appends an entry, and notes it in the thread. Parts that are `known` are left out, as are the thread's.
+  /// False, with nothing changed, if the batch would then be larger than `room`.
+  bool add(const StoredEntry& entry, Form form, Thread& thread, const Known& known, const Roster& roster,
+           std::size_t room = SIZE_MAX);
+  [[nodiscard]] std::size_t size() const { return proofs_.size() + entries_.size(); }
+  /// Empty if no entry was added.
+  [[nodiscard]] Bytes bytes() const;
+
+ private:
+  ReceiptRuns runs_;
+  Bytes proofs_;
+  Bytes entries_;
+};
 
 /// Takes untrusted bytes. Absent unless each entry is whole, of the thread's log, and signed by its issuer.
 /// The receipts are not verified.
 std::optional<std::vector<StoredEntry>> read_entries(ByteView bytes, Thread& thread, Context& context);
 
-/// A receipt without what its entry says.
-void write_short_receipt(Writer& out, const Receipt& receipt);
-Receipt read_short_receipt(Reader& in, const PackedEntry& entry);
+/// Checks each signature once, however many receipts share it.
+void drop_forged_receipts(std::vector<StoredEntry>& entries, const Roster& roster);
 
 }  // namespace meshtime

@@ -11,8 +11,6 @@ using Rule = net::Heading::Rule;
 
 constexpr std::size_t kMaxEntries = 32;
 constexpr Nanos kRiderLag = 2 * kSecond;
-/// About what one takes on the air.
-constexpr std::size_t kReceiptBytes = 90;
 
 }  // namespace
 
@@ -60,7 +58,9 @@ void Replicator::gather(Ticket ticket) {
     Exchange& reading = found->second;
     if (stored) {
       stored->receipts.resize(std::min(stored->receipts.size(), kMaxReceiptsSent));
-      reading.bytes += stored->parcel.packed.bytes->size() + kReceiptBytes * stored->receipts.size();
+      const std::size_t before = reading.trial.size();
+      reading.trial.add(*stored, Form::lean, reading.trial_thread, known_for(reading.job), context_.roster());
+      reading.bytes += reading.trial.size() - before;
       reading.entries.push_back(std::move(*stored));
     } else {
       reading.bytes += reading.job.bytes / kMaxEntries + 1;
@@ -74,32 +74,42 @@ std::optional<Replicator::Partner> Replicator::partner_of(const net::Heading& he
   return Partner{heading.rule, heading.rule == Rule::inward ? heading.gateway : heading.ahead.back()};
 }
 
+bool Replicator::has_left(const Place& place) const {
+  const auto is_afar = [&](const Copy& copy) {
+    return copy.kind != Copy::Kind::near && copy.held.contains(place.seq);
+  };
+  return std::ranges::any_of(store_.state(place.log).copies, is_afar) ||
+         (in_flight(place.log, Rule::inward) | in_flight(place.log, Rule::away)).contains(place.seq);
+}
+
+BatchWriter::Known Replicator::known_for(const Job& job) const {
+  return [this, &job, rule = job.heading.rule](const Blob& blob) {
+    return context_.time.is_common(*blob.bytes) &&
+           (rule == Rule::along || context_.is_widely_known(blob, rule == Rule::inward && !job.on_the_way));
+  };
+}
+
 Bytes Replicator::encode(Exchange& exchange, Thread& thread) {
   const Job& job = exchange.job;
-  const Rule rule = job.heading.rule;
   Request request = job.request;
   exchange.places = {};
   if (exchange.entries.empty() && !request.nonce) request.nonce = context_.random.next();
   if (request.nonce || !thread.last || thread.log != job.log) request.log = job.log;
   if (!request.nonce) thread.turn_to(job.log);
-  const auto known = [&](const Blob& blob) {
-    return context_.time.is_common(*blob.bytes) &&
-           (rule == Rule::along || context_.is_widely_known(blob, rule == Rule::inward && !job.on_the_way));
-  };
   const std::size_t room = net::kMaxBodyBytes - encode_request(request).size();
-  Writer out;
+  // A run that is cut between two batches costs more than two runs.
+  if (thread.chain && (!request.wants_receipt || has_left({job.log, thread.chain->seq})))
+    thread.chain.reset();
+  exchange.chain_end = thread.chain ? thread.chain->end : Digest{};
+  BatchWriter batch;
   for (const StoredEntry& entry : exchange.entries) {
-    const std::size_t before = out.view().size();
-    write_entry(out, entry, exchange.form, thread, known, context_.roster());
-    if (out.view().size() > room) {
-      if (before == 0) store_.note_oversize(job.log, entry.parcel.seq);
-      thread = {};
+    if (!batch.add(entry, exchange.form, thread, known_for(job), context_.roster(), room)) {
+      if (batch.size() == 0) store_.note_oversize(job.log, entry.parcel.seq);
       break;
     }
-    request.entries.insert(request.entries.end(), out.view().begin() + static_cast<std::ptrdiff_t>(before),
-                           out.view().end());
     exchange.places.add({entry.parcel.seq, entry.parcel.seq + 1});
   }
+  request.entries = batch.bytes();
   return encode_request(request);
 }
 
@@ -171,6 +181,10 @@ void Replicator::finish(Ticket ticket, Outcome outcome) {
   for (const StoredEntry& entry : exchange.entries) outcome.thin.add(entry.parcel.seq, entry.receipts);
   outcome.challenge = exchange.challenge;
   outcome.round_trip = context_.now - exchange.sent_at;
+  if (outcome.receipt) {
+    const auto thread = threads_.find({Rule::along, outcome.receipt->holder});
+    if (thread != threads_.end()) thread->second.note(*outcome.receipt, exchange.entries.at(0).entry);
+  }
   if (outcome.end == Outcome::End::answered) exchange.entries.clear();
   cancel(ticket);
   done(outcome);
@@ -181,7 +195,8 @@ bool Replicator::read_answer(const Exchange& exchange, Reader in, Outcome& outco
   const net::Heading& heading = exchange.job.heading;
   if (kind == Reply::receipt) {
     if (!exchange.job.request.wants_receipt) return false;
-    const Receipt receipt = read_short_receipt(in, exchange.entries.at(0).parcel);
+    const StoredEntry& sent = exchange.entries.at(0);
+    const Receipt receipt = read_short_receipt(in, sent.entry, sent.parcel.hash, exchange.chain_end);
     outcome.receipt = receipt;
     if (!in.ok() || receipt.holder != heading.ahead.back()) return false;
     if (in.done()) return is_by_a_live_key(receipt, context_.roster());
@@ -203,9 +218,7 @@ bool Replicator::read_answer(const Exchange& exchange, Reader in, Outcome& outco
   if (kind != Reply::supply) return true;
   Thread thread{exchange.job.log};
   outcome.supplied = read_entries(in.rest(), thread, context_).value_or(std::vector<StoredEntry>());
-  for (StoredEntry& entry : outcome.supplied)
-    std::erase_if(entry.receipts,
-                  [&](const Receipt& receipt) { return !verify_receipt(receipt, context_.roster()); });
+  drop_forged_receipts(outcome.supplied, context_.roster());
   return true;
 }
 

@@ -81,11 +81,14 @@ class Replicator {
     std::vector<StoredEntry> entries;
     RangeSet places;  ///< Of the entries, or of all that may still be read.
     std::size_t bytes = 0;
+    BatchWriter trial;  ///< These two measure the entries as they are read.
+    Thread trial_thread;
     Form form = Form::lean;
     std::optional<std::uint8_t> serial;  ///< Once it has been sent.
     Challenge challenge;
     Uptime sent_at;
     Deadline until;
+    Digest chain_end{};  ///< That its receipt was asked to extend.
     Ticket rider = 0;
   };
   using Partner = std::pair<net::Heading::Rule, DeviceId>;
@@ -95,6 +98,9 @@ class Replicator {
   std::uint8_t next_serial();
   /// Opens the exchange in which a relay answers for the same request, and returns its serial.
   std::uint8_t add_rider(Exchange& exchange);
+  /// It has gone on beyond the neighbours, or is on its way.
+  [[nodiscard]] bool has_left(const Place& place) const;
+  [[nodiscard]] BatchWriter::Known known_for(const Job& job) const;
   Bytes encode(Exchange& exchange, Thread& thread);
   [[nodiscard]] bool read_answer(const Exchange& exchange, Reader in, Outcome& outcome);
   void finish(Ticket ticket, Outcome outcome);

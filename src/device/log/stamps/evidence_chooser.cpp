@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "device/record/lean_bearing.h"
+
 namespace meshtime {
 namespace {
 
@@ -23,13 +25,13 @@ bool nearly_as_good(const Answer& older, const Answer& newer) {
 }  // namespace
 
 AnswerWithEvidence EvidenceChooser::at(Counter reading) {
-  const Answer answer = context_.time.answer(reading);
-  if (!context_.head_confirmed) return {withheld(answer)};
-  const Evidence fresh = context_.time.evidence(reading);
-  if (fresh == last_) return {answer, last_};
+  const Answer exact = context_.time.answer(reading);
+  if (!context_.head_confirmed) return {withheld(exact)};
   if (context_.now < reuse_until_) {
-    if (const auto older = answer_from(last_, answer)) return {*older, last_};
+    if (const auto older = answer_from(last_, exact)) return {*older, last_};
   }
+  const AnswerWithEvidence newest = lean({exact, context_.time.evidence(reading)});
+  const Evidence& fresh = newest.evidence;
   reuse_until_ = context_.now + kLongestReuse;
   // The datum's lines need not be sent if they are the last stamp's, or old enough to have reached everybody.
   const auto common = std::find_if(fresh.begin(), fresh.end(),
@@ -40,11 +42,22 @@ AnswerWithEvidence EvidenceChooser::at(Counter reading) {
       if (!part || !context_.time.is_common(*part)) continue;
       Evidence mixed = fresh;
       mixed[place] = part;
-      const auto older = answer_from(mixed, answer);
+      const auto older = answer_from(mixed, exact);
       if (older) return {*older, last_ = std::move(mixed)};
     }
   }
-  return {answer, last_ = fresh};
+  return {newest.answer, last_ = fresh};
+}
+
+AnswerWithEvidence EvidenceChooser::lean(AnswerWithEvidence exact) const {
+  const auto width_of = [](const auto& bounds) { return bounds ? bounds->width() : kMaxTime; };
+  const Answer& fresh = exact.answer;
+  const Nanos width =
+      std::min({width_of(fresh.interval), width_of(fresh.group_interval), width_of(fresh.true_interval)});
+  Evidence parts;
+  for (const SharedBytes& part : exact.evidence) parts.push_back(lean_part(part, width, context_.roster()));
+  const auto answer = parts == exact.evidence ? std::nullopt : answer_from(parts, fresh);
+  return answer ? AnswerWithEvidence{*answer, std::move(parts)} : std::move(exact);
 }
 
 void EvidenceChooser::share(AnswerWithEvidence& backed, const Evidence& later) const {

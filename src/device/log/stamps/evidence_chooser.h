@@ -25,6 +25,8 @@ class EvidenceChooser {
   void share(AnswerWithEvidence& backed, const Evidence& later) const;
 
  private:
+  /// The same evidence with its bearings made lean, if that serves.
+  [[nodiscard]] AnswerWithEvidence lean(AnswerWithEvidence exact) const;
   /// What other evidence gives, if that is nearly as good.
   [[nodiscard]] std::optional<Answer> answer_from(const Evidence& evidence, const Answer& fresh) const;
 

@@ -16,7 +16,7 @@ constexpr Nanos kLongestGather = kSecond;
 constexpr Nanos kLongestStrainedGather = 4 * kSecond;
 /// What a stamp adds to an entry on the air, about.
 constexpr std::size_t kStampBytes = 48;
-/// The most that one adds to a packed entry, but for its label.
+/// The most that one adds to a packed entry, but for its label and data.
 constexpr std::size_t kMostStampBytes = 160;
 /// Stamps and evidence leave room in a message for the rest of the entry, its receipts and a statement.
 constexpr std::size_t kMostEntryBytes = net::kMaxBodyBytes - 2048;
@@ -42,7 +42,9 @@ StampResult result_of(const OpenedEntry& open, std::size_t index, int copies, st
           .answer = answer,
           .copies = copies,
           .record = encode_record(open.entry, open.payload, index),
-          .receipts = std::move(receipts)};
+          .receipts = std::move(receipts),
+          .data = open.entry.stamps[index].data,
+          .urgent = open.entry.stamps[index].urgent};
 }
 
 StampResult doubt_of(const StampId& id, const std::string& cause, const std::string& what_to_do) {
@@ -71,6 +73,10 @@ auto datability(const Answer& answer, Counter now) {
                     now - answer.counter > kDatedWithin || answer.reason == Reason::earlier_capture);
 }
 
+bool is_delivered(const LogState& state, Seq seq) {
+  return state.collected.contains(seq) || state.archived().contains(seq);
+}
+
 std::string disk_doubt(std::string_view cause) {
   return "the disk is full or failing: " + std::string(cause);
 }
@@ -92,6 +98,9 @@ void StampIssuer::stamp(StampRequest request) {
   if (const std::string_view problem = label_problem(request.label); !problem.empty()) {
     return context_.refuse(request.ticket, std::string(problem));
   }
+  if (request.data && request.data->size() > kMaxDataBytes)
+    return context_.refuse(request.ticket, std::string(kTooMuchData));
+  if (request.data) request.digest = sha256(*request.data);
   Pending pending{request, {}, context_.now};
   const bool of_this_start = request.boot.value_or(context_.boot()) == context_.boot();
   if (!request.refusal.empty()) {
@@ -102,7 +111,7 @@ void StampIssuer::stamp(StampRequest request) {
     pending.refusal = "the device has no stamp under this retry key";
   } else if (of_this_start && (request.at > context_.time.counter() || request.at < lowest_)) {
     pending.refusal = "the counter has never had that reading since the device started";
-  } else if (is_overloaded()) {
+  } else if (is_overloaded() && !(request.urgent && may_be_urgent() && waiting_ < 2 * kMaxWaiting)) {
     pending.refusal =
         std::to_string(waiting_) +
         " requests are already waiting: stamps are being asked for faster than they can be copied";
@@ -155,8 +164,14 @@ void StampIssuer::reissue(const StampRequest& request, const StoredEntry& stored
     return answer(request, result_of(stored, index, copies, stored.receipts));
   }
   // The first try may have been cut off before its copies were made.
-  near_.copy(stored, [this, request, index](const OpenedEntry& entry, const Copied& copied) {
-    answer(request, entry, index, copied);
+  const bool was_issued = stored.receipts.size() >= kWantedReceipts ||
+                          store_.state(stored.entry.log).copied.contains(stored.entry.seq);
+  near_.copy(stored, [this, request, index, was_issued, receipts = stored.receipts](const OpenedEntry& open,
+                                                                                    const Copied& copied) {
+    // Neighbours that are silent now do not undo what they have signed.
+    if (copied.in_doubt && was_issued)
+      return answer(request, result_of(open, index, 1 + static_cast<int>(copied.receipts.size()), receipts));
+    answer(request, open, index, copied);
   });
 }
 
@@ -199,13 +214,23 @@ void StampIssuer::admit(Pending pending) {
     gather_share_ = 1 - context_.random.unit() / 4;
   }
   pending.came = context_.now;
-  unsealed_.push_back(std::move(pending));
+  pending.request.urgent = request.urgent && may_be_urgent();
+  if (!request.urgent) return unsealed_.push_back(std::move(pending));
+  urgency_paid_at_ = std::max(urgency_paid_at_, context_.now) + kUrgentEvery;
+  const auto is_ordinary = [](const Pending& each) { return !each.request.urgent; };
+  unsealed_.insert(std::ranges::find_if(unsealed_, is_ordinary), std::move(pending));
+}
+
+bool StampIssuer::may_be_urgent() const {
+  return urgency_paid_at_ - context_.now <= (kUrgentAtOnce - 1) * kUrgentEvery;
 }
 
 void StampIssuer::put_out(std::uint64_t ticket, StampResult result) {
   const auto looking = only_looking_.find(ticket);
   looking != only_looking_.end() ? void(only_looking_.erase(looking)) : void(--waiting_);
   result.ticket = ticket;
+  if (const auto id = parse_stamp_id(result.id); id && id->log.device == context_.self())
+    result.delivered = is_delivered(store_.state(id->log), id->seq);
   context_.results.push_back(std::move(result));
 }
 
@@ -247,6 +272,11 @@ void StampIssuer::get(std::uint64_t ticket, const std::string& id) {
       return fail(request, "the device cannot read its disk: " + std::string(cause));
     if (!stored && store_.state(id.log).unwritten.contains(id.seq) && id.log.device == context_.self())
       return answer(request, doubt_of(id, disk_doubt(context_.disk.blockage()), "ask again later"));
+    if (!stored && id.log.device == context_.self() && store_.state(id.log).erased.contains(id.seq)) {
+      return answer(
+          request, {.error = "this device holds no record of " + to_string(id) + " any more: it was archived",
+                    .delivered = is_delivered(store_.state(id.log), id.seq)});
+    }
     const bool damaged = !stored && (seq == id.seq || store_.state(id.log).lost.contains(id.seq));
     if (!stored && !damaged && id.log.device == context_.self() && id.log.boot != context_.boot() &&
         !finder_.knows_all()) {
@@ -281,7 +311,7 @@ std::string_view StampIssuer::disk_fault() const {
 Deadline StampIssuer::seal_at() const {
   if (unsealed_.empty() || unsynced_ >= kMostUnsynced) return {};
   if (!store_.loaded()) return unsealed_.front().came + kInDoubtAfter;
-  if (unsealed_.size() >= kMaxStamps) return Uptime{};
+  if (unsealed_.size() >= kMaxStamps || unsealed_.front().request.urgent) return Uptime{};
   const Uptime first = unsealed_.front().came;
   if (first < context_.strained_until && (!uncopied_.empty() || holder_.rivals() >= 2))
     return std::min(context_.strained_until,
@@ -316,6 +346,8 @@ void StampIssuer::seal() {
   std::size_t keys = 0;
   for (; !unsealed_.empty() && entry.stamps.size() < kMaxStamps; unsealed_.pop_front()) {
     Pending& pending = unsealed_.front();
+    // An alarm travels light.
+    if (entry.is_urgent() && !pending.request.urgent) break;
     // What counts and keeps keys allows an entry no more.
     keys += keys_of(pending.request).size();
     if (keys > kMaxStamps) break;
@@ -325,11 +357,13 @@ void StampIssuer::seal() {
         datability(pending.backed.answer, now) != datability(entry.stamps[0].answer, now))
       break;
     if (!parts.empty() && parts.size() + pending.backed.evidence.size() > kMaxParts) break;
-    bytes += kMostStampBytes + pending.request.label.size();
+    bytes += kMostStampBytes + pending.request.label.size() +
+             (pending.request.data ? pending.request.data->size() : 0);
     for (const SharedBytes& part : pending.backed.evidence)
       bytes += find_blob(parts, context_.tagged(part).tag) == nullptr ? part->size() : 0;
     if (!entry.stamps.empty() && bytes > kMostEntryBytes) break;
-    Stamp stamp{pending.request.digest, pending.backed.answer, {}, pending.request.label};
+    Stamp stamp{pending.request.digest, pending.backed.answer, {},
+                pending.request.label,  pending.request.data,  pending.request.urgent};
     for (const SharedBytes& part : pending.backed.evidence) {
       const Blob blob = context_.tagged(part);
       if (find_blob(parts, blob.tag) == nullptr) parts.push_back(blob);

@@ -70,6 +70,7 @@ class StampIssuer {
   void leave_in_doubt(const StampRequest& request, const StampId& id, const std::string& cause);
 
   [[nodiscard]] bool is_overloaded() const;
+  [[nodiscard]] bool may_be_urgent() const;
   /// Why no entry can be logged now; empty if one can.
   [[nodiscard]] std::string_view disk_fault() const;
   [[nodiscard]] Deadline seal_at() const;
@@ -100,7 +101,8 @@ class StampIssuer {
   std::list<Uptime> uncopied_;                   ///< When each was sealed.
   std::uint64_t issued_short_ = 0;
   std::uint64_t in_doubt_ = 0;
-  Uptime paid_at_;  ///< Entries are rationed on a battery. From then on, the whole ration is there.
+  Uptime paid_at_;          ///< Entries are rationed on a battery. From then on, the whole ration is there.
+  Uptime urgency_paid_at_;  ///< The same, for urgent stamps on any device.
   double gather_share_ = 1;
   Deadline checkpoint_at_;
 };

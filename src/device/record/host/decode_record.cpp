@@ -19,8 +19,7 @@ std::optional<Interval<T>> read_interval(CborReader& in) {
 }
 
 Stamp read_stamp(CborReader& in, const Entry& entry) {
-  const bool first_version = entry.version() == 1;
-  in.array(stamp_fields(first_version), stamp_fields(first_version));
+  in.array(stamp_fields(entry.version()), stamp_fields(entry.version()));
   Stamp stamp{.digest = in.fixed<32>()};
   Answer& answer = stamp.answer;
   answer.boot = entry.log.boot;
@@ -35,11 +34,20 @@ Stamp read_stamp(CborReader& in, const Entry& entry) {
   answer.group = in.natural();
   answer.group_interval = read_interval<MeshTime>(in);
   answer.true_interval = read_interval<TrueTime>(in);
-  if (first_version) return stamp;
+  if (entry.version() == 1) return stamp;
   answer.era.number = static_cast<std::uint32_t>(in.natural(~0U));
   stamp.label = as_text(in.text());
   const std::string_view problem = label_problem(stamp.label);
   CborReader::require(problem.empty(), problem);
+  if (entry.version() == 2) return stamp;
+  if (!in.take_null()) {
+    const ByteView data = in.bytes();
+    CborReader::require(data.size() <= kMaxDataBytes, "a stamp carries more than 256 bytes");
+    CborReader::require(sha256(data) == stamp.digest,
+                        "a stamp's digest is not that of the data that it carries");
+    stamp.data.emplace(data.begin(), data.end());
+  }
+  stamp.urgent = in.boolean();
   return stamp;
 }
 
@@ -71,7 +79,7 @@ Entry decode_payload(ByteView payload) {
     throw NotProven(
         fmt::format("the record has format {}, and this program reads 1 to {}", version, kEntryVersion));
   }
-  Entry entry;
+  Entry entry{.format = static_cast<std::uint8_t>(version)};
   in.key("log").array(3, 3);
   entry.log = {static_cast<DeviceId>(in.natural(~DeviceId{0})), in.natural(),
                static_cast<Stream>(in.natural(1))};

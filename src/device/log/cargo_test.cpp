@@ -1,0 +1,60 @@
+// A stamp that carries its event, and one that is urgent.
+#include <gmock/gmock.h>
+
+#include "device/log/test_mesh.h"
+#include "device/record/record.h"
+
+namespace meshtime {
+namespace {
+
+std::uint64_t ask(LogMesh& mesh, StampRequest request) {
+  request.ticket = ++mesh.last_ticket;
+  request.at = mesh.nodes[0].counter();
+  mesh.nodes[0].log->stamp(request, mesh.nodes[0].now());
+  return request.ticket;
+}
+
+TEST(CarriedData, ReachesHoldersAndTheArchiveWholeOrIsRefusedWithTheCause) {
+  LogMesh mesh(6, 1, {5}, 2);
+  std::vector<StampResult> issued;
+  for (const std::size_t size : {0U, 1U, 32U, 33U, 256U}) {
+    const Bytes data(size, 0x80);
+    issued.push_back(mesh.await(ask(mesh, {.data = data})));
+    EXPECT_EQ(decode_record(issued.back().record).stamp().data, data);
+    EXPECT_EQ(mesh.disks_with(issued.back()), 3);
+    EXPECT_EQ(issued.back().delivered, false);
+  }
+  for (int i = 0; i < 100; ++i) ask(mesh, {.label = std::string(64, 'a'), .data = Bytes(256, 1)});
+  for (std::uint64_t i = 0; i < 100; ++i) issued.push_back(mesh.await(mesh.last_ticket - i));
+  EXPECT_THAT(mesh.await(ask(mesh, {.data = Bytes(257)})).error, testing::HasSubstr("at most 256 bytes"));
+  mesh.run(120 * kSecond);
+  EXPECT_EQ(mesh.archived(5, issued), issued.size());
+  EXPECT_EQ(mesh.get(0, issued[0].id).delivered, true);
+  EXPECT_EQ(mesh.get(1, issued[0].id).delivered, std::nullopt);
+}
+
+TEST(UrgentStamp, OvertakesAFloodThatHasOthersRefused) {
+  LogMesh mesh(4);
+  while (!mesh.results.contains(mesh.last_ticket) && mesh.nodes[0].log->output().stamps.empty())
+    mesh.stamp(0);
+  const StampResult alarm = mesh.await(ask(mesh, {.urgent = true}));
+  ASSERT_EQ(alarm.error, "");
+  const Entry entry = decode_record(alarm.record).entry;
+  EXPECT_TRUE(alarm.urgent && entry.is_urgent());
+  EXPECT_EQ(entry.stamps.size(), 1);
+  EXPECT_EQ(entry.seq, 0);
+}
+
+TEST(UrgentStamp, PastItsRationIsOrdinaryAndSaysSo) {
+  LogMesh mesh(4);
+  Nanos urgent = 0;
+  for (const Nanos began = mesh.now; mesh.now - began < 100 * kSecond + kSecond; mesh.run(kSecond / 4)) {
+    const StampResult result = mesh.await(ask(mesh, {.urgent = true}));
+    ASSERT_EQ(decode_record(result.record).stamp().urgent, result.urgent);
+    urgent += result.urgent ? 1 : 0;
+  }
+  EXPECT_EQ(urgent, kUrgentAtOnce + 100 * kSecond / kUrgentEvery);
+}
+
+}  // namespace
+}  // namespace meshtime
