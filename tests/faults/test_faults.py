@@ -16,6 +16,7 @@ BIN = Path(sys.argv.pop(1))
 FAULTS = Path(__file__).resolve().parents[2] / "scenarios/faults"
 TIGHT_US = 200
 REACH = 4  # Devices, each way along a tunnel.
+FAULTY_AFTER_NS = 60 * 10**9
 JUST_BEFORE_NS = 10**9  # A far copy takes longer.
 LONE_WITNESS = "unwitnessed: only one neighbour's receipt dates it to within 20 s"
 
@@ -210,8 +211,10 @@ class Records(Case):
                 and any(0 <= fall - int(stamp["issued_ns"]) < JUST_BEFORE_NS for fall in self.falls_ns)
                 and sum(stamp["id"] in self.inquire(disk) for disk in near if disk.exists()) == 1)
 
-    def had_a_faulty_holder(self, event: dict[str, str], faulty: set[str]) -> bool:
-        """Such a one may sign a receipt with no time, which is the open bug V181."""
+    def had_a_faulty_holder(self, stamp: dict[str, str], event: dict[str, str]) -> bool:
+        """One whose clock is at fault just then may sign a receipt with no time, which is the open bug V181."""
+        faulty = {row["device"] for row in rows(self.out / "faults.csv") if row["kind"] == "clock_fault"
+                  and int(row["from_ns"]) <= int(stamp["issued_ns"]) <= int(row["to_ns"]) + FAULTY_AFTER_NS}
         if event["caution"] != LONE_WITNESS:
             return False
         said = subprocess.run([BIN / "meshtime", "verify", event["id"], "--archive", self.out / "archive-devices"],
@@ -226,7 +229,7 @@ class Records(Case):
         for stamp in stamps:
             event = events[stamp["id"]]
             sound = stamp["device"] not in ever_faulty
-            if sound and not self.lost_a_receipt(stamp, event) and not self.had_a_faulty_holder(event, ever_faulty):
+            if sound and not self.lost_a_receipt(stamp, event) and not self.had_a_faulty_holder(stamp, event):
                 self.assertEqual(event["caution"], "", stamp["id"])
             if event["true_earliest_ns"] and (sound or not event["caution"]):
                 self.assertLessEqual(int(event["true_earliest_ns"]), int(stamp["true_ns"]), stamp["id"])

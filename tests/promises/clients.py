@@ -1,0 +1,128 @@
+"""Programs that use the library as a mine's sensors would, and note all that they are told."""
+
+import contextlib
+import itertools
+import json
+import random
+import subprocess
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import meshtime
+from rig import BUILD, run
+from rows import Answer, Told
+from seen import Event, Failure, Issue, Printed, Seen
+from sites import Site
+
+ANSWERS_PER_S = 100
+BLAST_EVERY_S = 25
+TRIES = 6
+TIMED_OUT = 124
+
+
+def command(*words: object, timeout_s: float = 600) -> Printed:
+    try:
+        done = run(BUILD / "bin/meshtime", "--json", *words, timeout_s=timeout_s)
+    except subprocess.TimeoutExpired:
+        return {"exit_code": TIMED_OUT}
+    return {**json.loads(done.stdout or json.dumps({"error": done.stderr})), "exit_code": done.returncode}
+
+
+def plain(answer: meshtime.Answer) -> Answer:
+    group = answer.group_interval
+    return Answer(answer.status.value, 0, *answer.moment, answer.time_ns, answer.interval, answer.anchored,
+                  group.group if group else 0, group.interval if group else None, answer.true_interval, answer.era_name)
+
+
+class Clients:
+    def __init__(self, site: Site, seen: Seen, scratch: Path) -> None:
+        self._site, self._seen, self._scratch = site, seen, scratch
+        self._plan = seen.plan
+        self._draw = random.Random(seen.plan.seed)
+        self._serial = itertools.count()
+        self._pool = ThreadPoolExecutor(400)
+        self._jobs: list[Future[None]] = []
+        self._over = threading.Event()
+        self.of = [meshtime.Client(folder) for folder in site.devices]
+
+    @contextlib.contextmanager
+    def at_work(self) -> Iterator[None]:
+        for loop in (self._steady_load, self._blasts, self._ask_whether_clear):
+            self._spawn(loop)
+        for device in self._plan.devices:
+            self._spawn(partial(self._ask_the_time, device))
+        try:
+            yield
+        finally:
+            self._over.set()
+            for job in self._jobs:
+                job.result()
+
+    def _spawn(self, job: Callable[[], None]) -> None:
+        self._jobs.append(self._pool.submit(job))
+
+    def _rest(self, mean_s: float) -> bool:
+        """False once the work is over."""
+        return not self._over.wait(self._draw.expovariate(self._site.speed / mean_s))
+
+    def _ask_the_time(self, device: int) -> None:
+        while self._rest(self._plan.size / ANSWERS_PER_S):
+            # A new client remembers no earlier time, so it cannot hide one that went back.
+            client = self.of[device] if self._draw.random() < 0.8 else meshtime.Client(self._site.devices[device])
+            since = self._site.true()
+            answer = client.now()
+            self._seen.answers.append(Told(device, since, self._site.true(), plain(answer)))
+
+    def _steady_load(self) -> None:
+        by_rank = self._draw.sample(self._plan.devices, self._plan.size)
+        weights = [1 / rank for rank in range(3, self._plan.size + 3)]
+        while self._rest(1 / self._plan.stamps_per_s):
+            self._spawn(partial(self._sense, self._draw.choices(by_rank, weights)[0], 1))
+
+    def _blasts(self) -> None:
+        while self._rest(BLAST_EVERY_S):
+            for device in self._plan.around(self._draw.choice(self._plan.devices), 6):
+                self._spawn(partial(self._sense, device, self._draw.choice((1, 3, 10))))
+
+    def _occur(self, device: int) -> tuple[Event, meshtime.Event]:
+        draw, moment, captured = self._draw, None, None
+        if draw.random() < 0.8:
+            with contextlib.suppress(meshtime.Unreachable):
+                since = self._site.true()
+                moment = self.of[device].capture()
+                captured = (since, self._site.true())
+        event = Event(device, f"e{next(self._serial)}", draw.randbytes(draw.choice((0, 4, 32, 33, 256))),
+                      draw.random() < 0.7, self._site.true(), captured)
+        return event, meshtime.Event.of(event.content, moment, event.label if event.keyed else None, event.label)
+
+    def _sense(self, device: int, count: int) -> None:
+        """Keyed events are tried until they have a stamp, and some once more after that."""
+        waiting = [self._occur(device) for _ in range(count)]
+        self._seen.events += [event for event, _ in waiting]
+        for _ in range(TRIES):
+            outcomes = self.of[device].stamp_all([request for _, request in waiting])
+            for (event, _request), outcome in zip(waiting, outcomes):
+                if isinstance(outcome, meshtime.Stamp):
+                    event.issues.append(Issue(self._site.true(), outcome.id, outcome.copies, plain(outcome.answer),
+                                              outcome.record, outcome.receipts))
+                else:
+                    event.failures.append(Failure(self._site.true(), type(outcome).__name__, str(outcome)))
+            waiting = [(event, request) for event, request in waiting
+                       if event.keyed and (not event.issues or self._draw.random() < 0.15)]
+            if not waiting or not self._rest(15):
+                return
+
+    def _ask_whether_clear(self) -> None:
+        while self._rest(0.4):
+            recent = [event for event in self._seen.events[-int(40 * self._plan.stamps_per_s):]
+                      if event.issues and event.issues[0].id not in self._seen.called_clear]
+            for event in self._draw.sample(recent, min(len(recent), 1)):
+                self._spawn(partial(self._get, event.device, event.issues[0].id))
+
+    def _get(self, device: int, stamp_id: str) -> None:
+        said = command("--device", self._site.devices[device], "get", stamp_id, "--out", self._scratch / stamp_id)
+        if said.get("clear"):
+            self._seen.called_clear[stamp_id] = self._site.true()

@@ -1,0 +1,92 @@
+"""All that clients and an inquiry saw in one storm. Every instant is true time in nanoseconds."""
+
+from collections.abc import Collection
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+from plan import Plan
+from rows import Answer, Told
+
+Printed = dict[str, Any]  # A command's JSON, with its `exit_code`; or a row of a timeline.
+
+
+class Struck(NamedTuple):
+    kind: str
+    devices: Collection[int]
+    since: int
+    until: int
+
+
+class Issue(NamedTuple):
+    at: int
+    id: str
+    copies: int
+    answer: Answer
+    record: bytes
+    receipts: bytes
+
+
+class Failure(NamedTuple):
+    """`kind` is the name of the library's exception."""
+
+    at: int
+    kind: str
+    message: str
+
+
+@dataclass
+class Event:
+    """Its label is its retry key too, if it has one. `captured` brackets its instant, if that was captured."""
+
+    device: int
+    label: str
+    content: bytes
+    keyed: bool
+    asked: int
+    captured: tuple[int, int] | None
+    issues: list[Issue] = field(default_factory=list, repr=False)
+    failures: list[Failure] = field(default_factory=list)
+
+    def bracket(self) -> tuple[int, int]:
+        """When its first stamp's counter was read."""
+        return self.captured or (self.asked, self.issues[0].at if self.issues else self.failures[-1].at)
+
+
+class Fall(NamedTuple):
+    """What the archives and the other disks held at an instant, had these devices been destroyed then."""
+
+    at: int
+    devices: range
+    survivors: set[str]
+
+
+@dataclass
+class Seen:
+    plan: Plan
+    zero: int = 0
+    end: int = 0
+    struck: list[Struck] = field(default_factory=list)
+    mishaps: list[str] = field(default_factory=list)  # Crashes, hangs and commands that failed.
+    answers: list[Told] = field(default_factory=list)
+    events: list[Event] = field(default_factory=list)
+    called_clear: dict[str, int] = field(default_factory=dict)
+    falls: list[Fall] = field(default_factory=list)
+    last_answers: list[Answer] = field(default_factory=list)
+    flagging: list[tuple[int, Printed]] = field(default_factory=list)
+    fetched: dict[str, bytes] = field(default_factory=dict)  # From the issuers, at the end.
+    archived: list[set[str]] = field(default_factory=list)  # By each gateway's archive, or by the collector.
+    timeline: list[Printed] = field(default_factory=list)
+    audit: Printed = field(default_factory=dict)
+    exported: dict[str, bytes] = field(default_factory=dict)
+    verified: list[tuple[str, Printed]] = field(default_factory=list)
+    compared: list[tuple[str, str, Printed]] = field(default_factory=list)
+
+    def under(self, kinds: Collection[str], devices: Collection[int], since: int, until: int) -> bool:
+        """Whether such a fault lay on any of the devices at some time in the span."""
+        return any(fault.kind in kinds and fault.since <= until and since <= fault.until
+                   and any(device in fault.devices for device in devices) for fault in self.struck)
+
+    def stamps(self) -> list[tuple[Event, Issue]]:
+        """Each stamp once, as it was first issued."""
+        return list({(event.label, issue.id): (event, issue)
+                     for event in list(self.events) for issue in event.issues[::-1]}.values())

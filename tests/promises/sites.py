@@ -1,0 +1,201 @@
+"""The two kinds of mine, behind one interface: default daemons on loopback, and the lab's sleeping radio."""
+
+import abc
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import meshtime
+from feeds import SECOND, true_posix_ns
+from plan import Fault, Plan
+from rig import BUILD, Bridge, Mine, fill, must, text, until, within
+
+SPACING_M = 30
+SMALL_DISK_MB = 64
+SLEEPING_WORLD = """
+[oscillator]
+shock_ppm = 5
+calendar_tick_ms = 1000
+batch_bias_ppm = 5
+[radio]
+bit_rate = 250_000
+max_frame_bytes = 116
+overhead_bytes = 17
+timestamps = "mac"
+loss = 0.05
+channels = 16
+switch_us = 192
+detect_us = 160
+interference_m = 190
+leak_ratio = 2
+faded_share = 0.1
+channel_bias_us = 0.5
+[power]
+work_takes_time = true
+"""
+
+
+class Site(abc.ABC):
+    roster: Path
+    devices: list[Path]
+    archives: dict[int, Path]
+    collector: Path
+    zero: int
+    speed = 1.0
+
+    @abc.abstractmethod
+    def running(self) -> contextlib.AbstractContextManager[None]:
+        """Starts the mine, and at the end kills it."""
+
+    @abc.abstractmethod
+    def true(self) -> int:
+        """True time now."""
+
+    @abc.abstractmethod
+    def pid(self, device: int) -> int | None:
+        """None unless it is running."""
+
+    @abc.abstractmethod
+    def start(self, device: int) -> None:
+        """Returns once the device answers."""
+
+    @abc.abstractmethod
+    def hindered(self, fault: Fault) -> contextlib.AbstractContextManager[None]:
+        """A cut, an unheard device or a full disk."""
+
+    def at(self, seconds: float) -> int:
+        return self.zero + int(seconds * SECOND)
+
+    def sleep(self, seconds: float) -> None:
+        time.sleep(max(seconds, 0) / self.speed)
+
+    def sleep_until(self, seconds: float) -> None:
+        self.sleep((self.at(seconds) - self.true()) / SECOND)
+
+    def send(self, device: int, number: signal.Signals) -> None:
+        if pid := self.pid(device):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+    def end(self, device: int, number: signal.Signals, patience_s: float) -> bool:
+        self.send(device, number)
+        return within(patience_s, lambda: self.pid(device) is None)
+
+
+class Daemons(Site):
+    def __init__(self, plan: Plan, folder: Path) -> None:
+        self._mine = Mine(folder, plan.size, plan.reach, plan.gateways, plan.anchors,
+                          disks_mb=dict.fromkeys(plan.struck_by(["full"]), SMALL_DISK_MB))
+        for first in range(plan.size - plan.reach):
+            text("roster", "survey", "--mine", self._mine.authority,
+                 *(f"--together=post-{device}" for device in range(first, first + plan.reach + 1)))
+        self._mine.install(*plan.devices)
+        self._plan = plan
+        self._cuts: list[Fault] = []
+        self._cutting = threading.Lock()
+        self.roster, self.devices = self._mine.roster, self._mine.devices
+        self.archives, self.collector = self._mine.archives, self._mine.collector
+
+    @contextlib.contextmanager
+    def running(self) -> Iterator[None]:
+        with contextlib.ExitStack() as stack:
+            stack.callback(self._mine.stop)
+            for anchor in self._plan.anchors:
+                stack.enter_context(Bridge(self.devices[anchor]))
+            self._mine.start()
+            self.zero = self.true()
+            yield
+
+    def true(self) -> int:
+        return meshtime.from_posix(true_posix_ns())
+
+    def pid(self, device: int) -> int | None:
+        daemon = self._mine.running[device]
+        return daemon.pid if daemon.poll() is None else None
+
+    def start(self, device: int) -> None:
+        self._mine.start(device)
+
+    def _toggle(self, cut: Fault) -> None:
+        with self._cutting:
+            if self._cuts:
+                self._mine.heal()
+            self._cuts = list({cut} ^ set(self._cuts))
+            for fault in self._cuts:
+                self._mine.cut(fault.devices, set(self._plan.devices) - set(fault.devices), fault.kind == "cut")
+
+    @contextlib.contextmanager
+    def hindered(self, fault: Fault) -> Iterator[None]:
+        if fault.kind == "full":
+            fillers = [fill(self.devices[device]) for device in fault.devices]
+            yield
+            for filler in fillers:
+                filler.unlink()
+        else:
+            self._toggle(fault)
+            yield
+            self._toggle(fault)
+
+
+class Sleepers(Site):
+    """Batteries on a slow, lossy radio of 16 channels, where a kill also loses all that was not synced."""
+
+    def __init__(self, plan: Plan, folder: Path, speed: float) -> None:
+        self._plan, self._folder, self._mine = plan, folder, folder / "mine"
+        self.speed = speed
+        self.roster = self._mine / "roster"
+        self.devices = [self._mine / "devices" / str(device) for device in plan.devices]
+        self.archives = dict.fromkeys(plan.gateways, self._mine / "surface-archive")
+
+    def _scenario(self) -> Path:
+        plan = self._plan
+        (self._folder / "tunnel.csv").write_text(
+            f"tunnel,from,to,length_m\ndecline,portal,,{SPACING_M * (plan.size - 1)}\n")
+        tables = [f'seed = {plan.seed}\nduration_s = 36000\nsample_s = 30\nlayout = "tunnel.csv"', SLEEPING_WORLD]
+        if plan.anchors:
+            tables.append(f'[anchor]\nwhere = "portal"\ndevices = {len(plan.anchors)}')
+        if plan.gateways:
+            tables.append(f"[gateways]\nwhere = {json.dumps([f'decline@{SPACING_M * at}' for at in plan.gateways])}")
+        for fault in plan.faults:
+            doings = {"cut": f'"cut"\nwhere = "decline@{SPACING_M * fault.devices[0]}"',
+                      "unheard": f'"link"\nloss = 1\ndevices = {list(fault.devices)}',
+                      "full": f'"disk_full"\ndevices = {list(fault.devices)}'}
+            if fault.kind in doings:
+                tables.append(f"[[event]]\nat_s = {fault.at_s}\nfor_s = {fault.for_s}\ndo = {doings[fault.kind]}")
+        scenario = self._folder / "tunnel.toml"
+        scenario.write_text("\n".join(tables) + "\n")
+        return scenario
+
+    @contextlib.contextmanager
+    def running(self) -> Iterator[None]:
+        words = [BUILD / "bin/meshtime-lab", "up", self._scenario(), "--dir", self._mine, "--speed", self.speed]
+        with subprocess.Popen([*map(str, words), "--quiet"], stdout=subprocess.DEVNULL) as lab:
+            try:
+                until(lambda: lab.poll() is not None or all((folder / "socket").exists() for folder in self.devices),
+                      "the lab")
+                clock = json.loads((self._mine / "clock").read_text())
+                self.zero, self._origin = int(clock["start_ns"]), int(clock["origin_ns"])
+                yield
+            finally:
+                lab.terminate()
+
+    def true(self) -> int:
+        return self.zero + int((time.monotonic_ns() - self._origin) * self.speed)
+
+    def pid(self, device: int) -> int | None:
+        try:
+            return int((self.devices[device] / "pid").read_text())
+        except (OSError, ValueError):
+            return None
+
+    def start(self, device: int) -> None:
+        must(BUILD / "bin/meshtime-lab", "start", self.devices[device])
+
+    def hindered(self, fault: Fault) -> contextlib.AbstractContextManager[None]:
+        return contextlib.nullcontext()  # The scenario has these.

@@ -1,0 +1,92 @@
+"""Each broken promise is planted in a sound record, to show that it is caught."""
+
+import unittest
+
+import verdicts
+from plan import FALL, draw_plan
+from rows import SECOND, SYNCHRONIZED, Answer, Told
+from seen import Event, Failure, Fall, Issue, Seen, Struck
+
+FIRST, SECOND_EVENT, END = 100 * SECOND, 101 * SECOND, 400 * SECOND
+
+
+def answer_at(true: int) -> Answer:
+    edges = (true - 100_000, true + 100_000)
+    return Answer(SYNCHRONIZED, 0, true, 1, true, edges, True, 7, edges, edges, 0)
+
+
+class Planted(unittest.TestCase):
+    def setUp(self) -> None:
+        seen = self.seen = Seen(draw_plan(1, False, 0, ()), end=END, last_answers=[answer_at(END)])
+        for device, (name, at) in enumerate((("a", FIRST), ("b", SECOND_EVENT))):
+            seen.events.append(Event(device, name, b"", True, at, (at - 1000, at + 1000),
+                                     [Issue(at + SECOND, name, 3, answer_at(at), b"record", b"")]))
+            seen.fetched[name] = b"record"
+            seen.timeline.append({"row": str(device + 1), "id": name, "label": name, "other_tries": "", "caution": "",
+                                  "in_doubt": "0", "surely_after_row": str(device), "gap_most_ns": str(SECOND)})
+        seen.falls, seen.archived, seen.audit = [Fall(END, range(FALL), {"a", "b"})], [{"a", "b"}], {"exit_code": 0}
+        self.event, self.issue = seen.events[0], seen.events[0].issues[0]
+        self.expect()
+
+    def expect(self, *kinds: str) -> None:
+        self.assertEqual({breach.kind for breach in verdicts.breaches(self.seen)}, set(kinds))
+
+    def test_a_wrong_interval(self) -> None:
+        self.seen.answers.append(Told(5, FIRST, FIRST, answer_at(FIRST + 300_000)))
+        self.expect("time_line", "group_time_line", "true_bounds", "anchored")
+
+    def test_only_a_lone_copy_may_go_with_its_disk(self) -> None:
+        del self.seen.timeline[0]
+        self.seen.struck.append(Struck("wipe", [0], 200 * SECOND, 201 * SECOND))
+        self.expect("lost")
+        self.event.issues[0] = self.issue._replace(copies=1)
+        self.expect("few_copies")
+
+    def test_a_record_that_does_not_come_back(self) -> None:
+        self.seen.fetched["a"] = b"another"
+        self.expect("changed")
+        del self.seen.fetched["a"]
+        self.seen.archived[0].remove("a")
+        self.expect("forgotten", "not_archived")
+
+    def test_a_cut_excuses_a_late_copy_but_no_false_word(self) -> None:
+        self.seen.falls[0].survivors.remove("a")
+        self.expect("not_clear")
+        self.seen.struck.append(Struck("cut", [9], 200 * SECOND, END))
+        self.expect()
+        self.seen.called_clear["a"] = 150 * SECOND
+        self.expect("falsely_clear")
+
+    def test_tries(self) -> None:
+        self.event.failures.append(Failure(200 * SECOND, "Refused", ""))
+        self.expect("not_issued", "retry_refused")
+        self.event.issues.clear()
+        self.expect("not_issued", "refused_but_logged")
+
+    def test_a_second_stamp_needs_a_lost_disk_and_gets_no_row(self) -> None:
+        self.event.issues.append(self.issue._replace(id="again", at=END))
+        self.seen.fetched["again"] = b"record"
+        self.seen.timeline[0]["other_tries"] = "again"
+        self.expect("stamped_twice")
+        self.seen.struck.append(Struck("wipe", [0], 200 * SECOND, 201 * SECOND))
+        self.expect()
+        self.seen.timeline.append(self.seen.timeline[0])
+        self.expect("listed_twice")
+
+    def test_false_gaps_and_dates(self) -> None:
+        for said in ({"order": "after"}, {"gap_most_ns": str(SECOND - 3000)}, {"gap_least_ns": str(SECOND + 3000)}):
+            self.seen.compared = [("a", "b", said)]
+            self.expect("false_gap")
+        self.seen.compared = [("a", "b", {"order": "before", "gap_most_ns": str(SECOND - 2000)})]
+        self.seen.timeline[0] |= {"true_earliest_ns": str(FIRST + 2000), "true_latest_ns": str(END)}
+        self.expect("false_date")
+
+    def test_false_verdicts(self) -> None:
+        self.seen.verified.append(("a", {"exit_code": 0}))
+        self.seen.timeline[0]["in_doubt"] = "1"
+        self.seen.audit["exit_code"] = 1
+        self.expect("not_verified", "wrongly_doubted", "audit_faults")
+
+    def test_a_mine_that_stays_split(self) -> None:
+        self.seen.last_answers.append(answer_at(END)._replace(group=8))
+        self.expect("not_mended")

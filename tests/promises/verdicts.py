@@ -1,0 +1,160 @@
+"""Holds what was seen against the promises. Each check says what is broken wherever in its bracket an event fell."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+import time_promises
+from aftermath import tries_in
+from history import Breach
+from host import edges_in
+from plan import KINDS, LOST_DISKS, OUTAGES, RESTARTS
+from rows import SECOND, SYNCHRONIZED, TICK, Told
+from seen import Event, Printed, Seen
+
+BACK_WITHIN = 35 * SECOND
+CLEAR_WITHIN = 60 * SECOND
+ARCHIVED_WITHIN = 120 * SECOND
+NOT_LOGGED = ("Refused", "Unreachable", "BadInput")
+
+
+def the_time(seen: Seen) -> Iterator[Breach]:
+    stamped = [Told(event.device, *(event.captured or (event.asked, issue.at)), issue.answer)
+               for event, issue in seen.stamps()]
+    yield from time_promises.breaches([row for row in (*seen.answers, *stamped) if row.answer.boot])
+
+
+def is_mended(seen: Seen) -> bool:
+    """Only feeds or calendars carry mine-wide time through a blackout, and default daemons trust no calendar."""
+    owed = seen.plan.anchors or seen.plan.sleeping or not seen.plan.struck_by(["blackout"])
+    return (len({answer.group for answer in seen.last_answers}) == 1
+            and all(answer.group_interval and (answer.status == SYNCHRONIZED or not owed)
+                    for answer in seen.last_answers))
+
+
+def service(seen: Seen) -> Iterator[Breach]:
+    yield from (Breach(7, "mishap", mishap) for mishap in seen.mishaps)
+    yield from (Breach(6, "false_flag", f"by device {device}: {flag}") for device, flag in seen.flagging)
+    if not is_mended(seen):
+        yield Breach(7, "not_mended", str([(answer.status, answer.group % 1000) for answer in seen.last_answers]))
+    for event in seen.events:
+        near = seen.plan.around(event.device, seen.plan.reach)
+        for failure in event.failures:
+            since = event.bracket()[0] - BACK_WITHIN
+            if not (seen.under((*OUTAGES, "free"), [event.device], since, failure.at)
+                    or failure.kind == "InDoubt" and seen.under(KINDS, near, since, failure.at)):
+                yield Breach(7, "not_issued", str(event))
+        for issue in event.issues[:1]:
+            if (issue.copies < 3 and event.asked > seen.zero + BACK_WITHIN
+                    and not seen.under(KINDS, near, event.asked - BACK_WITHIN, issue.at)):
+                yield Breach(4, "few_copies", f"{issue.id} has {issue.copies}: {event}")
+
+
+def records(seen: Seen) -> Iterator[Breach]:
+    listed = {each for row in seen.timeline for each in tries_in(row)}
+    calm_from = max((fault.until for fault in seen.struck), default=seen.zero)
+    for event, issue in seen.stamps():
+        about = f"{issue.id} with {issue.copies} copies: {event}"
+        if issue.id not in listed:
+            if issue.copies > 1 or not seen.under(LOST_DISKS, [event.device], issue.at, seen.end):
+                yield Breach(4, "lost", about)
+            continue
+        if issue.id not in seen.fetched and not seen.under(["free", "full"], seen.plan.around(
+                event.device, seen.plan.reach), event.asked, seen.end):
+            yield Breach(4, "forgotten", about)
+        again = [other.record for other in event.issues if other.id == issue.id]
+        if {seen.fetched.get(issue.id), seen.exported.get(issue.id), *again} - {None, issue.record}:
+            yield Breach(4, "changed", about)
+        if (max(issue.at, calm_from) + ARCHIVED_WITHIN < seen.end and seen.archived
+                and not any(issue.id in archive for archive in seen.archived)):
+            yield Breach(4, "not_archived", about)
+
+
+def falls(seen: Seen) -> Iterator[Breach]:
+    """A copy may be lost with a disk or an archive after it was counted."""
+    everyone = seen.plan.devices
+    for fall in seen.falls:
+        for event, issue in seen.stamps():
+            if issue.id in fall.survivors or seen.under((*LOST_DISKS, "old_archive"), set(everyone) - set(
+                    fall.devices) | set(seen.plan.gateways), max(event.asked, fall.at - 3 * CLEAR_WITHIN), fall.at):
+                continue
+            about = f"{issue.id}, {(fall.at - issue.at) // SECOND} s old, in a fall of {fall.devices}: {event}"
+            if seen.called_clear.get(issue.id, fall.at) < fall.at:
+                yield Breach(4, "falsely_clear", about)
+            elif (max(issue.at, seen.zero + seen.plan.storm_from_s * SECOND) + CLEAR_WITHIN < fall.at
+                  and not seen.under(KINDS, everyone, fall.at - CLEAR_WITHIN - BACK_WITHIN, fall.at)):
+                yield Breach(4, "not_clear", about)
+
+
+def one_row_for_each_event(seen: Seen) -> Iterator[Breach]:
+    rows = Counter(row["label"] for row in seen.timeline)
+    for label in rows.keys() - {event.label for event in seen.events}:
+        yield Breach(4, "invented", label)
+    for stamp_id, count in Counter(issue.id for _, issue in seen.stamps()).items():
+        if count > 1:
+            yield Breach(4, "id_twice", stamp_id)
+    for event in seen.events:
+        if rows[event.label] > 1:
+            yield Breach(4, "listed_twice", str(event))
+        if rows[event.label] and not event.issues and all(failure.kind in NOT_LOGGED for failure in event.failures):
+            yield Breach(4, "refused_but_logged", str(event))
+        for first in event.issues[:1]:
+            if seen.under(LOST_DISKS, [event.device], first.at, seen.end):
+                continue
+            if any(issue.id != first.id for issue in event.issues):
+                yield Breach(4, "stamped_twice", str(event))
+            if any(failure.kind == "Refused" and failure.at > first.at for failure in event.failures):
+                yield Breach(4, "retry_refused", str(event))
+
+
+def is_false_gap(first: Event, second: Event, order: str, said: Printed) -> bool:
+    least = second.bracket()[0] - first.bracket()[1] - TICK
+    most = second.bracket()[1] - first.bracket()[0] + TICK
+    return (order == "before" and most < 0 or order == "after" and least > 0
+            or int(said.get("gap_least_ns") or most) > most or int(said.get("gap_most_ns") or least) < least)
+
+
+def orders(seen: Seen) -> Iterator[Breach]:
+    by_id = {issue.id: event for event, issue in seen.stamps()}
+    for one, other, said in seen.compared:
+        if said.get("conflict") or is_false_gap(by_id[one], by_id[other], said.get("order", ""), said):
+            yield Breach(1, "false_gap", f"{by_id[one]} and {by_id[other]}: {said}")
+    by_label = {event.label: event for event in seen.events}
+    listed = [(by_label[row["label"]], row) for row in seen.timeline if row["label"] in by_label]
+    by_row = {row["row"]: event for event, row in listed}
+    for event, row in listed:
+        above, earlier = by_row.get(str(int(row["row"]) - 1)), by_row.get(row["surely_after_row"])
+        if above and is_false_gap(above, event, "", row) or earlier and is_false_gap(earlier, event, "before", {}):
+            yield Breach(1, "false_gap", f"{above}, {earlier} and {event}: {row}")
+        for scale in ("true_", "witnessed_true_"):
+            if (edges := edges_in(row, scale)) and (edges[0] > event.bracket()[1] or edges[1] < event.bracket()[0]):
+                yield Breach(2, "false_date", f"{event}: {row}")
+
+
+def verdicts(seen: Seen) -> Iterator[Breach]:
+    by_id = {issue.id: issue for _, issue in seen.stamps()}
+    for stamp_id, said in seen.verified:
+        answer = by_id[stamp_id].answer
+        if said["exit_code"] or [edges_in(said, scale) for scale in ("", "group_", "true_")] != [
+                answer.interval, answer.group_interval, answer.true_interval]:
+            yield Breach(4, "not_verified", f"{stamp_id} was issued with {answer}: {said}")
+    restarted = {event.label for event in seen.events if seen.under(RESTARTS, [event.device], event.asked, seen.end)}
+    for row in seen.timeline:
+        if row["in_doubt"] == "1" and not (row["other_tries"] and row["label"] in restarted):
+            yield Breach(6, "wrongly_doubted", f"{row['id']}: {row['caution']}")
+    if seen.audit["exit_code"]:
+        yield Breach(4, "audit_faults", str(seen.audit))
+
+
+def breaches(seen: Seen) -> list[Breach]:
+    return [breach for check in (the_time, service, records, falls, one_row_for_each_event, orders, verdicts)
+            for breach in check(seen)]
+
+
+def counts(seen: Seen) -> dict[str, int]:
+    """How much the checks had to judge."""
+    return {"faults": len(seen.struck), "intervals": sum(bool(row.answer.interval) for row in seen.answers),
+            "stamps": len(seen.stamps()), "repeated": sum(len(event.issues) > 1 for event in seen.events),
+            "failed_tries": sum(len(event.failures) for event in seen.events), "called_clear": len(seen.called_clear),
+            "outlasted_a_fall": sum(len(fall.survivors) for fall in seen.falls), "verified": len(seen.verified),
+            "gaps": sum(bool(row["gap_most_ns"]) for row in seen.timeline),
+            "ordered_pairs": sum(said.get("order") == "before" for _, _, said in seen.compared)}

@@ -1,0 +1,152 @@
+"""Inflicts a plan's faults on a running mine, and photographs its disks."""
+
+import contextlib
+import random
+import shutil
+import signal
+import threading
+from collections.abc import Collection, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from clients import command
+from plan import BACKUP_AGE_S, LONGEST_STOP_S, OUTAGES, RESTARTS, Fault
+from seen import Seen, Struck
+from sites import Site
+
+
+def stored(device: Path) -> list[Path]:
+    return [*device.glob("store.db*"), *device.glob("newest-row")]
+
+
+class Weather:
+    def __init__(self, site: Site, seen: Seen, folder: Path) -> None:
+        self._site, self._seen, self._folder = site, seen, folder
+        self._draw = random.Random(seen.plan.seed)
+        self._turns = [threading.Lock() for _ in seen.plan.devices]
+        self._freezing = threading.Lock()
+        self._freezes = [0] * seen.plan.size
+        self._collecting = threading.Lock()
+        self.collected = folder / "collected"
+        self.photographs: list[tuple[int, Path]] = []
+
+    def blow(self) -> None:
+        """Returns once every fault is over."""
+        plan = self._seen.plan
+        with ThreadPoolExecutor(len(plan.faults) + 1) as pool:
+            jobs = [pool.submit(self._inflict, fault) for fault in plan.faults]
+            self._site.sleep_until(self._draw.uniform((plan.storm_from_s + plan.storm_to_s) / 2, plan.storm_to_s))
+            self.photograph()
+            for job in jobs:
+                job.result()
+
+    def photograph(self) -> None:
+        """Copies every disk and archive as of one instant."""
+        folder = self._folder / f"photograph{len(self.photographs)}"
+        with self._collecting, self._frozen(self._seen.plan.devices):
+            self.photographs.append((self._site.true(), folder))
+            for device in self._seen.plan.devices:
+                self._copy_disk(device, folder / str(device))
+            for number, archive in enumerate(filter(Path.exists, {*self._site.archives.values(), self.collected})):
+                shutil.copytree(archive, folder / f"archive{number}")
+
+    def _copy_disk(self, device: int, to: Path) -> None:
+        to.mkdir(parents=True)
+        for file in (*stored(self._site.devices[device]), self._site.devices[device] / "roster"):
+            with contextlib.suppress(FileNotFoundError):
+                shutil.copy(file, to)
+
+    @contextlib.contextmanager
+    def _frozen(self, devices: Collection[int]) -> Iterator[None]:
+        def count(step: int) -> None:
+            with self._freezing:
+                for device in devices:
+                    self._freezes[device] += step
+                    self._site.send(device, signal.SIGSTOP if self._freezes[device] else signal.SIGCONT)
+
+        count(1)
+        try:
+            yield
+        finally:
+            count(-1)
+
+    def _inflict(self, fault: Fault) -> None:
+        site, first = self._site, fault.devices[0]
+        if fault.kind.startswith("old_"):
+            site.sleep_until(fault.at_s - BACKUP_AGE_S)
+            with self._frozen(fault.devices):
+                if fault.kind == "old_disk":
+                    self._copy_disk(first, self._backup(fault))
+                else:
+                    shutil.copytree(site.archives[first], self._backup(fault))
+        site.sleep_until(fault.at_s)
+        since = site.at(fault.at_s)
+        if fault.kind == "free":
+            self._free(first)
+        else:
+            with (self._down(fault) if fault.kind in RESTARTS else
+                  self._paused(fault) if fault.kind == "pause" else site.hindered(fault)):
+                site.sleep(fault.for_s)
+        self._seen.struck.append(Struck(fault.kind, fault.devices, since, site.true()))
+
+    def _backup(self, fault: Fault) -> Path:
+        return self._folder / f"{fault.kind}{fault.devices[0]}"
+
+    @contextlib.contextmanager
+    def _in_turn(self, fault: Fault) -> Iterator[None]:
+        """A clean stop takes as long as its hand-over, so the next outage of its device may have to wait."""
+        with contextlib.ExitStack() as turns:
+            for device in sorted(fault.devices):
+                turns.enter_context(self._turns[device])
+            yield
+
+    @contextlib.contextmanager
+    def _paused(self, fault: Fault) -> Iterator[None]:
+        with self._in_turn(fault), self._frozen(fault.devices):
+            yield
+
+    @contextlib.contextmanager
+    def _down(self, fault: Fault) -> Iterator[None]:
+        site = self._site
+
+        def end(device: int) -> None:
+            if site.pid(device) is None:
+                self._seen.mishaps.append(f"device {device} had ended by itself before {fault}")
+            if fault.kind == "stop" and not site.end(device, signal.SIGTERM, LONGEST_STOP_S + 5):
+                self._seen.mishaps.append(f"device {device} did not stop in {fault}")
+            site.end(device, signal.SIGKILL, 60)
+
+        with self._in_turn(fault), ThreadPoolExecutor(len(fault.devices)) as pool:
+            list(pool.map(end, fault.devices))
+            with self._collecting:
+                self._spoil(fault)
+            yield
+            list(pool.map(site.start, fault.devices))
+
+    def _spoil(self, fault: Fault) -> None:
+        disk = self._site.devices[fault.devices[0]]
+        if fault.kind in ("wipe", "old_disk"):
+            for file in stored(disk):
+                file.unlink()
+            for file in stored(self._backup(fault)):
+                shutil.copy(file, disk)
+        elif fault.kind == "bad_bit":
+            file = max(stored(disk), key=lambda file: file.stat().st_size)
+            content = bytearray(file.read_bytes())
+            content[self._draw.choice([at for at, byte in enumerate(content) if byte])] ^= 1 << self._draw.randrange(8)
+            file.write_bytes(content)
+        elif fault.kind == "old_archive":
+            archive = self._site.archives[fault.devices[0]]
+            shutil.rmtree(archive)
+            self._backup(fault).rename(archive)
+
+    def _free(self, device: int) -> None:
+        with self._collecting:
+            since = self._site.true()
+            said = command("collect", self.collected, self._site.devices[device], "--key", self._site.collector,
+                           "--free", timeout_s=20)
+        site = self._site
+        hindered = any(device in fault.devices and fault.kind in OUTAGES and site.at(fault.at_s) < site.true()
+                       and since < site.at(fault.span()[1] + LONGEST_STOP_S) for fault in self._seen.plan.faults)
+        if said["exit_code"] and not hindered:
+            self._seen.mishaps.append(f"`collect --free` of device {device} said {said}")
