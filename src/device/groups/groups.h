@@ -18,7 +18,8 @@ class Groups {
     std::function<Sightings()> look;  ///< Empty while its own clock cannot be trusted.
   };
 
-  Groups(Member self, bool vehicle, const MineRules& rules, Counter now, std::uint64_t seed);
+  Groups(Member self, bool vehicle, const MineRules& rules, Counter now, std::uint64_t seed,
+         const History* history = nullptr);
 
   /// Takes a neighbour's latest beacon, which may have waited through a pause since it `arrived`. True if it
   /// now has news that should not wait for its turn.
@@ -31,6 +32,8 @@ class Groups {
   void serve(const Situation& situation, const std::optional<Vote>& own_vote);
   /// After a fault in this device's own clock, or when it could have had one unseen.
   void leave(Counter now);
+  /// After a restart: how far it was from its last datum.
+  void resume(std::int64_t distance) { relay_.resume(distance); }
 
   /// Fills in the neighbours, the groups and the reach.
   void describe(Situation& situation, const Surveyor& surveyor) const;
