@@ -33,6 +33,10 @@ class Page(Case):
     def tearDown(self) -> None:
         self.assertEqual(self.browser.errors(), [])
 
+    def choose(self, rows: list[dict[str, str]], device: str) -> None:
+        name = next(row["name"] for row in rows if row["device"] == device) or f"device {device}"
+        self.browser.click(f"#device option[value='{name}']")
+
     def test_the_top_says_what_it_covers_what_is_missing_and_what_was_first(self) -> None:
         rows = self.show(*BLAST)
         facts = self.browser.text("#facts")
@@ -50,7 +54,7 @@ class Page(Case):
     def test_it_names_the_first_of_each_device(self) -> None:
         rows = [row for row in self.show() if row["time"] and row["in_doubt"] == "0"]
         for device in {row["device"] for row in rows}:
-            self.browser.click(f"#device option[value='device {device}']")
+            self.choose(rows, device)
             own = {row["row"]: row["id"] for row in rows if row["device"] == device}
             [first] = re.findall(r"the first was row (\d+) ", self.browser.text("#first"))
             for rival in {min(own, key=int), max(own, key=int)} - {first}:
@@ -66,7 +70,7 @@ class Page(Case):
         self.assertLess(len(self.numbers()), len(rows))
         device = rows[close[0] - 1]["device"]
         wanted = {number for number in self.numbers() if rows[number - 1]["device"] == device}
-        self.browser.click(f"#device option[value='device {device}']")
+        self.choose(rows, device)
         self.assertEqual(self.numbers(), wanted, "its rows are held against those of every device")
         self.browser.click("#device option[value='']")
         self.browser.click("#only option[value=doubt]")
@@ -101,13 +105,13 @@ class Page(Case):
             self.browser.type("#time", typed)
             self.browser.click("#jump")
             self.assertEqual(self.browser.text(".found td"), row["row"], typed)
-        self.browser.click(f"#device option[value='{row['device']}']")
+        self.choose([row], row["device"])
         shown = self.numbers()
         self.browser.open("about:blank")
         for step in ("/back", "/refresh"):
             self.browser.call(step, {})
             self.assertEqual(self.numbers(), shown)
-            self.assertEqual(self.browser.run("return document.querySelector('#device').value"), row["device"])
+            self.assertEqual(self.browser.run("return document.querySelector('#device').value"), row["name"])
 
     def test_a_hundred_thousand_events_are_filtered_and_searched_a_screenful_at_a_time(self) -> None:
         def swell(data: Any) -> None:
@@ -135,7 +139,7 @@ class Page(Case):
         self.assertRegex(base64.b64decode(pdf["data"]), rb"/MediaBox \[0 0 59\d[.\d]* 84\d")
         self.assertEqual(self.browser.run("return document.querySelector('#printed').textContent"),
                          f"Printed here: all {len(rows):,} events.")
-        self.browser.click(f"#device option[value='{rows[0]['device']}']")
+        self.choose(rows, rows[0]["device"])
         self.assertEqual(len(self.browser.run(ROWS)), sum(row["device"] == rows[0]["device"] for row in rows))
         phone = {"width": 390, "height": 800, "deviceScaleFactor": 1, "mobile": True}
         self.browser.call("/goog/cdp/execute", {"cmd": "Emulation.setDeviceMetricsOverride", "params": phone})
