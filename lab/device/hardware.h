@@ -31,6 +31,7 @@ class Hardware final : public Platform, private Air::Listener {
   CalendarTime calendar() override { return oscillator_.calendar(latest_); }
   std::optional<Counter> reading_since(HostTime asked) override;
   HostTime host_time(Counter /*at*/) override { return HostTime::never(); }
+  HostClocks start_clocks(const MineRules& /*rules*/) override { return {{.one_crystal = true}}; }
   void start(Port& port) override;
   void send(const OutgoingFrame& frame) override;
   void before_sleep() override;

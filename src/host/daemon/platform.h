@@ -50,6 +50,11 @@ class Port {
   virtual void stop() = 0;
 };
 
+struct CalendarReading {
+  CalendarTime time;
+  std::optional<Nanos> lag;
+};
+
 /// Called on the loop's thread only.
 class Platform {
  public:
@@ -63,6 +68,8 @@ class Platform {
   /// A reading that is no older than a client's request. Emulated hardware has none until it has made up for
   /// the host's delay, and wakes the loop then.
   virtual std::optional<Counter> reading_since(HostTime /*asked*/) { return now(); }
+  /// For `Device::on_calendar`, at the last reading of `now`.
+  virtual CalendarReading calendar_at(Counter /*reading*/) { return {calendar()}; }
   /// About when the counter will read `at`. The loop checks on waking, so early costs only another sleep.
   /// Never, for a platform that calls `Port::run_timer` itself.
   virtual HostTime host_time(Counter at) = 0;

@@ -160,7 +160,8 @@ class Daemon final : public Port {
     const Counter now = platform_.now();
     if (device_.next_timer() > now) return;
     platform_.on_call();
-    device_.on_calendar(platform_.calendar(), now);
+    const CalendarReading calendar = platform_.calendar_at(now);
+    device_.on_calendar(calendar.time, now, calendar.lag);
     device_.on_timer(now);
     transmit();
     outlook_changed_ = true;

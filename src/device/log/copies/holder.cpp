@@ -12,6 +12,10 @@ using Topic = net::Packet::Topic;
 constexpr std::size_t kMaxRivals = 8;
 constexpr std::size_t kRoomForAStatement = 64 + 12 * kMaxStatedRanges;
 
+bool is_signed_for(const StoredEntry& entry, DeviceId holder) {
+  return std::ranges::count(entry.receipts, holder, &Receipt::holder) > 0;
+}
+
 }  // namespace
 
 std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& packet) {
@@ -31,7 +35,18 @@ std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& pack
   }
   const Seq from = entries->empty() ? request->span.first : entries->front().parcel.seq;
   return Opened{std::move(*request), Challenge::of(sender, thread.log, packet.body, context_.scheme()),
-                std::move(*entries), from};
+                std::move(*entries), from,
+                thread.chain && thread.chain->is_shared ? thread.chain->end : Digest{}};
+}
+
+void RequestReader::chain(Receipt& receipt, const Entry& entry) {
+  Thread& thread = threads_[entry.log.device];
+  // The key that signs a run must be live in the roster of each of its entries.
+  const std::uint32_t version = context_.roster().version();
+  if (thread.chain && thread.log == entry.log && thread.chain->roster_version == version &&
+      entry.terms.roster_version == version)
+    receipt.before = thread.chain->end;
+  thread.note(receipt, entry);
 }
 
 int Holder::rivals() const {
@@ -51,10 +66,13 @@ void Holder::on_request(net::Packet packet) {
   const DeviceId asker = task->challenge.asker;
   const LogId& log = task->challenge.log;
   const bool direct = task->packet.behind.size() == 1;
-  // Only its issuer has a log kept, and only a neighbour gets a receipt.
-  if (log.device != asker) task->entries.clear();
-  request.wants_receipt =
-      request.wants_receipt && direct && task->entries.size() == 1 && log.stream == Stream::stamps;
+  drop_forged_receipts(task->entries, context_.roster());
+  // Only its issuer or a witness has an entry kept, and only an issuer in reach gets a receipt.
+  std::erase_if(task->entries, [&](const StoredEntry& entry) {
+    return log.device != asker && (!is_signed_for(entry, asker) || context_.is_revoked(log.device));
+  });
+  request.wants_receipt = request.wants_receipt && direct && log.device == asker &&
+                          task->entries.size() == 1 && log.stream == Stream::stamps;
   if (request.wants_receipt) {
     std::erase_if(askers_, [&](const auto& old) { return old.first == asker; });
     if (askers_.size() == kMaxRivals) askers_.erase(askers_.begin());
@@ -63,11 +81,8 @@ void Holder::on_request(net::Packet packet) {
   if (request.shrunk && direct) events_.on_shrunk(asker);
   task->busy = request.inventory && !store_.lists_all();
   in_hand_.insert(asker);
-  for (StoredEntry& entry : task->entries) {
-    std::erase_if(entry.receipts,
-                  [&](const Receipt& receipt) { return !verify_receipt(receipt, context_.roster()); });
-    keep_unless_held(task, entry);
-  }
+  if (log.device == asker) store_.relieve(log, request.clear_before);
+  for (const StoredEntry& entry : task->entries) keep_unless_held(task, entry);
   const auto checkpoint = decode_checkpoint(request.checkpoint);
   if (checkpoint && checkpoint->log == log && checkpoint->size > store_.state(log).checkpoint &&
       store_.logs().contains(log) && verify_checkpoint(*checkpoint, context_.roster()))
@@ -99,7 +114,10 @@ void Holder::keep_unless_held(const TaskPtr& task, const StoredEntry& entry) {
                   if (held->receipts[i].holder == context_.self()) task->receipt = held->receipts[i];
                 }
                 task->stored_receipt = task->receipt.has_value();
-                if (!same || (task->request.wants_receipt && !task->receipt))
+                // Each witness of a lost issuer brings its own receipt.
+                const DeviceId asker = task->challenge.asker;
+                if (!same || (task->request.wants_receipt && !task->receipt) ||
+                    (is_signed_for(entry, asker) && !is_signed_for(*held, asker)))
                   keep(task, entry, held && !same);
                 release(task);
               });
@@ -123,7 +141,7 @@ void Holder::keep(const TaskPtr& task, const StoredEntry& entry, bool fork) {
   });
 }
 
-Receipt Holder::sign_for(const OpenedEntry& open) const {
+Receipt Holder::sign_for(const OpenedEntry& open) {
   const LogId& log = open.parcel.log;
   const auto answer_for = [&](Counter reading) {
     return context_.head_confirmed ? context_.time.answer_for({log.device, log.boot}, reading) : std::nullopt;
@@ -131,6 +149,7 @@ Receipt Holder::sign_for(const OpenedEntry& open) const {
   const Answer now = context_.time.answer(context_.time.counter());
   Receipt receipt = testify(open.entry, open.parcel.hash, context_.self(),
                             context_.head_confirmed ? now : withheld(now), answer_for);
+  reader_.chain(receipt, open.entry);
   receipt.signature = context_.sign(signed_bytes(receipt));
   return receipt;
 }
@@ -140,24 +159,21 @@ void Holder::free(const TaskPtr& task) {
   if (!collected || collected->log != task->challenge.log || !store_.logs().contains(collected->log) ||
       collected->log.device == context_.self() || !verify_acknowledgement(*collected, context_.roster()))
     return;
-  if (pruner_.free(*collected, task->request.spared, [this, task] { release(task); })) ++task->holds;
+  if (pruner_.free_copies(*collected, task->request.spared, [this, task] { release(task); })) ++task->holds;
 }
 
 void Holder::supply(const TaskPtr& task) {
   RangeSet::Range& span = task->request.span;
-  if (span.first >= span.end || task->supplied.view().size() >= context_.usual_bytes()) return release(task);
-  store_.load(
-      task->thread.log, span, Check::signature,
-      [this, task, &span](Seq seq, const std::optional<StoredEntry>& stored) {
-        span.first = seq + 1;
-        Writer one;
-        // The asker may have lost the newer rosters with its disk.
-        if (stored) write_entry(one, *stored, Form::packed, task->thread, {}, context_.roster());
-        if (task->supplied.view().size() + one.view().size() > net::kMaxBodyBytes - kRoomForAStatement)
-          return release(task);
-        task->supplied.raw(one.view());
-        supply(task);
-      });
+  if (span.first >= span.end || task->supplied.size() >= context_.usual_bytes()) return release(task);
+  store_.load(task->thread.log, span, Check::signature,
+              [this, task, &span](Seq seq, const std::optional<StoredEntry>& stored) {
+                span.first = seq + 1;
+                // The asker may have lost the newer rosters with its disk.
+                if (stored && !task->supplied.add(*stored, Form::packed, task->thread, {}, context_.roster(),
+                                                  net::kMaxBodyBytes - kRoomForAStatement))
+                  return release(task);
+                supply(task);
+              });
 }
 
 void Holder::prove(const TaskPtr& task) {
@@ -202,14 +218,14 @@ void Holder::release(const TaskPtr& task) {
   if (task->busy) return forwarder_.send(task->packet.reply(Topic::failure));
   const std::optional<Receipt> receipt =
       task->request.wants_receipt && !task->no_room ? task->receipt : std::nullopt;
-  const bool supplies = !task->supplied.view().empty();
+  const bool supplies = task->supplied.size() > 0;
   Writer out = start_reply(receipt ? Reply::receipt : supplies ? Reply::supply : Reply::statements);
-  if (receipt) write_short_receipt(out, *receipt);
+  if (receipt) write_short_receipt(out, *receipt, task->entries.at(0).entry, task->chain_end);
   // An old receipt dates the entry better than a new one would, but a retired key cannot speak for the
   // present.
   if (!receipt || (task->stored_receipt && !is_by_a_live_key(*receipt, context_.roster())))
     write_statement(out, state(*task), task->challenge, context_.macs, context_);
-  out.raw(task->supplied.view());
+  out.raw(task->supplied.bytes());
   net::Packet answer = task->packet.reply(Topic::answer, out.take());
   if (supplies) answer.priority = task->packet.priority;
   forwarder_.send(std::move(answer));
