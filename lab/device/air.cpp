@@ -14,7 +14,7 @@ constexpr Nanos kLookAgain = kMillisecond;
 constexpr Nanos kLeeway = 50 * kMillisecond;
 /// Host time for which the air is remembered, to judge a frame that is heard of late.
 constexpr Nanos kLateNews = 100 * kMillisecond;
-constexpr Nanos kForgetPeriod = 250 * kMillisecond;
+constexpr Nanos kForgetPeriod = 200 * kMillisecond;
 
 }  // namespace
 
@@ -177,7 +177,8 @@ Nanos Air::rest(Nanos now, Nanos timer) {
 }
 
 void Air::forget() {
-  const Nanos reached = std::min({now_, timer_, next_input(), radio_.next_attempt()});
+  if (std::min(now_, timer_) < next_forget_) return;
+  const Nanos reached = std::min({horizon(), timer_, next_input(), radio_.next_attempt()});
   if (reached < next_forget_) return;
   next_forget_ = reached + kForgetPeriod;
   const Nanos before = reached - kJudgedWithin - board_->true_span(kLateNews);

@@ -90,13 +90,12 @@ enum class Count : std::uint8_t {
   time_bytes,
   all_frames,
   all_bytes,
-  reached,     ///< Frames that reached it and were not lost by chance.
-  collided,    ///< Those of them that overlapped another.
-  misjudged,   ///< Frames handed over before a frame that overlapped them was known.
-  late_ns,     ///< The sum of the times from modelled arrival to handing over.
-  skipped_ns,  ///< Time that its device lost, because the host did not keep up.
+  reached,    ///< Frames that reached it and were not lost by chance.
+  collided,   ///< Those of them that overlapped another.
+  misjudged,  ///< Frames handed over before a frame that overlapped them was known.
+  late_ns,    ///< The sum of the times from modelled arrival to handing over.
 };
-inline constexpr std::size_t kCounts = 9;
+inline constexpr std::size_t kCounts = 8;
 
 /// For a count that only one thread writes.
 inline void count_up(std::atomic<std::uint64_t>& count, std::uint64_t more) {

@@ -71,15 +71,9 @@ std::optional<Counter> Hardware::reading_since(HostTime asked) {
 }
 
 void Hardware::skip_lost_time() {
-  const Nanos due = board_->promise(device_).quiet_until;
-  const Nanos to = due == Promise::kAbsent ? present_ : std::min(board_->pace().skipped_to.load(), present_);
-  if (to <= latest_) return;
-  const Scenario& scenario = mine_->scenario();
-  if (due != Promise::kAbsent && due < to && to >= scenario.settle && to < scenario.duration) {
-    count_up(board_->slot(device_).counts.at(static_cast<std::size_t>(Count::skipped_ns)),
-             static_cast<std::uint64_t>(to - std::max(due, latest_)));
-  }
-  move_to(to);
+  const bool was_frozen = board_->promise(device_).quiet_until == Promise::kAbsent;
+  const Nanos to = was_frozen ? present_ : std::min(board_->pace().skipped_to.load(), present_);
+  if (to > latest_) move_to(to);
 }
 
 void Hardware::move_to(Nanos at) {
@@ -111,16 +105,11 @@ Nanos Hardware::timer() {
 
 void Hardware::on_time(Nanos at) {
   const Lockstep& lockstep = air_.lockstep();
-  const bool too_late = !lockstep.in_force() && present_ - at > lockstep.longest_lag();
+  const bool too_late = !lockstep.in_force() && present_ - at > lockstep.patience();
   move_to(too_late || active(Action::pause, at) != nullptr ? present_ : at);
 }
 
 void Hardware::on_timer() {
-  // In lockstep the neighbours are as late, so they skip together.
-  if (present_ - latest_ > air_.lockstep().longest_lag()) {
-    board_->pace().skipped_to = present_;
-    skip_lost_time();
-  }
   last_timer_ = latest_;
   pulse();
   follow_cable();

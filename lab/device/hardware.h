@@ -61,7 +61,7 @@ class Hardware final : public Platform, private Air::Listener {
 
   /// The host's time, with the script followed up to it.
   Nanos present();
-  /// Passes over the time for which the process was frozen, or which the whole host has given up.
+  /// Passes over the time for which the process, or the whole host, was frozen.
   void skip_lost_time();
   void move_to(Nanos at);
   [[nodiscard]] Counter counter(Nanos at) const { return oscillator_.counter(started_, at); }

@@ -12,7 +12,6 @@ namespace {
 /// In host time.
 constexpr Nanos kPatience = 50 * kMillisecond;
 constexpr Nanos kPatienceInStep = 500 * kMillisecond;
-constexpr Nanos kLongestLagInStep = 20 * kSecond;
 
 constexpr Nanos kDelay = 5 * kMillisecond;
 /// Ignored unless it is asked for, so it harms no other process that has been given the same number.
@@ -28,14 +27,19 @@ Lockstep::Lockstep(const Board& board, const Scenario& scenario)
 
 Nanos Lockstep::delay() const { return in_force_ ? kDelay : 0; }
 
-Nanos Lockstep::longest_lag() const { return in_force_ ? board_->true_span(kLongestLagInStep) : patience_; }
-
 bool Lockstep::keeps_up(DeviceNumber device, Nanos now) const {
   const Promise& promise = board_->promise(device);
   const Nanos quiet_until = promise.quiet_until;
   const HostPace& pace = board_->pace();
   const Nanos since = std::max({quiet_until, promise.made.load(), pace.resumed.load()});
   return quiet_until != Promise::kAbsent && std::min(now, pace.ticked.load()) - since <= patience_;
+}
+
+Nanos Lockstep::behind(DeviceNumber device, Nanos now) const {
+  const Nanos quiet_until = board_->promise(device).quiet_until;
+  return in_force_ && quiet_until != Promise::kAbsent && keeps_up(device, now)
+             ? now - std::min(quiet_until, now)
+             : 0;
 }
 
 void Lockstep::set_neighbours(DeviceNumber device, std::span<const Link> links) const {

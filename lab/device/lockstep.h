@@ -23,9 +23,9 @@ class Lockstep {
   [[nodiscard]] Nanos delay() const;
   /// How long a process may neglect a step that is due, before the others go on without it.
   [[nodiscard]] Nanos patience() const { return patience_; }
-  /// A device that is further behind than this skips to the present.
-  [[nodiscard]] Nanos longest_lag() const;
   [[nodiscard]] bool keeps_up(DeviceNumber device, Nanos now) const;
+  /// How far its next step is overdue. Zero for one that is not waited for.
+  [[nodiscard]] Nanos behind(DeviceNumber device, Nanos now) const;
 
   /// Takes those that are on this host.
   void set_neighbours(DeviceNumber device, std::span<const Link> links) const;

@@ -156,12 +156,15 @@ class Conductor::Impl {
     if (peers_) peers_->tick(stage_.wants_answers(now));
     if (host_now() >= next_tally_) {
       tally();
+      measure_lag(now);
       publish_vehicles(board_, share_.mine, std::max<Nanos>(now, 0));
     }
     if (now < 0 || !progress_.due()) return;
     const std::string end = share_.plan.stay_up ? "" : fmt::format(" of {}", scenario_.duration / kSecond);
-    progress_.show(fmt::format("{}{} s: {}, {} stamps", now / kSecond, end, describe_round(clients_.latest()),
-                               clients_.stamps_issued()));
+    const std::string lag =
+        behind_ < kSecond ? "" : fmt::format("; the host is {} s behind", behind_ / kSecond);
+    progress_.show(fmt::format("{}{} s: {}, {} stamps{}", now / kSecond, end,
+                               describe_round(clients_.latest()), clients_.stamps_issued(), lag));
   }
 
   void tally() {
@@ -171,6 +174,15 @@ class Conductor::Impl {
       for (std::size_t i = 0; i < kCounts; ++i) sums.counts.at(i) += board_.slot(device).counts.at(i);
     }
     logbook_.add(sums);
+  }
+
+  void measure_lag(Nanos now) {
+    const Lockstep lockstep(board_, scenario_);
+    behind_ = 0;
+    for (const DeviceNumber device : share_.devices)
+      behind_ = std::max(behind_, lockstep.behind(device, now));
+    most_behind_ = std::max(most_behind_, behind_);
+    if (behind_ >= kSecond) last_behind_ = now;
   }
 
   void log_spending() {
@@ -240,6 +252,12 @@ class Conductor::Impl {
     fleet_.stop(share_.plan.stay_up ? SIGTERM : SIGKILL, kStopPatience);
     if (opened) tally();
     if (opened) log_spending();
+    if (last_behind_ > 0) {
+      logbook_.add(
+          entry::Note{fmt::format("host {} did not keep up: until {} s its devices were up to {} s behind, "
+                                  "and clients waited for them",
+                                  share_.plan.self, last_behind_ / kSecond, most_behind_ / kSecond)});
+    }
     if (peers_ && peers_->worst_offset() > kMillisecond) {
       logbook_.add(entry::Note{fmt::format("the clock of host {} strayed {} ms from the first host's",
                                            share_.plan.self, peers_->worst_offset() / kMillisecond)});
@@ -284,6 +302,9 @@ class Conductor::Impl {
   bool opened_ = false;
   std::uint32_t round_ = 0;
   std::size_t asked_ = 0;  ///< Devices so far in this round.
+  Nanos behind_ = 0;
+  Nanos most_behind_ = 0;
+  Nanos last_behind_ = 0;  ///< When the devices were last a second behind.
   Nanos next_idle_round_ = 0;
   HostTime next_tick_;
   HostTime next_tally_;

@@ -20,7 +20,7 @@ namespace meshtime::lab::processes {
 namespace {
 
 constexpr std::size_t kOutagesNamed = 10;
-constexpr Nanos kOverloadedWhenLate = 10 * kMillisecond;
+constexpr Nanos kOverloadedWhenLate = 50 * kMillisecond;
 
 /// What the hosts have in common. Throws unless the histories are those of one run.
 entry::Opened check_same_run(const std::vector<History>& hosts, bool allow_missing) {
@@ -159,14 +159,11 @@ void add_radio(const std::vector<History>& hosts, check::Outcome& outcome) {
   outcome.extra["misjudged_share"] = ratio(sum(Count::misjudged), reached);
   const double late_ns = ratio(sum(Count::late_ns), reached - sum(Count::collided));
   outcome.extra["handed_over_late_us"] = late_ns / kMicrosecond;
-  const double skipped =
-      static_cast<double>(sum(Count::skipped_ns)) / kSecond / std::max(outcome.radio.device_seconds, 1.0);
-  outcome.extra["skipped_share"] = skipped;
   if (late_ns < kOverloadedWhenLate) return;
   outcome.notes.push_back(
-      fmt::format("the machine did not keep up: frames were handed over {:.0f} ms late on average, and "
-                  "devices skipped {:.1f}% of their time. That lengthens waits and widens intervals",
-                  late_ns / kMillisecond, 100 * skipped));
+      fmt::format("the machine did not keep up: frames were handed over {:.0f} ms late on average, which "
+                  "lengthens waits; try a lower --speed, or more hosts",
+                  late_ns / kMillisecond));
 }
 
 /// Returns the number of crashes.
@@ -229,8 +226,8 @@ Merged merge_logbooks(const std::vector<std::filesystem::path>& folders, const s
   const std::filesystem::path saved = hosts.front().folder / kRosterFile;
   outcome.seatings = describe_seatings(cast, *(exists(saved) ? load_roster(saved) : cast.roster(ed25519())));
   add_physical_limits(mine, outcome);
-  outcome.radio.device_seconds = replay.device_seconds(scenario.settle, end);
   add_radio(hosts, outcome);
+  outcome.radio.device_seconds = replay.device_seconds(scenario.settle, end);
   for (const auto& [device, work] : rows.spent) {
     const Nanos running = replay.director().time_running(device, scenario.settle, end);
     if (const auto row = describe_power(scenario, device, work, running)) outcome.power.push_back(*row);
