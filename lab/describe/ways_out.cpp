@@ -19,7 +19,7 @@ WaysOut::WaysOut(const Mine& mine, const check::Outcome& outcome)
   for (const check::FaultRow& fault : outcome.faults) add(useless_, fault.device, fault.from_ns, fault.to_ns);
   for (const check::Event& event : outcome.events) {
     for (const DeviceNumber device : event.devices) {
-      if (check::stops_stamps(event) || check::drowns(event))
+      if (check::stops_stamps(event) || check::drowns(event) || event.action == "cut")
         add(useless_, device, event.from_ns, event.to_ns);
       if (event.action == "gateway_down") add(unplugged_, device, event.from_ns, event.to_ns);
     }

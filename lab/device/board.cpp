@@ -119,7 +119,7 @@ void Board::wait_until_open() const {
 HostTime Board::host_time(Nanos at) const {
   const double span = std::ceil(static_cast<double>(at) / header_->speed);
   if (at >= kForever || span >= static_cast<double>(kForever)) return HostTime::never();
-  return header_->origin + static_cast<Nanos>(span) + 1;
+  return header_->origin.load() + static_cast<Nanos>(span) + 1;
 }
 
 void Board::append(ByteView record) {

@@ -170,14 +170,15 @@ class Board {
   [[nodiscard]] Sightings& sightings() const { return header_->sightings; }
   [[nodiscard]] HostPace& pace() const { return header_->pace; }
 
-  /// Names the run, and fixes the host instant at which true time is 0 s.
+  /// Names the run, and fixes the host instant at which true time is 0 s. Once the board is open, that
+  /// may only become earlier.
   void set_clock(std::uint64_t run, HostTime origin);
   /// Lets the devices start. The clock must be set.
   void open();
   void wait_until_open() const;
 
   [[nodiscard]] Nanos now() const { return true_time(host_now()); }
-  [[nodiscard]] Nanos true_time(HostTime at) const { return true_span(at - header_->origin); }
+  [[nodiscard]] Nanos true_time(HostTime at) const { return true_span(at - header_->origin.load()); }
   /// The true time that passes in a span of host time.
   [[nodiscard]] Nanos true_span(Nanos host_span) const {
     return static_cast<Nanos>(static_cast<double>(host_span) * header_->speed);
@@ -201,7 +202,7 @@ class Board {
     std::atomic<std::uint32_t> opened = 0;
     double speed = 1;
     std::uint64_t run = 0;
-    HostTime origin;
+    std::atomic<HostTime> origin;
     std::atomic<std::uint64_t> script_bytes = 0;
     HostPace pace;
     Sightings sightings;

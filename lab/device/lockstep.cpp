@@ -1,6 +1,7 @@
 #include "lab/device/lockstep.h"
 
 #include <sys/signalfd.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@ namespace {
 
 /// In host time.
 constexpr Nanos kPatience = 50 * kMillisecond;
+constexpr Nanos kTurn = 500 * kMicrosecond;
 constexpr Nanos kPatienceInStep = 500 * kMillisecond;
 
 constexpr Nanos kDelay = 5 * kMillisecond;
@@ -110,6 +112,20 @@ void Lockstep::wake_if_ready(DeviceNumber device, Nanos now) const {
 
 void Lockstep::wake_neighbours(DeviceNumber device, Nanos now) const {
   for (const DeviceNumber neighbour : board_->neighbours(device).all()) wake_if_ready(neighbour, now);
+}
+
+void ask_for_short_turns() {
+  // The first version of the kernel's `sched_attr`, which the C library does not declare.
+  struct {
+    std::uint32_t size, policy;
+    std::uint64_t flags;
+    std::int32_t nice;
+    std::uint32_t priority;
+    std::uint64_t runtime, deadline, period;
+  } attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
+  attributes.runtime = kTurn;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 Bell::Bell(const Board& board, DeviceNumber device) {

@@ -53,6 +53,10 @@ class Lockstep {
   Nanos patience_;
 };
 
+/// Asks the kernel to run this thread in short turns, and so soon after it wakes on a busy host. Its share of
+/// the processor stays the same. Kernels before 6.12 ignore it.
+void ask_for_short_turns();
+
 /// Becomes readable when this process is woken. Make it before any thread.
 class Bell {
  public:

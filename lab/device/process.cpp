@@ -37,6 +37,7 @@ void run_device(const std::filesystem::path& folder, const LiarFactory& make_lia
   hold_unsynced_writes();
   malloc_trim(0);
   tell({.kind = News::Kind::loaded, .device = device});
+  ask_for_short_turns();
   board.wait_until_open();
   sleep_until(board.host_time(switch_on_time(scenario, device)));
 

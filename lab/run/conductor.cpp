@@ -44,7 +44,8 @@ class Conductor::Impl {
         stamps_(scenario_),
         stage_(parts(), share_.plan.self == 0, share_.history.decided, share_.history.shared),
         console_(parts(), stage_, share_.devices) {
-    if (share_.plan.host_count() > 1) peers_.emplace(share_.plan, share_.resumed(), stage_, clients_);
+    if (share_.plan.host_count() > 1)
+      peers_.emplace(share_.plan, share_.resumed(), stage_, clients_, logbook_);
   }
 
   Control& control() { return console_; }
@@ -86,11 +87,17 @@ class Conductor::Impl {
     return peers_->epoch();
   }
 
+  void set_clock(Epoch epoch) {
+    origin_ = epoch.origin;
+    share_.folder.publish_clock(origin_, share_.plan.speed);
+    board_.set_clock(epoch.run, origin_);
+  }
+
   void open(Epoch epoch) {
     const Plan& plan = share_.plan;
-    board_.set_clock(epoch.run, epoch.origin);
+    first_origin_ = epoch.origin;
+    set_clock(epoch);
     const Nanos now = std::max<Nanos>(board_.now(), 0);
-    share_.folder.publish_clock(epoch.origin, plan.speed);
     logbook_.add(entry::Opened{Source::of(scenario_), epoch.run, plan.speed, plan.self, plan.host_count(),
                                DeviceSet::of(share_.devices), now});
     stage_.catch_up(now);
@@ -99,7 +106,7 @@ class Conductor::Impl {
     publish_vehicles(board_, share_.mine, now);
     opened_ = true;
     board_.open();
-    ticker_.emplace(board_, scenario_, share_.devices);
+    ticker_.emplace(board_, scenario_, share_.devices, logbook_);
     progress_.say(fmt::format("{} device processes are running in {}{}", share_.devices.size(),
                               plan.folder.string(),
                               now > 0 ? fmt::format(", from {} s", now / kSecond) : ""));
@@ -122,7 +129,10 @@ class Conductor::Impl {
   }
 
   void play() {
+    if (const auto epoch = peers_ ? peers_->epoch() : std::nullopt; epoch && epoch->origin < origin_)
+      set_clock(*epoch);
     const Nanos now = board_.now();
+    skip_missed_rounds(now);
     stage_.decide(now);
     for (int left = kRequestsAtOnce; left > 0 && next_action() <= std::min(now, next_stamp()); --left)
       stage_.act();
@@ -137,6 +147,12 @@ class Conductor::Impl {
     wait(starting ? host_now() : std::min(next_tick_, board_.host_time(next_due())));
   }
 
+  /// After a pause, the answers would not be of the same time as those of other hosts.
+  void skip_missed_rounds(Nanos now) {
+    const Nanos missed = std::min(now - board_.true_span(kHostSilence), scenario_.duration);
+    for (; asked_ == 0 && rounds_.next() < missed; rounds_.pop()) ++round_;
+  }
+
   void ask(Nanos now) {
     const DeviceNumber device = share_.devices[asked_];
     if (fleet_.running(device, now)) clients_.ask(device, round_, fleet_.frozen(device));
@@ -144,6 +160,7 @@ class Conductor::Impl {
     asked_ = 0;
     ++round_;
     if (rounds_.next() < scenario_.duration) rounds_.pop();
+    skip_missed_rounds(now);
     next_idle_round_ = now + std::max(scenario_.sample, board_.true_span(kQuickestIdleRounds));
   }
 
@@ -250,6 +267,7 @@ class Conductor::Impl {
     clients_.give_up();
     // A run ends as in a power cut, so that only what was synced can be recovered.
     fleet_.stop(share_.plan.stay_up ? SIGTERM : SIGKILL, kStopPatience);
+    ticker_.reset();
     if (opened) tally();
     if (opened) log_spending();
     if (last_behind_ > 0) {
@@ -258,9 +276,10 @@ class Conductor::Impl {
                                   "and clients waited for them",
                                   share_.plan.self, last_behind_ / kSecond, most_behind_ / kSecond)});
     }
-    if (peers_ && peers_->worst_offset() > kMillisecond) {
-      logbook_.add(entry::Note{fmt::format("the clock of host {} strayed {} ms from the first host's",
-                                           share_.plan.self, peers_->worst_offset() / kMillisecond)});
+    if (first_origin_ - origin_ > kMillisecond) {
+      logbook_.add(entry::Note{
+          fmt::format("host {} moved its true time on by {} ms in all, to keep up with the others",
+                      share_.plan.self, (first_origin_ - origin_) / kMillisecond)});
     }
     // A host's logbook may be all that is gathered from it.
     const bool reads_back = complete || (opened && peers_ && !share_.plan.stay_up);
@@ -306,6 +325,8 @@ class Conductor::Impl {
   Nanos most_behind_ = 0;
   Nanos last_behind_ = 0;  ///< When the devices were last a second behind.
   Nanos next_idle_round_ = 0;
+  HostTime first_origin_;
+  HostTime origin_;
   HostTime next_tick_;
   HostTime next_tally_;
 };

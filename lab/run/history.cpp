@@ -14,12 +14,18 @@ struct Historian {
       if (device.value_or(outage.lost.device) == outage.lost.device) outage.to = std::min(outage.to, at);
     }
   }
+  void end_silences(Nanos at, std::optional<HostIndex> host) const {
+    for (auto& [other, gap] : history->silences) {
+      if (host.value_or(other) == other) gap.to = std::min(gap.to, at);
+    }
+  }
 
   void operator()(const entry::Opened& opened) const {
     history->opened = opened;
     history->closed.reset();
     history->shifts.push_back({opened.at, opened.at});
     end_outages(opened.at, std::nullopt);
+    end_silences(opened.at, std::nullopt);
   }
   void operator()(const entry::Tally& tally) const {
     if (!history->shifts.empty()) history->shifts.back().tally = tally;
@@ -31,6 +37,11 @@ struct Historian {
   void operator()(const entry::Stamp& stamp) const { saw(stamp.issued.value_or(stamp.seen.at) + 1); }
   void operator()(const entry::Lost& lost) const { history->outages.push_back({lost}); }
   void operator()(const entry::Back& back) const { end_outages(back.at, back.device); }
+  void operator()(const entry::Paused& paused) const { history->pauses.push_back({paused.from, paused.to}); }
+  void operator()(const entry::Touch& touch) const {
+    if (touch.regained) return end_silences(touch.at, touch.other);
+    history->silences.emplace_back(touch.other, Gap{touch.at});
+  }
   void operator()(const entry::Closed& closed) const { history->closed = closed; }
   void operator()(const auto& /*other*/) const {}
 };

@@ -22,6 +22,11 @@ struct Outage {
   Nanos to = kForever;
 };
 
+struct Gap {
+  Nanos from = 0;
+  Nanos to = kForever;
+};
+
 struct History {
   std::filesystem::path folder;
   std::size_t sound_bytes = 0;
@@ -30,7 +35,9 @@ struct History {
   std::vector<Cue> decided;
   std::vector<Cue> shared;
   std::vector<Outage> outages;
-  std::optional<entry::Closed> closed;  ///< Of the last shift.
+  std::vector<Gap> pauses;
+  std::vector<std::pair<HostIndex, Gap>> silences;  ///< Of other hosts.
+  std::optional<entry::Closed> closed;              ///< Of the last shift.
 
   /// A folder with no logbook has an empty history. Throws BadInput.
   static History read(const std::filesystem::path& folder);

@@ -17,6 +17,8 @@
 namespace meshtime::lab::processes {
 
 inline constexpr const char* kLogbookFile = "logbook";
+/// In host time. A host that stands still, or is not heard, for less than this is only late.
+inline constexpr Nanos kHostSilence = 2 * kSecond;
 
 namespace entry {
 
@@ -148,6 +150,21 @@ struct Aired {
   static void fields(auto& io, auto& v) { io(v.counts.all); }
 };
 
+/// The whole host stood still.
+struct Paused {
+  Nanos from = 0;
+  Nanos to = 0;
+  static void fields(auto& io, auto& v) { io(v.from, v.to); }
+};
+
+/// Another host was last heard then, or was heard again.
+struct Touch {
+  HostIndex other = 0;
+  Nanos at = 0;
+  bool regained = false;
+  static void fields(auto& io, auto& v) { io(v.other, v.at, v.regained); }
+};
+
 /// The conductor stopped in good order.
 struct Closed {
   bool disks_read = false;
@@ -157,9 +174,10 @@ struct Closed {
 }  // namespace entry
 
 /// An entry's kind in the file is its place in this list, so new ones go at the end.
-using Entry = std::variant<entry::Opened, entry::Tally, Cue, entry::Shared, entry::Asked, entry::Stamp,
-                           entry::Flag, entry::Lost, entry::Back, entry::Cost, entry::Recovered, entry::Note,
-                           entry::Closed, entry::Spent, entry::Kept, entry::Aired, entry::Exposed>;
+using Entry =
+    std::variant<entry::Opened, entry::Tally, Cue, entry::Shared, entry::Asked, entry::Stamp, entry::Flag,
+                 entry::Lost, entry::Back, entry::Cost, entry::Recovered, entry::Note, entry::Closed,
+                 entry::Spent, entry::Kept, entry::Aired, entry::Exposed, entry::Paused, entry::Touch>;
 
 /// The first eight bytes of the SHA-256.
 std::uint64_t fingerprint(ByteView bytes);

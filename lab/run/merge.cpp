@@ -166,6 +166,17 @@ void add_radio(const std::vector<History>& hosts, check::Outcome& outcome) {
                   late_ns / kMillisecond));
 }
 
+void add_partitions(const Replay& replay, check::Outcome& outcome) {
+  for (const Partition& partition : replay.partitions()) {
+    outcome.events.push_back(replay.describe(partition));
+    const auto [one, other] = partition.pairs.front();
+    outcome.notes.push_back(fmt::format(
+        "from {} to {} s the network parted hosts {} and {}, and {} more pairs", partition.from / kSecond,
+        partition.to / kSecond, one, other, partition.pairs.size() - 1));
+  }
+  std::ranges::stable_sort(outcome.events, {}, &check::Event::from_ns);
+}
+
 /// Returns the number of crashes.
 std::size_t note_outages(const std::vector<History>& hosts, check::Outcome& outcome) {
   std::size_t crashes = 0;
@@ -175,6 +186,10 @@ std::size_t note_outages(const std::vector<History>& hosts, check::Outcome& outc
     if (host.shifts.size() > 1)
       outcome.notes.push_back(fmt::format("host {} started {} times", index, host.shifts.size()));
     if (!host.closed) outcome.notes.push_back(fmt::format("the logbook of host {} ends abruptly", index));
+    for (const Gap pause : host.pauses) {
+      outcome.notes.push_back(fmt::format("host {} stood still from {} to {} s", index, pause.from / kSecond,
+                                          pause.to / kSecond));
+    }
     for (const Outage& outage : host.outages) {
       if (outage.lost.crashed) ++crashes;
       if (++lost > kOutagesNamed) continue;
@@ -216,6 +231,7 @@ Merged merge_logbooks(const std::vector<std::filesystem::path>& folders, const s
     outcome.events.push_back(
         describe_event(scenario, event, event.choice.devices.value_or(std::vector<DeviceNumber>{})));
   }
+  add_partitions(replay, outcome);
   outcome.faults = describe_faults(replay.director());
   mine.plan(end + kFaultAftermath);  // Some stamps are issued after the end.
   outcome.vehicles = describe_vehicles(mine, end);

@@ -1,4 +1,5 @@
 #include "lab/run/mine_folder.h"
+#include "lab/check/table_writer.h"
 
 #include <fmt/core.h>
 
@@ -116,7 +117,10 @@ void MineFolder::provision(const Scenario& scenario, std::span<const DeviceNumbe
 void MineFolder::publish_clock(HostTime origin, double speed) const {
   const std::string line = fmt::format(R"({{"version":1,"start_ns":"{}","origin_ns":"{}","speed":{}}})",
                                        kStart.ns, origin.ns, speed);
-  publish_file(path_ / kClockFile, bytes_of(line + "\n"), Publish::replace);
+  // It is of no use after a power cut, and a sync would leave it stale for longer.
+  const fs::path draft = path_ / "clock.new";
+  check::write_file(draft, line + "\n");
+  fs::rename(draft, path_ / kClockFile);
 }
 
 void MineFolder::keep_old_disk(DeviceNumber device, std::uint32_t kill) const {

@@ -12,14 +12,18 @@
 namespace meshtime::lab::processes {
 namespace {
 
-constexpr std::uint8_t kVersion = 2;
+constexpr std::uint8_t kVersion = 3;
 constexpr std::size_t kSamples = 32;
 constexpr std::size_t kWidthsEach = 64;
 constexpr std::size_t kLongestDatagram = 65'507;
 constexpr std::uint64_t kTicksEachCall = 4;
+/// Each host is called once in so many calls, so that a silence means several messages lost.
+constexpr std::size_t kCallsEachHost = 2;
 
 // Spans of host time.
 constexpr Nanos kStartDelay = 2 * kSecond;
+/// Smaller errors of the clock are left, so that it seldom changes.
+constexpr Nanos kLeastStep = 50 * kMicrosecond;
 constexpr Nanos kFresh = 2 * kSecond;
 /// A host with a run in its folder goes on alone after this long, and the first host after half of it.
 constexpr Nanos kResumeAlone = 10 * kSecond;
@@ -66,15 +70,17 @@ Epoch new_epoch(Nanos delay) {
   return {(std::uint64_t{source()} << 32U) | source(), host_now() + delay};
 }
 
-Peers::Peers(const Plan& plan, std::optional<Epoch> resumed, Stage& stage, Clients& clients)
+Peers::Peers(const Plan& plan, std::optional<Epoch> resumed, Stage& stage, Clients& clients, Logbook& logbook)
     : plan_(&plan),
       resumed_(resumed),
       stage_(&stage),
       clients_(&clients),
+      logbook_(&logbook),
       mine_(fingerprint_of(plan)),
       socket_(bind_udp(bind_address(plan.hosts, plan.self), plan.hosts[plan.self].port)),
       waiting_at_(plan.hosts.size(), host_now() - kFresh),
-      cues_at_(plan.hosts.size()) {}
+      cues_at_(plan.hosts.size()),
+      contacts_(plan.hosts.size()) {}
 
 Peers::Message Peers::message() const {
   Message made{.mine = mine_,
@@ -138,16 +144,18 @@ void Peers::on_message(const Message& message) {
     Answer& answer = clients_->latest()[each.device].answer = {.group = each.group};
     if (each.width) answer.group_interval = {{0}, {*each.width}};
   }
-  if (message.reply && message.elapsed) on_reply(message);
+  if (!message.elapsed) return;
+  if (!epoch_) return message.reply ? on_reply(message) : void();
+  // However long the message took, that host is at least this far.
+  const HostTime now = host_now();
+  if (const HostTime origin = now - *message.elapsed; origin < epoch_->origin - kLeastStep)
+    epoch_->origin = origin;
+  if (std::exchange(contacts_[message.from], {now}).lost) log_touch(*epoch_, message.from, now, true);
 }
 
 void Peers::on_reply(const Message& reply) {
   const Nanos round_trip = host_now() - reply.asked;
   const HostTime origin = reply.asked + round_trip / 2 - reply.elapsed.value_or(0);
-  if (epoch_) {
-    worst_offset_ = std::max(worst_offset_, std::abs(origin - epoch_->origin) - round_trip / 2);
-    return;
-  }
   if (!guide_ || reply.from < *guide_) {
     guide_ = reply.from;
     samples_.clear();
@@ -164,9 +172,28 @@ void Peers::tick(bool wants_answers) {
   if (!ready_since_) ready_since_ = host_now();
   if (ticks_++ % kTicksEachCall != 0) return;
   if (!epoch_) return join();
-  if (plan_->self == 0) return;
-  send(0, message());
-  if (wants_answers) send_widths();
+  keep_in_touch(*epoch_);
+  if (plan_->self != 0 && wants_answers) send_widths();
+}
+
+void Peers::keep_in_touch(const Epoch& epoch) {
+  take_messages();  // It may be this host that was slow.
+  const HostTime now = host_now();
+  for (std::size_t host = 0; host < contacts_.size(); ++host) {
+    if (host == plan_->self) continue;
+    if (host == 0 || (host + ticks_ / kTicksEachCall) % kCallsEachHost == 0)
+      send(static_cast<HostIndex>(host), message());
+    Contact& contact = contacts_[host];
+    const HostTime heard = contact.heard.value_or(now);
+    contact.heard = heard;
+    if (now - heard > kHostSilence && !std::exchange(contact.lost, true))
+      log_touch(epoch, host, heard, false);
+  }
+}
+
+void Peers::log_touch(const Epoch& epoch, std::size_t host, HostTime at, bool regained) {
+  const auto true_at = static_cast<Nanos>(static_cast<double>(at - epoch.origin) * plan_->speed);
+  logbook_->add(entry::Touch{static_cast<HostIndex>(host), true_at, regained});
 }
 
 void Peers::join() {

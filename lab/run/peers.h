@@ -25,7 +25,7 @@ class Peers {
  public:
   /// Binds this host's port. `resumed` is where the wall clock puts the run that the folder holds, if any.
   /// The other arguments must outlive it.
-  Peers(const Plan& plan, std::optional<Epoch> resumed, Stage& stage, Clients& clients);
+  Peers(const Plan& plan, std::optional<Epoch> resumed, Stage& stage, Clients& clients, Logbook& logbook);
 
   [[nodiscard]] int fd() const { return socket_.get(); }
   /// Throws BadInput if, while this host is joining, another proves to be running something else.
@@ -33,12 +33,11 @@ class Peers {
   /// Call it about every 50 ms, from when this host's devices are ready. Throws BadInput past its patience.
   void tick(bool wants_answers);
 
-  /// Present once the hosts have agreed on it. It never changes.
+  /// Present once the hosts have agreed on it. Its origin then moves only earlier, to keep up with the host
+  /// whose clock runs fastest. So true time never goes back, and no host's clock is needed.
   [[nodiscard]] const std::optional<Epoch>& epoch() const { return epoch_; }
   /// The hosts that have not been heard to be ready, for people.
   [[nodiscard]] std::string awaited() const;
-  /// The furthest that the first host's clock was surely seen to be from this one's, in host time.
-  [[nodiscard]] Nanos worst_offset() const { return worst_offset_; }
 
  private:
   struct Message;
@@ -47,6 +46,10 @@ class Peers {
     Epoch epoch;
     Nanos round_trip = 0;
   };
+  struct Contact {
+    std::optional<HostTime> heard;
+    bool lost = false;
+  };
 
   [[nodiscard]] Message message() const;
   void send(HostIndex to, Message message);
@@ -54,11 +57,14 @@ class Peers {
   void on_reply(const Message& reply);
   void join();
   void send_widths();
+  void keep_in_touch(const Epoch& epoch);
+  void log_touch(const Epoch& epoch, std::size_t host, HostTime at, bool regained);
 
   const Plan* plan_;
   std::optional<Epoch> resumed_;
   Stage* stage_;
   Clients* clients_;
+  Logbook* logbook_;
   std::uint64_t mine_;  ///< A fingerprint of all that the hosts must agree on.
   Descriptor socket_;
   std::optional<HostTime> ready_since_;
@@ -68,7 +74,7 @@ class Peers {
   std::optional<HostIndex> guide_;      ///< The running host that this one takes the time from.
   std::vector<Sample> samples_;
   std::uint64_t ticks_ = 0;
-  Nanos worst_offset_ = 0;
+  std::vector<Contact> contacts_;
 };
 
 }  // namespace meshtime::lab::processes

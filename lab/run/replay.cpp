@@ -12,7 +12,11 @@ constexpr Nanos kVehicleStep = kSecond;
 
 }  // namespace
 
-Replay::Replay(Mine& mine, std::span<const History> hosts, Nanos end) : mine_(&mine), director_(mine) {
+Replay::Replay(Mine& mine, std::span<const History> hosts, Nanos end)
+    : mine_(&mine),
+      director_(mine),
+      partitions_(find_partitions(hosts, end)),
+      homes_(mine.scenario().devices()) {
   add_cues(hosts, end);
   add_outages(hosts, end);
   std::stable_sort(events_.begin(), events_.end(),
@@ -45,8 +49,17 @@ void Replay::add_outages(std::span<const History> hosts, Nanos end) {
   std::set<DeviceNumber> homeless;
   for (DeviceNumber device = 0; device < mine_->scenario().devices(); ++device) homeless.insert(device);
   for (const History& host : hosts) {
-    const std::vector<DeviceNumber> devices = host.opened.value_or(entry::Opened{}).devices.list();
-    for (const DeviceNumber device : devices) homeless.erase(device);
+    const entry::Opened opened = host.opened.value_or(entry::Opened{});
+    const std::vector<DeviceNumber> devices = opened.devices.list();
+    for (const DeviceNumber device : devices) {
+      homeless.erase(device);
+      homes_.at(device) = opened.host;
+    }
+    for (const Gap pause : host.pauses) {
+      if (pause.from < end)
+        events_.push_back(
+            {{.action = Action::pause, .from = pause.from, .to = pause.to}, {.devices = devices}});
+    }
     Nanos down = 0;
     for (const Shift& shift : host.shifts) {
       add_outage(down, std::min(shift.from, end), devices);
@@ -70,12 +83,17 @@ void Replay::find_eras(Nanos end) {
   const Scenario& scenario = mine_->scenario();
   std::set<Nanos> changes = {0};
   for (const Event& event : events_) changes.insert({event.from, event.to});
+  for (const Partition& each : partitions_) changes.insert({each.from, each.to});
   for (DeviceNumber device = 0; device < scenario.devices(); ++device)
     changes.insert(switch_on_time(scenario, device));
   for (Nanos at = 0; scenario.mine.vehicles > 0 && at < end; at += kVehicleStep) changes.insert(at);
   for (const Nanos at : changes) {
     if (at > end) break;
-    Era era{director_.components(at)};
+    Era era{director_.components(at, [&](DeviceNumber a, DeviceNumber b) {
+      return homes_[a] != homes_[b] && std::ranges::any_of(partitions_, [&](const Partition& each) {
+               return each.from <= at && at < each.to && each.parts(homes_[a], homes_[b]);
+             });
+    })};
     for (DeviceNumber device = 0; device < scenario.devices(); ++device) {
       if (director_.running(device, at)) ++era.running;
     }
@@ -84,6 +102,19 @@ void Replay::find_eras(Nanos end) {
       eras_[at] = std::move(era);
     }
   }
+}
+
+check::Event Replay::describe(const Partition& partition) const {
+  check::Event cut{
+      .action = "cut", .from_ns = (kStart + partition.from).ns, .to_ns = (kStart + partition.to).ns};
+  for (DeviceNumber device = 0; device < homes_.size(); ++device) {
+    const auto is_parted = [&](const Nearby& near) {
+      return partition.parts(homes_[device], homes_[near.device]);
+    };
+    if (mine_->scenario().is_vehicle(device) || std::ranges::any_of(mine_->neighbourhood(device), is_parted))
+      cut.devices.push_back(device);
+  }
+  return cut;
 }
 
 check::Observation Replay::observe(const entry::Seen& seen) const {

@@ -6,12 +6,13 @@
 #include <vector>
 
 #include "lab/check/rows.h"
-#include "lab/run/history.h"
+#include "lab/run/partitions.h"
 #include "lab/world/director.h"
 
 namespace meshtime::lab::processes {
 
-/// A host that was down, and a process that was stopped from outside, count as `kill` events.
+/// A host that was down, and a process that was stopped from outside, count as `kill` events, and a host
+/// that stood still as a `pause`.
 class Replay {
  public:
   /// The histories have all been opened. The mine must outlive it.
@@ -20,6 +21,9 @@ class Replay {
   [[nodiscard]] const Director& director() const { return director_; }
   /// In order of their starts, with the devices that each chose.
   [[nodiscard]] const std::vector<Event>& events() const { return events_; }
+  [[nodiscard]] const std::vector<Partition>& partitions() const { return partitions_; }
+  /// It as a `cut` with no place, whose devices are those that may have lost a link.
+  [[nodiscard]] check::Event describe(const Partition& partition) const;
   [[nodiscard]] check::Observation observe(const entry::Seen& seen) const;
   /// The sum over devices of the seconds for which they ran in a span.
   [[nodiscard]] double device_seconds(Nanos from, Nanos to) const;
@@ -38,6 +42,8 @@ class Replay {
   Mine* mine_;
   Director director_;
   std::vector<Event> events_;
+  std::vector<Partition> partitions_;
+  std::vector<HostIndex> homes_;
   std::map<Nanos, Era> eras_;  ///< By start.
 };
 

@@ -6,35 +6,42 @@ namespace meshtime::lab::processes {
 namespace {
 
 constexpr std::size_t kDevicesEachThread = 512;
-constexpr std::chrono::microseconds kTick{1000};
 
-// In host time.
+// Spans of host time.
+constexpr Nanos kTickInLockstep = kMillisecond;
+constexpr Nanos kTick = 20 * kMillisecond;
 constexpr Nanos kStall = 50 * kMillisecond;
-
-void note_tick(const Board& board, Nanos now) {
-  HostPace& pace = board.pace();
-  const Nanos gap = now - pace.ticked;
-  if (gap > board.true_span(kStall)) pace.resumed = now;
-  if (gap > board.true_span(kHostPause)) pace.skipped_to = now;
-  pace.ticked = now;
-}
 
 }  // namespace
 
-Ticker::Ticker(const Board& board, const Scenario& scenario, std::span<const DeviceNumber> devices) {
-  const Lockstep lockstep(board, scenario);
-  while (lockstep.in_force() && !devices.empty()) {
+Ticker::Ticker(const Board& board, const Scenario& scenario, std::span<const DeviceNumber> devices,
+               Logbook& logbook)
+    : board_(&board), logbook_(&logbook), lockstep_(board, scenario) {
+  if (!lockstep_.in_force()) devices = {};
+  const std::chrono::nanoseconds tick(lockstep_.in_force() ? kTickInLockstep : kTick);
+  while (threads_.empty() || !devices.empty()) {
     const auto share = devices.first(std::min(devices.size(), kDevicesEachThread));
-    const bool first = threads_.empty();
     devices = devices.subspan(share.size());
-    threads_.emplace_back([&board, lockstep, share, first](const std::stop_token& stop) {
-      for (; !stop.stop_requested(); std::this_thread::sleep_for(kTick)) {
-        const Nanos now = board.now();
-        if (first) note_tick(board, now);
-        for (const DeviceNumber device : share) lockstep.wake_if_ready(device, now);
+    threads_.emplace_back([this, share, tick, first = threads_.empty()](const std::stop_token& stop) {
+      ask_for_short_turns();
+      for (; !stop.stop_requested(); std::this_thread::sleep_for(tick)) {
+        const Nanos now = board_->now();
+        if (first) note_tick(now);
+        for (const DeviceNumber device : share) lockstep_.wake_if_ready(device, now);
       }
     });
   }
+}
+
+void Ticker::note_tick(Nanos now) const {
+  HostPace& pace = board_->pace();
+  const Nanos last = pace.ticked;
+  if (now - last > board_->true_span(kStall)) pace.resumed = now;
+  if (now - last > board_->true_span(kHostSilence)) {
+    pace.skipped_to = now;
+    logbook_->add(entry::Paused{std::max<Nanos>(last, 0), now});
+  }
+  pace.ticked = now;
 }
 
 }  // namespace meshtime::lab::processes

@@ -1,25 +1,28 @@
-// The passing of time, for devices in lockstep.
+// The passing of time on one host.
 #pragma once
 
 #include <thread>
 #include <vector>
 
 #include "lab/device/lockstep.h"
+#include "lab/run/logbook.h"
 
 namespace meshtime::lab::processes {
 
-/// A host that stands still for this long, on its own clock, was paused. Its devices find that time has
-/// passed.
-inline constexpr Nanos kHostPause = 2 * kSecond;
-
-/// While it lives, threads of its own wake each device whose step has fallen due. A device's own timer could
-/// not know whether its neighbours are ready. Without it the devices go on, but late.
+/// While it lives, threads of its own wake each device in lockstep whose step has fallen due. A device's own
+/// timer could not know whether its neighbours are ready. It also notices when the whole host was paused.
 class Ticker {
  public:
-  /// The board's clock must be set. The board and the devices must outlive it.
-  Ticker(const Board& board, const Scenario& scenario, std::span<const DeviceNumber> devices);
+  /// The board's clock must be set. All the arguments must outlive it.
+  Ticker(const Board& board, const Scenario& scenario, std::span<const DeviceNumber> devices,
+         Logbook& logbook);
 
  private:
+  void note_tick(Nanos now) const;
+
+  const Board* board_;
+  Logbook* logbook_;
+  Lockstep lockstep_;
   std::vector<std::jthread> threads_;
 };
 

@@ -12,6 +12,7 @@
 #include "lab/world/cast.h"
 #include "lab/world/chance.h"
 #include "lab/world/feed.h"
+#include "lab/world/traffic.h"
 
 namespace meshtime::lab {
 namespace {
@@ -215,8 +216,10 @@ void Director::find_fixed_neighbours(Nanos at) {
   }
 }
 
-const std::vector<std::uint32_t>& Director::components(Nanos at) {
+const std::vector<std::uint32_t>& Director::components(Nanos at, const Parted& parted) {
   find_fixed_neighbours(at);
+  const Scenario& scenario = mine_->scenario();
+  const Traffic traffic(*mine_, at);
   std::vector<DeviceNumber> parents(histories_.size());
   std::iota(parents.begin(), parents.end(), 0);
   std::vector<bool> working(parents.size());
@@ -224,12 +227,14 @@ const std::vector<std::uint32_t>& Director::components(Nanos at) {
   for (DeviceNumber device = 0; device < parents.size(); ++device) {
     if (!working[device]) continue;
     const auto join_with = [&](DeviceNumber other) {
-      if (working[other]) join(parents, device, other);
+      if (working[other] && !(parted && parted(device, other))) join(parents, device, other);
     };
     if (device < fixed_neighbours_.size()) {
       for (const DeviceNumber other : fixed_neighbours_[device]) join_with(other);
     } else {
-      for (const Link& link : mine_->links_from(device, at)) join_with(link.to);
+      const Reach reach = scenario.layout.reach(traffic.place_of(device), scenario.mine.range_m, blockages_);
+      for (const Nearby& near : scenario.layout.devices_in(reach)) join_with(near.device);
+      for (const DeviceNumber vehicle : traffic.vehicles_in(reach)) join_with(vehicle);
     }
   }
   components_.resize(parents.size());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -58,8 +59,9 @@ class Director {
   [[nodiscard]] bool running(DeviceNumber device, Nanos at) const;
   [[nodiscard]] Nanos time_running(DeviceNumber device, Nanos from, Nanos to) const;
   /// For each device, the number of the part of the mine that working links join it to. Running devices'
-  /// parts are numbered from 0. Keeps what it can from call to call.
-  const std::vector<std::uint32_t>& components(Nanos at);
+  /// parts are numbered from 0. Keeps what it can from call to call. No link works between `parted` devices.
+  using Parted = std::function<bool(DeviceNumber, DeviceNumber)>;
+  const std::vector<std::uint32_t>& components(Nanos at, const Parted& parted = nullptr);
 
  private:
   [[nodiscard]] std::vector<DeviceNumber> candidates(const Event& event,

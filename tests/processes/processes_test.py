@@ -80,7 +80,7 @@ class Report:
                 and start <= (int(row.get("true_ns", origin)) - origin) / SECOND < end]
 
 
-class LabTest(unittest.TestCase):
+class Labs(unittest.TestCase):
     def setUp(self) -> None:
         self.folder = Path(tempfile.mkdtemp(prefix="meshtime-"))
         self.addCleanup(shutil.rmtree, self.folder)
@@ -110,6 +110,8 @@ class LabTest(unittest.TestCase):
         self.assertEqual(done.returncode, code, done.stdout + done.stderr)
         self.assertIn(saying, done.stderr)
 
+
+class LabTest(Labs):
     def test_every_event_takes_effect(self) -> None:
         out = self.folder / "out"
         self.expect(0, "run", self.scenario(190, EVERY_EVENT), "--out", out, "--speed", 20)

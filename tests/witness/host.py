@@ -25,12 +25,12 @@ class Host:
         clock = json.loads((mine / "clock").read_text())
         self.zero = int(clock["start_ns"])
         self.speed = float(clock["speed"])
-        self._origin = int(clock["origin_ns"])
         self.devices = sorted(int(folder.name) for folder in (mine / "devices").iterdir() if folder.name.isdigit())
 
     def true(self) -> int:
-        """True time now, which the lab defines from this host's monotonic clock."""
-        return self.zero + int((time.monotonic_ns() - self._origin) * self.speed)
+        """True time now, which the lab defines from this host's monotonic clock, and keeps with other hosts'."""
+        origin = int(json.loads((self.mine / "clock").read_bytes())["origin_ns"])
+        return self.zero + int((time.monotonic_ns() - origin) * self.speed)
 
     def folder(self, device: int) -> Path:
         return self.mine / "devices" / str(device)
