@@ -1,4 +1,4 @@
-"""Parts, pauses and restarts whole hosts of one mine, in a network of its own. The argument is the folder of programs."""
+"""Parts, pauses and restarts whole hosts of one mine. The argument is the folder of programs."""
 
 import json
 import os
@@ -19,6 +19,8 @@ def clock(share: Path) -> dict[str, str]:
 
 
 def nft(rules: str) -> None:
+    interfaces = subprocess.check_output(["ip", "-oneline", "link", "show", "up"]).splitlines()
+    assert len(interfaces) == 1, "run this under tests/client/in-namespaces, as it changes the firewall"
     subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
 
 
