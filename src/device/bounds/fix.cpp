@@ -10,7 +10,7 @@ Freedom Viewpoint::freedom() const {
 
 std::optional<RulerClaim> claimed(const Viewpoint& view, const Claim& claim, std::size_t ruler) {
   if (view.is_ruler(ruler, {claim.device, claim.boot})) {
-    return RulerClaim{{claim.at, claim.at}, claim.at >> kOriginShift};
+    return RulerClaim{{claim.at, claim.at}, claim.at >> kOriginShift, {}, 0};
   }
   const RulerClaim* found = claim.find(view.subject, ruler);
   return found != nullptr ? std::optional(*found) : std::nullopt;
@@ -18,15 +18,31 @@ std::optional<RulerClaim> claimed(const Viewpoint& view, const Claim& claim, std
 
 Interval<Nanos> carry(Interval<Nanos> bounds, Interval<Nanos> when, const std::optional<Sample>& baseline,
                       Nanos at, const Freedom& freedom) {
-  const Edge lower = edge_towards(Side::lower, {when.latest, bounds.earliest}, baseline, at);
-  const Edge upper = edge_towards(Side::upper, {when.earliest, bounds.latest}, baseline, at);
-  return {project(Side::lower, lower, at, freedom), project(Side::upper, upper, at, freedom)};
+  return {carry(Side::lower, {when.latest, bounds.earliest}, baseline, at, freedom),
+          carry(Side::upper, {when.earliest, bounds.latest}, baseline, at, freedom)};
 }
 
 Interval<Nanos> carry(const Pulse& pulse, const std::optional<Sample>& baseline, Nanos at,
                       const Viewpoint& view) {
   const Interval<Nanos> when{pulse.reading, pulse.reading + view.rules.ratings.tick_ns};
   return carry(pulse.time, when, baseline, at, view.freedom());
+}
+
+// The gain bounds the ruler's true rate from above. So going back along it keeps a lower edge right, too.
+std::optional<RulerClaim> claim_between(Point upper, Point lower, const std::optional<Sample>& baseline,
+                                        const Freedom& freedom) {
+  const Nanos ahead = lower.x - upper.x;
+  RulerClaim claim;
+  const bool has_rate = baseline && baseline->x < upper.x;
+  if (has_rate || ahead > 0) {
+    const Nanos span = ahead + kGainLasts;
+    const Edge edge{upper, has_rate ? std::optional(baseline->point(Side::lower)) : std::nullopt};
+    const Nanos most = project(Side::upper, edge, upper.x + span, freedom) - upper.y - span;
+    const std::int64_t ppb = std::max(scale_up(most, kSecond, span), -freedom.slope_ppb);
+    claim.gain = static_cast<std::int16_t>(divide_up(ppb, kGainUnitPpb));
+  }
+  claim.bounds = {lower.y - (ahead > 0 ? claim.moved(ahead).latest : 0), upper.y};
+  return RulerClaim::fits(claim.bounds) ? std::optional(claim) : std::nullopt;
 }
 
 std::optional<Ruling> second_best(Side side, std::span<const Reckoning> sources, std::size_t needed) {
@@ -59,6 +75,23 @@ RulerBounds project_rulers(const Surveyed& surveyed, Interval<Nanos> counter) {
 }
 
 RulerBounds Fix::across(Nanos first, Nanos last) const { return project_rulers(aged(first), {first, last}); }
+
+RulerClaims Fix::claims(Nanos first, Nanos last) const {
+  const Surveyed usable = aged(last + kGainLasts);
+  const bool is_whole = last + kGainLasts <= std::max(ageing.whole_until, ageing.since + kOneFaultWindow);
+  RulerClaims claims;
+  for (std::size_t r = 0; r < kMaxMembers; ++r) {
+    const auto& known = usable.bounds[r];
+    if (r == usable.own) claims[r] = RulerClaim{.bounds = {first, first}, .gain = 0};
+    if (r == usable.own || !known) continue;
+    const auto& baseline = usable.baselines[r];
+    const auto edge = [&](Side side, Nanos x) { return project(side, {at, *known}, baseline, x, usable.freedom); };
+    Nanos upper = edge(Side::upper, first);
+    if (ahead > 0 && is_whole) upper = std::min(upper, carry(Side::upper, {at - ahead, measured[r]}, baseline, first, usable.freedom));
+    claims[r] = claim_between({first, upper}, {last, edge(Side::lower, last)}, baseline, usable.freedom);
+  }
+  return claims;
+}
 
 RulerBounds evaluate(const Fix& fix) {
   const Viewpoint& view = fix.view;

@@ -77,11 +77,19 @@ struct Reckoning {
 /// What a claim says of a ruler, or nothing. A member's claim always gives its own counter.
 std::optional<RulerClaim> claimed(const Viewpoint& view, const Claim& claim, std::size_t ruler);
 
+/// Carries one edge to the counter value `at`.
+inline Nanos carry(Side side, Point edge, const std::optional<Sample>& baseline, Nanos at, const Freedom& freedom) {
+  return project(side, edge_towards(side, edge, baseline, at), at, freedom);
+}
 /// Carries bounds that held at some counter value in `when` to the counter value `at`.
 Interval<Nanos> carry(Interval<Nanos> bounds, Interval<Nanos> when, const std::optional<Sample>& baseline,
                       Nanos at, const Freedom& freedom);
 Interval<Nanos> carry(const Pulse& pulse, const std::optional<Sample>& baseline, Nanos at,
                       const Viewpoint& view);
+
+/// A claim at the instant of an upper edge, with a lower edge that may be later. Absent if no claim can carry them.
+std::optional<RulerClaim> claim_between(Point upper, Point lower, const std::optional<Sample>& baseline,
+                                        const Freedom& freedom);
 
 /// An edge that holds if at most `needed` - 1 sources lie, and the one or two sources that it rests on.
 struct Ruling {
@@ -100,7 +108,12 @@ struct Fix {
   std::optional<Pulse> pulse;
   RulerBounds bounds;  ///< At `at`: what `evaluate` gives, or tighter by tips.
   Ageing ageing;
+  /// Upper edges wait for an echo, so they were measured this long before `at`, as these.
+  Nanos ahead = 0;
+  std::array<Nanos, kMaxMembers> measured{};
 
+  /// What to tell neighbours of the rulers: their upper edges at `first`, and their lower edges at `last`.
+  [[nodiscard]] RulerClaims claims(Nanos first, Nanos last) const;
   /// What may be used of it at that counter value.
   [[nodiscard]] Surveyed aged(Nanos counter) const {
     return Surveyed{at, bounds, baselines, view.own_ruler(), view.freedom()}.aged(ageing, counter);

@@ -90,6 +90,18 @@ std::optional<Crossing> Link::crossing(Nanos theirs) const {
   return Crossing{lower->edge, upper->edge};
 }
 
+std::optional<Point> Link::outbound_near(Nanos own) const {
+  const Points& points = points_[index_of(Side::lower)];
+  if (points.count == 0) return std::nullopt;
+  return std::ranges::min(std::span(points.at).first(points.count), {},
+                          [&](const Point& point) { return std::abs(point.y - own); });
+}
+
+std::optional<Nanos> Link::latest_at(Nanos theirs) const {
+  const auto found = find(Side::upper, theirs);
+  return found ? std::optional(found->value) : std::nullopt;
+}
+
 std::int64_t Link::least_gain_ppb(Nanos span) const {
   if (!settled_ || !baseline_) return -freedom_.slope_ppb;
   const Nanos base = settled_->x - baseline_->x;

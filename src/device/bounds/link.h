@@ -43,6 +43,10 @@ class Link {
 
   /// The tightest support at that reading. Absent until frames have passed both ways.
   [[nodiscard]] std::optional<Crossing> crossing(Nanos theirs) const;
+  /// Of the frames that the neighbour has echoed, that which left nearest to this value of the device's counter.
+  [[nodiscard]] std::optional<Point> outbound_near(Nanos own) const;
+  /// The latest that this device's counter can have been at that reading.
+  [[nodiscard]] std::optional<Nanos> latest_at(Nanos theirs) const;
   /// The least that this device's counter can gain on the neighbour's, at any instant within `span` of the
   /// last `settle`. The span is at most 15 s.
   [[nodiscard]] std::int64_t least_gain_ppb(Nanos span) const;

@@ -23,6 +23,7 @@ struct SentBeacon {
   Counter written;
   std::optional<Counter> at;
   std::size_t frame_bytes = 0;
+  std::optional<Counter> stated;  ///< The departure that it gave itself.
 };
 
 class SentLog {
@@ -30,6 +31,11 @@ class SentLog {
   void add(std::uint64_t name, bool in_turn, Counter now) {
     ++latest_;
     beacons_[latest_ % kEchoReach] = {latest_, name, in_turn, now};
+  }
+  /// The latest now states this departure, and so has this name.
+  void restate(std::optional<Counter> departure, std::uint64_t name) {
+    beacons_[latest_ % kEchoReach].stated = departure;
+    beacons_[latest_ % kEchoReach].name = name;
   }
   void on_sent(std::uint32_t token, Counter sent, std::size_t frame_bytes) {
     for (SentBeacon& beacon : beacons_) {

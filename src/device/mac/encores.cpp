@@ -12,9 +12,21 @@ void Encores::begin_round(Uptime turn) {
   sent_.reset();
 }
 
+std::size_t Encores::room() const {
+  return static_cast<std::size_t>(context_.ratings.max_frame_bytes) - encode(EncoreFrame{.from = context_.device}).size();
+}
+
+void Encores::reword(ByteView beacon) {
+  for (auto encore = waiting_.rbegin(); encore != waiting_.rend() && !beacon.empty(); ++encore) {
+    const ByteView part = beacon.last((beacon.size() - 1) % room() + 1);
+    if (part.size() > encore->frame.size()) return;
+    std::ranges::copy_backward(part, encore->frame.end());
+    beacon = beacon.first(beacon.size() - part.size());
+  }
+}
+
 bool Encores::add(ByteView beacon, Uptime ready) {
-  const std::size_t room = static_cast<std::size_t>(context_.ratings.max_frame_bytes) -
-                           encode(EncoreFrame{.from = context_.device}).size();
+  const std::size_t room = this->room();
   const std::int64_t first =
       std::max(taken_ + 1, std::min(divide_up(ready - turn_, context_.pace.encore_gap), Pace::kEncores + 1));
   const std::int64_t parts = divide_up(std::ssize(beacon), static_cast<std::int64_t>(room));

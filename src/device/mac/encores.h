@@ -25,6 +25,8 @@ class Encores {
   /// Takes a beacon that is written by `ready`. It may run on into the next round, where it leaves one
   /// encore for the sequel. False if it does not fit.
   bool add(ByteView beacon, Uptime ready);
+  /// Replaces the bytes of the last one taken with as many others.
+  void reword(ByteView beacon);
   /// The frame to hand to the radio now, if any.
   std::optional<Attempt> poll(Uptime now);
   /// The last one found the air busy, so it is tried on the next channel.
@@ -44,6 +46,8 @@ class Encores {
   [[nodiscard]] Uptime time_of(std::int64_t number) const {
     return turn_ + number * context_.pace.encore_gap;
   }
+
+  [[nodiscard]] std::size_t room() const;
 
   const MacContext& context_;
   Uptime turn_;

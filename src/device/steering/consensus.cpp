@@ -37,7 +37,11 @@ bool is_current(const Datum& datum, const Line& line) {
 
 void Consensus::observe(const Fix& fix) {
   for (std::size_t r = 0; r < kMaxMembers; ++r) {
-    if (const auto& bounds = fix.bounds[r]) estimators_[r].observe(fix.at, *bounds);
+    const auto& bounds = fix.bounds[r];
+    if (!bounds) continue;
+    // Half-way between its two measurements, neither edge has been carried further than the other.
+    const Nanos middle = Interval<Nanos>{fix.measured[r], bounds->earliest}.middle();
+    estimators_[r].observe(fix.at - fix.ahead / 2, fix.ahead == 0 ? *bounds : Interval<Nanos>{middle, middle}.widened(bounds->half_width()));
   }
 }
 

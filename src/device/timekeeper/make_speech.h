@@ -8,6 +8,6 @@
 namespace meshtime {
 
 /// All but the payload. It claims the surveys at the counter value `at`.
-Speech make_speech(const Situation& situation, const Surveyor& surveyor, bool vehicle, Nanos at);
+Speech make_speech(const Situation& situation, const Surveyor& surveyor, bool vehicle, Nanos at, Nanos ahead);
 
 }  // namespace meshtime

@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::size_t kWord = sizeof(std::uint64_t);
 constexpr std::size_t kEchoWords = 3;
-constexpr std::size_t kMostWords = 4 + 3 * (2 + kMaxMembers) + kEchoWords + 3;
+constexpr std::size_t kMostWords = 4 + 3 * (3 + kMaxMembers) + kEchoWords + 3;
 
 template <class Number>
 void append_word(Bytes& bytes, Number number) {
@@ -60,6 +60,11 @@ Macs::Macs(ByteView covered, const Reference& rebuilt) {
     append_part(message_, part);
   }
   append_word(message_, rebuilt.parts[kTruthPart].middles[0]);
+  for (const Reference::Part& part : rebuilt.parts) {
+    std::uint64_t gains = 0;
+    for (const std::int16_t gain : part.gains) gains = gains << 16U | static_cast<std::uint16_t>(gain);
+    if (part.subject != kTrueTime || &part == &rebuilt.parts[kTruthPart]) append_word(message_, gains);
+  }
   append_word(message_, covered.size());
 }
 

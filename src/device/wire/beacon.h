@@ -76,10 +76,27 @@ struct BeaconTiming {
   std::uint8_t shunned = 0;  ///< One bit for each of the beacons' channels that its next turns leave out.
 };
 
+/// A field that few beacons have. A device passes over any kind that it does not know, so a later release can
+/// add one.
+struct BeaconExtra {
+  enum Kind : std::uint8_t { dense_trails = 0 };
+  Kind kind = dense_trails;
+  Bytes body;
+};
+inline constexpr std::size_t kMaxExtras = 8;
+/// The highest `Beacon::attempt`.
+inline constexpr std::uint8_t kLastAttempt = 2;
+
 struct Beacon {
+  [[nodiscard]] std::optional<Nanos> departure(Nanos attempt_gap) const {
+    return attempt ? std::optional(claim.leaves() + *attempt * attempt_gap) : std::nullopt;
+  }
+
   Claim claim;
   std::uint64_t sequence = 0;  ///< From 1.
   std::uint64_t nonce = 0;     ///< Sent only where the MACs do not make the beacon unpredictable.
+  /// Says that it left no sooner than `claim.leaves()`, plus this many of `Pace::attempt_gap`.
+  std::optional<std::uint8_t> attempt;
   /// Transmit timestamps of earlier beacons, the latest first.
   std::array<std::optional<Nanos>, kEchoReach - 1> sent;
   std::vector<Echo> echoes;  ///< The most needed first. A receiver gets only its own.
@@ -95,6 +112,7 @@ struct Beacon {
   std::vector<DeviceId> named;
   Leans leans;
   Bytes payload;  ///< For the layers above.
+  std::vector<BeaconExtra> extras;
 };
 
 /// What both ends work out from the roster.
@@ -112,6 +130,7 @@ struct Reference {
   struct Part {
     Subject subject = kTrueTime;
     std::array<std::int64_t, kMaxMembers> middles{};  ///< Less `at`. 0 for a ruler not claimed.
+    std::array<std::int16_t, kMaxMembers> gains{};    ///< 0 where none is stated.
   };
   BootId boot = 0;
   std::uint64_t sequence = 0;
@@ -124,6 +143,12 @@ struct Reference {
 
   /// The former group's, or else the followed.
   [[nodiscard]] const Part& last_group() const { return parts[parts[1].subject != kTrueTime ? 1 : 0]; }
+};
+
+/// A turn's bytes, and those of its sequel if it has one.
+struct SealedTurn {
+  Bytes body;
+  Bytes sequel;
 };
 
 /// Names a beacon by all of its bytes, which nobody but its sender knew before it was sent.

@@ -8,6 +8,8 @@ namespace meshtime::layout {
 
 inline constexpr unsigned kSequenceBits = 8;
 inline constexpr unsigned kEchoedBits = 3;
+inline constexpr unsigned kAttemptBits = 2;
+inline constexpr unsigned kNoAttempt = kLastAttempt + 1;
 inline constexpr unsigned kNeedBits = 2;
 inline constexpr unsigned kTagBits = 8;
 inline constexpr int kUsualCount = 15;      ///< Of low bits.
@@ -26,6 +28,7 @@ inline constexpr std::int64_t kMaxLag = std::int64_t{1} << 40U;     ///< Of an o
 inline constexpr std::int64_t kMaxShift = 48;
 inline constexpr std::size_t kTruthPart = 2;
 static_assert(kNamedPerBeacon + 1 == 1U << kNamedBits);
+static_assert(kNoAttempt + 1 == 1U << kAttemptBits);
 static_assert(kLoudestAlarm == 1U << kAlarmBits);
 static_assert(kEchoReach == 1U << kEchoedBits);
 
@@ -51,6 +54,10 @@ enum Order : unsigned {
   kTip = 4,
   kLean = 8,
   kPayloadSize = 4,
+  kAhead = 3,
+  kGainCount = 0,
+  kExtraKind = 0,
+  kExtraSize = 2,
 };
 
 /// A field in a coarser unit has smaller numbers.

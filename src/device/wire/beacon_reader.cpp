@@ -40,6 +40,27 @@ Tip read_tip(Fields& in, unsigned shift) {
   return {static_cast<std::uint32_t>(by), static_cast<std::uint8_t>(in.bits(kSourceTagBits))};
 }
 
+void read_gains(Fields& in, const Reference::Part& guess, RulerClaims& claims, Reference::Part& part) {
+  const auto count = static_cast<unsigned>(in.within(in.natural(kGainCount), 0, 64));
+  for (std::size_t r = 0; r < kMaxMembers; ++r) {
+    auto& claim = claims[r];
+    if (!claim) continue;
+    const std::int64_t gain = count == 0 ? guess.gains[r] : nearest_with(in.bits(count), count, guess.gains[r]);
+    part.gains[r] = static_cast<std::int16_t>(gain);
+    claim->gain = static_cast<std::int16_t>(in.around(gain, kMaxGain));
+  }
+}
+
+void read_extras(Fields& in, std::size_t end_bit, std::vector<BeaconExtra>& extras) {
+  extras.clear();
+  while (in.position() < end_bit && extras.size() < kMaxExtras && in.flag()) {
+    BeaconExtra& extra = extras.emplace_back();
+    extra.kind = static_cast<BeaconExtra::Kind>(in.within(in.natural(kExtraKind), 0, UINT8_MAX));
+    extra.body.resize(static_cast<std::size_t>(in.within(in.natural(kExtraSize), 0, UINT8_MAX)));
+    for (std::uint8_t& byte : extra.body) byte = static_cast<std::uint8_t>(in.bits(8));
+  }
+}
+
 RulerClaims read_rulers(Fields& in, std::size_t rulers, const Reference::Part& guess, std::int64_t at,
                         Reference::Part& part) {
   constexpr std::int64_t kWidest = kMaxCounter / kTimeUnit;
@@ -70,6 +91,7 @@ RulerClaims read_rulers(Fields& in, std::size_t rulers, const Reference::Part& g
   for (auto& claim : claims) {
     if (claim) claim->tips = tips;
   }
+  if (present != 0 && in.flag()) read_gains(in, guess, claims, part);
   return claims;
 }
 
@@ -81,7 +103,7 @@ std::optional<DatumClaim> read_checked(Fields& in, std::span<const Reference::Pa
     if (guess.subject == kTrueTime) continue;
     Fields trial = in;
     part = {guess.subject};
-    const RulerClaims rulers = read_rulers(trial, kMaxMembers, guess, at, part);
+    const RulerClaims rulers = read_rulers(trial, kMaxMembers, {guess.subject, guess.middles}, at, part);
     if (check_of(part, check >> kCheckBits, at, scheme) != check) continue;
     in = trial;
     return DatumClaim{part.subject, rulers};
@@ -129,6 +151,8 @@ bool read_content(Fields& in, const Outline& outline, const BeaconFormat& format
   const Reference* earlier = work.knowledge.held;
   Reference& reference = work.reference;
   static constexpr Reference kNothing;
+  const auto attempt = static_cast<std::uint8_t>(in.bits(kAttemptBits));
+  beacon.attempt = attempt == kNoAttempt ? std::nullopt : std::optional(attempt);
   const bool in_full = in.flag();
   if (!in_full && earlier == nullptr) return false;
   const Reference& held = in_full ? kNothing : *earlier;
@@ -142,6 +166,8 @@ bool read_content(Fields& in, const Outline& outline, const BeaconFormat& format
   reference.at =
       nearest_with(in.bits(count), count, in_full ? 0 : expected_at(held, reference.sequence, format));
   const std::int64_t at = in.around(reference.at, kMaxCounter / kTimeUnit);
+  const std::int64_t ahead =
+      in.flag() ? in.within(format.period / kAheadUnit + in.integer(kAhead), 0, kMaxAhead / kAheadUnit) : 0;
 
   beacon.sequence = reference.sequence;
   beacon.sent = {};
@@ -163,7 +189,8 @@ bool read_content(Fields& in, const Outline& outline, const BeaconFormat& format
   beacon.claim = {.device = outline.device,
                   .boot = reference.boot,
                   .at = at * kTimeUnit,
-                  .followed = read_datum(in, held, at, 0, work)};
+                  .followed = read_datum(in, held, at, 0, work),
+ .ahead = ahead * kAheadUnit};
   const unsigned followed_shift = in.shift;
   beacon.claim.former = read_datum(in, held, at, 1, work);
   beacon.claim.truth = read_rulers(in, 1, held.parts[kTruthPart], at, reference.parts[kTruthPart])[0];
@@ -179,6 +206,7 @@ bool read_content(Fields& in, const Outline& outline, const BeaconFormat& format
         in_full || !kept || in.flag() ? static_cast<std::uint8_t>(in.bits(8)) : held.payload[n];
     if (kept) reference.payload[n] = beacon.payload[n];
   }
+  read_extras(in, 8 * outline.mac_byte, beacon.extras);
   return true;
 }
 

@@ -30,6 +30,7 @@ struct Rounded {
   std::array<std::array<std::optional<Ruler>, kMaxMembers>, 3> rulers;
   std::array<unsigned, 3> shifts{};         ///< By which each part's unit is coarser still.
   std::array<std::optional<Tips>, 3> tips;  ///< What holds for every ruler of a part.
+  std::array<bool, 3> has_gains{};          ///< Every ruler of the part has one.
   bool names_groups = false;                ///< Some reader cannot take them from the beacon that it holds.
   bool checks = false;                      ///< A new group may be named `by_check`.
   std::uint64_t salt = 0;
@@ -55,6 +56,7 @@ void round_rulers(const RulerClaims& rulers, Nanos earlier_by, std::size_t part,
   const unsigned shift = out.shifts[part] = out.thrifty ? coarseness(rulers) : 0;
   const Nanos unit = kTimeUnit << shift;
   const Nanos at = out.reference.at * kTimeUnit;
+  out.has_gains[part] = std::ranges::all_of(rulers, [](const auto& each) { return !each || each->gain; });
   for (std::size_t r = 0; r < kMaxMembers; ++r) {
     const auto& claim = rulers[r];
     if (!claim) continue;
@@ -64,6 +66,7 @@ void round_rulers(const RulerClaims& rulers, Nanos earlier_by, std::size_t part,
     const std::int64_t lag = ((at + low * unit) >> kOriginShift) - claim->origin;
     out.rulers[part][r] = {high - low, std::clamp(lag, -kMaxLag, kMaxLag)};
     out.reference.parts[part].middles[r] = (low + (high - low) / 2) * (unit / kTimeUnit);
+    if (out.has_gains[part]) out.reference.parts[part].gains[r] = claim->gain.value_or(0);
     const Tips tips = out.tips[part].value_or(claim->tips);
     out.tips[part] = {in_common(tips[0], claim->tips[0]), in_common(tips[1], claim->tips[1])};
   }
@@ -105,6 +108,29 @@ void write_at(BitWriter& out, const Reference& own, Held held, const BeaconForma
   out.bits(static_cast<std::uint64_t>(own.at), count);
 }
 
+const Reference::Part& guess_in(const Reference& held, std::size_t part, Naming naming) {
+  return naming == Naming::as_last ? held.last_group() : held.parts[part == kTruthPart ? part : 0];
+}
+
+// Gains seldom change, and then take no bits at all.
+void write_gains(BitWriter& out, const Rounded& claim, std::size_t part, Naming naming, Held held) {
+  if (!out.flag(claim.has_gains[part])) return;
+  const auto& gains = claim.reference.parts[part].gains;
+  unsigned count = 0;
+  const auto bridge = [&](const Reference::Part& guess) {
+    for (std::size_t r = 0; r < kMaxMembers; ++r) {
+      if (claim.rulers[part][r] && gains[r] != guess.gains[r])
+        count = std::max(count, bits_to_bridge(gains[r] - guess.gains[r]));
+    }
+  };
+  if (naming >= Naming::by_check) bridge({});
+  for (const Reference& each : naming < Naming::by_check ? held : Held()) bridge(guess_in(each, part, naming));
+  out.natural(count, kGainCount);
+  for (std::size_t r = 0; r < kMaxMembers; ++r) {
+    if (claim.rulers[part][r]) out.bits(static_cast<std::uint64_t>(gains[r]), count);
+  }
+}
+
 // How many low bits bridge the gap between a ruler's middle and each guess of it. For `by_check`, the
 // receiver guesses from its own bounds, or from an aside.
 unsigned bits_for(const Rounded& claim, std::size_t part, std::size_t ruler, Naming naming, Held held) {
@@ -116,8 +142,7 @@ unsigned bits_for(const Rounded& claim, std::size_t part, std::size_t ruler, Nam
                           (kGuessedWithin / kTimeUnit >> shift));
   unsigned count = 0;
   for (const Reference& each : held) {
-    const Reference::Part& guess =
-        naming == Naming::as_last ? each.last_group() : each.parts[part == kTruthPart ? part : 0];
+    const Reference::Part& guess = guess_in(each, part, naming);
     count = std::max(count, bits_to_bridge(middle - (guess.middles[ruler] >> shift)));
   }
   return count;
@@ -157,6 +182,7 @@ void write_rulers(BitWriter& out, const Rounded& claim, std::size_t part, Naming
     out.natural(by - 1, kTip);
     out.bits(tip.source, kSourceTagBits);
   }
+  write_gains(out, claim, part, naming, held);
 }
 
 // A group in full would take the place of four echoes in a small frame.
@@ -204,11 +230,14 @@ BitWriter content_of(const Beacon& beacon, const Rounded& claim, Held held, cons
   const Reference& own = claim.reference;
   BitWriter out;
   out.reserve(96 + beacon.payload.size());
+  out.bits(beacon.attempt.value_or(kNoAttempt), kAttemptBits);
   if (out.flag(held.empty())) {
     out.bits(own.boot, 64);
     out.natural(static_cast<std::int64_t>(own.sequence >> kSequenceBits), kHighSequence);
   }
   write_at(out, own, held, format);
+  if (out.flag(beacon.claim.ahead != 0))
+    out.integer(beacon.claim.ahead / kAheadUnit - format.period / kAheadUnit, kAhead);
   std::span<const std::optional<Nanos>> timestamps = beacon.sent;
   while (!timestamps.empty() && !timestamps.back()) timestamps = timestamps.first(timestamps.size() - 1);
   out.natural(std::ssize(timestamps), kSentCount);
@@ -237,6 +266,13 @@ BitWriter content_of(const Beacon& beacon, const Rounded& claim, Held held, cons
     if (out.flag(units != 0)) out.integer(units, order_at(kLean, shift));
   }
   write_payload(out, beacon.payload, held);
+  // The zeros that fill the last byte, or its end, close the list.
+  for (const BeaconExtra& extra : beacon.extras) {
+    out.flag(true);
+    out.natural(extra.kind, kExtraKind);
+    out.natural(std::ssize(extra.body), kExtraSize);
+    for (const std::uint8_t byte : extra.body) out.bits(byte, 8);
+  }
   return out;
 }
 
@@ -339,6 +375,21 @@ Held BeaconWriter::held_for(std::span<const Echo> echoes) const {
   return {oldest, written_.end()};
 }
 
+SealedTurn BeaconWriter::with_macs(const Draft& draft, const Scheme& scheme) const {
+  const std::span<const Echo> echoes = draft.echoes;
+  SealedTurn sealed{draft.bytes};
+  append_macs(sealed.body, draft.covered, echoes.first(draft.in_frame), format_, scheme);
+  if (const auto rest = echoes.subspan(draft.in_frame); !rest.empty())
+    sealed.sequel = sequel_to(sealed.body, draft.device, draft.covered, rest, format_, scheme);
+  return sealed;
+}
+
+std::optional<SealedTurn> BeaconWriter::reseal(std::optional<std::uint8_t> attempt, const Scheme& scheme) {
+  if (turn_.echoes.empty() || std::exchange(turn_.attempt, attempt) == attempt) return std::nullopt;
+  overwrite_bits(turn_.bytes, turn_.content_bit, attempt.value_or(kNoAttempt), kAttemptBits);
+  return with_macs(turn_, scheme);
+}
+
 Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
   Rounded claim = rounded(beacon, format_, !beacon.timing.in_turn && format_.frame_bytes < kRoomyFrame);
   const std::int64_t at = claim.reference.at;
@@ -377,16 +428,15 @@ Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
     bare_bytes_ = content.size() / 8 - std::min(content.size() / 8, beacon.payload.size());
   beacon.echoes.resize(served().size());
   in_frame_ = echoes.size();
+  Draft draft{beacon.claim.device, beacon.attempt, out.size(), {}, claim.reference, beacon.echoes, in_frame_};
   if (!beacon.echoes.empty()) out.append(content);
-
-  Bytes body = out.take();
-  Reference covered = claim.reference;
+  draft.bytes = out.take();
   for (std::size_t part = 0; part < kTruthPart; ++part) {
-    if (naming_of(claim, part, held) == Naming::by_check) covered.parts[part] = {};
+    if (naming_of(claim, part, held) == Naming::by_check) draft.covered.parts[part] = {};
   }
-  append_macs(body, covered, echoes, format_, scheme);
-  const auto rest = std::span(beacon.echoes).subspan(in_frame_);
-  sequel_ = rest.empty() ? Bytes{} : sequel_to(body, beacon.claim.device, covered, rest, format_, scheme);
+  auto [body, sequel] = with_macs(draft, scheme);
+  sequel_ = std::move(sequel);
+  if (beacon.timing.in_turn) turn_ = beacon.attempt ? std::move(draft) : Draft{};
   if (claim.tips[0]) claimed_ = claim.reference;
   if (beacon.timing.aside) return body;
   if (written_.size() == kRemembered) written_.erase(written_.begin());

@@ -17,6 +17,9 @@ class BeaconWriter {
   /// Drops echoes from the end of a beacon in its turn until it fits one frame. If none would be left, it
   /// keeps them all and takes several frames.
   Bytes seal(Beacon& beacon, const Scheme& scheme);
+  /// The last turn again, for another attempt, or for a departure that is not known. Its length stays. Absent
+  /// if nothing changes.
+  std::optional<SealedTurn> reseal(std::optional<std::uint8_t> attempt, const Scheme& scheme);
   /// About what the last beacon in its turn took besides its echoes and its payload.
   [[nodiscard]] std::size_t bare_bytes() const { return bare_bytes_; }
 
@@ -28,12 +31,25 @@ class BeaconWriter {
   Bytes take_sequel() { return std::move(sequel_); }
 
  private:
+  /// A beacon but for its MACs.
+  struct Draft {
+    DeviceId device = 0;
+    std::optional<std::uint8_t> attempt;
+    std::size_t content_bit = 0;
+    Bytes bytes;
+    Reference covered;
+    std::vector<Echo> echoes;
+    std::size_t in_frame = 0;
+  };
+
+  [[nodiscard]] SealedTurn with_macs(const Draft& draft, const Scheme& scheme) const;
   /// The beacons that the receivers of these echoes may be holding. Empty if one may hold none.
   [[nodiscard]] std::span<const Reference> held_for(std::span<const Echo> echoes) const;
 
   BeaconFormat format_;
   std::size_t in_frame_ = 0;
   Bytes sequel_;
+  Draft turn_;  ///< The last, if it states its departure.
   std::size_t bare_bytes_ = 0;
   Reference claimed_;
   std::vector<Reference> written_;  ///< Oldest first.

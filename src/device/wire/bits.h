@@ -25,6 +25,14 @@ constexpr unsigned bits_to_bridge(std::int64_t miss) {
   return static_cast<unsigned>(std::bit_width(static_cast<std::uint64_t>(miss < 0 ? -miss : miss))) + 1;
 }
 
+/// Changes a field that has been written.
+inline void overwrite_bits(Bytes& bytes, std::size_t at, std::uint64_t value, unsigned count) {
+  for (; count-- > 0; ++at) {
+    const unsigned mask = 0x80U >> at % 8;
+    bytes[at / 8] = static_cast<std::uint8_t>((bytes[at / 8] & ~mask) | ((value >> count & 1U) * mask));
+  }
+}
+
 class BitWriter {
  public:
   void bits(std::uint64_t value, unsigned count) {

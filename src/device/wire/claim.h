@@ -38,12 +38,28 @@ inline constexpr Nanos kLargestTip = kSecond;
 /// Tags that differ prove that two devices do. Where they clash, a tip goes unused.
 std::uint8_t source_tag(DeviceId claimant, DeviceId source);
 
+/// The unit of `RulerClaim::gain`. A finer one would cost more in bits than it saves in width.
+inline constexpr std::int64_t kGainUnitPpb = 2 * kPpm;
+inline constexpr std::int16_t kMaxGain = 1'000;
+/// A gain holds until this long after its beacon was due to leave.
+inline constexpr Nanos kGainLasts = 2 * kSecond;
+/// `Claim::ahead` is a multiple of this.
+inline constexpr Nanos kAheadUnit = Nanos{1} << 20U;
+inline constexpr Nanos kMaxAhead = Nanos{1} << 35U;
+
 struct RulerClaim {
   Interval<Nanos> bounds;
   /// The ruler's own reading when the news behind the bounds left it. It plays no part in any bound.
   std::int64_t origin = 0;
   Tips tips;
+  /// From the claim's instant on, the ruler's mean rate exceeds the counter's by at most this.
+  std::optional<std::int16_t> gain;
 
+  /// The bounds, moved along at that rate. See `Claim` for when each edge still holds.
+  [[nodiscard]] constexpr Interval<Nanos> moved(Nanos by) const {
+    const Nanos rise = by + scale_down(by, gain.value_or(0) * kGainUnitPpb, kSecond);
+    return {bounds.earliest + rise, bounds.latest + rise + 1};
+  }
   /// Whether a claim can carry these bounds.
   [[nodiscard]] static constexpr bool fits(Interval<Nanos> bounds) {
     return bounds.earliest >= -kMaxCounter && bounds.earliest <= bounds.latest && bounds.latest <= kMaxTime &&
@@ -58,7 +74,8 @@ struct DatumClaim {
   RulerClaims rulers;
 };
 
-/// "When my counter was exactly `at`, each ruler lay within these bounds."
+/// "When my counter was exactly `at`, each ruler lay within these bounds." A claim with a gain says more.
+/// Moved along at that rate, its upper edge holds throughout, and its lower edge holds again at `leaves`.
 struct Claim {
   DeviceId device = 0;
   BootId boot = 0;
@@ -66,7 +83,10 @@ struct Claim {
   std::optional<DatumClaim> followed;  ///< The group that the device follows.
   std::optional<DatumClaim> former;    ///< Another, which it is joining or leaving.
   std::optional<RulerClaim> truth;
+  Nanos ahead = 0;
 
+  /// When its beacon was due to leave, if it says so.
+  [[nodiscard]] Nanos leaves() const { return at + ahead; }
   [[nodiscard]] const RulerClaim* find(Subject subject, std::size_t ruler) const;
 };
 

@@ -10,7 +10,7 @@ namespace {
 constexpr Nanos kLongestPulse = 39 * kSecond;
 
 void update_watch(Watch& watch, Sightings& sightings, const std::optional<Pulse>& pulse, Counter now) {
-  const bool renewed = watch.survey.update(sightings.sources, pulse, sightings.at, now);
+  const bool renewed = watch.survey.update(sightings.sources, pulse, sightings.at, now, sightings.ahead);
   const Fix* fix = watch.survey.fix();
   if (fix == nullptr) return;
   if (renewed) {
@@ -170,15 +170,20 @@ std::optional<Pulse> Surveyor::pulse(Counter now) const {
   return pulse_ && now.ns - pulse_->reading < pulse_->awaited + pace_.silence ? pulse_ : std::nullopt;
 }
 
-std::optional<RulerClaim> Surveyor::truth_claim(Nanos at, Counter now) const {
+std::optional<RulerClaim> Surveyor::truth_claim(Nanos at, Counter now, Nanos ahead) const {
   const std::optional<Pulse> own = pulse(now);
-  if (!own) return truth_.survey.claims(at)[0];
+  if (!own) return truth_.survey.claims(at, ahead)[0];
+  const Nanos leaves = at + ahead;
+  const auto by = [&](const std::optional<Sample>& baseline) {
+    return claim_between({at, carry(*own, baseline, at, view_).latest},
+                         {leaves, carry(*own, baseline, leaves, view_).earliest}, baseline, view_.freedom());
+  };
   const Fix* fix = truth_.survey.fix();
-  Interval<Nanos> bounds = carry(*own, fix != nullptr ? fix->aged(at).baselines[0] : std::nullopt, at, view_);
+  auto claim = by(fix != nullptr ? fix->aged(leaves + kGainLasts).baselines[0] : std::nullopt);
   // A feed that contradicts the past is reported all the same, so that the neighbours can flag it.
-  if (bounds.width() < 0) bounds = carry(*own, std::nullopt, at, view_);
-  if (!RulerClaim::fits(bounds)) return std::nullopt;
-  return RulerClaim{bounds, own->origin(at)};
+  if (!claim) claim = by(std::nullopt);
+  if (claim) claim->origin = own->origin(at);
+  return claim;
 }
 
 }  // namespace meshtime

@@ -35,6 +35,7 @@ struct Sightings {
   std::vector<Source> sources;
   std::vector<LeftOut> left_out;
   Nanos at = 0;
+  Nanos ahead = 0;  ///< As in `Claim`.
 };
 
 class Surveyor {
@@ -63,7 +64,7 @@ class Surveyor {
   /// The latest pulse of this device's own feed, while that is live.
   [[nodiscard]] std::optional<Pulse> pulse(Counter now) const;
   /// What to tell neighbours of true time: a device with a feed reports the feed, so that two can agree.
-  [[nodiscard]] std::optional<RulerClaim> truth_claim(Nanos at, Counter now) const;
+  [[nodiscard]] std::optional<RulerClaim> truth_claim(Nanos at, Counter now, Nanos ahead = 0) const;
 
  private:
   [[nodiscard]] Watch make(Subject subject, std::optional<Charter> charter) const;
