@@ -26,6 +26,8 @@ struct Source {
   bool overdue = false;                  ///< See `bounds_count_for`. It still speaks for its own counter.
   bool anchor = false;                   ///< The roster lists a feed at it.
   std::span<const DeviceId> neighbours;  ///< Those that it has named within `kSourceWindow`.
+  std::optional<Nanos> left_by;  ///< The latest that this device's counter was at `Claim::leaves`.
+  std::optional<Point> echoed;  ///< A frame of this device's that reached it while the claim's gains hold.
 
   Nanos impossible_by = 0;  ///< By how much its claim misses, if no sound device could have made it.
   bool impossible_truth = false;
@@ -41,13 +43,14 @@ class Survey {
 
   /// Takes over what another survey knows of the rates of the rulers that both have.
   void inherit(const Survey& other);
-  /// Surveys the counter value `at`. Sources must be in order of device. True if there is a new fix.
-  bool update(std::span<Source> sources, const std::optional<Pulse>& pulse, Nanos at, Counter now);
+  /// Surveys upper edges at the counter value `at`, and lower edges `ahead` later, which is the fix's instant.
+  /// Sources must be in order of device. True if there is a new fix.
+  bool update(std::span<Source> sources, const std::optional<Pulse>& pulse, Nanos at, Counter now, Nanos ahead = 0);
 
   [[nodiscard]] const Viewpoint& view() const { return view_; }
   /// Null until enough rulers have bounds.
   [[nodiscard]] const Fix* fix() const { return fix_ ? &*fix_ : nullptr; }
-  [[nodiscard]] RulerClaims claims(Nanos at) const;
+  [[nodiscard]] RulerClaims claims(Nanos at, Nanos ahead = 0) const;
   [[nodiscard]] const Origins& origins() const { return origins_; }
   /// Whether the last update found that several rulers had all jumped, which only this device's clock can
   /// explain.
@@ -62,13 +65,13 @@ class Survey {
  private:
   struct Work;
   struct Heard;
+  struct Carrier;
   [[nodiscard]] Ruling with_tips(Side side, Ruling ruling, std::span<const Heard> heard,
-                                 std::span<const Source> sources, const std::optional<Sample>& baseline,
-                                 Nanos at) const;
-  [[nodiscard]] Tip tip(Side side, const Work& work, const RulerBounds& claimed,
+                                 std::span<const Source> sources, const Carrier& carrier) const;
+  [[nodiscard]] Tip tip(Side side, const Work& work, const RulerClaims& claimed,
                         std::span<const Source> sources) const;
   [[nodiscard]] std::vector<Heard> hear(std::size_t ruler, std::span<const Source> sources, const Work& work,
-                                        const std::optional<Sample>& baseline) const;
+                                        const Carrier& carrier) const;
   [[nodiscard]] std::int64_t newest_origin(std::span<const Heard> heard) const;
   [[nodiscard]] std::int64_t agreed_origin(std::span<const Heard> heard) const;
   void survey_ruler(std::size_t ruler, std::span<Source> sources, Work& work, Counter now);
@@ -81,7 +84,7 @@ class Survey {
   std::optional<Fix> fix_;
   std::size_t jumped_ = 0;
   Tips tips_;
-  Nanos tips_at_ = 0;
+  Interval<Nanos> tips_for_;
   Origins fix_origins_{};
   Origins origins_{};
   std::array<Counter, kMaxMembers> heard_{};

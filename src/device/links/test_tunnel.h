@@ -100,7 +100,7 @@ class TestTunnel {
     if (reading >= node.links->next_round()) {
       around(device).sources(reading);
       node.links->speak(
-          {.claim = {.at = node.links->survey_instant(reading, false), .followed = DatumClaim{node.group}},
+          {.claim = {.at = node.links->survey_span(reading, false).earliest, .followed = DatumClaim{node.group}},
            .payload = node.payload,
            .audience = node.audience,
            .sweep_group = node.group,

@@ -87,6 +87,8 @@ class Mac final : public Air {
     std::uint8_t shunned = 0;
     std::int64_t place = 0;  ///< Of the last attempt's channel.
     bool dropped = false;
+    bool has_sequel = false;
+    decltype(OutgoingBeacon::reseal) reseal;
   };
 
   /// Of a piece or an answer.

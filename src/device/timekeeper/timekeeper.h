@@ -35,6 +35,9 @@ struct KeeperOutput {
   std::optional<Bytes> save;
   /// Link samples for tracing, about every 20 s: see device/evidence/trail.h. To be signed and logged.
   std::vector<Bytes> trails;
+  /// The same around events: see device/evidence/dense_trail.h.
+  std::vector<Bytes> dense_trails;
+  bool dense_trails_end = false;  ///< No more are to come for now, so they should be signed.
   /// It has heard something that a newer roster might explain. The owner clears this.
   bool roster_doubt = false;
 };
@@ -56,6 +59,8 @@ class Timekeeper {
   /// The transmit timestamp and length of the first frame of the message with this token.
   void on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes);
   void on_feed(const FeedPulse& pulse);
+  /// A client has asked for a stamp of that reading. Bursts and urgent ones get dense trails.
+  void on_stamp(Counter at, bool urgent);
   /// A later reading of the calendar, from which it sees whether the counter has kept step.
   void on_calendar(CalendarTime calendar, Counter now);
   void on_timer(Counter now);
