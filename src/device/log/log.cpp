@@ -321,7 +321,7 @@ void Log::load_state(std::function<void(ByteView state)> done, Uptime now) {
 void Log::keep(KeeperOutput& output, std::function<void(bool durable)> saved, Uptime now) {
   Parts& parts = begin(now);
   Context& context = parts.context;
-  for (Bytes& trail : std::exchange(output.trails, {})) parts.journal.add_trail(std::move(trail));
+  parts.journal.take_trails(output);
   for (const Accusation& accusation : output.accusations) {
     parts.journal.add_accusation(
         accusation, context.head_confirmed ? context.time.answer(context.time.counter()) : Answer{});

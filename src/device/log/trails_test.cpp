@@ -14,8 +14,10 @@ using Made = std::multiset<std::tuple<NoteKind, BootId, std::int64_t>>;
 
 void gather(const Note& note, Made& found) {
   if (note.kind == NoteKind::trail) {
-    for (const Trail& trail : decode_trails(note.body))
-      found.emplace(note.kind, trail.answer.boot, trail.round);
+    for (const Trail& trail : decode_trails(note.body)) found.emplace(note.kind, trail.answer.boot, trail.round);
+  } else if (note.kind == NoteKind::links) {
+    const DenseNote dense = decode_dense_note(note.body).value_or(DenseNote{});
+    for (const DenseTrail& trail : dense.trails) found.emplace(note.kind, dense.boot, trail.round);
   }
 }
 
@@ -27,8 +29,11 @@ TEST(Trails, EachIsSignedExactlyOnceHoweverOftenThePowerFails) {
     std::vector<BootId> boots{node.boot};
     Made made;
     for (std::int64_t round = 1; round <= 40; ++round) {
-      KeeperOutput output{.trails = {encode_trail({.answer = {.boot = node.boot}, .round = round})}};
-      made.emplace(NoteKind::trail, node.boot, round);
+      const bool dense = random.below(2) == 0;
+      KeeperOutput output;
+      if (dense) output.dense_trails = {encode(DenseNote{node.boot, {{.round = round}}})};
+      if (!dense) output.trails = {encode_trail({.answer = {.boot = node.boot}, .round = round})};
+      made.emplace(dense ? NoteKind::links : NoteKind::trail, node.boot, round);
       node.log->keep(output, {}, node.now());
       mesh.run(3 * kSecond);
       // Some starts are too short to write anything.

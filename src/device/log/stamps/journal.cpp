@@ -1,6 +1,7 @@
 #include "device/log/stamps/journal.h"
 
 #include "device/record/accusation.h"
+#include "device/timekeeper/timekeeper.h"
 
 namespace meshtime {
 namespace {
@@ -19,8 +20,14 @@ void Journal::inherit_trails() {
   });
 }
 
-void Journal::add_trail(Bytes trail, NoteKind kind) {
-  trails_.add({kind, std::move(trail)});
+void Journal::take_trails(KeeperOutput& output) {
+  for (Bytes& body : std::exchange(output.trails, {})) add_trail({NoteKind::trail, std::move(body)});
+  for (Bytes& body : std::exchange(output.dense_trails, {})) add_trail({NoteKind::links, std::move(body)});
+  if (std::exchange(output.dense_trails_end, false) && trails_.count(NoteKind::links) > 0) write_trails();
+}
+
+void Journal::add_trail(Note trail) {
+  trails_.add(std::move(trail));
   save_trails();
   write_trails(trails_.count(NoteKind::links) < kDenseTrailsPerWrite ? kTrailsPerWrite : 0);
 }

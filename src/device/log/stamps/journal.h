@@ -11,6 +11,8 @@
 
 namespace meshtime {
 
+struct KeeperOutput;
+
 /// While the disk is full or stalled it leaves trails out, so that the log itself has no gap. Accusations and
 /// clearings wait.
 class Journal {
@@ -21,8 +23,8 @@ class Journal {
   Journal(Context& context, LogStore& store)
       : context_(context), store_(store), writer_(context, Stream::journal) {}
 
-  /// Of either kind. It is saved at once, and signed later.
-  void add_trail(Bytes trail, NoteKind kind = NoteKind::trail);
+  /// Of both kinds. They are saved at once, and signed later.
+  void take_trails(KeeperOutput& output);
   /// The journal never calls a flag cleared while it is up. So that a liar cannot fill the disk by mending
   /// and lying again, a clearing waits until the ration would pay for the next accusation, which takes its
   /// place. Each is owed a far copy.
@@ -51,6 +53,7 @@ class Journal {
   [[nodiscard]] bool writable() const;
   /// Signs the trails that earlier starts left unsigned.
   void inherit_trails();
+  void add_trail(Note trail);
   void save_trails();
   void add(std::vector<Note> notes, bool far);
 
