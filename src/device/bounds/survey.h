@@ -31,6 +31,9 @@ struct Source {
 
   Nanos impossible_by = 0;  ///< By how much its claim misses, if no sound device could have made it.
   bool impossible_truth = false;
+
+  /// Sets `left_by` and `echoed`, for a survey of upper edges at `at`.
+  void tie_frames(const Link& link, Nanos at);
 };
 
 using Origins = std::array<std::int64_t, kMaxMembers>;
@@ -43,6 +46,8 @@ class Survey {
 
   /// Takes over what another survey knows of the rates of the rulers that both have.
   void inherit(const Survey& other);
+  /// Takes earlier bounds on a ruler that it has yet to survey.
+  void seed(std::size_t ruler, const Sample& sample) { baselines_[ruler].add(sample); }
   /// Surveys upper edges at the counter value `at`, and lower edges `ahead` later, which is the fix's instant.
   /// Sources must be in order of device. True if there is a new fix.
   bool update(std::span<Source> sources, const std::optional<Pulse>& pulse, Nanos at, Counter now, Nanos ahead = 0);

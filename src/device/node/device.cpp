@@ -103,7 +103,8 @@ class Device::Impl {
       turns->settled = keeper.answer(now).group_interval.has_value();
       mac.set_turns(*turns);
     }
-    if (asked.save || !asked.trails.empty() || !asked.accusations.empty()) {
+    if (asked.save || !asked.trails.empty() || !asked.dense_trails.empty() || asked.dense_trails_end ||
+        !asked.accusations.empty()) {
       log.keep(
           asked,
           [this](bool durable) {
@@ -244,9 +245,9 @@ bool Device::memory_is_low() const {
   return spare_memory_ <= kBytesForResult * static_cast<std::ptrdiff_t>(impl_->restarts.open_requests());
 }
 
-void Device::on_calendar(CalendarTime calendar, Counter now) {
+void Device::on_calendar(CalendarTime calendar, Counter now, std::optional<Nanos> lag) {
   impl_->restarts.on_calendar(calendar, now);
-  impl_->keeper.on_calendar(calendar, now);
+  impl_->keeper.on_calendar(calendar, now, lag);
 }
 
 void Device::set_taps(Taps taps) {
@@ -341,6 +342,7 @@ void Device::stamp(const StampRequest& request, Counter now) {
   impl_->restarts.asked(request.ticket);
   StampRequest asked = request;
   if (!impl_->membership.has_live_key()) asked.refusal = "this device has been revoked, or its key retired";
+  impl_->keeper.on_stamp(request.at, false);
   impl_->log.stamp(asked, impl_->enter(now));
   impl_->drain(now);
 }

@@ -98,6 +98,63 @@ TEST(Beacon, ComesBackWhole) {
   EXPECT_EQ(sealed(got), body);
 }
 
+TEST(Beacon, GainsComeBackAndNoRoundingTightensAMovedEdge) {
+  Random random(1);
+  BeaconWriter writer(kSmallFrames);
+  Receiver receiver;
+  std::uint64_t holds = 0;
+  for (std::uint64_t sequence = 1; sequence < 2000; ++sequence) {
+    Beacon sent = usual(sequence, holds);
+    sent.echoes[0] = {.sequence = sequence, .name = receiver.name, .received = sent.claim.at, .holds = holds};
+    sent.claim.at += random.below(kTimeUnit);
+    sent.claim.ahead = random.below(2000) * kAheadUnit;
+    for (auto& ruler : sent.claim.followed->rulers)
+      ruler->gain = static_cast<std::int16_t>(random.below(8) == 0 ? random.below(401) - 200 : 7);
+    const Claim claim = sent.claim;
+    const Bytes body = writer.seal(sent, ed25519());
+    if (random.below(3) == 0) continue;
+    ASSERT_EQ(receiver.open(body, sent), Opened::sound) << sequence;
+    holds = sequence;
+    const Claim& got = receiver.beacon.claim;
+    ASSERT_EQ(got.ahead, claim.ahead);
+    for (std::size_t r = 0; r < kMaxMembers; ++r) {
+      ASSERT_EQ(got.find(7, r)->gain, claim.find(7, r)->gain);
+      ASSERT_TRUE(got.find(7, r)->moved(claim.leaves() - got.at).holds(claim.find(7, r)->moved(claim.ahead)));
+    }
+  }
+}
+
+TEST(Beacon, NobodyElseCanMakeOneAttemptPassForALater) {
+  Beacon sent = test_beacon(2, 777, 9 * kSecond);
+  sent.attempt = 0;
+  BeaconWriter writer({});
+  Bytes first = writer.seal(sent, ed25519());
+  EXPECT_FALSE(writer.reseal(0, ed25519()));
+  for (const auto attempt : {std::optional<std::uint8_t>(2), {1}, {}}) {
+    const Bytes body = writer.reseal(attempt, ed25519()).value_or(SealedTurn{}).body;
+    Receiver receiver;
+    ASSERT_EQ(receiver.open(body, sent), Opened::sound);
+    EXPECT_EQ(receiver.beacon.attempt, attempt);
+    EXPECT_EQ(body.size(), first.size());
+  }
+  overwrite_bits(first, outline_of(first, 0, {}).value_or(Outline{}).content_bit, 1, layout::kAttemptBits);
+  EXPECT_EQ(Receiver().open(first, sent), Opened::unproven);
+}
+
+TEST(Beacon, AFieldOfALaterReleaseIsAuthenticatedAndPassedOver) {
+  for (std::uint8_t size = 0; size < 20; ++size) {
+    Beacon sent = test_beacon(2, 777, 9 * kSecond);
+    sent.extras = {{static_cast<BeaconExtra::Kind>(1 + 9 * size), Bytes(size, 0xFF)}, {.body = {1, 2}}};
+    Bytes body = sealed(sent);
+    Receiver receiver;
+    ASSERT_EQ(receiver.open(body, sent), Opened::sound);
+    EXPECT_EQ(receiver.beacon.payload, sent.payload);
+    EXPECT_EQ(receiver.beacon.extras.at(1).body, (Bytes{1, 2}));
+    body[outline_of(body, 0, {}).value_or(Outline{}).mac_byte - 2] ^= 1U;
+    EXPECT_EQ(Receiver().open(body, sent), Opened::unproven);
+  }
+}
+
 TEST(Beacon, ASequelOpensOnlyItsOwnTurnForThoseThatItLeftOut) {
   // The longer payloads leave the turn no echo at all, and then cost it claims.
   for (const std::size_t payload : {0U, 20U, 36U}) {
