@@ -166,7 +166,8 @@ class Drainer final : public Forger {
     if (does(Way::floods_neighbours)) {
       if (const auto time = group_time(beacon.claim)) {
         const std::int64_t round = time->ns / kDenseGap;
-        beacon.extras = {TrailCall{TrailCall::kMostHops, {round, round + TrailCall::kMostRounds / 2}}.extra()};
+        beacon.extras = {
+            TrailCall{TrailCall::kMostHops, {round, round + TrailCall::kMostRounds / 2}}.extra()};
       }
       beacon.timing.encores = true;
       beacon.timing.moves_by = random().below(Pace(roster().rules()).period);

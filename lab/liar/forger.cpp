@@ -32,7 +32,10 @@ void shift(Beacon& beacon, Nanos by) {
   }
   for (Echo& echo : beacon.echoes) echo.received += by;
   for_each_ruler(beacon.claim, [&](RulerClaim& ruler) {
-    ruler = {{ruler.bounds.earliest + by, ruler.bounds.latest + by}, ruler.origin + (by >> kOriginShift), {}, ruler.gain};
+    ruler = {{ruler.bounds.earliest + by, ruler.bounds.latest + by},
+             ruler.origin + (by >> kOriginShift),
+             {},
+             ruler.gain};
   });
 }
 

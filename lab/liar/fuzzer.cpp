@@ -92,10 +92,14 @@ class Fuzzer final : public Forger {
     Claim& claim = beacon.claim;
     const std::int64_t which = random().below(4);
     if (which == 0) beacon.attempt = kLastAttempt;
-    if (which == 1) claim.ahead = moved(claim.ahead / kAheadUnit, 0, kMaxAhead / kAheadUnit, coarse()) * kAheadUnit;
-    if (which == 2) beacon.extras.push_back({static_cast<BeaconExtra::Kind>(random().below(3)), Bytes(2, static_cast<std::uint8_t>(random().next()))});
+    if (which == 1)
+      claim.ahead = moved(claim.ahead / kAheadUnit, 0, kMaxAhead / kAheadUnit, coarse()) * kAheadUnit;
+    if (which == 2)
+      beacon.extras.push_back({static_cast<BeaconExtra::Kind>(random().below(3)),
+                               Bytes(2, static_cast<std::uint8_t>(random().next()))});
     for_each_ruler(claim, [&](RulerClaim& ruler) {
-      ruler.gain = static_cast<std::int16_t>(moved(ruler.gain.value_or(0), -kMaxGain, kMaxGain, 8 * coarse()));
+      ruler.gain =
+          static_cast<std::int16_t>(moved(ruler.gain.value_or(0), -kMaxGain, kMaxGain, 8 * coarse()));
     });
   }
 

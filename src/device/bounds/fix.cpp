@@ -85,9 +85,12 @@ RulerClaims Fix::claims(Nanos first, Nanos last) const {
     if (r == usable.own) claims[r] = RulerClaim{.bounds = {first, first}, .gain = 0};
     if (r == usable.own || !known) continue;
     const auto& baseline = usable.baselines[r];
-    const auto edge = [&](Side side, Nanos x) { return project(side, {at, *known}, baseline, x, usable.freedom); };
+    const auto edge = [&](Side side, Nanos x) {
+      return project(side, {at, *known}, baseline, x, usable.freedom);
+    };
     Nanos upper = edge(Side::upper, first);
-    if (ahead > 0 && is_whole) upper = std::min(upper, carry(Side::upper, {at - ahead, measured[r]}, baseline, first, usable.freedom));
+    if (ahead > 0 && is_whole)
+      upper = std::min(upper, carry(Side::upper, {at - ahead, measured[r]}, baseline, first, usable.freedom));
     claims[r] = claim_between({first, upper}, {last, edge(Side::lower, last)}, baseline, usable.freedom);
   }
   return claims;

@@ -78,7 +78,8 @@ struct Reckoning {
 std::optional<RulerClaim> claimed(const Viewpoint& view, const Claim& claim, std::size_t ruler);
 
 /// Carries one edge to the counter value `at`.
-inline Nanos carry(Side side, Point edge, const std::optional<Sample>& baseline, Nanos at, const Freedom& freedom) {
+inline Nanos carry(Side side, Point edge, const std::optional<Sample>& baseline, Nanos at,
+                   const Freedom& freedom) {
   return project(side, edge_towards(side, edge, baseline, at), at, freedom);
 }
 /// Carries bounds that held at some counter value in `when` to the counter value `at`.
@@ -87,7 +88,8 @@ Interval<Nanos> carry(Interval<Nanos> bounds, Interval<Nanos> when, const std::o
 Interval<Nanos> carry(const Pulse& pulse, const std::optional<Sample>& baseline, Nanos at,
                       const Viewpoint& view);
 
-/// A claim at the instant of an upper edge, with a lower edge that may be later. Absent if no claim can carry them.
+/// A claim at the instant of an upper edge, with a lower edge that may be later. Absent if no claim can carry
+/// them.
 std::optional<RulerClaim> claim_between(Point upper, Point lower, const std::optional<Sample>& baseline,
                                         const Freedom& freedom);
 

@@ -43,7 +43,8 @@ class Link {
 
   /// The tightest support at that reading. Absent until frames have passed both ways.
   [[nodiscard]] std::optional<Crossing> crossing(Nanos theirs) const;
-  /// Of the frames that the neighbour has echoed, that which left nearest to this value of the device's counter.
+  /// Of the frames that the neighbour has echoed, that which left nearest to this value of the device's
+  /// counter.
   [[nodiscard]] std::optional<Point> outbound_near(Nanos own) const;
   /// The latest that this device's counter can have been at that reading.
   [[nodiscard]] std::optional<Nanos> latest_at(Nanos theirs) const;

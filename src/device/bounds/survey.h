@@ -26,7 +26,7 @@ struct Source {
   bool overdue = false;                  ///< See `bounds_count_for`. It still speaks for its own counter.
   bool anchor = false;                   ///< The roster lists a feed at it.
   std::span<const DeviceId> neighbours;  ///< Those that it has named within `kSourceWindow`.
-  std::optional<Nanos> left_by;  ///< The latest that this device's counter was at `Claim::leaves`.
+  std::optional<Nanos> left_by;          ///< The latest that this device's counter was at `Claim::leaves`.
   std::optional<Point> echoed;  ///< A frame of this device's that reached it while the claim's gains hold.
 
   Nanos impossible_by = 0;  ///< By how much its claim misses, if no sound device could have made it.
@@ -48,9 +48,10 @@ class Survey {
   void inherit(const Survey& other);
   /// Takes earlier bounds on a ruler that it has yet to survey.
   void seed(std::size_t ruler, const Sample& sample) { baselines_[ruler].add(sample); }
-  /// Surveys upper edges at the counter value `at`, and lower edges `ahead` later, which is the fix's instant.
-  /// Sources must be in order of device. True if there is a new fix.
-  bool update(std::span<Source> sources, const std::optional<Pulse>& pulse, Nanos at, Counter now, Nanos ahead = 0);
+  /// Surveys upper edges at the counter value `at`, and lower edges `ahead` later, which is the fix's
+  /// instant. Sources must be in order of device. True if there is a new fix.
+  bool update(std::span<Source> sources, const std::optional<Pulse>& pulse, Nanos at, Counter now,
+              Nanos ahead = 0);
 
   [[nodiscard]] const Viewpoint& view() const { return view_; }
   /// Null until enough rulers have bounds.

@@ -36,7 +36,7 @@ class Tunnel {
       for (DeviceId device = 0; device < kDevices; ++device) {
         const Nanos leaves = nodes_[device].clock.reading(kStart + round * kRound + device * kSlot);
         Claim claim = survey(device, leaves);
-        liars && device % (2 * kReach + 1) == 6 ? falsify(claim) : check(claim);
+        liars&& device % (2 * kReach + 1) == 6 ? falsify(claim) : check(claim);
         send(claim, leaves);
       }
     }
@@ -76,17 +76,26 @@ class Tunnel {
       if (!crossing) continue;
       const Interval<Nanos> when = crossing->at(peer.claim.at, peer.link.freedom());
       peer.link.settle({peer.claim.at, when});
-      sources.push_back({.claim = &peer.claim, .crossing = *crossing, .when = when, .recent = true, .neighbours = nodes_[other].neighbours});
+      sources.push_back({.claim = &peer.claim,
+                         .crossing = *crossing,
+                         .when = when,
+                         .recent = true,
+                         .neighbours = nodes_[other].neighbours});
       if (gains) sources.back().tie_frames(peer.link, at);
     }
     const Nanos ahead = gains ? kRound : 0;
     node.survey.update(sources, {}, at, {leaves}, ahead);
-    return {.device = device, .boot = 1, .at = at, .followed = DatumClaim{kGroup, node.survey.claims(at, ahead)}, .ahead = ahead};
+    return {.device = device,
+            .boot = 1,
+            .at = at,
+            .followed = DatumClaim{kGroup, node.survey.claims(at, ahead)},
+            .ahead = ahead};
   }
 
   void falsify(Claim& claim) {
     for (auto& ruler : claim.followed.value().rulers) {
-      if (ruler && ruler->gain) *ruler->gain = static_cast<std::int16_t>(*ruler->gain + random_.below(81) - 40);
+      if (ruler && ruler->gain)
+        *ruler->gain = static_cast<std::int16_t>(*ruler->gain + random_.below(81) - 40);
     }
     claim.ahead += (random_.below(3) - 1) * random_.below(500) * kAheadUnit;
   }
@@ -114,9 +123,14 @@ class Tunnel {
     for (const DeviceId other : sender.neighbours) {
       if (random_.unit() < loss) continue;
       const Exact arrives = sender.clock.when(leaves) + ratings_.floor(kBytes) + 1 + random_.below(jitter);
-      Peer& peer = nodes_[other].peers.try_emplace(claim.device, Peer{{ratings_, between_devices(ratings_, false, false)}}).first->second;
+      Peer& peer =
+          nodes_[other]
+              .peers.try_emplace(claim.device, Peer{{ratings_, between_devices(ratings_, false, false)}})
+              .first->second;
       peer.claim = claim;
-      EXPECT_EQ(peer.link.add_inbound(peer.to_echo.emplace(Passage{leaves, nodes_[other].clock.reading(arrives), kBytes})), 0);
+      EXPECT_EQ(peer.link.add_inbound(
+                    peer.to_echo.emplace(Passage{leaves, nodes_[other].clock.reading(arrives), kBytes})),
+                0);
       if (sender.peers.contains(other)) {
         EXPECT_EQ(peer.link.add_outbound(sender.peers.at(other).to_echo.value()), 0);
       }

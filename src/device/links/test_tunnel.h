@@ -99,14 +99,14 @@ class TestTunnel {
     std::vector<Message> out;
     if (reading >= node.links->next_round()) {
       around(device).sources(reading);
-      node.links->speak(
-          {.claim = {.at = node.links->survey_span(reading, false).earliest, .followed = DatumClaim{node.group}},
-           .payload = node.payload,
-           .audience = node.audience,
-           .sweep_group = node.group,
-           .member = node.group == 7 ? device < 2 : device + 2 >= nodes.size(),
-           .course = Trend{reading.ns, now + node.group_time}},
-          reading, out);
+      node.links->speak({.claim = {.at = node.links->survey_span(reading, false).earliest,
+                                   .followed = DatumClaim{node.group}},
+                         .payload = node.payload,
+                         .audience = node.audience,
+                         .sweep_group = node.group,
+                         .member = node.group == 7 ? device < 2 : device + 2 >= nodes.size(),
+                         .course = Trend{reading.ns, now + node.group_time}},
+                        reading, out);
     }
     for (const Message& beacon : out) {
       if (beacon.stamp_token != 0) node.links->on_sent(beacon.stamp_token, reading, beacon.body.size() + 1);

@@ -14,7 +14,8 @@ using Made = std::multiset<std::tuple<NoteKind, BootId, std::int64_t>>;
 
 void gather(const Note& note, Made& found) {
   if (note.kind == NoteKind::trail) {
-    for (const Trail& trail : decode_trails(note.body)) found.emplace(note.kind, trail.answer.boot, trail.round);
+    for (const Trail& trail : decode_trails(note.body))
+      found.emplace(note.kind, trail.answer.boot, trail.round);
   } else if (note.kind == NoteKind::links) {
     const DenseNote dense = decode_dense_note(note.body).value_or(DenseNote{});
     for (const DenseTrail& trail : dense.trails) found.emplace(note.kind, dense.boot, trail.round);

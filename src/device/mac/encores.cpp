@@ -13,7 +13,8 @@ void Encores::begin_round(Uptime turn) {
 }
 
 std::size_t Encores::room() const {
-  return static_cast<std::size_t>(context_.ratings.max_frame_bytes) - encode(EncoreFrame{.from = context_.device}).size();
+  return static_cast<std::size_t>(context_.ratings.max_frame_bytes) -
+         encode(EncoreFrame{.from = context_.device}).size();
 }
 
 void Encores::reword(ByteView beacon) {

@@ -41,7 +41,9 @@ void Consensus::observe(const Fix& fix) {
     if (!bounds) continue;
     // Half-way between its two measurements, neither edge has been carried further than the other.
     const Nanos middle = Interval<Nanos>{fix.measured[r], bounds->earliest}.middle();
-    estimators_[r].observe(fix.at - fix.ahead / 2, fix.ahead == 0 ? *bounds : Interval<Nanos>{middle, middle}.widened(bounds->half_width()));
+    estimators_[r].observe(
+        fix.at - fix.ahead / 2,
+        fix.ahead == 0 ? *bounds : Interval<Nanos>{middle, middle}.widened(bounds->half_width()));
   }
 }
 

@@ -66,7 +66,8 @@ std::optional<TrailCall> TrailCall::from(const BeaconExtra& extra, std::int64_t 
   const auto hops = static_cast<std::int64_t>(in.bits(kHopBits));
   const std::int64_t last = nearest_with(in.bits(kRoundBits), kRoundBits, round);
   const auto length = static_cast<std::int64_t>(in.bits(kLengthBits));
-  if (extra.kind != BeaconExtra::dense_trails || !in.ok() || hops == 0 || last > round + kMostRounds) return std::nullopt;
+  if (extra.kind != BeaconExtra::dense_trails || !in.ok() || hops == 0 || last > round + kMostRounds)
+    return std::nullopt;
   return TrailCall{hops, {last - length, last}};
 }
 
@@ -85,7 +86,9 @@ DenseTrails::DenseTrails(BootId boot, bool vehicle, const Pace& pace)
 
 void DenseTrails::on_stamp(Counter at, bool urgent) {
   // Nothing is left of an older instant.
-  if (!last_turn_ || !Interval<Counter>{*last_turn_, *last_turn_}.widened(kRoundsKept * kDenseGap).contains(at)) return;
+  if (!last_turn_ ||
+      !Interval<Counter>{*last_turn_, *last_turn_}.widened(kRoundsKept * kDenseGap).contains(at))
+    return;
   const auto burst = bursts_.on_stamp(at);
   if (!burst && !urgent) return;
   const Interval<Counter> span = Interval<Counter>{at, at}.hull({burst.value_or(at), burst.value_or(at)});
@@ -112,7 +115,8 @@ void DenseTrails::want(TrailCall call, Cause cause) {
   }
   if (call.hops == 0 || (call.hops <= told_.hops && told_.rounds.holds(call.rounds))) return;
   if (!wanted_) ration_ -= kTrailCost;
-  told_ = turns_to_tell_ == 0 ? call : TrailCall{std::max(call.hops, told_.hops), call.rounds.hull(told_.rounds)};
+  told_ =
+      turns_to_tell_ == 0 ? call : TrailCall{std::max(call.hops, told_.hops), call.rounds.hull(told_.rounds)};
   turns_to_tell_ = kTurnsToTell;
 }
 
@@ -148,7 +152,8 @@ void DenseTrails::make(const View& view) {
   while (last_made_ < due) {
     const Nanos counter = divide_down(course_.solve(++last_made_ * kDenseGap), kMicrosecond) * kMicrosecond;
     DenseTrail trail{last_made_, counter, links_at(counter, view.neighbourhood)};
-    if (!trail.links.empty() && last_made_ >= 0) recent_.push_back({last_made_, encode(DenseNote{boot_, {std::move(trail)}})});
+    if (!trail.links.empty() && last_made_ >= 0)
+      recent_.push_back({last_made_, encode(DenseNote{boot_, {std::move(trail)}})});
   }
   std::erase_if(recent_, [&](const Made& each) { return each.round <= due - kRoundsKept; });
 }
@@ -156,7 +161,8 @@ void DenseTrails::make(const View& view) {
 std::optional<TrailCall> DenseTrails::on_turn(const View& view) {
   if (!view.course && !last_turn_) return std::nullopt;
   course_ = view.course.value_or(course_);
-  ration_ = std::min(kWholeRation, ration_ + std::clamp<Nanos>(view.now - last_turn_.value_or(view.now), 0, silence_));
+  ration_ = std::min(kWholeRation,
+                     ration_ + std::clamp<Nanos>(view.now - last_turn_.value_or(view.now), 0, silence_));
   make(view);
   heed_events(view);
   heed_calls(view);

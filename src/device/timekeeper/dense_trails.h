@@ -1,5 +1,6 @@
-// Which dense trails a device logs. It makes one every two seconds and forgets nearly all, as each that is kept
-// must be uploaded. Those around an event are kept, by the device that saw it and by all within some hops.
+// Which dense trails a device logs. It makes one every two seconds and forgets nearly all, as each that is
+// kept must be uploaded. Those around an event are kept, by the device that saw it and by all within some
+// hops.
 #pragma once
 
 #include "device/evidence/dense_trail.h"
@@ -54,7 +55,8 @@ class DenseTrails {
   void forget();
 
  private:
-  /// How much of the ration a reason may use up. What others ask for always leaves some for what it sees itself.
+  /// How much of the ration a reason may use up. What others ask for always leaves some for what it sees
+  /// itself.
   enum class Cause : std::uint8_t { asked, seen };
   struct Made {
     std::int64_t round = 0;

@@ -2,7 +2,8 @@
 
 namespace meshtime {
 
-std::optional<TrailLink> trail_link(const Neighbourhood& neighbourhood, const Neighbour& neighbour, Counter instant) {
+std::optional<TrailLink> trail_link(const Neighbourhood& neighbourhood, const Neighbour& neighbour,
+                                    Counter instant) {
   const auto& trend = neighbour.estimator.trend();
   if (!trend || !neighbour.link_width || !neighbourhood.live(neighbour, instant)) return std::nullopt;
   const Nanos theirs = trend->at(instant.ns);

@@ -10,7 +10,8 @@
 namespace meshtime {
 
 /// Absent unless it is a live, fixed neighbour with bounds then.
-std::optional<TrailLink> trail_link(const Neighbourhood& neighbourhood, const Neighbour& neighbour, Counter instant);
+std::optional<TrailLink> trail_link(const Neighbourhood& neighbourhood, const Neighbour& neighbour,
+                                    Counter instant);
 
 /// The time of the group by which it times its trails.
 std::optional<Trend> trail_course(const Situation& situation, Nanos counter);

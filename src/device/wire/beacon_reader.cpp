@@ -45,7 +45,8 @@ void read_gains(Fields& in, const Reference::Part& guess, RulerClaims& claims, R
   for (std::size_t r = 0; r < kMaxMembers; ++r) {
     auto& claim = claims[r];
     if (!claim) continue;
-    const std::int64_t gain = count == 0 ? guess.gains[r] : nearest_with(in.bits(count), count, guess.gains[r]);
+    const std::int64_t gain =
+        count == 0 ? guess.gains[r] : nearest_with(in.bits(count), count, guess.gains[r]);
     part.gains[r] = static_cast<std::int16_t>(gain);
     claim->gain = static_cast<std::int16_t>(in.around(gain, kMaxGain));
   }
@@ -190,7 +191,7 @@ bool read_content(Fields& in, const Outline& outline, const BeaconFormat& format
                   .boot = reference.boot,
                   .at = at * kTimeUnit,
                   .followed = read_datum(in, held, at, 0, work),
- .ahead = ahead * kAheadUnit};
+                  .ahead = ahead * kAheadUnit};
   const unsigned followed_shift = in.shift;
   beacon.claim.former = read_datum(in, held, at, 1, work);
   beacon.claim.truth = read_rulers(in, 1, held.parts[kTruthPart], at, reference.parts[kTruthPart])[0];

@@ -124,7 +124,8 @@ void write_gains(BitWriter& out, const Rounded& claim, std::size_t part, Naming 
     }
   };
   if (naming >= Naming::by_check) bridge({});
-  for (const Reference& each : naming < Naming::by_check ? held : Held()) bridge(guess_in(each, part, naming));
+  for (const Reference& each : naming < Naming::by_check ? held : Held())
+    bridge(guess_in(each, part, naming));
   out.natural(count, kGainCount);
   for (std::size_t r = 0; r < kMaxMembers; ++r) {
     if (claim.rulers[part][r]) out.bits(static_cast<std::uint64_t>(gains[r]), count);
