@@ -18,6 +18,7 @@ constexpr unsigned kBehind = 16;
 constexpr unsigned kOverdueCopies = 32;
 constexpr unsigned kHearsFork = 64;
 constexpr unsigned kHearsTwins = 128;
+constexpr unsigned kHasLater = 256;
 constexpr std::uint8_t kAbsent = 255;
 
 /// A byte holds 0 to 15 exactly, and then eight steps to each doubling.
@@ -77,11 +78,11 @@ void write_health(Writer& out, const Health& health) {
   out.varint(health.roster_version);
   out.word(health.roster_head);
   const bool behind = health.backlog_age >= kSecond || health.unrefillable > 0 || health.exposed_for > 0;
-  out.byte(static_cast<std::uint8_t>(
+  out.varint(
       (health.no_spare_voter ? kNoSpareVoter : 0) | (health.archive_failing ? kArchiveFailing : 0) |
       (health.cloned ? kCloned : 0) | (health.lost.empty() ? 0 : kHasLost) | (behind ? kBehind : 0) |
       (health.overdue_copies ? kOverdueCopies : 0) | (health.hears_fork ? kHearsFork : 0) |
-      (health.twins.empty() ? 0 : kHearsTwins)));
+      (health.twins.empty() ? 0 : kHearsTwins));
   if (health.reason != Reason::none) out.byte(static_cast<std::uint8_t>(health.reason));
   if (!health.accuses.empty()) write_devices(out, health.accuses, kMaxAccusedInHealth);
   if (!health.lost.empty()) write_devices(out, health.lost, kMaxLostInHealth);
@@ -117,7 +118,7 @@ Health read_health(Reader& in) {
   health.software = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
   health.roster_version = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
   health.roster_head = in.word<std::uint32_t>();
-  const unsigned more = in.byte();
+  const std::uint64_t more = in.varint();
   health.overdue_copies = (more & kOverdueCopies) != 0;
   health.hears_fork = (more & kHearsFork) != 0;
   health.no_spare_voter = (more & kNoSpareVoter) != 0;
@@ -133,6 +134,7 @@ Health read_health(Reader& in) {
     health.unrefillable = expand(in.byte());
     health.exposed_for = in.natural(INT32_MAX) * kSecond;
   }
+  if ((more & kHasLater) != 0) in.sized();
   return health;
 }
 

@@ -19,6 +19,8 @@ struct LogHolding {
   Thinness thin;               ///< Of an archive's entries of stamps.
   std::vector<Row> rows;       ///< Only in answer to `ArchiveBatch::fetch`.
   EntrySignatures signatures;  ///< Only of `ArchiveBatch::recheck`.
+  RangeSet retired;  ///< Those of `held` that an archive has given up, as others hold them.
+  bool retired_confirmed = false;  ///< Those others have lately shown so, and devices may erase them.
 };
 
 struct ArchiveBatch {

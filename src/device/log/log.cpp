@@ -203,6 +203,7 @@ struct Log::Parts {
   net::Net network{context,
                    {.on_packet = [this](net::Packet packet) { on_packet(std::move(packet)); },
                     .on_round = [this](const net::Advert& advert) { on_round(advert); },
+                    .on_opening = [this] { mover.on_opening(); },
                     .health = [this] { return health(); },
                     .date = [this] { return date(); }}};
   Replicator replicator{context, store, network.forwarder};

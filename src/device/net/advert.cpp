@@ -7,10 +7,13 @@ namespace meshtime::net {
 namespace {
 
 constexpr std::size_t kMostMissing = 48;
-constexpr std::size_t kBareAdvertBytes = 85;
+constexpr std::size_t kBareAdvertBytes = 86;
+constexpr std::size_t kMostLaterBytes = 64;
 
-void write_missing(Writer& out, const Advert& advert) {
+void write_tail(Writer& out, const Advert& advert) {
+  out.varint(advert.missing.size());
   for (const Missing& each : advert.missing) out.varint(2 * each.device + (each.alive ? 1 : 0));
+  out.raw(advert.later);
 }
 
 }  // namespace
@@ -34,7 +37,7 @@ Bytes signed_bytes(const Advert& advert, const Scheme& scheme) {
   out.byte(advert.depth);
   out.word(advert.edition);
   out.raw(advance(advert.link, kMaxHops - advert.hops, scheme));
-  write_missing(out, advert);
+  write_tail(out, advert);
   return out.take();
 }
 
@@ -57,7 +60,7 @@ Bytes encode_advert(const Advert& advert) {
   out.word(advert.edition);
   out.raw(advert.link);
   out.raw(advert.signature);
-  write_missing(out, advert);
+  write_tail(out, advert);
   return out.take();
 }
 
@@ -72,11 +75,12 @@ std::optional<Advert> decode_advert(ByteView bytes) {
   advert.edition = in.word<std::uint16_t>();
   advert.link = in.array<8>();
   advert.signature = in.array<64>();
-  while (!in.rest().empty() && advert.missing.size() < kMostMissing) {
+  for (std::size_t left = in.varint(kMostMissing); left > 0; --left) {
     const std::uint64_t named = in.varint(2 * std::uint64_t{kMaxDevices});
     advert.missing.push_back({static_cast<DeviceId>(named / 2), named % 2 != 0});
   }
-  return in.done() ? std::optional(std::move(advert)) : std::nullopt;
+  advert.later.assign(in.rest().begin(), in.rest().end());
+  return in.ok() && advert.later.size() <= kMostLaterBytes ? std::optional(std::move(advert)) : std::nullopt;
 }
 
 }  // namespace meshtime::net

@@ -36,6 +36,7 @@ struct Advert {
   std::uint8_t hops = 0;
   std::uint8_t parents = 0;  ///< How many neighbours it has that are nearer still, up to 7.
   ChainLink link{};
+  Bytes later;  ///< Fields of a later version, which the gateway has signed too.
 
   /// Each hop's share of the time that a wave of reports may take.
   [[nodiscard]] Nanos turn() const { return 15 * kSecond / std::max<int>(depth, 11); }

@@ -22,7 +22,7 @@ constexpr Nanos kHeadStartForAHop = 500 * kMillisecond;
 constexpr std::ptrdiff_t kMostHopsCounted = 12;  // They are only the last relay's word.
 
 std::size_t size_of(const Packet& packet) {
-  return 16 + packet.body.size() + 3 * (packet.behind.size() + packet.heading.ahead.size());
+  return 16 + packet.body.size() + packet.later.size() + 3 * (packet.behind.size() + packet.heading.ahead.size());
 }
 
 bool is_own(const Packet& packet, std::uint8_t serial) {
@@ -58,9 +58,7 @@ void Forwarder::on_message(DeviceId from, ByteView message) {
     if (!in.ok() || from == context_.self() || from >= context_.roster().size()) return;
     if (is_unasked(packet, from)) continue;
     if (packet.topic == Topic::request) packet.behind.push_back(from);
-    const bool direct =
-        packet.heading.rule == Rule::along && packet.heading.ahead.empty() && packet.behind.size() < 2;
-    packet.priority = std::max(packet.priority, direct ? Priority::stamps : Priority::health);
+    packet.priority = class_of(packet, *cause);
     if (packet.topic == Topic::health) {
       packet.behind = {*cause};
       arrived_.push_back(std::move(packet));
@@ -72,6 +70,15 @@ void Forwarder::on_message(DeviceId from, ByteView message) {
       send_for(cause, std::move(packet));
     }
   }
+}
+
+Priority Forwarder::class_of(const Packet& packet, DeviceId cause) {
+  const Path& ahead = packet.heading.ahead;
+  const bool direct = packet.heading.rule == Rule::along && ahead.empty() && packet.behind.size() < 2;
+  const DeviceId origin = !packet.behind.empty() ? packet.behind.front() : ahead.empty() ? context_.self() : ahead.back();
+  if (packet.priority == Priority::alarms && alarms_.admits(cause, origin, size_of(packet), context_.now))
+    return Priority::alarms;
+  return std::max(packet.priority, direct ? Priority::stamps : Priority::health);
 }
 
 bool Forwarder::is_unasked(const Packet& packet, DeviceId from) const {

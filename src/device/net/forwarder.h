@@ -4,6 +4,7 @@
 #include <functional>
 #include <list>
 
+#include "device/net/alarm_ration.h"
 #include "device/net/surroundings.h"
 #include "device/net/windows.h"
 
@@ -60,6 +61,8 @@ class Forwarder {
   };
   using Queue = std::list<Waiting>;
 
+  /// The class that a packet which has just come may keep.
+  Priority class_of(const Packet& packet, DeviceId cause);
   /// Finds the next hop, or ends the packet's way here.
   void route(Waiting waiting);
   [[nodiscard]] std::optional<Step> next_step(const Waiting& waiting) const;
@@ -82,6 +85,7 @@ class Forwarder {
   std::list<Packet> arrived_;
   std::map<std::uint8_t, Path> asked_;  ///< The neighbours that were given each request of this device's.
   Windows windows_;
+  AlarmRation alarms_;
   /// By class: its last packet was slow to leave, so those that come before then are marked.
   std::array<Uptime, kPriorities> slow_until_{};
   std::uint64_t last_token_ = 0;

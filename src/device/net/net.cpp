@@ -1,6 +1,13 @@
 #include "device/net/net.h"
 
 namespace meshtime::net {
+namespace {
+
+constexpr std::uint8_t kHopsOfAnOpening = 10;
+/// Anybody can make one up.
+constexpr Nanos kOpeningsApart = 60 * kSecond;
+
+}  // namespace
 
 void Net::follow_roster() {
   routes.follow_roster();
@@ -12,8 +19,25 @@ void Net::follow_roster() {
 void Net::on_message(DeviceId from, MessageKind kind, ByteView body) {
   if (kind == MessageKind::record) return forwarder.on_message(from, body);
   if (body.empty() || from == context_.self()) return;
-  if (static_cast<Notice>(body[0]) == Notice::neighbours) return surroundings.on_list(from, body.subspan(1));
-  const std::optional<Advert> advert = decode_advert(body.subspan(1));
+  // A later version may have other kinds.
+  const auto notice = static_cast<Notice>(body[0]);
+  if (notice == Notice::advert) on_advert(from, body.subspan(1));
+  if (notice == Notice::neighbours) surroundings.on_list(from, body.subspan(1));
+  if (notice == Notice::opening && body.size() > 1) on_opening(std::min(body[1], kHopsOfAnOpening));
+}
+
+void Net::on_opening(std::uint8_t hops_left) {
+  if (context_.now < next_opening_ || !surroundings.knows_all()) return;
+  next_opening_ = context_.now + kOpeningsApart;
+  owner_.on_opening();
+  if (hops_left-- == 0 || context_.is_vehicle(context_.self())) return;
+  (void)context_.air.send({.kind = MessageKind::uplink,
+                           .priority = Priority::health,
+                           .body = {static_cast<std::uint8_t>(Notice::opening), hops_left}});
+}
+
+void Net::on_advert(DeviceId from, ByteView body) {
+  const std::optional<Advert> advert = decode_advert(body);
   if (advert && gateway && advert->gateway == context_.self()) gateway->on_own_advert(*advert);
   Route* begun = advert ? routes.hear(from, *advert) : nullptr;
   if (begun == nullptr) return;
@@ -45,6 +69,10 @@ void Net::run() {
   if (const auto advert = gateway ? gateway->run(own, owner_.date) : std::nullopt) {
     routes.originate(*advert);
     owner_.on_round(*advert);
+  }
+  if (surroundings.take_meeting()) {
+    routes.tell_again();
+    on_opening(kHopsOfAnOpening);
   }
   surroundings.run();
   routes.run();

@@ -5,6 +5,9 @@ namespace {
 
 // The first byte: two bits each for the topic and the rule, three for the priority, and this.
 constexpr unsigned kHasLength = 128;
+// In place of the priority, which then follows with `Packet::later`.
+constexpr unsigned kHasLater = 7;
+static_assert(kPriorities <= kHasLater);
 // Of the byte after a heading, above the lane. An answer is marked by a rule that there is not.
 constexpr unsigned kCrowded = 64, kLeavesACopy = 128, kCrowdedAnswer = 3;
 
@@ -23,8 +26,13 @@ void write_packet(Writer& out, const Packet& packet, bool last) {
   const Heading& heading = packet.heading;
   const bool request = packet.topic == Packet::Topic::request;
   const unsigned rule = packet.crowded && !request ? kCrowdedAnswer : static_cast<unsigned>(heading.rule);
+  const auto priority = static_cast<unsigned>(packet.priority);
   out.byte(static_cast<std::uint8_t>(static_cast<unsigned>(packet.topic) | rule << 2U |
-                                     static_cast<unsigned>(packet.priority) << 4U | (last ? 0 : kHasLength)));
+                                     (packet.later.empty() ? priority : kHasLater) << 4U | (last ? 0 : kHasLength)));
+  if (!packet.later.empty()) {
+    out.varint(priority);
+    out.sized(packet.later);
+  }
   if (packet.topic != Packet::Topic::health) out.byte(packet.serial);
   if (heading.rule != Heading::Rule::along) {
     out.varint(heading.rule == Heading::Rule::inward ? heading.gateway : heading.onward);
@@ -47,6 +55,11 @@ Packet read_packet(Reader& in) {
                 .priority = static_cast<Priority>(first >> 4U & 7U),
                 .heading = {.rule = static_cast<Heading::Rule>(first >> 2U & 3U)}};
   Heading& heading = packet.heading;
+  if ((first >> 4U & 7U) == kHasLater) {
+    packet.priority = static_cast<Priority>(in.varint(kPriorities - 1));
+    const ByteView later = in.raw(in.varint(kMaxLaterBytes));
+    packet.later.assign(later.begin(), later.end());
+  }
   packet.crowded = (first >> 2U & 3U) == kCrowdedAnswer;
   if (packet.crowded) heading.rule = Heading::Rule::along;
   const bool request = packet.topic == Packet::Topic::request;

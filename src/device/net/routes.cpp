@@ -46,10 +46,20 @@ Route* Routes::begin_round(DeviceId sender, const Advert& advert) {
   if (!key) return nullptr;
   fresh.key = *key;
   fresh.advert.link = advance(advert.link, 1, context_.scheme());
-  if (!context_.is_vehicle(context_.self()) && fresh.advert.hops < kMaxHops)
-    fresh.passing_on.reset(advert.turn() / 3, kMostTellings, context_.now, context_.random);
+  pass_on(fresh);
   if (replaced != nullptr) routes_.erase(routes_.begin() + (replaced - routes_.data()));
   return &routes_.emplace_back(std::move(fresh));
+}
+
+void Routes::pass_on(Route& route) {
+  if (!context_.is_vehicle(context_.self()) && route.advert.hops < kMaxHops)
+    route.passing_on.reset(route.advert.turn() / 3, kMostTellings, context_.now, context_.random);
+}
+
+void Routes::tell_again() {
+  for (Route& route : routes_) {
+    if (context_.now - route.heard < kHealthPeriod && !route.passing_on.next_timer().is_set()) pass_on(route);
+  }
 }
 
 void Routes::note_neighbour(Route& route, DeviceId sender, const Advert& advert) {

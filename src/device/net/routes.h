@@ -58,6 +58,8 @@ class Routes {
   Route* hear(DeviceId sender, const Advert& advert);
   /// Takes this gateway's own advert, and sends it.
   void originate(const Advert& advert);
+  /// A new neighbour may have missed the present rounds.
+  void tell_again();
   /// Drops the ways to devices that are gateways no more.
   void follow_roster();
   void run();
@@ -77,6 +79,7 @@ class Routes {
  private:
   [[nodiscard]] bool is_better(const Route& a, const Route& b) const;
   Route* begin_round(DeviceId sender, const Advert& advert);
+  void pass_on(Route& route);
   void note_neighbour(Route& route, DeviceId sender, const Advert& advert);
   [[nodiscard]] std::optional<Step> step_from_vehicle(Lane lane, std::span<const DeviceId> not_to) const;
 

@@ -81,6 +81,8 @@ void Surroundings::refresh() {
       known->edition = 0;
       if (!vehicle_) tell_soon();
     } else if (!peer.vehicle && known_.size() < kMaxKnown) {
+      const auto hears_it = [&](const Known& one) { return contains(heard_by(one.device), peer.device); };
+      met_a_stranger_ = met_a_stranger_ || (!vehicle_ && std::ranges::none_of(known_, hears_it));
       known_.push_back({.device = peer.device, .in_reach = now, .boot = peer.boot});
       changed = true;
     }
@@ -130,6 +132,8 @@ void Surroundings::on_list(DeviceId from, ByteView list) {
     trickle_.reset(kTellWithin / 2, 1, context_.now, context_.random);
   }
   const std::uint64_t edition = in.varint();
+  // A later version may say more before its signature.
+  in.raw(in.rest().size() - std::min(in.rest().size(), sizeof(Signature)));
   const ByteView said = list.first(list.size() - in.rest().size());
   const Signature signature = in.array<sizeof(Signature)>();
   const auto known = std::ranges::find(known_, from, &Known::device);

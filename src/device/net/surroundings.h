@@ -32,6 +32,9 @@ class Surroundings {
   /// It has had time to learn where they lie.
   [[nodiscard]] bool knows_places() const;
 
+  /// True once after a fixed device has come into reach that no neighbour heard, as when a cut heals.
+  bool take_meeting() { return std::exchange(met_a_stranger_, false); }
+
   /// Whom a neighbour last said that it hears.
   [[nodiscard]] std::span<const DeviceId> heard_by(DeviceId neighbour) const;
   /// The share of the neighbours that hear both of these, times eight. An accident that takes those is the
@@ -89,6 +92,7 @@ class Surroundings {
   Uptime awake_at_ = context_.now;
   Uptime refresh_at_;
   Uptime remind_at_;  ///< No neighbour can have the list told again before this.
+  bool met_a_stranger_ = false;
   bool vehicle_ = context_.is_vehicle(context_.self());
 };
 

@@ -13,6 +13,7 @@ class Archives {
     Copy by;
     std::uint64_t nonce = 0;
     std::uint64_t proof = 0;
+    RangeSet elsewhere;  ///< It has retired these, and vouches that others still hold them.
   };
   struct Result {
     bool answered = false;  ///< And the gateway has all that was sent.

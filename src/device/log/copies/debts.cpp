@@ -82,6 +82,8 @@ LogStanding standing(const LogState& state, Stream stream, Duty duty, const Terr
                                  safely_archived(state.copies);
   if (within_a_fall.empty()) return log;
   log.hemmed_in = within_a_fall & hemmed_in(state, terrain);
+  // What has stopped some would stop the rest, and a short copy adds little to an archive's.
+  if (!log.hemmed_in.empty()) log.hemmed_in = log.hemmed_in | (within_a_fall & log.archived);
   log.exposed = within_a_fall - (log.hemmed_in & log.archived);
   return log;
 }

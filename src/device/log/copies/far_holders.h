@@ -39,6 +39,11 @@ class FarHolders {
   void send(Replicator::Job job, const Way& way, std::function<void()> done = {});
   /// Learns where some other way ends. Returns how long to leave it until the next.
   Nanos explore(const LogId& log);
+  /// From then on, ways are tried as if none had failed.
+  void reopen(Uptime then) {
+    explored_ = 0;
+    progress_.forgive(then);
+  }
   /// Has an upload leave a copy with the relay that is far enough along.
   void ride_on(Replicator::Job& upload, DeviceId inward);
 

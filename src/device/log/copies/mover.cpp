@@ -79,6 +79,13 @@ void Mover::wake() {
   look_at_ = context_.now;
 }
 
+void Mover::on_opening() {
+  // By then the devices at the opening have told each other whom they hear.
+  explore_at_ = context_.now + kLookForAWayEvery + context_.random.below(kLookForAWayEvery);
+  far_.reopen(explore_at_);
+  look_at_.no_later_than(explore_at_);
+}
+
 void Mover::run() {
   if (!look_at_.due(context_.now)) return;
   look_at_.clear();

@@ -37,6 +37,8 @@ class Mover {
   void wake(const LogId& log);
   /// Any of the device's own may.
   void wake();
+  /// Ways that failed or ended short may now lead on.
+  void on_opening();
   void run();
   [[nodiscard]] Deadline next_timer() const { return look_at_; }
 

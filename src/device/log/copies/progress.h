@@ -50,8 +50,10 @@ class Progress {
     round_trip_ = std::max(std::min(took, kLongestTrip), round_trip_ * 3 / 4);
   }
   void on_failure(Uptime now, Random& random) {
-    rests_until_ = std::max(rests_until_, now + random.below(kSecond << std::min(++failures_, 6)));
+    rests_until_ = std::max(rests_until_, now + random.below(kSecond << std::min(++failures_, 5)));
   }
+  /// Something shows that the way may be open again.
+  void forgive(Uptime then) { rests_until_ = std::min(rests_until_, then); }
   void rest_until(Uptime then) { rests_until_ = then; }
 
  private:

@@ -5,13 +5,14 @@
 namespace meshtime {
 namespace {
 
+// A later version may set other flags, and put its fields in one sized run.
 // The flags of a request.
 constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kHasClear = 8, kShrunk = 16,
                    kHasNonce = 32, kHasCheckpoint = 64, kHasAcknowledgement = 128, kLacking = 256,
-                   kArchived = 512, kCompares = 1024, kEverywhere = 2048;
+                   kArchived = 512, kCompares = 1024, kEverywhere = 2048, kAsksMore = 4096;
 // The flags of a statement, around the number of its MACs.
 constexpr unsigned kNoRoom = 1, kHasWay = 2, kListsLogs = 4, kMacCountShift = 3, kMadeRoom = 32, kIsCut = 64,
-                   kHasAcquaintance = 128, kHasProof = 256;
+                   kHasAcquaintance = 128, kHasProof = 256, kHasRetired = 512, kRetiredConfirmed = 1024, kSaysMore = 2048;
 constexpr std::size_t kMaxMacs = 3;
 
 void write_short_log(Writer& out, const LogId& log) {
@@ -42,7 +43,7 @@ Seq cut_of(const LogHolding& holding, Seq first) {
     const RangeSet rest = set & RangeSet(first, kMaxSeq + 1);
     return rest.ranges().size() > kMaxStatedRanges ? rest.ranges()[kMaxStatedRanges].first : kMaxSeq + 1;
   };
-  Seq end = cut(holding.held);
+  Seq end = std::min(cut(holding.held), cut(holding.retired));
   for (const RangeSet& set : holding.thin.lacking) end = std::min(end, cut(set));
   return end;
 }
@@ -58,7 +59,7 @@ void Statement::list(const LogHolding& holding, Seq first) {
   }
   const RangeSet part(first, cut_of(holding, first));
   if (part.end() <= kMaxSeq) until = {holding.log, part.end()};
-  logs.push_back({holding.log, holding.held & part, holding.thin.within(part)});
+  logs.push_back({.log = holding.log, .held = holding.held & part, .thin = holding.thin.within(part), .retired = holding.retired & part, .retired_confirmed = holding.retired_confirmed});
 }
 
 RangeSet Statement::covers(const LogId& log) const {
@@ -101,7 +102,7 @@ Bytes encode_request(const Request& request) {
 
 std::optional<Request> decode_request(ByteView bytes) {
   Reader in(bytes);
-  const std::uint64_t flags = in.varint(2 * kEverywhere - 1);
+  const std::uint64_t flags = in.varint();
   Request request{.inventory = (flags & kInventory) != 0,
                   .wants_receipt = (flags & kWantsReceipt) != 0,
                   .everywhere = (flags & kEverywhere) != 0,
@@ -121,6 +122,7 @@ std::optional<Request> decode_request(ByteView bytes) {
   }
   if ((flags & kCompares) != 0) request.compared = RangeSet::read(in) & RangeSet(request.span);
   if ((flags & kHasClear) != 0) request.clear_before = in.varint(kMaxSeq + 1);
+  if ((flags & kAsksMore) != 0) in.sized();
   request.entries = copy_of(in.rest());
   return in.ok() ? std::optional(std::move(request)) : std::nullopt;
 }
@@ -157,7 +159,8 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
   Writer said;
   said.varint(statement.signer);
   const bool cut = statement.from.seq > 0 || statement.until;
-  said.varint((statement.no_room ? kNoRoom : 0) | (statement.way.empty() ? 0 : kHasWay) |
+  const bool retired = !lists && !statement.logs[0].retired.empty();
+  said.varint((retired ? kHasRetired | (statement.logs[0].retired_confirmed ? kRetiredConfirmed : 0) : 0) | (statement.no_room ? kNoRoom : 0) | (statement.way.empty() ? 0 : kHasWay) |
               (lists ? kListsLogs : 0) | keys.size() << kMacCountShift |
               (statement.made_room ? kMadeRoom : 0) | (cut ? kIsCut : 0) |
               (statement.known_for ? kHasAcquaintance : 0) | (statement.proof ? kHasProof : 0));
@@ -178,6 +181,7 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
     holding.held.write(said);
     holding.thin.write(said);
   }
+  if (retired) statement.logs[0].retired.write(said);
   out.raw(said.view());
   for (const PublicKey& key : keys) out.word(macs.make(key, covered(challenge, said.view())).value_or(0));
 }
@@ -185,7 +189,7 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
 std::optional<Statement> read_statement(Reader& in, const Challenge& challenge, net::Context& context) {
   const ByteView start = in.rest();
   Statement statement{net::read_device(in)};
-  const std::uint64_t flags = in.varint(2 * kHasProof - 1);
+  const std::uint64_t flags = in.varint();
   statement.no_room = (flags & kNoRoom) != 0;
   statement.made_room = (flags & kMadeRoom) != 0;
   statement.from.log = challenge.log;
@@ -208,6 +212,11 @@ std::optional<Statement> read_statement(Reader& in, const Challenge& challenge, 
   statement.logs.resize(lists ? in.varint(kMaxInventory) : 1);
   for (LogHolding& holding : statement.logs)
     holding = {lists ? read_short_log(in) : challenge.log, RangeSet::read(in), Thinness::read(in)};
+  if ((flags & kHasRetired) != 0 && !lists) {
+    statement.logs[0].retired = RangeSet::read(in) & statement.logs[0].held;
+    statement.logs[0].retired_confirmed = (flags & kRetiredConfirmed) != 0;
+  }
+  if ((flags & kSaysMore) != 0) in.sized();
   const Bytes text = covered(challenge, start.first(start.size() - in.rest().size()));
   bool sound = false;
   for (std::uint64_t left = flags >> kMacCountShift & kMaxMacs; left > 0; --left) {

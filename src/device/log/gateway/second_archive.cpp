@@ -96,6 +96,7 @@ void SecondArchive::go_on() {
     if (next == only_.end()) return end_pass();
     if (*next != here_.log.device) here_ = {.log = {*next}};
   }
+  here_.held = here_.held - here_.retired;
   if (here_.held.empty()) return ask_archive(Step::listing, {.log = here_.log, .next = true});
   covered_ = here_.held;
   ask_peers(Step::asking, others, {});
