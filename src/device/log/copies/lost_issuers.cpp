@@ -8,6 +8,8 @@ namespace {
 constexpr Nanos kLookEvery = 3 * kSecond;
 /// About how long the radio still lists a neighbour that has fallen silent.
 constexpr Nanos kListedFor = 12 * kSecond;
+/// While links are first being made, they come and go before any list names them.
+constexpr Nanos kLeastSilence = 40 * kSecond;
 
 }  // namespace
 
@@ -23,7 +25,7 @@ bool LostIssuers::is_gone(DeviceId issuer, Nanos silence) const {
     return net::contains(surroundings_.heard_by(peer.device), issuer);
   };
   return silence >= kGoneAfter ||
-         (!context_.is_vehicle(issuer) && surroundings_.knows_all() && surroundings_.knows_places() &&
+         (silence >= kLeastSilence && !context_.is_vehicle(issuer) && surroundings_.knows_all() && surroundings_.knows_places() &&
           !context_.peers().empty() && std::ranges::none_of(context_.peers(), hears_it));
 }
 
