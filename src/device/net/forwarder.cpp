@@ -20,6 +20,8 @@ constexpr Nanos kSlowHop = 6;
 /// near a busy relay, whose answers come soonest, would take the share of those far off.
 constexpr Nanos kHeadStartForAHop = 500 * kMillisecond;
 constexpr std::ptrdiff_t kMostHopsCounted = 12;  // They are only the last relay's word.
+/// So does one whose entries are older, by this part of their age.
+constexpr Nanos kAgeForAHeadStart = 4;
 
 std::size_t size_of(const Packet& packet) {
   return 16 + packet.body.size() + packet.later.size() + 3 * (packet.behind.size() + packet.heading.ahead.size());
@@ -38,7 +40,8 @@ void Forwarder::send(Packet packet, Nanos linger) {
 
 Allowance Forwarder::allowance(const Heading& heading, Priority priority) const {
   const Deadline opens = windows_.opens_at(heading.rule, priority);
-  return opens.due(context_.now) ? Allowance{context_.usual_bytes()} : Allowance{0, opens};
+  const bool spare = windows_.is_calm() && context_.now >= std::ranges::max(slow_until_);
+  return opens.due(context_.now) ? Allowance{.bytes = context_.usual_bytes(), .spare = spare} : Allowance{0, opens, spare};
 }
 
 void Forwarder::send_for(Cause cause, Packet packet, Nanos linger) {
@@ -163,7 +166,6 @@ void Forwarder::route(Waiting waiting) {
   const bool here = heading.rule == Rule::inward ? heading.gateway == context_.self()
                     : away                       ? heading.onward == 0 || packet.behind.size() >= kMaxHopsAway
                                                  : heading.ahead.empty();
-  if (here && packet.topic == Topic::answer) windows_.on_ended(packet.serial, packet.crowded, context_.now);
   const std::optional<Step> step = here ? std::nullopt : next_step(waiting);
   // Just after a start, anywhere would be taken for the end of the tunnel.
   if (here || (away && !step && waiting.tried.empty() && surroundings_.knows_places()))
@@ -173,11 +175,13 @@ void Forwarder::route(Waiting waiting) {
     packet.crowded =
         packet.crowded || queued(packet.priority, false) > kQueueBeforeMarking * context_.usual_bytes();
   waiting.tried.push_back(step->to);
-  if (is_own(packet, packet.serial))
-    asked_[packet.serial] = asked_[packet.copy_serial.value_or(packet.serial)] = waiting.tried;
+  if (is_own(packet, packet.serial)) {
+    asked_[packet.serial].push_back(step->to);
+    if (packet.copy_serial) asked_[*packet.copy_serial].push_back(step->to);
+  }
   waiting.token = 0;
   const auto turn = [](const Waiting& one) {
-    return one.from - std::min(std::ssize(one.packet.behind), kMostHopsCounted) * kHeadStartForAHop;
+    return one.from - std::min(std::ssize(one.packet.behind), kMostHopsCounted) * kHeadStartForAHop - std::min(one.packet.age, kOldestAge) / kAgeForAHeadStart;
   };
   const auto later = std::ranges::find_if(queue_, [&](const Waiting& one) {
     return is_paced(packet.priority) && one.packet.priority == packet.priority && turn(one) > turn(waiting);
@@ -196,6 +200,7 @@ bool Forwarder::holds(std::uint8_t serial) const {
 
 void Forwarder::cancel(std::uint8_t serial) {
   windows_.on_ended(serial, true, context_.now);
+  asked_.erase(serial);
   const auto own =
       std::ranges::find_if(queue_, [&](const Waiting& one) { return is_own(one.packet, serial); });
   if (own == queue_.end()) return;

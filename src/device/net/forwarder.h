@@ -38,6 +38,8 @@ class Forwarder {
   void send_for(Cause cause, Packet packet, Nanos linger = 0);
   /// Ask before each request that can wait.
   [[nodiscard]] Allowance allowance(const Heading& heading, Priority priority) const;
+  /// The answer to a request of this device's has proved sound. `cancel` must still follow.
+  void on_answered(const Packet& answer) { windows_.on_ended(answer.serial, answer.crowded, context_.now); }
   /// Ends a request of this device's, and takes it back if it has not left.
   void cancel(std::uint8_t serial);
   /// Whether a request of this device's has yet to reach the first neighbour.

@@ -44,6 +44,7 @@ void write_packet(Writer& out, const Packet& packet, bool last) {
     out.byte(*packet.copy_serial);
     out.varint(heading.onward);
   }
+  if (request && packet.priority == Priority::exposed) out.natural(std::min(packet.age, kOldestAge) / kSecond);
   if (heading.rule == Heading::Rule::along) write_devices(out, heading.ahead);
   if (request) write_devices(out, packet.behind);
   last ? out.raw(packet.body) : out.sized(packet.body);
@@ -80,6 +81,7 @@ Packet read_packet(Reader& in) {
     }
     if (heading.lane.number >= Lane::kCount) in.fail();
   }
+  if (request && packet.priority == Priority::exposed) packet.age = in.natural(kOldestAge / kSecond) * kSecond;
   if (heading.rule == Heading::Rule::along) heading.ahead = read_devices(in, kMaxPath);
   if (request) packet.behind = read_devices(in, kMaxPath - 1);
   const ByteView body = (first & kHasLength) != 0 ? in.sized() : in.raw(in.rest().size());

@@ -9,6 +9,7 @@ namespace meshtime::net {
 inline constexpr std::size_t kMaxOnward = 32;
 inline constexpr std::size_t kMaxHopsAway = 24;
 inline constexpr std::size_t kMaxPath = 2 * std::size_t{kMaxHops};
+inline constexpr Nanos kOldestAge = 2 * kClearWithin;
 inline constexpr std::size_t kMaxLaterBytes = 32;
 /// The most that a packet's body holds, however long its path.
 inline constexpr std::size_t kMaxBodyBytes = kMaxMessageBytes - 2 * kMaxPath - kMaxLaterBytes - 16;
@@ -52,6 +53,8 @@ struct Packet {
   /// Of an inward request. The relay that lies `onward` along takes it too, as if it had come `away` under
   /// this serial.
   std::optional<std::uint8_t> copy_serial;
+  /// Of an exposed request: that of its oldest entry when it was sent, up to `kOldestAge`. The older go first.
+  Nanos age = 0;
   Bytes later;  ///< Fields of a later version, which relays pass on.
 
   /// A packet that goes back the way this one came.

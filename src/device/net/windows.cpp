@@ -11,7 +11,7 @@ void Windows::on_sent(const Packet& request, Uptime now) {
   if (!is_paced(request.priority)) return;
   const Way way{request.heading.rule, request.priority};
   windows_.try_emplace(way);
-  out_[request.serial] = {way, now};
+  out_.try_emplace(request.serial, Out{way, now});
 }
 
 void Windows::on_ended(std::uint8_t serial, bool crowded, Uptime now) {
@@ -21,6 +21,7 @@ void Windows::on_ended(std::uint8_t serial, bool crowded, Uptime now) {
   Window& window = windows_[way];
   const bool was_full = out_on(way) >= window.width;
   out_.erase(found);
+  clean_ = crowded ? 0 : std::min(clean_ + 1, kCleanInCalm);
   if (!crowded) {
     window.rest = 0;
     if (was_full) window.width = std::min(window.width + 1, kWidest);

@@ -8,7 +8,9 @@ namespace {
 /// After an outage, devices begin over this long.
 constexpr Nanos kStartSpread = 10 * kSecond;
 constexpr Nanos kLongQueues = 10 * kSecond;
-constexpr Nanos kCalmAfter = 300 * kSecond;
+/// Other ways are longer, so the shortest is soon tried again, unless it keeps failing.
+constexpr Nanos kShortestDetour = 20 * kSecond;
+constexpr Nanos kLongestDetour = 320 * kSecond;
 
 /// Four lanes are tried to the nearest gateway, then two to the next, and so on in turn.
 bool is_for_the_next(unsigned attempt) { return attempt > 0 && (attempt - 1) % 6 >= 4; }
@@ -85,6 +87,7 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
       static_cast<std::uint8_t>(attempt_ == 0 ? 0 : 1 + (attempt_ - 1) % (net::Lane::kCount - 1));
   job.heading = {net::Heading::Rule::inward, {}, gateway, job.heading.onward, {lane}};
   job.patience = progress_.patience(route.advert.hops, replicator_.calm_hop());
+  job.usual = progress_.usual(route.advert.hops, replicator_.calm_hop());
   progress_.on_sent(context_.now);
   const bool asks = job.request.everywhere;
   const LogId log = job.log;
@@ -110,7 +113,10 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
       result.answered = !result.refused && ((due & covered) - taken).empty();
     }
     progress_.on_ended();
-    if (result.answered && !outcome.sent.empty()) note_batch(result, outcome.round_trip);
+    if (result.answered && !outcome.sent.empty()) {
+      note_batch(result, outcome.round_trip);
+      if (attempt == 0) detour_for_ = 0;
+    }
     if (result.answered) {
       ++answers_;
       progress_.on_answer(context_.now);
@@ -119,7 +125,8 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
       const bool must_turn = result.refused && usable().size() > 1;
       // A refusal is the gateway's own word, which no other way to it would change.
       for (++attempt_; must_turn && is_for_the_next(attempt_) == is_for_the_next(attempt);) ++attempt_;
-      calm_at_ = context_.now + kCalmAfter;
+      if (attempt == 0) detour_for_ = std::clamp(4 * detour_for_, kShortestDetour, kLongestDetour);
+      calm_at_ = context_.now + detour_for_;
     }
     done(std::move(result));
   });

@@ -109,6 +109,7 @@ void FarHolders::send(Replicator::Job job, const Way& way, std::function<void()>
 void FarHolders::send_along(Replicator::Job job, const Way& way, std::function<void()> done) {
   job.heading = {net::Heading::Rule::away, {way.first_hop}, 0, way.onward, {way.detour}};
   job.patience = progress_.patience(kUsualHops, replicator_.calm_hop());
+  job.usual = progress_.usual(kUsualHops, replicator_.calm_hop());
   progress_.on_sent(context_.now);
   const LogId log = job.log;
   replicator_.start(

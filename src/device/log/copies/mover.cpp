@@ -169,6 +169,11 @@ bool Mover::is_worth_a_ride(const net::Route& route) const {
   return prompt ? archives_.has_only_one_word() : !is_near(route);
 }
 
+Replicator::Job Mover::job_for(const CopyRule& rule, const Debt& debt, std::size_t bytes) const {
+  return {.priority = rule.priority, .log = debt.log, .owed = debt.places, .bytes = bytes,
+          .age = context_.now - birth_of(debt.log, debt.places.first())};
+}
+
 void Mover::pay_far(const CopyRule& rule, Debt debt) {
   if (rule.rest_per_wait > 0 && !spare_air_at_.due(context_.now))
     return look_at_.no_later_than(spare_air_at_);
@@ -180,7 +185,7 @@ void Mover::pay_far(const CopyRule& rule, Debt debt) {
   const std::optional<FarHolders::Way> way = far_.way_for(state, debt.places, around, inward);
   if (!way || (rule.priority < Priority::bulk && is_current(debt.log) && is_better_uploaded(*way, around)))
     return look_at_.no_later_than(context_.now + kLookForAWayEvery);
-  Replicator::Job job{.priority = rule.priority, .log = debt.log, .owed = debt.places, .bytes = bytes};
+  Replicator::Job job = job_for(rule, debt, bytes);
   // If the entries behind these are buried, a checkpoint shows that they existed.
   if (debt.places.count() > 1 && debt.log == LogId{context_.self(), context_.boot()}) {
     if (!checkpoint_ || checkpoint_->size < state.end) checkpoint_ = sign_checkpoint_();
@@ -200,7 +205,7 @@ void Mover::pay_archive(const CopyRule& rule, Debt debt) {
       rule.to == To::second_archive ? archives_.second_for(state, debt.places) : archives_.first();
   const std::size_t bytes = route == nullptr ? 0 : allowed(archives_.progress(), Way::inward, rule.priority);
   if (bytes == 0) return;
-  Replicator::Job job{.priority = rule.priority, .log = debt.log, .owed = debt.places, .bytes = bytes};
+  Replicator::Job job = job_for(rule, debt, bytes);
   const std::optional<DeviceId> inward = archives_.first_relay();
   if (inward && rule.priority < Priority::bulk && is_worth_a_ride(*route) &&
       !(debt.places - state.far - replicator_.in_flight(debt.log, Way::away)).empty())

@@ -81,6 +81,7 @@ class Mover {
   [[nodiscard]] bool is_better_uploaded(const FarHolders::Way& way, const Terrain& around) const;
   /// Whether an upload should leave a far copy on its way.
   [[nodiscard]] bool is_worth_a_ride(const net::Route& route) const;
+  [[nodiscard]] Replicator::Job job_for(const CopyRule& rule, const Debt& debt, std::size_t bytes) const;
   void pay_far(const CopyRule& rule, Debt debt);
   void pay_archive(const CopyRule& rule, Debt debt);
   /// Has other ways tried now and then, for the sake of a log with entries that no known way gets clear.

@@ -35,6 +35,10 @@ class Progress {
     const Nanos queues = std::max(std::min(kHopsOfQueues * calm, kLongestTrip), 3 * round_trip_);
     return (kLeastPatience + 6 * hops * calm + queues) << std::min(failures_ / 2, 2);
   }
+  /// How long it may well take.
+  [[nodiscard]] Nanos usual(Nanos hops, Nanos calm) const {
+    return (kLeastPatience / 3 + 3 * hops * calm + round_trip_ * 3 / 2) << std::min(failures_ / 2, 2);
+  }
 
   void on_sent(Uptime now) {
     ++out_;
@@ -47,7 +51,7 @@ class Progress {
     unanswered_since_ = out_ > 0 ? now : Deadline();
   }
   void on_round_trip(Nanos took) {
-    round_trip_ = std::max(std::min(took, kLongestTrip), round_trip_ * 3 / 4);
+    if (took > 0) round_trip_ = std::max(std::min(took, kLongestTrip), round_trip_ * 3 / 4);
   }
   void on_failure(Uptime now, Random& random) {
     rests_until_ = std::max(rests_until_, now + random.below(kSecond << std::min(++failures_, 5)));

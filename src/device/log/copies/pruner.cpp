@@ -162,7 +162,7 @@ std::vector<Copy> Pruner::with_the_same(const LogId& log, const EntrySignatures&
     if (said == result.proofs.end()) continue;
     const RangeSet places = compared & said->by.held;
     if (said->proof == proof_of(here, places, said->nonce, context_.scheme())) {
-      same.push_back(copy.with(copy.held & places));
+      same.push_back(copy.with(copy.held & (places | said->elsewhere)));
     } else if (RangeSet& disputed = turns_[log].disputed; !(places - disputed).empty()) {
       store_.owe_archives(log, places - disputed);
       disputed = disputed | places;

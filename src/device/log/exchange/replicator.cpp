@@ -10,7 +10,13 @@ namespace {
 using Rule = net::Heading::Rule;
 
 constexpr std::size_t kMaxEntries = 32;
-constexpr Nanos kRiderLag = 2 * kSecond;
+/// An answer may come this long after that to a request which went the same way behind it.
+constexpr Nanos kLag = 2 * kSecond;
+constexpr std::size_t kMostProbes = 2;
+
+/// The first probe overtakes the queues, which finds a lost answer soonest. Only one that follows the batch
+/// can show that that is lost.
+constexpr bool follows_the_batch(std::size_t probe) { return probe > 0; }
 /// About what one takes on the air.
 constexpr std::size_t kReceiptBytes = 90;
 
@@ -122,8 +128,48 @@ void Replicator::transmit(Exchange& exchange) {
   exchange.until = context_.now + job.patience;
   net::Packet packet{
       .priority = job.priority, .heading = job.heading, .serial = *exchange.serial, .body = std::move(body)};
+  packet.age = job.age;
+  exchange.probes.clear();
+  if (KN(PRB,1) > 0 && job.usual > 0 && job.priority < Priority::bulk && !exchange.places.empty())
+    exchange.probe_at = context_.now + job.usual;
   if (job.on_the_way) packet.copy_serial = add_rider(exchange);
   forwarder_.send(std::move(packet));
+}
+
+// Sending a batch again because it is slow would slow the rest, but a question costs little.
+void Replicator::probe(Exchange& exchange) {
+  const Job& job = exchange.job;
+  const std::uint8_t serial = exchange.serial.value_or(0);
+  exchange.probe_at = exchange.probes.size() + 1 < kMostProbes ? context_.now + job.usual / 2 : Deadline();
+  if (forwarder_.holds(serial) || !forwarder_.allowance(job.heading, job.priority).spare) return;
+  const Seq first = exchange.places.first();
+  Bytes body = encode_request({.log = job.log, .nonce = context_.random.next(), .span = {first, first}});
+  const Priority priority =
+      follows_the_batch(exchange.probes.size()) ? job.priority : std::min(job.priority, Priority::health);
+  exchange.probes.push_back(Challenge::of(context_.self(), job.log, body, context_.scheme()));
+  forwarder_.send({.priority = priority, .heading = job.heading, .serial = serial, .body = std::move(body), .age = job.age});
+}
+
+void Replicator::on_probe_answer(Ticket ticket, const net::Packet& packet) {
+  Exchange& exchange = open_.at(ticket);
+  for (std::size_t probe = 0; probe < exchange.probes.size(); ++probe) {
+    const Exchange asked{.job = {.heading = exchange.job.heading, .log = exchange.job.log},
+                         .challenge = exchange.probes[probe]};
+    Outcome outcome{.end = Outcome::End::answered};
+    if (!read_answer(asked, Reader(packet.body), outcome) || outcome.statements[0].logs.size() != 1) continue;
+    const LogHolding& has = outcome.statements[0].logs[0];
+    if ((exchange.places - (has.held - has.thin.worse_than(thinness_of(exchange)))).empty()) {
+      forwarder_.on_answered(packet);
+      return finish(ticket, std::move(outcome));
+    }
+    if (follows_the_batch(probe)) exchange.until.no_later_than(context_.now + kLag);
+  }
+}
+
+Thinness Replicator::thinness_of(const Exchange& exchange) {
+  Thinness thin;
+  for (const StoredEntry& entry : exchange.entries) thin.add(entry.parcel.seq, entry.receipts);
+  return thin;
 }
 
 std::uint8_t Replicator::next_serial() {
@@ -167,10 +213,9 @@ void Replicator::finish(Ticket ticket, Outcome outcome) {
     outcome.sent = outcome.sent - store_.state(exchange.job.log).rewitnessed;
   // A relay's answer has less far to come than the gateway's.
   if (const auto rider = open_.find(exchange.rider); rider != open_.end())
-    rider->second.until.no_later_than(context_.now + kRiderLag);
-  for (const StoredEntry& entry : exchange.entries) outcome.thin.add(entry.parcel.seq, entry.receipts);
+    rider->second.until.no_later_than(context_.now + kLag);
+  outcome.thin = thinness_of(exchange);
   outcome.challenge = exchange.challenge;
-  outcome.round_trip = context_.now - exchange.sent_at;
   if (outcome.end == Outcome::End::answered) exchange.entries.clear();
   cancel(ticket);
   done(outcome);
@@ -217,6 +262,8 @@ void Replicator::on_reply(const net::Packet& packet) {
   const bool lacks = packet.body == Bytes{static_cast<std::uint8_t>(Reply::lacks)};
   if (lacks && exchange.form != Form::packed) {
     exchange.form = exchange.form == Form::lean ? Form::whole : Form::packed;
+    forwarder_.on_answered(packet);
+    forwarder_.cancel(packet.serial);
     exchange.serial.reset();
     return transmit(exchange);
   }
@@ -229,10 +276,13 @@ void Replicator::on_reply(const net::Packet& packet) {
   if (lacks || packet.topic == net::Packet::Topic::failure) {
     if (exchange.job.heading.rule == Rule::along) return finish(ticket, {Outcome::End::refused});
     // Anybody on the way can forge these, so a true answer from far away still has time to come.
-    return exchange.until.no_later_than(exchange.sent_at + exchange.job.patience / 4);
+    const Job& job = exchange.job;
+    return exchange.until.no_later_than(exchange.sent_at + (job.usual > 0 ? job.usual : job.patience / 4));
   }
-  Outcome outcome{.end = Outcome::End::answered};
-  if (read_answer(exchange, Reader(packet.body), outcome)) finish(ticket, std::move(outcome));
+  Outcome outcome{.end = Outcome::End::answered, .round_trip = context_.now - exchange.sent_at};
+  if (!read_answer(exchange, Reader(packet.body), outcome)) return on_probe_answer(ticket, packet);
+  forwarder_.on_answered(packet);
+  finish(ticket, std::move(outcome));
 }
 
 bool Replicator::is_held_up(Ticket ticket) const {
@@ -253,11 +303,14 @@ void Replicator::run() {
   for (auto late = std::ranges::find_if(open_, overdue); late != open_.end();
        late = std::ranges::find_if(open_, overdue))
     finish(late->first, {});
+  for (auto& [ticket, exchange] : open_) {
+    if (exchange.probe_at.due(context_.now)) probe(exchange);
+  }
 }
 
 Deadline Replicator::next_timer() const {
   Deadline next;
-  for (const auto& [ticket, exchange] : open_) next.no_later_than(exchange.until);
+  for (const auto& [ticket, exchange] : open_) next.no_later_than(std::min(exchange.until, exchange.probe_at));
   return next;
 }
 

@@ -33,6 +33,10 @@ class Replicator {
         given;  ///< Entries that are not read from the store, to go in place of any owed.
     /// With an inward heading: the relay that lies `onward` along keeps the entries too, and this is told.
     Done on_the_way;
+    /// If not 0, an answer over many hops usually comes within this. After that, the receiver is asked whether it
+    /// has entries that are exposed, and a relay that says that they have failed is believed.
+    Nanos usual = 0;
+    Nanos age = 0;  ///< Of the oldest entry.
   };
 
   /// Everything in it is verified.
@@ -41,7 +45,7 @@ class Replicator {
 
     End end = End::silent;
     RangeSet sent;
-    Nanos round_trip = 0;
+    Nanos round_trip = 0;  ///< 0 if only a later question was answered.
     Challenge challenge;
     Thinness thin;  ///< Of what was sent.
     std::vector<Statement> statements;
@@ -87,6 +91,8 @@ class Replicator {
     Uptime sent_at;
     Deadline until;
     Ticket rider = 0;
+    Deadline probe_at;
+    std::vector<Challenge> probes;
   };
   using Partner = std::pair<net::Heading::Rule, DeviceId>;
 
@@ -97,6 +103,9 @@ class Replicator {
   std::uint8_t add_rider(Exchange& exchange);
   Bytes encode(Exchange& exchange, Thread& thread);
   [[nodiscard]] bool read_answer(const Exchange& exchange, Reader in, Outcome& outcome);
+  void probe(Exchange& exchange);
+  void on_probe_answer(Ticket ticket, const net::Packet& packet);
+  [[nodiscard]] static Thinness thinness_of(const Exchange& exchange);
   void finish(Ticket ticket, Outcome outcome);
   /// Absent if the receiver is not known beforehand.
   [[nodiscard]] static std::optional<Partner> partner_of(const net::Heading& heading);
