@@ -241,11 +241,11 @@ void Forwarder::hand_over(Queue::iterator first) {
   const auto same_way = [&](const Waiting& one) {
     return one.packet.priority == priority && one.tried.back() == to;
   };
-  const bool alone = priority == Priority::stamps;
+  const bool alone = !is_low(priority) && first->packet.heading.rule == Rule::along && first->packet.heading.ahead.size() == 1 && !first->cause;
   std::vector<Waiting*> going{&*first};
   std::size_t bytes = size_of(first->packet);
   for (auto other = std::next(first); !alone && other != queue_.end(); ++other) {
-    if (!same_way(*other)) continue;
+    if (!same_way(*other) || other->token != 0) continue;
     if ((bytes += size_of(other->packet)) > context_.usual_bytes()) break;
     going.push_back(&*other);
   }
@@ -285,7 +285,7 @@ void Forwarder::run() {
   for (; !arrived_.empty(); arrived_.pop_front()) deliver_(std::move(arrived_.front()));
   retry_at_.clear();
   lacks_room_ = false;
-  // But for stamps, each way has one message with the radio, and is offered no more than one in a call.
+  // But for stamps and alarms, each way has one message with the radio, and is offered no more than one in a call.
   const auto way_of = [](const Waiting& one) { return std::pair(one.packet.priority, one.tried.back()); };
   std::set<std::pair<Priority, DeviceId>> taken;
   for (const Waiting& one : queue_) {
@@ -295,7 +295,7 @@ void Forwarder::run() {
     if (one->token != 0 || context_.now >= one->until) continue;
     if (context_.now < one->from) {
       retry_at_.no_later_than(one->from);
-    } else if (one->packet.priority == Priority::stamps || taken.insert(way_of(*one)).second) {
+    } else if (!is_low(one->packet.priority) || taken.insert(way_of(*one)).second) {
       hand_over(one);
     }
   }

@@ -122,8 +122,9 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
       progress_.on_answer(context_.now);
     } else if (attempt == attempt_ && !(result.refused && result.is_spare)) {
       progress_.on_failure(context_.now, context_.random);
-      const bool must_turn = result.refused && usable().size() > 1;
-      // A refusal is the gateway's own word, which no other way to it would change.
+      // A refusal is the gateway's own word, and a relay fails a request only once it has tried every way.
+      const bool is_shut = outcome.end == Replicator::Outcome::End::refused && progress_.failures() > 1;
+      const bool must_turn = (result.refused || is_shut) && usable().size() > 1;
       for (++attempt_; must_turn && is_for_the_next(attempt_) == is_for_the_next(attempt);) ++attempt_;
       if (attempt == 0) detour_for_ = std::clamp(4 * detour_for_, kShortestDetour, kLongestDetour);
       calm_at_ = context_.now + detour_for_;

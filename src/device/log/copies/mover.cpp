@@ -13,6 +13,8 @@ constexpr Seq kLongBacklog = 64;
 /// How often a device with no way to a far holder looks for one. It costs no air.
 constexpr Nanos kLookForAWayEvery = 3 * kSecond;
 constexpr Nanos kLongestRest = 600 * kSecond;
+/// So long, it is tried again at once, however the last requests have fared.
+constexpr Nanos kAlarmInsistsFor = 30 * kSecond;
 
 /// About how many devices off a gateway is.
 std::size_t reach_of(const net::Route& route) { return route.advert.hops * net::Surroundings::kLongestHop; }
@@ -144,10 +146,9 @@ RangeSet Mover::ripe(const LogId& log, const RangeSet& places, Gathering gatheri
   return places;
 }
 
-std::size_t Mover::allowed(const Progress& progress, Way way, Priority priority) {
-  const net::Allowance allowance = progress.opens_at().due(context_.now)
-                                       ? replicator_.allowance({.rule = way}, priority)
-                                       : net::Allowance{0, progress.opens_at()};
+std::size_t Mover::allowed(Deadline opens_at, Way way, Priority priority) {
+  const net::Allowance allowance =
+      opens_at.due(context_.now) ? replicator_.allowance({.rule = way}, priority) : net::Allowance{0, opens_at};
   // The request that it waits for may be another's, whose end it is not told of.
   if (allowance.bytes == 0)
     look_at_.no_later_than(allowance.ask_again.when().value_or(context_.now + kSecond));
@@ -177,7 +178,7 @@ Replicator::Job Mover::job_for(const CopyRule& rule, const Debt& debt, std::size
 void Mover::pay_far(const CopyRule& rule, Debt debt) {
   if (rule.rest_per_wait > 0 && !spare_air_at_.due(context_.now))
     return look_at_.no_later_than(spare_air_at_);
-  const std::size_t bytes = allowed(far_.progress(), Way::away, rule.priority);
+  const std::size_t bytes = allowed(far_.progress().opens_at(), Way::away, rule.priority);
   if (bytes == 0) return;
   const LogState& state = store_.state(debt.log);
   const Terrain around = terrain();
@@ -203,11 +204,12 @@ void Mover::pay_archive(const CopyRule& rule, Debt debt) {
   const LogState& state = store_.state(debt.log);
   const net::Route* route =
       rule.to == To::second_archive ? archives_.second_for(state, debt.places) : archives_.first();
-  const std::size_t bytes = route == nullptr ? 0 : allowed(archives_.progress(), Way::inward, rule.priority);
+  const bool insists = rule.priority == Priority::alarms && context_.now - birth_of(debt.log, debt.places.end() - 1) < kAlarmInsistsFor;
+  const std::size_t bytes = route == nullptr ? 0 : allowed(insists ? Uptime{} : archives_.progress().opens_at(), Way::inward, rule.priority);
   if (bytes == 0) return;
   Replicator::Job job = job_for(rule, debt, bytes);
   const std::optional<DeviceId> inward = archives_.first_relay();
-  if (inward && rule.priority < Priority::bulk && is_worth_a_ride(*route) &&
+  if (inward && rule.priority == Priority::exposed && is_worth_a_ride(*route) &&
       !(debt.places - state.far - replicator_.in_flight(debt.log, Way::away)).empty())
     far_.ride_on(job, *inward);
   archives_.send(std::move(job), *route,

@@ -76,7 +76,7 @@ class Mover {
   /// Those of the places that have gathered for long enough.
   RangeSet ripe(const LogId& log, const RangeSet& places, Gathering gathering, Gate& gate);
   /// The size of the batch that may go now, or 0.
-  std::size_t allowed(const Progress& progress, net::Heading::Rule way, Priority priority);
+  std::size_t allowed(Deadline opens_at, net::Heading::Rule way, Priority priority);
   /// Whether a far copy would only cross, and slow, the uploads to a gateway that is about as near.
   [[nodiscard]] bool is_better_uploaded(const FarHolders::Way& way, const Terrain& around) const;
   /// Whether an upload should leave a far copy on its way.
