@@ -78,11 +78,10 @@ void write_health(Writer& out, const Health& health) {
   out.varint(health.roster_version);
   out.word(health.roster_head);
   const bool behind = health.backlog_age >= kSecond || health.unrefillable > 0 || health.exposed_for > 0;
-  out.varint(
-      (health.no_spare_voter ? kNoSpareVoter : 0) | (health.archive_failing ? kArchiveFailing : 0) |
-      (health.cloned ? kCloned : 0) | (health.lost.empty() ? 0 : kHasLost) | (behind ? kBehind : 0) |
-      (health.overdue_copies ? kOverdueCopies : 0) | (health.hears_fork ? kHearsFork : 0) |
-      (health.twins.empty() ? 0 : kHearsTwins));
+  out.varint((health.no_spare_voter ? kNoSpareVoter : 0) | (health.archive_failing ? kArchiveFailing : 0) |
+             (health.cloned ? kCloned : 0) | (health.lost.empty() ? 0 : kHasLost) | (behind ? kBehind : 0) |
+             (health.overdue_copies ? kOverdueCopies : 0) | (health.hears_fork ? kHearsFork : 0) |
+             (health.twins.empty() ? 0 : kHearsTwins));
   if (health.reason != Reason::none) out.byte(static_cast<std::uint8_t>(health.reason));
   if (!health.accuses.empty()) write_devices(out, health.accuses, kMaxAccusedInHealth);
   if (!health.lost.empty()) write_devices(out, health.lost, kMaxLostInHealth);

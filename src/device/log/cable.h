@@ -15,11 +15,11 @@ namespace meshtime {
 /// What a disk or an archive has of one log.
 struct LogHolding {
   LogId log;
-  RangeSet held;               ///< Whole and durable.
-  Thinness thin;               ///< Of an archive's entries of stamps.
-  std::vector<Row> rows;       ///< Only in answer to `ArchiveBatch::fetch`.
-  EntrySignatures signatures;  ///< Only of `ArchiveBatch::recheck`.
-  RangeSet retired;  ///< Those of `held` that an archive has given up, as others hold them.
+  RangeSet held;                   ///< Whole and durable.
+  Thinness thin;                   ///< Of an archive's entries of stamps.
+  std::vector<Row> rows;           ///< Only in answer to `ArchiveBatch::fetch`.
+  EntrySignatures signatures;      ///< Only of `ArchiveBatch::recheck`.
+  RangeSet retired;                ///< Those of `held` that an archive has given up, as others hold them.
   bool retired_confirmed = false;  ///< Those others have lately shown so, and devices may erase them.
 };
 

@@ -24,7 +24,8 @@ constexpr std::ptrdiff_t kMostHopsCounted = 12;  // They are only the last relay
 constexpr Nanos kAgeForAHeadStart = 4;
 
 std::size_t size_of(const Packet& packet) {
-  return 16 + packet.body.size() + packet.later.size() + 3 * (packet.behind.size() + packet.heading.ahead.size());
+  return 16 + packet.body.size() + packet.later.size() +
+         3 * (packet.behind.size() + packet.heading.ahead.size());
 }
 
 bool is_own(const Packet& packet, std::uint8_t serial) {
@@ -41,7 +42,8 @@ void Forwarder::send(Packet packet, Nanos linger) {
 Allowance Forwarder::allowance(const Heading& heading, Priority priority) const {
   const Deadline opens = windows_.opens_at(heading.rule, priority);
   const bool spare = windows_.is_calm() && context_.now >= std::ranges::max(slow_until_);
-  return opens.due(context_.now) ? Allowance{.bytes = context_.usual_bytes(), .spare = spare} : Allowance{0, opens, spare};
+  return opens.due(context_.now) ? Allowance{.bytes = context_.usual_bytes(), .spare = spare}
+                                 : Allowance{0, opens, spare};
 }
 
 void Forwarder::send_for(Cause cause, Packet packet, Nanos linger) {
@@ -78,7 +80,9 @@ void Forwarder::on_message(DeviceId from, ByteView message) {
 Priority Forwarder::class_of(const Packet& packet, DeviceId cause) {
   const Path& ahead = packet.heading.ahead;
   const bool direct = packet.heading.rule == Rule::along && ahead.empty() && packet.behind.size() < 2;
-  const DeviceId origin = !packet.behind.empty() ? packet.behind.front() : ahead.empty() ? context_.self() : ahead.back();
+  const DeviceId origin = !packet.behind.empty() ? packet.behind.front()
+                          : ahead.empty()        ? context_.self()
+                                                 : ahead.back();
   if (packet.priority == Priority::alarms && alarms_.admits(cause, origin, size_of(packet), context_.now))
     return Priority::alarms;
   return std::max(packet.priority, direct ? Priority::stamps : Priority::health);
@@ -181,7 +185,8 @@ void Forwarder::route(Waiting waiting) {
   }
   waiting.token = 0;
   const auto turn = [](const Waiting& one) {
-    return one.from - std::min(std::ssize(one.packet.behind), kMostHopsCounted) * kHeadStartForAHop - std::min(one.packet.age, kOldestAge) / kAgeForAHeadStart;
+    return one.from - std::min(std::ssize(one.packet.behind), kMostHopsCounted) * kHeadStartForAHop -
+           std::min(one.packet.age, kOldestAge) / kAgeForAHeadStart;
   };
   const auto later = std::ranges::find_if(queue_, [&](const Waiting& one) {
     return is_paced(packet.priority) && one.packet.priority == packet.priority && turn(one) > turn(waiting);
@@ -241,7 +246,8 @@ void Forwarder::hand_over(Queue::iterator first) {
   const auto same_way = [&](const Waiting& one) {
     return one.packet.priority == priority && one.tried.back() == to;
   };
-  const bool alone = !is_low(priority) && first->packet.heading.rule == Rule::along && first->packet.heading.ahead.size() == 1 && !first->cause;
+  const bool alone = !is_low(priority) && first->packet.heading.rule == Rule::along &&
+                     first->packet.heading.ahead.size() == 1 && !first->cause;
   std::vector<Waiting*> going{&*first};
   std::size_t bytes = size_of(first->packet);
   for (auto other = std::next(first); !alone && other != queue_.end(); ++other) {
@@ -285,7 +291,8 @@ void Forwarder::run() {
   for (; !arrived_.empty(); arrived_.pop_front()) deliver_(std::move(arrived_.front()));
   retry_at_.clear();
   lacks_room_ = false;
-  // But for stamps and alarms, each way has one message with the radio, and is offered no more than one in a call.
+  // But for stamps and alarms, each way has one message with the radio, and is offered no more than one in a
+  // call.
   const auto way_of = [](const Waiting& one) { return std::pair(one.packet.priority, one.tried.back()); };
   std::set<std::pair<Priority, DeviceId>> taken;
   for (const Waiting& one : queue_) {

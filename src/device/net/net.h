@@ -11,7 +11,7 @@ class Net {
   struct Owner {
     std::function<void(Packet)> on_packet;        ///< A request, an answer or a failure that ends here.
     std::function<void(const Advert&)> on_round;  ///< A gateway has begun a round.
-    std::function<void()> on_opening;  ///< A way may have opened within the reach of a far copy.
+    std::function<void()> on_opening;             ///< A way may have opened within the reach of a far copy.
     std::function<Health()> health;
     std::function<Nanos()> date;  ///< The device's best guess at the time.
   };

@@ -28,7 +28,8 @@ void write_packet(Writer& out, const Packet& packet, bool last) {
   const unsigned rule = packet.crowded && !request ? kCrowdedAnswer : static_cast<unsigned>(heading.rule);
   const auto priority = static_cast<unsigned>(packet.priority);
   out.byte(static_cast<std::uint8_t>(static_cast<unsigned>(packet.topic) | rule << 2U |
-                                     (packet.later.empty() ? priority : kHasLater) << 4U | (last ? 0 : kHasLength)));
+                                     (packet.later.empty() ? priority : kHasLater) << 4U |
+                                     (last ? 0 : kHasLength)));
   if (!packet.later.empty()) {
     out.varint(priority);
     out.sized(packet.later);
@@ -44,7 +45,8 @@ void write_packet(Writer& out, const Packet& packet, bool last) {
     out.byte(*packet.copy_serial);
     out.varint(heading.onward);
   }
-  if (request && packet.priority == Priority::exposed) out.natural(std::min(packet.age, kOldestAge) / kSecond);
+  if (request && packet.priority == Priority::exposed)
+    out.natural(std::min(packet.age, kOldestAge) / kSecond);
   if (heading.rule == Heading::Rule::along) write_devices(out, heading.ahead);
   if (request) write_devices(out, packet.behind);
   last ? out.raw(packet.body) : out.sized(packet.body);
@@ -81,7 +83,8 @@ Packet read_packet(Reader& in) {
     }
     if (heading.lane.number >= Lane::kCount) in.fail();
   }
-  if (request && packet.priority == Priority::exposed) packet.age = in.natural(kOldestAge / kSecond) * kSecond;
+  if (request && packet.priority == Priority::exposed)
+    packet.age = in.natural(kOldestAge / kSecond) * kSecond;
   if (heading.rule == Heading::Rule::along) heading.ahead = read_devices(in, kMaxPath);
   if (request) packet.behind = read_devices(in, kMaxPath - 1);
   const ByteView body = (first & kHasLength) != 0 ? in.sized() : in.raw(in.rest().size());

@@ -53,7 +53,8 @@ struct Packet {
   /// Of an inward request. The relay that lies `onward` along takes it too, as if it had come `away` under
   /// this serial.
   std::optional<std::uint8_t> copy_serial;
-  /// Of an exposed request: that of its oldest entry when it was sent, up to `kOldestAge`. The older go first.
+  /// Of an exposed request: that of its oldest entry when it was sent, up to `kOldestAge`. The older go
+  /// first.
   Nanos age = 0;
   Bytes later;  ///< Fields of a later version, which relays pass on.
 

@@ -37,7 +37,9 @@ void Archives::on_round() {
                         : std::ranges::any_of(routes_.ranked(), is_nearer) ? Outlet::further
                                                                            : Outlet::nearest;
   if (std::exchange(outlet_, outlet) == outlet)
-    return outlet == Outlet::further ? void() : progress_.forgive(context_.now + context_.random.below(kStartSpread / 2));
+    return outlet == Outlet::further
+               ? void()
+               : progress_.forgive(context_.now + context_.random.below(kStartSpread / 2));
   // Cables often fail and return together. The last to fail, or the first back, must not draw the whole mine.
   progress_.rest_until(context_.now + context_.random.below(kStartSpread) +
                        (outlet == Outlet::further ? net::Routes::kOverdueAfter : 0));
@@ -165,8 +167,8 @@ void Archives::note(const LogId& log, const Replicator::Outcome& outcome, bool r
     store_.note_copy(log, holder.with(copy.held | (replace ? before - covered : before)));
     if (replace) store_.note_withdrawn(log, (before & covered) - copy.held);
     if (const LogHolding& has = statement.logs[0]; statement.proof)
-      result.proofs.push_back({holder.with(has.held - has.retired), outcome.challenge.digest, *statement.proof,
-                               has.retired_confirmed ? has.retired : RangeSet()});
+      result.proofs.push_back({holder.with(has.held - has.retired), outcome.challenge.digest,
+                               *statement.proof, has.retired_confirmed ? has.retired : RangeSet()});
     result.until = std::min(result.until, covered.end());
   }
 }

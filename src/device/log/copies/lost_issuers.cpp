@@ -25,8 +25,9 @@ bool LostIssuers::is_gone(DeviceId issuer, Nanos silence) const {
     return net::contains(surroundings_.heard_by(peer.device), issuer);
   };
   return silence >= kGoneAfter ||
-         (silence >= kLeastSilence && !context_.is_vehicle(issuer) && surroundings_.knows_all() && surroundings_.knows_places() &&
-          !context_.peers().empty() && std::ranges::none_of(context_.peers(), hears_it));
+         (silence >= kLeastSilence && !context_.is_vehicle(issuer) && surroundings_.knows_all() &&
+          surroundings_.knows_places() && !context_.peers().empty() &&
+          std::ranges::none_of(context_.peers(), hears_it));
 }
 
 void LostIssuers::run() {

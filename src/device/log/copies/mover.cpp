@@ -147,8 +147,8 @@ RangeSet Mover::ripe(const LogId& log, const RangeSet& places, Gathering gatheri
 }
 
 std::size_t Mover::allowed(Deadline opens_at, Way way, Priority priority) {
-  const net::Allowance allowance =
-      opens_at.due(context_.now) ? replicator_.allowance({.rule = way}, priority) : net::Allowance{0, opens_at};
+  const net::Allowance allowance = opens_at.due(context_.now) ? replicator_.allowance({.rule = way}, priority)
+                                                              : net::Allowance{0, opens_at};
   // The request that it waits for may be another's, whose end it is not told of.
   if (allowance.bytes == 0)
     look_at_.no_later_than(allowance.ask_again.when().value_or(context_.now + kSecond));
@@ -171,7 +171,10 @@ bool Mover::is_worth_a_ride(const net::Route& route) const {
 }
 
 Replicator::Job Mover::job_for(const CopyRule& rule, const Debt& debt, std::size_t bytes) const {
-  return {.priority = rule.priority, .log = debt.log, .owed = debt.places, .bytes = bytes,
+  return {.priority = rule.priority,
+          .log = debt.log,
+          .owed = debt.places,
+          .bytes = bytes,
           .age = context_.now - birth_of(debt.log, debt.places.first())};
 }
 
@@ -204,8 +207,11 @@ void Mover::pay_archive(const CopyRule& rule, Debt debt) {
   const LogState& state = store_.state(debt.log);
   const net::Route* route =
       rule.to == To::second_archive ? archives_.second_for(state, debt.places) : archives_.first();
-  const bool insists = rule.priority == Priority::alarms && context_.now - birth_of(debt.log, debt.places.end() - 1) < kAlarmInsistsFor;
-  const std::size_t bytes = route == nullptr ? 0 : allowed(insists ? Uptime{} : archives_.progress().opens_at(), Way::inward, rule.priority);
+  const bool insists = rule.priority == Priority::alarms &&
+                       context_.now - birth_of(debt.log, debt.places.end() - 1) < kAlarmInsistsFor;
+  const std::size_t bytes = route == nullptr ? 0
+                                             : allowed(insists ? Uptime{} : archives_.progress().opens_at(),
+                                                       Way::inward, rule.priority);
   if (bytes == 0) return;
   Replicator::Job job = job_for(rule, debt, bytes);
   const std::optional<DeviceId> inward = archives_.first_relay();

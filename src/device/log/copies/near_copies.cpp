@@ -76,7 +76,9 @@ void NearCopies::start(const StoredEntry& open, std::vector<Receipt> receipts, P
                        Settled done) {
   store_.await_receipts(open.parcel.log, open.parcel.seq);
   const auto place = std::ranges::find_if(flights_, [&](const Flight& other) {
- return other.priority == Priority::bulk || (priority == Priority::stamps && open.entry.is_urgent() && !other.open.entry.is_urgent()); });
+    return other.priority == Priority::bulk ||
+           (priority == Priority::stamps && open.entry.is_urgent() && !other.open.entry.is_urgent());
+  });
   auto flight = std::ranges::find_if(
       flights_, [&](const Flight& out) { return out.open.parcel.hash == open.parcel.hash; });
   if (flight == flights_.end())
@@ -193,7 +195,8 @@ void NearCopies::ask(Flights::iterator flight, DeviceId holder) {
   asked->at = context_.now;
   asked->ticket = replicator_.start(
       {.heading = net::Heading::to(holder),
-       .priority = flight->priority == Priority::stamps && flight->open.entry.is_urgent() ? Priority::alarms : flight->priority,
+       .priority = flight->priority == Priority::stamps && flight->open.entry.is_urgent() ? Priority::alarms
+                                                                                          : flight->priority,
        .log = flight->open.parcel.log,
        .request = {.wants_receipt = true,
                    .archived = flight->archived,

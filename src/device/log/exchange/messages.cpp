@@ -12,7 +12,8 @@ constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kHasClear = 8
                    kArchived = 512, kCompares = 1024, kEverywhere = 2048, kAsksMore = 4096;
 // The flags of a statement, around the number of its MACs.
 constexpr unsigned kNoRoom = 1, kHasWay = 2, kListsLogs = 4, kMacCountShift = 3, kMadeRoom = 32, kIsCut = 64,
-                   kHasAcquaintance = 128, kHasProof = 256, kHasRetired = 512, kRetiredConfirmed = 1024, kSaysMore = 2048;
+                   kHasAcquaintance = 128, kHasProof = 256, kHasRetired = 512, kRetiredConfirmed = 1024,
+                   kSaysMore = 2048;
 constexpr std::size_t kMaxMacs = 3;
 
 void write_short_log(Writer& out, const LogId& log) {
@@ -59,7 +60,11 @@ void Statement::list(const LogHolding& holding, Seq first) {
   }
   const RangeSet part(first, cut_of(holding, first));
   if (part.end() <= kMaxSeq) until = {holding.log, part.end()};
-  logs.push_back({.log = holding.log, .held = holding.held & part, .thin = holding.thin.within(part), .retired = holding.retired & part, .retired_confirmed = holding.retired_confirmed});
+  logs.push_back({.log = holding.log,
+                  .held = holding.held & part,
+                  .thin = holding.thin.within(part),
+                  .retired = holding.retired & part,
+                  .retired_confirmed = holding.retired_confirmed});
 }
 
 RangeSet Statement::covers(const LogId& log) const {
@@ -160,7 +165,8 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
   said.varint(statement.signer);
   const bool cut = statement.from.seq > 0 || statement.until;
   const bool retired = !lists && !statement.logs[0].retired.empty();
-  said.varint((retired ? kHasRetired | (statement.logs[0].retired_confirmed ? kRetiredConfirmed : 0) : 0) | (statement.no_room ? kNoRoom : 0) | (statement.way.empty() ? 0 : kHasWay) |
+  said.varint((retired ? kHasRetired | (statement.logs[0].retired_confirmed ? kRetiredConfirmed : 0) : 0) |
+              (statement.no_room ? kNoRoom : 0) | (statement.way.empty() ? 0 : kHasWay) |
               (lists ? kListsLogs : 0) | keys.size() << kMacCountShift |
               (statement.made_room ? kMadeRoom : 0) | (cut ? kIsCut : 0) |
               (statement.known_for ? kHasAcquaintance : 0) | (statement.proof ? kHasProof : 0));

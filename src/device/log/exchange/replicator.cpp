@@ -40,7 +40,8 @@ Replicator::Ticket Replicator::start(Job job, Done done, const OpenedEntry* entr
   if (entry != nullptr) exchange.entries.push_back({*entry});
   exchange.places = exchange.job.owed;
   // An alarm has no time for a second journey.
-  if (exchange.job.priority == Priority::alarms && exchange.job.heading.rule == Rule::inward) exchange.form = Form::whole;
+  if (exchange.job.priority == Priority::alarms && exchange.job.heading.rule == Rule::inward)
+    exchange.form = Form::whole;
   exchange.sent_at = context_.now;
   ensure(exchange.job.owed.empty() || exchange.job.bytes > 0, "a batch has an allowance");
   if (open_.size() > kMaxOpen) {
@@ -142,7 +143,7 @@ void Replicator::transmit(Exchange& exchange) {
       .priority = job.priority, .heading = job.heading, .serial = *exchange.serial, .body = std::move(body)};
   packet.age = job.age;
   exchange.probes.clear();
-  if (KN(PRB,1) > 0 && job.usual > 0 && job.priority < Priority::bulk && !exchange.places.empty())
+  if (KN(PRB, 1) > 0 && job.usual > 0 && job.priority < Priority::bulk && !exchange.places.empty())
     exchange.probe_at = context_.now + job.usual;
   if (job.on_the_way) packet.copy_serial = add_rider(exchange);
   forwarder_.send(std::move(packet));
@@ -159,7 +160,11 @@ void Replicator::probe(Exchange& exchange) {
   const Priority priority =
       follows_the_batch(exchange.probes.size()) ? job.priority : std::min(job.priority, Priority::health);
   exchange.probes.push_back(Challenge::of(context_.self(), job.log, body, context_.scheme()));
-  forwarder_.send({.priority = priority, .heading = job.heading, .serial = serial, .body = std::move(body), .age = job.age});
+  forwarder_.send({.priority = priority,
+                   .heading = job.heading,
+                   .serial = serial,
+                   .body = std::move(body),
+                   .age = job.age});
 }
 
 void Replicator::on_probe_answer(Ticket ticket, const net::Packet& packet) {
@@ -326,7 +331,8 @@ void Replicator::run() {
 
 Deadline Replicator::next_timer() const {
   Deadline next;
-  for (const auto& [ticket, exchange] : open_) next.no_later_than(std::min(exchange.until, exchange.probe_at));
+  for (const auto& [ticket, exchange] : open_)
+    next.no_later_than(std::min(exchange.until, exchange.probe_at));
   return next;
 }
 

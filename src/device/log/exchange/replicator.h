@@ -33,8 +33,8 @@ class Replicator {
         given;  ///< Entries that are not read from the store, to go in place of any owed.
     /// With an inward heading: the relay that lies `onward` along keeps the entries too, and this is told.
     Done on_the_way;
-    /// If not 0, an answer over many hops usually comes within this. After that, the receiver is asked whether it
-    /// has entries that are exposed, and a relay that says that they have failed is believed.
+    /// If not 0, an answer over many hops usually comes within this. After that, the receiver is asked
+    /// whether it has entries that are exposed, and a relay that says that they have failed is believed.
     Nanos usual = 0;
     Nanos age = 0;  ///< Of the oldest entry.
   };

@@ -126,8 +126,9 @@ void Archiver::on_archived(std::uint64_t token, const std::optional<LogHolding>&
   if (holding && (pending.offered.empty() || !(pending.offered & holding->held).empty())) {
     Statement statement = statement_of(context_.self(), *holding, pending.from);
     if (!pending.compared.empty())
-      statement.proof = proof_of(holding->signatures, (pending.compared & statement.logs[0].held) - holding->retired,
-                                 pending.challenge.digest, context_.scheme());
+      statement.proof =
+          proof_of(holding->signatures, (pending.compared & statement.logs[0].held) - holding->retired,
+                   pending.challenge.digest, context_.scheme());
     write_statement(own, statement, pending.challenge, context_.macs, context_);
     if (collector_ && is_collector()) {
       statement.signer = collector_->first;

@@ -8,9 +8,10 @@ namespace {
 constexpr std::uint8_t kIndexVersion = 5;
 constexpr std::size_t kMaxWay = 32;
 
-constexpr std::array kSavedSets{
-    &LogState::stored, &LogState::lost,     &LogState::erased,    &LogState::collected, &LogState::copied,
-    &LogState::far,    &LogState::released, &LogState::withdrawn, &LogState::spared,    &LogState::entrusted, &LogState::urgent};
+constexpr std::array kSavedSets{&LogState::stored,    &LogState::lost,      &LogState::erased,
+                                &LogState::collected, &LogState::copied,    &LogState::far,
+                                &LogState::released,  &LogState::withdrawn, &LogState::spared,
+                                &LogState::entrusted, &LogState::urgent};
 /// How many of them each version has, from version 3 on.
 constexpr std::array<std::size_t, kIndexVersion - 2> kSetsInVersion{6, 9, kSavedSets.size()};
 /// It kept 48, and some of those may have joined since.

@@ -55,8 +55,8 @@ Copy& add_copy(LogState& state, const Copy& like, bool vehicle) {
 }
 
 void erase_from(LogState& state, const RangeSet& places, std::uint64_t bytes) {
-  for (const auto set :
-       {&LogState::stored, &LogState::lost, &LogState::unread, &LogState::released, &LogState::entrusted, &LogState::urgent})
+  for (const auto set : {&LogState::stored, &LogState::lost, &LogState::unread, &LogState::released,
+                         &LogState::entrusted, &LogState::urgent})
     state.*set = state.*set - places;
   state.thin.replace(places, {});
   state.erased = state.erased | places;
