@@ -33,6 +33,10 @@ class Replicator {
         given;  ///< Entries that are not read from the store, to go in place of any owed.
     /// With an inward heading: the relay that lies `onward` along keeps the entries too, and this is told.
     Done on_the_way;
+    /// If not 0, an answer over many hops usually comes within this. After that, the receiver is asked
+    /// whether it has entries that are exposed, and a relay that says that they have failed is believed.
+    Nanos usual = 0;
+    Nanos age = 0;  ///< Of the oldest entry.
   };
 
   /// Everything in it is verified.
@@ -41,7 +45,7 @@ class Replicator {
 
     End end = End::silent;
     RangeSet sent;
-    Nanos round_trip = 0;
+    Nanos round_trip = 0;  ///< 0 if only a later question was answered.
     Challenge challenge;
     Thinness thin;  ///< Of what was sent.
     std::vector<Statement> statements;
@@ -81,12 +85,18 @@ class Replicator {
     std::vector<StoredEntry> entries;
     RangeSet places;  ///< Of the entries, or of all that may still be read.
     std::size_t bytes = 0;
+    BatchWriter trial;  ///< These two measure the entries as they are read.
+    Thread trial_thread;
     Form form = Form::lean;
     std::optional<std::uint8_t> serial;  ///< Once it has been sent.
     Challenge challenge;
     Uptime sent_at;
     Deadline until;
+    Digest chain_end{};  ///< That its receipt was asked to extend.
     Ticket rider = 0;
+    Outcome::End if_overdue = Outcome::End::silent;
+    Deadline probe_at;
+    std::vector<Challenge> probes;
   };
   using Partner = std::pair<net::Heading::Rule, DeviceId>;
 
@@ -95,8 +105,14 @@ class Replicator {
   std::uint8_t next_serial();
   /// Opens the exchange in which a relay answers for the same request, and returns its serial.
   std::uint8_t add_rider(Exchange& exchange);
+  /// It has gone on beyond the neighbours, or is on its way.
+  [[nodiscard]] bool has_left(const Place& place) const;
+  [[nodiscard]] BatchWriter::Known known_for(const Job& job) const;
   Bytes encode(Exchange& exchange, Thread& thread);
   [[nodiscard]] bool read_answer(const Exchange& exchange, Reader in, Outcome& outcome);
+  void probe(Exchange& exchange);
+  void on_probe_answer(Ticket ticket, const net::Packet& packet);
+  [[nodiscard]] static Thinness thinness_of(const Exchange& exchange);
   void finish(Ticket ticket, Outcome outcome);
   /// Absent if the receiver is not known beforehand.
   [[nodiscard]] static std::optional<Partner> partner_of(const net::Heading& heading);
