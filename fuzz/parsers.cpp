@@ -22,6 +22,7 @@
 #include "fuzz/small_mine.h"
 #include "fuzz/targets.h"
 #include "host/ipc/protocol.h"
+#include "host/linux/cable_book.h"
 #include "host/linux/feed_socket.h"
 #include "host/ntp/exchange.h"
 #include "host/provision/list_changes.h"
@@ -32,6 +33,19 @@
 
 namespace meshtime::fuzz {
 namespace {
+
+void read_directory(ByteView input) {
+  const Address peer = Address::parse("192.0.2.2", 1);
+  CableBook book(0, Address::parse("192.0.2.1", 1), {peer}, as_text(input));
+  book.on_proof(peer, 1, {});
+  book.route(2, 1, {});
+  book.ask(0, 1, {});
+  book.take(peer, input, {});
+  Bytes answer{0, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0};
+  answer.insert(answer.end(), input.begin(), input.end());
+  book.take(peer, answer, {});
+  ensure(book.route(1, 1, {}) == std::vector{peer}, "no datagram moves a proven gateway");
+}
 
 void read_frames(ByteView input) {
   Counter now;
@@ -172,6 +186,7 @@ void local(ByteView input) {
   inquiry::Manifest manifest;
   (void)inquiry::take_account(as_text(input), manifest);
   (void)inquiry::open_proof(input);
+  read_directory(input);
   allowing_refusal([&] { (void)parse_feed_line(as_text(input)); });
   if (const auto packet = ntp::decode(input)) {
     ensure_same(ntp::encode(*packet), input.first(48));

@@ -90,7 +90,7 @@ void Cable::save() {
   saved_ = text;
   const auto write = [file = file_, text = std::move(text), saving = saving_] {
     try {
-      overwrite_file(file, bytes_of(text));
+      publish_file(file, bytes_of(text), Publish::replace);
     } catch (const std::runtime_error& error) {
       spdlog::warn("the other gateways' addresses are not saved: {}", error.what());
     }

@@ -8,6 +8,7 @@
 
 #include "common/base/error.h"
 #include "common/base/text.h"
+#include "device/roster/roster.h"
 
 namespace meshtime {
 namespace {

@@ -1,31 +1,11 @@
 #include "host/linux/gateway_service.h"
 
-#include <linux/sockios.h>
-#include <sys/ioctl.h>
-
 #include <algorithm>
 
 #include "common/base/error.h"
 #include "host/provision/folder.h"
 
 namespace meshtime {
-namespace {
-
-/// About what the kernel charges a socket for a small datagram.
-constexpr int kDatagramCharge = 1024;
-
-/// Datagrams for dark addresses may fill only a quarter of the socket's buffer.
-std::size_t room_for_probes(const Descriptor& socket) {
-  int queued = 0;
-  int buffer = 0;
-  socklen_t size = sizeof buffer;
-  if (ioctl(socket.get(), SIOCOUTQ, &queued) != 0 ||
-      getsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &buffer, &size) != 0)
-    return 1;
-  return static_cast<std::size_t>(std::max(buffer / 4 - queued, 0) / kDatagramCharge);
-}
-
-}  // namespace
 
 GatewayService::GatewayService(const GatewayConfig& config, Platform& platform)
     : config_(config), platform_(platform) {}
@@ -41,17 +21,18 @@ void GatewayService::start(Port& port) {
 }
 
 HostTime GatewayService::next_wake() const {
-  return port_->device().roster()->version() != roster_version_ ? HostTime{} : std::min(retry_at_, look_at_);
+  if (port_->device().roster()->version() != roster_version_) return {};
+  return std::min({retry_at_, look_at_, cable_ ? cable_->next_wake() : HostTime::never()});
 }
 
 void GatewayService::on_wake() {
-  for (Address& peer : config_.peers) peer.follow_interface();
-  if (config_.listen && config_.listen->follow_interface() && socket_) {
-    port_->unwatch(socket_.get());
-    socket_ = Descriptor();
+  if (config_.listen && config_.listen->follow_interface() && cable_) {
+    cable_->close();
+    cable_.reset();
     retry_at_ = {};
   }
   if (port_->device().roster()->version() != roster_version_ || retry_at_ <= host_now()) follow_roster();
+  if (cable_) cable_->on_wake();
   if (!writer_) return;
   writer_->look_for_stall();
   look_at_ = host_now() + kRetryPeriod;
@@ -81,16 +62,13 @@ void GatewayService::follow_roster() {
       retry_at_ = host_now() + kRetryPeriod;
     }
   };
-  if (config_.listen && !socket_) keep_trying(trouble_, &GatewayService::open_cable);
+  if (config_.listen && !cable_) keep_trying(trouble_, &GatewayService::open_cable);
   if (config_.collector_key) keep_trying(collector_trouble_, &GatewayService::renew_collector);
 }
 
 void GatewayService::open_cable() {
-  Descriptor opened = udp_listener(config_.listen.value());
-  set_option(opened, SOL_SOCKET, SO_RCVBUF, 4 << 20);
-  set_option(opened, SOL_SOCKET, SO_SNDBUF, 4 << 20);
-  socket_ = std::move(opened);
-  port_->watch(socket_.get(), [this] { receive(); });
+  cable_.emplace(config_.listen.value(), config_.peers, config_.address_file, *port_, trouble_,
+                 [this](ByteView bytes) { return port_->device().on_cable(bytes, platform_.now()); });
 }
 
 void GatewayService::renew_collector() {
@@ -112,27 +90,8 @@ void GatewayService::archive(ArchiveBatch batch) {
 }
 
 void GatewayService::send(const CableMessage& message) {
-  if (!socket_) return;
-  for (const std::size_t address : book_.route(message.to, room_for_probes(socket_), host_now())) {
-    const Address& peer = config_.peers[address];
-    const bool sent =
-        sendto(socket_.get(), message.bytes.data(), message.bytes.size(), 0, peer.get(), peer.size) >= 0;
-    trouble_.note(sent ? "" : errno_text());
-  }
+  if (cable_) cable_->send(message);
 }
 
-void GatewayService::receive() {
-  Bytes bytes(kMaxCableBytes);
-  Address from{.size = sizeof(sockaddr_storage)};
-  const ssize_t size = recvfrom(socket_.get(), bytes.data(), bytes.size(), 0,
-                                reinterpret_cast<sockaddr*>(&from.storage), &from.size);
-  const auto address =
-      static_cast<std::size_t>(std::ranges::find(config_.peers, from) - config_.peers.begin());
-  if (size < 0 || address == config_.peers.size()) return;
-  bytes.resize(static_cast<std::size_t>(size));
-  book_.on_datagram(address, host_now());
-  if (const auto sender = port_->device().on_cable(bytes, platform_.now()))
-    book_.on_gateway(address, *sender, host_now());
-}
 
 }  // namespace meshtime

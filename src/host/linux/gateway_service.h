@@ -2,7 +2,7 @@
 #pragma once
 
 #include "host/gateway/archive_writer.h"
-#include "host/linux/cable_book.h"
+#include "host/linux/cable.h"
 #include "host/linux/config.h"
 #include "host/linux/service.h"
 
@@ -30,13 +30,10 @@ class GatewayService final : public Service {
   void open_cable();
   void renew_collector();
 
-  void receive();
-
   GatewayConfig config_;
   Platform& platform_;
   Port* port_ = nullptr;
-  Descriptor socket_;
-  CableBook book_{config_.peers.size()};
+  std::optional<Cable> cable_;
   HostTime retry_at_ = HostTime::never();
   std::uint32_t roster_version_ = 0;  ///< The last that it has looked at.
   HostTime look_at_ = HostTime::never();

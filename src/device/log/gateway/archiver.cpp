@@ -41,6 +41,10 @@ bool Archiver::has_place_for(DeviceId asker) const {
   return pending_.size() < kMaxPending && askers_.count(asker) < kMaxPendingOfOne;
 }
 
+bool Archiver::may_be_counted_on(DeviceId peer, DeviceId issuer) const {
+  return peers_.has_held(peer, issuer) || peers_.is_next_in_line(peer);
+}
+
 void Archiver::on_request(net::Packet packet) {
   // The holders of a revoked device's earlier records may still send those.
   const DeviceId sender = packet.behind.empty() ? context_.self() : packet.behind.front();
@@ -63,6 +67,9 @@ void Archiver::on_request(net::Packet packet) {
   pending.has_rows = !batch.rows.empty();
   if (opened->request.everywhere && batch.rows.empty()) {
     pending.awaited = peers_.in_touch();
+    std::erase_if(pending.awaited, [&](DeviceId peer) {
+      return !peers_.may_hold(peer, challenge.log.device) && !may_be_counted_on(peer, challenge.log.device);
+    });
   } else if (const std::optional<DeviceId> partner = peers_.partner(); partner) {
     pending.awaited = {*partner};
   }
@@ -102,24 +109,31 @@ void Archiver::on_partner_request(DeviceId from, ByteView body) {
 void Archiver::on_partner_answer(DeviceId from, ByteView body) {
   Reader in(body);
   const std::uint64_t token = in.varint();
+  const bool has_any = in.varint() % 2 != 0;
   if (second_.awaits(token)) return second_.on_partner_answer(from, in);
   const auto found = pending_.find(token);
   if (found == pending_.end() || std::erase(found->second.awaited, from) == 0) return;
   Writer& statements = found->second.statements;
   if (in.rest().empty()) pass_over(from, found->second);
-  if (in.rest().size() <= kMaxPartnerBytes &&
+  // Each statement crosses the air, and in a large mine most archives have nothing of any one log.
+  const bool matters = has_any || found->second.has_rows || may_be_counted_on(from, found->second.challenge.log.device);
+  if (matters && in.rest().size() <= kMaxPartnerBytes &&
       statements.view().size() + 2 * kMaxPartnerBytes < net::kMaxBodyBytes)
     statements.raw(in.rest());
   finish_if_done(found->first);
 }
 
 void Archiver::on_archived(std::uint64_t token, const std::optional<LogHolding>& holding) {
+  if (census_.awaits(token)) return census_.on_archived(holding);
+  if (holding && (token == SecondArchive::kUnasked || !holding->held.empty()))
+    peers_.note_issuer(holding->log.device);
   if (token == SecondArchive::kUnasked && holding) return second_.suspect(holding->log.device);
   if (second_.awaits(token)) return second_.on_archived(holding);
   const auto found = pending_.find(token);
   if (found == pending_.end()) return;
   Pending& pending = found->second;
   pending.archived = true;
+  pending.has_any = holding && !holding->held.empty();
   // This gateway's own statement goes first, where no partner's bytes can spoil it.
   Writer own;
   // A partner cannot read a statement that is made for a device. It turns to another only on a failure.
@@ -152,7 +166,10 @@ void Archiver::finish_if_done(std::uint64_t token) {
   const Pending& pending = pending_.at(token);
   if (!pending.archived || !pending.awaited.empty()) return;
   Writer out = pending.partner ? Writer() : start_reply(Reply::statements);
-  if (pending.partner) out.varint(pending.partner->second);
+  if (pending.partner) {
+    out.varint(pending.partner->second);
+    out.varint(pending.has_any ? 1 : 0);
+  }
   out.raw(pending.statements.view());
   if (pending.partner) {
     peers_.send(pending.partner->first, CableTopic::answer, out.view());
@@ -169,6 +186,7 @@ void Archiver::finish_if_done(std::uint64_t token) {
 }
 
 void Archiver::run() {
+  census_.run();
   second_.run();
   for (auto next = pending_.begin(); next != pending_.end();) {
     auto& [token, pending] = *next++;

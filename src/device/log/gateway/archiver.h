@@ -3,6 +3,7 @@
 #pragma once
 
 #include "device/log/copies/holder.h"
+#include "device/log/gateway/issuer_census.h"
 #include "device/log/gateway/second_archive.h"
 
 namespace meshtime {
@@ -51,6 +52,7 @@ class Archiver {
     Seq from = 0;      ///< Where a statement that is cut short begins.
     RangeSet offered;  ///< The entries that a partner has sent.
     bool has_rows = false;
+    bool has_any = false;  ///< This archive has some of the log.
     bool archived = false;
     std::vector<DeviceId> awaited;
     Deadline awaited_until;
@@ -60,6 +62,8 @@ class Archiver {
 
   [[nodiscard]] bool is_collector() const;
   [[nodiscard]] bool has_place_for(DeviceId asker) const;
+  /// Whether a device may count on that archive, and so must hear even that it has nothing.
+  [[nodiscard]] bool may_be_counted_on(DeviceId peer, DeviceId issuer) const;
   /// It has not taken what it was sent.
   void pass_over(DeviceId partner, const Pending& pending);
   void finish_if_done(std::uint64_t token);
@@ -76,6 +80,7 @@ class Archiver {
   std::map<LogId, Seq> counts_;
   std::uint64_t last_token_ = context_.boot() / 2;
   SecondArchive second_;
+  IssuerCensus census_{context_, peers_, output_, last_token_};
   Uptime answered_at_;
 };
 

@@ -98,6 +98,12 @@ void SecondArchive::go_on() {
   }
   if (here_.held.empty()) return ask_archive(Step::listing, {.log = here_.log, .next = true});
   covered_ = here_.held;
+  // One is asked in any case, so that there is an answer to go on from.
+  const DeviceId partner = peers_.partner().value_or(others.front());
+  const DeviceId last_resort = net::contains(others, partner) ? partner : others.front();
+  std::erase_if(others, [&](DeviceId peer) {
+    return !by_radio_ && peer != last_resort && !peers_.may_hold(peer, here_.log.device);
+  });
   ask_peers(Step::asking, others, {});
 }
 

@@ -5,7 +5,11 @@
 namespace meshtime::net {
 namespace {
 
-constexpr std::uint8_t kCableVersion = 3;
+constexpr std::uint8_t kCableVersion = 4;
+constexpr unsigned kArchiving = 1;
+constexpr unsigned kHasListedIssuers = 2;
+constexpr std::size_t kNextInLine = 3;
+constexpr std::size_t kIssuersAtOnce = 400;
 constexpr std::size_t kMacBytes = 8;
 
 }  // namespace
@@ -32,17 +36,61 @@ void CablePeers::send(DeviceId to, Topic topic, ByteView body) {
   out.natural(context_.now.ns / kSecond);
   out.word(peer.boot);
   out.varint(peer.seconds);
-  out.byte(archiving ? 1 : 0);
+  out.varint((archiving ? kArchiving : 0) | (has_listed_issuers ? kHasListedIssuers : 0));
   out.word(edition);
+  out.varint(issuers_.size());
+  out.varint(peer.issuers_known);
   out.byte(static_cast<std::uint8_t>(topic));
   out.raw(body);
   out.word(context_.mac(peer.key, out.view()));
   context_.cable.push_back({to, out.take()});
 }
 
-void CablePeers::send_all(Topic topic, ByteView body) {
-  for (const auto& [device, peer] : peers_)
-    send(device, topic, context_.now < peer.in_touch_until ? body : ByteView());
+void CablePeers::tell_all(const std::vector<Bytes>& news) {
+  for (const auto& [device, peer] : peers_) {
+    if (context_.now >= peer.in_touch_until) {
+      send(device, Topic::health, {});
+      continue;
+    }
+    if (peer.issuers_told < issuers_.size()) tell_issuers(device, peer.issuers_told);
+    for (const Bytes& piece : news) send(device, Topic::health, piece);
+  }
+}
+
+void CablePeers::note_issuer(DeviceId issuer) {
+  if (listed_.insert(issuer).second) issuers_.push_back(issuer);
+}
+
+void CablePeers::tell_issuers(DeviceId to, std::size_t from) {
+  Writer out;
+  out.varint(from);
+  for (std::size_t each = from; each < std::min(from + kIssuersAtOnce, issuers_.size()); ++each)
+    out.varint(issuers_[each]);
+  send(to, Topic::issuers, out.view());
+}
+
+void CablePeers::take_issuers(Other& peer, Reader in) {
+  peer.issuers.resize(context_.roster().size());
+  for (std::size_t place = in.varint(kMaxDevices); place <= peer.issuers_known && !in.rest().empty();) {
+    const DeviceId issuer = read_device(in);
+    // It is sent again until this gateway's roster has caught up.
+    if (!in.ok() || issuer >= peer.issuers.size()) return;
+    peer.issuers[issuer] = true;
+    peer.issuers_known = std::max(peer.issuers_known, ++place);
+  }
+}
+
+bool CablePeers::has_held(DeviceId peer, DeviceId issuer) const {
+  const auto found = peers_.find(peer);
+  return found != peers_.end() && issuer < found->second.issuers.size() && found->second.issuers[issuer];
+}
+
+bool CablePeers::may_hold(DeviceId peer, DeviceId issuer) const {
+  const auto found = peers_.find(peer);
+  if (found == peers_.end()) return true;
+  // A list that has just grown is not waited for. At worst, an entry goes to one archive more than it need.
+  const Other& other = found->second;
+  return !other.all_issuers || other.issuers_known < *other.all_issuers || has_held(peer, issuer);
 }
 
 std::optional<CablePeers::Heard> CablePeers::hear(ByteView bytes) {
@@ -58,15 +106,20 @@ std::optional<CablePeers::Heard> CablePeers::hear(ByteView bytes) {
   const std::uint64_t seconds = in.varint();
   const auto echoed_boot = in.word<BootId>();
   const Uptime echoed{in.natural(INT64_MAX / kSecond) * kSecond};
-  const bool says_archiving = in.byte() != 0;
+  const std::uint64_t flags = in.varint();
   const auto its_edition = in.word<std::uint16_t>();
-  const auto topic = static_cast<Topic>(in.varint(static_cast<std::uint8_t>(Topic::echo)));
+  const std::size_t its_issuers = in.varint(kMaxDevices);
+  const std::size_t issuers_told = in.varint(kMaxDevices);
+  const auto topic = static_cast<Topic>(in.byte());
   if (!key || !in.ok()) return std::nullopt;
   Other& peer = found->second;
   const bool fresh = echoed_boot == context_.boot() && context_.now - echoed <= kFreshFor;
   if (fresh || context_.now >= peer.in_touch_until) {
     peer.seconds = boot == peer.boot ? std::max(peer.seconds, seconds) : seconds;
-    peer.boot = boot;
+    if (std::exchange(peer.boot, boot) != boot) {
+      peer.issuers_known = 0;
+      peer.all_issuers.reset();
+    }
     peer.key = *key;
   }
   if (!fresh) {
@@ -74,7 +127,14 @@ std::optional<CablePeers::Heard> CablePeers::hear(ByteView bytes) {
     if (context_.now >= peer.in_touch_until && topic != Topic::echo) send(found->first, Topic::echo, {});
     return std::nullopt;
   }
-  peer.archiving = says_archiving;
+  peer.archiving = (flags & kArchiving) != 0;
+  if ((flags & kHasListedIssuers) == 0) {
+    peer.all_issuers.reset();
+  } else if (!peer.all_issuers || peer.edition != its_edition) {
+    peer.all_issuers = its_issuers;
+  }
+  peer.issuers_told = issuers_told;
+  if (topic == Topic::issuers) take_issuers(peer, in);
   peer.edition = its_edition;
   peer.in_touch_until = context_.now + kFreshFor;
   return Heard{found->first, topic, in.rest(), context_.now - echoed};
@@ -110,6 +170,15 @@ std::optional<DeviceId> CablePeers::partner() const {
   const auto best =
       std::min_element(able.begin(), able.end(), [&](DeviceId a, DeviceId b) { return rank(a) < rank(b); });
   return best == able.end() ? std::nullopt : std::optional(*best);
+}
+
+bool CablePeers::is_next_in_line(DeviceId peer) const {
+  auto next = peers_.upper_bound(context_.self());
+  for (std::size_t left = std::min(kNextInLine, peers_.size()); left > 0; --left, ++next) {
+    if (next == peers_.end()) next = peers_.begin();
+    if (next->first == peer) return true;
+  }
+  return false;
 }
 
 std::uint16_t CablePeers::joint_edition() const {

@@ -2,13 +2,15 @@
 // replay for long.
 #pragma once
 
+#include <set>
+
 #include "device/net/context.h"
 
 namespace meshtime::net {
 
 class CablePeers {
  public:
-  enum class Topic : std::uint8_t { health, request, answer, echo };
+  enum class Topic : std::uint8_t { health, request, answer, echo, issuers };
   struct Heard {
     DeviceId from = 0;
     Topic topic = Topic::health;
@@ -27,7 +29,8 @@ class CablePeers {
   /// Takes the list of gateways from the roster.
   void refresh();
   void send(DeviceId to, Topic topic, ByteView body);
-  void send_all(Topic topic, ByteView body);
+  /// Call once a period. Those out of touch get only a sign of life.
+  void tell_all(const std::vector<Bytes>& news);
   /// Takes untrusted bytes. Gives nothing unless they are authentic and fresh.
   std::optional<Heard> hear(ByteView bytes);
 
@@ -38,8 +41,17 @@ class CablePeers {
   [[nodiscard]] std::vector<DeviceId> all() const;
   /// The gateway that should archive this one's batches too.
   [[nodiscard]] std::optional<DeviceId> partner() const;
+  /// It is one of the few that follow this gateway by number, and so its likeliest partner at an earlier start.
+  [[nodiscard]] bool is_next_in_line(DeviceId peer) const;
   /// It has left a batch unanswered, so others go first for a while.
   void pass_over(DeviceId peer);
+
+  /// This gateway's archive has a log of that device's.
+  void note_issuer(DeviceId issuer);
+  /// That gateway has said so of its own, at any time since this one started.
+  [[nodiscard]] bool has_held(DeviceId peer, DeviceId issuer) const;
+  /// The same, or it has yet to list them all. No other need be asked about that device's logs.
+  [[nodiscard]] bool may_hold(DeviceId peer, DeviceId issuer) const;
 
   /// Changes whenever this gateway's `edition` does, or that of any other.
   [[nodiscard]] std::uint16_t joint_edition() const;
@@ -48,6 +60,7 @@ class CablePeers {
   bool archiving = false;
   /// Changes whenever its archive may have lost something, as it may have while the gateway was off.
   std::uint16_t edition;
+  bool has_listed_issuers = false;  ///< `note_issuer` has been told of every one.
 
  private:
   struct Other {
@@ -58,10 +71,19 @@ class CablePeers {
     std::uint16_t edition = 0;
     Uptime in_touch_until;
     Uptime passed_over_until;
+    std::vector<bool> issuers;      ///< By device.
+    std::size_t issuers_known = 0;  ///< How much of its list, in this start of its, has come here.
+    std::size_t issuers_told = 0;   ///< The same the other way, by its word.
+    std::optional<std::size_t> all_issuers;  ///< The length of its list, once that is whole.
   };
+
+  void tell_issuers(DeviceId to, std::size_t from);
+  void take_issuers(Other& peer, Reader in);
 
   Context& context_;
   std::map<DeviceId, Other> peers_;
+  std::vector<DeviceId> issuers_;  ///< It only grows at its end, so a count says how much a peer has.
+  std::set<DeviceId> listed_;      ///< The same.
 };
 
 }  // namespace meshtime::net

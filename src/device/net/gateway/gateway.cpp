@@ -105,7 +105,7 @@ std::optional<Advert> Gateway::run(const std::function<Health()>& own, const std
     table.add(context_.self(), health, context_.now);
     if (health.status == Status::synchronized) date_rounds(date(), health);
     greet_peers();
-    for (const Bytes& news : table.take_news()) peers.send_all(CablePeers::Topic::health, news);
+    peers.tell_all(table.take_news());
   }
   return context_.now >= round_at_ ? std::optional(begin_round(date(), own())) : std::nullopt;
 }
