@@ -13,6 +13,7 @@ class Archives {
     Copy by;
     std::uint64_t nonce = 0;
     std::uint64_t proof = 0;
+    RangeSet elsewhere;  ///< It has retired these, and vouches that others still hold them.
   };
   struct Result {
     bool answered = false;  ///< And the gateway has all that was sent.
@@ -61,6 +62,7 @@ class Archives {
   const net::Routes& routes_;
   unsigned attempt_ = 0;  ///< Picks the lane and the gateway. It stays while it works.
   Uptime calm_at_;        ///< When it may go back to the shortest way.
+  Nanos detour_for_ = 0;
   Progress progress_;
   /// Which of the gateways in reach take records.
   enum class Outlet : std::uint8_t { none, nearest, further } outlet_ = Outlet::none;

@@ -65,9 +65,10 @@ struct CopyRule {
   /// If not 0, its batches go one at a time, and rest so many times as long as they queued: they take only
   /// air that is spare.
   Nanos rest_per_wait = 0;
+  bool awaits_receipts = true;
 };
 
-inline constexpr std::size_t kCopyRuleCount = 7;
+inline constexpr std::size_t kCopyRuleCount = 9;
 /// The most pressing first.
 extern const std::array<CopyRule, kCopyRuleCount> kCopyRules;
 

@@ -37,6 +37,8 @@ class Mover {
   void wake(const LogId& log);
   /// Any of the device's own may.
   void wake();
+  /// Ways that failed or ended short may now lead on.
+  void on_opening();
   void run();
   [[nodiscard]] Deadline next_timer() const { return look_at_; }
 
@@ -74,11 +76,12 @@ class Mover {
   /// Those of the places that have gathered for long enough.
   RangeSet ripe(const LogId& log, const RangeSet& places, Gathering gathering, Gate& gate);
   /// The size of the batch that may go now, or 0.
-  std::size_t allowed(const Progress& progress, net::Heading::Rule way, Priority priority);
+  std::size_t allowed(Deadline opens_at, net::Heading::Rule way, Priority priority);
   /// Whether a far copy would only cross, and slow, the uploads to a gateway that is about as near.
   [[nodiscard]] bool is_better_uploaded(const FarHolders::Way& way, const Terrain& around) const;
   /// Whether an upload should leave a far copy on its way.
   [[nodiscard]] bool is_worth_a_ride(const net::Route& route) const;
+  [[nodiscard]] Replicator::Job job_for(const CopyRule& rule, const Debt& debt, std::size_t bytes) const;
   void pay_far(const CopyRule& rule, Debt debt);
   void pay_archive(const CopyRule& rule, Debt debt);
   /// Has other ways tried now and then, for the sake of a log with entries that no known way gets clear.

@@ -55,8 +55,8 @@ Copy& add_copy(LogState& state, const Copy& like, bool vehicle) {
 }
 
 void erase_from(LogState& state, const RangeSet& places, std::uint64_t bytes) {
-  for (const auto set :
-       {&LogState::stored, &LogState::lost, &LogState::unread, &LogState::released, &LogState::entrusted})
+  for (const auto set : {&LogState::stored, &LogState::lost, &LogState::unread, &LogState::released,
+                         &LogState::entrusted, &LogState::urgent})
     state.*set = state.*set - places;
   state.thin.replace(places, {});
   state.erased = state.erased | places;
@@ -315,6 +315,7 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
   if (!put.had) state.unwritten.add(place);
   if (is_own_stamps(log) && (log.boot != context_.boot() || put.repair)) state.spare(RangeSet(place));
   if (!own && std::ranges::count(receipts, context_.self(), &Receipt::holder) > 0) state.entrusted.add(place);
+  if (open.entry.is_urgent() && !came_back && !put.repair) state.urgent.add(place);
   state.stored.add(place);
   state.lost.remove(place);
   state.erased.remove(place);
@@ -585,6 +586,7 @@ void LogStore::note_copy(const LogId& log, Copy copy) {
     if (copy.kind == Copy::Kind::near)
       changed.copied = vehicle ? changed.copied - (gone - twice) : changed.copied & twice;
     if (copy.kind == Copy::Kind::far) changed.far = changed.far - gone;
+    if (copy.kind >= Copy::Kind::archive) changed.urgent = changed.urgent - copy.held;
   });
   if (!gone.empty()) events_.on_copy_lost();
   if (copy.kind == Copy::Kind::near && !state(log).unshown_at(copy.device).empty()) events_.on_copy_found();
