@@ -523,6 +523,26 @@ TEST(Missing, MoreDevicesThanAnAdvertHoldsAreNamedInTurn) {
   EXPECT_EQ(tunnel.archived(99, issued), 2);
 }
 
+TEST(Cable, ARestartCostsEachDeviceAFewMessagesHoweverManyGatewaysThereAre) {
+  constexpr DeviceId kDevices = 60;
+  std::vector<DeviceId> gateways;
+  for (DeviceId device = 0; device < kDevices; device += 2) gateways.push_back(device);
+  Tunnel tunnel(kDevices, {gateways.begin(), gateways.end()});
+  for (DeviceId device = 0; device < kDevices; ++device) tunnel.stamp_many(device, 1);
+  const auto messages_in = [&](int seconds) {
+    tunnel.cable_log.clear();
+    tunnel.wait(seconds);
+    return std::ssize(tunnel.cable_log);
+  };
+  messages_in(200);
+  const auto idle = messages_in(200);
+  tunnel.stop(30);
+  tunnel.start(30);
+  const auto cost = messages_in(200) - idle;
+  EXPECT_GT(cost, kDevices) << "each device asks again";
+  EXPECT_LT(cost, 60 * kDevices);
+}
+
 TEST(Cable, ReplayedMessagesKeepNobodyAlive) {
   Tunnel tunnel(8, {0, 7});
   tunnel.wait(60);

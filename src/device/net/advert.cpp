@@ -6,21 +6,44 @@ namespace meshtime::net {
 
 namespace {
 
-constexpr std::size_t kMostMissing = 48;
+constexpr unsigned kAlive = 1;
+constexpr unsigned kSeveral = 2;
 constexpr std::size_t kBareAdvertBytes = 86;
 constexpr std::size_t kMostLaterBytes = 64;
 
 void write_tail(Writer& out, const Advert& advert) {
-  out.varint(advert.missing.size());
-  for (const Missing& each : advert.missing) out.varint(2 * each.device + (each.alive ? 1 : 0));
+  write_missing(out, advert.missing);
   out.raw(advert.later);
+}
+
+std::vector<Missing> read_missing(Reader& in) {
+  std::vector<Missing> runs;
+  DeviceId end = 0;
+  for (std::size_t left = in.varint(kMostBytesForMissing); left > 0; --left) {
+    const std::uint64_t head = in.varint(4 * std::uint64_t{kMaxDevices});
+    const DeviceId first = end + static_cast<DeviceId>(head / 4);
+    end = first + ((head & kSeveral) != 0 ? 2 + static_cast<DeviceId>(in.varint(kMaxDevices)) : 1);
+    runs.push_back({first, end, (head & kAlive) != 0});
+    if (end > kMaxDevices) in.fail();
+  }
+  return runs;
 }
 
 }  // namespace
 
-std::size_t room_for_missing(const Air& air) {
-  return std::clamp<std::size_t>((std::max(air.frame_payload(), kBareAdvertBytes) - kBareAdvertBytes) / 2, 8,
-                                 kMostMissing);
+std::size_t usual_bytes_for_missing(const Air& air) {
+  return std::clamp<std::size_t>(std::max(air.frame_payload(), kBareAdvertBytes) - kBareAdvertBytes, 16,
+                                 kMostBytesForMissing);
+}
+
+void write_missing(Writer& out, std::span<const Missing> runs) {
+  out.varint(runs.size());
+  DeviceId end = 0;
+  for (const Missing& run : runs) {
+    const bool several = run.end - run.first > 1;
+    out.varint(4 * (run.first - std::exchange(end, run.end)) + (several ? kSeveral : 0) + (run.alive ? kAlive : 0));
+    if (several) out.varint(run.end - run.first - 2);
+  }
 }
 
 ChainLink advance(ChainLink link, int hops, const Scheme& scheme) {
@@ -75,10 +98,7 @@ std::optional<Advert> decode_advert(ByteView bytes) {
   advert.edition = in.word<std::uint16_t>();
   advert.link = in.array<8>();
   advert.signature = in.array<64>();
-  for (std::size_t left = in.varint(kMostMissing); left > 0; --left) {
-    const std::uint64_t named = in.varint(2 * std::uint64_t{kMaxDevices});
-    advert.missing.push_back({static_cast<DeviceId>(named / 2), named % 2 != 0});
-  }
+  advert.missing = read_missing(in);
   advert.later.assign(in.rest().begin(), in.rest().end());
   return in.ok() && advert.later.size() <= kMostLaterBytes ? std::optional(std::move(advert)) : std::nullopt;
 }

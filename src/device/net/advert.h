@@ -16,10 +16,13 @@ inline constexpr std::uint8_t kUsualDepth = 44;
 /// than its nearest neighbour.
 using ChainLink = std::array<std::uint8_t, 8>;
 
-/// A device whose holders should send up their copies.
+/// A run of devices, by number, whose holders should send up their copies.
 struct Missing {
-  DeviceId device = 0;
-  bool alive = false;  ///< It is not silent, but has lost entries that no archive has.
+  DeviceId first = 0;
+  DeviceId end = 0;
+  bool alive = false;  ///< They are not silent, but have lost entries that no archive has.
+
+  [[nodiscard]] bool has(DeviceId device) const { return first <= device && device < end; }
 };
 
 inline constexpr Nanos kRoundUnit = kSecond / 2;
@@ -30,7 +33,7 @@ struct Advert {
   bool archiving = false;            ///< The gateway can take records.
   std::uint8_t depth = kUsualDepth;  ///< The most hops that reports have lately come, and a few more.
   std::uint16_t edition = 0;  ///< Changes whenever an archive that it knows of may have lost something.
-  std::vector<Missing> missing;
+  std::vector<Missing> missing;  ///< In rising order, and apart.
   Signature signature{};
   // The rest are the sender's.
   std::uint8_t hops = 0;
@@ -42,8 +45,10 @@ struct Advert {
   [[nodiscard]] Nanos turn() const { return 15 * kSecond / std::max<int>(depth, 11); }
 };
 
-/// How many missing devices an advert may name. Most radios then still carry it in one frame.
-std::size_t room_for_missing(const Air& air);
+/// What an advert can spend on the missing, and still go in one frame on most radios.
+std::size_t usual_bytes_for_missing(const Air& air);
+inline constexpr std::size_t kMostBytesForMissing = 240;
+void write_missing(Writer& out, std::span<const Missing> runs);
 
 ChainLink advance(ChainLink link, int hops, const Scheme& scheme);
 /// What the gateway's signature covers.

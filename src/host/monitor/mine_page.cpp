@@ -73,8 +73,8 @@ std::string mine_json(const MineView& mine) {
                  {"oldest_exposed_s", mine.oldest_exposed / kSecond},
                  {"archived", mine.archived},
                  {"records", mine.records()},
-                 {"findings", findings},
-                 {"devices", devices}};
+                 {"findings", std::move(findings)},
+                 {"devices", std::move(devices)}};
   return all.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 

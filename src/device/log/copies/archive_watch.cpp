@@ -121,12 +121,18 @@ void ArchiveWatch::adopt_damaged() {
 }
 
 void ArchiveWatch::adopt_missing(const net::Missing& missing) {
-  if (missing.device == context_.self()) return;
-  // A neighbour that is heard here has one chance to send its own, with all their receipts. It may be deaf.
   std::erase_if(spared_, [&](DeviceId device) { return context_.peer(device) == nullptr; });
-  if (!missing.alive && context_.peer(missing.device) != nullptr && spared_.insert(missing.device).second)
-    return;
-  for (const auto& [log, state] : store_.logs_of(missing.device)) adopt(log);
+  for (auto next = store_.logs_of(missing.first).begin();
+       next != store_.logs().end() && next->first.device < missing.end;) {
+    const DeviceId issuer = next->first.device;
+    const LogStore::Logs logs = store_.logs_of(issuer);
+    next = logs.end();
+    // A neighbour that is heard here has one chance to send its own, with all their receipts. It may be deaf.
+    if (issuer == context_.self() ||
+        (!missing.alive && context_.peer(issuer) != nullptr && spared_.insert(issuer).second))
+      continue;
+    for (const auto& [log, state] : logs) adopt(log);
+  }
 }
 
 void ArchiveWatch::adopt(const LogId& log) {

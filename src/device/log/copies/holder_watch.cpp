@@ -68,10 +68,11 @@ void HolderWatch::on_collected() {
 
 void HolderWatch::on_round(const net::Advert& advert) {
   watched_until_ = context_.now + 4 * kHealthPeriod;
-  for (const net::Missing& missing : advert.missing) {
-    const auto known = contacts_.find({Copy::Kind::far, missing.device});
-    if (known != contacts_.end() && context_.now - known->second.checked >= kHealthPeriod)
-      known->second.to_check = true;
+  for (auto& [holder, contact] : contacts_) {
+    const auto names_it = [device = holder.second](const net::Missing& run) { return run.has(device); };
+    if (holder.first == Copy::Kind::far && context_.now - contact.checked >= kHealthPeriod &&
+        std::ranges::any_of(advert.missing, names_it))
+      contact.to_check = true;
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "device/net/health/reports.h"
 #include "device/net/test_whole_air.h"
 #include "device/roster/test_mine.h"
@@ -125,6 +127,33 @@ TEST(Gateway, OneThatComesBackIsInTouchOnlyOnceItsNewsIsIn) {
   EXPECT_TRUE(other.gateway.table.was_heard(2));
 }
 
+TEST(Gateway, KnowsWhoseLogsAnotherMayHoldOnlyOnceItsWholeListHasCome) {
+  const RosterPtr roster = roster_of(2000);
+  auto one = std::make_unique<Unit>(0, 1, roster);
+  Unit other(1, 2, roster);
+  const CablePeers& peers = other.gateway.peers;
+  const auto talk = [&](DeviceId held) {
+    for (int n = 0; n < 60; ++n) {
+      for (Unit* unit : {&*one, &other}) unit->run(kSecond);
+      if (n % 3 == 0) one->context.cable.clear();
+      one->send_cable(other);
+      other.send_cable(*one);
+      ASSERT_TRUE(n < 10 || peers.may_hold(0, held)) << n;
+    }
+  };
+  for (DeviceId issuer = 0; issuer < 2000; issuer += 2) one->gateway.peers.note_issuer(issuer);
+  one->gateway.peers.has_listed_issuers = true;
+  talk(1998);
+  EXPECT_FALSE(peers.may_hold(0, 7));
+  one = std::make_unique<Unit>(0, 3, roster);
+  talk(7);
+  one->gateway.peers.note_issuer(7);
+  one->gateway.peers.has_listed_issuers = true;
+  talk(7);
+  EXPECT_FALSE(peers.may_hold(0, 9));
+  EXPECT_TRUE(peers.has_held(0, 8)) << "a device may still count on what it had";
+}
+
 TEST(Gateway, ReplaysOnTheCableNameNoSenderAndPartNobody) {
   const RosterPtr roster = roster_of(6);
   std::array<Bytes, 2> kept;
@@ -177,12 +206,60 @@ TEST(Gateway, IsACloneOnlyIfAnAdvertOfItsOwnOutbidsItASecondTime) {
   EXPECT_FALSE(cloned_after(0));
 }
 
+/// As a device reads them off the air.
+std::set<DeviceId> named_in_next_round(Unit& unit) {
+  const Bytes bytes = encode_advert(unit.run(kHealthPeriod).value_or(Advert{}));
+  const Advert advert = decode_advert(ByteView(bytes).subspan(1)).value_or(Advert{});
+  std::set<DeviceId> named;
+  for (const Missing& run : advert.missing) {
+    for (DeviceId device = run.first; device < run.end; ++device) named.insert(device);
+  }
+  return named;
+}
+
+/// Devices stand along a tunnel in that order. The first 100 report here, and the next 2,000 fall silent.
+std::set<DeviceId> named_within_two_minutes(const std::vector<DeviceId>& tunnel) {
+  Unit unit(0, 1, roster_of(static_cast<DeviceId>(tunnel.size() + 2)));
+  unit.gateway.set_archiving(true);
+  const auto hear_by_cable = [&](std::size_t place) {
+    Writer news;
+    news.varint(tunnel[place]);
+    news.raw(Bytes{0, 0});
+    Health health;
+    health.beside = {tunnel[place - 4], tunnel[place - 1]};
+    write_health(news, health);
+    unit.gateway.table.merge(1, news.view(), 0);
+  };
+  for (std::size_t place = 100; place < 2100; ++place) hear_by_cable(place);
+  std::set<DeviceId> named;
+  for (int rounds_left = 3; rounds_left > 0; rounds_left -= named.empty() ? 0 : 1) {
+    for (std::size_t place = 0; place < 100; ++place) unit.gateway.table.add(tunnel[place], {}, unit.context.now);
+    for (std::size_t place = 2100; place < tunnel.size(); ++place) hear_by_cable(place);
+    named.merge(named_in_next_round(unit));
+  }
+  named.erase(1);
+  return named;
+}
+
+TEST(Gateway, SoonAsksAfterAllThatALargeFallHasSilenced) {
+  std::vector<DeviceId> tunnel(2100);
+  std::iota(tunnel.begin(), tunnel.end(), 2);
+  EXPECT_EQ(named_within_two_minutes(tunnel), std::set(tunnel.begin() + 100, tunnel.end()));
+}
+
+TEST(Gateway, AsksFirstAfterTheNearestWhereNumbersAreScattered) {
+  std::vector<DeviceId> tunnel(8000);
+  std::iota(tunnel.begin(), tunnel.end(), 2);
+  std::ranges::sort(tunnel, {}, [](DeviceId device) { return mix(device); });
+  const std::set<DeviceId> named = named_within_two_minutes(tunnel);
+  for (std::size_t place = 0; place < 160; ++place) EXPECT_EQ(named.contains(tunnel[place]), place >= 100) << place;
+}
+
 /// Which of the next rounds is the first to name `device`, while all of `reporting` report.
 int rounds_until_named(Unit& unit, DeviceId device, const std::vector<DeviceId>& reporting, int most = 100) {
   for (int round = 1; round <= most; ++round) {
     for (const DeviceId each : reporting) unit.gateway.table.add(each, {}, unit.context.now);
-    if (std::ranges::count(unit.run(kHealthPeriod).value_or(Advert{}).missing, device, &Missing::device) > 0)
-      return round;
+    if (named_in_next_round(unit).contains(device)) return round;
   }
   return 0;
 }

@@ -97,6 +97,11 @@ bool MineTable::reported_here(DeviceId device) const {
   return known != known_.end() && known->second.gateway == context_.self();
 }
 
+std::vector<DeviceId> MineTable::neighbours_of(DeviceId device) const {
+  const auto known = known_.find(device);
+  return known != known_.end() ? known->second.neighbours : std::vector<DeviceId>();
+}
+
 std::vector<HeardDevice> MineTable::list(Uptime now) const {
   std::vector<HeardDevice> devices;
   devices.reserve(known_.size());

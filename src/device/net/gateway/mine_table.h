@@ -28,6 +28,7 @@ class MineTable {
   [[nodiscard]] bool has_lost_entries(DeviceId device) const;
   [[nodiscard]] bool was_heard(DeviceId device) const { return known_.contains(device); }
   [[nodiscard]] bool reported_here(DeviceId device) const;
+  [[nodiscard]] std::vector<DeviceId> neighbours_of(DeviceId device) const;
 
  private:
   struct Known {

@@ -14,8 +14,8 @@ class MissingList {
 
   MissingList(const Context& context, const MineTable& table) : context_(context), table_(table) {}
 
-  /// Called once a round. Those named longest ago go first, and among them those that reported here. Devices
-  /// that were revoked before this gateway heard them go last.
+  /// Called once a round. Those named longest ago go first, and among them the nearest. Devices
+  /// that were revoked before this gateway heard them go last. An advert outgrows a frame only for devices that have never been named.
   std::vector<Missing> next_round();
 
  private:
@@ -25,6 +25,11 @@ class MissingList {
     std::uint64_t named_in = 0;
     bool silent = false;
   };
+
+  /// Counts a round for each missing device, and gives those whose turn it is, in order.
+  std::vector<DeviceId> take_due();
+  /// The hops from each missing device to any that last reported here, for those within reach of a far copy.
+  [[nodiscard]] std::map<DeviceId, int> distances() const;
 
   const Context& context_;
   const MineTable& table_;
