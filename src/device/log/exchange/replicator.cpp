@@ -143,7 +143,7 @@ void Replicator::transmit(Exchange& exchange) {
       .priority = job.priority, .heading = job.heading, .serial = *exchange.serial, .body = std::move(body)};
   packet.age = job.age;
   exchange.probes.clear();
-  if (KN(PRB, 1) > 0 && job.usual > 0 && job.priority < Priority::bulk && !exchange.places.empty())
+  if (job.usual > 0 && job.priority < Priority::bulk && !exchange.places.empty())
     exchange.probe_at = context_.now + job.usual;
   if (job.on_the_way) packet.copy_serial = add_rider(exchange);
   forwarder_.send(std::move(packet));
