@@ -1,4 +1,5 @@
-// Times each step of `meshtime mine`, GO, the page and /metrics, in calm and with a quarter of the mine silent.
+// Times each step of `meshtime mine`, GO, the page and /metrics, in calm and with a quarter of the mine
+// silent.
 #include <fmt/core.h>
 
 #include "device/roster/test_mine.h"
@@ -28,7 +29,8 @@ RosterPtr roster_of(DeviceId devices) {
     }
   }
   const RosterAuthority authority(test_key(~0U), {});
-  return authority.survey(*authority.set_sites(*open_roster(build_roster(test_key(~0U), {}, entries)), sites), links);
+  return authority.survey(*authority.set_sites(*open_roster(build_roster(test_key(~0U), {}, entries)), sites),
+                          links);
 }
 
 MineReport report_of(const Roster& roster, DeviceId silent) {
@@ -61,8 +63,8 @@ void measure(const Roster& made, DeviceId silent) {
   const RosterPtr roster = timed("roster", [&] { return open_roster(file); });
   const Bytes sent = timed("daemon", [&] { return ipc::encode(reply); });
   const auto mine = timed("decode", [&] { return std::get<ipc::Mine>(ipc::decode_reply(sent).body); });
-  const MineView view =
-      timed("judge", [&] { return judge_mine(mine.report.value_or(MineReport{}), *roster, 0, kDefaultWithin); });
+  const MineView view = timed(
+      "judge", [&] { return judge_mine(mine.report.value_or(MineReport{}), *roster, 0, kDefaultWithin); });
   timed("go", [&] { return judge_readiness(view, {.place = "level-1/drive-12", .within = kDefaultWithin}); });
   timed("json", [&] { return mine_json(view); });
   timed("page", [&] { return mine_page(view); });

@@ -16,7 +16,8 @@ void evidence(ByteView input);
 void records(ByteView input);
 /// Roster files, updates and device lists.
 void rosters(ByteView input);
-/// The client protocol, typed instants, feed lines, NTP packets and the datagrams by which gateways find each other.
+/// The client protocol, typed instants, feed lines, NTP packets and the datagrams by which gateways find each
+/// other.
 void local(ByteView input);
 /// A mine with one liar, whose messages the input bends. Every promise must hold.
 void liar(ByteView input);

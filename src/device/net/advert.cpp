@@ -41,7 +41,8 @@ void write_missing(Writer& out, std::span<const Missing> runs) {
   DeviceId end = 0;
   for (const Missing& run : runs) {
     const bool several = run.end - run.first > 1;
-    out.varint(4 * (run.first - std::exchange(end, run.end)) + (several ? kSeveral : 0) + (run.alive ? kAlive : 0));
+    out.varint(4 * (run.first - std::exchange(end, run.end)) + (several ? kSeveral : 0) +
+               (run.alive ? kAlive : 0));
     if (several) out.varint(run.end - run.first - 2);
   }
 }

@@ -32,7 +32,7 @@ struct Advert {
   std::uint64_t round = 0;           ///< About the gateway's time, in `kRoundUnit`. It grows, by an odd step.
   bool archiving = false;            ///< The gateway can take records.
   std::uint8_t depth = kUsualDepth;  ///< The most hops that reports have lately come, and a few more.
-  std::uint16_t edition = 0;  ///< Changes whenever an archive that it knows of may have lost something.
+  std::uint16_t edition = 0;     ///< Changes whenever an archive that it knows of may have lost something.
   std::vector<Missing> missing;  ///< In rising order, and apart.
   Signature signature{};
   // The rest are the sender's.

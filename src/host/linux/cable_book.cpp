@@ -30,7 +30,8 @@ enum class Reach : std::uint8_t { no_host, this_host, this_link, anywhere };
 
 Reach reach_of(const Address& address) {
   if (address.storage.ss_family == AF_INET) {
-    const std::uint32_t net = ntohl(reinterpret_cast<const sockaddr_in*>(address.get())->sin_addr.s_addr) >> 24U;
+    const std::uint32_t net =
+        ntohl(reinterpret_cast<const sockaddr_in*>(address.get())->sin_addr.s_addr) >> 24U;
     if (net == IN_LOOPBACKNET) return Reach::this_host;
     return net == 0 || net >= 224 ? Reach::no_host : Reach::anywhere;
   }
@@ -43,7 +44,8 @@ Reach reach_of(const Address& address) {
 /// An interface's name means nothing to another host.
 std::string without_interface(const Address& address) {
   std::string text = address.text();
-  if (const std::size_t mark = text.find('%'); mark != std::string::npos) text.erase(mark, text.find(']') - mark);
+  if (const std::size_t mark = text.find('%'); mark != std::string::npos)
+    text.erase(mark, text.find(']') - mark);
   return text;
 }
 
@@ -88,8 +90,9 @@ void CableBook::on_proof(const Address& from, DeviceId gateway, HostTime now) {
 }
 
 bool CableBook::is_proven(const Address& address, HostTime now) const {
-  return std::ranges::any_of(
-      gateways_, [&](const auto& each) { return now < each.second.proven_until && each.second.last == address; });
+  return std::ranges::any_of(gateways_, [&](const auto& each) {
+    return now < each.second.proven_until && each.second.last == address;
+  });
 }
 
 void CableBook::suggest(DeviceId gateway, const Address& address) {

@@ -16,8 +16,8 @@ namespace meshtime {
 /// Nothing that it is told is trusted: that only suggests where to try. An address is proven by a fresh
 /// message under its gateway's key.
 ///
-/// A datagram for a dark host waits seconds for ARP, in the same buffer as all others. So each call is told how
-/// many `probes` there is room for, and an unproven address gets only one a round.
+/// A datagram for a dark host waits seconds for ARP, in the same buffer as all others. So each call is told
+/// how many `probes` there is room for, and an unproven address gets only one a round.
 class CableBook {
  public:
   static constexpr Nanos kRound = 1'500 * kMillisecond;

@@ -9,16 +9,15 @@
 namespace meshtime {
 namespace {
 
-Address address_of(DeviceId gateway) {
-  return Address::parse(fmt::format("192.0.2.1:{}", gateway + 1), 0);
-}
+Address address_of(DeviceId gateway) { return Address::parse(fmt::format("192.0.2.1:{}", gateway + 1), 0); }
 
 /// Stands for the network, and for devices that have a message for every other gateway in each round.
 struct Cable {
   Cable(std::uint64_t seed, DeviceId gateways) : random(seed), count(gateways) {}
 
   void switch_on(DeviceId gateway, std::string_view saved = {}) {
-    live.insert_or_assign(gateway, CableBook(gateway, address_of(gateway), {address_of(0), address_of(1)}, saved));
+    live.insert_or_assign(gateway,
+                          CableBook(gateway, address_of(gateway), {address_of(0), address_of(1)}, saved));
   }
 
   /// Null if it is dark.
@@ -107,7 +106,10 @@ TEST(CableBook, AStrangerLearnsNoAddressAndMovesNone) {
   CableBook& book = cable.live.at(0);
   const Bytes question{0, 2, 0, 0, 0, 0, 0, 0, 0, 0, 9, 3, 4, 5};
   const auto size_of_answer = [&](DeviceId asker) {
-    return book.take(address_of(asker), question, cable.now).value_or(std::vector<CableBook::Datagram>()).at(0).bytes.size();
+    return book.take(address_of(asker), question, cable.now)
+        .value_or(std::vector<CableBook::Datagram>())
+        .at(0)
+        .bytes.size();
   };
   EXPECT_GT(size_of_answer(2), question.size());
   EXPECT_LT(size_of_answer(99), question.size());

@@ -127,8 +127,10 @@ void read_peers(const Section& section, std::uint16_t port, std::size_t most, au
 }
 
 GatewayConfig read_gateway(const std::optional<Section>& gateway, const std::filesystem::path& folder) {
-  GatewayConfig config{
-      .stated = gateway.has_value(), .archive = folder / "archive", .mount_note = folder / "archive-mount", .address_file = folder / "gateway-addresses"};
+  GatewayConfig config{.stated = gateway.has_value(),
+                       .archive = folder / "archive",
+                       .mount_note = folder / "archive-mount",
+                       .address_file = folder / "gateway-addresses"};
   if (!gateway) return config;
   if (gateway->has("archive")) config.archive = folder / gateway->text("archive");
   if (gateway->has("collector_key")) config.collector_key = folder / gateway->text("collector_key");

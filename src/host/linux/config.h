@@ -40,7 +40,7 @@ struct NtpAnchorConfig {
 struct GatewayConfig {
   bool stated = false;  ///< The file has the table. A gateway works without it too.
   std::filesystem::path archive;
-  std::filesystem::path mount_note;  ///< See `ArchiveWriter`.
+  std::filesystem::path mount_note;    ///< See `ArchiveWriter`.
   std::filesystem::path address_file;  ///< See `Cable`.
   /// Lets the gateway sign as the collector too, so that devices erase on its one archive and do not fill up;
   /// that was not measured. Off, as that archive is then the last copy. Turn it on in a mine with one gateway

@@ -93,5 +93,4 @@ void GatewayService::send(const CableMessage& message) {
   if (cable_) cable_->send(message);
 }
 
-
 }  // namespace meshtime

@@ -157,10 +157,15 @@ bool HolderWatch::holds_any(const Key& key) const {
 }
 
 const Acknowledgement* HolderWatch::notice_for(const Key& key) const {
+  const auto known = contacts_.find(key);
+  const auto has_given_up = [&](const Acknowledgement& notice) {
+    return known != contacts_.end() &&
+           std::ranges::count(known->second.unheeded, notice.last) >= kMostTellings;
+  };
   for (const auto& [log, state] : store_.own_logs()) {
     const Copy* copy = state.copy_at(key.second, key.first);
     for (const Acknowledgement& notice : state.notices) {
-      if (copy != nullptr && std::ranges::count(contacts_.at(key).unheeded, notice.last) < kMostTellings &&
+      if (copy != nullptr && !has_given_up(notice) &&
           !((copy->held & RangeSet(notice.first, notice.end)) - spared_of(state, notice, key)).empty())
         return &notice;
     }

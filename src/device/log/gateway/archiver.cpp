@@ -116,7 +116,8 @@ void Archiver::on_partner_answer(DeviceId from, ByteView body) {
   Writer& statements = found->second.statements;
   if (in.rest().empty()) pass_over(from, found->second);
   // Each statement crosses the air, and in a large mine most archives have nothing of any one log.
-  const bool matters = has_any || found->second.has_rows || may_be_counted_on(from, found->second.challenge.log.device);
+  const bool matters =
+      has_any || found->second.has_rows || may_be_counted_on(from, found->second.challenge.log.device);
   if (matters && in.rest().size() <= kMaxPartnerBytes &&
       statements.view().size() + 2 * kMaxPartnerBytes < net::kMaxBodyBytes)
     statements.raw(in.rest());

@@ -41,7 +41,8 @@ class CablePeers {
   [[nodiscard]] std::vector<DeviceId> all() const;
   /// The gateway that should archive this one's batches too.
   [[nodiscard]] std::optional<DeviceId> partner() const;
-  /// It is one of the few that follow this gateway by number, and so its likeliest partner at an earlier start.
+  /// It is one of the few that follow this gateway by number, and so its likeliest partner at an earlier
+  /// start.
   [[nodiscard]] bool is_next_in_line(DeviceId peer) const;
   /// It has left a batch unanswered, so others go first for a while.
   void pass_over(DeviceId peer);
@@ -71,9 +72,9 @@ class CablePeers {
     std::uint16_t edition = 0;
     Uptime in_touch_until;
     Uptime passed_over_until;
-    std::vector<bool> issuers;      ///< By device.
-    std::size_t issuers_known = 0;  ///< How much of its list, in this start of its, has come here.
-    std::size_t issuers_told = 0;   ///< The same the other way, by its word.
+    std::vector<bool> issuers;               ///< By device.
+    std::size_t issuers_known = 0;           ///< How much of its list, in this start of its, has come here.
+    std::size_t issuers_told = 0;            ///< The same the other way, by its word.
     std::optional<std::size_t> all_issuers;  ///< The length of its list, once that is whole.
   };
 

@@ -233,7 +233,8 @@ std::set<DeviceId> named_within_two_minutes(const std::vector<DeviceId>& tunnel)
   for (std::size_t place = 100; place < 2100; ++place) hear_by_cable(place);
   std::set<DeviceId> named;
   for (int rounds_left = 3; rounds_left > 0; rounds_left -= named.empty() ? 0 : 1) {
-    for (std::size_t place = 0; place < 100; ++place) unit.gateway.table.add(tunnel[place], {}, unit.context.now);
+    for (std::size_t place = 0; place < 100; ++place)
+      unit.gateway.table.add(tunnel[place], {}, unit.context.now);
     for (std::size_t place = 2100; place < tunnel.size(); ++place) hear_by_cable(place);
     named.merge(named_in_next_round(unit));
   }
@@ -252,7 +253,8 @@ TEST(Gateway, AsksFirstAfterTheNearestWhereNumbersAreScattered) {
   std::iota(tunnel.begin(), tunnel.end(), 2);
   std::ranges::sort(tunnel, {}, [](DeviceId device) { return mix(device); });
   const std::set<DeviceId> named = named_within_two_minutes(tunnel);
-  for (std::size_t place = 0; place < 160; ++place) EXPECT_EQ(named.contains(tunnel[place]), place >= 100) << place;
+  for (std::size_t place = 0; place < 160; ++place)
+    EXPECT_EQ(named.contains(tunnel[place]), place >= 100) << place;
 }
 
 /// Which of the next rounds is the first to name `device`, while all of `reporting` report.

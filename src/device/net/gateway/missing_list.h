@@ -15,7 +15,8 @@ class MissingList {
   MissingList(const Context& context, const MineTable& table) : context_(context), table_(table) {}
 
   /// Called once a round. Those named longest ago go first, and among them the nearest. Devices
-  /// that were revoked before this gateway heard them go last. An advert outgrows a frame only for devices that have never been named.
+  /// that were revoked before this gateway heard them go last. An advert outgrows a frame only for devices
+  /// that have never been named.
   std::vector<Missing> next_round();
 
  private:
