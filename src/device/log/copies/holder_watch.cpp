@@ -68,10 +68,11 @@ void HolderWatch::on_collected() {
 
 void HolderWatch::on_round(const net::Advert& advert) {
   watched_until_ = context_.now + 4 * kHealthPeriod;
-  for (const net::Missing& missing : advert.missing) {
-    const auto known = contacts_.find({Copy::Kind::far, missing.device});
-    if (known != contacts_.end() && context_.now - known->second.checked >= kHealthPeriod)
-      known->second.to_check = true;
+  for (auto& [holder, contact] : contacts_) {
+    const auto names_it = [device = holder.second](const net::Missing& run) { return run.has(device); };
+    if (holder.first == Copy::Kind::far && context_.now - contact.checked >= kHealthPeriod &&
+        std::ranges::any_of(advert.missing, names_it))
+      contact.to_check = true;
   }
 }
 
@@ -156,10 +157,15 @@ bool HolderWatch::holds_any(const Key& key) const {
 }
 
 const Acknowledgement* HolderWatch::notice_for(const Key& key) const {
+  const auto known = contacts_.find(key);
+  const auto has_given_up = [&](const Acknowledgement& notice) {
+    return known != contacts_.end() &&
+           std::ranges::count(known->second.unheeded, notice.last) >= kMostTellings;
+  };
   for (const auto& [log, state] : store_.own_logs()) {
     const Copy* copy = state.copy_at(key.second, key.first);
     for (const Acknowledgement& notice : state.notices) {
-      if (copy != nullptr && std::ranges::count(contacts_.at(key).unheeded, notice.last) < kMostTellings &&
+      if (copy != nullptr && !has_given_up(notice) &&
           !((copy->held & RangeSet(notice.first, notice.end)) - spared_of(state, notice, key)).empty())
         return &notice;
     }
