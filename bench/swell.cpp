@@ -12,16 +12,16 @@ namespace {
 
 class Sweller {
  public:
-  Sweller(const lab::Cast& cast, const RosterPtr& roster, inquiry::VolumeWriter& out, Nanos factor)
+  Sweller(const lab::Cast& cast, const RosterPtr& roster, archive::Items& out, Nanos factor)
       : cast_(cast), roster_(*roster), verifier_(roster), out_(out), factor_(factor) {}
 
-  void swell(inquiry::Rows& volume, const LogId& log) {
+  void swell(Rows& volume, const LogId& log) {
     volume.walk(log, {.on_entry = [&](const Entry& entry) { take(entry); },
                       .on_receipt = [&](const Receipt& receipt) { take(receipt); }});
     if (log.stream != Stream::stamps) return;
     Checkpoint checkpoint{log, tree_.size(), tree_.root(ed25519())};
     checkpoint.signature = sign(log.device, bytes_of(checkpoint_text(checkpoint, roster_.authority())));
-    out_.put(checkpoint);
+    out_.push_back(archive::item_of(checkpoint));
   }
 
  private:
@@ -57,7 +57,7 @@ class Sweller {
     entry.signature = sign(entry.log.device, signed_bytes(entry.log.device, payload));
     head_ = entry_hash(payload, ed25519());
     tree_.append(head_, ed25519());
-    out_.put(entry, false);
+    inquiry::add_entry(out_, entry, false);
     entry.stamps.clear();
   }
 
@@ -69,13 +69,13 @@ class Sweller {
       receipt.gain_ppm = 0;
     }
     receipt.signature = sign(receipt.holder, signed_bytes(receipt));
-    out_.put(receipt);
+    out_.push_back(archive::item_of(receipt));
   }
 
   const lab::Cast& cast_;
   const Roster& roster_;
   Verifier verifier_;
-  inquiry::VolumeWriter& out_;
+  archive::Items& out_;
   Nanos factor_;
   std::map<DeviceId, KeyPair> keys_;
   MerkleTree tree_;
@@ -97,11 +97,12 @@ int main(int argc, char** argv) try {
   const inquiry::Archive swollen(words[2]);
   const std::vector<DeviceId> devices = real.devices();
   run_jobs(usable_cores(), devices.size(), [&](std::size_t job) {
-    inquiry::StoredRows volume = real.volume(devices[job]);
-    inquiry::VolumeWriter out = swollen.writer(devices[job]);
+    auto volume = real.volume(devices[job]);
+    archive::Items out;
     for (const LogSpan& span : volume.logs())
       Sweller(cast, real.roster(), out, std::stol(words[3])).swell(volume, span.log);
-    out.commit();
+    swollen.add(std::move(out));
+    swollen.tidy();
   });
   return 0;
 } catch (const std::exception& error) {

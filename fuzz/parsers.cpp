@@ -1,4 +1,6 @@
 // The targets that read one thing at a time.
+#include "archive/arrival.h"
+#include "archive/listing.h"
 #include "common/base/text.h"
 #include "common/civil/civil.h"
 #include "common/utc/leap_list.h"
@@ -226,6 +228,15 @@ void local(ByteView input) {
   inquiry::Manifest manifest;
   (void)inquiry::take_account(as_text(input), manifest);
   (void)inquiry::open_proof(input);
+  if (auto items = archive::decode_pack(input)) {
+    archive::Lister().take(*items, input.size());
+    ensure(archive::decode_pack(archive::encode_pack(*items)).has_value(), "a pack can be written again");
+    for (const archive::Item& item : *items) (void)archive::entry_of(item);
+  }
+  for (const archive::Arrival& arrival : archive::decode_arrivals(input)) (void)arrival.place();
+  (void)archive::decode_listing(input);
+  (void)archive::decode_cover(input);
+  (void)archive::parse_cursor(as_text(input));
   read_directory(input);
   allowing_refusal([&] { (void)parse_feed_line(as_text(input)); });
   if (const auto packet = ntp::decode(input)) {

@@ -7,7 +7,7 @@ from typing import Iterator
 
 # The device: a state machine with no I/O, clock, thread or entropy of its own.
 CORE = ("src/common/base", "src/common/crypto", "src/device/")
-HOST = ("src/host/", "src/client/", "src/inquiry")
+HOST = ("src/host/", "src/client/", "src/archive", "src/inquiry")
 SYSTEM_HEADERS = re.compile(
     r"(chrono|thread|mutex|future|random|filesystem|fstream|iostream|ctime|time\.h|unistd\.h|fcntl\.h|sqlite3\.h"
     r"|asio.*|spdlog/.*|sys/.*)$")

@@ -36,7 +36,7 @@ def _of_logs(excerpt: Excerpt) -> Expected:
     for _, data in excerpt.store.receipts:
         receipt = read_receipt(data)
         yield (_place_key(receipt.place) + b"\2" + receipt.said.holder.to_bytes(4, "big") + receipt.hash[:4]
-               + data[-SIGNATURE_BYTES:][:TAG_BYTES]), None
+               + (data[-SIGNATURE_BYTES:] if data[0] < 3 else sha256(data).digest())[:TAG_BYTES]), None
 
 
 def _of_the_cut(excerpt: Excerpt) -> Expected:

@@ -12,6 +12,7 @@ from pathlib import Path
 from .entry import read_entry, read_envelope, write_record
 from .packed import unpack
 from .receipts import Place, Receipt, read_receipt
+from .segments import files_in, items_in
 from .wire import Reader, Refused, require, varint
 
 BLOCK_KEY_BYTES = 18
@@ -24,7 +25,7 @@ def stores_in(path: Path) -> list[Path]:
     if not path.is_dir():
         with path.open("rb") as file:
             return [path] if file.read(15) == b"SQLite format 3" else []
-    stores = sorted([*path.glob("store.db"), *path.glob("logs/*/store.db")])
+    stores = sorted([*path.glob("store.db"), *path.glob("logs/*/store.db"), *path.glob("segments/")])
     require(stores, f"{path} is neither an archive nor a device's folder")
     return stores
 
@@ -53,11 +54,23 @@ def _read_rows(path: Path) -> tuple[dict[bytes, bytes], bool]:
     return {row[0]: row[1] for row in rows}, sound and all(_checksum(*row[:2]) == row[2] for row in rows)
 
 
+def _read_segments(folder: Path) -> tuple[dict[bytes, bytes], bool]:
+    """As the rows that a device's store would have."""
+    rows, sound = dict[bytes, bytes](), True
+    for file in files_in(folder):
+        packs, whole = _read_rows(file)
+        sound &= whole
+        for key, value, blobs in items_in(file, packs):
+            rows[key if rows.get(key, value) == value else key + sha256(value).digest()] = value
+            rows |= {b"B" + key[1:BLOCK_KEY_BYTES] + sha256(blob).digest()[:8]: blob for blob in blobs}
+    return rows, sound
+
+
 class Store:
     """`records` has each entry, as the record of its first stamp. Nothing is verified yet."""
 
     def __init__(self, path: Path) -> None:
-        self.rows, self.is_sound = _read_rows(path)
+        self.rows, self.is_sound = _read_segments(path) if path.is_dir() else _read_rows(path)
         self.blobs: set[bytes] = set()
         """The keys of those that its entries use."""
         self.records: list[tuple[Place, bytes]] = []

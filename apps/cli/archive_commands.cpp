@@ -129,7 +129,7 @@ int export_span(const Archive& archive, const Selection& selection, const Argume
 /// Writes the latest checkpoint that covers a stamp, as a C2SP note.
 int export_checkpoint(const Archive& archive, const Arguments& arguments, const Destination& out) {
   const StampId id = id_in(arguments);
-  StoredRows volume = archive.volume(id.log.device);
+  Volume volume = archive.volume(id.log.device);
   const std::vector<Checkpoint> all = checkpoints_of(volume, id.log);
   const auto note = !all.empty() && all.back().size > id.seq ? checkpoint_note(all.back(), *archive.roster())
                                                              : std::nullopt;

@@ -1,11 +1,11 @@
 // The command that writes everything that an outsider needs into one folder.
 #include <fmt/format.h>
 
+#include "archive/draft.h"
 #include "bundle_files.h"
 #include "common/base/error.h"
 #include "exhibits.h"
 #include "host/os/files.h"
-#include "inquiry/draft.h"
 #include "inquiry/excerpt.h"
 #include "output.h"
 

@@ -118,6 +118,10 @@ class Collection {
         taken_(sources_.size()) {
     check_authority(arguments, *archive_.roster());
     archive_.keep_roster(given_roster(arguments));
+    archive_.prepare_to_add();
+    if (!archive_.is_large()) archive_.check_files(jobs_of(arguments));
+    archive_.upkeep().mend();
+    archive_.add({});
     for (const fs::path& source : sources_) rosters_.try_emplace(source);
     for (std::size_t each = 0; each < sources_.size(); ++each)
       attempt(each, [&] { keep_roster_of(sources_[each]); });
@@ -143,6 +147,12 @@ class Collection {
       }
     }
     list_sources();
+    try {
+      archive_.close();
+    } catch (const std::runtime_error& error) {
+      warn(fmt::format("what was taken is safe, but the archive's files could not be tidied: {}",
+                       error.what()));
+    }
     std::erase(failures_, "");
     failures_.insert(failures_.end(), passed_over_.begin(), passed_over_.end());
     show();

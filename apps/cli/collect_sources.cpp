@@ -225,7 +225,11 @@ bool SourceSearch::search(const fs::path& given, bool holds_disks, fs::path disk
   const bool must_list = holds_disks || found;
 
   const auto is_the_archives = [&](const fs::path& part) {
-    return archive && (part.filename() == "logs" || part.filename() == inquiry::kSealsFolder);
+    // An archive has taken all that can be read of what it has set aside, but for format 1.
+    if (archive && part.filename() == "damaged")
+      return fs::exists(folder / inquiry::kSegmentsFolder) && !is_device(folder);
+    return archive && (part.filename() == "logs" || part.filename() == inquiry::kSegmentsFolder ||
+                       part.filename() == inquiry::kSealsFolder);
   };
   std::set<std::string> barren;
   std::set<std::string>& named = holds_disks ? barren : passed_over;

@@ -43,7 +43,7 @@ class Covering {
     for (DeviceId number = 0; number < roster.size(); ++number) {
       for (const DeviceId device : inquiry::holders_of(number, roster)) {
         if (std::ranges::count(devices, device) == 0) continue;
-        inquiry::StoredRows volume = archive.volume(number);
+        auto volume = archive.volume(number);
         chains_.emplace(Signer{device, number}, inquiry::Chains(volume, number, own, device));
       }
     }

@@ -1,23 +1,21 @@
 #include "inquiry/archive.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/file.h>
 #include <unistd.h>
 
 #include <set>
-#include <thread>
 
 #include "common/base/error.h"
 #include "common/base/text.h"
 #include "common/crypto/remembering.h"
 #include "device/roster/signed_roster.h"
 #include "host/os/files.h"
-#include "host/os/folder.h"
+#include "host/os/workers.h"
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
-#include "host/store/store.h"
 #include "inquiry/note.h"
+#include "inquiry/old_archive.h"
+#include "inquiry/readings.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -25,15 +23,14 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kMarkFile = "format";
-constexpr const char* kLogsFolder = "logs";
 constexpr const char* kNotesFolder = "notes";
 constexpr const char* kSourcesFile = "sources";
-constexpr const char* kHeadsFolder = "heads";
-/// Version 0.4 kept a file in it for each volume.
-constexpr const char* kContentsName = "contents";
 constexpr const char* kLockFile = "lock";
 constexpr std::size_t kMaxSourcesBytes = std::size_t{1} << 30U;
-constexpr std::string_view kMark = "meshtime archive 1\n";
+constexpr std::string_view kMark = "meshtime archive 2\n";
+constexpr std::string_view kOldMark = "meshtime archive 1\n";
+/// In items. One this large takes some seconds to judge whole.
+constexpr std::uint64_t kLarge = 100'000;
 
 /// Empty if it is gone or cannot be read.
 Bytes bytes_if_readable(const fs::path& file, std::size_t most) {
@@ -50,11 +47,40 @@ bool has_sound_mark(const fs::path& path) {
   const Bytes bytes = bytes_if_readable(path / kMarkFile, 4096);
   const std::string_view mark = as_text(bytes);
   const std::string_view stem = kMark.substr(0, kMark.rfind(' ') + 1);
-  if (mark != kMark && mark.starts_with(stem) && mark.ends_with('\n') &&
+  if (mark != kMark && mark != kOldMark && mark.starts_with(stem) && mark.ends_with('\n') &&
       parse_number<int>(mark.substr(stem.size(), mark.size() - stem.size() - 1)))
     throw BadInput(
         fmt::format("{} is in a format of archive that this program does not know", path.string()));
-  return mark == kMark;
+  return mark == kMark || mark == kOldMark;
+}
+
+bool has_logs(const fs::path& path) {
+  std::error_code error;
+  return fs::is_directory(path / kSegmentsFolder, error) || fs::is_directory(path / kOldLogsFolder, error);
+}
+
+std::vector<Provenance> sources_in(const fs::path& path) {
+  std::vector<Provenance> sources;
+  if (!fs::exists(path / kSourcesFile) || fs::is_empty(path / kSourcesFile)) return sources;
+  const MappedFile list = map_file(path / kSourcesFile, kMaxSourcesBytes);
+  const std::vector<std::string> lines = split_text(as_text(list.bytes), '\n');
+  for (const std::string& line : lines) {
+    if (!line.empty()) sources.push_back(&line == &lines.back() ? damaged_source(line) : parse_source(line));
+  }
+  return sources;
+}
+
+void add_sources_to(const fs::path& path, const std::vector<Provenance>& taken) {
+  const auto alone = lock_file(path / kLockFile);
+  std::vector<Provenance> all = sources_in(path);
+  all.insert(all.end(), taken.begin(), taken.end());
+  std::set<std::string> listed;
+  std::string text;
+  for (const Provenance& source : all) {
+    const auto [line, fresh] = listed.insert(to_line(source));
+    if (fresh) text += *line + '\n';
+  }
+  publish_file(path / kSourcesFile, bytes_of(text), Publish::replace);
 }
 
 /// With `dispensable`, a roster that is lost or damaged is null.
@@ -71,40 +97,23 @@ RosterPtr saved_roster(const fs::path& path, bool dispensable) {
 RosterPtr roster_of_folder(const fs::path& path, bool has_other) {
   if (!(has_other ? Archive::has_remains(path) : Archive::exists(path)))
     throw BadInput(fmt::format("{} is not an archive: make one with `meshtime collect`", path.string()));
-  if (fs::exists(path / kMarkFile) && !has_sound_mark(path) &&
-      !(has_other && fs::is_directory(path / kLogsFolder)))
+  if (fs::exists(path / kMarkFile) && !has_sound_mark(path) && !(has_other && has_logs(path)))
     throw BadInput(
         fmt::format("{} is in a format of archive that this program does not know", path.string()));
   return saved_roster(path, has_other);
 }
 
-/// Empty if there is no such folder yet.
-Descriptor lock_folder_within(const fs::path& folder, Hold hold,
-                              std::optional<std::chrono::milliseconds> patience) {
-  Descriptor lock(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock && errno != ENOENT)
-    throw BadInput(fmt::format("cannot open {}: {}", folder.string(), errno_text()));
-  const auto began = std::chrono::steady_clock::now();
-  while (lock &&
-         flock(lock.get(), (hold == Hold::shared ? LOCK_SH : LOCK_EX) | (patience ? LOCK_NB : 0)) != 0) {
-    if (errno != EWOULDBLOCK && errno != EINTR)
-      throw BadInput(fmt::format("cannot lock {}: {}", folder.string(), errno_text()));
-    if (patience && std::chrono::steady_clock::now() - began > *patience)
-      throw VolumeBusy(fmt::format("another program keeps {} open", folder.string()));
-    std::this_thread::sleep_for(std::chrono::milliseconds(2));
-  }
-  return lock;
-}
-
 /// It has what `Archive::create` makes before the mark, drafts included, and nothing else.
 bool is_half_made(const fs::path& folder) {
   const auto is_own = [](const fs::path& part) {
-    if (part.filename() == kLogsFolder || part.filename() == kNotesFolder) return is_vacant(part);
+    if (part.filename() == kOldLogsFolder || part.filename() == kNotesFolder) return is_vacant(part);
+    if (part.stem() == kSegmentsFolder) return files_in(part).size() <= 2;
     const bool draft = part.extension().string().size() == std::string_view(".XXXXXX").size();
     const fs::path name = draft ? part.stem() : part.filename();
     return name == kRosterFile || name == kMarkFile || is_litter(part);
   };
-  return fs::exists(folder / kLogsFolder) && std::all_of(fs::directory_iterator(folder), {}, is_own);
+  return (fs::exists(folder / kNotesFolder) || has_logs(folder)) &&
+         std::all_of(fs::directory_iterator(folder), {}, is_own);
 }
 
 }  // namespace
@@ -130,11 +139,19 @@ bool is_vacant(const fs::path& folder) {
          (fs::is_directory(folder) && std::all_of(fs::directory_iterator(folder), {}, is_litter));
 }
 
-Archive::Archive(const fs::path& path, const RosterPtr& other)
+Archive::Archive(const fs::path& path, const RosterPtr& other, archive::Store::Options options)
     : path_(path), excerpt_(!fs::is_directory(path)) {
   if (excerpt_) {
     open_excerpt();
   } else {
+    options.on_loss = [path](const std::string& what) {
+      add_sources_to(path, lines_of_loss(sources_in(path), what));
+    };
+    store_ = std::make_shared<archive::Store>(path / kSegmentsFolder, std::move(options));
+    // In this order, the logs have all that the first two speak of, and the roster all that the logs need.
+    reached_ = as_text(bytes_if_readable(path / kReachedFile, 4096));
+    old_devices_ = old_devices(path);
+    shown_->snapshot = store_->snapshot();
     use_roster(roster_of_folder(path, other != nullptr));
   }
   use_roster(other);
@@ -153,7 +170,7 @@ void Archive::open_excerpt() {
 }
 
 void Archive::require_current_roster() const {
-  if (const RosterPtr saved = excerpt_ ? nullptr : saved_roster(path_, true);
+  if (const RosterPtr saved = old_devices_.empty() ? nullptr : saved_roster(path_, true);
       saved && saved->version() > roster_->version())
     throw BadInput(fmt::format("the roster of {} was updated while it was read: try again", path_.string()));
 }
@@ -176,35 +193,34 @@ bool Archive::exists(const fs::path& path) {
 bool Archive::has_remains(const fs::path& path) {
   std::error_code error;
   const auto has = [&](const char* name) { return fs::is_regular_file(path / name, error); };
-  if (!fs::is_directory(path / kLogsFolder, error)) return has(kMarkFile) && has(kRosterFile);
-  return has(kMarkFile) || has(kSourcesFile) || fs::is_directory(path / kHeadsFolder, error) ||
-         fs::is_directory(path / kContentsName, error);
+  if (!has_logs(path)) return has(kMarkFile) && has(kRosterFile);
+  return has(kMarkFile) || has(kSourcesFile) || fs::is_directory(path / kOldContentsFolder, error) ||
+         fs::exists(path / kSegmentsFolder / archive::kAddingLock, error);
 }
 
 bool Archive::owns(const fs::path& file) {
-  static const std::set<fs::path> names{kMarkFile,    kRosterFile,  kKeyFile,     kSourcesFile,
-                                        kLockFile,    kLogsFolder,  kNotesFolder, kSealsFolder,
-                                        kGatewayFile, kHeadsFolder, kContentsName};
-  std::error_code error;
+  static const std::set<fs::path> names{kMarkFile,         kRosterFile,     kKeyFile,     kSourcesFile,
+                                        kLockFile,         kOldLogsFolder,  kNotesFolder, kSealsFolder,
+                                        kGatewayFile,      kSegmentsFolder, kTakenFolder, kReachedFile,
+                                        kOldContentsFolder};
   for (fs::path part = file; part.has_relative_path(); part = part.parent_path()) {
     const fs::path folder = part.parent_path();
-    if (names.contains(part.filename()) && has_remains(folder) && fs::exists(folder / kLogsFolder, error))
-      return true;
+    if (names.contains(part.filename()) && has_remains(folder) && has_logs(folder)) return true;
   }
   return false;
 }
 
 void Archive::create(const fs::path& path, const Roster& roster) {
   if (exists(path)) return;
-  // The folder of logs comes first, so that a creation that was cut short can be told from a stranger's
+  // The folder of notes comes first, so that a creation that was cut short can be told from a stranger's
   // folder.
   if (!is_vacant(path) && !is_half_made(path) && !exists(path))
     throw BadInput(fmt::format("{} is not an archive, and not an empty folder", path.string()));
   if (fs::exists(path / kRosterFile)) require_authority(*load_roster(path / kRosterFile), roster.authority());
   make_folder(path);
   change_mode(path, fs::perms::owner_all);
-  make_folder(path / kLogsFolder, Owner::of_parent);
   make_folder(path / kNotesFolder, Owner::of_parent);
+  archive::Store::create(path / kSegmentsFolder);
   save_roster(path / kRosterFile, roster);
   publish_file(path / kMarkFile, bytes_of(kMark), Publish::replace);
 }
@@ -250,47 +266,42 @@ std::vector<DeviceId> Archive::devices() const {
     for (const LogSpan& span : StoredRows(path_).logs()) devices.insert(span.log.device);
     return {devices.begin(), devices.end()};
   }
-  const auto add_those_in = [&](const fs::path& folder) {
-    for (const fs::path& each : fs::directory_iterator(folder)) {
-      const std::string name = each.filename();
-      if (const auto device = parse_number<DeviceId>(name); device && std::to_string(*device) == name)
-        devices.insert(*device);
-    }
-  };
-  for (const char* name : {kHeadsFolder, kContentsName}) {
-    if (fs::is_directory(path_ / name)) add_those_in(path_ / name);
-  }
-  if (devices.empty() || fs::exists(path_ / kLogsFolder)) add_those_in(path_ / kLogsFolder);
+  devices = old_devices_;
+  for (const DeviceId device : snapshot()->devices()) devices.insert(device);
   return {devices.begin(), devices.end()};
 }
 
-StoredRows Archive::volume(DeviceId device, StoreReader::Check check) const {
-  if (excerpt_) return StoredRows(path_, {}, check, roster_);
-  const fs::path file = volume_file(device);
-  Descriptor lock = lock_folder_within(file.parent_path(), Hold::shared, patience_);
-  const bool held = static_cast<bool>(lock);
-  return StoredRows(held ? file : fs::path(), std::move(lock), check, roster_);
+archive::SnapshotPtr Archive::snapshot() const {
+  const std::lock_guard lock(shown_->mutex);
+  return shown_->snapshot;
+}
+
+Volume Archive::volume(DeviceId device, StoreReader::Check check) const {
+  if (excerpt_) return {nullptr, device, roster_, std::make_unique<StoredRows>(path_, Descriptor(), check)};
+  auto old = old_devices_.contains(device) ? old_volume(path_, device, check) : nullptr;
+  if (!old && old_devices_.contains(device) && !lost_volume(device))
+    throw BadInput(fmt::format("{} was migrated while it was read: try again", path_.string()));
+  return {snapshot(), device, roster_, std::move(old)};
+}
+
+void Archive::check_files(std::size_t threads) const {
+  const archive::Segments segments = snapshot()->segments;
+  run_jobs(threads, segments.size(), [&](std::size_t job) { segments[job]->check(); });
+}
+
+bool Archive::is_large() const {
+  const char* given =
+      std::getenv("MESHTIME_LARGE_ARCHIVE");  // NOLINT(concurrency-mt-unsafe): nothing sets it.
+  return !excerpt_ && old_devices_.empty() &&
+         snapshot()->count() >= parse_number<std::uint64_t>(given != nullptr ? given : "").value_or(kLarge);
 }
 
 bool Archive::lost_volume(DeviceId device) const {
-  const fs::path file = volume_file(device);
-  // A writer makes the folder, then locks it, and only then makes the file.
-  const Descriptor folder = lock_folder_within(file.parent_path(), Hold::shared, patience_);
-  return ((folder && !fs::is_empty(file.parent_path())) || fs::exists(heads_folder(device)) ||
-          fs::exists(path_ / kContentsName / std::to_string(device))) &&
-         (!fs::exists(file) || fs::is_empty(file));
+  return old_devices_.contains(device) && has_lost_old_volume(path_, device);
 }
 
 std::vector<Provenance> Archive::sources() const {
-  if (cut_) return cut_->manifest.sources;
-  std::vector<Provenance> sources;
-  if (excerpt_ || !fs::exists(path_ / kSourcesFile) || fs::is_empty(path_ / kSourcesFile)) return sources;
-  const MappedFile list = map_file(path_ / kSourcesFile, kMaxSourcesBytes);
-  const std::vector<std::string> lines = split_text(as_text(list.bytes), '\n');
-  for (const std::string& line : lines) {
-    if (!line.empty()) sources.push_back(&line == &lines.back() ? damaged_source(line) : parse_source(line));
-  }
-  return sources;
+  return cut_ ? cut_->manifest.sources : excerpt_ ? std::vector<Provenance>() : sources_in(path_);
 }
 
 bool Archive::is_a_gateways() const try {
@@ -299,18 +310,9 @@ bool Archive::is_a_gateways() const try {
   return true;
 }
 
-void Archive::add_sources(const std::vector<Provenance>& taken) const {
-  const auto alone = lock();
-  std::vector<Provenance> all = sources();
-  all.insert(all.end(), taken.begin(), taken.end());
-  std::set<std::string> listed;
-  std::string text;
-  for (const Provenance& source : all) {
-    const auto [line, fresh] = listed.insert(to_line(source));
-    if (fresh) text += *line + '\n';
-  }
-  publish_file(path_ / kSourcesFile, bytes_of(text), Publish::replace);
-}
+void Archive::add_sources(const std::vector<Provenance>& taken) const { add_sources_to(folder(), taken); }
+
+void Archive::note_loss(const std::string& what) const { store().options().on_loss(what); }
 
 std::shared_ptr<const void> Archive::lock_notes() const {
   require_folder();
@@ -344,19 +346,46 @@ Bytes Archive::record(const StampId& id) const {
 
 std::shared_ptr<const void> Archive::lock() const { return lock_file(folder() / kLockFile); }
 
-Descriptor Archive::lock_volume(DeviceId device) const {
+archive::Store& Archive::store() const {
   require_folder();
-  const fs::path folder = volume_file(device).parent_path();
-  make_folder(folder, Owner::of_parent);
-  // A writer gives up in the end, so that two programs that each read what the other adds to cannot hang.
-  return lock_folder_within(folder, Hold::exclusive, patience_.value_or(std::chrono::minutes(1)));
+  return *store_;
 }
 
-VolumeWriter Archive::writer(DeviceId device) const {
-  Descriptor lock = lock_volume(device);
-  const fs::path file = volume_file(device);
-  if (!fs::exists(file)) publish_file(file, {}, Publish::new_secret);
-  return {file, roster_->scheme(), std::move(lock), heads_folder(device)};
+void Archive::prepare_to_add(const std::function<void()>& step) {
+  if (!has_logs(folder())) note_loss("its folder of logs was gone");
+  archive::Store::create(path_ / kSegmentsFolder);
+  if (as_text(bytes_if_readable(path_ / kMarkFile, 4096)) != kMark)
+    publish_file(path_ / kMarkFile, bytes_of(kMark), Publish::replace);
+  old_devices_.clear();
+  migrate(*this, step);
+  add({});
+}
+
+archive::Items Archive::add(archive::Items items) const {
+  const std::lock_guard adding(shown_->adding);
+  archive::SnapshotPtr after;
+  items = store().add(std::move(items), &after);
+  const std::lock_guard lock(shown_->mutex);
+  shown_->snapshot = std::move(after);
+  return items;
+}
+
+archive::Upkeep Archive::upkeep(const std::function<void()>& step) const {
+  // Only an archive that never rests has to be copied while it is added to.
+  return {store(), {.grace = std::chrono::hours(fs::exists(path_ / kGatewayFile) ? 1 : 0), .step = step}};
+}
+
+void Archive::tidy(const std::function<void()>& step) const {
+  archive::Upkeep work = upkeep(step);
+  work.close();
+  work.merge();
+}
+
+void Archive::close() const {
+  upkeep().mend();
+  store().turn_over();
+  tidy();
+  add({});
 }
 
 void Archive::put_note(DeviceId device, const std::string& name, ByteView note) const {
@@ -380,14 +409,6 @@ KeyPair Archive::own_key() const {
   const bool is_open =
       (status(file).permissions() & (fs::perms::group_all | fs::perms::others_all)) != fs::perms::none;
   return is_open ? generate_key() : read_key(file);
-}
-
-fs::path Archive::volume_file(DeviceId device) const {
-  return path_ / kLogsFolder / std::to_string(device) / kStoreFile;
-}
-
-fs::path Archive::heads_folder(DeviceId device) const {
-  return path_ / kHeadsFolder / std::to_string(device);
 }
 
 fs::path Archive::notes_folder(DeviceId device) const {

@@ -4,8 +4,8 @@
 #include <chrono>
 #include <set>
 
+#include "archive/upkeep.h"
 #include "inquiry/cut.h"
-#include "inquiry/kept_heads.h"
 
 namespace meshtime::inquiry {
 
@@ -13,18 +13,19 @@ inline constexpr const char* kSealsFolder = "seals";
 /// Names the one gateway that adds to the archive.
 inline constexpr const char* kGatewayFile = "gateway";
 
-/// Another program has the volume open. Nothing is wrong with it.
-struct VolumeBusy : SourceLost {
-  using SourceLost::SourceLost;
-};
+inline constexpr const char* kSegmentsFolder = "segments";
+/// How far it has taken each other archive.
+inline constexpr const char* kTakenFolder = "taken";
+inline constexpr const char* kReachedFile = "reached";
 
-/// Any number of programs may read a folder and add to it at once: each device's volume is locked while it
-/// is open. Errors are BadInput. Const calls are safe from any thread.
+/// Any number of programs may read a folder and add to it at once. An object shows the logs as they were when
+/// it was opened, or last added to them. Errors are BadInput. Const calls are safe from any thread.
 class Archive {
  public:
   /// `other` is any version of the same mine's roster, or null; the newer of it and the archive's is used.
   /// It also stands in for one that is lost or damaged.
-  explicit Archive(const std::filesystem::path& path, const RosterPtr& other = nullptr);
+  explicit Archive(const std::filesystem::path& path, const RosterPtr& other = nullptr,
+                   archive::Store::Options options = {});
   /// Makes an empty archive, closed to other users, unless the path is one already.
   static void create(const std::filesystem::path& path, const Roster& roster);
   static bool exists(const std::filesystem::path& path);
@@ -41,17 +42,22 @@ class Archive {
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   /// Those whose logs it holds or has lost, in order.
   [[nodiscard]] std::vector<DeviceId> devices() const;
-  /// Waits for any writer of the same device, and keeps writers out for as long as it lives.
-  [[nodiscard]] StoredRows volume(DeviceId device,
-                                  StoreReader::Check check = StoreReader::Check::quick) const;
-  /// It has a folder for the device's logs, or for their heads, and no logs.
+  /// `check` is for an excerpt, or a volume of format 1. For segments there is `check_files`.
+  [[nodiscard]] Volume volume(DeviceId device, StoreReader::Check check = StoreReader::Check::quick) const;
+  /// Reads every segment through, so that all damage is known.
+  void check_files(std::size_t threads) const;
+  /// Empty for an excerpt, and for format 1.
+  [[nodiscard]] archive::SnapshotPtr snapshot() const;
+  /// Whether it pays to remember what was found in it. A smaller one is read whole by every command.
+  [[nodiscard]] bool is_large() const;
+  /// The text of `kReachedFile`, from before the logs were read.
+  [[nodiscard]] const std::string& reached() const { return reached_; }
+  /// It is of format 1, and has a folder for the device's logs, and no logs.
   [[nodiscard]] bool lost_volume(DeviceId device) const;
   /// In the order that they were added.
   [[nodiscard]] std::vector<Provenance> sources() const;
   /// Whether a gateway may add to it, which it does without listing a source each time.
   [[nodiscard]] bool is_a_gateways() const;
-  /// None for an excerpt.
-  [[nodiscard]] KeptHeads heads(DeviceId device) const { return {heads_folder(device), device, roster_}; }
   /// The bytes of each note about the device's stamps; see inquiry/note.h.
   [[nodiscard]] std::vector<Bytes> notes(DeviceId device) const;
   /// The record of a stamp, unverified. Throws NotProven if the archive lacks it.
@@ -59,7 +65,8 @@ class Archive {
 
   /// Whether its authority has signed both that roster and another update in its place.
   [[nodiscard]] bool is_of_another_history(const Roster& other) const;
-  /// Throws if the folder has since been given a newer roster, so that its newest entries were misjudged.
+  /// Throws if a folder of format 1 has since been given a newer roster, so that its newest entries were
+  /// misjudged.
   void require_current_roster() const;
 
   // The rest refuse an excerpt.
@@ -69,13 +76,19 @@ class Archive {
   void keep_roster(const RosterPtr& other);
   /// The same, and it always looks at the roster and the mark, and writes them again if they are damaged.
   void save_own_files(const RosterPtr& other);
-  [[nodiscard]] std::filesystem::path volume_file(DeviceId device) const;
-  /// Throws VolumeBusy if others keep the device's volume open for a minute.
-  [[nodiscard]] VolumeWriter writer(DeviceId device) const;
-  /// Keeps readers and writers out of the device's volume while the result lives. Throws as `writer` does.
-  [[nodiscard]] Descriptor lock_volume(DeviceId device) const;
-  /// From now on, reads and writes alike throw VolumeBusy after waiting this long. Not thread-safe.
-  void set_patience(std::chrono::milliseconds patience) { patience_ = patience; }
+  /// Call before adding to one that `create` has not just made. It migrates format 1, which earlier releases
+  /// can then no longer open. `step` is called often, and may throw. Not thread-safe.
+  void prepare_to_add(const std::function<void()>& step = [] {});
+  /// See `archive::Store::add`.
+  archive::Items add(archive::Items items) const;  // NOLINT(modernize-use-nodiscard)
+  /// Closes and merges files, unless somebody else is at that. Whoever adds should call it now and then.
+  void tidy(const std::function<void()>& step = [] {}) const;
+  /// Mends what is known to be damaged, and puts all that has arrived into segments.
+  void close() const;
+  [[nodiscard]] archive::Store& store() const;
+  [[nodiscard]] archive::Upkeep upkeep(const std::function<void()>& step = [] {}) const;
+  /// Lists among the sources that some of what they gave is lost.
+  void note_loss(const std::string& what) const;
   /// Held by whoever changes the files at the top of the folder.
   [[nodiscard]] std::shared_ptr<const void> lock() const;
   /// Adds those that it does not list yet.
@@ -89,7 +102,6 @@ class Archive {
 
  private:
   [[nodiscard]] std::filesystem::path notes_folder(DeviceId device) const;
-  [[nodiscard]] std::filesystem::path heads_folder(DeviceId device) const;
   void use_roster(const RosterPtr& other);
   void require_folder() const;
   void open_excerpt();
@@ -98,7 +110,15 @@ class Archive {
   bool excerpt_;
   RosterPtr roster_;
   std::optional<Cut> cut_;
-  std::optional<std::chrono::milliseconds> patience_;
+  std::string reached_;
+  std::set<DeviceId> old_devices_;
+  std::shared_ptr<archive::Store> store_;
+  struct Shown {
+    std::mutex mutex;
+    archive::SnapshotPtr snapshot = std::make_shared<const archive::Snapshot>();
+    std::mutex adding;  ///< So that it never goes back to an earlier one.
+  };
+  std::shared_ptr<Shown> shown_ = std::make_shared<Shown>();
 };
 
 /// What a file system or a file manager leaves on a disk.

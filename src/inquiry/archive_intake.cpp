@@ -1,13 +1,52 @@
 #include "inquiry/archive_intake.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
+#include "archive/holdings.h"
 #include "common/base/error.h"
+#include "common/base/text.h"
+#include "host/os/files.h"
 #include "host/os/workers.h"
 #include "inquiry/inventory.h"
 
 namespace meshtime::inquiry {
 namespace {
+
+namespace fs = std::filesystem;
+
+/// How far one archive has taken another. It holds for as long as both have only grown.
+class Bookmark {
+ public:
+  Bookmark(const Archive& ours, const Archive& other)
+      : ours_(ours),
+        theirs_(other.snapshot()),
+        file_(ours.path() / kTakenFolder / to_hex(sha256(bytes_of(fs::canonical(other.path()).string())))) {}
+
+  /// Absent if all of it must be read.
+  [[nodiscard]] std::optional<archive::Places> news() const try {
+    const std::vector<std::string> lines = split_text(as_text(map_file(file_, 4096).bytes), '\n');
+    const auto cursor = [&](std::size_t line) { return archive::parse_cursor(lines.at(line)).value(); };
+    const archive::SnapshotPtr ours = ours_.snapshot();
+    if (lines.at(0) != theirs_->edition() || lines.at(2) != ours->edition() || !ours->knows(cursor(3)))
+      return std::nullopt;
+    return theirs_->touched_since(cursor(1));
+  } catch (const std::exception&) {
+    return std::nullopt;
+  }
+
+  void save() const {
+    std::string text;
+    for (const archive::SnapshotPtr& each : {theirs_, ours_.snapshot()})
+      text += fmt::format("{}\n{}\n", each->edition(), to_string(each->cursor()));
+    make_folder(file_.parent_path(), Owner::of_parent);
+    publish_file(file_, bytes_of(text), Publish::replace);
+  }
+
+ private:
+  const Archive& ours_;
+  archive::SnapshotPtr theirs_;
+  fs::path file_;
+};
 
 // Each of these returns what was wrong, if anything was.
 
@@ -25,17 +64,29 @@ std::string take_list(const Archive& other, std::vector<Provenance>& lines) {
   return "its list of sources is damaged";
 }
 
-std::string take_volume(Intake& intake, const Archive& other, DeviceId device) try {
-  // The heads come first, as the volume may be past reading. Each was written after its entry.
-  KeptHeads heads = other.heads(device);
-  intake.take(heads, other.path());
-  StoredRows volume = other.volume(device, StoreReader::Check::whole);
-  intake.merge(volume, device, other.path());
-  if (other.lost_volume(device)) return "its file in the archive is gone or empty";
-  const auto is_lost = [&](const LogSpan& head) { return !volume.entry(head.log, head.first); };
-  return volume.is_sound() && std::ranges::any_of(heads.logs(), is_lost)
-             ? "it has lost stamps that it once had"
-             : volume.breakage();
+std::string take_volume(Intake& intake, const Archive& other, DeviceId device,
+                        const archive::Places* only) try {
+  Volume volume = other.volume(device, StoreReader::Check::whole);
+  intake.merge(volume, device, other.path(), only);
+  std::string problem =
+      other.lost_volume(device) ? "its file in the archive is gone or empty" : volume.breakage();
+  for (const auto& [log, listed] : volume.listed()) {
+    if (problem.empty() && only == nullptr && !listed.retired.empty()) {
+      archive::Holdings ours;
+      ours.follow(intake.archive().snapshot());
+      if (!(listed.retired - listed.held - ours.holding(log).held).empty())
+        problem = "some of its logs are retired";
+    }
+    if (!problem.empty() && log.stream == Stream::stamps)
+      intake.put({archive::had_item(log, (listed.held | listed.retired).end(), false)});
+  }
+  volume.scan(device_key(archive::kHadTable, device), [&](const Row& row) {
+    const LogId log = archive::log_in(row.key);
+    const Seq end = std::clamp<Seq>(archive::number_in(row.key), 1, kMaxSeq);
+    intake.put({archive::had_item(log, end, false)});
+    if (row.value == Bytes{1} && !volume.entry(log, end - 1)) problem = "it has lost stamps that it once had";
+  });
+  return problem;
 } catch (const std::exception& error) {
   return error.what();
 }
@@ -62,17 +113,28 @@ std::string hold_against_seals(const Archive& other, std::size_t threads, std::o
 std::vector<Provenance> take_archive(Intake& intake, const Archive& other, std::size_t threads) {
   std::vector<Provenance> lines;
   Provenance itself = taken_now("archive", other.path());
-  const std::vector<DeviceId> devices = other.devices();
+  const Bookmark bookmark(intake.archive(), other);
+  const std::optional<archive::Places> news = other.is_large() ? bookmark.news() : std::nullopt;
+  if (!news) other.check_files(threads);
+  std::vector<DeviceId> devices = other.devices();
+  std::erase_if(devices, [&](DeviceId each) {
+    return news && news->lower_bound({each}) == news->lower_bound({each + 1});
+  });
   std::vector<std::string> problems(devices.size());
   problems.push_back(take_list(other, lines));
-  if (const auto reach = line_of_reach(other.path())) lines.push_back(*reach);
+  std::ranges::move(lines_of_reach(other), std::back_inserter(lines));
   run_jobs(threads, devices.size(), [&](std::size_t job) {
-    if (const std::string problem = take_volume(intake, other, devices[job]); !problem.empty())
+    if (const std::string problem = take_volume(intake, other, devices[job], news ? &*news : nullptr);
+        !problem.empty())
       problems[job] = fmt::format("device {}: {}", devices[job], problem);
   });
-  problems.push_back(hold_against_seals(other, threads, itself.digest));
+  intake.commit();
+  std::ranges::move(other.snapshot()->losses(), std::back_inserter(problems));
+  if (!other.is_large() || (!news && !roots_of(other).empty()))
+    problems.push_back(hold_against_seals(other, threads, itself.digest));
   std::erase(problems, "");
   if (!problems.empty()) itself.problem = problems[0];
+  if (problems.empty() && other.is_large()) bookmark.save();
   lines.push_back(std::move(itself));
   return lines;
 }

@@ -128,7 +128,7 @@ void audit(const Archive& archive, const AuditOptions& options, AuditCounts& cou
   run_jobs(options.threads, jobs.size(), [&](std::size_t index) {
     const Job& job = jobs[index];
     if (job.lanes == 0) return check_device(judge, job.log.device, counts, report);
-    StoredRows volume = archive.volume(job.log.device);
+    Volume volume = archive.volume(job.log.device);
     volume.blocks(job.log, [&](const LogSpan& block) {
       if (block.first / kBlockPlaces % job.lanes == job.lane)
         BlockCheck(judge, counts, report).run(volume, block);

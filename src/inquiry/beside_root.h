@@ -3,8 +3,8 @@
 // same.
 #pragma once
 
+#include "archive/rows.h"
 #include "inquiry/findings.h"
-#include "inquiry/rows.h"
 
 namespace meshtime::inquiry {
 

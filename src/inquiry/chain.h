@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "inquiry/rows.h"
+#include "archive/rows.h"
 
 namespace meshtime::inquiry {
 

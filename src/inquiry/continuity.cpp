@@ -283,7 +283,7 @@ void check_endings(Shared& shared) {
 
 CounterBook check_continuity(const Archive& archive, const FlagBook& flags, const Custody& custody,
                              DeviceId device, Nanos allowed_delay, const Report& report) {
-  StoredRows volume =
+  Volume volume =
       archive.volume(device, archive.excerpt() ? StoreReader::Check::quick : StoreReader::Check::whole);
   CounterBook counters(archive, flags, device, volume);
   Shared shared{archive,
@@ -303,8 +303,14 @@ CounterBook check_continuity(const Archive& archive, const FlagBook& flags, cons
     for (const auto& [boot, size] : tails.settle(volume))
       shared.endings[{device, boot}].attest(size, "its issuer's signed head");
   }
-  for (const LogSpan& last : archive.heads(device).logs())
-    shared.endings[last.log].attest(last.end, "the head that the archive kept");
+  const auto had = [&](const LogId& log, Seq end) {
+    if (log.stream == Stream::stamps && end > 0) shared.endings[log].attest(end, "the archive's own list");
+  };
+  for (const auto& [log, listed] : volume.listed())
+    had(log, std::max(listed.held.end(), listed.retired.end()));
+  volume.scan(device_key(archive::kHadTable, device), [&](const Row& row) {
+    had(archive::log_in(row.key), std::min(archive::number_in(row.key), kMaxSeq));
+  });
   check_endings(shared);
   shared.starts.report_overlaps(volume, report);
   if (archive.excerpt()) return counters;

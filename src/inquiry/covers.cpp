@@ -9,7 +9,7 @@ CoverBook::CoverBook(const Archive& archive) : roster_(archive.roster()) {
   for (const DeviceId device : archive.devices()) {
     const std::vector<LogCover> covers = roster_->covers(device);
     if (covers.empty()) continue;
-    StoredRows volume = archive.volume(device);
+    Volume volume = archive.volume(device);
     const Chains chains(volume, device, roster_);
     for (const LogCover& cover : covers) {
       const LogId log = log_of(cover);

@@ -59,7 +59,7 @@ Custody::Custody(const Archive& archive) : archive_(archive), seals_(seals_of(ar
 }
 
 bool Custody::covers(const StampId& id, const Digest& item) const {
-  StoredRows volume = archive_.volume(id.log.device);
+  Volume volume = archive_.volume(id.log.device);
   if (const Cut* cut = archive_.cut()) {
     const auto proven = proven_items(*cut, volume, id.log.device);
     return proven && std::ranges::count(proven->ends, item, &Summary::digest) > 0;
@@ -89,7 +89,7 @@ void Custody::check_device(DeviceId device, const Report& report) const {
   if (const Cut* cut = archive_.cut()) return check_proof(*cut, device, report);
   if (seals_.empty()) return;
   std::set<Digest> held;
-  StoredRows volume = archive_.volume(device);
+  Volume volume = archive_.volume(device);
   for (const Summary& item : inventory_of(volume, device).items) held.insert(item.digest);
   // The archive that was sealed may have got two signings of one checkpoint in the other order.
   volume.scan(device_key(Table::checkpoints, device), [&](const Row& row) {
@@ -125,7 +125,7 @@ void Custody::report_unwitnessing(DeviceId device, const std::vector<Summary>& s
     if (item.stamps && reaches.contains({item.reach.earliest, item.reach.latest})) alike.insert(item.digest);
   }
   Runs runs(report);
-  StoredRows volume = archive_.volume(device);
+  Volume volume = archive_.volume(device);
   const auto take = [&](const Entry& entry) {
     if (!alike.contains(summary_of(entry).digest)) return;
     runs.add({entry.log, entry.seq, entry.seq, std::nullopt, FindingKind::disputed,
@@ -136,7 +136,7 @@ void Custody::report_unwitnessing(DeviceId device, const std::vector<Summary>& s
 }
 
 void Custody::check_proof(const Cut& cut, DeviceId device, const Report& report) const {
-  StoredRows volume = archive_.volume(device);
+  Volume volume = archive_.volume(device);
   std::set<Digest> held;
   for (const Summary& item : inventory_of(volume, device).items) held.insert(item.digest);
   std::size_t gone = 0;

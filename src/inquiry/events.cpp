@@ -142,7 +142,7 @@ class DeviceEvents {
   std::string words_;
   DeviceId device_;
   std::atomic<std::size_t>& total_;
-  StoredRows volume_;
+  Volume volume_;
   Dossier dossier_;
   Verifier verifier_;
   Whereabouts whereabouts_;
@@ -188,7 +188,7 @@ Events select_events(const Archive& archive, const EventQuery& query) {
 std::optional<Interval<MeshTime>> extent_of(const Archive& archive) {
   std::optional<Interval<MeshTime>> extent;
   for (const DeviceId device : archive.devices()) {
-    StoredRows volume = archive.volume(device);
+    Volume volume = archive.volume(device);
     const auto take = [&](const Entry& entry) {
       if (const auto span = dated_span(entry, false)) extent = span->hull(extent.value_or(*span));
     };

@@ -2,10 +2,10 @@
 
 #include <fmt/core.h>
 
+#include "archive/draft.h"
 #include "common/base/error.h"
 #include "host/os/files.h"
 #include "inquiry/beside_root.h"
-#include "inquiry/draft.h"
 #include "inquiry/inventory.h"
 #include "inquiry/note_book.h"
 #include "inquiry/seal.h"

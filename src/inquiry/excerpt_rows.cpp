@@ -47,7 +47,7 @@ Expected expected_rows(Rows& file, const Cut& cut, const Roster& roster) {
 std::string problem_with_rows(const Archive& excerpt) {
   constexpr std::size_t kPageRows = 256;
   constexpr std::size_t kPastAllKeys = 256;
-  StoredRows file = excerpt.volume(0, StoreReader::Check::whole);
+  Volume file = excerpt.volume(0, StoreReader::Check::whole);
   const Cut* cut = excerpt.cut();
   if (cut == nullptr || !file.breakage().empty()) return file.breakage();
   Expected expected = expected_rows(file, *cut, *excerpt.roster());

@@ -48,7 +48,7 @@ struct Diary {
 
 Diary read_diary(const Archive& archive, DeviceId device) {
   Diary diary;
-  StoredRows volume = archive.volume(device);
+  Volume volume = archive.volume(device);
   const bool has_true_time = archive.roster()->has_anchors();
   const auto look = [&](const Entry& entry) { diary.astray = diary.astray || is_far_from_true_time(entry); };
   const auto hear = [&](const Receipt& each) {

@@ -1,9 +1,7 @@
 // Merges the logs of any number of sources into an archive.
 #pragma once
 
-#include <array>
 #include <atomic>
-#include <functional>
 #include <mutex>
 
 #include "inquiry/archive.h"
@@ -21,7 +19,8 @@ struct IntakeCounts {
 };
 
 /// Takes only what is soundly signed, so that a forged copy cannot take a true one's place. Everything else
-/// is set aside for the audit. It only ever adds, so it can be stopped at any point and run again.
+/// is set aside for the audit. It only ever adds, so it can be stopped at any point and run again. Safe from
+/// any thread.
 class Intake {
  public:
   /// It is given a source's name before anything of that is refused for its signature or its issuer. It
@@ -34,23 +33,29 @@ class Intake {
       : archive_(archive), check_roster_(std::move(check_roster)) {}
 
   /// Returns the spans of the source's logs that the archive now holds durably, with the receipts that they
-  /// may await. `name` labels its damage. May be called from several threads. Throws SourceLost and
-  /// DatabaseError, and in the end BadInput if the roster lacks the issuer of some log, or is older than an
-  /// entry.
+  /// may await. `name` labels its damage. Throws SourceLost and std::runtime_error, and in the end BadInput
+  /// if the roster lacks the issuer of some log, or is older than an entry.
   std::vector<LogSpan> take(Rows& source, const std::string& name);
   /// The device of this mine whose own disk the source is, if any.
   [[nodiscard]] std::optional<DeviceId> owner_of(Rows& source) const;
-  /// The same as `take` for a volume of another archive, with what that knows of damage and of whose disks
-  /// were read.
-  void merge(Rows& volume, DeviceId device, const std::string& name);
+  /// The same as `take` for a volume of another archive, or `only` some of it, with what that knows of damage
+  /// and of whose disks were read. It is durable only after `commit`.
+  void merge(Rows& volume, DeviceId device, const std::string& name, const archive::Places* only = nullptr);
+  /// Adds rows that nobody signs, with the next commit.
+  void put(archive::Items items);
+  void commit();
+
   [[nodiscard]] const Archive& archive() const { return archive_; }
   [[nodiscard]] const IntakeCounts& counts() const { return counts_; }
 
  private:
+  class Merge;
+
   const Archive& archive_;
   RosterCheck check_roster_;
   IntakeCounts counts_{};
-  std::array<std::mutex, 1024> volumes_;  ///< By device, modulo their number.
+  std::mutex mutex_;
+  archive::Items pending_;
 };
 
 }  // namespace meshtime::inquiry

@@ -23,7 +23,7 @@ TrySpans try_spans(const Judge& judge, DeviceId device) {
     }
   };
   for (const DeviceId number : judge.former_numbers().akin_to(device)) {
-    StoredRows volume = judge.archive().volume(number);
+    Volume volume = judge.archive().volume(number);
     for (const LogSpan& span : volume.logs(number)) {
       if (span.log.stream == Stream::stamps) volume.walk(span.log, {.on_entry = take});
     }
@@ -136,7 +136,7 @@ Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVis
   }
   run_jobs(threads, devices.size(), [&](std::size_t job) {
     const DeviceId device = devices[job];
-    StoredRows volume = archive.volume(device);
+    Volume volume = archive.volume(device);
     const Inventory inventory = inventory_of(volume, device, manifest.astray, try_spans(judge, device));
     Manifest::Share& share = manifest.shares.at(device);
     const Dossier dossier = judge.dossier(device);
@@ -150,6 +150,7 @@ Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVis
     visit(device, volume, inventory, dossier);
   });
   Manifest::Share general{.findings = discreetly(findings_on_sources(archive))};
+  std::ranges::move(findings_on_files(archive), std::back_inserter(general.findings));
   give_account(kWholeArchive.device, general, hidden_by);
   if (general.account) manifest.shares[kWholeArchive.device] = std::move(general);
   return stock;

@@ -65,7 +65,7 @@ Issuers::Issuers(const Archive& archive, DeviceId number) : number_(number) {
     const DeviceId issuer = issuer_now(entry, roster);
     if (!signers.contains(issuer) && is_signed(verifier, entry)) signers.insert(issuer);
   };
-  StoredRows volume = archive.volume(number);
+  Volume volume = archive.volume(number);
   for (const LogSpan& span : volume.logs(number)) volume.walk(span.log, {.on_entry = take});
 }
 

@@ -9,6 +9,15 @@
 
 namespace meshtime::inquiry {
 
+namespace {
+
+const Archive& checked(const Archive& archive, std::size_t threads) {
+  archive.check_files(threads);
+  return archive;
+}
+
+}  // namespace
+
 void Judgement::add(const std::string& reason, bool doubt) {
   in_doubt = in_doubt || doubt;
   if (!reason.empty()) caution += (caution.empty() ? "" : "; ") + reason;
@@ -49,7 +58,7 @@ Judgement Dossier::on(const StampId& id, const SignatureCheck& signature) const 
 }
 
 Judge::Judge(const Archive& archive, std::size_t threads, Nanos allowed_delay)
-    : archive_(archive),
+    : archive_(checked(archive, threads)),
       former_numbers_(*archive.roster()),
       custody_(archive),
       covers_(archive),
@@ -149,6 +158,7 @@ std::vector<Finding> Judge::general_findings() const {
   custody_.check_whole([&](Finding finding) { findings.push_back(std::move(finding)); });
   if (std::string problem = archive_.excerpt() ? problem_with_rows(archive_) : ""; !problem.empty())
     findings.push_back({.log = kWholeArchive, .detail = std::move(problem)});
+  std::ranges::move(findings_on_files(archive_), std::back_inserter(findings));
   std::ranges::move(findings_on_sources(archive_), std::back_inserter(findings));
   const bool is_new = custody_.is_growing() && archive_.devices().empty();
   const auto has_no_log = [&](DeviceId device) { return archive_.volume(device).logs(device).empty(); };

@@ -29,7 +29,7 @@ void amend(std::vector<OpenNote>& notes, const Judge& judge, const CounterBook& 
   for (OpenNote& note : notes) {
     if (note.watch.unwatched || (archive.excerpt() && note.allows_for_steps)) continue;
     if (!starts.contains(note.issuer.boot)) {
-      StoredRows volume = archive.volume(note.issuer.device);
+      Volume volume = archive.volume(note.issuer.device);
       Course course;
       starts.try_emplace(note.issuer.boot,
                          archive.excerpt()

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <fstream>
+
 #include "common/base/text.h"
 #include "device/roster/format.h"
 #include "device/roster/signed_roster.h"
@@ -12,6 +14,11 @@ namespace meshtime::inquiry {
 namespace {
 
 constexpr const char* kReached = "reached";
+/// A gateway had got further than its archive, as that was read, bears out.
+constexpr const char* kShort = "short";
+constexpr const char* kLost = "lost";
+/// Enough for a copy of the folder that took a minute.
+constexpr std::size_t kNotesKept = 20;
 /// A running gateway's note of it is younger than this.
 constexpr Nanos kOldestNote = 30 * kSecond;
 
@@ -46,11 +53,15 @@ std::vector<DeviceId> unread_gateways(const std::vector<Provenance>& sources, co
 
 void find_stale_gateways(const Archive& archive, std::vector<Provenance> sources,
                          std::vector<Finding>& findings) {
-  if (const auto own = line_of_reach(archive.path())) sources.push_back(*own);
+  std::ranges::move(lines_of_reach(archive), std::back_inserter(sources));
   std::map<std::string, Nanos> reached;
+  std::map<std::string, Nanos> owed;
   for (const Provenance& source : sources) {
-    if (const std::vector<std::string> words = split_text(source.kind, ' '); words[0] == kReached)
-      reached[source.name] = std::max(reached[source.name], parse_number<Nanos>(words.back()).value_or(0));
+    const std::vector<std::string> words = split_text(source.kind, ' ');
+    if (words[0] == kLost) reached[source.name] = 0;
+    if (words[0] != kReached && words[0] != kShort) continue;
+    Nanos& known = (words[0] == kReached ? reached : owed)[source.name];
+    known = std::max(known, parse_number<Nanos>(words.back()).value_or(0));
   }
   const auto stamping = reached.empty() ? std::nullopt : time_of_stamping(archive);
   const std::vector<DeviceId> unread = unread_gateways(sources, *archive.roster());
@@ -58,30 +69,58 @@ void find_stale_gateways(const Archive& archive, std::vector<Provenance> sources
     const RosterEntry now = archive.roster()->entry(gateway).value_or(RosterEntry{});
     if (!now.gateway || now.revoked) continue;
     const auto until = reached.find(kind_of_source("device", gateway));
-    if (!stamping || until == reached.end() || until->second >= stamping->latest.ns - kOldestNote ||
-        std::ranges::count(unread, gateway) > 0)
-      continue;
+    if (until == reached.end() || std::ranges::count(unread, gateway) > 0) continue;
+    const Nanos time = until->second;
+    if (time >= owed[until->first] && (!stamping || time >= stamping->latest.ns - kOldestNote)) continue;
     findings.push_back({.log = kWholeArchive,
                         .kind = FindingKind::missing_gateway,
                         .detail = fmt::format("the archive of a gateway, {}, ends before the rest",
                                               describe_device(*archive.roster(), gateway)),
-                        .when = {{until->second}, kAllTime.latest}});
+                        .when = {{time}, kAllTime.latest}});
   }
 }
 
 }  // namespace
 
-void note_reached(const std::filesystem::path& archive, DeviceId gateway, MeshTime now) try {
-  overwrite_file(archive / kReached, bytes_of(fmt::format("{} {}\n", gateway, now.ns)));
+void note_reached(const Archive& archive, DeviceId gateway, MeshTime now) try {
+  const std::filesystem::path file = archive.path() / kReachedFile;
+  const std::string count = fmt::format(" {}", archive.snapshot()->count());
+  std::string text = fmt::format("{} {}{}\n", gateway, now.ns, count);
+  std::ifstream earlier(file);
+  std::string line;
+  for (std::size_t kept = 1; kept < kNotesKept && std::getline(earlier, line); ++kept)
+    text += line.ends_with(count) || split_text(line, ' ').size() != 3 ? "" : line.substr(0, 64) + '\n';
+  overwrite_file(file, bytes_of(text));
 } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): it then seems older than it is.
 }
 
-std::optional<Provenance> line_of_reach(const std::filesystem::path& archive) try {
-  const std::vector<std::string> words =
-      split_text(split_text(as_text(map_file(archive / kReached, 64).bytes), '\n')[0], ' ');
-  return taken_now(fmt::format("{} {}", kReached, words.back()), "device " + words[0]);
-} catch (const std::runtime_error&) {
-  return std::nullopt;
+std::vector<Provenance> lines_of_reach(const Archive& archive) {
+  std::vector<Provenance> lines;
+  for (const std::string& note : split_text(archive.reached(), '\n')) {
+    const std::vector<std::string> words = split_text(note, ' ');
+    if (words.size() != 3) continue;
+    const auto line = [&](const char* kind, const std::string& time) {
+      return taken_now(fmt::format("{} {}", kind, time), "device " + words[0]);
+    };
+    if (parse_number<std::uint64_t>(words[2]) > archive.snapshot()->count()) {
+      if (lines.empty()) lines = {line(kShort, words[1]), line(kReached, "0")};
+      continue;
+    }
+    lines.push_back(line(kReached, words[1]));
+    break;
+  }
+  return lines;
+}
+
+std::vector<Provenance> lines_of_loss(const std::vector<Provenance>& sources, const std::string& what) {
+  std::set<std::string> gateways;
+  for (const Provenance& source : sources) {
+    if (source.kind.starts_with(kReached)) gateways.insert(source.name);
+  }
+  std::vector<Provenance> lines{taken_now("mended", "what the archive had before it was mended")};
+  lines[0].problem = what;
+  for (const std::string& gateway : gateways) lines.push_back(taken_now(kLost, gateway));
+  return lines;
 }
 
 std::vector<DeviceId> gateways_of(const Roster& roster) {
@@ -106,6 +145,22 @@ std::vector<DeviceId> gateways_of(const Roster& roster) {
 bool is_of_a_running_mine(const std::vector<Provenance>& sources) {
   return std::ranges::any_of(
       sources, [](const Provenance& each) { return is_a_gateway(each) || each.kind.starts_with("device"); });
+}
+
+std::vector<Finding> findings_on_files(const Archive& archive) {
+  std::vector<Finding> findings;
+  const archive::SnapshotPtr files = archive.snapshot();
+  for (std::string& loss : files->losses())
+    findings.push_back({.log = kWholeArchive, .detail = std::move(loss)});
+  for (const auto& segment : files->segments) {
+    if (!segment->health().bad_list || segment->health().damaged) continue;
+    findings.push_back({.log = kWholeArchive,
+                        .kind = FindingKind::spoilt_copy,
+                        .detail = fmt::format("the list of segment {} is damaged or false, and was not used. "
+                                              "`meshtime segments mend` makes it again",
+                                              segment->name().text())});
+  }
+  return findings;
 }
 
 std::vector<Finding> findings_on_sources(const Archive& archive) {

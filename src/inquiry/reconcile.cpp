@@ -270,7 +270,7 @@ void reconcile(const Archive& archive, const KeyPair& key, std::size_t threads, 
   const Judge judge(archive, threads);
   const std::vector<DeviceId> devices = judge.devices();
   const auto each_start = [&](DeviceId device, const std::function<void(Reconciler)>& step) {
-    StoredRows volume = archive.volume(device);
+    Volume volume = archive.volume(device);
     const Dossier dossier = judge.dossier(device);
     for (const LogSpan& span : volume.logs(device)) {
       if (span.log.stream == Stream::stamps)

@@ -1,9 +1,9 @@
 #include "inquiry/seal.h"
 
+#include "archive/draft.h"
 #include "common/base/error.h"
 #include "common/base/text.h"
 #include "host/os/files.h"
-#include "inquiry/draft.h"
 #include "inquiry/inventory.h"
 
 namespace meshtime::inquiry {

@@ -21,7 +21,7 @@ std::optional<std::set<DeviceId>> last_heard_by(const Archive& archive, DeviceId
       if (last.size() > kLastTrails) last.erase(last.begin());
     }
   };
-  StoredRows volume = archive.volume(device);
+  Volume volume = archive.volume(device);
   for (const LogSpan& span : volume.logs(device)) {
     if (span.log.stream == Stream::journal)
       volume.walk({span.log, span.end - std::min<Seq>(span.end, kLastTrails), span.end}, {.on_entry = take});

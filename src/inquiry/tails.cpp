@@ -20,7 +20,7 @@ std::optional<Interval<MeshTime>> time_of_stamping(const Archive& archive) {
     time = surely.hull(time.value_or(surely));
   };
   for (const DeviceId device : archive.devices()) {
-    StoredRows volume = archive.volume(device);
+    Volume volume = archive.volume(device);
     for (const LogSpan& span : volume.logs(device)) {
       // A journal may end with a head, which has no trail.
       for (const Seq seq : {span.first, std::max<Seq>(span.end, 2) - 2})

@@ -131,7 +131,7 @@ bool Tracer::sample(std::int64_t number, const Origin& origin, const Member& iss
 /// aftermath still count.
 Interval<Counter> Tracer::usable_readings(const Member& issuer, Counter reading) {
   if (!stretches_.contains(issuer.device)) {
-    StoredRows volume = archive_.volume(issuer.device);
+    Volume volume = archive_.volume(issuer.device);
     stretches_[issuer.device] = CounterBook(archive_, judge_.flags(), issuer.device, volume).all();
   }
   const Interval<Counter> near{reading - kFlagDelay, reading + kFlagDelay};

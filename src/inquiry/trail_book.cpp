@@ -99,7 +99,7 @@ void TrailBook::keep(SignedTrail trail, std::int64_t first) {
 }
 
 std::optional<std::int64_t> TrailBook::round_at(const Member& member, Counter reading) {
-  StoredRows volume = archive_.volume(member.device);
+  Volume volume = archive_.volume(member.device);
   for (const Side side : {Side::lower, Side::upper}) {
     for (const auto& [counter, seq] : trails_beside(volume, member, reading.ns, side, 2)) {
       for (const SignedTrail& trail : read(volume, {member.device, member.boot, Stream::journal}, seq)) {
@@ -122,7 +122,7 @@ const std::vector<SignedTrail>& TrailBook::round(std::int64_t number) {
 void TrailBook::load(std::int64_t first) {
   for (std::int64_t number = first; number < first + kStretch; ++number) rounds_[number] = {};
   for (const DeviceId device : archive_.devices()) {
-    StoredRows volume = archive_.volume(device);
+    Volume volume = archive_.volume(device);
     for (const LogSpan& span : volume.logs(device)) {
       if (span.log.stream == Stream::journal) load(volume, span.log, first);
     }

@@ -31,7 +31,7 @@ class Volumes {
  private:
   struct Opened {
     Opened(const Archive& archive, DeviceId number) : rows(archive.volume(number)) {}
-    StoredRows rows;
+    Volume rows;
   };
 
   std::map<DeviceId, Opened> volumes_;

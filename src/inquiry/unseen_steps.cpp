@@ -50,7 +50,7 @@ const UnseenSteps::Trails& UnseenSteps::with_neighbours() {
     }
   };
   for (const DeviceId neighbour : judge_.flags().hearers(start_)) {
-    StoredRows volume = judge_.archive().volume(neighbour);
+    Volume volume = judge_.archive().volume(neighbour);
     for (const LogSpan& span : volume.logs(neighbour)) {
       if (span.log.stream == Stream::journal) volume.walk(span.log, {.on_entry = take});
     }

@@ -80,7 +80,7 @@ std::vector<Vigil> vigils_by(DeviceId watcher, const std::set<DeviceId>& watched
                              const CoverBook& covers) {
   std::vector<Vigil> found;
   if (watched.empty()) return found;
-  StoredRows volume = archive.volume(watcher);
+  Volume volume = archive.volume(watcher);
   for (const LogSpan& span : volume.logs(watcher)) {
     if (span.log.stream != Stream::journal) continue;
     JournalVigils journal(watched, found);

@@ -3,7 +3,6 @@
 #include "common/base/error.h"
 #include "device/record/archive_rows.h"
 #include "device/record/record.h"
-#include "inquiry/kept_heads.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -43,10 +42,11 @@ std::set<LogId> logs_named(Rows& volume, DeviceId device) {
   std::set<LogId> logs;
   for (const LogSpan& span : volume.logs(device)) logs.insert(span.log);
   for (const Table table : {Table::checkpoints, kDamageTable}) {
-    volume.scan(device_key(table, device), [&](const Row& row) {
-      Reader in(ByteView(row.key).subspan(1));
-      logs.insert(read_log_id(in));
-    });
+    KeyRange rest = keys_under(device_key(table, device), 1);
+    for (auto next = volume.view()(rest); !next.empty(); next = volume.view()(rest)) {
+      const LogId log = *logs.insert(archive::log_in(next[0].key)).first;
+      rest.from = std::max(key_after(next[0].key), keys_under(log_key(table, log), 1).to);
+    }
   }
   return logs;
 }
@@ -66,9 +66,11 @@ LogSpan own_disk_span(const Row& row) {
   return {read_log_id(in), in.word<Seq>(), in.word<Seq>()};
 }
 
-std::vector<Checkpoint> checkpoints_of(Rows& volume, const LogId& log) {
+std::vector<Checkpoint> checkpoints_of(Rows& volume, const LogId& log, Seq size) {
   std::vector<Checkpoint> all;
-  volume.scan(log_key(Table::checkpoints, log), [&](const Row& row) {
+  KeyRange range = keys_under(log_key(Table::checkpoints, log), 1);
+  if (size > 0) range.from = numbered_key(Table::checkpoints, log, size + 1);
+  volume.scan(range, [&](const Row& row) {
     if (const auto read = decode_checkpoint(row.value); read && read->log == log) all.push_back(*read);
   });
   return all;
@@ -109,23 +111,28 @@ std::vector<Row> trail_rows(const Entry& entry) {
   return rows;
 }
 
-std::vector<Row> blobs_without_twins(Rows& volume, const LogId& log, std::size_t most) {
-  std::vector<Row> lone;
-  std::map<Tag, int> uses;  // In the block.
-  Bytes block;
-  volume.scan(log_key(Table::entries, log), [&](const Row& row) {
-    const auto place = parse_place(row.key);
-    const auto head = place && place->kind != RowPlace::Kind::receipt ? peek_packed(row.value) : std::nullopt;
-    if (!head || lone.size() >= most) return;
-    if (const Bytes its = block_key(log, head->seq); std::exchange(block, its) != its) uses.clear();
-    for (const Tag& tag : head->tags) {
-      const Bytes key = blob_key(log, head->seq, tag);
-      if (++uses[tag] != 2) continue;
-      if (std::vector<Row> held = volume.view()(keys_under(key, 2)); held.size() == 1 && held[0].key == key)
-        lone.push_back(std::move(held[0]));
-    }
-  });
-  return lone;
+Row damage_row(const LogId& log, const Damage& damage, ByteView offered) {
+  Writer value;
+  value.sized(bytes_of(damage.problem));
+  value.raw(offered);
+  const Tag tag = tag_of(value.view(), ed25519());
+  return {numbered_key(kDamageTable, log, damage.seq, tag), value.take()};
+}
+
+Row own_disk_row(const LogSpan& span) {
+  Writer end;
+  end.word(span.end);
+  return {numbered_key(kOwnDiskTable, span.log, span.first, end.view()), {1}};
+}
+
+void add_entry(archive::Items& items, const Entry& entry, bool fork) {
+  items.push_back(archive::item_of(entry));
+  for (Row& row : fork ? std::vector<Row>() : trail_rows(entry)) add_row(items, std::move(row));
+}
+
+void add_row(archive::Items& items, Row row) {
+  if (row.key.size() >= archive::kShelfBytes && row.key.size() <= archive::kMostKeyBytes)
+    items.push_back({std::move(row.key), std::move(row.value)});
 }
 
 bool is_signed(const Verifier& verifier, const Entry& entry) {
@@ -137,19 +144,11 @@ bool is_signed(const Verifier& verifier, const Entry& entry) {
   }
 }
 
-VolumeWriter::VolumeWriter(const std::filesystem::path& file, const Scheme& scheme, Descriptor lock,
-                           std::filesystem::path heads)
-    : lock_(std::move(lock)),
-      heads_(std::move(heads)),
-      scheme_(scheme),
-      database_(file, Database::Access::write) {}
+VolumeWriter::VolumeWriter(const std::filesystem::path& file, const Scheme& scheme)
+    : scheme_(scheme), database_(file, Database::Access::write) {}
 
 std::vector<Row> VolumeWriter::read(const KeyRange& range, std::vector<Bytes>& damaged) {
-  try {
-    return database_.read(range, damaged);
-  } catch (const DatabaseError& error) {
-    throw SourceLost(std::string("the archive cannot be added to: ") + error.what());
-  }
+  return database_.read(range, damaged);
 }
 
 void VolumeWriter::put(const Entry& entry, bool fork) {
@@ -158,48 +157,22 @@ void VolumeWriter::put(const Entry& entry, bool fork) {
   const Digest hash = entry_hash(encode_payload(entry), scheme_);
   put(Row{fork ? fork_key(entry.log, entry.seq, hash) : entry_key(entry.log, entry.seq),
           pack_entry(entry, blobs)});
-  if (!heads_.empty() && !entry.stamps.empty() && entry.seq >= new_heads_[entry.log].seq)
-    new_heads_[entry.log] = entry;
   for (const Row& row : fork ? std::vector<Row>() : trail_rows(entry)) put(row);
 }
 
 void VolumeWriter::put_blob(const Entry& entry, const Blob& blob) {
   Bytes key = blob_key(entry.log, entry.seq, blob.tag);
-  if (const std::vector<Row> held = view()(keys_under(key, 2)); !held.empty()) {
-    const bool same = held[0].value == *blob.bytes;
-    if (!same && tag_of(held[0].value, scheme_) == blob.tag)
-      throw NotProven("its evidence has the tag of other evidence");
-    if (same && held[0].key == key) {
-      if (held.size() == 1 && lock_) put_twin(held[0]);
-      return;
-    }
-  }
-  put(Row{std::move(key), *blob.bytes});
+  const std::vector<Row> held = view()(keys_under(key, 1));
+  if (held.empty()) return put(Row{std::move(key), *blob.bytes});
+  if (held[0].value != *blob.bytes) throw NotProven("its evidence has the tag of other evidence");
 }
-
-// Readers take the first sound row under the blob's key.
-void VolumeWriter::put_twin(const Row& blob) { begin().put_apart({key_after(blob.key), blob.value}); }
 
 void VolumeWriter::put(const Receipt& receipt) {
   put(Row{archived_receipt_key(receipt), encode_receipt(receipt)});
 }
 
-void VolumeWriter::put(const Checkpoint& checkpoint, bool again) {
-  put(Row{checkpoint_keys(checkpoint).at(again ? 1 : 0), encode_checkpoint(checkpoint)});
-}
-
-void VolumeWriter::put(const LogId& log, const Damage& damage, ByteView offered) {
-  Writer value;
-  value.sized(bytes_of(damage.problem));
-  value.raw(offered);
-  const Tag tag = tag_of(value.view(), scheme_);
-  put(Row{numbered_key(kDamageTable, log, damage.seq, tag), value.take()});
-}
-
-void VolumeWriter::put_own_disk(const LogSpan& span) {
-  Writer end;
-  end.word(span.end);
-  put(Row{numbered_key(kOwnDiskTable, span.log, span.first, end.view()), {1}});
+void VolumeWriter::put(const Checkpoint& checkpoint) {
+  put(Row{checkpoint_keys(checkpoint)[0], encode_checkpoint(checkpoint)});
 }
 
 Database& VolumeWriter::begin() {
@@ -211,7 +184,6 @@ void VolumeWriter::put(const Row& row) { begin().put(row); }
 
 void VolumeWriter::commit() {
   if (std::exchange(writing_, false)) database_.commit();
-  for (const auto& [log, entry] : std::exchange(new_heads_, {})) keep_head(heads_, entry);
   database_.empty_log();
 }
 

@@ -60,7 +60,7 @@ class Archives(LossTest):
         mine.start(gateway)
         until(has_all, "a restored archive to be filled")
 
-        with (archive / "logs/2/store.db").open("r+b") as volume:
+        with max(archive.glob("segments/*.open")).open("r+b") as volume:
             volume.write(bytes(os.fstat(volume.fileno()).st_size))
         until(has_all, "a damaged archive to be filled")
         text("audit", archive)

@@ -72,8 +72,7 @@ class KeptArchiveTest : public testing::Test {
   /// What the gateway would say that it has. Nothing if it fails.
   std::optional<std::uint64_t> held(const ArchiveBatch& batch) {
     try {
-      const auto holdings = kept.value().take({batch}, roster());
-      return holdings && !holdings->empty() ? std::optional(holdings->at(0).held.count()) : std::nullopt;
+      return kept.value().take({batch}, roster()).at(0).held.count();
     } catch (const std::runtime_error&) {
       return std::nullopt;
     }
@@ -84,12 +83,21 @@ class KeptArchiveTest : public testing::Test {
     inquiry::Archive(path).volume(2).walk(first().log, {.on_entry = [&](const Entry&) { ++count; }});
     return count;
   }
-  /// Zeroes the page that holds this text, as a failing disk would: the file keeps its date.
-  void rot(const std::string& text = "event 100;") const {
-    const fs::path volume = path / "logs/2" / kStoreFile;
+  [[nodiscard]] fs::path open_file() const {
+    return inquiry::Archive(path).snapshot()->opens.back().file->path();
+  }
+  /// Returns the segment that has all so far.
+  [[nodiscard]] fs::path close() const {
+    const inquiry::Archive archive(path);
+    archive.store().turn_over();
+    archive::Upkeep(archive.store(), {}).close();
+    return archive.store().snapshot()->segments.at(0)->file(archive::kDataEnding);
+  }
+  /// Zeroes a page in the middle, as a failing disk would: the file keeps its date.
+  void rot(const fs::path& volume) const {
     const auto date = fs::last_write_time(volume);
     std::string bytes = folder.read(volume);
-    std::fill_n(bytes.begin() + static_cast<std::ptrdiff_t>(bytes.find(text) / 4096 * 4096), 4096, 0);
+    std::fill_n(bytes.begin() + static_cast<std::ptrdiff_t>(bytes.size() / 8192 * 4096), 4096, 0);
     folder.write(volume, bytes);
     fs::last_write_time(volume, date);
   }
@@ -102,12 +110,12 @@ class KeptArchiveTest : public testing::Test {
 };
 
 TEST_F(KeptArchiveTest, ReadsThatFailFromAnyPointOnCostNothing) {
+  const fs::path segment = close();
   for (int sound = 0;; sound += 1 + sound / 2) {
     int left = sound;
     {
       const DiskHook failing([&](const DiskCall& call) {
-        const bool fails =
-            call.kind == DiskCall::Kind::read && call.file().filename() == kStoreFile && left-- <= 0;
+        const bool fails = call.kind == DiskCall::Kind::read && call.file() == segment && left-- <= 0;
         return fails ? DiskCall::fail(EIO) : call.run();
       });
       EXPECT_EQ(held(first()).value_or(kStamps), kStamps);
@@ -119,9 +127,9 @@ TEST_F(KeptArchiveTest, ReadsThatFailFromAnyPointOnCostNothing) {
 }
 
 TEST_F(KeptArchiveTest, AMendingThatIsCutShortAtAnyWriteCostsOnlyTheBadPage) {
-  rot();
+  rot(close());
   const std::size_t sound_rows = readable();
-  ASSERT_GT(sound_rows, kStamps * 3 / 4);
+  ASSERT_GT(sound_rows, kStamps / 2);
   for (int sound = 0; readable() == sound_rows; sound += 1 + sound / 2) {
     int left = sound;
     const DiskHook full([&](const DiskCall& call) {
@@ -133,75 +141,67 @@ TEST_F(KeptArchiveTest, AMendingThatIsCutShortAtAnyWriteCostsOnlyTheBadPage) {
     if (held(recheck) == sound_rows) break;
   }
   EXPECT_EQ(readable(), sound_rows);
-  EXPECT_EQ(inquiry::Archive(path).volume(2, StoreReader::Check::whole).breakage(), "");
+  const inquiry::Archive mended(path);
+  mended.check_files(1);
+  EXPECT_FALSE(archive::Upkeep::needs_mending(*mended.snapshot()));
   EXPECT_EQ(held(first()), kStamps);
 }
 
-TEST_F(KeptArchiveTest, ABadPageWithTheTermsOfABlockCostsOnlyItsOwnRows) {
-  rot("event 0;");
-  EXPECT_GT(held(recheck).value(), kStamps * 3 / 4);
-}
-
-TEST_F(KeptArchiveTest, AVolumeOfAnEarlierReleaseIsGivenItsTwins) {
-  kept.reset();
-  fs::remove_all(path / "logs/2");
-  fs::create_directory(path / "logs/2");
-  {
-    Database old(path / "logs/2" / kStoreFile, Database::Access::write);
-    old.begin();
-    // A device stores a shared blob again and again, under longer keys. Such a volume had it once.
-    const std::size_t plain_key = blob_key(first().log, 0, {}).size();
-    for (const Row& row : first().rows) {
-      if (parse_place(row.key) || row.key.size() == plain_key) old.put(row);
-    }
-    old.commit();
-    old.empty_log();
-  }
+TEST_F(KeptArchiveTest, ABadPageOfTheOpenFileCostsNothingWhileItRunsAndLaterOnlyItsOwnRows) {
+  rot(open_file());
+  EXPECT_EQ(held(recheck), kStamps);
+  EXPECT_EQ(readable(), kStamps);
+  ASSERT_EQ(held(second()), kStamps);
+  rot(open_file());
   open();
-  kept.value().inspect();
-  rot("event 0;");
-  EXPECT_GT(held(recheck).value(), kStamps * 3 / 4);
+  EXPECT_THAT(held({.log = second().log}).value(),
+              testing::AllOf(testing::Gt(kStamps / 2), testing::Lt(kStamps)));
 }
 
 TEST_F(KeptArchiveTest, ItGivesAnotherArchiveAllThatItHas) {
   ASSERT_EQ(held(second()), kStamps);
   KeptArchive other(folder.path / "other", roster(), 1, inquiry::taken_now("gateway", "test"));
   for (LogId log; true;) {
-    LogHolding owed = kept.value().read_for_another({.log = log, .next = true}).value();
+    LogHolding owed = kept.value().take({{.log = log, .next = true}}, roster()).at(0);
     if (std::exchange(log, owed.log) == owed.log) break;
     while (!owed.held.empty()) {
       const LogHolding part =
-          kept.value().read_for_another({.log = log, .fetch = owed.held.run_from(0)}).value();
+          kept.value().take({{.log = log, .fetch = owed.held.run_from(0)}}, roster()).at(0);
       ASSERT_FALSE(part.held.empty());
-      EXPECT_EQ(other.take({{.log = log, .rows = part.rows}}, roster()).value().at(0).held.end(),
-                part.held.end());
+      EXPECT_EQ(other.take({{.log = log, .rows = part.rows}}, roster()).at(0).held.end(), part.held.end());
       owed.held = owed.held - part.held;
     }
   }
   for (const LogId& log : {first().log, second().log})
-    EXPECT_EQ(other.take({{.log = log}}, roster()).value().at(0).held.count(), kStamps);
+    EXPECT_EQ(other.take({{.log = log}}, roster()).at(0).held.count(), kStamps);
 }
 
 TEST_F(KeptArchiveTest, AHeaderThatStatesTheOldPageSizeCostsNothing) {
-  std::string bytes = folder.read(path / "logs/2" / kStoreFile);
+  const fs::path segment = close();
+  std::string bytes = folder.read(segment);
   bytes[16] = 4;
-  folder.write(path / "logs/2" / kStoreFile, bytes);
+  folder.write(segment, bytes);
   EXPECT_EQ(held(recheck), kStamps);
 }
 
 TEST_F(KeptArchiveTest, AVolumeThatAnEarlierReleaseLeftAsideIsTakenBack) {
-  fs::create_directory(path / "damaged");
-  fs::rename(path / "logs/2", path / "damaged/2-1");
+  for (const char* old : {"damaged/3-1", "logs"}) fs::create_directories(path / old);
+  {
+    inquiry::VolumeWriter old(path / "damaged/3-1" / kStoreFile, ed25519());
+    for (const Row& row : second().rows) old.put(row);
+    old.commit();
+  }
   open();
-  kept.value().inspect();
+  EXPECT_EQ(held({.log = second().log}), kStamps);
   EXPECT_EQ(readable(), kStamps);
 }
 
 TEST_F(KeptArchiveTest, ASectorThatGoesBadIsFoundUnasked) {
-  rot();
-  kept.value().inspect();
-  EXPECT_TRUE(kept.value().take_change());
+  rot(close());
+  EXPECT_EQ(held(question), kStamps);
+  kept.value().keep_up([] {});
   EXPECT_LT(held(question).value(), kStamps);
+  EXPECT_TRUE(kept.value().take_change());
   EXPECT_EQ(held(first()), kStamps);
 }
 
@@ -209,15 +209,15 @@ TEST_F(KeptArchiveTest, AnOlderRosterThatIsCopiedOverItsOwnIsReplacedBeforeAnyth
   const std::string older = folder.read(path / kRosterFile);
   const RosterPtr newer = RosterAuthority(test_key(99), TrueTime{1'800'000'000 * kSecond})
                               .enrol(*roster(), {{{.key = test_key(4).public_key}}});
-  ASSERT_TRUE(kept.value().take({question}, newer));
+  kept.value().take({question}, newer);
   folder.write(path / kRosterFile, older);
-  ASSERT_TRUE(kept.value().take({second()}, newer));
+  kept.value().take({second()}, newer);
   EXPECT_EQ(inquiry::Archive(path).roster()->version(), newer->version());
 }
 
 TEST_F(KeptArchiveTest, ItsRosterAndMarkAreWrittenAgainIfTheyAreLostOrDamaged) {
   fs::remove(path / kRosterFile);
-  kept.value().inspect();
+  kept.value().take({}, roster());
   EXPECT_EQ(readable(), kStamps);
   folder.write(path / kRosterFile, "MTRF");
   folder.write(path / "format", "meshtime arcxive 1\n");
@@ -229,23 +229,23 @@ TEST_F(KeptArchiveTest, ItsRosterAndMarkAreWrittenAgainIfTheyAreLostOrDamaged) {
   EXPECT_TRUE(fs::exists(path / "format"));
 }
 
-TEST_F(KeptArchiveTest, AVolumeThatFailsIsNamedAndHoldsUpNoOther) {
-  folder.write(path / "logs/3", "not a folder");
-  EXPECT_EQ(kept.value().take({second()}, roster()).value().size(), 0);
-  EXPECT_THAT(kept.value().trouble(), HasSubstr("device 3"));
-  EXPECT_EQ(held(recheck), kStamps);
-  fs::remove(path / "logs/3");
-  kept.value().inspect();
-  EXPECT_EQ(kept.value().trouble(), "");
+TEST_F(KeptArchiveTest, ASegmentThatIsGoneHoldsUpNoDeviceAndIsFilledAgain) {
+  fs::remove(close());
+  EXPECT_EQ(held(second()), kStamps);
+  EXPECT_TRUE(kept.value().take_change());
+  EXPECT_EQ(held(question), 0);
+  EXPECT_EQ(held(first()), kStamps);
 }
 
-TEST_F(KeptArchiveTest, AVolumeThatIsHeldOpenHoldsUpNoOther) {
+TEST_F(KeptArchiveTest, NeitherAReaderNorAScrubHoldsItUp) {
+  static_cast<void>(close());
   const inquiry::Archive archive(path);
-  const inquiry::StoredRows reader = archive.volume(2);
-  EXPECT_EQ(kept.value().take({first()}, roster()), std::nullopt);
-  EXPECT_EQ(held(second()), kStamps);
-  await("it is named", [&] { return !kept.value().trouble().empty(); });
-  EXPECT_THAT(kept.value().trouble(), HasSubstr("another program"));
+  archive::Volume reader = archive.volume(2);
+  ASSERT_TRUE(reader.entry(first().log, 0));
+  int steps = 0;
+  kept.value().keep_up([&] { EXPECT_EQ(held(++steps == 1 ? second() : recheck), kStamps); });
+  EXPECT_GT(steps, 0);
+  EXPECT_FALSE(kept.value().take_change());
 }
 
 TEST_F(KeptArchiveTest, QuestionsAboutLogsThatNeverWereLeaveNothingInMemory) {

@@ -14,6 +14,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from mine import BUILD, FolderTest, run, text
+from segments import items_in
 
 HERE = Path(__file__).resolve().parent
 BLAST = ("--from", "2027-01-15T08:02:20Z", "--to", "08:02:26Z")
@@ -50,13 +51,12 @@ def place_key(stamp: str) -> bytes:
 
 def stamps_in(folder: Path) -> set[bytes]:
     """The keys of the entries of stamps in the sound stores under a folder, read with none of the product's code."""
-    places = set[bytes]()
+    keys = {item.key for item in items_in(folder)}
     for store in folder.rglob("store.db"):
         with contextlib.closing(sqlite3.connect(f"file:{store}?immutable=1", uri=True)) as rows:
             if store.stat().st_size > 4096:
-                places |= {key for key, in rows.execute("SELECT key FROM item")
-                           if key[:1] == b"E" and len(key) == 20 and key[13] == key[19] == 0}
-    return places
+                keys |= {key for key, in rows.execute("SELECT key FROM item")}
+    return {key for key in keys if key[:1] == b"E" and len(key) == 20 and key[13] == key[19] == 0}
 
 
 def _summary(statements: list[list[str]]) -> tuple[bytes, int, int, int]:

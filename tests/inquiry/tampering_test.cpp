@@ -23,7 +23,7 @@ using testing::IsEmpty;
 class Tampering : public testing::Test {
  protected:
   void SetUp() override {
-    StoredRows volume = accident.archive().volume(log.device);
+    Volume volume = accident.archive().volume(log.device);
     log = *logs_named(volume, log.device).begin();
     log.stream = Stream::stamps;
     volume.walk(log, {.on_entry = [&](const Entry& entry) { entries.push_back(entry); },
@@ -69,6 +69,22 @@ class Tampering : public testing::Test {
     for (const Row& row : overwritten) file.put(row);
     file.commit();
   }
+  /// Adds with no check, as whoever has the folder could.
+  void put(const Entry& entry) const {
+    archive::Items items;
+    add_entry(items, entry, false);
+    archive->add(items);
+  }
+  /// Makes the archive hold the log as it now stands, and nothing else.
+  void plant() {
+    std::filesystem::remove_all(archive->path());
+    Archive::create(archive->path(), *accident.roster);
+    archive::Items items;
+    for (const Entry& entry : entries) add_entry(items, entry, false);
+    for (const Receipt& receipt : receipts) items.push_back(archive::item_of(receipt));
+    for (const Checkpoint& checkpoint : checkpoints) items.push_back(archive::item_of(checkpoint));
+    archive->add(items);
+  }
   /// Collects the log as it now stands, from a disk of its own.
   std::vector<LogSpan> collect(const std::vector<Row>& overwritten = {}) {
     const std::filesystem::path disk = folder.path / fmt::format("disk{}", ++disks);
@@ -81,9 +97,7 @@ class Tampering : public testing::Test {
     Entry entry{.log = {accuser, 1, Stream::journal}, .terms = entries[0].terms};
     entry.notes.push_back({NoteKind::accusation, encode_accusation({{.accused = log.device}, when})});
     entry.signature = ed25519().sign(accident.key(accuser), signed_bytes(accuser, encode_payload(entry)));
-    VolumeWriter volume = archive->writer(accuser);
-    volume.put(entry, false);
-    volume.commit();
+    put(entry);
   }
 
   /// Receipts that put entry 20 a second earlier.
@@ -109,7 +123,7 @@ class Tampering : public testing::Test {
   void revoke_after(Seq trusted) const {
     std::vector<LogCover> covers;
     {
-      StoredRows volume = accident.archive().volume(log.device);
+      Volume volume = accident.archive().volume(log.device);
       const Chains chains(volume, log.device, accident.roster);
       covers = chains.covers_through({chains.head_at({log, trusted})});
     }
@@ -208,7 +222,7 @@ TEST_F(Tampering, AForgedCopyDoesNotTakeTheTrueOnesPlace) {
 
 TEST_F(Tampering, AnEditOfTheArchiveIsNotBlamedOnTheIssuer) {
   entries[20].stamps[0].digest[0] ^= 1U;
-  write(archive->writer(log.device));
+  plant();
   EXPECT_THAT(found(), ElementsAre("damaged 20 20"));
 }
 
@@ -224,15 +238,15 @@ TEST_F(Tampering, ARewriteBreaksALinkOrAReceiptOrACheckpoint) {
   entries[20].stamps[0].digest[0] ^= 1U;
   sign(entries[20]);
   const std::vector<Receipt> all = std::exchange(receipts, {});
-  write(archive->writer(log.device));
+  plant();
   EXPECT_THAT(found(), Contains("rewritten 20 20"));
 
   rewrite_from(20);
-  write(archive->writer(log.device));
+  plant();
   EXPECT_THAT(found(), ElementsAre(testing::StartsWith("rewritten"))) << "only a checkpoint can show it";
 
   receipts = all;
-  write(archive->writer(log.device));
+  plant();
   EXPECT_THAT(found(), Contains(line("rewritten", last(), last())));
 }
 
@@ -341,7 +355,7 @@ TEST_F(Tampering, TheTrailsOfRevokedKeysDoNotContradictAStamp) {
   std::set<DeviceId> near;
   std::vector<Entry> journals;
   for (const DeviceId device : accident.archive().devices()) {
-    StoredRows volume = accident.archive().volume(device);
+    Volume volume = accident.archive().volume(device);
     for (const LogSpan& span : volume.logs(device)) {
       if (span.log.stream == Stream::journal && device != log.device)
         volume.walk(span.log, {.on_entry = [&](const Entry& entry) { journals.push_back(entry); }});
@@ -361,9 +375,7 @@ TEST_F(Tampering, TheTrailsOfRevokedKeysDoNotContradictAStamp) {
     }
     const DeviceId author = entry.log.device;
     entry.signature = ed25519().sign(accident.key(author), signed_bytes(author, encode_payload(entry)));
-    VolumeWriter volume = archive->writer(author);
-    volume.put(entry, false);
-    volume.commit();
+    put(entry);
   }
   const auto verdict = [&] {
     const Judge judge(*archive, 2);
@@ -381,11 +393,8 @@ TEST_F(Tampering, ATrailThatIsTakenOutOfTheIndexIsMissedAndCollectedAgain) {
                               &Finding::kind);
   };
   ASSERT_EQ(damage(), 0);
-  {
-    VolumeWriter volume = archive->writer(log.device);
-    volume.put(Row{volume.view()(keys_under(table_key(kTrailsTable), 1)).at(0).key, {100}});
-    volume.commit();
-  }
+  archive->add(
+      {{archive->volume(log.device).view()(keys_under(table_key(kTrailsTable), 1)).at(0).key, {100}}});
   EXPECT_EQ(damage(), 1);
   StoredRows disk(accident.disk(4));
   Intake(*archive).take(disk, "a disk");
@@ -581,13 +590,15 @@ TEST_F(Tampering, ASourceThatIsLostMidwayIsNotTakenForDamage) {
 
 TEST_F(Tampering, RotInAnyPageOfTheArchiveIsReportedAndSparesOtherRecords) {
   collect();
-  const std::string file = fmt::format("archive/logs/{}/store.db", log.device);
+  archive->close();
+  const std::string file = archive->snapshot()->segments.at(0)->file(archive::kDataEnding);
   const std::string sound = folder.read(file);
   constexpr std::size_t kPage = 4096;
   std::size_t mostly_spared = 0;
   std::size_t pages = 0;
-  for (std::size_t at = 0; at < sound.size(); at += (at < 4 * kPage ? 1 : 7) * kPage, ++pages) {
+  for (std::size_t at = 0; at < sound.size(); at += kPage, ++pages) {
     folder.write(file, std::string(sound).replace(at, kPage, kPage, 'x'));
+    archive = std::make_unique<Archive>(archive->path());
     const bool noticed = !found().empty();
     EXPECT_TRUE(noticed || sound_entries == entries.size()) << "page " << at / kPage;
     if (sound_entries > entries.size() / 2) ++mostly_spared;

@@ -8,6 +8,7 @@ import hashlib
 import os
 import shutil
 import sqlite3
+from collections.abc import Callable
 from pathlib import Path
 from random import Random
 
@@ -115,8 +116,9 @@ class AnyEdit(Case):
 
     def test_what_a_desktop_leaves_passes_and_is_named(self) -> None:
         bundle = self.bundle()
-        verifiers = (lambda: text("audit", bundle),
-                     lambda: run("env", "-C", bundle, "/usr/bin/python3", "-B", "-m", "verifier.bundle", ".").stdout)
+        verifiers: tuple[Callable[[], str], ...] = (
+            lambda: text("audit", bundle),
+            lambda: run("env", "-C", bundle, "/usr/bin/python3", "-B", "-m", "verifier.bundle", ".").stdout)
         for said in verifiers:
             self.assertNotIn("no part of the evidence", said())
         names = (".DS_Store", "._timeline.html", "Thumbs.db", ".~lock.timeline.csv#", "verifier/extra.py", ".Trashes")

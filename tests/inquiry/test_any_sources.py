@@ -1,12 +1,12 @@
 """What `collect` reads, names and mends, among sources that are damaged, renamed or packed."""
 
-import os
 import shutil
 from pathlib import Path
 
 from case import Case, change_store, checksum, doctor_seal, stamps_in
 from mine import BUILD, ask, run, text
 from played import said
+from segments import cut_short, refusing, spoil
 
 
 class AnySources(Case):
@@ -36,7 +36,7 @@ class AnySources(Case):
         self.collect(broken, *disks)
         root = ask("seal", broken)["root"]
         number = next(name.split("-")[0] for name, row in self.truth.items() if row["device"] == "3")
-        os.truncate(broken / "logs" / number / "store.db", 1000)
+        spoil(broken, number)
         self.assertFalse(self.collect(mended, broken, *disks[1:]))
         self.assertTrue(self.unread(mended))
         self.assertIn("left out", text("audit", mended, "--root", root, code=1))
@@ -47,8 +47,7 @@ class AnySources(Case):
         older, newer = self.grow(self.place("home"), [self.disks / each for each in "345"], True)
         for damaged, whole in ((older, newer), (newer, older)):
             broken, archive = self.copy(damaged, f"broken-{damaged.name}"), self.place(damaged.name)
-            for store in broken.glob("logs/*/store.db"):
-                store.write_bytes(b"")
+            cut_short(broken)
             self.collect(archive, broken)
             shutil.rmtree(broken)
             self.assertTrue(self.collect(archive, shutil.copytree(whole, broken)))
@@ -129,9 +128,8 @@ class AnySources(Case):
         disk, archive = self.copy(self.disks / "3"), self.place("archive")
         self.collect(archive, self.disks / "19")
         number = next(name.split("-")[0] for name, row in self.truth.items() if row["device"] == "3")
-        (archive / "logs" / number / "store.db").mkdir(parents=True)
-        self.assertFalse(self.collect(archive, disk))
-        shutil.rmtree(archive / "logs" / number)
+        with refusing(archive):
+            self.assertFalse(self.collect(archive, disk))
         self.assertTrue(self.unread(archive))
         another_unit = self.copy(disk, "another")
         change_store(another_unit / "store.db", "DELETE FROM item WHERE hex(key) LIKE ?", f"45{int(number):08X}%")

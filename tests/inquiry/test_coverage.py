@@ -7,6 +7,7 @@ from pathlib import Path
 from case import HERE, Case, change_store, check_bundle, place_key
 from mine import BUILD, ask, must, run, text
 from played import ANCHORS, Played, said, span
+from segments import spoil
 
 
 class Sources(Case):
@@ -49,7 +50,7 @@ class Sources(Case):
         self.assertEqual(ask("audit", self.place("mended")), {**whole, "sources": whole["sources"] + 1})
 
     def test_a_bad_sector_costs_only_its_rows(self) -> None:
-        library, volume = self.place("bad_sector.so"), self.copy(self.archive / "logs/3")
+        library, volume = self.place("bad_sector.so"), self.copy(self.disks / "3")
         must("cc", "-shared", "-fPIC", HERE / "bad_sector.c", "-o", library)
         whole = ask("collect", self.place("whole"), volume, "--roster", self.roster)["new_entries"]
         store = (volume / "store.db").stat()
@@ -63,7 +64,7 @@ class Sources(Case):
 
     def test_a_whole_archive_hides_nothing_of_a_damaged_one_that_was_at_its_path(self) -> None:
         archive, mounted = self.place("archive"), self.copy(self.archive, "mounted")
-        (mounted / "logs/3/store.db").write_bytes(b"")
+        spoil(mounted, 3)
         text("collect", archive, mounted, code=1)
         shutil.rmtree(mounted)
         text("collect", mounted, self.disks / "0", "--roster", self.roster)
@@ -75,7 +76,7 @@ class Sources(Case):
 
     def test_a_whole_copy_of_the_same_archive_clears_one_that_was_cut_short(self) -> None:
         archive, copy = self.place("archive"), self.copy(self.archive)
-        (copy / "logs/3/store.db").write_bytes(b"")
+        spoil(copy, 3)
         text("collect", archive, copy, code=1)
         text("collect", archive, shutil.copytree(self.archive, copy, dirs_exist_ok=True))
         text("audit", archive)
@@ -83,10 +84,8 @@ class Sources(Case):
     def test_a_bundle_of_a_damaged_log_is_true_to_its_evidence(self) -> None:
         disk, archive = self.copy(self.disks / "3"), self.place("archive")
         stamps = [name for name, row in self.truth.items() if row["device"] == "3"]
-        text("collect", self.place("whole"), disk, "--roster", self.roster)
-        volume = self.place("whole") / "logs" / stamps[0].split("-")[0]
-        change_store(volume / "store.db", "UPDATE item SET sum = sum + 1 WHERE key = ?", place_key(stamps[8]))
-        text("collect", archive, volume, "--roster", self.roster, code=1)
+        change_store(disk / "store.db", "UPDATE item SET sum = ~sum WHERE key = ?", place_key(stamps[8]))
+        text("collect", archive, disk, "--roster", self.roster, code=1)
         text("bundle", archive, "--out", self.place("bundle"), code=1)
         self.assertRegex(check_bundle(self.place("bundle"))[1], "^VERIFIED, WITH FAULTS")
 

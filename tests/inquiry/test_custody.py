@@ -1,13 +1,11 @@
 """Sources, seals, countersignatures, excerpts that prove themselves whole, and the outsider's bundle."""
 
-import contextlib
 import hashlib
-import shutil
-import sqlite3
 from pathlib import Path
 
-from case import BLAST, Case, change_store, check_bundle, checksum, doctor_seal, place_key
+from case import BLAST, Case, change_store, check_bundle, doctor_seal, place_key
 from mine import ask, run, text
+from segments import Item, drop, forge, items_in
 
 TSA = """
 [tsa]
@@ -70,11 +68,11 @@ class Custody(Case):
         archive, disks = self.place("archive"), sorted(self.disks.iterdir())
         text("collect", archive, *disks[:5], "--roster", self.roster)
         root = ask("seal", archive)["root"]
-        sealed = next((archive / "logs").iterdir())
+        sealed = items_in(archive)[0].device
         text("collect", archive, self.disks)
         self.assertIn("does not cover what was collected later", text("audit", archive, "--root", root))
-        shutil.rmtree(sealed)
-        self.assertIn(f"left out: device {sealed.name}", text("audit", archive, code=1))
+        drop(archive, lambda item: item.device == sealed)
+        self.assertIn(f"left out: device {sealed}", text("audit", archive, code=1))
 
     def test_an_excerpt_proves_that_nothing_was_left_out(self) -> None:
         bundle, stamp = self.place("bundle"), self.blast_stamp(faulty=False)
@@ -138,13 +136,9 @@ class Custody(Case):
 
     def test_receipts_that_are_moved_are_missed(self) -> None:
         archive, stamp = self.copy(self.archive), self.blast_stamp(faulty=False)
-        root, store = ask("seal", archive)["root"], archive / "logs" / stamp.split("-")[0] / "store.db"
-        with contextlib.closing(sqlite3.connect(store)) as database:
-            rows = database.execute("SELECT key, value FROM item WHERE substr(key, 1, 20) = ?",
-                                    (place_key(stamp)[:-1] + b"\2",)).fetchall()
-        for key, value in rows:
-            moved = key[:14] + (1000).to_bytes(5, "big") + key[19:]
-            change_store(store, "UPDATE item SET key = ?, sum = ? WHERE key = ?", moved, checksum(moved, value), key)
+        root, receipts = ask("seal", archive)["root"], place_key(stamp)[:-1] + b"\2"
+        forge(archive, lambda items: (each._replace(key=each.key[:14] + (1000).to_bytes(5, "big") + each.key[19:])
+                                      if each.key.startswith(receipts) else each for each in items))
         self.assertIn("left out", text("audit", archive, "--root", root, code=1))
         self.assertTrue(ask("verify", stamp, "--archive", archive, code=1)["in_doubt"])
 
@@ -154,8 +148,7 @@ class Custody(Case):
         stamp = next(name for name in self.truth if name.startswith(f"{missing}-"))
         for stream in (b"\0", b"\1"):
             key = b"W" + place_key(stamp)[1:13] + stream + bytes(8) + (1000).to_bytes(8, "big")
-            change_store(archive / f"logs/{missing}/store.db", "INSERT INTO item VALUES(?, ?, ?)", key, b"\1",
-                         checksum(key, b"\1"))
+            forge(archive, lambda items: [*items, Item(key, b"\1")])
         self.assertEqual(ask("audit", archive, "--root", root)["missing_disks"], [missing])
 
     def test_a_bundle_tells_of_a_broken_seal(self) -> None:
@@ -186,7 +179,7 @@ class Custody(Case):
         text("collect", archive, disks, "--roster", self.roster)
         text("reconcile", archive)
         text("seal", archive)
-        for folder in [*(archive / name for name in ("logs", "notes", "seals")), *archive.glob("*/[0-9]*/")]:
+        for folder in [*(archive / name for name in ("segments", "notes", "seals")), *archive.glob("*/[0-9]*/")]:
             litter(folder)
         self.assertEqual(ask("audit", archive)["records"], ask("audit", self.archive)["records"])
         text("bundle", archive, *BLAST, "--out", litter(self.place("bundle")))

@@ -5,8 +5,9 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from case import BLAST, Case, change_store, place_key
+from case import BLAST, Case, place_key
 from mine import BUILD, ask, run, text
+from segments import forge, spoil
 
 
 def contents(folder: Path) -> dict[Path, bytes]:
@@ -16,8 +17,8 @@ def contents(folder: Path) -> dict[Path, bytes]:
 class Damage(Case):
     def test_a_damaged_record_is_named_by_each_command_that_leaves_it_out(self) -> None:
         archive, stamp = self.copy(self.archive), self.blast_stamp(faulty=False)
-        change_store(archive / "logs" / stamp.split("-")[0] / "store.db", "UPDATE item SET sum = sum + 1 WHERE key = ?",
-                     place_key(stamp))
+        forge(archive, lambda items: (each._replace(value=b"rot") if each.key == place_key(stamp) else each
+                                      for each in items))
         entry, excerpt = stamp.rsplit("-", 1)[0], self.place("excerpt")
         self.assertIn(entry, text("timeline", archive, *BLAST, "--csv", self.place("csv"), code=1))
         self.assertIn(entry, text("export", archive, *BLAST, "--out", excerpt, code=1))
@@ -36,12 +37,14 @@ class Damage(Case):
 
     def test_an_emptied_archive_is_not_sound(self) -> None:
         archive = self.copy(self.archive)
-        os.truncate(archive / "logs/3/store.db", 0)
-        self.assertIn("device 3", text("audit", archive, code=1))
-        shutil.rmtree(archive / "logs/3")
-        self.assertIn("lost tail: 3-", text("audit", archive, code=1))
-        for volume in (archive / "logs").iterdir():
-            shutil.rmtree(volume)
+        spoil(archive, 3)
+        self.assertRegex(text("audit", archive, code=1), "(?s)damaged: device 3 .*lost tail: 3-")
+        [segment] = archive.glob("segments/*.db")
+        segment.unlink()
+        self.assertIn("lost tail: 4-", text("audit", archive, code=1))
+        segment.with_suffix(".list").unlink()
+        self.assertIn("no file has the", text("audit", archive, code=1))
+        shutil.rmtree(archive / "segments")
         self.assertIn("holds no log at all", text("audit", archive, code=1))
 
     def test_the_audit_names_each_missing_disk_and_what_no_copy_covers(self) -> None:
@@ -98,10 +101,10 @@ class Damage(Case):
                       ("timeline", archive, "--csv", disk / "store.db-wal"),
                       ("export", archive, stamp, "--out", archive / "roster"),
                       ("export", archive, stamp, "--out", roster), ("export", excerpt, stamp, "--out", home / "twin"),
-                      ("export", archive, *BLAST, "--out", archive / "logs/3/store.db"),
+                      ("export", archive, *BLAST, "--out", archive / "segments/excerpt"),
                       ("export", archive, *BLAST, "--out", disk / "store.db"),
                       ("export", archive, stamp, "--checkpoint", "--out", record),
-                      ("bundle", archive, "--out", disk), ("bundle", archive, "--out", archive / "logs/99"),
+                      ("bundle", archive, "--out", disk), ("bundle", archive, "--out", archive / "segments/99"),
                       ("collect", disk, self.disks), ("collect", archive, archive),
                       ("get", stamp, "--device", disk, "--out", roster)]:
             with self.subTest(words):

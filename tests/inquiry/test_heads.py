@@ -7,7 +7,6 @@ MESHTIME_SEEDS=FIRST:END tries other seeds.
 import contextlib
 import os
 import shutil
-from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random
@@ -15,10 +14,11 @@ from random import Random
 from case import check_bundle, rows_of, stamps_in
 from mine import BUILD, FolderTest, run, text
 from played import SECOND, said
+from segments import items_in_file, refusing, spoil
 
 SEEDS = range(*map(int, os.environ.get("MESHTIME_SEEDS", "1:11").split(":")))
 DEVICES, AGES_S = 4, (70, 76, 110)
-SPOILT_VOLUMES = ("cut short", "emptied", "file gone", "folder gone", "bad page", "restored", "heads gone too")
+SPOILT_SEGMENTS = ("cut short", "emptied", "file gone", "list emptied", "bad page", "restored", "list gone too")
 SPOILT_FILES = ("none", "none", "sources", "format", "format and lock", "roster")
 Places = set[bytes]
 
@@ -70,20 +70,10 @@ class History:
                    BUILD / "bin/meshtime", "collect", into.path, *sources, "--roster", self.roster, "--jobs",
                    2).returncode == 0
 
-    @contextlib.contextmanager
-    def failing(self, archive: Kept) -> Iterator[None]:
-        """One of its volumes cannot be opened for a while."""
-        volume = self.random.choice(sorted((archive.path / "logs").iterdir()))
-        aside = volume.rename(self.fresh())
-        volume.touch()
-        yield
-        volume.unlink()
-        aside.rename(volume)
-
     def offer(self, into: Kept, source: Path, how: str, held: Places, spared: Places) -> None:
         """`held` is all that the source had, and `spared` what no damage has touched."""
         had = stamps_in(into.path)
-        with self.failing(into) if how == "failing" else contextlib.nullcontext():
+        with refusing(into.path) if how == "failing" else contextlib.nullcontext():
             in_full = self.collect(into, source)
         has = stamps_in(into.path)
         assert had | (set() if how == "failing" else spared) <= has, ("something sound was left", self.told)
@@ -106,30 +96,31 @@ class History:
             file.seek(self.random.randrange(first, store.stat().st_size // 4096) * 4096)
             file.write(self.random.randbytes(4096))
 
-    def spoil(self, copy: Path, original: Kept) -> str:
-        volume = self.random.choice(sorted(each.parent for each in copy.glob("logs/*/store.db")))
-        how, store = self.random.choice(SPOILT_VOLUMES), volume / "store.db"
-        size = store.stat().st_size
-        if how == "heads gone too":
-            shutil.rmtree(copy / "heads", ignore_errors=True)
-        if how in ("folder gone", "restored", "heads gone too"):
-            shutil.rmtree(volume)
-            older = self.random.choice(original.backups or [original]).path / "logs" / volume.name
-            if how == "restored" and older.exists():
-                shutil.copytree(older, volume)
-        elif how == "file gone":
-            store.unlink()
+    def spoil(self, copy: Path, original: Kept) -> tuple[str, Places]:
+        """Also returns what that may have cost."""
+        segment, how = self.random.choice(sorted(copy.glob("segments/*.db"))), self.random.choice(SPOILT_SEGMENTS)
+        touched = {item.key for item in items_in_file(segment)}
+        if how == "restored":
+            shutil.rmtree(segment.parent)
+            shutil.copytree(self.random.choice(original.backups or [original]).path / "segments", segment.parent)
+            touched = stamps_in(original.path) - stamps_in(copy)
+        elif how == "list emptied":
+            os.truncate(segment.with_suffix(".list"), 0)
+            touched = set()
         elif how == "bad page":
-            self.spoil_page(store, 0)
+            self.spoil_page(segment, 0)
+        elif "gone" in how:
+            for ending in (".db", ".list") if "list" in how else (".db",):
+                segment.with_suffix(ending).unlink()
         else:
-            os.truncate(store, 0 if how == "emptied" else self.random.randrange(size))
+            os.truncate(segment, 0 if how == "emptied" else self.random.randrange(segment.stat().st_size))
         files = self.random.choice(SPOILT_FILES)
         if files == "sources":
             os.truncate(copy / files, self.random.randrange((copy / files).stat().st_size))
         elif files != "none":
             for name in files.split(" and "):
                 (copy / name).unlink()
-        return f"{volume.name} {how}, {files}"
+        return f"{how}, {files}", touched
 
     def take_an_archive(self, into: Kept, how: str) -> None:
         original = self.random.choice([each for each in self.kept if each is not into])
@@ -137,9 +128,9 @@ class History:
         whole, mounted = state.copy(self.fresh()), state.copy(self.mounted())
         held = spared = stamps_in(whole.path)
         if how.startswith("damaged"):
-            how += f" ({(damage := self.spoil(mounted.path, original))})"
-            spared = held - stamps_in(whole.path / "logs" / damage.split()[0])
-            held = spared if "heads gone" in how or "restored" in how else held
+            damage, touched = self.spoil(mounted.path, original)
+            how, spared = f"{how} ({damage})", held - touched
+            held = spared if "restored" in how or "topped up (list gone" in how else held
         if "topped up" in how and (mounted.path / "format").exists() and how.endswith("none)"):
             into.whole.append(self.random.choice(self.disks[0]))
             self.collect(mounted, into.whole[-1])
@@ -225,13 +216,13 @@ class Heads(FolderTest):
             with self.subTest(seed=seed):
                 self.check(seed)
 
-    def test_a_lost_volume_leaves_its_head_and_any_source_fills_the_gap(self) -> None:
+    def test_a_lost_log_leaves_its_length_and_any_source_fills_the_gap(self) -> None:
         archive, roster = self.folder / "archive", self.folder / f"at{AGES_S[0]}/roster"
         text("collect", archive, *self.disks[0], "--roster", roster)
         text("collect", broken := self.folder / "broken", *self.disks[2], "--roster", roster)
-        (broken / "logs/1/store.db").write_bytes(b"")
+        spoil(broken, 1)
         text("collect", archive, broken, code=1)
         text("collect", archive, *self.disks[1])
-        self.assertRegex(text("audit", archive, code=1), "FAULT   gap: 1-")
+        self.assertRegex(text("audit", archive, code=1), "FAULT   lost tail: 1-")
         text("collect", archive, *self.disks[2])
         text("audit", archive)

@@ -6,8 +6,7 @@ from pathlib import Path
 
 from case import HERE, Case, change_store, check_bundle, checksum, rows_of
 from mine import BUILD, run, text
-
-JOURNALS = "DELETE FROM item WHERE substr(key, 1, 1) IN (x'43', x'45', x'54') AND substr(key, 14, 1) = x'01'"
+from segments import drop
 
 
 def add_note(excerpt: Path, device: int, note: bytes) -> None:
@@ -19,9 +18,7 @@ class Notes(Case):
     def test_a_landmark_that_is_not_under_the_root_moves_no_stamp_unremarked(self) -> None:
         later, archive, bundle = self.copy(self.archive, "later"), self.copy(self.archive), self.place("bundle")
         text("reconcile", later)
-        for disk in self.disks.iterdir():
-            number = next(name.split("-")[0] for name, row in self.truth.items() if row["device"] == disk.name)
-            change_store(archive / f"logs/{number}/store.db", JOURNALS)
+        drop(archive, lambda item: item.key[0] in b"CET" and item.key[13] == 1)
         text("bundle", archive, "--out", bundle)
 
         for note in later.glob("notes/*/*.note"):
@@ -46,9 +43,7 @@ class Notes(Case):
         text("reconcile", archive)
         right = self.timeline(archive)
         first = self.copy(archive, "first")
-        for accuser in set((first / "logs").iterdir()) - {first / f"logs/{device}"}:
-            shutil.rmtree(accuser)
-            shutil.rmtree(first / "heads" / accuser.name, ignore_errors=True)
+        drop(first, lambda item: item.device != int(device))
         text("reconcile", first)
         self.assertIn("1", {row["reconciled"] for row in self.timeline(first)})
         run(BUILD / "bin/meshtime", "bundle", archive, "--out", bundle)

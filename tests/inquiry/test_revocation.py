@@ -6,9 +6,10 @@ import subprocess
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
-from case import change_store, check_bundle, place_key, rows_of
+from case import check_bundle, place_key, rows_of
 from feeds import Bridge
 from mine import BUILD, SOURCE, FolderTest, HostMine, ask, run, status, text, until
+from segments import drop
 
 STOLEN = 5
 ALIVE = [f"--alive=post-{each}" for each in range(STOLEN)]
@@ -124,8 +125,7 @@ class WithNoFeed(FolderTest):
 
     def test_a_lost_entry_does_not_take_the_later_ones_with_it(self) -> None:
         self.sign("revoke", "--archive", self.copy, "--through", self.ids["shot"])
-        change_store(self.copy / f"logs/{STOLEN}/store.db", "DELETE FROM item WHERE key = ?",
-                     place_key(self.ids["gas"]))
+        drop(self.copy, lambda item: item.key == place_key(self.ids["gas"]))
         text("verify", self.ids["shot"], "--archive", self.copy, "--roster", self.roster)
 
     def test_a_planned_end_leaves_the_past_alone(self) -> None:

@@ -16,7 +16,9 @@ namespace meshtime {
 namespace {
 
 constexpr auto kLookEvery = std::chrono::seconds(3);
-constexpr auto kAwaitBusy = std::chrono::milliseconds(200);
+/// An archive that is busy for longer than this counts as failing.
+constexpr auto kLongestBusy = std::chrono::seconds(10);
+constexpr auto kKeepUpEvery = std::chrono::seconds(1);
 /// Somebody may be putting a backup in its place.
 constexpr auto kBeginAgainAfter = std::chrono::seconds(30);
 constexpr Nanos kLongestStep = 30 * kSecond;
@@ -59,13 +61,39 @@ ArchiveWriter::ArchiveWriter(std::filesystem::path archive, std::filesystem::pat
 ArchiveWriter::~ArchiveWriter() {
   static_cast<void>(stop());
   thread_.join();
+  upkeep_.join();
 }
 
 bool ArchiveWriter::stop() {
   std::unique_lock lock(mutex_);
   stopping_ = true;
   changed_.notify_all();
-  return changed_.wait_for(lock, kStopPatience, [this] { return stopped_; });
+  ending_.notify_all();
+  return ending_.wait_for(lock, kStopPatience, [this] { return running_ == 0; });
+}
+
+void ArchiveWriter::require_running() {
+  const std::lock_guard lock(mutex_);
+  if (stopping_) throw std::runtime_error("the gateway is stopping");
+}
+
+void ArchiveWriter::keep_up() {
+  std::string told;
+  std::unique_lock lock(mutex_);
+  while (!ending_.wait_for(lock, kKeepUpEvery, [this] { return stopping_; })) {
+    const std::shared_ptr<KeptArchive> archive = to_keep_up_;
+    lock.unlock();
+    try {
+      if (archive) archive->keep_up([this] { require_running(); });
+      told.clear();
+    } catch (const std::runtime_error& error) {
+      if (std::exchange(told, error.what()).empty())
+        spdlog::warn("the archive's upkeep is put off: {}", told);
+    }
+    lock.lock();
+  }
+  --running_;
+  ending_.notify_all();
 }
 
 void ArchiveWriter::look_for_stall() {
@@ -124,39 +152,23 @@ void ArchiveWriter::open(const RosterPtr& roster, DeviceId self, const inquiry::
   }
   if (!exists && opened_ && std::chrono::steady_clock::now() - last_seen_ < kBeginAgainAfter)
     throw std::runtime_error(path_.string() + " has gone, and will soon be begun again");
-  archive_.emplace(path_, roster, mount_note_.empty() ? std::nullopt : std::optional(self), source);
+  const auto owner = mount_note_.empty() ? std::nullopt : std::optional(self);
+  archive_ = std::make_shared<KeptArchive>(path_, roster, owner, source, [this] {
+    progress_ = host_now();
+    require_running();
+  });
   if (!mount_note_.empty() && noted != mount) publish_file(mount_note_, bytes_of(mount), Publish::replace);
   opened_ = true;
-  inquiry::Archive archive(path_, roster);
-  archive.set_patience(kAwaitBusy);
-  for (const DeviceId device : archive.devices()) finish_commit(archive, device);
 }
 
 void ArchiveWriter::write(std::vector<ArchiveBatch>& batches, const RosterPtr& roster) {
-  KeptArchive& archive = archive_.value();
-  if (const auto now = std::chrono::steady_clock::now(); failed_ || now - last_seen_ >= kLookEvery) {
-    archive.require_same();
-    last_seen_ = now;
-    archive.follow(roster);
-    archive.inspect();
-  }
-  for (const ArchiveBatch& batch : batches) {
-    if (!batch.is_for_another()) continue;
-    const std::optional<LogHolding> read = archive.read_for_another(batch);
-    answer({batch}, read ? std::vector{*read} : std::vector<LogHolding>());
-  }
-  std::erase_if(batches, std::mem_fn(&ArchiveBatch::is_for_another));
-  std::set<DeviceId> issuers;
-  for (const ArchiveBatch& batch : batches) issuers.insert(batch.log.device);
-  for (const DeviceId issuer : issuers) {
-    const auto is_its = [&](const ArchiveBatch& each) { return each.log.device == issuer; };
-    std::vector<ArchiveBatch> its;
-    std::ranges::copy_if(batches, std::back_inserter(its), is_its);
-    auto holdings = archive.take(its, roster);
-    progress_ = host_now();
-    if (!holdings) continue;
-    std::erase_if(batches, is_its);
-    answer(std::move(its), std::move(*holdings));
+  KeptArchive& archive = *archive_;
+  try {
+    std::vector<LogHolding> holdings = archive.take(batches, roster);
+    if (!batches.empty()) answer(std::exchange(batches, {}), std::move(holdings));
+    last_seen_ = std::chrono::steady_clock::now();
+  } catch (const archive::Busy&) {
+    if (std::chrono::steady_clock::now() - last_seen_ > kLongestBusy) throw;
   }
   for (const DeviceId issuer : archive.take_touched()) {
     mailbox_.post([this, issuer] {
@@ -196,8 +208,8 @@ void ArchiveWriter::work(DeviceId self) {
       if (!archive_) open(roster, self, source);
       write(batches, roster);
       if (const MeshTime time = time_; std::exchange(noted, time) != time)
-        inquiry::note_reached(path_, self, time);
-      problem = archive_.value().trouble();
+        inquiry::note_reached(archive_->archive(), self, time);
+      problem = archive_->trouble();
     } catch (const std::runtime_error& error) {
       archive_.reset();
       failed_ = true;
@@ -205,12 +217,12 @@ void ArchiveWriter::work(DeviceId self) {
     }
     if (std::exchange(told, problem) != problem) tell(!failed_, problem);
     lock.lock();
-    const bool awaiting = !failed_ && !batches.empty();
-    changed_.wait_for(lock, awaiting ? kAwaitBusy : kLookEvery,
-                      [&] { return stopping_ || (!failed_ && !awaiting && !waiting_.empty()); });
+    to_keep_up_ = archive_;
+    changed_.wait_for(lock, kLookEvery,
+                      [&] { return stopping_ || (!failed_ && !(batches.empty() && waiting_.empty())); });
   }
-  stopped_ = true;
-  changed_.notify_all();
+  --running_;
+  ending_.notify_all();
 }
 
 }  // namespace meshtime

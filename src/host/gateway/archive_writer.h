@@ -44,11 +44,14 @@ class ArchiveWriter {
 
  private:
   void work(DeviceId self);
+  /// A second thread closes, merges and scrubs, which may take minutes.
+  void keep_up();
+  void require_running();
   void open(const RosterPtr& roster, DeviceId self, const inquiry::Provenance& source);
   /// Tells the device, and the log, how the archive stands.
   void tell(bool up, const std::string& problem);
   void show_state();
-  /// Answers each batch, but those that wait for a busy volume. If it throws, `batches` keeps the unanswered.
+  /// Answers all the batches, or none if another program keeps the archive busy.
   void write(std::vector<ArchiveBatch>& batches, const RosterPtr& roster);
   /// With no holdings, the batches have failed.
   void answer(std::vector<ArchiveBatch> batches, std::vector<LogHolding> holdings);
@@ -65,7 +68,7 @@ class ArchiveWriter {
   std::atomic<HostTime> progress_ = host_now();  ///< When the thread last finished a step.
   std::atomic<MeshTime> time_{};                 ///< The device's, when it last had one.
   // The thread's own.
-  std::optional<KeptArchive> archive_;
+  std::shared_ptr<KeptArchive> archive_;
   bool opened_ = false;
   bool failed_ = false;  ///< Since it was last opened.
   std::chrono::steady_clock::time_point last_seen_;
@@ -74,9 +77,12 @@ class ArchiveWriter {
   std::condition_variable changed_;
   std::vector<ArchiveBatch> waiting_;
   RosterPtr roster_;
+  std::shared_ptr<KeptArchive> to_keep_up_;
+  std::condition_variable ending_;
   bool stopping_ = false;
-  bool stopped_ = false;
+  int running_ = 2;
   std::thread thread_;
+  std::thread upkeep_{[this] { keep_up(); }};
 };
 
 }  // namespace meshtime

@@ -69,7 +69,7 @@ std::size_t page_bytes_of(const RawFile& file) {
 
 class Salvager {
  public:
-  Salvager(const std::filesystem::path& from, Database& to)
+  Salvager(const std::filesystem::path& from, const std::function<bool(const Row&)>& to)
       : file_(from), logged_(read_old_wal(log_of(from)).pages), page_bytes_(page_bytes_of(file_)), to_(to) {
     if (page_bytes_ != kOldPageBytes) logged_.clear();
     count_ = static_cast<std::uint32_t>((file_.size() + page_bytes_ - 1) / page_bytes_);
@@ -157,7 +157,7 @@ class Salvager {
     for (const std::uint8_t next : in.rest()) sum = sum * 256 + next;
     const Row row{{key.begin(), key.end()}, {value.begin(), value.end()}};
     if (row_checksum(row) != sum) return false;
-    if (to_.put_if_absent(row)) ++rows_;
+    if (to_(row)) ++rows_;
     return true;
   }
 
@@ -186,7 +186,7 @@ class Salvager {
   RawFile file_;
   std::map<std::uint32_t, Bytes> logged_;
   std::size_t page_bytes_;
-  Database& to_;
+  const std::function<bool(const Row&)>& to_;
   std::uint32_t count_ = 0;
   bool summed_ = false;
   std::size_t rows_ = 0;
@@ -195,6 +195,12 @@ class Salvager {
 
 }  // namespace
 
-std::string salvage(const std::filesystem::path& from, Database& to) { return Salvager(from, to).run(); }
+std::string salvage(const std::filesystem::path& from, const std::function<bool(const Row&)>& take) {
+  return Salvager(from, take).run();
+}
+
+std::string salvage(const std::filesystem::path& from, Database& to) {
+  return salvage(from, [&](const Row& row) { return to.put_if_absent(row); });
+}
 
 }  // namespace meshtime

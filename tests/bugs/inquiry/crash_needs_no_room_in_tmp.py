@@ -10,7 +10,7 @@ from rig import Mine, archived, eventually, must, until
 
 CUT_SHORT = """import os, sqlite3, sys
 volume = sqlite3.connect(sys.argv[1], isolation_level=None)
-volume.executescript("PRAGMA locking_mode=EXCLUSIVE; UPDATE item SET sum = sum + 1; UPDATE item SET sum = sum - 1")
+volume.executescript("PRAGMA cache_size=1; BEGIN; UPDATE item SET value = zeroblob(200000)")
 os._exit(0)"""
 
 
@@ -20,9 +20,9 @@ def case(folder: Path) -> None:
     mine.stamp(2, "before")
     until(lambda: "before" in archived(mine.archives[0]), "the first upload")
     mine.stop(0, how=signal.SIGTERM)
-    must(sys.executable, "-c", CUT_SHORT, mine.archives[0] / "logs/2/store.db")
-    assert (mine.archives[0] / "logs/2/store.db-wal").stat().st_size
+    must(sys.executable, "-c", CUT_SHORT, file := max(mine.archives[0].glob("segments/*.open")))
+    assert Path(f"{file}-journal").read_bytes()[0]
     with patch.dict(os.environ, TMPDIR=str(folder / "absent")):
         mine.start(0)
     mine.stamp(2, "after")
-    eventually(120, lambda: "after" in archived(mine.archives[0]), "a later stamp is in no archive")
+    eventually(120, lambda: len(archived(mine.archives[0])) == 2, "a later stamp is in no archive")

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from _tails import is_named
 from rig import BUILD, Mine, archived, require, run, text
+from segments import refusing
 
 
 def case(folder: Path) -> None:
@@ -16,13 +17,8 @@ def case(folder: Path) -> None:
     assert (stamp := mine.stamp(1, "roof fall")[0]).copies == 3
     mine.stop()
     shutil.copytree(mine.devices[2], old_disk, ignore=lambda _, names: [each for each in names if "store" not in each])
-    volume = archive / "logs/1"
-    volume.rename(folder / "aside")
-    volume.touch()
-    text("collect", archive, mine.devices[2], code=1)
-    volume.unlink()
-    (folder / "aside").rename(volume)
-
+    with refusing(archive):
+        text("collect", archive, mine.devices[2], code=1)
     mine.wipe(2)
     mine.start(2)
     mine.stamp(2, "new disk")

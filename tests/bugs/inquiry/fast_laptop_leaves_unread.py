@@ -3,12 +3,12 @@
 `FAST_S=0` is the control.
 """
 
-import fcntl
 import os
 import time
 from pathlib import Path
 
 from rig import BUILD, Mine, archived, require, run, text
+from segments import refusing
 
 
 def case(folder: Path) -> None:
@@ -18,10 +18,9 @@ def case(folder: Path) -> None:
     mine.stamp(2, "roof fall")
     key = ("--key", mine.collector)
     text("collect", archive, *mine.devices, *key)
-    reader = os.open(archive / "logs/2", os.O_RDONLY)
-    fcntl.flock(reader, fcntl.LOCK_SH)  # As `audit` or `timeline` does.
-    assert run(*laptop, "collect", archive, mine.devices[2], *key).returncode == 1
-    os.close(reader)
+    mine.stamp(2, "aftershock")
+    with refusing(archive):
+        assert run(*laptop, "collect", archive, mine.devices[2], *key).returncode == 1
     time.sleep(2)
     text("collect", archive, *mine.devices, *key)
     assert "roof fall" in archived(archive)

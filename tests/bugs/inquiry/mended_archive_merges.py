@@ -12,9 +12,11 @@ def case(folder: Path) -> None:
     for number in range(20):
         mine.stamp(3, f"event {number}")
     until(lambda: len(archived(archive)) == 20, "the upload")
-    with mine.paused(0), (archive / "logs/3/store.db").open("r+b") as volume:
+    mine.stop(0)
+    with max(archive.glob("segments/*.open")).open("r+b") as volume:
         volume.seek(volume.read().index(b"event 7") // 4096 * 4096)
         volume.write(bytes(512))
+    mine.start(0)
     until((archive / "damaged").exists, "the gateway to notice")
     until(lambda: run(BUILD / "bin/meshtime", "audit", archive).returncode == 0 and len(archived(archive)) == 20,
           "a sound archive")

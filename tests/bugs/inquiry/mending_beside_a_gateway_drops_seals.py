@@ -1,9 +1,9 @@
 """A sealed archive is mended from itself and the disks, one of them a gateway's. The new one keeps the seal."""
 
-import os
 from pathlib import Path
 
 from rig import BUILD, Mine, ask, require, run, text
+from segments import spoil
 
 
 def case(folder: Path) -> None:
@@ -14,7 +14,7 @@ def case(folder: Path) -> None:
     disks = [*mine.devices, mine.archives[0]]
     text("collect", broken, *disks)
     root = ask("seal", broken)["root"]
-    os.truncate(broken / "logs/3/store.db", 1000)
+    spoil(broken, 3)
     run(BUILD / "bin/meshtime", "collect", mended, broken, *disks)
     done = run(BUILD / "bin/meshtime", "audit", mended, "--root", root)
     require((mended / "seals" / root).exists(), f"the seal was dropped without a word: {done.stdout}{done.stderr}")

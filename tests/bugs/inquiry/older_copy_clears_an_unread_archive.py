@@ -1,11 +1,11 @@
 """A gateway's archive is damaged, and collected. An older backup of it, at the same path, hides no stamp."""
 
-import os
 import shutil
 import signal
 from pathlib import Path
 
 from rig import BUILD, Mine, archived, require, run, until
+from segments import cut_short
 
 
 def case(folder: Path) -> None:
@@ -18,14 +18,15 @@ def case(folder: Path) -> None:
         shutil.copytree(surface, backup)
     mine.stamp(3, "roof fall")
     until(lambda: "roof fall" in archived(surface), "the second stamp's upload")
+    noted = (surface / "reached").read_text()
+    until(lambda: (surface / "reached").read_text() != noted, "the gateway's note")
     mine.stop(1, 2, 3, 4)
     mine.stop(0, how=signal.SIGTERM)
 
-    for file in (surface / "logs/3").iterdir():
-        os.truncate(file, min(file.stat().st_size, 1000))
+    cut_short(surface)
     assert run(BUILD / "bin/meshtime", "collect", archive, surface).returncode == 1
     assert "unread" in run(BUILD / "bin/meshtime", "audit", archive).stdout
     shutil.rmtree(surface)
     backup.rename(surface)
     run(BUILD / "bin/meshtime", "collect", archive, surface)
-    require(set(archived(archive)) == {"shift begins", "roof fall"}, "the head of the damaged volume was not kept")
+    require("ends before the rest" in run(BUILD / "bin/meshtime", "audit", archive).stdout, "the loss is hidden")

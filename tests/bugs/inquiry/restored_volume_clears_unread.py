@@ -1,14 +1,14 @@
-"""A gateway's volume loses a stamp, and `collect` names it. Its head outlasts that, and an older backup.
+"""A gateway's archive loses a stamp, and `collect` names that. An older backup of its logs does not hide it.
 
 `HOW=none` is the control.
 """
 
 import os
 import shutil
-import time
 from pathlib import Path
 
 from rig import BUILD, Mine, archived, must, require, run, text, until
+from segments import cut_short
 
 HOW = os.environ.get("HOW", "restore")
 
@@ -25,14 +25,14 @@ def case(folder: Path) -> None:
     mine.cut([3], [1, 2])
     mine.stamp(3, "roof fall")
     until(lambda: "roof fall" in archived(surface), "the second stamp's upload")
-    mine.stop(1, 2, 3, 4)
-    time.sleep(2)
-    for file in (surface / "logs/3").iterdir():
-        os.truncate(file, min(file.stat().st_size, 1000))
+    noted = (surface / "reached").read_text()
+    until(lambda: (surface / "reached").read_text() != noted, "the gateway's note")
+    mine.stop()
+    cut_short(surface)
     text("collect", archive, surface, code=1)
     assert "unread" in text("audit", archive)
     shutil.rmtree(archive)
     if HOW == "restore":
-        must("cp", "-r", backup / "logs/3", surface / "logs")
-    done = run(BUILD / "bin/meshtime", "collect", archive, surface)
-    require(done.returncode == 1 and "roof fall" in archived(archive), f"an older copy hid the loss: {done}")
+        must("cp", "-r", backup / "segments", surface)
+    run(BUILD / "bin/meshtime", "collect", archive, surface)
+    require("ends before the rest" in run(BUILD / "bin/meshtime", "audit", archive).stdout, "the loss is hidden")

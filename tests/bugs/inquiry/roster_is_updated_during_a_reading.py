@@ -18,7 +18,8 @@ def waits_for(folder: Path, pid: int) -> bool:
 
 
 def run_while_it_grows(source: Path, later: Path, *words: object) -> tuple[int, str]:
-    """The command is held at the first volume, which it reaches after it has read the roster."""
+    """The command is held at a volume of format 1, which it reaches after it has read the roster."""
+    (source / "logs/0").mkdir(parents=True)
     fcntl.flock(lock := os.open(source / "logs/0", os.O_RDONLY), fcntl.LOCK_EX)
     command = subprocess.Popen([BUILD / "bin/meshtime", *map(str, words), "--jobs", "1"], stdout=subprocess.PIPE,
                                stderr=subprocess.STDOUT, text=True)
@@ -32,15 +33,16 @@ def run_while_it_grows(source: Path, later: Path, *words: object) -> tuple[int, 
 def case(folder: Path) -> None:
     burst = '{at_s = 62, do = "burst", stamps_each = 1, every_s = 50, times = 2}'
     (folder / "early").mkdir()
-    early, _ = collected(folder / "early", 70, burst)
-    later, stamps = collected(folder, 120, burst + ', {at_s = 75, do = "rotate", devices = [3]}')
+    early, stamps = collected(folder / "early", 70, burst)
+    later, _ = collected(folder, 120, burst + ', {at_s = 75, do = "rotate", devices = [3]}')
     assert (early / "roster").read_bytes() != (later / "roster").read_bytes()
 
     source, target = Path(shutil.copytree(early, folder / "source")), folder / "target"
     code, said = run_while_it_grows(source, later, "collect", target, source)
-    require(code == 0 and f": {len(stamps)} records" in said, f"sound stamps are refused: {said}")
+    require(code == 0, f"sound stamps are refused: {said}")
     audit = run(BUILD / "bin/meshtime", "audit", target)
     require(audit.returncode == 0 and "spoilt copy" not in audit.stdout, f"the audit says: {audit.stdout}")
+    require(f": {len(stamps)} records" in audit.stdout, f"stamps are missing: {audit.stdout}")
 
     # A disk that lost its power may lack the roster that it signed under. The reading is owed, and blames nobody.
     disk, target = folder / "mine/devices/5", folder / "behind"

@@ -12,7 +12,9 @@ std::vector<Blob> blobs_of(const Entry& entry, const Scheme& scheme) {
 Bytes archived_receipt_key(const Receipt& receipt) {
   Writer key;
   key.raw(receipt_key(receipt));
-  key.raw(ByteView(receipt.signature).first(sizeof(Tag)));
+  // From version 3, one signature may cover two receipts for one entry.
+  receipt.version < 3 ? key.raw(ByteView(receipt.signature).first(sizeof(Tag)))
+                      : key.raw(tag_of(encode_receipt(receipt), ed25519()));
   return key.take();
 }
 

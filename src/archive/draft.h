@@ -7,7 +7,7 @@
 #include "host/os/entropy.h"
 #include "host/store/database.h"
 
-namespace meshtime::inquiry {
+namespace meshtime {
 
 /// Removes whatever is still at its path when it ends.
 class Draft {
@@ -16,7 +16,7 @@ class Draft {
   ~Draft() {
     std::error_code ignored;
     std::filesystem::remove_all(path_, ignored);
-    std::filesystem::remove(log_of(path_), ignored);
+    for (const auto& file : {log_of(path_), journal_of(path_)}) std::filesystem::remove(file, ignored);
   }
   Draft(const Draft&) = delete;
   Draft& operator=(const Draft&) = delete;
@@ -27,4 +27,4 @@ class Draft {
   std::filesystem::path path_;
 };
 
-}  // namespace meshtime::inquiry
+}  // namespace meshtime

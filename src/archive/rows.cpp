@@ -1,4 +1,4 @@
-#include "inquiry/rows.h"
+#include "archive/rows.h"
 
 #include <fmt/format.h>
 
@@ -6,7 +6,7 @@
 
 #include "device/record/layout.h"
 
-namespace meshtime::inquiry {
+namespace meshtime {
 namespace {
 
 constexpr std::size_t kPageRows = 256;
@@ -35,8 +35,12 @@ DiskView Rows::view() {
 }
 
 void Rows::scan(const Bytes& prefix, const std::function<void(const Row&)>& visit) {
+  scan(keys_under(prefix, kPageRows), visit);
+}
+
+void Rows::scan(KeyRange rest, const std::function<void(const Row&)>& visit) {
   const DiskView disk = view();
-  KeyRange rest = keys_under(prefix, kPageRows);
+  rest.limit = kPageRows;
   for (std::vector<Row> page = disk(rest); !page.empty(); page = disk(rest)) {
     rest.from = key_after(page.back().key);
     for (const Row& row : page) visit(row);
@@ -55,14 +59,23 @@ std::vector<LogSpan> Rows::logs(std::optional<DeviceId> device) {
   });
 }
 
+void Rows::name(Entry& entry) const {
+  if (roster_) name_timescales(entry, *roster_);
+}
+
 void Rows::blocks(const LogId& log, const std::function<void(const LogSpan&)>& visit) {
-  for (Seq from = 0; from <= kMaxSeq;) {
+  blocks(LogSpan{log, 0, kMaxSeq + 1}, visit);
+}
+
+void Rows::blocks(const LogSpan& span, const std::function<void(const LogSpan&)>& visit) {
+  const LogId& log = span.log;
+  for (Seq from = span.first; from < std::min(span.end, kMaxSeq + 1);) {
     std::vector<Bytes> keys;
-    for (Row& row : read(place_range(log, from, kMaxSeq + 1, 1), keys)) keys.push_back(std::move(row.key));
+    for (Row& row : read(place_range(log, from, span.end, 1), keys)) keys.push_back(std::move(row.key));
     if (keys.empty()) return;
     const Seq seq = parse_place(keys.front()).value_or(RowPlace{}).seq;
     const Seq first = std::max(from, seq - seq % kBlockPlaces);
-    from = first + kBlockPlaces;
+    from = std::min(span.end, first - first % kBlockPlaces + kBlockPlaces);
     visit({log, first, from});
   }
 }
@@ -72,7 +85,7 @@ void Rows::walk(const LogSpan& span, const LogVisitor& visitor) {
   LogVisitor naming = visitor;
   if (roster_ && visitor.on_entry) {
     naming.on_entry = [&](Entry entry) {
-      name_timescales(entry, *roster_);
+      name(entry);
       visitor.on_entry(entry);
     };
   }
@@ -91,6 +104,10 @@ void Rows::walk(const LogSpan& span, const LogVisitor& visitor) {
 
 void Rows::walk(const LogId& log, const LogVisitor& visitor) {
   blocks(log, [&](const LogSpan& block) { walk(block, visitor); });
+}
+
+void Rows::walk(const LogId& log, const RangeSet& places, const LogVisitor& visitor) {
+  for (const auto& [first, end] : places.ranges()) walk(LogSpan{log, first, end}, visitor);
 }
 
 std::optional<Entry> Rows::entry(const LogId& log, Seq seq) {
@@ -122,4 +139,4 @@ std::array<Bytes, 2> checkpoint_keys(const Checkpoint& checkpoint) {
 
 std::string StoredRows::breakage() const { return fmt::format("{}", fmt::join(reader_.damage(), "; ")); }
 
-}  // namespace meshtime::inquiry
+}  // namespace meshtime

@@ -5,11 +5,12 @@
 #include <memory>
 
 #include "device/log/store/owner.h"
+#include "device/log/store/range_set.h"
 #include "device/record/disk_reader.h"
 #include "host/os/descriptor.h"
 #include "host/store/reader.h"
 
-namespace meshtime::inquiry {
+namespace meshtime {
 
 /// Logs are worked through in blocks of this many places, which bounds the memory of each thread.
 inline constexpr Seq kBlockPlaces = 32;
@@ -31,20 +32,27 @@ class Rows {
   [[nodiscard]] DiskView view();
   /// Visits the rows whose keys start with `prefix`.
   void scan(const Bytes& prefix, const std::function<void(const Row&)>& visit);
+  /// The same for all in a range, whatever its limit.
+  void scan(KeyRange rest, const std::function<void(const Row&)>& visit);
   /// Every log, or those of one device.
-  std::vector<LogSpan> logs(std::optional<DeviceId> device = std::nullopt);
+  virtual std::vector<LogSpan> logs(std::optional<DeviceId> device);
+  std::vector<LogSpan> logs() { return logs(std::nullopt); }
   /// Visits the span of each block of the log that holds any row, sound or not.
   void blocks(const LogId& log, const std::function<void(const LogSpan&)>& visit);
+  /// The same for their parts in a span.
+  void blocks(const LogSpan& span, const std::function<void(const LogSpan&)>& visit);
   /// As `walk_log`, but rows that fail their checksum are reported too, after the rest of the span.
-  void walk(const LogSpan& span, const LogVisitor& visitor);
+  virtual void walk(const LogSpan& span, const LogVisitor& visitor);
   /// The same for a whole log.
   void walk(const LogId& log, const LogVisitor& visitor);
+  void walk(const LogId& log, const RangeSet& places, const LogVisitor& visitor);
   /// The entry at a place, unverified. Of a fork, the one that was stored first.
   std::optional<Entry> entry(const LogId& log, Seq seq);
 
  protected:
   /// With a roster, the entries that it gives have the whole names of their timescales.
   explicit Rows(RosterPtr roster = nullptr) : roster_(std::move(roster)) {}
+  void name(Entry& entry) const;
 
  private:
   RosterPtr roster_;
@@ -55,8 +63,8 @@ class StoredRows final : public Rows {
  public:
   /// Keeps `lock` for as long as it reads.
   explicit StoredRows(const std::filesystem::path& file, Descriptor lock = {},
-                      StoreReader::Check check = StoreReader::Check::quick, RosterPtr roster = nullptr)
-      : Rows(std::move(roster)), lock_(std::move(lock)), reader_(file, check) {}
+                      StoreReader::Check check = StoreReader::Check::quick)
+      : lock_(std::move(lock)), reader_(file, check) {}
 
   std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged) override;
   /// What was found wrong with the files, and what that may have cost; empty if nothing was.
@@ -88,4 +96,4 @@ class SourceLost : public std::exception {
 /// The problem that `Rows::walk` reports for a receipt starts with this, and that for an entry never does.
 inline constexpr std::string_view kReceiptProblem = "a receipt";
 
-}  // namespace meshtime::inquiry
+}  // namespace meshtime

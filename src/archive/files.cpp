@@ -1,0 +1,57 @@
+#include "archive/files.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "archive/draft.h"
+#include "host/os/files.h"
+#include "host/store/raw_file.h"
+
+namespace meshtime::archive {
+
+namespace fs = std::filesystem;
+
+FileMark FileMark::of(const fs::path& file) {
+  struct stat found {};
+  if (stat(file.c_str(), &found) != 0) return {};
+  return {found.st_dev, found.st_ino, static_cast<std::uint64_t>(found.st_size),
+          found.st_mtim.tv_sec * 1'000'000'000 + found.st_mtim.tv_nsec};
+}
+
+Descriptor lock_within(const fs::path& file, std::chrono::milliseconds patience) {
+  if (!fs::exists(file)) lock_file(file);  // That gives it to the folder's owner.
+  // Over NFS, only a file that is open for writing can be locked.
+  Descriptor lock(open(file.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
+  if (!lock) throw_errno("cannot open " + file.string());
+  const auto until = std::chrono::steady_clock::now() + patience;
+  while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK && errno != EINTR) throw_errno("cannot lock " + file.string());
+    if (std::chrono::steady_clock::now() >= until) return {};
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  }
+  return lock;
+}
+
+void sync_file(const fs::path& file) {
+  const Descriptor opened(open(file.c_str(), O_RDWR | O_CLOEXEC));
+  if (!opened || fsync(opened.get()) != 0) throw_errno("cannot write " + file.string());
+}
+
+void copy_durably(const fs::path& from, const fs::path& to) {
+  const Draft draft(to);
+  publish_file(draft.path(), {}, Publish::new_secret);
+  copy_raw(from, draft.path());
+  sync_file(draft.path());
+  rename_durably(draft.path(), to);
+}
+
+void drop_from_cache(const fs::path& file) {
+  if (const Descriptor opened(open(file.c_str(), O_RDONLY | O_CLOEXEC)); opened)
+    posix_fadvise(opened.get(), 0, 0, POSIX_FADV_DONTNEED);
+}
+
+}  // namespace meshtime::archive

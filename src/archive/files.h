@@ -1,0 +1,37 @@
+// What the archive needs of a file system. All of it works on exFAT and on network shares.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <stdexcept>
+
+#include "host/os/descriptor.h"
+
+namespace meshtime::archive {
+
+/// Differs once a file has been written to or replaced. All zeros if there is none.
+struct FileMark {
+  std::uint64_t file_system = 0;
+  std::uint64_t inode = 0;
+  std::uint64_t size = 0;
+  std::int64_t changed_ns = 0;
+
+  static FileMark of(const std::filesystem::path& file);
+  friend bool operator==(const FileMark&, const FileMark&) = default;
+};
+
+/// Another program is adding to the archive, and takes long over it. Nothing is wrong with the archive.
+struct Busy : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+/// Locks a file, which it makes if need be, against other processes and threads. Empty if it stays locked.
+Descriptor lock_within(const std::filesystem::path& file, std::chrono::milliseconds patience);
+
+void sync_file(const std::filesystem::path& file);
+/// The copy appears whole or not at all.
+void copy_durably(const std::filesystem::path& from, const std::filesystem::path& to);
+/// So that the next read comes from the disk.
+void drop_from_cache(const std::filesystem::path& file);
+
+}  // namespace meshtime::archive

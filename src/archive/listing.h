@@ -1,0 +1,53 @@
+// What a segment holds of each device. It is kept in a file of its own, so that it still tells of a segment
+// that is damaged, lost or retired. It is only an index, and can be made again from the segment.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "archive/pack.h"
+#include "device/log/store/range_set.h"
+
+namespace meshtime::archive {
+
+/// A segment's share of one shelf.
+struct Run {
+  Bytes first_key;
+  Bytes last_key;
+  std::uint64_t bytes = 0;  ///< As stored.
+  RangeSet held;            ///< The places that have an entry,
+  RangeSet witnessed;       ///< and those of them that two holders' receipts date.
+
+  friend bool operator==(const Run&, const Run&) = default;
+};
+/// Of one device, in order.
+using Listing = std::vector<Run>;
+using Listings = std::map<DeviceId, Listing>;
+
+/// What the list says of the whole segment.
+struct Cover {
+  std::int64_t closed_s = 0;  ///< When the last of it had arrived, in POSIX seconds by its host's clock.
+  std::uint64_t mendings = 0;
+  RangeSet devices;
+  std::set<std::string> replaces;  ///< The names of files that it holds all of.
+};
+
+Bytes encode_listing(const Listing& listing);
+Bytes encode_cover(const Cover& cover);
+/// These take untrusted bytes.
+std::optional<Listing> decode_listing(ByteView bytes);
+std::optional<Cover> decode_cover(ByteView bytes);
+
+class Lister {
+ public:
+  /// Takes a segment's packs in order.
+  void take(std::span<const Item> pack, std::size_t stored_bytes);
+  Listings finish() { return std::move(listings_); }
+
+ private:
+  Listings listings_;
+  std::set<DeviceId> daters_;  ///< Of the last entry.
+};
+
+}  // namespace meshtime::archive

@@ -1,0 +1,118 @@
+// A closed part of an archive: what arrived between two counts, sorted by log. It never changes, and is named
+// for its contents.
+#pragma once
+
+#include <functional>
+#include <mutex>
+
+#include "archive/arrival.h"
+#include "archive/files.h"
+#include "archive/listing.h"
+#include "host/store/reader.h"
+
+namespace meshtime::archive {
+
+inline constexpr const char* kDataEnding = ".db";
+inline constexpr const char* kListEnding = ".list";
+inline constexpr const char* kRetiredEnding = ".retired";
+
+struct SegmentName {
+  std::uint64_t first = 0;
+  std::uint64_t end = 0;
+  std::string hash;
+
+  static std::optional<SegmentName> parse(const std::string& stem);
+  [[nodiscard]] std::string text() const;
+};
+
+/// Of a segment's rows, in the order of their keys.
+class SegmentHash {
+ public:
+  void take(const Row& row);
+  [[nodiscard]] std::string text() const;
+
+ private:
+  Digest digest_{};
+};
+
+/// Of the row that ends with that arrival. These come after all packs.
+Bytes arrivals_key(std::uint64_t count);
+/// In the list. That of the cover is empty of any device.
+Bytes listing_key(std::optional<DeviceId> device);
+
+/// What a read does when it meets damage.
+enum class OnDamage : std::uint8_t {
+  salvage,  ///< Goes on with all that can be recovered, in a temporary copy.
+  refuse,   ///< Throws `Damaged`, for a caller that will mend the archive.
+};
+
+struct Damaged : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+/// It keeps its files open, so it can be read after a merge has removed them. Safe from any thread. Reads
+/// throw std::runtime_error if the disk fails.
+class Segment {
+ public:
+  using Pack = std::shared_ptr<const Items>;
+  using Marks = std::array<FileMark, 3>;
+
+  /// What is known to be wrong so far.
+  struct Health {
+    bool damaged = false;
+    bool bad_list = false;
+    std::set<DeviceId> harmed;  ///< Whose items are missing, if the list tells.
+  };
+
+  Segment(const std::filesystem::path& folder, SegmentName name, OnDamage on_damage);
+  static Marks marks_of(const std::filesystem::path& folder, const std::string& stem);
+
+  [[nodiscard]] const SegmentName& name() const { return name_; }
+  [[nodiscard]] std::filesystem::path file(const char* ending) const { return stem_.string() + ending; }
+  [[nodiscard]] const Marks& marks() const { return marks_; }
+  [[nodiscard]] std::uint64_t bytes() const { return marks_[0].size; }
+  [[nodiscard]] const Cover& cover() const { return cover_; }
+  [[nodiscard]] bool is_retired() const { return marks_[0] == FileMark() && marks_[2] != FileMark(); }
+
+  /// Reads all of it, once, and holds it against its name and its list. From then on the list is not believed
+  /// where it differs. `step` is called often, and may throw.
+  void check(const std::function<void()>& step = [] {}) const;
+  [[nodiscard]] Health health() const;
+
+  [[nodiscard]] RangeSet devices() const;
+  /// Where to find the device's items. Never null.
+  [[nodiscard]] std::shared_ptr<const Listing> listing(DeviceId device) const;
+  /// What it had when it was closed.
+  [[nodiscard]] std::shared_ptr<const Listing> as_listed(DeviceId device) const;
+  /// How many devices' listings it may keep in memory.
+  void remember_at_most(std::size_t listings) const;
+
+  /// The first pack whose last key is in the range. Null if there is none.
+  [[nodiscard]] Pack pack(const KeyRange& range) const;
+  /// Some of the next arrivals after `count`. Empty if there are none.
+  [[nodiscard]] std::vector<Arrival> arrivals_after(std::uint64_t count) const;
+
+ private:
+  std::vector<Row> read(const KeyRange& range) const;
+  std::optional<Bytes> read_list(std::optional<DeviceId> device) const;
+  void meet_damage() const;
+
+  std::filesystem::path stem_;
+  SegmentName name_;
+  OnDamage on_damage_;
+  Marks marks_;
+  Cover cover_;
+
+  mutable std::recursive_mutex mutex_;
+  mutable std::optional<Database> data_;
+  mutable std::optional<StoreReader> salvaged_;
+  mutable std::optional<Database> list_;
+  mutable std::map<DeviceId, std::shared_ptr<const Listing>> listed_;
+  mutable std::size_t most_listed_ = 64;
+  mutable std::optional<Listings> found_;  ///< If that is not what the list says.
+  mutable bool checked_ = false;
+  mutable Health health_;
+};
+using Segments = std::vector<std::shared_ptr<const Segment>>;
+
+}  // namespace meshtime::archive

@@ -1,0 +1,167 @@
+#include "archive/segment_writer.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "archive/draft.h"
+#include "host/os/files.h"
+
+namespace meshtime::archive {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kArrivalsInRow = 4096;
+/// Packs are cut from at least this many items, so that only a shelf's last is short.
+constexpr std::size_t kItemsInHand = 2048;
+
+using Put = std::function<void(const Row&)>;
+
+void write_file(const fs::path& file, const std::function<void(const Put&)>& fill) {
+  publish_file(file, {}, Publish::new_secret);
+  Database database(file, Database::Access::device);
+  database.begin();
+  fill([&](const Row& row) { database.put(row); });
+  database.commit();
+}
+
+/// Gives the items of all sources in order. Equal keys come together, oldest first.
+class Merger {
+ public:
+  explicit Merger(const std::vector<Source>& sources) : sources_(sources), ahead_(sources.size()) {}
+
+  /// Adds some to `out`, and returns a key up to which there will be no more. Absent at the end.
+  std::optional<Bytes> take(Items& out) {
+    std::optional<Bytes> bound;
+    for (std::size_t each = 0; each < sources_.size(); ++each) {
+      Ahead& ahead = ahead_[each];
+      if (ahead.items.empty() && !ahead.ended)
+        std::ranges::move(sources_[each].next_items(), std::back_inserter(ahead.items));
+      ahead.ended = ahead.items.empty();
+      if (!ahead.ended && (!bound || ahead.items.back().key < *bound)) bound = ahead.items.back().key;
+    }
+    for (Ahead& ahead : ahead_) {
+      for (; !ahead.items.empty() && ahead.items.front().key <= bound; ahead.items.pop_front())
+        out.push_back(std::move(ahead.items.front()));
+    }
+    return bound;
+  }
+
+ private:
+  struct Ahead {
+    std::deque<Item> items;
+    bool ended = false;
+  };
+
+  const std::vector<Source>& sources_;
+  std::vector<Ahead> ahead_;
+};
+
+Listings write_packs(const std::vector<Source>& sources, const Put& put) {
+  Merger merger(sources);
+  Lister lister;
+  Items items;
+  for (bool more = true; more;) {
+    const std::optional<Bytes> bound = merger.take(items);
+    more = bound.has_value();
+    if (more && items.size() < kItemsInHand) continue;
+    settle(items);
+    std::span<const Item> rest = items;
+    while (!rest.empty()) {
+      const auto pack = rest.first(pack_length(rest));
+      if (more && (pack.size() == rest.size() || pack.back().key > bound)) break;
+      const Row row{pack.back().key, compress(encode_pack(pack))};
+      put(row);
+      lister.take(pack, row.value.size());
+      rest = rest.subspan(pack.size());
+    }
+    items.erase(items.begin(), items.end() - std::ssize(rest));
+  }
+  return lister.finish();
+}
+
+void write_arrivals(const std::vector<Source>& sources, std::uint64_t count, const Put& put) {
+  std::vector<Arrival> run;
+  const auto flush = [&] {
+    if (!run.empty()) put({arrivals_key(count), compress(encode_arrivals(run))});
+    run.clear();
+  };
+  for (const Source& source : sources) {
+    for (auto some = source.arrivals_after(count); !some.empty(); some = source.arrivals_after(count)) {
+      for (Arrival& arrival : some) {
+        if (run.size() == kArrivalsInRow || arrival.cursor.count != count + 1) flush();
+        count = arrival.cursor.count;
+        run.push_back(std::move(arrival));
+      }
+    }
+  }
+  flush();
+}
+
+}  // namespace
+
+Source source_of(Items items) {
+  settle(items);
+  return {[all = std::make_shared<Items>(std::move(items))] { return std::exchange(*all, {}); }};
+}
+
+Source source_of(std::shared_ptr<const Segment> segment) {
+  auto next_items = [segment, from = Bytes()]() mutable {
+    const Segment::Pack pack = segment->pack({from, {0xFF}});
+    if (pack) from = key_after(pack->back().key);
+    return pack ? *pack : Items();
+  };
+  return {next_items,
+          [segment = std::move(segment)](std::uint64_t count) { return segment->arrivals_after(count); }};
+}
+
+Source source_of(const std::shared_ptr<const OpenFile>& file) {
+  const std::uint64_t end = file->condition().end;
+  Items items;
+  for (const auto& parcel : file->between(0, end))
+    std::ranges::move(parcel->items(), std::back_inserter(items));
+  return {source_of(std::move(items)).next_items,
+          [file, end](std::uint64_t count) { return arrivals_in(*file, count, end, kArrivalsInRow); }};
+}
+
+std::vector<Arrival> arrivals_in(const OpenFile& file, std::uint64_t count, std::uint64_t end,
+                                 std::size_t most) {
+  std::vector<Arrival> arrivals;
+  for (const auto& parcel : file.between(count, end)) {
+    if (arrivals.size() >= most) break;
+    std::uint64_t at = parcel->first;
+    for (const Item& item : parcel->items()) {
+      if (++at > count) arrivals.push_back(arrival_of(item, {at, parcel->salt}));
+    }
+  }
+  return arrivals;
+}
+
+std::string write_segment(const fs::path& folder, SegmentName span, Cover cover,
+                          const std::vector<Source>& sources, const std::function<void()>& step) {
+  const Draft data(folder / "draft");
+  const Draft list(folder / "draft");
+  SegmentHash hash;
+  Listings listings;
+  write_file(data.path(), [&](const Put& put) {
+    const auto put_and_hash = [&](const Row& row) {
+      put(row);
+      hash.take(row);
+      step();
+    };
+    listings = write_packs(sources, put_and_hash);
+    write_arrivals(sources, span.first, put_and_hash);
+  });
+  cover.devices = {};
+  for (const auto& [device, listing] : listings) cover.devices.add({device, Seq{device} + 1});
+  write_file(list.path(), [&](const Put& put) {
+    put({listing_key(std::nullopt), encode_cover(cover)});
+    for (const auto& [device, listing] : listings) put({listing_key(device), encode_listing(listing)});
+  });
+  span.hash = hash.text();
+  rename_durably(data.path(), folder / (span.text() + kDataEnding));
+  rename_durably(list.path(), folder / (span.text() + kListEnding));
+  return span.text();
+}
+
+}  // namespace meshtime::archive

@@ -1,0 +1,61 @@
+// All that an archive held at one instant. It stays readable whatever is added, closed or merged later.
+#pragma once
+
+#include "archive/open_file.h"
+#include "archive/segment.h"
+
+namespace meshtime::archive {
+
+/// A cursor is from another archive, or from this one before an older copy was put in its place.
+struct UnknownCursor : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+/// Places by log. A log may have none, if only something about it as a whole is meant.
+using Places = std::map<LogId, RangeSet>;
+
+/// Safe from any thread. `Volume` reads its items.
+struct Snapshot {
+  struct Open {
+    std::shared_ptr<OpenFile> file;
+    OpenFile::Condition condition;
+  };
+
+  Segments segments;        ///< In order of arrival.
+  std::vector<Open> opens;  ///< Likewise. All but the last only wait to be closed.
+  /// The files that a segment has replaced, each with when that was, in POSIX seconds.
+  std::map<std::filesystem::path, std::int64_t> replaced;
+  /// Segments that have no list yet, and nothing that other files lack.
+  std::vector<std::filesystem::path> unfinished;
+  bool exists = false;
+
+  /// How many items have arrived.
+  [[nodiscard]] std::uint64_t count() const;
+  /// After the last arrival that no crash can take back.
+  [[nodiscard]] Cursor cursor() const;
+  [[nodiscard]] bool knows(const Cursor& cursor) const;
+  /// The next arrivals up to `cursor()`: some thousands at most, and none only at the end. Their counts skip
+  /// what is lost or retired. Throws UnknownCursor.
+  [[nodiscard]] std::vector<Arrival> arrivals_after(const Cursor& cursor) const;
+  /// Where anything has arrived since then. Throws UnknownCursor.
+  [[nodiscard]] Places touched_since(const Cursor& cursor) const;
+  /// Stays the same for as long as the archive only grows. It changes when anything is lost, mended, retired
+  /// or attached, which the order of arrival does not show.
+  [[nodiscard]] std::string edition() const;
+
+  [[nodiscard]] std::vector<DeviceId> devices() const;
+  /// The counts that no file has.
+  [[nodiscard]] RangeSet holes() const;
+  /// The file that takes commits. Null if it is gone, and with it all knowledge of how far the archive went.
+  [[nodiscard]] const Open* newest() const;
+  /// What is known to be lost, in words, but for that which `Volume::breakage` tells of.
+  [[nodiscard]] std::vector<std::string> losses() const;
+
+ private:
+  [[nodiscard]] std::vector<Arrival> next_arrivals(std::uint64_t count, std::uint64_t end,
+                                                   std::size_t most) const;
+  [[nodiscard]] std::uint64_t durable_count() const;
+};
+using SnapshotPtr = std::shared_ptr<const Snapshot>;
+
+}  // namespace meshtime::archive

@@ -1,0 +1,231 @@
+#include "archive/store.h"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+
+#include "archive/draft.h"
+#include "archive/volume.h"
+#include "host/os/files.h"
+
+namespace meshtime::archive {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Over all segments. Each takes about half a kilobyte.
+constexpr std::size_t kMostListings = 200'000;
+constexpr std::size_t kFewSegments = 100;
+
+std::set<std::string> names_in(const fs::path& folder) {
+  std::set<std::string> names;
+  if (!fs::exists(folder)) return names;
+  for (const fs::path& file : fs::directory_iterator(folder)) {
+    if (SegmentName::parse(file.stem()) || OpenFile::first_in(file.filename())) names.insert(file.filename());
+  }
+  return names;
+}
+
+/// A snapshot keeps two files of each segment open.
+void allow_many_files() {
+  rlimit files{};
+  if (getrlimit(RLIMIT_NOFILE, &files) != 0) return;
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+}
+
+/// The keys that `settle` may give to an item, and those of the items that decide it.
+KeyRange rivals_of(const Item& item) {
+  const auto place = parse_place(item.key);
+  return keys_under(place ? place_key(place->log, place->seq) : item.key, ~std::size_t{0});
+}
+
+Items those_lacking(Items offered, const SnapshotPtr& snapshot) {
+  std::ranges::stable_sort(offered, {}, &Item::key);
+  Items fresh;
+  std::optional<Volume> volume;
+  std::optional<DeviceId> device;
+  for (auto next = offered.begin(); next != offered.end();) {
+    if (const DeviceId its = log_in(next->key).device; std::exchange(device, its) != its)
+      volume.emplace(snapshot, its);
+    const KeyRange rivals = rivals_of(*next);
+    Items both = volume.value().items(rivals);
+    std::map<Bytes, Bytes> held;
+    for (const Item& item : both) held[item.key] = item.value;
+    for (; next != offered.end() && next->key < rivals.to; ++next) both.push_back(std::move(*next));
+    settle(both);
+    std::erase_if(both,
+                  [&](const Item& item) { return held.contains(item.key) && held[item.key] == item.value; });
+    std::ranges::move(both, std::back_inserter(fresh));
+  }
+  return fresh;
+}
+
+}  // namespace
+
+void Store::create(const fs::path& folder) {
+  if (fs::exists(folder)) return;
+  const Draft draft(folder);
+  make_folder(draft.path(), Owner::of_parent);
+  OpenFile::create(draft.path(), 0);
+  try {
+    rename_durably(draft.path(), folder);
+  } catch (const std::runtime_error&) {
+    if (!fs::exists(folder)) throw;
+  }
+}
+
+Store::Store(fs::path folder, Options options) : folder_(std::move(folder)), options_(std::move(options)) {}
+
+void Store::read_segments(const std::set<std::string>& names, Snapshot& now) {
+  std::map<std::string, std::shared_ptr<const Segment>> known;
+  for (const auto& segment : last_->segments) known[segment->name().text()] = segment;
+  std::vector<SegmentName> all;
+  for (const std::string& file : names) {
+    const auto name = SegmentName::parse(fs::path(file).stem());
+    if (name && (all.empty() || all.back().text() != name->text())) all.push_back(*name);
+  }
+  if (all.size() > kFewSegments) allow_many_files();
+  // The widest come first, so that those which they replace need not be opened.
+  std::ranges::stable_sort(all, std::greater(),
+                           [](const SegmentName& each) { return each.end - each.first; });
+  std::map<std::string, std::int64_t> replaced;
+  for (const SegmentName& name : all) {
+    if (replaced.contains(name.text())) continue;
+    std::shared_ptr<const Segment>& segment = known[name.text()];
+    if (!segment || segment->marks() != Segment::marks_of(folder_, name.text()))
+      segment = std::make_shared<const Segment>(folder_, name, options_.on_damage);
+    now.segments.push_back(segment);
+    if (segment->health().damaged) continue;
+    for (const std::string& old : segment->cover().replaces) {
+      if (old != name.text()) replaced[old] = segment->marks()[1].changed_ns / kSecond;
+    }
+  }
+  std::erase_if(now.segments, [&](const auto& each) { return replaced.contains(each->name().text()); });
+  std::ranges::sort(now.segments, {},
+                    [](const auto& each) { return std::tie(each->name().first, each->name().end); });
+  for (const std::string& file : names) {
+    if (const auto by = replaced.find(fs::path(file).stem()); by != replaced.end())
+      now.replaced[folder_ / file] = by->second;
+  }
+}
+
+Snapshot Store::read(const std::set<std::string>& names, bool alone) {
+  Snapshot now{.exists = fs::exists(folder_)};
+  read_segments(names, now);
+  for (const auto& segment : now.segments) segment->remember_at_most(1 + kMostListings / now.segments.size());
+  for (const std::string& name : names) {
+    const fs::path path = folder_ / name;
+    if (!OpenFile::first_in(name) || now.replaced.contains(path)) continue;
+    const auto known =
+        std::ranges::find(last_->opens, path, [](const auto& each) { return each.file->path(); });
+    auto file = known != last_->opens.end() ? known->file : nullptr;
+    while (!file || !file->catch_up(alone)) file = std::make_shared<OpenFile>(path);
+    now.opens.push_back({file, file->condition()});
+  }
+  std::ranges::stable_sort(now.opens, {}, [](const Snapshot::Open& each) {
+    return std::tuple(each.file->first(), each.condition.takes_more(), each.condition.end);
+  });
+  return now;
+}
+
+Snapshot Store::read_finished(const std::set<std::string>& names, bool alone) {
+  std::set<std::string> listed = names;
+  std::vector<fs::path> unlisted;
+  RangeSet counts;
+  for (const fs::path file : names) {
+    const auto name = SegmentName::parse(file.stem());
+    if (!name || names.contains(name->text() + kListEnding)) continue;
+    listed.erase(file);
+    unlisted.push_back(folder_ / file);
+    counts.add({name->first, name->end});
+  }
+  Snapshot now = read(listed, alone);
+  if (counts.end() > now.count() || !(counts & now.holes()).empty()) return read(names, alone);
+  now.unfinished = std::move(unlisted);
+  return now;
+}
+
+SnapshotPtr Store::refresh(bool alone) {
+  // Another program may close or merge files meanwhile.
+  for (std::set<std::string> names = names_in(folder_);;) {
+    try {
+      last_ = std::make_shared<const Snapshot>(read_finished(names, alone));
+    } catch (const std::runtime_error&) {
+      if (names == names_in(folder_)) throw;
+    }
+    if (std::set<std::string> after = names_in(folder_); std::exchange(names, after) == after) return last_;
+  }
+}
+
+SnapshotPtr Store::snapshot() {
+  const std::lock_guard lock(mutex_);
+  return refresh(false);
+}
+
+Store::Alone Store::lock() {
+  Alone alone{std::unique_lock(mutex_), lock_within(folder_ / kAddingLock, options_.patience)};
+  if (!alone.programs) throw Busy(fmt::format("another program keeps {} locked", folder_.string()));
+  return alone;
+}
+
+SnapshotPtr Store::begin_file(const Snapshot& now) {
+  OpenFile::create(folder_, now.count());
+  return refresh(true);
+}
+
+SnapshotPtr Store::writable() {
+  SnapshotPtr now = refresh(true);
+  const Snapshot::Open* open = now->newest();
+  if (open != nullptr && open->condition.takes_more() && open->condition.bytes < options_.open_bytes)
+    return now;
+  if (open == nullptr) std::ranges::for_each(now->losses(), options_.on_loss);
+  now = begin_file(*now);
+  if (now->newest() == nullptr)
+    throw std::runtime_error(folder_.string() + " was changed by another program");
+  return now;
+}
+
+Items Store::add(Items items, SnapshotPtr* after) {
+  const Alone alone = lock();
+  const SnapshotPtr before = writable();
+  items = those_lacking(std::move(items), before);
+  if (!items.empty()) {
+    Snapshot now = *before;
+    Snapshot::Open& open = now.opens.back();
+    open.file->append(items);
+    open.condition = open.file->condition();
+    last_ = std::make_shared<const Snapshot>(std::move(now));
+  }
+  if (after != nullptr) *after = last_;
+  return items;
+}
+
+void Store::turn_over() {
+  const Alone alone = lock();
+  if (const SnapshotPtr now = writable(); now->newest()->condition.bytes > 0) begin_file(*now);
+}
+
+bool Store::reread_open(const std::optional<LogSpan>& span) {
+  const Alone alone = lock();
+  const SnapshotPtr now = refresh(true);
+  const auto is_sound = [&](const Snapshot::Open& open) {
+    if (open.condition.torn) return true;  // SQLite cannot read it, and it is about to be closed.
+    if (!span) {
+      drop_from_cache(open.file->path());
+      return open.file->has_on_disk(open.file->between(0, open.condition.end));
+    }
+    const KeyRange range = place_range(span->log, span->first, span->end, 1);
+    Parcels parcels = open.file->of(span->log.device, open.condition.end);
+    std::erase_if(parcels, [&](const auto& each) {
+      return each->last_key < range.from || each->first_key >= range.to;
+    });
+    return open.file->has_on_disk(parcels);
+  };
+  if (std::ranges::all_of(now->opens, is_sound)) return true;
+  if (now->opens.back().condition.bytes > 0) begin_file(*now);
+  return false;
+}
+
+}  // namespace meshtime::archive

@@ -1,0 +1,68 @@
+// The folder in which an archive keeps its items: one open file, and the segments that were closed before it.
+// journal/archive/segments.md has the reasons.
+#pragma once
+
+#include "archive/snapshot.h"
+#include "device/record/disk_reader.h"
+
+namespace meshtime::archive {
+
+inline constexpr const char* kAddingLock = "adding.lock";
+
+/// Any number of programs may read a folder and add to it at once. It checks no signature. Safe from any
+/// thread. Calls throw std::runtime_error, and may be cut short anywhere at no cost.
+class Store {
+ public:
+  struct Options {
+    OnDamage on_damage = OnDamage::salvage;
+    /// Calls that write throw `Busy` after waiting this long for another program.
+    std::chrono::milliseconds patience = std::chrono::minutes(1);
+    /// Every reader keeps the open file in memory.
+    std::uint64_t open_bytes = 8 << 20;
+    /// Told of each loss, before the signs of it are mended away.
+    std::function<void(const std::string&)> on_loss = [](const std::string&) {};
+  };
+
+  /// Makes an empty one, unless the folder exists.
+  static void create(const std::filesystem::path& folder);
+  /// With no such folder, it reads as empty.
+  Store(std::filesystem::path folder, Options options);
+
+  /// As it is now. It takes no lock, writes nothing, and reads only what has changed since the last.
+  SnapshotPtr snapshot();
+  /// Adds, in one commit, those that it lacks, and returns them. On return they are durable, as is all that
+  /// `after` holds.
+  Items add(Items items, SnapshotPtr* after = nullptr);
+
+  /// Begins a new open file, unless the present one is empty. `Upkeep` then closes the old.
+  void turn_over();
+  /// Reads again from the disk what open files have of a span, or all that they have. False if any has
+  /// rotted: that file then takes no more, and closing it saves it from memory.
+  bool reread_open(const std::optional<LogSpan>& span = std::nullopt);
+
+  [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
+  [[nodiscard]] const Options& options() const { return options_; }
+
+ private:
+  /// Keeps out other threads, and then other programs.
+  struct Alone {
+    std::unique_lock<std::mutex> threads;
+    Descriptor programs;
+  };
+
+  Alone lock();
+  SnapshotPtr refresh(bool alone);
+  Snapshot read(const std::set<std::string>& names, bool alone);
+  Snapshot read_finished(const std::set<std::string>& names, bool alone);
+  void read_segments(const std::set<std::string>& names, Snapshot& now);
+  /// Its newest file takes commits.
+  SnapshotPtr writable();
+  SnapshotPtr begin_file(const Snapshot& now);
+
+  std::filesystem::path folder_;
+  Options options_;
+  std::mutex mutex_;
+  SnapshotPtr last_ = std::make_shared<const Snapshot>();
+};
+
+}  // namespace meshtime::archive

@@ -1,0 +1,245 @@
+#include "archive/upkeep.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <list>
+
+#include "archive/draft.h"
+#include "archive/segment_writer.h"
+#include "host/os/files.h"
+#include "host/os/folder.h"
+#include "host/store/salvage.h"
+
+namespace meshtime::archive {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kClosingLock = "closing.lock";
+constexpr const char* kMergingLock = "merging.lock";
+constexpr const char* kDamagedFolder = "damaged";
+/// A merge takes this many, and makes each of them this much larger. So an item is rewritten about three
+/// times.
+constexpr std::size_t kMergedAtOnce = 16;
+constexpr std::uint64_t kLeastGrowth = 8;
+constexpr std::uint64_t kLargestSegment = std::uint64_t{4} << 30U;
+/// A draft that nobody has written to for this long was left by a program that died.
+constexpr std::int64_t kDraftLifeS = 600;
+
+std::int64_t now_s() { return std::chrono::system_clock::to_time_t(std::chrono::system_clock::now()); }
+
+bool is_unwell(const std::shared_ptr<const Segment>& segment) {
+  const Segment::Health health = segment->health();
+  return health.damaged || (health.bad_list && !segment->is_retired());
+}
+
+/// Two segments with some of the same counts, as when files of a backup are copied among later ones.
+Segments first_overlap(const Segments& segments) {
+  std::shared_ptr<const Segment> furthest;
+  for (const auto& next : segments) {
+    if (next->is_retired()) continue;
+    if (furthest && next->name().first < furthest->name().end) return {furthest, next};
+    furthest = next;
+  }
+  return {};
+}
+
+/// The sound rows of a damaged segment, in a folder of their own.
+std::shared_ptr<const Segment> salvaged(const Segment& segment, const fs::path& folder) {
+  make_folder(folder, Owner::of_parent);
+  {
+    Database copy(folder / segment.file(kDataEnding).filename(), Database::Access::device);
+    copy.begin();
+    if (fs::is_regular_file(segment.file(kDataEnding))) salvage(segment.file(kDataEnding), copy);
+    copy.commit();
+  }
+  return std::make_shared<const Segment>(folder, segment.name(), OnDamage::salvage);
+}
+
+/// How far its list says that each log of stamps went, where less is left.
+Items what_it_had(const Segment& segment, const Segment& left) {
+  Items had;
+  for (const auto& [first, end] : segment.cover().devices.ranges()) {
+    for (auto device = static_cast<DeviceId>(first); device < end; ++device) {
+      const auto now = left.listing(device);
+      for (const auto listed = segment.as_listed(device); const Run& run : *listed) {
+        const LogId log = log_in(run.first_key);
+        if (!run.held.empty() && log.stream == Stream::stamps && std::ranges::count(*now, run) == 0)
+          had.push_back(had_item(log, run.held.end(), true));
+      }
+    }
+  }
+  return had;
+}
+
+}  // namespace
+
+void Upkeep::set_aside(const fs::path& file) const {
+  const fs::path aside = store_.folder().parent_path() / kDamagedFolder / file.filename();
+  if (!fs::is_regular_file(file) || fs::exists(aside)) return;
+  make_folder(aside.parent_path(), Owner::of_parent);
+  std::error_code no_links;
+  fs::create_hard_link(file, aside, no_links);
+  no_links ? copy_durably(file, aside) : sync_folder(aside.parent_path());
+}
+
+void Upkeep::close(const Snapshot::Open& open) {
+  const fs::path& path = open.file->path();
+  if (open.condition.damaged) {
+    store_.options().on_loss(fmt::format("its file {} was damaged", path.filename().string()));
+    set_aside(path);
+  }
+  write_segment(
+      store_.folder(), {open.file->first(), open.condition.end},
+      {.closed_s = now_s(), .mendings = open.condition.damaged ? 1U : 0U, .replaces = {path.stem()}},
+      {source_of(open.file)}, options_.step);
+}
+
+void Upkeep::close(std::chrono::milliseconds patience) {
+  if (store_.snapshot()->opens.size() < 2) return;
+  const Descriptor lock = lock_within(store_.folder() / kClosingLock, patience);
+  if (!lock && patience.count() > 0)
+    throw Busy("another program is closing files of " + store_.folder().string());
+  if (!lock) return;
+  SnapshotPtr now;
+  store_.add({}, &now);
+  for (const Snapshot::Open& open : std::span(now->opens).first(now->opens.size() - 1)) close(open);
+  remove_replaced(false);
+}
+
+void Upkeep::rebuild(const Snapshot& now, const Segments& parts, bool mending) {
+  SegmentName span{parts.front()->name().first};
+  Cover cover{.mendings = mending ? 1U : 0U};
+  std::vector<Source> sources;
+  std::list<Draft> copies;
+  for (const auto& part : parts) {
+    span.end = std::max(span.end, part->name().end);
+    cover.closed_s = std::max(cover.closed_s, part->cover().closed_s);
+    cover.mendings += part->cover().mendings;
+    cover.replaces.insert(part->name().text());
+    for (const auto& [file, since] : now.replaced) {
+      if (part->cover().replaces.contains(file.stem())) cover.replaces.insert(file.stem());
+    }
+    if (!part->health().damaged) {
+      sources.push_back(source_of(part));
+      continue;
+    }
+    const auto left = salvaged(*part, copies.emplace_back(store_.folder() / "salvage").path());
+    store_.options().on_loss(
+        fmt::format("its file {}{} was damaged or gone", part->name().text(), kDataEnding));
+    set_aside(part->file(kDataEnding));
+    sources.push_back(source_of(left));
+    sources.push_back(source_of(what_it_had(*part, *left)));
+  }
+  write_segment(store_.folder(), span, cover, sources, options_.step);
+}
+
+bool Upkeep::needs_mending(const Snapshot& now) {
+  return !now.losses().empty() || std::ranges::any_of(now.segments, is_unwell) ||
+         !first_overlap(now.segments).empty();
+}
+
+Descriptor Upkeep::lock_for_mending() const {
+  Descriptor lock = lock_within(store_.folder() / kMergingLock, store_.options().patience);
+  if (!lock) throw Busy("another program is merging files of " + store_.folder().string());
+  return lock;
+}
+
+void Upkeep::mend() {
+  if (!needs_mending(*store_.snapshot())) return;
+  store_.add({});
+  close(store_.options().patience);
+  const Descriptor lock = lock_for_mending();
+  SnapshotPtr now = store_.snapshot();
+  for (const auto& segment : now->segments) {
+    if (is_unwell(segment)) rebuild(*now, {segment}, segment->health().damaged);
+  }
+  for (const RangeSet holes = now->holes(); const auto& [first, end] : holes.ranges()) {
+    store_.options().on_loss(fmt::format("the files with {} of its items were gone", end - first));
+    write_segment(store_.folder(), {first, end}, {.closed_s = now_s(), .mendings = 1}, {}, options_.step);
+  }
+  // A disk that spoils what is written must not keep this going for ever.
+  for (std::size_t left = now->segments.size(); left > 0; --left) {
+    now = store_.snapshot();
+    const Segments both = first_overlap(now->segments);
+    if (both.empty()) break;
+    for (const auto& each : both) each->check(options_.step);
+    rebuild(*now, both, true);
+  }
+  remove_replaced(true);
+}
+
+void Upkeep::scrub(const Segment& segment) {
+  drop_from_cache(segment.file(kDataEnding));
+  const auto fresh = std::make_shared<const Segment>(store_.folder(), segment.name(), OnDamage::refuse);
+  fresh->check(options_.step);
+  if (!is_unwell(fresh)) return;
+  const Descriptor lock = lock_for_mending();
+  const SnapshotPtr now = store_.snapshot();
+  // It may have been merged away meanwhile.
+  if (std::ranges::count(now->segments, fresh->marks(), &Segment::marks) == 0) return;
+  rebuild(*now, {fresh}, fresh->health().damaged);
+  remove_replaced(true);
+}
+
+Segments Upkeep::next_merge(const Snapshot& now) const {
+  for (std::size_t end = now.segments.size(); end >= kMergedAtOnce; --end) {
+    const auto parts = std::span(now.segments).subspan(end - kMergedAtOnce, kMergedAtOnce);
+    std::uint64_t total = 0;
+    std::uint64_t largest = 0;
+    bool fit =
+        parts.back()->cover().closed_s - parts.front()->cover().closed_s <= options_.longest_span.count();
+    for (std::uint64_t next = parts.front()->name().first; const auto& part : parts) {
+      fit = fit && !part->is_retired() && std::exchange(next, part->name().end) == part->name().first;
+      total += part->bytes();
+      largest = std::max(largest, part->bytes());
+    }
+    if (fit && total <= kLargestSegment && total >= kLeastGrowth * largest &&
+        room_in(store_.folder()).value_or(DiskRoom{2 * total}).bytes >= 2 * total)
+      return {parts.begin(), parts.end()};
+  }
+  return {};
+}
+
+void Upkeep::merge() {
+  const Descriptor lock = lock_within(store_.folder() / kMergingLock, {});
+  if (!lock) return;
+  const std::vector<fs::path> unfinished = store_.snapshot()->unfinished;
+  for (const fs::path& file : fs::directory_iterator(store_.folder())) {
+    const bool is_draft = (file.stem() == "draft" && !file.string().ends_with("-journal")) ||
+                          std::ranges::count(unfinished, file) > 0;
+    if (file.stem() == "salvage" ||
+        (is_draft && now_s() - FileMark::of(file).changed_ns / kSecond > kDraftLifeS)) {
+      fs::remove_all(file);
+      fs::remove(journal_of(file));
+    }
+  }
+  while (true) {
+    remove_replaced(false);
+    const SnapshotPtr now = store_.snapshot();
+    Segments parts = next_merge(*now);
+    if (parts.empty()) return;
+    // Each is held against its name first, as the new name would hide any change.
+    for (auto& part : parts) {
+      part = std::make_shared<const Segment>(store_.folder(), part->name(), OnDamage::refuse);
+      part->check(options_.step);
+    }
+    rebuild(*now, parts, std::ranges::any_of(parts, [](const auto& each) { return each->health().damaged; }));
+  }
+}
+
+void Upkeep::remove_replaced(bool at_once) {
+  const SnapshotPtr now = store_.snapshot();
+  std::uint64_t bytes = 0;
+  for (const auto& [file, since] : now->replaced) bytes += FileMark::of(file).size;
+  at_once = at_once || room_in(store_.folder()).value_or(DiskRoom{bytes}).bytes < bytes;
+  // A segment's list goes first: without its data, that would tell of a loss.
+  for (auto each = now->replaced.rbegin(); each != now->replaced.rend(); ++each) {
+    if (!at_once && std::abs(now_s() - each->second) < options_.grace.count()) continue;
+    fs::remove(each->first);
+    fs::remove(journal_of(each->first));
+  }
+}
+
+}  // namespace meshtime::archive

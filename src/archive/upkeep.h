@@ -1,0 +1,48 @@
+// Closes open files, merges small segments and mends damaged ones. Each step writes a new segment that names
+// the files it replaces, so at no instant does the folder lack an item that could be read.
+#pragma once
+
+#include "archive/store.h"
+
+namespace meshtime::archive {
+
+/// None of it holds up `Store::add`. Calls throw std::runtime_error, and may be cut short anywhere.
+class Upkeep {
+ public:
+  struct Options {
+    /// Replaced files stay this long, for whoever is copying the folder and has listed it already.
+    std::chrono::seconds grace{0};
+    /// Segments that were closed further apart are not merged, so that they can be retired in good time.
+    std::chrono::seconds longest_span = std::chrono::days(30);
+    /// Called often. It may throw, to stop the work.
+    std::function<void()> step = [] {};
+  };
+
+  /// The store must outlive it.
+  Upkeep(Store& store, Options options) : store_(store), options_(std::move(options)) {}
+
+  /// Makes a segment of each file that takes no more commits. With no `patience`, it leaves that to any other
+  /// program or thread that is at it.
+  void close(std::chrono::milliseconds patience = {});
+  /// Rebuilds whatever is known to be damaged, gone or doubled. Damaged files are kept in `damaged`, beside
+  /// the folder. Throws `Busy`.
+  void mend();
+  [[nodiscard]] static bool needs_mending(const Snapshot& now);
+  /// Reads a segment afresh from the disk, and mends it if need be.
+  void scrub(const Segment& segment);
+  /// Merges until few segments are left, and removes the files that have been replaced.
+  void merge();
+
+ private:
+  void close(const Snapshot::Open& open);
+  void rebuild(const Snapshot& now, const Segments& parts, bool mending);
+  void set_aside(const std::filesystem::path& file) const;
+  void remove_replaced(bool at_once);
+  [[nodiscard]] Descriptor lock_for_mending() const;
+  [[nodiscard]] Segments next_merge(const Snapshot& now) const;
+
+  Store& store_;
+  Options options_;
+};
+
+}  // namespace meshtime::archive

@@ -1,0 +1,216 @@
+#include "archive/volume.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/base/text.h"
+
+namespace meshtime::archive {
+namespace {
+
+bool is_before(ByteView key, ByteView other) { return as_text(key) < as_text(other); }
+
+Bytes copy_of(ByteView key) { return {key.begin(), key.end()}; }
+
+}  // namespace
+
+Volume::Volume(SnapshotPtr snapshot, DeviceId device, RosterPtr roster, std::unique_ptr<StoredRows> file)
+    : Rows(std::move(roster)),
+      snapshot_(snapshot ? std::move(snapshot) : std::make_shared<const Snapshot>()),
+      device_(device),
+      file_(std::move(file)) {}
+
+std::vector<Volume::Layer>& Volume::layers() {
+  if (layers_) return *layers_;
+  std::vector<Layer> all;
+  for (const auto& segment : snapshot_->segments) {
+    if (segment->is_retired()) continue;
+    const auto listing = segment->listing(device_);
+    for (const Run& run : *listing) all.push_back({run.first_key, run.last_key, listing, segment.get()});
+  }
+  for (const Snapshot::Open& open : snapshot_->opens) {
+    for (const auto& parcel : open.file->of(device_, open.condition.end))
+      all.push_back({parcel->first_key, parcel->last_key, parcel, nullptr, parcel.get()});
+  }
+  return layers_.emplace(std::move(all));
+}
+
+bool Volume::seek(Layer& layer, const Bytes& key) {
+  if (is_before(layer.last_key, key)) return false;
+  if (layer.parcel != nullptr) {
+    if (!layer.pack) layer.pack = std::make_shared<const Items>(layer.parcel->items());
+    return true;
+  }
+  const Bytes from = is_before(key, layer.first_key) ? copy_of(layer.first_key) : key;
+  if (!layer.pack || from < layer.pack->front().key || layer.pack->back().key < from)
+    layer.pack = layer.segment->pack({from, key_after(copy_of(layer.last_key))});
+  return layer.pack != nullptr;
+}
+
+Items Volume::ascend(Layer& layer, const KeyRange& range) {
+  Items found;
+  for (Bytes from = range.from; from < range.to && found.size() < range.limit && seek(layer, from);
+       from = key_after(layer.pack->back().key)) {
+    for (auto item = std::ranges::lower_bound(*layer.pack, from, {}, &Item::key);
+         item != layer.pack->end() && item->key < range.to && found.size() < range.limit; ++item)
+      found.push_back(*item);
+  }
+  return found;
+}
+
+/// Returns them in rising order.
+Items Volume::descend(Layer& layer, const KeyRange& range) {
+  Items found;
+  seek(layer, std::min(range.to, copy_of(layer.last_key)));
+  for (Segment::Pack pack = layer.pack; pack;) {
+    for (auto item = std::make_reverse_iterator(std::ranges::lower_bound(*pack, range.to, {}, &Item::key));
+         item != pack->rend() && item->key >= range.from && found.size() < range.limit; ++item)
+      found.push_back(*item);
+    const KeyRange earlier{std::max(range.from, copy_of(layer.first_key)), pack->front().key, 1, true};
+    pack = found.size() < range.limit && earlier.from < earlier.to ? layer.segment->pack(earlier) : nullptr;
+  }
+  std::ranges::reverse(found);
+  return found;
+}
+
+Items Volume::items(KeyRange range) {
+  std::vector<Layer>& all = layers();
+  Items found;
+  for (std::size_t step = 0; step < all.size(); ++step) {
+    // Later layers mostly have later keys, so in this order a short read passes over them.
+    Layer& layer = all[range.descending ? all.size() - 1 - step : step];
+    if (!is_before(layer.first_key, range.to) || is_before(layer.last_key, range.from)) continue;
+    Items more = range.descending ? descend(layer, range) : ascend(layer, range);
+    if (!more.empty() && more.size() == range.limit)
+      (range.descending ? range.from : range.to) =
+          range.descending ? more.front().key : key_after(more.back().key);
+    found.insert(range.descending ? found.begin() : found.end(), std::make_move_iterator(more.begin()),
+                 std::make_move_iterator(more.end()));
+  }
+  settle(found);
+  if (range.descending) std::ranges::reverse(found);
+  found.resize(std::min(found.size(), range.limit));
+  return found;
+}
+
+std::vector<Row> Volume::read(const KeyRange& range, std::vector<Bytes>& damaged) {
+  std::vector<Row> rows = file_ ? file_->read(range, damaged) : std::vector<Row>();
+  if (layers().empty()) return rows;
+  const bool has_older = !rows.empty();
+  if (!range.from.empty() && Table{range.from[0]} == Table::blobs) {
+    if (!last_read_.empty()) blobs_.clear();
+    for (const Item& item : std::exchange(last_read_, {})) {
+      const auto head = item.blobs.empty() ? std::nullopt : peek_packed(item.value);
+      for (std::size_t each = 0; head && each < std::min(head->tags.size(), item.blobs.size()); ++each)
+        blobs_.emplace(blob_key(head->log, head->seq, head->tags[each]), item.blobs[each]);
+    }
+    for (auto blob = blobs_.lower_bound(range.from); blob != blobs_.end() && blob->first < range.to; ++blob)
+      rows.push_back({blob->first, *blob->second});
+  } else {
+    Items found = items(range);
+    for (const Item& item : found) rows.push_back({item.key, item.value});
+    if (!found.empty() && parse_place(found[0].key)) last_read_ = std::move(found);
+  }
+  if (!has_older) return rows;
+  std::ranges::stable_sort(rows, {}, &Row::key);
+  rows.erase(std::ranges::unique(rows, {}, &Row::key).begin(), rows.end());
+  if (range.descending) std::ranges::reverse(rows);
+  rows.resize(std::min(rows.size(), range.limit));
+  return rows;
+}
+
+std::vector<LogSpan> Volume::logs(std::optional<DeviceId> device) {
+  if (file_) return Rows::logs(device);
+  std::map<LogId, LogSpan> spans;
+  for (const Layer& layer : layers()) {
+    const auto first = parse_place(layer.first_key);
+    const auto last = parse_place(layer.last_key);
+    if (!first || !last || device.value_or(device_) != device_) continue;
+    LogSpan& span = spans.try_emplace(first->log, LogSpan{first->log, first->seq}).first->second;
+    span = {span.log, std::min(span.first, first->seq), std::max(span.end, last->seq + 1)};
+  }
+  std::vector<LogSpan> all;
+  all.reserve(spans.size());
+  for (const auto& [log, span] : spans) all.push_back(span);
+  return all;
+}
+
+void Volume::walk(const LogSpan& span, const LogVisitor& visitor) {
+  if (file_) return Rows::walk(span, visitor);
+  if (span.end > span.first + kBlockPlaces)
+    return blocks(span, [&](const LogSpan& block) { walk(block, visitor); });
+  const auto complain = [&](Seq seq, const char* problem) {
+    if (visitor.on_damage) visitor.on_damage(span.log, seq, problem);
+  };
+  for (const Item& item : items(place_range(span.log, span.first, span.end, ~std::size_t{0}))) {
+    const auto place = parse_place(item.key);
+    if (!place) continue;
+    if (place->kind == RowPlace::Kind::receipt) {
+      if (!visitor.on_receipt && !visitor.on_damage) continue;
+      const auto receipt = decode_receipt(item.value);
+      if (!receipt || receipt->log != place->log || receipt->seq != place->seq) {
+        complain(place->seq, "a receipt for it is damaged");
+      } else if (visitor.on_receipt) {
+        visitor.on_receipt(*receipt);
+      }
+    } else if (auto entry = archive::entry_of(item); !entry) {
+      complain(place->seq, "its row is damaged");
+    } else if (visitor.on_entry) {
+      name(*entry);
+      visitor.on_entry(*entry);
+    }
+  }
+}
+
+std::optional<Entry> Volume::entry_of(const Arrival& arrival) {
+  const Items found = arrival.is_entry() ? items({arrival.key, key_after(arrival.key)}) : Items();
+  auto entry = found.empty() ? std::nullopt : archive::entry_of(found[0]);
+  if (entry) name(*entry);
+  return entry;
+}
+
+std::map<LogId, Volume::Listed> Volume::listed() const {
+  std::map<LogId, Listed> logs;
+  for (const auto& segment : snapshot_->segments) {
+    const auto listing = segment->health().bad_list ? segment->listing(device_) : segment->as_listed(device_);
+    for (const Run& run : *listing) {
+      if (run.held.empty()) continue;
+      Listed& log = logs[log_in(run.first_key)];
+      for (const RangeSet::Range range : run.held.ranges())
+        (segment->is_retired() ? log.retired : log.held).add(range);
+      if (segment->is_retired()) continue;
+      for (const RangeSet::Range range : run.witnessed.ranges()) log.settled.add(range);
+    }
+  }
+  for (const Snapshot::Open& open : snapshot_->opens) {
+    for (const auto& parcel : open.file->of(device_, open.condition.end)) {
+      const auto first = parse_place(parcel->first_key);
+      const auto last = parse_place(parcel->last_key);
+      if (first && last) logs[first->log].open.add({first->seq, last->seq + 1});
+    }
+  }
+  return logs;
+}
+
+std::uint64_t Volume::bytes() {
+  std::uint64_t total = 0;
+  for (const auto& segment : snapshot_->segments) {
+    for (const auto listing = segment->as_listed(device_); const Run& run : *listing)
+      total += segment->is_retired() ? 0 : run.bytes;
+  }
+  for (const Layer& layer : layers()) total += layer.parcel != nullptr ? layer.parcel->pack.size() : 0;
+  return total;
+}
+
+std::string Volume::breakage() const {
+  std::string text = file_ ? file_->breakage() : "";
+  for (const auto& segment : snapshot_->segments) {
+    if (segment->health().harmed.contains(device_))
+      text += fmt::format("{}{} is damaged or gone", text.empty() ? "" : "; ",
+                          segment->file(kDataEnding).string());
+  }
+  return text;
+}
+
+}  // namespace meshtime::archive

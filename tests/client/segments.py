@@ -1,0 +1,115 @@
+"""Looks into an archive's files, and damages or forges them, with none of the product's code."""
+
+import contextlib
+import ctypes
+import hashlib
+import os
+import shutil
+import sqlite3
+from collections.abc import Callable, Iterable, Iterator
+from io import BytesIO
+from pathlib import Path
+from typing import NamedTuple
+
+
+class Item(NamedTuple):
+    key: bytes
+    value: bytes
+    blobs: tuple[bytes, ...] = ()
+
+    @property
+    def device(self) -> int:
+        return int.from_bytes(self.key[1:5], "big")
+
+
+def _number(stream: BytesIO) -> int:
+    byte = stream.read(1)[0]
+    return byte if byte < 128 else byte - 128 + 128 * _number(stream)
+
+
+def _varint(number: int) -> bytes:
+    return bytes([number]) if number < 128 else bytes([number % 128 + 128]) + _varint(number // 128)
+
+
+def _sized(data: bytes) -> bytes:
+    return _varint(len(data)) + data
+
+
+def _decompress(small: bytes) -> bytes:
+    room = ctypes.create_string_buffer(2**20)
+    size = ctypes.CDLL("libzstd.so.1").ZSTD_decompress(room, ctypes.c_size_t(len(room)), small,
+                                                       ctypes.c_size_t(len(small)))
+    assert size > 0
+    return ctypes.string_at(room, size)
+
+
+def _unpack(pack: bytes) -> Iterator[Item]:
+    stream, key, known = BytesIO(pack), b"", list[bytes]()
+    while stream.tell() < len(pack):
+        key = key[:_number(stream)] + stream.read(_number(stream))
+        value, blobs = stream.read(_number(stream)), []
+        for _ in range(_number(stream)):
+            if not (back := _number(stream)):
+                known.append(stream.read(_number(stream)))
+            blobs.append(known[-max(back, 1)])
+        yield Item(key, value, tuple(blobs))
+
+
+def data_files(archive: Path) -> list[Path]:
+    """Oldest first."""
+    return sorted([*archive.glob("segments/0*.db"), *archive.glob("segments/0*.open")])
+
+
+def items_in_file(file: Path) -> Iterator[Item]:
+    with contextlib.closing(sqlite3.connect(f"file:{file}?immutable=1", uri=True)) as rows:
+        for value, in rows.execute("SELECT value FROM item WHERE key < x'fe' ORDER BY key"):
+            yield from _unpack(value[9:] if file.suffix == ".open" else _decompress(value))
+
+
+def items_in(archive: Path) -> list[Item]:
+    return [item for file in data_files(archive) for item in items_in_file(file)]
+
+
+def forge(archive: Path, edit: Callable[[list[Item]], Iterable[Item]]) -> None:
+    """Changes its items, and leaves every file sound."""
+    before = items_in(archive)
+    after = list(edit(list(before)))
+    assert after != before, "nothing was changed"
+    shutil.rmtree(archive / "segments")
+    (archive / "segments").mkdir()
+    with contextlib.closing(sqlite3.connect(archive / f"segments/{0:012}-{0:016}.open")) as rows, rows:
+        rows.execute("PRAGMA user_version=1")
+        rows.execute("CREATE TABLE item(key BLOB NOT NULL UNIQUE, value BLOB, sum INTEGER)")
+        for count, item in enumerate(after):
+            key = count.to_bytes(8, "big")
+            value = (bytes(8) + b"\1\0" + _sized(item.key) + _sized(item.value) + _varint(len(item.blobs))
+                     + b"".join(b"\0" + _sized(blob) for blob in item.blobs))
+            checksum = int.from_bytes(hashlib.sha256(_sized(key) + value).digest()[:4], "big", signed=True)
+            rows.execute("INSERT INTO item VALUES(?, ?, ?)", (key, value, checksum))
+
+
+def drop(archive: Path, chosen: Callable[[Item], bool]) -> None:
+    forge(archive, lambda items: (each for each in items if not chosen(each)))
+
+
+def spoil(archive: Path, device: int | str) -> None:
+    """All that its segments have of one device rots."""
+    for file in archive.glob("segments/0*.db"):
+        with contextlib.closing(sqlite3.connect(file)) as rows, rows:
+            rows.execute("UPDATE item SET sum = ~sum WHERE substr(key, 2, 4) = ? AND key < x'fe'",
+                         (int(device).to_bytes(4, "big"),))
+
+
+def cut_short(archive: Path) -> None:
+    for file in data_files(archive):
+        os.truncate(file, 1000)
+
+
+@contextlib.contextmanager
+def refusing(archive: Path) -> Iterator[None]:
+    """Every commit fails meanwhile, as it can have no journal."""
+    journal = Path(f"{max(archive.glob('segments/0*.open'))}-journal")
+    journal.unlink(missing_ok=True)
+    journal.symlink_to("nowhere/at all")
+    yield
+    journal.unlink(missing_ok=True)
