@@ -8,7 +8,9 @@ namespace {
 /// After an outage, devices begin over this long.
 constexpr Nanos kStartSpread = 10 * kSecond;
 constexpr Nanos kLongQueues = 10 * kSecond;
-constexpr Nanos kCalmAfter = 300 * kSecond;
+/// Other ways are longer, so the shortest is soon tried again, unless it keeps failing.
+constexpr Nanos kShortestDetour = 20 * kSecond;
+constexpr Nanos kLongestDetour = 320 * kSecond;
 
 /// Four lanes are tried to the nearest gateway, then two to the next, and so on in turn.
 bool is_for_the_next(unsigned attempt) { return attempt > 0 && (attempt - 1) % 6 >= 4; }
@@ -34,7 +36,10 @@ void Archives::on_round() {
   const Outlet outlet = able.empty()                                       ? Outlet::none
                         : std::ranges::any_of(routes_.ranked(), is_nearer) ? Outlet::further
                                                                            : Outlet::nearest;
-  if (std::exchange(outlet_, outlet) == outlet) return;
+  if (std::exchange(outlet_, outlet) == outlet)
+    return outlet == Outlet::further
+               ? void()
+               : progress_.forgive(context_.now + context_.random.below(kStartSpread / 2));
   // Cables often fail and return together. The last to fail, or the first back, must not draw the whole mine.
   progress_.rest_until(context_.now + context_.random.below(kStartSpread) +
                        (outlet == Outlet::further ? net::Routes::kOverdueAfter : 0));
@@ -84,6 +89,7 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
       static_cast<std::uint8_t>(attempt_ == 0 ? 0 : 1 + (attempt_ - 1) % (net::Lane::kCount - 1));
   job.heading = {net::Heading::Rule::inward, {}, gateway, job.heading.onward, {lane}};
   job.patience = progress_.patience(route.advert.hops, replicator_.calm_hop());
+  job.usual = progress_.usual(route.advert.hops, replicator_.calm_hop());
   progress_.on_sent(context_.now);
   const bool asks = job.request.everywhere;
   const LogId log = job.log;
@@ -109,16 +115,21 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
       result.answered = !result.refused && ((due & covered) - taken).empty();
     }
     progress_.on_ended();
-    if (result.answered && !outcome.sent.empty()) note_batch(result, outcome.round_trip);
+    if (result.answered && !outcome.sent.empty()) {
+      note_batch(result, outcome.round_trip);
+      if (attempt == 0) detour_for_ = 0;
+    }
     if (result.answered) {
       ++answers_;
       progress_.on_answer(context_.now);
     } else if (attempt == attempt_ && !(result.refused && result.is_spare)) {
       progress_.on_failure(context_.now, context_.random);
-      const bool must_turn = result.refused && usable().size() > 1;
-      // A refusal is the gateway's own word, which no other way to it would change.
+      // A refusal is the gateway's own word, and a relay fails a request only once it has tried every way.
+      const bool is_shut = outcome.end == Replicator::Outcome::End::refused && progress_.failures() > 1;
+      const bool must_turn = (result.refused || is_shut) && usable().size() > 1;
       for (++attempt_; must_turn && is_for_the_next(attempt_) == is_for_the_next(attempt);) ++attempt_;
-      calm_at_ = context_.now + kCalmAfter;
+      if (attempt == 0) detour_for_ = std::clamp(4 * detour_for_, kShortestDetour, kLongestDetour);
+      calm_at_ = context_.now + detour_for_;
     }
     done(std::move(result));
   });
@@ -155,9 +166,9 @@ void Archives::note(const LogId& log, const Replicator::Outcome& outcome, bool r
     const Copy& copy = result.fresh.emplace_back(holder.with((statement.logs[0].held & covered) - unsent));
     store_.note_copy(log, holder.with(copy.held | (replace ? before - covered : before)));
     if (replace) store_.note_withdrawn(log, (before & covered) - copy.held);
-    if (statement.proof)
-      result.proofs.push_back(
-          {holder.with(statement.logs[0].held), outcome.challenge.digest, *statement.proof});
+    if (const LogHolding& has = statement.logs[0]; statement.proof)
+      result.proofs.push_back({holder.with(has.held - has.retired), outcome.challenge.digest,
+                               *statement.proof, has.retired_confirmed ? has.retired : RangeSet()});
     result.until = std::min(result.until, covered.end());
   }
 }

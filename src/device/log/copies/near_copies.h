@@ -117,7 +117,7 @@ class NearCopies {
   const net::Surroundings& surroundings_;
   const Holder& holder_;
   std::map<DeviceId, Record> records_;
-  Flights flights_;  ///< Oldest first, but for one in the background.
+  Flights flights_;  ///< Alarms first, then the oldest, and last one in the background.
   Deadline look_at_;
   Nanos round_trip_ = 0;
   Uptime last_receipt_at_;

@@ -55,6 +55,7 @@ struct LogState {
   Thinness thin;            ///< What an archive still lacked once it had been sent all their receipts.
   std::vector<Copy> copies;
   RangeSet far;        ///< Their copies span more than a fall, or need not.
+  RangeSet urgent;     ///< Alarms that no archive is known to have had.
   RangeSet entrusted;  ///< This device signed for these, and their issuer has not said that they have left.
 
   // These are kept for the device's own logs.
