@@ -19,7 +19,7 @@ class Airwaves {
   /// As `Mine::signals_from`. The result may live in `scratch`.
   [[nodiscard]] std::span<const Link> links_from(DeviceNumber device, Nanos at,
                                                  std::vector<Link>& scratch) const;
-  /// For each device, all that its frames may reach at some instant of the epoch.
+  /// For each device, all that its frames may reach at some instant of the epoch, and a few more.
   [[nodiscard]] const std::vector<std::vector<DeviceNumber>>& contacts() const { return contacts_; }
 
  private:
@@ -27,6 +27,8 @@ class Airwaves {
 
   const Mine& mine_;
   Nanos fixed_until_ = 0;
+  Nanos met_until_ = 0;
+  std::vector<Reach> reaches_;  ///< Of the fixed devices.
   std::vector<std::vector<Link>> fixed_links_;
   std::vector<std::vector<DeviceNumber>> contacts_;  ///< Fixed devices, then vehicles.
 };

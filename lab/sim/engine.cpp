@@ -1,18 +1,19 @@
 #include "lab/sim/engine.h"
 
 #include <algorithm>
+#include <chrono>
 #include <thread>
 
 namespace meshtime::lab {
 namespace {
 
-/// Shifts last microseconds, less than going to sleep takes. So a thread spins, then lets others have its
-/// core.
+/// Shifts last microseconds, less than going to sleep takes. So a thread spins, and then naps. Yielding would
+/// only spin in the kernel.
 template <class Ready>
 void spin_until(Ready ready) {
-  constexpr int kSpinsBeforeYielding = 400;
+  constexpr int kSpinsBeforeNaps = 1000;
   for (int spins = 0; !ready(); ++spins) {
-    if (spins > kSpinsBeforeYielding) std::this_thread::yield();
+    if (spins > kSpinsBeforeNaps) std::this_thread::sleep_for(std::chrono::microseconds(100));
 #ifdef __x86_64__
     __builtin_ia32_pause();
 #endif

@@ -33,6 +33,9 @@ class RateWatch {
  public:
   /// `oscillator_ppm` is how much faster than true time the counter runs.
   void see(const Outlook& outlook, Counter now, double oscillator_ppm, check::RateChange when);
+  /// The same by the last outlook, as a new one is dear. False, and nothing is noted, if the clock has left
+  /// it.
+  bool see(MeshTime time, Counter now, double oscillator_ppm, check::RateChange when);
   /// The next outlook need not continue the last: the device restarted, or was faulty.
   void interrupt() { last_.reset(); }
 
@@ -41,6 +44,7 @@ class RateWatch {
 
  private:
   void note(double against_counter, double oscillator_ppm, check::RateChange when);
+  void follow(MeshTime time, Counter now, double oscillator_ppm, check::RateChange when);
 
   struct Seen {
     Counter counter;
@@ -48,6 +52,7 @@ class RateWatch {
     Nanos true_ns = 0;
   };
   std::optional<Seen> last_;
+  Outlook outlook_;
   std::uint64_t count_ = 0;
   double furthest_ppb_ = -1;
   check::RateChange furthest_;

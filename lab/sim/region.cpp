@@ -56,8 +56,16 @@ std::size_t Region::run(Nanos safe) {
     const std::shared_ptr<const Broadcast> broadcast = stations_[seat]->step();
     update(seat);
     if (!broadcast) continue;
-    for (const Link& link : airwaves_.links_from(broadcast->departure.transmission.sender, now, scratch_)) {
-      if (atlas_.addresses[link.to].region == number_) {
+    const auto links = airwaves_.links_from(broadcast->departure.transmission.sender, now, scratch_);
+    const auto is_here = [this](const Link& link) { return atlas_.addresses[link.to].region == number_; };
+    for (const Link& link : links) {
+      if (is_here(link)) all_stations_[link.to]->prefetch_radio();
+    }
+    for (const Link& link : links) {
+      if (is_here(link)) all_stations_[link.to]->prefetch_air();
+    }
+    for (const Link& link : links) {
+      if (is_here(link)) {
         deliver(broadcast, link);
       } else {
         outbox_.push_back({now, link, broadcast});

@@ -126,6 +126,11 @@ void Station::forget_old_frames(Nanos now) {
   radio_.forget_before(needed_from);
 }
 
+void Station::prefetch_radio() const {
+  __builtin_prefetch(&receptions_);
+  radio_.prefetch();
+}
+
 bool Station::hear(const std::shared_ptr<const Broadcast>& broadcast, const Link& link) {
   const Transmission& transmission = broadcast->departure.transmission;
   forget_old_frames(transmission.start);
@@ -307,7 +312,11 @@ void Station::ring() {
 void Station::watch_rate() {
   if (!events_.empty() && world_.director.faulty(device_, now_)) return logbook_.rates.interrupt();
   const Counter now = counter(now_);
-  logbook_.rates.see(core_->outlook(now), now, oscillator_.rate_ppm(now_), {(kStart + now_).ns, device_});
+  const double ppm = oscillator_.rate_ppm(now_);
+  const check::RateChange when{(kStart + now_).ns, device_};
+  const std::optional<MeshTime> time = core_->answer(now).time;
+  if (!time || !logbook_.rates.see(*time, now, ppm, when))
+    logbook_.rates.see(core_->outlook(now), now, ppm, when);
 }
 
 void Station::set(Alarm& alarm, Counter reading) {

@@ -55,6 +55,9 @@ class Station {
   std::shared_ptr<const Broadcast> step();
   /// Call it when the frame starts. False if it leaves `next` as it was.
   bool hear(const std::shared_ptr<const Broadcast>& broadcast, const Link& link);
+  /// `hear` mostly waits for memory. These let the waits of a frame's receivers overlap: call each for all.
+  void prefetch_radio() const;
+  void prefetch_air() const { radio_.prefetch_lists(); }
 
   /// A message from another gateway, due at `at`. Messages come in order of time.
   void hear_cable(Nanos at, Bytes bytes);

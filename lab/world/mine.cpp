@@ -180,29 +180,36 @@ std::vector<Link> Mine::signals_from(DeviceNumber device, Nanos at) const {
 
 std::vector<Link> Mine::signals_from(DeviceNumber device, Nanos at,
                                      std::span<const DeviceNumber> vehicles) const {
+  return links_within(scenario_->radio.interference_m, device, at, vehicles);
+}
+
+Link Mine::link_at(DeviceNumber from, const Nearby& to, Nanos at) const {
   constexpr double kRounding = 1e-6;
-  std::vector<Link> links = links_within(scenario_->radio.interference_m, device, at, vehicles);
-  for (Link& link : links) link.far = link.distance_m > scenario_->mine.range_m + kRounding;
-  return links;
+  const bool lopsided = scenario_->radio.outward_bias_us > 0;
+  Link made = link(from, to, lopsided && depth_m(place_of(to.device, at)) > depth_m(place_of(from, at)));
+  made.far = to.distance_m > scenario_->mine.range_m + kRounding;
+  return made;
 }
 
 std::vector<Link> Mine::links_within(double radius_m, DeviceNumber device, Nanos at,
                                      std::span<const DeviceNumber> vehicles) const {
-  const Place here = place_of(device, at);
-  const Reach reach = scenario_->layout.reach(here, radius_m, blockages(at));
-  std::vector<Nearby> in_range = scenario_->layout.devices_in(reach);
-  for (const DeviceNumber vehicle : vehicles) {
-    if (const auto distance = distance_to(reach, place_of(vehicle, at)))
-      in_range.push_back({vehicle, *distance});
-  }
+  const Reach reach = scenario_->layout.reach(place_of(device, at), radius_m, blockages(at));
+  const std::vector<Nearby> fixed = scenario_->layout.devices_in(reach);
   std::vector<Link> links;
-  links.reserve(in_range.size());
-  const bool lopsided = scenario_->radio.outward_bias_us > 0;
-  for (const Nearby& other : in_range) {
-    if (other.device == device) continue;
-    links.push_back(link(device, other, lopsided && depth_m(place_of(other.device, at)) > depth_m(here)));
+  links.reserve(fixed.size());
+  for (const Nearby& other : fixed) {
+    if (other.device != device) links.push_back(link_at(device, other, at));
   }
+  add_signals(device, reach, at, vehicles, links);
   return links;
+}
+
+void Mine::add_signals(DeviceNumber device, const Reach& reach, Nanos at,
+                       std::span<const DeviceNumber> vehicles, std::vector<Link>& links) const {
+  for (const DeviceNumber vehicle : vehicles) {
+    if (const auto distance = distance_to(reach, place_of(vehicle, at)); distance && vehicle != device)
+      links.push_back(link_at(device, {vehicle, *distance}, at));
+  }
 }
 
 std::vector<Nearby> Mine::vehicles_in(const Reach& reach, Nanos at) const {

@@ -54,6 +54,9 @@ class Mine {
   [[nodiscard]] std::vector<Link> signals_from(DeviceNumber device, Nanos at) const;
   [[nodiscard]] std::vector<Link> signals_from(DeviceNumber device, Nanos at,
                                                std::span<const DeviceNumber> vehicles) const;
+  /// Adds the links of `signals_from` to those vehicles, given the device's reach of interference at `at`.
+  void add_signals(DeviceNumber device, const Reach& reach, Nanos at, std::span<const DeviceNumber> vehicles,
+                   std::vector<Link>& links) const;
   /// The link to a device that is in range. `outward` if it is the further from the portal.
   [[nodiscard]] Link link(DeviceNumber from, const Nearby& to, bool outward) const;
   /// The vehicles in reach at `at`.
@@ -64,6 +67,7 @@ class Mine {
   [[nodiscard]] double depth_m(Place place) const;
 
  private:
+  [[nodiscard]] Link link_at(DeviceNumber from, const Nearby& to, Nanos at) const;
   void plan_trip(DeviceNumber vehicle);
   [[nodiscard]] std::vector<Link> links_within(double radius_m, DeviceNumber device, Nanos at,
                                                std::span<const DeviceNumber> vehicles) const;

@@ -24,6 +24,7 @@ class Propagation {
   Passage pass(const Transmission& transmission, const Link& link, double jammed);
   /// In place of `pass`, for a frame that will not be heard. It still counts in its sender's bursts of loss.
   void pass_by(const Transmission& transmission);
+  void prefetch_lists() const { __builtin_prefetch(bursts_.data()); }
 
  private:
   struct Burst {

@@ -8,6 +8,8 @@
 namespace meshtime::lab {
 namespace {
 
+constexpr std::size_t kCacheLine = 64;
+
 /// The furthest that a reading, rounded down to a tick and then to a nanosecond, can be behind.
 Nanos tick_rating(double tick_ns) {
   const bool in_halves = std::floor(2 * tick_ns) == 2 * tick_ns;
@@ -163,6 +165,19 @@ Radio::OnAir Radio::on_air(const Transmission& transmission, const Link& link) {
           .channel = transmission.channel,
           .source = link.far ? Source::far : Source::in_range,
           .senses = transmission.departure != Departure::answer};
+}
+
+void Radio::prefetch() const {
+  const auto* end = reinterpret_cast<const char*>(&propagation_) + 2 * kCacheLine;
+  for (const auto* line = reinterpret_cast<const char*>(this); line < end; line += kCacheLine)
+    __builtin_prefetch(line);
+}
+
+void Radio::prefetch_lists() const {
+  __builtin_prefetch(air_.data());
+  __builtin_prefetch(air_.data() + air_.size());
+  tuner_.prefetch_lists();
+  propagation_.prefetch_lists();
 }
 
 Arrivals Radio::hear_promptly(const Transmission& transmission, const Link& link) {

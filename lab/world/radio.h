@@ -84,6 +84,9 @@ class Radio {
   /// The same at the instant that the frame starts. One that the receiver is sure to miss then has no
   /// arrivals.
   Arrivals hear_promptly(const Transmission& transmission, const Link& link);
+  /// Start to load what `hear` reads: this object, and then what it points to.
+  void prefetch() const;
+  void prefetch_lists() const;
   /// Whether a frame that was heard was spoilt by no other, nor by this radio's own sending. Ask once every
   /// frame that started before its end has been heard, which is so by its arrival.
   [[nodiscard]] bool clear(const Transmission& transmission) const;

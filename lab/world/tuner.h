@@ -43,6 +43,10 @@ class Tuner {
   /// The same for a frame whose time has passed, which a process learnt of late.
   void charge(Nanos from, Nanos to);
 
+  void prefetch_lists() const {
+    __builtin_prefetch(earlier_.data());
+    __builtin_prefetch(spans_.data() + std::min(next_span_, spans_.size()));
+  }
   [[nodiscard]] std::uint8_t channel() const { return channel_; }
   [[nodiscard]] Nanos ready_at() const { return ready_at_; }
   /// The longest that `hold` can take to be ready.

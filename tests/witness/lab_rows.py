@@ -1,14 +1,16 @@
 """What only the lab knows, from the folder of `meshtime-lab merge`: the layout, the liars and exact instants."""
 import csv
 import json
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
-from history import Fault
+from history import NEVER, Fault
 from host import edges_in
 from rows import STATUSES, TICK, Answer, Told
 
 PROVABLE = ("offset", "two_faced", "tight", "usurp", "garbage", "clock_fault", "anchor_lie")
+KIND_OF = {"stop": "power", "pause": "pause", "disk_full": "full", "new_era": "era"}
 
 
 def table(path: Path) -> Iterator[dict[str, str]]:
@@ -20,6 +22,27 @@ def lies(folder: Path) -> list[Fault]:
     """A lie of a kind that can be proved is taken to be large enough for that, so it must be flagged."""
     return [Fault("lie" if row["kind"] in PROVABLE else "quiet_lie", frozenset([int(row["device"])]),
                   int(row["from_ns"]), int(row["to_ns"])) for row in table(folder / "faults.csv")]
+
+
+def faults(folder: Path) -> Iterator[Fault]:
+    """The scenario's faults, and those of hosts that the lab noticed. A cut's side is all but the largest part."""
+    for event in json.loads((folder / "run.json").read_text())["events"]:
+        action, since, until = event["action"], event["from_ns"], event["to_ns"] or NEVER
+        devices = frozenset(event["devices"])
+        if action == "kill":
+            kind = "empty" if until == NEVER else event["detail"].replace("kept", "power")
+            yield Fault(kind, devices, since, until)
+        elif action == "cut":
+            yield Fault("cut", cut_off(folder, since, until), since, until)
+        elif action in KIND_OF:
+            yield Fault(KIND_OF[action], devices, since, since if action == "new_era" else until)
+
+
+def cut_off(folder: Path, since: int, until: int) -> frozenset[int]:
+    parts = {int(row["device"]): row["component"] for row in table(folder / "answers.csv")
+             if since <= int(row["true_ns"]) < until}
+    largest = [part for part, _ in Counter(parts.values()).most_common(1)]
+    return frozenset(device for device, part in parts.items() if part not in largest)
 
 
 def layout(folder: Path) -> tuple[dict[int, set[int]], set[int]]:

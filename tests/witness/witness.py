@@ -67,6 +67,8 @@ def check(options: argparse.Namespace) -> int:
         raise ValueError("the record holds no answers or no stamps")
     if options.faults:
         history.add_faults(options.faults)
+    elif options.lab:
+        history.faults += lab_rows.faults(options.lab)
     if options.lab:
         history.faults += lab_rows.lies(options.lab)
         history.in_range, history.vehicles = lab_rows.layout(options.lab)
@@ -105,7 +107,7 @@ def parser() -> argparse.ArgumentParser:
     commands.add_parser("collect", parents=[on_host], help="list the events on the disks, once the mine has stopped")
     verdict = commands.add_parser("check", help="check the records of all machines; exits 1 if a promise is broken")
     verdict.add_argument("records", type=Path, nargs="+")
-    verdict.add_argument("--faults", type=Path, help="the faults that were injected")
+    verdict.add_argument("--faults", type=Path, help="the faults that were injected; by default those that --lab shows")
     verdict.add_argument("--lab", type=Path, help="the folder of `meshtime-lab merge`, for what only the lab knows")
     verdict.add_argument("--tight-us", type=float, default=200, help="the half-width that is owed in calm")
     verdict.add_argument("--timeline", type=Path, help="a CSV file for the statuses and widths in each 5 s")

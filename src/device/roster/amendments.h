@@ -23,7 +23,7 @@ class Amendments {
     if (found == blocks_.end()) return;
     for (const Block& block : found->second) {
       if (device < block.lowest || device > block.highest || block.version > version) continue;
-      for (roster_format::Items items(change, block.items); items.next();) {
+      for (roster_format::Items items(change, block.items); items.next() && !items.has_passed(device);) {
         if (items.device() == device) take(Reader(items.value()), block.version);
       }
     }

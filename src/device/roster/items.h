@@ -16,6 +16,8 @@ class Items {
   /// False at the end, or at an item that is malformed.
   bool next();
   [[nodiscard]] DeviceId device() const { return device_; }
+  /// Whether no later item can name that device. Packed ones rise.
+  [[nodiscard]] bool has_passed(DeviceId device) const { return each_ == 0 && device_ > device; }
   /// Valid until the next step.
   [[nodiscard]] ByteView value() const { return value_; }
   [[nodiscard]] bool done() const { return in_.done(); }
