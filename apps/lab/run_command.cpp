@@ -138,7 +138,7 @@ void add_commands(CLI::App& app, int& exit_code) {
 
   command = app.add_subcommand("device")->group("");
   command->add_option("DEVICE", *device)->required();
-  command->callback([device] { run_device(*device, make_liar); });
+  command->callback([] { run_devices(make_liar); });
 }
 
 }  // namespace

@@ -16,9 +16,15 @@
 
 namespace meshtime::lab::processes {
 
+/// In a device's folder.
+inline constexpr const char* kLogFile = "log";
+
 /// The descriptors that a device process inherits.
 inline constexpr int kBoardFd = 3;
 inline constexpr int kNewsFd = 4;
+/// Only the nursery has this one. It takes a device's folder, and gives back a process id or a negated
+/// `errno`.
+inline constexpr int kNurseryFd = 5;
 
 /// What a device process tells its conductor, in one atomic write to a pipe.
 struct News {

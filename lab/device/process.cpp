@@ -10,6 +10,7 @@
 #include "host/daemon/serve.h"
 #include "host/provision/folder.h"
 #include "lab/device/hardware.h"
+#include "lab/device/nursery.h"
 #include "lab/device/volatile_writes.h"
 
 namespace meshtime::lab::processes {
@@ -21,21 +22,28 @@ void sleep_until(HostTime at) {
   }
 }
 
+void die_with(const Board& board) {
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != board.conductor())
+    throw BadInput("the lab that started this device has gone");
+}
+
 }  // namespace
 
-void run_device(const std::filesystem::path& folder, const LiarFactory& make_liar) {
+void run_devices(const LiarFactory& make_liar) {
   const Board board(kBoardFd);
-  if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != board.conductor()) {
-    throw BadInput("the lab that started this device has gone");
-  }
+  die_with(board);
+  prctl(PR_SET_NAME, "meshtime-lab");
+  const Scenario scenario = unpack<Source>(Reader(board.script()).sized()).value().parse();
+  Mine mine(scenario);
+  malloc_trim(0);
+  const std::filesystem::path folder = fork_devices().value_or("");
+  if (folder.empty()) return;
+
+  die_with(board);
   prctl(PR_SET_NAME, "meshtime-device");
   prctl(PR_SET_TIMERSLACK, kMicrosecond);
-
-  const Scenario scenario = unpack<Source>(Reader(board.script()).sized()).value().parse();
   const auto device = static_cast<DeviceNumber>(std::stoul(folder.filename()));
-  Mine mine(scenario);
   hold_unsynced_writes();
-  malloc_trim(0);
   tell({.kind = News::Kind::loaded, .device = device});
   ask_for_short_turns();
   board.wait_until_open();

@@ -2,26 +2,39 @@
 
 #include <fcntl.h>
 #include <spawn.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <fstream>
 
 #include "lab/device/board.h"
-#include "lab/run/mine_folder.h"
 
 namespace meshtime::lab::processes {
 
-pid_t spawn_device(const std::filesystem::path& folder, int board_fd, int news_fd) {
-  const std::string log = folder / kLogFile;
+Descriptor above_inherited(int fd) {
+  Descriptor copy(fcntl(fd, F_DUPFD_CLOEXEC, kNurseryFd + 1));
+  if (!copy) throw_errno("cannot copy a descriptor");
+  return copy;
+}
+
+Nursery::Nursery(int board_fd, int news_fd, std::size_t longest_folder) {
+  std::array<int, 2> ends{};
+  if (prctl(PR_SET_CHILD_SUBREAPER, 1) != 0 ||
+      socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0)
+    throw_errno("cannot prepare to start devices");
+  line_ = Descriptor(ends[0]);
+  const Descriptor theirs = above_inherited(Descriptor(ends[1]).get());
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
   posix_spawn_file_actions_adddup2(&files, board_fd, kBoardFd);
   posix_spawn_file_actions_adddup2(&files, news_fd, kNewsFd);
-  posix_spawn_file_actions_addclosefrom_np(&files, kNewsFd + 1);
+  posix_spawn_file_actions_adddup2(&files, theirs.get(), kNurseryFd);
+  posix_spawn_file_actions_addclosefrom_np(&files, kNurseryFd + 1);
   posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644);
-  posix_spawn_file_actions_adddup2(&files, STDOUT_FILENO, STDERR_FILENO);
+  posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
 
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
@@ -33,15 +46,29 @@ pid_t spawn_device(const std::filesystem::path& folder, int board_fd, int news_f
   posix_spawnattr_setflags(&attributes,
                            POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
 
-  std::array<std::string, 3> words = {"meshtime-lab", "device", folder};
+  std::array<std::string, 3> words = {"meshtime-lab", "device", std::string(longest_folder, ' ')};
   const std::array<char*, 4> arguments = {words[0].data(), words[1].data(), words[2].data(), nullptr};
-  pid_t process = 0;
   // This name stays the running program even if its file is replaced.
-  const int error = posix_spawn(&process, "/proc/self/exe", &files, &attributes, arguments.data(), environ);
+  const int error = posix_spawn(&process_, "/proc/self/exe", &files, &attributes, arguments.data(), environ);
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&files);
   errno = error;
-  if (error != 0) throw_errno("cannot start the device in " + folder.string());
+  if (error != 0) throw_errno("cannot start the devices");
+}
+
+Nursery::~Nursery() {
+  line_ = {};
+  waitpid(process_, nullptr, 0);
+}
+
+std::optional<pid_t> Nursery::spawn(const std::filesystem::path& folder) {
+  pid_t process = 0;
+  if (send(line_.get(), folder.c_str(), folder.native().size(), MSG_NOSIGNAL) < 0 ||
+      recv(line_.get(), &process, sizeof process, 0) != sizeof process) {
+    return std::nullopt;
+  }
+  errno = -process;
+  if (process < 0) throw_errno("cannot start the device in " + folder.string());
   return process;
 }
 

@@ -5,15 +5,32 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 
 #include "common/base/time.h"
+#include "host/os/descriptor.h"
 
 namespace meshtime::lab::processes {
 
-/// Runs this program's `device` command on a folder, in a process group of its own, with its output in the
-/// folder's log. The two descriptors, which must be above `kNewsFd`, are all that it inherits. Throws
-/// std::system_error.
-pid_t spawn_device(const std::filesystem::path& folder, int board_fd, int news_fd);
+/// Starts device processes as children of this one, by way of a copy of this program: see `fork_devices`.
+class Nursery {
+ public:
+  /// The descriptors must be above `kNurseryFd`. Throws std::system_error.
+  Nursery(int board_fd, int news_fd, std::size_t longest_folder);
+  ~Nursery();
+  Nursery(const Nursery&) = delete;
+  Nursery& operator=(const Nursery&) = delete;
+
+  /// Absent if the nursery has been killed. Throws std::system_error.
+  std::optional<pid_t> spawn(const std::filesystem::path& folder);
+
+ private:
+  Descriptor line_;
+  pid_t process_ = 0;
+};
+
+/// A copy that no inherited descriptor can replace.
+Descriptor above_inherited(int fd);
 
 /// User and system time of all its threads.
 Nanos cpu_time(pid_t process);

@@ -10,7 +10,7 @@
 #include <cstring>
 #include <fstream>
 
-#include "lab/run/child.h"
+#include "common/base/error.h"
 #include "lab/world/cast.h"
 
 namespace meshtime::lab::processes {
@@ -18,12 +18,6 @@ namespace {
 
 constexpr int kStartsAtOnce = 4;
 constexpr int kNewsPipeBytes = 1 << 20;
-
-Descriptor above_inherited(int fd) {
-  Descriptor copy(fcntl(fd, F_DUPFD_CLOEXEC, kNewsFd + 1));
-  if (!copy) throw_errno("cannot copy a descriptor");
-  return copy;
-}
 
 /// A process that is told to stop exits with 0, or dies of the signal.
 bool is_crash(int status) {
@@ -72,6 +66,14 @@ Fleet::Member* Fleet::find(DeviceNumber device) {
   return found == members_.end() ? nullptr : &found->second;
 }
 
+pid_t Fleet::spawn(DeviceNumber device) {
+  if (const auto process = nursery_ ? nursery_->spawn(folder_->of(device)) : std::nullopt) return *process;
+  const std::size_t longest = folder_->of(members_.rbegin()->first).native().size();
+  Nursery& fresh = nursery_.emplace(inherited_board_.get(), inherited_news_.get(), longest);
+  if (const auto process = fresh.spawn(folder_->of(device))) return *process;
+  throw BadInput("the process that starts the devices has died");
+}
+
 bool Fleet::start_some() {
   for (int left = kStartsAtOnce; left > 0 && !due_.empty(); --left) {
     const DeviceNumber device = due_.front();
@@ -83,7 +85,7 @@ bool Fleet::start_some() {
       logbook_->add(entry::Lost{board_->now(), device, false, "its folder is gone"});
       continue;
     }
-    member.pid = spawn_device(folder_->of(device), inherited_board_.get(), inherited_news_.get());
+    member.pid = spawn(device);
     processes_[member.pid] = device;
     member.metered_cpu = 0;
     member.metered_at = metering_ ? board_->now() : 0;

@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "lab/run/child.h"
 #include "lab/run/logbook.h"
 #include "lab/run/mine_folder.h"
 
@@ -74,6 +75,7 @@ class Fleet {
   };
 
   Member* find(DeviceNumber device);
+  pid_t spawn(DeviceNumber device);
   void ended(DeviceNumber device, int status);
   void settle(DeviceNumber device);
   void meter(Member& member);
@@ -81,6 +83,7 @@ class Fleet {
   const Board* board_;
   const MineFolder* folder_;
   Logbook* logbook_;
+  std::optional<Nursery> nursery_;
   Descriptor news_;
   Descriptor inherited_news_;
   Descriptor inherited_board_;

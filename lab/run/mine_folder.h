@@ -12,7 +12,6 @@ namespace meshtime::lab::processes {
 
 inline constexpr const char* kDevicesFolder = "devices";
 inline constexpr const char* kPidFile = "pid";
-inline constexpr const char* kLogFile = "log";
 /// Made in a device's folder, it asks the lab to start that device again.
 inline constexpr const char* kStartFile = "start";
 
