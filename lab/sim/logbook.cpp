@@ -4,11 +4,6 @@
 #include <cmath>
 
 namespace meshtime::lab {
-namespace {
-
-constexpr Nanos kRounding = 4;
-
-}  // namespace
 
 void RateWatch::note(double against_counter, double oscillator_ppm, check::RateChange when) {
   when.against_counter_ppb = against_counter * 1e9;
@@ -21,25 +16,28 @@ void RateWatch::note(double against_counter, double oscillator_ppm, check::RateC
 
 void RateWatch::see(const Outlook& outlook, Counter now, double oscillator_ppm, check::RateChange when) {
   outlook_ = outlook;
-  if (const std::optional<MeshTime> time = outlook.at(now).time) follow(*time, now, oscillator_ppm, when);
+  follow(now, oscillator_ppm, when);
 }
 
-bool RateWatch::see(MeshTime time, Counter now, double oscillator_ppm, check::RateChange when) {
-  const std::optional<MeshTime> foreseen = outlook_.at(now).time;
-  if (!foreseen || std::abs(time - *foreseen) > kRounding) return false;
-  follow(time, now, oscillator_ppm, when);
+bool RateWatch::see_unchanged(const Answer& ahead, Counter now, double oscillator_ppm,
+                              check::RateChange when) {
+  if (!ahead.time || outlook_.at(ahead.counter).time != ahead.time) return false;
+  follow(now, oscillator_ppm, when);
   return true;
 }
 
-void RateWatch::follow(MeshTime time, Counter now, double oscillator_ppm, check::RateChange when) {
+void RateWatch::follow(Counter now, double oscillator_ppm, check::RateChange when) {
   constexpr double kGainUnit = 0x1p-32;
+  constexpr Nanos kRounding = 4;
+  const std::optional<MeshTime> time = outlook_.at(now).time;
+  if (!time) return;
   ++count_;
   if (now - outlook_.base < outlook_.turn)
     note(static_cast<double>(outlook_.time_before.gain) * kGainUnit, oscillator_ppm, when);
   note(static_cast<double>(outlook_.time_after.gain) * kGainUnit, oscillator_ppm, when);
   if (last_) {
     Nanos elapsed = now - last_->counter;
-    const Nanos advance = time - last_->time;
+    const Nanos advance = *time - last_->time;
     // Across a jump in the counter, a clock can keep to that or to true time, but not to both.
     const Nanos truly = when.true_ns - last_->true_ns;
     const bool jumped = std::abs(elapsed - truly) > kMillisecond + truly / 1000;
@@ -52,7 +50,7 @@ void RateWatch::follow(MeshTime time, Counter now, double oscillator_ppm, check:
     note(static_cast<double>(beyond_rounding) / static_cast<double>(std::max<Nanos>(elapsed, 1)),
          oscillator_ppm, when);
   }
-  last_ = {now, time, when.true_ns};
+  last_ = {now, *time, when.true_ns};
 }
 
 }  // namespace meshtime::lab

@@ -33,9 +33,9 @@ class RateWatch {
  public:
   /// `oscillator_ppm` is how much faster than true time the counter runs.
   void see(const Outlook& outlook, Counter now, double oscillator_ppm, check::RateChange when);
-  /// The same by the last outlook, as a new one is dear. False, and nothing is noted, if the clock has left
-  /// it.
-  bool see(MeshTime time, Counter now, double oscillator_ppm, check::RateChange when);
+  /// The same by the last outlook, as a new one is dear. False, and nothing is noted, unless that outlook
+  /// still foresees this answer for a later reading.
+  bool see_unchanged(const Answer& ahead, Counter now, double oscillator_ppm, check::RateChange when);
   /// The next outlook need not continue the last: the device restarted, or was faulty.
   void interrupt() { last_.reset(); }
 
@@ -44,7 +44,7 @@ class RateWatch {
 
  private:
   void note(double against_counter, double oscillator_ppm, check::RateChange when);
-  void follow(MeshTime time, Counter now, double oscillator_ppm, check::RateChange when);
+  void follow(Counter now, double oscillator_ppm, check::RateChange when);
 
   struct Seen {
     Counter counter;

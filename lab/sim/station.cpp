@@ -314,8 +314,9 @@ void Station::watch_rate() {
   const Counter now = counter(now_);
   const double ppm = oscillator_.rate_ppm(now_);
   const check::RateChange when{(kStart + now_).ns, device_};
-  const std::optional<MeshTime> time = core_->answer(now).time;
-  if (!time || !logbook_.rates.see(*time, now, ppm, when))
+  // A clock turns a little after it is told to.
+  const Answer ahead = core_->answer(now + 100 * kMillisecond);
+  if (!logbook_.rates.see_unchanged(ahead, now, ppm, when))
     logbook_.rates.see(core_->outlook(now), now, ppm, when);
 }
 
