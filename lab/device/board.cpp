@@ -8,6 +8,7 @@
 #include <bit>
 #include <climits>
 #include <cmath>
+#include <memory>
 
 #include "common/base/codec.h"
 #include "common/base/error.h"
@@ -62,6 +63,7 @@ Board::Board(DeviceNumber devices, double speed, std::uint32_t bind_address)
     throw_errno("cannot make the lab's shared memory");
   }
   map(devices);
+  std::construct_at(header_);
   header_->magic = kMagic;
   header_->devices = devices;
   header_->conductor = getpid();

@@ -77,10 +77,13 @@ class HostFaults(Labs):
 
         self.assertEqual([parts(0, parted - 10), parts(300, healed - 10), parts(healed + 20, 900)], [1, 2, 1])
         start = int(report.figures["start_ns"])
+        events = json.loads((out / "run.json").read_text())["events"]
+        self.assertLess(max(event["to_ns"] - event["from_ns"] for event in events if event["action"] == "pause"),
+                        100 * SECOND, "the time before a restart is no pause")
         self.assertTrue(any(
             event["action"] == "pause" and event["devices"] == [5, 6, 7, 8]
             and event["from_ns"] < start + (paused + 10) * SECOND and event["to_ns"] >= start + resumed * SECOND
-            for event in json.loads((out / "run.json").read_text())["events"]))
+            for event in events))
         self.assertEqual({row["recovered"] for row in report.rows("stamps") if row["issued_ns"]}, {"1"})
 
 
