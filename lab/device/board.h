@@ -129,9 +129,10 @@ struct Neighbours {
 
 /// What has befallen all the processes of the host.
 struct HostPace {
-  std::atomic<Nanos> ticked = kForever;  ///< When the host was last seen to run, if anybody looks.
-  std::atomic<Nanos> resumed = 0;        ///< After it last stood still, which is no process's fault.
-  std::atomic<Nanos> skipped_to = 0;     ///< No device is given an earlier instant.
+  std::atomic<Nanos> ticked = kForever;   ///< When the host was last seen to run, if anybody looks.
+  std::atomic<Nanos> resumed = 0;         ///< After it last stood still, which is no process's fault.
+  std::atomic<Nanos> held_to = kForever;  ///< No device goes further, as another host is behind.
+  std::atomic<Nanos> skipped_to = 0;      ///< No device is given an earlier instant.
 };
 
 struct RoughPlace {

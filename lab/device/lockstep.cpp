@@ -37,11 +37,18 @@ bool Lockstep::keeps_up(DeviceNumber device, Nanos now) const {
   return quiet_until != Promise::kAbsent && std::min(now, pace.ticked.load()) - since <= patience_;
 }
 
-Nanos Lockstep::behind(DeviceNumber device, Nanos now) const {
+Nanos Lockstep::behind(std::span<const DeviceNumber> devices, Nanos now) const {
+  if (!in_force_) return 0;
+  const HostPace& pace = board_->pace();
+  now = std::min(now, pace.ticked.load());
+  Nanos reached = now;
+  for (const DeviceNumber device : devices) reached = limit_by(device, reached, now);
+  return now - std::clamp(pace.skipped_to.load(), reached, now);
+}
+
+Nanos Lockstep::limit_by(DeviceNumber device, Nanos at, Nanos now) const {
   const Nanos quiet_until = board_->promise(device).quiet_until;
-  return in_force_ && quiet_until != Promise::kAbsent && keeps_up(device, now)
-             ? now - std::min(quiet_until, now)
-             : 0;
+  return quiet_until < at && quiet_until != Promise::kAbsent && keeps_up(device, now) ? quiet_until : at;
 }
 
 void Lockstep::set_neighbours(DeviceNumber device, std::span<const Link> links) const {
@@ -57,10 +64,8 @@ void Lockstep::set_neighbours(DeviceNumber device, std::span<const Link> links) 
 
 Nanos Lockstep::reachable(DeviceNumber device, Nanos at, Nanos now) const {
   if (!in_force_) return at;
-  for (const DeviceNumber neighbour : board_->neighbours(device).all()) {
-    const Nanos quiet_until = board_->promise(neighbour).quiet_until;
-    if (quiet_until < at && quiet_until != Promise::kAbsent && keeps_up(neighbour, now)) at = quiet_until;
-  }
+  at = std::min(at, board_->pace().held_to.load());
+  for (const DeviceNumber neighbour : board_->neighbours(device).all()) at = limit_by(neighbour, at, now);
   return at;
 }
 

@@ -24,8 +24,8 @@ class Lockstep {
   /// How long a process may neglect a step that is due, before the others go on without it.
   [[nodiscard]] Nanos patience() const { return patience_; }
   [[nodiscard]] bool keeps_up(DeviceNumber device, Nanos now) const;
-  /// How far its next step is overdue. Zero for one that is not waited for.
-  [[nodiscard]] Nanos behind(DeviceNumber device, Nanos now) const;
+  /// How far the step of the slowest is overdue, of those that are waited for.
+  [[nodiscard]] Nanos behind(std::span<const DeviceNumber> devices, Nanos now) const;
 
   /// Takes those that are on this host.
   void set_neighbours(DeviceNumber device, std::span<const Link> links) const;
@@ -45,6 +45,7 @@ class Lockstep {
   void wake_neighbours(DeviceNumber device, Nanos now) const;
 
  private:
+  [[nodiscard]] Nanos limit_by(DeviceNumber device, Nanos at, Nanos now) const;
   [[nodiscard]] bool take_if_ready(DeviceNumber device, Nanos now) const;
 
   const Board* board_;

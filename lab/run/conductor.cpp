@@ -7,6 +7,7 @@
 #include "device/timekeeper/report.h"
 #include "lab/device/surroundings.h"
 #include "lab/run/console.h"
+#include "lab/run/lag_watch.h"
 #include "lab/run/progress.h"
 #include "lab/run/recovery.h"
 #include "lab/run/share.h"
@@ -173,15 +174,13 @@ class Conductor::Impl {
     if (peers_) peers_->tick(stage_.wants_answers(now));
     if (host_now() >= next_tally_) {
       tally();
-      measure_lag(now);
       publish_vehicles(board_, share_.mine, std::max<Nanos>(now, 0));
     }
     if (now < 0 || !progress_.due()) return;
     const std::string end = share_.plan.stay_up ? "" : fmt::format(" of {}", scenario_.duration / kSecond);
-    const std::string lag =
-        behind_ < kSecond ? "" : fmt::format("; the host is {} s behind", behind_ / kSecond);
     progress_.show(fmt::format("{}{} s: {}, {} stamps{}", now / kSecond, end,
-                               describe_round(clients_.latest()), clients_.stamps_issued(), lag));
+                               describe_round(clients_.latest()), clients_.stamps_issued(),
+                               lag_.now_behind()));
   }
 
   void tally() {
@@ -191,15 +190,6 @@ class Conductor::Impl {
       for (std::size_t i = 0; i < kCounts; ++i) sums.counts.at(i) += board_.slot(device).counts.at(i);
     }
     logbook_.add(sums);
-  }
-
-  void measure_lag(Nanos now) {
-    const Lockstep lockstep(board_, scenario_);
-    behind_ = 0;
-    for (const DeviceNumber device : share_.devices)
-      behind_ = std::max(behind_, lockstep.behind(device, now));
-    most_behind_ = std::max(most_behind_, behind_);
-    if (behind_ >= kSecond) last_behind_ = now;
   }
 
   void log_spending() {
@@ -217,6 +207,10 @@ class Conductor::Impl {
 
   /// Sleeps until there is input or it is time, and handles the input.
   void wait(HostTime until) {
+    if (opened_) {
+      lag_.look(peers_ ? &*peers_ : nullptr);
+      until = std::min(until, lag_.next_look());
+    }
     std::array<pollfd, 4> inputs = {{{clients_.fd(), POLLIN, 0},
                                      {fleet_.news_fd(), POLLIN, 0},
                                      {signals_.fd(), POLLIN, 0},
@@ -270,12 +264,8 @@ class Conductor::Impl {
     ticker_.reset();
     if (opened) tally();
     if (opened) log_spending();
-    if (last_behind_ > 0) {
-      logbook_.add(
-          entry::Note{fmt::format("host {} did not keep up: until {} s its devices were up to {} s behind, "
-                                  "and clients waited for them",
-                                  share_.plan.self, last_behind_ / kSecond, most_behind_ / kSecond)});
-    }
+    if (const std::string lag = lag_.ever_behind(share_.plan.self); !lag.empty())
+      logbook_.add(entry::Note{lag});
     if (first_origin_ - origin_ > kMillisecond) {
       logbook_.add(entry::Note{
           fmt::format("host {} moved its true time on by {} ms in all, to keep up with the others",
@@ -318,12 +308,10 @@ class Conductor::Impl {
   Console console_;
   std::optional<Peers> peers_;
   std::optional<Ticker> ticker_;
+  LagWatch lag_{board_, scenario_, share_.devices};
   bool opened_ = false;
   std::uint32_t round_ = 0;
   std::size_t asked_ = 0;  ///< Devices so far in this round.
-  Nanos behind_ = 0;
-  Nanos most_behind_ = 0;
-  Nanos last_behind_ = 0;  ///< When the devices were last a second behind.
   Nanos next_idle_round_ = 0;
   HostTime first_origin_;
   HostTime origin_;

@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 
 from host import Host
+from load import TIMEOUT_S
 from rows import SECOND
 
 HERE = Path(__file__).parent
@@ -34,18 +35,19 @@ def serve_clients(lab: "subprocess.Popen[bytes]", options: argparse.Namespace) -
             return False
         time.sleep(0.2)
     host = Host(options.host, options.mine, BIN / "meshtime", options.results)
-    codes = []
+    recorder = None
     if wait_until(options.clients_from_s) and host.true() < host.zero + (options.clients_until_s - 5) * SECOND:
-        with subprocess.Popen(witness("record", "--answers-per-s", options.answers_per_s, "--stamps-per-s",
-                                      options.stamps_per_s, "--burst-every-s", 10**6, "--watch-every-s",
-                                      options.watch_every_s)) as recorder:
-            wait_until(options.clients_until_s)
-            recorder.terminate()
-        codes.append(recorder.returncode)
-    if wait_until(options.clients_until_s):
-        codes.append(subprocess.call(witness("audit")))
-    lab.wait()
-    return not any(codes)
+        recorder = subprocess.Popen(witness(
+            "record", "--answers-per-s", options.answers_per_s, "--stamps-per-s", options.stamps_per_s,
+            "--burst-every-s", 10**6, "--watch-every-s", options.watch_every_s))
+        wait_until(options.clients_until_s)
+        recorder.terminate()
+    # The recorder itself may watch its last forecasts for minutes yet.
+    audited = (wait_until(options.clients_until_s + (TIMEOUT_S + 2) * host.speed)
+               and subprocess.call(witness("audit")) == 0 and lab.poll() is None)
+    if not audited:
+        print("the run ended before the clients' records were verified: stop them sooner", file=sys.stderr)
+    return (recorder is None or recorder.wait() == 0) and audited
 
 
 def main() -> int:
@@ -56,7 +58,7 @@ def main() -> int:
     parser.add_argument("--mine", type=Path, required=True, help="the folder for the devices")
     parser.add_argument("--results", type=Path, required=True, help="a folder on a disk that will not fail")
     parser.add_argument("--clients-from-s", type=float, required=True)
-    parser.add_argument("--clients-until-s", type=float, required=True, help="leave time to verify their records")
+    parser.add_argument("--clients-until-s", type=float, required=True, help="leave two minutes to verify records")
     parser.add_argument("--answers-per-s", type=float, default=0.1, help="for each device")
     parser.add_argument("--stamps-per-s", type=float, default=0.003, help="the mean for each device")
     parser.add_argument("--watch-every-s", type=float, default=120, help="how often flags and health are read")

@@ -65,6 +65,8 @@ def check(options: argparse.Namespace) -> int:
     history = History(rows.read(options.records))
     if not history.answers or not history.stamps:
         raise ValueError("the record holds no answers or no stamps")
+    if not options.missing and not any(any(folder.glob("audit-*")) for folder in options.records):
+        raise ValueError("no audit has looked for the records, so none can be called lost or kept")
     if options.faults:
         history.add_faults(options.faults)
     elif options.lab:
