@@ -137,7 +137,8 @@ Bundled describe_excerpt(const Archive& excerpt, std::size_t threads) {
                              [&](const std::string& text) { made.files[kAuditFile] += text; });
   const EventQuery query{.selection = cut.selection, .most = kMaxEvents, .threads = threads};
   Events events = select_events(excerpt, query);
-  const std::vector<TimelineRow> rows = arrange(std::move(events.verified));
+  PairBook pairs(excerpt);
+  const std::vector<TimelineRow> rows = arrange(std::move(events.verified), &pairs);
   const std::string name = "an excerpt, whose SHA-256 is " + to_hex(digest_file(excerpt.path()));
   const Heading heading = heading_of(excerpt, name, query, events, made.verdict);
   made.files["timeline.csv"] = timeline_csv(rows, roster, zone());

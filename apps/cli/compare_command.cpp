@@ -7,6 +7,7 @@
 #include "exhibits.h"
 #include "host/os/files.h"
 #include "inquiry/names.h"
+#include "inquiry/pairs/pair_book.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -100,6 +101,20 @@ std::string_view describe(Basis basis) {
   return kWords.at(static_cast<std::size_t>(basis));
 }
 
+std::string describe(const TiedGap& tied) {
+  const std::string span = format_span(tied.trails.hull({0, 0}).width());
+  if (tied.hops == 0)
+    return fmt::format(
+        "the times in their two devices' trails, and those devices' counters, if these kept their ratings "
+        "for {}",
+        span);
+  return fmt::format(
+      "the links between their two devices, {} {} apart, as the trails of those on the way logged them. One "
+      "in each "
+      "neighbourhood may have lied, but the two issuers' counters must have kept their ratings for {}",
+      tied.hops, tied.hops == 1 ? "hop" : "hops", span);
+}
+
 void print_order(const Comparison& found, const Party& earlier, const Exhibits& exhibits) {
   if (found.order == Order::cannot_tell) return print_row("Order", name(found.order));
   print_row("Order", fmt::format("{0}{1}: the first event came {0} the second", name(found.order),
@@ -130,14 +145,23 @@ bool are_tries_of_one_event(const VerifiedRecord& first, const VerifiedRecord& s
   return false;
 }
 
+Comparison tightest(const Timing& first, const Timing& second, const Exhibits& exhibits) {
+  const Judge* judge = exhibits.archive_judge();
+  return judge != nullptr ? PairBook(judge->archive()).compare(first, second) : compare(first, second);
+}
+
 int run_compare(const Arguments& arguments) {
   const Exhibits exhibits(arguments);
   const Party first = party_of(exhibits, arguments, arguments.text("FIRST"));
   const Party second = party_of(exhibits, arguments, arguments.text("SECOND"));
   const bool one_event = first.issuer == second.issuer && are_tries_of_one_event(first.record, second.record);
-  const Comparison found = one_event ? Comparison{} : compare(first.timing, second.timing);
+  const Comparison found = one_event ? Comparison{} : tightest(first.timing, second.timing, exhibits);
   const auto& gap = found.gap;
   const bool in_doubt = first.timing.in_doubt || second.timing.in_doubt;
+  std::string rests_on = found.tied ? describe(*found.tied) : std::string(describe(found.basis));
+  if (found.conflict) rests_on = "nothing: their scales contradict each other, so an issuer was faulty";
+  if (in_doubt) rests_on = "nothing: the time of a stamp is in doubt";
+  if (one_event) rests_on = "nothing: they are tries of one event";
   const int code = in_doubt ? kNo : kYes;
   if (arguments.json()) {
     print(Json::object()
@@ -146,6 +170,8 @@ int run_compare(const Arguments& arguments) {
               .set("gap_least_ns", gap ? Json::nanos(gap->earliest) : Json())
               .set("gap_most_ns", gap ? Json::nanos(gap->latest) : Json())
               .set("basis", gap ? Json(name(found.basis)) : Json())
+              .set("hops", found.basis == Basis::links ? Json(found.tied.value_or(TiedGap{}).hops) : Json())
+              .set("rests_on", rests_on)
               .set("conflict", found.conflict)
               .set("in_doubt", in_doubt)
               .set("flags_checked", exhibits.checks_flags())
@@ -155,11 +181,7 @@ int run_compare(const Arguments& arguments) {
   }
   print_order(found, found.order == Order::after ? second : first, exhibits);
   if (gap) print_row("Gap", fmt::format("second minus first is {} of true time", format_gap(*gap)));
-  print_row("Rests on", one_event  ? "nothing: they are tries of one event"
-                        : in_doubt ? "nothing: the time of a stamp is in doubt"
-                        : found.conflict
-                            ? "nothing: their scales contradict each other, so an issuer was faulty"
-                            : describe(found.basis));
+  print_row("Rests on", rests_on);
   print_party("First", first, found.basis, exhibits);
   print_party("Second", second, found.basis, exhibits);
   return code;

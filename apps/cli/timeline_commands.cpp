@@ -58,7 +58,8 @@ int run_timeline(const Arguments& arguments) {
                          .most = kMaxEvents,
                          .threads = jobs_of(arguments)};
   Events events = select_events(archive, query);
-  const std::vector<TimelineRow> rows = arrange(std::move(events.verified));
+  PairBook pairs(archive);
+  const std::vector<TimelineRow> rows = arrange(std::move(events.verified), &pairs);
   if (csv) csv->write(bytes_of(timeline_csv(rows, roster, zone())));
   if (page) {
     const AuditVerdict verdict = write_audit(archive, {query.threads}, false, [](const std::string&) {});
@@ -80,7 +81,8 @@ int run_find(const Arguments& arguments) {
   const EventQuery query{
       .digest = digest_file(arguments.text("FILE")), .most = kMaxEvents, .threads = jobs_of(arguments)};
   Events events = select_events(archive, query);
-  const std::vector<TimelineRow> rows = arrange(std::move(events.verified));
+  PairBook pairs(archive);
+  const std::vector<TimelineRow> rows = arrange(std::move(events.verified), &pairs);
   Json stamps = Json::array();
   for (const TimelineRow& row : rows) {
     const Event& event = row.event;

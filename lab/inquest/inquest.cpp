@@ -34,8 +34,8 @@ Recovered recover_stamps(const Archive& archive, const std::deque<check::StampRo
   return found;
 }
 
-PairTally compare_pairs(const std::vector<KnownStamp>& stamps, std::size_t pairs,
-                        std::optional<Nanos> within) {
+PairTally compare_pairs(const std::vector<KnownStamp>& stamps, std::size_t pairs, std::optional<Nanos> within,
+                        PairBook* book) {
   PairTally tally;
   Random random(1);
   const auto from = [&](Nanos instant) {
@@ -48,7 +48,10 @@ PairTally compare_pairs(const std::vector<KnownStamp>& stamps, std::size_t pairs
     const auto end = within ? from(first.true_ns + *within + 1) : stamps.end();
     const KnownStamp& second = *(begin + random.below(end - begin));
     if (&first == &second) continue;
-    const Comparison found = compare(first.event.timing, second.event.timing);
+    const Comparison found = book != nullptr ? book->compare(first.event.timing, second.event.timing)
+                                             : compare(first.event.timing, second.event.timing);
+    if (found.gap && found.tied && found.tied->hops > 0)
+      tally.linked[found.tied->hops].push_back(found.gap->half_width());
     const Nanos gap = second.true_ns - first.true_ns;
     const bool misordered =
         (found.order == Order::before && gap <= 0) || (found.order == Order::after && gap >= 0);
@@ -56,6 +59,7 @@ PairTally compare_pairs(const std::vector<KnownStamp>& stamps, std::size_t pairs
     if (found.order != Order::cannot_tell) ++tally.ordered;
     if (misordered || found.conflict || (found.gap && !found.gap->contains(gap))) ++tally.wrong;
   }
+  for (auto& [hops, widths] : tally.linked) std::ranges::sort(widths);
   return tally;
 }
 

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "inquiry/events.h"
+#include "inquiry/pairs/pair_book.h"
 #include "lab/check/rows.h"
 
 namespace meshtime::lab {
@@ -28,12 +29,14 @@ Recovered recover_stamps(const inquiry::Archive& archive, const std::deque<check
 struct PairTally {
   std::size_t pairs = 0;
   std::size_t ordered = 0;
+  /// The half-widths of the gaps that rest on links, by their hops. Each list is sorted.
+  std::map<std::size_t, std::vector<Nanos>> linked;
   std::size_t wrong = 0;  ///< The gap misses the true one, or the scales were said to conflict.
 };
 
 /// Compares random pairs: any two, or with `within`, two that are no further apart than that in true time.
-PairTally compare_pairs(const std::vector<KnownStamp>& stamps, std::size_t pairs,
-                        std::optional<Nanos> within);
+PairTally compare_pairs(const std::vector<KnownStamp>& stamps, std::size_t pairs, std::optional<Nanos> within,
+                        inquiry::PairBook* book = nullptr);
 
 struct TraceTally {
   std::size_t drawn = 0;

@@ -20,10 +20,6 @@ using Gap = Interval<Nanos>;
 /// True time against mesh time: 1 / (1 - r) is less than 1 + r + 1 ppm.
 constexpr std::int64_t kAgainstTimeline = kTimelinePpb + kPpm;
 
-Gap stretched(Gap gap, std::int64_t ppb) {
-  return {gap.earliest - drift(gap.earliest, ppb), gap.latest + drift(gap.latest, ppb)};
-}
-
 /// The true time between two readings of one counter.
 Gap counted(Counter from, Counter to, Ratings ratings, std::int64_t excess_ppb = 0) {
   ratings.offset_ppb += excess_ppb;
@@ -40,6 +36,12 @@ class Tally {
       narrowest_ = Wide{gap.latest} - gap.earliest;
     }
     result_.conflict = !narrow(result_.gap, gap) || result_.conflict;
+  }
+
+  void add_if_narrowest(const TiedGap& tied) {
+    if (!empty() && tied.gap.width() >= narrowest_) return;
+    add(tied.gap, tied.hops > 0 ? Basis::links : Basis::trails);
+    result_.tied = tied;
   }
 
   /// Adds each scale that the answers share. The gap that is wanted is theirs plus `shift`.
@@ -163,7 +165,7 @@ std::optional<Interval<MeshTime>> stated_span(const Entry& entry) {
   return span;
 }
 
-Comparison compare(const Timing& first, const Timing& second) {
+Comparison compare(const Timing& first, const Timing& second, const std::optional<TiedGap>& tied) {
   if (first.in_doubt || second.in_doubt) return {};
   const Answer& a = first.answer;
   const Answer& b = second.answer;
@@ -177,8 +179,9 @@ Comparison compare(const Timing& first, const Timing& second) {
   if (one_counter && (std::abs(b.counter - a.counter) <= kMemory ||
                       (tally.empty() && first.unbroken && first.unbroken->contains(b.counter))))
     tally.add(counted(a.counter, b.counter, first.ratings), Basis::counter);
+  if (tied) tally.add_if_narrowest(*tied);
   Comparison found = tally.result();
-  if (rests_on_calendars(first, second, found)) found.basis = Basis::calendars;
+  if (!found.tied && rests_on_calendars(first, second, found)) found.basis = Basis::calendars;
   found.witnessed = found.order == Order::before
                         ? witnessed_before(first, second)
                         : found.order == Order::after && witnessed_before(second, first);
@@ -203,8 +206,8 @@ std::string_view name(Order order) {
 }
 
 std::string_view name(Basis basis) {
-  constexpr std::array<std::string_view, 7> kNames{"none",      "counter", "group",    "mine-wide",
-                                                   "true time", "notes",   "calendars"};
+  constexpr std::array<std::string_view, 9> kNames{"none",  "counter",   "group", "mine-wide", "true time",
+                                                   "notes", "calendars", "links", "trails"};
   return kNames.at(static_cast<std::size_t>(basis));
 }
 

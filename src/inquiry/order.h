@@ -47,7 +47,24 @@ struct Timing {
 Timing timing_of(const Entry& entry, std::size_t index, const Stretches& counter = {});
 
 enum class Order : std::uint8_t { before, after, cannot_tell };
-enum class Basis : std::uint8_t { none, counter, group, mine, true_time, landmarks, calendars };
+enum class Basis : std::uint8_t {
+  none,
+  counter,
+  group,
+  mine,
+  true_time,
+  landmarks,
+  calendars,
+  links,
+  trails
+};
+
+/// A bound on a gap from trails that tie two counters. See inquiry/pairs/pair_book.h.
+struct TiedGap {
+  Interval<Nanos> gap;
+  Interval<Nanos> trails;  ///< How long after one of the stamps the first was made, and the last.
+  std::size_t hops = 0;    ///< Of links between the issuers, or 0 if it is by their own trails' intervals.
+};
 
 struct Comparison {
   Order order = Order::cannot_tell;  ///< Of the first event, against the second.
@@ -59,10 +76,17 @@ struct Comparison {
   /// Neighbours held the earlier record before the later stamp's instant, so the order of the stamps holds
   /// even if an issuer lied. Otherwise it is the issuers' word.
   bool witnessed = false;
+  std::optional<TiedGap> tied;  ///< For the bases `links` and `trails`.
 };
 
-/// Right whenever both issuers were sound. Says nothing of an event that is in doubt.
-Comparison compare(const Timing& first, const Timing& second);
+/// Right whenever both issuers were sound. Says nothing of an event that is in doubt. `tied` counts only
+/// where it is the narrowest, so that the basis always shows it.
+Comparison compare(const Timing& first, const Timing& second, const std::optional<TiedGap>& tied = {});
+
+/// A span on one clock, as it may be on another whose rate is within `ppb` of it.
+inline Interval<Nanos> stretched(Interval<Nanos> gap, std::int64_t ppb) {
+  return {gap.earliest - drift(gap.earliest, ppb), gap.latest + drift(gap.latest, ppb)};
+}
 
 /// As in `-12.5 to 310.2 us` or `1.830121 to 1.830977 s`, rounded outward.
 std::string format_gap(Interval<Nanos> gap);

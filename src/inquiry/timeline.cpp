@@ -26,7 +26,12 @@ MeshTime likeliest(const Answer& answer) {
                            : MeshTime::never();
 }
 
-void sort_events(std::vector<Event>& events) {
+Order order_of(const Event& first, const Event& second, PairBook* pairs) {
+  return pairs != nullptr ? pairs->order(first.timing, second.timing)
+                          : compare(first.timing, second.timing).order;
+}
+
+void sort_events(std::vector<Event>& events, PairBook* pairs) {
   // A group that never had mine-wide time compares with nothing else, and would stand between all that do.
   std::set<GroupId> placed;
   for (const Event& event : events) {
@@ -39,10 +44,10 @@ void sort_events(std::vector<Event>& events) {
     return std::tuple(apart, likeliest(answer), event.id.log, answer.counter, event.id);
   };
   std::sort(events.begin(), events.end(), [&](const Event& a, const Event& b) { return key(a) < key(b); });
-  // A counter or a note can prove an order that the middles do not show.
+  // A counter, a note or a trail can prove an order that the middles do not show.
   for (std::size_t next = 1; next < events.size(); ++next) {
     for (std::size_t at = next; at > 0 && next - at < kNearby; --at) {
-      if (compare(events[at - 1].timing, events[at].timing).order != Order::after) break;
+      if (order_of(events[at - 1], events[at], pairs) != Order::after) break;
       std::swap(events[at - 1], events[at]);
     }
   }
@@ -56,10 +61,13 @@ bool is_same_instant(const Timing& first, const Timing& second) {
 /// verifier/arrange.py must find the same.
 class Orderer {
  public:
-  explicit Orderer(std::vector<TimelineRow>& rows) : rows_(rows) {
+  Orderer(std::vector<TimelineRow>& rows, PairBook* pairs) : rows_(rows), pairs_(pairs) {
     for (std::size_t index = 0; index < rows.size(); ++index) {
       const Timing& timing = rows[index].event.timing;
-      if (index > 0) rows[index].previous = compare(rows[index - 1].event.timing, timing);
+      if (index > 0) {
+        const Timing& above = rows[index - 1].event.timing;
+        rows[index].previous = pairs != nullptr ? pairs->compare(above, timing) : compare(above, timing);
+      }
       if (timing.in_doubt) continue;
       const bool same = !trusted_.empty() && is_same_instant(rows[trusted_.back()].event.timing, timing);
       if (!same) instants_.push_back({trusted_.size()});
@@ -89,11 +97,11 @@ class Orderer {
   [[nodiscard]] bool timed(std::size_t at) const {
     return rough_interval(row(at).event.timing.answer).has_value();
   }
-  [[nodiscard]] Comparison between(std::size_t first, std::size_t second) const {
-    return compare(row(first).event.timing, row(second).event.timing);
+  [[nodiscard]] Order between(std::size_t first, std::size_t second) const {
+    return order_of(row(first).event, row(second).event, pairs_);
   }
   [[nodiscard]] bool before(std::size_t first, std::size_t second) const {
-    return between(first, second).order == Order::before;
+    return between(first, second) == Order::before;
   }
 
   /// Whatever came before the nearest row that came first, came before this one too.
@@ -107,7 +115,7 @@ class Orderer {
     };
     // `first` is a row of the same instant as `above`.
     const auto came_first = [&](std::size_t above, std::size_t first) {
-      const Order order = between(above, at).order;
+      const Order order = between(above, at);
       if (order != Order::before) add({first, above, order == Order::cannot_tell});
       return order == Order::before;
     };
@@ -174,7 +182,7 @@ class Orderer {
     const std::size_t from = std::max(
         at + 1, static_cast<std::size_t>(std::ranges::lower_bound(reached_, held) - reached_.begin()));
     for (std::size_t below = from; below < std::min(from + kNearby, trusted_.size()); ++below) {
-      const Comparison found = between(at, below);
+      const Comparison found = compare(timing, row(below).event.timing);
       if (found.order != Order::before || !found.witnessed) continue;
       row(at).witnessed_before = trusted_[below];
       return;
@@ -182,6 +190,7 @@ class Orderer {
   }
 
   std::vector<TimelineRow>& rows_;
+  PairBook* pairs_;
   std::vector<std::size_t> trusted_;  ///< The rows that are not in doubt.
   std::vector<RowRun> instants_;      ///< Runs of those that are stamps of one reading, and so compare alike.
   std::vector<MeshTime> reached_;     ///< For each of those, the greatest likeliest time up to it.
@@ -189,12 +198,12 @@ class Orderer {
 
 }  // namespace
 
-std::vector<TimelineRow> arrange(std::vector<Event> events) {
-  sort_events(events);
+std::vector<TimelineRow> arrange(std::vector<Event> events, PairBook* pairs) {
+  sort_events(events, pairs);
   std::vector<TimelineRow> rows;
   rows.reserve(events.size());
   for (Event& event : events) rows.push_back({std::move(event)});
-  Orderer(rows).run();
+  Orderer(rows, pairs).run();
   return rows;
 }
 

@@ -3,6 +3,7 @@
 
 #include "common/civil/civil.h"
 #include "inquiry/events.h"
+#include "inquiry/pairs/pair_book.h"
 
 namespace meshtime::inquiry {
 
@@ -36,8 +37,8 @@ struct TimelineRow {
 };
 
 /// Lists events in their likeliest order, with those that have no mine-wide or true time last. A place in the
-/// list proves nothing: only the fields of its row do.
-std::vector<TimelineRow> arrange(std::vector<Event> events);
+/// list proves nothing: only the fields of its row do. With no `pairs`, they rest on the stamps alone.
+std::vector<TimelineRow> arrange(std::vector<Event> events, PairBook* pairs = nullptr);
 
 /// The time to tell people.
 struct ShownTime {

@@ -93,7 +93,9 @@ function duration(ns, round) {
 const BASIS_WORDS = new Map([
   ['counter', 'their device\'s counter'], ['group', 'their group\'s clock'], ['mine-wide', 'the mine clock'],
   ['true time', 'true time'], ['notes', 'their devices\' counters and later answers'],
-  ['calendars', 'calendars that ran through a blackout, unless they were set']
+  ['calendars', 'calendars that ran through a blackout, unless they were set'],
+  ['links', 'the radio links between their devices'],
+  ['trails', 'their devices\' counters and times before and after']
 ]);
 
 /** @param {Row} row */

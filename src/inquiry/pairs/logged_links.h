@@ -7,13 +7,24 @@
 
 namespace meshtime::inquiry {
 
+/// A start of a device, as dense trails name it.
+using StartTag = std::pair<DeviceId, BootTag>;
+inline StartTag tag_of(const Member& start) { return {start.device, boot_tag(start.boot)}; }
+
 /// One device's links at an instant that those around it logged too.
 struct LoggedLinks {
   Member member;
   bool dense = false;
   Nanos time = 0;  ///< Its group's. That only says which trails belong together: no bound rests on it.
   Nanos counter = 0;
-  std::vector<DenseLink> links;
+  std::vector<DenseLink> links;  ///< At most one to each other device.
+  Answer answer;                 ///< At that reading. A dense trail has none.
+  Digest entry{};  ///< The hash of the one that holds it. Of two trails for one round, the lower counts.
+
+  /// That start's counter.
+  [[nodiscard]] std::optional<Interval<Nanos>> link_to(StartTag start) const;
+  /// The same, if that is about where the other trail has it.
+  [[nodiscard]] std::optional<Interval<Nanos>> link_to(const LoggedLinks& other) const;
 };
 
 /// From an entry's trails and dense trails, of its own start or an earlier. Its signature is not checked.

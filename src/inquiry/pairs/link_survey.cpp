@@ -1,0 +1,206 @@
+#include "inquiry/pairs/link_survey.h"
+
+#include <unordered_map>
+#include <unordered_set>
+
+#include "common/base/extremes.h"
+#include "inquiry/order.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+constexpr std::size_t kDetour = 2;
+constexpr int kMostPasses = 8;
+constexpr Nanos kUnknown = std::numeric_limits<Nanos>::max();
+
+/// The logger's counter when the other's was at its own trail, by the logger's link to it.
+std::optional<Interval<Nanos>> reversed(const LoggedLinks& logger, const LoggedLinks& other,
+                                        std::int64_t slope_ppb) {
+  const auto link = logger.link_to(other);
+  if (!link) return std::nullopt;
+  const Interval<Nanos> later =
+      stretched({other.counter - link->latest, other.counter - link->earliest}, slope_ppb);
+  return Interval<Nanos>{logger.counter + later.earliest, logger.counter + later.latest};
+}
+
+/// Lower edges are negated, so that on both sides less is tighter.
+Nanos cost(Interval<Nanos> bounds, Side side) {
+  return side == Side::lower ? -bounds.earliest : bounds.latest;
+}
+
+}  // namespace
+
+/// The second-best rule with tips, as devices apply it, but with whole names for tags.
+class LinkSurvey::Corridor {
+ public:
+  struct Place {
+    std::optional<Interval<Nanos>> direct;
+    std::vector<std::pair<std::size_t, Interval<Nanos>>> steps;
+    std::size_t liars = 0;
+    bool takes_tips = true;
+  };
+
+  explicit Corridor(std::vector<Place> places) : places_(std::move(places)) {}
+
+  // Every edge is right at every moment, so stopping early only claims less.
+  Nanos solve(Side side, std::size_t target) {
+    known_.assign(places_.size(), {});
+    bool changed = true;
+    for (int pass = 0; pass < kMostPasses && std::exchange(changed, false); ++pass) {
+      for (std::size_t each = 0; each < places_.size(); ++each) {
+        const Known found = rule(places_[each], known_[each].edge, side);
+        changed = std::exchange(known_[each], found) != found || changed;
+      }
+    }
+    return known_[target].edge;
+  }
+
+ private:
+  using Word = std::pair<Nanos, std::size_t>;  ///< With its source.
+  struct Known {
+    Nanos edge = kUnknown;
+    Word tip{kUnknown, 0};
+
+    friend bool operator==(const Known&, const Known&) = default;
+  };
+
+  [[nodiscard]] Known rule(const Place& place, Nanos edge, Side side) const {
+    Lowest<Word, 3> words({kUnknown, 0});
+    for (const auto& [from, step] : place.steps) {
+      if (known_[from].edge != kUnknown) words.add({known_[from].edge + cost(step, side), from});
+    }
+    const Word best = words.without(0);
+    edge = std::min(
+        {edge, words.without(place.liars).first, place.direct ? cost(*place.direct, side) : kUnknown});
+    for (const auto& [from, step] : place.steps) {
+      const Word tip = known_[from].tip;
+      if (!place.takes_tips || tip.first == kUnknown || from == best.second || tip.second == best.second)
+        continue;
+      const Nanos tipped = std::max(best.first, tip.first + cost(step, side));
+      const auto names_best = [&](const auto& each) { return each.first == best.second; };
+      if (tipped < edge && std::ranges::any_of(places_[from].steps, names_best)) edge = tipped;
+    }
+    return {edge, best};
+  }
+
+  std::vector<Place> places_;
+  std::vector<Known> known_;
+};
+
+LinkSurvey::LinkSurvey(const MineRules& rules, Lookup lookup)
+    : liars_(static_cast<std::size_t>(rules.tolerated_faults)),
+      slope_ppb_(between_devices(rules.ratings, false, false).slope_ppb),
+      lookup_(std::move(lookup)) {}
+
+std::size_t LinkSurvey::find(StartTag start) {
+  const auto [found, is_new] = index_.try_emplace(start, nodes_.size());
+  if (is_new) nodes_.push_back({start, lookup_(start)});
+  return found->second;
+}
+
+// The looser of the two ends' accounts counts, so a device that only forges its journal narrows nothing.
+const std::vector<LinkSurvey::Step>& LinkSurvey::steps(std::size_t index) {
+  Node& node = nodes_[index];
+  if (node.steps) return *node.steps;
+  std::vector<Step>& found = node.steps.emplace();
+  if (node.trail == nullptr) return found;
+  for (const DenseLink& link : node.trail->links) {
+    const std::size_t from = find({link.device, link.start});
+    nodes_[from].named_by.push_back(index);
+    const LoggedLinks* other = nodes_[from].trail;
+    if (other == nullptr || !node.trail->link_to(*other)) continue;
+    const auto step = [&](Interval<Nanos> theirs) {
+      const Nanos lead = other->counter - node.trail->counter;
+      const auto [least, most] =
+          stretched({theirs.earliest - other->counter, theirs.latest - other->counter}, slope_ppb_);
+      return Interval<Nanos>{lead + least, lead + most};
+    };
+    found.push_back({from, step(link.theirs)});
+    if (const auto back = reversed(*other, *node.trail, slope_ppb_))
+      found.back().agreed = step(link.theirs.hull(*back));
+  }
+  return found;
+}
+
+void LinkSurvey::Ball::reach(std::size_t node) {
+  if (to(node) != UINT8_MAX) return;
+  hops.resize(std::max(hops.size(), node + 1), UINT8_MAX);
+  hops[node] = radius;
+  frontier.push_back(node);
+}
+
+void LinkSurvey::grow(Ball& ball) {
+  ++ball.radius;
+  for (const std::size_t each : std::exchange(ball.frontier, {})) {
+    for (const Step& step : steps(each)) {
+      if (step.agreed || ball.radius == 1) ball.reach(step.from);
+    }
+  }
+}
+
+std::pair<std::vector<std::size_t>, std::size_t> LinkSurvey::between(std::size_t ruler, std::size_t target) {
+  Ball& ball = balls_[target];
+  ball.reach(target);
+  std::vector<std::size_t> next;
+  std::size_t hops = 0;
+  for (;; grow(ball)) {
+    next = nodes_[ruler].named_by;
+    for (const Step& step : steps(ruler)) next.push_back(step.from);
+    hops = kMostPairHops + 1;
+    for (const std::size_t each : next) hops = std::min(hops, ball.to(each) + 1);
+    if (ball.frontier.empty() || ball.radius >= hops + kDetour) break;
+  }
+  std::vector<std::size_t> found;
+  std::unordered_set<std::size_t> seen{ruler};
+  for (std::size_t away = 1; hops <= kMostPairHops && !next.empty(); ++away) {
+    std::erase_if(next, [&](std::size_t each) {
+      return away + ball.to(each) > hops + kDetour || !seen.insert(each).second;
+    });
+    std::ranges::sort(next, {}, [&](std::size_t each) { return nodes_[each].start; });
+    for (const std::size_t each : std::exchange(next, {})) {
+      found.push_back(each);
+      for (const Step& step : steps(each)) {
+        if (step.agreed) next.push_back(step.from);
+      }
+    }
+  }
+  if (!found.empty() && !seen.contains(target)) found.push_back(target);
+  return {found, hops};
+}
+
+std::optional<Interval<Nanos>> LinkSurvey::direct(const Node& ruler, const Node& node) const {
+  auto counter = ruler.trail != nullptr ? reversed(*ruler.trail, *node.trail, slope_ppb_) : std::nullopt;
+  if (!counter) counter = node.trail->link_to(ruler.start);
+  if (!counter) return std::nullopt;
+  return Interval<Nanos>{counter->earliest - node.trail->counter, counter->latest - node.trail->counter};
+}
+
+std::optional<LinkSurvey::Found> LinkSurvey::tie(const Member& ruler, const Member& target,
+                                                 bool target_moves) {
+  const std::size_t origin = find(tag_of(ruler));
+  const std::size_t end = find(tag_of(target));
+  const LoggedLinks* trail = nodes_[end].trail;
+  if (trail == nullptr || trail->member != target) return std::nullopt;
+  const auto [nodes, hops] = between(origin, end);
+  if (nodes.empty()) return std::nullopt;
+
+  std::unordered_map<std::size_t, std::size_t> place_of;
+  for (const std::size_t each : nodes) place_of.emplace(each, place_of.size());
+  std::vector<Corridor::Place> places;
+  for (const std::size_t each : nodes) {
+    const bool moves = each == end && target_moves;
+    places.push_back({direct(nodes_[origin], nodes_[each]), {}, moves ? 2 * liars_ : liars_, !moves});
+    for (const Step& step : steps(each)) {
+      const auto used = each == end ? step.own : step.agreed;
+      if (const auto from = place_of.find(step.from); used && from != place_of.end())
+        places.back().steps.emplace_back(from->second, *used);
+    }
+  }
+  Corridor corridor(std::move(places));
+  const Nanos lower = corridor.solve(Side::lower, place_of.at(end));
+  const Nanos upper = corridor.solve(Side::upper, place_of.at(end));
+  if (lower == kUnknown || upper == kUnknown || -lower > upper) return std::nullopt;
+  return Found{{trail->counter, {trail->counter - lower, trail->counter + upper}}, hops};
+}
+
+}  // namespace meshtime::inquiry
