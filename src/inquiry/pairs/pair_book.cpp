@@ -20,7 +20,7 @@ std::optional<Nanos> trail_time(const Timing& timing) {
   if (!when || timing.in_doubt || timing.rewound || answer.reason == Reason::own_clock_fault ||
       answer.counter.ns < -kMaxCounter || answer.counter.ns > kMaxCounter)
     return std::nullopt;
-  return when->middle();
+  return when->middle().ns;
 }
 
 bool is_unbroken(const Timing& timing, Interval<Nanos> readings) {
