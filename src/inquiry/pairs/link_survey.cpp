@@ -23,6 +23,13 @@ std::optional<Interval<Nanos>> reversed(const LoggedLinks& logger, const LoggedL
   return Interval<Nanos>{logger.counter + later.earliest, logger.counter + later.latest};
 }
 
+/// Either end's account is right if both are sound, which is all that the rule asks of a link. So a device that
+/// forges its journal cannot take a link outside what the other end logged.
+Interval<Nanos> agreed(Interval<Nanos> one, Interval<Nanos> other) {
+  if (!one.overlaps(other)) return one.hull(other);
+  return {std::max(one.earliest, other.earliest), std::min(one.latest, other.latest)};
+}
+
 /// Lower edges are negated, so that on both sides less is tighter.
 Nanos cost(Interval<Nanos> bounds, Side side) {
   return side == Side::lower ? -bounds.earliest : bounds.latest;
@@ -98,7 +105,7 @@ std::size_t LinkSurvey::find(StartTag start) {
   return found->second;
 }
 
-// The looser of the two ends' accounts counts, so a device that only forges its journal narrows nothing.
+// A link counts only if both ends logged it, or a liar from afar could second one nearby.
 const std::vector<LinkSurvey::Step>& LinkSurvey::steps(std::size_t index) {
   Node& node = nodes_[index];
   if (node.steps) return *node.steps;
@@ -117,7 +124,7 @@ const std::vector<LinkSurvey::Step>& LinkSurvey::steps(std::size_t index) {
     };
     found.push_back({from, step(link.theirs)});
     if (const auto back = reversed(*other, *node.trail, slope_ppb_))
-      found.back().agreed = step(link.theirs.hull(*back));
+      found.back().agreed = step(agreed(link.theirs, *back));
   }
   return found;
 }
@@ -191,7 +198,7 @@ std::optional<LinkSurvey::Found> LinkSurvey::tie(const Member& ruler, const Memb
     const bool moves = each == end && target_moves;
     places.push_back({direct(nodes_[origin], nodes_[each]), {}, moves ? 2 * liars_ : liars_, !moves});
     for (const Step& step : steps(each)) {
-      const auto used = each == end ? step.own : step.agreed;
+      const auto used = each == end ? step.agreed.value_or(step.own) : step.agreed;
       if (const auto from = place_of.find(step.from); used && from != place_of.end())
         places.back().steps.emplace_back(from->second, *used);
     }
