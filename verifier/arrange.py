@@ -5,8 +5,8 @@ import itertools
 from typing import NamedTuple
 
 from .events import Event
-from .order import AFTER, BEFORE, CANNOT_TELL, compare, witnessed
-from .roster import Terms
+from .order import AFTER, BEFORE, CANNOT_TELL, witnessed
+from .pairs import Pairs
 
 NEARBY, MOST_STEPS, MOST_RUNS = 64, 256, 16
 NEVER = 2**63 - 1
@@ -26,13 +26,13 @@ def _likeliest(event: Event) -> int:
     return min(max(sum(tight) // 2, outer.earliest), outer.latest)
 
 
-def in_order(events: list[Event], terms: Terms) -> list[Event]:
+def in_order(events: list[Event], pairs: Pairs) -> list[Event]:
     placed = {each.answer.group for each in events if each.answer.group_interval and each.answer.date}
     rows = sorted(events, key=lambda each: (not each.answer.date and each.answer.group not in placed, _likeliest(each),
                                             each.issuer, each.stamp.counter, each.seq, each.index_in_entry))
     for start in range(1, len(rows)):
         for at in range(start, max(0, start - NEARBY), -1):
-            if compare(rows[at - 1], rows[at], terms).order != AFTER:
+            if pairs.order(rows[at - 1], rows[at]) != AFTER:
                 break
             rows[at - 1], rows[at] = rows[at], rows[at - 1]
     return rows
@@ -41,8 +41,8 @@ def in_order(events: list[Event], terms: Terms) -> list[Event]:
 class Claims:
     """About the rows that are not in doubt, each known by its place among those."""
 
-    def __init__(self, sound: list[Event], terms: Terms) -> None:
-        self._events, self._terms = sound, terms
+    def __init__(self, sound: list[Event], pairs: Pairs) -> None:
+        self._events, self._pairs = sound, pairs
         self._reached = list(itertools.accumulate(map(_likeliest, sound), max))
         self._instants: list[Run] = []
         """For each, the run of rows that are stamps of the same reading, and so compare alike."""
@@ -62,7 +62,7 @@ class Claims:
         """For each, a row of the same device, with a time, that came first."""
 
     def before(self, first: int, second: int) -> bool:
-        return compare(self._events[first], self._events[second], self._terms).order == BEFORE
+        return self._pairs.order(self._events[first], self._events[second]) == BEFORE
 
     def _unordered_above(self, at: int) -> list[Run]:
         found: list[Run] = []
@@ -73,7 +73,7 @@ class Claims:
                          if joins or len(found) >= MOST_RUNS else run)
 
         def came_first(above: int, first: int) -> bool:
-            order = compare(self._events[above], self._events[at], self._terms).order
+            order = self._pairs.order(self._events[above], self._events[at])
             if order != BEFORE:
                 add(Run(first, above, order == CANNOT_TELL))
             return order == BEFORE

@@ -156,7 +156,7 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[li
             f"the audit hides a fault: {min(evidence.faults, default='')}")
     rows = read_csv(text("timeline.csv"))
     events = evidence.events
-    timeline = Timeline(events, excerpt.roster, page.zone)
+    timeline = Timeline(events, excerpt.roster, page.zone, evidence.journals() if page.version > 3 else ())
     mistakes = timeline.check_csv(rows, page.version)
     page.check_rows(rows)
     doubted = sum(event.doubt for event in events)

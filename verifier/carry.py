@@ -35,6 +35,10 @@ def drift(span: int, ppb: int) -> int:
     return up(abs(span) * ppb, SECOND)
 
 
+def stretched(least: int, most: int, ppb: int) -> Bounds:
+    return Bounds(least - drift(least, ppb), most + drift(most, ppb))
+
+
 def tightest_first(side: int, edges: list[int]) -> list[int]:
     return sorted(edges, reverse=side == LOWER)
 

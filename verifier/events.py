@@ -111,6 +111,11 @@ class Evidence:
             for entry in entries:
                 self._take_stamps(place, entry)
 
+    def journals(self) -> list[Entry]:
+        """The soundly signed entries of journals."""
+        return [entry for place, entries in self._entries.items() for entry in entries
+                if place.stream and not self._disowned[entry.hash]]
+
     def _date_of(self, number: int, boot: int) -> int | None:
         """By its first sound stamp with a mine-wide or true time."""
         holders = self._excerpt.roster.holders

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from .carry import drift, freedom
+from .carry import freedom, stretched
 from .events import Event
 from .notes import TIMELINE_PPB
 from .parts import SEAM
@@ -23,22 +23,18 @@ class Comparison(NamedTuple):
     basis: str = ""
 
 
-def _stretched(least: int, most: int, ppb: int) -> Bounds:
-    return Bounds(least - drift(least, ppb), most + drift(most, ppb))
-
-
 def _by_scales(first: Moment, second: Moment) -> Iterator[tuple[Bounds, str]]:
     same_era = first.era == second.era
     shared = (same_era, same_era and first.group == second.group, True)
     for start, end, alike, basis in zip(first.scales, second.scales, shared, ("mine-wide", "group", "true time")):
         if alike and start and end:
             ppb = 0 if basis == "true time" else TIMELINE_PPB + 1000
-            yield _stretched(end.earliest - start.latest, end.latest - start.earliest, ppb), basis
+            yield stretched(end.earliest - start.latest, end.latest - start.earliest, ppb), basis
 
 
 def _counted(start: Moment, end: Moment, terms: Terms) -> Bounds:
     span = end.counter - start.counter
-    return _stretched(span - terms.tick_ns, span + terms.tick_ns, freedom(terms, True, True).slope)
+    return stretched(span - terms.tick_ns, span + terms.tick_ns, freedom(terms, True, True).slope)
 
 
 def _by_notes(first: Event, second: Event, terms: Terms) -> Gaps:
@@ -72,7 +68,12 @@ def _rests_on_calendars(first: Event, second: Event, gap: Bounds) -> bool:
     return (gap, "true time") not in _by_scales(first.moment, second.moment) and groups[0].isdisjoint(groups[1])
 
 
-def compare(first: Event, second: Event, terms: Terms) -> Comparison:
+def between(first: Moment, second: Moment) -> Bounds | None:
+    return _overlap(list(_by_scales(first, second))).gap
+
+
+def compare(first: Event, second: Event, terms: Terms, tied: tuple[Bounds, str] | None = None) -> Comparison:
+    """`tied` is the gap by trails, which counts only where it is the narrowest."""
     if first.doubt or second.doubt:
         return Comparison()
     gaps = [*_by_scales(first.moment, second.moment), *_by_notes(first, second, terms)]
@@ -81,6 +82,8 @@ def compare(first: Event, second: Event, terms: Terms) -> Comparison:
     unbroken = first.unbroken and first.unbroken.earliest <= second.stamp.counter <= first.unbroken.latest
     if one_counter and (abs(second.stamp.counter - first.stamp.counter) <= COUNTER_MEMORY or not gaps and unbroken):
         gaps.append((_counted(first.moment, second.moment, terms), "counter"))
+    if tied and all(tied[0].latest - tied[0].earliest < most - least for (least, most), _ in gaps):
+        return _overlap([*gaps, tied])
     found = _overlap(gaps)
     return found._replace(basis="calendars") if found.gap and _rests_on_calendars(first, second, found.gap) else found
 

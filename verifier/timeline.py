@@ -4,13 +4,15 @@ import csv
 import io
 import re
 from base64 import b64encode
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from .arrange import Claims, in_order
 from .civil import show_time, utc_is_known
+from .entry import Entry
 from .events import Event
 from .names import group_text
 from .order import AFTER, BEFORE, CANNOT_TELL, compare, witnessed
+from .pairs import Pairs
 from .roster import Roster
 from .wire import Bounds, require
 
@@ -62,8 +64,8 @@ def _own_cells(event: Event, roster: Roster, zone: str) -> dict[str, object]:
             **_edges(*WITNESSED_EDGES[1], event.witnessed.scales[2])}
 
 
-def _against(above: Event | None, event: Event, roster: Roster) -> dict[str, object]:
-    order, gap, basis = compare(above, event, roster.terms) if above else ("", None, "")
+def _against(above: Event | None, event: Event, pairs: Pairs) -> dict[str, object]:
+    order, gap, basis = pairs.compare(above, event) if above else ("", None, "")
     borne_out = above and order != CANNOT_TELL and witnessed(*((above, event) if order == BEFORE else (event, above)))
     return {"against_previous": {BEFORE: AFTER, AFTER: BEFORE}.get(order, order), "basis": basis,
             "order_witnessed": int(bool(borne_out)) if order in (BEFORE, AFTER) else None,
@@ -71,16 +73,16 @@ def _against(above: Event | None, event: Event, roster: Roster) -> dict[str, obj
 
 
 class Timeline:
-    def __init__(self, events: list[Event], roster: Roster, zone: str) -> None:
-        self._terms = roster.terms
-        self._events = in_order(events, roster.terms)
+    def __init__(self, events: list[Event], roster: Roster, zone: str, journals: Iterable[Entry] = ()) -> None:
+        self._terms, pairs = roster.terms, Pairs(roster, journals)
+        self._events = in_order(events, pairs)
         self._numbers = [number for number, event in enumerate(self._events, 1) if not event.doubt]
         self._places = {number: at for at, number in enumerate(self._numbers)}
-        self._claims = Claims([event for event in self._events if not event.doubt], roster.terms)
+        self._claims = Claims([event for event in self._events if not event.doubt], pairs)
         self.rows: list[Row] = []
         for number, (above, event) in enumerate(zip([None, *self._events], self._events), 1):
             cells: dict[str, object] = {"row": number}
-            cells |= _own_cells(event, roster, zone) | _against(above, event, roster)
+            cells |= _own_cells(event, roster, zone) | _against(above, event, pairs)
             cells |= dict(zip(ORDER_COLUMNS, self._order_cells(self._places.get(number))))
             self.rows.append({column: "" if cell is None else str(cell) for column, cell in cells.items()})
 

@@ -3,6 +3,7 @@
 from ._answer import (Answer, GroupInterval, Interval, Moment, Status, format_utc, from_posix, leap_table_expiry,
                       to_posix)
 from ._client import Archived, BadInput, Client, Error, Event, InDoubt, Refused, Stamp, Unreachable, Wakeup
+from ._compare import Comparison, compare
 from ._verify import NotVerified, verify
 
 __all__ = [
@@ -10,6 +11,7 @@ __all__ = [
     "Archived",
     "BadInput",
     "Client",
+    "Comparison",
     "Error",
     "Event",
     "GroupInterval",
@@ -22,6 +24,7 @@ __all__ = [
     "Status",
     "Unreachable",
     "Wakeup",
+    "compare",
     "format_utc",
     "from_posix",
     "leap_table_expiry",

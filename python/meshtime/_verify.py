@@ -30,25 +30,34 @@ def _with_integer_times(fields: dict[str, Any]) -> dict[str, Any]:
             for name, value in fields.items()}
 
 
+def ask_command(words: list[str], answered_by: str = "") -> dict[str, Any]:
+    """What it prints with `--json`. A failure raises, unless that has the field `answered_by`."""
+    done = subprocess.run([_program(), "--json", *words], capture_output=True, check=False)
+    found: dict[str, Any] = json.loads(done.stdout or "{}", object_hook=_with_integer_times)
+    if done.returncode != 0 and answered_by not in found:
+        cause = found.get("error") or done.stderr.decode(errors="replace")
+        raise NotVerified(cause) if done.returncode == 1 else BadInput(cause)
+    return found
+
+
+def write_record(path: Path, record: Stamp | bytes, receipts: bytes = b"") -> str:
+    if isinstance(record, Stamp):
+        return write_record(path, record.record, record.receipts)
+    path.write_bytes(record)
+    if receipts:
+        Path(f"{path}.receipts").write_bytes(receipts)
+    return str(path)
+
+
 def verify(record: Stamp | bytes, roster: str | os.PathLike[str], event: bytes | None = None,
            receipts: bytes = b"") -> dict[str, Any]:
     """What `meshtime verify --json` prints, with times as integers. Show its `caution`, if there is one.
 
     `event` is the data that was stamped, to check that too. A Stamp brings its own receipts.
     """
-    if isinstance(record, Stamp):
-        return verify(record.record, roster, event, record.receipts)
     with tempfile.TemporaryDirectory(prefix="meshtime-") as folder:
-        Path(folder, "record").write_bytes(record)
-        words = [_program(), "--json", "verify", f"{folder}/record", "--roster", os.path.abspath(roster)]
-        if receipts:
-            Path(folder, "record.receipts").write_bytes(receipts)
+        words = ["verify", write_record(Path(folder, "record"), record, receipts), "--roster", os.path.abspath(roster)]
         if event is not None:
             Path(folder, "event").write_bytes(event)
             words += ["--event", f"{folder}/event"]
-        done = subprocess.run(words, capture_output=True, check=False)
-    found: dict[str, Any] = json.loads(done.stdout or "{}", object_hook=_with_integer_times)
-    if done.returncode != 0:
-        cause = found.get("error") or done.stderr.decode(errors="replace")
-        raise NotVerified(cause) if done.returncode == 1 else BadInput(cause)
-    return found
+        return ask_command(words)

@@ -28,12 +28,16 @@ constexpr Nanos kTrailCost = kTrailGap;
 constexpr Nanos kEntryCost = 8 * kTrailCost;
 constexpr Nanos kWholeRation = 160 * kTrailCost;
 
-// Frames are often lost in a run on one link, but hardly ever on two at once.
+// Fades and runs of losses silence one link often, and two now and then. A fall takes a whole side at once.
 std::optional<Counter> lost_neighbours(const Neighbourhood& neighbourhood, Interval<Counter> last_heard) {
-  const auto lost = std::ranges::count_if(neighbourhood.all(), [&](const auto& each) {
-    return !each->vehicle && std::popcount(each->heard_bits) > 12 && last_heard.contains(each->heard.counter);
-  });
-  return lost > 1 ? std::optional(last_heard.earliest) : std::nullopt;
+  int steady = 0;
+  int lost = 0;
+  for (const auto& each : neighbourhood.all()) {
+    if (each->vehicle || std::popcount(each->heard_bits) <= 12) continue;
+    ++steady;
+    lost += last_heard.contains(each->slot_heard) ? 1 : 0;
+  }
+  return lost >= std::clamp(steady / 2, 2, 3) ? std::optional(last_heard.earliest) : std::nullopt;
 }
 
 std::vector<DenseLink> links_at(Nanos counter, const Neighbourhood& neighbourhood) {
@@ -123,10 +127,11 @@ void DenseTrails::want(TrailCall call, Cause cause) {
 void DenseTrails::heed_events(const View& view) {
   if (const auto span = std::exchange(stamped_, std::nullopt))
     want({kStampHops, rounds_around(*span)}, std::exchange(stamped_cause_, Cause::asked));
-  if (!std::exchange(was_at_home_, view.at_home && !view.orphan) || vehicle_) return;
+  if (!std::exchange(was_at_home_, view.at_home && !view.orphan)) return;
   const Counter silent_from = view.now - silence_;
   // All that have lost their datum see that for themselves.
   if (view.orphan) want({0, rounds_around({silent_from - silence_, silent_from + kAfterLoss})}, Cause::seen);
+  if (vehicle_) return;
   if (const auto lost = lost_neighbours(view.neighbourhood, {silent_from - 2 * period_, silent_from}))
     want({TrailCall::kMostHops, rounds_around({*lost, silent_from + kAfterLoss})}, Cause::seen);
 }

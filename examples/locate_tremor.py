@@ -1,0 +1,74 @@
+"""locate_tremor.py ARCHIVE ROSTER SPEED ID...: where a tremor was, from the stamps of its arrival at five or more sensors.
+
+SPEED is the wave's, in metres a second. It prints the box, in the roster's coordinates, that holds every place within
+2 km of the sensors that fits the proven gaps. That takes the rock to be uniform, and each arrival to be picked exactly.
+"""
+
+import itertools
+import json
+import math
+import subprocess
+import sys
+
+import meshtime
+
+Place = tuple[float, ...]
+Clue = tuple[Place, Place, float, float]
+"""The tremor was further from the second sensor than from the first, by between these metres."""
+REACH_M, FINEST_M, MOST_CUBES = 2000, 0.005, 20_000
+
+
+def sensors_of(ids: list[str], roster: str) -> dict[str, Place]:
+    shown = subprocess.run(["meshtime", "--json", "roster", "show", roster], capture_output=True, check=False)
+    if shown.returncode != 0:
+        sys.exit(f"{roster} cannot be read as a roster")
+    places = {str(each["device"]): (each["x"], each["y"], each["z"]) for each in json.loads(shown.stdout)["devices"]
+              if each["x"] is not None}
+    if unplaced := [each for each in ids if each.split("-")[0] not in places]:
+        sys.exit(f"the roster has no coordinates for the device of {unplaced[0]}")
+    return {each: places[each.split("-")[0]] for each in ids}
+
+
+def clues_from(sensors: dict[str, Place], archive: str, speed: float) -> list[Clue]:
+    clues = []
+    for first, second in itertools.combinations(sensors, 2):
+        gap = meshtime.compare(first, second, archive=archive)
+        if gap.gap_least_ns is None or gap.gap_most_ns is None:
+            print(f"{first} and {second} are left out. Their gap rests on {gap.rests_on}", file=sys.stderr)
+        else:
+            clues.append((sensors[first], sensors[second], gap.gap_least_ns * speed / 1e9, gap.gap_most_ns * speed / 1e9))
+    return clues
+
+
+def may_hold(centre: Place, half: float, clues: list[Clue]) -> bool:
+    slack = 2 * math.sqrt(3) * half  # Within the cube, each distance changes by at most half its diagonal.
+    return all(least - slack <= math.dist(centre, second) - math.dist(centre, first) <= most + slack
+               for first, second, least, most in clues)
+
+
+def locate(sensors: list[Place], clues: list[Clue]) -> list[tuple[float, float]]:
+    """Splits a cube into eight, again and again, and drops those that some clue rules out."""
+    cubes, half = [sensors[0]], REACH_M + max(math.dist(sensors[0], each) for each in sensors)
+    while half > FINEST_M and 0 < len(cubes) < MOST_CUBES:
+        half /= 2
+        cubes = [part for cube in cubes for part in itertools.product(*((at - half, at + half) for at in cube))
+                 if may_hold(part, half, clues)]
+    return [(min(axis) - half, max(axis) + half) for axis in zip(*cubes)]
+
+
+def main(archive: str, roster: str, speed: str, *ids: str) -> None:
+    sensors = sensors_of(list(ids), roster)
+    box = locate(list(sensors.values()), clues_from(sensors, archive, float(speed)))
+    if not box:
+        sys.exit("no place fits: the speed is wrong, or these are not arrivals of one wave")
+    for axis, (least, most) in zip("xyz", box):
+        print(f"{axis} {math.floor(least * 100) / 100:.2f} to {math.ceil(most * 100) / 100:.2f} m")
+
+
+if __name__ == "__main__":
+    if len(sys.argv) < 9:
+        sys.exit(__doc__)
+    try:
+        main(*sys.argv[1:])
+    except (meshtime.Error, ValueError) as error:
+        sys.exit(str(error))

@@ -1,0 +1,156 @@
+"""Bounds the gap between two devices' stamps by the trails that tie their counters: docs/pairs.md."""
+
+import bisect
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from functools import cache, lru_cache
+from typing import NamedTuple
+
+from .carry import LOWER, UPPER, Freedom, Sample, drift, freedom, stretched, tightest_first, up
+from .entry import Entry
+from .events import Event
+from .link_survey import LinkSurvey
+from .order import CANNOT_TELL, COUNTER_MEMORY, Comparison, between, compare
+from .roster import VEHICLE, Roster
+from .trails import DENSE_ROUND, ROUND, Logged, Tag, logged_in, tag_of
+from .wire import MAX_COUNTER, SECOND, Bounds, Start
+
+FURTHEST_TIE = 58 * SECOND
+ONE_SHOCK_EACH = 59_950_000_000
+Round = tuple[int, bool]
+"""Its time, and whether its trails are dense."""
+Tie = tuple[Sample, int]
+"""With its hops, or 0 if it is by the two trails' intervals."""
+
+
+class Tied(NamedTuple):
+    gap: Bounds
+    basis: str
+    on_both_sides: bool
+
+
+def _width(bounds: Bounds) -> int:
+    return bounds.latest - bounds.earliest
+
+
+def _by_four(side: int, ties: list[Sample], x: int, free: Freedom) -> list[int]:
+    excess = max(ties[3].x - ties[0].x - ONE_SHOCK_EACH, 0)
+    if excess > min(ties[1].x - ties[0].x, ties[3].x - ties[2].x, ONE_SHOCK_EACH):
+        return []
+    slack = drift(excess, free.shock)
+    first, last = (Sample(at, Bounds(least - slack, most + slack)) for at, (least, most) in (ties[0], ties[3]))
+    return tightest_first(side, [free._replace(shock=0).towards(side, near.edge(side), far, x)
+                                 for near, far in ((ties[1], ties[2]), (ties[1], first), (ties[2], last))])[-1:]
+
+
+def _edge_at(side: int, ties: list[Sample], x: int, free: Freedom) -> int:
+    edges = [free.towards(side, near.edge(side), far, x) for near in ties for far in ties]
+    after = bisect.bisect_right([tie.x for tie in ties], x)
+    if 2 <= after <= len(ties) - 2:
+        edges += _by_four(side, ties[after - 2:after + 2], x, free)
+    return tightest_first(side, edges)[0]
+
+
+def _trail_time(event: Event) -> int | None:
+    when, stamp = event.answer.group_interval or event.answer.rough, event.stamp
+    carries = not (event.doubt or event.rewound or stamp.own_clock_fault or stamp.earlier_capture)
+    return sum(when) // 2 if when and carries and abs(stamp.counter) <= MAX_COUNTER else None
+
+
+def _is_unbroken(event: Event, first: int, last: int) -> bool:
+    stretch, slack = event.unbroken, SECOND // 10
+    return bool(stretch and stretch.earliest - slack <= first and last <= stretch.latest + slack)
+
+
+def _surround(readings: list[int], event: Event) -> bool:
+    first, last = min(readings), max(readings)
+    return last - first < 2 * DENSE_ROUND and first - DENSE_ROUND <= event.stamp.counter <= last + DENSE_ROUND
+
+
+class Pairs:
+    """Compares events as tightly as the trails in some soundly signed entries prove."""
+
+    def __init__(self, roster: Roster, entries: Iterable[Entry] = ()) -> None:
+        self._roster, self._terms = roster, roster.terms
+        self._trails: dict[Round, dict[Tag, Logged]] = defaultdict(dict)
+        for entry in sorted(entries, key=lambda each: each.hash):
+            for trail in logged_in(entry, freedom(self._terms, True, False).slope):
+                self._trails[trail.time, trail.moment is None].setdefault(trail.tag, trail)
+        self._survey: Callable[[Round], LinkSurvey] = lru_cache(64)(lambda name: LinkSurvey(
+            self._trails[name], freedom(self._terms, True, False).slope, self._terms.tolerated_faults))
+        self._by_links = cache(self._find_links)
+
+    def _moves(self, start: Start) -> bool:
+        return bool(self._roster.devices[start.device].flags & VEHICLE)
+
+    def _trail(self, start: Start, name: Round) -> Logged | None:
+        trail = self._trails[name].get(tag_of(start))
+        return trail if trail and trail.start == start else None
+
+    def _find_links(self, ruler: Start, target: Start, name: Round) -> Tie | None:
+        trail = self._trail(target, name)
+        return self._survey(name).tie(tag_of(ruler), trail, self._moves(target)) if trail else None
+
+    def _by_intervals(self, ruler: Start, target: Start, name: Round) -> Tie | None:
+        start, end = self._trail(ruler, name), self._trail(target, name)
+        if not (start and end and start.moment and end.moment):
+            return None
+        apart = between(start.moment, end.moment)
+        if not apart or max(-apart.earliest, apart.latest) > SECOND:
+            return None
+        (least, most), ticks = stretched(*apart, freedom(self._terms, True, True).slope), 2 * self._terms.tick_ns
+        return Sample(end.counter, Bounds(start.counter + least - ticks, start.counter + most + ticks)), 0
+
+    def _ties(self, ruler: Event, target: Event) -> list[Tie]:
+        time, starts = _trail_time(target) or 0, (ruler.issuer, target.issuer)
+        ties = [tie for step in (0, 1)
+                if (tie := self._by_links(*starts, ((time // DENSE_ROUND + step) * DENSE_ROUND, True)))]
+        if (len(ties) == 2 and ties[0][0].x < ties[1][0].x and _surround([each.x for each, _ in ties], target)
+                and _surround([edge for each, _ in ties for edge in each.bounds], ruler)):
+            return ties
+        for at in range(up(time - FURTHEST_TIE, ROUND) * ROUND, time + FURTHEST_TIE + 1, ROUND):
+            linked = self._by_links(*starts, (at, False)) if abs(at - time) <= 2 * ROUND else None
+            found = [each for each in (linked, self._by_intervals(*starts, (at, False))) if each]
+            ties += sorted(found, key=lambda each: _width(each[0].bounds))[:1]
+        return sorted(((each, hops) for each, hops in ties
+                       if _is_unbroken(target, each.x, each.x) and _is_unbroken(ruler, *each.bounds)),
+                      key=lambda each: each[0].x)
+
+    def _gap(self, ruler: Event, target: Event) -> Tied | None:
+        if not (ties := self._ties(ruler, target)):
+            return None
+        terms, samples, reading = self._terms, [each for each, _ in ties], target.stamp.counter
+        wander = sum(terms.vehicle_wander_ppb_s if self._moves(each.issuer) else terms.wander_ppb_s
+                     for each in (ruler, target))
+        free = freedom(terms, True, False)._replace(wander=wander + up(wander, 1000))
+        least, most = (_edge_at(side, samples, reading, free) - ruler.stamp.counter for side in (LOWER, UPPER))
+        gap = stretched(least - 2 * terms.tick_ns, most + 2 * terms.tick_ns, freedom(terms, True, True).slope)
+        if least > most or max(-gap.earliest, gap.latest) > COUNTER_MEMORY:
+            return None
+        return Tied(gap, "links" if any(hops for _, hops in ties) else "trails",
+                    samples[0].x <= reading <= samples[-1].x)
+
+    def _tied(self, first: Event, second: Event) -> Tied | None:
+        start, end = _trail_time(first), _trail_time(second)
+        if (not self._trails or start is None or end is None or first.issuer.device == second.issuer.device
+                or abs(end - start) > COUNTER_MEMORY):
+            return None
+
+        def by(first_rules: bool) -> Tied | None:
+            if first_rules:
+                return self._gap(first, second)
+            back = self._gap(second, first)
+            return back and back._replace(gap=Bounds(-back.gap.latest, -back.gap.earliest))
+
+        found = by(first.issuer.device < second.issuer.device)
+        other = None if found and found.on_both_sides else by(first.issuer.device > second.issuer.device)
+        return other if other and (not found or _width(other.gap) < _width(found.gap)) else found
+
+    def compare(self, first: Event, second: Event) -> Comparison:
+        tied = self._tied(first, second)
+        return compare(first, second, self._terms, (tied.gap, tied.basis) if tied else None)
+
+    def order(self, first: Event, second: Event) -> str:
+        """The same order, but it goes by no trail where the stamps themselves prove one."""
+        plain = compare(first, second, self._terms).order
+        return self.compare(first, second).order if plain == CANNOT_TELL else plain
