@@ -152,7 +152,7 @@ class ChangeTest(Switched):
         self.mine.start(self.odd)
         with socket.socket(type=socket.SOCK_DGRAM) as neighbour:
             neighbour.bind(("127.0.0.1", other))
-            neighbour.sendto(b"\xe0" + bytes(99), ("127.0.0.1", port))
+            neighbour.sendto(b"\x80" + bytes(99), ("127.0.0.1", port))
         until(lambda: warned(self.odd, f"127.0.0.1:{other} speaks another version"), "the warning")
 
 

@@ -6,10 +6,15 @@ namespace meshtime {
 
 // Senders that aim at one cell cannot sense each other, so each draws one cell from every run of so many. A
 // wait would not do: all that end during the beacons would meet in the next free cell.
-bool Aim::is_drawn(std::int64_t cell, std::int64_t one_in) const {
-  const auto run = static_cast<std::uint64_t>(divide_down(cell, one_in));
-  return mix(run << 20U ^ context_.device) % static_cast<std::uint64_t>(one_in) ==
-         static_cast<std::uint64_t>(remainder_of(cell, one_in));
+bool Aim::is_drawn(std::int64_t cell, double one_in) const {
+  constexpr std::int64_t kParts = 16;  // Of a cell.
+  const auto length = static_cast<std::int64_t>(std::max(one_in, 1.0) * kParts);
+  const auto drawn_in = [&](std::int64_t run) {
+    const std::uint64_t lot = mix(static_cast<std::uint64_t>(run) << 20U ^ context_.device);
+    return (run * length + static_cast<std::int64_t>(lot % static_cast<std::uint64_t>(length))) / kParts;
+  };
+  const std::int64_t run = cell * kParts / length;
+  return drawn_in(run) == cell || drawn_in(run + 1) == cell;
 }
 
 Nanos Aim::cell_gap(const Station& station, Uptime at) const {
@@ -39,7 +44,7 @@ Nanos Aim::guess_delay(const Station& station) const {
   }
 }
 
-Chance Aim::next_cell(const Station& station, Uptime from, Nanos length, Nanos window) const {
+Chance Aim::next_cell(const Station& station, Uptime from, Nanos length, double window) const {
   Trend clock = station.rhythm.uptime();
   clock.x -= guess_delay(station);
   const Nanos gap = cell_gap(station, from);
@@ -47,24 +52,22 @@ Chance Aim::next_cell(const Station& station, Uptime from, Nanos length, Nanos w
   const Uptime first{next_phase(clock, phase, gap, from.ns)};
   Uptime cell = first;
   const auto channel = [&] { return context_.hopping.cell_channel(station.device, clock.at(cell.ns)); };
-  // Two that have met must be able to part, however far apart the cells are.
-  const std::int64_t one_in = std::max<std::int64_t>(window / gap, station.failures > 2 ? 2 : 1);
   const auto is_free = [&] {
     return schedule_.is_free(cell, length, channel()) && schedule_.is_free_at(station, cell, length);
   };
   for (; cell < first + context_.pace.period; cell = {next_phase(clock, phase, gap, cell.ns + gap / 2)}) {
-    if (is_drawn(cell.ns / gap, one_in) && is_free())
+    if (is_drawn(cell.ns / gap, window) && is_free())
       return {cell, channel(), cell == first ? Waiting::cell : Waiting::beacons};
   }
   return {.waits_for = Waiting::beacons};
 }
 
-Chance Aim::next_moment(Uptime from, Nanos length, Nanos window, bool minds_beacons) const {
+Chance Aim::next_moment(Uptime from, Nanos length, double window, bool minds_beacons) const {
   const Nanos step = std::max(length, kMillisecond);
   for (Uptime at = from; at < from + 2 * context_.pace.period; at = at + step - remainder_of(at.ns, step)) {
     if (minds_beacons) at = schedule_.next_free(at, length, true);
     if (at == Uptime::never()) break;
-    if (is_drawn(at.ns / step, std::max<Nanos>(window / step, 1))) return {at, 0, Waiting::beacons};
+    if (is_drawn(at.ns / step, window)) return {at, 0, Waiting::beacons};
   }
   return {.waits_for = Waiting::beacons};
 }

@@ -27,14 +27,14 @@ class Aim {
   [[nodiscard]] Nanos guess_delay(const Station& station) const;
   /// The neighbour's first cell that leaves both devices free of beacons for `length`. This device may try
   /// only one in each `window`, drawn by lot.
-  [[nodiscard]] Chance next_cell(const Station& station, Uptime from, Nanos length, Nanos window) const;
+  [[nodiscard]] Chance next_cell(const Station& station, Uptime from, Nanos length, double window) const;
   /// The same for a receiver that always listens.
-  [[nodiscard]] Chance next_moment(Uptime from, Nanos length, Nanos window, bool minds_beacons) const;
+  [[nodiscard]] Chance next_moment(Uptime from, Nanos length, double window, bool minds_beacons) const;
   /// This device's own next cell for all.
   [[nodiscard]] Chance next_cell_for_all(Uptime from, Nanos length, bool has_body) const;
 
  private:
-  [[nodiscard]] bool is_drawn(std::int64_t cell, std::int64_t one_in) const;
+  [[nodiscard]] bool is_drawn(std::int64_t cell, double one_in) const;
 
   const MacContext& context_;
   const NeighbourTable& table_;

@@ -15,82 +15,82 @@ struct Neighbourhood {
     rules.ratings.channels = channels;
     return rules;
   }
-  Neighbourhood(std::int64_t channels, DeviceId neighbours) : context(0, 0, rules_for(channels)) {
-    context.settled = true;
-    for (DeviceId device = 1; device <= neighbours; ++device)
-      table.admit(device, Precedence::proven_fixed, now);
+  Neighbourhood(std::int64_t channels, DeviceId neighbours, Demand demand)
+      : context(0, 0, rules_for(channels)) {
+    for (DeviceId device = 1; device <= neighbours; ++device) hear(device, demand);
   }
 
-  void calls(Share share, bool answered, int count) {
-    for (; count > 0; --count) contention.note(share, answered ? 0 : 1, now);
+  void hear(DeviceId device, Demand demand) {
+    Station& station = *table.admit(device, Precedence::proven_fixed, now);
+    table.observe(station, {.at = now});
+    station.proven_at = station.told = now;
+    station.demand = demand;
+    contention.count_rivals(table, now);
   }
-  /// The share of the time that it takes, if it always has a frame and the air is free for one call in
-  /// `one_in`.
-  double air_taken(Share share, int one_in) {
+  /// The share of the time that it takes, if it always has a frame.
+  double air_taken(Share share) {
     constexpr int kFrames = 2'000;
-    const Uptime began = now;
+    Uptime at = now;
     for (int n = 0; n < kFrames; ++n) {
-      contention.charge(share, now, kExchange);
-      contention.note(share, n % one_in == 0 ? 0 : 1, now);
-      now = std::max(now + kExchange, contention.earliest(share));
+      contention.charge(share, at, kExchange);
+      at = std::max(at + kExchange, contention.earliest(share));
     }
-    return static_cast<double>(kFrames * kExchange) / static_cast<double>(now - began);
+    return static_cast<double>(kFrames * kExchange) / static_cast<double>(at - now);
   }
 
   Uptime now{1'000 * kSecond};
   MacContext context;
   NeighbourTable table{context};
   Random random{1};
-  Contention contention{context, table, true, random};
+  Contention contention{context, random};
 };
 
-TEST(Contention, AllTheBulkOfACrowdThatCollidesLeavesMostOfItsAirFree) {
+TEST(Contention, AllTheRecordsOfACrowdTakeTheSameSmallPartOfItsAir) {
   for (const std::int64_t channels : {1, 2, 4, 8, 16}) {
     for (const DeviceId neighbours : {16U, 24U, 47U}) {
-      const double all = (neighbours + 1) * Neighbourhood(channels, neighbours).air_taken(Share::bulk, 10);
-      EXPECT_LT(all, 0.3 * static_cast<double>(channels)) << channels << " " << neighbours;
+      const double all =
+          (neighbours + 1) * Neighbourhood(channels, neighbours, Demand::records).air_taken(Share::records);
+      EXPECT_LT(all, 0.25 * static_cast<double>(channels)) << channels << " " << neighbours;
+      EXPECT_GT(all, 0.1 * static_cast<double>(channels)) << channels << " " << neighbours;
     }
   }
 }
 
-TEST(Contention, PlainLossDoesNotSlowATunnelWithChannelsToSpare) {
-  EXPECT_GT(Neighbourhood(16, 8).air_taken(Share::bulk, 3), 0.8);
+TEST(Contention, ADeviceWithNoRivalsNeverRests) {
+  for (const std::int64_t channels : {1, 4, 16})
+    EXPECT_EQ(Neighbourhood(channels, 40, Demand::none).air_taken(Share::records), 1);
 }
 
 TEST(Contention, LowSharesMakeWayForHighOnesAndNeverHoldThemBack) {
-  Neighbourhood room(1, 20);
-  room.air_taken(Share::bulk, 100);
-  room.contention.charge(Share::bulk, room.now, kExchange);
-  room.contention.charge(Share::notices, room.now, kExchange);
-  for (const Share share : {Share::time, Share::stamps, Share::health}) {
-    EXPECT_EQ(room.contention.rivals(share, room.now), 1);
+  Neighbourhood room(1, 20, Demand::stamps);
+  double below = room.air_taken(Share::records);
+  for (const Share share : {Share::stamps, Share::alarms, Share::votes}) {
     EXPECT_LE(room.contention.earliest(share), room.now);
+    const double taken = room.air_taken(share);
+    EXPECT_GT(taken, 3 * std::exchange(below, taken));
   }
-  Neighbourhood other(1, 20);
-  other.calls(Share::time, false, 5);
-  EXPECT_GT(other.contention.parts(Share::bulk, other.now),
-            50 * other.contention.parts(Share::time, other.now));
 }
 
-TEST(Contention, BulkLeavesTheAirToAMineThatSeeksItsTimeButDoesNotStop) {
-  Neighbourhood tunnel(1, 8);
-  tunnel.context.settled = false;
-  const double all = 9 * tunnel.air_taken(Share::bulk, 1);
-  EXPECT_LT(all, 0.2);
-  EXPECT_GT(all, 0.1);
+TEST(Contention, RecordsLeaveTheAirToAMineThatSeeksItsTimeButDoNotStop) {
+  const double all = 9 * Neighbourhood(1, 8, Demand::time).air_taken(Share::records);
+  EXPECT_LT(all, 0.1);
+  EXPECT_GT(all, 0.05);
 }
 
-TEST(Contention, NoticesCountEveryNeighbourAsARival) {
-  EXPECT_LT(48 * Neighbourhood(1, 47).air_taken(Share::notices, 1), 0.1);
+TEST(Contention, OneLiarCountsAsOneDeviceWithStampsAndStrainsNobody) {
+  Neighbourhood lied_to(1, 8, Demand::none);
+  Neighbourhood honest(1, 8, Demand::none);
+  lied_to.hear(1, Demand::time);
+  honest.hear(1, Demand::stamps);
+  EXPECT_EQ(lied_to.contention.parts(Share::records), honest.contention.parts(Share::records));
+  EXPECT_FALSE(lied_to.contention.review(lied_to.table, lied_to.now));
 }
 
-TEST(Contention, AJammerCostsBoundedPartsThatAreSoonForgotten) {
-  Neighbourhood tunnel(1, 8);
-  tunnel.calls(Share::stamps, false, 1'000);
-  EXPECT_LT(tunnel.contention.parts(Share::stamps, tunnel.now), 30);
-  EXPECT_EQ(tunnel.contention.rivals(Share::bulk, tunnel.now + 20 * kSecond), 1);
-  tunnel.calls(Share::stamps, true, 8);
-  EXPECT_EQ(tunnel.contention.rivals(Share::bulk, tunnel.now), 1);
+TEST(Contention, RivalsThatFallSilentAreSoonForgotten) {
+  Neighbourhood tunnel(1, 8, Demand::time);
+  EXPECT_TRUE(tunnel.contention.review(tunnel.table, tunnel.now));
+  tunnel.contention.count_rivals(tunnel.table, tunnel.now + 2 * kSecond);
+  EXPECT_EQ(tunnel.contention.parts(Share::records), 1);
 }
 
 }  // namespace

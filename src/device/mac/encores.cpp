@@ -3,6 +3,13 @@
 #include "device/mac/radio.h"
 
 namespace meshtime {
+namespace {
+
+void mix_into(Bytes& sum, ByteView part) {
+  for (std::size_t n = 0; n < part.size(); ++n) sum[n] ^= part[n];
+}
+
+}  // namespace
 
 void Encores::begin_round(Uptime turn) {
   turn_ = turn;
@@ -12,19 +19,31 @@ void Encores::begin_round(Uptime turn) {
   sent_.reset();
 }
 
-bool Encores::add(ByteView beacon, Uptime ready) {
+bool Encores::add(ByteView beacon, Uptime ready, bool with_spare) {
   const std::size_t room = static_cast<std::size_t>(context_.ratings.max_frame_bytes) -
                            encode(EncoreFrame{.from = context_.device}).size();
   const std::int64_t first =
       std::max(taken_ + 1, std::min(divide_up(ready - turn_, context_.pace.encore_gap), Pace::kEncores + 1));
   const std::int64_t parts = divide_up(std::ssize(beacon), static_cast<std::int64_t>(room));
-  if (parts > Pace::kEncores || first + parts > 2 * Pace::kEncores) return false;
-  for (std::uint8_t part = 0; part < parts; ++part) {
-    const ByteView bytes = beacon.first(std::min(beacon.size(), room));
-    beacon = beacon.subspan(bytes.size());
+  if (parts == 0 || parts > Pace::kEncores || first + parts > 2 * Pace::kEncores) return false;
+  const std::size_t size = (beacon.size() - 1) / static_cast<std::size_t>(parts) + 1;
+  serial_ = (serial_ + 1U) & 3U;
+  const EncoreFrame::Name name{
+      serial_, static_cast<std::uint8_t>(parts),
+      static_cast<std::uint8_t>(size * static_cast<std::size_t>(parts) - beacon.size())};
+  const auto queue = [&](std::uint8_t part, ByteView bytes) {
     taken_ = first + part;
-    waiting_.push_back({encode(EncoreFrame{context_.device, part, beacon.empty(), bytes}), taken_});
+    waiting_.push_back({encode(EncoreFrame{context_.device, name, part, bytes}), taken_});
+  };
+  Bytes padded(beacon.size() + name.padding);
+  std::ranges::copy(beacon, padded.begin());
+  Bytes spare(size);
+  for (std::uint8_t part = 0; part < parts; ++part) {
+    const ByteView bytes = ByteView(padded).subspan(part * size, size);
+    queue(part, bytes);
+    mix_into(spare, bytes);
   }
+  if (with_spare && first + parts < 2 * Pace::kEncores) queue(name.parts, spare);
   return true;
 }
 
@@ -64,12 +83,26 @@ std::vector<Uptime> Encores::in_use() const {
 }
 
 // Parts of two beacons that are joined by mistake only fail their MACs.
-bool take_encore(const EncoreFrame& frame, Station& sender) {
-  if (frame.part != 0 && frame.part != sender.encore_parts) return false;
-  if (frame.part == 0) sender.encore.clear();
-  sender.encore.insert(sender.encore.end(), frame.bytes.begin(), frame.bytes.end());
-  sender.encore_parts = frame.last ? 0 : frame.part + 1;
-  return frame.last;
+std::optional<Bytes> take_encore(const EncoreFrame& frame, EncoreParts& held, const Pace& pace, Uptime now) {
+  const auto is_unlike = [&](const Bytes& part) {
+    return !part.empty() && part.size() != frame.bytes.size();
+  };
+  if (!held.expires.is_set() || held.expires.due(now) || held.name != frame.name ||
+      std::ranges::any_of(held.parts, is_unlike))
+    held = {.name = frame.name, .expires = now + pace.period * 3 / 2};
+  if (held.whole) return std::nullopt;
+  held.parts.at(frame.part).assign(frame.bytes.begin(), frame.bytes.end());
+  if (std::ssize(held.parts) - std::ranges::count_if(held.parts, &Bytes::empty) < frame.name.parts)
+    return std::nullopt;
+  Bytes lacking(frame.bytes.size());
+  for (const Bytes& part : held.parts) mix_into(lacking, part);
+  Bytes beacon;
+  for (const Bytes& part : std::span(held.parts).first(frame.name.parts))
+    std::ranges::copy(part.empty() ? lacking : part, std::back_inserter(beacon));
+  beacon.resize(beacon.size() - frame.name.padding);
+  held.parts = {};
+  held.whole = true;
+  return beacon;
 }
 
 }  // namespace meshtime

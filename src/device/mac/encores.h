@@ -24,7 +24,7 @@ class Encores {
   void begin_round(Uptime turn);
   /// Takes a beacon that is written by `ready`. It may run on into the next round, where it leaves one
   /// encore for the sequel. False if it does not fit.
-  bool add(ByteView beacon, Uptime ready);
+  bool add(ByteView beacon, Uptime ready, bool with_spare);
   /// The frame to hand to the radio now, if any.
   std::optional<Attempt> poll(Uptime now);
   /// The last one found the air busy, so it is tried on the next channel.
@@ -48,11 +48,12 @@ class Encores {
   const MacContext& context_;
   Uptime turn_;
   std::int64_t taken_ = 0;  ///< The number of the last that is in use.
+  std::uint8_t serial_ = 0;
   std::deque<Encore> waiting_;
   std::optional<Encore> sent_;
 };
 
-/// Adds a frame to what has come of its sender's beacon. True once that is whole.
-bool take_encore(const EncoreFrame& frame, Station& sender);
+/// Adds a frame to what has come of its sender's beacon, and returns the beacon that it completes.
+std::optional<Bytes> take_encore(const EncoreFrame& frame, EncoreParts& held, const Pace& pace, Uptime now);
 
 }  // namespace meshtime

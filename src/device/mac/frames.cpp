@@ -7,15 +7,18 @@
 namespace meshtime {
 namespace {
 
-// The first byte has the version, then a marker bit whose place gives the kind, then that kind's flags.
+// First bytes below `kVersion` are other versions'. In the rest, the place of a marker bit gives the kind,
+// and that kind's flags follow.
 constexpr unsigned kVersion = 0xA0;
-constexpr unsigned kVersionMask = 0xE0;
-constexpr unsigned kTurn = 0x10;
+constexpr unsigned kTurn = 0xC0;
+constexpr unsigned kDemandShift = 4;
+constexpr unsigned kLaterKinds = 0x10;
 constexpr unsigned kPiece = 0x08;
 constexpr unsigned kAnswer = 0x04;
+constexpr unsigned kKnock = 0x03;  // Kept for a stranger that asks to join, and so has no number yet.
 constexpr unsigned kMiddle = 0x02;
 constexpr unsigned kEncore = 0x01;
-constexpr unsigned kLastPart = 0x04;
+constexpr unsigned kPreface = 0x00;
 constexpr unsigned kTwoBits = 0x03;
 constexpr unsigned kAnnounces = 0x04;
 constexpr unsigned kSleeps = 0x08;
@@ -41,13 +44,21 @@ PieceFrame read_piece(unsigned head, Reader& in) {
   const unsigned name = in.byte();
   const std::size_t place = in.varint(kMaxMessageBytes);
   frame.kind = static_cast<MessageKind>(name >> kKindShift);
-  if (frame.kind > MessageKind::greeting) in.fail();
   frame.serial = take(name, kSerials - 1U);
   frame.index = place / 32;
   frame.follow = static_cast<std::uint8_t>(place / 4 % 8);
   frame.goes_on = (place & 2U) != 0;
   frame.last = place % 2 != 0;
   frame.bytes = in.rest();
+  return frame;
+}
+
+EncoreFrame read_encore(Reader& in) {
+  const unsigned place = in.byte();
+  const EncoreFrame::Name name{take(place >> 6U, kTwoBits), take(place >> 4U, kTwoBits),
+                               take(place >> 2U, kTwoBits)};
+  const EncoreFrame frame{read_device(in), name, take(place, kTwoBits), in.rest()};
+  if (frame.part > name.parts || name.padding >= name.parts || frame.bytes.empty()) in.fail();
   return frame;
 }
 
@@ -70,16 +81,24 @@ AnswerFrame read_answer(unsigned head, Reader& in) {
 
 MineTag mine_tag(const Roster& roster) { return Reader(roster.authority()).word<MineTag>(); }
 
-bool is_other_version(ByteView frame) { return !frame.empty() && (frame[0] & kVersionMask) != kVersion; }
+bool is_other_version(ByteView frame) { return !frame.empty() && frame[0] < kVersion; }
 
 Frame decode_frame(ByteView frame) {
+  if (frame.size() > 1 && frame[0] == (kVersion | kPreface))
+    frame = frame.subspan(std::min<std::size_t>(2U + frame[1], frame.size()));
   if (is_other_version(frame)) return {};
   Reader in(frame);
   const unsigned head = in.byte();
   Frame decoded;
-  if ((head & kTurn) != 0) {
-    decoded = TurnFrame{take(head, kTwoBits), (head & kAnnounces) != 0, (head & kSleeps) != 0,
-                        in.word<std::uint16_t>(), in.rest()};
+  if (head >= kTurn) {
+    decoded = TurnFrame{take(head, kTwoBits),
+                        (head & kAnnounces) != 0,
+                        (head & kSleeps) != 0,
+                        in.word<std::uint16_t>(),
+                        in.rest(),
+                        Demand{take(head >> kDemandShift, kTwoBits)}};
+  } else if ((head & kLaterKinds) != 0 || head == (kVersion | kKnock)) {
+    return {};
   } else if ((head & kPiece) != 0) {
     decoded = read_piece(head, in);
   } else if ((head & kAnswer) != 0) {
@@ -87,8 +106,7 @@ Frame decode_frame(ByteView frame) {
   } else if ((head & kMiddle) != 0) {
     decoded = MiddleFrame{in.rest()};
   } else if ((head & kEncore) != 0) {
-    const unsigned place = in.byte();  // Its high bits are left for later versions.
-    decoded = EncoreFrame{read_device(in), take(place, kTwoBits), (place & kLastPart) != 0, in.rest()};
+    decoded = read_encore(in);
   }
   return in.ok() ? decoded : Frame{};
 }
@@ -96,7 +114,8 @@ Frame decode_frame(ByteView frame) {
 Bytes encode(const TurnFrame& frame) {
   Writer out;
   out.reserve(kTurnHeaderBytes + frame.beacon.size());
-  put(out, kVersion | kTurn | frame.attempt | bit(frame.announces, kAnnounces) | bit(frame.sleeps, kSleeps));
+  put(out, kTurn | static_cast<unsigned>(frame.demand) << kDemandShift | frame.attempt |
+               bit(frame.announces, kAnnounces) | bit(frame.sleeps, kSleeps));
   out.word(frame.phase);
   out.raw(frame.beacon);
   return out.take();
@@ -112,7 +131,7 @@ Bytes encode(const MiddleFrame& frame) {
 Bytes encode(const EncoreFrame& frame) {
   Writer out;
   put(out, kVersion | kEncore);
-  put(out, frame.part | bit(frame.last, kLastPart));
+  put(out, ((frame.name.serial * 4U + frame.name.parts) * 4 + frame.name.padding) * 4 + frame.part);
   out.varint(frame.from);
   out.raw(frame.bytes);
   return out.take();
@@ -142,6 +161,15 @@ Bytes encode(const AnswerFrame& frame) {
   out.varint(2 * frame.held + bit(frame.refused, 1));
   if (frame.stays != 0 || frame.ahead != 0) out.byte(frame.stays);
   if (frame.ahead != 0) out.varint(frame.ahead);
+  return out.take();
+}
+
+Bytes with_preface(ByteView fields, ByteView frame) {
+  Writer out;
+  put(out, kVersion | kPreface);
+  put(out, static_cast<unsigned>(fields.size()));
+  out.raw(fields);
+  out.raw(frame);
   return out.take();
 }
 

@@ -19,9 +19,15 @@ inline constexpr std::uint8_t kSerials = 32;
 /// In place of an attempt, for a beacon that was queued and may have waited.
 inline constexpr std::uint8_t kQueuedAttempt = 3;
 
+/// Its body begins with the number of a kind that a later version has. It is answered for, and dropped.
+inline constexpr MessageKind kLaterMessage{7};
+
 /// Tells apart mines whose radios hear each other, as all number their devices from 0. It proves nothing.
 using MineTag = std::uint16_t;
 MineTag mine_tag(const Roster& roster);
+
+/// The most pressing thing that a device has waiting for the air.
+enum class Demand : std::uint8_t { none, records, stamps, time };
 
 /// A beacon in its sender's turn.
 struct TurnFrame {
@@ -30,6 +36,7 @@ struct TurnFrame {
   bool sleeps = false;
   std::uint16_t phase = 0;  ///< Of its sender's uptime at the turn: see `Hopping`.
   ByteView beacon;
+  Demand demand = Demand::none;
 };
 
 /// On a radio with tiny frames, a turn's frame that is full has only the two ends of its beacon, and this
@@ -40,11 +47,19 @@ struct MiddleFrame {
   ByteView bytes;
 };
 
-/// Part of a beacon that goes to all in its sender's encores.
+/// One of the equal parts of a beacon that goes to all in its sender's encores.
 struct EncoreFrame {
+  struct Name {
+    std::uint8_t serial = 0;   ///< Two bits.
+    std::uint8_t parts = 1;    ///< At most three.
+    std::uint8_t padding = 0;  ///< The zeros at the end of the last.
+    friend bool operator==(const Name&, const Name&) = default;
+  };
+
   DeviceId from = 0;
+  Name name;
+  /// One past the last is the spare. It is the exclusive or of all, so it makes up for any one.
   std::uint8_t part = 0;
-  bool last = false;
   ByteView bytes;
 };
 
@@ -91,6 +106,8 @@ Bytes encode(const MiddleFrame& frame);
 Bytes encode(const EncoreFrame& frame);
 Bytes encode(const PieceFrame& frame);
 Bytes encode(const AnswerFrame& frame);
+/// How a later version adds up to 255 bytes of fields to a frame of any kind. This one skips them.
+Bytes with_preface(ByteView fields, ByteView frame);
 
 constexpr std::uint8_t size_in_units(std::size_t bytes) {
   return static_cast<std::uint8_t>(std::min<std::size_t>((bytes + kSizeUnit - 1) / kSizeUnit, 255));

@@ -10,7 +10,7 @@ namespace {
 // With more, strangers are slow to find, and messages have no channel on which they need not wait for the
 // sweep.
 constexpr std::int64_t beacon_channels_among(std::int64_t channels) {
-  return channels >= 8 ? Hopping::kRoundsInCycle : channels >= 5 ? 3 : std::min<std::int64_t>(channels, 2);
+  return channels >= 10 ? Hopping::kRoundsInCycle : channels >= 5 ? 3 : std::min<std::int64_t>(channels, 2);
 }
 
 std::int64_t draw(DeviceId device, std::int64_t number, std::int64_t below) {

@@ -42,6 +42,8 @@ class Hopping {
   [[nodiscard]] Nanos next_cell_for_all(DeviceId device, Nanos time) const;
 
   [[nodiscard]] std::int64_t beacon_channels() const { return beacon_channels_; }
+  /// Those that carry no beacons.
+  [[nodiscard]] std::int64_t message_channels() const { return channels_ - beacon_channels_; }
   /// How many channels have cells.
   [[nodiscard]] std::int64_t cell_channels() const;
   [[nodiscard]] bool carries_beacons(std::uint8_t channel) const;

@@ -87,6 +87,7 @@ class Mac final : public Air {
     std::uint8_t shunned = 0;
     std::int64_t place = 0;  ///< Of the last attempt's channel.
     bool dropped = false;
+    Demand demand = Demand::none;
   };
 
   /// Of a piece or an answer.
@@ -94,16 +95,16 @@ class Mac final : public Air {
   [[nodiscard]] bool is_for_here(const Addressed& frame) const;
   void begin_turn(OutgoingBeacon beacon, Uptime done);
   void attempt_turn();
-  bool add_encore(ByteView beacon, Uptime ready);
+  bool add_encore(ByteView beacon, Uptime ready, bool with_spare);
   void poll_encores();
   std::optional<Incoming> on_encore(const EncoreFrame& frame, Counter arrived);
   std::optional<Incoming> on_piece(const PieceFrame& piece, Counter arrived, std::size_t frame_bytes,
                                    std::uint8_t channel);
   [[nodiscard]] std::uint8_t stay_for(const PieceFrame& piece, const AnswerFrame& answer, Uptime answered);
   void overhear(const Frame& frame, Uptime came);
-  std::optional<Incoming> on_turn(const TurnFrame& turn, Arrival arrival, std::uint8_t channel);
+  std::optional<Incoming> on_turn(const TurnFrame& turn, Arrival arrival, std::size_t on_air,
+                                  std::uint8_t channel);
   void linger(Uptime came, Nanos answering, Nanos burst, std::uint8_t channel, Priority priority);
-  [[nodiscard]] bool is_strained() const;
   void greet(std::optional<DeviceId> to);
   [[nodiscard]] bool has_greeting_for(std::optional<DeviceId> to) const;
   void prepare_call(DeviceId gateway, bool expects_reply);

@@ -23,9 +23,7 @@ class Schedule {
   /// that it can only guess at.
   [[nodiscard]] Uptime next_free(Uptime from, Nanos length, bool polite) const;
   /// Whether an exchange on that channel is clear of the beacons.
-  [[nodiscard]] bool is_free(Uptime from, Nanos length, std::uint8_t channel) const {
-    return next_free(from, length, context_.hopping.carries_beacons(channel)) == from;
-  }
+  [[nodiscard]] bool is_free(Uptime from, Nanos length, std::uint8_t channel) const;
   /// The same at a neighbour, whose own neighbours are taken to speak just before and after it.
   [[nodiscard]] bool is_free_at(const Station& station, Uptime from, Nanos length) const;
   /// The cell at that time, unless a beacon is in its way.

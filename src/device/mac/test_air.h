@@ -80,6 +80,7 @@ class TestAir {
   std::vector<OutgoingFrame> sent;  ///< All but beacons in turn.
   std::function<bool(DeviceId from, const OutgoingFrame&)> is_dropped;
   std::function<bool(DeviceId from, const OutgoingFrame&)> is_lost;
+  std::function<void(DeviceId from, OutgoingFrame&)> edit;
   std::function<bool(DeviceId from, DeviceId to)> is_cut;
   std::function<bool(DeviceId from, DeviceId to)> is_authentic;  ///< Of a beacon. All are, by default.
 
@@ -101,9 +102,7 @@ class TestAir {
                         .new_round = true,
                         .moved = moved,
                         .placed = node.placed,
-                        .packed = gateway_ ? pace.slots / 2 : 0,
-                        .dense = gateway_.has_value(),
-                        .settled = true});
+                        .packed = gateway_ ? pace.slots / 2 : 0});
   }
 
   // A beacon is its sender, its slot, and the slot in which it came.
@@ -126,7 +125,8 @@ class TestAir {
     node.mac.poll(frames, plan);
     if (plan) node.plan = std::move(*plan);
     for (const Delivery& delivery : node.mac.take_deliveries()) node.deliveries.push_back(delivery);
-    for (const OutgoingFrame& frame : frames) {
+    for (OutgoingFrame& frame : frames) {
+      if (edit) edit(device, frame);
       const Counter start = frame.departure == Departure::timed    ? frame.at
                             : frame.departure == Departure::answer ? now + ratings.switch_ns + kAnswerGap
                                                                    : std::max(now, frame.not_before);

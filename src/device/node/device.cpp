@@ -99,10 +99,7 @@ class Device::Impl {
       }
     }
     asked.messages.clear();
-    if (auto turns = links.take_turns()) {
-      turns->settled = keeper.answer(now).group_interval.has_value();
-      mac.set_turns(*turns);
-    }
+    if (const auto turns = links.take_turns()) mac.set_turns(*turns);
     if (asked.save || !asked.trails.empty() || !asked.accusations.empty()) {
       log.keep(
           asked,

@@ -17,6 +17,7 @@ constexpr std::int64_t kGatheringHops = 6;
 constexpr std::int64_t kRoundsToAnswer = 4;
 constexpr std::int64_t kVoteRoundsInTrouble = 30;
 constexpr std::int64_t kRoundsToRelapse = 6;
+constexpr std::int64_t kFewChannels = 8;
 constexpr int kMostRelapses = 4;
 
 }  // namespace
@@ -92,8 +93,8 @@ void VoteRelay::note_lease(bool leased, std::optional<MeshTime> until, MeshTime 
     rounds_in_trouble_ = kVoteRoundsInTrouble << 2 * relapses_;
   }
   const bool is_dear = round_ / 2 >= kFirstDearRound && (round_ / 2 - kFirstDearRound) % 2 == 0;
-  // Votes that hurry on one slow channel drown the beacons, and with them the group that they are for.
-  const bool scant_air = pace_.cramped && rules_.ratings.channels == 1 && !beacons_apart_;
+  // Votes that hurry on a few slow channels drown the news of the group that they are for.
+  const bool scant_air = pace_.cramped && rules_.ratings.channels <= kFewChannels && !beacons_apart_;
   unhurried_ = ((leased && time - born > 2 * gap) || scant_air) && !pace_.slow;
   doubles_ = rules_.tolerated_faults > 0 && (rounds_in_trouble_ > 0 || (!leased && is_dear));
 }
