@@ -71,10 +71,16 @@ class DeviceEvents {
   /// Checks signatures only once a stamp is selected, and then drops the receipts that do not count.
   void take(const Entry& entry, std::vector<Receipt>& receipts, const NoteBook& notes, const TryBook& book) {
     const Roster& roster = *archive_.roster();
+    const DeviceId issuer = issuer_now(entry, roster);
+    if (!query_.selection.has_issuer(issuer)) return;
     std::optional<SignatureCheck> signature;
     for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
       const Stamp& stamp = entry.stamps[index];
-      Event event{.id = {entry.log, entry.seq, index}, .digest = stamp.digest, .label = stamp.label};
+      Event event{.id = {entry.log, entry.seq, index},
+                  .digest = stamp.digest,
+                  .label = stamp.label,
+                  .data = stamp.data,
+                  .urgent = stamp.urgent};
       if (query_.digest.value_or(stamp.digest) != stamp.digest || !mentions(stamp.label, words_)) continue;
       const Tries* tries = book.of(event.id);
       if (tries != nullptr && tries->first != event.id) {
@@ -99,7 +105,7 @@ class DeviceEvents {
         verifier_.check_stamp(entry, index);
         event.timing.witnessing =
             witnessing_of(stamp.answer, corroborate(entry, index, signature->hash, receipts, roster));
-        event.issuer = issuer_now(entry, *archive_.roster());
+        event.issuer = issuer;
         event.place = whereabouts_.of(entry, event.timing.likely());
         of_notes.add(whereabouts_.caution(entry, event.timing.likely()), false);
         add(std::move(event), *signature, of_notes, tries);

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "device/log/store/retry_keys.h"
-#include "device/log/test_mesh.h"
+#include "device/log/test_collector.h"
 #include "device/record/record.h"
 
 namespace meshtime {
@@ -91,6 +91,22 @@ TEST(RetryKey, IsLoggedPromptlyWithNoWrongTimeAndAgainOnlyIfNoTryIsInReach) {
   for (std::uint64_t seed = 1; seed <= 40 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     try_at_random(seed);
+  }
+}
+
+TEST(RetryKey, NeverPutsAStampWithThreeCopiesBackInDoubt) {
+  for (const bool restarts : {false, true}) {
+    LogMesh mesh(4);
+    const StampResult issued = mesh.stamp_batch(0, 0, 1)[0];
+    mesh.run(3 * kSecond);
+    mesh.nodes[0].jammed = true;
+    if (restarts) mesh.start(0);
+    const StampResult again = mesh.stamp_batch(0, 0, 1)[0];
+    EXPECT_EQ(again.error, "");
+    EXPECT_EQ(again.record, issued.record);
+    EXPECT_THAT(again.receipts, testing::UnorderedElementsAreArray(issued.receipts));
+    EXPECT_EQ(again.copies, restarts ? 1 : 3);
+    for (int attempt = 0; attempt < 2; ++attempt) expect_in_doubt(mesh.stamp_batch(0, 1, 1)[0]);
   }
 }
 
@@ -385,7 +401,7 @@ TEST(Refusal, IsNeverGivenForAnEventThatIsLogged) {
 
   mesh.run(60 * kSecond);
   LogMesh::Node& node = mesh.nodes[0];
-  EXPECT_TRUE(node.log->acknowledge(LogMesh::acknowledgement({0, node.boot}, 1, 4), node.now()).value);
+  EXPECT_TRUE(collect_from(mesh, {0, mesh.nodes[0].boot}, 1, 4));
   mesh.run(kSecond);
   const StampResult erased = mesh.stamp_batch(0, 0, 1)[0];
   EXPECT_TRUE(erased.in_doubt && erased.id == issued[0].id) << erased.error;
@@ -405,7 +421,7 @@ TEST(Refusal, ThatComesWithTheRequestIsGivenOnlyForAKeyThatIsUnused) {
   LogMesh mesh(3);
   LogMesh::Node& node = mesh.nodes[0];
   const std::vector<StampResult> issued = mesh.stamp_many(0, 2, true);
-  EXPECT_TRUE(node.log->acknowledge(LogMesh::acknowledgement({0, node.boot}, 1, 3), node.now()).value);
+  EXPECT_TRUE(collect_from(mesh, {0, mesh.nodes[0].boot}, 1, 3));
   mesh.run(kSecond);
   const auto ask = [&](int number) {
     const RetryKey key = LogMesh::nth_key(number);

@@ -4,6 +4,7 @@
 #include <functional>
 #include <list>
 
+#include "device/net/alarm_ration.h"
 #include "device/net/surroundings.h"
 #include "device/net/windows.h"
 
@@ -37,6 +38,8 @@ class Forwarder {
   void send_for(Cause cause, Packet packet, Nanos linger = 0);
   /// Ask before each request that can wait.
   [[nodiscard]] Allowance allowance(const Heading& heading, Priority priority) const;
+  /// The answer to a request of this device's has proved sound. `cancel` must still follow.
+  void on_answered(const Packet& answer) { windows_.on_ended(answer.serial, answer.crowded, context_.now); }
   /// Ends a request of this device's, and takes it back if it has not left.
   void cancel(std::uint8_t serial);
   /// Whether a request of this device's has yet to reach the first neighbour.
@@ -60,6 +63,8 @@ class Forwarder {
   };
   using Queue = std::list<Waiting>;
 
+  /// The class that a packet which has just come may keep.
+  Priority class_of(const Packet& packet, DeviceId cause);
   /// Finds the next hop, or ends the packet's way here.
   void route(Waiting waiting);
   [[nodiscard]] std::optional<Step> next_step(const Waiting& waiting) const;
@@ -82,6 +87,7 @@ class Forwarder {
   std::list<Packet> arrived_;
   std::map<std::uint8_t, Path> asked_;  ///< The neighbours that were given each request of this device's.
   Windows windows_;
+  AlarmRation alarms_;
   /// By class: its last packet was slow to leave, so those that come before then are marked.
   std::array<Uptime, kPriorities> slow_until_{};
   std::uint64_t last_token_ = 0;

@@ -27,6 +27,7 @@ RangeSet hemmed_in(const LogState& state, const Terrain& terrain) {
 
 RangeSet unarchived(const LogStanding& log) { return log.state.stored - log.archived; }
 
+RangeSet alarms(const LogStanding& log) { return log.exposed & log.state.urgent; }
 /// An accusation takes along the trails before it.
 RangeSet exposed_and_unarchived(const LogStanding& log) {
   return unarchived(log) & (log.stream == Stream::journal ? RangeSet(0, log.exposed.end()) : log.exposed);
@@ -37,12 +38,13 @@ template <Stream stream>
 RangeSet own_backlog(const LogStanding& log) {
   return log.own && log.stream == stream ? unarchived(log) - log.exposed : RangeSet();
 }
-RangeSet adopted(const LogStanding& log) { return log.own ? RangeSet() : unarchived(log); }
+RangeSet adopted(const LogStanding& log) { return log.own ? RangeSet() : unarchived(log) - log.exposed; }
 RangeSet in_one_archive(const LogStanding& log) {
   return log.archived - held_twice(log.state.copies, Copy::Kind::archive);
 }
 
 Gathering at_once(const Terrain& /*terrain*/) { return {}; }
+Gathering in_a_moment(const Terrain& /*terrain*/) { return {kSecond}; }
 Gathering briefly(const Terrain& terrain) {
   const Nanos least = terrain.on_battery ? 10 * kSecond : 3 * kSecond;
   return {least / 2, std::clamp(4 * terrain.upload_trip, least, 2 * least)};
@@ -61,6 +63,8 @@ Gathering after_minutes(const Terrain& /*terrain*/) {
 }  // namespace
 
 const std::array<CopyRule, kCopyRuleCount> kCopyRules{{
+    {To::first_archive, Priority::alarms, alarms, at_once},
+    {To::first_archive, Priority::alarms, alarms, in_a_moment, 0, false},
     {To::first_archive, Priority::exposed, exposed_and_unarchived, briefly},
     {To::far_holder, Priority::exposed, only_on_neighbours, after_a_gateways_chance},
     {To::far_holder, Priority::bulk, on_one_gateways_word, in_good_time, 48},
@@ -74,13 +78,16 @@ bool Terrain::outdoes(const Copy& copy) const {
   return best_short_by && (*best_short_by == 0 || *best_short_by + kWorthAnotherCopy <= copy.short_by);
 }
 
-LogStanding standing(const LogState& state, Stream stream, bool own, const Terrain& terrain) {
-  LogStanding log{state, own, stream, state.archived()};
-  if (!own) return log;
-  const RangeSet within_a_fall =
-      state.stored - state.far - state.unwritten - state.collected - safely_archived(state.copies);
+LogStanding standing(const LogState& state, Stream stream, Duty duty, const Terrain& terrain) {
+  LogStanding log{state, duty == Duty::issuer, stream, state.archived()};
+  if (duty == Duty::holder) return log;
+  const RangeSet within_a_fall = (log.own ? state.stored : (state.stored & state.entrusted) - log.archived) -
+                                 state.far - state.unwritten - state.collected -
+                                 safely_archived(state.copies);
   if (within_a_fall.empty()) return log;
   log.hemmed_in = within_a_fall & hemmed_in(state, terrain);
+  // What has stopped some would stop the rest, and a short copy adds little to an archive's.
+  if (!log.hemmed_in.empty()) log.hemmed_in = log.hemmed_in | (within_a_fall & log.archived);
   log.exposed = within_a_fall - (log.hemmed_in & log.archived);
   return log;
 }
@@ -88,9 +95,11 @@ LogStanding standing(const LogState& state, Stream stream, bool own, const Terra
 Debts debts(const LogStanding& log) {
   Debts owed;
   const RangeSet sendable = log.state.sendable();
-  if (sendable.empty()) return owed;
-  for (std::size_t rule = 0; rule < kCopyRuleCount; ++rule)
-    owed[rule] = kCopyRules[rule].owed(log) & sendable;
+  for (std::size_t i = 0; i < kCopyRuleCount; ++i) {
+    const CopyRule& rule = kCopyRules[i];
+    if (const RangeSet places = rule.owed(log); !places.empty())
+      owed[i] = places & (rule.awaits_receipts ? sendable : log.state.held() - log.state.oversize);
+  }
   return owed;
 }
 

@@ -4,6 +4,7 @@
 #include "device/log/copies/archive_watch.h"
 #include "device/log/copies/births.h"
 #include "device/log/copies/far_holders.h"
+#include "device/log/copies/lost_issuers.h"
 
 namespace meshtime {
 
@@ -11,7 +12,7 @@ namespace meshtime {
 /// queues.
 class Mover {
  public:
-  /// Of the device's own entries of stamps.
+  /// Of the device's own entries of stamps, and those of lost issuers.
   struct Exposure {
     std::uint64_t entries = 0;
     Nanos oldest = 0;
@@ -21,13 +22,14 @@ class Mover {
 
   Mover(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
         Archives& archives, ArchiveWatch& archive_watch, const HolderWatch& holder_watch,
-        std::function<Checkpoint()> sign_checkpoint)
+        const LostIssuers& lost, std::function<Checkpoint()> sign_checkpoint)
       : context_(context),
         store_(store),
         replicator_(replicator),
         surroundings_(surroundings),
         archives_(archives),
         watch_(archive_watch),
+        lost_(lost),
         sign_checkpoint_(std::move(sign_checkpoint)),
         far_(context, store, replicator, surroundings, holder_watch, [this] { look_at_ = context_.now; }) {}
 
@@ -35,6 +37,8 @@ class Mover {
   void wake(const LogId& log);
   /// Any of the device's own may.
   void wake();
+  /// Ways that failed or ended short may now lead on.
+  void on_opening();
   void run();
   [[nodiscard]] Deadline next_timer() const { return look_at_; }
 
@@ -58,7 +62,10 @@ class Mover {
 
   [[nodiscard]] Terrain terrain() const;
   [[nodiscard]] LogStanding standing_of(const LogId& log, const Terrain& around) const {
-    return standing(store_.state(log), log.stream, log.device == context_.self(), around);
+    const Duty duty = log.device == context_.self() ? Duty::issuer
+                      : lost_.since(log.device)     ? Duty::heir
+                                                    : Duty::holder;
+    return standing(store_.state(log), log.stream, duty, around);
   }
   [[nodiscard]] bool is_current(const LogId& log) const {
     return log.device == context_.self() && log.boot == context_.boot();
@@ -69,11 +76,12 @@ class Mover {
   /// Those of the places that have gathered for long enough.
   RangeSet ripe(const LogId& log, const RangeSet& places, Gathering gathering, Gate& gate);
   /// The size of the batch that may go now, or 0.
-  std::size_t allowed(const Progress& progress, net::Heading::Rule way, Priority priority);
+  std::size_t allowed(Deadline opens_at, net::Heading::Rule way, Priority priority);
   /// Whether a far copy would only cross, and slow, the uploads to a gateway that is about as near.
   [[nodiscard]] bool is_better_uploaded(const FarHolders::Way& way, const Terrain& around) const;
   /// Whether an upload should leave a far copy on its way.
   [[nodiscard]] bool is_worth_a_ride(const net::Route& route) const;
+  [[nodiscard]] Replicator::Job job_for(const CopyRule& rule, const Debt& debt, std::size_t bytes) const;
   void pay_far(const CopyRule& rule, Debt debt);
   void pay_archive(const CopyRule& rule, Debt debt);
   /// Has other ways tried now and then, for the sake of a log with entries that no known way gets clear.
@@ -86,6 +94,7 @@ class Mover {
   const net::Surroundings& surroundings_;
   Archives& archives_;
   ArchiveWatch& watch_;
+  const LostIssuers& lost_;
   std::function<Checkpoint()> sign_checkpoint_;
   FarHolders far_;
   std::map<LogId, Gates> indebted_;
