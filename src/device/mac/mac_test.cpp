@@ -166,6 +166,21 @@ TEST(Mac, AStampOvertakesBulkWhichStillGetsItsFloor) {
   EXPECT_EQ(air.nodes[1].received.size(), 1U);
 }
 
+TEST(Mac, AnAlarmOvertakesAllButTheTime) {
+  for (int delay_ms = 0; delay_ms < 60; delay_ms += 7) {
+    TestAir air(2);
+    air.send(0, parcel_for(1, 3000, Priority::exposed));
+    air.send(0, parcel_for(1, 3001, Priority::stamps));
+    air.run(delay_ms * kMillisecond);
+    air.send(0, parcel_for(1, 300, Priority::alarms));
+    air.send(0, parcel_for(1, 200, Priority::groups));
+    air.run(3 * air.pace.period);
+    ASSERT_EQ(air.nodes[1].received.size(), 4U);
+    EXPECT_EQ(air.nodes[1].received[0].body.size(), 200U) << delay_ms;
+    EXPECT_EQ(air.nodes[1].received[1].body.size(), 300U) << delay_ms;
+  }
+}
+
 TEST(Mac, ARefusedClassWaitsAtItsSenderAndFillsItsQueue) {
   TestAir air(2);
   air.nodes[1].mac.set_accepting(Priority::bulk, false);
@@ -259,7 +274,7 @@ TEST(Frames, OtherVersionsAndRandomBytesAreHarmless) {
   TestAir air(2);
   for (std::uint64_t seed = 0; seed < 5000; ++seed) {
     Bytes frame = numbered(1 + seed % 20, seed);
-    frame[0] = static_cast<std::uint8_t>(0xA0 | (frame[0] & 0x1F));
+    frame[0] = static_cast<std::uint8_t>(0xA0 + frame[0] % 0x60);
     air.inject(1, frame);
     frame.insert(frame.begin() + 1, sizeof(MineTag), 0);
     air.inject(1, frame);
