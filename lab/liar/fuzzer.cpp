@@ -87,6 +87,22 @@ class Fuzzer final : public Forger {
     each([by](Nanos& reading) { reading = std::max<Nanos>(reading + by, 0); });
   }
 
+  /// Each moves an edge that is taken at another instant than the claim's.
+  void edit_departure(Beacon& beacon) {
+    Claim& claim = beacon.claim;
+    const std::int64_t which = random().below(4);
+    if (which == 0) beacon.attempt = kLastAttempt;
+    if (which == 1)
+      claim.ahead = moved(claim.ahead / kAheadUnit, 0, kMaxAhead / kAheadUnit, coarse()) * kAheadUnit;
+    if (which == 2)
+      beacon.extras.push_back({static_cast<BeaconExtra::Kind>(random().below(3)),
+                               Bytes(2, static_cast<std::uint8_t>(random().next()))});
+    for_each_ruler(claim, [&](RulerClaim& ruler) {
+      ruler.gain =
+          static_cast<std::int16_t>(moved(ruler.gain.value_or(0), -kMaxGain, kMaxGain, 8 * coarse()));
+    });
+  }
+
   void edit_beacon(Beacon& beacon) override {
     if (!begin(Part::beacon, 14)) return;
     Claim& claim = beacon.claim;
@@ -116,7 +132,7 @@ class Fuzzer final : public Forger {
     count(beacon.depth, kUnknownDepth);
     count(beacon.timing.slot, kMaxSlots - 1, kNoSlot);
     flag(beacon.timing.in_turn);
-    flag(beacon.timing.in_turn);
+    if (turn()) edit_departure(beacon);
     if (turn()) beacon.busy = ~beacon.busy.value_or(0);
   }
 

@@ -15,7 +15,6 @@ struct Room {
   bool out_of_turn = false;
   bool acknowledged = false;   ///< What goes out of turn is sent until its audience has it.
   bool packed = false;         ///< See `AirState::packed`.
-  bool beacons_apart = false;  ///< The crowd is so large that beacons have their own part of the round.
 };
 
 }  // namespace meshtime

@@ -19,12 +19,23 @@ void Encores::begin_round(Uptime turn) {
   sent_.reset();
 }
 
+std::int64_t Encores::parts_of(ByteView beacon) const {
+  return divide_up(std::ssize(beacon), context_.ratings.max_frame_bytes -
+                                           std::ssize(encode(EncoreFrame{.from = context_.device})));
+}
+
+void Encores::reword(ByteView beacon) {
+  const std::int64_t parts = parts_of(beacon);
+  if (parts > std::ssize(waiting_)) return;
+  waiting_.erase(waiting_.end() - parts, waiting_.end());
+  taken_ -= parts;
+  add(beacon, turn_, false);
+}
+
 bool Encores::add(ByteView beacon, Uptime ready, bool with_spare) {
-  const std::size_t room = static_cast<std::size_t>(context_.ratings.max_frame_bytes) -
-                           encode(EncoreFrame{.from = context_.device}).size();
   const std::int64_t first =
       std::max(taken_ + 1, std::min(divide_up(ready - turn_, context_.pace.encore_gap), Pace::kEncores + 1));
-  const std::int64_t parts = divide_up(std::ssize(beacon), static_cast<std::int64_t>(room));
+  const std::int64_t parts = parts_of(beacon);
   if (parts == 0 || parts > Pace::kEncores || first + parts > 2 * Pace::kEncores) return false;
   const std::size_t size = (beacon.size() - 1) / static_cast<std::size_t>(parts) + 1;
   serial_ = (serial_ + 1U) & 3U;

@@ -88,6 +88,8 @@ class Mac final : public Air {
     std::int64_t place = 0;  ///< Of the last attempt's channel.
     bool dropped = false;
     Demand demand = Demand::none;
+    bool has_sequel = false;
+    decltype(OutgoingBeacon::reseal) reseal;
   };
 
   /// Of a piece or an answer.

@@ -94,7 +94,7 @@ void VoteRelay::note_lease(bool leased, std::optional<MeshTime> until, MeshTime 
   }
   const bool is_dear = round_ / 2 >= kFirstDearRound && (round_ / 2 - kFirstDearRound) % 2 == 0;
   // Votes that hurry on a few slow channels drown the news of the group that they are for.
-  const bool scant_air = pace_.cramped && rules_.ratings.channels <= kFewChannels && !beacons_apart_;
+  const bool scant_air = pace_.cramped && rules_.ratings.channels <= kFewChannels;
   unhurried_ = ((leased && time - born > 2 * gap) || scant_air) && !pace_.slow;
   doubles_ = rules_.tolerated_faults > 0 && (rounds_in_trouble_ > 0 || (!leased && is_dear));
 }
