@@ -21,6 +21,14 @@ Volume::Volume(SnapshotPtr snapshot, DeviceId device, RosterPtr roster, std::uni
       device_(device),
       file_(std::move(file)) {}
 
+Volume::Volume(std::vector<Items> packs, DeviceId device) : Volume(nullptr, device) {
+  std::vector<Layer>& all = layers_.emplace();
+  for (Items& items : packs) {
+    const auto pack = std::make_shared<const Items>(std::move(items));
+    all.push_back({.first_key = pack->front().key, .last_key = pack->back().key, .pack = pack});
+  }
+}
+
 std::vector<Volume::Layer>& Volume::layers() {
   if (layers_) return *layers_;
   std::vector<Layer> all;
@@ -38,7 +46,7 @@ std::vector<Volume::Layer>& Volume::layers() {
 
 bool Volume::seek(Layer& layer, const Bytes& key) {
   if (is_before(layer.last_key, key)) return false;
-  if (layer.parcel != nullptr) {
+  if (layer.segment == nullptr) {
     if (!layer.pack) layer.pack = std::make_shared<const Items>(layer.parcel->items());
     return true;
   }

@@ -20,6 +20,8 @@ class Volume final : public Rows {
   /// Either source may be null. `file` is an excerpt, or a volume of format 1.
   Volume(SnapshotPtr snapshot, DeviceId device, RosterPtr roster = nullptr,
          std::unique_ptr<StoredRows> file = nullptr);
+  /// Of packs in memory, none of which is empty.
+  Volume(std::vector<Items> packs, DeviceId device);
 
   /// Of the table of blobs, it gives only those of the entries that were read last.
   std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged) override;

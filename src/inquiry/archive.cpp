@@ -70,6 +70,8 @@ std::vector<Provenance> sources_in(const fs::path& path) {
   return sources;
 }
 
+constexpr std::size_t kMostReachedBytes = 1 << 20;
+
 void add_sources_to(const fs::path& path, const std::vector<Provenance>& taken) {
   const auto alone = lock_file(path / kLockFile);
   std::vector<Provenance> all = sources_in(path);
@@ -149,7 +151,7 @@ Archive::Archive(const fs::path& path, const RosterPtr& other, archive::Store::O
     };
     store_ = std::make_shared<archive::Store>(path / kSegmentsFolder, std::move(options));
     // In this order, the logs have all that the first two speak of, and the roster all that the logs need.
-    reached_ = as_text(bytes_if_readable(path / kReachedFile, 4096));
+    reached_ = as_text(bytes_if_readable(path / kReachedFile, kMostReachedBytes));
     old_devices_ = old_devices(path);
     shown_->snapshot = store_->snapshot();
     use_roster(roster_of_folder(path, other != nullptr));
@@ -237,6 +239,14 @@ void Archive::use_roster(const RosterPtr& other) {
     if (other->version() <= roster_->version()) return;
   }
   roster_ = open_roster(roster_bytes(*other), remembering_ed25519());
+}
+
+void Archive::refresh() {
+  reached_ = as_text(bytes_if_readable(folder() / kReachedFile, kMostReachedBytes));
+  shown_->snapshot = store_->snapshot();
+  const auto mark = archive::FileMark::of(path_ / kRosterFile);
+  if (mark != roster_mark_) use_roster(saved_roster(path_, true));
+  roster_mark_ = mark;
 }
 
 void Archive::keep_roster(const RosterPtr& other) {

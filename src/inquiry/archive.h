@@ -63,6 +63,9 @@ class Archive {
   /// The record of a stamp, unverified. Throws NotProven if the archive lacks it.
   [[nodiscard]] Bytes record(const StampId& id) const;
 
+  /// Shows a folder as it is now, at the cost of what has changed. Not thread-safe.
+  void refresh();
+
   /// Whether its authority has signed both that roster and another update in its place.
   [[nodiscard]] bool is_of_another_history(const Roster& other) const;
   /// Throws if a folder of format 1 has since been given a newer roster, so that its newest entries were
@@ -111,6 +114,7 @@ class Archive {
   RosterPtr roster_;
   std::optional<Cut> cut_;
   std::string reached_;
+  archive::FileMark roster_mark_;  ///< At the last `refresh`.
   std::set<DeviceId> old_devices_;
   std::shared_ptr<archive::Store> store_;
   struct Shown {

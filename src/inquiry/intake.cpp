@@ -268,7 +268,7 @@ void Intake::commit() {
     if (parse_place(item.key)) ++(is_entry(item) ? counts_.entries : counts_.receipts);
     if (Table{item.key[0]} == Table::checkpoints) ++counts_.checkpoints;
   }
-  if (archive_.snapshot()->opens.size() > 1) archive_.tidy();
+  if (tidies && archive_.snapshot()->opens.size() > 1) archive_.tidy();
 }
 
 }  // namespace meshtime::inquiry

@@ -48,6 +48,8 @@ class Intake {
   [[nodiscard]] const Archive& archive() const { return archive_; }
   [[nodiscard]] const IntakeCounts& counts() const { return counts_; }
 
+  bool tidies = true;  ///< After a commit, unless another thread sees to that.
+
  private:
   class Merge;
 
