@@ -59,11 +59,12 @@ class Aftermath:
     def dig(self, at: int, photograph: Path) -> None:
         """Tries a fall at each end of the tunnel, and one between."""
         plan = self._seen.plan
+        at_surface = {each for archive in photograph.glob("archive*") for each in self._ids(archive)}
         for first in (0, self._draw.randrange(1, plan.size - FALL), plan.size - FALL):
             buried, left = range(first, first + FALL), photograph / f"left{first}"
             command("collect", left, *(photograph / str(device) for device in plan.devices if device not in buried),
                     *photograph.glob("archive*"), "--roster", self._site.roster)
-            self._seen.falls.append(Fall(at, buried, self._ids(left)))
+            self._seen.falls.append(Fall(at, buried, self._ids(left), at_surface))
 
     def inquire(self, collected: Path) -> None:
         """Works on the stopped mine."""

@@ -19,6 +19,7 @@ from sites import Site
 
 ANSWERS_PER_S = 100
 BLAST_EVERY_S = 25
+ALARM_WITHIN_S = 20
 TRIES = 6
 TIMED_OUT = 124
 
@@ -94,9 +95,11 @@ class Clients:
                 since = self._site.true()
                 moment = self.of[device].capture()
                 captured = (since, self._site.true())
-        event = Event(device, f"e{next(self._serial)}", draw.randbytes(draw.choice((0, 4, 32, 33, 256))),
-                      draw.random() < 0.7, self._site.true(), captured)
-        return event, meshtime.Event.of(event.content, moment, event.label if event.keyed else None, event.label)
+        event = Event(device, f"e{next(self._serial)}", draw.randbytes(draw.choice((0, 4, 4, 12, 32, 33, 256))),
+                      draw.random() < 0.7, self._site.true(), captured,
+                      carried=draw.random() < 0.4, urgent=draw.random() < 0.04)
+        return event, meshtime.Event.of(event.content, moment, event.label if event.keyed else None, event.label,
+                                        carry=event.carried, urgent=event.urgent)
 
     def _sense(self, device: int, count: int) -> None:
         """Keyed events are tried until they have a stamp, and some once more after that."""
@@ -107,13 +110,20 @@ class Clients:
             for (event, _request), outcome in zip(waiting, outcomes):
                 if isinstance(outcome, meshtime.Stamp):
                     event.issues.append(Issue(self._site.true(), outcome.id, outcome.copies, plain(outcome.answer),
-                                              outcome.record, outcome.receipts))
+                                              outcome.record, outcome.receipts, outcome.urgent))
+                    if outcome.urgent and len(event.issues) == 1:
+                        self._spawn(partial(self._await_delivery, event))
                 else:
                     event.failures.append(Failure(self._site.true(), type(outcome).__name__, str(outcome)))
             waiting = [(event, request) for event, request in waiting
                        if event.keyed and (not event.issues or self._draw.random() < 0.15)]
             if not waiting or not self._rest(15):
                 return
+
+    def _await_delivery(self, event: Event) -> None:
+        with contextlib.suppress(meshtime.Error):
+            if self.of[event.device].wait_delivered(event.issues[0].id, ALARM_WITHIN_S / self._site.speed):
+                event.delivered = self._site.true()
 
     def _ask_whether_clear(self) -> None:
         while self._rest(0.4):

@@ -24,6 +24,7 @@ class Issue(NamedTuple):
     answer: Answer
     record: bytes
     receipts: bytes
+    urgent: bool = False
 
 
 class Failure(NamedTuple):
@@ -40,12 +41,15 @@ class Event:
 
     device: int
     label: str
-    content: bytes
+    content: bytes = field(repr=False)
     keyed: bool
     asked: int
     captured: tuple[int, int] | None
     issues: list[Issue] = field(default_factory=list, repr=False)
     failures: list[Failure] = field(default_factory=list)
+    carried: bool = False
+    urgent: bool = False
+    delivered: int | None = None  # When its client was told that a gateway has it.
 
     def bracket(self) -> tuple[int, int]:
         """When its first stamp's counter was read."""
@@ -58,6 +62,7 @@ class Fall(NamedTuple):
     at: int
     devices: range
     survivors: set[str]
+    at_surface: set[str]
 
 
 @dataclass

@@ -1,6 +1,7 @@
 """Each broken promise is planted in a sound record, to show that it is caught."""
 
 import unittest
+from hashlib import sha256
 
 import verdicts
 from plan import FALL, draw_plan
@@ -23,8 +24,10 @@ class Planted(unittest.TestCase):
                                      [Issue(at + SECOND, name, 3, answer_at(at), b"record", b"")]))
             seen.fetched[name] = b"record"
             seen.timeline.append({"row": str(device + 1), "id": name, "label": name, "other_tries": "", "caution": "",
-                                  "in_doubt": "0", "surely_after_row": str(device), "gap_most_ns": str(SECOND)})
-        seen.falls, seen.archived, seen.audit = [Fall(END, range(FALL), {"a", "b"})], [{"a", "b"}], {"exit_code": 0}
+                                  "in_doubt": "0", "surely_after_row": str(device), "gap_most_ns": str(SECOND),
+                                  "data": "", "urgent": "0", "digest": sha256().hexdigest()})
+        seen.archived, seen.audit = [{"a", "b"}], {"exit_code": 0}
+        seen.falls = [Fall(END, range(FALL), {"a", "b"}, {"a", "b"})]
         self.event, self.issue = seen.events[0], seen.events[0].issues[0]
         self.expect()
 
@@ -56,6 +59,15 @@ class Planted(unittest.TestCase):
         self.expect()
         self.seen.called_clear["a"] = 150 * SECOND
         self.expect("falsely_clear")
+
+    def test_readings_and_alarms(self) -> None:
+        self.event.urgent, self.event.issues[0] = True, self.issue._replace(urgent=True)
+        self.expect("not_as_asked", "not_delivered")
+        self.seen.timeline[0]["urgent"], self.event.delivered = "1", 102 * SECOND
+        self.expect()
+        self.seen.timeline[0]["data"] = "AAAA"
+        self.seen.falls[0].at_surface.clear()
+        self.expect("not_as_asked", "falsely_delivered")
 
     def test_tries(self) -> None:
         self.event.failures.append(Failure(200 * SECOND, "Refused", ""))

@@ -1,7 +1,9 @@
 """Holds what was seen against the promises. Each check says what is broken wherever in its bracket an event fell."""
 
+from base64 import b64decode
 from collections import Counter
 from collections.abc import Iterator
+from hashlib import sha256
 
 import time_promises
 from aftermath import tries_in
@@ -85,6 +87,25 @@ def falls(seen: Seen) -> Iterator[Breach]:
                 yield Breach(4, "not_clear", about)
 
 
+def readings_and_alarms(seen: Seen) -> Iterator[Breach]:
+    by_id = {issue.id: (event, issue) for event, issue in seen.stamps()}
+    for row in (row for row in seen.timeline if row["id"] in by_id):
+        event, issue = by_id[row["id"]]
+        if (b64decode(row["data"].lstrip("'")) != (event.content if event.carried else b"")
+                or row["digest"] != sha256(event.content).hexdigest()
+                or (row["urgent"] == "1") != issue.urgent or issue.urgent > event.urgent):
+            yield Breach(4, "not_as_asked", f"{event}: {row}")
+    for event, issue in by_id.values():
+        if event.delivered:
+            if any(event.delivered < fall.at and event.issues[0].id not in fall.at_surface
+                   and not seen.under(["old_archive"], seen.plan.gateways, event.asked, fall.at)
+                   for fall in seen.falls):
+                yield Breach(4, "falsely_delivered", f"{issue.id}: {event}")
+        elif (issue.urgent and seen.plan.gateways and event.asked > seen.zero + seen.plan.storm_from_s * SECOND
+              and not seen.under(KINDS, seen.plan.devices, event.asked - CLEAR_WITHIN - BACK_WITHIN, seen.end)):
+            yield Breach(7, "not_delivered", f"{issue.id}: {event}")
+
+
 def one_row_for_each_event(seen: Seen) -> Iterator[Breach]:
     rows = Counter(row["label"] for row in seen.timeline)
     for label in rows.keys() - {event.label for event in seen.events}:
@@ -146,8 +167,8 @@ def verdicts(seen: Seen) -> Iterator[Breach]:
 
 
 def breaches(seen: Seen) -> list[Breach]:
-    return [breach for check in (the_time, service, records, falls, one_row_for_each_event, orders, verdicts)
-            for breach in check(seen)]
+    checks = (the_time, service, records, falls, readings_and_alarms, one_row_for_each_event, orders, verdicts)
+    return [breach for check in checks for breach in check(seen)]
 
 
 def counts(seen: Seen) -> dict[str, int]:
@@ -156,5 +177,7 @@ def counts(seen: Seen) -> dict[str, int]:
             "stamps": len(seen.stamps()), "repeated": sum(len(event.issues) > 1 for event in seen.events),
             "failed_tries": sum(len(event.failures) for event in seen.events), "called_clear": len(seen.called_clear),
             "outlasted_a_fall": sum(len(fall.survivors) for fall in seen.falls), "verified": len(seen.verified),
+            "readings": sum(bool(row["data"]) for row in seen.timeline),
+            **({"delivered": sum(bool(event.delivered) for event in seen.events)} if seen.plan.gateways else {}),
             "gaps": sum(bool(row["gap_most_ns"]) for row in seen.timeline),
             "ordered_pairs": sum(said.get("order") == "before" for _, _, said in seen.compared)}
