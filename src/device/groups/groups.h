@@ -51,10 +51,12 @@ class Groups {
 
  private:
   bool join_better(const Means& means, Counter now);
+  [[nodiscard]] bool is_in_a_hurry(Counter now) const;
 
   Member self_;
   bool vehicle_;
-  bool invites_ = false;  ///< The last payload had a charter.
+  bool invites_ = false;       ///< The last payload had a charter.
+  bool acknowledged_ = false;  ///< See `Room`.
   Pace pace_;
   Peers peers_;
   Allegiance allegiance_;

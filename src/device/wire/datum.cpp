@@ -172,7 +172,11 @@ void write(Writer& out, const Line& line, MeshTime born) {
              flag_if(line.bridge.has_value(), kHasBridge) |
              flag_if(!line.later_fields.empty(), kHasLaterFields));
   if (line.first_turn_ppb) out.zigzag(*line.first_turn_ppb);
-  if (line.mine_wide) write_interval(out, *line.mine_wide, line.knee);
+  if (const auto& bounds = line.mine_wide) {
+    const Interval<MeshTime> rounded = rounded_mark(*bounds);
+    out.zigzag((rounded.earliest - line.knee) / kMarkUnit);
+    out.natural(rounded.width() / kMarkUnit);
+  }
   out.varint(line.seats_silent);
   out.zigzag(line.correction_ppb);
   out.zigzag(line.turn_ppb);
@@ -193,7 +197,10 @@ Line read_line(Reader& in, MeshTime born) {
   if (line.serial < 1 || line.serial > 15) in.fail();
   const std::uint64_t flags = in.varint(2 * kHasLaterFields - 1);
   if ((flags & kFirstTurn) != 0) line.first_turn_ppb = in.zigzag(kMaxRatePpb);
-  if ((flags & kMineWide) != 0) line.mine_wide = read_interval(in, line.knee);
+  if ((flags & kMineWide) != 0) {
+    const MeshTime earliest = line.knee + in.zigzag(kMaxCounter / kMarkUnit) * kMarkUnit;
+    line.mine_wide = {earliest, earliest + in.natural(kMaxCounter / kMarkUnit) * kMarkUnit};
+  }
   line.on_truth = (flags & kOnTruth) != 0;
   line.pedigree = static_cast<Pedigree>(flags % kObstacleUnit / kPedigreeUnit);
   if (line.pedigree > Pedigree::kept) in.fail();

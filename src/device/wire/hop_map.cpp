@@ -38,6 +38,8 @@ std::optional<HopMap> open_hop_map(ByteView body, const Roster& roster) {
     hops = in.byte();
     if (landmark >= kMaxLandmarks) in.fail();
   }
+  // A later release may add fields.
+  while (in.rest().size() > sizeof(Signature)) in.byte();
   const ByteView signed_part = body.first(body.size() - in.rest().size());
   const Signature signature = in.array<sizeof(Signature)>();
   if (!in.done() || !roster.verify(map.device, map_signed_bytes(signed_part), signature)) return std::nullopt;

@@ -21,7 +21,6 @@ enum Flag : unsigned {
   kCarried = 2048,
   kLaterFields = 4096,
 };
-constexpr Nanos kMarkUnit = 100 * kMicrosecond;
 constexpr std::size_t kMaxTellings = 3;
 constexpr unsigned kLinesOfUnit = 1U << kMaxMembers;
 

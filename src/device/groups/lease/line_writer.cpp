@@ -98,6 +98,15 @@ MeshTime leased_until(const Line& line) {
   return std::max(line.exact_until.value_or(MeshTime{}), line.grant ? line.grant->until : MeshTime{});
 }
 
+// Every byte of a line takes the place of an echo, all the way down the mine.
+std::optional<Interval<MeshTime>> mark_to_state(const Line& line, const Situation& situation) {
+  if (!situation.mine_wide || line.exact_until >= line.until()) return std::nullopt;
+  const auto cone = rounded_mark(situation.mine_wide->cone(Counter{line.counter}, situation.rules().ratings));
+  const bool lease_will_do =
+      line.grant && line.grant->until >= line.until() && line.grant->margin < drift(kSegment, kTimelinePpb);
+  return writable(cone, line.knee) && !lease_will_do ? std::optional(cone) : std::nullopt;
+}
+
 bool has_left(GroupId group, const Situation& situation) {
   return situation.former && situation.former->datum().group == group;
 }
@@ -176,12 +185,12 @@ LineWriter::LineWriter(const Datum& datum, const Origin& start, const Situation&
   line_.bridge = build_bridge(charter, situation.past, situation.now);
   // A successor inherits no quorum. It may have rivals, which would take pledges, or a parent that is alive.
   if (const auto& last = situation.followed) {
+    parent_asked_ = last->summary.asks;
     if (!situation.adrift()) parent_seats_ = last->summary.seats_heard;
     if (!situation.adrift() || charter.map == last->datum().charter.map)
       line_.turn_ppb = last->summary.turn_ppb;
   }
-  if (const auto& mark = situation.mine_wide)
-    line_.mine_wide = mark->cone(Counter{line_.counter}, situation.rules().ratings);
+  line_.mine_wide = mark_to_state(line_, situation);
   give_notice(line_, doubt_ppb + static_cast<double>(std::abs(std::llround(course.ppb) - line_.slope_ppb)),
               situation);
   state_support(line_, charter, situation);
@@ -334,11 +343,10 @@ void LineWriter::state_lease(Line& line, const GroupView& view, const Situation&
   if (line.exact_until < line.knee - kSegment) line.exact_until.reset();
   if (line.exact_until || line.grant) line.pedigree = Pedigree::kept;
   line.seam = std::max(line.seam, view.summary.seam);
-  line.mine_wide.reset();
-  if (const auto& mark = situation.mine_wide; mark && line.exact_until < line.until()) {
-    const Interval<MeshTime> cone = mark->cone(Counter{line.counter}, situation.rules().ratings);
-    if (writable(cone, line.knee)) line.mine_wide = cone;
-  }
+  const auto mark = mark_to_state(line, situation);
+  const bool stands = mark && line.mine_wide && line.knee == line_.knee && line.mine_wide->overlaps(*mark) &&
+                      line.mine_wide->width() < mark->width() + drift(kSegment, 2 * kTimelinePpb);
+  if (!stands) line.mine_wide = mark;
 }
 
 void LineWriter::state_support(Line& line, const Charter& charter, const Situation& situation) {
@@ -379,7 +387,8 @@ void LineWriter::state_support(Line& line, const Charter& charter, const Situati
   }
   const Obstacle waiting = reason_to_wait(line, open_for, situation);
   // An heir must have its lease before its parent's ends, so it asks on the strength of that one's quorum.
-  const bool hurried = line.pedigree == Pedigree::kept || line.on_truth || can_move_tight(roster.rules());
+  // Without one there is no hurry, and rivals would take pledges.
+  const bool hurried = parent_asked_;
   // After two lost rounds, a poll would only lose the third.
   const bool leased = leased_until(line).ns > course_of(line, Trend{}, situation.now.ns).y;
   const bool backed = answered || (hurried && is_quorum(seating, backing)) || (line.asks && leased);
@@ -393,6 +402,22 @@ void LineWriter::state_support(Line& line, const Charter& charter, const Situati
       std::cmp_greater(std::popcount(against), roster.faulty_voters()) || is_quorum(seating, heard | against);
   const Obstacle unbacked = refused ? Obstacle::other_time : Obstacle::too_few_voters;
   line.obstacle = !backed ? unbacked : !line.asks ? waiting : refusal;
+}
+
+// Devices take the word of two members, and four lines at once hold each other up. So the last two wait a
+// moment, and keep their news for their next piece if it has been told by then.
+bool LineWriter::others_say_it(const Line& line, std::size_t member, const GroupView& view,
+                               const Situation& situation) {
+  if (member <= situation.liars() || line.leaving != line_.leaving || (line_.asks && !line.asks) ||
+      (line_.quorate && !line.quorate) || line.obstacle > line_.obstacle || line.reach > line_.reach ||
+      (line.mine_wide && !line_.mine_wide) || !Pace(situation.rules()).cramped)
+    return false;
+  news_since_ = news_since_.value_or(situation.now);
+  const auto saying = std::ranges::count_if(view.datum().lines, [&](const std::optional<Line>& other) {
+    return other && !is_news(group_, *other, line, view.time(), situation);
+  });
+  return std::cmp_greater(saying, situation.liars()) ||
+         situation.now - *news_since_ < 3 * Pace(situation.rules()).period;
 }
 
 bool LineWriter::review(const GroupView& view, const Situation& situation) {
@@ -410,6 +435,11 @@ bool LineWriter::review(const GroupView& view, const Situation& situation) {
   state_lease(line, view, situation);
   state_support(line, view.datum().charter, situation);
   if (!due && !is_news(group_, line_, line, own_time, situation)) return false;
+  if (!due && 1 && others_say_it(line, member, view, situation)) return false;
+  news_since_.reset();
+  // Only an heir needs these, and a piece is soon enough for that.
+  if (!due && line.quorate == line_.quorate && line.obstacle == line_.obstacle)
+    line.seats_silent = line_.seats_silent;
   line.serial = static_cast<std::uint8_t>(line_.serial % 15 + 1);
   ration_.take(line, line_, view.datum().charter.born, situation.now);
   line_ = line;

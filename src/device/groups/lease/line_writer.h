@@ -53,11 +53,14 @@ class LineWriter {
   [[nodiscard]] std::optional<Grant> terms_as_heir(const GroupView& view, const Situation& situation);
   void state_lease(Line& line, const GroupView& view, const Situation& situation);
   void state_support(Line& line, const Charter& charter, const Situation& situation);
+  bool others_say_it(const Line& line, std::size_t member, const GroupView& view, const Situation& situation);
 
   GroupId group_;
   Counter born_;
   Line line_;
   Counter stated_;
+  std::optional<Counter> news_since_;  ///< It has had something to say since then.
+  bool parent_asked_ = false;
   Counter unbacked_at_{-kMaxCounter};  ///< When it last had no quorum in reach.
   Counter grown_at_{-kMaxCounter};     ///< When, with none, it last heard a new voter.
   std::uint32_t seats_heard_ = 0;

@@ -314,7 +314,7 @@ bool LineTeller::add_parent(News& news, const Holdings& holdings, const Peers& p
   const std::size_t before = audience_.size();
   for (const Peer& peer : peers.all()) {
     const bool new_here = now - peer.in_reach.earliest < kNewFor;
-    if (peer.followed == holdings.followed->group && peer.former == 0 && new_here && !peer.vehicle &&
+    if (peer.followed == holdings.followed->group && peer.former == 0 && new_here &&
         now - peer.heard < 2 * period_ && is_due(parent_, 1, peer.heard, now))
       audience_.push_back(peer.member.device);
   }

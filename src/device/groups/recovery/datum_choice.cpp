@@ -1,6 +1,7 @@
 #include "device/groups/recovery/datum_choice.h"
 
 #include <bit>
+#include <limits>
 
 namespace meshtime {
 namespace {
@@ -52,7 +53,10 @@ std::vector<Member> choose_datum(const Situation& situation, bool failed_before,
     // Members that stay have rulers whose rates everybody knows, and whose claims serve both groups.
     const bool stays = situation.followed && situation.followed->datum().charter.index_of(peer->member);
     const auto width = static_cast<double>(neighbour->link_width.value_or(0) + 1);
+    // In a burst a gateway's radio is so busy that the others could take it for lost.
+    const bool gateway = situation.roster->entry(peer->member.device).value_or(RosterEntry{}).gateway;
     ranked.emplace_back(stays                       ? 0
+                        : gateway                   ? std::numeric_limits<double>::max()
                         : peer->position.reach == 0 ? 1
                                                     : width * (1 + 3 * random.unit()),
                         neighbour.get());

@@ -14,6 +14,8 @@ namespace {
 constexpr Nanos kOldestInvitation = 5 * kSecond;
 constexpr std::int64_t kRoundsForATurn = 4;          // Enough to invite the members, and hear them answer.
 constexpr std::int64_t kNear = 6 * kDistancePerHop;  // Of a lost datum.
+// A mine's first groups come and go, and would each begin to count hops again. They share this map instead.
+constexpr std::uint32_t kFirstMap = 1;
 
 bool is_heir(Cause cause) { return cause >= Cause::weak_datum; }
 
@@ -165,11 +167,12 @@ std::optional<std::pair<Charter, Origin>> draft_charter(std::vector<Member> memb
   if (!origin || born < 0 || born > kMaxSeconds) return std::nullopt;
   if (!origin->inherited && situation.ceiling && too_far_behind({born * kSecond}, *situation.ceiling))
     return std::nullopt;
-  Charter charter{.members = std::move(members),
-                  .era = situation.roster->era().number,
-                  .born = {born * kSecond},
-                  .map = new_map,
-                  .reach = situation.own_reach()};
+  Charter charter{
+      .members = std::move(members),
+      .era = situation.roster->era().number,
+      .born = {born * kSecond},
+      .map = origin->pedigree <= Pedigree::calendar && !situation.era_has_time ? kFirstMap : new_map,
+      .reach = situation.own_reach()};
   if (const auto& parent = situation.followed; parent && origin->inherited) {
     charter.parent = parent->datum().group;
     const bool between = situation.standing() == Standing::between_rivals;

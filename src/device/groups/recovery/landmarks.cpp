@@ -94,6 +94,12 @@ void Landmarks::follow(std::uint32_t map, bool urgent, const Roster& roster, Cou
   owed_[self_ / stride] = kRepeats;
 }
 
+void Landmarks::ask_again(Counter now) {
+  if (map_ == 0 || due_ != Counter::never()) return;
+  fresh_sends_ = 1;
+  due_ = now + gap();
+}
+
 // It has missed what was said before.
 void Landmarks::greet_newcomer(Counter now) {
   if (map_ == 0 || now - begins() <= 8 * gap() || due_ != Counter::never()) return;

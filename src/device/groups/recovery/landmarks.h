@@ -22,6 +22,8 @@ class Landmarks {
   /// has long been a far longer way from the datum than it was begins a new edition. It must also be
   /// `too_far`. Returns whether there is such an edition.
   bool watch_for_detours(std::uint32_t map, std::int64_t distance, bool too_far, Counter now);
+  /// Call on joining a group, whose other followers may have counts that it has not heard.
+  void ask_again(Counter now);
   void receive(const HopMap& map, const Neighbourhood& neighbourhood, Counter now);
 
   [[nodiscard]] Counter next_timer() const { return due_; }
