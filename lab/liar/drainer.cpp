@@ -2,6 +2,7 @@
 
 #include "device/groups/lease/line_ration.h"
 #include "device/mac/frames.h"
+#include "device/timekeeper/dense_trails.h"
 #include "lab/liar/forger.h"
 
 namespace meshtime::lab {
@@ -163,6 +164,11 @@ class Drainer final : public Forger {
       beacon.busy = beacons_ / 8 % 2 == 0 ? UINT32_MAX : 0;
     }
     if (does(Way::floods_neighbours)) {
+      if (const auto time = group_time(beacon.claim)) {
+        const std::int64_t round = time->ns / kDenseGap;
+        beacon.extras = {
+            TrailCall{TrailCall::kMostHops, {round, round + TrailCall::kMostRounds / 2}}.extra()};
+      }
       beacon.timing.encores = true;
       beacon.timing.moves_by = random().below(Pace(roster().rules()).period);
       for (Echo& echo : beacon.echoes) echo.lacks_group = true;
