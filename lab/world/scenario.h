@@ -80,6 +80,8 @@ enum class Ruse : std::uint8_t {
   forge_a_lease,
   found_a_pair,
   outrank_the_rest,
+  forge_a_bridge,
+  feign_rivals,
 };
 enum class DiskFate : std::uint8_t { kept, old, empty };
 

@@ -63,6 +63,17 @@ TEST(Saved, SoDoARecallsGroupAndPredictionAndARoughCeiling) {
       std::tuple(77U, std::optional<std::int64_t>(-5), true));
 }
 
+TEST(Saved, ExtrasComeBackAndThoseOfALaterReleaseAreSkipped) {
+  Saved placed = full();
+  placed.recall.value().place = {130, 17};
+  Bytes bytes = encode_saved(placed, kZero, {}, kMillisecond);
+  bytes.at(encode_saved(full(), kZero).size()) += 4;
+  bytes.insert(bytes.end(), {99, 2, 0xFF, 0xFF});
+  const Saved saved = decode_saved(bytes, kZero, {});
+  EXPECT_EQ(encode_saved(saved, kZero, {}, saved.calendar_lag),
+            encode_saved(placed, kZero, {}, kMillisecond));
+}
+
 TEST(Saved, BytesCutShortStillSayThatThereWasATime) {
   const Bytes bytes = encode_saved(full(), kZero);
   EXPECT_FALSE(decode_saved({}, kZero, {}).history);

@@ -39,7 +39,8 @@ Line some_line() {
           .correction_ppb = 12,
           .turn_ppb = -900,
           .leeway_ppb = 3 * kPpm,
-          .reach = 41};
+          .reach = 41,
+          .bridge = Bridge{20 * kSecond, {63'455'000'000, 63'455'007'000}}};
 }
 
 TEST(Line, ComesBackWholeAndNotAtAllIfCutShort) {
@@ -53,6 +54,26 @@ TEST(Line, ComesBackWholeAndNotAtAllIfCutShort) {
     (void)read_line(in, kBorn);
     EXPECT_FALSE(in.ok()) << size;
   }
+}
+
+TEST(Line, TheFieldsOfALaterReleaseArePassedOnWholeAndInAChange) {
+  Line last = some_line();
+  last.later_fields = {7, 0x81, 0x02};
+  Line next = last;
+  next.later_fields[0] = 9;
+  next.bridge.reset();
+  EXPECT_EQ(decode_line(encode_line(last, {}, kBorn), {}, kBorn), last);
+  EXPECT_EQ(decode_line(encode_line(next, last, kBorn), last, kBorn), next);
+}
+
+TEST(Votes, TheFieldsOfALaterReleaseAreSignedAndPassedOn) {
+  const Datum datum = some_datum();
+  const Vote vote{.later_fields = {1, 2, 3}};
+  Writer out;
+  write(out, {short_name(datum.group), 0, {vote}}, kBorn, 1'000);
+  EXPECT_EQ(signed_bytes(decode_votes(out.view(), datum).value().votes.at(0), datum),
+            signed_bytes(vote, datum));
+  EXPECT_NE(signed_bytes(vote, datum), signed_bytes({}, datum));
 }
 
 TEST(Line, AChangeCanAddOrDropAnyField) {

@@ -66,6 +66,16 @@ TEST_F(CalendarTest, MeasuresByTheChipThatKeptItsDateWhateverItsNumber) {
   EXPECT_THAT(names, testing::ElementsAre(testing::Ne(oscillator.host())));
 }
 
+TEST_F(CalendarTest, ItsLagIsThatOfTheLastEdgeAndAWholeSecondOnceThatIsOld) {
+  const auto chip = fit("rtc0", "rtc-ds1307 1-0068", kToday);
+  const Calendar calendar = start();
+  const RawTime edge = calendar.chips().at(0).ticked.value();
+  EXPECT_EQ((calendar.at(edge).ns - calendar.base().shift) % kSecond, 0);
+  EXPECT_GE(calendar.lag(edge), 10 * kMillisecond) << "the edge came at some time between two reads";
+  EXPECT_LT(calendar.lag(edge), kSecond / 2);
+  EXPECT_EQ(calendar.lag(edge + kEdgeLasts), kSecond);
+}
+
 TEST_F(CalendarTest, AChipThatComesLateEndsAStartThatHasNoSoundOne) {
   std::ignore = fit("rtc0", "stopped", kToday);
   const auto bare = fit("rtc1", "bare", kYear2000);

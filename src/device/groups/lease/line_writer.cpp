@@ -19,6 +19,7 @@ constexpr Nanos kAdmitWithin = 30 * kMicrosecond;
 constexpr Nanos kStayWithin = 300 * kMicrosecond;
 constexpr Nanos kFurthestSlew = 600 * kSecond;  // Any further would take weeks.
 constexpr double kGentleSlewPpb = 20'000;       // An heir makes up for missing any slower one.
+constexpr Nanos kRoundsForALine = 3;
 constexpr Nanos kShortLease = 25 * kSecond;
 constexpr double kSharpestTurnPpb = 2'000;
 constexpr Nanos kRegionalLag = 20 * kSecond;  // Of a regional mean, behind the oscillators.
@@ -388,10 +389,10 @@ void LineWriter::state_support(Line& line, const Charter& charter, const Situati
   const Obstacle waiting = reason_to_wait(line, open_for, situation);
   // An heir must have its lease before its parent's ends, so it asks on the strength of that one's quorum.
   // Without one there is no hurry, and rivals would take pledges.
-  const bool hurried = parent_asked_;
+  const bool hurried = parent_asked_ && is_quorum(seating, backing);
   // After two lost rounds, a poll would only lose the third.
   const bool leased = leased_until(line).ns > course_of(line, Trend{}, situation.now.ns).y;
-  const bool backed = answered || (hurried && is_quorum(seating, backing)) || (line.asks && leased);
+  const bool backed = answered || hurried || (line.asks && leased);
   // A member that has left counts no more votes, and pledges that make no lease would only put a margin on
   // the heir.
   line.asks = backed && waiting == Obstacle::none && !has_left(group_, situation);
@@ -404,20 +405,22 @@ void LineWriter::state_support(Line& line, const Charter& charter, const Situati
   line.obstacle = !backed ? unbacked : !line.asks ? waiting : refusal;
 }
 
-// Devices take the word of two members, and four lines at once hold each other up. So the last two wait a
-// moment, and keep their news for their next piece if it has been told by then.
-bool LineWriter::others_say_it(const Line& line, std::size_t member, const GroupView& view,
-                               const Situation& situation) {
-  if (member <= situation.liars() || line.leaving != line_.leaving || (line_.asks && !line.asks) ||
-      (line_.quorate && !line.quorate) || line.obstacle > line_.obstacle || line.reach > line_.reach ||
-      (line.mine_wide && !line_.mine_wide) || !Pace(situation.rules()).cramped)
-    return false;
+// Devices take the word of two members, and four lines at once hold each other up in small frames. So the
+// last two let the others go first. They still speak in the end, as one of those may have told the mine
+// otherwise.
+bool LineWriter::lets_others_say(const Line& line, std::size_t member, const GroupView& view,
+                                 const Situation& situation) {
+  const Pace pace(situation.rules());
+  const bool takes_all = line.leaving != line_.leaving || (line_.asks && !line.asks) ||
+                         (line_.quorate && !line.quorate) || line.obstacle > line_.obstacle ||
+                         line.reach > line_.reach || (line.mine_wide && !line_.mine_wide);
+  if (!pace.cramped || member <= situation.liars() || takes_all) return false;
   news_since_ = news_since_.value_or(situation.now);
   const auto saying = std::ranges::count_if(view.datum().lines, [&](const std::optional<Line>& other) {
     return other && !is_news(group_, *other, line, view.time(), situation);
   });
-  return std::cmp_greater(saying, situation.liars()) ||
-         situation.now - *news_since_ < 3 * Pace(situation.rules()).period;
+  const auto turns = static_cast<Nanos>(std::cmp_greater(saying, situation.liars()) ? member + 1 : 1);
+  return situation.now - *news_since_ < turns * kRoundsForALine * pace.period;
 }
 
 bool LineWriter::review(const GroupView& view, const Situation& situation) {
@@ -435,7 +438,7 @@ bool LineWriter::review(const GroupView& view, const Situation& situation) {
   state_lease(line, view, situation);
   state_support(line, view.datum().charter, situation);
   if (!due && !is_news(group_, line_, line, own_time, situation)) return false;
-  if (!due && 1 && others_say_it(line, member, view, situation)) return false;
+  if (!due && lets_others_say(line, member, view, situation)) return false;
   news_since_.reset();
   // Only an heir needs these, and a piece is soon enough for that.
   if (!due && line.quorate == line_.quorate && line.obstacle == line_.obstacle)

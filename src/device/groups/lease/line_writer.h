@@ -53,7 +53,8 @@ class LineWriter {
   [[nodiscard]] std::optional<Grant> terms_as_heir(const GroupView& view, const Situation& situation);
   void state_lease(Line& line, const GroupView& view, const Situation& situation);
   void state_support(Line& line, const Charter& charter, const Situation& situation);
-  bool others_say_it(const Line& line, std::size_t member, const GroupView& view, const Situation& situation);
+  bool lets_others_say(const Line& line, std::size_t member, const GroupView& view,
+                       const Situation& situation);
 
   GroupId group_;
   Counter born_;

@@ -46,6 +46,44 @@ TEST_F(Following, ItJoinsOnlyAGroupThatTwoNeighboursStillFollow) {
   EXPECT_EQ(after(kSecond), weak.group);
 }
 
+class Orphaned : public Following {
+ protected:
+  Orphaned() {
+    follow({1, 2, 3, 4}, strong);
+    after(10 * kSecond);
+    stall({1, 2, 3, 4});
+    EXPECT_EQ(after(8 * kSecond), 0U);
+  }
+  Standing once_they_follow(std::initializer_list<DeviceId> devices, DeviceId first_member,
+                            std::int64_t hops = 30) {
+    Charter charter = group(first_member).charter;
+    charter.parent = strong.group;
+    charter.generation = 1;
+    follow(devices, group(charter));
+    for (const DeviceId device : devices) speakers[device].position.distance = hops * kDistancePerHop;
+    after(kSecond);
+    return described().standing();
+  }
+};
+
+TEST_F(Orphaned, ItIsBetweenRivalsForAWhileOnceTwoNeighboursHaveGoneToAnotherSuccessor) {
+  EXPECT_GT(once_they_follow({1, 2}, 10), Standing::between_rivals);
+  EXPECT_GT(once_they_follow({3}, 15), Standing::between_rivals);
+  EXPECT_EQ(once_they_follow({4}, 15), Standing::between_rivals);
+  after(10 * kSecond);
+  EXPECT_FALSE(described().adrift());
+}
+
+TEST_F(Orphaned, NotWhereOneSuccessorOvertakesAnother) {
+  once_they_follow({1, 2}, 10);
+  EXPECT_GT(once_they_follow({1, 2}, 15), Standing::between_rivals);
+}
+
+TEST_F(Orphaned, NorNearTheDatumThatWasLost) {
+  once_they_follow({1, 2}, 10, 5);
+  EXPECT_GT(once_they_follow({3, 4}, 15, 5), Standing::between_rivals);
+}
+
 TEST_F(Following, ItMovesUpInRankAndNeverDown) {
   follow({1, 2}, weak);
   ASSERT_EQ(after(5 * kSecond), weak.group);

@@ -11,6 +11,7 @@
 namespace meshtime {
 namespace {
 
+constexpr Nanos kLongestAfterAStart = 30 * kSecond;
 constexpr Nanos kOldestInvitation = 5 * kSecond;
 constexpr std::int64_t kRoundsForATurn = 4;          // Enough to invite the members, and hear them answer.
 constexpr std::int64_t kNear = 6 * kDistancePerHop;  // Of a lost datum.
@@ -148,7 +149,7 @@ bool is_its_turn(Cause cause, Nanos waited, const Situation& situation) {
   if (mends && (behind || ahead > 0) && situation.distance != kUnknownDistance) {
     // With a single neighbour ahead, the other way to the datum may be only a run of lost frames.
     const Nanos arrival = 3 * situation.distance * round / (2 * kDistancePerHop);
-    wait += behind ? arrival : std::min(arrival, Pace(rules).silence);
+    wait += std::min(arrival, !view ? kLongestAfterAStart : behind ? arrival : Pace(rules).silence);
   }
   // A first lease is not held back for long, and would keep the wrong rate.
   const bool urgent = mends || (view && !situation.truth && needs_first_turn(view->summary));

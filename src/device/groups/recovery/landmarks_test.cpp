@@ -79,6 +79,30 @@ TEST_F(Mapping, ANewcomerIsToldWhatItMissed) {
   EXPECT_EQ(told_in(5 * kSecond), (Counts{{kSelf.device, 0}, {30, 10}}));
 }
 
+TEST_F(Mapping, ALastingDetourBeginsANewEdition) {
+  const auto redrawn_after = [&](Nanos span, std::int64_t distance) {
+    landmarks.watch_for_detours(kMap, distance, true, now);
+    now = now + span;
+    return landmarks.watch_for_detours(kMap, distance, true, now);
+  };
+  EXPECT_FALSE(redrawn_after(600 * kSecond, 200));
+  EXPECT_FALSE(redrawn_after(600 * kSecond, 250));
+  EXPECT_FALSE(redrawn_after(60 * kSecond, 400));
+  EXPECT_TRUE(redrawn_after(60 * kSecond, 400));
+}
+
+TEST_F(Mapping, SoDoTwoNeighboursThatHaveBegunOneAndItsCountsMayBeHigher) {
+  landmarks.watch_for_detours(kMap, 0, false, now);
+  for (const DeviceId device : {1U, 2U}) hear(device, {{30, 9}});
+  for (std::uint32_t edition = 1; edition < 9; ++edition) hear(1, {}, kMap + 2 * edition);
+  EXPECT_FALSE(landmarks.watch_for_detours(kMap, 0, false, now));
+  hear(2, {}, kMap + 2);
+  EXPECT_TRUE(landmarks.watch_for_detours(kMap, 0, false, now));
+  landmarks.follow(kMap, true, roster(), now);
+  for (const DeviceId device : {1U, 2U}) hear(device, {{30, 40}}, kMap + 2);
+  EXPECT_EQ(told_in(5 * kSecond)[30], 41);
+}
+
 TEST_F(Mapping, AMapThatNobodyWaitsForLeavesTheAirToVotesAtFirst) {
   landmarks.follow(kMap + 1, false, roster(), now);
   EXPECT_THAT(told_in(30 * kSecond), testing::IsEmpty());
