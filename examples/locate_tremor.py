@@ -29,10 +29,10 @@ def sensors_of(ids: list[str], roster: str) -> dict[str, Place]:
     return {each: places[each.split("-")[0]] for each in ids}
 
 
-def clues_from(sensors: dict[str, Place], archive: str, speed: float) -> list[Clue]:
+def clues_from(sensors: dict[str, Place], archive: str, roster: str, speed: float) -> list[Clue]:
     clues = []
     for first, second in itertools.combinations(sensors, 2):
-        gap = meshtime.compare(first, second, archive=archive)
+        gap = meshtime.compare(first, second, archive=archive, roster=roster)
         if gap.gap_least_ns is None or gap.gap_most_ns is None:
             print(f"{first} and {second} are left out. Their gap rests on {gap.rests_on}", file=sys.stderr)
         else:
@@ -58,7 +58,7 @@ def locate(sensors: list[Place], clues: list[Clue]) -> list[tuple[float, float]]
 
 def main(archive: str, roster: str, speed: str, *ids: str) -> None:
     sensors = sensors_of(list(ids), roster)
-    box = locate(list(sensors.values()), clues_from(sensors, archive, float(speed)))
+    box = locate(list(sensors.values()), clues_from(sensors, archive, roster, float(speed)))
     if not box:
         sys.exit("no place fits: the speed is wrong, or these are not arrivals of one wave")
     for axis, (least, most) in zip("xyz", box):

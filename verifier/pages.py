@@ -13,7 +13,7 @@ KNOWN_PAGES = {
     "timeline.html": {"cd8ce18bc22aa3fb3db4219dc7899f955430a5a5f5be3c8972761e2b323fcb1c": 1,
                       "eb1cddf45dd00d85106b73836195082680b6a73a9876e30a2e69b7ee7a92c7e7": 2,
                       "48c1f1350286161d4cb70500dec9bab6d12b8210505f64c9f06f9dd757eff97a": 2,
-                      "f951f0718ed0ad0327acfaf6090467046a98677c27362a722c81ff6d23216bdb": 4},
+                      "15d1f545aa6e20f5dde2e80d04d76f5a2e7ddaea8575a4d1918eb0b8a196211b": 4},
     "README.html": {"81215af717d381523567cf641123a1277b91a4629d064db9caea14e0ec0759ec": 1,
                     "7898e016fa09398f75971ad5d36d19c38af17e932a5389e58f75be90b15c33bf": 2,
                     "c4252ee5de1fcb441dc2b69e4f74d18468903fb7dffe52e182bd3cb5a40afb80": 4},

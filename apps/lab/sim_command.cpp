@@ -9,6 +9,8 @@
 #include "apps/lab/commands.h"
 #include "common/base/error.h"
 #include "host/provision/folder.h"
+#include "host/provision/keys.h"
+#include "host/provision/mine.h"
 #include "host/store/database.h"
 #include "host/store/store.h"
 #include "lab/liar/liars.h"
@@ -74,6 +76,9 @@ int run_simulation(SimArguments& arguments) {
     if (std::filesystem::exists(std::filesystem::path(arguments.out) / "devices"))
       throw BadInput(
           fmt::format("--keep-disks: {} already holds devices; use another folder", arguments.out));
+    std::filesystem::create_directories(arguments.out);
+    const auto key_file = std::filesystem::path(arguments.out) / kAuthorityKeyFile;
+    if (!std::filesystem::exists(key_file)) write_key(key_file, Cast(scenario).authority(ed25519()));
     arguments.options.real_signatures = true;
     arguments.options.keep_disk = std::bind_front(keep_disk, arguments.out);
   }
@@ -121,7 +126,7 @@ void add_sim_command(CLI::App& app, int& exit_code) {
   command.add_flag("--real-signatures", arguments->options.real_signatures,
                    "Use Ed25519 and SHA-256, which is much slower");
   command.add_flag("--keep-disks", arguments->keep_disks,
-                   "Write DIR/roster and DIR/devices/N for `meshtime collect`; implies --real-signatures");
+                   "Write DIR/roster, its authority's key and DIR/devices/N for `meshtime collect`; implies --real-signatures");
   command.add_option("--watch", arguments->options.watched, "Print these devices' reports in each round")
       ->delimiter(',')
       ->allow_extra_args(false)

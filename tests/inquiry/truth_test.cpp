@@ -138,6 +138,20 @@ TEST_F(Inquest, NotesOrderMorePairsAndNoneWrongly) {
   }
 }
 
+TEST_F(Inquest, TrailsNarrowMostGapsAndNoneWrongly) {
+  const Archive archive = accident.collect(folder.path / "archive", {3, 14, 30});
+  const lab::Recovered found = recover(archive);
+  PairBook book(archive);
+  const lab::PairTally near = lab::compare_pairs(found.stamps, 20'000, kSecond / 10, &book);
+  EXPECT_EQ(near.wrong, 0U);
+  for (const auto& [hops, most] : {std::pair(1U, 15 * kMicrosecond), {3U, 30 * kMicrosecond}}) {
+    const std::vector<Nanos>& half_widths = near.linked.at(hops);
+    ASSERT_GT(half_widths.size(), 1000U);
+    EXPECT_LT(half_widths[half_widths.size() / 2], most);
+  }
+  EXPECT_EQ(lab::compare_pairs(found.stamps, 50'000, 60 * kSecond, &book).wrong, 0U);
+}
+
 TEST_F(Inquest, TheTimelineClaimsOnlyTrueOrder) {
   std::map<StampId, Nanos> truth;
   std::vector<Event> events;
@@ -169,13 +183,14 @@ TEST_F(Inquest, TheTimelineClaimsEveryOrderThatCompareProvesAndNoFalseOne) {
     if (!stamp.event.timing.in_doubt && rough_interval(stamp.event.timing.answer))
       events.push_back(stamp.event);
   }
-  const std::vector<TimelineRow> rows = arrange(events);
+  PairBook book(archive);
+  const std::vector<TimelineRow> rows = arrange(events, &book);
   std::size_t exact = 0;
   for (std::size_t at = 0; at < rows.size(); ++at) {
     const TimelineRow& row = rows[at];
     bool any_before = false;
     for (std::size_t other = 0; other < rows.size(); ++other) {
-      const Order order = compare(rows[other].event.timing, row.event.timing).order;
+      const Order order = book.order(rows[other].event.timing, row.event.timing);
       any_before = any_before || order == Order::before;
       if (other >= at) continue;
       const auto run = std::ranges::find_if(
