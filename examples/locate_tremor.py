@@ -40,10 +40,13 @@ def clues_from(sensors: dict[str, Place], archive: str, roster: str, speed: floa
     return clues
 
 
-def may_hold(centre: Place, half: float, clues: list[Clue]) -> bool:
-    slack = 2 * math.sqrt(3) * half  # Within the cube, each distance changes by at most half its diagonal.
-    return all(least - slack <= math.dist(centre, second) - math.dist(centre, first) <= most + slack
-               for first, second, least, most in clues)
+def may_hold(centre: Place, half: float, clue: Clue) -> bool:
+    first, second, least, most = clue
+    near, far, radius = math.dist(centre, first), math.dist(centre, second), math.sqrt(3) * half
+    # Across the cube the difference changes little if the two sensors lie in nearly the same direction.
+    apart = math.dist(first, second)
+    slack = 2 * radius * apart / max(apart, near + far - 2 * radius, FINEST_M)
+    return least - slack <= far - near <= most + slack
 
 
 def locate(sensors: list[Place], clues: list[Clue]) -> list[tuple[float, float]]:
@@ -52,7 +55,7 @@ def locate(sensors: list[Place], clues: list[Clue]) -> list[tuple[float, float]]
     while half > FINEST_M and 0 < len(cubes) < MOST_CUBES:
         half /= 2
         cubes = [part for cube in cubes for part in itertools.product(*((at - half, at + half) for at in cube))
-                 if may_hold(part, half, clues)]
+                 if all(may_hold(part, half, clue) for clue in clues)]
     return [(min(axis) - half, max(axis) + half) for axis in zip(*cubes)]
 
 
