@@ -5,7 +5,7 @@ include(GNUInstallDirs)
 add_custom_target(product)
 add_dependencies(product meshtime meshtimed meshtime_shared)
 
-install(TARGETS meshtime meshtimed meshtime-http)
+install(TARGETS meshtime meshtimed meshtime-http meshtime-outlet)
 install(FILES meshtimed.service meshtimed-sleep.service DESTINATION lib/systemd/system)
 install(FILES ${PROJECT_SOURCE_DIR}/apps/daemon/meshtimed.toml hardware-timestamps.conf chrony.conf alerts.yml
               chrony-sockets.conf

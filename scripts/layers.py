@@ -7,7 +7,7 @@ from typing import Iterator
 
 # The device: a state machine with no I/O, clock, thread or entropy of its own.
 CORE = ("src/common/base", "src/common/crypto", "src/device/")
-HOST = ("src/host/", "src/client/", "src/archive", "src/inquiry")
+HOST = ("src/host/", "src/client/", "src/archive", "src/inquiry", "src/mirror", "src/stream")
 SYSTEM_HEADERS = re.compile(
     r"(chrono|thread|mutex|future|random|filesystem|fstream|iostream|ctime|time\.h|unistd\.h|fcntl\.h|sqlite3\.h"
     r"|asio.*|spdlog/.*|sys/.*)$")
@@ -43,7 +43,7 @@ def refusal(folder: str, header: str, quoted: bool, test: bool) -> str:
     host = used.startswith(HOST)
     if ".." in header:
         return "name headers from the root of src/ or of the checkout"
-    if used.startswith("lab/") and re.match(r"src/|include/|examples/|apps/(cli|daemon|http)", folder):
+    if used.startswith("lab/") and re.match(r"src/|include/|examples/|apps/(cli|daemon|http|outlet)", folder):
         return "the product must not see the lab"
     if core and header == "common/base/wide.h":
         return "the device must do without 128-bit numbers"

@@ -4,9 +4,11 @@ meshtime_program(meshtime
   mt_base
   mt_client
   mt_inquiry
+  mt_mirror
   mt_monitor
   mt_provision
   mt_record
+  mt_stream
   mt_utc
 )
 target_compile_definitions(meshtime PRIVATE MESHTIME_VERSION="${PROJECT_VERSION}")

@@ -189,10 +189,7 @@ class Collection {
   }
 
   [[nodiscard]] Collector find_collector() const {
-    const auto [device, key] = read_live_key(given_key_file(arguments_), *archive_.roster());
-    if (!archive_.roster()->entry(device).value_or(RosterEntry{}).collector)
-      throw BadInput(
-          "--key is not a collector's in the roster: see `meshtime roster enrol --role collector`");
+    const auto [device, key] = given_collector(arguments_, *archive_.roster());
     return {device, key};
   }
 

@@ -15,7 +15,8 @@ inline constexpr int kNo = 1;
 inline constexpr int kBadUsage = 2;
 
 struct Parameter {
-  enum Kind : std::uint8_t { required, optional, one_or_more, any_number, flag };
+  /// An option of many values is repeated for each, unless it takes all the `words` that follow it.
+  enum Kind : std::uint8_t { required, optional, one_or_more, any_number, words, flag };
 
   std::string name;  ///< `--out` for an option, `FILE` for a positional argument.
   Kind kind = required;

@@ -10,6 +10,8 @@ void add_explain_command(Commands& commands);
 void add_compare_command(Commands& commands);
 void add_trace_command(Commands& commands);
 void add_collect_command(Commands& commands);
+void add_mirror_command(Commands& commands);
+void add_events_command(Commands& commands);
 void add_audit_command(Commands& commands);
 void add_archive_commands(Commands& commands);
 void add_timeline_commands(Commands& commands);
@@ -28,6 +30,8 @@ Commands all_commands() {
   add_compare_command(commands);
   add_trace_command(commands);
   add_collect_command(commands);
+  add_mirror_command(commands);
+  add_events_command(commands);
   add_audit_command(commands);
   add_archive_commands(commands);
   add_timeline_commands(commands);

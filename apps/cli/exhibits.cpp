@@ -91,6 +91,13 @@ std::filesystem::path given_key_file(const Arguments& arguments) {
   return std::filesystem::is_directory(path) ? path / kKeyFile : path;
 }
 
+LiveKey given_collector(const Arguments& arguments, const Roster& roster) {
+  const LiveKey live = read_live_key(given_key_file(arguments), roster);
+  if (!roster.entry(live.device).value_or(RosterEntry{}).collector)
+    throw BadInput("--key is not a collector's in the roster: see `meshtime roster enrol --role collector`");
+  return live;
+}
+
 Exhibits::Exhibits(const Arguments& arguments) {
   if (arguments.has("--archive")) {
     archive_ = std::make_unique<inquiry::Archive>(open_archive(arguments, "--archive"));

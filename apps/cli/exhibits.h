@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "command.h"
+#include "host/provision/folder.h"
 #include "inquiry/events.h"
 #include "inquiry/note_book.h"
 #include "inquiry/try_book.h"
@@ -33,6 +34,8 @@ void check_authority(const Arguments& arguments, const Roster& roster);
 inquiry::Archive open_archive(const Arguments& arguments, const std::string& parameter);
 /// `--key` names a private key's file, or the folder that `meshtime roster keygen` made.
 std::filesystem::path given_key_file(const Arguments& arguments);
+/// Throws BadInput unless that is a live key of a collector's.
+LiveKey given_collector(const Arguments& arguments, const Roster& roster);
 
 struct Timed {
   inquiry::Timing timing;

@@ -38,6 +38,11 @@ Json& Json::set(std::string_view key, const Json& value) {
   return *this;
 }
 
+Json& Json::take_fields(Json other) {
+  for (const auto& field : other.value_->items()) (*value_)[field.key()] = std::move(field.value());
+  return *this;
+}
+
 Json& Json::push(const Json& value) {
   value_->push_back(*value.value_);
   return *this;

@@ -36,6 +36,8 @@ class Json {
   static Json nanos(std::optional<std::int64_t> ns);
 
   Json& set(std::string_view key, const Json& value);
+  /// Sets each field of another object.
+  Json& take_fields(Json other);
   Json& push(const Json& value);
   /// One line. Bytes that are not UTF-8 become U+FFFD.
   [[nodiscard]] std::string dump() const;

@@ -18,8 +18,11 @@ const CLI::Option* declare(CLI::App& app, const Parameter& parameter) {
     return app.add_flag(parameter.name)->disable_flag_override()->description(parameter.help);
   CLI::Option* option = app.add_option(parameter.name)->description(parameter.help);
   option->required(parameter.kind == Parameter::required || parameter.kind == Parameter::one_or_more);
-  if (parameter.kind == Parameter::one_or_more || parameter.kind == Parameter::any_number) {
-    option->expected(1, -1)->allow_extra_args(option->get_positional())->take_all();
+  if (parameter.kind == Parameter::one_or_more || parameter.kind == Parameter::any_number ||
+      parameter.kind == Parameter::words) {
+    option->expected(1, -1)
+        ->allow_extra_args(option->get_positional() || parameter.kind == Parameter::words)
+        ->take_all();
   }
   if (!parameter.name.starts_with("-") || !parameter.fallback.empty())
     option->default_str(parameter.fallback);

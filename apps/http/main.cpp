@@ -2,15 +2,13 @@
 // configuration has [http]. As a program of its own, it costs other devices no memory, and no request can
 // hold up the time.
 #include <fmt/core.h>
-#include <unistd.h>
-
-#include <csignal>
 
 #include "common/base/text.h"
 #include "host/ipc/connection.h"
 #include "host/monitor/ask_mine.h"
 #include "host/monitor/metrics.h"
 #include "host/monitor/mine_page.h"
+#include "host/os/child.h"
 #include "host/web/server.h"
 
 namespace meshtime {
@@ -106,24 +104,11 @@ class WebSite {
 }  // namespace
 }  // namespace meshtime
 
-/// Its standard input is a socket to the daemon. It writes a line there, which is empty if it is serving and
-/// otherwise says why not, and ends when the daemon closes it.
 int main(int count, char** words) {
-  const auto tell = [](const std::string& line) {
-    return write(STDIN_FILENO, line.data(), line.size()) >= 0;
-  };
   const auto within = count == 4 ? meshtime::parse_number<meshtime::Nanos>(words[3]) : std::nullopt;
   if (!within) {
     (void)std::fputs("meshtimed starts this program itself: put [http] in its configuration\n", stderr);
     return 2;
   }
-  try {
-    (void)std::signal(SIGPIPE, SIG_IGN);
-    const meshtime::WebSite site(words[1], words[2], *within);
-    char ignored = 0;
-    _exit(tell("\n") && read(STDIN_FILENO, &ignored, 1) == 0 ? 0 : 1);
-  } catch (const std::exception& error) {
-    tell(error.what());
-    return 2;
-  }
+  meshtime::serve_daemon([&] { return meshtime::WebSite(words[1], words[2], *within); });
 }

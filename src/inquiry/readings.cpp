@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "common/base/text.h"
 #include "device/roster/format.h"
@@ -80,34 +81,68 @@ void find_stale_gateways(const Archive& archive, std::vector<Provenance> sources
   }
 }
 
+struct ReachNote {
+  MeshTime time;
+  std::uint64_t count = 0;  ///< Of the archive's items then.
+};
+
+/// Each gateway's, the newest first.
+std::map<DeviceId, std::vector<ReachNote>> read_notes(std::istream&& text) {
+  std::map<DeviceId, std::vector<ReachNote>> notes;
+  DeviceId gateway = 0;
+  for (ReachNote note; text >> gateway >> note.time.ns >> note.count;) notes[gateway].push_back(note);
+  return notes;
+}
+
+std::string notes_with(const Archive& archive, const std::map<DeviceId, MeshTime>& times) {
+  auto earlier = read_notes(std::ifstream(archive.path() / kReachedFile));
+  const std::uint64_t count = archive.snapshot()->count();
+  std::string text;
+  for (const auto& [gateway, time] : times) {
+    std::vector<ReachNote> notes{{time, count}};
+    for (const ReachNote& note : earlier[gateway]) {
+      if (note.count < count && note.time <= time && notes.size() < kNotesKept) notes.push_back(note);
+    }
+    for (const ReachNote& note : notes) text += fmt::format("{} {} {}\n", gateway, note.time.ns, note.count);
+  }
+  return text;
+}
+
 }  // namespace
 
 void note_reached(const Archive& archive, DeviceId gateway, MeshTime now) try {
-  const std::filesystem::path file = archive.path() / kReachedFile;
-  const std::string count = fmt::format(" {}", archive.snapshot()->count());
-  std::string text = fmt::format("{} {}{}\n", gateway, now.ns, count);
-  std::ifstream earlier(file);
-  std::string line;
-  for (std::size_t kept = 1; kept < kNotesKept && std::getline(earlier, line); ++kept)
-    text += line.ends_with(count) || split_text(line, ' ').size() != 3 ? "" : line.substr(0, 64) + '\n';
-  overwrite_file(file, bytes_of(text));
+  overwrite_file(archive.path() / kReachedFile, bytes_of(notes_with(archive, {{gateway, now}})));
 } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): it then seems older than it is.
+}
+
+void note_reached(const Archive& archive, const std::map<DeviceId, MeshTime>& times) {
+  publish_file(archive.path() / kReachedFile, bytes_of(notes_with(archive, times)), Publish::replace);
+}
+
+std::map<DeviceId, MeshTime> reach_of(const Archive& archive) {
+  std::map<DeviceId, MeshTime> times;
+  const std::uint64_t count = archive.snapshot()->count();
+  for (const auto& [gateway, notes] : read_notes(std::istringstream(archive.reached()))) {
+    const auto borne_out =
+        std::ranges::find_if(notes, [&](const ReachNote& each) { return each.count <= count; });
+    times[gateway] = borne_out == notes.end() ? MeshTime{} : borne_out->time;
+  }
+  return times;
+}
+
+std::vector<Provenance> lines_of_gateway(DeviceId gateway) {
+  const std::string name = kind_of_source("device", gateway);
+  return {taken_now(fmt::format("{} 0", kReached), name), taken_now("gateway", name)};
 }
 
 std::vector<Provenance> lines_of_reach(const Archive& archive) {
   std::vector<Provenance> lines;
-  for (const std::string& note : split_text(archive.reached(), '\n')) {
-    const std::vector<std::string> words = split_text(note, ' ');
-    if (words.size() != 3) continue;
-    const auto line = [&](const char* kind, const std::string& time) {
-      return taken_now(fmt::format("{} {}", kind, time), "device " + words[0]);
-    };
-    if (parse_number<std::uint64_t>(words[2]) > archive.snapshot()->count()) {
-      if (lines.empty()) lines = {line(kShort, words[1]), line(kReached, "0")};
-      continue;
-    }
-    lines.push_back(line(kReached, words[1]));
-    break;
+  auto notes = read_notes(std::istringstream(archive.reached()));
+  for (const auto& [gateway, time] : reach_of(archive)) {
+    const std::string name = kind_of_source("device", gateway);
+    if (const ReachNote& newest = notes[gateway].front(); newest.count > archive.snapshot()->count())
+      lines.push_back(taken_now(fmt::format("{} {}", kShort, newest.time.ns), name));
+    lines.push_back(taken_now(fmt::format("{} {}", kReached, time.ns), name));
   }
   return lines;
 }

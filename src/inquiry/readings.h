@@ -13,7 +13,13 @@ bool is_of_a_running_mine(const std::vector<Provenance>& sources);
 /// A gateway notes in its archive that it is still adding to it, so that an old copy can be told from a quiet
 /// one.
 void note_reached(const Archive& archive, DeviceId gateway, MeshTime now);
-/// As much of that note as the archive's logs bear out, and any more that it says, as lines for a list of
+/// A mirror's note of the same, for each gateway that it has read. It drops all others. Throws if it cannot.
+void note_reached(const Archive& archive, const std::map<DeviceId, MeshTime>& times);
+/// As much of those notes as the archive's logs bear out.
+std::map<DeviceId, MeshTime> reach_of(const Archive& archive);
+/// Lines that say that a gateway was read, though no further than a note shows.
+std::vector<Provenance> lines_of_gateway(DeviceId gateway);
+/// What `reach_of` gives, and any more that the notes say, as lines for a list of
 /// sources.
 std::vector<Provenance> lines_of_reach(const Archive& archive);
 /// Lines to add to an archive's own when it has lost something. Its gateways then have to be read again.

@@ -8,7 +8,7 @@
 
 #include "common/base/text.h"
 #include "host/daemon/test_device.h"
-#include "host/linux/address.h"
+#include "host/os/address.h"
 #include "host/store/store.h"
 #include "host/store/test_hooks.h"
 #include "tests/host/process.h"

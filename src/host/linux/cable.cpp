@@ -3,10 +3,10 @@
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
 
-#include <fstream>
 #include <thread>
 
 #include "common/base/text.h"
+#include "host/os/address_list.h"
 #include "host/os/entropy.h"
 #include "host/os/files.h"
 
@@ -15,7 +15,6 @@ namespace {
 
 /// About what the kernel charges a socket for a small datagram.
 constexpr int kDatagramCharge = 1024;
-constexpr std::size_t kMostSavedBytes = 1 << 18;
 
 /// Datagrams for dark addresses may fill only a quarter of the socket's buffer.
 std::size_t room_for_probes(const Descriptor& socket) {
@@ -28,19 +27,12 @@ std::size_t room_for_probes(const Descriptor& socket) {
   return static_cast<std::size_t>(std::max(buffer / 4 - queued, 0) / kDatagramCharge);
 }
 
-/// Empty if it cannot be read.
-std::string read_saved(const std::filesystem::path& file) {
-  std::string text(kMostSavedBytes, '\0');
-  text.resize(static_cast<std::size_t>(std::ifstream(file).read(text.data(), std::ssize(text)).gcount()));
-  return text;
-}
-
 }  // namespace
 
-Cable::Cable(const Address& listen, std::vector<Address> seeds, std::filesystem::path file, Port& port,
-             Trouble& trouble, Deliver deliver)
-    : file_(std::move(file)),
-      saved_(read_saved(file_)),
+Cable::Cable(const Address& listen, std::vector<Address> seeds, const std::filesystem::path& folder,
+             Port& port, Trouble& trouble, Deliver deliver)
+    : file_(folder / kAddressListFile),
+      saved_(read_address_list(folder)),
       book_(port.report().device, listen, std::move(seeds), saved_),
       port_(port),
       trouble_(trouble),

@@ -15,9 +15,9 @@ class Cable {
   /// Gives the gateway whose fresh message the bytes are.
   using Deliver = std::function<std::optional<DeviceId>(ByteView)>;
 
-  /// It keeps the addresses that it finds in `file`, as the seeds may not outlive a blackout. Throws
+  /// It keeps the addresses that it finds in `folder`, as the seeds may not outlive a blackout. Throws
   /// std::runtime_error if it cannot listen.
-  Cable(const Address& listen, std::vector<Address> seeds, std::filesystem::path file, Port& port,
+  Cable(const Address& listen, std::vector<Address> seeds, const std::filesystem::path& folder, Port& port,
         Trouble& trouble, Deliver deliver);
   ~Cable() = default;
   Cable(const Cable&) = delete;

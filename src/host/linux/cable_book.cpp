@@ -1,14 +1,12 @@
 #include "host/linux/cable_book.h"
 
 #include <fmt/core.h>
-#include <netinet/in.h>
 
 #include <algorithm>
-#include <sstream>
 
-#include "common/base/error.h"
 #include "common/base/text.h"
 #include "device/roster/roster.h"
+#include "host/os/address_list.h"
 
 namespace meshtime {
 namespace {
@@ -22,43 +20,11 @@ constexpr std::size_t kHints = 2;
 
 DeviceId read_gateway(Reader& in) { return static_cast<DeviceId>(in.varint(kMaxDevices)); }
 
-const sockaddr_in6& as_ipv6(const Address& address) {
-  return *reinterpret_cast<const sockaddr_in6*>(address.get());
-}
-
-enum class Reach : std::uint8_t { no_host, this_host, this_link, anywhere };
-
-Reach reach_of(const Address& address) {
-  if (address.storage.ss_family == AF_INET) {
-    const std::uint32_t net =
-        ntohl(reinterpret_cast<const sockaddr_in*>(address.get())->sin_addr.s_addr) >> 24U;
-    if (net == IN_LOOPBACKNET) return Reach::this_host;
-    return net == 0 || net >= 224 ? Reach::no_host : Reach::anywhere;
-  }
-  const in6_addr& host = as_ipv6(address).sin6_addr;
-  if (IN6_IS_ADDR_LOOPBACK(&host)) return Reach::this_host;
-  if (IN6_IS_ADDR_LINKLOCAL(&host)) return Reach::this_link;
-  return host.s6_addr[0] == 0 || host.s6_addr[0] == 0xFF ? Reach::no_host : Reach::anywhere;
-}
-
-/// An interface's name means nothing to another host.
-std::string without_interface(const Address& address) {
-  std::string text = address.text();
-  if (const std::size_t mark = text.find('%'); mark != std::string::npos)
-    text.erase(mark, text.find(']') - mark);
-  return text;
-}
-
 }  // namespace
 
-CableBook::CableBook(DeviceId self, Address own, std::vector<Address> seeds, std::string_view saved)
-    : self_(self), own_(std::move(own)), seeds_(std::move(seeds)) {
-  std::istringstream lines{std::string(saved)};
-  for (std::string line; std::getline(lines, line);) {
-    const auto gateway = parse_number<DeviceId>(line.substr(0, line.find(' ')));
-    if (const auto address = read_address(line.substr(line.find(' ') + 1), own_); gateway && address)
-      gateways_[*gateway].last = address;
-  }
+CableBook::CableBook(DeviceId self, const Address& own, std::vector<Address> seeds, std::string_view saved)
+    : self_(self), seeds_(std::move(seeds)) {
+  for (const auto& [gateway, address] : parse_address_list(saved, own)) gateways_[gateway].last = address;
 }
 
 std::string CableBook::text() const {
@@ -67,19 +33,6 @@ std::string CableBook::text() const {
     if (entry.last) lines += fmt::format("{} {}\n", gateway, without_interface(*entry.last));
   }
   return lines;
-}
-
-std::optional<Address> CableBook::read_address(std::string_view text, const Address& teller) const try {
-  if (text.find('%') != std::string_view::npos) return std::nullopt;
-  Address address = Address::parse(std::string(text), 0);
-  if (address.storage.ss_family != own_.storage.ss_family) return std::nullopt;
-  const Reach reach = reach_of(address);
-  if (reach == Reach::no_host || (reach != Reach::anywhere && reach != reach_of(teller))) return std::nullopt;
-  if (reach == Reach::this_link)
-    reinterpret_cast<sockaddr_in6*>(&address.storage)->sin6_scope_id = as_ipv6(teller).sin6_scope_id;
-  return address;
-} catch (const BadInput&) {
-  return std::nullopt;
 }
 
 void CableBook::on_proof(const Address& from, DeviceId gateway, HostTime now) {
@@ -184,7 +137,7 @@ std::optional<std::vector<CableBook::Datagram>> CableBook::take(const Address& f
     suggest(sender, from);
     while (!in.rest().empty()) {
       const DeviceId gateway = read_gateway(in);
-      if (const auto address = read_address(as_text(in.sized()), from)) suggest(gateway, *address);
+      if (const auto address = told_address(as_text(in.sized()), from)) suggest(gateway, *address);
     }
   }
   return std::vector<Datagram>();

@@ -8,7 +8,7 @@
 
 #include "common/base/codec.h"
 #include "common/base/ids.h"
-#include "host/linux/address.h"
+#include "host/os/address.h"
 #include "host/os/host_clock.h"
 
 namespace meshtime {
@@ -30,7 +30,7 @@ class CableBook {
   };
 
   /// `saved` is what `text` gave at an earlier start. Its bad lines are passed over.
-  CableBook(DeviceId self, Address own, std::vector<Address> seeds, std::string_view saved = {});
+  CableBook(DeviceId self, const Address& own, std::vector<Address> seeds, std::string_view saved = {});
 
   /// Where to send a message for that gateway now.
   std::vector<Address> route(DeviceId gateway, std::size_t probes, HostTime now);
@@ -58,12 +58,9 @@ class CableBook {
   [[nodiscard]] Writer start(std::uint8_t kind, std::uint64_t nonce) const;
   [[nodiscard]] std::vector<Datagram> answer(const Address& asker, std::uint64_t nonce, Reader wanted,
                                              HostTime now) const;
-  /// `teller` is where it was heard from, or this gateway's own address.
-  [[nodiscard]] std::optional<Address> read_address(std::string_view text, const Address& teller) const;
   void suggest(DeviceId gateway, const Address& address);
 
   DeviceId self_;
-  Address own_;
   std::vector<Address> seeds_;
   std::size_t next_seed_ = 0;
   std::map<DeviceId, Entry> gateways_;  ///< Those that were saved, or that the device has sent to.

@@ -12,6 +12,7 @@
 #include "common/base/text.h"
 #include "host/monitor/mine_view.h"
 #include "host/ntp/packet.h"
+#include "host/os/address_list.h"
 #include "host/os/files.h"
 
 namespace meshtime {
@@ -117,7 +118,6 @@ bool is_ipv4_multicast(const Address& address) {
 /// Fills in `listen` and `peers`.
 void read_peers(const Section& section, std::uint16_t port, std::size_t most, auto& config) {
   section.only_with("peers", "listen");
-  section.only_with("listen", "peers");
   if (section.has("listen")) config.listen = section.address("listen", section.text("listen"), port);
   for (const std::string& written : section.texts("peers", most)) {
     config.peers.push_back(section.address("peers", written, port));
@@ -130,11 +130,11 @@ GatewayConfig read_gateway(const std::optional<Section>& gateway, const std::fil
   GatewayConfig config{.stated = gateway.has_value(),
                        .archive = folder / "archive",
                        .mount_note = folder / "archive-mount",
-                       .address_file = folder / "gateway-addresses"};
+                       .folder = folder};
   if (!gateway) return config;
   if (gateway->has("archive")) config.archive = folder / gateway->text("archive");
   if (gateway->has("collector_key")) config.collector_key = folder / gateway->text("collector_key");
-  read_peers(*gateway, kCablePort, kMaxGateways, config);
+  read_peers(*gateway, kGatewayPort, kMaxGateways, config);
   // So that all gateways can share one list.
   if (config.listen) std::erase(config.peers, *config.listen);
   return config;
@@ -163,6 +163,7 @@ RadioConfig read_radio(const Section& radio) {
     radio.fail("timestamps", R"(timestamps must be "kernel" or "hardware")");
   }
 
+  radio.only_with("listen", "peers");
   read_peers(radio, kMeshPort, kMaxLinks, config);
   if (config.listen && std::count(config.peers.begin(), config.peers.end(), *config.listen) > 0)
     radio.fail("peers", fmt::format("{} is this device's own address", config.listen->text()));

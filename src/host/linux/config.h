@@ -6,13 +6,12 @@
 #include <string>
 #include <vector>
 
-#include "host/linux/address.h"
 #include "host/linux/foreign_clock.h"
+#include "host/os/address.h"
 
 namespace meshtime {
 
 inline constexpr std::uint16_t kMeshPort = 7623;
-inline constexpr std::uint16_t kCablePort = 7624;
 inline constexpr std::uint16_t kHttpPort = 7625;
 
 struct RadioConfig {
@@ -40,8 +39,8 @@ struct NtpAnchorConfig {
 struct GatewayConfig {
   bool stated = false;  ///< The file has the table. A gateway works without it too.
   std::filesystem::path archive;
-  std::filesystem::path mount_note;    ///< See `ArchiveWriter`.
-  std::filesystem::path address_file;  ///< See `Cable`.
+  std::filesystem::path mount_note;  ///< See `ArchiveWriter`.
+  std::filesystem::path folder;      ///< The device's.
   /// Lets the gateway sign as the collector too, so that devices erase on its one archive and do not fill up;
   /// that was not measured. Off, as that archive is then the last copy. Turn it on in a mine with one gateway
   /// whose archive is backed up. See journal/switches-off-by-default.md.

@@ -67,7 +67,7 @@ void GatewayService::follow_roster() {
 }
 
 void GatewayService::open_cable() {
-  cable_.emplace(config_.listen.value(), config_.peers, config_.address_file, *port_, trouble_,
+  cable_.emplace(config_.listen.value(), config_.peers, config_.folder, *port_, trouble_,
                  [this](ByteView bytes) { return port_->device().on_cable(bytes, platform_.now()); });
 }
 

@@ -4,8 +4,8 @@
 #include <functional>
 #include <memory>
 
-#include "host/linux/address.h"
 #include "host/linux/service.h"
+#include "host/os/address.h"
 
 namespace meshtime {
 

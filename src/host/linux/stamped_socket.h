@@ -8,8 +8,8 @@
 #include <variant>
 
 #include "common/base/bytes.h"
-#include "host/linux/address.h"
 #include "host/linux/foreign_clock.h"
+#include "host/os/address.h"
 
 namespace meshtime {
 

@@ -1,19 +1,23 @@
-// Keeps the program meshtime-http running, which lies beside meshtimed.
+// Keeps a program running that lies beside meshtimed. See host/os/child.h.
 #pragma once
 
 #include <sys/types.h>
 
-#include "host/linux/config.h"
+#include <array>
+
 #include "host/linux/service.h"
 
 namespace meshtime {
 
-class HttpService final : public Service {
+class ChildService final : public Service {
  public:
-  HttpService(const HttpConfig& config, std::filesystem::path folder);
-  ~HttpService() override { stop(); }
-  HttpService(const HttpService&) = delete;
-  HttpService& operator=(const HttpService&) = delete;
+  /// The program's name, and its arguments.
+  using Words = std::array<std::string, 4>;
+
+  ChildService(std::string purpose, Words words) : words_(std::move(words)), trouble_(std::move(purpose)) {}
+  ~ChildService() override { stop(); }
+  ChildService(const ChildService&) = delete;
+  ChildService& operator=(const ChildService&) = delete;
 
   void start(Port& port) override;
   void close(Port& port) override {
@@ -29,13 +33,12 @@ class HttpService final : public Service {
   void fail(std::string_view why);
   void stop();
 
-  HttpConfig config_;
-  std::filesystem::path folder_;
+  Words words_;
   pid_t child_ = 0;
   Descriptor line_;  ///< The child ends when this closes, however the daemon dies.
   Port* port_ = nullptr;
   HostTime retry_at_ = HostTime::never();
-  Trouble trouble_{"the web page"};
+  Trouble trouble_;
 };
 
 }  // namespace meshtime

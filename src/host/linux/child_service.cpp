@@ -1,36 +1,32 @@
-#include "host/linux/http_service.h"
+#include "host/linux/child_service.h"
 
 #include <poll.h>
 #include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <array>
 #include <csignal>
+#include <filesystem>
 
 namespace meshtime {
 
-HttpService::HttpService(const HttpConfig& config, std::filesystem::path folder)
-    : config_(config), folder_(std::move(folder)) {}
-
-void HttpService::start(Port& port) {
+void ChildService::start(Port& port) {
   port_ = &port;
   on_wake();
-  // Whoever has been answered by the daemon may expect its page too.
+  // Whoever has been answered by the daemon may expect this service too.
   constexpr int kPatienceMs = 5000;
   pollfd word{.fd = line_.get(), .events = POLLIN};
   if (child_ != 0 && poll(&word, 1, kPatienceMs) > 0) hear_child();
 }
 
-void HttpService::spawn() {
+void ChildService::spawn() {
   std::array<int, 2> ends{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0)
     throw_errno("cannot make a socket");
   line_ = Descriptor(ends[0]);
   const Descriptor theirs(ends[1]);
-  std::array<std::string, 4> words{
-      std::filesystem::read_symlink("/proc/self/exe").replace_filename("meshtime-http"), folder_,
-      config_.listen.text(), std::to_string(config_.within)};
+  Words words = words_;
+  words[0] = std::filesystem::read_symlink("/proc/self/exe").replace_filename(words[0]);
   const std::array<char*, 5> arguments{words[0].data(), words[1].data(), words[2].data(), words[3].data(),
                                        nullptr};
   posix_spawn_file_actions_t actions;
@@ -44,13 +40,13 @@ void HttpService::spawn() {
   throw std::system_error(error, std::generic_category(), "cannot start " + words[0]);
 }
 
-void HttpService::stop() {
+void ChildService::stop() {
   if (child_ == 0) return;
   kill(child_, SIGKILL);
   waitpid(std::exchange(child_, 0), nullptr, 0);
 }
 
-void HttpService::on_wake() {
+void ChildService::on_wake() {
   retry_at_ = HostTime::never();
   try {
     spawn();
@@ -61,7 +57,7 @@ void HttpService::on_wake() {
 }
 
 /// It writes an empty line once it is serving, or else why it cannot.
-void HttpService::hear_child() {
+void ChildService::hear_child() {
   std::string word(512, '\0');
   const ssize_t size = recv(line_.get(), word.data(), word.size(), MSG_DONTWAIT);
   if (size < 0 && errno == EAGAIN) return;
@@ -71,10 +67,10 @@ void HttpService::hear_child() {
     return trouble_.note("");
   }
   port_->unwatch(line_.get());
-  fail(word.empty() ? "meshtime-http has ended, and will be started again" : word);
+  fail(word.empty() ? words_[0] + " has ended, and will be started again" : word);
 }
 
-void HttpService::fail(std::string_view why) {
+void ChildService::fail(std::string_view why) {
   stop();
   trouble_.note(why);
   retry_at_ = host_now() + kRetryPeriod;

@@ -1,4 +1,4 @@
-#include "host/linux/address.h"
+#include "host/os/address.h"
 
 #include <fmt/core.h>
 #include <net/if.h>

@@ -1,0 +1,1 @@
+meshtime_program(meshtime-outlet mt_mirror)

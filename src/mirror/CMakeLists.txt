@@ -1,0 +1,1 @@
+meshtime_library(mirror mt_inquiry OpenSSL::SSL)

@@ -1,0 +1,40 @@
+// Messages over TLS 1.3 between two holders of roster keys.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <memory>
+
+#include "common/crypto/crypto.h"
+#include "host/os/address.h"
+
+namespace meshtime::mirror {
+
+/// The handshake proves which key the other end holds. Whether to trust that is for the caller and its
+/// roster. Calls block, and throw std::runtime_error, as they do after 20 s with no progress. The process
+/// must ignore SIGPIPE.
+class Channel {
+ public:
+  enum class Role : std::uint8_t { calls, answers };
+
+  /// The socket must outlive it.
+  Channel(const Descriptor& socket, const KeyPair& key, Role role);
+
+  [[nodiscard]] const PublicKey& peer() const { return peer_; }
+  void send(ByteView message);
+  Bytes receive(std::size_t most_bytes);
+
+ private:
+  void require(int result) const;
+  Bytes read(std::size_t size);
+
+  std::shared_ptr<SSL> link_;
+  PublicKey peer_{};
+};
+
+/// These make blocking TCP sockets, and throw std::system_error.
+Descriptor tcp_socket(const Address& of_family);
+Descriptor tcp_listener(const Address& local);
+void connect_to(const Descriptor& socket, const Address& remote);
+
+}  // namespace meshtime::mirror

@@ -1,0 +1,87 @@
+#include "mirror/messages.h"
+
+#include "common/base/error.h"
+#include "common/base/text.h"
+#include "device/roster/signed_roster.h"
+
+namespace meshtime::mirror {
+namespace {
+
+constexpr std::uint8_t kVersion = 1;
+constexpr unsigned kAtEnd = 1;
+constexpr unsigned kSkips = 2;
+constexpr std::size_t kMostWordsBytes = 500;
+
+Writer start(const archive::Cursor& cursor, unsigned flags) {
+  Writer out;
+  out.byte(kVersion);
+  out.varint(cursor.count);
+  out.word(cursor.salt);
+  out.varint(flags);
+  return out;
+}
+
+archive::Cursor read_start(Reader& in) {
+  if (in.byte() != kVersion) throw BadInput("it speaks another version of the mirror's protocol");
+  return {in.varint(), in.word<std::uint64_t>()};
+}
+
+std::string read_words(Reader& in) {
+  return printable(std::string(as_text(in.sized()).substr(0, kMostWordsBytes)));
+}
+
+void require_sound(const Reader& in) {
+  if (!in.ok()) throw BadInput("it sent a malformed message");
+}
+
+}  // namespace
+
+Bytes encode(const Ask& ask) {
+  Writer out = start(ask.after, ask.waits ? 1 : 0);
+  out.varint(ask.roster_version);
+  out.raw(ask.roster_head);
+  return out.take();
+}
+
+Ask decode_ask(ByteView bytes) {
+  Reader in(bytes);
+  Ask ask{read_start(in)};
+  ask.waits = in.varint() % 2 != 0;
+  ask.roster_version = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
+  ask.roster_head = in.array<sizeof(Digest)>();
+  require_sound(in);
+  return ask;
+}
+
+Bytes encode(const Haul& haul) {
+  Writer out = start(haul.cursor, (haul.at_end ? kAtEnd : 0) | (haul.skips ? kSkips : 0));
+  out.natural(haul.reached.ns);
+  for (const ByteView field :
+       {bytes_of(haul.refusal), bytes_of(haul.problem), bytes_of(haul.addresses), ByteView(haul.roster)})
+    out.sized(field);
+  out.varint(haul.packs.size());
+  for (const archive::Items& pack : haul.packs) out.sized(archive::encode_pack(pack));
+  return out.take();
+}
+
+Haul decode_haul(ByteView bytes) {
+  Reader in(bytes);
+  Haul haul{.cursor = read_start(in)};
+  const std::uint64_t flags = in.varint();
+  haul.at_end = (flags & kAtEnd) != 0;
+  haul.skips = (flags & kSkips) != 0;
+  haul.reached = {in.natural(kMaxTime)};
+  haul.refusal = read_words(in);
+  haul.problem = read_words(in);
+  haul.addresses = as_text(in.sized());
+  const ByteView roster = in.sized();
+  haul.roster.assign(roster.begin(), roster.end());
+  for (std::size_t left = in.varint(in.rest().size()); left > 0 && in.ok(); --left) {
+    auto pack = archive::decode_pack(in.sized());
+    pack && !pack->empty() ? haul.packs.push_back(std::move(*pack)) : in.fail();
+  }
+  require_sound(in);
+  return haul;
+}
+
+}  // namespace meshtime::mirror

@@ -1,0 +1,37 @@
+// What a mirror asks of a gateway, and what it gets. The bytes are in docs/formats-gateways.md.
+#pragma once
+
+#include "archive/arrival.h"
+#include "common/base/time.h"
+
+namespace meshtime::mirror {
+
+inline constexpr std::size_t kMostAskBytes = 1024;
+inline constexpr std::size_t kMostHaulBytes = 256U << 20U;
+
+struct Ask {
+  archive::Cursor after;
+  std::uint32_t roster_version = 0;
+  Digest roster_head{};
+  bool waits = false;  ///< The answer may wait a few seconds for news.
+};
+
+struct Haul {
+  std::string refusal;    ///< If it is not empty, nothing else counts.
+  Bytes roster;           ///< If the asker may lack it.
+  std::string addresses;  ///< Of the other gateways, as a gateway saves them, if they have changed.
+  archive::Cursor cursor;
+  bool at_end = false;
+  MeshTime reached;     ///< At the end: when the gateway last noted that it was adding, if it has.
+  bool skips = false;   ///< Some of what arrived is retired or lost.
+  std::string problem;  ///< Some of it could not be read, and should be asked for again later.
+  std::vector<archive::Items> packs;
+};
+
+Bytes encode(const Ask& ask);
+Bytes encode(const Haul& haul);
+/// These take untrusted bytes, pass over any that a later version has added, and throw BadInput.
+Ask decode_ask(ByteView bytes);
+Haul decode_haul(ByteView bytes);
+
+}  // namespace meshtime::mirror

@@ -1,0 +1,156 @@
+#include "mirror/outlet.h"
+
+#include <fmt/core.h>
+#include <poll.h>
+
+#include <list>
+#include <thread>
+
+#include "device/roster/signed_roster.h"
+#include "host/os/address_list.h"
+#include "host/os/host_clock.h"
+#include "host/provision/folder.h"
+#include "inquiry/readings.h"
+#include "mirror/cargo.h"
+#include "mirror/channel.h"
+
+namespace meshtime::mirror {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::chrono::milliseconds kLookEvery{25};
+constexpr Nanos kLongestWait = 3 * kSecond;
+
+/// One mirror's questions.
+class Session {
+ public:
+  Session(const Descriptor& socket, fs::path folder, fs::path archive)
+      : folder_(std::move(folder)),
+        path_(std::move(archive)),
+        roster_mark_(archive::FileMark::of(folder_ / kRosterFile)),
+        device_(load_device(folder_)),
+        channel_(socket, device_.key, Channel::Role::answers) {}
+
+  /// `admit` is called once the key is proven, and may throw to refuse. It ends only by throwing.
+  void serve(const std::function<void()>& admit) {
+    for (bool first = true;; first = false) {
+      const Bytes question = channel_.receive(kMostAskBytes);
+      Haul haul;
+      try {
+        require_collector();
+        if (first) admit();
+        haul = answer(decode_ask(question));
+      } catch (const std::runtime_error& error) {
+        channel_.send(encode(Haul{.refusal = error.what()}));
+        throw;
+      }
+      channel_.send(encode(haul));
+    }
+  }
+
+ private:
+  void require_collector() {
+    const auto mark = archive::FileMark::of(folder_ / kRosterFile);
+    if (std::exchange(roster_mark_, mark) != mark) device_.roster = roster_or_its_copy(folder_);
+    // The device's own disk may be failing.
+    if (archive_ && archive_->roster()->version() > device_.roster->version())
+      device_.roster = archive_->roster();
+    const Roster& roster = *device_.roster;
+    if (!collector_) collector_ = find_device(roster, channel_.peer());
+    if (!collector_ || !roster.entry(*collector_).value_or(RosterEntry{}).collector ||
+        !is_live(roster, *collector_, channel_.peer()))
+      throw std::runtime_error("the key is no collector's in its roster");
+  }
+
+  Haul answer(const Ask& ask) {
+    if (!archive_) archive_ = std::make_unique<inquiry::Archive>(path_, device_.roster);
+    archive_->refresh();
+    for (const HostTime until = host_now() + kLongestWait;
+         ask.waits && archive_->snapshot()->cursor() == ask.after && host_now() < until; archive_->refresh())
+      std::this_thread::sleep_for(kLookEvery);
+    require_collector();
+    Haul haul = load(*archive_, ask.after);
+    if (haul.cursor.count == archive_->snapshot()->count())
+      haul.reached = inquiry::reach_of(*archive_)[device_.device];
+    if (const Roster& roster = *device_.roster;
+        roster.version() >= ask.roster_version && roster.head() != ask.roster_head)
+      haul.roster = roster_bytes(roster);
+    if (std::string list = read_address_list(folder_); list != addresses_)
+      haul.addresses = addresses_ = std::move(list);
+    return haul;
+  }
+
+  fs::path folder_;
+  fs::path path_;
+  archive::FileMark roster_mark_;
+  DeviceFiles device_;
+  Channel channel_;
+  std::optional<DeviceId> collector_;
+  std::unique_ptr<inquiry::Archive> archive_;
+  std::string addresses_;  ///< As last sent.
+};
+
+struct Caller {
+  enum State : std::uint8_t { stranger, admitted, gone };
+
+  Descriptor socket;
+  std::string host;
+  std::atomic<State> state = stranger;
+  bool cut_off = false;
+  std::jthread thread;
+};
+
+void make_room(std::list<Caller>& callers) {
+  std::vector<Caller*> strangers;
+  for (Caller& each : callers) {
+    if (each.state == Caller::stranger && !each.cut_off) strangers.push_back(&each);
+  }
+  if (strangers.size() <= kMostStrangers) return;
+  Caller* crowded = *std::ranges::max_element(strangers, {}, [&](const Caller* one) {
+    return std::ranges::count(strangers, one->host, &Caller::host);
+  });
+  crowded->cut_off = true;
+  shutdown(crowded->socket.get(), SHUT_RDWR);
+}
+
+}  // namespace
+
+void run_outlet(const Descriptor& listener, const fs::path& folder, const fs::path& archive) {
+  std::atomic<std::size_t> mirrors = 0;
+  const auto serve = [&](Caller& caller) {
+    try {
+      Session(caller.socket, folder, archive).serve([&] {
+        caller.state = Caller::admitted;
+        if (++mirrors > kMostMirrors)
+          throw std::runtime_error(fmt::format("it serves {} mirrors already", kMostMirrors));
+      });
+    } catch (const std::exception&) {
+      shutdown(caller.socket.get(), SHUT_WR);
+    }
+    if (caller.state.exchange(Caller::gone) == Caller::admitted) --mirrors;
+  };
+  for (std::list<Caller> callers;;) {
+    pollfd call{.fd = listener.get(), .events = POLLIN};
+    const bool is_called = poll(&call, 1, callers.empty() ? -1 : 1000) > 0;
+    callers.remove_if([](const Caller& each) { return each.state == Caller::gone; });
+    if (!is_called) continue;
+    Address from{.size = sizeof(sockaddr_storage)};
+    // Those that are cut off take a moment to end.
+    Descriptor socket(
+        callers.size() > 2 * kMostStrangers + kMostMirrors
+            ? -1
+            : accept4(listener.get(), reinterpret_cast<sockaddr*>(&from.storage), &from.size, SOCK_CLOEXEC));
+    if (!socket) {
+      std::this_thread::sleep_for(kLookEvery);
+      continue;
+    }
+    Caller& caller = callers.emplace_back();
+    caller.socket = std::move(socket);
+    caller.host = from.host();
+    caller.thread = std::jthread(serve, std::ref(caller));
+    make_room(callers);
+  }
+}
+
+}  // namespace meshtime::mirror

@@ -1,0 +1,1 @@
+meshtime_library(stream mt_inquiry)

@@ -1,0 +1,30 @@
+// The stamps that have reached an archive, checked, in their order of arrival.
+#pragma once
+
+#include "device/record/tries.h"
+#include "inquiry/archive.h"
+#include "stream/position.h"
+
+namespace meshtime::stream {
+
+struct Arrived {
+  Position position;  ///< Just after it.
+  StampId id;
+  DeviceId issuer = 0;  ///< See `issuer_now`.
+  Stamp stamp;          ///< Its answer is empty if its evidence does not bear that out.
+  std::string caution;
+  bool in_doubt = false;
+  bool is_fork = false;          ///< Another entry came first under the same id.
+  std::vector<EventName> names;  ///< By its retry keys, if it is soundly signed.
+};
+
+struct Batch {
+  std::vector<Arrived> stamps;
+  archive::Cursor end;        ///< The same as its start only at the archive's end.
+  std::uint64_t skipped = 0;  ///< Items that are retired, lost or unreadable.
+};
+
+/// Some thousands at most. Throws archive::UnknownCursor.
+Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::size_t threads);
+
+}  // namespace meshtime::stream

@@ -1,0 +1,104 @@
+#include "stream/first_tries.h"
+
+#include <unistd.h>
+
+#include "common/base/text.h"
+#include "host/os/files.h"
+
+namespace meshtime::stream {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kIndexFile = "tries.db";
+constexpr const char* kLockFile = "tries.lock";
+
+std::string text_at(Database& index, const Bytes& key) {
+  std::vector<Bytes> damaged;
+  const std::vector<Row> rows = index.read({key, key_after(key), 1}, damaged);
+  if (!damaged.empty()) throw DatabaseError("a row is damaged", true);
+  return rows.empty() ? "" : std::string(as_text(rows[0].value));
+}
+
+void put_text(Database& index, Bytes key, const std::string& text) {
+  index.put({std::move(key), {text.begin(), text.end()}});
+}
+
+/// A stamp with two keys joins the tries of both.
+std::map<StampId, StampId> enter(const Batch& batch, Database& index) {
+  std::map<StampId, StampId> firsts;
+  for (const Arrived& stamp : batch.stamps) {
+    std::optional<StampId> first;
+    std::vector<Bytes> new_keys;
+    for (const EventName& name : stamp.is_fork ? std::vector<EventName>() : stamp.names) {
+      Writer key;
+      key.word(stamp.issuer);
+      key.raw(name);
+      const Bytes& asked = new_keys.emplace_back(key.take());
+      const auto known = parse_stamp_id(text_at(index, asked));
+      if (known) new_keys.pop_back();
+      if (!first) first = known;
+    }
+    for (Bytes& key : new_keys) put_text(index, std::move(key), to_string(first.value_or(stamp.id)));
+    if (first && first != stamp.id) firsts.emplace(stamp.id, *first);
+  }
+  return firsts;
+}
+
+}  // namespace
+
+FirstTries::~FirstTries() {
+  std::error_code ignored;
+  if (!own_folder_.empty()) fs::remove_all(own_folder_, ignored);
+}
+
+fs::path FirstTries::folder() {
+  const auto is_open_to_it = [&](const char* name) {
+    return access((archive_.path() / name).c_str(), W_OK) == 0 || errno == ENOENT;
+  };
+  if (own_folder_.empty() && !std::ranges::all_of(std::array{".", kIndexFile, kLockFile}, is_open_to_it)) {
+    std::string name = fs::temp_directory_path() / "meshtime-events-XXXXXX";
+    if (mkdtemp(name.data()) == nullptr) throw_errno("cannot make " + name);
+    own_folder_ = name;
+  }
+  return own_folder_.empty() ? archive_.path() : own_folder_;
+}
+
+std::map<StampId, StampId> FirstTries::take(const Batch& batch, Database&& index) {
+  const Bytes cursor_key{'C'};
+  archive::Cursor done = archive::parse_cursor(text_at(index, cursor_key)).value_or(archive::Cursor{});
+  // Another consumer may have seen more of the archive than this one has yet.
+  if (!archive_.store().snapshot()->knows(done)) throw DatabaseError("it is of another archive", true);
+  const auto advance = [&](const Batch& next) {
+    index.begin();
+    auto firsts = enter(next, index);
+    if (next.end.count > done.count) put_text(index, cursor_key, to_string(done = next.end));
+    index.commit();
+    return firsts;
+  };
+  while (done.count < unkeyed_from_.count) {
+    const Batch missed = read_batch(archive_, done, threads_);
+    if (missed.end == done) break;
+    advance(missed);
+  }
+  return advance(batch);
+}
+
+std::map<StampId, StampId> FirstTries::take(const Batch& batch) {
+  std::map<StampId, StampId> firsts;
+  if (std::ranges::all_of(batch.stamps, [](const Arrived& each) { return each.names.empty(); }))
+    return firsts;
+  const fs::path file = folder() / kIndexFile;
+  const auto alone = lock_file(folder() / kLockFile);
+  try {
+    firsts = take(batch, Database(file, Database::Access::device));
+  } catch (const DatabaseError& error) {
+    if (!error.damage) throw;
+    for (const fs::path& each : {journal_of(file), file}) fs::remove(each);
+    firsts = take(batch, Database(file, Database::Access::device));
+  }
+  unkeyed_from_ = batch.end;
+  return firsts;
+}
+
+}  // namespace meshtime::stream

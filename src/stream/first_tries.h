@@ -1,0 +1,33 @@
+// Remembers which try of each retry key reached an archive first. That one is the event, for every consumer.
+#pragma once
+
+#include "host/store/database.h"
+#include "stream/arrived.h"
+
+namespace meshtime::stream {
+
+/// Its file is only an index, which all consumers share and any can make again. One that may not write to the
+/// archive makes its own, each time that it starts.
+class FirstTries {
+ public:
+  /// The archive must outlive it.
+  FirstTries(const inquiry::Archive& archive, archive::Cursor start, std::size_t threads)
+      : archive_(archive), threads_(threads), unkeyed_from_(start) {}
+  ~FirstTries();
+  FirstTries(const FirstTries&) = delete;
+  FirstTries& operator=(const FirstTries&) = delete;
+
+  /// Takes each batch from `start` on. Gives the first try for each of its stamps that is a later one.
+  std::map<StampId, StampId> take(const Batch& batch);
+
+ private:
+  [[nodiscard]] std::filesystem::path folder();
+  std::map<StampId, StampId> take(const Batch& batch, Database&& index);
+
+  const inquiry::Archive& archive_;
+  std::size_t threads_;
+  archive::Cursor unkeyed_from_;  ///< No stamp that it has taken since then has a key.
+  std::filesystem::path own_folder_;
+};
+
+}  // namespace meshtime::stream
