@@ -32,6 +32,8 @@
 #include "host/provision/list_changes.h"
 #include "inquiry/manifest.h"
 #include "inquiry/note.h"
+#include "mirror/messages.h"
+#include "stream/position.h"
 #include "verify/cover.h"
 #include "verify/verify.h"
 
@@ -238,6 +240,9 @@ void local(ByteView input) {
   (void)archive::decode_cover(input);
   (void)archive::parse_cursor(as_text(input));
   read_directory(input);
+  allowing_refusal([&] { (void)mirror::decode_ask(encode(mirror::decode_ask(input))); });
+  allowing_refusal([&] { (void)mirror::decode_haul(encode(mirror::decode_haul(input))); });
+  (void)stream::parse_position(as_text(input));
   allowing_refusal([&] { (void)parse_feed_line(as_text(input)); });
   if (const auto packet = ntp::decode(input)) {
     ensure_same(ntp::encode(*packet), input.first(48));

@@ -2,6 +2,7 @@
 
 from ._answer import (Answer, GroupInterval, Interval, Moment, Status, format_utc, from_posix, leap_table_expiry,
                       to_posix)
+from ._archive import Incomplete, events, timeline
 from ._client import Archived, BadInput, Client, Error, Event, InDoubt, Refused, Stamp, Unreachable, Wakeup
 from ._verify import NotVerified, verify
 
@@ -14,6 +15,7 @@ __all__ = [
     "Event",
     "GroupInterval",
     "InDoubt",
+    "Incomplete",
     "Interval",
     "Moment",
     "NotVerified",
@@ -22,9 +24,11 @@ __all__ = [
     "Status",
     "Unreachable",
     "Wakeup",
+    "events",
     "format_utc",
     "from_posix",
     "leap_table_expiry",
+    "timeline",
     "to_posix",
     "verify",
 ]

@@ -78,6 +78,7 @@ void Channel::require(int result) const {
 
 void Channel::send(ByteView message) {
   Writer out;
+  out.reserve(sizeof(std::uint32_t) + message.size());
   out.word(static_cast<std::uint32_t>(message.size()));
   out.raw(message);
   std::size_t sent = 0;

@@ -14,7 +14,9 @@ struct Position {
 };
 
 inline std::string to_string(const Position& position) {
-  return to_string(position.after) + (position.within.count > 0 ? "." + to_string(position.within) : "");
+  std::string text = to_string(position.after);
+  if (position.within.count > 0) text.append(".").append(to_string(position.within));
+  return text;
 }
 
 inline std::optional<Position> parse_position(std::string_view text) {

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "host/linux/service.h"
+#include "host/os/descriptor.h"
 
 namespace meshtime {
 
