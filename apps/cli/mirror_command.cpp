@@ -5,6 +5,7 @@
 
 #include "common/base/error.h"
 #include "common/base/text.h"
+#include "device/roster/signed_roster.h"
 #include "exhibits.h"
 #include "host/os/address_list.h"
 #include "host/os/host_clock.h"
@@ -48,7 +49,7 @@ void show(const Standing& standing, bool json) {
   print_row("Gateways", fmt::format("{} of {} read to the end", standing.read.size(),
                                     standing.read.size() + standing.lacking.size()));
   for (const auto& [gateway, why] : standing.lacking)
-    print_row("Lacking", fmt::format("{}: {}", inquiry::describe_device(*standing.roster, gateway), why));
+    print_row("Lacking", fmt::format("{}: {}", describe_device(*standing.roster, gateway), why));
   for (const std::string& remark : standing.remarks) print_row("Remark", remark);
   print_row("New", fmt::format("{} records", standing.records));
   if (standing.set_aside > 0)

@@ -1,5 +1,7 @@
 #include "mirror/cargo.h"
 
+#include "common/base/text.h"
+
 namespace meshtime::mirror {
 namespace {
 
@@ -24,11 +26,11 @@ Haul load(const inquiry::Archive& archive, archive::Cursor after) {
   Haul haul{.cursor = now->knows(after) ? after : archive::Cursor{}};
   std::vector<archive::Arrival> arrivals = now->arrivals_after(haul.cursor);
   arrivals.resize(std::min(arrivals.size(), kMostArrivals));
-  std::map<DeviceId, std::set<Bytes>> keys;
-  for (archive::Arrival& arrival : arrivals) {
+  std::map<DeviceId, std::set<std::string>> keys;
+  for (const archive::Arrival& arrival : arrivals) {
     haul.skips = std::exchange(haul.cursor, arrival.cursor).count + 1 != arrival.cursor.count || haul.skips;
-    std::set<Bytes>& own = keys[arrival.log().device];
-    if (arrival.place()) own.insert(std::move(arrival.key));
+    std::set<std::string>& own = keys[arrival.log().device];
+    if (arrival.place()) own.emplace(as_text(arrival.key));
   }
   if (const archive::Cursor end = now->cursor(); arrivals.empty() && haul.cursor.count < end.count) {
     haul.skips = true;
@@ -37,8 +39,9 @@ Haul load(const inquiry::Archive& archive, archive::Cursor after) {
   for (const auto& [device, prefixes] : keys) {
     archive::Volume volume = archive.volume(device);
     archive::Items items;
-    for (const Bytes& prefix : prefixes)
-      std::ranges::move(volume.items(keys_under(prefix, SIZE_MAX)), std::back_inserter(items));
+    for (const std::string& prefix : prefixes)
+      std::ranges::move(volume.items(keys_under({prefix.begin(), prefix.end()}, SIZE_MAX)),
+                        std::back_inserter(items));
     std::erase_if(items, [](const archive::Item& item) { return !is_signed_kind(item.key); });
     add_packs(std::move(items), haul);
     if (haul.problem.empty()) haul.problem = volume.breakage();

@@ -70,7 +70,7 @@ Haul decode_haul(ByteView bytes) {
   const std::uint64_t flags = in.varint();
   haul.at_end = (flags & kAtEnd) != 0;
   haul.skips = (flags & kSkips) != 0;
-  haul.reached = {in.natural(kMaxTime)};
+  haul.reached = {in.natural(INT64_MAX / 2)};
   haul.refusal = read_words(in);
   haul.problem = read_words(in);
   haul.addresses = as_text(in.sized());

@@ -1,5 +1,7 @@
 #include "stream/arrived.h"
 
+#include <atomic>
+
 #include "host/os/workers.h"
 #include "inquiry/names.h"
 #include "inquiry/volume.h"

@@ -38,7 +38,8 @@ def case(folder: Path) -> None:
     require(not (folder / "new").exists(), "a refusal leaves an archive")
     refused(2, "not a collector's", *mirror_words(mine, archive, mine.devices[1]))
     refused(2, "a gateway's archive", *mirror_words(mine, mine.archives[0]))
-    refused(1, "authority", *mirror_words(mine, folder / "new"), "--authority", "0" * 64)
+    key = ask("roster", "keygen", "--device", mine.collector)["key"]
+    refused(1, "authority", *mirror_words(mine, folder / "new"), "--authority", key)
 
     mine.stop(5)
     code, told = mirror_once(mine, folder / "part")
@@ -47,7 +48,6 @@ def case(folder: Path) -> None:
 
     (folder / "other").mkdir()
     other = Mine(folder / "other", 6, gateways=(4, 5))
-    key = ask("roster", "keygen", "--device", mine.collector)["key"]
     text("roster", "enrol", "--mine", other.authority, key, "--role", "collector")
     other.install(5)
     other.start(5)
