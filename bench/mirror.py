@@ -4,6 +4,7 @@ Run as `tests/bugs/run-case $PWD/bench/mirror.py`. $MESHTIME_GATEWAYS and $MESHT
 Each stamp is an entry of its own, with its receipts, and is in two gateways' archives.
 """
 
+import contextlib
 import os
 import resource
 import statistics
@@ -26,8 +27,9 @@ def watch(archive: Path) -> dict[str, float]:
     seen: dict[str, float] = {}
 
     def follow() -> None:
-        for event in meshtime.events(archive, follow=True):
-            seen[event["id"]] = time.monotonic()
+        with contextlib.suppress(meshtime.Error):
+            for event in meshtime.events(archive, follow=True):
+                seen[event["id"]] = time.monotonic()
 
     eventually(120, (archive / "reached").exists, "there is no archive")
     threading.Thread(target=follow, daemon=True).start()
@@ -40,7 +42,7 @@ def rate(name: str, *words: object) -> None:
 
     began, before = time.monotonic(), spent()
     must(*words)
-    print(f"{name}: {STAMPS / (time.monotonic() - began):.0f} stamps a second, {STAMPS / (spent() - before):.0f} a core")
+    print(f"{name}: {STAMPS / (time.monotonic() - began):.0f} a second, {STAMPS / (spent() - before):.0f} a core")
 
 
 def case(folder: Path) -> None:

@@ -32,7 +32,8 @@ def case(folder: Path) -> None:
     until(lambda: run(*subscribe, "-E").returncode == 0 and (archive / "taken").exists(), "the broker and the mirror")
     broker.terminate()
     broker.wait()
-    bridge = subprocess.Popen(["/usr/bin/python3", SOURCE / "examples/to_mqtt.py", archive, folder / "cursor", "127.0.0.1"])
+    bridge = subprocess.Popen(["/usr/bin/python3", SOURCE / "examples/to_mqtt.py", archive, folder / "cursor",
+                               "127.0.0.1"])
     reading = send("gas-reading")
     until(lambda: bool(labels_in(archive)), "the reading")
     broker = subprocess.Popen(start_broker)
