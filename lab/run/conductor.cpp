@@ -5,11 +5,13 @@
 
 #include "common/base/error.h"
 #include "device/timekeeper/report.h"
+#include "lab/device/surroundings.h"
 #include "lab/run/console.h"
 #include "lab/run/progress.h"
 #include "lab/run/recovery.h"
 #include "lab/run/share.h"
 #include "lab/run/signals.h"
+#include "lab/run/ticker.h"
 #include "lab/world/cast.h"
 
 namespace meshtime::lab::processes {
@@ -42,7 +44,8 @@ class Conductor::Impl {
         stamps_(scenario_),
         stage_(parts(), share_.plan.self == 0, share_.history.decided, share_.history.shared),
         console_(parts(), stage_, share_.devices) {
-    if (share_.plan.host_count() > 1) peers_.emplace(share_.plan, share_.resumed(), stage_, clients_);
+    if (share_.plan.host_count() > 1)
+      peers_.emplace(share_.plan, share_.resumed(), stage_, clients_, logbook_);
   }
 
   Control& control() { return console_; }
@@ -84,18 +87,26 @@ class Conductor::Impl {
     return peers_->epoch();
   }
 
+  void set_clock(Epoch epoch) {
+    origin_ = epoch.origin;
+    share_.folder.publish_clock(origin_, share_.plan.speed);
+    board_.set_clock(epoch.run, origin_);
+  }
+
   void open(Epoch epoch) {
     const Plan& plan = share_.plan;
-    board_.set_clock(epoch.run, epoch.origin);
+    first_origin_ = epoch.origin;
+    set_clock(epoch);
     const Nanos now = std::max<Nanos>(board_.now(), 0);
-    share_.folder.publish_clock(epoch.origin, plan.speed);
     logbook_.add(entry::Opened{Source::of(scenario_), epoch.run, plan.speed, plan.self, plan.host_count(),
                                DeviceSet::of(share_.devices), now});
     stage_.catch_up(now);
     for (; rounds_.next() < std::min(now, scenario_.duration); rounds_.pop()) ++round_;
     while (stamps_.next() < std::min(now, scenario_.duration)) stamps_.pop();
+    publish_vehicles(board_, share_.mine, now);
     opened_ = true;
     board_.open();
+    ticker_.emplace(board_, scenario_, share_.devices, logbook_);
     progress_.say(fmt::format("{} device processes are running in {}{}", share_.devices.size(),
                               plan.folder.string(),
                               now > 0 ? fmt::format(", from {} s", now / kSecond) : ""));
@@ -118,7 +129,10 @@ class Conductor::Impl {
   }
 
   void play() {
+    if (const auto epoch = peers_ ? peers_->epoch() : std::nullopt; epoch && epoch->origin < origin_)
+      set_clock(*epoch);
     const Nanos now = board_.now();
+    skip_missed_rounds(now);
     stage_.decide(now);
     for (int left = kRequestsAtOnce; left > 0 && next_action() <= std::min(now, next_stamp()); --left)
       stage_.act();
@@ -133,6 +147,12 @@ class Conductor::Impl {
     wait(starting ? host_now() : std::min(next_tick_, board_.host_time(next_due())));
   }
 
+  /// After a pause, the answers would not be of the same time as those of other hosts.
+  void skip_missed_rounds(Nanos now) {
+    const Nanos missed = std::min(now - board_.true_span(kHostSilence), scenario_.duration);
+    for (; asked_ == 0 && rounds_.next() < missed; rounds_.pop()) ++round_;
+  }
+
   void ask(Nanos now) {
     const DeviceNumber device = share_.devices[asked_];
     if (fleet_.running(device, now)) clients_.ask(device, round_, fleet_.frozen(device));
@@ -140,6 +160,7 @@ class Conductor::Impl {
     asked_ = 0;
     ++round_;
     if (rounds_.next() < scenario_.duration) rounds_.pop();
+    skip_missed_rounds(now);
     next_idle_round_ = now + std::max(scenario_.sample, board_.true_span(kQuickestIdleRounds));
   }
 
@@ -150,11 +171,17 @@ class Conductor::Impl {
     fleet_.take_start_requests();
     console_.serve();
     if (peers_) peers_->tick(stage_.wants_answers(now));
-    if (host_now() >= next_tally_) tally();
+    if (host_now() >= next_tally_) {
+      tally();
+      measure_lag(now);
+      publish_vehicles(board_, share_.mine, std::max<Nanos>(now, 0));
+    }
     if (now < 0 || !progress_.due()) return;
     const std::string end = share_.plan.stay_up ? "" : fmt::format(" of {}", scenario_.duration / kSecond);
-    progress_.show(fmt::format("{}{} s: {}, {} stamps", now / kSecond, end, describe_round(clients_.latest()),
-                               clients_.stamps_issued()));
+    const std::string lag =
+        behind_ < kSecond ? "" : fmt::format("; the host is {} s behind", behind_ / kSecond);
+    progress_.show(fmt::format("{}{} s: {}, {} stamps{}", now / kSecond, end,
+                               describe_round(clients_.latest()), clients_.stamps_issued(), lag));
   }
 
   void tally() {
@@ -164,6 +191,15 @@ class Conductor::Impl {
       for (std::size_t i = 0; i < kCounts; ++i) sums.counts.at(i) += board_.slot(device).counts.at(i);
     }
     logbook_.add(sums);
+  }
+
+  void measure_lag(Nanos now) {
+    const Lockstep lockstep(board_, scenario_);
+    behind_ = 0;
+    for (const DeviceNumber device : share_.devices)
+      behind_ = std::max(behind_, lockstep.behind(device, now));
+    most_behind_ = std::max(most_behind_, behind_);
+    if (behind_ >= kSecond) last_behind_ = now;
   }
 
   void log_spending() {
@@ -231,11 +267,19 @@ class Conductor::Impl {
     clients_.give_up();
     // A run ends as in a power cut, so that only what was synced can be recovered.
     fleet_.stop(share_.plan.stay_up ? SIGTERM : SIGKILL, kStopPatience);
+    ticker_.reset();
     if (opened) tally();
     if (opened) log_spending();
-    if (peers_ && peers_->worst_offset() > kMillisecond) {
-      logbook_.add(entry::Note{fmt::format("the clock of host {} strayed {} ms from the first host's",
-                                           share_.plan.self, peers_->worst_offset() / kMillisecond)});
+    if (last_behind_ > 0) {
+      logbook_.add(
+          entry::Note{fmt::format("host {} did not keep up: until {} s its devices were up to {} s behind, "
+                                  "and clients waited for them",
+                                  share_.plan.self, last_behind_ / kSecond, most_behind_ / kSecond)});
+    }
+    if (first_origin_ - origin_ > kMillisecond) {
+      logbook_.add(entry::Note{
+          fmt::format("host {} moved its true time on by {} ms in all, to keep up with the others",
+                      share_.plan.self, (first_origin_ - origin_) / kMillisecond)});
     }
     // A host's logbook may be all that is gathered from it.
     const bool reads_back = complete || (opened && peers_ && !share_.plan.stay_up);
@@ -273,10 +317,16 @@ class Conductor::Impl {
   Stage stage_;
   Console console_;
   std::optional<Peers> peers_;
+  std::optional<Ticker> ticker_;
   bool opened_ = false;
   std::uint32_t round_ = 0;
   std::size_t asked_ = 0;  ///< Devices so far in this round.
+  Nanos behind_ = 0;
+  Nanos most_behind_ = 0;
+  Nanos last_behind_ = 0;  ///< When the devices were last a second behind.
   Nanos next_idle_round_ = 0;
+  HostTime first_origin_;
+  HostTime origin_;
   HostTime next_tick_;
   HostTime next_tally_;
 };
