@@ -50,3 +50,11 @@ and `compare` put it 7.85 s after one that it preceded. The usual history, a tim
 | tell clients always to give the same capture | was in the manual; the answer stayed wrong |
 | doubt every event with an undated retry | doubts the usual history, which is sound |
 | **sign the capture** | 17 bytes on a rare stamp. It counts as a try of the start that it names, so the two histories differ |
+
+## Two answers that were still wrong
+
+A record of clients' calls under faults showed a stamp with three copies answered *in doubt*, when it was retried after a restart by a device that nobody could hear. The retry sought its copies again and reported that attempt.
+Answering at once from the disk would be quicker, but would not replace a holder that had meanwhile lost its copy. So the attempt stays, and its failure gives the record with the copies that can be confirmed.
+
+The library captures the counter for an event that has none, so that a busy daemon does not date it late. Sent again after a restart, that capture was of an earlier start, and the event had no time for good.
+The caller had named no instant, and its own retry would have got a time. Dropping the capture on every new connection would lose it needlessly, so the request marks it, and only a later start ignores it.

@@ -132,6 +132,11 @@ class Forger {
       answer.time = MeshTime{1'800'000'000 * kSecond};
       answer.interval = {*answer.time - kMicrosecond, *answer.time + kMicrosecond};
     });
+    resign("other-data", [&](Entry& entry) { entry.stamps[good_.index].data = Bytes(24); });
+    resign("too-much-data", [&](Entry& entry) {
+      Stamp& stamp = entry.stamps[good_.index];
+      if (stamp.data) stamp.digest = sha256(stamp.data.emplace(kMaxDataBytes + 1));
+    });
     resign("kinder-ratings", [](Entry& entry) { entry.terms.ratings.shock_ppb /= 2; });
     resign("no-faults-tolerated", [](Entry& entry) { entry.terms.tolerated_faults = 0; });
     resign("future-roster", [](Entry& entry) { ++entry.terms.roster_version; });

@@ -1,4 +1,4 @@
-"""Makes sample records from mine.toml, in v2/. Once they are released, keep them and take a new folder."""
+"""Makes sample records from mine.toml, in v3/. Once they are released, keep them and take a new folder."""
 
 import csv
 import json
@@ -13,7 +13,7 @@ from typing import Any
 
 HERE = Path(__file__).resolve().parent
 BIN = Path(os.environ.get("MESHTIME_BUILD", HERE.parents[1] / "build")) / "bin"
-NEWEST = HERE / "v2"
+NEWEST = HERE / "v3"
 FIRST_VEHICLE = 161
 
 Row = dict[str, str]
@@ -43,6 +43,7 @@ def kinds(archive: Path) -> dict[str, Callable[[Row], bool]]:
         "own-feed": lambda row: row["anchored"] == "1" and row["device"] == "0",
         "datum-member": lambda row: row["status"] == "synchronized" and in_datum(row),
         "batch": lambda row: row["burst"] == "1" and row["id"].endswith("-2"),
+        "alarm": lambda row: row["urgent"] == "1",
     }
 
 

@@ -9,6 +9,8 @@ from typing import Any
 
 from remake import BIN, HERE, NEWEST, meshtime
 
+FOLDERS = (HERE, HERE / "v2", NEWEST)
+
 
 def forge(samples: Path, out: Path) -> list[Path]:
     """Bad variants of every sample in a folder. altered/ has those that only the first release could write."""
@@ -30,12 +32,12 @@ def as_now(expected: Any, found: Any) -> Any:
 
 class Samples(unittest.TestCase):
     def test_good_records_verify_and_are_explained(self) -> None:
-        for samples in (HERE, NEWEST):
+        for samples in FOLDERS:
             for kind, expected in json.loads((samples / "expected.json").read_text()).items():
                 with self.subTest(kind, samples=samples.name):
                     words = (samples / f"{kind}.record", "--roster", samples / "roster")
                     found = meshtime("verify", *words)
-                    expected = as_now(expected, found)
+                    expected = expected if samples == NEWEST else as_now(expected, found)
                     fields = [field for field in expected if field != "reason"]
                     self.assertEqual([found[field] for field in fields], [expected[field] for field in fields])
                     if found["earliest_ns"]:
@@ -44,7 +46,7 @@ class Samples(unittest.TestCase):
                         self.assertEqual(sum(map(int, terms.values())), (width + 1) // 2)
 
     def test_forgeries_do_not(self) -> None:
-        for samples in (HERE, NEWEST):
+        for samples in FOLDERS:
             with tempfile.TemporaryDirectory() as folder:
                 forgeries = forge(samples, Path(folder))
                 self.assertGreater(len(forgeries), 300)

@@ -16,8 +16,8 @@ BIN = Path(os.environ.get("MESHTIME_BUILD", ROOT / "build")) / "bin"
 
 
 def samples() -> dict[str, tuple[bytes, bytes]]:
-    """Each record with its roster. Those of version 2 have names like v2/anchored."""
-    paths = sorted([*SAMPLES.glob("*.record"), *SAMPLES.glob("v2/*.record")])
+    """Each record with its roster. Those of later versions have names like v2/anchored."""
+    paths = sorted([*SAMPLES.glob("*.record"), *SAMPLES.glob("v?/*.record")])
     return {str(path.relative_to(SAMPLES).with_suffix("")): (path.read_bytes(), path.with_name("roster").read_bytes())
             for path in paths}
 

@@ -38,7 +38,7 @@ class Records(unittest.TestCase):
                 self.assertTrue(agreed_verdict(*record)["verified"])
 
     def test_the_second_refuses_what_the_first_is_tested_on(self) -> None:
-        for kept in (SAMPLES, SAMPLES / "v2"):
+        for kept in (SAMPLES, SAMPLES / "v2", SAMPLES / "v3"):
             roster = read_roster((kept / "roster").read_bytes())
             with tempfile.TemporaryDirectory() as folder:
                 subprocess.check_call([BIN / "forge-records", SAMPLES / "mine.toml", folder, *kept.glob("*.record")])
@@ -69,13 +69,13 @@ class Records(unittest.TestCase):
             for seed in range(50):
                 with self.subTest(kind, seed=seed):
                     verdict = agreed_verdict(*mutant(*record, Random(f"{kind} {seed}")))
-                    outcomes[kind.startswith("v2"), verdict["verified"]] += 1
+                    outcomes["/" in kind, verdict["verified"]] += 1
         self.assertEqual(len(outcomes), 4)
         self.assertGreater(min(outcomes.values()), 50)
 
     def test_they_agree_on_malformed_entries(self) -> None:
         mint = Mint(ROSTER)
-        changes = [("v", 2), ("v", 3), ("v", True), ("seq", 0), ("seq", 2**40 - 2), ("seq", 2**40 - 1), ("prev", b""),
+        changes = [("v", 2), ("v", 3), ("v", 4), ("v", True), ("seq", 0), ("seq", 2**40 - 2), ("seq", 2**40 - 1), ("prev", b""),
                    ("notes", [[255, bytes(8192)]]), ("notes", [[256, b""]]), ("notes", [[0, bytes(8193)]]),
                    ("notes", [[0, b""]] * 17), ("follows", [[1, 2**40, bytes(32)]]), ("stamps", []),
                    ("follows", [[1, 2**40 - 1, bytes(32)]]),

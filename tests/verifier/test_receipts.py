@@ -11,6 +11,7 @@ from mint import COUNTER, GROUP_INTERVAL, INTERVAL, TRUE_INTERVAL, Draft, Mint, 
 from verifier import read_roster
 from verifier.entry import encode
 from verifier.roster import REVOKE, ROTATE, SURVEY
+from verifier.wire import Reader
 
 FORGED = SAMPLES / "forged"
 
@@ -80,6 +81,16 @@ class Receipts(unittest.TestCase):
             signed = receipt(draft, 150, Random(0))
             file = b"meshtime receipts\n\1" + varint(len(signed)) + signed
             self.assertEqual(agreed_verdict(draft.signed(), revoked, file)["neighbours"]["holders"], holders)
+
+    def test_they_agree_on_chained_receipts_and_on_any_damage_to_one(self) -> None:
+        record, roster = samples()["v3/batch"]
+        reader = Reader((SAMPLES / "v3/batch.record.receipts").read_bytes().removeprefix(b"meshtime receipts\n"))
+        chained = max((reader.take(reader.v()) for _ in range(reader.v())), key=len)
+        self.assertGreater(len(chained), 190, "it has later testimonies")
+        for place in (None, *range(0, len(chained), 3)):
+            signed = bytes(byte ^ (at == place) for at, byte in enumerate(chained))
+            verdict = agreed_verdict(record, roster, b"meshtime receipts\n\1" + varint(len(signed)) + signed)
+            self.assertEqual(bool(verdict.get("neighbours", {}).get("holders")), place is None, place)
 
     def test_receipts_of_version_1_date_a_record_but_do_not_vouch_for_it(self) -> None:
         verdict = agreed_verdict(*samples()["stored"], (SAMPLES / "stored.record.receipts").read_bytes())
