@@ -311,15 +311,17 @@ bool await_delivery(client::Client& device, std::vector<client::Outcome>& outcom
   return all;
 }
 
-void tell_of_rationing(const std::vector<client::Outcome>& outcomes) {
-  const auto ordinary = std::ranges::count_if(outcomes, [](const client::Outcome& each) {
-    return each.fate == client::Fate::issued && !each.stamp.urgent;
-  });
-  if (ordinary == 0) return;
-  warn(
-      fmt::format("{} issued as ordinary: the device is past its ration of urgent stamps, or the retry key "
-                  "already had a stamp",
-                  outcomes.size() == 1 ? "the stamp is" : fmt::format("{} of the stamps are", ordinary)));
+/// Says which stamps are not all that was asked for.
+void warn_of_shortfalls(const std::vector<client::Outcome>& outcomes, const Arguments& arguments) {
+  for (const auto& [fate, stamp] : outcomes) {
+    if (fate != client::Fate::issued) continue;
+    if (arguments.has("--carry") && !stamp.data)
+      warn(stamp.id + " carries no data, as its retry key was first stamped without --carry");
+    if (arguments.has("--urgent") && !stamp.urgent) {
+      warn(stamp.id + " is an ordinary stamp: the device was past its ration of urgent ones" +
+           (arguments.has("--retry-key") ? ", or the retry key was first stamped without --urgent" : ""));
+    }
+  }
 }
 
 int stamp(const Arguments& arguments) {
@@ -328,7 +330,7 @@ int stamp(const Arguments& arguments) {
   client::Client device(arguments.device());
   const std::vector<Destination> places = destinations(arguments);
   std::vector<client::Outcome> outcomes = device.stamp(events(arguments), timeout);
-  if (arguments.has("--urgent") && !arguments.json()) tell_of_rationing(outcomes);
+  if (!arguments.json()) warn_of_shortfalls(outcomes, arguments);
   const HostTime deadline = host_now() + timeout;
   const bool copied = await_copies(device, outcomes, least_copies, deadline);
   const bool delivered = !arguments.has("--wait-delivered") || await_delivery(device, outcomes, deadline);

@@ -121,12 +121,15 @@ Bytes encode(const Identity& identity) {
   out.raw(identity.key.seed);
   out.raw(identity.key.public_key);
   out.byte(identity.on_battery ? 1 : 0);
+  out.byte(identity.clocks.calendar.one_crystal ? 1 : 0);
   return out.take();
 }
 
 Identity decode_identity(ByteView bytes) {
   Reader in(bytes);
-  return {in.word<DeviceId>(), in.word<BootId>(), {in.array<32>(), in.array<32>()}, nullptr, in.byte() != 0};
+  Identity identity{in.word<DeviceId>(), in.word<BootId>(), {in.array<32>(), in.array<32>()}, nullptr, in.byte() != 0};
+  identity.clocks.calendar.one_crystal = in.byte() != 0;
+  return identity;
 }
 
 Bytes encode(const DiskResult& result) {

@@ -221,7 +221,7 @@ MESHTIME_MUST_CHECK meshtime_result meshtime_stamp_labelled(meshtime_client* cli
 
 typedef struct meshtime_details {
   const char* label; /* As above. */
-  /* The event itself, for the stamp to carry to the archive, or NULL. Its digest replaces the event's. */
+  /* The event itself, for the stamp to carry to the archive, or NULL. The digest may then be zeros. */
   const void* data;
   size_t data_size; /* More than MESHTIME_MAX_DATA fails the whole call, with MESHTIME_BAD_INPUT. */
   bool urgent;      /* An alarm, which goes first. Past the device's ration it is an ordinary stamp. */

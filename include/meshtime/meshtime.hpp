@@ -115,7 +115,7 @@ struct Event {
   std::optional<std::string> retry_key = std::nullopt;
   std::optional<std::string> label =
       std::nullopt;  ///< One line of UTF-8, of at most MESHTIME_MAX_LABEL bytes.
-  /// The event itself, of at most MESHTIME_MAX_DATA bytes, for the stamp to carry. `digest` is then ignored.
+  /// The event itself, of at most MESHTIME_MAX_DATA bytes, for the stamp to carry. `digest` may be left out.
   std::optional<std::string> data = std::nullopt;
   bool urgent = false;  ///< An alarm, which goes first.
 };

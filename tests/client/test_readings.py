@@ -58,6 +58,7 @@ class Readings(FolderTest):
             self.assertEqual(client.get(client.stamp(Event.of(data, carry=True)).id).data, data)
         self.assertIsNone(client.stamp(Event.of(b"")).data)
         self.assertRaisesRegex(meshtime.BadInput, "at most 256", client.stamp, Event.of(bytes(257), carry=True))
+        self.assertRaisesRegex(meshtime.BadInput, "not that of its data", client.stamp, Event(b"a" * 32, data=b"b"))
         self.assertIn("at most 256", text("--device", self.mine.devices[1], "stamp", "/dev/zero", "--carry", "--out",
                                           self.folder / "none", code=2))
 

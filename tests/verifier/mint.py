@@ -91,6 +91,8 @@ class Draft:
         self.entry["parts"] = [Resigner(part, roster).data for part in self.entry["parts"]]
         self.stamp: list[Any] = self.entry["stamps"][self.unprotected.get(CHOICE, [0])[0]]
         self.issuer = Start(*self.entry["log"][:2])
+        if self.entry["v"] > 2:
+            self.restate()  # Its group's name depends on the roster.
 
     def restate(self) -> None:
         """States whatever the second verifier derives from the evidence as it now is, if it derives anything."""

@@ -75,7 +75,8 @@ class Records(unittest.TestCase):
 
     def test_they_agree_on_malformed_entries(self) -> None:
         mint = Mint(ROSTER)
-        changes = [("v", 2), ("v", 3), ("v", 4), ("v", True), ("seq", 0), ("seq", 2**40 - 2), ("seq", 2**40 - 1), ("prev", b""),
+        changes = [("v", 2), ("v", 3), ("v", 4), ("v", True),
+                   ("seq", 0), ("seq", 2**40 - 2), ("seq", 2**40 - 1), ("prev", b""),
                    ("notes", [[255, bytes(8192)]]), ("notes", [[256, b""]]), ("notes", [[0, bytes(8193)]]),
                    ("notes", [[0, b""]] * 17), ("follows", [[1, 2**40, bytes(32)]]), ("stamps", []),
                    ("follows", [[1, 2**40 - 1, bytes(32)]]),

@@ -83,8 +83,9 @@ class Receipts(unittest.TestCase):
             self.assertEqual(agreed_verdict(draft.signed(), revoked, file)["neighbours"]["holders"], holders)
 
     def test_they_agree_on_chained_receipts_and_on_any_damage_to_one(self) -> None:
-        record, roster = samples()["v3/batch"]
-        reader = Reader((SAMPLES / "v3/batch.record.receipts").read_bytes().removeprefix(b"meshtime receipts\n"))
+        largest = max(SAMPLES.glob("v3/*.receipts"), key=lambda path: path.stat().st_size)
+        record, roster = samples()["v3/" + largest.name.split(".")[0]]
+        reader = Reader(largest.read_bytes().removeprefix(b"meshtime receipts\n"))
         chained = max((reader.take(reader.v()) for _ in range(reader.v())), key=len)
         self.assertGreater(len(chained), 190, "it has later testimonies")
         for place in (None, *range(0, len(chained), 3)):

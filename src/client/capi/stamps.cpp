@@ -23,6 +23,8 @@ meshtime::ipc::Event to_event(const meshtime_event& given, const meshtime_detail
   if (details.data_size > MESHTIME_MAX_DATA) throw meshtime::BadInput(std::string(meshtime::kTooMuchData));
   if (const auto* data = static_cast<const std::uint8_t*>(details.data)) {
     event.digest = meshtime::sha256(event.data.emplace(data, data + details.data_size));
+    if (const auto named = std::to_array(given.digest); named != event.digest && named != meshtime::Digest{})
+      throw meshtime::BadInput("an event's digest is not that of its data");
   } else if (details.data_size > 0) {
     throw meshtime::BadInput("an event's data is NULL, but its size is not 0");
   }

@@ -45,6 +45,23 @@ TEST(UrgentStamp, OvertakesAFloodThatHasOthersRefused) {
   EXPECT_EQ(entry.seq, 0);
 }
 
+TEST(UrgentStamp, MakesNoStampThatWaitedForTheDiskSeemBackdated) {
+  LogMesh mesh(4);
+  mesh.nodes[0].stalled = true;
+  for (int i = 0; i < 40; ++i) {
+    ask(mesh, {.urgent = i == 39});
+    mesh.run(6 * kSecond);
+  }
+  mesh.nodes[0].stalled = false;
+  mesh.run(30 * kSecond);
+  const Record alarm = decode_record(mesh.results.at(mesh.last_ticket).record);
+  EXPECT_EQ(alarm.entry.stamps.size(), 1);
+  for (const auto& [ticket, result] : mesh.results) {
+    const Record record = decode_record(mesh.get(0, result.id).record);
+    EXPECT_TRUE(record.id() < alarm.id() || alarm.stamp().answer.counter - record.stamp().answer.counter <= kInDoubtAfter);
+  }
+}
+
 TEST(UrgentStamp, PastItsRationIsOrdinaryAndSaysSo) {
   LogMesh mesh(4);
   Nanos urgent = 0;

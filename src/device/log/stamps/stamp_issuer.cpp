@@ -217,8 +217,12 @@ void StampIssuer::admit(Pending pending) {
   pending.request.urgent = request.urgent && may_be_urgent();
   if (!request.urgent) return unsealed_.push_back(std::move(pending));
   urgency_paid_at_ = std::max(urgency_paid_at_, context_.now) + kUrgentEvery;
-  const auto is_ordinary = [](const Pending& each) { return !each.request.urgent; };
-  unsealed_.insert(std::ranges::find_if(unsealed_, is_ordinary), std::move(pending));
+  // An audit takes a stamp that follows a much later one for backdated.
+  const auto stays_ahead = [&](const Pending& each) {
+    return each.request.urgent || pending.backed.answer.counter - each.backed.answer.counter > kInDoubtAfter;
+  };
+  const auto place = std::find_if(unsealed_.rbegin(), unsealed_.rend(), stays_ahead).base();
+  unsealed_.insert(place, std::move(pending));
 }
 
 bool StampIssuer::may_be_urgent() const {
@@ -311,7 +315,7 @@ std::string_view StampIssuer::disk_fault() const {
 Deadline StampIssuer::seal_at() const {
   if (unsealed_.empty() || unsynced_ >= kMostUnsynced) return {};
   if (!store_.loaded()) return unsealed_.front().came + kInDoubtAfter;
-  if (unsealed_.size() >= kMaxStamps || unsealed_.front().request.urgent) return Uptime{};
+  if (unsealed_.size() >= kMaxStamps || std::ranges::any_of(unsealed_, &StampRequest::urgent, &Pending::request)) return Uptime{};
   const Uptime first = unsealed_.front().came;
   if (first < context_.strained_until && (!uncopied_.empty() || holder_.rivals() >= 2))
     return std::min(context_.strained_until,
@@ -347,7 +351,7 @@ void StampIssuer::seal() {
   for (; !unsealed_.empty() && entry.stamps.size() < kMaxStamps; unsealed_.pop_front()) {
     Pending& pending = unsealed_.front();
     // An alarm travels light.
-    if (entry.is_urgent() && !pending.request.urgent) break;
+    if (!entry.stamps.empty() && entry.stamps[0].urgent != pending.request.urgent) break;
     // What counts and keeps keys allows an entry no more.
     keys += keys_of(pending.request).size();
     if (keys > kMaxStamps) break;
