@@ -54,6 +54,10 @@ void evidence(ByteView input) {
       if (link.crossing) (void)link.crossing->at(link.theirs, between_devices({}, false, false));
     }
   }
+  if (const auto dense = decode_dense_note(input)) {
+    const Bytes plain = encode(*dense);
+    ensure_same(encode(decode_dense_note(plain).value_or(DenseNote{})), plain);
+  }
   const CalendarTime calendar{1'800'000'000 * kSecond};
   (void)encode_saved(decode_saved(input, calendar, {}), calendar);
 }

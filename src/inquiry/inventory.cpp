@@ -4,6 +4,7 @@
 #include "device/roster/signed_roster.h"
 #include "host/os/workers.h"
 #include "inquiry/order.h"
+#include "inquiry/pairs/logged_links.h"
 #include "inquiry/readings.h"
 
 namespace meshtime::inquiry {
@@ -36,6 +37,8 @@ Summary widened(Summary summary, const Entry& entry, const TrySpans& tries) {
   }
   if (entry.log.stream == Stream::stamps) return summary;
   summary.of_mine = true;
+  for (const Interval<Nanos> span : trailed_spans(entry))
+    summary.reach = summary.reach.hull({{span.earliest - kTrailMargin}, {span.latest + kTrailMargin}});
   if (const auto when = stated_span(entry))
     summary.reach = summary.reach.hull({when->earliest - kTrailMargin, when->latest + kTrailMargin});
   return summary;

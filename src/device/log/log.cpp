@@ -203,6 +203,7 @@ struct Log::Parts {
   net::Net network{context,
                    {.on_packet = [this](net::Packet packet) { on_packet(std::move(packet)); },
                     .on_round = [this](const net::Advert& advert) { on_round(advert); },
+                    .on_opening = [this] { mover.on_opening(); },
                     .health = [this] { return health(); },
                     .date = [this] { return date(); }}};
   Replicator replicator{context, store, network.forwarder};
@@ -321,7 +322,7 @@ void Log::load_state(std::function<void(ByteView state)> done, Uptime now) {
 void Log::keep(KeeperOutput& output, std::function<void(bool durable)> saved, Uptime now) {
   Parts& parts = begin(now);
   Context& context = parts.context;
-  for (Bytes& trail : std::exchange(output.trails, {})) parts.journal.add_trail(std::move(trail));
+  parts.journal.take_trails(output);
   for (const Accusation& accusation : output.accusations) {
     parts.journal.add_accusation(
         accusation, context.head_confirmed ? context.time.answer(context.time.counter()) : Answer{});

@@ -20,9 +20,12 @@ constexpr Nanos kSlowHop = 6;
 /// near a busy relay, whose answers come soonest, would take the share of those far off.
 constexpr Nanos kHeadStartForAHop = 500 * kMillisecond;
 constexpr std::ptrdiff_t kMostHopsCounted = 12;  // They are only the last relay's word.
+/// So does one whose entries are older, by this part of their age.
+constexpr Nanos kAgeForAHeadStart = 4;
 
 std::size_t size_of(const Packet& packet) {
-  return 16 + packet.body.size() + 3 * (packet.behind.size() + packet.heading.ahead.size());
+  return 16 + packet.body.size() + packet.later.size() +
+         3 * (packet.behind.size() + packet.heading.ahead.size());
 }
 
 bool is_own(const Packet& packet, std::uint8_t serial) {
@@ -38,7 +41,9 @@ void Forwarder::send(Packet packet, Nanos linger) {
 
 Allowance Forwarder::allowance(const Heading& heading, Priority priority) const {
   const Deadline opens = windows_.opens_at(heading.rule, priority);
-  return opens.due(context_.now) ? Allowance{context_.usual_bytes()} : Allowance{0, opens};
+  const bool spare = windows_.is_calm() && context_.now >= std::ranges::max(slow_until_);
+  return opens.due(context_.now) ? Allowance{.bytes = context_.usual_bytes(), .spare = spare}
+                                 : Allowance{0, opens, spare};
 }
 
 void Forwarder::send_for(Cause cause, Packet packet, Nanos linger) {
@@ -58,9 +63,7 @@ void Forwarder::on_message(DeviceId from, ByteView message) {
     if (!in.ok() || from == context_.self() || from >= context_.roster().size()) return;
     if (is_unasked(packet, from)) continue;
     if (packet.topic == Topic::request) packet.behind.push_back(from);
-    const bool direct =
-        packet.heading.rule == Rule::along && packet.heading.ahead.empty() && packet.behind.size() < 2;
-    packet.priority = std::max(packet.priority, direct ? Priority::stamps : Priority::health);
+    packet.priority = class_of(packet, *cause);
     if (packet.topic == Topic::health) {
       packet.behind = {*cause};
       arrived_.push_back(std::move(packet));
@@ -72,6 +75,17 @@ void Forwarder::on_message(DeviceId from, ByteView message) {
       send_for(cause, std::move(packet));
     }
   }
+}
+
+Priority Forwarder::class_of(const Packet& packet, DeviceId cause) {
+  const Path& ahead = packet.heading.ahead;
+  const bool direct = packet.heading.rule == Rule::along && ahead.empty() && packet.behind.size() < 2;
+  const DeviceId origin = !packet.behind.empty() ? packet.behind.front()
+                          : ahead.empty()        ? context_.self()
+                                                 : ahead.back();
+  if (packet.priority == Priority::alarms && alarms_.admits(cause, origin, size_of(packet), context_.now))
+    return Priority::alarms;
+  return std::max(packet.priority, direct ? Priority::stamps : Priority::health);
 }
 
 bool Forwarder::is_unasked(const Packet& packet, DeviceId from) const {
@@ -156,7 +170,6 @@ void Forwarder::route(Waiting waiting) {
   const bool here = heading.rule == Rule::inward ? heading.gateway == context_.self()
                     : away                       ? heading.onward == 0 || packet.behind.size() >= kMaxHopsAway
                                                  : heading.ahead.empty();
-  if (here && packet.topic == Topic::answer) windows_.on_ended(packet.serial, packet.crowded, context_.now);
   const std::optional<Step> step = here ? std::nullopt : next_step(waiting);
   // Just after a start, anywhere would be taken for the end of the tunnel.
   if (here || (away && !step && waiting.tried.empty() && surroundings_.knows_places()))
@@ -166,11 +179,14 @@ void Forwarder::route(Waiting waiting) {
     packet.crowded =
         packet.crowded || queued(packet.priority, false) > kQueueBeforeMarking * context_.usual_bytes();
   waiting.tried.push_back(step->to);
-  if (is_own(packet, packet.serial))
-    asked_[packet.serial] = asked_[packet.copy_serial.value_or(packet.serial)] = waiting.tried;
+  if (is_own(packet, packet.serial)) {
+    asked_[packet.serial].push_back(step->to);
+    if (packet.copy_serial) asked_[*packet.copy_serial].push_back(step->to);
+  }
   waiting.token = 0;
   const auto turn = [](const Waiting& one) {
-    return one.from - std::min(std::ssize(one.packet.behind), kMostHopsCounted) * kHeadStartForAHop;
+    return one.from - std::min(std::ssize(one.packet.behind), kMostHopsCounted) * kHeadStartForAHop -
+           std::min(one.packet.age, kOldestAge) / kAgeForAHeadStart;
   };
   const auto later = std::ranges::find_if(queue_, [&](const Waiting& one) {
     return is_paced(packet.priority) && one.packet.priority == packet.priority && turn(one) > turn(waiting);
@@ -189,6 +205,7 @@ bool Forwarder::holds(std::uint8_t serial) const {
 
 void Forwarder::cancel(std::uint8_t serial) {
   windows_.on_ended(serial, true, context_.now);
+  asked_.erase(serial);
   const auto own =
       std::ranges::find_if(queue_, [&](const Waiting& one) { return is_own(one.packet, serial); });
   if (own == queue_.end()) return;
@@ -229,11 +246,12 @@ void Forwarder::hand_over(Queue::iterator first) {
   const auto same_way = [&](const Waiting& one) {
     return one.packet.priority == priority && one.tried.back() == to;
   };
-  const bool alone = priority == Priority::stamps;
+  const bool alone = !is_low(priority) && first->packet.heading.rule == Rule::along &&
+                     first->packet.heading.ahead.size() == 1 && !first->cause;
   std::vector<Waiting*> going{&*first};
   std::size_t bytes = size_of(first->packet);
   for (auto other = std::next(first); !alone && other != queue_.end(); ++other) {
-    if (!same_way(*other)) continue;
+    if (!same_way(*other) || other->token != 0) continue;
     if ((bytes += size_of(other->packet)) > context_.usual_bytes()) break;
     going.push_back(&*other);
   }
@@ -273,7 +291,8 @@ void Forwarder::run() {
   for (; !arrived_.empty(); arrived_.pop_front()) deliver_(std::move(arrived_.front()));
   retry_at_.clear();
   lacks_room_ = false;
-  // But for stamps, each way has one message with the radio, and is offered no more than one in a call.
+  // But for stamps and alarms, each way has one message with the radio, and is offered no more than one in a
+  // call.
   const auto way_of = [](const Waiting& one) { return std::pair(one.packet.priority, one.tried.back()); };
   std::set<std::pair<Priority, DeviceId>> taken;
   for (const Waiting& one : queue_) {
@@ -283,7 +302,7 @@ void Forwarder::run() {
     if (one->token != 0 || context_.now >= one->until) continue;
     if (context_.now < one->from) {
       retry_at_.no_later_than(one->from);
-    } else if (one->packet.priority == Priority::stamps || taken.insert(way_of(*one)).second) {
+    } else if (!is_low(one->packet.priority) || taken.insert(way_of(*one)).second) {
       hand_over(one);
     }
   }
