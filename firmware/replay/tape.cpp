@@ -127,7 +127,8 @@ Bytes encode(const Identity& identity) {
 
 Identity decode_identity(ByteView bytes) {
   Reader in(bytes);
-  Identity identity{in.word<DeviceId>(), in.word<BootId>(), {in.array<32>(), in.array<32>()}, nullptr, in.byte() != 0};
+  Identity identity{
+      in.word<DeviceId>(), in.word<BootId>(), {in.array<32>(), in.array<32>()}, nullptr, in.byte() != 0};
   identity.clocks.calendar.one_crystal = in.byte() != 0;
   return identity;
 }

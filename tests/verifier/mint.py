@@ -101,6 +101,7 @@ class Draft:
             evidence = open_evidence(parts, self.issuer, self.roster, self.roster.version)
             answer = evidence.answer(self.stamp[COUNTER], self.stamp[TIME])
             self.stamp[STATUS], *self.stamp[TIME:TRUE_INTERVAL + 1] = answer
+            self.stamp[GROUP] = answer.group >> 64 or answer.group
         except Refused:
             pass
 

@@ -56,9 +56,10 @@ TEST(UrgentStamp, MakesNoStampThatWaitedForTheDiskSeemBackdated) {
   mesh.run(30 * kSecond);
   const Record alarm = decode_record(mesh.results.at(mesh.last_ticket).record);
   EXPECT_EQ(alarm.entry.stamps.size(), 1);
-  for (const auto& [ticket, result] : mesh.results) {
+  for (const auto& [ticket, result] : std::exchange(mesh.results, {})) {
     const Record record = decode_record(mesh.get(0, result.id).record);
-    EXPECT_TRUE(record.id() < alarm.id() || alarm.stamp().answer.counter - record.stamp().answer.counter <= kInDoubtAfter);
+    EXPECT_TRUE(record.id() < alarm.id() ||
+                alarm.stamp().answer.counter - record.stamp().answer.counter <= kInDoubtAfter);
   }
 }
 

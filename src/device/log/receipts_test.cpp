@@ -36,6 +36,35 @@ std::vector<Receipt> collect_and_free(LogMesh& mesh, const LogId& log) {
   return receipts;
 }
 
+TEST(ChainedReceipts, ReachTheArchiveAsTheClientGotThemUnderFewSignaturesAndKeysOfTheirTime) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    LogMesh mesh(6, seed, {5}, 2);
+    mesh.loss = 0.1;
+    std::vector<std::pair<Receipt, RosterPtr>> given;
+    for (int step = 0; step < 150; ++step) {
+      const auto holder = static_cast<DeviceId>(1 + mesh.random.below(2));
+      if (step % 50 == 20) mesh.start(holder);
+      if (step == 45) {
+        mesh.nodes[holder].key = test_key(100);
+        mesh.install(LogMesh::authority().rotate(*mesh.roster, {{{holder, test_key(100).public_key}}}));
+      }
+      for (const Receipt& receipt : mesh.await(mesh.stamp(0)).receipts)
+        given.emplace_back(receipt, mesh.roster);
+      mesh.run(100 * kMillisecond);
+    }
+    mesh.run(60 * kSecond);
+    const std::vector<Receipt> archived = receipts_on(mesh.nodes[5].archive);
+    std::set<Signature> signatures;
+    for (const auto& [receipt, roster] : given) {
+      const auto found = std::ranges::find(archived, testimony_digest(receipt), testimony_digest);
+      ASSERT_NE(found, archived.end()) << seed;
+      EXPECT_TRUE(roster->verify(found->holder, signed_bytes(*found), found->signature)) << seed;
+      signatures.insert(found->signature);
+    }
+    EXPECT_LT(signatures.size(), given.size() / 5);
+  }
+}
+
 TEST(FirstReceipts, OutlastAFreeingAfterTheIssuerHasLostThem) {
   for (const Mishap mishap : {Mishap::power_cut, Mishap::empty_disk, Mishap::bad_page}) {
     for (const bool one_is_away : {false, true}) {

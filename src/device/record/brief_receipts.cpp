@@ -162,7 +162,9 @@ Receipt read_short_receipt(Reader& in, const Entry& entry, const Digest& hash, c
   ReceiptRuns runs;
   runs.read_proofs(in, known);
   runs.read_testimony(in, entry, hash);
-  return in.ok() ? runs.take()[0] : Receipt{};
+  Receipt receipt = in.ok() ? runs.take()[0] : Receipt{};
+  if (!receipt.later.empty()) in.fail();
+  return receipt;
 }
 
 }  // namespace meshtime

@@ -32,7 +32,8 @@ class ReceiptRuns {
   std::vector<std::size_t> run_of_;  ///< For each of those.
 };
 
-/// One receipt, for a reader that has its entry.
+/// A holder's own receipt, for a reader that has its entry. One with later testimonies is not read, as a liar
+/// could swell every upload with them.
 void write_short_receipt(Writer& out, const Receipt& receipt, const Entry& entry, const Digest& known = {});
 Receipt read_short_receipt(Reader& in, const Entry& entry, const Digest& hash, const Digest& known = {});
 

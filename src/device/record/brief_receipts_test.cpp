@@ -77,5 +77,15 @@ TEST(ReceiptRuns, OneSignatureProvesSixteenTestimoniesAndNoOther) {
   }
 }
 
+TEST(ReceiptRuns, AHolderCannotPadItsReceipt) {
+  for (const std::size_t padding : {0U, 1U}) {
+    Writer out;
+    write_short_receipt(out, {.later = std::vector<Digest>(padding)}, {});
+    Reader in(out.view());
+    read_short_receipt(in, {}, {});
+    EXPECT_EQ(in.done(), padding == 0);
+  }
+}
+
 }  // namespace
 }  // namespace meshtime

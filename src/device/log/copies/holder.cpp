@@ -111,7 +111,8 @@ void Holder::keep_unless_held(const TaskPtr& task, const StoredEntry& entry) {
                 }
                 const bool same = held && held->parcel.hash == entry.parcel.hash;
                 for (std::size_t i = 0; same && i < held->receipts.size(); ++i) {
-                  if (held->receipts[i].holder == context_.self()) task->receipt = held->receipts[i];
+                  if (held->receipts[i].holder == context_.self() && held->receipts[i].later.empty())
+                    task->receipt = held->receipts[i];
                 }
                 task->stored_receipt = task->receipt.has_value();
                 // Each witness of a lost issuer brings its own receipt.
