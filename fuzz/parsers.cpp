@@ -57,6 +57,8 @@ void read_frames(ByteView input) {
   Mac mac({.rules = sample_roster()->rules(), .on_battery = true}, clock);
   for (Reader in(input); !in.rest().empty(); now = now + 100 * kMillisecond) {
     clock.read(now);
+    // Encores are taken only from a device that is known.
+    mac.on_heard({.device = 1, .authentic = true});
     const auto message = mac.on_frame(in.sized(), now, 0);
     ensure(!message || message->body.size() <= std::max(kMaxMessageBytes, input.size()),
            "a message is no longer than the limit");

@@ -29,6 +29,7 @@ class Drainer final : public Forger {
                                .mine = mine_tag(roster())};
       if (random().below(kMessagesInARound) == 0)
         frames().push_back({{.bytes = encode(answer), .channel = channel}});
+      if (random().below(kMessagesInARound) == 0) frames().push_back({{.bytes = false_encore(), .channel = channel}});
     }
     return true;
   }
@@ -36,6 +37,10 @@ class Drainer final : public Forger {
     Frame decoded = decode_frame(frame.bytes);
     if (auto* turn = std::get_if<TurnFrame>(&decoded); turn != nullptr && does(Way::floods_neighbours)) {
       turn->announces = true;
+      frame.bytes = encode(*turn);
+    }
+    if (auto* turn = std::get_if<TurnFrame>(&decoded); turn != nullptr && does(Way::fakes_trains)) {
+      turn->demand = Demand::time;
       frame.bytes = encode(*turn);
     }
     // Its own radio knows when and where each neighbour listens.
@@ -53,7 +58,7 @@ class Drainer final : public Forger {
       answer->held = random().next() % (answer->held + 1);
       answer->ahead = static_cast<std::uint16_t>(random().below(1 << kPiecesAhead));
       answer->stays = UINT8_MAX;
-      frame.bytes = encode(*answer);
+      frame.bytes = with_preface(Bytes(random().next() % 4), encode(*answer));
     }
     Forger::on_outgoing(std::move(frame), now);
   }
@@ -71,7 +76,7 @@ class Drainer final : public Forger {
     floods_neighbours,
     calls_in_false_names,
     spends_its_ration,  ///< On as many lines as it can, each as short as can be.
-    fakes_trains,       ///< They never end, and it tells all who hear to keep quiet for others.
+    fakes_trains,       ///< They never end. It also tells all to keep quiet and to make way, and forges encores.
     count
   };
   static constexpr std::size_t kFloodBytes = 1'000;
@@ -99,6 +104,12 @@ class Drainer final : public Forger {
                              .serial = static_cast<std::uint8_t>(random().below(kSerials)),
                              .follow = kManyFollow,
                              .mine = mine_tag(roster())});
+  }
+  /// A spare in a neighbour's name, which would spoil the beacon that it is joined to.
+  Bytes false_encore() {
+    const auto parts = static_cast<std::uint8_t>(1 + random().below(Pace::kEncores));
+    const EncoreFrame::Name name{static_cast<std::uint8_t>(random().below(4)), parts};
+    return encode(EncoreFrame{any_neighbour().value_or(0), name, parts, Bytes(1 + random().next() % 70, 1)});
   }
   /// Each vote costs its receiver the check of a signature.
   void forge_votes() {

@@ -43,13 +43,10 @@ std::vector<Trial> on_one_channel(std::size_t count, bool beyond) {
   return trials;
 }
 
-constexpr std::uint64_t kOpenFixedSeed = 118;
-
 /// The other mines of the fixed seeds that draw channels.
 std::vector<Trial> with_channels() {
   std::vector<Trial> trials;
   for (const std::uint64_t seed : first_seeds(kFixedSeeds)) {
-    if (seed == kOpenFixedSeed) continue;
     Trial trial = draw_trial(seed, false);
     if (trial.settings != draw_trial(seed, false, true).settings) trials.push_back(std::move(trial));
   }
@@ -59,7 +56,7 @@ std::vector<Trial> with_channels() {
 /// Mines whose air is too full for them to mend. The known issues describe them.
 std::vector<Trial> open_trials() {
   return {draw_trial(9'910'379, false), draw_trial(9'910'565, false), draw_trial(9'920'192, false),
-          draw_trial(9'921'174, false), draw_trial(kOpenFixedSeed, false)};
+          draw_trial(9'921'174, false)};
 }
 
 TEST(Sweep, FixedSeedsKeepEveryPromiseAndMend) { expect_to_pass(on_one_channel(kFixedSeeds, false)); }
