@@ -20,7 +20,7 @@ namespace meshtime::lab::processes {
 namespace {
 
 constexpr std::size_t kOutagesNamed = 10;
-constexpr Nanos kOverloadedWhenLate = 10 * kMillisecond;
+constexpr Nanos kOverloadedWhenLate = 50 * kMillisecond;
 
 /// What the hosts have in common. Throws unless the histories are those of one run.
 entry::Opened check_same_run(const std::vector<History>& hosts, bool allow_missing) {
@@ -162,8 +162,19 @@ void add_radio(const std::vector<History>& hosts, check::Outcome& outcome) {
   if (late_ns < kOverloadedWhenLate) return;
   outcome.notes.push_back(
       fmt::format("the machine did not keep up: frames were handed over {:.0f} ms late on average, which "
-                  "widens intervals and lengthens waits",
+                  "lengthens waits; try a lower --speed, or more hosts",
                   late_ns / kMillisecond));
+}
+
+void add_partitions(const Replay& replay, check::Outcome& outcome) {
+  for (const Partition& partition : replay.partitions()) {
+    outcome.events.push_back(replay.describe(partition));
+    const auto [one, other] = partition.pairs.front();
+    outcome.notes.push_back(fmt::format(
+        "from {} to {} s the network parted hosts {} and {}, and {} more pairs", partition.from / kSecond,
+        partition.to / kSecond, one, other, partition.pairs.size() - 1));
+  }
+  std::ranges::stable_sort(outcome.events, {}, &check::Event::from_ns);
 }
 
 /// Returns the number of crashes.
@@ -175,6 +186,10 @@ std::size_t note_outages(const std::vector<History>& hosts, check::Outcome& outc
     if (host.shifts.size() > 1)
       outcome.notes.push_back(fmt::format("host {} started {} times", index, host.shifts.size()));
     if (!host.closed) outcome.notes.push_back(fmt::format("the logbook of host {} ends abruptly", index));
+    for (const Gap pause : host.pauses) {
+      outcome.notes.push_back(fmt::format("host {} stood still from {} to {} s", index, pause.from / kSecond,
+                                          pause.to / kSecond));
+    }
     for (const Outage& outage : host.outages) {
       if (outage.lost.crashed) ++crashes;
       if (++lost > kOutagesNamed) continue;
@@ -216,6 +231,7 @@ Merged merge_logbooks(const std::vector<std::filesystem::path>& folders, const s
     outcome.events.push_back(
         describe_event(scenario, event, event.choice.devices.value_or(std::vector<DeviceNumber>{})));
   }
+  add_partitions(replay, outcome);
   outcome.faults = describe_faults(replay.director());
   mine.plan(end + kFaultAftermath);  // Some stamps are issued after the end.
   outcome.vehicles = describe_vehicles(mine, end);
