@@ -29,7 +29,8 @@ class Drainer final : public Forger {
                                .mine = mine_tag(roster())};
       if (random().below(kMessagesInARound) == 0)
         frames().push_back({{.bytes = encode(answer), .channel = channel}});
-      if (random().below(kMessagesInARound) == 0) frames().push_back({{.bytes = false_encore(), .channel = channel}});
+      if (random().below(kMessagesInARound) == 0)
+        frames().push_back({{.bytes = false_encore(), .channel = channel}});
     }
     return true;
   }
@@ -76,7 +77,7 @@ class Drainer final : public Forger {
     floods_neighbours,
     calls_in_false_names,
     spends_its_ration,  ///< On as many lines as it can, each as short as can be.
-    fakes_trains,       ///< They never end. It also tells all to keep quiet and to make way, and forges encores.
+    fakes_trains,  ///< They never end. It also tells all to keep quiet and to make way, and forges encores.
     count
   };
   static constexpr std::size_t kFloodBytes = 1'000;

@@ -24,7 +24,13 @@ Hopping::Hopping(const Pace& pace, std::int64_t channels)
     : period_(pace.period),
       cell_gap_(pace.cell_gap),
       channels_(channels),
-      beacon_channels_(beacon_channels_among(channels)) {}
+      beacon_channels_(beacon_channels_among(channels)) {
+  // Messages leave the beacons' channels alone, if enough others are left to get round a fade.
+  for (std::int64_t n = 0; n < channels; ++n) {
+    const auto channel = static_cast<std::uint8_t>(n);
+    if (message_channels() < kEnoughChannels || !carries_beacons(channel)) cell_channels_.push_back(channel);
+  }
+}
 
 std::uint8_t Hopping::nth_beacon_channel(std::int64_t n) const {
   // Channels side by side fade together, and are jammed together.
@@ -60,14 +66,7 @@ Nanos Hopping::cell_phase(DeviceId device) const { return draw(device, cycle() /
 std::uint8_t Hopping::cell_channel(DeviceId device, Nanos time) const {
   const std::int64_t cell =
       remainder_of(time - cell_phase(device) + cell_gap(true) / 2, cycle()) / cell_gap(true);
-  std::int64_t place = draw(device, cell, cell_channels());
-  for (std::int64_t n = 0; n < channels_ - cell_channels() && nth_beacon_channel(n) <= place; ++n) ++place;
-  return static_cast<std::uint8_t>(place);
-}
-
-// Messages leave the beacons' channels alone, if enough others are left to get round a fade.
-std::int64_t Hopping::cell_channels() const {
-  return channels_ - beacon_channels_ >= kEnoughChannels ? channels_ - beacon_channels_ : channels_;
+  return cell_channels_[static_cast<std::size_t>(draw(device, cell, cell_channels()))];
 }
 
 Nanos Hopping::next_cell_for_all(DeviceId device, Nanos time) const {

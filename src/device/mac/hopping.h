@@ -45,7 +45,7 @@ class Hopping {
   /// Those that carry no beacons.
   [[nodiscard]] std::int64_t message_channels() const { return channels_ - beacon_channels_; }
   /// How many channels have cells.
-  [[nodiscard]] std::int64_t cell_channels() const;
+  [[nodiscard]] std::int64_t cell_channels() const { return std::ssize(cell_channels_); }
   [[nodiscard]] bool carries_beacons(std::uint8_t channel) const;
   /// Whether beacons and messages have but one channel.
   [[nodiscard]] bool shared() const { return channels_ == 1; }
@@ -65,6 +65,7 @@ class Hopping {
   Nanos cell_gap_;
   std::int64_t channels_;
   std::int64_t beacon_channels_;
+  Bytes cell_channels_;
 };
 
 }  // namespace meshtime
