@@ -112,6 +112,15 @@ class Case(FolderTest):
         """A path that is this test's own."""
         return self.folder / f"{self._testMethodName}-{name}"
 
+    def add_a_dead_heat(self) -> None:
+        """Replaces this test's archive by one in which two devices also stamp at one instant, just after the blast."""
+        scenario, mine, self.archive = map(self.place, ("toml", "mine", "archive"))
+        heat = '{at_s = 180.5, do = "burst", devices = [4, 16], stamps_each = 1, within_s = 0},'
+        scenario.write_text((HERE / "drive.toml").read_text().replace("event = [", f"event = [{heat}")
+                            .replace("drive.csv", str(HERE / "drive.csv")))
+        run(BUILD / "bin/meshtime-lab", "sim", scenario, "--keep-disks", "--threads", 2, "--out", mine)
+        text("collect", self.archive, mine / "devices", "--roster", mine / "roster")
+
     def copy(self, folder: Path, name: str = "copy") -> Path:
         return Path(shutil.copytree(folder, self.place(name)))
 

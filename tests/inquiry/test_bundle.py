@@ -110,6 +110,7 @@ class Bundle(Case):
             self.assertRegex(check_bundle(self.place(cause))[1], f"^NOT VERIFIED: .* {cause}$")
 
     def test_the_bundles_verifier_refuses_a_false_timeline(self) -> None:
+        self.add_a_dead_heat()
         bundle = self.place("bundle")
         text("bundle", self.archive, *BLAST, "--out", bundle, "--zone", "+10:00")
         self.assertEqual(check_bundle(bundle), (0, "VERIFIED"))

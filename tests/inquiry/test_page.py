@@ -61,6 +61,7 @@ class Page(Case):
                 self.assertEqual(ask("compare", own[first], own[rival], "--archive", self.archive)["order"], "before")
 
     def test_it_names_the_pairs_that_cannot_be_ordered_and_shows_only_what_is_asked_for(self) -> None:
+        self.add_a_dead_heat()
         rows = self.show(*BLAST)
         close = [int(row["row"]) for row in rows if row["against_previous"] == "cannot tell" and row["basis"]]
         self.assertIn(f"{close[0] - 1} and {close[0]}", self.browser.text("#unordered"))
@@ -78,9 +79,11 @@ class Page(Case):
 
     def test_an_order_between_ranges_that_overlap_shows_the_ranges_that_it_rests_on(self) -> None:
         scenario, mine, self.archive = map(self.place, ("toml", "mine", "archive"))
+        # So few stamps get no dense trails, and on so rough a crystal the others prove less than the group does.
         scenario.write_text(f'duration_s = 200\nsettle_s = 90\nlayout = "{HERE / "drive.csv"}"\n'
+                            'oscillator = {shock_ppm = 5, wander_ppb_s = 200}\n'
                             'event = [{at_s = 100, do = "cut", where = ["drive@315"]}, {at_s = 190, do = "burst", '
-                            'where = "drive@300", radius_m = 300, stamps_each = 3, within_s = 0.02}]')
+                            'where = "drive@300", radius_m = 300, stamps_each = 2, within_s = 0.02}]')
         run(BUILD / "bin/meshtime-lab", "sim", scenario, "--keep-disks", "--threads", 2, "--out", mine)
         text("collect", self.archive, mine / "devices", "--roster", mine / "roster")
         rows = self.show("--from", "2027-01-15T08:02:32Z", "--to", "08:02:35Z")

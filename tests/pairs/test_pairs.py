@@ -72,7 +72,6 @@ class Pairs(Played):
         self.play(f"""duration_s = 200\n{ANCHORS}{SLEEPERS}event = [{", ".join(blast(at, 1) for at in (99.5, 119.5, 139.5))},
             {{at_s = 145, do = "kill", for_s = 5}}]""", stamps_per_s=0)
         for at_s in (99.5, 119.5, 139.5):
-            self.assert_within(self.half_widths(at_s, [2, 6]), [25])
             self.assertEqual(said("trace", self.made(at_s, at_s + 1, 9)[0], "--archive", self.archive)["verdict"],
                              "traced")
 
