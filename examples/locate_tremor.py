@@ -1,4 +1,4 @@
-"""locate_tremor.py ARCHIVE ROSTER SPEED ID...: where a tremor was, from the stamps of its arrival at five or more sensors.
+"""locate_tremor.py ARCHIVE ROSTER SPEED ID...: where a tremor was, from its arrivals at five or more sensors.
 
 SPEED is the wave's, in metres a second. It prints the box, in the roster's coordinates, that holds every place within
 2 km of the sensors that fits the proven gaps. That takes the rock to be uniform, and each arrival to be picked exactly.
@@ -36,7 +36,8 @@ def clues_from(sensors: dict[str, Place], archive: str, roster: str, speed: floa
         if gap.gap_least_ns is None or gap.gap_most_ns is None:
             print(f"{first} and {second} are left out. Their gap rests on {gap.rests_on}", file=sys.stderr)
         else:
-            clues.append((sensors[first], sensors[second], gap.gap_least_ns * speed / 1e9, gap.gap_most_ns * speed / 1e9))
+            least, most = (ns * speed / 1e9 for ns in (gap.gap_least_ns, gap.gap_most_ns))
+            clues.append((sensors[first], sensors[second], least, most))
     return clues
 
 

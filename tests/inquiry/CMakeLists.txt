@@ -10,3 +10,6 @@ endforeach()
 add_test(NAME inquiry_full_disk COMMAND ${PROJECT_SOURCE_DIR}/tests/client/in-namespaces python3 -B -m unittest -v test_full_disk WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
 set_tests_properties(inquiry_full_disk PROPERTIES SKIP_RETURN_CODE 77 ENVIRONMENT
   "MESHTIME_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/client")
+add_test(NAME inquiry_pairs COMMAND python3 -B -m unittest -v test_pairs WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+set_tests_properties(inquiry_pairs PROPERTIES ENVIRONMENT
+  "MESHTIME_BUILD=${PROJECT_BINARY_DIR};MESHTIME_LIBRARY=$<TARGET_FILE:meshtime_shared>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/client:${PROJECT_SOURCE_DIR}/python")

@@ -69,8 +69,8 @@ class Pairs(Played):
         self.assert_bundles()
 
     def test_trails_outlast_a_power_cut(self) -> None:
-        self.play(f"""duration_s = 200\n{ANCHORS}{SLEEPERS}event = [{", ".join(blast(at, 1) for at in (99.5, 119.5, 139.5))},
-            {{at_s = 145, do = "kill", for_s = 5}}]""", stamps_per_s=0)
+        self.play(f"""duration_s = 200\n{ANCHORS}{SLEEPERS}event = [{blast(99.5, 1)}, {blast(119.5, 1)},
+            {blast(139.5, 1)}, {{at_s = 145, do = "kill", for_s = 5}}]""", stamps_per_s=0)
         for at_s in (99.5, 119.5, 139.5):
             self.assertEqual(said("trace", self.made(at_s, at_s + 1, 9)[0], "--archive", self.archive)["verdict"],
                              "traced")
