@@ -322,7 +322,7 @@ TEST(Timekeeper, TheSuccessorOfADatumOfThreeIsSoonTightAtTheWidestRating) {
   EXPECT_LT(half_width_after_a_reboot(1'200, 90 * kSecond), 200 * kMicrosecond);
 }
 
-TEST(Timekeeper, DISABLED_TheSuccessorOfADatumOfThreeIsTightWithinTwoMinutesOnSmallFrames) {
+TEST(Timekeeper, TheSuccessorOfADatumOfThreeIsTightWithinTwoMinutesOnSmallFrames) {
   EXPECT_LT(half_width_after_a_reboot(116, 120 * kSecond), 200 * kMicrosecond)
       << "its margin is still closing";
 }

@@ -9,14 +9,14 @@ namespace {
 
 constexpr std::size_t kGroupsRemembered = 16;
 constexpr std::size_t kMostShunned = 2;
-constexpr std::size_t kMostWanting = 3;
 constexpr Nanos kOffItsLine = 100 * kMicrosecond;
 constexpr Nanos kVagueHeir = 10 * kMillisecond;
 constexpr Nanos kShunFor = 600 * kSecond;
 constexpr Nanos kForgetSilence = 300 * kSecond;
 constexpr Nanos kLongestPatience = 30 * kSecond;
+constexpr std::int64_t kShortestLoop = 22 * kDistancePerHop;
 constexpr std::int64_t kTruceRounds = 12;
-constexpr std::int64_t kFarFromDatum = 12 * kDistancePerHop;
+constexpr std::int64_t kFarFromDatum = 6 * kDistancePerHop;
 
 std::optional<MeshTime> time_of(const Datum& datum, const Surveyor& surveyor, Counter now) {
   const Watch* watch = surveyor.find(datum.group);
@@ -174,14 +174,20 @@ bool Allegiance::is_rival(const Charter& charter) const {
 // sides of a loop that is now open. One that has only overtaken another brings no news of that.
 void Allegiance::look_for_rivals(const Peers& peers, Counter now) {
   if (!adopted_ || met_rival_ || now - joined_ > kTruceRounds * pace_.period) return;
+  std::int64_t own_way = 0;
+  for (const Peer& peer : peers.all()) {
+    if (peer.followed == followed_->group && peer.position.distance != kUnknownDistance)
+      own_way = std::max(own_way, peer.position.distance);
+  }
+  const std::int64_t far = std::max(kFarFromDatum, kShortestLoop - own_way);
   const auto rivals = std::ranges::count_if(peers.all(), [&](const Peer& peer) {
     if (peer.vehicle || peer.followed == followed_->group || peer.came_from != followed_->charter.parent ||
-        peer.position.distance < kFarFromDatum || peer.position.distance == kUnknownDistance)
+        peer.position.distance < far || peer.position.distance == kUnknownDistance)
       return false;
     const Charter* charter = peers.charter_of(peer.followed, {});
     return charter != nullptr && is_rival(*charter);
   });
-  if (rivals > tolerated_faults_) met_rival_ = now;
+  if (rivals > tolerated_faults_ && own_way >= kFarFromDatum) met_rival_ = now;
 }
 
 bool Allegiance::is_between_rivals(Counter now) const {
@@ -255,11 +261,6 @@ void Allegiance::join(DatumPtr datum, const Roster& roster, const Surveyor& surv
     const Watch* watch = surveyor.find(followed_->group);
     left_.push_back({followed_->group, watch != nullptr ? watch->survey.origins() : Origins{}});
     if (left_.size() > kGroupsRemembered) left_.pop_front();
-    if (!orphaned_ && followed_->size() < kMaxMembers && datum->charter.parent == followed_->group &&
-        datum->charter.reach > followed_->charter.reach) {
-      if (found_wanting_.size() == kMostWanting) found_wanting_.erase(found_wanting_.begin());
-      found_wanting_.push_back(followed_->charter.members);
-    }
     const auto lease_of = [&](const Datum& held) {
       const Summary summary = summarize(held, roster);
       return std::pair(summary.exact_until, summary.leased_until);
@@ -375,7 +376,6 @@ void Allegiance::describe(Situation& situation, const Surveyor& surveyor) const 
   situation.between_rivals = is_between_rivals(now);
   situation.past = past_;
   situation.ailing_for = ailing_for_;
-  situation.found_wanting = found_wanting_;
   situation.parted =
       situation.followed && is_parted(followed_->charter, surveyor.find(followed_->group)->survey, situation);
   // An orphan that has waited, and so the member of a pair, takes whoever it can get.

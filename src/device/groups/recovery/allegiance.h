@@ -90,7 +90,6 @@ class Allegiance {
   Nanos ailing_for_ = 0;
   std::array<Nanos, kMaxMembers> apart_for_{};  ///< How long two members have not heard each.
   std::vector<std::pair<DeviceId, Counter>> shunned_;
-  std::vector<std::vector<Member>> found_wanting_;  ///< See `Situation::found_wanting`.
 };
 
 }  // namespace meshtime

@@ -111,7 +111,6 @@ Cause cause_for(const Charter& charter, const Situation& situation, Party party)
   const bool ails = situation.ailing_for > 2 * kShunAfter / share + first_chance;
   if ((ails || charter.members.size() > view.datum().size()) && !is_being_placed(view, situation))
     return Cause::weak_datum;
-  if (std::ranges::count(situation.found_wanting, charter.members) > 0) return Cause::none;
   return is_better_placed(charter, view, situation, party == Party::invited) ? Cause::better_place
                                                                              : Cause::none;
 }
