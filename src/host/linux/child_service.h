@@ -1,0 +1,45 @@
+// Keeps a program running that lies beside meshtimed. See host/os/child.h.
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+
+#include "host/linux/service.h"
+#include "host/os/descriptor.h"
+
+namespace meshtime {
+
+class ChildService final : public Service {
+ public:
+  /// The program's name, and its arguments.
+  using Words = std::array<std::string, 4>;
+
+  ChildService(std::string purpose, Words words) : words_(std::move(words)), trouble_(std::move(purpose)) {}
+  ~ChildService() override { stop(); }
+  ChildService(const ChildService&) = delete;
+  ChildService& operator=(const ChildService&) = delete;
+
+  void start(Port& port) override;
+  void close(Port& port) override {
+    if (child_ != 0) port.unwatch(line_.get());
+  }
+  [[nodiscard]] HostTime next_wake() const override { return retry_at_; }
+  void on_wake() override;
+  void report(ipc::Report& report) const override { trouble_.report(report); }
+
+ private:
+  void spawn();
+  void hear_child();
+  void fail(std::string_view why);
+  void stop();
+
+  Words words_;
+  pid_t child_ = 0;
+  Descriptor line_;  ///< The child ends when this closes, however the daemon dies.
+  Port* port_ = nullptr;
+  HostTime retry_at_ = HostTime::never();
+  Trouble trouble_;
+};
+
+}  // namespace meshtime
