@@ -157,7 +157,7 @@ void messages(ByteView input) {
 void brief_forms(ByteView input) {
   const Roster& roster = *sample_roster();
   const auto bytes = std::make_shared<const Bytes>(input.begin(), input.end());
-  const auto find = [&](const ShortTag&) { return bytes; };
+  const auto find = [&](const ShortTag&) { return SharedBytes(bytes); };
   Entry entry;
   allowing_refusal([&] { entry = decode_record(input).entry; });
   const Predecessor before = as_predecessor(entry, {});

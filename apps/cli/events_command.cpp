@@ -8,6 +8,7 @@
 #include "common/base/text.h"
 #include "exhibits.h"
 #include "host/os/host_clock.h"
+#include "mirror/bookmarks.h"
 #include "output.h"
 #include "stream/doubts.h"
 #include "stream/first_tries.h"
@@ -47,6 +48,7 @@ class Follower {
   /// False at the end.
   bool tell_next() {
     const Batch batch = read_batch(archive_, position_.after, threads_);
+    tell_of_damage();
     require_same_entry(batch);
     if (batch.end == position_.after) return false;
     if (batch.skipped > 0) {
@@ -97,6 +99,17 @@ class Follower {
  private:
   static void flush() {
     if (std::fflush(stdout) != 0) throw_errno("cannot write the events");
+  }
+
+  void tell_of_damage() {
+    for (const std::string& loss : archive_.snapshot()->losses()) {
+      if (told_.insert(loss).second) warn("the archive is damaged, so events may be left out: " + loss);
+      is_whole_ = false;
+    }
+    const std::uint64_t scars = mirror::scars_of(archive_);
+    if (std::exchange(scars_, scars) != scars && position_ != Position{})
+      warn(
+          "the archive has lost items. Any that it gets back come again, so pass over the ids that you have");
   }
 
   /// The archive may have been put back to just before the entry in which the consumer stopped.
@@ -152,6 +165,8 @@ class Follower {
   Position position_;
   FirstTries tries_{archive_, position_.after, threads_};
   bool is_whole_ = true;
+  std::set<std::string> told_;
+  std::uint64_t scars_ = 0;
 
   Doubts doubted_;
   std::pair<archive::Cursor, Digest> judged_;

@@ -45,12 +45,17 @@ void warn_of_reservations(const Archive& archive, const EventQuery& query, const
   for (const std::string& line : reservations(archive, query, events)) warn(line);
 }
 
+Json line_of(const Cells& cells) {
+  Json line = Json::object();
+  for (const auto& [column, cell] : cells) line.set(column, cell);
+  return line;
+}
+
 int run_timeline(const Arguments& arguments) {
   std::optional<Destination> csv;
   std::optional<Destination> page;
   if (arguments.has("--csv")) csv.emplace(arguments, "--csv", Content::other);
   if (arguments.has("--html")) page.emplace(arguments, "--html", Content::other);
-  if (arguments.json() && !csv && !page) throw BadInput("with --json, give --csv or --html");
   const Archive archive = open_archive(arguments, "ARCHIVE");
   const Roster& roster = *archive.roster();
   const EventQuery query{.selection = selection_of(arguments, archive),
@@ -68,6 +73,9 @@ int run_timeline(const Arguments& arguments) {
   }
   if (csv || page) {
     print_summary(rows, events, roster, reservations(archive, query, events), arguments.json());
+  } else if (arguments.json()) {
+    for (std::size_t index = 0; index < rows.size(); ++index)
+      print(line_of(cells_of(rows[index], index, roster, zone())));
   } else {
     fmt::print("{}", timeline_csv(rows, roster, zone()));
   }

@@ -1,7 +1,5 @@
 #include "stream/first_tries.h"
 
-#include <unistd.h>
-
 #include "common/base/text.h"
 #include "host/os/files.h"
 
@@ -52,18 +50,6 @@ FirstTries::~FirstTries() {
   if (!own_folder_.empty()) fs::remove_all(own_folder_, ignored);
 }
 
-fs::path FirstTries::folder() {
-  const auto is_open_to_it = [&](const char* name) {
-    return access((archive_.path() / name).c_str(), W_OK) == 0 || errno == ENOENT;
-  };
-  if (own_folder_.empty() && !std::ranges::all_of(std::array{".", kIndexFile, kLockFile}, is_open_to_it)) {
-    std::string name = fs::temp_directory_path() / "meshtime-events-XXXXXX";
-    if (mkdtemp(name.data()) == nullptr) throw_errno("cannot make " + name);
-    own_folder_ = name;
-  }
-  return own_folder_.empty() ? archive_.path() : own_folder_;
-}
-
 std::map<StampId, StampId> FirstTries::take(const Batch& batch, Database&& index) {
   const Bytes cursor_key{'C'};
   archive::Cursor done = archive::parse_cursor(text_at(index, cursor_key)).value_or(archive::Cursor{});
@@ -84,18 +70,28 @@ std::map<StampId, StampId> FirstTries::take(const Batch& batch, Database&& index
   return advance(batch);
 }
 
-std::map<StampId, StampId> FirstTries::take(const Batch& batch) {
-  std::map<StampId, StampId> firsts;
-  if (std::ranges::all_of(batch.stamps, [](const Arrived& each) { return each.names.empty(); }))
-    return firsts;
-  const fs::path file = folder() / kIndexFile;
-  const auto alone = lock_file(folder() / kLockFile);
+std::map<StampId, StampId> FirstTries::take(const Batch& batch, const fs::path& folder) {
+  const fs::path file = folder / kIndexFile;
+  const auto alone = lock_file(folder / kLockFile);
   try {
-    firsts = take(batch, Database(file, Database::Access::device));
+    return take(batch, Database(file, Database::Access::device));
   } catch (const DatabaseError& error) {
     if (!error.damage) throw;
-    for (const fs::path& each : {journal_of(file), file}) fs::remove(each);
-    firsts = take(batch, Database(file, Database::Access::device));
+  }
+  for (const fs::path& each : {journal_of(file), file}) fs::remove(each);
+  return take(batch, Database(file, Database::Access::device));
+}
+
+std::map<StampId, StampId> FirstTries::take(const Batch& batch) {
+  if (std::ranges::all_of(batch.stamps, [](const Arrived& each) { return each.names.empty(); })) return {};
+  std::map<StampId, StampId> firsts;
+  try {
+    firsts = take(batch, own_folder_.empty() ? archive_.path() : own_folder_);
+  } catch (const std::runtime_error&) {
+    std::string name = fs::temp_directory_path() / "meshtime-events-XXXXXX";
+    if (!own_folder_.empty() || mkdtemp(name.data()) == nullptr) throw;
+    own_folder_ = name;
+    firsts = take(batch, own_folder_);
   }
   unkeyed_from_ = batch.end;
   return firsts;

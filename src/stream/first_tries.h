@@ -6,7 +6,7 @@
 
 namespace meshtime::stream {
 
-/// Its file is only an index, which all consumers share and any can make again. One that may not write to the
+/// Its file is only an index, which all consumers share and any can make again. One that cannot write to the
 /// archive makes its own, each time that it starts.
 class FirstTries {
  public:
@@ -21,7 +21,7 @@ class FirstTries {
   std::map<StampId, StampId> take(const Batch& batch);
 
  private:
-  [[nodiscard]] std::filesystem::path folder();
+  std::map<StampId, StampId> take(const Batch& batch, const std::filesystem::path& folder);
   std::map<StampId, StampId> take(const Batch& batch, Database&& index);
 
   const inquiry::Archive& archive_;

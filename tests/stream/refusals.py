@@ -32,6 +32,10 @@ def case(folder: Path) -> None:
     mirror_once(mine, archive)
     require(labels_in(archive) == ["first", "second"], "a restored archive is not filled again")
     refused(2, "restored", COMMAND, "events", archive, "--after", cursor)
+    torn = shutil.copytree(archive, folder / "torn")
+    for file in (torn / "segments").glob("*.open"):
+        file.unlink()
+    refused(1, "events may be left out", COMMAND, "events", torn)
     refused(2, "takes the `cursor`", COMMAND, "events", archive, "--after", "yesterday")
 
     refused(1, "no collector's", *mirror_words(mine, folder / "new", mine.devices[1]))
