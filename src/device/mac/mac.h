@@ -102,7 +102,10 @@ class Mac final : public Air {
   std::optional<Incoming> on_encore(const EncoreFrame& frame, Counter arrived);
   std::optional<Incoming> on_piece(const PieceFrame& piece, Counter arrived, std::size_t frame_bytes,
                                    std::uint8_t channel);
-  [[nodiscard]] std::uint8_t stay_for(const PieceFrame& piece, const AnswerFrame& answer, Uptime answered);
+  [[nodiscard]] std::uint8_t stay_for(const PieceFrame& piece, const AnswerFrame& answer,
+                                      Uptime answered) const;
+  void stay_alert(Station& sender, const PieceFrame& piece, bool completes);
+  void on_greeting(Station& sender, bool by_name, Uptime at);
   void overhear(const Frame& frame, Uptime came);
   std::optional<Incoming> on_turn(const TurnFrame& turn, Arrival arrival, std::size_t on_air,
                                   std::uint8_t channel);
@@ -139,8 +142,8 @@ class Mac final : public Air {
   std::optional<Arrival> awaits_middle_;
   Bytes message_;
   std::optional<Appointment> lingering_;
+  Uptime stays_until_;  ///< For the train that its last answer allowed, and a question after it.
   Uptime greets_at_;
-  Uptime alert_until_;
   Uptime overheard_until_;
   std::vector<OutgoingFrame> frames_;
   mutable std::vector<RadioPeer> peers_;
