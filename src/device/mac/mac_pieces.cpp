@@ -46,6 +46,7 @@ std::optional<Incoming> Mac::on_piece(const PieceFrame& piece, Counter arrived, 
   Inbox::Taken taken = inbox_.take(piece, *station, table_, now);
   const bool answers = taken.answer && !piece.goes_on;
   const Uptime answered = came + (answers ? context_.pace.answer_time : 0);
+  const bool takes = taken.answer && !taken.answer->refused;
   bool stays = taken.welcome && (piece.follow > 0 || piece.goes_on);
   if (answers) {
     AnswerFrame& answer = *taken.answer;
