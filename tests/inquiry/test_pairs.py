@@ -51,7 +51,7 @@ class Pairs(Played):
         bundled = self.assert_bundles(*span(189, 191))
         gaps = [[(row["gap_least_ns"], row["gap_most_ns"]) for row in map(rows.__getitem__, list(bundled)[1:])]
                 for rows in (whole, bundled)]
-        self.assertEqual(*gaps, "an excerpt proves as much as its archive")
+        self.assertEqual(gaps[0], gaps[1], "an excerpt proves as much as its archive")
 
         bundle = next(self.home.glob("bundle*"))
         rows = rows_of(bundle / "timeline.csv")
