@@ -29,6 +29,8 @@ constexpr Nanos kLongestRest = 30 * kSecond;
 constexpr double kCostOfSlow = 2.5;
 constexpr double kCostOfFailure = 4;
 constexpr double kCostOfNoWitness = 12;
+/// One holder's receipts in a row travel under one signature.
+constexpr double kWorthOfARun = 0.6;
 
 bool bears_out(const Receipt& receipt, const Entry& entry) {
   const auto& claimed = entry.stamps.front().answer.interval;
@@ -150,7 +152,8 @@ double NearCopies::cost_of(const Flight& flight, const RadioPeer& peer, const st
            (std::ranges::count(flight.open.receipts, peer.device, &Receipt::holder) > 0 ? 1 : 2);
   return surroundings_.cost(peer, hoped.empty() ? peer.device : hoped[0]) + kCostOfFailure * failures +
          (context_.now < record.slow_until ? kCostOfSlow : 0) +
-         (peer.flagged || context_.now < record.no_witness_until ? kCostOfNoWitness : 0);
+         (peer.flagged || context_.now < record.no_witness_until ? kCostOfNoWitness : 0) -
+ (net::contains(last_holders_, peer.device) ? kWorthOfARun : 0);
 }
 
 bool NearCopies::advance(Flights::iterator flight) {
@@ -262,6 +265,8 @@ void NearCopies::settle(Flights::iterator flight, bool in_doubt) {
   if (ended.priority == Priority::stamps && ended.receipts.size() < kWantedReceipts)
     issued_short_at_ = context_.now;
   ended.receipts.resize(std::min(ended.receipts.size(), kWantedReceipts));
+  last_holders_.clear();
+  for (const Receipt& receipt : ended.receipts) last_holders_.push_back(receipt.holder);
   store_.note_receipts(ended.open.parcel.log, ended.open.parcel.seq, ended.receipts, ended.open.receipts);
   if (!store_.state(ended.open.parcel.log).copied.contains(ended.open.parcel.seq)) wake();
   const Copied copied{std::move(ended.receipts), in_doubt};

@@ -119,6 +119,7 @@ class NearCopies {
   std::map<DeviceId, Record> records_;
   Flights flights_;  ///< Alarms first, then the oldest, and last one in the background.
   Deadline look_at_;
+  std::vector<DeviceId> last_holders_;
   Nanos round_trip_ = 0;
   Uptime last_receipt_at_;
   // A stamp is issued short only once a neighbour that has come back would have been heard:
