@@ -1,4 +1,6 @@
 // The targets that read one thing at a time.
+#include "archive/arrival.h"
+#include "archive/listing.h"
 #include "common/base/text.h"
 #include "common/civil/civil.h"
 #include "common/utc/leap_list.h"
@@ -24,6 +26,7 @@
 #include "fuzz/small_mine.h"
 #include "fuzz/targets.h"
 #include "host/ipc/protocol.h"
+#include "host/linux/cable_book.h"
 #include "host/linux/feed_socket.h"
 #include "host/ntp/exchange.h"
 #include "host/provision/list_changes.h"
@@ -34,6 +37,19 @@
 
 namespace meshtime::fuzz {
 namespace {
+
+void read_directory(ByteView input) {
+  const Address peer = Address::parse("192.0.2.2", 1);
+  CableBook book(0, Address::parse("192.0.2.1", 1), {peer}, as_text(input));
+  book.on_proof(peer, 1, {});
+  book.route(2, 1, {});
+  book.ask(0, 1, {});
+  book.take(peer, input, {});
+  Bytes answer{0, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0};
+  answer.insert(answer.end(), input.begin(), input.end());
+  book.take(peer, answer, {});
+  ensure(book.route(1, 1, {}) == std::vector{peer}, "no datagram moves a proven gateway");
+}
 
 void read_frames(ByteView input) {
   Counter now;
@@ -212,6 +228,16 @@ void local(ByteView input) {
   inquiry::Manifest manifest;
   (void)inquiry::take_account(as_text(input), manifest);
   (void)inquiry::open_proof(input);
+  if (auto items = archive::decode_pack(input)) {
+    archive::Lister().take(*items, input.size());
+    ensure(archive::decode_pack(archive::encode_pack(*items)).has_value(), "a pack can be written again");
+    for (const archive::Item& item : *items) (void)archive::entry_of(item);
+  }
+  for (const archive::Arrival& arrival : archive::decode_arrivals(input)) (void)arrival.place();
+  (void)archive::decode_listing(input);
+  (void)archive::decode_cover(input);
+  (void)archive::parse_cursor(as_text(input));
+  read_directory(input);
   allowing_refusal([&] { (void)parse_feed_line(as_text(input)); });
   if (const auto packet = ntp::decode(input)) {
     ensure_same(ntp::encode(*packet), input.first(48));

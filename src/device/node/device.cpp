@@ -103,7 +103,8 @@ class Device::Impl {
       turns->settled = keeper.answer(now).group_interval.has_value();
       mac.set_turns(*turns);
     }
-    if (asked.save || !asked.trails.empty() || !asked.accusations.empty()) {
+    if (asked.save || !asked.trails.empty() || !asked.dense_trails.empty() || asked.dense_trails_end ||
+        !asked.accusations.empty()) {
       log.keep(
           asked,
           [this](bool durable) {
@@ -341,6 +342,7 @@ void Device::stamp(const StampRequest& request, Counter now) {
   impl_->restarts.asked(request.ticket);
   StampRequest asked = request;
   if (!impl_->membership.has_live_key()) asked.refusal = "this device has been revoked, or its key retired";
+  impl_->keeper.on_stamp(request.at, request.urgent);
   impl_->log.stamp(asked, impl_->enter(now));
   impl_->drain(now);
 }
