@@ -259,6 +259,24 @@ TEST(FarDebt, ACopyThatStoppedShortInACutIsMadeAgain) {
   EXPECT_TRUE(holders.front() <= 8 || holders.back() >= 32) << testing::PrintToString(holders);
 }
 
+TEST(FarDebt, TwoCopiesThatStoppedShortAreMadeToSpanAFallSoonAfterAHeal) {
+  for (DeviceId issuer = 9; issuer < 15; ++issuer) {
+    LogMesh mesh(25, issuer, {}, 2);
+    mesh.nodes[issuer].on_battery = true;
+    mesh.start(issuer);
+    mesh.is_parted = [](DeviceId a, DeviceId b) { return (a < 18) != (b < 18); };
+    mesh.run(60 * kSecond);
+    const StampResult issued = mesh.await(mesh.stamp(issuer));
+    mesh.run(700 * kSecond);
+    mesh.is_parted = {};
+    if (issuer % 2 == 0) mesh.start(issuer);
+    mesh.run(kClearWithin);
+    const std::vector<DeviceId> holders = mesh.holders_of(issued);
+    EXPECT_GE(holders.back() - holders.front(), 20U) << issuer;
+    EXPECT_EQ(mesh.report(issuer).exposed, 0U) << issuer;
+  }
+}
+
 void expect_a_far_holder_to_be_replaced(bool on_battery, const std::set<DeviceId>& vehicles = {}) {
   LogMesh mesh(30, 1, {}, 4, vehicles);
   mesh.nodes[0].on_battery = on_battery;

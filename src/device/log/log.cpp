@@ -178,6 +178,7 @@ struct Log::Parts {
     clearance.run();
     archive_watch.run();
     lost_issuers.run();
+    if (network.forwarder.take_convoy()) mover.on_convoy();
     mover.run();
     keys.run();
     scrubber.run();

@@ -104,6 +104,8 @@ class LogMesh {
     bool discards = false;            ///< Says that it has batches, and keeps none.
     std::optional<DeviceId> refuses;  ///< Takes none of this device's entries.
     bool verifies = false;            ///< Receipts and checkpoints, as a real archive does.
+    RangeSet retired;                 ///< Of every log.
+    bool retired_confirmed = false;
     mutable SharedBytes fix, certificate;
   };
 
@@ -357,7 +359,11 @@ class LogMesh {
       const auto place = parse_place(row.key);
       node.entries_taken += place && place->kind == RowPlace::Kind::entry ? 1U : 0U;
     }
-    node.log->on_archived(batch.token, node.tallies[batch.log].add(batch), node.now());
+    LogHolding holding = node.tallies[batch.log].add(batch);
+    holding.retired = holding.held & node.retired;
+    holding.retired_confirmed = node.retired_confirmed;
+    std::erase_if(holding.signatures, [&](const auto& one) { return node.retired.contains(one.first); });
+    node.log->on_archived(batch.token, holding, node.now());
   }
 
   /// A message arrives at once, and its two ends are then busy for as long as it would have taken. Returns

@@ -16,6 +16,9 @@ constexpr std::size_t kQueueBeforeMarking = 3;
 constexpr std::size_t kQueueBeforeRefusing = 5;
 /// On full air even one message takes this many times as long over a hop as in calm, or so many rounds.
 constexpr Nanos kSlowHop = 6;
+constexpr Nanos kMarkLasts = 30 * kSecond;
+/// About what it takes to read a batch.
+constexpr Nanos kConvoyWaits = 60 * kMillisecond;
 /// Among records, a packet counts as this much older for each hop that it has come. Otherwise the senders
 /// near a busy relay, whose answers come soonest, would take the share of those far off.
 constexpr Nanos kHeadStartForAHop = 500 * kMillisecond;
@@ -41,9 +44,16 @@ void Forwarder::send(Packet packet, Nanos linger) {
 
 Allowance Forwarder::allowance(const Heading& heading, Priority priority) const {
   const Deadline opens = windows_.opens_at(heading.rule, priority);
-  const bool spare = windows_.is_calm() && context_.now >= std::ranges::max(slow_until_);
-  return opens.due(context_.now) ? Allowance{.bytes = context_.usual_bytes(), .spare = spare}
-                                 : Allowance{0, opens, spare};
+  return opens.due(context_.now) ? Allowance{context_.usual_bytes()} : Allowance{0, opens};
+}
+
+bool Forwarder::is_crowded() const {
+  return context_.now < std::max(marked_until_, std::ranges::max(slow_until_));
+}
+
+void Forwarder::on_answered(const Packet& answer) {
+  if (answer.crowded) marked_until_ = context_.now + kMarkLasts;
+  windows_.on_ended(answer.serial, answer.crowded, context_.now);
 }
 
 void Forwarder::send_for(Cause cause, Packet packet, Nanos linger) {
@@ -72,7 +82,11 @@ void Forwarder::on_message(DeviceId from, ByteView message) {
       fail(packet, cause);
     } else {
       if (packet.copy_serial) leave_copy(packet);
-      send_for(cause, std::move(packet));
+      const bool leads = packet.priority == Priority::exposed && packet.heading.rule == Rule::inward &&
+                         size_of(packet) < context_.usual_bytes() * 3 / 4;
+      convoy_ = convoy_ || leads;
+      send_for(cause, std::move(packet),
+               leads ? std::min(kConvoyWaits, context_.air.hop_time(context_.usual_bytes())) : 0);
     }
   }
 }
@@ -250,8 +264,8 @@ void Forwarder::hand_over(Queue::iterator first) {
                      first->packet.heading.ahead.size() == 1 && !first->cause;
   std::vector<Waiting*> going{&*first};
   std::size_t bytes = size_of(first->packet);
-  for (auto other = std::next(first); !alone && other != queue_.end(); ++other) {
-    if (!same_way(*other) || other->token != 0) continue;
+  for (auto other = queue_.begin(); !alone && other != queue_.end(); ++other) {
+    if (other == first || !same_way(*other) || other->token != 0) continue;
     if ((bytes += size_of(other->packet)) > context_.usual_bytes()) break;
     going.push_back(&*other);
   }

@@ -21,7 +21,7 @@ class Forwarder {
   static constexpr std::size_t kMaxPacketsOfOne = 256;
   /// A packet is given up once this many neighbours have not taken it.
   static constexpr std::size_t kMaxTries = 4;
-  static constexpr Nanos kLongestWait = 60 * kSecond;
+  static constexpr Nanos kLongestWait = 120 * kSecond;
   static constexpr Nanos kLongestUrgentWait = 7 * kSecond;
 
   /// The peer whose message made a packet wait, `kStrangers`, or absent for this device's own.
@@ -38,8 +38,10 @@ class Forwarder {
   void send_for(Cause cause, Packet packet, Nanos linger = 0);
   /// Ask before each request that can wait.
   [[nodiscard]] Allowance allowance(const Heading& heading, Priority priority) const;
+  /// A hop has lately been slow, here or on the way of a request. It is the one sign of congestion.
+  [[nodiscard]] bool is_crowded() const;
   /// The answer to a request of this device's has proved sound. `cancel` must still follow.
-  void on_answered(const Packet& answer) { windows_.on_ended(answer.serial, answer.crowded, context_.now); }
+  void on_answered(const Packet& answer);
   /// Ends a request of this device's, and takes it back if it has not left.
   void cancel(std::uint8_t serial);
   /// Whether a request of this device's has yet to reach the first neighbour.
@@ -48,6 +50,9 @@ class Forwarder {
   void on_delivery(const Delivery& delivery);
   void run();
   [[nodiscard]] Deadline next_timer() const;
+  /// True once after exposed records have come by for a gateway, with room in their message. They wait a
+  /// moment.
+  bool take_convoy() { return std::exchange(convoy_, false); }
   [[nodiscard]] bool lacks_room() const { return lacks_room_; }
 
  private:
@@ -75,7 +80,7 @@ class Forwarder {
   /// Whether it is an answer or a failure for this device, from a neighbour that was not given the request.
   [[nodiscard]] bool is_unasked(const Packet& packet, DeviceId from) const;
   void fail(const Packet& packet, Cause cause);
-  /// Hands the radio this packet, and those behind it that go the same way.
+  /// Hands the radio this packet, and others that go the same way.
   void hand_over(Queue::iterator first);
   [[nodiscard]] std::size_t queued(Priority priority, bool inward_only) const;
 
@@ -92,6 +97,7 @@ class Forwarder {
   std::array<Uptime, kPriorities> slow_until_{};
   std::uint64_t last_token_ = 0;
   bool lacks_room_ = false;
+  bool convoy_ = false;
   Deadline retry_at_;  ///< When to offer the radio what waits.
 };
 

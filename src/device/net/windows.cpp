@@ -21,7 +21,6 @@ void Windows::on_ended(std::uint8_t serial, bool crowded, Uptime now) {
   Window& window = windows_[way];
   const bool was_full = out_on(way) >= window.width;
   out_.erase(found);
-  clean_ = crowded ? 0 : std::min(clean_ + 1, kCleanInCalm);
   if (!crowded) {
     window.rest = 0;
     if (was_full) window.width = std::min(window.width + 1, kWidest);

@@ -1,4 +1,4 @@
-// How many of its own requests a device may have out. It is all that the log sees of congestion.
+// How many of its own requests a device may have out.
 #pragma once
 
 #include <map>
@@ -10,7 +10,6 @@ namespace meshtime::net {
 struct Allowance {
   std::size_t bytes = 0;  ///< One request of about this size may start now, unless it is 0.
   Deadline ask_again;     ///< If it is, ask again then, and whenever a request ends.
-  bool spare = false;     ///< Nothing has lately been slow, so there is air for what only hurries things.
 };
 
 /// Each rule and class has a window. Clean answers widen it, and marked or missing ones narrow it. Below one
@@ -27,12 +26,8 @@ class Windows {
   void on_ended(std::uint8_t serial, bool crowded, Uptime now);
   /// Not set while the window is full. Bulk also waits out the rests of exposed records.
   [[nodiscard]] Deadline opens_at(Heading::Rule rule, Priority priority) const;
-  /// Whether the last few requests were answered, and not marked.
-  [[nodiscard]] bool is_calm() const { return clean_ >= kCleanInCalm; }
 
  private:
-  static constexpr int kCleanInCalm = 2;
-
   using Way = std::pair<Heading::Rule, Priority>;
   struct Window {
     std::size_t width = 1;
@@ -49,7 +44,6 @@ class Windows {
 
   std::map<Way, Window> windows_;
   std::map<std::uint8_t, Out> out_;
-  int clean_ = kCleanInCalm - 1;  ///< Answers in a row.
 };
 
 }  // namespace meshtime::net

@@ -51,10 +51,8 @@ bool Archives::flows() const {
   if (route == nullptr || (context_.now - route->heard > net::Routes::kOverdueAfter &&
                            progress_.silence(context_.now) > kLongQueues))
     return false;
-  // One lost request says nothing, and in long queues several are lost.
-  const int telling = progress_.round_trip() > kLongQueues ? 4 : 2;
-  return progress_.failures() < telling &&
-         (outlet_ == Outlet::nearest || progress_.state(context_.now) == Progress::State::flowing);
+  // One lost request says nothing.
+  return progress_.failures() < 2 && (outlet_ == Outlet::nearest || progress_.flows(context_.now));
 }
 
 const net::Route* Archives::first() const {
@@ -88,9 +86,7 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
   const auto lane =
       static_cast<std::uint8_t>(attempt_ == 0 ? 0 : 1 + (attempt_ - 1) % (net::Lane::kCount - 1));
   job.heading = {net::Heading::Rule::inward, {}, gateway, job.heading.onward, {lane}};
-  job.patience = progress_.patience(route.advert.hops, replicator_.calm_hop());
-  job.usual = progress_.usual(route.advert.hops, replicator_.calm_hop());
-  progress_.on_sent(context_.now);
+  progress_.begin(job, route.advert.hops, replicator_.calm_hop(), context_.now);
   const bool asks = job.request.everywhere;
   const LogId log = job.log;
   replicator_.start(std::move(job), [this, log, gateway, asks, attempt = attempt_, answers = answers_,

@@ -46,8 +46,8 @@ RangeSet in_one_archive(const LogStanding& log) {
 Gathering at_once(const Terrain& /*terrain*/) { return {}; }
 Gathering in_a_moment(const Terrain& /*terrain*/) { return {kSecond}; }
 Gathering briefly(const Terrain& terrain) {
-  const Nanos least = terrain.on_battery ? 10 * kSecond : 3 * kSecond;
-  return {least / 2, std::clamp(4 * terrain.upload_trip, least, 2 * least)};
+  const Nanos first = (terrain.on_battery ? 6 * kSecond : 1500 * kMillisecond) * (terrain.crowded ? 2 : 1);
+  return {first, std::min(2 * first, 18 * kSecond), true};
 }
 Gathering in_good_time(const Terrain& terrain) {
   return {1500 * kMillisecond, terrain.on_battery ? 25 * kSecond : 5 * kSecond};
@@ -59,6 +59,11 @@ template <Nanos minutes>
 Gathering after_minutes(const Terrain& /*terrain*/) {
   return {minutes * 60 * kSecond, minutes * 60 * kSecond};
 }
+/// A mark is only a relay's word, so it holds nothing up for ever.
+template <Gathering (*otherwise)(const Terrain&), Nanos minutes>
+Gathering on_spare_air(const Terrain& terrain) {
+  return terrain.crowded ? after_minutes<minutes>(terrain) : otherwise(terrain);
+}
 
 }  // namespace
 
@@ -67,11 +72,11 @@ const std::array<CopyRule, kCopyRuleCount> kCopyRules{{
     {To::first_archive, Priority::alarms, alarms, in_a_moment, 0, false},
     {To::first_archive, Priority::exposed, exposed_and_unarchived, briefly},
     {To::far_holder, Priority::exposed, only_on_neighbours, after_a_gateways_chance},
-    {To::far_holder, Priority::bulk, on_one_gateways_word, in_good_time, 48},
+    {To::far_holder, Priority::bulk, on_one_gateways_word, on_spare_air<in_good_time, 10>, 48},
     {To::first_archive, Priority::bulk, own_backlog<Stream::stamps>, briefly},
     {To::first_archive, Priority::bulk, adopted, at_once},
-    {To::first_archive, Priority::bulk, own_backlog<Stream::journal>, after_minutes<8>},
-    {To::second_archive, Priority::bulk, in_one_archive, after_minutes<5>},
+    {To::first_archive, Priority::bulk, own_backlog<Stream::journal>, on_spare_air<after_minutes<8>, 30>},
+    {To::second_archive, Priority::bulk, in_one_archive, on_spare_air<after_minutes<5>, 30>},
 }};
 
 bool Terrain::outdoes(const Copy& copy) const {

@@ -15,7 +15,7 @@ inline constexpr Nanos kGatewaysChance = 28 * kSecond;
 struct Terrain {
   bool on_battery = false;
   bool gateway_flows = false;  ///< New entries are reaching an archive.
-  Nanos upload_trip = 0;       ///< How long that has lately taken, there and back.
+  bool crowded = false;        ///< The air has none to spare.
   bool leads_on = true;        ///< A neighbour may hear somebody that this device does not.
   /// How far short the longest way to a far holder ends, if that is known.
   std::optional<std::size_t> best_short_by;
@@ -51,8 +51,9 @@ LogStanding standing(const LogState& state, Stream stream, Duty duty, const Terr
 
 /// Each batch costs a dozen messages, whatever it holds, so entries wait for company.
 struct Gathering {
-  Nanos first = 0;  ///< The oldest waits this long,
-  Nanos every = 0;  ///< and this long after the last that went.
+  Nanos first = 0;     ///< The oldest waits this long,
+  Nanos every = 0;     ///< and this long after the last that went.
+  bool joins = false;  ///< Half-way through that, they go along with others that come by.
 };
 
 struct CopyRule {

@@ -24,7 +24,10 @@ Terrain FarHolders::terrain() const {
 }
 
 bool FarHolders::are_mates(const Copy& one, const Copy& other) const {
-  if (!one.stopped_short() || !other.stopped_short() || !surroundings_.branches()) return false;
+  if (!one.stopped_short() || !other.stopped_short()) return false;
+  if (!surroundings_.branches())
+    return !moves() && one.device != other.device && one.short_by + other.short_by <= distance(false) &&
+           surroundings_.are_opposite(one.way[0], other.way[0]);
   const std::size_t reach =
       2 * distance(false) - std::min(one.short_by + other.short_by, 2 * distance(false));
   const auto hops = static_cast<std::size_t>(surroundings_.surveyed_hops(one.device, other.device));
@@ -95,8 +98,7 @@ std::optional<FarHolders::Way> FarHolders::way_for(const LogState& state, RangeS
 void FarHolders::send(Replicator::Job job, const Way& way, std::function<void()> done) {
   if (job.owed.empty() || !moves()) return send_along(std::move(job), way, std::move(done));
   job.heading = {net::Heading::Rule::away, {way.first_hop}};
-  job.patience = progress_.patience(1, replicator_.calm_hop());
-  progress_.on_sent(context_.now);
+  progress_.begin(job, 1, replicator_.calm_hop(), context_.now);
   replicator_.start(job, [this, job, way,
                           done = std::move(done)](const Replicator::Outcome& outcome) mutable {
     progress_.on_ended();
@@ -108,9 +110,7 @@ void FarHolders::send(Replicator::Job job, const Way& way, std::function<void()>
 
 void FarHolders::send_along(Replicator::Job job, const Way& way, std::function<void()> done) {
   job.heading = {net::Heading::Rule::away, {way.first_hop}, 0, way.onward, {way.detour}};
-  job.patience = progress_.patience(kUsualHops, replicator_.calm_hop());
-  job.usual = progress_.usual(kUsualHops, replicator_.calm_hop());
-  progress_.on_sent(context_.now);
+  progress_.begin(job, kUsualHops, replicator_.calm_hop(), context_.now);
   const LogId log = job.log;
   replicator_.start(
       std::move(job), [this, log, way, done = std::move(done)](const Replicator::Outcome& outcome) {

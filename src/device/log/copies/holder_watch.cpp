@@ -322,7 +322,8 @@ void HolderWatch::ask(const Key& key, Contact& contact) {
                                   .shrunk = contact.to_tell,
                                   .lacking = lacking,
                                   .span = {from.seq, from.seq}},
-                      .patience = key.first == kNear && notice == nullptr
+                      .patience = key.first == kNear && notice == nullptr &&
+                                          !(context_.neighbours_asked && replicator_.is_crowded())
                                       ? 2 * kSecond << std::min(contact.silences, 2)
                                       : kFarPatience};
   if (notice != nullptr) {

@@ -33,7 +33,7 @@ RangeSet first_in_line(const RangeSet& places, Seq newest_end) {
 Terrain Mover::terrain() const {
   Terrain around = far_.terrain();
   around.gateway_flows = archives_.flows();
-  around.upload_trip = archives_.progress().round_trip();
+  around.crowded = replicator_.is_crowded();
   return around;
 }
 
@@ -88,6 +88,8 @@ void Mover::on_opening() {
   look_at_.no_later_than(explore_at_);
 }
 
+void Mover::on_convoy() { look_at_ = convoy_at_ = context_.now; }
+
 void Mover::run() {
   if (!look_at_.due(context_.now)) return;
   look_at_.clear();
@@ -111,7 +113,9 @@ bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agen
   const LogStanding stands = standing_of(log, around);
   Debts owed = debts(stands);
   bool any = !stands.hemmed_in.empty();
-  if (any) around.leads_on ? explore(log) : look_at_.no_later_than(context_.now + 3 * kLookForAWayEvery);
+  if (any)
+    around.leads_on ? explore(log, !stands.exposed.empty() && !around.gateway_flows)
+                    : look_at_.no_later_than(context_.now + 3 * kLookForAWayEvery);
   for (std::size_t i = 0; i < kCopyRuleCount; ++i) {
     const CopyRule& rule = kCopyRules[i];
     const bool upload = rule.to != To::far_holder;
@@ -119,6 +123,7 @@ bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agen
     if (places.empty() || (upload && own && !watch_.has_heard_a_gateway())) continue;
     if (rule.to == To::second_archive && archives_.second_for(state, places) == nullptr) continue;
     any = true;
+    if (around.crowded) look_at_.no_later_than(context_.now + kLookForAWayEvery);
     places = places - replicator_.in_flight(log, upload ? Way::inward : Way::away);
     places = ripe(log, places, own || !upload ? rule.gathering(around) : Gathering{}, gates[i]);
     if (places.empty()) continue;
@@ -137,7 +142,10 @@ bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agen
 RangeSet Mover::ripe(const LogId& log, const RangeSet& places, Gathering gathering, Gate& gate) {
   const RangeSet::Range waiting = places.run_from(gate.open_before);
   if (waiting.first == waiting.end) return places;
-  const Uptime at = std::max(birth_of(log, waiting.first) + gathering.first / 100 * share_, gate.shut_until);
+  const Uptime at =
+      gathering.joins && convoy_at_ == context_.now
+          ? gate.shut_until - gathering.every / 2
+          : std::max(birth_of(log, waiting.first) + gathering.first / 100 * share_, gate.shut_until);
   if (context_.now < at) {
     look_at_.no_later_than(at);
     return places & RangeSet(0, gate.open_before);
@@ -155,18 +163,14 @@ std::size_t Mover::allowed(Deadline opens_at, Way way, Priority priority) {
   return allowance.bytes;
 }
 
-bool Mover::is_better_uploaded(const FarHolders::Way& way, const Terrain& around) const {
-  const std::optional<DeviceId> inward = archives_.first_relay();
-  if (!inward || !around.gateway_flows || !is_near(*archives_.first())) return false;
-  return around.best_short_by > 0 || !surroundings_.are_opposite(way.first_hop, *inward);
+bool Mover::is_better_uploaded(const Terrain& around) const {
+  return around.crowded && around.gateway_flows && is_near(*archives_.first());
 }
 
 // It costs a second answer, which slow air can spare only if that clears the entries much sooner.
 bool Mover::is_worth_a_ride(const net::Route& route) const {
   if (reach_of(route) <= FarHolders::kDistance) return false;
-  const Progress& uploads = archives_.progress();
-  const bool prompt =
-      uploads.state(context_.now) == Progress::State::flowing && uploads.round_trip() < kGatewaysChance / 4;
+  const bool prompt = archives_.progress().flows(context_.now) && !replicator_.is_crowded();
   return prompt ? archives_.has_only_one_word() : !is_near(route);
 }
 
@@ -187,11 +191,14 @@ void Mover::pay_far(const CopyRule& rule, Debt debt) {
   const Terrain around = terrain();
   const std::optional<DeviceId> inward = archives_.first_relay();
   const std::optional<FarHolders::Way> way = far_.way_for(state, debt.places, around, inward);
-  if (!way || (rule.priority < Priority::bulk && is_current(debt.log) && is_better_uploaded(*way, around)))
+  if (!way || (rule.priority < Priority::bulk && is_current(debt.log) && is_better_uploaded(around)))
     return look_at_.no_later_than(context_.now + kLookForAWayEvery);
   Replicator::Job job = job_for(rule, debt, bytes);
+  // In a small mine every way ends short, and one entry shows that as well as many.
+  if (rule.priority == Priority::bulk && state.far.empty()) job.bytes = 1;
   // If the entries behind these are buried, a checkpoint shows that they existed.
-  if (debt.places.count() > 1 && debt.log == LogId{context_.self(), context_.boot()}) {
+  if (rule.priority < Priority::bulk && debt.places.count() > 1 &&
+      debt.log == LogId{context_.self(), context_.boot()}) {
     if (!checkpoint_ || checkpoint_->size < state.end) checkpoint_ = sign_checkpoint_();
     job.request.checkpoint = encode_checkpoint(*checkpoint_);
   }
@@ -235,9 +242,10 @@ void Mover::on_upload(const LogId& log, const Archives::Result& result) {
   indebted_.erase(log);
 }
 
-void Mover::explore(const LogId& log) {
-  if (context_.now >= explore_at_) explore_at_ = context_.now + far_.explore(log);
-  look_at_.no_later_than(explore_at_);
+void Mover::explore(const LogId& log, bool pressing) {
+  const Nanos wait = pressing ? 0 : kLongestRest;
+  if (context_.now >= explore_at_ + wait) explore_at_ = context_.now + far_.explore(log);
+  look_at_.no_later_than(explore_at_ + wait);
 }
 
 }  // namespace meshtime

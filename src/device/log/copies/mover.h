@@ -39,6 +39,8 @@ class Mover {
   void wake();
   /// Ways that failed or ended short may now lead on.
   void on_opening();
+  /// Others' records are passing on their way to a gateway, and one message costs less than two.
+  void on_convoy();
   void run();
   [[nodiscard]] Deadline next_timer() const { return look_at_; }
 
@@ -78,14 +80,14 @@ class Mover {
   /// The size of the batch that may go now, or 0.
   std::size_t allowed(Deadline opens_at, net::Heading::Rule way, Priority priority);
   /// Whether a far copy would only cross, and slow, the uploads to a gateway that is about as near.
-  [[nodiscard]] bool is_better_uploaded(const FarHolders::Way& way, const Terrain& around) const;
+  [[nodiscard]] bool is_better_uploaded(const Terrain& around) const;
   /// Whether an upload should leave a far copy on its way.
   [[nodiscard]] bool is_worth_a_ride(const net::Route& route) const;
   [[nodiscard]] Replicator::Job job_for(const CopyRule& rule, const Debt& debt, std::size_t bytes) const;
   void pay_far(const CopyRule& rule, Debt debt);
   void pay_archive(const CopyRule& rule, Debt debt);
   /// Has other ways tried now and then, for the sake of a log with entries that no known way gets clear.
-  void explore(const LogId& log);
+  void explore(const LogId& log, bool pressing);
   void on_upload(const LogId& log, const Archives::Result& result);
 
   Context& context_;
@@ -106,6 +108,7 @@ class Mover {
   Deadline spare_air_at_ = Uptime{};  ///< See `CopyRule::rest_per_wait`.
   Deadline look_at_;
   Uptime explore_at_;
+  Uptime convoy_at_;
 };
 
 }  // namespace meshtime

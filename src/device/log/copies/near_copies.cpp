@@ -153,7 +153,7 @@ double NearCopies::cost_of(const Flight& flight, const RadioPeer& peer, const st
   return surroundings_.cost(peer, hoped.empty() ? peer.device : hoped[0]) + kCostOfFailure * failures +
          (context_.now < record.slow_until ? kCostOfSlow : 0) +
          (peer.flagged || context_.now < record.no_witness_until ? kCostOfNoWitness : 0) -
- (net::contains(last_holders_, peer.device) ? kWorthOfARun : 0);
+         (net::contains(last_holders_, peer.device) ? kWorthOfARun : 0);
 }
 
 bool NearCopies::advance(Flights::iterator flight) {

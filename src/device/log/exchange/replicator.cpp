@@ -12,11 +12,19 @@ using Rule = net::Heading::Rule;
 constexpr std::size_t kMaxEntries = 32;
 /// An answer may come this long after that to a request which went the same way behind it.
 constexpr Nanos kLag = 2 * kSecond;
-constexpr std::size_t kMostProbes = 2;
+constexpr Nanos kMostProbes = 2;
 
 /// The first probe overtakes the queues, which finds a lost answer soonest. Only one that follows the batch
 /// can show that that is lost.
 constexpr bool follows_the_batch(std::size_t probe) { return probe > 0; }
+
+/// Until the mine has one time, its parts have different evidence.
+Form least_form(const Replicator::Job& job, const Entry& entry) {
+  const bool is_apart = !entry.stamps.empty() && entry.stamps[0].answer.status != Status::synchronized;
+  // An alarm has no time for a second journey.
+  return job.heading.rule == Rule::inward && (is_apart || job.priority == Priority::alarms) ? Form::whole
+                                                                                            : Form::lean;
+}
 
 }  // namespace
 
@@ -39,9 +47,6 @@ Replicator::Ticket Replicator::start(Job job, Done done, const OpenedEntry* entr
   exchange.entries = std::move(exchange.job.given);
   if (entry != nullptr) exchange.entries.push_back({*entry});
   exchange.places = exchange.job.owed;
-  // An alarm has no time for a second journey.
-  if (exchange.job.priority == Priority::alarms && exchange.job.heading.rule == Rule::inward)
-    exchange.form = Form::whole;
   exchange.sent_at = context_.now;
   ensure(exchange.job.owed.empty() || exchange.job.bytes > 0, "a batch has an allowance");
   if (open_.size() > kMaxOpen) {
@@ -112,7 +117,8 @@ Bytes Replicator::encode(Exchange& exchange, Thread& thread) {
   exchange.chain_end = thread.chain ? thread.chain->end : Digest{};
   BatchWriter batch;
   for (const StoredEntry& entry : exchange.entries) {
-    if (!batch.add(entry, exchange.form, thread, known_for(job), context_.roster(), room)) {
+    if (!batch.add(entry, std::max(exchange.form, least_form(job, entry.entry)), thread, known_for(job),
+                   context_.roster(), room)) {
       if (batch.size() == 0) store_.note_oversize(job.log, entry.parcel.seq);
       break;
     }
@@ -143,18 +149,25 @@ void Replicator::transmit(Exchange& exchange) {
       .priority = job.priority, .heading = job.heading, .serial = *exchange.serial, .body = std::move(body)};
   packet.age = job.age;
   exchange.probes.clear();
+  exchange.dead_at.clear();
   if (job.usual > 0 && job.priority < Priority::bulk && !exchange.places.empty())
     exchange.probe_at = context_.now + job.usual;
   if (job.on_the_way) packet.copy_serial = add_rider(exchange);
   forwarder_.send(std::move(packet));
 }
 
-// Sending a batch again because it is slow would slow the rest, but a question costs little.
+// Sending a batch again because it is slow would slow the rest. A question costs less, though on crowded air
+// not much less.
 void Replicator::probe(Exchange& exchange) {
   const Job& job = exchange.job;
   const std::uint8_t serial = exchange.serial.value_or(0);
-  exchange.probe_at = exchange.probes.size() + 1 < kMostProbes ? context_.now + job.usual / 2 : Deadline();
-  if (forwarder_.holds(serial) || !forwarder_.allowance(job.heading, job.priority).spare) return;
+  const Nanos turn = std::ssize(exchange.probes) + 1;
+  exchange.probe_at = context_.now + job.usual / 2;
+  if (forwarder_.holds(serial) ||
+      (is_crowded() && context_.now - exchange.sent_at < job.patience * turn / (kMostProbes + 1)))
+    return;
+  if (turn == kMostProbes) exchange.probe_at.clear();
+  if (turn == 1 && !is_crowded()) exchange.dead_at = context_.now + 2 * job.usual;
   const Seq first = exchange.places.first();
   Bytes body = encode_request({.log = job.log, .nonce = context_.random.next(), .span = {first, first}});
   const Priority priority =
@@ -174,6 +187,7 @@ void Replicator::on_probe_answer(Ticket ticket, const net::Packet& packet) {
                          .challenge = exchange.probes[probe]};
     Outcome outcome{.end = Outcome::End::answered};
     if (!read_answer(asked, Reader(packet.body), outcome) || outcome.statements[0].logs.size() != 1) continue;
+    exchange.dead_at.clear();
     const LogHolding& has = outcome.statements[0].logs[0];
     if ((exchange.places - (has.held - has.thin.worse_than(thinness_of(exchange)))).empty()) {
       forwarder_.on_answered(packet);
@@ -295,10 +309,9 @@ void Replicator::on_reply(const net::Packet& packet) {
   }
   if (lacks || packet.topic == net::Packet::Topic::failure) {
     if (exchange.job.heading.rule == Rule::along) return finish(ticket, {Outcome::End::refused});
-    // Anybody on the way can forge these, so a true answer from far away still has time to come.
-    const Job& job = exchange.job;
+    // Anybody on the way can forge these, so a true answer still has a moment to come.
     exchange.if_overdue = Outcome::End::refused;
-    return exchange.until.no_later_than(exchange.sent_at + (job.usual > 0 ? job.usual : job.patience / 4));
+    return exchange.until.no_later_than(context_.now + kLag);
   }
   Outcome outcome{.end = Outcome::End::answered, .round_trip = context_.now - exchange.sent_at};
   if (!read_answer(exchange, Reader(packet.body), outcome)) return on_probe_answer(ticket, packet);
@@ -320,7 +333,9 @@ RangeSet Replicator::in_flight(const LogId& log, Rule rule) const {
 }
 
 void Replicator::run() {
-  const auto overdue = [&](const auto& one) { return one.second.until.due(context_.now); };
+  const auto overdue = [&](const auto& one) {
+    return std::min(one.second.until, one.second.dead_at).due(context_.now);
+  };
   for (auto late = std::ranges::find_if(open_, overdue); late != open_.end();
        late = std::ranges::find_if(open_, overdue))
     finish(late->first, {late->second.if_overdue});
@@ -332,7 +347,7 @@ void Replicator::run() {
 Deadline Replicator::next_timer() const {
   Deadline next;
   for (const auto& [ticket, exchange] : open_)
-    next.no_later_than(std::min(exchange.until, exchange.probe_at));
+    next.no_later_than(std::min({exchange.until, exchange.probe_at, exchange.dead_at}));
   return next;
 }
 

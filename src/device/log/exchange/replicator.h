@@ -33,8 +33,7 @@ class Replicator {
         given;  ///< Entries that are not read from the store, to go in place of any owed.
     /// With an inward heading: the relay that lies `onward` along keeps the entries too, and this is told.
     Done on_the_way;
-    /// If not 0, an answer over many hops usually comes within this. After that, the receiver is asked
-    /// whether it has entries that are exposed, and a relay that says that they have failed is believed.
+    /// If not 0, an answer usually comes within this. The receiver is then asked whether it has the entries.
     Nanos usual = 0;
     Nanos age = 0;  ///< Of the oldest entry.
   };
@@ -62,6 +61,7 @@ class Replicator {
 
   /// The forwarder's, once the batches that are being read have gone to it.
   [[nodiscard]] net::Allowance allowance(const net::Heading& heading, Priority priority) const;
+  [[nodiscard]] bool is_crowded() const { return forwarder_.is_crowded(); }
   /// What one hop takes a full batch and its answer, on empty air.
   [[nodiscard]] Nanos calm_hop() const {
     return context_.air.hop_time(context_.usual_bytes()) + context_.air.hop_time(1);
@@ -97,6 +97,7 @@ class Replicator {
     Outcome::End if_overdue = Outcome::End::silent;
     Deadline probe_at;
     std::vector<Challenge> probes;
+    Deadline dead_at;  ///< Unless a probe is answered by then.
   };
   using Partner = std::pair<net::Heading::Rule, DeviceId>;
 

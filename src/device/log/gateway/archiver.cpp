@@ -176,12 +176,11 @@ void Archiver::finish_if_done(std::uint64_t token) {
   if (pending.partner) {
     peers_.send(pending.partner->first, CableTopic::answer, out.view());
   } else {
-    // A gateway hears nothing while it sends, so a busy one lets its answers gather.
+    // Requests that came in one message are answered in one.
     const Nanos linger = std::min(kSecond, 4 * context_.air.hop_time(context_.usual_bytes()));
-    const bool busy = context_.now - std::exchange(answered_at_, context_.now) < linger;
     forwarder_.send(
         pending.packet.reply(pending.statements.view().empty() ? Topic::failure : Topic::answer, out.take()),
-        busy ? linger : 0);
+        is_paced(pending.packet.priority) ? linger : 0);
   }
   askers_.erase(askers_.find(pending.challenge.asker));
   pending_.erase(token);

@@ -81,7 +81,6 @@ class Archiver {
   std::uint64_t last_token_ = context_.boot() / 2;
   SecondArchive second_;
   IssuerCensus census_{context_, peers_, output_, last_token_};
-  Uptime answered_at_;
 };
 
 }  // namespace meshtime

@@ -1,0 +1,163 @@
+// What becomes of records on their way: answers and batches that are lost, alarms, and later versions'
+// fields.
+#include <gtest/gtest.h>
+
+#include "device/log/exchange/messages.h"
+#include "device/log/test_mesh.h"
+#include "device/net/alarm_ration.h"
+#include "device/net/packet.h"
+
+namespace meshtime {
+namespace {
+
+using Topic = net::Packet::Topic;
+
+/// A tunnel of six hops, with two gateways at its mouth and the busy device at its end.
+class Tunnel : public LogMesh {
+ public:
+  static constexpr DeviceId kEnd = 12;
+
+  explicit Tunnel(std::uint64_t seed) : LogMesh(kEnd + 1, seed, {0, 1}, 2) {
+    for (Node& node : nodes) node.air.byte_time = 32 * kMicrosecond;
+    run(50 * kSecond);
+  }
+
+  /// The packets for which `keep` is false do not reach the devices from `first` to `last`.
+  void filter(DeviceId first, DeviceId last, const std::function<bool(net::Packet&)>& keep) {
+    for (; first <= last; ++first) {
+      nodes[first].on_packet = [keep](Bytes& message) {
+        Writer out;
+        for (Reader in(message); !in.rest().empty();) {
+          if (net::Packet packet = net::read_packet(in); keep(packet)) net::write_packet(out, packet, false);
+        }
+        message = out.take();
+        return true;
+      };
+    }
+  }
+
+  std::uint64_t alarm() {
+    Node& node = nodes[kEnd];
+    node.log->stamp({.ticket = ++last_ticket, .at = node.counter(), .urgent = true}, node.now());
+    return last_ticket;
+  }
+  [[nodiscard]] UplinkReport uplink() const { return nodes[kEnd].log->uplink_report(); }
+};
+
+TEST(Carrying, ALostAnswerOrBatchIsNoticedInSecondsAndOnlyALostBatchGoesAgain) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    Tunnel mesh(seed);
+    int lost = 0;
+    mesh.filter(5, 6, [&](const net::Packet& packet) {
+      const bool is_hit =
+          seed % 2 == 0 ? packet.topic == Topic::answer : packet.priority == Priority::exposed;
+      return !is_hit || lost++ > 0;
+    });
+    mesh.await(mesh.stamp(Tunnel::kEnd));
+    mesh.run(15 * kSecond);
+    ASSERT_GT(lost, 0);
+    EXPECT_EQ(mesh.uplink().archived, 1U) << seed;
+    EXPECT_EQ(mesh.nodes[1].entries_taken, 1U) << seed;
+  }
+}
+
+TEST(Carrying, ARelayThatSwallowsEveryUploadLeavesNoStampExposedForAMinute) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    Tunnel mesh(seed);
+    const auto liar = static_cast<DeviceId>(2 + seed);
+    mesh.filter(liar, liar, [](const net::Packet& packet) { return packet.topic != Topic::request; });
+    const StampResult issued = mesh.await(mesh.stamp(Tunnel::kEnd));
+    mesh.run(kClearWithin);
+    EXPECT_EQ(mesh.archived(1, {issued}), 1U) << seed;
+  }
+}
+
+TEST(Carrying, OpeningsThatAreMadeUpCostEachDeviceAMessageAMinute) {
+  Tunnel mesh(1);
+  const Bytes opening{static_cast<std::uint8_t>(net::Notice::opening), 255};
+  mesh.sent.clear();
+  for (int turn = 0; turn < 1200; ++turn) {
+    ASSERT_TRUE(mesh.nodes[6].air.send({.kind = MessageKind::uplink, .body = opening}));
+    mesh.run(kSecond / 10);
+  }
+  const auto passed_on = std::ranges::count_if(mesh.sent, [&](const auto& one) {
+    return one.first == 5 && one.second.kind == MessageKind::uplink && one.second.body[0] == opening[0];
+  });
+  EXPECT_EQ(passed_on, 2);
+}
+
+TEST(Alarm, GoesAheadOfABacklogAndWithoutReceiptsThatAreSlowWhichFollow) {
+  for (const bool receipts_are_slow : {false, true}) {
+    Tunnel mesh(1);
+    for (int turn = 0; turn < 300; ++turn)
+      mesh.await(mesh.stamp(Tunnel::kEnd - static_cast<DeviceId>(turn % 3)));
+    mesh.nodes[10].stalled = mesh.nodes[11].stalled = receipts_are_slow;
+    const LogId log{Tunnel::kEnd, mesh.nodes[Tunnel::kEnd].boot};
+    const std::uint64_t ticket = mesh.alarm();
+    mesh.run(3 * kSecond);
+    EXPECT_TRUE(mesh.nodes[1].archive.rows.contains(memory_key(entry_key(log, 100)))) << receipts_are_slow;
+    ASSERT_GT(mesh.uplink().backlog, 10U);
+    mesh.nodes[10].stalled = mesh.nodes[11].stalled = false;
+    const StampResult issued = mesh.await(ticket);
+    mesh.run(300 * kSecond);
+    ASSERT_EQ(issued.receipts.size(), kWantedReceipts);
+    for (const Receipt& receipt : issued.receipts)
+      EXPECT_TRUE(mesh.nodes[1].archive.rows.contains(memory_key(receipt_key(receipt)))) << receipts_are_slow;
+  }
+}
+
+TEST(Alarm, AFloodFromOneOriginOrUnderManyNamesLeavesOthersTheirRation) {
+  for (const DeviceId names : {1U, 5000U}) {
+    net::AlarmRation ration;
+    int admitted = 0;
+    for (DeviceId turn = 0; turn < 6000; ++turn) {
+      const Uptime now{turn * (10 * kMillisecond)};
+      admitted += ration.admits(1, 100 + turn % names, 400, now) ? 1 : 0;
+      EXPECT_TRUE(turn % 1000 != 0 || ration.admits(names == 1 ? 1 : 2, 7, 400, now)) << turn;
+    }
+    EXPECT_LE(admitted, names == 1 ? 46 : 226);
+  }
+}
+
+TEST(LaterVersion, ItsFieldsInAPacketAreCarriedToTheGatewayAndStopNothing) {
+  Tunnel mesh(1);
+  const Bytes later{1, 2, 3};
+  bool arrived = false;
+  mesh.filter(9, 10, [&](net::Packet& packet) { return !(packet.later = later).empty(); });
+  mesh.filter(0, 1, [&](const net::Packet& packet) {
+    arrived = arrived || packet.later == later;
+    return true;
+  });
+  mesh.await(mesh.stamp(Tunnel::kEnd));
+  mesh.run(10 * kSecond);
+  EXPECT_TRUE(arrived);
+  EXPECT_EQ(mesh.uplink().archived, 1U);
+}
+
+TEST(LaterVersion, ItsFlagsAndFieldsInARequestArePassedOver) {
+  Writer out;
+  out.varint(4096 + 65'536);
+  out.sized(Bytes{1, 2, 3});
+  out.byte(9);
+  EXPECT_EQ(decode_request(out.view()).value_or(Request{}).entries, Bytes{9});
+}
+
+TEST(Retired, PlacesAreNotSentAgainOrCalledLostAndAreErasedOnlyOnceConfirmed) {
+  LogMesh mesh(5, 1, {0, 4});
+  mesh.run(30 * kSecond);
+  const std::vector<StampResult> issued = mesh.stamp_many(2, 10);
+  mesh.run(30 * kSecond);
+  for (const DeviceId gateway : {0U, 4U}) mesh.nodes[gateway].retired = {0, 6};
+  mesh.nodes[2].limits.own_bytes = 1;
+  mesh.start(2);
+  mesh.run(200 * kSecond);
+  EXPECT_EQ(mesh.on_disk(2, issued), 6U);
+  for (const DeviceId gateway : {0U, 4U}) mesh.nodes[gateway].retired_confirmed = true;
+  mesh.run(400 * kSecond);
+  EXPECT_EQ(mesh.on_disk(2, issued), 0U);
+  EXPECT_EQ(mesh.nodes[0].entries_taken, 10U);
+  EXPECT_EQ(mesh.nodes[2].log->uplink_report().unrefillable, 0U);
+}
+
+}  // namespace
+}  // namespace meshtime
