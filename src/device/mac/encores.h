@@ -24,8 +24,8 @@ class Encores {
   void begin_round(Uptime turn);
   /// Takes a beacon that is written by `ready`. It may run on into the next round, where it leaves one
   /// encore for the sequel. False if it does not fit.
-  bool add(ByteView beacon, Uptime ready);
-  /// Replaces the bytes of the last one taken with as many others.
+  bool add(ByteView beacon, Uptime ready, bool with_spare);
+  /// Replaces the bytes of the last one taken, which had no spare, with as many others.
   void reword(ByteView beacon);
   /// The frame to hand to the radio now, if any.
   std::optional<Attempt> poll(Uptime now);
@@ -47,16 +47,17 @@ class Encores {
     return turn_ + number * context_.pace.encore_gap;
   }
 
-  [[nodiscard]] std::size_t room() const;
+  [[nodiscard]] std::int64_t parts_of(ByteView beacon) const;
 
   const MacContext& context_;
   Uptime turn_;
   std::int64_t taken_ = 0;  ///< The number of the last that is in use.
+  std::uint8_t serial_ = 0;
   std::deque<Encore> waiting_;
   std::optional<Encore> sent_;
 };
 
-/// Adds a frame to what has come of its sender's beacon. True once that is whole.
-bool take_encore(const EncoreFrame& frame, Station& sender);
+/// Adds a frame to what has come of its sender's beacon, and returns the beacon that it completes.
+std::optional<Bytes> take_encore(const EncoreFrame& frame, EncoreParts& held, const Pace& pace, Uptime now);
 
 }  // namespace meshtime
