@@ -47,6 +47,8 @@ class Tunnel : public LogMesh {
 TEST(Carrying, ALostAnswerOrBatchIsNoticedInSecondsAndOnlyALostBatchGoesAgain) {
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {
     Tunnel mesh(seed);
+    mesh.await(mesh.stamp(Tunnel::kEnd));
+    mesh.run(10 * kSecond);
     int lost = 0;
     mesh.filter(5, 6, [&](const net::Packet& packet) {
       const bool is_hit =
@@ -54,10 +56,10 @@ TEST(Carrying, ALostAnswerOrBatchIsNoticedInSecondsAndOnlyALostBatchGoesAgain) {
       return !is_hit || lost++ > 0;
     });
     mesh.await(mesh.stamp(Tunnel::kEnd));
-    mesh.run(15 * kSecond);
+    mesh.run(20 * kSecond);
     ASSERT_GT(lost, 0);
-    EXPECT_EQ(mesh.uplink().archived, 1U) << seed;
-    EXPECT_EQ(mesh.nodes[1].entries_taken, 1U) << seed;
+    EXPECT_EQ(mesh.uplink().archived, 2U) << seed;
+    EXPECT_EQ(mesh.nodes[1].entries_taken, 2U) << seed;
   }
 }
 
@@ -89,13 +91,20 @@ TEST(Carrying, OpeningsThatAreMadeUpCostEachDeviceAMessageAMinute) {
 TEST(Alarm, GoesAheadOfABacklogAndWithoutReceiptsThatAreSlowWhichFollow) {
   for (const bool receipts_are_slow : {false, true}) {
     Tunnel mesh(1);
-    for (int turn = 0; turn < 300; ++turn)
+    const auto set_cables = [&](bool up) {
+      for (const DeviceId gateway : {0U, 1U})
+        mesh.nodes[gateway].log->set_cable(up, mesh.nodes[gateway].now());
+    };
+    set_cables(false);
+    for (int turn = 0; turn < 1500; ++turn)
       mesh.await(mesh.stamp(Tunnel::kEnd - static_cast<DeviceId>(turn % 3)));
+    set_cables(true);
+    for (int turn = 0; turn < 1000 && mesh.uplink().archived == 0; ++turn) mesh.run(kSecond / 10);
     mesh.nodes[10].stalled = mesh.nodes[11].stalled = receipts_are_slow;
     const LogId log{Tunnel::kEnd, mesh.nodes[Tunnel::kEnd].boot};
     const std::uint64_t ticket = mesh.alarm();
     mesh.run(3 * kSecond);
-    EXPECT_TRUE(mesh.nodes[1].archive.rows.contains(memory_key(entry_key(log, 100)))) << receipts_are_slow;
+    EXPECT_TRUE(mesh.nodes[1].archive.rows.contains(memory_key(entry_key(log, 500)))) << receipts_are_slow;
     ASSERT_GT(mesh.uplink().backlog, 10U);
     mesh.nodes[10].stalled = mesh.nodes[11].stalled = false;
     const StampResult issued = mesh.await(ticket);

@@ -277,6 +277,19 @@ TEST(FarDebt, TwoCopiesThatStoppedShortAreMadeToSpanAFallSoonAfterAHeal) {
   }
 }
 
+TEST(FarDebt, TwoCopiesThatWentTheSameWayAreNotAddedUp) {
+  for (const DeviceId length : {14U, 15U, 16U, 17U, 18U}) {
+    LogMesh mesh(length, length, {}, 4);
+    mesh.survey();
+    // So these seem to lie on different sides of device 0.
+    mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) == 3 && std::max(a, b) == 4; };
+    mesh.run(60 * kSecond);
+    const StampResult issued = mesh.await(mesh.stamp(0));
+    mesh.run(2 * kClearWithin);
+    EXPECT_EQ(mesh.get(0, issued.id).clear, false) << length;
+  }
+}
+
 void expect_a_far_holder_to_be_replaced(bool on_battery, const std::set<DeviceId>& vehicles = {}) {
   LogMesh mesh(30, 1, {}, 4, vehicles);
   mesh.nodes[0].on_battery = on_battery;

@@ -16,7 +16,9 @@ constexpr std::size_t kQueueBeforeMarking = 3;
 constexpr std::size_t kQueueBeforeRefusing = 5;
 /// On full air even one message takes this many times as long over a hop as in calm, or so many rounds.
 constexpr Nanos kSlowHop = 6;
-constexpr Nanos kMarkLasts = 30 * kSecond;
+constexpr int kMostLaps = 2;
+/// On crowded air the next answer may take this long.
+constexpr Nanos kMarkLasts = 80 * kSecond;
 /// About what it takes to read a batch.
 constexpr Nanos kConvoyWaits = 60 * kMillisecond;
 /// Among records, a packet counts as this much older for each hop that it has come. Otherwise the senders
@@ -47,20 +49,43 @@ Allowance Forwarder::allowance(const Heading& heading, Priority priority) const 
   return opens.due(context_.now) ? Allowance{context_.usual_bytes()} : Allowance{0, opens};
 }
 
+bool Forwarder::is_heard(DeviceId neighbour) const {
+  const RadioPeer* peer = context_.peer(neighbour);
+  return peer != nullptr && (!peer->vehicle || context_.now - peer->heard < 4 * context_.air.beacon_period());
+}
+
+Nanos Forwarder::slow_hop() const {
+  return kSlowHop * std::max(context_.air.beacon_period(), context_.air.hop_time(context_.usual_bytes()));
+}
+
+bool Forwarder::is_slow(Priority priority) const {
+  const auto is_stuck = [&, since = context_.now - slow_hop()](const Waiting& one) {
+    return one.packet.priority == priority && one.from < since;
+  };
+  return context_.now < slow_until_.at(static_cast<std::size_t>(priority)) ||
+         std::ranges::any_of(queue_, is_stuck);
+}
+
 bool Forwarder::is_crowded() const {
-  return context_.now < std::max(marked_until_, std::ranges::max(slow_until_));
+  return context_.now < marked_until_ || is_slow(Priority::health) || is_slow(Priority::exposed);
+}
+
+void Forwarder::note_mark(const Packet& answer) {
+  marked_until_ =
+      answer.crowded ? context_.now + kMarkLasts : std::min(marked_until_, context_.now + kMarkLasts / 8);
 }
 
 void Forwarder::on_answered(const Packet& answer) {
-  if (answer.crowded) marked_until_ = context_.now + kMarkLasts;
+  note_mark(answer);
   windows_.on_ended(answer.serial, answer.crowded, context_.now);
 }
 
 void Forwarder::send_for(Cause cause, Packet packet, Nanos linger) {
   const Uptime until =
       context_.now + (packet.priority == Priority::stamps ? kLongestUrgentWait : kLongestWait);
-  if (is_paced(packet.priority) && packet.heading.rule != Rule::along &&
-      context_.now < slow_until_.at(static_cast<std::size_t>(packet.priority)))
+  // A probe overtakes the queue that it asks about.
+  if (is_low(packet.priority) && packet.topic == Topic::request && packet.heading.rule != Rule::along &&
+      is_slow(std::max(packet.priority, Priority::exposed)))
     packet.crowded = true;
   route({std::move(packet), context_.now + linger, until, cause});
 }
@@ -149,7 +174,9 @@ std::optional<Step> Forwarder::next_step(const Waiting& waiting) const {
   const Heading& heading = packet.heading;
   if (!heading.ahead.empty()) {
     // An answer that is lost costs its whole journey.
-    const std::size_t tries = packet.topic == Topic::answer && packet.priority != Priority::stamps ? 2 : 1;
+    const bool insists = packet.topic == Topic::answer && packet.priority != Priority::stamps &&
+                         is_heard(heading.ahead.front());
+    const std::size_t tries = insists ? kMaxTries : 1;
     // One that has just asked may not have been heard here yet.
     const bool open = waiting.tried.size() < tries &&
                       (packet.topic != Topic::request || context_.peer(heading.ahead.front()) != nullptr);
@@ -184,7 +211,15 @@ void Forwarder::route(Waiting waiting) {
   const bool here = heading.rule == Rule::inward ? heading.gateway == context_.self()
                     : away                       ? heading.onward == 0 || packet.behind.size() >= kMaxHopsAway
                                                  : heading.ahead.empty();
-  const std::optional<Step> step = here ? std::nullopt : next_step(waiting);
+  std::optional<Step> step = here ? std::nullopt : next_step(waiting);
+  // On crowded air neighbours fail that are only busy, and a failure would cost the batch its whole journey.
+  if (!step && packet.priority == Priority::exposed && !waiting.tried.empty() && waiting.laps++ < kMostLaps &&
+      is_slow(packet.priority) &&
+      std::ranges::any_of(waiting.tried, [&](DeviceId one) { return is_heard(one); })) {
+    const Path tried = std::exchange(waiting.tried, {});
+    step = next_step(waiting);
+    if (!step) waiting.tried = tried;
+  }
   // Just after a start, anywhere would be taken for the end of the tunnel.
   if (here || (away && !step && waiting.tried.empty() && surroundings_.knows_places()))
     return arrived_.push_back(std::move(packet));
@@ -218,7 +253,7 @@ bool Forwarder::holds(std::uint8_t serial) const {
 }
 
 void Forwarder::cancel(std::uint8_t serial) {
-  windows_.on_ended(serial, true, context_.now);
+  windows_.on_ended(serial, is_crowded(), context_.now);
   asked_.erase(serial);
   const auto own =
       std::ranges::find_if(queue_, [&](const Waiting& one) { return is_own(one.packet, serial); });
@@ -236,9 +271,8 @@ void Forwarder::on_delivery(const Delivery& delivery) {
   if (ended.empty()) return;
   if (delivery.delivered) {
     const Nanos took = context_.now - ended.front().from;
-    const Nanos calm = std::max(context_.air.beacon_period(), context_.air.hop_time(context_.usual_bytes()));
     slow_until_.at(static_cast<std::size_t>(ended.front().packet.priority)) =
-        context_.now + (took > kSlowHop * calm ? 2 * took : 0);
+        context_.now + (took > slow_hop() ? 2 * took : 0);
     return;
   }
   routes_.note_failure(ended.front().tried.back());

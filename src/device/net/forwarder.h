@@ -42,6 +42,8 @@ class Forwarder {
   [[nodiscard]] bool is_crowded() const;
   /// The answer to a request of this device's has proved sound. `cancel` must still follow.
   void on_answered(const Packet& answer);
+  /// So has that to a probe, though the request goes on.
+  void note_mark(const Packet& answer);
   /// Ends a request of this device's, and takes it back if it has not left.
   void cancel(std::uint8_t serial);
   /// Whether a request of this device's has yet to reach the first neighbour.
@@ -65,11 +67,15 @@ class Forwarder {
     Cause cause;
     Path tried;               ///< The last is the neighbour that it is for.
     std::uint64_t token = 0;  ///< Of its message, while the radio has that.
+    int laps = 0;             ///< How often all the neighbours have been tried.
   };
   using Queue = std::list<Waiting>;
 
   /// The class that a packet which has just come may keep.
   Priority class_of(const Packet& packet, DeviceId cause);
+  [[nodiscard]] bool is_heard(DeviceId neighbour) const;
+  [[nodiscard]] Nanos slow_hop() const;
+  [[nodiscard]] bool is_slow(Priority priority) const;
   /// Finds the next hop, or ends the packet's way here.
   void route(Waiting waiting);
   [[nodiscard]] std::optional<Step> next_step(const Waiting& waiting) const;
@@ -95,6 +101,7 @@ class Forwarder {
   AlarmRation alarms_;
   /// By class: its last packet was slow to leave, so those that come before then are marked.
   std::array<Uptime, kPriorities> slow_until_{};
+  Uptime marked_until_;
   std::uint64_t last_token_ = 0;
   bool lacks_room_ = false;
   bool convoy_ = false;

@@ -23,11 +23,20 @@ Terrain FarHolders::terrain() const {
           .has_mate = [this](const Copy& copy) { return way_to_mate(copy) != nullptr; }};
 }
 
+// Around a cut that has just healed, lists of neighbours can put two on different sides that are not.
+bool FarHolders::lead_apart(const net::Path& one, const net::Path& other) const {
+  const auto hops_to = [&](const net::Path& way) {
+    return surroundings_.surveyed_hops(context_.self(), way.back());
+  };
+  return std::ranges::find_first_of(one, other) == one.end() &&
+         surroundings_.are_opposite(one[0], other[0]) &&
+         surroundings_.surveyed_hops(one.back(), other.back()) + 1 >= hops_to(one) + hops_to(other);
+}
+
 bool FarHolders::are_mates(const Copy& one, const Copy& other) const {
   if (!one.stopped_short() || !other.stopped_short()) return false;
   if (!surroundings_.branches())
-    return !moves() && one.device != other.device && one.short_by + other.short_by <= distance(false) &&
-           surroundings_.are_opposite(one.way[0], other.way[0]);
+    return !moves() && one.short_by + other.short_by <= distance(false) && lead_apart(one.way, other.way);
   const std::size_t reach =
       2 * distance(false) - std::min(one.short_by + other.short_by, 2 * distance(false));
   const auto hops = static_cast<std::size_t>(surroundings_.surveyed_hops(one.device, other.device));
@@ -187,8 +196,14 @@ std::optional<Copy> FarHolders::note(const LogId& log, const Replicator::Outcome
 
   const Copy* known = store_.state(log).copy_at(said.signer, Copy::Kind::far);
   const RangeSet held = said.logs[0].held | (known == nullptr ? RangeSet() : known->held - said.covers(log));
+  const auto is_completed = [&](const Copy& first) {
+    return first.stopped_short() && first.short_by <= way.onward && (kept - first.held).empty() &&
+           lead_apart(first.way, said.way);
+  };
+  const bool is_enough = said.short_by == 0 && (!way.completes || way.onward >= distance(false) ||
+                                                std::ranges::any_of(store_.state(log).copies, is_completed));
   const std::size_t short_by =
-      said.short_by == 0 ? 0 : said.short_by + std::max(distance(false), way.onward) - way.onward;
+      is_enough ? 0 : said.short_by + std::max(distance(false), way.onward) - way.onward;
   if (short_by > 0 && way.completes && known != nullptr && (kept - known->held).empty())
     ring_end_ = said.signer;
   // The end of a way is still that, though it was far enough to complete another.

@@ -64,6 +64,7 @@ class FarHolders {
   /// With a margin for errors of reckoning. It is `backed` if a first holder lies the other way.
   [[nodiscard]] std::size_t distance(bool backed) const;
   [[nodiscard]] Way whole_way(DeviceId first_hop, std::uint8_t detour) const;
+  [[nodiscard]] bool lead_apart(const net::Path& one, const net::Path& other) const;
   /// Whether the survey puts two holders at the ends of short ways further apart than a fall reaches.
   [[nodiscard]] bool are_mates(const Copy& one, const Copy& other) const;
   /// Null if no way is known to a mate of this copy's holder.

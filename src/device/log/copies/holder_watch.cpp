@@ -315,6 +315,8 @@ void HolderWatch::ask(const Key& key, Contact& contact) {
   const Place from =
       notice != nullptr ? Place{notice->log, notice->first} : contact.page.value_or(Place{{context_.self()}});
   const bool lacking = store_.was_empty() && !contact.answered && key.first == kNear;
+  const bool is_prompt =
+      key.first == kNear && notice == nullptr && !(context_.neighbours_asked && replicator_.is_crowded());
   Replicator::Job job{.heading = {.ahead = contact.way},
                       .priority = context_.neighbours_asked ? Priority::health : Priority::stamps,
                       .log = from.log,
@@ -322,10 +324,7 @@ void HolderWatch::ask(const Key& key, Contact& contact) {
                                   .shrunk = contact.to_tell,
                                   .lacking = lacking,
                                   .span = {from.seq, from.seq}},
-                      .patience = key.first == kNear && notice == nullptr &&
-                                          !(context_.neighbours_asked && replicator_.is_crowded())
-                                      ? 2 * kSecond << std::min(contact.silences, 2)
-                                      : kFarPatience};
+                      .patience = is_prompt ? 2 * kSecond << std::min(contact.silences, 2) : kFarPatience};
   if (notice != nullptr) {
     job.request.acknowledgement = encode_acknowledgement(*notice);
     job.request.spared = spared_of(store_.state(notice->log), *notice, key);

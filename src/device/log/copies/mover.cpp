@@ -112,10 +112,10 @@ bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agen
   const bool own = log.device == context_.self();
   const LogStanding stands = standing_of(log, around);
   Debts owed = debts(stands);
+  const bool may_explore =
+      around.leads_on && !(around.crowded && (around.gateway_flows || stands.exposed.empty()));
   bool any = !stands.hemmed_in.empty();
-  if (any)
-    around.leads_on ? explore(log, !stands.exposed.empty() && !around.gateway_flows)
-                    : look_at_.no_later_than(context_.now + 3 * kLookForAWayEvery);
+  if (any) may_explore ? explore(log) : look_at_.no_later_than(context_.now + 3 * kLookForAWayEvery);
   for (std::size_t i = 0; i < kCopyRuleCount; ++i) {
     const CopyRule& rule = kCopyRules[i];
     const bool upload = rule.to != To::far_holder;
@@ -164,7 +164,8 @@ std::size_t Mover::allowed(Deadline opens_at, Way way, Priority priority) {
 }
 
 bool Mover::is_better_uploaded(const Terrain& around) const {
-  return around.crowded && around.gateway_flows && is_near(*archives_.first());
+  return (around.crowded || archives_.progress().failures() == 0) && around.gateway_flows &&
+         is_near(*archives_.first());
 }
 
 // It costs a second answer, which slow air can spare only if that clears the entries much sooner.
@@ -242,10 +243,9 @@ void Mover::on_upload(const LogId& log, const Archives::Result& result) {
   indebted_.erase(log);
 }
 
-void Mover::explore(const LogId& log, bool pressing) {
-  const Nanos wait = pressing ? 0 : kLongestRest;
-  if (context_.now >= explore_at_ + wait) explore_at_ = context_.now + far_.explore(log);
-  look_at_.no_later_than(explore_at_ + wait);
+void Mover::explore(const LogId& log) {
+  if (context_.now >= explore_at_) explore_at_ = context_.now + far_.explore(log);
+  look_at_.no_later_than(explore_at_);
 }
 
 }  // namespace meshtime

@@ -87,7 +87,7 @@ class Mover {
   void pay_far(const CopyRule& rule, Debt debt);
   void pay_archive(const CopyRule& rule, Debt debt);
   /// Has other ways tried now and then, for the sake of a log with entries that no known way gets clear.
-  void explore(const LogId& log, bool pressing);
+  void explore(const LogId& log);
   void on_upload(const LogId& log, const Archives::Result& result);
 
   Context& context_;

@@ -22,14 +22,18 @@ class Progress {
   /// About the longest of late; 0 until there has been one.
   [[nodiscard]] Nanos round_trip() const { return round_trip_; }
 
-  /// Sets how long the job waits for an answer, where each hop there and back takes `calm` on empty air.
+  /// How long to wait for the answer to a batch, where each hop there and back takes `calm` on empty air.
+  [[nodiscard]] Nanos patience(Nanos hops, Nanos calm) const {
+    const Nanos queues = std::max(std::min(kHopsOfQueues * calm, kLongestTrip), 3 * round_trip_);
+    return ((kLeastPatience + 6 * hops * calm) << doublings()) + queues;
+  }
+  /// Sets the job's waits.
   void begin(Replicator::Job& job, Nanos hops, Nanos calm, Uptime now) {
-    const int doublings = std::min(failures_ / 2, 2);
     // A request with no entries overtakes the queues.
-    const Nanos sudden = std::min(kHopsOfQueues * calm, kLongestTrip);
-    const Nanos queues = job.owed.empty() ? sudden / 2 : std::max(sudden, 3 * round_trip_);
-    job.patience = ((kLeastPatience + 6 * hops * calm) << doublings) + queues;
-    job.usual = ((kLeastPatience / 3 + 3 * hops * calm) << doublings) + round_trip_ * 3 / 2;
+    job.patience = job.owed.empty() ? std::min(patience(hops, calm), kLongestTrip / 2 + 6 * hops * calm)
+                                    : patience(hops, calm);
+    job.usual = ((kLeastPatience / 3 + 3 * hops * calm) << doublings()) +
+                (round_trip_ > 0 ? round_trip_ * 3 / 2 : std::min(kHopsOfQueues * calm, kLongestTrip) / 6);
     ++out_;
     unanswered_since_.no_later_than(now);
   }
@@ -50,6 +54,8 @@ class Progress {
   void rest_until(Uptime then) { rests_until_ = then; }
 
  private:
+  [[nodiscard]] int doublings() const { return std::min(failures_ / 2, 2); }
+
   /// Longer than a gateway waits for its partner.
   static constexpr Nanos kLeastPatience = 6 * kSecond;
   /// Queues can grow this long at once, as when a blast has every device send.

@@ -21,7 +21,8 @@ constexpr bool follows_the_batch(std::size_t probe) { return probe > 0; }
 /// Until the mine has one time, its parts have different evidence.
 Form least_form(const Replicator::Job& job, const Entry& entry) {
   const bool is_apart = !entry.stamps.empty() && entry.stamps[0].answer.status != Status::synchronized;
-  // An alarm has no time for a second journey.
+  // An alarm has no time for a second journey, nor has an entry that is late already.
+  if (job.priority == Priority::exposed && job.age > kClearWithin / 2) return Form::whole;
   return job.heading.rule == Rule::inward && (is_apart || job.priority == Priority::alarms) ? Form::whole
                                                                                             : Form::lean;
 }
@@ -188,6 +189,7 @@ void Replicator::on_probe_answer(Ticket ticket, const net::Packet& packet) {
     Outcome outcome{.end = Outcome::End::answered};
     if (!read_answer(asked, Reader(packet.body), outcome) || outcome.statements[0].logs.size() != 1) continue;
     exchange.dead_at.clear();
+    forwarder_.note_mark(packet);
     const LogHolding& has = outcome.statements[0].logs[0];
     if ((exchange.places - (has.held - has.thin.worse_than(thinness_of(exchange)))).empty()) {
       forwarder_.on_answered(packet);

@@ -54,8 +54,8 @@ void HealthWave::take(const Packet& packet) {
   read_reports(bundle.reports, [&](const Report& report) {
     const auto digest = Reader(context_.scheme().digest(report.bytes)).word<std::uint64_t>();
     const bool is_new = seen_.size() >= kMaxSeen || seen_.insert(digest).second;
-    // What comes sideways may be coming back from a dead end.
-    if (is_new || sideways) unseen.raw(report.bytes);
+    // What comes sideways may be coming back from a dead end, but if it does so again, it is going round.
+    if (is_new || (sideways && seen_.insert(~digest).second)) unseen.raw(report.bytes);
   });
   bundle.reports = unseen.take();
   if (bundle.reports.empty()) return;
