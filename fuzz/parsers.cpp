@@ -32,6 +32,8 @@
 #include "host/provision/list_changes.h"
 #include "inquiry/manifest.h"
 #include "inquiry/note.h"
+#include "mirror/messages.h"
+#include "stream/position.h"
 #include "verify/cover.h"
 #include "verify/verify.h"
 
@@ -57,6 +59,8 @@ void read_frames(ByteView input) {
   Mac mac({.rules = sample_roster()->rules(), .on_battery = true}, clock);
   for (Reader in(input); !in.rest().empty(); now = now + 100 * kMillisecond) {
     clock.read(now);
+    // Encores are taken only from a device that is known.
+    mac.on_heard({.device = 1, .authentic = true});
     const auto message = mac.on_frame(in.sized(), now, 0);
     ensure(!message || message->body.size() <= std::max(kMaxMessageBytes, input.size()),
            "a message is no longer than the limit");
@@ -153,7 +157,7 @@ void messages(ByteView input) {
 void brief_forms(ByteView input) {
   const Roster& roster = *sample_roster();
   const auto bytes = std::make_shared<const Bytes>(input.begin(), input.end());
-  const auto find = [&](const ShortTag&) { return bytes; };
+  const auto find = [&](const ShortTag&) { return SharedBytes(bytes); };
   Entry entry;
   allowing_refusal([&] { entry = decode_record(input).entry; });
   const Predecessor before = as_predecessor(entry, {});
@@ -238,6 +242,9 @@ void local(ByteView input) {
   (void)archive::decode_cover(input);
   (void)archive::parse_cursor(as_text(input));
   read_directory(input);
+  allowing_refusal([&] { (void)mirror::decode_ask(encode(mirror::decode_ask(input))); });
+  allowing_refusal([&] { (void)mirror::decode_haul(encode(mirror::decode_haul(input))); });
+  (void)stream::parse_position(as_text(input));
   allowing_refusal([&] { (void)parse_feed_line(as_text(input)); });
   if (const auto packet = ntp::decode(input)) {
     ensure_same(ntp::encode(*packet), input.first(48));

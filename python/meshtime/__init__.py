@@ -2,7 +2,9 @@
 
 from ._answer import (Answer, GroupInterval, Interval, Moment, Status, format_utc, from_posix, leap_table_expiry,
                       to_posix)
+from ._archive import Incomplete, events, timeline
 from ._client import Archived, BadInput, Client, Error, Event, InDoubt, Refused, Stamp, Unreachable, Wakeup
+from ._compare import Comparison, compare
 from ._verify import NotVerified, verify
 
 __all__ = [
@@ -10,10 +12,12 @@ __all__ = [
     "Archived",
     "BadInput",
     "Client",
+    "Comparison",
     "Error",
     "Event",
     "GroupInterval",
     "InDoubt",
+    "Incomplete",
     "Interval",
     "Moment",
     "NotVerified",
@@ -22,9 +26,12 @@ __all__ = [
     "Status",
     "Unreachable",
     "Wakeup",
+    "compare",
+    "events",
     "format_utc",
     "from_posix",
     "leap_table_expiry",
+    "timeline",
     "to_posix",
     "verify",
 ]
