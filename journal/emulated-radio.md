@@ -1,5 +1,7 @@
 # A shared air between processes
 
+Lockstep has since replaced the waits of the last section, and the hosts' clocks are now kept together: see [late hosts](lab/late-hosts.md) and [faults of whole hosts](lab/faults-of-hosts.md).
+
 ## The problem
 
 The radio model is one medium: a sender defers to any frame that it can hear, and two frames that overlap at a receiver

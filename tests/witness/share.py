@@ -42,7 +42,7 @@ def serve_clients(lab: "subprocess.Popen[bytes]", options: argparse.Namespace) -
             "--burst-every-s", 10**6, "--watch-every-s", options.watch_every_s))
         wait_until(options.clients_until_s)
         recorder.terminate()
-    # The recorder itself may watch its last forecasts for minutes yet.
+    # The recorder itself may take minutes yet over its last pass of the devices.
     audited = (wait_until(options.clients_until_s + (TIMEOUT_S + 2) * host.speed)
                and subprocess.call(witness("audit")) == 0 and lab.poll() is None)
     if not audited:
