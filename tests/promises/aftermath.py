@@ -4,13 +4,14 @@ import contextlib
 import json
 import random
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import meshtime
 from clients import Clients, command, plain
 from plan import FALL
 from rig import SOURCE, rows
-from seen import Fall, Printed, Seen
+from seen import Event, Fall, Issue, Printed, Seen
 from sites import Site
 
 SAMPLED_RECORDS = 12
@@ -52,9 +53,13 @@ class Aftermath:
         seen.last_answers = [plain(client.now()) for client in clients.of]
         seen.flagging = [(device, flag) for device, folder in enumerate(site.devices)
                          for flag in command("--device", folder, "neighbours").get("flags", [])]
-        for event, issue in seen.stamps():
+
+        def fetch(event: Event, issue: Issue) -> None:
             with contextlib.suppress(meshtime.Error):
                 seen.fetched[issue.id] = clients.of[event.device].get(issue.id).record
+
+        with ThreadPoolExecutor(64) as pool:  # Each may wait for a far holder's proof.
+            list(pool.map(fetch, *zip(*seen.stamps())))
 
     def dig(self, at: int, photograph: Path) -> None:
         """Tries a fall at each end of the tunnel, and one between."""

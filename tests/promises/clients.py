@@ -17,7 +17,7 @@ from rows import Answer, Told
 from seen import Event, Failure, Issue, Printed, Seen
 from sites import Site
 
-ANSWERS_PER_S = 100
+ANSWERS_PER_S = 60
 BLAST_EVERY_S = 25
 ALARM_WITHIN_S = 20
 TRIES = 6
