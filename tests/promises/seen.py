@@ -80,6 +80,8 @@ class Seen:
     flagging: list[tuple[int, Printed]] = field(default_factory=list)
     fetched: dict[str, bytes] = field(default_factory=dict)  # From the issuers, at the end.
     archived: list[set[str]] = field(default_factory=list)  # By each gateway's archive, or by the collector.
+    owed_to_stream: set[str] = field(default_factory=set)  # The labels that gateways had before the last mirroring.
+    streamed: list[Printed] = field(default_factory=list)
     timeline: list[Printed] = field(default_factory=list)
     audit: Printed = field(default_factory=dict)
     exported: dict[str, bytes] = field(default_factory=dict)

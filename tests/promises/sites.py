@@ -48,6 +48,7 @@ class Site(abc.ABC):
     collector: Path
     zero: int
     speed = 1.0
+    cable = ""  # The address of a gateway that a mirror can call.
 
     @abc.abstractmethod
     def running(self) -> contextlib.AbstractContextManager[None]:
@@ -96,6 +97,9 @@ class Daemons(Site):
             text("roster", "survey", "--mine", self._mine.authority,
                  *(f"--together=post-{device}" for device in range(first, first + plan.reach + 1)))
         self._mine.install(*plan.devices)
+        for gateway in plan.gateways:
+            self.cable = self.cable or f"127.0.2.{gateway + 1}"
+            self._mine.settings[gateway]["gateway"] |= {"listen": f"127.0.2.{gateway + 1}", "peers": [self.cable]}
         self._plan = plan
         self._cuts: list[Fault] = []
         self._cutting = threading.Lock()

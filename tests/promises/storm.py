@@ -17,6 +17,7 @@ from plan import KINDS, draw_plan
 from rig import within
 from seen import Seen
 from sites import Daemons, Sleepers
+from surface import Surface
 from weather import Weather
 
 SHOWN = 3
@@ -38,7 +39,7 @@ def play(options: argparse.Namespace, folder: Path) -> Seen:
             seen.last_answers = [plain(client.now()) for client in clients.of]
             return verdicts.is_mended(seen)
 
-        with clients.at_work():
+        with Surface(site, seen, scratch).following(), clients.at_work():
             weather.blow()
             site.sleep(options.calm_s)
             within((MENDED_WITHIN_S - options.calm_s) / site.speed, is_mended)

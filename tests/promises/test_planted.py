@@ -69,6 +69,16 @@ class Planted(unittest.TestCase):
         self.seen.falls[0].at_surface.clear()
         self.expect("not_as_asked", "falsely_delivered")
 
+    def test_the_stream(self) -> None:
+        self.seen.owed_to_stream = {"a"}
+        self.expect("not_streamed")
+        line = {"id": "a", "label": "a", "data": None, "urgent": False, "in_doubt": False,
+                "earliest_ns": FIRST - 100_000, "latest_ns": FIRST + 100_000}
+        self.seen.streamed = [line]
+        self.expect()
+        self.seen.streamed.append({**line, "data": ""})
+        self.expect("streamed_twice", "streamed_wrongly")
+
     def test_tries(self) -> None:
         self.event.failures.append(Failure(200 * SECOND, "Refused", ""))
         self.expect("not_issued", "retry_refused")

@@ -1,6 +1,6 @@
 """Holds what was seen against the promises. Each check says what is broken wherever in its bracket an event fell."""
 
-from base64 import b64decode
+from base64 import b64decode, b64encode
 from collections import Counter
 from collections.abc import Iterator
 from hashlib import sha256
@@ -106,6 +106,19 @@ def readings_and_alarms(seen: Seen) -> Iterator[Breach]:
             yield Breach(7, "not_delivered", f"{issue.id}: {event}")
 
 
+def stream(seen: Seen) -> Iterator[Breach]:
+    lines = Counter(line["label"] for line in seen.streamed)
+    yield from (Breach(4, "streamed_twice", label) for label, count in lines.items() if count > 1)
+    yield from (Breach(4, "not_streamed", label) for label in seen.owed_to_stream - lines.keys())
+    by_id = {issue.id: (event, issue) for event, issue in seen.stamps()}
+    for line in (line for line in seen.streamed if line["id"] in by_id):
+        event, issue = by_id[line["id"]]
+        if (line["data"], line["urgent"], edges_in(line, ""), line["in_doubt"]) != (
+                b64encode(event.content).decode() if event.carried else None, issue.urgent, issue.answer.interval,
+                False):
+            yield Breach(4, "streamed_wrongly", f"{event} with {issue.answer}: {line}")
+
+
 def one_row_for_each_event(seen: Seen) -> Iterator[Breach]:
     rows = Counter(row["label"] for row in seen.timeline)
     for label in rows.keys() - {event.label for event in seen.events}:
@@ -167,7 +180,7 @@ def verdicts(seen: Seen) -> Iterator[Breach]:
 
 
 def breaches(seen: Seen) -> list[Breach]:
-    checks = (the_time, service, records, falls, readings_and_alarms, one_row_for_each_event, orders, verdicts)
+    checks = (the_time, service, records, falls, readings_and_alarms, stream, one_row_for_each_event, orders, verdicts)
     return [breach for check in checks for breach in check(seen)]
 
 
@@ -179,5 +192,6 @@ def counts(seen: Seen) -> dict[str, int]:
             "outlasted_a_fall": sum(len(fall.survivors) for fall in seen.falls), "verified": len(seen.verified),
             "readings": sum(bool(row["data"]) for row in seen.timeline),
             **({"delivered": sum(bool(event.delivered) for event in seen.events)} if seen.plan.gateways else {}),
+            **({"streamed": len(seen.streamed)} if seen.plan.gateways and not seen.plan.sleeping else {}),
             "gaps": sum(bool(row["gap_most_ns"]) for row in seen.timeline),
             "ordered_pairs": sum(said.get("order") == "before" for _, _, said in seen.compared)}
