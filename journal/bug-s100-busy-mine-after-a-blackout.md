@@ -38,3 +38,5 @@ The case shows the stamps. Only the whole mine shows the slow return.
 ## Test
 
 Open: `tests/bugs/time/busy_after_a_blackout.py`
+
+The case has passed since devices [come back in their old places](time/the-edge-of-the-tick.md), as one group is founded and few slots move. The whole mine was not run again.

@@ -37,4 +37,6 @@ A vehicle is not told: it is always new to somebody, and each telling takes the 
 
 ## Test
 
-`Restart.ADeviceThatStartsInAHandOverAnswersInItsNeighboursGroup`, `Restart.AndSoDoesOneOnSmallFrames`; open: `tests/bugs/time/vehicle_starts_in_a_hand_over.py`
+`Restart.ADeviceThatStartsInAHandOverAnswersInItsNeighboursGroup`, `Restart.AndSoDoesOneOnSmallFrames`, `tests/bugs/time/vehicle_starts_in_a_hand_over.py`
+
+Vehicles are now told too, as only one that has just started lacks the parent. That case passes on its six seeds.

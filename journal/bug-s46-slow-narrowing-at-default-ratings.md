@@ -26,4 +26,6 @@ The same rule on small frames was built, and undone. It was better on most seeds
 
 ## Test
 
-`Timekeeper.TheSuccessorOfADatumOfThreeIsSoonTightAtTheWidestRating`, `tests/bugs/lab/reboot_at_default_ratings.py`; open: `Timekeeper.DISABLED_TheSuccessorOfADatumOfThreeIsTightWithinTwoMinutesOnSmallFrames`
+`Timekeeper.TheSuccessorOfADatumOfThreeIsSoonTightAtTheWidestRating`, `tests/bugs/lab/reboot_at_default_ratings.py`, `Timekeeper.TheSuccessorOfADatumOfThreeIsTightWithinTwoMinutesOnSmallFrames`
+
+Small frames now have the shorter lease too: see [replacing a lost datum](time/replacing-a-lost-datum.md#rules-that-were-tried-without).

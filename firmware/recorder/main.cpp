@@ -35,6 +35,7 @@ class TapedCore final : public lab::Core {
  public:
   TapedCore(Identity identity, Counter now, CalendarTime calendar, Plan& plan) : plan_(plan) {
     write({.kind = Kind::roster, .bytes = roster_bytes(*identity.roster)});
+    identity.clocks = {};  // The tape does not hold them.
     const Bytes who = encode(identity);
     const bool work_takes_time = identity.work_done_at != nullptr;
     if (work_takes_time) {

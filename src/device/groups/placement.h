@@ -18,8 +18,8 @@ bool is_better_placed(const Charter& heir, const GroupView& view, const Situatio
 bool flatters_its_place(const Charter& charter, const Situation& situation);
 /// Whether devices that follow this group should count their hops to landmarks.
 bool needs_map(const GroupView& view, const Situation& situation);
-/// Whether a move could be worth its cost, for this device's sake.
-bool is_too_far(const GroupView& view, const Situation& situation);
+/// The distance up to which no move is worth its cost, for this device's sake.
+std::int64_t near_enough(const GroupView& view, const Situation& situation);
 
 /// The reach that a member should state in this line, which invites a move to a better place. Others have
 /// been able to make one for `open_for`.

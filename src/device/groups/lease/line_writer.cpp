@@ -122,8 +122,7 @@ bool is_news(GroupId group, const Line& stated, const Line& line, MeshTime now, 
   };
   const bool longer = leased_until(line) > leased_until(stated) && leased_until(stated) - now < kShortLease;
   const bool parent_serves = situation.former && situation.former->summary.exact_until > line.until();
-  const bool too_late = 1 && Pace(situation.rules()).cramped && exact_from(stated) < now + kSegment / 4;
-  const bool sooner = !parent_serves && !too_late && exact_from(line) < now + kShortLease &&
+  const bool sooner = !parent_serves && exact_from(line) < now + kShortLease &&
                       exact_from(line) + kSecond < exact_from(stated);
   const auto is_balked = [](const Line& each) {
     return !each.exact_until && !each.grant && each.obstacle >= Obstacle::earlier_time_unknown;

@@ -18,10 +18,10 @@ class Landmarks {
 
   /// Call once a round with the group's map, or 0 for none. It is `urgent` while the mine waits for it.
   void follow(std::uint32_t map, bool urgent, const Roster& roster, Counter now);
-  /// Call before that with the charter's map, whether or not it is wanted. Counts only fall, so a device that
-  /// has long been a far longer way from the datum than it was begins a new edition. It must also be
-  /// `too_far`. Returns whether there is such an edition.
-  bool watch_for_detours(std::uint32_t map, std::int64_t distance, bool too_far, Counter now);
+  /// Call before that with the charter's map, whether or not it is wanted. Counts only fall, so a device
+  /// begins a new edition if it has long been half as far again from the datum as it was, or as would be
+  /// `near` enough with no map. Returns whether there is such an edition.
+  bool watch_for_detours(std::uint32_t map, std::int64_t distance, std::int64_t near, Counter now);
   /// Call on joining a group, whose other followers may have counts that it has not heard.
   void ask_again(Counter now);
   void receive(const HopMap& map, const Neighbourhood& neighbourhood, Counter now);

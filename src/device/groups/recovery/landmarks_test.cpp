@@ -81,9 +81,9 @@ TEST_F(Mapping, ANewcomerIsToldWhatItMissed) {
 
 TEST_F(Mapping, ALastingDetourBeginsANewEdition) {
   const auto redrawn_after = [&](Nanos span, std::int64_t distance) {
-    landmarks.watch_for_detours(kMap, distance, true, now);
+    landmarks.watch_for_detours(kMap, distance, 100, now);
     now = now + span;
-    return landmarks.watch_for_detours(kMap, distance, true, now);
+    return landmarks.watch_for_detours(kMap, distance, 100, now);
   };
   EXPECT_FALSE(redrawn_after(600 * kSecond, 200));
   EXPECT_FALSE(redrawn_after(600 * kSecond, 250));
@@ -92,12 +92,12 @@ TEST_F(Mapping, ALastingDetourBeginsANewEdition) {
 }
 
 TEST_F(Mapping, SoDoTwoNeighboursThatHaveBegunOneAndItsCountsMayBeHigher) {
-  landmarks.watch_for_detours(kMap, 0, false, now);
+  landmarks.watch_for_detours(kMap, 0, 100, now);
   for (const DeviceId device : {1U, 2U}) hear(device, {{30, 9}});
   for (std::uint32_t edition = 1; edition < 9; ++edition) hear(1, {}, kMap + 2 * edition);
-  EXPECT_FALSE(landmarks.watch_for_detours(kMap, 0, false, now));
+  EXPECT_FALSE(landmarks.watch_for_detours(kMap, 0, 100, now));
   hear(2, {}, kMap + 2);
-  EXPECT_TRUE(landmarks.watch_for_detours(kMap, 0, false, now));
+  EXPECT_TRUE(landmarks.watch_for_detours(kMap, 0, 100, now));
   landmarks.follow(kMap, true, roster(), now);
   for (const DeviceId device : {1U, 2U}) hear(device, {{30, 40}}, kMap + 2);
   EXPECT_EQ(told_in(5 * kSecond)[30], 41);

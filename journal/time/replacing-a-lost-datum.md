@@ -1,0 +1,58 @@
+# Replacing a lost datum: bridges, no inherited quorum, and the middle of a loop
+
+## The problem
+
+A district whose datum at the portal died never got tight again. The loss opens its loop, and the successor at one end is 7.4 km from the other: 230 µs. Other losses took a minute, mostly to measure the new rulers' rates.
+Every founding, joining, line and move was traced. Figures are seconds until 99% of a district with no stamps is within 200 µs, as group / mine-wide, on one seed.
+
+| | before | bridges, no inherited quorum, the middle, and [mirroring](turning-the-sweep.md) |
+| --- | --- | --- |
+| two members die | 37 / 67 | 21 / 67 |
+| all four die | never | 40 / 71 |
+| the datum is cut off with 20 devices | not run | 37 / 71 |
+| an even split | 28 | 19 |
+
+The first row has no rival and no turn, so its gain is the bridges'. The second is tight at all only because of the middle. The mine-wide figure is the lease, 62 s, and a margin of 2 to 3 ms.
+
+## Finding the middle
+
+| idea | verdict |
+| --- | --- |
+| Where two successors meet head on | **Chosen.** They meet 15 s after the loss, with no message of its own. That place is never worse than the worse of the two, and which of those would have won is chance |
+| Pass the depth of each branch up to the datum | Not built. It goes against the sweep, at a hop a round, and misjudges loops |
+| The deepest relay that half of the votes pass | Not built. Votes take parallel ways along one tunnel |
+| Count hops to landmarks again | **Chosen for the rest,** such as a ramp that falls beside a live datum. It is slow: 240 µs became 171, at 309 s |
+
+Two successors that arrive together need not have met head on, as one may be overtaking the other. So a neighbour counts only if it went straight from the lost group to the rival, and each member needs two such neighbours of its own.
+A liar could otherwise have the datum brought to a dead end. At first each rival had to have come twelve hops. The second is usually founded 3 s late, so a small loop missed that on both seeds tried. Now their sum counts.
+
+On small frames a map takes about a hundred frames from each device, and one was begun whenever the feeds stopped. A heal also met a move of one side's datum, and took 59 s in place of 45.
+A leased mine now makes no map there until some device is too far, and no move is invited while new voters are being heard.
+
+## A first start with no feed
+
+The map began again with each of some forty first groups, and was done at 79 s. A dozen heirs were then founded at once, and all asked for pledges on their parent's quorum. The winner had a margin of 18 ms, and the mine was tight at 153 s.
+With one map for all first groups, and heirs that poll unless their parent had asked, it took 105 s.
+
+A vein with four neighbours, four channels and 18% loss moved its datums without end, on maps of its fragments. Such parts now wait for a quorum. Three seeds of twelve still get no time, as two of six did before.
+
+## Dozens of groups
+
+A line of 400 devices and 40 vehicles was cut into 31 pieces for 100 s. It was one group 38 s after the heal before this work, and 41 to 55 s on its variants. After 80 s of 70% loss, about a hundred groups were one in 30 s.
+So the guess that groups are founded faster than they merge was wrong, where the air is not starved. Such a storm still leaves a margin of 20 to 30 ms, and takes two minutes or more.
+
+## Rules that were tried without
+
+| rule | without it |
+| --- | --- |
+| No thin datum is founded again that gave way to a worse placed heir | The same p99 on each of twenty seeds of `datum_stays_put.toml`, for which it was made. Removed |
+| A thin datum on small frames keeps the long lease | Those seeds were at most 210 µs, against 211. Seed 157 once had 8,093. Removed, which cures [S46](../bug-s46-slow-narrowing-at-default-ratings.md) |
+| On small frames, a sooner end of a margin is not told in its last 5 s | 67 s against 68, on one seed. Removed, as lines are now fast enough for it |
+
+## Not cured
+
+- **When the feeds stop,** intervals cover true time until lines stop admitting an anchor: 30 s, and a median of 326 µs. A device that is cut off may hold those lines and a feed, so they cannot be taken back.
+  Bounds grew by 6 µs a second while the anchors still told theirs, and by 10 afterwards, so they now go on telling them.
+- **Feeds 100 hops from the workings** give a time at 78 s, and a p99 of 420 µs. An anchored interval must hold true time, so no place for the datum would narrow it.
+- **A successor behind a poor crossing.** Two dead members leave a gap with few links. On one seed of two of a rockburst, everything beyond it was 100 µs wider for as long as it ran. A bad link there is the likely cause. Datums are placed by hops, not by width.
+- **Fewer votes.** Resting six voters of 31 in each round would save a fifth of the votes, and leave four spare where there are ten. One short round doubles them for ten minutes, so it was not built.
