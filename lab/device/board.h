@@ -16,9 +16,15 @@
 
 namespace meshtime::lab::processes {
 
+/// In a device's folder.
+inline constexpr const char* kLogFile = "log";
+
 /// The descriptors that a device process inherits.
 inline constexpr int kBoardFd = 3;
 inline constexpr int kNewsFd = 4;
+/// Only the nursery has this one. It takes a device's folder, and gives back a process id or a negated
+/// `errno`.
+inline constexpr int kNurseryFd = 5;
 
 /// What a device process tells its conductor, in one atomic write to a pipe.
 struct News {
@@ -123,9 +129,10 @@ struct Neighbours {
 
 /// What has befallen all the processes of the host.
 struct HostPace {
-  std::atomic<Nanos> ticked = kForever;  ///< When the host was last seen to run, if anybody looks.
-  std::atomic<Nanos> resumed = 0;        ///< After it last stood still, which is no process's fault.
-  std::atomic<Nanos> skipped_to = 0;     ///< No device is given an earlier instant.
+  std::atomic<Nanos> ticked = kForever;   ///< When the host was last seen to run, if anybody looks.
+  std::atomic<Nanos> resumed = 0;         ///< After it last stood still, which is no process's fault.
+  std::atomic<Nanos> held_to = kForever;  ///< No device goes further, as another host is behind.
+  std::atomic<Nanos> skipped_to = 0;      ///< No device is given an earlier instant.
 };
 
 struct RoughPlace {

@@ -4,6 +4,7 @@ from ._answer import (Answer, GroupInterval, Interval, Moment, Status, format_ut
                       to_posix)
 from ._archive import Incomplete, events, timeline
 from ._client import Archived, BadInput, Client, Error, Event, InDoubt, Refused, Stamp, Unreachable, Wakeup
+from ._compare import Comparison, compare
 from ._verify import NotVerified, verify
 
 __all__ = [
@@ -11,6 +12,7 @@ __all__ = [
     "Archived",
     "BadInput",
     "Client",
+    "Comparison",
     "Error",
     "Event",
     "GroupInterval",
@@ -24,6 +26,7 @@ __all__ = [
     "Status",
     "Unreachable",
     "Wakeup",
+    "compare",
     "events",
     "format_utc",
     "from_posix",
