@@ -51,7 +51,7 @@ TEST(Contention, AllTheRecordsOfACrowdTakeTheSameSmallPartOfItsAir) {
       const double all =
           (neighbours + 1) * Neighbourhood(channels, neighbours, Demand::records).air_taken(Share::records);
       EXPECT_LT(all, 0.25 * static_cast<double>(channels)) << channels << " " << neighbours;
-      EXPECT_GT(all, 0.1 * static_cast<double>(channels)) << channels << " " << neighbours;
+      EXPECT_GT(all, 0.09 * static_cast<double>(channels)) << channels << " " << neighbours;
     }
   }
 }

@@ -10,7 +10,8 @@ namespace {
 // With more, strangers are slow to find, and messages have no channel on which they need not wait for the
 // sweep.
 constexpr std::int64_t beacon_channels_among(std::int64_t channels) {
-  return channels >= 10 ? Hopping::kRoundsInCycle : channels >= 5 ? 3 : std::min<std::int64_t>(channels, 2);
+  if (channels >= 10) return Hopping::kRoundsInCycle;
+  return channels >= 8 ? 4 : channels >= 5 ? 3 : std::min<std::int64_t>(channels, 2);
 }
 
 std::int64_t draw(DeviceId device, std::int64_t number, std::int64_t below) {
@@ -54,7 +55,7 @@ std::int64_t Hopping::beacon_place(DeviceId device, Nanos time, std::int64_t att
   const auto place = [&](std::int64_t n) {
     return order[static_cast<std::size_t>(remainder_of(n, beacon_channels_))];
   };
-  std::int64_t n = remainder_of(divide_down(time, period_) + attempt, beacon_channels_);
+  std::int64_t n = remainder_of(remainder_of(time, cycle()) / period_ + attempt, beacon_channels_);
   const std::int64_t step = n % 2 == 0 ? 1 : -1;  // Those that are left share the turns evenly.
   for (std::int64_t tried = 0; tried < beacon_channels_ && (shunned & 1U << place(n)) != 0; ++tried)
     n += step;

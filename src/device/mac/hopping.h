@@ -18,7 +18,7 @@ constexpr Nanos centred(Nanos time, Nanos step) { return remainder_of(time + ste
 /// the device in question, up to whole cycles.
 class Hopping {
  public:
-  /// After this many, the pattern repeats. The number of channels for beacons divides it.
+  /// After this many, the pattern repeats. Beacons have no more channels than this.
   static constexpr std::int64_t kRoundsInCycle = 6;
 
   Hopping(const Pace& pace, std::int64_t channels);

@@ -30,6 +30,19 @@ TEST(Mac, SleepersFindEachOtherAndThenHearEveryBeaconWithTheReceiverMostlyOff) {
   EXPECT_TRUE(air.sent.empty());
 }
 
+TEST(Mac, OnAnyNumberOfChannelsAFloodCostsNoBeacon) {
+  for (std::int64_t channels = 1; channels <= 16; ++channels) {
+    MineRules rules = TestAir::kChannels;
+    rules.ratings.channels = channels;
+    TestAir air(2, rules);
+    air.nodes[1].beacons.clear();
+    for (const Counter end = air.now + 13 * air.pace.period; air.now < end; air.run(air.pace.cell_gap))
+      air.send(0, parcel_for(1, 1000, Priority::exposed));
+    EXPECT_EQ(air.nodes[1].beacons[0], 13) << channels;
+    EXPECT_GT(air.nodes[1].received.size(), 50U) << channels;
+  }
+}
+
 /// The seconds until the two have both heard each other's beacons twice, or `most`.
 int seconds_to_meet(TestAir& air, DeviceId one, DeviceId other, int most) {
   int& heard = air.nodes[one].beacons[other] = 0;

@@ -26,7 +26,7 @@ constexpr Nanos kOverloadedAfter = 4 * kSecond;
 constexpr Nanos kCheckpointOnMains = 60 * kSecond;
 constexpr Nanos kCheckpointOnBattery = 300 * kSecond;
 // In the time that a usual entry takes to reach a neighbour:
-constexpr Nanos kGapOnBattery = 14;
+constexpr Nanos kGapOnBattery = 10;
 constexpr Nanos kGatherBehind = 5;
 constexpr Nanos kGatherBehindInACrowd = 25;
 constexpr Nanos kGatherInACrowd = 18;
