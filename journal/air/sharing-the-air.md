@@ -1,5 +1,7 @@
 # Sharing the air by estimated rivals
 
+[Counted rivals](counted-rivals.md) have replaced this.
+
 ## The problem
 
 Version 0.4 had a table of windows by channels, rests by crowd, three rations for packed rooms and a rule against insisting. None made a sender's share fall as its rivals grew.

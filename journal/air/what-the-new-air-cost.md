@@ -1,6 +1,6 @@
 # What the new air cost
 
-[Trains](trains.md), the new back-off and the [extra frames for time](time-is-never-starved.md) changed every seeded simulation. These got worse than in 0.4, and are open bugs.
+[Trains](trains.md), the new back-off and the [extra frames for time](time-is-never-starved.md) changed every seeded simulation. These got worse than in 0.4, and were listed as open bugs. [Counted rivals](counted-rivals.md) have since cured the first three.
 
 | case | now | what was tried | bug |
 | --- | --- | --- | --- |
