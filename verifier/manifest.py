@@ -86,6 +86,8 @@ class Manifest:
         self.accounts: dict[int, Summary] = {}
         """For each device, the root of the statements about it, from version 3."""
         self._last_taken = ""
+        self.extends = ""
+        """The root of the seal that it follows, if any."""
         self.timeless: dict[int, int] = {}
         """For each device, how many of its stamps have no time of their own."""
         self.unbroken: dict[Start, list[Bounds]] = defaultdict(list)
@@ -125,6 +127,8 @@ class Manifest:
                 self._last_taken = taken
             case ["account", device, summary] if self.version > 2:
                 self.accounts[int(device)] = Summary.read(Reader(bytes.fromhex(summary)))
+            case ["extends", root, _] if self.version > 2:
+                self.extends = root
             case ["astray"] if self.version > 1:
                 self.astray = True
             case ["unheeded", device, witness] if self.version > 1:

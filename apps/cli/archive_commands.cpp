@@ -65,7 +65,7 @@ int export_record(const Archive& archive, const Arguments& arguments, const Dest
   VerifiedRecord record = verify_record(bytes, archive.roster());
   record.disowned = !judge.covers().stands(record.entry);
   std::vector<std::pair<Destination, Bytes>> files{{out, bytes}};
-  NoteBook notes(judge, id.log.device, judge.dossier(id.log.device));
+  NoteBook notes(judge, id.log.device, judge.dossier(id.log.device), {}, covering(record.stamp().answer));
   notes.sign_amendments();
   Judgement judgement = judge.on(record);
   Timing timing = timing_of(record.entry, record.index);

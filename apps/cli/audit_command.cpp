@@ -18,9 +18,7 @@ using namespace inquiry;
 class AuditReport {
  public:
   AuditReport(const Archive& archive, bool json, const std::function<void(const std::string&)>& write)
-      : archive_(archive), roster_(*archive.roster()), json_(json), write_(write) {
-    if (json_) write_(R"({"findings":[)");
-  }
+      : archive_(archive), roster_(*archive.roster()), json_(json), write_(write) {}
 
   void add(Finding finding) {
     const std::lock_guard lock(mutex_);
@@ -48,6 +46,8 @@ class AuditReport {
   static constexpr std::size_t kBatch = 10'000;
 
   void flush() {
+    // Not before, so that an audit that fails writes only its error.
+    if (json_ && !std::exchange(opened_, true)) write_(R"({"findings":[)");
     std::sort(batch_.begin(), batch_.end());
     for (const Finding& each : std::exchange(batch_, {})) {
       if (json_ && std::exchange(begun_, true)) write_(",");
@@ -153,6 +153,7 @@ class AuditReport {
   const Roster& roster_;
   bool json_;
   const std::function<void(const std::string&)>& write_;
+  bool opened_ = false;
   bool begun_ = false;
   std::mutex mutex_;
   AuditVerdict verdict_;
@@ -174,7 +175,7 @@ Archive open_audited(const Arguments& arguments) {
 }
 
 int run_audit(const Arguments& arguments) {
-  const AuditOptions options{jobs_of(arguments), arguments.seconds("--late-s")};
+  const AuditOptions options{jobs_of(arguments), arguments.seconds("--late-s"), arguments.has("--full")};
   const Archive archive = open_audited(arguments);
   if (arguments.has("--root")) {
     const auto root = from_hex(arguments.text("--root"));
@@ -206,6 +207,9 @@ void add_audit_command(Commands& commands) {
        with_trust(
            {archive_parameter(),
             {"--root", Parameter::optional, "Check that it holds all that this root covers"},
+            {"--full", Parameter::flag,
+             "Check again what earlier audits of a large archive have; if it is stopped, `audit` goes on "
+             "from there"},
             {"--late-s", Parameter::optional, "How long after its event a stamp may be signed and witnessed",
              std::to_string(kAllowedDelay / kSecond)},
             jobs_parameter()}),

@@ -117,6 +117,9 @@ class Collection {
         failures_(sources_.size()),
         taken_(sources_.size()) {
     check_authority(arguments, *archive_.roster());
+    // Two gateways could each give up what the other was then taken to hold.
+    if (arguments.has("--keep-days") && archive_.is_a_gateways())
+      throw BadInput("--keep-days needs an archive that is no gateway's");
     archive_.keep_roster(given_roster(arguments));
     archive_.prepare_to_add();
     if (!archive_.is_large()) archive_.check_files(jobs_of(arguments));
@@ -149,9 +152,11 @@ class Collection {
     list_sources();
     try {
       archive_.close();
+      // The next question then finds the catalogue up to date.
+      const Progress progress([] { return "cataloguing what is new"; });
+      if (archive_.is_large() && Catalogue::of(archive_)) const Judge judge(archive_, jobs_of(arguments_));
     } catch (const std::runtime_error& error) {
-      warn(fmt::format("what was taken is safe, but the archive's files could not be tidied: {}",
-                       error.what()));
+      warn(fmt::format("what was taken is safe, but the archive could not be tidied: {}", error.what()));
     }
     std::erase(failures_, "");
     failures_.insert(failures_.end(), passed_over_.begin(), passed_over_.end());
@@ -268,6 +273,8 @@ class Collection {
     noting_problem(taken.back(), [&] { require_same_history(source); });
     if (!taken.back().problem.empty()) throw BadInput(taken.back().problem);
     if (!damage.empty()) throw BadInput(damage + ". All else in it was taken");
+    if (other && other->is_a_gateways() && arguments_.has("--keep-days"))
+      retired_ += relieve(archive_, *other, days_to_keep(arguments_)).segments;
   }
 
   void take_seals(const Archive& other, bool same_history) {
@@ -325,6 +332,7 @@ class Collection {
                        .set("set_aside", counts.damaged.load())
                        .set("other_mines_logs", counts.foreign.load())
                        .set("seals_not_copied", seals_left)
+                       .set("retired_segments", retired_)
                        .set("acknowledged_spans", acknowledged_.load())
                        .set("authority", authority));
     }
@@ -342,6 +350,8 @@ class Collection {
       print_row("Seal not copied", root + "; only a new archive takes over the seals of its sources");
     if (acknowledged_ > 0)
       print_row("Acknowledged", fmt::format("{} spans, which devices have freed", acknowledged_.load()));
+    if (retired_ > 0)
+      print_row("Retired", fmt::format("{} segments, which their gateways no longer keep", retired_));
     print_row("Authority", fmt::format("{}, roster version {}", authority, archive_.roster()->version()));
   }
 
@@ -357,6 +367,7 @@ class Collection {
   std::vector<Reading> taken_;         ///< For each source.
   std::set<std::string> seals_left_;
   std::optional<Collector> collector_;
+  std::size_t retired_ = 0;
   std::atomic<std::size_t> done_ = 0;
   std::atomic<std::size_t> acknowledged_ = 0;
 };
@@ -382,6 +393,10 @@ void add_collect_command(Commands& commands) {
                    // the archive becomes the last copy. Use it once the archive is on a disk that is backed
                    // up. See journal/switches-off-by-default.md.
                    {"--free", Parameter::flag, "Let running devices free the space of what is now archived"},
+                   // It bounds a gateway's disk. Off, as this archive becomes the last copy of what is older.
+                   // Use it once this archive is backed up. See journal/archive/segments.md.
+                   {"--keep-days", Parameter::optional,
+                    "Have gateways' archives give up what is older, once it is read back from this one"},
                    jobs_parameter()}),
        collect});
 }

@@ -16,6 +16,7 @@ void add_audit_command(Commands& commands);
 void add_archive_commands(Commands& commands);
 void add_timeline_commands(Commands& commands);
 void add_seal_command(Commands& commands);
+void add_segments_commands(Commands& commands);
 void add_bundle_command(Commands& commands);
 void add_watch_commands(Commands& commands);
 void add_mine_command(Commands& commands);
@@ -36,6 +37,7 @@ Commands all_commands() {
   add_archive_commands(commands);
   add_timeline_commands(commands);
   add_seal_command(commands);
+  add_segments_commands(commands);
   add_bundle_command(commands);
   add_watch_commands(commands);
   add_mine_command(commands);

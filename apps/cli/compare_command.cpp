@@ -147,7 +147,8 @@ bool are_tries_of_one_event(const VerifiedRecord& first, const VerifiedRecord& s
 
 Comparison tightest(const Timing& first, const Timing& second, const Exhibits& exhibits) {
   const Judge* judge = exhibits.archive_judge();
-  return judge != nullptr ? PairBook(judge->archive()).compare(first, second) : compare(first, second);
+  return judge != nullptr ? PairBook(judge->archive(), judge->catalogue()).compare(first, second)
+                          : compare(first, second);
 }
 
 int run_compare(const Arguments& arguments) {

@@ -10,6 +10,7 @@
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
 #include "inquiry/names.h"
+#include "inquiry/surroundings.h"
 #include "output.h"
 #include "receipts_file.h"
 
@@ -19,6 +20,22 @@ namespace {
 std::optional<DayHint> days_of(const inquiry::Archive& archive) {
   const auto extent = inquiry::extent_of(archive);
   return extent ? std::optional(DayHint{{extent->earliest.ns, extent->latest.ns}}) : std::nullopt;
+}
+
+constexpr Nanos kAround = 10 * kSecond;
+
+/// By its time as any notes narrow it.
+Interval<MeshTime> span_around(const VerifiedRecord& record, Nanos within, const inquiry::Archive& archive) {
+  const DeviceId device = record.entry.log.device;
+  inquiry::Timing timing = inquiry::timing_of(record.entry, record.index);
+  if (!archive.notes(device).empty()) {
+    const inquiry::Judge judge(archive, usable_cores());
+    inquiry::NoteBook(judge, device, judge.dossier(device), {}, inquiry::covering(timing.answer))
+        .apply(timing);
+  }
+  const auto when = timing.estimate ? timing.estimate : inquiry::rough_interval(timing.answer);
+  if (!when) throw BadInput("that stamp has no time: run `meshtime reconcile`, or give --from and --to");
+  return {std::max(when->earliest - within, MeshTime{}), std::min(when->latest + within, MeshTime{kMaxTime})};
 }
 
 }  // namespace
@@ -45,6 +62,12 @@ std::vector<Parameter> with_selection(std::vector<Parameter> parameters) {
   parameters.push_back({"--to", Parameter::optional, "End of the span"});
   parameters.push_back(
       {"--devices", Parameter::optional, "Only these devices, by name or number, as in 17,gas-north"});
+  parameters.push_back({"--place", Parameter::optional, "Only the devices that may be in this zone"});
+  parameters.push_back({"--around", Parameter::optional, "A stamp's id, in place of --from and --to"});
+  parameters.push_back(
+      {"--within-s", Parameter::optional, "Seconds on each side of that stamp (default: 10)"});
+  parameters.push_back(
+      {"--within-m", Parameter::optional, "Only the devices that may be this near to its issuer"});
   return parameters;
 }
 
@@ -53,12 +76,42 @@ std::size_t jobs_of(const Arguments& arguments) {
                                  : usable_cores();
 }
 
+std::chrono::days days_to_keep(const Arguments& arguments) {
+  return std::chrono::days(arguments.integer("--keep-days", 0, 100'000));
+}
+
 inquiry::Selection selection_of(const Arguments& arguments, const inquiry::Archive& archive) {
-  inquiry::Selection selection;
+  const Roster& roster = *archive.roster();
+  inquiry::Selection selection{span_of(arguments, archive)};
+  const auto keep_only = [&](const std::vector<DeviceId>& sorted) {
+    if (selection.devices.empty()) selection.devices = sorted;
+    std::erase_if(selection.devices,
+                  [&](DeviceId each) { return !std::ranges::binary_search(sorted, each); });
+    if (selection.devices.empty()) throw BadInput("none of those devices is there");
+  };
   if (arguments.has("--devices"))
-    selection.devices = inquiry::parse_devices(arguments.text("--devices"), *archive.roster());
-  selection.former = inquiry::FormerNumbers(*archive.roster()).of(selection.devices);
-  if (!arguments.has("--from") && !arguments.has("--to")) return selection;
+    selection.devices = inquiry::parse_devices(arguments.text("--devices"), roster);
+  if (arguments.has("--place")) keep_only(inquiry::devices_in(arguments.text("--place"), roster));
+  if (arguments.has("--around")) {
+    if (selection.during) throw BadInput("give either --around, or --from and --to");
+    const auto id = parse_stamp_id(arguments.text("--around"));
+    if (!id)
+      throw BadInput(
+          fmt::format("--around needs a stamp's id, which '{}' is not", arguments.text("--around")));
+    const VerifiedRecord record = verify_record(archive.record(*id), archive.roster());
+    selection.during =
+        span_around(record, arguments.has("--within-s") ? arguments.seconds("--within-s") : kAround, archive);
+    if (arguments.has("--within-m"))
+      keep_only(inquiry::devices_near(record.entry, arguments.number("--within-m", 0, 1e7), roster));
+  } else if (arguments.has("--within-s") || arguments.has("--within-m")) {
+    throw BadInput("--within-s and --within-m need --around");
+  }
+  selection.former = inquiry::FormerNumbers(roster).of(selection.devices);
+  return selection;
+}
+
+std::optional<Interval<MeshTime>> span_of(const Arguments& arguments, const inquiry::Archive& archive) {
+  if (!arguments.has("--from") && !arguments.has("--to")) return std::nullopt;
   Interval<MeshTime> during{{0}, {kMaxTime}};
   const DefaultDay day = [&] {
     const Nanos from = during.earliest.ns;
@@ -67,8 +120,7 @@ inquiry::Selection selection_of(const Arguments& arguments, const inquiry::Archi
   if (arguments.has("--from")) during.earliest = {parse_time(arguments.text("--from"), zone(), day).earliest};
   if (arguments.has("--to")) during.latest = {parse_time(arguments.text("--to"), zone(), day).latest};
   if (during.width() < 0) throw BadInput("--from is later than --to");
-  selection.during = during;
-  return selection;
+  return during;
 }
 
 RosterPtr given_roster(const Arguments& arguments) {
@@ -174,7 +226,8 @@ Timed Exhibits::time(const VerifiedRecord& record, const std::vector<Bytes>& mor
   const LogId& log = record.entry.log;
   const inquiry::Dossier dossier = judge_ ? judge_->dossier(log.device) : inquiry::Dossier({});
   const inquiry::NoteBook book =
-      judge_ ? inquiry::NoteBook(*judge_, log.device, dossier, more) : inquiry::NoteBook(more, roster_);
+      judge_ ? inquiry::NoteBook(*judge_, log.device, dossier, more, inquiry::covering(record.stamp().answer))
+             : inquiry::NoteBook(more, roster_);
   Timed timed{.timing = inquiry::timing_of(record.entry, record.index, dossier.counters().of(log.boot)),
               .problems = book.problems()};
   for (const inquiry::OpenNote* note : book.apply(timed.timing, &timed.of_notes))

@@ -21,10 +21,14 @@ inline constexpr std::size_t kMaxEvents = 1'000'000;
 std::vector<Parameter> with_trust(std::vector<Parameter> parameters);
 Parameter archive_parameter();
 Parameter jobs_parameter();
-/// `--from`, `--to` and `--devices`, after a command's own parameters.
+/// Those that choose a span and devices, after a command's own parameters.
 std::vector<Parameter> with_selection(std::vector<Parameter> parameters);
 
 std::size_t jobs_of(const Arguments& arguments);
+/// By `--keep-days`.
+std::chrono::days days_to_keep(const Arguments& arguments);
+/// By `--from` and `--to` alone.
+std::optional<Interval<MeshTime>> span_of(const Arguments& arguments, const inquiry::Archive& archive);
 inquiry::Selection selection_of(const Arguments& arguments, const inquiry::Archive& archive);
 /// Null without `--roster`.
 RosterPtr given_roster(const Arguments& arguments);

@@ -45,6 +45,14 @@ void warn_of_reservations(const Archive& archive, const EventQuery& query, const
   for (const std::string& line : reservations(archive, query, events)) warn(line);
 }
 
+std::pair<std::vector<TimelineRow>, Events> arranged_events(const Archive& archive, const EventQuery& query) {
+  const Judge judge(archive, query.threads);
+  Events events = select_events(judge, query);
+  PairBook pairs(archive, judge.catalogue());
+  std::vector<TimelineRow> rows = arrange(std::exchange(events.verified, {}), &pairs);
+  return {std::move(rows), std::move(events)};
+}
+
 Json line_of(const Cells& cells) {
   Json line = Json::object();
   for (const auto& [column, cell] : cells) line.set(column, cell);
@@ -62,9 +70,7 @@ int run_timeline(const Arguments& arguments) {
                          .label = arguments.has("--label") ? arguments.text("--label") : "",
                          .most = kMaxEvents,
                          .threads = jobs_of(arguments)};
-  Events events = select_events(archive, query);
-  PairBook pairs(archive);
-  const std::vector<TimelineRow> rows = arrange(std::move(events.verified), &pairs);
+  const auto [rows, events] = arranged_events(archive, query);
   if (csv) csv->write(bytes_of(timeline_csv(rows, roster, zone())));
   if (page) {
     const AuditVerdict verdict = write_audit(archive, {query.threads}, false, [](const std::string&) {});
@@ -88,9 +94,7 @@ int run_find(const Arguments& arguments) {
   const Roster& roster = *archive.roster();
   const EventQuery query{
       .digest = digest_file(arguments.text("FILE")), .most = kMaxEvents, .threads = jobs_of(arguments)};
-  Events events = select_events(archive, query);
-  PairBook pairs(archive);
-  const std::vector<TimelineRow> rows = arrange(std::move(events.verified), &pairs);
+  const auto [rows, events] = arranged_events(archive, query);
   Json stamps = Json::array();
   for (const TimelineRow& row : rows) {
     const Event& event = row.event;

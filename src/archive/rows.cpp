@@ -13,6 +13,13 @@ constexpr std::size_t kPageRows = 256;
 
 }  // namespace
 
+RangeSet whole_blocks(const RangeSet& places) {
+  RangeSet blocks;
+  for (const auto& [first, end] : places.ranges())
+    blocks.add({first - first % kBlockPlaces, (end + kBlockPlaces - 1) / kBlockPlaces * kBlockPlaces});
+  return blocks;
+}
+
 std::optional<DiskOwner> Rows::owner() {
   const std::vector<Row> rows = view()(keys_under(table_key(Table::owner), 1));
   return rows.empty() ? std::nullopt : decode_owner(rows[0].value);
@@ -107,7 +114,8 @@ void Rows::walk(const LogId& log, const LogVisitor& visitor) {
 }
 
 void Rows::walk(const LogId& log, const RangeSet& places, const LogVisitor& visitor) {
-  for (const auto& [first, end] : places.ranges()) walk(LogSpan{log, first, end}, visitor);
+  for (const auto& [first, end] : places.ranges())
+    blocks(LogSpan{log, first, end}, [&](const LogSpan& block) { walk(block, visitor); });
 }
 
 std::optional<Entry> Rows::entry(const LogId& log, Seq seq) {

@@ -15,6 +15,9 @@ namespace meshtime {
 /// Logs are worked through in blocks of this many places, which bounds the memory of each thread.
 inline constexpr Seq kBlockPlaces = 32;
 
+/// The places of the blocks that have any of these.
+RangeSet whole_blocks(const RangeSet& places);
+
 /// Not thread-safe.
 class Rows {
  public:

@@ -202,6 +202,12 @@ Items Store::add(Items items, SnapshotPtr* after) {
   return items;
 }
 
+void Store::repeat(Items items) {
+  settle(items);
+  const Alone alone = lock();
+  if (!items.empty()) writable()->opens.back().file->append(items);
+}
+
 void Store::turn_over() {
   const Alone alone = lock();
   if (const SnapshotPtr now = writable(); now->newest()->condition.bytes > 0) begin_file(*now);

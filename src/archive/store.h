@@ -33,6 +33,8 @@ class Store {
   /// Adds, in one commit, those that it lacks, and returns them. On return they are durable, as is all that
   /// `after` holds.
   Items add(Items items, SnapshotPtr* after = nullptr);
+  /// Adds them though it has them, as their segment is about to be retired.
+  void repeat(Items items);
 
   /// Begins a new open file, unless the present one is empty. `Upkeep` then closes the old.
   void turn_over();

@@ -140,7 +140,7 @@ bool Upkeep::needs_mending(const Snapshot& now) {
          !first_overlap(now.segments).empty();
 }
 
-Descriptor Upkeep::lock_for_mending() const {
+Descriptor Upkeep::lock_segments() const {
   Descriptor lock = lock_within(store_.folder() / kMergingLock, store_.options().patience);
   if (!lock) throw Busy("another program is merging files of " + store_.folder().string());
   return lock;
@@ -150,7 +150,7 @@ void Upkeep::mend() {
   if (!needs_mending(*store_.snapshot())) return;
   store_.add({});
   close(store_.options().patience);
-  const Descriptor lock = lock_for_mending();
+  const Descriptor lock = lock_segments();
   SnapshotPtr now = store_.snapshot();
   for (const auto& segment : now->segments) {
     if (is_unwell(segment)) rebuild(*now, {segment}, segment->health().damaged);
@@ -175,7 +175,7 @@ void Upkeep::scrub(const Segment& segment) {
   const auto fresh = std::make_shared<const Segment>(store_.folder(), segment.name(), OnDamage::refuse);
   fresh->check(options_.step);
   if (!is_unwell(fresh)) return;
-  const Descriptor lock = lock_for_mending();
+  const Descriptor lock = lock_segments();
   const SnapshotPtr now = store_.snapshot();
   // It may have been merged away meanwhile.
   if (std::ranges::count(now->segments, fresh->marks(), &Segment::marks) == 0) return;

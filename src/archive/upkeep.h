@@ -32,13 +32,14 @@ class Upkeep {
   void scrub(const Segment& segment);
   /// Merges until few segments are left, and removes the files that have been replaced.
   void merge();
+  /// Nobody else merges or mends while the result lives. Throws `Busy`.
+  [[nodiscard]] Descriptor lock_segments() const;
 
  private:
   void close(const Snapshot::Open& open);
   void rebuild(const Snapshot& now, const Segments& parts, bool mending);
   void set_aside(const std::filesystem::path& file) const;
   void remove_replaced(bool at_once);
-  [[nodiscard]] Descriptor lock_for_mending() const;
   [[nodiscard]] Segments next_merge(const Snapshot& now) const;
 
   Store& store_;

@@ -172,9 +172,7 @@ void Archive::open_excerpt() {
 }
 
 void Archive::require_current_roster() const {
-  if (const RosterPtr saved = old_devices_.empty() ? nullptr : saved_roster(path_, true);
-      saved && saved->version() > roster_->version())
-    throw BadInput(fmt::format("the roster of {} was updated while it was read: try again", path_.string()));
+  if (!old_devices_.empty()) move_on();
 }
 
 const fs::path& Archive::folder() const {
@@ -284,6 +282,14 @@ std::vector<DeviceId> Archive::devices() const {
 archive::SnapshotPtr Archive::snapshot() const {
   const std::lock_guard lock(shown_->mutex);
   return shown_->snapshot;
+}
+
+void Archive::move_on() const {
+  archive::SnapshotPtr now = store().snapshot();
+  if (const RosterPtr saved = saved_roster(path_, true); saved && saved->version() > roster_->version())
+    throw BadInput(fmt::format("the roster of {} was updated while it was read: try again", path_.string()));
+  const std::lock_guard lock(shown_->mutex);
+  shown_->snapshot = std::move(now);
 }
 
 Volume Archive::volume(DeviceId device, StoreReader::Check check) const {

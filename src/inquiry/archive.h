@@ -48,6 +48,8 @@ class Archive {
   void check_files(std::size_t threads) const;
   /// Empty for an excerpt, and for format 1.
   [[nodiscard]] archive::SnapshotPtr snapshot() const;
+  /// Shows the logs as they are now. Throws if they may need a newer roster.
+  void move_on() const;
   /// Whether it pays to remember what was found in it. A smaller one is read whole by every command.
   [[nodiscard]] bool is_large() const;
   /// The text of `kReachedFile`, from before the logs were read.

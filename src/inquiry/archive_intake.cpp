@@ -15,9 +15,9 @@ namespace {
 namespace fs = std::filesystem;
 
 /// How far one archive has taken another. It holds for as long as both have only grown.
-class Bookmark {
+class Progress {
  public:
-  Bookmark(const Archive& ours, const Archive& other)
+  Progress(const Archive& ours, const Archive& other)
       : ours_(ours),
         theirs_(other.snapshot()),
         file_(ours.path() / kTakenFolder / to_hex(sha256(bytes_of(fs::canonical(other.path()).string())))) {}
@@ -34,10 +34,10 @@ class Bookmark {
     return std::nullopt;
   }
 
-  void save() const {
-    std::string text;
-    for (const archive::SnapshotPtr& each : {theirs_, ours_.snapshot()})
-      text += fmt::format("{}\n{}\n", each->edition(), to_string(each->cursor()));
+  void save(const std::string& their_edition) const {
+    const archive::SnapshotPtr ours = ours_.snapshot();
+    const std::string text = fmt::format("{}\n{}\n{}\n{}\n", their_edition, to_string(theirs_->cursor()),
+                                         ours->edition(), to_string(ours->cursor()));
     make_folder(file_.parent_path(), Owner::of_parent);
     publish_file(file_, bytes_of(text), Publish::replace);
   }
@@ -91,6 +91,27 @@ std::string take_volume(Intake& intake, const Archive& other, DeviceId device,
   return error.what();
 }
 
+/// Reads each of its entries and receipts back from our own files. Throws NotProven if one is not there.
+void require_held(const Archive& ours, const archive::Segment& segment) {
+  KeyRange rest = keys_under(table_key(Table::entries), 1);
+  for (auto pack = segment.pack(rest); pack; pack = segment.pack(rest)) {
+    rest.from = key_after(pack->back().key);
+    const RowPlace first = parse_place(pack->front().key).value_or(RowPlace{});
+    const Seq last = parse_place(pack->back().key).value_or(RowPlace{}).seq;
+    archive::Items both =
+        ours.volume(first.log.device).items(place_range(first.log, first.seq, last + 1, ~std::size_t{0}));
+    const std::size_t held = both.size();
+    for (const archive::Item& item : *pack) {
+      const auto entry = archive::entry_of(item);  // Of two for one place, either may have come first.
+      both.push_back(entry ? archive::item_of(*entry) : item);
+    }
+    archive::settle(both);
+    if (both.size() != held)
+      throw NotProven(
+          fmt::format("nothing more was retired, as some of {} is not here", segment.name().text()));
+  }
+}
+
 /// What its seals cover and it lacks was not read either.
 std::string hold_against_seals(const Archive& other, std::size_t threads, std::optional<Digest>& root) try {
   const Manifest manifest =
@@ -113,13 +134,11 @@ std::string hold_against_seals(const Archive& other, std::size_t threads, std::o
 std::vector<Provenance> take_archive(Intake& intake, const Archive& other, std::size_t threads) {
   std::vector<Provenance> lines;
   Provenance itself = taken_now("archive", other.path());
-  const Bookmark bookmark(intake.archive(), other);
-  const std::optional<archive::Places> news = other.is_large() ? bookmark.news() : std::nullopt;
+  const Progress progress(intake.archive(), other);
+  const std::optional<archive::Places> news = other.is_large() ? progress.news() : std::nullopt;
   if (!news) other.check_files(threads);
   std::vector<DeviceId> devices = other.devices();
-  std::erase_if(devices, [&](DeviceId each) {
-    return news && news->lower_bound({each}) == news->lower_bound({each + 1});
-  });
+  std::erase_if(devices, [&](DeviceId each) { return !has_news(news, each); });
   std::vector<std::string> problems(devices.size());
   problems.push_back(take_list(other, lines));
   std::ranges::move(lines_of_reach(other), std::back_inserter(lines));
@@ -134,9 +153,18 @@ std::vector<Provenance> take_archive(Intake& intake, const Archive& other, std::
     problems.push_back(hold_against_seals(other, threads, itself.digest));
   std::erase(problems, "");
   if (!problems.empty()) itself.problem = problems[0];
-  if (problems.empty() && other.is_large()) bookmark.save();
+  if (problems.empty() && other.is_large()) progress.save(other.snapshot()->edition());
   lines.push_back(std::move(itself));
   return lines;
+}
+
+Retired relieve(const Archive& ours, const Archive& other, std::chrono::seconds age) {
+  const std::string before = other.store().snapshot()->edition();
+  const Retired done =
+      retire(other, age, [&](const archive::Segment& segment) { require_held(ours, segment); });
+  confirm_retired(other);
+  if (before == other.snapshot()->edition()) Progress(ours, other).save(other.store().snapshot()->edition());
+  return done;
 }
 
 }  // namespace meshtime::inquiry

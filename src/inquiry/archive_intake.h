@@ -2,6 +2,7 @@
 #pragma once
 
 #include "inquiry/intake.h"
+#include "inquiry/retirement.h"
 
 namespace meshtime::inquiry {
 
@@ -9,5 +10,8 @@ namespace meshtime::inquiry {
 /// read in full. Damage in one part of it costs no other part. Throws std::runtime_error only if its volumes
 /// cannot be listed.
 std::vector<Provenance> take_archive(Intake& intake, const Archive& other, std::size_t threads);
+/// Once `take_archive` has found no problem, has the other archive retire its segments of that age, as ours
+/// holds them.
+Retired relieve(const Archive& ours, const Archive& other, std::chrono::seconds age);
 
 }  // namespace meshtime::inquiry

@@ -10,24 +10,31 @@
 namespace meshtime::inquiry {
 namespace {
 
-/// Either one device's continuity, or the proofs in every `lanes`-th block of one of its logs.
-struct Job {
-  LogId log;
-  std::size_t lane = 0;
-  std::size_t lanes = 0;
-  Seq weight = 0;
+constexpr const char* kTables =
+    "CREATE TABLE checked(log, first, result, PRIMARY KEY(log, first)) WITHOUT ROWID";
+/// The most work that an interruption can cost.
+constexpr std::chrono::seconds kCommitEvery(5);
+constexpr Seq kPlacesInJob = 32 * kBlockPlaces;
+
+struct Checked {
+  std::uint32_t entries = 0;
+  std::uint32_t records = 0;
+  std::uint32_t receipts = 0;
+  std::vector<Finding> findings;
+
+  auto kept() { return std::tie(entries, records, receipts, findings); }
 };
 
 /// Checks the signatures and bounds in one block.
 class BlockCheck {
  public:
-  BlockCheck(const Judge& judge, AuditCounts& counts, const Report& report)
-      : judge_(judge),
-        roster_(*judge.archive().roster()),
-        verifier_(judge.archive().roster()),
-        counts_(counts),
-        report_(report),
-        keys_(report) {}
+  BlockCheck(const Archive& archive, const CoverBook& covers, Checked& found)
+      : covers_(covers),
+        roster_(*archive.roster()),
+        verifier_(archive.roster()),
+        counts_(found),
+        report_([&found](Finding finding) { found.findings.push_back(std::move(finding)); }),
+        keys_(report_) {}
 
   void run(Rows& volume, const LogSpan& block) {
     volume.walk(block, {.on_entry = [&](const Entry& entry) { take(entry); },
@@ -39,7 +46,7 @@ class BlockCheck {
   void take(const Entry& entry) {
     Finding finding{entry.log, entry.seq, entry.seq};
     try {
-      const SignatureCheck checked = judge_.check_entry(verifier_, entry);
+      const SignatureCheck checked = covers_.check_entry(verifier_, entry);
       const bool doubt = checked.disowned && !entry.stamps.empty();
       if (checked.disowned || !checked.caution.empty()) {
         keys_.add({entry.log, entry.seq, entry.seq, std::nullopt,
@@ -51,7 +58,7 @@ class BlockCheck {
       return report_(finding);
     }
     ++counts_.entries;
-    std::uint64_t sound = 0;
+    std::uint32_t sound = 0;
     for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
       try {
         verifier_.check_stamp(entry, index);
@@ -73,67 +80,126 @@ class BlockCheck {
              fmt::format("a receipt for it is not signed by device {}", receipt.holder)});
   }
 
-  const Judge& judge_;
+  const CoverBook& covers_;
   const Roster& roster_;
   Verifier verifier_;
-  AuditCounts& counts_;
-  const Report& report_;
+  Checked& counts_;
+  Report report_;
   Runs keys_;
 };
 
-/// Longest first, so that the threads finish together.
-std::vector<Job> plan(const Judge& judge, std::size_t threads) {
-  const Archive& archive = judge.archive();
-  // Following a log's links costs about this much less than checking its proofs.
-  constexpr Seq kLinksPerProof = 8;
-  constexpr Seq kPlacesPerLane = 8 * kBlockPlaces;
-  const std::vector<DeviceId> devices = judge.devices();
+std::vector<LogSpan> plan(const Archive& archive, std::size_t threads) {
+  const std::vector<DeviceId> devices = archive.devices();
   std::vector<std::vector<LogSpan>> logs(devices.size());
   run_jobs(threads, devices.size(),
            [&](std::size_t job) { logs[job] = archive.volume(devices[job]).logs(devices[job]); });
-  std::vector<Job> jobs;
-  for (std::size_t each = 0; each < devices.size(); ++each) {
-    Seq entries = 0;
-    for (const LogSpan& span : logs[each]) {
-      const Seq length = span.end - span.first;
-      const std::size_t lanes = std::clamp<Seq>(length / kPlacesPerLane, 1, 4 * threads);
-      for (std::size_t lane = 0; lane < lanes; ++lane)
-        jobs.push_back({span.log, lane, lanes, length / lanes});
-      entries += length;
+  std::vector<LogSpan> jobs;
+  for (const std::vector<LogSpan>& spans : logs) {
+    for (const LogSpan& span : spans) {
+      const Seq length = (span.end - span.first) / (4 * threads * kPlacesInJob) * kPlacesInJob + kPlacesInJob;
+      for (Seq first = span.first - span.first % kBlockPlaces; first < span.end; first += length)
+        jobs.push_back({span.log, first, first + length});
     }
-    jobs.push_back({.log = {devices[each]}, .weight = entries / kLinksPerProof});
   }
-  std::stable_sort(jobs.begin(), jobs.end(), [](const Job& a, const Job& b) { return a.weight > b.weight; });
   return jobs;
 }
 
-void check_device(const Judge& judge, DeviceId device, AuditCounts& counts, const Report& report) {
-  std::vector<Finding> doubts;
-  CounterBook counters = judge.examine(device, [&](Finding finding) {
-    if (casts_doubt(finding.kind)) doubts.push_back(finding);
-    report(std::move(finding));
+/// Checks each block of an archive once, however many audits it takes.
+class ProofCheck {
+ public:
+  ProofCheck(const Archive& archive, const AuditOptions& options)
+      : archive_(archive), covers_(archive), memo_(MemoFile::of(archive, ".audit", kTables)) {
+    if (!memo_) return;
+    memo_->lock(MemoFile::Lock::exclusive, options.threads);
+    for (const auto news = memo_->begin_update(options.afresh);
+         const auto& [log, places] : news.value_or(archive::Places())) {
+      for (const RangeSet blocks = whole_blocks(places); const auto& [first, end] : blocks.ranges())
+        memo_->run("DELETE FROM checked WHERE log = ? AND first >= ? AND first < ?",
+                   {key_of(log), sql_number(first), sql_number(end)});
+    }
+  }
+
+  void run(const LogSpan& span, const std::function<void(Checked&)>& take) {
+    RangeSet done;
+    const MemoFile::Values where{key_of(span.log), sql_number(span.first), sql_number(span.end)};
+    for (const MemoFile::Values& row :
+         memo_ ? memo_->run("SELECT first, result FROM checked WHERE log = ? AND first >= ? AND first < ?",
+                            where)
+               : std::vector<MemoFile::Values>()) {
+      Checked found;
+      from_kept(std::get<Bytes>(row[1]), found);
+      take(found);
+      done.add({number_of(row[0]), number_of(row[0]) + kBlockPlaces});
+    }
+    Volume volume = archive_.volume(span.log.device);
+    const auto check = [&](const LogSpan& block) {
+      Checked found;
+      BlockCheck(archive_, covers_, found).run(volume, block);
+      // What fails may pass under a later roster.
+      if (memo_ && std::ranges::count(found.findings, FindingKind::damaged, &Finding::kind) == 0)
+        remember(block, found);
+      take(found);
+    };
+    for (const RangeSet rest = RangeSet(span.first, span.end) - done;
+         const auto& [first, end] : rest.ranges())
+      volume.blocks(LogSpan{span.log, first, end}, check);
+  }
+
+  void finish() {
+    if (memo_) memo_->commit();
+  }
+
+ private:
+  static Bytes key_of(const LogId& log) { return log_key(Table::entries, log); }
+
+  void remember(const LogSpan& block, const Checked& found) {
+    const std::lock_guard lock(mutex_);
+    memo_->run("INSERT INTO checked VALUES(?, ?, ?)",
+               {key_of(block.log), sql_number(block.first), to_kept(found)});
+    if (std::chrono::steady_clock::now() - committed_ < kCommitEvery) return;
+    memo_->commit();
+    memo_->run("BEGIN IMMEDIATE");
+    committed_ = std::chrono::steady_clock::now();
+  }
+
+  const Archive& archive_;
+  CoverBook covers_;
+  std::unique_ptr<MemoFile> memo_;
+  std::mutex mutex_;
+  std::chrono::steady_clock::time_point committed_;
+};
+
+void check_devices(const Archive& archive, const AuditOptions& options, AuditCounts& counts,
+                   const Report& report) {
+  const Judge judge(archive, options.threads, options.allowed_delay, options.afresh);
+  std::ranges::for_each(judge.general_findings(), report);
+  const std::vector<DeviceId> devices = judge.devices();
+  run_jobs(options.threads, devices.size(), [&](std::size_t job) {
+    const Dossier dossier = judge.dossier(devices[job]);
+    std::ranges::for_each(dossier.findings(), report);
+    const NoteBook book(judge, devices[job], dossier);
+    counts.notes += book.notes().size();
+    for (const std::string& problem : book.problems()) report({.log = {devices[job]}, .detail = problem});
   });
-  const NoteBook book(judge, device, Dossier(std::move(doubts), std::move(counters)));
-  counts.notes += book.notes().size();
-  for (const std::string& problem : book.problems()) report({.log = {device}, .detail = problem});
 }
 
 }  // namespace
 
 void audit(const Archive& archive, const AuditOptions& options, AuditCounts& counts, const Report& report) {
-  const Judge judge(archive, options.threads, options.allowed_delay);
-  for (Finding& finding : judge.general_findings()) report(std::move(finding));
+  // The proofs take far longer, and hold up no question.
+  check_devices(archive, options, counts, report);
   counts.devices = archive.devices().size();
-  const std::vector<Job> jobs = plan(judge, options.threads);
-  run_jobs(options.threads, jobs.size(), [&](std::size_t index) {
-    const Job& job = jobs[index];
-    if (job.lanes == 0) return check_device(judge, job.log.device, counts, report);
-    Volume volume = archive.volume(job.log.device);
-    volume.blocks(job.log, [&](const LogSpan& block) {
-      if (block.first / kBlockPlaces % job.lanes == job.lane)
-        BlockCheck(judge, counts, report).run(volume, block);
+  ProofCheck proofs(archive, options);
+  const std::vector<LogSpan> jobs = plan(archive, options.threads);
+  run_jobs(options.threads, jobs.size(), [&](std::size_t job) {
+    proofs.run(jobs[job], [&](Checked& found) {
+      counts.entries += found.entries;
+      counts.records += found.records;
+      counts.receipts += found.receipts;
+      for (Finding& finding : found.findings) report(std::move(finding));
     });
   });
+  proofs.finish();
   archive.require_current_roster();
 }
 

@@ -10,6 +10,7 @@ namespace meshtime::inquiry {
 struct AuditOptions {
   std::size_t threads = 1;
   Nanos allowed_delay = kAllowedDelay;
+  bool afresh = false;  ///< Believes nothing that was found in a large archive before.
 };
 
 /// Each counts what has verified so far.

@@ -4,10 +4,12 @@
 
 #include <set>
 
+#include "common/base/wide.h"
 #include "device/roster/signed_roster.h"
 #include "inquiry/dating.h"
 #include "inquiry/issuers.h"
 #include "inquiry/order.h"
+#include "inquiry/retirement.h"
 #include "inquiry/selection.h"
 #include "inquiry/starts.h"
 #include "inquiry/suspicion.h"
@@ -25,6 +27,7 @@ struct Ending {
   MeshTime last_time;                ///< Of the last entry so far that had one.
   std::map<Seq, Damage> unreadable;  ///< Places with no sound entry so far.
 
+  auto kept() { return std::tie(held, attested, witness, last_time, unreadable); }
   void attest(Seq size, std::string_view who) {
     if (size <= attested) return;
     attested = size;
@@ -38,13 +41,18 @@ struct Shared {
   const FlagBook& flags;
   const Custody& custody;
   const CounterBook& counters;
-  const Report& report;
   Verifier verifier;
   Starts starts;
   Issuers issuers;
   std::map<DeviceId, Tails> tails;  ///< By issuer: a start ends only the earlier ones of its own device.
   std::map<LogId, Ending> endings;
   std::vector<Head> heads;
+  std::map<LogId, Volume::Listed> listed;
+  std::vector<LogSpan> own_disk;
+  std::vector<Finding> findings;
+  Report report = [this](Finding finding) { findings.push_back(std::move(finding)); };
+  bool heeds_flags = false;
+  std::map<BootId, Counter> furthest;
 
   Tails& tails_of(BootId boot) { return tails.at(*issuers.of(boot).begin()); }
   [[nodiscard]] bool genuine(const Entry& entry) const { return is_signed(verifier, entry); }
@@ -61,10 +69,17 @@ struct Shared {
             damage.discreet() + more});
   }
 
-  /// Accounts for each place in [first, end), which holds no sound entry. In a running mine entries arrive in
-  /// any order, so one is lost only if its issuer's own disk was read past it.
+  /// Accounts for each place in [first, end), which holds no sound entry.
   void miss(const LogId& log, Seq first, Seq end, FindingKind kind, const std::string& detail,
             MeshTime until = kAllTime.latest) {
+    for (const RangeSet lost = RangeSet(first, end) - listed[log].retired; const auto& range : lost.ranges())
+      miss_unretired(log, range.first, range.end, kind, detail, until);
+  }
+
+  /// In a running mine entries arrive in any order, so one is lost only if its issuer's own disk was read
+  /// past it.
+  void miss_unretired(const LogId& log, Seq first, Seq end, FindingKind kind, const std::string& detail,
+                      MeshTime until = kAllTime.latest) {
     const MeshTime since = endings[log].last_time;
     const Interval<MeshTime> when{std::min(since, until), std::max(since, until)};
     auto& unreadable = endings[log].unreadable;
@@ -82,6 +97,19 @@ struct Shared {
   }
 };
 
+/// Whether two accounts of a counter answer alike about readings up to `until`.
+bool agree_until(const Stretches& was, const Stretches& is, Counter until) {
+  const auto known = [&](const Stretches& all) {
+    std::vector<std::pair<Interval<Counter>, bool>> part;
+    for (const Interval<Counter>& each : all.unbroken) {
+      if (each.earliest <= until)
+        part.push_back({{each.earliest, std::min(each.latest, until)}, each.width() >= kFlagDelay});
+    }
+    return part;
+  };
+  return known(was) == known(is);
+}
+
 class LogCheck {
  public:
   LogCheck(Shared& shared, Rows& volume, const LogId& log, Nanos allowed_delay)
@@ -93,19 +121,88 @@ class LogCheck {
         dating_(roster_, log, shared.counters.of(log.boot), allowed_delay, shared.report),
         suspicion_(shared.flags, shared.counters, shared.report) {}
 
-  void run() {
-    for (const Checkpoint& checkpoint : checkpoints_of(volume_, log_)) {
-      if (!verify_checkpoint(checkpoint, roster_)) continue;
-      roots_.emplace(checkpoint.size, checkpoint.root);
-      ending_.attest(checkpoint.size, "its issuer's checkpoint");
-    }
-    for (const Damage& damage : recorded_damage(volume_, log_)) note_damage(damage);
-    volume_.blocks(log_, [&](const LogSpan& block) { take_block(block); });
+  void run(const Catalogue* catalogue) {
+    // Receipts that were set aside bear on no place.
+    std::vector<Damage> damage = recorded_damage(volume_, log_);
+    std::erase_if(damage, [&](const Damage& each) {
+      const bool of_receipt = each.problem.starts_with(kReceiptProblem);
+      if (of_receipt) note_damage(each);
+      return of_receipt;
+    });
+    first_finding_ = shared_.findings.size();
+    const Bytes premises = to_kept(premises_now());
+    const auto read = [&](const LogSpan& span) {
+      for (const Checkpoint& checkpoint : checkpoints_of(volume_, log_, span.first)) {
+        if (checkpoint.size > span.end || !verify_checkpoint(checkpoint, roster_)) continue;
+        roots_.emplace(checkpoint.size, checkpoint.root);
+        ending_.attest(checkpoint.size, "its issuer's checkpoint");
+      }
+      for (const Damage& each : damage) {
+        if (span.first <= each.seq && (each.seq < span.end || span.end > kMaxSeq)) note_damage(each);
+      }
+      volume_.blocks(span, [&](const LogSpan& block) { take_block(block); });
+    };
+    resume(catalogue, log_.stream == Stream::stamps ? Pass::stamps : Pass::journal, volume_, log_,
+           {[&](ByteView state) { return restore(state, premises); }, read, [&] { return save(premises); }});
     dating_.finish();
     suspicion_.finish();
+    shared_.heads.insert(shared_.heads.end(), heads_.begin(), heads_.end());
   }
 
  private:
+  /// What `Tails` had from the start's other log, where that decides what it makes of this one.
+  [[nodiscard]] std::pair<Counter, bool> premises_now() const {
+    const Tails::Start seen = shared_.tails_of(log_.boot).seen_of(log_.boot);
+    return {seen.first_reading, seen.began.has_value()};
+  }
+
+  /// What was read from the issuer's disk decides what a gap is.
+  [[nodiscard]] std::vector<std::pair<Seq, Seq>> own_disk_before(Seq end) const {
+    std::set<std::pair<Seq, Seq>> spans;
+    for (const LogSpan& each : shared_.own_disk) {
+      if (each.log == log_ && end > 0) spans.emplace(std::min(each.first, end), std::min(each.end, end));
+    }
+    return {spans.begin(), spans.end()};
+  }
+
+  auto own_state() {
+    return std::tie(ending_, dating_, suspicion_, tree_, checked_, whole_, hashes_, heads_, follows_);
+  }
+
+  Bytes save(const Bytes& premises) {
+    if (shared_.heeds_flags || !last_ || last_->version() == 1) return {};
+    const std::vector<Finding> findings(
+        shared_.findings.begin() + static_cast<std::ptrdiff_t>(first_finding_), shared_.findings.end());
+    return to_kept(premises, furthest_, shared_.counters.of(log_.boot), gaps_end_, own_disk_before(gaps_end_),
+                   findings, shared_.starts.seen_of(log_.boot),
+                   shared_.tails_of(log_.boot).seen_of(log_.boot), own_state());
+  }
+
+  bool restore(ByteView state, const Bytes& premises) {
+    Reader in(state);
+    Bytes its_premises;
+    Counter furthest;
+    Stretches counter;
+    Seq gaps_end = 0;
+    std::vector<std::pair<Seq, Seq>> own_disk;
+    read_kept(in, std::tie(its_premises, furthest, counter, gaps_end, own_disk));
+    if (its_premises != premises || !agree_until(counter, shared_.counters.of(log_.boot), furthest) ||
+        own_disk != own_disk_before(gaps_end))
+      return false;
+    std::vector<Finding> findings;
+    Bytes start;
+    Tails::Start tail;
+    read_kept(in, std::tie(findings, start, tail));
+    read_kept(in, own_state());
+    furthest_ = std::max(furthest_, furthest);
+    gaps_end_ = gaps_end;
+    last_ = volume_.entry(log_, ending_.held - 1);
+    std::ranges::move(findings, std::back_inserter(shared_.findings));
+    shared_.starts.take_again(log_.boot, start);
+    shared_.tails_of(log_.boot).take_again(log_, tail, follows_);
+    return true;
+  }
+
   struct Held {
     std::vector<Entry> entries;
     std::vector<Receipt> receipts;
@@ -144,6 +241,7 @@ class LogCheck {
 
   void take_place(Seq seq, Held& held) {
     const bool next = seq == ending_.held;
+    if (!next) gaps_end_ = seq;
     const auto stated = dated_span(held.entries[0], shared_.flags.is_astray());
     if (!next && !may_start_at(held.entries[0])) {
       shared_.miss(log_, ending_.held, seq, FindingKind::gap, "no source had these entries",
@@ -177,16 +275,27 @@ class LogCheck {
     for (const Entry& each : held.entries) {
       suspicion_.take(each, held.receipts);
       shared_.starts.take(each);
+      note_readings(each, held.receipts);
+      follows_.insert(follows_.end(), each.follows.begin(), each.follows.end());
       shared_.tails_of(log_.boot).take(each);
     }
     if (!entry.follows.empty() && shared_.genuine(entry))
-      shared_.heads.insert(shared_.heads.end(), entry.follows.begin(), entry.follows.end());
+      heads_.insert(heads_.end(), entry.follows.begin(), entry.follows.end());
     hashes_ = std::move(hashes);
     last_ = std::move(held.entries[0]);
   }
 
+  void note_readings(const Entry& entry, const std::vector<Receipt>& receipts) {
+    Wide age = 0;
+    for (const Receipt& receipt : receipts) age = std::max<Wide>(age, receipt.reading.age.value_or(0));
+    for (const Stamp& stamp : entry.stamps)
+      furthest_.ns = static_cast<Nanos>(
+          std::clamp<Wide>(stamp.answer.counter.ns + age, furthest_.ns, Counter::never().ns));
+    for (const Trail& trail : trails_in(entry)) furthest_ = std::max(furthest_, trail.answer.counter);
+  }
+
   void check_root(const Entry& entry, const Digest& hash) {
-    if (!whole_ || roots_.empty()) return;
+    if (!whole_) return;
     tree_.append(hash, roster_.scheme());
     for (auto [root, end] = roots_.equal_range(tree_.size()); root != end; ++root) {
       if (root->second == tree_.root(roster_.scheme())) continue;
@@ -224,6 +333,7 @@ class LogCheck {
       return;
     std::erase_if(held.receipts, [&](const Receipt& each) { return !verify_receipt(each, roster_); });
     Corroboration found = corroborate(entry, index, hash, held.receipts, roster_);
+    shared_.heeds_flags = shared_.heeds_flags || !found.contradicting.empty();
     if (found.contradicting.empty() || shared_.flags.dismisses(found, entry)) return;
     const FindingKind fault = found.postdated ? FindingKind::postdated : FindingKind::contradicted;
     shared_.report({log_, entry.seq, entry.seq, index, found.refuted ? fault : FindingKind::disputed,
@@ -243,6 +353,13 @@ class LogCheck {
   bool whole_ = true;  ///< Every entry so far is here, alone in its place, and linked.
   std::optional<Entry> last_;
   std::vector<Digest> hashes_;  ///< Of the entries in the last place.
+  std::vector<Head> heads_;     ///< That its soundly signed entries follow,
+  std::vector<Head> follows_;   ///< and that any do.
+  std::size_t first_finding_ = 0;
+  Seq gaps_end_ = 0;  ///< Of the last gap.
+  /// Nothing that was found in the start's logs so far depends on whether the counter was unbroken after
+  /// this.
+  Counter& furthest_ = shared_.furthest.try_emplace(log_.boot, Counter{-kMaxCounter}).first->second;
 };
 
 void check_heads(Shared& shared, Rows& volume, DeviceId device) {
@@ -281,23 +398,26 @@ void check_endings(Shared& shared) {
 
 }  // namespace
 
-CounterBook check_continuity(const Archive& archive, const FlagBook& flags, const Custody& custody,
-                             DeviceId device, Nanos allowed_delay, const Report& report) {
+Continuity check_continuity(const Archive& archive, const FlagBook& flags, const Custody& custody,
+                            DeviceId device, Nanos allowed_delay, const Catalogue* catalogue) {
   Volume volume =
       archive.volume(device, archive.excerpt() ? StoreReader::Check::quick : StoreReader::Check::whole);
-  CounterBook counters(archive, flags, device, volume);
+  Continuity found{.counters = CounterBook(archive, flags, device, volume, catalogue)};
   Shared shared{archive,
                 flags,
                 custody,
-                counters,
-                report,
+                found.counters,
                 Verifier(archive.roster()),
-                Starts(archive, device, counters),
+                Starts(archive, device, found.counters),
                 Issuers(archive, device)};
+  shared.listed = volume.listed();
+  shared.own_disk = custody.own_disk(volume, device);
+  shared.heeds_flags = flags.ever_accused(device);
   for (const DeviceId holder : holders_of(device, *archive.roster()))
-    shared.tails.try_emplace(holder, archive.roster(), device, custody.own_disk(volume, device),
-                             flags.is_astray());
-  for (const LogId& log : logs_named(volume, device)) LogCheck(shared, volume, log, allowed_delay).run();
+    shared.tails.try_emplace(holder, archive.roster(), device, shared.own_disk, flags.is_astray());
+  if (shared.heeds_flags || shared.tails.size() > 1) catalogue = nullptr;
+  for (const LogId& log : logs_named(volume, device))
+    LogCheck(shared, volume, log, allowed_delay).run(catalogue);
   check_heads(shared, volume, device);
   for (auto& [holder, tails] : shared.tails) {
     for (const auto& [boot, size] : tails.settle(volume))
@@ -306,32 +426,45 @@ CounterBook check_continuity(const Archive& archive, const FlagBook& flags, cons
   const auto had = [&](const LogId& log, Seq end) {
     if (log.stream == Stream::stamps && end > 0) shared.endings[log].attest(end, "the archive's own list");
   };
-  for (const auto& [log, listed] : volume.listed())
-    had(log, std::max(listed.held.end(), listed.retired.end()));
+  for (const auto& [log, listed] : shared.listed) had(log, std::max(listed.held.end(), listed.retired.end()));
   volume.scan(device_key(archive::kHadTable, device), [&](const Row& row) {
     had(archive::log_in(row.key), std::min(archive::number_in(row.key), kMaxSeq));
   });
   check_endings(shared);
-  shared.starts.report_overlaps(volume, report);
-  if (archive.excerpt()) return counters;
+  shared.starts.report_overlaps(volume, shared.report);
+  std::ranges::for_each(findings_on_retired(archive, volume, device), shared.report);
+  if (archive.lost_volume(device))
+    shared.find({device}, 0, 0, FindingKind::damaged, "its file in the archive is gone or empty");
+  if (!archive.excerpt() && !volume.breakage().empty()) {
+    const std::string rest = "; every row that could still be reached was checked";
+    shared.report({.log = {device},
+                   .detail = volume.breakage() + rest,
+                   .discreet = "its file in the archive is damaged" + rest});
+  }
+  for (const auto& [holder, tails] : shared.tails) found.tails[holder] = to_kept(tails);
+  found.findings = std::move(shared.findings);
+  found.heeds_flags = shared.heeds_flags;
+  return found;
+}
+
+void report_tails(const Archive& archive, const FlagBook& flags, DeviceId device, const Continuity& logs,
+                  const Report& report) {
+  if (archive.excerpt()) return;
+  const Issuers issuers(archive, device);
   const HeardReadings& heard = flags.readings();
-  for (auto each = heard.lower_bound({device}); each != heard.end() && each->first.device == device; ++each)
-    shared.tails_of(each->first.boot).attest(each->first.boot, 0);
   // The time before a renumbered device's first start is told of under its new number.
   const Report of_logs = [&](Finding finding) {
     if (finding.log.boot != 0) report(std::move(finding));
   };
-  for (const auto& [holder, tails] : shared.tails)
-    tails.report(custody.stamping(), holder == device ? report : of_logs);
-  if (archive.lost_volume(device))
-    shared.find({device}, 0, 0, FindingKind::damaged, "its file in the archive is gone or empty");
-  if (!volume.breakage().empty()) {
-    const std::string rest = "; every row that could still be reached was checked";
-    report({.log = {device},
-            .detail = volume.breakage() + rest,
-            .discreet = "its file in the archive is damaged" + rest});
+  for (const auto& [holder, kept] : logs.tails) {
+    Tails tails(archive.roster(), device, {}, flags.is_astray());
+    from_kept(kept, tails);
+    for (auto each = heard.lower_bound({device}); each != heard.end() && each->first.device == device;
+         ++each) {
+      if (*issuers.of(each->first.boot).begin() == holder) tails.attest(each->first.boot, 0);
+    }
+    tails.report(flags.stamping(), holder == device ? report : of_logs);
   }
-  return counters;
 }
 
 }  // namespace meshtime::inquiry

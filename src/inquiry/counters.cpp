@@ -2,7 +2,6 @@
 
 #include "common/base/wide.h"
 #include "device/bounds/windows.h"
-#include "inquiry/landmarks.h"
 #include "inquiry/order.h"
 
 namespace meshtime::inquiry {
@@ -18,6 +17,8 @@ constexpr Nanos kUsualSlip = kMillisecond;
 constexpr Nanos kLongestUntrailed = kTrailGap + 3 * kSecond;
 constexpr Nanos kLinksForm = 10 * kSecond;
 constexpr Nanos kSightingGap = 5 * kSecond;
+/// Stamps are not waited for once the journal is this far past the last.
+constexpr Nanos kQuiet = 3600 * kSecond;
 constexpr Seq kFirstEntries = 256;
 
 /// What one stamp or trail shows of its device's counter.
@@ -72,17 +73,27 @@ bool may_have_slipped(const Sighting& from, const Sighting& to, const Ratings& r
   return slipped;
 }
 
-/// Visits each answer of a start, with its trail if it is from the journal. Each log is in its own order.
-void each_answer(Rows& volume, const Member& start,
+/// Visits each answer in part of a log, with its trail if it is from the journal.
+void each_answer(Rows& volume, const LogSpan& span,
                  const std::function<void(const Answer&, const Trail*)>& visit) {
-  volume.walk(LogId{start.device, start.boot, Stream::journal}, {.on_entry = [&](const Entry& entry) {
-                for (const Trail& trail : trails_in(entry)) {
-                  const Nanos counter = trail.answer.counter.ns;
-                  if (counter >= -kMaxCounter && counter <= kMaxCounter) visit(trail.answer, &trail);
-                }
-              }});
-  each_stamp(volume, start,
-             [&](const Entry& entry, std::size_t index) { visit(entry.stamps[index].answer, nullptr); });
+  const auto offer = [&](const Answer& answer, const Trail* trail) {
+    if (answer.counter.ns >= -kMaxCounter && answer.counter.ns <= kMaxCounter) visit(answer, trail);
+  };
+  const auto take = [&](const Entry& entry) {
+    if (span.log.stream == Stream::journal) {
+      for (const Trail& trail : trails_in(entry)) offer(trail.answer, &trail);
+    } else {
+      for (const Stamp& stamp : entry.stamps) offer(stamp.answer, nullptr);
+    }
+  };
+  volume.walk(span, {.on_entry = take});
+}
+
+/// The same for both logs of a start, between two bookmarks.
+void each_answer(Rows& volume, const Member& start, const Bookmark& from, const Bookmark& to,
+                 const std::function<void(const Answer&, const Trail*)>& visit) {
+  each_answer(volume, {{start.device, start.boot, Stream::journal}, from.journal, to.journal}, visit);
+  each_answer(volume, {{start.device, start.boot}, from.stamps, to.stamps}, visit);
 }
 
 /// A receipt tells a stamp's age only if its holder had a link to the issuer when it got the entry.
@@ -102,8 +113,14 @@ Counter first_linked(Rows& volume, const Member& start) {
 
 class StartCheck {
  public:
-  StartCheck(const FlagBook& flags, const Member& start, const Course& course)
-      : flags_(flags), start_(start), course_(course) {}
+  /// `linked` is a reading by which a neighbour had a link to the counter.
+  StartCheck(const FlagBook& flags, const Member& start, const Course& course, const Ratings& ratings,
+             Counter linked)
+      : flags_(flags), start_(start), course_(course), ratings_(ratings), linked_(linked) {}
+
+  auto kept() { return std::tie(linked_, seen_, last_trail_, newest_stamp_, found_, settled_); }
+  /// It has since been given a reading among those that it had settled.
+  [[nodiscard]] bool was_hasty() const { return hasty_; }
 
   void take(const Answer& answer, const Trail* trail) {
     // It says only that the device had forgotten that reading by the time that it was asked.
@@ -114,6 +131,7 @@ class StartCheck {
     const bool went_back = answer.counter < newest && (trail != nullptr || admits);
     if (newest && went_back)
       found_.rewound.push_back({answer.counter - kLongestUnseen, *newest + kLongestUnseen});
+    hasty_ = hasty_ || answer.counter - (went_back ? kLongestUnseen : kSightingGap) <= settled_.until;
     newest = went_back ? answer.counter : std::max(newest.value_or(answer.counter), answer.counter);
 
     const When when = when_of(answer);
@@ -122,39 +140,67 @@ class StartCheck {
     if (trail != nullptr && trail->links.empty()) seen.kind = Sighting::unwatched;
     if (trail == nullptr && when.empty()) seen.kind = Sighting::timeless;
     if (admits || is_accused(answer.counter, when)) seen.kind = Sighting::broken;
-    add(seen);
+    add(seen_.at(trail != nullptr ? 0 : 1), seen);
   }
 
-  /// `linked` is a reading by which a neighbour had a link to the counter.
-  Stretches finish(const Ratings& ratings, Counter linked) {
-    std::ranges::sort(found_.rewound, {}, &Interval<Counter>::earliest);
-    std::ranges::stable_sort(seen_, {}, [](const Sighting& each) { return std::pair(each.at, each.kind); });
-    const Sighting* last = nullptr;
-    bool starting = true;
-    bool had_time = false;
-    Counter alone_until = seen_.empty() ? Counter{} : seen_[0].at;
-    for (const Sighting& seen : seen_) {
-      const Sighting::Kind kind = found_.is_rewound(seen.at) ? Sighting::broken : seen.kind;
-      if (kind == Sighting::unwatched && seen.at - seen_[0].at > kLinksForm) alone_until = seen.at;
-      if ((kind == Sighting::timeless && !had_time) || (kind == Sighting::unwatched && starting)) continue;
-      if (kind != Sighting::watched) {
-        last = nullptr;
-      } else if (last != nullptr && joins(*last, seen, ratings)) {
-        found_.unbroken.back().latest = seen.at;
-        last = &seen;
-      } else {
-        // Nobody sees a step that comes before a start's first link.
-        const Counter since = std::min(seen.at, std::max({alone_until, linked, seen.at - kLongestUnseen}));
-        found_.unbroken.push_back({starting ? since : seen.at, seen.at});
-        last = &seen;
-      }
-      starting = false;
-      had_time = had_time || seen.bounds[Timescale::mine];
-    }
+  /// Settles the sightings that both logs have gone well past, so that they need not be kept.
+  void settle_some() {
+    if (!last_trail_) return;
+    const Counter quiet = *last_trail_ - kQuiet;
+    settle(std::min(*last_trail_, std::max(newest_stamp_.value_or(quiet), quiet)) - kLongestUnseen);
+  }
+
+  Stretches finish() {
+    settle(Counter::never());
+    std::ranges::sort(found_.rewound, {},
+                      [](const Interval<Counter>& each) { return std::pair(each.earliest, each.latest); });
     return std::move(found_);
   }
 
  private:
+  /// What the sightings up to some reading come to.
+  struct Settled {
+    std::optional<Counter> until;
+    std::optional<Counter> first;
+    std::optional<Sighting> last;  ///< Of a stretch that may go on.
+    Counter alone_until;
+    bool starting = true;
+    bool had_time = false;
+  };
+
+  void settle(Counter until) {
+    std::vector<Sighting> due;
+    const auto is_due = [&](const Sighting& each) { return each.at <= until; };
+    for (std::vector<Sighting>& of_log : seen_) {
+      std::ranges::copy_if(of_log, std::back_inserter(due), is_due);
+      std::erase_if(of_log, is_due);
+    }
+    std::ranges::stable_sort(due, {}, [](const Sighting& each) { return std::pair(each.at, each.kind); });
+    for (const Sighting& seen : due) follow(seen);
+    settled_.until = std::max(settled_.until, std::optional(until));
+  }
+
+  void follow(const Sighting& seen) {
+    auto& [until, first, last, alone_until, starting, had_time] = settled_;
+    if (!first) first = alone_until = seen.at;
+    const Sighting::Kind kind = found_.is_rewound(seen.at) ? Sighting::broken : seen.kind;
+    if (kind == Sighting::unwatched && seen.at - *first > kLinksForm) alone_until = seen.at;
+    if ((kind == Sighting::timeless && !had_time) || (kind == Sighting::unwatched && starting)) return;
+    if (kind != Sighting::watched) {
+      last.reset();
+    } else if (last && joins(*last, seen, ratings_)) {
+      found_.unbroken.back().latest = seen.at;
+      last = seen;
+    } else {
+      // Nobody sees a step that comes before a start's first link.
+      const Counter since = std::min(seen.at, std::max({alone_until, linked_, seen.at - kLongestUnseen}));
+      found_.unbroken.push_back({starting ? since : seen.at, seen.at});
+      last = seen;
+    }
+    starting = false;
+    had_time = had_time || seen.bounds[Timescale::mine];
+  }
+
   [[nodiscard]] bool joins(const Sighting& from, const Sighting& to, const Ratings& ratings) const {
     const bool owes_trails = to.at <= last_trail_ && from.group == to.group &&
                              from.bounds[Timescale::group] && to.bounds[Timescale::group];
@@ -168,19 +214,22 @@ class StartCheck {
   }
 
   /// Of a quick run of like sightings, one every few seconds and the last are enough.
-  void add(const Sighting& seen) {
+  static void add(std::vector<Sighting>& all, const Sighting& seen) {
     const auto leads_to = [&](const Sighting& earlier, const Sighting& later) {
       return earlier.kind == later.kind && earlier.at <= later.at && seen.at - earlier.at < kSightingGap;
     };
-    if (seen_.size() > 1 && leads_to(seen_.end()[-2], seen_.back()) && leads_to(seen_.back(), seen))
-      seen_.pop_back();
-    seen_.push_back(seen);
+    if (all.size() > 1 && leads_to(all.end()[-2], all.back()) && leads_to(all.back(), seen)) all.pop_back();
+    all.push_back(seen);
   }
 
   const FlagBook& flags_;
   Member start_;
   const Course& course_;
-  std::vector<Sighting> seen_;
+  const Ratings& ratings_;
+  Counter linked_;
+  std::array<std::vector<Sighting>, 2> seen_;  ///< Those of the journal and of stamps that are not settled.
+  Settled settled_;
+  bool hasty_ = false;
   std::optional<Counter> last_trail_;
   std::optional<Counter> newest_stamp_;
   Stretches found_;
@@ -189,16 +238,44 @@ class StartCheck {
 }  // namespace
 
 Stretches find_stretches(const Roster& roster, const FlagBook& flags, const Member& start, Rows& volume,
-                         Course& course) {
-  if (flags.ever_accused(start.device))
-    each_answer(volume, start,
+                         Course& course, const Catalogue* catalogue) {
+  const Bookmark end{kMaxSeq + 1, kMaxSeq + 1};
+  if (flags.ever_accused(start.device)) {
+    // Any later accusation or answer may change how its earlier readings are dated.
+    catalogue = nullptr;
+    each_answer(volume, start, {}, end,
                 [&](const Answer& answer, const Trail*) { course.add(answer.counter, when_of(answer)); });
-  StartCheck check(flags, start, course);
-  each_answer(volume, start, [&](const Answer& answer, const Trail* trail) { check.take(answer, trail); });
-  return check.finish(roster.rules().ratings, first_linked(volume, start));
+  }
+  const Seq stamps = place_for_bookmark(catalogue, volume, {start.device, start.boot});
+  const Seq journal = place_for_bookmark(catalogue, volume, {start.device, start.boot, Stream::journal});
+  std::vector<Bookmark> bookmarks = bookmarks_of(catalogue, Pass::stretches, start);
+  bookmarks.emplace_back();
+  for (const Bookmark& from : bookmarks) {
+    Counter linked;
+    from_kept(from.state, linked);
+    const Counter then =
+        from.stamps < kFirstEntries ? std::exchange(linked, first_linked(volume, start)) : linked;
+    if (!from.state.empty() && then != linked) continue;
+    StartCheck check(flags, start, course, roster.rules().ratings, linked);
+    if (!from.state.empty()) from_kept(from.state, check);
+    const auto take = [&](const Answer& answer, const Trail* trail) { check.take(answer, trail); };
+    Bookmark pause{std::max(from.stamps, stamps), std::max(from.journal, journal)};
+    each_answer(volume, start, from, pause, take);
+    if (catalogue != nullptr && !check.was_hasty() &&
+        (pause.stamps > from.stamps || pause.journal > from.journal)) {
+      StartCheck paused = check;
+      paused.settle_some();
+      pause.state = to_kept(paused);
+      keep_bookmark(*catalogue, Pass::stretches, start, pause);
+    }
+    each_answer(volume, start, pause, end, take);
+    if (!check.was_hasty()) return check.finish();
+  }
+  throw std::logic_error("a pass from the beginning settles nothing early");
 }
 
-CounterBook::CounterBook(const Archive& archive, const FlagBook& flags, DeviceId device, Rows& volume) {
+CounterBook::CounterBook(const Archive& archive, const FlagBook& flags, DeviceId device, Rows& volume,
+                         const Catalogue* catalogue) {
   if (const Cut* cut = archive.cut()) {
     if (cut->manifest.shares.contains(device)) stretches_ = cut->manifest.shares.at(device).stretches;
     return;
@@ -206,7 +283,8 @@ CounterBook::CounterBook(const Archive& archive, const FlagBook& flags, DeviceId
   std::set<BootId> boots;
   for (const LogSpan& span : volume.logs(device)) boots.insert(span.log.boot);
   for (const BootId boot : boots) {
-    Stretches found = find_stretches(*archive.roster(), flags, {device, boot}, volume, courses_[boot]);
+    Stretches found =
+        find_stretches(*archive.roster(), flags, {device, boot}, volume, courses_[boot], catalogue);
     if (found != Stretches()) stretches_[boot] = std::move(found);
   }
 }

@@ -8,14 +8,17 @@ namespace meshtime::inquiry {
 
 /// By the logs that are here alone. `course` is made if the device was ever accused.
 Stretches find_stretches(const Roster& roster, const FlagBook& flags, const Member& start, Rows& volume,
-                         Course& course);
+                         Course& course, const Catalogue* catalogue = nullptr);
 
 class CounterBook {
  public:
   /// It knows of no unbroken stretch.
   CounterBook() = default;
   /// An excerpt holds too little to tell, so it has what its manifest says.
-  CounterBook(const Archive& archive, const FlagBook& flags, DeviceId device, Rows& volume);
+  CounterBook(const Archive& archive, const FlagBook& flags, DeviceId device, Rows& volume,
+              const Catalogue* catalogue);
+  /// Its courses are not kept.
+  auto kept() { return std::tie(stretches_); }
 
   [[nodiscard]] const Stretches& of(BootId boot) const;
   [[nodiscard]] const StretchesByStart& all() const { return stretches_; }

@@ -14,8 +14,12 @@ class CoverBook {
  public:
   using Place = std::tuple<LogId, Seq, Digest>;
 
-  /// Reads every covered run, and an excerpt's proofs.
-  explicit CoverBook(const Archive& archive);
+  /// Reads a device's covered runs, and an excerpt's proofs, when they are first wanted. The archive must
+  /// outlive it.
+  explicit CoverBook(const Archive& archive) : archive_(archive), roster_(archive.roster()) {}
+
+  /// `Verifier::check_signature`, with the archive's proof of any cover.
+  [[nodiscard]] SignatureCheck check_entry(const Verifier& verifier, const Entry& entry) const;
 
   /// True unless the entry's issuer is revoked and nothing shows that a cover holds it.
   [[nodiscard]] bool stands(const Entry& entry) const;
@@ -29,9 +33,19 @@ class CoverBook {
   static std::optional<std::pair<Place, CoverProof>> open_row(const Row& row, const Roster& roster);
 
  private:
+  struct Covered {
+    std::once_flag read;
+    std::map<Place, std::shared_ptr<const CoverTree>> trees;  ///< Null where part of the run is missing.
+    std::map<Place, CoverProof> proofs;
+  };
+
+  const Covered& of(DeviceId device) const;
+  void read(DeviceId device, Covered& covered) const;
+
+  const Archive& archive_;
   RosterPtr roster_;
-  std::map<Place, std::shared_ptr<const CoverTree>> covered_;  ///< Null where part of the run is missing.
-  std::map<Place, CoverProof> proofs_;
+  mutable std::mutex mutex_;
+  mutable std::map<DeviceId, Covered> devices_;
 };
 
 }  // namespace meshtime::inquiry

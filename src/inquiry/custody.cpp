@@ -5,17 +5,13 @@
 #include "common/base/error.h"
 #include "inquiry/countersignature.h"
 #include "inquiry/inventory.h"
+#include "inquiry/retirement.h"
 
 namespace meshtime::inquiry {
 namespace {
 
 Finding left_out(const LogId& log, std::string detail) {
   return {.log = log, .kind = FindingKind::left_out, .detail = std::move(detail)};
-}
-
-std::optional<Summary> items_in(const std::optional<Manifest>& manifest, DeviceId device) {
-  if (!manifest || !manifest->shares.contains(device)) return std::nullopt;
-  return manifest->shares.at(device).items;
 }
 
 /// Absent unless the excerpt's proof for the device leads to its manifest.
@@ -51,11 +47,20 @@ void check_manifest(const Archive& archive, const Manifest& manifest, ByteView c
 
 }  // namespace
 
-Custody::Custody(const Archive& archive) : archive_(archive), seals_(seals_of(archive)) {
-  for (std::size_t each = 0; each < seals_.size(); ++each) {
-    const auto& manifest = seals_[each].manifest;
-    if (manifest && manifest->sources == archive.sources()) current_.push_back(each);
-  }
+const std::vector<Seal>& Custody::seals() const {
+  std::call_once(read_, [&] {
+    const std::vector<Provenance> sources = archive_.sources();
+    for (const SealHead& head : heads_of_seals(archive_)) {
+      auto& manifest = seals_.emplace_back(read_seal(head)).manifest;
+      if (!manifest) continue;
+      if (manifest->sources == sources) current_.push_back(seals_.size() - 1);
+      for (auto& [device, share] : manifest->shares) {
+        if (manifest->version > 2)
+          share = {.items = share.items, .timeless = share.timeless, .account = share.account};
+      }
+    }
+  });
+  return seals_;
 }
 
 bool Custody::covers(const StampId& id, const Digest& item) const {
@@ -72,9 +77,12 @@ bool Custody::covers(const StampId& id, const Digest& item) const {
 
 void Custody::check_whole(const Report& report) const {
   if (const Cut* cut = archive_.cut()) check_manifest(archive_, cut->manifest, cut->countersignature, report);
-  for (const Seal& seal : seals_) {
+  for (const Seal& seal : seals()) {
     if (seal.manifest) {
       check_manifest(archive_, *seal.manifest, {}, report);
+      if (seal.log.size() == 0)
+        report(left_out(kWholeArchive, fmt::format("root {}: a seal that it extends is gone",
+                                                   seal.folder.filename().string())));
       if (seal.countersignature.empty() || reply_is_intact(seal) != Intact::no) continue;
       report(left_out(kWholeArchive,
                       fmt::format("root {}: {}", seal.folder.filename().string(), kReplyIsDamaged)));
@@ -85,31 +93,40 @@ void Custody::check_whole(const Report& report) const {
   }
 }
 
-void Custody::check_device(DeviceId device, const Report& report) const {
-  if (const Cut* cut = archive_.cut()) return check_proof(*cut, device, report);
-  if (seals_.empty()) return;
+std::set<std::string> Custody::check_device(DeviceId device, const Report& report) const {
+  if (const Cut* cut = archive_.cut()) check_proof(*cut, device, report);
+  if (seals().empty()) return {};
   std::set<Digest> held;
   Volume volume = archive_.volume(device);
-  for (const Summary& item : inventory_of(volume, device).items) held.insert(item.digest);
+  for (const Summary& item : early_items_of(volume, device)) held.insert(item.digest);
   // The archive that was sealed may have got two signings of one checkpoint in the other order.
   volume.scan(device_key(Table::checkpoints, device), [&](const Row& row) {
     const auto checkpoint = decode_checkpoint(row.value);
     if (!checkpoint) return;
     for (const Bytes& key : checkpoint_keys(*checkpoint)) held.insert(summary_of(Row{key, row.value}).digest);
   });
-  for (const Seal& seal : seals_) {
-    const auto root = items_in(seal.manifest, device);
-    if (!root) continue;
+  std::set<std::string> broken;
+  bool told = false;
+  const std::optional<Interval<MeshTime>> retired = time_retired(archive_, device);
+  for (const Seal& seal : seals()) {
+    if (!seal.manifest || seal.log.size() == 0) {
+      broken.insert(seal.folder.filename());
+      continue;
+    }
     const std::string name = seal.folder.filename();
-    const auto items = sealed_items(seal, device, *root);
-    if (!items) return report(left_out({device}, fmt::format("root {}: {}", name, kItemsAreDamaged)));
-    std::vector<Summary> gone = *items;
-    std::erase_if(gone, [&](const Summary& item) { return held.contains(item.digest); });
-    if (gone.empty()) continue;
-    report_unwitnessing(device, *items, gone, report);
-    return report(
-        left_out({device}, fmt::format("{} items that root {} covers are gone", gone.size(), name)));
+    const auto items = sealed_items(seal, device);
+    std::vector<Summary> gone = items.value_or(std::vector<Summary>());
+    std::erase_if(gone, [&](const Summary& item) {
+      // Every span that may have such an item is told that it is outstanding.
+      return held.contains(item.digest) ||
+             (retired && (item.reach.earliest > item.reach.latest || retired->overlaps(item.reach)));
+    });
+    if ((items && gone.empty()) || !broken.insert(name).second || std::exchange(told, true)) continue;
+    if (items) report_unwitnessing(device, seal.log.all_items(device), gone, report);
+    report(left_out({device}, items ? fmt::format("{} items that root {} covers are gone", gone.size(), name)
+                                    : fmt::format("root {}: {}", name, kItemsAreDamaged)));
   }
+  return broken;
 }
 
 /// A receipt has the times of its entry, which is all that a seal tells of one that is gone.
@@ -138,7 +155,7 @@ void Custody::report_unwitnessing(DeviceId device, const std::vector<Summary>& s
 void Custody::check_proof(const Cut& cut, DeviceId device, const Report& report) const {
   Volume volume = archive_.volume(device);
   std::set<Digest> held;
-  for (const Summary& item : inventory_of(volume, device).items) held.insert(item.digest);
+  for (const Summary& item : early_items_of(volume, device)) held.insert(item.digest);
   std::size_t gone = 0;
   if (cut.manifest.shares.contains(device) && cut.manifest.shares.at(device).items) {
     const auto proven = proven_items(cut, volume, device);
@@ -164,9 +181,9 @@ void Custody::check_proof(const Cut& cut, DeviceId device, const Report& report)
 std::vector<LogSpan> Custody::own_disk(Rows& volume, DeviceId device) const {
   std::vector<Row> rows;
   volume.scan(device_key(kOwnDiskTable, device), [&](const Row& row) { rows.push_back(row); });
-  for (const std::size_t each : rows.empty() ? std::vector<std::size_t>() : current_) {
-    const auto root = items_in(seals_[each].manifest, device);
-    const auto items = root ? sealed_items(seals_[each], device, *root) : std::vector<Summary>();
+  for (const std::size_t each : rows.empty() || seals().empty() ? std::vector<std::size_t>() : current_) {
+    const auto items =
+        sealed_items(seals_[each], device) ? std::optional(seals_[each].log.all_items(device)) : std::nullopt;
     std::erase_if(rows, [&](const Row& row) {
       return items && std::ranges::count(*items, summary_of(row).digest, &Summary::digest) == 0;
     });
@@ -182,7 +199,7 @@ std::set<DeviceId> Custody::devices() const {
     for (const auto& [device, share] : manifest.shares) devices.insert(device);
   };
   if (const Cut* cut = archive_.cut()) add(cut->manifest);
-  for (const Seal& seal : seals_) {
+  for (const Seal& seal : seals()) {
     if (seal.manifest) add(*seal.manifest);
   }
   devices.erase(kWholeArchive.device);

@@ -13,33 +13,35 @@ inline constexpr std::string_view kItemsAreDamaged = "its list of items is damag
 /// Safe from any thread. The archive must outlive it.
 class Custody {
  public:
-  explicit Custody(const Archive& archive);
+  explicit Custody(const Archive& archive) : archive_(archive) {}
 
   /// The roster, the sources and the countersignatures.
   void check_whole(const Report& report) const;
-  void check_device(DeviceId device, const Report& report) const;
+  /// Returns the roots of the seals that it does not bear out, which no later seal may extend.
+  std::set<std::string> check_device(DeviceId device,
+                                     const Report& report) const;  // NOLINT(modernize-use-nodiscard)
   /// Whether the archive holds the entry with this digest, or an excerpt proves that its root does.
   [[nodiscard]] bool covers(const StampId& id, const Digest& item) const;
   /// What was read from the device's own disk. Nobody signs that, so while the sources are as they were
   /// sealed, only what the seal covers counts.
   [[nodiscard]] std::vector<LogSpan> own_disk(Rows& volume, DeviceId device) const;
-  /// See `is_of_a_running_mine` and `time_of_stamping`. An excerpt has neither.
+  /// See `is_of_a_running_mine`. An excerpt is not.
   [[nodiscard]] bool is_growing() const { return growing_; }
-  [[nodiscard]] const std::optional<Interval<MeshTime>>& stamping() const { return stamping_; }
   /// Those that any manifest names.
   [[nodiscard]] std::set<DeviceId> devices() const;
 
  private:
+  /// They are read when first wanted, and kept without their accounts.
+  const std::vector<Seal>& seals() const;
   void report_unwitnessing(DeviceId device, const std::vector<Summary>& sealed,
                            const std::vector<Summary>& gone, const Report& report) const;
   void check_proof(const Cut& cut, DeviceId device, const Report& report) const;
 
   const Archive& archive_;
-  std::vector<Seal> seals_;
   bool growing_ = !archive_.excerpt() && is_of_a_running_mine(archive_.sources());
-  std::optional<Interval<MeshTime>> stamping_ =
-      archive_.excerpt() ? std::nullopt : time_of_stamping(archive_);
-  std::vector<std::size_t> current_;  ///< The seals that have all of the archive's sources.
+  mutable std::once_flag read_;
+  mutable std::vector<Seal> seals_;
+  mutable std::vector<std::size_t> current_;  ///< The seals that have all of the archive's sources.
 };
 
 }  // namespace meshtime::inquiry

@@ -59,7 +59,7 @@ Bytes shown_account(DeviceId device, const Manifest::Share& share, const Selecti
     lines += each.line + '\n';
   }
   Writer out;
-  out.sized(prove_items(leaves, shown, selection, device));
+  out.sized(prove_items(leaves, shown, selection, device).proof);
   out.raw(bytes_of(lines));
   return out.take();
 }

@@ -43,10 +43,10 @@ void Dating::take(const Entry& entry, bool linked, const std::function<bool()>& 
     newest_.reset();
   }
   first_.reset();
+  named_ = named_roster(entry, roster_);
   if (entry.stamps.empty()) return;
   first_ = entry.stamps[0].answer.counter;
   Undated undated{.seq = entry.seq, .reading = *first_};
-  named_ = named_roster(entry, roster_);
   const std::optional<Answer> newest_before = newest_;
   for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
     const Answer& answer = entry.stamps[index].answer;

@@ -23,6 +23,8 @@ class Dating {
   /// The receipts for the entry that was taken last. They date the entries before it too.
   void take(const std::vector<Receipt>& receipts);
   void finish();
+  /// Between two places.
+  auto kept() { return std::tie(runs_, undated_, newest_); }
 
  private:
   /// An entry that too few neighbours have dated so far.
@@ -34,6 +36,8 @@ class Dating {
     std::set<DeviceId> in_time;
     bool seen_late = false;
     std::optional<MeshTime> first_seen;
+
+    auto kept() { return std::tie(seq, reading, latest, era, in_time, seen_late, first_seen); }
   };
 
   [[nodiscard]] bool is_backdated(const Answer& answer, const Answer& newest) const;

@@ -7,8 +7,8 @@
 #include "common/base/error.h"
 #include "common/words/words.h"
 #include "host/os/workers.h"
+#include "inquiry/catalogue/search.h"
 #include "inquiry/names.h"
-#include "inquiry/note_book.h"
 #include "inquiry/try_book.h"
 
 namespace meshtime::inquiry {
@@ -22,8 +22,10 @@ bool mentions(std::string_view label, const std::string& words) {
 /// Gathers one device's events.
 class DeviceEvents {
  public:
-  DeviceEvents(const Judge& judge, const EventQuery& query, DeviceId device, std::atomic<std::size_t>& total)
+  DeviceEvents(const Judge& judge, const Search& search, const EventQuery& query, DeviceId device,
+               std::atomic<std::size_t>& total)
       : judge_(judge),
+        search_(search),
         archive_(judge.archive()),
         query_(query),
         words_(fold_case(query.label)),
@@ -31,8 +33,7 @@ class DeviceEvents {
         total_(total),
         volume_(archive_.volume(device)),
         dossier_(judge.dossier(device)),
-        verifier_(archive_.roster()),
-        whereabouts_(*archive_.roster(), device) {}
+        verifier_(archive_.roster()) {}
 
   Events gather() {
     std::copy_if(dossier_.findings().begin(), dossier_.findings().end(), std::back_inserter(found_.missing),
@@ -43,14 +44,18 @@ class DeviceEvents {
     for (const Finding& finding : cut != nullptr ? cut->findings_on(device_) : dossier_.findings()) {
       if (casts_doubt(finding.kind)) found_.doubted.insert(device_);
     }
-    const TryBook tries(judge_, device_);
-    const NoteBook notes(judge_, device_, dossier_);
+    const NoteBook notes = search_.notes(device_, dossier_);
     for (const std::string& problem : notes.problems())
       found_.missing.push_back({.log = {device_}, .detail = problem});
-    for (const LogSpan& span : volume_.logs(device_)) {
-      if (span.log.stream == Stream::stamps)
-        volume_.blocks(span.log, [&](const LogSpan& block) { take(block, notes, tries); });
+    if (const archive::Places places = search_.stamps(volume_, device_, notes); !places.empty()) {
+      const TryBook tries(judge_, device_);
+      whereabouts_.emplace(*archive_.roster(), device_);
+      for (const auto& [log, its] : places) {
+        for (const auto& [first, end] : its.ranges())
+          volume_.blocks(LogSpan{log, first, end}, [&](const LogSpan& block) { take(block, notes, tries); });
+      }
     }
+    found_.timeless += search_.undated_beside(device_, undated_);
     // An excerpt holds only some of the stamps that have no time of their own.
     if (const std::uint64_t all =
             listed && cut->selection.during ? cut->manifest.shares.at(device_).timeless : 0;
@@ -71,6 +76,8 @@ class DeviceEvents {
   /// Checks signatures only once a stamp is selected, and then drops the receipts that do not count.
   void take(const Entry& entry, std::vector<Receipt>& receipts, const NoteBook& notes, const TryBook& book) {
     const Roster& roster = *archive_.roster();
+    for (const Stamp& stamp : entry.stamps)
+      undated_ += is_dated(stamp.answer, judge_.flags().is_astray()) ? 0U : 1U;
     const DeviceId issuer = issuer_now(entry, roster);
     if (!query_.selection.has_issuer(issuer)) return;
     std::optional<SignatureCheck> signature;
@@ -99,15 +106,15 @@ class DeviceEvents {
       }
       try {
         if (!signature) {
-          signature = judge_.check_entry(verifier_, entry);
+          signature = judge_.covers().check_entry(verifier_, entry);
           std::erase_if(receipts, [&](const Receipt& each) { return !verify_receipt(each, roster); });
         }
         verifier_.check_stamp(entry, index);
         event.timing.witnessing =
             witnessing_of(stamp.answer, corroborate(entry, index, signature->hash, receipts, roster));
         event.issuer = issuer;
-        event.place = whereabouts_.of(entry, event.timing.likely());
-        of_notes.add(whereabouts_.caution(entry, event.timing.likely()), false);
+        event.place = whereabouts_.value().of(entry, event.timing.likely());
+        of_notes.add(whereabouts_.value().caution(entry, event.timing.likely()), false);
         add(std::move(event), *signature, of_notes, tries);
       } catch (const NotProven& failure) {
         found_.missing.push_back(
@@ -137,6 +144,7 @@ class DeviceEvents {
   }
 
   const Judge& judge_;
+  const Search& search_;
   const Archive& archive_;
   const EventQuery& query_;
   std::string words_;
@@ -145,7 +153,8 @@ class DeviceEvents {
   Volume volume_;
   Dossier dossier_;
   Verifier verifier_;
-  Whereabouts whereabouts_;
+  std::optional<Whereabouts> whereabouts_;
+  std::uint64_t undated_ = 0;  ///< Of the stamps that were read, by their own answers.
   Events found_;
   std::uint64_t placed_ =
       0;  ///< Of those that an excerpt's manifest counts as timeless: listed, or dated by a note.
@@ -153,13 +162,16 @@ class DeviceEvents {
 
 }  // namespace
 
-Events select_events(const Archive& archive, const EventQuery& query) {
-  const Judge judge(archive, query.threads);
+Events select_events(const Judge& judge, const EventQuery& query) {
+  const Archive& archive = judge.archive();
   const std::vector<DeviceId> devices = judge.devices();
+  const Search search(judge, query.selection.during, query.digest,
+                      !query.label.empty() || !query.selection.former.empty());
   std::vector<Events> shares(devices.size());
   std::atomic<std::size_t> total = 0;
-  run_jobs(query.threads, devices.size(),
-           [&](std::size_t job) { shares[job] = DeviceEvents(judge, query, devices[job], total).gather(); });
+  run_jobs(query.threads, devices.size(), [&](std::size_t job) {
+    shares[job] = DeviceEvents(judge, search, query, devices[job], total).gather();
+  });
   archive.require_current_roster();
   Events events{.missing = judge.general_findings(), .flags_checked = judge.knows_of_flags()};
   std::erase_if(events.missing, [&](const Finding& each) { return !query.selection.may_miss(each); });

@@ -40,7 +40,10 @@ struct Events {
 };
 
 /// Throws BadInput if there are more than `query.most`.
-Events select_events(const Archive& archive, const EventQuery& query);
+Events select_events(const Judge& judge, const EventQuery& query);
+inline Events select_events(const Archive& archive, const EventQuery& query) {
+  return select_events(Judge(archive, query.threads), query);
+}
 
 /// From the first stamp to the last, going by the ends of each log.
 std::optional<Interval<MeshTime>> extent_of(const Archive& archive);

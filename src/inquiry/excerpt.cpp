@@ -6,8 +6,8 @@
 #include "common/base/error.h"
 #include "host/os/files.h"
 #include "inquiry/beside_root.h"
+#include "inquiry/catalogue/search.h"
 #include "inquiry/inventory.h"
-#include "inquiry/note_book.h"
 #include "inquiry/seal.h"
 
 namespace meshtime::inquiry {
@@ -23,20 +23,14 @@ class Cutter {
   [[nodiscard]] std::uint64_t overlooked() const { return overlooked_; }
 
   /// Only reads, so that many devices can be gone through at once.
-  const std::vector<LogSpan>& choose(const Inventory& inventory) {
-    for (const Summary& item : inventory.items) {
-      if (item.needed(selection_, device_)) held_.insert(item.digest);
-    }
-    for (const LogSpan& span : volume_.logs(device_)) {
-      const bool stamps = span.log.stream == Stream::stamps;
-      if (stamps && !selection_.has(device_)) continue;
-      volume_.walk(span.log, {.on_entry = [&](const Entry& entry) {
-                     if (!wanted(entry)) return;
-                     const bool joins = !spans_.empty() && spans_.back().log == entry.log &&
-                                        (stamps || spans_.back().end >= entry.seq);
-                     if (!joins) spans_.push_back({entry.log, entry.seq});
-                     spans_.back().end = entry.seq + 1;
-                   }});
+  const std::vector<LogSpan>& choose(const Inventory& inventory, const Search& search) {
+    held_ = inventory.sealed.needed(device_, inventory.unsealed, selection_);
+    // The trees say what is needed. The catalogue only says where to look first.
+    if (inventory.early_items ||
+        !choose_among(search.for_excerpt(volume_, device_, notes_), search.checkpoints(volume_, device_))) {
+      archive::Places all;
+      for (const LogId& log : logs_named(volume_, device_)) all[log] = {0, kMaxSeq + 1};
+      choose_among(all, all);
     }
     return spans_;
   }
@@ -50,8 +44,14 @@ class Cutter {
     for (const LogSpan& span : spans_) {
       std::optional<Seq> last;
       const auto copy_entry = [&](const Entry& entry) {
-        excerpt.put(entry, std::exchange(last, entry.seq) == entry.seq);
+        try {
+          excerpt.put(entry, std::exchange(last, entry.seq) == entry.seq);
+        } catch (const NotProven&) {
+          return;  // Its issuer made that evidence to clash, and the excerpt will show that it is left out.
+        }
         held_.insert(summary_of(entry).digest);
+        held_reach_ =
+            held_reach_.hull(entry.stamps.empty() ? held_reach_ : undigested_summary_of(entry).reach);
         records += entry.stamps.size();
       };
       const auto copy_receipt = [&](const Receipt& receipt) {
@@ -61,12 +61,12 @@ class Cutter {
       volume_.walk(span, {.on_entry = copy_entry, .on_receipt = copy_receipt});
       prove_cover(span);
     }
-    volume_.scan(device_key(Table::checkpoints, device_), [&](const Row& row) {
-      if (held_.contains(summary_of(row).digest)) excerpt.put(row);
-    });
+    for (const Row& row : checkpoints_) excerpt.put(row);
     for (const OpenNote& note : notes_.notes()) {
       if (records == 0) break;
       excerpt.put(excerpt_note(device_, note.bytes));
+      for (const Answer& landmark : note.landmarks)
+        held_reach_ = held_reach_.hull(reach_of(landmark).value_or(held_reach_));
       for (const LandmarkEntry& origin : note.origins) {
         held_.insert(origin.item);
         prove_cover({origin.id.log, origin.id.seq, origin.id.seq + 1});
@@ -76,11 +76,45 @@ class Cutter {
   }
 
   /// Once it has copied.
-  [[nodiscard]] Row proof(const std::vector<Summary>& items) const {
-    return {device_key(kProofTable, device_), prove_items(items, held_, selection_, device_)};
+  [[nodiscard]] Row proof(const ItemLog& sealed, const std::vector<Summary>& unsealed) const {
+    return {device_key(kProofTable, device_),
+            sealed.prove(device_, unsealed, {selection_, held_, held_reach_})};
   }
 
  private:
+  /// Returns whether it found all that is needed.
+  bool choose_among(const archive::Places& places, const archive::Places& checkpointed) {
+    spans_.clear();
+    checkpoints_.clear();
+    overlooked_ = 0;
+    std::set<Digest> unseen = held_;
+    const auto take = [&](const Entry& entry) {
+      if (!wanted(entry)) return;
+      const bool joins = !spans_.empty() && spans_.back().log == entry.log &&
+                         (entry.log.stream == Stream::stamps || spans_.back().end >= entry.seq);
+      if (!joins) spans_.push_back({entry.log, entry.seq});
+      spans_.back().end = entry.seq + 1;
+      unseen.erase(summary_of(entry).digest);
+    };
+    for (const auto& [log, its] : places) {
+      if (log.stream == Stream::journal || selection_.has(device_))
+        volume_.walk(log, its,
+                     {take, [&](const Receipt& each) { unseen.erase(summary_of(each, {}).digest); }});
+    }
+    const auto take_checkpoint = [&](const Row& row) {
+      if (unseen.erase(summary_of(row).digest) > 0) checkpoints_.push_back(row);
+    };
+    for (const auto& [log, its] : checkpointed) {
+      for (const auto& [first, end] : its.ranges()) {
+        const Bytes past = checkpoint_keys({log, end})[0];
+        volume_.scan(KeyRange{checkpoint_keys({log, first})[0], past}, take_checkpoint);
+        std::ranges::for_each(volume_.view()({past, keys_under(log_key(Table::checkpoints, log), 1).to, 2}),
+                              take_checkpoint);
+      }
+    }
+    return unseen.empty();
+  }
+
   [[nodiscard]] bool wanted(const Entry& entry) {
     bool selected = false;
     for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
@@ -101,7 +135,9 @@ class Cutter {
   Rows& volume_;
   bool astray_;
   std::vector<LogSpan> spans_;
+  std::vector<Row> checkpoints_;
   std::set<Digest> held_;
+  Interval<MeshTime> held_reach_ = Summary{}.reach;
   std::uint64_t overlooked_ = 0;
 };
 
@@ -190,7 +226,8 @@ void adopt_seal(const Archive& archive, const Stocktake& stock, Rows& excerpt,
                 const std::vector<Finding>& bearing, Excerpted& made) {
   Cut& cut = made.cut;
   const Cut fresh = cut;
-  for (const Seal& seal : seals_of(archive)) {
+  for (const SealHead& head : heads_of_seals(archive)) {
+    const Seal seal = head.may_cover(stock.manifest) ? read_seal(head) : Seal();
     if (!seal.manifest || !stock.is_covered_by(*seal.manifest) || !cut.countersignature.empty()) continue;
     std::vector<Finding> added;
     std::vector<Finding> owed;
@@ -235,6 +272,7 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
   const Judge judge(archive, threads);
   Excerpted made{.cut = {selection}, .missing = judge.general_findings()};
   std::erase_if(made.missing, [&](const Finding& each) { return !selection.may_miss(each); });
+  const Search search(judge, selection.during);
   const Draft draft(file);
   {
     VolumeWriter excerpt(draft.path(), archive.roster()->scheme());
@@ -245,19 +283,20 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
     const Stocktake stock =
         take_stock(judge, threads,
                    [&](DeviceId device, Rows& volume, const Inventory& inventory, const Dossier& dossier) {
-                     NoteBook notes(judge, device, dossier);
+                     NoteBook notes = search.notes(device, dossier);
                      notes.sign_amendments();
                      if (!notes.problems().empty())
                        throw NotProven(fmt::format("device {}: {}. Run `meshtime reconcile` again", device,
                                                    notes.problems()[0]));
                      Cutter cutter(notes, selection, device, volume, judge.flags().is_astray());
-                     const std::vector<LogSpan>& chosen = cutter.choose(inventory);
+                     const std::vector<LogSpan>& chosen = cutter.choose(inventory, search);
                      const std::lock_guard lock(mutex);
                      spans[device] = chosen;
                      made.cut.overlooked += cutter.overlooked();
                      made.records += cutter.copy(judge.covers(), excerpt);
-                     proofs.push_back(cutter.proof(inventory.items));
-                     early_proofs.push_back(cutter.proof(inventory.early_items));
+                     proofs.push_back(cutter.proof(inventory.sealed, inventory.unsealed));
+                     if (inventory.early_items)
+                       early_proofs.push_back(cutter.proof({}, *inventory.early_items));
                    });
     archive.require_current_roster();
     made.cut.manifest = stock.manifest;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <tuple>
 
 #include "common/base/time.h"
 #include "device/record/ids.h"
@@ -77,6 +78,7 @@ struct Finding {
   [[nodiscard]] std::string subject() const;
   /// The same with the device's name, if it has one.
   [[nodiscard]] std::string subject(const Roster& roster) const;
+  auto kept() { return std::tie(log, first, last, stamp, kind, detail, when, discreet); }
   friend bool operator<(const Finding& a, const Finding& b);
 };
 
@@ -93,6 +95,7 @@ class Runs {
   explicit Runs(const Report& report) : report_(report) {}
   void add(Finding finding);
   void flush();
+  auto kept() { return std::tie(open_); }
 
  private:
   const Report& report_;

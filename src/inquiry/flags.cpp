@@ -7,6 +7,7 @@
 #include "inquiry/issuers.h"
 #include "inquiry/order.h"
 #include "inquiry/spells.h"
+#include "inquiry/tails.h"
 #include "verify/standing.h"
 
 namespace meshtime::inquiry {
@@ -44,31 +45,67 @@ struct Diary {
   HeardReadings readings;
   bool astray = false;
   std::size_t journals = 0;
+  std::optional<Interval<MeshTime>> stamping;
+  std::set<DeviceId> watched;  ///< Whom its vigils are over.
+
+  auto kept() { return std::tie(spells, vigils, readings, astray, journals, stamping, watched); }
 };
 
-Diary read_diary(const Archive& archive, DeviceId device) {
+bool has_stamps_astray(Rows& volume, const LogId& log, const Catalogue* catalogue) {
+  bool astray = false;
+  const auto restore = [&](ByteView state) {
+    from_kept(state, astray);
+    return true;
+  };
+  const auto read = [&](const LogSpan& span) {
+    if (astray) return;
+    volume.walk(
+        span,
+        {.on_entry = [&](const Entry& entry) { astray = astray || is_far_from_true_time(entry); },
+         .on_receipt = [&](const Receipt& each) { astray = astray || is_far_from_true_time(each.reading); }});
+  };
+  resume(catalogue, Pass::stamps_astray, volume, log, {restore, read, [&] { return to_kept(astray); }});
+  return astray;
+}
+
+void read_journal(const Archive& archive, Rows& volume, const LogId& log, const Catalogue* catalogue,
+                  Diary& diary) {
+  JournalSpells journal(archive);
+  bool astray = false;
+  const auto restore = [&](ByteView state) {
+    from_kept(state, astray, journal);
+    return true;
+  };
+  const auto read = [&](const LogSpan& span) {
+    volume.walk(span, {.on_entry = [&](const Entry& entry) {
+                  journal.take(entry);
+                  astray = astray || is_far_from_true_time(entry);
+                }});
+  };
+  const auto save = [&] {
+    journal.thin();
+    return journal.has_forgotten_too_much() ? Bytes() : to_kept(astray, journal);
+  };
+  resume(catalogue, Pass::spells, volume, log, {restore, read, save});
+  if (journal.has_forgotten_too_much()) return read_journal(archive, volume, log, nullptr, diary);
+  journal.end_by_stamps(volume, {log.device, log.boot});
+  std::ranges::move(journal.spells(), std::back_inserter(diary.spells));
+  for (const auto& [start, readings] : journal.readings()) take_in(diary.readings, start, readings);
+  diary.astray = diary.astray || astray;
+  ++diary.journals;
+}
+
+Diary read_diary(const Archive& archive, DeviceId device, const Catalogue* catalogue) {
   Diary diary;
   Volume volume = archive.volume(device);
-  const bool has_true_time = archive.roster()->has_anchors();
-  const auto look = [&](const Entry& entry) { diary.astray = diary.astray || is_far_from_true_time(entry); };
-  const auto hear = [&](const Receipt& each) {
-    diary.astray = diary.astray || is_far_from_true_time(each.reading);
-  };
   for (const LogSpan& span : volume.logs(device)) {
-    if (span.log.stream == Stream::stamps) {
-      if (has_true_time && !diary.astray) volume.walk(span.log, {.on_entry = look, .on_receipt = hear});
-      continue;
+    if (span.log.stream == Stream::journal) {
+      read_journal(archive, volume, span.log, catalogue, diary);
+    } else if (archive.roster()->has_anchors() && !diary.astray) {
+      diary.astray = has_stamps_astray(volume, span.log, catalogue);
     }
-    JournalSpells journal(archive);
-    volume.walk(span.log, {.on_entry = [&](const Entry& entry) {
-                  journal.take(entry);
-                  look(entry);
-                }});
-    journal.end_by_stamps(volume, {device, span.log.boot});
-    std::ranges::move(journal.spells(), std::back_inserter(diary.spells));
-    for (const auto& [start, readings] : journal.readings()) take_in(diary.readings, start, readings);
-    ++diary.journals;
   }
+  if (!archive.excerpt()) diary.stamping = time_of_stamping(volume, device);
   return diary;
 }
 
@@ -105,14 +142,19 @@ Occasion occasion_in(const Course& course, BootId boot, Interval<Counter> readin
           !whole || readings.latest > whole->latest - kEnds};
 }
 
-FlagBook::FlagBook(const Archive& archive, const CoverBook& covers, std::size_t threads)
-    : roster_(archive.roster()), excerpted_(archive.cut() != nullptr) {
+void FlagBook::read(const Archive& archive, const CoverBook& covers, std::size_t threads,
+                    const Catalogue* catalogue, const std::optional<archive::Places>& news) {
   const std::vector<DeviceId> devices = archive.devices();
   std::map<DeviceId, Diary> diaries;
   for (const DeviceId device : devices) diaries[device];
-  run_jobs(threads, devices.size(),
-           [&](std::size_t job) { diaries.at(devices[job]) = read_diary(archive, devices[job]); });
+  const auto memo = [&](std::size_t job) { return fmt::format("diary {}", devices[job]); };
+  run_jobs(threads, devices.size(), [&](std::size_t job) {
+    Diary& diary = diaries.at(devices[job]);
+    if (catalogue == nullptr || has_news(news, devices[job]) || !catalogue->file().recall(memo(job), diary))
+      diary = read_diary(archive, devices[job], catalogue);
+  });
   for (const auto& [device, diary] : diaries) {
+    if (diary.stamping) stamping_ = diary.stamping->hull(stamping_.value_or(*diary.stamping));
     journals_ += diary.journals;
     astray_ = astray_ || diary.astray;
     for (const auto& [start, readings] : diary.readings) {
@@ -131,7 +173,9 @@ FlagBook::FlagBook(const Archive& archive, const CoverBook& covers, std::size_t 
     for (const auto& [start, readings] : diary.readings) {
       if (start.device != devices[job] && ever_accused(start.device)) watched.insert(start.device);
     }
-    diary.vigils = vigils_by(devices[job], watched, archive, covers);
+    if (std::exchange(diary.watched, watched) == watched && !has_news(news, devices[job])) return;
+    diary.vigils = vigils_by(devices[job], watched, archive, covers, catalogue);
+    if (catalogue != nullptr) catalogue->file().remember(memo(job), diary);
   });
   for (const auto& [device, diary] : diaries) {
     for (const Vigil& vigil : diary.vigils) vigils_[vigil.watched.device].push_back(vigil);

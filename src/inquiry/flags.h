@@ -42,6 +42,8 @@ struct FlagSpell {
   When during;             ///< Until it was cleared, or the accuser's journal ends.
   std::set<BootId> heard;  ///< The starts of the accused to which its accuser had links at about that time.
   bool at_end = false;     ///< It lasts into the last minute of its accuser's journal.
+
+  auto kept() { return std::tie(accuser, verdict, began, during, heard, at_end); }
 };
 
 struct Charge {
@@ -51,10 +53,14 @@ struct Charge {
 
 class FlagBook {
  public:
-  /// Reads every journal. Only soundly signed accusations count. An excerpt has too few trails to date a
-  /// spell, so it keeps only the part that the spell's own entries date; its manifest has the whole archive's
-  /// findings.
-  FlagBook(const Archive& archive, const CoverBook& covers, std::size_t threads);
+  explicit FlagBook(const Archive& archive)
+      : roster_(archive.roster()), excerpted_(archive.cut() != nullptr) {}
+  /// Reads every journal, or with a catalogue the `news` in them. Only soundly signed accusations count. An
+  /// excerpt has too few trails to date a spell, so it keeps only the part that the spell's own entries date;
+  /// its manifest has the whole archive's findings.
+  void read(const Archive& archive, const CoverBook& covers, std::size_t threads,
+            const Catalogue* catalogue = nullptr, const std::optional<archive::Places>& news = std::nullopt);
+  auto kept() { return std::tie(spells_, vigils_, hearers_, readings_, journals_, astray_, stamping_); }
 
   [[nodiscard]] bool ever_accused(DeviceId device) const { return spells_.contains(device); }
   /// Why the device may have been faulty within a minute of the occasion. Absent if nobody says so but
@@ -75,6 +81,8 @@ class FlagBook {
   /// Whether mesh time is known to have been over a second from true time. It then places nothing in a span.
   [[nodiscard]] bool is_astray() const { return astray_; }
   [[nodiscard]] std::size_t journals() const { return journals_; }
+  /// See `time_of_stamping`. An excerpt has none.
+  [[nodiscard]] const std::optional<Interval<MeshTime>>& stamping() const { return stamping_; }
 
  private:
   /// The spells that may lie within a minute of the occasion, in order of accuser.
@@ -94,6 +102,7 @@ class FlagBook {
   HeardReadings readings_;
   std::size_t journals_ = 0;
   bool astray_ = false;
+  std::optional<Interval<MeshTime>> stamping_;
 };
 
 }  // namespace meshtime::inquiry

@@ -1,32 +1,22 @@
 // Lists what an archive holds, item by item, to make its manifest.
 #pragma once
 
-#include "device/record/tries.h"
+#include "inquiry/item_log.h"
 #include "inquiry/judge.h"
 
 namespace meshtime::inquiry {
 
+/// Every entry, receipt, checkpoint and note of damage that a volume has for a device, as manifests before
+/// version 3 summed them up. Their digests are the same in every version.
+std::vector<Summary> early_items_of(Rows& volume, DeviceId device);
+
+/// One device's share of a manifest.
 struct Inventory {
-  std::vector<Summary> items;
-  /// The same for manifests before version 3, under which an excerpt need hold only stamps and accusations.
-  std::vector<Summary> early_items;
-  /// When the stamps or trails at each place may be selected. Notes may put an undated stamp anywhere.
-  std::map<std::pair<LogId, Seq>, Interval<MeshTime>> reaches;
-  std::uint64_t timeless = 0;
-
-  [[nodiscard]] const std::vector<Summary>& under(const Manifest& manifest) const {
-    return manifest.version < 3 ? early_items : items;
-  }
-  /// Each excerpt that reaches into this time must show the finding.
-  [[nodiscard]] Interval<MeshTime> reach_of(const Finding& finding) const;
+  const ItemLog& sealed;
+  std::vector<Summary> unsealed;
+  /// Only if the archive may still be as an earlier release sealed it.
+  std::optional<std::vector<Summary>> early_items;
 };
-
-/// From the first to the last try of each retry key. They are one event, so an excerpt with one has them all.
-using TrySpans = std::map<EventName, Interval<MeshTime>>;
-
-/// Every entry, receipt, checkpoint and note of damage that a volume has for a device. For `astray`, see
-/// `FlagBook::is_astray`; the items do not depend on it, nor their digests on `tries`.
-Inventory inventory_of(Rows& volume, DeviceId device, bool astray = false, const TrySpans& tries = {});
 
 /// An archive as it is now.
 struct Stocktake {
@@ -37,8 +27,12 @@ struct Stocktake {
   [[nodiscard]] bool is_covered_by(const Manifest& sealed) const;
 };
 
-/// Called from any thread, with a device's volume as it was when its items were listed.
+/// Called from any thread, for each device that has any item.
 using InventoryVisitor = std::function<void(DeviceId, Rows&, const Inventory&, const Dossier&)>;
+/// The manifest extends the archive's longest line of seals that it still bears out. Of a large archive it
+/// reads only what is new since then.
 Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVisitor& visit);
+/// Tells the catalogue that this seal, just made, covers all that the judge saw.
+void note_sealed(const Judge& judge, const std::filesystem::path& seal);
 
 }  // namespace meshtime::inquiry

@@ -2,7 +2,9 @@
 
 #include <bit>
 
+#include "device/evidence/trail.h"
 #include "device/record/record.h"
+#include "inquiry/pairs/logged_links.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -12,6 +14,8 @@ constexpr unsigned kStamps = 1;
 constexpr unsigned kOfDevice = 2;
 constexpr unsigned kOfMine = 4;
 constexpr int kDeepest = 48;
+/// The trails that a trace may want lie this close to a stamp.
+constexpr Nanos kTrailMargin = 3 * kTrailGap;
 
 /// `kind` tells apart things that are in different formats.
 Digest item_digest(char kind, ByteView bytes) {
@@ -24,6 +28,7 @@ Digest item_digest(char kind, ByteView bytes) {
 
 Summary join(const Summary& left, const Summary& right) {
   Writer both;
+  both.reserve(2 * sizeof(Summary));
   write_summary(both, left);
   write_summary(both, right);
   return {
@@ -38,33 +43,14 @@ Summary join(const Summary& left, const Summary& right) {
 /// As in RFC 6962.
 std::size_t left_size(std::size_t size) { return std::bit_floor(size - 1); }
 
-struct Prover {
-  const std::set<Digest>& held;
-  const Selection& selection;
-  DeviceId device;
-  Bytes proof;
-
-  /// Returns the branch's summary, and whether it must be shown.
-  std::pair<Summary, bool> add(std::span<const Summary> items) {
-    const std::size_t start = proof.size();
-    Summary whole = items[0];
-    bool shown = held.contains(whole.digest);
-    if (items.size() > 1) {
-      proof.push_back(fork);
-      const auto [left, left_shown] = add(items.first(left_size(items.size())));
-      const auto [right, right_shown] = add(items.subspan(left_size(items.size())));
-      whole = join(left, right);
-      shown = left_shown || right_shown || whole.needed(selection, device);
-      if (shown) return {whole, true};
-    }
-    proof.resize(start);
-    Writer out;
-    out.byte(end);
-    write_summary(out, whole);
-    proof.insert(proof.end(), out.view().begin(), out.view().end());
-    return {whole, shown};
+Summary of_stamps(const Entry& entry) {
+  Summary summary{.stamps = !entry.stamps.empty()};
+  for (const Stamp& stamp : entry.stamps) {
+    if (const auto reach = reach_of(stamp.answer)) summary.reach = summary.reach.hull(*reach);
   }
-};
+  summary.always = std::ranges::count(entry.notes, NoteKind::accusation, &Note::kind) > 0;
+  return summary;
+}
 
 std::optional<Summary> read_branch(Reader& in, int depth, std::vector<Summary>& ends) {
   if (in.rest().empty() || depth > kDeepest) return std::nullopt;
@@ -84,12 +70,19 @@ bool Summary::needed(const Selection& selection, DeviceId device) const {
 }
 
 Summary summary_of(const Entry& entry) {
-  Summary summary{.digest = item_digest('E', encode_record(entry, 0)), .stamps = !entry.stamps.empty()};
-  for (const Stamp& stamp : entry.stamps) {
-    if (const auto reach = reach_of(stamp.answer)) summary.reach = summary.reach.hull(*reach);
-  }
-  summary.always = std::any_of(entry.notes.begin(), entry.notes.end(),
-                               [](const Note& note) { return note.kind == NoteKind::accusation; });
+  Summary summary = of_stamps(entry);
+  summary.digest = item_digest('E', encode_record(entry, 0));
+  return summary;
+}
+
+Summary undigested_summary_of(const Entry& entry) {
+  Summary summary = of_stamps(entry);
+  if (entry.log.stream == Stream::stamps) return summary;
+  summary.of_mine = true;
+  for (const Interval<Nanos> span : trailed_spans(entry))
+    summary.reach = summary.reach.hull({{span.earliest - kTrailMargin}, {span.latest + kTrailMargin}});
+  if (const auto when = stated_span(entry))
+    summary.reach = summary.reach.hull({when->earliest - kTrailMargin, when->latest + kTrailMargin});
   return summary;
 }
 
@@ -132,11 +125,33 @@ Summary read_summary(Reader& in) {
   return read;
 }
 
-Bytes prove_items(std::span<const Summary> items, const std::set<Digest>& held, const Selection& selection,
-                  DeviceId device) {
-  Prover prover{held, selection, device};
-  if (!items.empty()) prover.add(items);
-  return std::move(prover.proof);
+Branch cut_off(const Summary& summary) {
+  Writer out;
+  out.byte(end);
+  write_summary(out, summary);
+  return {summary, out.take()};
+}
+
+Branch join_branches(const Branch& left, const Branch& right, const Selection& selection, DeviceId device) {
+  const Summary whole = join(left.summary, right.summary);
+  if (!left.shown && !right.shown && !whole.needed(selection, device)) return cut_off(whole);
+  Writer out;
+  out.byte(fork);
+  out.raw(left.proof);
+  out.raw(right.proof);
+  return {whole, out.take(), true};
+}
+
+Branch prove_items(std::span<const Summary> items, const std::set<Digest>& held, const Selection& selection,
+                   DeviceId device) {
+  if (items.size() <= 1) {
+    Branch leaf = items.empty() ? Branch() : cut_off(items[0]);
+    leaf.shown = held.contains(leaf.summary.digest);
+    return leaf;
+  }
+  const std::size_t left = left_size(items.size());
+  return join_branches(prove_items(items.first(left), held, selection, device),
+                       prove_items(items.subspan(left), held, selection, device), selection, device);
 }
 
 std::optional<ProvenItems> open_proof(ByteView proof) {

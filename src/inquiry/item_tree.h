@@ -28,8 +28,10 @@ struct Summary {
   friend bool operator==(const Summary&, const Summary&) = default;
 };
 
-/// By itself. `inventory_of` adds what depends on other items.
+/// As before version 3 of the manifest, when only its own stamps counted.
 Summary summary_of(const Entry& entry);
+/// With its trails too, but with no digest, and none of the other tries of its events.
+Summary undigested_summary_of(const Entry& entry);
 /// `entry` is the summary of the entry that it is for, if that is held.
 Summary summary_of(const Receipt& receipt, Summary entry);
 /// For any other row of a volume.
@@ -41,9 +43,18 @@ Summary root_of(std::span<const Summary> items);
 void write_summary(Writer& out, const Summary& summary);
 Summary read_summary(Reader& in);
 
+struct Branch {
+  Summary summary;
+  Bytes proof;
+  bool shown = false;
+};
+
+Branch cut_off(const Summary& summary);
+/// Cut off, unless something in it is shown or needed.
+Branch join_branches(const Branch& left, const Branch& right, const Selection& selection, DeviceId device);
 /// The tree, less each branch that has nothing in it that is `held` or needed.
-Bytes prove_items(std::span<const Summary> items, const std::set<Digest>& held, const Selection& selection,
-                  DeviceId device);
+Branch prove_items(std::span<const Summary> items, const std::set<Digest>& held, const Selection& selection,
+                   DeviceId device);
 
 struct ProvenItems {
   Summary root;

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "inquiry/continuity.h"
+#include "host/os/workers.h"
 #include "inquiry/excerpt_rows.h"
 #include "inquiry/order.h"
 #include "inquiry/readings.h"
@@ -11,10 +11,7 @@ namespace meshtime::inquiry {
 
 namespace {
 
-const Archive& checked(const Archive& archive, std::size_t threads) {
-  archive.check_files(threads);
-  return archive;
-}
+std::string memo_of(DeviceId device) { return fmt::format("examined {}", device); }
 
 }  // namespace
 
@@ -57,23 +54,119 @@ Judgement Dossier::on(const StampId& id, const SignatureCheck& signature) const 
   return judgement;
 }
 
-Judge::Judge(const Archive& archive, std::size_t threads, Nanos allowed_delay)
-    : archive_(checked(archive, threads)),
+Judge::Judge(const Archive& archive, std::size_t threads, Nanos allowed_delay, bool afresh)
+    : archive_(archive),
       former_numbers_(*archive.roster()),
       custody_(archive),
       covers_(archive),
-      flags_(archive, covers_, threads),
-      allowed_delay_(allowed_delay) {}
+      flags_(archive),
+      allowed_delay_(allowed_delay),
+      catalogue_(allowed_delay == kAllowedDelay ? Catalogue::of(archive) : nullptr) {
+  if (!catalogue_ || afresh) archive.check_files(threads);
+  if (!catalogue_) {
+    flags_.read(archive, covers_, threads);
+    return;
+  }
+  MemoFile& file = catalogue_->file();
+  // Another command may take the lock between any two of these.
+  while (afresh || !file.lock(MemoFile::Lock::shared, threads) || !has_checked_every_seal()) {
+    file.lock(MemoFile::Lock::exclusive, threads);
+    catch_up(file.begin_update(std::exchange(afresh, false)), threads);
+    file.commit();
+  }
+  file.recall("flags", flags_);
+}
 
-CounterBook Judge::examine(DeviceId device, const Report& report) const {
-  custody_.check_device(device, report);
+bool Judge::has_checked_every_seal() const {
+  return std::ranges::all_of(roots_of(archive_), [&](const std::string& root) {
+    return catalogue_->file().recall(memo_of_seal(archive_.path() / kSealsFolder / root));
+  });
+}
+
+void Judge::catch_up(const std::optional<archive::Places>& news, std::size_t threads) {
+  MemoFile& file = catalogue_->file();
+  catalogue_->take(news, threads);
+  const bool was_astray = file.recall("flags", flags_) && flags_.is_astray();
+  flags_ = FlagBook(archive_);
+  flags_.read(archive_, covers_, threads, catalogue_.get(), news);
+  file.remember("flags", flags_);
+  const bool redated = was_astray != flags_.is_astray();
+  if (redated) file.run("DELETE FROM bookmarks WHERE pass >= ?", {static_cast<std::int64_t>(Pass::stamps)});
+  const bool has_new_seal = !has_checked_every_seal();
+  for (const std::string& root : roots_of(archive_))
+    file.remember(memo_of_seal(archive_.path() / kSealsFolder / root), true);
+  const std::vector<DeviceId> all = devices();
+  run_jobs(threads, all.size(), [&](std::size_t job) {
+    const DeviceId device = all[job];
+    Examined found;
+    const bool is_known = file.recall(memo_of(device), found);
+    const bool has_changed = !is_known || has_news(news, device);
+    const bool of_custody = has_new_seal || !is_known || (has_changed && !found.broken_seals.empty());
+    const bool of_logs =
+        has_changed || has_new_seal || redated || found.logs.heeds_flags || flags_.ever_accused(device);
+    if (of_custody) check_custody(device, found);
+    if (of_logs)
+      found.logs = check_continuity(archive_, flags_, custody_, device, allowed_delay_, catalogue_.get());
+    if (of_logs) file.remember(memo_of(device), found);
+  });
+}
+
+void Judge::check_custody(DeviceId device, Examined& found) const {
+  found.of_custody.clear();
+  found.broken_seals =
+      custody_.check_device(device, [&](Finding finding) { found.of_custody.push_back(std::move(finding)); });
+}
+
+Judge::Examined Judge::examined(DeviceId device) const {
+  Examined found;
+  const auto is_there = [&](const std::string& root) {
+    return exists(archive_.path() / kSealsFolder / root);
+  };
+  if (catalogue_ && catalogue_->file().recall(memo_of(device), found) &&
+      std::ranges::all_of(found.broken_seals, is_there))
+    return found;
+  check_custody(device, found);
+  found.logs = check_continuity(archive_, flags_, custody_, device, allowed_delay_, nullptr);
+  return found;
+}
+
+std::set<std::string> Judge::broken_seals(std::size_t threads) const {
+  const std::vector<DeviceId> all = devices();
+  std::vector<std::set<std::string>> each(all.size());
+  run_jobs(threads, all.size(), [&](std::size_t job) {
+    if (!catalogue_ || !catalogue_->file().recall(memo_of(all[job]), each[job]))
+      each[job] = custody_.check_device(all[job], [](const Finding&) {});
+  });
+  std::set<std::string> broken;
+  for (std::set<std::string>& some : each) broken.merge(some);
+  return broken;
+}
+
+std::pair<std::vector<Finding>, std::set<DeviceId>> Judge::of_seals() const {
+  std::pair<std::vector<Finding>, std::set<DeviceId>> found;
+  std::vector<std::filesystem::path> files;
+  for (const std::string& root : catalogue_ ? roots_of(archive_) : std::vector<std::string>())
+    std::ranges::copy(files_in(archive_.path() / kSealsFolder / root), std::back_inserter(files));
+  const std::string premises = stamp_of_files(files) + to_hex(archive_.roster()->head()) +
+                               to_hex(Manifest::SourceList(archive_.sources()).digest);
+  if (std::string then; catalogue_ && catalogue_->file().recall("seals", then, found) && then == premises)
+    return found;
+  found = {{}, custody_.devices()};
+  custody_.check_whole([&](Finding finding) { found.first.push_back(std::move(finding)); });
+  if (catalogue_) catalogue_->file().remember("seals", premises, found);
+  return found;
+}
+
+Dossier Judge::dossier(DeviceId device) const {
+  Examined found = examined(device);
+  std::vector<Finding> findings = std::move(found.of_custody);
   const Issuers issuers(archive_, device);
   const auto revoked = [&](DeviceId issuer) {
     return is_revoked(*archive_.roster(), *archive_.roster(), issuer);
   };
   const std::vector<Finding> known = inherited(device);
-  for (const Finding& finding : known) report(finding);
-  return check_continuity(archive_, flags_, custody_, device, allowed_delay_, [&](Finding finding) {
+  findings.insert(findings.end(), known.begin(), known.end());
+  const Report take = [&](Finding finding) {
     // A thief can sign a second history. Only the one that the authority covers stands anyway.
     const bool second_history = finding.kind == FindingKind::fork || finding.kind == FindingKind::rewritten ||
                                 finding.kind == FindingKind::overlap;
@@ -91,8 +184,11 @@ CounterBook Judge::examine(DeviceId device, const Report& report) const {
     if (archive_.cut() != nullptr && finding.kind == FindingKind::unwitnessed &&
         allowed_delay_ == kAllowedDelay)
       return;
-    if (!names_every_place(known, finding, tells_of_it)) report(std::move(finding));
-  });
+    if (!names_every_place(known, finding, tells_of_it)) findings.push_back(std::move(finding));
+  };
+  for (Finding& finding : found.logs.findings) take(std::move(finding));
+  report_tails(archive_, flags_, device, found.logs, take);
+  return Dossier(std::move(findings), std::move(found.logs.counters));
 }
 
 std::vector<Finding> Judge::inherited(DeviceId device) const {
@@ -107,12 +203,6 @@ std::vector<Finding> Judge::inherited(DeviceId device) const {
            });
   });
   return findings;
-}
-
-Dossier Judge::dossier(DeviceId device) const {
-  std::vector<Finding> findings;
-  CounterBook counters = examine(device, [&](Finding finding) { findings.push_back(std::move(finding)); });
-  return Dossier(std::move(findings), std::move(counters));
 }
 
 Judgement Judge::on(const VerifiedRecord& record) const {
@@ -147,19 +237,12 @@ Judgement Judge::on(const VerifiedRecord& record) const {
   return judgement;
 }
 
-SignatureCheck Judge::check_entry(const Verifier& verifier, const Entry& entry) const {
-  SignatureCheck checked = verifier.check_signature(entry);
-  checked.disowned = checked.disowned && !covers_.holds(entry.log, entry.seq, checked.hash);
-  return checked;
-}
-
 std::vector<Finding> Judge::general_findings() const {
-  std::vector<Finding> findings;
-  custody_.check_whole([&](Finding finding) { findings.push_back(std::move(finding)); });
+  std::vector<Finding> findings = of_seals().first;
   if (std::string problem = archive_.excerpt() ? problem_with_rows(archive_) : ""; !problem.empty())
     findings.push_back({.log = kWholeArchive, .detail = std::move(problem)});
   std::ranges::move(findings_on_files(archive_), std::back_inserter(findings));
-  std::ranges::move(findings_on_sources(archive_), std::back_inserter(findings));
+  std::ranges::move(findings_on_sources(archive_, flags_.stamping()), std::back_inserter(findings));
   const bool is_new = custody_.is_growing() && archive_.devices().empty();
   const auto has_no_log = [&](DeviceId device) { return archive_.volume(device).logs(device).empty(); };
   if (std::ranges::all_of(archive_.devices(), has_no_log))
@@ -171,10 +254,21 @@ std::vector<Finding> Judge::general_findings() const {
 
 std::vector<DeviceId> Judge::devices() const {
   const std::vector<DeviceId> held = archive_.devices();
-  std::set<DeviceId> all = custody_.devices();
+  std::set<DeviceId> all = of_seals().second;
   all.insert(held.begin(), held.end());
   for (DeviceId device = 0; device < archive_.roster()->size(); ++device) all.insert(device);
   return {all.begin(), all.end()};
+}
+
+void for_possible_tries(const Judge& judge, DeviceId device, const std::function<void(const Entry&)>& visit) {
+  for (const DeviceId number : judge.former_numbers().akin_to(device)) {
+    Volume volume = judge.archive().volume(number);
+    const Catalogue* catalogue = judge.catalogue();
+    for (const auto& [log, places] :
+         catalogue != nullptr ? catalogue->with_tries(number) : all_places(volume, number, Stream::stamps)) {
+      if (log.stream == Stream::stamps) volume.walk(log, places, {.on_entry = visit});
+    }
+  }
 }
 
 }  // namespace meshtime::inquiry

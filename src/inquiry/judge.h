@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "device/bounds/windows.h"
-#include "inquiry/counters.h"
+#include "inquiry/continuity.h"
 #include "inquiry/covers.h"
 #include "inquiry/custody.h"
 #include "inquiry/flags.h"
@@ -43,18 +43,20 @@ class Dossier {
 /// Safe from any thread. The archive must outlive it.
 class Judge {
  public:
-  /// Reads every journal.
-  Judge(const Archive& archive, std::size_t threads, Nanos allowed_delay = kAllowedDelay);
+  /// Reads every journal. Of a large archive it reads only what is new since the last time, and judges that.
+  Judge(const Archive& archive, std::size_t threads, Nanos allowed_delay = kAllowedDelay,
+        bool afresh = false);
 
-  /// Reads all of the device's logs. It checks a signature only before it accuses the issuer. For an excerpt,
-  /// it adds what the whole archive showed.
-  CounterBook examine(DeviceId device, const Report& report) const;
+  /// Reads all of the device's logs, unless the catalogue has the result. It checks a signature only before
+  /// it accuses the issuer. For an excerpt, it adds what the whole archive showed.
   [[nodiscard]] Dossier dossier(DeviceId device) const;
+  /// The roots of the seals that the archive does not bear out.
+  [[nodiscard]] std::set<std::string> broken_seals(std::size_t threads) const;
+  /// Null if the archive is read whole.
+  [[nodiscard]] const Catalogue* catalogue() const { return catalogue_.get(); }
   /// For a record from anywhere, which is also held against the archive's entry of the same id.
   [[nodiscard]] Judgement on(const VerifiedRecord& record) const;
 
-  /// `Verifier::check_signature`, with the archive's proof of any cover.
-  [[nodiscard]] SignatureCheck check_entry(const Verifier& verifier, const Entry& entry) const;
   [[nodiscard]] const CoverBook& covers() const { return covers_; }
   [[nodiscard]] const Custody& custody() const { return custody_; }
 
@@ -69,6 +71,21 @@ class Judge {
   [[nodiscard]] const Archive& archive() const { return archive_; }
 
  private:
+  /// All that takes long to find out about one device.
+  struct Examined {
+    std::set<std::string> broken_seals;
+    std::vector<Finding> of_custody;
+    Continuity logs;
+
+    auto kept() { return std::tie(broken_seals, of_custody, logs); }
+  };
+
+  [[nodiscard]] bool has_checked_every_seal() const;
+  void catch_up(const std::optional<archive::Places>& news, std::size_t threads);
+  void check_custody(DeviceId device, Examined& found) const;
+  [[nodiscard]] Examined examined(DeviceId device) const;
+  /// What is wrong with the seals as a whole, and the devices that they name.
+  [[nodiscard]] std::pair<std::vector<Finding>, std::set<DeviceId>> of_seals() const;
   [[nodiscard]] std::vector<Finding> inherited(DeviceId device) const;
 
   const Archive& archive_;
@@ -77,6 +94,11 @@ class Judge {
   CoverBook covers_;
   FlagBook flags_;
   Nanos allowed_delay_;
+  std::unique_ptr<Catalogue> catalogue_;
 };
+
+/// Visits at least those entries of the device's, under any number that it has had, whose events have several
+/// tries.
+void for_possible_tries(const Judge& judge, DeviceId device, const std::function<void(const Entry&)>& visit);
 
 }  // namespace meshtime::inquiry

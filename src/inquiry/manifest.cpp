@@ -96,6 +96,8 @@ void take_line(const std::string& line, Manifest& manifest) {
     manifest.source_list.count = number<std::uint64_t>(fields[1]);
     manifest.source_list.last_taken = fields[2];
     manifest.source_list.digest = digest_from(fields[3]);
+  } else if (manifest.version > 2 && fields[0] == "extends" && fields.size() == 3) {
+    manifest.extends = {digest_from(fields[1]), number<std::uint64_t>(fields[2])};
   } else if (fields[0] == "device" && fields.size() == 4) {
     Manifest::Share& share = manifest.shares[number<DeviceId>(fields[1])];
     share.items = summary_from(fields[2]);
@@ -220,6 +222,8 @@ std::string to_text(const Manifest& manifest) {
   text += manifest.version < 3
               ? source_lines(manifest.sources)
               : fmt::format("sources\t{}\t{}\t{}\n", list.count, list.last_taken, to_hex(list.digest));
+  if (manifest.extends)
+    text += fmt::format("extends\t{}\t{}\n", to_hex(manifest.extends->root), manifest.extends->seals);
   for (const auto& [device, share] : manifest.shares) {
     if (share.items)
       text += fmt::format("device\t{}\t{}\t{}\n", device, hex_of(*share.items), share.timeless);

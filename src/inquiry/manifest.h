@@ -40,6 +40,11 @@ struct Manifest {
     explicit SourceList(const std::vector<Provenance>& sources);
     friend bool operator==(const SourceList&, const SourceList&) = default;
   };
+  /// The seal whose items it has too.
+  struct Extension {
+    Digest root{};
+    std::uint64_t seals = 0;  ///< That one, and all that it extends.
+  };
   /// The time in which stamps that a finding names may be selected.
   using ReachOf = std::function<Interval<MeshTime>(const Finding&)>;
 
@@ -50,6 +55,7 @@ struct Manifest {
   std::map<DeviceId, Share> shares;
   int version = 3;
   bool astray = false;  ///< See `FlagBook::is_astray`.
+  std::optional<Extension> extends;
 
   void add_source(Provenance source);
   /// Whether it counts a stamp as one that no span can be sure to select. Version 1 overlooks those that have

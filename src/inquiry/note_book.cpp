@@ -50,6 +50,19 @@ void amend(std::vector<OpenNote>& notes, const Judge& judge, const CounterBook& 
 
 }  // namespace
 
+bool may_bear_on(const OpenNote& note, Interval<MeshTime> span) {
+  // Far more than a counter can drift, or a note allow for.
+  constexpr Nanos kMargin = 3600 * kSecond;
+  const Wide reach =
+      2 * (Wide{reach_of(note).latest.ns} - std::min(note.span.earliest, reach_of(note).earliest).ns) +
+      kMargin;
+  return std::ranges::any_of(note.landmarks, [&](const Answer& landmark) {
+    const auto when = inquiry::reach_of(landmark);
+    return !when ||
+           (when->earliest.ns - reach <= span.latest.ns && span.earliest.ns <= when->latest.ns + reach);
+  });
+}
+
 bool is_doubted(const OpenNote& note, const Judge& judge, const Dossier& dossier) {
   const auto is_in_doubt = [&](const LandmarkEntry& each) {
     return dossier.on(each.id).in_doubt ||
@@ -81,7 +94,7 @@ NoteBook::NoteBook(const std::vector<Bytes>& notes, const RosterPtr& roster) : r
 }
 
 NoteBook::NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier,
-                   const std::vector<Bytes>& more)
+                   const std::vector<Bytes>& more, const std::function<bool(const OpenNote&)>& wanted)
     : roster_(judge.archive().roster()) {
   const Archive& archive = judge.archive();
   open(archive.notes(device));
@@ -90,9 +103,6 @@ NoteBook::NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier,
   // An excerpt need not hold a landmark, so only its manifest has the findings about one.
   const Cut* cut = archive.cut();
   const bool listed = cut != nullptr && cut->manifest.shares.contains(device);
-  amend(notes_, judge, dossier.counters());
-  put_estimates_last();
-  const Dossier whole(listed ? cut->findings_on(device) : std::vector<Finding>(), dossier.counters());
   std::erase_if(notes_, [&](const OpenNote& note) {
     bool foreign = false;
     for (const LandmarkEntry& origin : note.origins) {
@@ -101,11 +111,18 @@ NoteBook::NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier,
       if (cut != nullptr) uncovered_.insert(origin.item);
     }
     if (foreign) problems_.emplace_back("a note's landmark is not in the archive");
-    return foreign || is_doubted(note, judge, listed ? whole : dossier);
+    return foreign || (wanted && !wanted(note));
   });
+  amend(notes_, judge, dossier.counters());
+  put_estimates_last();
+  const Dossier whole(listed ? cut->findings_on(device) : std::vector<Finding>(),
+                      listed ? dossier.counters() : CounterBook());
+  std::erase_if(notes_,
+                [&](const OpenNote& note) { return is_doubted(note, judge, listed ? whole : dossier); });
 }
 
 void NoteBook::sign_amendments() {
+  if (notes_.empty()) return;
   const KeyPair key = generate_key();
   for (OpenNote& note : std::exchange(notes_, {})) {
     if (note.amended || !note.allows_for_steps) {

@@ -11,6 +11,15 @@ namespace meshtime::inquiry {
 /// to be unbroken, and it is not known to be, from the note's first instant to its last.
 bool is_doubted(const OpenNote& note, const Judge& judge, const Dossier& dossier);
 
+/// Whether the note may give a stamp any time near that span.
+bool may_bear_on(const OpenNote& note, Interval<MeshTime> span);
+/// Picks the notes that are about one stamp.
+inline auto covering(const Answer& answer) {
+  return [answer](const OpenNote& note) {
+    return note.issuer.boot == answer.boot && note.span.contains(answer.counter);
+  };
+}
+
 class NoteBook {
  public:
   /// With no archive, a note rests on its signer's word, and one that allows for no step gives only an
@@ -18,7 +27,9 @@ class NoteBook {
   NoteBook(const std::vector<Bytes>& notes, const RosterPtr& roster);
   /// The archive's notes on the device, and then `more`. It also leaves out those that are doubted, and those
   /// whose landmarks the archive lacks.
-  NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier, const std::vector<Bytes>& more = {});
+  /// Given `wanted`, it only checks the form of the rest, and leaves them out.
+  NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier, const std::vector<Bytes>& more = {},
+           const std::function<bool(const OpenNote&)>& wanted = {});
 
   /// A note that proves less than it says must not be handed on. This puts notes that say no more in its
   /// place, signed by a key that is then forgotten.

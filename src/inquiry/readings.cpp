@@ -9,7 +9,7 @@
 #include "device/roster/format.h"
 #include "device/roster/signed_roster.h"
 #include "host/os/files.h"
-#include "inquiry/tails.h"
+#include "inquiry/retirement.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -53,7 +53,7 @@ std::vector<DeviceId> unread_gateways(const std::vector<Provenance>& sources, co
 }
 
 void find_stale_gateways(const Archive& archive, std::vector<Provenance> sources,
-                         std::vector<Finding>& findings) {
+                         const std::optional<Interval<MeshTime>>& stamping, std::vector<Finding>& findings) {
   std::ranges::move(lines_of_reach(archive), std::back_inserter(sources));
   std::map<std::string, Nanos> reached;
   std::map<std::string, Nanos> owed;
@@ -64,7 +64,6 @@ void find_stale_gateways(const Archive& archive, std::vector<Provenance> sources
     Nanos& known = (words[0] == kReached ? reached : owed)[source.name];
     known = std::max(known, parse_number<Nanos>(words.back()).value_or(0));
   }
-  const auto stamping = reached.empty() ? std::nullopt : time_of_stamping(archive);
   const std::vector<DeviceId> unread = unread_gateways(sources, *archive.roster());
   for (const DeviceId gateway : gateways_of(*archive.roster())) {
     const RosterEntry now = archive.roster()->entry(gateway).value_or(RosterEntry{});
@@ -188,6 +187,11 @@ std::vector<Finding> findings_on_files(const Archive& archive) {
   for (std::string& loss : files->losses())
     findings.push_back({.log = kWholeArchive, .detail = std::move(loss)});
   for (const auto& segment : files->segments) {
+    if (const std::uint64_t undated = segment->is_retired() ? undated_in(*segment) : 0; undated > 0) {
+      findings.push_back({.log = kWholeArchive,
+                          .kind = FindingKind::uncovered,
+                          .detail = fmt::format("a retired segment has {} stamps with no time", undated)});
+    }
     if (!segment->health().bad_list || segment->health().damaged) continue;
     findings.push_back({.log = kWholeArchive,
                         .kind = FindingKind::spoilt_copy,
@@ -198,7 +202,8 @@ std::vector<Finding> findings_on_files(const Archive& archive) {
   return findings;
 }
 
-std::vector<Finding> findings_on_sources(const Archive& archive) {
+std::vector<Finding> findings_on_sources(const Archive& archive,
+                                         const std::optional<Interval<MeshTime>>& stamping) {
   if (const Cut* cut = archive.cut(); cut != nullptr && cut->manifest.version > 2)
     return cut->findings_on(kWholeArchive.device);
   const std::vector<Provenance> sources = archive.sources();
@@ -211,7 +216,7 @@ std::vector<Finding> findings_on_sources(const Archive& archive) {
                         .detail = fmt::format("the archive of a gateway, {}, was not read",
                                               describe_device(*archive.roster(), gateway))});
   }
-  if (!archive.excerpt()) find_stale_gateways(archive, sources, findings);
+  if (!archive.excerpt()) find_stale_gateways(archive, sources, stamping, findings);
   for (const Provenance& source : failed_readings(sources)) {
     findings.push_back(
         {.log = kWholeArchive,

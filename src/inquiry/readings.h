@@ -29,6 +29,7 @@ std::vector<Provenance> lines_of_loss(const std::vector<Provenance>& sources, co
 std::vector<Finding> findings_on_files(const Archive& archive);
 /// Each gateway that was not read, or not as far as the rest, and each reading that failed and was not made
 /// again.
-std::vector<Finding> findings_on_sources(const Archive& archive);
+std::vector<Finding> findings_on_sources(const Archive& archive,
+                                         const std::optional<Interval<MeshTime>>& stamping);
 
 }  // namespace meshtime::inquiry

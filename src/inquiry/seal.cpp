@@ -1,5 +1,7 @@
 #include "inquiry/seal.h"
 
+#include <fstream>
+
 #include "archive/draft.h"
 #include "common/base/error.h"
 #include "common/base/text.h"
@@ -12,10 +14,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kAccountFile = "account";
-constexpr const char* kItemsFile = "items.db";
 constexpr const char* kReplySumFile = "manifest.tsr.sha256";
 constexpr std::size_t kMaxManifestBytes = std::size_t{1} << 30U;
-constexpr std::size_t kItemsInRow = 1024;
 
 /// Absent if it cannot be read.
 std::optional<Bytes> read_if_sound(const fs::path& file, std::size_t most) {
@@ -27,22 +27,29 @@ std::optional<Bytes> read_if_sound(const fs::path& file, std::size_t most) {
   }
 }
 
-Seal read_seal(const fs::path& folder) {
-  Seal seal{folder};
-  // One byte is no reply, so the audit calls it damaged.
-  if (fs::exists(folder / kReplyFile))
-    seal.countersignature = read_if_sound(folder / kReplyFile, kMaxCountersignatureBytes).value_or(Bytes(1));
-  const Bytes text = read_if_sound(folder / kManifestFile, kMaxManifestBytes).value_or(Bytes());
-  if (to_hex(sha256(text)) != folder.filename()) return seal;
-  Manifest manifest = parse_manifest(as_text(text));
-  const Bytes account = read_if_sound(folder / kAccountFile, kMaxManifestBytes).value_or(Bytes());
-  if (take_account(as_text(account), manifest)) seal.manifest = std::move(manifest);
-  return seal;
+SealHead read_head(const fs::path& folder, const Digest& root) {
+  std::ifstream file(folder / kManifestFile);
+  std::string text;
+  for (std::string line;
+       std::getline(file, line) && !line.starts_with("device\t") && !line.starts_with("account\t");)
+    text += line + '\n';
+  try {
+    const Manifest start = parse_manifest(text);
+    return {folder, root, start.version, start.roster, start.source_list.digest, start.extends};
+  } catch (const NotProven&) {
+    return {folder, root};
+  }
+}
+
+Seal seal_in(const Archive& archive, const fs::path& folder) {
+  const std::vector<SealHead> heads = heads_of_seals(archive);
+  const auto head = std::ranges::find(heads, folder, &SealHead::folder);
+  return head != heads.end() ? read_seal(*head) : Seal{folder};
 }
 
 bool is_whole(const Seal& seal) {
   return seal.manifest && std::ranges::all_of(seal.manifest->shares, [&](const auto& each) {
-           return !each.second.items || sealed_items(seal, each.first, *each.second.items);
+           return !each.second.items || sealed_items(seal, each.first);
          });
 }
 
@@ -67,19 +74,43 @@ void mend_seal(const Seal& seal, const Seal& copy) {
     copy_file_of(copy, name, seal.folder);
 }
 
-void put_items(VolumeWriter& file, DeviceId device, std::span<const Summary> items) {
-  for (std::size_t first = 0; first < items.size(); first += kItemsInRow) {
-    Writer key;
-    key.raw(device_key(kProofTable, device));
-    key.word(std::uint64_t{first});
-    Writer value;
-    for (const Summary& item : items.subspan(first, std::min(kItemsInRow, items.size() - first)))
-      write_summary(value, item);
-    file.put(Row{key.take(), value.take()});
+}  // namespace
+
+std::vector<SealHead> heads_of_seals(const Archive& archive) {
+  std::vector<SealHead> heads;
+  for (const fs::path& folder :
+       archive.excerpt() ? std::set<fs::path>() : files_in(archive.folder() / kSealsFolder)) {
+    if (const auto root = from_hex(folder.filename().string()); root && root->size() == sizeof(Digest))
+      heads.push_back(read_head(folder, Reader(*root).array<sizeof(Digest)>()));
   }
+  std::ranges::stable_sort(heads, {},
+                           [](const SealHead& each) { return each.extends ? each.extends->seals : 0; });
+  std::map<Digest, ItemLog> logs;
+  for (SealHead& head : heads) {
+    const ItemLog earlier = head.extends ? logs[head.extends->root] : ItemLog();
+    if (!head.extends || (earlier.size() > 0 && earlier.size() == head.extends->seals))
+      logs[head.root] = head.log = earlier.followed_by(head.folder);
+  }
+  return heads;
 }
 
-}  // namespace
+std::string memo_of_seal(const fs::path& folder) {
+  return "seal " + stamp_of_files({folder / kManifestFile, folder / kAccountFile, folder / kItemsFile});
+}
+
+Seal read_seal(const SealHead& head) {
+  const fs::path& folder = head.folder;
+  Seal seal{.folder = folder, .log = head.log};
+  // One byte is no reply, so the audit calls it damaged.
+  if (fs::exists(folder / kReplyFile))
+    seal.countersignature = read_if_sound(folder / kReplyFile, kMaxCountersignatureBytes).value_or(Bytes(1));
+  const Bytes text = read_if_sound(folder / kManifestFile, kMaxManifestBytes).value_or(Bytes());
+  if (to_hex(sha256(text)) != folder.filename()) return seal;
+  Manifest manifest = parse_manifest(as_text(text));
+  const Bytes account = read_if_sound(folder / kAccountFile, kMaxManifestBytes).value_or(Bytes());
+  if (take_account(as_text(account), manifest)) seal.manifest = std::move(manifest);
+  return seal;
+}
 
 Intact reply_is_intact(const Seal& seal) {
   const Digest root =
@@ -102,23 +133,30 @@ Seal make_seal(const Archive& archive, std::size_t threads) {
   const Draft draft(seals / "draft");
   make_folder(draft.path(), Owner::of_parent);
   publish_file(draft.path() / kItemsFile, {}, Publish::new_secret);
+  const Judge judge(archive, threads);
   Stocktake stock;
   Manifest& manifest = stock.manifest;
   {
-    VolumeWriter items(draft.path() / kItemsFile, archive.roster()->scheme());
+    Database items(draft.path() / kItemsFile, Database::Access::device);
+    items.begin();
     std::mutex mutex;
     stock = take_stock(
-        Judge(archive, threads), threads,
+        judge, threads,
         [&](DeviceId device, Rows& /*volume*/, const Inventory& inventory, const Dossier& /*dossier*/) {
+          const std::vector<Row> rows = inventory.sealed.rows(device, inventory.unsealed);
           const std::lock_guard lock(mutex);
-          put_items(items, device, inventory.items);
+          for (const Row& row : rows) items.put(row);
         });
     items.commit();
   }
+  fs::remove(journal_of(draft.path() / kItemsFile));
   archive.require_current_roster();
   // A seal is dated by its sources, and a gateway's line is as old as its start.
-  const auto is_same = [&](const Seal& seal) { return seal.manifest && stock.is_covered_by(*seal.manifest); };
-  if (std::ranges::none_of(seals_of(archive), is_same) && archive.is_a_gateways()) {
+  const auto is_same = [&](const SealHead& head) {
+    const auto sealed = head.may_cover(manifest) ? read_seal(head).manifest : std::nullopt;
+    return sealed && stock.is_covered_by(*sealed);
+  };
+  if (std::ranges::none_of(heads_of_seals(archive), is_same) && archive.is_a_gateways()) {
     manifest.add_source(taken_now("sealed", "all that its gateway had added"));
     archive.add_sources({manifest.sources.back()});
   }
@@ -129,24 +167,21 @@ Seal make_seal(const Archive& archive, std::size_t threads) {
     publish_file(draft.path() / kAccountFile, bytes_of(account_text(manifest)), Publish::replace);
     publish_file(draft.path() / kRequestFile, countersignature_request(root), Publish::replace);
     rename_durably(draft.path(), folder);
+    note_sealed(judge, folder);
   }
-  return read_seal(folder);
+  return seal_in(archive, folder);
 }
 
 std::vector<Seal> seals_of(const Archive& archive) {
   std::vector<Seal> seals;
-  if (archive.excerpt()) return seals;
-  for (const fs::path& folder : files_in(archive.folder() / kSealsFolder)) {
-    if (from_hex(folder.filename().string()).value_or(Bytes()).size() == sizeof(Digest))
-      seals.push_back(read_seal(folder));
-  }
+  for (const SealHead& head : heads_of_seals(archive)) seals.push_back(read_seal(head));
   return seals;
 }
 
 void copy_seals(const Archive& from, const Archive& to, bool all) {
   for (const Seal& seal : seals_of(from)) {
     const fs::path folder = to.folder() / kSealsFolder / seal.folder.filename();
-    if (fs::exists(folder)) mend_seal(read_seal(folder), seal);
+    if (fs::exists(folder)) mend_seal(seal_in(to, folder), seal);
     if (fs::exists(folder) || !all) continue;
     const Draft draft(folder.parent_path() / "draft");
     make_folder(draft.path(), Owner::of_parent);
@@ -160,18 +195,17 @@ void copy_seals(const Archive& from, const Archive& to, bool all) {
 std::vector<std::string> roots_of(const Archive& archive) {
   std::vector<std::string> roots;
   if (const Cut* cut = archive.cut()) roots.push_back(to_hex(root_of(cut->manifest)));
-  for (const Seal& seal : seals_of(archive)) roots.push_back(seal.folder.filename());
+  for (const SealHead& seal : heads_of_seals(archive)) roots.push_back(seal.folder.filename());
   return roots;
 }
 
-std::optional<std::vector<Summary>> sealed_items(const Seal& seal, DeviceId device, const Summary& root) {
-  std::vector<Summary> items;
-  StoredRows(seal.folder / kItemsFile).scan(device_key(kProofTable, device), [&](const Row& row) {
-    Reader in(row.value);
-    for (std::size_t each = 0; each < kItemsInRow && !in.rest().empty(); ++each)
-      items.push_back(read_summary(in));
-  });
-  return root_of(items) == root ? std::optional(std::move(items)) : std::nullopt;
+std::optional<std::vector<Summary>> sealed_items(const Seal& seal, DeviceId device) {
+  if (!seal.manifest || seal.log.size() == 0) return std::nullopt;
+  const auto share = seal.manifest->shares.find(device);
+  const auto root = share == seal.manifest->shares.end() ? std::nullopt : share->second.items;
+  // The next seal will go by its index.
+  if (seal.manifest->version > 2 && seal.log.root(device, {}) != root) return std::nullopt;
+  return seal.log.last_items(device, root);
 }
 
 }  // namespace meshtime::inquiry

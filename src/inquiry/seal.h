@@ -3,6 +3,7 @@
 
 #include "inquiry/archive.h"
 #include "inquiry/countersignature.h"
+#include "inquiry/item_log.h"
 
 namespace meshtime::inquiry {
 
@@ -13,12 +14,34 @@ inline constexpr const char* kReplyFile = "manifest.tsr";
 inline constexpr const char* kReplyIsDamaged =
     "its countersignature is damaged. Collect a sound copy, or give `seal` the reply again";
 
+/// What the first lines of a seal's manifest say. They are not held against its root.
+struct SealHead {
+  std::filesystem::path folder;
+  Digest root{};
+  int version = 0;  ///< Zero if they cannot be read.
+  Digest roster{};
+  Digest sources{};
+  std::optional<Manifest::Extension> extends;
+  ItemLog log;  ///< Empty if a seal that it extends is gone.
+
+  [[nodiscard]] bool may_cover(const Manifest& now) const {
+    return roster == now.roster && sources == now.source_list.digest;
+  }
+};
+
+/// Each comes after the one that it extends, and the longest lines last.
+std::vector<SealHead> heads_of_seals(const Archive& archive);
+/// A name for it in a catalogue, which changes with its files.
+std::string memo_of_seal(const std::filesystem::path& folder);
+
 struct Seal {
   std::filesystem::path folder;      ///< Named for its root.
   std::optional<Manifest> manifest;  ///< Absent if it cannot be read, or does not have that root.
   Bytes countersignature;            ///< An RFC 3161 reply; empty if there is none.
+  ItemLog log;
 };
 
+Seal read_seal(const SealHead& head);
 Intact reply_is_intact(const Seal& seal);
 /// It must have passed `check_countersignature`.
 void keep_reply(Seal& seal, const Bytes& reply);
@@ -33,7 +56,7 @@ void copy_seals(const Archive& from, const Archive& to, bool all);
 /// In hexadecimal: those of its seals, or the one that an excerpt was cut from.
 std::vector<std::string> roots_of(const Archive& archive);
 
-/// The items that a seal covers for a device. Absent if its list is damaged.
-std::optional<std::vector<Summary>> sealed_items(const Seal& seal, DeviceId device, const Summary& root);
+/// The items of a device that a seal adds to those of any that it extends. Absent if its list is damaged.
+std::optional<std::vector<Summary>> sealed_items(const Seal& seal, DeviceId device);
 
 }  // namespace meshtime::inquiry

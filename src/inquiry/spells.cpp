@@ -18,6 +18,7 @@ constexpr Nanos kFlagEvery = 300 * kSecond;
 void JournalSpells::take(const Entry& entry) {
   for (const Trail& trail : trails_in(entry)) {
     last_ = trail.answer.counter;
+    went_back_ = went_back_ || last_ < thinned_to_;
     if (!excerpted_) course_.add(last_, when_of(trail.answer));
     for (const TrailLink& link : trail.links) {
       hear(link.neighbour);
@@ -34,6 +35,7 @@ void JournalSpells::take(const Entry& entry) {
 void JournalSpells::take(const Entry& entry, const LoggedAccusation& logged) {
   const Accusation& accusation = logged.accusation;
   last_ = {std::clamp(accusation.at.ns, -kMaxCounter, kMaxCounter)};
+  went_back_ = went_back_ || last_ < thinned_to_;
   const When when = when_of({.era = verifier_.roster_of(entry)->era().id(), .interval = logged.when});
   course_.add(last_, when, true);
   if (accusation.cleared) {
@@ -78,6 +80,18 @@ void JournalSpells::end_by_stamps(Rows& volume, const Member& start) {
     } catch (const NotProven&) {  // NOLINT(bugprone-empty-catch): the audit names that stamp.
     }
   });
+}
+
+void JournalSpells::thin() {
+  constexpr Nanos kWellPast = 600 * kSecond;
+  const Counter now{std::clamp(last_.ns, -kMaxCounter, kMaxCounter)};
+  thinned_to_ = std::max(thinned_to_, std::optional(now - kWellPast));
+  std::vector<Interval<Counter>> wanted{{now - 2 * kWellPast, Counter::never()}};
+  for (const Raised& raised : raised_) {
+    const Counter end = raised.to ? std::max(*raised.to, raised.mute_until) : Counter::never();
+    wanted.push_back({std::min(raised.from, end), std::max(raised.from, end)});
+  }
+  course_.thin_outside(wanted);
 }
 
 void JournalSpells::hear(const Member& neighbour) {

@@ -9,6 +9,8 @@ namespace meshtime::inquiry {
 struct LoggedSpell {
   DeviceId accused = 0;
   FlagSpell spell;
+
+  auto kept() { return std::tie(accused, spell); }
 };
 
 class JournalSpells {
@@ -25,12 +27,23 @@ class JournalSpells {
   [[nodiscard]] std::vector<LoggedSpell> spells() const;
   [[nodiscard]] const HeardReadings& readings() const { return readings_; }
 
+  /// Forgets how to date readings that are well past, and far from any spell.
+  void thin();
+  /// The counter has since gone back among those, so the journal must be read again from its beginning.
+  [[nodiscard]] bool has_forgotten_too_much() const { return went_back_; }
+  auto kept() {
+    return std::tie(course_, raised_, open_, paid_at_, accused_at_, readings_, last_heard_, unheard_, last_,
+                    thinned_to_);
+  }
+
  private:
   struct Raised {
     LoggedSpell logged;
     Counter from;
     std::optional<Counter> to;
     Counter mute_until;  ///< Its accuser may have logged no further flag against that device before this.
+
+    auto kept() { return std::tie(logged, from, to, mute_until); }
   };
 
   void take(const Entry& entry, const LoggedAccusation& logged);
@@ -48,6 +61,8 @@ class JournalSpells {
   std::map<DeviceId, BootId> last_heard_;
   std::multimap<DeviceId, std::size_t> unheard_;  ///< Spells with no link to their accused since they began.
   Counter last_;
+  std::optional<Counter> thinned_to_;
+  bool went_back_ = false;
 };
 
 }  // namespace meshtime::inquiry

@@ -29,6 +29,19 @@ void Starts::take(const Entry& entry) {
   for (const Trail& trail : trails_in(entry)) mark(trail.answer);
 }
 
+Bytes Starts::seen_of(BootId boot) const { return to_kept(starts_.at(boot)); }
+
+void Starts::take_again(BootId boot, ByteView seen) {
+  Start then;
+  from_kept(seen, then);
+  Start& start = starts_[boot];
+  if (!start.running_by) start.era = then.era;
+  if (then.running_by && (!start.running_by || then.running_by->time < start.running_by->time))
+    start.running_by = then.running_by;
+  if (then.running_until && (!start.running_until || then.running_until->time > start.running_until->time))
+    start.running_until = then.running_until;
+}
+
 void Starts::attest(BootId boot, Seq size) { starts_[boot].entries = std::max(starts_[boot].entries, size); }
 
 void Starts::report_overlaps(Rows& volume, const Report& report) const {

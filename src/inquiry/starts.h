@@ -17,6 +17,9 @@ class Starts {
   /// Somebody's signature shows that a log of stamps had this many entries.
   void attest(BootId boot, Seq size);
 
+  /// In place of taking the first entries of a log again: what `seen_of` gave after them.
+  void take_again(BootId boot, ByteView seen);
+  [[nodiscard]] Bytes seen_of(BootId boot) const;
   void report_overlaps(Rows& volume, const Report& report) const;
 
  private:

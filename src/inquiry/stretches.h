@@ -31,6 +31,7 @@ struct Stretches {
                                [&](const Interval<Counter>& each) { return each.contains(reading); });
   }
 
+  auto kept() { return std::tie(unbroken, rewound); }
   friend bool operator==(const Stretches&, const Stretches&) = default;
 };
 

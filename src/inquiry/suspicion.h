@@ -16,6 +16,7 @@ class Suspicion {
   /// Takes a log's entries in order, each with its receipts.
   void take(const Entry& entry, const std::vector<Receipt>& receipts);
   void finish();
+  auto kept() { return std::tie(accused_, admitted_, recent_); }
 
  private:
   [[nodiscard]] Occasion occasion(const Entry& entry, const std::vector<Receipt>& receipts) const;

@@ -8,7 +8,7 @@
 
 namespace meshtime::inquiry {
 
-std::optional<Interval<MeshTime>> time_of_stamping(const Archive& archive) {
+std::optional<Interval<MeshTime>> time_of_stamping(Rows& volume, DeviceId device) {
   std::optional<Interval<MeshTime>> time;
   const auto take = [&](const Entry& entry) {
     const auto span = dated_span(entry, false);
@@ -19,13 +19,10 @@ std::optional<Interval<MeshTime>> time_of_stamping(const Archive& archive) {
                                           : Interval<MeshTime>{span->latest, span->earliest};
     time = surely.hull(time.value_or(surely));
   };
-  for (const DeviceId device : archive.devices()) {
-    Volume volume = archive.volume(device);
-    for (const LogSpan& span : volume.logs(device)) {
-      // A journal may end with a head, which has no trail.
-      for (const Seq seq : {span.first, std::max<Seq>(span.end, 2) - 2})
-        volume.walk({span.log, seq, seq + 2}, {.on_entry = take});
-    }
+  for (const LogSpan& span : volume.logs(device)) {
+    // A journal may end with a head, which has no trail.
+    for (const Seq seq : {span.first, std::max<Seq>(span.end, 2) - 2})
+      volume.walk({span.log, seq, seq + 2}, {.on_entry = take});
   }
   return time;
 }
@@ -50,11 +47,8 @@ void Tails::take(const Entry& entry) {
   for (const Stamp& stamp : entry.stamps)
     start.stamped_until = std::max(start.stamped_until, note(stamp.answer, start));
   MeshTime date;
-  for (const Trail& trail : trails_in(entry)) {
-    date = std::max(date, note(trail.answer, start));
-    // In version 1 a trail is kept only by its author.
-    has_disk_ = has_disk_ || entry.version() == 1;
-  }
+  for (const Trail& trail : trails_in(entry)) date = std::max(date, note(trail.answer, start));
+  has_disk_ = has_disk_ || shows_own_disk(entry);
   for (const Note& each : entry.notes) {
     const auto head = entry.log.stream == Stream::journal ? decode_head(each) : std::nullopt;
     if (!head) continue;
@@ -73,6 +67,20 @@ void Tails::take(const Entry& entry) {
     start.dated_at = entry.seq;
   }
   for (const Head& head : entry.follows) starts_[head.boot].followers.insert(entry.log.boot);
+}
+
+void Tails::take_again(const LogId& log, const Start& seen, const std::vector<Head>& follows) {
+  Start& start = starts_[log.boot];
+  // Its stamps are taken before its journal, and there may be more of them by now.
+  const Start now = std::exchange(start, seen);
+  start.followers = now.followers;
+  start.ran_until = std::max(start.ran_until, now.ran_until);
+  start.stamped_until = std::max(start.stamped_until, now.stamped_until);
+  if (const auto& began = now.began) {
+    const Interval<MeshTime> then = seen.began.value_or(*began);
+    start.began = {std::min(then.earliest, began->earliest), std::min(then.latest, began->latest)};
+  }
+  for (const Head& head : follows) starts_[head.boot].followers.insert(log.boot);
 }
 
 std::map<BootId, Seq> Tails::settle(Rows& volume) {

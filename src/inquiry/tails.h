@@ -8,17 +8,48 @@
 
 namespace meshtime::inquiry {
 
-/// From the first stamp to the last sign that the mine was at work, going by the ends of each log. Absent if
-/// none has a time.
-std::optional<Interval<MeshTime>> time_of_stamping(const Archive& archive);
+/// From the first stamp to the last sign that the mine was at work, going by the ends of the device's logs.
+/// Absent if none has a time.
+std::optional<Interval<MeshTime>> time_of_stamping(Rows& volume, DeviceId device);
 
 class Tails {
  public:
+  struct Start {
+    std::optional<Interval<MeshTime>> began;  ///< From before its first entry to its first time.
+    MeshTime ran_until;
+    MeshTime stamped_until;
+    MeshTime signed_until;  ///< The date of its last head that has one,
+    Seq dated_at = 0;       ///< and where that is in the journal.
+    std::optional<SignedHead> head;
+    Seq head_at = 0;
+    Counter first_reading = Counter::never();
+    Seq entries = 0;
+    std::set<BootId> followers;
+
+    auto kept() {
+      return std::tie(began, ran_until, stamped_until, signed_until, dated_at, head, head_at, first_reading,
+                      entries, followers);
+    }
+    [[nodiscard]] bool has(SignedHead::Occasion occasion) const {
+      return head && head->occasion == occasion && head->size == entries;
+    }
+  };
+
   /// `own_disk` is what was read from the device's own disk. For `astray`, see `FlagBook::is_astray`.
   Tails(RosterPtr roster, DeviceId device, std::vector<LogSpan> own_disk, bool astray);
 
   /// Takes each log's entries in order.
   void take(const Entry& entry);
+  /// What the entries so far have shown of a start.
+  [[nodiscard]] Start seen_of(BootId boot) const {
+    return starts_.contains(boot) ? starts_.at(boot) : Start();
+  }
+  /// In place of taking the first entries of a log again: what had been seen after them, and the heads that
+  /// they follow.
+  void take_again(const LogId& log, const Start& seen, const std::vector<Head>& follows);
+  /// A trail of version 1 shows that the device's own disk was read, as no other kept one.
+  static bool shows_own_disk(const Entry& entry) { return entry.version() == 1 && !trails_in(entry).empty(); }
+  auto kept() { return std::tie(has_disk_, starts_); }
   /// Once all are taken, checks the signatures of the last heads. Returns how long they say each log was.
   std::map<BootId, Seq> settle(Rows& volume);
   /// Somebody's signature shows that there was such a start, with at least this many entries of stamps.
@@ -33,23 +64,6 @@ class Tails {
   void report(const std::optional<Interval<MeshTime>>& stamping, const Report& report) const;
 
  private:
-  struct Start {
-    std::optional<Interval<MeshTime>> began;  ///< From before its first entry to its first time.
-    MeshTime ran_until;
-    MeshTime stamped_until;
-    MeshTime signed_until;  ///< The date of its last head that has one,
-    Seq dated_at = 0;       ///< and where that is in the journal.
-    std::optional<SignedHead> head;
-    Seq head_at = 0;
-    Counter first_reading = Counter::never();
-    Seq entries = 0;
-    std::set<BootId> followers;
-
-    [[nodiscard]] bool has(SignedHead::Occasion occasion) const {
-      return head && head->occasion == occasion && head->size == entries;
-    }
-  };
-
   /// Returns how late the answer shows it to be. Zero if it has no date.
   MeshTime note(const Answer& answer, Start& start) const;
   /// By when the next start was running.

@@ -130,10 +130,8 @@ bool Tracer::sample(std::int64_t number, const Origin& origin, const Member& iss
 /// With no trail of the issuer's to show an unbroken stretch, the rounds that are nearer than a fault's
 /// aftermath still count.
 Interval<Counter> Tracer::usable_readings(const Member& issuer, Counter reading) {
-  if (!stretches_.contains(issuer.device)) {
-    Volume volume = archive_.volume(issuer.device);
-    stretches_[issuer.device] = CounterBook(archive_, judge_.flags(), issuer.device, volume).all();
-  }
+  if (!stretches_.contains(issuer.device))
+    stretches_[issuer.device] = judge_.dossier(issuer.device).counters().all();
   const Interval<Counter> near{reading - kFlagDelay, reading + kFlagDelay};
   return near.hull(stretches_[issuer.device][issuer.boot].around(reading).value_or(near));
 }

@@ -39,7 +39,7 @@ class Volumes {
 };
 
 /// The stamps under each name that has several.
-std::map<EventName, std::set<StampId>> repeats_in(Volumes& volumes) {
+std::map<EventName, std::set<StampId>> repeats_in(const Judge& judge, DeviceId device) {
   std::map<EventName, StampId> firsts;
   std::map<EventName, std::set<StampId>> repeats;
   const auto take = [&](const Entry& entry) {
@@ -48,12 +48,12 @@ std::map<EventName, std::set<StampId>> repeats_in(Volumes& volumes) {
         repeats[event].insert({first, id});
     }
   };
-  for (const LogId& log : volumes.logs()) volumes.of(log).walk(log, {.on_entry = take});
+  for_possible_tries(judge, device, take);
   return repeats;
 }
 
 bool is_sound(const Judge& judge, Verifier& verifier, const Entry& entry, std::size_t index) try {
-  if (judge.check_entry(verifier, entry).disowned) return false;
+  if (judge.covers().check_entry(verifier, entry).disowned) return false;
   verifier.check_stamp(entry, index);
   return true;
 } catch (const NotProven&) {
@@ -79,9 +79,11 @@ class StartDates {
     std::optional<MeshTime>& date = known->second;
     if (!is_new) return date;
     for (const LogId& log : volumes_.logs()) {
-      if (log.boot == boot)
-        volumes_.of(log).walk(log,
+      // It is nearly always among the first.
+      for (Seq first = 0; log.boot == boot && !date && first <= kMaxSeq; first = 2 * first + kBlockPlaces) {
+        volumes_.of(log).walk({log, first, 2 * first + kBlockPlaces},
                               {.on_entry = [&](const Entry& entry) { date = date ? date : date_of(entry); }});
+      }
     }
     return date;
   }
@@ -123,11 +125,13 @@ Tries choose(const Captures& tries, StartDates& dates) {
 }  // namespace
 
 TryBook::TryBook(const Judge& judge, DeviceId device) {
+  const auto repeats = repeats_in(judge, device);
+  if (repeats.empty()) return;
   Volumes volumes(judge, device);
   Verifier verifier(judge.archive().roster());
   // A stamp with two keys joins the tries of both.
   std::map<StampId, std::shared_ptr<Captures>> groups;
-  for (const auto& [event, ids] : repeats_in(volumes)) {
+  for (const auto& [event, ids] : repeats) {
     std::map<DeviceId, std::shared_ptr<Captures>> by_issuer;
     for (const StampId& id : ids) {
       const std::optional<Entry> entry = volumes.of(id.log).entry(id.log, id.seq);

@@ -17,6 +17,7 @@ class JournalVigils {
   /// Takes the journal's entries in order.
   void take(const Entry& entry);
   void finish() { keep_only({}); }
+  auto kept() { return std::tie(found_, open_, last_, next_); }
 
  private:
   void keep_only(const std::vector<TrailLink>& links);
@@ -77,17 +78,29 @@ When Vigil::last_between(const When& from, const When& to, Nanos after) const {
 }
 
 std::vector<Vigil> vigils_by(DeviceId watcher, const std::set<DeviceId>& watched, const Archive& archive,
-                             const CoverBook& covers) {
+                             const CoverBook& covers, const Catalogue* catalogue) {
   std::vector<Vigil> found;
   if (watched.empty()) return found;
   Volume volume = archive.volume(watcher);
   for (const LogSpan& span : volume.logs(watcher)) {
     if (span.log.stream != Stream::journal) continue;
-    JournalVigils journal(watched, found);
-    volume.walk(span.log, {.on_entry = [&](const Entry& entry) {
-                  if (covers.stands(entry)) journal.take(entry);
-                }});
+    std::vector<Vigil> its;
+    JournalVigils journal(watched, its);
+    const auto restore = [&](ByteView state) {
+      std::set<DeviceId> then;
+      from_kept(state, then);
+      if (then == watched) from_kept(state, then, journal);
+      return then == watched;
+    };
+    const auto read = [&](const LogSpan& part) {
+      volume.walk(part, {.on_entry = [&](const Entry& entry) {
+                    if (covers.stands(entry)) journal.take(entry);
+                  }});
+    };
+    resume(catalogue, Pass::vigils, volume, span.log,
+           {restore, read, [&] { return to_kept(watched, journal); }});
     journal.finish();
+    std::ranges::move(its, std::back_inserter(found));
   }
   return found;
 }

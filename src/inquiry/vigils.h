@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "inquiry/catalogue/bookmarks.h"
 #include "inquiry/covers.h"
 #include "inquiry/when.h"
 
@@ -16,6 +17,7 @@ struct Vigil {
   When first;
   When last;
 
+  auto kept() { return std::tie(watcher, watched, first, last); }
   /// Whether it began before the moment, and lasted until `after` past it.
   [[nodiscard]] bool spans(const When& moment, Nanos after) const;
   /// The latest moment that it `spans`, on the scales that put it after `from` and before `to`.
@@ -24,6 +26,6 @@ struct Vigil {
 
 /// Those that one device kept over any of `watched`. A revoked key's trails count only under a cover.
 std::vector<Vigil> vigils_by(DeviceId watcher, const std::set<DeviceId>& watched, const Archive& archive,
-                             const CoverBook& covers);
+                             const CoverBook& covers, const Catalogue* catalogue);
 
 }  // namespace meshtime::inquiry

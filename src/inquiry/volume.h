@@ -30,6 +30,7 @@ struct Damage {
   bool unreadable = false;  ///< The source's bytes made no entry, as after a write that was cut short.
   Digest offered{};         ///< Of the record that they made.
 
+  auto kept() { return std::tie(seq, problem, unreadable, offered); }
   /// The problem without the name of the source.
   [[nodiscard]] std::string discreet() const { return problem.substr(0, problem.find(" (on ")); }
 };

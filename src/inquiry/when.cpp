@@ -72,6 +72,19 @@ void Course::add(Counter reading, const When& when, bool exact) {
   }
 }
 
+void Course::thin_outside(const std::vector<Interval<Counter>>& spans) {
+  for (auto& [scale, points] : points_) {
+    Points left{*points.begin(), *points.rbegin()};
+    for (const Interval<Counter>& span : spans) {
+      const auto first = points.lower_bound(span.earliest);
+      const auto last = points.upper_bound(span.latest);
+      left.insert(first == points.begin() ? first : std::prev(first),
+                  last == points.end() ? last : std::next(last));
+    }
+    points = std::move(left);
+  }
+}
+
 When Course::over(Interval<Counter> span) const {
   span = {bounded(span.earliest), bounded(span.latest)};
   When when;

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "common/base/answer.h"
 
@@ -39,6 +40,9 @@ class Course {
   [[nodiscard]] When over(Interval<Counter> span) const;
   /// From its first answer to its last. Absent if it has none.
   [[nodiscard]] const std::optional<Interval<Counter>>& extent() const { return extent_; }
+  /// Forgets what `over` does not need for readings in these spans.
+  void thin_outside(const std::vector<Interval<Counter>>& spans);
+  auto kept() { return std::tie(extent_, points_); }
 
  private:
   std::optional<Interval<Counter>> extent_;

@@ -72,7 +72,7 @@ def items_in(archive: Path) -> list[Item]:
 
 def forge(archive: Path, edit: Callable[[list[Item]], Iterable[Item]]) -> None:
     """Changes its items, and leaves every file sound."""
-    before = items_in(archive)
+    before, salt = items_in(archive), os.urandom(8)
     after = list(edit(list(before)))
     assert after != before, "nothing was changed"
     shutil.rmtree(archive / "segments")
@@ -82,7 +82,7 @@ def forge(archive: Path, edit: Callable[[list[Item]], Iterable[Item]]) -> None:
         rows.execute("CREATE TABLE item(key BLOB NOT NULL UNIQUE, value BLOB, sum INTEGER)")
         for count, item in enumerate(after):
             key = count.to_bytes(8, "big")
-            value = (bytes(8) + b"\1\0" + _sized(item.key) + _sized(item.value) + _varint(len(item.blobs))
+            value = (salt + b"\1\0" + _sized(item.key) + _sized(item.value) + _varint(len(item.blobs))
                      + b"".join(b"\0" + _sized(blob) for blob in item.blobs))
             checksum = int.from_bytes(hashlib.sha256(_sized(key) + value).digest()[:4], "big", signed=True)
             rows.execute("INSERT INTO item VALUES(?, ?, ?)", (key, value, checksum))

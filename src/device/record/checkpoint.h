@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "device/record/ids.h"
@@ -19,6 +20,7 @@ class MerkleTree {
   void append(const Digest& leaf, const Scheme& scheme);
   [[nodiscard]] Digest root(const Scheme& scheme) const;
   [[nodiscard]] Seq size() const { return size_; }
+  auto kept() { return std::tie(peaks_, size_); }
 
  private:
   std::vector<Digest> peaks_;  ///< The roots of the complete subtrees, largest first.

@@ -9,6 +9,7 @@
 #include "host/os/files.h"
 #include "host/os/folder.h"
 #include "host/provision/folder.h"
+#include "inquiry/retirement.h"
 
 namespace meshtime {
 namespace {
@@ -168,6 +169,8 @@ std::vector<LogHolding> KeptArchive::add(const archive::Items& items,
   for (const ArchiveBatch& batch : batches) {
     answers.push_back(batch.is_for_another() ? read_for_another(batch)
                                              : holdings_.holding(batch.log, batch.recheck));
+    answers.back().retired_confirmed =
+        !answers.back().retired.empty() && inquiry::is_retired_confirmed(archive_);
     step_();
   }
   return answers;

@@ -8,19 +8,20 @@
 
 namespace meshtime::inquiry {
 
+class Catalogue;
 class Archive;
 
 /// At least those of a device's soundly signed trails whose `time` is in the span.
 using TrailSource = std::function<std::vector<LoggedLinks>(DeviceId, Interval<Nanos>)>;
 /// The archive must outlive it.
-TrailSource trails_of(const Archive& archive);
+TrailSource trails_of(const Archive& archive, const Catalogue* catalogue = nullptr);
 
 /// Remembers the trails that it has lately read, so it is not thread-safe.
 class PairBook {
  public:
   PairBook(RosterPtr roster, TrailSource source) : roster_(std::move(roster)), source_(std::move(source)) {}
   /// The archive must outlive it.
-  explicit PairBook(const Archive& archive);
+  explicit PairBook(const Archive& archive, const Catalogue* catalogue = nullptr);
   PairBook(const PairBook&) = delete;
   PairBook& operator=(const PairBook&) = delete;
 

@@ -1,0 +1,194 @@
+#include "inquiry/catalogue/memo_file.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sqlite3.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "common/base/error.h"
+#include "common/base/text.h"
+#include "device/roster/format.h"
+#include "host/os/files.h"
+#include "host/os/workers.h"
+#include "host/store/page_sums.h"
+#include "inquiry/readings.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kPatienceMs = 60'000;
+constexpr const char* kSettings =
+    "PRAGMA synchronous=NORMAL; PRAGMA cache_size=-200000; PRAGMA temp_store=MEMORY";
+
+fs::path cache_folder() {
+  // NOLINTBEGIN(concurrency-mt-unsafe): nothing sets them.
+  if (const char* cache = std::getenv("XDG_CACHE_HOME"); cache != nullptr && *cache == '/') return cache;
+  const char* home = std::getenv("HOME");
+  // NOLINTEND(concurrency-mt-unsafe)
+  return home != nullptr && *home == '/' ? fs::path(home) / ".cache" : fs::path();
+}
+
+/// Of the roster's updates that can change what is found about earlier entries.
+std::string digest_of_keys(const Roster& roster) {
+  using enum roster_format::Change;
+  static const std::set harmless{enrol, reseat, new_era, place, gateway, spare, successor, site};
+  Writer all;
+  for (std::uint32_t version = roster_format::kFirstVersion + 1; version <= roster.version(); ++version) {
+    Reader in(roster.section(version));
+    if (!harmless.contains(roster_format::read_update(in).value.change)) all.raw(roster.section(version));
+  }
+  return to_hex(roster.authority()) + to_hex(sha256(all.view()));
+}
+
+/// All but the logs that a conclusion may depend on.
+std::string terms_of(const Archive& archive) {
+  static const std::uint64_t program = [] {
+    const MappedFile itself = map_file("/proc/self/exe", ~std::size_t{0});
+    return XXH3_64bits(itself.bytes.data(), itself.bytes.size());
+  }();
+  return fmt::format("{} {} {} {}", program, archive.snapshot()->edition(), digest_of_keys(*archive.roster()),
+                     is_of_a_running_mine(archive.sources()));
+}
+
+}  // namespace
+
+std::string stamp_of_files(const std::vector<fs::path>& files) {
+  std::string stamp;
+  for (const fs::path& file : files) {
+    struct stat found {};
+    if (stat(file.c_str(), &found) != 0) continue;
+    stamp += fmt::format("{} {} {} {}.{};", file.filename().string(), found.st_ino, found.st_size,
+                         found.st_ctim.tv_sec, found.st_ctim.tv_nsec);
+  }
+  return to_hex(sha256(bytes_of(stamp)));
+}
+
+std::unique_ptr<MemoFile> MemoFile::of(const Archive& archive, const char* ending, const char* tables) {
+  const fs::path cache = cache_folder();
+  if (!archive.is_large() || cache.empty()) return nullptr;
+  const fs::path folder = cache / "meshtime";
+  std::error_code none;
+  if (fs::create_directories(folder, none)) fs::permissions(folder, fs::perms::owner_all, none);
+  const fs::path path =
+      folder / (to_hex(sha256(bytes_of(fs::canonical(archive.path()).string()))).substr(0, 16) + ending);
+  Descriptor lock(open((path.string() + ".lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  return lock ? std::make_unique<MemoFile>(archive, path, tables, std::move(lock)) : nullptr;
+}
+
+MemoFile::MemoFile(const Archive& archive, fs::path path, const char* tables, Descriptor lock)
+    : archive_(archive), path_(std::move(path)), tables_(tables), lock_(std::move(lock)) {}
+
+MemoFile::~MemoFile() { disconnect(); }
+
+void MemoFile::disconnect() {
+  for (const auto& [sql, statement] : std::exchange(prepared_, {})) sqlite3_finalize(statement);
+  sqlite3_close_v2(std::exchange(connection_, nullptr));
+}
+
+void MemoFile::connect() {
+  disconnect();
+  configure_sqlite();
+  check(sqlite3_open_v2(path_.c_str(), &connection_,
+                        SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, page_sum_layer()));
+  sqlite3_busy_timeout(connection_, kPatienceMs);
+  check(sqlite3_exec(connection_, kSettings, nullptr, nullptr, nullptr));
+}
+
+void MemoFile::discard() {
+  for (const fs::path& file : {journal_of(path_), path_}) fs::remove(file);
+}
+
+void MemoFile::check(int code) {
+  if (code == SQLITE_OK || code == SQLITE_ROW || code == SQLITE_DONE) return;
+  const bool damaged = code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR;
+  if (damaged) discard();
+  throw DatabaseError(fmt::format("the catalogue {} {}: {}", path_.string(),
+                                  damaged ? "was damaged, and the next command will make it again"
+                                          : "cannot be kept (XDG_CACHE_HOME names another place for it)",
+                                  sqlite3_errmsg(connection_)),
+                      damaged);
+}
+
+std::vector<MemoFile::Values> MemoFile::run(const char* sql, const Values& arguments) {
+  const std::lock_guard lock(mutex_);
+  sqlite3_stmt*& statement = prepared_[sql];
+  if (statement == nullptr) check(sqlite3_prepare_v2(connection_, sql, -1, &statement, nullptr));
+  const std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_reset)> used(statement, sqlite3_reset);
+  for (int index = 1; const Value& each : arguments) {
+    const Bytes* bytes = std::get_if<Bytes>(&each);
+    check(bytes != nullptr
+              ? sqlite3_bind_blob64(statement, index++, bytes->data(), bytes->size(), SQLITE_STATIC)
+              : sqlite3_bind_int64(statement, index++, std::get<std::int64_t>(each)));
+  }
+  std::vector<Values> rows;
+  for (int code = sqlite3_step(statement); code != SQLITE_DONE; code = sqlite3_step(statement)) {
+    check(code);
+    Values& row = rows.emplace_back();
+    for (int column = 0; column < sqlite3_column_count(statement); ++column) {
+      if (sqlite3_column_type(statement, column) != SQLITE_BLOB) {
+        row.emplace_back(std::int64_t{sqlite3_column_int64(statement, column)});
+        continue;
+      }
+      const auto* data = static_cast<const std::uint8_t*>(sqlite3_column_blob(statement, column));
+      row.emplace_back(Bytes(data, data + sqlite3_column_bytes(statement, column)));
+    }
+  }
+  return rows;
+}
+
+bool MemoFile::lock(Lock how, std::size_t threads) {
+  while (flock(lock_.get(), how == Lock::shared ? LOCK_SH : LOCK_EX) != 0) {
+    if (errno != EINTR) throw_errno("cannot lock " + path_.string());
+  }
+  was_ = {};
+  try {
+    if (archive::FileMark::of(path_).size > 0) {
+      connect();
+      recall("subject", was_);
+    }
+  } catch (const DatabaseError& error) {
+    if (!error.damage) throw;
+  }
+  if (was_.count > archive_.snapshot()->count()) archive_.move_on();
+  const archive::SnapshotPtr shown = archive_.snapshot();
+  std::vector<std::string> sound(shown->segments.size());
+  run_jobs(threads, sound.size(), [&](std::size_t job) {
+    const archive::Segment& segment = *shown->segments[job];
+    sound[job] = stamp_of_files({segment.file(archive::kDataEnding), segment.file(archive::kListEnding)});
+    if (!was_.sound_files.contains(sound[job])) segment.check();
+    if (segment.health().damaged || segment.health().bad_list) sound[job].clear();
+  });
+  is_ = {terms_of(archive_), shown->cursor(), shown->count(), {sound.begin(), sound.end()}};
+  return is_ == was_;
+}
+
+std::optional<archive::Places> MemoFile::begin_update(bool afresh) {
+  const archive::SnapshotPtr shown = archive_.snapshot();
+  if (!afresh && was_.terms == is_.terms && was_.count <= is_.count && shown->knows(was_.cursor)) {
+    run("BEGIN IMMEDIATE");
+    return shown->touched_since(was_.cursor);
+  }
+  disconnect();
+  discard();
+  connect();
+  run("PRAGMA page_size=4096");
+  int reserved = kPageSumBytes;
+  check(sqlite3_file_control(connection_, "main", SQLITE_FCNTL_RESERVE_BYTES, &reserved));
+  run("BEGIN IMMEDIATE");
+  run("CREATE TABLE memo(name BLOB PRIMARY KEY, value BLOB)");
+  check(sqlite3_exec(connection_, tables_, nullptr, nullptr, nullptr));
+  return std::nullopt;
+}
+
+void MemoFile::commit() {
+  remember("subject", is_);
+  run("COMMIT");
+}
+
+}  // namespace meshtime::inquiry

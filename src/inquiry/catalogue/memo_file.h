@@ -1,0 +1,86 @@
+// What one user's program has worked out about a large archive. It lies in that user's cache and not in the
+// archive, so nobody can hand over false conclusions with the evidence. See journal/archive/catalogue.md.
+#pragma once
+
+#include <variant>
+
+#include "inquiry/archive.h"
+#include "inquiry/catalogue/kept.h"
+
+namespace meshtime::inquiry {
+
+/// An SQLite file whose pages have checksums. One that is found damaged is deleted. Safe from any thread.
+class MemoFile {
+ public:
+  using Value = std::variant<std::int64_t, Bytes>;
+  using Values = std::vector<Value>;
+  enum class Lock : std::uint8_t { shared, exclusive };
+
+  /// Null if the archive is small, or the user has no cache. It is not locked yet.
+  static std::unique_ptr<MemoFile> of(const Archive& archive, const char* ending, const char* tables);
+  MemoFile(const Archive& archive, std::filesystem::path path, const char* tables, Descriptor lock);
+  ~MemoFile();
+  MemoFile(const MemoFile&) = delete;
+  MemoFile& operator=(const MemoFile&) = delete;
+
+  /// Waits for the lock, which it then keeps, and checks the segments that it has not seen. Returns whether
+  /// the file is about the archive as that is shown. If it is about a later state, the archive is moved on.
+  bool lock(Lock how, std::size_t threads);
+  /// Under an exclusive lock, begins a transaction and says where anything has arrived. Absent if the file
+  /// had to be emptied: the archive has done more than grow, or the program or the roster's keys have
+  /// changed.
+  std::optional<archive::Places> begin_update(bool afresh);
+  /// Commits. The file then counts as being about the archive as that is shown.
+  void commit();
+
+  /// `sql` must be a constant.
+  std::vector<Values> run(const char* sql, const Values& arguments = {});
+
+  template <class... T>
+  bool recall(const std::string& name, T&&... values) {
+    const std::vector<Values> rows = run("SELECT value FROM memo WHERE name = ?", {to_kept(name)});
+    if (!rows.empty()) from_kept(std::get<Bytes>(rows[0][0]), values...);
+    return !rows.empty();
+  }
+  template <class... T>
+  void remember(const std::string& name, const T&... values) {
+    run("REPLACE INTO memo VALUES(?, ?)", {to_kept(name), to_kept(values...)});
+  }
+
+ private:
+  /// Which archive it is about.
+  struct Subject {
+    std::string terms;
+    archive::Cursor cursor;
+    std::uint64_t count = 0;
+    std::set<std::string> sound_files;
+
+    auto kept() { return std::tie(terms, cursor, count, sound_files); }
+    friend bool operator==(const Subject&, const Subject&) = default;
+  };
+
+  void connect();
+  void disconnect();
+  void discard();
+  void check(int code);
+
+  const Archive& archive_;
+  std::filesystem::path path_;
+  const char* tables_;
+  Descriptor lock_;
+  Subject was_;
+  Subject is_;
+  std::mutex mutex_;
+  sqlite3* connection_ = nullptr;
+  std::map<const char*, sqlite3_stmt*> prepared_;
+};
+
+/// Differs once any of the files has been replaced or changed, even if its date was put back.
+std::string stamp_of_files(const std::vector<std::filesystem::path>& files);
+
+inline MemoFile::Value sql_number(std::uint64_t number) { return static_cast<std::int64_t>(number); }
+inline std::uint64_t number_of(const MemoFile::Value& value) {
+  return static_cast<std::uint64_t>(std::get<std::int64_t>(value));
+}
+
+}  // namespace meshtime::inquiry

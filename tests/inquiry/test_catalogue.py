@@ -1,0 +1,194 @@
+"""Speed changes no verdict: an archive that grows in a seeded order answers alike with a catalogue and with none.
+
+MESHTIME_SEEDS=FIRST:END tries other seeds.
+"""
+
+import json
+import os
+import shutil
+from pathlib import Path
+from random import Random
+from typing import Any
+
+from case import check_bundle, rows_of
+from mine import BUILD, FolderTest, run, text
+from segments import Item, drop, items_in, spoil
+
+SEEDS = range(*map(int, os.environ.get("MESHTIME_SEEDS", "1:3").split(":")))
+SECONDS, STEPS = 900, 8
+LOSS = "FAULT +(damaged|gap|lost tail|left out)"
+MINE = f"""
+layout = "drive.csv"
+duration_s = {SECONDS}
+settle_s = 60
+anchor = {{where = "portal", devices = 3}}
+load = {{stamps_per_s = 2}}
+event = [{{at_s = 200, do = "kill", devices = [1], for_s = 30}},
+         {{at_s = 330, do = "kill", devices = [5, 6], for_s = 90}},
+         {{at_s = 560, do = "lie", how = "offset", devices = [3], offset_us = 5000, for_s = 30}}]
+"""
+
+
+def clock(seconds: float) -> str:
+    return f"2027-01-15T08:{int(seconds) // 60:02}:{int(seconds) % 60:02}Z"
+
+
+class Catalogue(FolderTest):
+    whole: Path
+    maxDiff = 4000
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        super().setUpClass()
+        (cls.folder / "drive.csv").write_text("tunnel,from,to,length_m\ndrive,portal,,210\n")
+        (cls.folder / "mine.toml").write_text(MINE)
+        run(BUILD / "bin/meshtime-lab", "sim", cls.folder / "mine.toml", "--keep-disks", "--out", cls.folder / "mine")
+        cls.whole = cls.folder / "whole"
+        text("collect", cls.whole, cls.folder / "mine/devices", "--roster", cls.folder / "mine/roster")
+
+    def place(self, name: str) -> Path:
+        shutil.rmtree(path := self.folder / name, ignore_errors=True)
+        return path
+
+    def said(self, *words: object, cache: str | None = "cache") -> tuple[int, str, str]:
+        """With no `cache`, it reads the archive whole."""
+        settings = ["MESHTIME_LARGE_ARCHIVE=0", f"XDG_CACHE_HOME={self.folder / cache}"] if cache else []
+        done = run("env", *settings, BUILD / "bin/meshtime", *words)
+        return done.returncode, done.stdout, done.stderr
+
+    def ask(self, *words: object, cache: str | None = "cache") -> Any:
+        code, said, complaint = self.said(*words, "--json", cache=cache)
+        self.assertLess(code, 2, complaint)
+        return json.loads(said)
+
+    def alike(self, *words: object) -> str:
+        fast, slow = self.said(*words), self.said(*words, cache=None)
+        self.assertLess(slow[0], 2, slow)
+        for one, other in zip(fast[::-1], slow[::-1]):
+            self.assertEqual(one, other, words)
+        return fast[1] + fast[2]
+
+    def add(self, archive: Path, items: list[Item]) -> None:
+        source, wanted = Path(shutil.copytree(self.whole, self.place("source"))), set(items)
+        drop(source, lambda item: item not in wanted)
+        self.assertEqual(self.said("collect", archive, source)[::2], (0, ""))
+
+    def steps(self, random: Random) -> list[list[Item]]:
+        """Each log comes at its own pace, and a few of its items far later."""
+        items = [each for each in items_in(self.whole) if each.key[:1] != b"T"]
+        places = {each: int.from_bytes(each.key[14:19 if each.key[:1] == b"E" else 22], "big") for each in items}
+        ends = {each.key[1:14]: places[each] + 1 for each in items if each.key[:1] == b"E"}
+        pace = {log: random.uniform(0.8, 1.2) for log in ends}
+        steps: list[list[Item]] = [[] for _ in range(STEPS)]
+        for each in items:
+            share = (places[each] / ends.get(each.key[1:14], 1)) ** pace.get(each.key[1:14], 1)
+            late = random.randrange(STEPS) if random.random() < 0.002 or each.key[:1] == b"W" else 0
+            steps[min(int(share * STEPS) + late, STEPS - 1)].append(each)
+        return steps
+
+    def assert_bundles_agree(self, archive: Path, span: tuple[str, ...], root: str) -> None:
+        tables = []
+        for cache in ("cache", None):
+            made = self.ask("bundle", archive, *span, "--out", bundle := self.place("bundle"), cache=cache)
+            if "root" not in made:
+                tables.append(str(made))
+                continue
+            self.assertRegex(check_bundle(bundle)[1] if cache else "VERIFIED", "^VERIFIED")
+            self.assertEqual(made["root"] if made["sealed"] else "", root)
+            self.assertNotIn("left out", (bundle / "audit.txt").read_text())
+            tables.append((bundle / "timeline.csv").read_text() + str(made["missing"]))
+        self.assertEqual(*tables)
+
+    def test_every_answer_is_the_same_as_the_archive_grows(self) -> None:
+        for seed in SEEDS:
+            random, archive, roots = Random(seed), self.place("growing"), list[str]()
+            for step, items in enumerate(self.steps(random)):
+                with self.subTest(seed=seed, step=step):
+                    self.add(archive, items)
+                    began = random.uniform(0, (step + 1) / STEPS * (SECONDS - 100))
+                    span = ("--from", clock(began), "--to", clock(began + 25))
+                    self.alike("audit", archive, "--json")
+                    (table := self.folder / "rows.csv").write_text(self.said("timeline", archive, *span)[1])
+                    self.alike("timeline", archive, *span)
+                    for row in rows_of(table)[:1]:
+                        self.alike("verify", row["id"], "--archive", archive)
+                        self.alike("trace", row["id"], "--archive", archive)
+                    if step == STEPS // 2:
+                        self.ask("reconcile", archive)
+                    sealing = random.random() < 0.6
+                    roots += [self.ask("seal", archive)["root"]] if sealing else []
+                    self.assert_bundles_agree(archive, span, roots[-1] if sealing else "")
+            for count, (earlier, later) in enumerate(zip(roots, roots[1:]), 1):
+                self.assertIn(f"extends\t{earlier}\t{count}\n", (archive / "seals" / later / "manifest").read_text())
+            self.assertEqual(*(self.ask("audit", each)["findings"] for each in (archive, self.whole)))
+
+    def sealed_twice(self, name: str) -> tuple[Path, list[str]]:
+        archive, steps, roots = self.place(name), self.steps(Random(0)), []
+        for half in (steps[:-1], steps[-1:]):
+            self.add(archive, sum(half, []))
+            roots.append(self.ask("seal", archive)["root"])
+        return archive, roots
+
+    def test_a_seal_keeps_only_what_is_new_and_needs_the_one_that_it_extends(self) -> None:
+        archive, roots = self.sealed_twice("sealed")
+        first, second = ((archive / "seals" / each / "items.db").stat().st_size for each in roots)
+        self.assertLess(second, first / 3)
+        self.assertEqual(self.ask("seal", archive, cache=None)["root"], roots[1])
+        text("collect", copy := self.place("copy"), archive)
+        self.assertNotRegex(self.alike("audit", copy, "--root", roots[1]), LOSS)
+        shutil.rmtree(archive / "seals" / roots[0])
+        self.assertIn("a seal that it extends is gone", self.alike("audit", archive))
+        self.assertNotIn("extends", Path(self.ask("seal", archive)["manifest"]).read_text())
+
+    def test_later_damage_reaches_what_was_judged_before(self) -> None:
+        archive = Path(shutil.copytree(self.whole, self.place("damaged")))
+        self.assertNotRegex(self.alike("audit", archive), LOSS)
+        spoil(archive, 2)
+        self.assertIn("FAULT   damaged", self.alike("audit", archive))
+        self.assertIn("lost tail", self.alike("timeline", archive, "--from", clock(100), "--to", clock(110)))
+        self.ask("collect", archive, self.whole)
+        self.assertNotRegex(self.alike("audit", archive), LOSS)
+
+    def test_no_damage_to_the_catalogue_or_a_list_changes_an_answer(self) -> None:
+        archive, _ = self.sealed_twice("indexed")
+        question = ("timeline", archive, "--from", clock(0), "--to", clock(SECONDS))
+        right, random = self.said(*question, cache=None), Random(1)
+        for _ in range(8):
+            self.assertEqual(self.said(*question, cache="own"), right)
+            [catalogue] = self.folder.glob("own/meshtime/*.catalogue")
+            with catalogue.open("r+b") as file:
+                file.seek(random.randrange(catalogue.stat().st_size - 8))
+                file.write(random.randbytes(8))
+            if (said := self.said(*question, cache="own")) != right:
+                self.assertRegex(said[2], "catalogue .* was damaged")
+                self.assertEqual(said[1], "")
+        shutil.copy(*sorted(archive.glob("segments/*.list"), reverse=True))
+        self.assertEqual(self.said(*question, cache="own"), right)
+        self.assertIn("is damaged or false", self.alike("audit", archive))
+        self.ask("segments", "mend", archive)
+        self.assertNotIn("is damaged or false", self.alike("audit", archive))
+
+    def test_what_is_retired_is_named_for_its_own_time_alone_and_comes_back_whole(self) -> None:
+        archive, shelf = self.place("retiring"), self.place("shelf")
+        steps = self.steps(Random(0))
+        self.add(archive, steps[0])
+        for later in ("5", "10"):
+            self.add(part := self.place("part"), sum(steps[1:] if later == "5" else steps[-1:], []))
+            run("faketime", "--exclude-monotonic", "-f", f"+{later}d", BUILD / "bin/meshtime", "collect", archive, part)
+        root, before = self.ask("seal", archive)["root"], self.alike("audit", archive)
+        early, late = (("timeline", archive, "--from", clock(at), "--to", clock(at + 20)) for at in (30, 800))
+        answers = self.alike(*early), self.said(*late)[:2]
+        self.assertEqual(self.ask("segments", "retire", archive, shelf, "--keep-days", 0)["segments"], 1)
+        self.assertNotRegex(self.alike("audit", archive, "--root", root), LOSS)
+        self.assertIn("in a retired segment", self.alike(*early))
+        self.assertEqual(self.said(*early)[0], 1)
+        self.assertEqual(self.said(*late)[:2], answers[1])
+        self.assertIn("stamps with no time", self.alike(*late, "--json", "--csv", self.folder / "rows.csv"))
+        self.ask("bundle", archive, *late[2:], "--out", bundle := self.place("bundle"))
+        self.assertEqual(check_bundle(bundle), (0, "VERIFIED"))
+        spoilt = Path(shutil.copytree(shelf, self.place("spoilt")))
+        os.truncate(next(spoilt.iterdir()), 20000)
+        self.assertIn("damaged", text("segments", "attach", archive, spoilt, code=2))
+        text("segments", "attach", archive, shelf, "--from", clock(800), code=1)
+        text("segments", "attach", archive, shelf)
+        self.assertEqual((self.alike("audit", archive), self.alike(*early)), (before, answers[0]))

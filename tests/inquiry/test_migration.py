@@ -1,0 +1,40 @@
+"""The archives of all four releases move into segments whole, however often that is killed."""
+
+import shutil
+from pathlib import Path
+
+from case import HERE, check_bundle
+from mine import BUILD, SOURCE, FolderTest, run, text
+
+SAMPLES = (*sorted(HERE.glob("version-*.tar.xz")), SOURCE / "tests/released/version-0.4.tar.xz")
+CALLS = "fsync,fdatasync,rename,renameat,renameat2,unlink,unlinkat"
+
+
+def answers(archive: Path) -> list[tuple[int, str]]:
+    return [(done.returncode, done.stdout)
+            for done in (run(BUILD / "bin/meshtime", command, archive) for command in ("audit", "timeline"))]
+
+
+def is_killed(archive: Path, call: int) -> bool:
+    """At that call of any one kind."""
+    return run("strace", "-o", "/dev/null", "-e", f"trace={CALLS}", "-e", f"inject={CALLS}:signal=KILL:when={call}",
+               BUILD / "bin/meshtime", "segments", "mend", archive, "--jobs", 1).returncode in (-9, 137)
+
+
+class Migration(FolderTest):
+    def test_no_kill_changes_an_answer_and_seals_still_hold(self) -> None:
+        for sample in SAMPLES:
+            shutil.unpack_archive(sample, self.folder / sample.name)
+            archive = min(mark.parent for mark in (self.folder / sample.name).rglob("format"))
+            with self.subTest(sample.name):
+                before, kills = answers(archive), 0
+                self.assertIn("Verified", before[0][1])
+                old = run(BUILD / "bin/meshtime", "bundle", archive, "--out", archive.with_name("old")).stdout
+                while is_killed(archive, 1 + kills * kills):
+                    kills += 1
+                    self.assertEqual(answers(archive), before, kills)
+                text("segments", "mend", archive)
+                self.assertEqual((kills > 3, (archive / "logs").exists(), answers(archive)), (True, False, before))
+                new = run(BUILD / "bin/meshtime", "bundle", archive, "--out", archive.with_name("new")).stdout
+                self.assertEqual(new.splitlines()[1:], old.splitlines()[1:])
+                self.assertRegex(check_bundle(archive.with_name("new"))[1], "^VERIFIED")
