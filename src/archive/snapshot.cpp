@@ -119,7 +119,10 @@ std::string Snapshot::edition() const {
   for (const auto& segment : segments) {
     mendings += segment->cover().mendings;
     filed += segment->name().end - segment->name().first;
-    if (segment->is_retired() || segment->health().damaged) text += segment->name().text();
+    if (const Segment::Health health = segment->health(); segment->is_retired() || health.damaged) {
+      text += fmt::format("{} {} {} {};", segment->name().text(), segment->bytes(),
+                          segment->marks()[0].changed_ns, fmt::join(health.harmed, ","));
+    }
   }
   for (const Open& open : opens) filed += open.condition.end - open.file->first();
   text += fmt::format("{} {} {}", mendings, filed - count(), fmt::join(losses(), ""));

@@ -124,7 +124,7 @@ Retired attach(const Archive& archive, const fs::path& from, Interval<MeshTime> 
   Retired done;
   for (const archive::SnapshotPtr now = archive.store().snapshot(); const auto& segment : now->segments) {
     const fs::path file = segment->file(kDataEnding).filename();
-    if (!segment->is_retired() || !fs::exists(from / file) ||
+    if (!fs::exists(segment->file(kRetiredEnding)) || !fs::exists(from / file) ||
         (span != kAllTime && !time_of(*segment).overlaps(span)))
       continue;
     // Readers must never see one that has not been checked.

@@ -130,3 +130,10 @@ class Case(FolderTest):
     def timeline(self, *words: object, code: int = 0) -> list[dict[str, str]]:
         text("timeline", *words, "--csv", self.place("csv"), code=code)
         return rows_of(self.place("csv"))
+
+
+def cut_short(call: int, *words: object, how: str = "signal=KILL", settings: tuple[str, ...] = ()) -> int:
+    """Makes a command fail at that sync, rename or removal, counting each kind by itself. Gives its exit code."""
+    calls = "fsync,fdatasync,rename,renameat,renameat2,unlink,unlinkat"
+    return run("env", *settings, "strace", "-fo", "/dev/null", "-e", f"trace={calls}",
+               "-e", f"inject={calls}:{how}:when={call}", BUILD / "bin/meshtime", *words).returncode

@@ -3,6 +3,7 @@
 MESHTIME_SEEDS=FIRST:END tries other seeds.
 """
 
+import itertools
 import json
 import os
 import shutil
@@ -10,7 +11,7 @@ from pathlib import Path
 from random import Random
 from typing import Any
 
-from case import check_bundle, rows_of
+from case import check_bundle, cut_short, rows_of
 from mine import BUILD, FolderTest, run, text
 from segments import Item, drop, items_in, spoil
 
@@ -146,6 +147,10 @@ class Catalogue(FolderTest):
         spoil(archive, 2)
         self.assertIn("FAULT   damaged", self.alike("audit", archive))
         self.assertIn("lost tail", self.alike("timeline", archive, "--from", clock(100), "--to", clock(110)))
+        spoil(archive, 4)
+        self.assertIn("lost tail: 4-", self.alike("audit", archive))
+        next(archive.glob("segments/*.db")).unlink()
+        self.assertIn("lost tail: 5-", self.alike("audit", archive))
         self.ask("collect", archive, self.whole)
         self.assertNotRegex(self.alike("audit", archive), LOSS)
 
@@ -192,3 +197,25 @@ class Catalogue(FolderTest):
         text("segments", "attach", archive, shelf, "--from", clock(800), code=1)
         text("segments", "attach", archive, shelf)
         self.assertEqual((self.alike("audit", archive), self.alike(*early)), (before, answers[0]))
+
+    def test_no_kill_or_full_disk_in_retiring_or_attaching_hides_anything(self) -> None:
+        archive, shelf = Path(shutil.copytree(self.whole, self.place("moving"))), self.place("moved")
+        question = ("timeline", archive, "--from", clock(100), "--to", clock(110))
+        whole = self.said(*question)
+        for how in ("signal=KILL", "error=ENOSPC"):
+            for move in (("retire", archive, shelf, "--keep-days", 0), ("attach", archive, shelf)):
+                for call in itertools.count(1):
+                    failed, said = cut_short(call, "segments", *move, how=how), self.said(*question)
+                    self.assertTrue(said == whole or "in a retired segment" in said[2], (how, move, call, said))
+                    if not failed or not any(archive.glob("segments/*.retired")) and move[0] == "attach":
+                        break
+                    self.assertLess(call, 50)
+                self.assertEqual((call > 1, said == whole), (True, move[0] == "attach"))
+        self.assertEqual(*(self.ask("audit", each)["findings"] for each in (archive, self.whole)))
+
+    def test_an_audit_goes_on_from_a_full_one_that_was_killed(self) -> None:
+        right = self.said("audit", self.whole, cache=None)
+        settings = ("MESHTIME_LARGE_ARCHIVE=0", f"XDG_CACHE_HOME={self.folder / 'resumed'}")
+        for call in range(1, 5):
+            self.assertIn(cut_short(call, "audit", self.whole, "--full", settings=settings), (-9, 137))
+            self.assertEqual(self.said("audit", self.whole, cache="resumed"), right)

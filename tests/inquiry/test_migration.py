@@ -3,22 +3,15 @@
 import shutil
 from pathlib import Path
 
-from case import HERE, check_bundle
+from case import HERE, check_bundle, cut_short
 from mine import BUILD, SOURCE, FolderTest, run, text
 
 SAMPLES = (*sorted(HERE.glob("version-*.tar.xz")), SOURCE / "tests/released/version-0.4.tar.xz")
-CALLS = "fsync,fdatasync,rename,renameat,renameat2,unlink,unlinkat"
 
 
 def answers(archive: Path) -> list[tuple[int, str]]:
     return [(done.returncode, done.stdout)
             for done in (run(BUILD / "bin/meshtime", command, archive) for command in ("audit", "timeline"))]
-
-
-def is_killed(archive: Path, call: int) -> bool:
-    """At that call of any one kind."""
-    return run("strace", "-o", "/dev/null", "-e", f"trace={CALLS}", "-e", f"inject={CALLS}:signal=KILL:when={call}",
-               BUILD / "bin/meshtime", "segments", "mend", archive, "--jobs", 1).returncode in (-9, 137)
 
 
 class Migration(FolderTest):
@@ -30,7 +23,7 @@ class Migration(FolderTest):
                 before, kills = answers(archive), 0
                 self.assertIn("Verified", before[0][1])
                 old = run(BUILD / "bin/meshtime", "bundle", archive, "--out", archive.with_name("old")).stdout
-                while is_killed(archive, 1 + kills * kills):
+                while cut_short(1 + kills * kills, "segments", "mend", archive, "--jobs", 1):
                     kills += 1
                     self.assertEqual(answers(archive), before, kills)
                 text("segments", "mend", archive)
