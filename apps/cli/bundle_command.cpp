@@ -57,7 +57,10 @@ int run_bundle(const Arguments& arguments) {
   make_folder(draft.path());
   const Excerpted excerpt =
       write_excerpt(archive, selection, draft.path() / kExcerptFile, jobs_of(arguments));
-  if (excerpt.records == 0) throw NotProven("the archive holds no record in that span");
+  if (excerpt.records == 0) {
+    warn_of_missing(excerpt.missing, *archive.roster(), arguments.json());
+    throw NotProven("the archive holds no record in that span");
+  }
   Bundled made = describe_excerpt(Archive(draft.path() / kExcerptFile), jobs_of(arguments));
   for (const auto& [name, text] : made.files) put(draft.path() / name, bytes_of(text));
   put_verifier(draft.path() / kVerifierFolder);

@@ -207,6 +207,14 @@ bool SourceSearch::search_litter(const fs::path& path, bool must_list, const fs:
   return found;
 }
 
+static bool is_the_archives(const fs::path& part) {
+  const fs::path folder = part.parent_path();
+  const fs::path name = part.filename();
+  // An archive has taken all that can be read of what it has set aside, but for format 1.
+  if (name == "damaged") return fs::exists(folder / inquiry::kSegmentsFolder) && !is_device(folder);
+  return name == "logs" || name == inquiry::kSegmentsFolder || name == inquiry::kSealsFolder;
+}
+
 /// Returns whether it found a source. In a folder that `holds_disks`, whatever gives none is passed over
 /// aloud. A device's folder, or a whole `disk`, has other things in it too, so there only what is packed is.
 bool SourceSearch::search(const fs::path& given, bool holds_disks, fs::path disk) {
@@ -224,18 +232,11 @@ bool SourceSearch::search(const fs::path& given, bool holds_disks, fs::path disk
   const std::set<fs::path> store = store_files(folder);
   const bool must_list = holds_disks || found;
 
-  const auto is_the_archives = [&](const fs::path& part) {
-    // An archive has taken all that can be read of what it has set aside, but for format 1.
-    if (archive && part.filename() == "damaged")
-      return fs::exists(folder / inquiry::kSegmentsFolder) && !is_device(folder);
-    return archive && (part.filename() == "logs" || part.filename() == inquiry::kSegmentsFolder ||
-                       part.filename() == inquiry::kSealsFolder);
-  };
   std::set<std::string> barren;
   std::set<std::string>& named = holds_disks ? barren : passed_over;
   for (const fs::directory_entry& inner : fs::directory_iterator(folder, error)) {
     const fs::path& path = inner.path();
-    if (store.contains(path) || is_the_archives(path)) continue;
+    if (store.contains(path) || (archive && is_the_archives(path))) continue;
     if (inquiry::is_litter(path)) {
       found = search_litter(path, must_list, disk) || found;
     } else if (!inner.is_directory(error)) {

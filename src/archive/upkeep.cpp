@@ -235,6 +235,7 @@ void Upkeep::remove_replaced(bool at_once) {
   for (const auto& [file, since] : now->replaced) bytes += FileMark::of(file).size;
   at_once = at_once || room_in(store_.folder()).value_or(DiskRoom{bytes}).bytes < bytes;
   // A segment's list goes first: without its data, that would tell of a loss.
+  // NOLINTNEXTLINE(modernize-loop-convert): clang 14 cannot take views::reverse.
   for (auto each = now->replaced.rbegin(); each != now->replaced.rend(); ++each) {
     if (!at_once && std::abs(now_s() - each->second) < options_.grace.count()) continue;
     fs::remove(each->first);

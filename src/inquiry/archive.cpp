@@ -356,8 +356,11 @@ std::vector<Bytes> Archive::notes(DeviceId device) const {
 
 Bytes Archive::record(const StampId& id) const {
   auto found = find_record(volume(id.log.device).view(), to_string(id));
-  if (!found) throw NotProven(fmt::format("{} holds no whole record {}", path_.string(), to_string(id)));
-  return std::move(*found);
+  if (found) return std::move(*found);
+  auto listed = volume(id.log.device).listed();
+  if (listed[id.log].retired.contains(id.seq))
+    throw NotProven(fmt::format("{} is in a retired segment: run `meshtime segments attach`", to_string(id)));
+  throw NotProven(fmt::format("{} holds no whole record {}", path_.string(), to_string(id)));
 }
 
 std::shared_ptr<const void> Archive::lock() const { return lock_file(folder() / kLockFile); }

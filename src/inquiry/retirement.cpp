@@ -20,6 +20,8 @@ using archive::kDataEnding;
 using archive::kRetiredEnding;
 using archive::Segment;
 
+/// The length of what a `Draft` adds to a name.
+constexpr std::size_t kDraftEnding = 17;
 constexpr const char* kConfirmedFile = "confirmed";
 /// Enough for a daily `collect` that is a little late.
 constexpr std::int64_t kConfirmedForS = std::int64_t{30} * 3600;
@@ -58,15 +60,20 @@ Remains remains_of(const std::shared_ptr<const Segment>& segment) {
 }
 
 /// Throws unless the copy reads back from its disk as the segment of that name.
-void copy_segment(const archive::SegmentName& name, const fs::path& from, const fs::path& to) {
+void copy_segment(const archive::SegmentName& name, const fs::path& from, const fs::path& to,
+                  std::string_view advice = "") {
   const std::string file = name.text() + kDataEnding;
+  for (const fs::directory_entry& draft : fs::directory_iterator(to)) {
+    const std::string other = draft.path().filename();
+    if (other.starts_with(file + '.') && other.size() >= file.size() + kDraftEnding) fs::remove(draft);
+  }
   archive::copy_durably(from / file, to / file);
   archive::drop_from_cache(to / file);
   const Segment copy(to, name, archive::OnDamage::refuse);
   copy.check();
   if (!copy.health().damaged) return;
   fs::remove(to / file);
-  throw BadInput(fmt::format("{} is damaged, or was not copied soundly", (from / file).string()));
+  throw BadInput(fmt::format("{} is damaged, or was not copied soundly{}", (from / file).string(), advice));
 }
 
 Interval<MeshTime> time_of_places(const archive::Snapshot& files, const LogId& log, const RangeSet& places) {
@@ -130,7 +137,9 @@ Retired attach(const Archive& archive, const fs::path& from, Interval<MeshTime> 
     // Readers must never see one that has not been checked.
     const Draft arriving(folder / "salvage");
     make_folder(arriving.path(), Owner::of_parent);
-    copy_segment(segment->name(), from, arriving.path());
+    copy_segment(segment->name(), from, arriving.path(),
+                 fmt::format(". To save its sound rows, copy it into {} and run `meshtime segments mend`",
+                             folder.string()));
     rename_durably(arriving.path() / file, folder / file);
     fs::remove(segment->file(kRetiredEnding));
     ++done.segments;

@@ -129,7 +129,7 @@ TEST_F(KeptArchiveTest, ReadsThatFailFromAnyPointOnCostNothing) {
 TEST_F(KeptArchiveTest, AMendingThatIsCutShortAtAnyWriteCostsOnlyTheBadPage) {
   rot(close());
   const std::size_t sound_rows = readable();
-  ASSERT_GT(sound_rows, kStamps / 2);
+  ASSERT_GT(sound_rows, kStamps * 3 / 4);
   for (int sound = 0; readable() == sound_rows; sound += 1 + sound / 2) {
     int left = sound;
     const DiskHook full([&](const DiskCall& call) {
@@ -155,7 +155,7 @@ TEST_F(KeptArchiveTest, ABadPageOfTheOpenFileCostsNothingWhileItRunsAndLaterOnly
   rot(open_file());
   open();
   EXPECT_THAT(held({.log = second().log}).value(),
-              testing::AllOf(testing::Gt(kStamps / 2), testing::Lt(kStamps)));
+              testing::AllOf(testing::Gt(kStamps * 3 / 4), testing::Lt(kStamps)));
 }
 
 TEST_F(KeptArchiveTest, ItGivesAnotherArchiveAllThatItHas) {

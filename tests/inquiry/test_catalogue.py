@@ -192,8 +192,15 @@ class Catalogue(FolderTest):
         self.ask("bundle", archive, *late[2:], "--out", bundle := self.place("bundle"))
         self.assertEqual(check_bundle(bundle), (0, "VERIFIED"))
         spoilt = Path(shutil.copytree(shelf, self.place("spoilt")))
-        os.truncate(next(spoilt.iterdir()), 20000)
+        os.truncate(file := next(spoilt.iterdir()), file.stat().st_size // 2)
         self.assertIn("damaged", text("segments", "attach", archive, spoilt, code=2))
+        saved = Path(shutil.copytree(archive, self.place("saved")))
+        shutil.copy(file, saved / "segments")
+        text("segments", "mend", saved)
+        self.assertGreater(*(self.ask("audit", each)["entries"] for each in (saved, archive)))
+        lost = answers[0].splitlines()[1].split(",")[1]
+        self.assertIn("retired", text("export", archive, lost, "--out", self.folder / "record", code=1))
+        self.assertIn("retired", text("bundle", archive, *early[2:], "--out", self.place("bundle"), code=1))
         text("segments", "attach", archive, shelf, "--from", clock(800), code=1)
         text("segments", "attach", archive, shelf)
         self.assertEqual((self.alike("audit", archive), self.alike(*early)), (before, answers[0]))
@@ -212,6 +219,7 @@ class Catalogue(FolderTest):
                     self.assertLess(call, 50)
                 self.assertEqual((call > 1, said == whole), (True, move[0] == "attach"))
         self.assertEqual(*(self.ask("audit", each)["findings"] for each in (archive, self.whole)))
+        self.assertEqual({file.suffix for file in shelf.iterdir()}, {".db"})
 
     def test_an_audit_goes_on_from_a_full_one_that_was_killed(self) -> None:
         right = self.said("audit", self.whole, cache=None)
