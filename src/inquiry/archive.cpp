@@ -13,6 +13,7 @@
 #include "host/os/workers.h"
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
+#include "inquiry/kept_heads.h"
 #include "inquiry/note.h"
 #include "inquiry/old_archive.h"
 #include "inquiry/readings.h"
@@ -199,10 +200,10 @@ bool Archive::has_remains(const fs::path& path) {
 }
 
 bool Archive::owns(const fs::path& file) {
-  static const std::set<fs::path> names{kMarkFile,         kRosterFile,     kKeyFile,     kSourcesFile,
-                                        kLockFile,         kOldLogsFolder,  kNotesFolder, kSealsFolder,
-                                        kGatewayFile,      kSegmentsFolder, kTakenFolder, kReachedFile,
-                                        kOldContentsFolder};
+  static const std::set<fs::path> names{kMarkFile,          kRosterFile,     kKeyFile,     kSourcesFile,
+                                        kLockFile,          kOldLogsFolder,  kNotesFolder, kSealsFolder,
+                                        kGatewayFile,       kSegmentsFolder, kTakenFolder, kReachedFile,
+                                        kOldContentsFolder, kHeadsFolder};
   for (fs::path part = file; part.has_relative_path(); part = part.parent_path()) {
     const fs::path folder = part.parent_path();
     if (names.contains(part.filename()) && has_remains(folder) && has_logs(folder)) return true;

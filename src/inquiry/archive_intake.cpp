@@ -8,6 +8,7 @@
 #include "host/os/files.h"
 #include "host/os/workers.h"
 #include "inquiry/inventory.h"
+#include "inquiry/kept_heads.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -147,8 +148,12 @@ std::vector<Provenance> take_archive(Intake& intake, const Archive& other, std::
         !problem.empty())
       problems[job] = fmt::format("device {}: {}", devices[job], problem);
   });
+  const archive::Items heads = lost_heads(other, intake.archive().roster());
+  intake.put(heads);
   intake.commit();
   std::ranges::move(other.snapshot()->losses(), std::back_inserter(problems));
+  // In a copy of a running archive, the heads may be a moment ahead.
+  if (!heads.empty() && is_short(other)) problems.emplace_back("it has lost stamps that it once had");
   if (!other.is_large() || (!news && !roots_of(other).empty()))
     problems.push_back(hold_against_seals(other, threads, itself.digest));
   std::erase(problems, "");

@@ -129,6 +129,12 @@ std::map<DeviceId, MeshTime> reach_of(const Archive& archive) {
   return times;
 }
 
+bool is_short(const Archive& archive) {
+  return std::ranges::any_of(read_notes(std::istringstream(archive.reached())), [&](const auto& each) {
+    return each.second.front().count > archive.snapshot()->count();
+  });
+}
+
 std::vector<Provenance> lines_of_gateway(DeviceId gateway) {
   const std::string name = kind_of_source("device", gateway);
   return {taken_now(fmt::format("{} 0", kReached), name), taken_now("gateway", name)};

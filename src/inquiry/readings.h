@@ -15,6 +15,8 @@ bool is_of_a_running_mine(const std::vector<Provenance>& sources);
 void note_reached(const Archive& archive, DeviceId gateway, MeshTime now);
 /// A mirror's note of the same, for each gateway that it has read. It drops all others. Throws if it cannot.
 void note_reached(const Archive& archive, const std::map<DeviceId, MeshTime>& times);
+/// Whether it holds less than a gateway has noted that it did.
+[[nodiscard]] bool is_short(const Archive& archive);
 /// As much of those notes as the archive's logs bear out.
 std::map<DeviceId, MeshTime> reach_of(const Archive& archive);
 /// Lines that say that a gateway was read, though no further than a note shows.

@@ -9,6 +9,7 @@
 #include "host/os/files.h"
 #include "host/os/folder.h"
 #include "host/provision/folder.h"
+#include "inquiry/kept_heads.h"
 #include "inquiry/retirement.h"
 
 namespace meshtime {
@@ -194,6 +195,7 @@ std::vector<LogHolding> KeptArchive::take(const std::vector<ArchiveBatch>& batch
     try {
       std::vector<LogHolding> answers = add(items, batches);
       require_same();
+      if (!claim_.empty()) inquiry::keep_heads(archive_, items);
       return answers;
     } catch (const archive::Damaged& damage) {
       spdlog::error("{}, and will be mended", damage.what());

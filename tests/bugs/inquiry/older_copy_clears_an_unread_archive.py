@@ -30,3 +30,4 @@ def case(folder: Path) -> None:
     backup.rename(surface)
     run(BUILD / "bin/meshtime", "collect", archive, surface)
     require("ends before the rest" in run(BUILD / "bin/meshtime", "audit", archive).stdout, "the loss is hidden")
+    require(set(archived(archive)) == {"shift begins", "roof fall"}, "the head of the damaged archive was not kept")

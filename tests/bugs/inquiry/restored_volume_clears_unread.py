@@ -34,5 +34,6 @@ def case(folder: Path) -> None:
     shutil.rmtree(archive)
     if HOW == "restore":
         must("cp", "-r", backup / "segments", surface)
-    run(BUILD / "bin/meshtime", "collect", archive, surface)
+    done = run(BUILD / "bin/meshtime", "collect", archive, surface)
+    require(done.returncode == 1 and "roof fall" in archived(archive), f"an older copy hid the loss: {done}")
     require("ends before the rest" in run(BUILD / "bin/meshtime", "audit", archive).stdout, "the loss is hidden")
