@@ -1,53 +1,31 @@
-# Segments, a catalogue and one Merkle log
-
-This is a design. It is not built, and its figures are modelled. Manifest 3 and signed heads were shaped for it, so that excerpts and the second verifier need not change again.
+# Segments
 
 ## The problem
 
-Every command reads every log. With 2.2 million stamps a timeline of ten seconds took 166 s of CPU, and each seal stores 157 bytes for every stamp again.
+An archive had one SQLite store for each device. A gateway committed each lone entry to its own file: 130 to 200 a second, and 48 kB written for each. A store of 2 GB stopped all archiving
+while it was checked. Nothing said what had arrived since when, nothing could be retired, and a copy of a running archive could be torn.
 
-## Storage
+## What was built
 
-    archive/open.db            what has come since the last closing, for all devices, with group commits
-    archive/segments/HASH.db   closed, and never changed
-    archive/log                one line for each segment, in order
-    archive/catalogue.db       an index, which can be made again
-    archive/heads/             as now
+One open file takes every device's rows in group commits, keyed by their count. At 8 MB it is sorted into a segment, and sixteen segments are merged into one, so a row is written about four times.
+`add`, `holding` and `snapshot` are the ways in. [formats-archive.md](../../docs/formats-archive.md#segments) has the bytes.
 
-`add(Batch)`, `holding(LogId)` and `snapshot()` are the only ways in. A segment is closed by size or by the hour of arrival, and by `seal`. Late records go into later segments.
-It is written under a draft's name, synced, renamed, and only then named in `log`; `open.db` is emptied last, and a row in both counts once. So a kill at any step loses nothing.
-It needs no hard link and no room in /tmp. A copy of the folder may miss a segment that was closed meanwhile: `log` or the heads then name what it lacks, as awaited.
+| question | choice | instead of | because |
+| --- | --- | --- | --- |
+| the open file's key | the count | the log and place | A commit for 200 devices would touch 200 pages. Each reader indexes 8 MB in memory instead |
+| its journal | none that a reader needs | WAL | WAL needs shared memory, which shares and read-only disks lack, and a copy of it is two files. Rows are only appended and have checksums, so a torn commit is rolled forward |
+| its kind | SQLite | a plain file | The stores' salvage and checksums serve it too. A plain file would have been a little simpler |
+| which segments count | their names, and what each replaces | a list of them | A list is one more file that a copy can take at the wrong time. A hole in the counts shows a lost one |
+| a segment's rows | compressed packs of 8 kB | a row each, with shared blobs and twins | A bad page costs only its pack, so no twins are needed |
+| a cursor | a count and the commit's salt | a count | A restored archive reaches the same count with other rows |
+| what tells of a lost segment | its list, in another file; and at a gateway, `heads/` | the list alone | That was tried. An older backup that is copied over the segments then hides which stamps were lost |
+| Zstandard in the second verifier | `ctypes` | a Python package | An outsider would have had to install it |
 
-## What is hashed
+The order of arrival is kept through closing and merging, so a follower's cursor never expires.
 
-- A segment has, for each device, the tree of that device's items in it, as now. Its *name* is the SHA-256 of its `device` lines, so it does not depend on SQLite's bytes.
-- The Merkle log is RFC 6962's over those names.
-- A device's summary in a manifest is RFC 6962's tree over its summaries in each segment, in the log's order. A proof gives its own shape, so today's readers take that unchanged. The catalogue keeps each
-  device's peaks, so a seal costs a few joins for each device, and `items.db` goes.
-- The manifest gains `log SIZE ROOT`. A later seal extends an earlier one if a consistency proof joins those two lines. That is the only line that readers must learn.
+## What it costs
 
-Two kinds of summary depend on other items, which may come later. Closed leaves cannot change, so the later item makes up for it:
+- A writer that is paused holds up every device, where it once held up one.
+- A bad page costs a whole pack. Packs of 16 kB take 5% less disk, but lose twice as much.
 
-| item | in a closed segment |
-| --- | --- |
-| a receipt or checkpoint before its entries | It has no time. The segment that brings the entry repeats its leaf, with that entry's time |
-| a later try of an event | Its leaf spans all tries so far, and its segment repeats the earlier tries' leaves with that span |
-
-A repeated leaf has the same digest, so an excerpt holds the item once. Readers accept that already, as they compare sets of digests.
-
-## Findings
-
-Accounts are not in segments, as a late record closes a gap and a later roster changes a standing. For each log in each segment the catalogue keeps what `check_continuity` carries from one entry to the next:
-places and end hashes, Merkle peaks, hull, timeless stamps, unbroken stretches, accusations, neighbours heard, and the `Start` of `tails.h`. Each of those merges by minimum, maximum or union.
-A device's account is folded from them, and only for devices with new rows, new accusers or a changed key. A question reads the segments whose hulls reach its span, and checks
-what it reads against their summaries. A full audit makes the summaries again.
-
-Heads need nothing new: they are journal entries. The files in `heads/` need only be written at a closing.
-
-## Retiring
-
-A retired segment keeps its line and its summaries. A span that needs it names it, as outstanding, like a missing gateway. `holding` still counts it only while another archive has freshly said that it has those places.
-
-## Migration
-
-Each old volume becomes one segment, and is removed only once that is in `log`. Old seals keep their `items.db`, and are checked as now.
+[catalogue.md](catalogue.md) has the figures.
