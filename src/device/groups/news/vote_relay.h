@@ -34,7 +34,6 @@ class VoteRelay {
   [[nodiscard]] bool in_trouble() const { return rounds_in_trouble_ > 0; }
   [[nodiscard]] std::int64_t distance() const { return distance_; }
 
-
  private:
   struct Kept {
     Vote vote;
