@@ -34,9 +34,9 @@ def _width(row: dict[str, str], prefix: str) -> float:
 
 
 class Timeline:
-    """The answers of sound devices. One is tight if it is not much wider than the widest at `calm_s`."""
+    """The answers of sound devices. One is tight if it is at most `slack` times as wide as the p99 in calm."""
 
-    def __init__(self, mine: Simulation, calm_s: float = EVENTS_S) -> None:
+    def __init__(self, mine: Simulation, slack: float = TIGHT) -> None:
         self._rounds: dict[float, list[Answer]] = defaultdict(list)
         for row in rows(mine.out / "answers.csv"):
             if row["component"] and row["faulty"] == "0":
@@ -44,8 +44,8 @@ class Timeline:
                 at_s = (int(row["true_ns"]) - START_NS) / 1e9
                 self._rounds[at_s].append(Answer(row["component"], row["group"], widths))
         calm = sorted(answer.widths["group"] for at_s, answers in self._rounds.items()
-                      if calm_s - 15 < at_s < calm_s for answer in answers)
-        self._limit = TIGHT * calm[len(calm) * 99 // 100]
+                      if EVENTS_S - 15 < at_s < EVENTS_S for answer in answers)
+        self._limit = slack * calm[len(calm) * 99 // 100]
         require(self._limit < 400_000, "it is not tight in calm")
 
     def _shares(self, interval: str, since_s: float, until_s: float) -> dict[float, float]:
@@ -70,10 +70,11 @@ class Timeline:
         require(share >= least, f"only {share:.0%} of {interval} intervals are tight")
 
 
-def require_recovery(folder: Path, duration_s: int, events: list[Event], judge: Callable[[Simulation], None]) -> None:
+def require_recovery(folder: Path, duration_s: int, events: list[Event], judge: Callable[[Simulation], None],
+                     layout: str = "_loop.csv") -> None:
     """`judge` passes on three seeds of four, and no answer is wrong on any."""
     here = Path(__file__).parent
-    shutil.copy(here / "_loop.csv", folder)
+    shutil.copy(here / layout, folder / "_loop.csv")
     text = f"duration_s = {duration_s}\nsettle_s = {duration_s - 10}\n" + (here / "_loop.toml").read_text()
     for event in events:
         text += "[[event]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in event.items())
