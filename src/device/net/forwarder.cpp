@@ -40,7 +40,8 @@ bool is_own(const Packet& packet, std::uint8_t serial) {
 }  // namespace
 
 void Forwarder::send(Packet packet, Nanos linger) {
-  if (is_own(packet, packet.serial)) windows_.on_sent(packet, context_.now);
+  if (is_own(packet, packet.serial))
+    windows_.on_sent(packet, context_.now, packet.body.size() > context_.usual_bytes() * 7 / 8);
   send_for(std::nullopt, std::move(packet), linger);
 }
 

@@ -7,23 +7,27 @@ std::size_t Windows::out_on(Way way) const {
       std::ranges::count_if(out_, [&](const auto& each) { return each.second.way == way; }));
 }
 
-void Windows::on_sent(const Packet& request, Uptime now) {
+void Windows::on_sent(const Packet& request, Uptime now, bool is_full) {
   if (!is_paced(request.priority)) return;
   const Way way{request.heading.rule, request.priority};
   windows_.try_emplace(way);
-  out_.try_emplace(request.serial, Out{way, now});
+  out_.try_emplace(request.serial, Out{way, now, is_full});
 }
 
 void Windows::on_ended(std::uint8_t serial, bool crowded, Uptime now) {
   const auto found = out_.find(serial);
   if (found == out_.end()) return;
-  const auto [way, sent] = found->second;
+  const auto [way, sent, is_full] = found->second;
   Window& window = windows_[way];
-  const bool was_full = out_on(way) >= window.width;
+  const bool was_shut = out_on(way) >= window.width;
   out_.erase(found);
   if (!crowded) {
     window.rest = 0;
-    if (was_full) window.width = std::min(window.width + 1, kWidest);
+    if (was_shut) window.width = std::min(window.width + 1, kWidest);
+    return;
+  }
+  if (is_full && way.second == Priority::exposed && now - sent < kBearableTrip) {
+    window.width = std::min(window.width + (was_shut ? 1 : 0), kOfABusySender);
     return;
   }
   // Those that left before it last narrowed say nothing new.

@@ -20,8 +20,12 @@ class Windows {
   static constexpr std::size_t kWidest = 4;
   static constexpr Nanos kLongestRest = 40 * kSecond;
   static constexpr Nanos kLongestExposedRest = 8 * kSecond;
+  /// Equal shares would starve a busy device. It keeps this many out, while their answers come this soon.
+  static constexpr std::size_t kOfABusySender = 3;
+  static constexpr Nanos kBearableTrip = 20 * kSecond;
 
-  void on_sent(const Packet& request, Uptime now);
+  /// One that `is_full` has more waiting behind it.
+  void on_sent(const Packet& request, Uptime now, bool is_full = false);
   /// It does nothing unless the request is still out.
   void on_ended(std::uint8_t serial, bool crowded, Uptime now);
   /// Not set while the window is full. Bulk also waits out the rests of exposed records.
@@ -38,6 +42,7 @@ class Windows {
   struct Out {
     Way way;
     Uptime sent;
+    bool is_full = false;
   };
 
   [[nodiscard]] std::size_t out_on(Way way) const;
