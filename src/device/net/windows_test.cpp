@@ -13,7 +13,7 @@ class WindowsTest : public testing::Test {
   std::size_t flight(Priority priority, bool crowded, Nanos trip = kSecond) {
     std::uint8_t sent = 0;
     for (; windows.opens_at(kInward, priority).due(now); ++sent)
-      windows.on_sent({.priority = priority, .heading = {.rule = kInward}, .serial = sent}, now);
+      windows.on_sent({.priority = priority, .heading = {.rule = kInward}, .serial = sent}, now, full);
     now = now + trip;
     for (std::uint8_t serial = 0; serial < sent; ++serial) windows.on_ended(serial, crowded, now);
     return sent;
@@ -21,6 +21,7 @@ class WindowsTest : public testing::Test {
 
   Windows windows;
   Uptime now;
+  bool full = false;
 };
 
 TEST_F(WindowsTest, CleanAnswersWidenAndAMarkedFlightNarrowsOnce) {
@@ -28,6 +29,13 @@ TEST_F(WindowsTest, CleanAnswersWidenAndAMarkedFlightNarrowsOnce) {
     EXPECT_EQ(flight(Priority::bulk, false), width);
   EXPECT_EQ(flight(Priority::bulk, true), Windows::kWidest);
   EXPECT_EQ(flight(Priority::bulk, false), Windows::kWidest * 2 / 3);
+}
+
+TEST_F(WindowsTest, FullBatchesKeepTheirShareUnderMarksOnlyWhileTheyAreAnsweredSoon) {
+  full = true;
+  for (const std::size_t width : {1U, 2U, 3U, 3U}) EXPECT_EQ(flight(Priority::exposed, true), width);
+  for (const std::size_t width : {3U, 2U, 1U, 0U})
+    EXPECT_EQ(flight(Priority::exposed, true, width == 0 ? 0 : Windows::kBearableTrip), width);
 }
 
 TEST_F(WindowsTest, ARelayThatMarksEverythingOnlySlowsTheClassThatItMarks) {

@@ -90,7 +90,12 @@ void ArchiveWatch::on_round(const net::Advert& advert) {
   const bool changed = note_edition(advert);
   if (has_lost_a_gateway() || changed || context_.now >= review_at_) {
     review_all();
-    quiet_until_ = context_.now + context_.random.below(kStartSpread);
+    const auto holds_up_stamps = [&](const auto& log) {
+      return log.first.stream == Stream::stamps && log.first.boot != context_.boot() &&
+             !unarchived(log.second).empty();
+    };
+    if (std::ranges::none_of(store_.own_logs(), holds_up_stamps))
+      quiet_until_ = context_.now + context_.random.below(kStartSpread);
   }
   for (auto& [log, unheard] : unheard_) {
     if (context_.now < unheard.ask_at) continue;

@@ -51,8 +51,9 @@ bool Archives::flows() const {
   if (route == nullptr || (context_.now - route->heard > net::Routes::kOverdueAfter &&
                            progress_.silence(context_.now) > kLongQueues))
     return false;
-  // One lost request says nothing.
-  return progress_.failures() < 2 && (outlet_ == Outlet::nearest || progress_.flows(context_.now));
+  // One lost request says nothing, and in long queues several are lost.
+  return (progress_.failures() < 2 || (replicator_.is_crowded() && !is_shut_ && progress_.failures() < 4)) &&
+         (outlet_ == Outlet::nearest || progress_.flows(context_.now));
 }
 
 const net::Route* Archives::first() const {
@@ -121,8 +122,8 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
     } else if (attempt == attempt_ && !(result.refused && result.is_spare)) {
       progress_.on_failure(context_.now, context_.random);
       // A refusal is the gateway's own word, and a relay fails a request only once it has tried every way.
-      const bool is_shut = outcome.end == Replicator::Outcome::End::refused && progress_.failures() > 1;
-      const bool must_turn = (result.refused || is_shut) && usable().size() > 1;
+      is_shut_ = outcome.end == Replicator::Outcome::End::refused && progress_.failures() > 1;
+      const bool must_turn = (result.refused || is_shut_) && usable().size() > 1;
       for (++attempt_; must_turn && is_for_the_next(attempt_) == is_for_the_next(attempt);) ++attempt_;
       if (attempt == 0) detour_for_ = std::clamp(4 * detour_for_, kShortestDetour, kLongestDetour);
       calm_at_ = context_.now + detour_for_;

@@ -63,6 +63,7 @@ class Archives {
   unsigned attempt_ = 0;  ///< Picks the lane and the gateway. It stays while it works.
   Uptime calm_at_;        ///< When it may go back to the shortest way.
   Nanos detour_for_ = 0;
+  bool is_shut_ = false;  ///< A relay turned back the last of several requests that failed.
   Progress progress_;
   /// Which of the gateways in reach take records.
   enum class Outlet : std::uint8_t { none, nearest, further } outlet_ = Outlet::none;

@@ -47,7 +47,7 @@ Gathering at_once(const Terrain& /*terrain*/) { return {}; }
 Gathering in_a_moment(const Terrain& /*terrain*/) { return {kSecond}; }
 Gathering briefly(const Terrain& terrain) {
   const Nanos first = (terrain.on_battery ? 6 * kSecond : 1500 * kMillisecond) * (terrain.crowded ? 2 : 1);
-  return {first, std::min(2 * first, 18 * kSecond), true};
+  return {first, std::min(3 * first, 18 * kSecond), true};
 }
 Gathering in_good_time(const Terrain& terrain) {
   return {1500 * kMillisecond, terrain.on_battery ? 25 * kSecond : 5 * kSecond};

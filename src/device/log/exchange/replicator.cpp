@@ -195,7 +195,10 @@ void Replicator::on_probe_answer(Ticket ticket, const net::Packet& packet) {
       forwarder_.on_answered(packet);
       return finish(ticket, std::move(outcome));
     }
-    if (follows_the_batch(probe)) exchange.until.no_later_than(context_.now + kLag);
+    if (follows_the_batch(probe)) return exchange.until.no_later_than(context_.now + kLag);
+    // The way is open, and the batch stands in a queue.
+    if (packet.crowded && exchange.if_overdue == Outcome::End::silent)
+      exchange.until = exchange.sent_at + 2 * exchange.job.patience;
   }
 }
 
