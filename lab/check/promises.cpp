@@ -8,7 +8,6 @@ Violations check_promises(const Index& index) {
   check_forecasts(index, found);
   check_clocks(index, found);
   check_records(index, found);
-  if (!index.setup().batteries) check_exposure(index, found);
   check_flags(index, found);
   check_service(index, found);
   check_losses(index, found);

@@ -14,8 +14,7 @@ void check_forecasts(const Index& index, Violations& found);
 void check_clocks(const Index& index, Violations& found);
 /// Promise 4.
 void check_records(const Index& index, Violations& found);
-/// Part of `check_promises` only on mains, as sleepers still break it. Reports count it, and a working mine
-/// fails by it.
+/// Not part of `check_promises`, as devices still break it. Reports count it, and a working mine fails by it.
 void check_exposure(const Index& index, Violations& found);
 /// Promise 6's flags.
 void check_flags(const Index& index, Violations& found);
