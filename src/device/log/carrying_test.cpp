@@ -74,6 +74,16 @@ TEST(Carrying, ARelayThatSwallowsEveryUploadLeavesNoStampExposedForAMinute) {
   }
 }
 
+TEST(Carrying, RelaysThatRestartAreSoonToldTheWayAgain) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    Tunnel mesh(seed);
+    for (const DeviceId relay : {6U, 7U}) mesh.start(relay);
+    const StampResult issued = mesh.await(mesh.stamp(Tunnel::kEnd));
+    mesh.run(20 * kSecond);
+    EXPECT_EQ(mesh.archived(1, {issued}), 1U) << seed;
+  }
+}
+
 TEST(Carrying, OpeningsThatAreMadeUpCostEachDeviceAMessageAMinute) {
   Tunnel mesh(1);
   const Bytes opening{static_cast<std::uint8_t>(net::Notice::opening), 255};

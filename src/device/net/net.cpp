@@ -70,10 +70,9 @@ void Net::run() {
     routes.originate(*advert);
     owner_.on_round(*advert);
   }
-  if (surroundings.take_meeting()) {
-    routes.tell_again();
-    on_opening(kHopsOfAnOpening);
-  }
+  const Surroundings::Meeting met = surroundings.take_meeting();
+  if (met != Surroundings::Meeting::none) routes.tell_again();
+  if (met == Surroundings::Meeting::stranger) on_opening(kHopsOfAnOpening);
   surroundings.run();
   routes.run();
   wave.run(own);

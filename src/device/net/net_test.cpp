@@ -191,6 +191,28 @@ TEST_F(Relay, OneSendersPileIsSmallAndLeavesRoomForOthers) {
   EXPECT_EQ(requests, 1U);
 }
 
+TEST_F(Relay, AReportThatKeepsComingBackSidewaysIsPassedOnTwiceAtMost) {
+  Writer reports;
+  reports.varint(3);
+  write_health(reports, {});
+  reports.word(std::uint32_t{1});
+  Writer body;
+  body.byte(1);
+  body.byte(3);
+  write_shortened(body, reports.view());
+  context.enter(context.now + kHealthPeriod);
+  int passed_on = 0;
+  for (int turn = 0; turn < 10; ++turn) {
+    wave.take({.topic = Topic::health,
+               .heading = {.rule = Heading::Rule::inward, .lane = {1, true}},
+               .behind = {3},
+               .body = {body.view().begin(), body.view().end()}});
+    passed_on += wave.next_timer().is_set() ? 1 : 0;
+    wave.run([] { return Health{}; });
+  }
+  EXPECT_EQ(passed_on, 2);
+}
+
 TEST_F(Relay, OneNeighboursFloodOfReportsDisplacesNoOthers) {
   air.heard.push_back({4});
   std::uint32_t mac = 0;

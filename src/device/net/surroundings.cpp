@@ -79,10 +79,11 @@ void Surroundings::refresh() {
       if (std::exchange(known->boot, peer.boot) == peer.boot) continue;
       // It has forgotten this device's list, and could be given an old one.
       known->edition = 0;
+      met_ = std::max(met_, Meeting::restarted);
       if (!vehicle_) tell_soon();
     } else if (!peer.vehicle && known_.size() < kMaxKnown) {
       const auto hears_it = [&](const Known& one) { return contains(heard_by(one.device), peer.device); };
-      met_a_stranger_ = met_a_stranger_ || (!vehicle_ && std::ranges::none_of(known_, hears_it));
+      if (!vehicle_ && std::ranges::none_of(known_, hears_it)) met_ = Meeting::stranger;
       known_.push_back({.device = peer.device, .in_reach = now, .boot = peer.boot});
       changed = true;
     }

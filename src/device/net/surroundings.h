@@ -32,8 +32,10 @@ class Surroundings {
   /// It has had time to learn where they lie.
   [[nodiscard]] bool knows_places() const;
 
-  /// True once after a fixed device has come into reach that no neighbour heard, as when a cut heals.
-  bool take_meeting() { return std::exchange(met_a_stranger_, false); }
+  /// A stranger is a fixed device that no neighbour heard, as when a cut heals.
+  enum class Meeting : std::uint8_t { none, restarted, stranger };
+  /// The greatest since the last call.
+  Meeting take_meeting() { return std::exchange(met_, Meeting::none); }
 
   /// Whom a neighbour last said that it hears.
   [[nodiscard]] std::span<const DeviceId> heard_by(DeviceId neighbour) const;
@@ -92,7 +94,7 @@ class Surroundings {
   Uptime awake_at_ = context_.now;
   Uptime refresh_at_;
   Uptime remind_at_;  ///< No neighbour can have the list told again before this.
-  bool met_a_stranger_ = false;
+  Meeting met_ = Meeting::none;
   bool vehicle_ = context_.is_vehicle(context_.self());
 };
 

@@ -148,7 +148,9 @@ RangeSet Mover::ripe(const LogId& log, const RangeSet& places, Gathering gatheri
           : std::max(birth_of(log, waiting.first) + gathering.first / 100 * share_, gate.shut_until);
   if (context_.now < at) {
     look_at_.no_later_than(at);
-    return places & RangeSet(0, gate.open_before);
+    // A batch that goes anyway is filled.
+    return gathering.joins && places.first() < gate.open_before ? places
+                                                                : places & RangeSet(0, gate.open_before);
   }
   gate = {places.end(), context_.now + gathering.every / 100 * share_};
   return places;
