@@ -5,9 +5,6 @@ namespace {
 
 using To = CopyRule::To;
 
-/// A way that still ends short must lead so many devices further to be worth another copy.
-constexpr std::size_t kWorthAnotherCopy = 4;
-
 /// The places whose far copies have gone as far as the mine allows.
 RangeSet hemmed_in(const LogState& state, const Terrain& terrain) {
   if (!terrain.leads_on) return state.stored;
@@ -16,7 +13,7 @@ RangeSet hemmed_in(const LogState& state, const Terrain& terrain) {
   RangeSet by_the_best;
   RangeSet mated;
   for (const Copy& copy : state.copies) {
-    if (!copy.stopped_short()) continue;
+    if (!copy.stopped_short() || terrain.leads_past(copy)) continue;
     both_ways = both_ways | (terrain.has_other_side(copy) ? once & copy.held : copy.held);
     once = once | copy.held;
     if (!terrain.outdoes(copy)) by_the_best = by_the_best | copy.held;

@@ -11,6 +11,9 @@ namespace meshtime {
 /// While a gateway is taking entries, it has this long to make a far copy needless.
 inline constexpr Nanos kGatewaysChance = 28 * kSecond;
 
+/// A way that still ends short must lead so many devices further to be worth another copy.
+inline constexpr std::size_t kWorthAnotherCopy = 4;
+
 /// What a device knows of where it is.
 struct Terrain {
   bool on_battery = false;
@@ -23,6 +26,8 @@ struct Terrain {
   std::function<bool(const Copy&)> has_other_side;
   /// Whether a way is known whose end is far enough from the holder of a copy.
   std::function<bool(const Copy&)> has_mate;
+  /// Whether a way is known that leads well past the holder of a copy, on the same side.
+  std::function<bool(const Copy&)> leads_past;
 
   /// Whether a copy that stopped short is worth making again.
   [[nodiscard]] bool outdoes(const Copy& copy) const;

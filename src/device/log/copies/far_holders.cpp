@@ -20,7 +20,15 @@ Terrain FarHolders::terrain() const {
           .best_short_by = known_.empty() ? std::nullopt : std::optional(known_[0].end.short_by),
           .has_other_side =
               [this](const Copy& copy) { return copy.device != ring_end_ && opposite(copy.way[0]); },
-          .has_mate = [this](const Copy& copy) { return way_to_mate(copy) != nullptr; }};
+          .has_mate = [this](const Copy& copy) { return way_to_mate(copy) != nullptr; },
+          .leads_past = [this](const Copy& copy) { return leads_past(copy); }};
+}
+
+bool FarHolders::leads_past(const Copy& copy) const {
+  return !surroundings_.branches() && !moves() && std::ranges::any_of(known_, [&](const Known& one) {
+    return one.end.short_by + kWorthAnotherCopy <= copy.short_by && one.end.device != copy.device &&
+           !surroundings_.are_opposite(one.way.first_hop, copy.way[0]);
+  });
 }
 
 // Around a cut that has just healed, lists of neighbours can put two on different sides that are not.

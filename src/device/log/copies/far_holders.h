@@ -42,6 +42,7 @@ class FarHolders {
   /// From then on, ways are tried as if none had failed.
   void reopen(Uptime then) {
     explored_ = 0;
+    ring_end_.reset();
     progress_.forgive(then);
   }
   /// Has an upload leave a copy with the relay that is far enough along.
@@ -64,6 +65,7 @@ class FarHolders {
   /// With a margin for errors of reckoning. It is `backed` if a first holder lies the other way.
   [[nodiscard]] std::size_t distance(bool backed) const;
   [[nodiscard]] Way whole_way(DeviceId first_hop, std::uint8_t detour) const;
+  [[nodiscard]] bool leads_past(const Copy& copy) const;
   [[nodiscard]] bool lead_apart(const net::Path& one, const net::Path& other) const;
   /// Whether the survey puts two holders at the ends of short ways further apart than a fall reaches.
   [[nodiscard]] bool are_mates(const Copy& one, const Copy& other) const;

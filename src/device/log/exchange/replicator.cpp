@@ -61,8 +61,9 @@ Replicator::Ticket Replicator::start(Job job, Done done, const OpenedEntry* entr
 void Replicator::gather(Ticket ticket) {
   Exchange& exchange = open_.at(ticket);
   Job& job = exchange.job;
-  if (job.owed.empty() || exchange.bytes >= job.bytes || exchange.entries.size() == kMaxEntries)
-    return transmit(exchange);
+  // A few that were left over would cost a message of their own.
+  const bool is_full = exchange.bytes >= job.bytes && 3 * job.owed.count() > exchange.entries.size();
+  if (job.owed.empty() || is_full || exchange.entries.size() == kMaxEntries) return transmit(exchange);
   const RangeSet::Range place{job.owed.first(), job.owed.first() + 1};
   job.owed.remove(place);
   if (job.heading.rule == Rule::inward) store_.note_sending(job.log, place.first);
