@@ -86,9 +86,28 @@ A tunnel on one channel needs the high side: at 0.18 it carried 5.5 kB/s, and at
 | the short piece first | no measurable gain on 16 channels. It was kept, as a failed call then spoils less |
 | on mains: short pieces for records; no patience at all | 65 to 85 ms for 72; 329 ms. With no records at all the wait is 51 |
 
+## Two faults that strain brought out
+
+- Under strain a device introduces itself in its turn, and gives no turn to a vehicle. Strain had been rare, and now vehicles on one busy channel went unmet: 93 to 99% of answers were synchronized, on six seeds.
+  Introducing vehicles out of turn gave 98.5 to 100%. Also needing more than a few rivals gave 99.6 to 100%.
+- Each round of health woke an idle room, whose median device then drew 3.2 mA. A room now wakes only after half a minute of strain, and draws 0.8.
+
+## Results
+
+Together with the leaner records and the new beacons. All but the idle rooms are from before those two cures.
+
+| mine | seeds | result |
+| --- | --- | --- |
+| `gateway-tunnel.toml`; at twice the load | 9701 to 9703 | 24.1 to 25.1 witnessed a second; 22.7 to 28.8 |
+| the district on four channels | 9602 | 164 µs; 98.5% witnessed |
+| the district with 25% loss | 9603 | 261 µs; 76% witnessed |
+| the room | 9701 to 9703 | 76 to 79 µs, with up to three stamps unissued |
+| the idle room | 1 to 20 | all tight within 177 s |
+
 ## What is left
 
 - Mine 1011 offers more stamps than two channels carry at 18% loss, and still loses its time.
+- `dense-level.toml` keeps its time and issues every stamp, but on an earlier build only 13% were witnessed. Its group interval was 81 µs, and its mine-wide one 260.
 - Once a mine is behind, far copies take over half of the records' air, which keeps it behind.
 - In a vein with four neighbours and four channels, the air delivers what loss and fades leave. Its groups hand over too often to get a lease.
 - Small mines send 2.3 to 3.8 time frames a second. In an idle tunnel of 41, votes and their answers take 0.7.

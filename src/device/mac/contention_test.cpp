@@ -51,7 +51,9 @@ TEST(Contention, AllTheRecordsOfACrowdTakeTheSameSmallPartOfItsAir) {
       const double all =
           (neighbours + 1) * Neighbourhood(channels, neighbours, Demand::records).air_taken(Share::records);
       EXPECT_LT(all, 0.25 * static_cast<double>(channels)) << channels << " " << neighbours;
-      EXPECT_GT(all, 0.09 * static_cast<double>(channels)) << channels << " " << neighbours;
+      const std::int64_t own =
+          std::max<std::int64_t>(Hopping(Pace(TestAir::kChannels), channels).message_channels(), 1);
+      EXPECT_GT(all, 0.18 * static_cast<double>(own)) << channels << " " << neighbours;
     }
   }
 }
@@ -75,6 +77,19 @@ TEST(Contention, RecordsLeaveTheAirToAMineThatSeeksItsTimeButDoNotStop) {
   const double all = 9 * Neighbourhood(1, 8, Demand::time).air_taken(Share::records);
   EXPECT_LT(all, 0.1);
   EXPECT_GT(all, 0.05);
+}
+
+TEST(Contention, ACrowdsNoticesLeaveTheAirToItsStamps) {
+  const Share notices = share_of(Priority::health, MessageKind::map);
+  EXPECT_LT(48 * Neighbourhood(1, 47, Demand::stamps).air_taken(notices), 0.1);
+}
+
+TEST(Contention, AJammerCostsBoundedPartsThatAreSoonForgotten) {
+  // It keeps every neighbour's stamps waiting.
+  Neighbourhood tunnel(1, 8, Demand::stamps);
+  EXPECT_LT(tunnel.contention.parts(Share::stamps), 30);
+  for (DeviceId device = 1; device <= 8; ++device) tunnel.hear(device, Demand::none);
+  EXPECT_EQ(tunnel.contention.parts(Share::records), 1);
 }
 
 TEST(Contention, OneLiarCountsAsOneDeviceWithStampsAndStrainsNobody) {

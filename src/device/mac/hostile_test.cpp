@@ -34,6 +34,14 @@ Nanos time_to_deliver(TestAir& air, std::size_t bytes, Priority priority,
   return air.now - began;
 }
 
+TEST(HostileAir, APieceOfAnUnknownClassIsIgnored) {
+  TestAir air(2);
+  air.inject(1, encode(PieceFrame{.from = 0, .to = 1, .priority = Priority{7}, .last = true}));
+  air.run(kSecond);
+  EXPECT_THAT(air.nodes[1].received, testing::IsEmpty());
+  EXPECT_THAT(air.sent, testing::IsEmpty());
+}
+
 TEST(HostileAir, ASenderThatKeepsMessagesUnfinishedHoldsUpNobody) {
   for (const bool resends : {false, true}) {
     for (const Priority priority : {Priority::groups, Priority::bulk}) {
