@@ -28,6 +28,7 @@ A liar could otherwise have the datum brought to a dead end. At first each rival
 
 On small frames a map takes about a hundred frames from each device, and one was begun whenever the feeds stopped. A heal also met a move of one side's datum, and took 59 s in place of 45.
 A leased mine now makes no map there until some device is too far, and no move is invited while new voters are being heard.
+Going by hops alone still moved the datum of a deep mine that had 145 µs, which then had up to 700 for a minute. So that device must also be wide.
 
 ## A first start with no feed
 
@@ -40,6 +41,21 @@ A vein with four neighbours, four channels and 18% loss moved its datums without
 
 A line of 400 devices and 40 vehicles was cut into 31 pieces for 100 s. It was one group 38 s after the heal before this work, and 41 to 55 s on its variants. After 80 s of 70% loss, about a hundred groups were one in 30 s.
 So the guess that groups are founded faster than they merge was wrong, where the air is not starved. Such a storm still leaves a margin of 20 to 30 ms, and takes two minutes or more.
+
+## Under load
+
+These are of one seed that nothing was tuned on, with stamps, and with the narrower beacons and the new sharing of the air. Each run was ended soon after it was tight, and the rockburst came at 140 s.
+
+| scenario | 0.4 | now |
+| --- | --- | --- |
+| `district-accident` | 56 / 68 | 27 / 68 |
+| `district-datum-lost`; `-small-side` | never | 29 / 68; 27 / 71 |
+| `district-heal`: its split, group only; its heal | 58; 69 | 17; 32 |
+| `district-part-blackout` | 43 | 22 |
+| `district-blackout`; `-blackout-no-feed` | 95 / 95; 78 / an hour | 37 / 78; 28 / 82 |
+| `district-cold-start`; `-cold-start-no-feed` | 85; 117 | 73; 116 |
+| `rockburst-district` | 176, group | 52 / 68 |
+| `district-one-ramp`: tight mine-wide in two minutes | 27% of stamps | 86% of answers |
 
 ## Rules that were tried without
 
