@@ -6,6 +6,7 @@
 #include "common/utc/leap_list.h"
 #include "common/utc/utc.h"
 #include "device/log/exchange/messages.h"
+#include "device/log/stamps/waiting_trails.h"
 #include "device/log/store/log_state.h"
 #include "device/mac/mac.h"
 #include "device/net/health/health_wave.h"
@@ -15,6 +16,7 @@
 #include "device/record/checkpoint.h"
 #include "device/record/lean_bearing.h"
 #include "device/record/signed_head.h"
+#include "device/record/tries.h"
 #include "device/roster/builder.h"
 #include "device/roster/spreader.h"
 #include "device/wire/beacon_reader.h"
@@ -74,6 +76,7 @@ void read_frames(ByteView input) {
 void use_record(ByteView bytes) {
   Verifier verifier(sample_roster());
   const VerifiedRecord record = verifier.verify(bytes);
+  for (const KeyedStamp& keyed : keyed_stamps(record.entry)) (void)capture_of(record.entry, keyed.id.index);
   inquiry::Timing timing = inquiry::timing_of(record.entry, record.index);
   const inquiry::OpenNote note{
       {}, {timing.device, timing.answer.boot}, {{-kMaxCounter}, {kMaxCounter}}, {timing.answer}};
@@ -211,6 +214,8 @@ void records(ByteView input) {
   }
   brief_forms(input);
   if (const auto checkpoint = decode_checkpoint(input)) (void)checkpoint_note(*checkpoint, *sample_roster());
+  if (WaitingTrails trails; trails.inherit(input))
+    ensure(WaitingTrails().inherit(trails.row()), "unsigned trails outlast a second power cut");
   (void)decode_acknowledgement(input);
   (void)decode_accusation(input);
   if (const auto head = decode_head({NoteKind::head, {input.begin(), input.end()}}))
