@@ -6,6 +6,7 @@
 #include "exhibits.h"
 #include "files.h"
 #include "host/provision/keys.h"
+#include "host/os/files.h"
 #include "inquiry/excerpt.h"
 #include "inquiry/reconcile.h"
 #include "output.h"
@@ -81,10 +82,11 @@ int export_record(const Archive& archive, const Arguments& arguments, const Dest
   archive.volume(id.log.device).walk({id.log, id.seq, id.seq + 1}, {.on_receipt = [&](const Receipt& each) {
                                        receipts.push_back(each);
                                      }});
-  save_receipts(out.path(), bytes, encode_receipts(receipts));
+  save_with_receipts(out.path(), bytes, encode_receipts(receipts));
+  sync_folder_of(out.path());
   Json names = Json::array();
   for (const auto& [file, content] : files) {
-    file.write(content);
+    if (file.path() != out.path()) file.write(content);
     names.push(file.path().string());
     if (!arguments.json())
       print_row(file.path() == out.path()             ? "Record"

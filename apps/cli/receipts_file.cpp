@@ -41,14 +41,17 @@ static std::vector<Receipt> receipts_to_keep(const fs::path& record) {
   }
 }
 
-void save_receipts(const fs::path& record_file, ByteView record, ByteView fetched) {
+void save_with_receipts(const fs::path& record_file, ByteView record, ByteView fetched) {
+  DraftFile draft(record_file, record);
   std::vector<Receipt> receipts = decode_receipts(fetched).value_or(std::vector<Receipt>{});
   for (const Receipt& kept : receipts_to_keep(record_file)) {
     const Entry entry = decode_record(record).entry;
     const bool known = std::find(receipts.begin(), receipts.end(), kept) != receipts.end();
     if (!known && kept.log == entry.log && kept.seq == entry.seq) receipts.push_back(kept);
   }
-  publish_file(receipts_beside(record_file), encode_receipts(receipts), Publish::replace);
+  DraftFile beside(receipts_beside(record_file), encode_receipts(receipts));
+  draft.publish();
+  beside.publish();
 }
 
 fs::path cover_beside(const fs::path& record) { return fs::path(record).concat(".cover"); }

@@ -152,8 +152,8 @@ std::optional<std::string> save(const client::Outcome& outcome, const Destinatio
   try {
     std::optional<std::string> replaced = in_the_way(place, outcome.stamp);
     if (in_a_batch || replaced) make_way(place, outcome.stamp, in_a_batch || !json);
-    place.write(outcome.stamp.record);
-    save_receipts(place.path(), outcome.stamp.record, outcome.stamp.receipts);
+    save_with_receipts(place.path(), outcome.stamp.record, outcome.stamp.receipts);
+    if (!in_a_batch) sync_folder_of(place.path());
     return replaced;
   } catch (const std::runtime_error& error) {
     throw BadInput(fmt::format("{}; the device keeps the stamp: fetch it with `meshtime get {}`",
@@ -239,6 +239,10 @@ std::vector<std::string> save_all(const std::vector<client::Outcome>& outcomes,
       errors[i] = error.what();
     }
   });
+  std::set<fs::path> synced;
+  for (const Destination& place : places) {
+    if (synced.insert(place.path().parent_path()).second) sync_folder_of(place.path());
+  }
   return errors;
 }
 

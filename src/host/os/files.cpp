@@ -94,28 +94,40 @@ void make_folder(const fs::path& folder, Owner owner) {
   }
 }
 
-void publish_file(const fs::path& file, ByteView bytes, Publish how) {
-  std::string draft = file.string() + ".XXXXXX";
-  const Descriptor fd = own(mkostemp(draft.data(), O_CLOEXEC), "write", file);
-  const std::unique_ptr<const char, int (*)(const char*)> remove_draft(draft.c_str(), unlink);
-  give_to_folder_owner(fd.get(), file);
-  require(fchmod(fd.get(), how == Publish::replace ? 0644 : 0600) == 0 || is_unsupported(errno),
-          "set the mode of", file);
+DraftFile::Name::~Name() { unlink(text.c_str()); }
+
+DraftFile::DraftFile(fs::path file, ByteView bytes, Publish how) : file_(std::move(file)), how_(how) {
+  std::string name = file_.string() + ".XXXXXX";
+  fd_ = own(mkostemp(name.data(), O_CLOEXEC), "write", file_);
+  draft_.text = std::move(name);
+  give_to_folder_owner(fd_.get(), file_);
+  require(fchmod(fd_.get(), how == Publish::replace ? 0644 : 0600) == 0 || is_unsupported(errno),
+          "set the mode of", file_);
   while (!bytes.empty()) {
-    const ssize_t written = write(fd.get(), bytes.data(), bytes.size());
-    require(written > 0, "write", file);
+    const ssize_t written = write(fd_.get(), bytes.data(), bytes.size());
+    require(written > 0, "write", file_);
     bytes = bytes.subspan(static_cast<std::size_t>(written));
   }
-  require(fsync(fd.get()) == 0, "write", file);
-  if (how == Publish::replace) return rename_durably(draft, file);
-  if (link(draft.c_str(), file.c_str()) != 0) {
+  sync_file_range(fd_.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+}
+
+void DraftFile::publish() {
+  require(fsync(fd_.get()) == 0, "write", file_);
+  if (how_ == Publish::new_secret) {
+    if (link(draft_.text.c_str(), file_.c_str()) == 0)
+      return require(unlink(draft_.text.c_str()) == 0, "create", file_);
     // With no hard links, an empty file claims the name.
-    require(is_unsupported(errno), "create", file);
-    own(open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), "create", file);
-    return rename_durably(draft, file);
+    require(is_unsupported(errno), "create", file_);
+    own(open(file_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), "create", file_);
   }
-  require(unlink(draft.c_str()) == 0, "create", file);
-  require(fsync(open_folder_of(file).get()) == 0, "write", file);
+  require(rename(draft_.text.c_str(), file_.c_str()) == 0, "write", file_);
+}
+
+void sync_folder_of(const fs::path& file) { require(fsync(open_folder_of(file).get()) == 0, "write", file); }
+
+void publish_file(const fs::path& file, ByteView bytes, Publish how) {
+  DraftFile(file, bytes, how).publish();
+  sync_folder_of(file);
 }
 
 void overwrite_file(const fs::path& file, ByteView bytes) {

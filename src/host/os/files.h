@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "common/base/bytes.h"
+#include "host/os/descriptor.h"
 
 namespace meshtime {
 
@@ -33,6 +34,28 @@ enum class Publish : std::uint8_t {
 
 /// Writes a file whole or not at all, durably. When root writes, the file goes to the owner of its folder.
 void publish_file(const std::filesystem::path& file, ByteView bytes, Publish how);
+
+/// The same in steps, so that files which are published together wait for the disk together.
+class DraftFile {
+ public:
+  /// Starts writing, under another name.
+  DraftFile(std::filesystem::path file, ByteView bytes, Publish how = Publish::replace);
+  /// Its name is durable only after `sync_folder_of`.
+  void publish();
+
+ private:
+  struct Name {
+    ~Name();
+    std::string text;
+  };
+
+  std::filesystem::path file_;
+  Publish how_;
+  Name draft_;
+  Descriptor fd_;
+};
+void sync_folder_of(const std::filesystem::path& file);
+
 /// For a small file that changes often, and whose loss does no harm: it is synced only when it is new.
 void overwrite_file(const std::filesystem::path& file, ByteView bytes);
 void rename_durably(const std::filesystem::path& from, const std::filesystem::path& to);
