@@ -45,12 +45,17 @@ void warn_of_reservations(const Archive& archive, const EventQuery& query, const
   for (const std::string& line : reservations(archive, query, events)) warn(line);
 }
 
+Json line_of(const Cells& cells) {
+  Json line = Json::object();
+  for (const auto& [column, cell] : cells) line.set(column, cell);
+  return line;
+}
+
 int run_timeline(const Arguments& arguments) {
   std::optional<Destination> csv;
   std::optional<Destination> page;
   if (arguments.has("--csv")) csv.emplace(arguments, "--csv", Content::other);
   if (arguments.has("--html")) page.emplace(arguments, "--html", Content::other);
-  if (arguments.json() && !csv && !page) throw BadInput("with --json, give --csv or --html");
   const Archive archive = open_archive(arguments, "ARCHIVE");
   const Roster& roster = *archive.roster();
   const EventQuery query{.selection = selection_of(arguments, archive),
@@ -58,7 +63,8 @@ int run_timeline(const Arguments& arguments) {
                          .most = kMaxEvents,
                          .threads = jobs_of(arguments)};
   Events events = select_events(archive, query);
-  const std::vector<TimelineRow> rows = arrange(std::move(events.verified));
+  PairBook pairs(archive);
+  const std::vector<TimelineRow> rows = arrange(std::move(events.verified), &pairs);
   if (csv) csv->write(bytes_of(timeline_csv(rows, roster, zone())));
   if (page) {
     const AuditVerdict verdict = write_audit(archive, {query.threads}, false, [](const std::string&) {});
@@ -67,6 +73,9 @@ int run_timeline(const Arguments& arguments) {
   }
   if (csv || page) {
     print_summary(rows, events, roster, reservations(archive, query, events), arguments.json());
+  } else if (arguments.json()) {
+    for (std::size_t index = 0; index < rows.size(); ++index)
+      print(line_of(cells_of(rows[index], index, roster, zone())));
   } else {
     fmt::print("{}", timeline_csv(rows, roster, zone()));
   }
@@ -80,7 +89,8 @@ int run_find(const Arguments& arguments) {
   const EventQuery query{
       .digest = digest_file(arguments.text("FILE")), .most = kMaxEvents, .threads = jobs_of(arguments)};
   Events events = select_events(archive, query);
-  const std::vector<TimelineRow> rows = arrange(std::move(events.verified));
+  PairBook pairs(archive);
+  const std::vector<TimelineRow> rows = arrange(std::move(events.verified), &pairs);
   Json stamps = Json::array();
   for (const TimelineRow& row : rows) {
     const Event& event = row.event;
