@@ -52,6 +52,9 @@ target_compile_definitions(core PRIVATE "MESHTIME_VERSION_NUMBERS=${CMAKE_MATCH_
 # With ipa-modref, GCC 12.2 makes wrong code: it drops the result in `seal_at().due(now)`.
 target_compile_options(core PUBLIC -fno-exceptions -fno-rtti -fno-threadsafe-statics -flto -Wno-psabi -Wno-narrowing
                        -ffp-contract=off -fno-strict-aliasing -fno-ipa-modref)
+# Each of these makes the image smaller than -Os alone does.
+target_compile_options(core PUBLIC -fno-sized-deallocation -fno-tree-loop-optimize -fno-ivopts -fno-move-loop-invariants
+                       --param=sra-max-scalarization-size-Osize=64)
 target_precompile_headers(core PRIVATE <algorithm> <deque> <functional> <list> <map> <memory> <optional> <set> <span>
                           <string> <variant> <vector>)
 target_include_directories(core PUBLIC ${root}/src)
@@ -63,5 +66,5 @@ target_compile_options(replay.elf PRIVATE -Wall -Wextra -Wno-missing-field-initi
 # The small C++ library has no exceptions, but the small C library's malloc and memcpy are slow.
 target_link_libraries(replay.elf PRIVATE core sodium cbor -Wl,--start-group stdc++_nano m c rdimon gcc -Wl,--end-group)
 target_link_options(replay.elf PRIVATE -nostdlib -flto=3 -Wno-psabi -T${PROJECT_SOURCE_DIR}/board/mps2-an386.ld
-                    -Wl,--gc-sections -Wl,--defsym=fprintf=fiprintf -Wl,-Map=replay.map)
+                    -Wl,--gc-sections -Wl,-Map=replay.map)
 set_target_properties(replay.elf PROPERTIES LINK_DEPENDS ${PROJECT_SOURCE_DIR}/board/mps2-an386.ld)

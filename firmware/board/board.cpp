@@ -5,8 +5,10 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdarg>
 #include <cstdio>
 #include <cstdlib>
+#include <string_view>
 
 #include "common/base/error.h"
 
@@ -32,6 +34,8 @@ std::uint8_t* highest_heap_top = end;
 volatile std::uint32_t& port(std::uintptr_t address) {
   return *reinterpret_cast<volatile std::uint32_t*>(address);
 }
+
+void complain(std::string_view text) { (void)write(STDERR_FILENO, text.data(), text.size()); }
 
 void fault() { ensure(false, "the processor does not fault"); }
 
@@ -77,9 +81,24 @@ extern "C" {
   asm("movw r0, #:lower16:thread_block\n movt r0, #:upper16:thread_block\n bx lr");
 }
 
+/// The core prints only a broken invariant, as one `%s`. Newlib's own would bring in all its streams.
+[[gnu::used]] int fprintf(FILE* /*stream*/, const char* format, ...) {
+  std::va_list arguments;
+  va_start(arguments, format);
+  const std::string_view text = format;
+  const std::size_t gap = text.find("%s");
+  complain(text.substr(0, gap));
+  if (gap != std::string_view::npos) {
+    complain(va_arg(arguments, const char*));
+    complain(format + gap + 2);
+  }
+  va_end(arguments);
+  return 0;
+}
+
 /// The C++ library calls this when it has no memory, or would have thrown.
 [[gnu::used]] void abort() {
-  (void)std::fputs("aborted\n", stderr);
+  complain("aborted\n");
   _exit(3);
 }
 

@@ -1,4 +1,5 @@
 #include "device/evidence/grounds.h"
+#include "common/base/sorting.h"
 
 namespace meshtime {
 namespace {
@@ -100,7 +101,7 @@ std::optional<BoundTerms> terms_of(const Grounds& grounds, const Answer& answer,
     if (const auto& ruler = rulers[r])
       widths.emplace_back(ruler->half_width(), bearing.bounds[r].value_or(Interval<Nanos>{}).half_width());
   }
-  std::sort(widths.begin(), widths.end());
+  sort_all(widths);
   const Nanos group = std::min(time->half_width(), line);
   const Nanos ruler = std::min(widths[widths.size() / 2].first, group);
   const Nanos surveyed = std::min(widths[widths.size() / 2].second, ruler);

@@ -4,6 +4,7 @@
 
 #include "common/base/extremes.h"
 #include "common/base/random.h"
+#include "common/base/sorting.h"
 
 namespace meshtime {
 namespace {
@@ -117,7 +118,7 @@ Nanos NeighbourTable::usual_wait(Uptime now) const {
   for (const Station& each : stations_) {
     if (each.proven(context_.pace.silence, now)) waits.push_back(each.usual_wait);
   }
-  std::ranges::sort(waits);
+  sort_all(waits);
   return waits.empty() ? 0 : waits[(waits.size() - 1) / 2];
 }
 

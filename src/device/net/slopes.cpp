@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include "common/base/sorting.h"
 
 namespace meshtime::net {
 namespace {
@@ -42,7 +43,7 @@ bool branches_near(const Roster& roster, DeviceId here) {
   std::size_t most = 0;
   for (const auto& [device, one] : search.found)
     most = std::max({most, links.emplace_back(roster.links(device).size()), ++rings[one.hops]});
-  std::ranges::sort(links);
+  sort_all(links);
   return links.size() > 1 && most > links[links.size() / 2];
 }
 

@@ -1,6 +1,7 @@
 // Merges: a history takes in a branch that parted from it, and keeps that branch whole.
 #include <numeric>
 
+#include "common/base/sorting.h"
 #include "device/roster/history.h"
 
 namespace meshtime {
@@ -73,7 +74,7 @@ Problem RosterHistory::inherit_keys(const RosterHistory& branch, DeviceId shared
   const auto first_key = [this](DeviceId device) { return roster_format::entry_key(entry_bytes(device)); };
   std::vector<DeviceId> newcomers(versions_.back().size - shared);
   std::iota(newcomers.begin(), newcomers.end(), shared);
-  std::ranges::sort(newcomers, {}, first_key);
+  sort_all(newcomers, {}, first_key);
   const auto heir_of = [&](DeviceId device) -> std::optional<DeviceId> {
     if (device < shared) return device;
     const PublicKey key = roster_format::entry_key(branch.entry_bytes(device));

@@ -3,6 +3,7 @@
 #include <numeric>
 #include <utility>
 #include <vector>
+#include "common/base/sorting.h"
 
 namespace meshtime {
 namespace {
@@ -74,7 +75,7 @@ std::optional<Slip> ClockTrust::check(std::span<Link* const> links, Counter now)
   if (!measuring_) {
     if (watched.empty()) return std::nullopt;
     // Nothing that it holds rests on its first link alone, which may be a liar's and end before the check.
-    std::ranges::sort(watched, {}, [](const auto& each) { return each.span.earliest; });
+    sort_all(watched, {}, [](const auto& each) { return each.span.earliest; });
     witnessed_.ns = std::max(witnessed_.ns, watched[std::min(liars_, watched.size() - 1)].span.earliest);
     measuring_ = watched.size() > liars_ || now.ns - watched[0].span.earliest > pace_.silence;
     return std::nullopt;

@@ -1,4 +1,5 @@
 #include "device/groups/lease/tally.h"
+#include "common/base/sorting.h"
 
 namespace meshtime {
 namespace {
@@ -6,7 +7,7 @@ namespace {
 // The end of the longest lease that a quorum of these grants.
 std::optional<MeshTime> quorum_until(std::vector<Grant>& grants, std::size_t quorum) {
   if (grants.size() < quorum) return std::nullopt;
-  std::sort(grants.begin(), grants.end(), [](const Grant& a, const Grant& b) { return a.until > b.until; });
+  sort_all(grants, [](const Grant& a, const Grant& b) { return a.until > b.until; });
   return grants[quorum - 1].until;
 }
 
@@ -18,7 +19,7 @@ Count count_grants(std::vector<Grant> grants, std::size_t quorum, MeshTime time)
   const auto until = quorum_until(grants, quorum);
   if (!until || until <= count.exact_until) return count;
   std::erase_if(grants, [&](const Grant& grant) { return grant.until < *until; });
-  std::sort(grants.begin(), grants.end(), [](const Grant& a, const Grant& b) {
+  sort_all(grants, [](const Grant& a, const Grant& b) {
     return std::tuple(a.exact_from, a.margin) < std::tuple(b.exact_from, b.margin);
   });
   Grant all = grants[0];
@@ -51,7 +52,7 @@ std::optional<MeshTime> Tally::parent_until(const Roster& roster) const {
     if (seat.granting && seat.granting->parent_until) ends.push_back(*seat.granting->parent_until);
   }
   if (ends.empty()) return std::nullopt;
-  std::sort(ends.begin(), ends.end());
+  sort_all(ends);
   return ends[std::min(ends.size(), roster.quorum()) - 1];
 }
 

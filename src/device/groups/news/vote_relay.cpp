@@ -1,6 +1,7 @@
 #include "device/groups/news/vote_relay.h"
 
 #include "common/base/extremes.h"
+#include "common/base/sorting.h"
 #include "device/groups/lease/tally.h"
 
 namespace meshtime {
@@ -53,7 +54,7 @@ std::vector<const Peer*> VoteRelay::nearer(const Peers& peers, Counter now) cons
     if (is_usable(peer, now) && peer.position.distance < std::max<std::int64_t>(distance_, 1))
       found.push_back(&peer);
   }
-  std::ranges::sort(found, {}, [&](const Peer* peer) {
+  sort_all(found, {}, [&](const Peer* peer) {
     return std::tuple(now - peer->heard > kRoundsToAnswer * pace_.period, peer->maybe_relayed,
                       peer->position.distance, peer->member.device);
   });

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <limits>
+#include "common/base/sorting.h"
 
 namespace meshtime {
 namespace {
@@ -61,8 +62,7 @@ std::vector<Member> choose_datum(const Situation& situation, bool failed_before,
                                                     : width * (1 + 3 * random.unit()),
                         neighbour.get());
   }
-  std::stable_sort(ranked.begin(), ranked.end(),
-                   [](const auto& a, const auto& b) { return a.first < b.first; });
+  stable_sort_all(ranked, [](const auto& a, const auto& b) { return a.first < b.first; });
   Clique candidates;
   for (std::size_t c = 0; c < std::min(ranked.size(), kMaxCandidates); ++c)
     candidates.push_back(ranked[c].second);
@@ -70,8 +70,7 @@ std::vector<Member> choose_datum(const Situation& situation, bool failed_before,
   std::vector<Member> members{situation.self};
   for (const Neighbour* neighbour : largest_clique(candidates, full_datum(situation.rules()) - 1))
     members.push_back(neighbour->member());
-  std::sort(members.begin(), members.end(),
-            [](const Member& a, const Member& b) { return a.device < b.device; });
+  sort_all(members, [](const Member& a, const Member& b) { return a.device < b.device; });
   return members;
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "common/base/sorting.h"
 #include "device/groups/lease/margin.h"
 #include "device/steering/averages.h"
 
@@ -90,7 +91,7 @@ std::vector<Origin> opinions_in_reach(const Origin& own, const Situation& situat
                          chain(static_cast<double>(opinion->ppb), counter->ppb)},
                         opinion->pedigree});
   }
-  std::ranges::stable_sort(opinions, {}, [](const Origin& each) { return each.course.y; });
+  stable_sort_all(opinions, {}, [](const Origin& each) { return each.course.y; });
   return opinions;
 }
 
@@ -115,7 +116,7 @@ std::optional<Origin> middle_of(std::vector<Origin> opinions, Pedigree pedigree,
     middle.course = opinions[count / 2 - 1].course;
     middle.doubt = kOpinionDoubt + std::min(middle.course.y - opinions[0].course.y, kCalendarsDiffer);
   }
-  std::ranges::sort(opinions, {}, [](const Origin& each) { return each.course.ppb; });
+  sort_all(opinions, {}, [](const Origin& each) { return each.course.ppb; });
   middle.course.ppb = opinions[count / 2].course.ppb;
   if (trimmed >= liars || pedigree <= Pedigree::calendar) return middle;
   // Either of two rates may be a liar's. Its own is the third, if it has one, and otherwise they must agree.

@@ -1,6 +1,7 @@
 #include "device/log/copies/archives.h"
 
 #include <algorithm>
+#include "common/base/sorting.h"
 
 namespace meshtime {
 namespace {
@@ -21,7 +22,7 @@ std::vector<const net::Route*> Archives::usable() const {
   std::vector<const net::Route*> routes = routes_.ranked();
   std::erase_if(routes, [](const net::Route* route) { return !route->advert.archiving; });
   // A missed round is no reason to go the long way: failures show whether a gateway is gone.
-  std::ranges::stable_sort(routes, {}, [](const net::Route* route) { return route->advert.hops; });
+  stable_sort_all(routes, {}, [](const net::Route* route) { return route->advert.hops; });
   routes.resize(std::min(routes.size(), net::Routes::kPassedOn));
   if (is_for_the_next(attempt_)) std::ranges::reverse(routes);
   return routes;

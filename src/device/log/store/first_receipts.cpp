@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <utility>
+#include "common/base/sorting.h"
 
 namespace meshtime {
 namespace {
@@ -21,7 +22,7 @@ std::vector<Receipt> receipts_in(const std::vector<Row>& rows, Seq seq) {
     const auto receipt = is_receipt ? decode_receipt(row.value) : std::nullopt;
     if (receipt && receipt->seq == seq) receipts.push_back(*receipt);
   }
-  if (receipts.size() > kWantedReceipts) std::ranges::stable_sort(receipts, {}, held_by);
+  if (receipts.size() > kWantedReceipts) stable_sort_all(receipts, {}, held_by);
   return receipts;
 }
 

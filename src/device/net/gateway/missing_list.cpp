@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "common/base/sorting.h"
 #include "device/net/advert.h"
 
 namespace meshtime::net {
@@ -99,7 +100,7 @@ std::vector<Missing> MissingList::next_round() {
     ++ranked.back().run.end;
     ranked.back().rank = std::min(ranked.back().rank, rank);
   }
-  std::ranges::sort(ranked, {}, [](const RankedRun& each) { return std::pair(each.rank, each.run.first); });
+  sort_all(ranked, {}, [](const RankedRun& each) { return std::pair(each.rank, each.run.first); });
   std::vector<Missing> named = fit(ranked, usual_bytes_for_missing(context_.air));
   for (const Missing& run : named) {
     for (DeviceId device = run.first; device < run.end; ++device) {
