@@ -54,7 +54,7 @@ target_compile_options(core PUBLIC -fno-exceptions -fno-rtti -fno-threadsafe-sta
                        -ffp-contract=off -fno-strict-aliasing -fno-ipa-modref)
 # Each of these makes the image smaller than -Os alone does.
 target_compile_options(core PUBLIC -fno-sized-deallocation -fno-tree-loop-optimize -fno-ivopts -fno-move-loop-invariants
-                       --param=sra-max-scalarization-size-Osize=64)
+                       --param=sra-max-scalarization-size-Osize=64 --param=uninlined-function-insns=0)
 target_precompile_headers(core PRIVATE <algorithm> <deque> <functional> <list> <map> <memory> <optional> <set> <span>
                           <string> <variant> <vector>)
 target_include_directories(core PUBLIC ${root}/src)
@@ -65,6 +65,6 @@ target_include_directories(replay.elf PRIVATE ${root})
 target_compile_options(replay.elf PRIVATE -Wall -Wextra -Wno-missing-field-initializers -Werror)
 # The small C++ library has no exceptions, but the small C library's malloc and memcpy are slow.
 target_link_libraries(replay.elf PRIVATE core sodium cbor -Wl,--start-group stdc++_nano m c rdimon gcc -Wl,--end-group)
-target_link_options(replay.elf PRIVATE -nostdlib -flto=3 -Wno-psabi -T${PROJECT_SOURCE_DIR}/board/mps2-an386.ld
-                    -Wl,--gc-sections -Wl,-Map=replay.map)
+target_link_options(replay.elf PRIVATE -nostdlib -flto -flto-partition=one -Wno-psabi -T${PROJECT_SOURCE_DIR}/board/mps2-an386.ld
+                    -Wl,--gc-sections -Wl,--defsym=fiprintf=fprintf -Wl,-Map=replay.map)
 set_target_properties(replay.elf PROPERTIES LINK_DEPENDS ${PROJECT_SOURCE_DIR}/board/mps2-an386.ld)

@@ -1,6 +1,7 @@
 #include "device/groups/news/line_teller.h"
 
 #include "common/base/random.h"
+#include "common/base/sorting.h"
 #include "device/wire/line_change.h"
 
 namespace meshtime {
@@ -244,7 +245,7 @@ std::vector<LineTeller::Wanted> LineTeller::wanted_lines(const Datums& datums, c
         wanted.push_back({effort.tries, d, m});
     }
   }
-  std::sort(wanted.begin(), wanted.end());
+  sort_all(wanted);
   return wanted;
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "common/base/sorting.h"
 #include "device/groups/lease/margin.h"
 
 namespace meshtime {
@@ -162,7 +163,7 @@ std::vector<Datum> Allegiance::candidates(const Peers& peers, const Roster& rost
            (followers <= tolerated_faults_ && !(invitation_ && invitation_->group == datum.group)) ||
            (followed_ && !orphaned_ && !is_pair(*followed_) && rank(datum) < rank(*followed_));
   });
-  std::sort(groups.begin(), groups.end(), [&](const Datum& a, const Datum& b) { return rank(a) > rank(b); });
+  sort_all(groups, [&](const Datum& a, const Datum& b) { return rank(a) > rank(b); });
   return groups;
 }
 

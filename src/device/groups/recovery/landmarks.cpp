@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/base/extremes.h"
+#include "common/base/sorting.h"
 
 namespace meshtime {
 namespace {
@@ -159,7 +160,7 @@ std::optional<HopMap> Landmarks::poll(Counter now) {
     if (owed_[landmark] > 0) landmarks.push_back(static_cast<std::uint8_t>(landmark));
   }
   // First tellings come before repeats, and far landmarks before near ones, as the furthest decide.
-  std::sort(landmarks.begin(), landmarks.end(), [&](std::uint8_t a, std::uint8_t b) {
+  sort_all(landmarks, [&](std::uint8_t a, std::uint8_t b) {
     return std::tuple(owed_[a], hops_[a], a) > std::tuple(owed_[b], hops_[b], b);
   });
   landmarks.resize(std::min(landmarks.size(), counts_per_frame_));

@@ -1,0 +1,16 @@
+# Holding the firmware image down
+
+Chained receipts, dense trails and recovery took the image from 675 KB to over 727, against a guard of 690. No function is over 11 KB, so the cure had to be general.
+The core grew between these trials, so each row is against the image just before it.
+
+| change | result |
+| --- | --- |
+| Five passes off and `uninlined-function-insns=8`, chosen on two files without link-time optimisation | 2 KB larger. What that sample says of inlining does not hold for the whole image |
+| Clang 14 with `-Oz`, its outliner and folding of equal functions | 762 KB. The guess was a fifth smaller |
+| No sized deallocation or loop passes, and structures split into scalars | 722 KB, though the core had grown |
+| One sort for all types, which orders places and then swaps the items | 21 KB smaller. There were 29 copies. It makes the library's comparisons in the library's order, so ties fall as on a host |
+| `max-inline-insns-size=3` | 17 KB larger |
+| `uninlined-function-insns=0` | 2 KB smaller |
+| No streams, four more sorts and one partition | 10 KB smaller: 689 KB. It was `mallinfo` that brought in the streams |
+
+What is left to take: libsodium's table of 31 KB, 148 `std::function`s at 5 KB for their managers alone, and 16 KB of map and vector growth.
