@@ -73,9 +73,13 @@ class Pairs:
     def __init__(self, roster: Roster, entries: Iterable[Entry] = ()) -> None:
         self._roster, self._terms = roster, roster.terms
         self._trails: dict[Round, dict[Tag, Logged]] = defaultdict(dict)
-        for entry in sorted(entries, key=lambda each: each.hash):
-            for trail in logged_in(entry, freedom(self._terms, True, False).slope):
-                self._trails[trail.time, trail.moment is None].setdefault(trail.tag, trail)
+        disputed = set()
+        for trail in (each for entry in entries for each in logged_in(entry, freedom(self._terms, True, False).slope)):
+            name = trail.time, trail.moment is None
+            if self._trails[name].setdefault(trail.tag, trail) != trail:
+                disputed.add((name, trail.tag))
+        for name, tag in disputed:
+            del self._trails[name][tag]
         self._survey: Callable[[Round], LinkSurvey] = lru_cache(64)(lambda name: LinkSurvey(
             self._trails[name], freedom(self._terms, True, False).slope, self._terms.tolerated_faults))
         self._by_links = cache(self._find_links)

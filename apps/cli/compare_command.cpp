@@ -111,7 +111,7 @@ std::string describe(const TiedGap& tied) {
   return fmt::format(
       "the links between their two devices, {} {} apart, as the trails of those on the way logged them. One "
       "in each "
-      "neighbourhood may have lied, but the two issuers must have stayed sound for {}",
+      "neighbourhood may have lied or forged its trail, but the two issuers must have stayed sound for {}",
       tied.hops, tied.hops == 1 ? "hop" : "hops", span);
 }
 

@@ -22,6 +22,8 @@ struct DenseLink {
   DeviceId device = 0;
   BootTag start = 0;
   Interval<Nanos> theirs;  ///< That neighbour's counter, when the device's was exactly the trail's.
+
+  friend bool operator==(const DenseLink&, const DenseLink&) = default;
 };
 
 struct DenseTrail {

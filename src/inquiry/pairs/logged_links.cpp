@@ -30,7 +30,6 @@ std::optional<Interval<Nanos>> LoggedLinks::link_to(const LoggedLinks& other) co
 
 std::vector<LoggedLinks> logged_links(const Entry& entry, const Roster& roster) {
   const Freedom freedom = between_devices(roster.rules().ratings, false, false);
-  const Digest hash = entry_hash(encode_payload(entry), roster.scheme());
   const DeviceId device = entry.log.device;
   std::vector<LoggedLinks> all;
   for (const Note& note : entry.notes) {
@@ -38,15 +37,14 @@ std::vector<LoggedLinks> logged_links(const Entry& entry, const Roster& roster) 
       if (trail.group == 0) continue;
       const Nanos counter = trail.answer.counter.ns;
       trail.answer.era = era_beside(entry, trail.answer.era.number);
-      all.push_back(
-          {{device, trail.answer.boot}, false, trail.round * kTrailGap, counter, {}, trail.answer, hash});
+      all.push_back({{device, trail.answer.boot}, false, trail.round * kTrailGap, counter, {}, trail.answer});
       for (const TrailLink& link : trail.links) {
         if (link.when.widened(kSecond).contains(counter)) add_link(all.back(), link.at(counter, freedom));
       }
     }
     const DenseNote dense = dense_in(note);
     for (const DenseTrail& trail : dense.trails) {
-      all.push_back({{device, dense.boot}, true, trail.round * kDenseGap, trail.counter, {}, {}, hash});
+      all.push_back({{device, dense.boot}, true, trail.round * kDenseGap, trail.counter});
       for (const DenseLink& link : trail.links) add_link(all.back(), link);
     }
   }

@@ -19,7 +19,6 @@ struct LoggedLinks {
   Nanos counter = 0;
   std::vector<DenseLink> links;  ///< At most one to each other device.
   Answer answer;                 ///< At that reading. A dense trail has none.
-  Digest entry{};  ///< The hash of the one that holds it. Of two trails for one round, the lower counts.
 
   /// That start's counter.
   [[nodiscard]] std::optional<Interval<Nanos>> link_to(StartTag start) const;

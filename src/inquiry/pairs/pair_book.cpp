@@ -23,6 +23,15 @@ std::optional<Nanos> trail_time(const Timing& timing) {
   return when->middle().ns;
 }
 
+bool say_the_same(const LoggedLinks& one, const LoggedLinks& other) {
+  const auto said = [](const LoggedLinks& trail) {
+    const Answer& answer = trail.answer;
+    return std::tie(trail.member, trail.counter, answer.era, answer.group, answer.interval,
+                    answer.group_interval, answer.true_interval);
+  };
+  return said(one) == said(other) && std::ranges::is_permutation(one.links, other.links);
+}
+
 bool is_unbroken(const Timing& timing, Interval<Nanos> readings) {
   // A stretch ends at a trail, and another device's trail of that round is a moment away.
   return timing.unbroken &&
@@ -44,13 +53,14 @@ const LoggedLinks* PairBook::trail(StartTag start, RoundName round) {
     const Interval<Nanos> span{first, first + kBlock - 1};
     for (const LoggedLinks& each : source_(start.first, span)) {
       if (!span.contains(each.time)) continue;
-      LoggedLinks& kept =
+      auto& kept =
           own->second.try_emplace({{each.time, each.dense}, boot_tag(each.member.boot)}, each).first->second;
-      if (each.entry < kept.entry) kept = each;
+      // Otherwise a later liar could put its own in the place of an honest one.
+      if (kept && !say_the_same(*kept, each)) kept.reset();
     }
   }
   const auto found = own->second.find({round, start.second});
-  return found == own->second.end() ? nullptr : &found->second;
+  return found == own->second.end() || !found->second ? nullptr : &*found->second;
 }
 
 std::optional<PairBook::Tie> PairBook::by_links(const Timing& ruler, const Timing& target, RoundName round) {

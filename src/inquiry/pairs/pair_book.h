@@ -34,7 +34,7 @@ class PairBook {
   using RoundName = std::pair<Nanos, bool>;
   /// The trails of a few minutes.
   struct Block {
-    std::map<DeviceId, std::map<std::pair<RoundName, BootTag>, LoggedLinks>> trails;
+    std::map<DeviceId, std::map<std::pair<RoundName, BootTag>, std::optional<LoggedLinks>>> trails;
     std::map<RoundName, LinkSurvey> surveys;
   };
   struct Tie {
