@@ -15,14 +15,26 @@ void RateWatch::note(double against_counter, double oscillator_ppm, check::RateC
 }
 
 void RateWatch::see(const Outlook& outlook, Counter now, double oscillator_ppm, check::RateChange when) {
+  outlook_ = outlook;
+  follow(now, oscillator_ppm, when);
+}
+
+bool RateWatch::see_unchanged(const Answer& ahead, Counter now, double oscillator_ppm,
+                              check::RateChange when) {
+  if (!ahead.time || outlook_.at(ahead.counter).time != ahead.time) return false;
+  follow(now, oscillator_ppm, when);
+  return true;
+}
+
+void RateWatch::follow(Counter now, double oscillator_ppm, check::RateChange when) {
   constexpr double kGainUnit = 0x1p-32;
   constexpr Nanos kRounding = 4;
-  const std::optional<MeshTime> time = outlook.at(now).time;
+  const std::optional<MeshTime> time = outlook_.at(now).time;
   if (!time) return;
   ++count_;
-  if (now - outlook.base < outlook.turn)
-    note(static_cast<double>(outlook.time_before.gain) * kGainUnit, oscillator_ppm, when);
-  note(static_cast<double>(outlook.time_after.gain) * kGainUnit, oscillator_ppm, when);
+  if (now - outlook_.base < outlook_.turn)
+    note(static_cast<double>(outlook_.time_before.gain) * kGainUnit, oscillator_ppm, when);
+  note(static_cast<double>(outlook_.time_after.gain) * kGainUnit, oscillator_ppm, when);
   if (last_) {
     Nanos elapsed = now - last_->counter;
     const Nanos advance = *time - last_->time;
