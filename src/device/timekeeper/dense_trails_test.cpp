@@ -20,7 +20,8 @@ TEST(BurstWatch, SeesABlastButHardlyEverSteadyTraffic) {
     EXPECT_LE(false_alarms, 1) << per_second;
     const Counter blast = now + 3 * kSecond;
     std::optional<Counter> found;
-    for (int stamp = 0; stamp < 5 + 15 * per_second; ++stamp) found = watch.on_stamp(blast + stamp * kMillisecond);
+    for (int stamp = 0; stamp < 5 + 15 * per_second; ++stamp)
+      found = watch.on_stamp(blast + stamp * kMillisecond);
     EXPECT_EQ(found, blast) << per_second;
   }
 }
@@ -40,7 +41,8 @@ TEST(DenseNote, JoinedTrailsHoldWhatEachDidInAFewBytes) {
   std::vector<DenseTrail> trails;
   std::vector<Bytes> bodies;
   for (std::int64_t round = 0; round < 15; ++round) {
-    DenseTrail& trail = trails.emplace_back(DenseTrail{900'000'000 + round, round * (kDenseGap + 60 * kMicrosecond)});
+    DenseTrail& trail =
+        trails.emplace_back(DenseTrail{900'000'000 + round, round * (kDenseGap + 60 * kMicrosecond)});
     for (DeviceId device = round == 7 ? 1 : 0; device < 8; ++device) {
       const Nanos theirs = trail.counter + device * 77 * kSecond + drift(trail.counter, device * 9 * kPpm);
       trail.links.push_back({device, 7, {theirs - random.below(4000), theirs + random.below(4000)}});

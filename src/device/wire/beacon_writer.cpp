@@ -339,6 +339,14 @@ bool shed_a_claim(Beacon& beacon) {
                                        [](const auto& ruler) { return ruler.has_value(); });
 }
 
+Reference covered_by_macs(const Rounded& claim, Held held) {
+  Reference covered = claim.reference;
+  for (std::size_t part = 0; part < kTruthPart; ++part) {
+    if (naming_of(claim, part, held) == Naming::by_check) covered.parts[part] = {};
+  }
+  return covered;
+}
+
 void append_macs(Bytes& body, const Reference& covered, std::span<const Echo> echoes,
                  const BeaconFormat& format, const Scheme& scheme) {
   Macs macs(body, covered);
@@ -429,12 +437,10 @@ Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
     bare_bytes_ = content.size() / 8 - std::min(content.size() / 8, beacon.payload.size());
   beacon.echoes.resize(served().size());
   in_frame_ = echoes.size();
-  Draft draft{beacon.claim.device, beacon.attempt, out.size(), {}, claim.reference, beacon.echoes, in_frame_};
+  Draft draft{beacon.claim.device,          beacon.attempt, out.size(), {},
+              covered_by_macs(claim, held), beacon.echoes,  in_frame_};
   if (!beacon.echoes.empty()) out.append(content);
   draft.bytes = out.take();
-  for (std::size_t part = 0; part < kTruthPart; ++part) {
-    if (naming_of(claim, part, held) == Naming::by_check) draft.covered.parts[part] = {};
-  }
   auto [body, sequel] = with_macs(draft, scheme);
   sequel_ = std::move(sequel);
   if (beacon.timing.in_turn) turn_ = beacon.attempt ? std::move(draft) : Draft{};

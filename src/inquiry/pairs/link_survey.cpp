@@ -23,8 +23,8 @@ std::optional<Interval<Nanos>> reversed(const LoggedLinks& logger, const LoggedL
   return Interval<Nanos>{logger.counter + later.earliest, logger.counter + later.latest};
 }
 
-/// Either end's account is right if both are sound, which is all that the rule asks of a link. So a device that
-/// forges its journal cannot take a link outside what the other end logged.
+/// Either end's account is right if both are sound, which is all that the rule asks of a link. So a device
+/// that forges its journal cannot take a link outside what the other end logged.
 Interval<Nanos> agreed(Interval<Nanos> one, Interval<Nanos> other) {
   if (!one.overlaps(other)) return one.hull(other);
   return {std::max(one.earliest, other.earliest), std::min(one.latest, other.latest)};

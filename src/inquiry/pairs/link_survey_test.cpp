@@ -32,11 +32,13 @@ struct LoggedMesh {
 
   void choose_liars() {
     const auto has_liar = [&](DeviceId device) {
-      return lies[device] || std::ranges::any_of(trails[device].links, [&](const DenseLink& each) { return lies[each.device]; });
+      return lies[device] || std::ranges::any_of(trails[device].links,
+                                                 [&](const DenseLink& each) { return lies[each.device]; });
     };
     for (int tries = 0; tries < 200; ++tries) {
       const auto device = static_cast<DeviceId>(random.below(kDevices));
-      if (!has_liar(device) && std::ranges::none_of(trails[device].links, has_liar, &DenseLink::device)) lies[device] = true;
+      if (!has_liar(device) && std::ranges::none_of(trails[device].links, has_liar, &DenseLink::device))
+        lies[device] = true;
     }
   }
 
@@ -56,7 +58,8 @@ struct LoggedMesh {
 
   /// How many ties were found, and how many of them miss.
   std::pair<int, int> survey(int tolerated_faults) {
-    LinkSurvey survey({.tolerated_faults = tolerated_faults}, [&](StartTag start) { return &trails[start.first]; });
+    LinkSurvey survey({.tolerated_faults = tolerated_faults},
+                      [&](StartTag start) { return &trails[start.first]; });
     std::pair<int, int> counts;
     for (int pair = 0; pair < 40; ++pair) {
       const auto ruler = static_cast<DeviceId>(random.below(kDevices));
@@ -91,7 +94,8 @@ TEST(LinkSurvey, LiarsInEveryNeighbourhoodMoveNoTie) {
 
 TEST(LinkSurvey, ARulerWithNoTrailIsFoundThroughItsNeighbours) {
   LoggedMesh mesh(2);
-  LinkSurvey survey({}, [&](StartTag start) { return start.first == 10 ? nullptr : &mesh.trails[start.first]; });
+  LinkSurvey survey({},
+                    [&](StartTag start) { return start.first == 10 ? nullptr : &mesh.trails[start.first]; });
   const auto found = survey.tie({10, 1}, {30, 1}, false).value_or(LinkSurvey::Found{});
   EXPECT_EQ(found.hops, 5U);
   EXPECT_TRUE(found.tie.y.contains(mesh.trails[10].counter));
