@@ -3,6 +3,7 @@
 #include "common/base/wide.h"
 #include "device/bounds/windows.h"
 #include "inquiry/order.h"
+#include "inquiry/trail_book.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -122,6 +123,11 @@ class StartCheck {
   /// It has since been given a reading among those that it had settled.
   [[nodiscard]] bool was_hasty() const { return hasty_; }
 
+  /// An old disk may bring back a trail that has been signed already.
+  void take_inherited(const Trail& trail) {
+    if (trail.answer.counter > last_trail_) take(trail.answer, &trail);
+  }
+
   void take(const Answer& answer, const Trail* trail) {
     // It says only that the device had forgotten that reading by the time that it was asked.
     if (trail == nullptr && answer.reason == Reason::before_history && when_of(answer).empty()) return;
@@ -235,10 +241,22 @@ class StartCheck {
   Stretches found_;
 };
 
-}  // namespace
+/// By the start that made them: the trails that a device signed only at a later one.
+using Inherited = std::multimap<BootId, Trail>;
 
-Stretches find_stretches(const Roster& roster, const FlagBook& flags, const Member& start, Rows& volume,
-                         Course& course, const Catalogue* catalogue) {
+Inherited inherited_by(DeviceId device, Rows& volume, const Roster& roster) {
+  Inherited found;
+  const auto take = [&](const Entry& entry) {
+    for (const SignedTrail& trail : inherited_trails(entry, roster)) found.emplace(trail.member.boot, trail);
+  };
+  for (const LogSpan& span : volume.logs(device)) {
+    if (span.log.stream == Stream::journal) volume.walk(LogSpan{span.log, 0, 1}, {.on_entry = take});
+  }
+  return found;
+}
+
+Stretches stretches_of(const Roster& roster, const FlagBook& flags, const Member& start, Rows& volume,
+                       Course& course, const Catalogue* catalogue, const Inherited& inherited) {
   const Bookmark end{kMaxSeq + 1, kMaxSeq + 1};
   if (flags.ever_accused(start.device)) {
     // Any later accusation or answer may change how its earlier readings are dated.
@@ -269,9 +287,19 @@ Stretches find_stretches(const Roster& roster, const FlagBook& flags, const Memb
       keep_bookmark(*catalogue, Pass::stretches, start, pause);
     }
     each_answer(volume, start, pause, end, take);
+    for (auto [each, last] = inherited.equal_range(start.boot); each != last; ++each)
+      check.take_inherited(each->second);
     if (!check.was_hasty()) return check.finish();
   }
   throw std::logic_error("a pass from the beginning settles nothing early");
+}
+
+}  // namespace
+
+Stretches find_stretches(const Roster& roster, const FlagBook& flags, const Member& start, Rows& volume,
+                         Course& course) {
+  return stretches_of(roster, flags, start, volume, course, nullptr,
+                      inherited_by(start.device, volume, roster));
 }
 
 CounterBook::CounterBook(const Archive& archive, const FlagBook& flags, DeviceId device, Rows& volume,
@@ -282,9 +310,10 @@ CounterBook::CounterBook(const Archive& archive, const FlagBook& flags, DeviceId
   }
   std::set<BootId> boots;
   for (const LogSpan& span : volume.logs(device)) boots.insert(span.log.boot);
+  const Inherited inherited = inherited_by(device, volume, *archive.roster());
   for (const BootId boot : boots) {
     Stretches found =
-        find_stretches(*archive.roster(), flags, {device, boot}, volume, courses_[boot], catalogue);
+        stretches_of(*archive.roster(), flags, {device, boot}, volume, courses_[boot], catalogue, inherited);
     if (found != Stretches()) stretches_[boot] = std::move(found);
   }
 }

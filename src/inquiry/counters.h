@@ -8,7 +8,7 @@ namespace meshtime::inquiry {
 
 /// By the logs that are here alone. `course` is made if the device was ever accused.
 Stretches find_stretches(const Roster& roster, const FlagBook& flags, const Member& start, Rows& volume,
-                         Course& course, const Catalogue* catalogue = nullptr);
+                         Course& course);
 
 class CounterBook {
  public:

@@ -56,6 +56,7 @@ std::vector<SignedTrail> inherited_trails(const Entry& entry, const Roster& rost
     for (Trail& trail : read_trails(note.body)) {
       const Member start{entry.log.device, trail.answer.boot};
       if (start.boot == entry.log.boot) continue;
+      trail.answer.era = era_beside(entry, trail.answer.era.number);
       trails.push_back({std::move(trail), start, vehicle});
       keep_sound_links(trails.back(), roster);
     }

@@ -72,8 +72,19 @@ class Pairs(Played):
         self.play(f"""duration_s = 200\n{ANCHORS}{SLEEPERS}event = [{blast(99.5, 1)}, {blast(119.5, 1)},
             {blast(139.5, 1)}, {{at_s = 145, do = "kill", for_s = 5}}]""", stamps_per_s=0)
         for at_s in (99.5, 119.5, 139.5):
+            self.assert_within(self.half_widths(at_s, [2, 6]), [25])
             self.assertEqual(said("trace", self.made(at_s, at_s + 1, 9)[0], "--archive", self.archive)["verdict"],
                              "traced")
+
+    def test_the_last_calm_trails_narrow_a_gap_across_a_cut_at_any_distance(self) -> None:
+        self.play(f"""duration_s = 215\nmine = {{range_m = 65}}\nradio = {{timestamps = "mac", bad_link_share = 0}}
+            oscillator = {{shock_ppm = 5}}\n{ANCHORS}event = [{{at_s = 100, do = "anchor_down"}}, {blast(175, 1)},
+            {{at_s = 141, do = "cut", where = "drive@1215"}}]""", devices=80, stamps_per_s=0)
+        stamps = [self.made(175, 176, device)[0] for device in (6, 78)]
+        found = meshtime.compare(stamps[0], stamps[1], archive=self.archive)
+        self.assertEqual(found.basis, "trails")
+        self.assert_claims_are_true(self.archive)
+        self.assertIn("trails", {row["basis"] for row in self.assert_bundles().values()})
 
     def test_the_example_locates_a_tremor(self) -> None:
         ramp = {device: (100 * math.cos(0.3 * device), 100 * math.sin(0.3 * device), -5.0 * device)
