@@ -103,6 +103,10 @@ class Evidence:
                                   excerpt.manifest.unheeded)
         for key in sorted(key for key in excerpt.store.rows if key[:1] == b"N" and version > 1):
             self._take_note(key, open_note(excerpt.store.rows[key], excerpt.roster))
+        # A missing landmark also leaves counters unwatched, so that cause is named first.
+        for note in (each for notes in self.notes.values() for each in notes):
+            require(note.unwatched or self._is_unbroken(note),
+                    f"a note on device {note.issuer.device} relies on its counter while that was unwatched or accused")
         self._tries = fold(((issuer_of(entry, excerpt.roster).keys[0].public, entry, index, key)
                             for entries in self._entries.values() for entry in entries[:1]
                             for index, key in keys_in(entry) if version > 3 and self._is_sound(entry, index)),
@@ -173,8 +177,6 @@ class Evidence:
                                                           "under the root")
             require(place.stream or self._judgement(place, index).keys().isdisjoint(DOUBTS),
                     f"a note on device {device} has a landmark that is in doubt")
-        require(note.unwatched or self._is_unbroken(note),
-                f"a note on device {device} relies on its counter while that was unwatched or accused")
         self.notes[note.issuer].append(note)
 
     def _is_unbroken(self, note: Note) -> bool:
