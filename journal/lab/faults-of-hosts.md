@@ -19,8 +19,10 @@ The test restarts a host during a partition with a wall clock 0.4 s fast. After 
 The operator could list the faults, but would get their instants wrong. So each host logs a gap of 2 s in its own ticks, and 2 s of silence from any other.
 A silence is a partition only while neither host was down or paused. A noticed fault excuses devices, so a false one is dangerous, and each is named in the report.
 That is how one was found: a restarted host took all the time before its start for a pause.
+Gross overload still passes for a pause: 8,000 processes that started at once on five cores kept the lab's own threads waiting for over 2 s.
 
-An overloaded host looks like neither. Its devices fall behind, and its links break as their frames come from the past. So it tells the others how far it has come, and they wait.
+A host that is only somewhat overloaded looks like neither. Its devices fall behind, and its links break as their frames come from the past. So it tells the others how far it has come, and they wait.
+Three loopback hosts of a tunnel with 22 vehicles fell 2 s behind together in the cold start, and then gave 150 us against the simulator's 153. Loopback has no delay, so real machines may do worse.
 
 ## Records
 

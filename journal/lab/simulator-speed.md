@@ -32,6 +32,8 @@ So half cannot be had from the lab alone. Nor can stations be run in cache-sized
 Together they took the district's first 90 s from 93 to 84 CPU seconds on one thread, side by side on a busy machine. They were not timed one by one, as that machine's noise was larger than each.
 Every output file is the same, byte for byte.
 
+In the first 30 s of `working-mine.toml`, the functions of the serial part now take under 0.3% of all samples, and the regions' bookkeeping about 5%. The speed on 32 idle cores has not been measured.
+
 ## Wrong guesses
 
 - Asking for the answer at the present instant missed a turn until the next timer, as a clock turns 20 ms after it is told to. The rows were the same, but the table of extreme rates was not. It now asks 100 ms ahead.
