@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include "common/base/sorting.h"
 
 namespace meshtime::net {
 namespace {
@@ -142,7 +143,7 @@ std::vector<const Route*> Routes::ranked() const {
   for (const Route& route : routes_) {
     if (context_.now - route.heard <= kForgetAfter) live.push_back(&route);
   }
-  std::sort(live.begin(), live.end(), [&](const Route* a, const Route* b) { return is_better(*a, *b); });
+  sort_all(live, [&](const Route* a, const Route* b) { return is_better(*a, *b); });
   return live;
 }
 
@@ -168,7 +169,7 @@ std::optional<Step> Routes::step(DeviceId gateway, Lane lane, std::span<const De
     return std::tuple(each.failed, avoided(each), each.hops, nearness ? nearness(each.device) : 0,
                       -each.parents, mix(each.device));
   };
-  std::sort(able.begin(), able.end(), [&](const auto& a, const auto& b) { return rank(a) < rank(b); });
+  sort_all(able, [&](const auto& a, const auto& b) { return rank(a) < rank(b); });
   // Where the lane would avoid them all, it at least avoids the one that the other lane takes. After a step
   // sideways, that is not the best of these but the last sender's. Each later pair of lanes tries the next.
   const std::size_t turn = avoided(able[0]) ? (lane.number - 1U) / 2 + (lane.sideways ? 0 : 1) : 0;

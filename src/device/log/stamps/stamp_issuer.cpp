@@ -73,6 +73,15 @@ auto datability(const Answer& answer, Counter now) {
                     now - answer.counter > kDatedWithin || answer.reason == Reason::earlier_capture);
 }
 
+/// An alarm travels light.
+bool may_join(const Entry& entry, const StampRequest& request) {
+  return entry.stamps.empty() || entry.stamps[0].urgent == request.urgent;
+}
+
+std::size_t most_bytes_of(const StampRequest& request) {
+  return kMostStampBytes + request.label.size() + (request.data ? request.data->size() : 0);
+}
+
 bool is_delivered(const LogState& state, Seq seq) {
   return state.collected.contains(seq) || state.archived().contains(seq);
 }
@@ -352,8 +361,7 @@ void StampIssuer::seal() {
   std::size_t keys = 0;
   for (; !unsealed_.empty() && entry.stamps.size() < kMaxStamps; unsealed_.pop_front()) {
     Pending& pending = unsealed_.front();
-    // An alarm travels light.
-    if (!entry.stamps.empty() && entry.stamps[0].urgent != pending.request.urgent) break;
+    if (!may_join(entry, pending.request)) break;
     // What counts and keeps keys allows an entry no more.
     keys += keys_of(pending.request).size();
     if (keys > kMaxStamps) break;
@@ -363,8 +371,7 @@ void StampIssuer::seal() {
         datability(pending.backed.answer, now) != datability(entry.stamps[0].answer, now))
       break;
     if (!parts.empty() && parts.size() + pending.backed.evidence.size() > kMaxParts) break;
-    bytes += kMostStampBytes + pending.request.label.size() +
-             (pending.request.data ? pending.request.data->size() : 0);
+    bytes += most_bytes_of(pending.request);
     for (const SharedBytes& part : pending.backed.evidence)
       bytes += find_blob(parts, context_.tagged(part).tag) == nullptr ? part->size() : 0;
     if (!entry.stamps.empty() && bytes > kMostEntryBytes) break;
