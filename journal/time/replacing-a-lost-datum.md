@@ -28,7 +28,7 @@ A liar could otherwise have the datum brought to a dead end. At first each rival
 
 On small frames a map takes about a hundred frames from each device, and one was begun whenever the feeds stopped. A heal also met a move of one side's datum, and took 59 s in place of 45.
 A leased mine now makes no map there until some device is too far, and no move is invited while new voters are being heard.
-Going by hops alone still moved the datum of a deep mine that had 145 µs, which then had up to 700 for a minute. So that device must also be wide.
+Going by hops alone still moved the datum of a deep mine that had 145 µs, which then had up to 700 for a minute. So that device must also be wide. The move after the fallen ramp was then still under way at 360 s.
 
 ## A first start with no feed
 
@@ -71,4 +71,6 @@ These are of one seed that nothing was tuned on, with stamps, and with the narro
   Bounds grew by 6 µs a second while the anchors still told theirs, and by 10 afterwards, so they now go on telling them.
 - **Feeds 100 hops from the workings** give a time at 78 s, and a p99 of 420 µs. An anchored interval must hold true time, so no place for the datum would narrow it.
 - **A successor behind a poor crossing.** Two dead members leave a gap with few links. On one seed of two of a rockburst, everything beyond it was 100 µs wider for as long as it ran. A bad link there is the likely cause. Datums are placed by hops, not by width.
+- **A short loop (S160).** The two sides give their datum up as much as 5 s apart, and the first successor crosses 30 hops in little more. Two seeds of four then have no meeting in the middle.
+- **The part that wins a heal (S161)** is chosen with no regard to its place. One build also had no tight mine-wide time 50 s after the heal on two seeds, probably for a margin. That was not traced.
 - **Fewer votes.** Resting six voters of 31 in each round would save a fifth of the votes, and leave four spare where there are ten. One short round doubles them for ten minutes, so it was not built.

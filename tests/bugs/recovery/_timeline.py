@@ -34,9 +34,9 @@ def _width(row: dict[str, str], prefix: str) -> float:
 
 
 class Timeline:
-    """The answers of sound devices. One is tight if it is at most `slack` times as wide as the p99 in calm."""
+    """The answers of sound devices. One is tight if it is not much wider than the widest at `calm_s`."""
 
-    def __init__(self, mine: Simulation, slack: float = TIGHT) -> None:
+    def __init__(self, mine: Simulation, calm_s: float = EVENTS_S) -> None:
         self._rounds: dict[float, list[Answer]] = defaultdict(list)
         for row in rows(mine.out / "answers.csv"):
             if row["component"] and row["faulty"] == "0":
@@ -44,8 +44,8 @@ class Timeline:
                 at_s = (int(row["true_ns"]) - START_NS) / 1e9
                 self._rounds[at_s].append(Answer(row["component"], row["group"], widths))
         calm = sorted(answer.widths["group"] for at_s, answers in self._rounds.items()
-                      if EVENTS_S - 15 < at_s < EVENTS_S for answer in answers)
-        self._limit = slack * calm[len(calm) * 99 // 100]
+                      if calm_s - 15 < at_s < calm_s for answer in answers)
+        self._limit = TIGHT * calm[len(calm) * 99 // 100]
         require(self._limit < 400_000, "it is not tight in calm")
 
     def _shares(self, interval: str, since_s: float, until_s: float) -> dict[float, float]:

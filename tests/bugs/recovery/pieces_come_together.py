@@ -4,12 +4,12 @@ from pathlib import Path
 
 from rig import Simulation
 
-from _timeline import EVENTS_S, NO_FEED, TIGHT, Timeline, require_recovery
+from _timeline import EVENTS_S, NO_FEED, Timeline, require_recovery
 
 
 def judge(mine: Simulation) -> None:
-    # Any piece may win, and one at an end is twice as far from the other.
-    timeline = Timeline(mine, 2 * TIGHT)
+    mine.require_time_at_the_end()
+    timeline = Timeline(mine)
     timeline.require_tight("group", EVENTS_S, 25)
     timeline.require_tight("mine-wide", EVENTS_S + 40, 50)
 
