@@ -1,0 +1,39 @@
+# Storms: judging a fall without having one
+
+## The problem
+
+Promise 4 says that a stamp outlasts a fall of 20 devices once it is a minute old, or once `get` calls it clear. Only the simulator checked that.
+The witness in `tests/witness` never met default daemons, the library, a mirror or an inquiry's commands, and each case in `tests/bugs` has one fault at a time.
+
+## Choices
+
+| question | chosen | instead of | because |
+| --- | --- | --- | --- |
+| How is a fall judged? | freeze every process, copy all disks and archives, and later `collect` all but 20 adjacent disks | destroying 20 devices | that ends the run, and tries one place at one instant. A storm tries three places at two |
+| Who judges the time? | the witness's `time_promises` | a second judge | it is already held to planted breaches |
+| What do clients use? | the Python package and the commands | the socket | the witness has that, and users do not |
+| Which losses are excused? | a stamp with one copy, on a lost disk | any with under three | storms lose only one disk in a neighbourhood |
+
+A storm of 200 s takes seven to nine minutes, and judges about 20,000 intervals and 1,200 to 4,000 stamps.
+
+## What it found
+
+| seed | fault | why no single case had it |
+| --- | --- | --- |
+| 13, sleeping | `get` called a stamp clear whose copies spanned 17 devices. Two short far copies had gone the same way, and were added up | one side must be dead while a cut on the other heals |
+| 12 | 259 stamps stayed exposed after a heal. The first cure left 7, and the second none | it needs a tunnel so short that the middle must copy both ways |
+| 12 and 13 | a device could not start after `collect --free` | it needs a far copy, then a collector, then a restart |
+
+The first two showed only in mines with no gateway, which are a fifth of the seeds.
+
+## Wrong guesses
+
+- A daemon that vanished in a pause looked like a crash in the event loop. The storm ran in the background, its shell had just ended, and the stopped process was sent SIGHUP.
+- Fetching each record in turn took seven minutes on the sleeping radio, as `get` waits for a far holder's proof. They are now fetched side by side.
+
+## What it cannot see
+
+- Storms have no liars, vehicles, junctions or new eras. The sweep and the witness have those between them.
+- Daemons on one host share one crystal, and a kill loses none of their unsynced writes. Only `--sleeping` tests drift and power cuts.
+- A capture's bracket is tens of microseconds or more, so a gap that is wrong by less goes unseen. `tests/inquiry/test_pairs.py` has exact instants.
+- The 60 s is judged only after 95 s with no fault, which the short storms of CI do not wait for. They judge `clear`.
