@@ -40,8 +40,10 @@ The two cures were built together, so only the prototypes part their gains. Thes
 | the district's deepest branch at 25% loss, seed 9001 | 410 in version 0.4 | 282 |
 | a vein of 16 devices with four neighbours and a fifth of its channels faded: median of 40 seeds; seeds over 200 | 109; 6 | 90; 3 |
 
-With the later changes to the air and to recovery, three new seeds of the route gave 143, 327 and 397, and of the lossy branch 805, 318 and 349. In the three worst, the datum moved towards the middle late in the run, and the hand-over was wide.
-Before it the routes were at 140 to 154, and after it near 95. The whole mine was not run.
+With the later changes to the air and to recovery, seeds 7302 to 7304 of the route give 148, 149 and 148. Two of them had given 327 and 397 while a tight datum could still move to the middle, as the hand-over was wide.
+The whole mine was not run.
+
+At 25% loss, seeds 7301 to 7303 of the branch all miss 330 µs. One gives 348. In the others the datum is replaced though nothing has failed, and the lease lapses, so their p99 is 9 and 14 ms. In their calm minutes they are under 300.
 
 A long branch with four neighbours went from a median of 284 µs to 222, but its p99 stayed at 1.1 ms. There, news stalls whenever either of two links fades, and nearly every bad link must be paid for.
 
