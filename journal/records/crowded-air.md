@@ -48,3 +48,19 @@ Entries without their receipts: those are now a much smaller part of a full batc
 ## Alarms
 
 A relay cannot tell who made an alarm without checking its signature, for which it may lack the evidence. So it rations by the claimed origin and by the neighbour. Excess drops to the class of health, where a liar could always send.
+
+## Results
+
+These include shorter entries, chained receipts and a radio that counts its rivals. All seeds are fresh, but for the small mines and the load of six.
+
+| | before | after |
+| --- | --- | --- |
+| `gateway-tunnel.toml`, witnessed a second: the worst of three seeds; one at twice the load | 14.4; 14.3 | 24.6; 32.3 |
+| one channel, old stamps lost: at four a second; at six | 4 to 96; not run | 0, 0, 0 (and 3 on one of five older seeds); 14 |
+| the district: witnessed; current at p99, before the last small changes | 99.5%; 2.9 mA | 100%; 2.01 mA |
+| the same for 500 s, witnessed: at 25% loss; on four channels | 56%; 83% | 99.4%; 92.9% |
+| `dense-level.toml`, witnessed | 17% | 37% |
+| twelve small mines: how many have late stamps | 9 | 9 |
+
+So the promise is still broken. In the mines that were traced, most late stamps are from the first 100 s, and the rest from junctions on four channels or the minute after a cut.
+Two of 60 drawn faults on mains also have one, so `sim`, `run` and `sweep` still only count them. The dense level offers about all that its air carries, and a backlog there does not drain.
