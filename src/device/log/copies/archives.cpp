@@ -121,16 +121,21 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
       ++answers_;
       progress_.on_answer(context_.now);
     } else if (attempt == attempt_ && !(result.refused && result.is_spare)) {
-      progress_.on_failure(context_.now, context_.random);
-      // A refusal is the gateway's own word, and a relay fails a request only once it has tried every way.
-      is_shut_ = outcome.end == Replicator::Outcome::End::refused && progress_.failures() > 1;
-      const bool must_turn = (result.refused || is_shut_) && usable().size() > 1;
-      for (++attempt_; must_turn && is_for_the_next(attempt_) == is_for_the_next(attempt);) ++attempt_;
-      if (attempt == 0) detour_for_ = std::clamp(4 * detour_for_, kShortestDetour, kLongestDetour);
-      calm_at_ = context_.now + detour_for_;
+      note_failure(result.refused, outcome.end == Replicator::Outcome::End::refused);
     }
     done(std::move(result));
   });
+}
+
+void Archives::note_failure(bool by_the_gateway, bool by_a_relay) {
+  const unsigned attempt = attempt_;
+  progress_.on_failure(context_.now, context_.random);
+  // A refusal is the gateway's own word, and a relay fails a request only once it has tried every way.
+  is_shut_ = by_a_relay && progress_.failures() > 1;
+  const bool must_turn = (by_the_gateway || is_shut_) && usable().size() > 1;
+  for (++attempt_; must_turn && is_for_the_next(attempt_) == is_for_the_next(attempt);) ++attempt_;
+  if (attempt == 0) detour_for_ = std::clamp(4 * detour_for_, kShortestDetour, kLongestDetour);
+  calm_at_ = context_.now + detour_for_;
 }
 
 void Archives::note_batch(const Result& result, Nanos round_trip) {

@@ -53,6 +53,8 @@ class Archives {
  private:
   /// The nearest gateways that can take records, at most two. The one to try next comes first.
   [[nodiscard]] std::vector<const net::Route*> usable() const;
+  /// Rests, and then tries another way. The request may have been refused.
+  void note_failure(bool by_the_gateway, bool by_a_relay);
   void note_batch(const Result& result, Nanos round_trip);
   void note(const LogId& log, const Replicator::Outcome& outcome, bool replace, Result& result);
 
