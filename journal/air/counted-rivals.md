@@ -94,7 +94,7 @@ A tunnel on one channel needs the high side: at 0.18 it carried 5.5 kB/s, and at
 
 ## Results
 
-Together with the leaner records and the new beacons. All but the idle rooms are from before those two cures.
+Together with the leaner records and the new beacons. All but the idle rooms and mines 2000 to 2011 are from before those two cures.
 
 | mine | seeds | result |
 | --- | --- | --- |
@@ -103,6 +103,7 @@ Together with the leaner records and the new beacons. All but the idle rooms are
 | the district with 25% loss | 9603 | 261 µs; 76% witnessed |
 | the room | 9701 to 9703 | 76 to 79 µs, with up to three stamps unissued |
 | the idle room | 1 to 20 | all tight within 177 s |
+| small working mines, in calm | 1000 to 1011, which were tuned on; 2000 to 2011 | 11 and 10 of 12 served. The misses are 1011, 2002 and 2009: crossings on four or six channels |
 
 ## What is left
 
