@@ -29,6 +29,7 @@ A liar could otherwise have the datum brought to a dead end. At first each rival
 On small frames a map takes about a hundred frames from each device, and one was begun whenever the feeds stopped. A heal also met a move of one side's datum, and took 59 s in place of 45.
 A leased mine now makes no map there until some device is too far, and no move is invited while new voters are being heard.
 Going by hops alone still moved the datum of a deep mine that had 145 µs, which then had up to 700 for a minute. So that device must also be wide. The move after the fallen ramp was then still under way at 360 s.
+At 25% loss a move from the dead feeds cost the lease, and left 18 ms where staying had 290 µs. So a datum at the anchors moves only after a detour.
 
 ## A first start with no feed
 
@@ -68,7 +69,7 @@ These are of one seed that nothing was tuned on, with stamps, and with the narro
 ## Not cured
 
 - **When the feeds stop,** intervals cover true time until lines stop admitting an anchor: 30 s, and a median of 326 µs. A device that is cut off may hold those lines and a feed, so they cannot be taken back.
-  Bounds grew by 6 µs a second while the anchors still told theirs, and by 10 afterwards, so they now go on telling them.
+  Bounds grew by 6 µs a second while the anchors still told theirs, and by 10 afterwards, so they now go on telling them. The median then peaked 140 µs above calm, against 235.
 - **Feeds 100 hops from the workings** give a time at 78 s, and a p99 of 420 µs. An anchored interval must hold true time, so no place for the datum would narrow it.
 - **A successor behind a poor crossing.** Two dead members leave a gap with few links. On one seed of two of a rockburst, everything beyond it was 100 µs wider for as long as it ran. A bad link there is the likely cause. Datums are placed by hops, not by width.
 - **A short loop (S160).** The two sides give their datum up as much as 5 s apart, and the first successor crosses 30 hops in little more. Two seeds of four then have no meeting in the middle.

@@ -45,14 +45,15 @@ void Landmarks::tell(std::size_t landmark, std::uint8_t times, Counter now) {
   if (due_ == Counter::never()) due_ = std::max(now + gap() / 2, begins()) + random_.below(gap());
 }
 
-bool Landmarks::watch_for_detours(std::uint32_t map, std::int64_t distance, std::int64_t near, Counter now) {
+bool Landmarks::watch_for_detours(std::uint32_t map, std::int64_t distance, std::int64_t near, Counter now,
+                                  bool by_chance) {
   if (std::exchange(first_edition_, map) != map) {
     edition_ = 0;
     later_editions_.clear();
     least_distance_.reset();
   }
   least_distance_ = std::min(distance, least_distance_.value_or(distance));
-  const std::int64_t direct = map_ == 0 ? std::min(*least_distance_, near) : *least_distance_;
+  const std::int64_t direct = by_chance && map_ == 0 ? std::min(*least_distance_, near) : *least_distance_;
   if (distance <= near || 2 * distance < 3 * direct) direct_at_ = now;
   if (now - direct_at_ > kLastingDetour && edition_ < UINT8_MAX) {
     ++edition_;

@@ -20,8 +20,9 @@ class Landmarks {
   void follow(std::uint32_t map, bool urgent, const Roster& roster, Counter now);
   /// Call before that with the charter's map, whether or not it is wanted. Counts only fall, so a device
   /// begins a new edition if it has long been half as far again from the datum as it was, or as would be
-  /// `near` enough with no map. Returns whether there is such an edition.
-  bool watch_for_detours(std::uint32_t map, std::int64_t distance, std::int64_t near, Counter now);
+  /// `near` enough for a datum that was placed `by_chance`. Returns whether there is such an edition.
+  bool watch_for_detours(std::uint32_t map, std::int64_t distance, std::int64_t near, Counter now,
+                         bool by_chance = false);
   /// Call on joining a group, whose other followers may have counts that it has not heard.
   void ask_again(Counter now);
   void receive(const HopMap& map, const Neighbourhood& neighbourhood, Counter now);

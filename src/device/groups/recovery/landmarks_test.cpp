@@ -91,6 +91,14 @@ TEST_F(Mapping, ALastingDetourBeginsANewEdition) {
   EXPECT_TRUE(redrawn_after(60 * kSecond, 400));
 }
 
+TEST_F(Mapping, DistanceAloneBeginsOneOnlyForADatumThatChanceHasPlaced) {
+  for (const bool by_chance : {false, true}) {
+    Landmarks unmapped{kSelf.device, false, {}, 1};
+    unmapped.watch_for_detours(kMap, 400, kUnknownDistance, now, by_chance);
+    EXPECT_EQ(unmapped.watch_for_detours(kMap, 400, 100, now + 600 * kSecond, by_chance), by_chance);
+  }
+}
+
 TEST_F(Mapping, SoDoTwoNeighboursThatHaveBegunOneAndItsCountsMayBeHigher) {
   landmarks.watch_for_detours(kMap, 0, 100, now);
   for (const DeviceId device : {1U, 2U}) hear(device, {{30, 9}});
