@@ -16,7 +16,7 @@ KNOWN_PAGES = {
                       "15d1f545aa6e20f5dde2e80d04d76f5a2e7ddaea8575a4d1918eb0b8a196211b": 4},
     "README.html": {"81215af717d381523567cf641123a1277b91a4629d064db9caea14e0ec0759ec": 1,
                     "7898e016fa09398f75971ad5d36d19c38af17e932a5389e58f75be90b15c33bf": 2,
-                    "c4252ee5de1fcb441dc2b69e4f74d18468903fb7dffe52e182bd3cb5a40afb80": 4},
+                    "fa134044c0bfa68cce1f1822e15519485674e54b288a71b6ba6600630e4a0d05": 4},
 }
 KEYS = {1: {"zone", "facts", "missing", "devices", "rows"},
         2: {"zone", "leap_list_ends", "facts", "missing", "columns", "rows"},

@@ -60,3 +60,8 @@ An alarm past its ration is issued, not refused: the event matters more than its
 
 No other fact was found missing. A log's closing is already a signed head. [V81](../bug-v81-clearing-that-was-never-logged.md) concerns only journals that are already written, and
 [V108](../bug-v108-lone-stamp-gets-only-an-estimate.md) a step that no device can observe.
+
+## What the signatures cost
+
+A district's median device was seen to spend 0.14 mA on cryptography, and the chains were suspected. Counted by call site from 300 s to 480 s, with a blast, the mean device spent 0.011 mA on checking entries, 0.006 on receipts,
+0.004 on votes, 0.003 on adverts and 0.004 on signing. With hashing, the median was 0.046. So the records were not the cause. Landmark maps are the next suspect, and were not counted.
