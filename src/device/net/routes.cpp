@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include "common/base/sorting.h"
 
 namespace meshtime::net {
 namespace {
@@ -11,6 +12,7 @@ constexpr Nanos kForgetAfter = 3 * kHealthPeriod + 8 * kSecond;
 constexpr Nanos kCostOfRound = kHealthPeriod / 2;
 constexpr Nanos kRoundCredit = 4 * kCostOfRound;
 constexpr int kMostTellings = 5;  // Of an advert, until a device further out is heard to pass it on.
+constexpr int kMostCorrections = 3;
 
 }  // namespace
 
@@ -56,6 +58,11 @@ void Routes::pass_on(Route& route) {
     route.passing_on.reset(route.advert.turn() / 3, kMostTellings, context_.now, context_.random);
 }
 
+void Routes::correct(Route& route) {
+  if (!context_.is_vehicle(context_.self()) && route.corrections++ < kMostCorrections)
+    route.passing_on.reset(route.advert.turn(), 1, context_.now, context_.random);
+}
+
 void Routes::tell_again() {
   for (Route& route : routes_) {
     if (context_.now - route.heard < kHealthPeriod && !route.passing_on.next_timer().is_set()) pass_on(route);
@@ -69,11 +76,14 @@ void Routes::note_neighbour(Route& route, DeviceId sender, const Advert& advert)
                                  [&](const Route::Neighbour& each) { return each.device == sender; });
   // Somebody further out has heard.
   if (advert.hops > own.hops) route.passing_on.satisfy();
+  // But not from here, if it takes itself for further out than it is. Its records would go a hop too many.
+  if (advert.hops > own.hops + 1) correct(route);
   if (known || advert.hops > own.hops || context_.is_vehicle(sender)) return;
   if (advance(advert.link, own.hops - advert.hops, scheme) != own.link) return;
   if (advert.hops + 1 < own.hops) {
     own.hops = static_cast<std::uint8_t>(advert.hops + 1);
     own.link = advance(advert.link, 1, scheme);
+    correct(route);
     std::erase_if(route.neighbours, [&](const Route::Neighbour& each) { return each.hops > own.hops; });
   }
   route.neighbours.push_back({sender, advert.hops, advert.parents});
@@ -133,7 +143,7 @@ std::vector<const Route*> Routes::ranked() const {
   for (const Route& route : routes_) {
     if (context_.now - route.heard <= kForgetAfter) live.push_back(&route);
   }
-  std::sort(live.begin(), live.end(), [&](const Route* a, const Route* b) { return is_better(*a, *b); });
+  sort_all(live, [&](const Route* a, const Route* b) { return is_better(*a, *b); });
   return live;
 }
 
@@ -159,7 +169,7 @@ std::optional<Step> Routes::step(DeviceId gateway, Lane lane, std::span<const De
     return std::tuple(each.failed, avoided(each), each.hops, nearness ? nearness(each.device) : 0,
                       -each.parents, mix(each.device));
   };
-  std::sort(able.begin(), able.end(), [&](const auto& a, const auto& b) { return rank(a) < rank(b); });
+  sort_all(able, [&](const auto& a, const auto& b) { return rank(a) < rank(b); });
   // Where the lane would avoid them all, it at least avoids the one that the other lane takes. After a step
   // sideways, that is not the best of these but the last sender's. Each later pair of lanes tries the next.
   const std::size_t turn = avoided(able[0]) ? (lane.number - 1U) / 2 + (lane.sideways ? 0 : 1) : 0;

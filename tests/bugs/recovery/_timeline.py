@@ -70,10 +70,11 @@ class Timeline:
         require(share >= least, f"only {share:.0%} of {interval} intervals are tight")
 
 
-def require_recovery(folder: Path, duration_s: int, events: list[Event], judge: Callable[[Simulation], None]) -> None:
+def require_recovery(folder: Path, duration_s: int, events: list[Event], judge: Callable[[Simulation], None],
+                     layout: str = "_loop.csv") -> None:
     """`judge` passes on three seeds of four, and no answer is wrong on any."""
     here = Path(__file__).parent
-    shutil.copy(here / "_loop.csv", folder)
+    shutil.copy(here / layout, folder / "_loop.csv")
     text = f"duration_s = {duration_s}\nsettle_s = {duration_s - 10}\n" + (here / "_loop.toml").read_text()
     for event in events:
         text += "[[event]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in event.items())

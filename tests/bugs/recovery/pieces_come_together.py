@@ -8,6 +8,7 @@ from _timeline import EVENTS_S, NO_FEED, Timeline, require_recovery
 
 
 def judge(mine: Simulation) -> None:
+    mine.require_time_at_the_end()
     timeline = Timeline(mine)
     timeline.require_tight("group", EVENTS_S, 25)
     timeline.require_tight("mine-wide", EVENTS_S + 40, 50)

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/base/extremes.h"
+#include "common/base/sorting.h"
 
 namespace meshtime {
 namespace {
@@ -44,14 +45,15 @@ void Landmarks::tell(std::size_t landmark, std::uint8_t times, Counter now) {
   if (due_ == Counter::never()) due_ = std::max(now + gap() / 2, begins()) + random_.below(gap());
 }
 
-bool Landmarks::watch_for_detours(std::uint32_t map, std::int64_t distance, std::int64_t near, Counter now) {
+bool Landmarks::watch_for_detours(std::uint32_t map, std::int64_t distance, std::int64_t near, Counter now,
+                                  bool by_chance) {
   if (std::exchange(first_edition_, map) != map) {
     edition_ = 0;
     later_editions_.clear();
     least_distance_.reset();
   }
   least_distance_ = std::min(distance, least_distance_.value_or(distance));
-  const std::int64_t direct = map_ == 0 ? std::min(*least_distance_, near) : *least_distance_;
+  const std::int64_t direct = by_chance && map_ == 0 ? std::min(*least_distance_, near) : *least_distance_;
   if (distance <= near || 2 * distance < 3 * direct) direct_at_ = now;
   if (now - direct_at_ > kLastingDetour && edition_ < UINT8_MAX) {
     ++edition_;
@@ -159,7 +161,7 @@ std::optional<HopMap> Landmarks::poll(Counter now) {
     if (owed_[landmark] > 0) landmarks.push_back(static_cast<std::uint8_t>(landmark));
   }
   // First tellings come before repeats, and far landmarks before near ones, as the furthest decide.
-  std::sort(landmarks.begin(), landmarks.end(), [&](std::uint8_t a, std::uint8_t b) {
+  sort_all(landmarks, [&](std::uint8_t a, std::uint8_t b) {
     return std::tuple(owed_[a], hops_[a], a) > std::tuple(owed_[b], hops_[b], b);
   });
   landmarks.resize(std::min(landmarks.size(), counts_per_frame_));

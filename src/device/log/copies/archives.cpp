@@ -1,6 +1,7 @@
 #include "device/log/copies/archives.h"
 
 #include <algorithm>
+#include "common/base/sorting.h"
 
 namespace meshtime {
 namespace {
@@ -21,7 +22,7 @@ std::vector<const net::Route*> Archives::usable() const {
   std::vector<const net::Route*> routes = routes_.ranked();
   std::erase_if(routes, [](const net::Route* route) { return !route->advert.archiving; });
   // A missed round is no reason to go the long way: failures show whether a gateway is gone.
-  std::ranges::stable_sort(routes, {}, [](const net::Route* route) { return route->advert.hops; });
+  stable_sort_all(routes, {}, [](const net::Route* route) { return route->advert.hops; });
   routes.resize(std::min(routes.size(), net::Routes::kPassedOn));
   if (is_for_the_next(attempt_)) std::ranges::reverse(routes);
   return routes;
@@ -51,8 +52,9 @@ bool Archives::flows() const {
   if (route == nullptr || (context_.now - route->heard > net::Routes::kOverdueAfter &&
                            progress_.silence(context_.now) > kLongQueues))
     return false;
-  // One lost request says nothing.
-  return progress_.failures() < 2 && (outlet_ == Outlet::nearest || progress_.flows(context_.now));
+  // One lost request says nothing, and in long queues several are lost.
+  return (progress_.failures() < 2 || (replicator_.is_crowded() && !is_shut_ && progress_.failures() < 4)) &&
+         (outlet_ == Outlet::nearest || progress_.flows(context_.now));
 }
 
 const net::Route* Archives::first() const {
@@ -119,16 +121,21 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
       ++answers_;
       progress_.on_answer(context_.now);
     } else if (attempt == attempt_ && !(result.refused && result.is_spare)) {
-      progress_.on_failure(context_.now, context_.random);
-      // A refusal is the gateway's own word, and a relay fails a request only once it has tried every way.
-      const bool is_shut = outcome.end == Replicator::Outcome::End::refused && progress_.failures() > 1;
-      const bool must_turn = (result.refused || is_shut) && usable().size() > 1;
-      for (++attempt_; must_turn && is_for_the_next(attempt_) == is_for_the_next(attempt);) ++attempt_;
-      if (attempt == 0) detour_for_ = std::clamp(4 * detour_for_, kShortestDetour, kLongestDetour);
-      calm_at_ = context_.now + detour_for_;
+      note_failure(result.refused, outcome.end == Replicator::Outcome::End::refused);
     }
     done(std::move(result));
   });
+}
+
+void Archives::note_failure(bool by_the_gateway, bool by_a_relay) {
+  const unsigned attempt = attempt_;
+  progress_.on_failure(context_.now, context_.random);
+  // A refusal is the gateway's own word, and a relay fails a request only once it has tried every way.
+  is_shut_ = by_a_relay && progress_.failures() > 1;
+  const bool must_turn = (by_the_gateway || is_shut_) && usable().size() > 1;
+  for (++attempt_; must_turn && is_for_the_next(attempt_) == is_for_the_next(attempt);) ++attempt_;
+  if (attempt == 0) detour_for_ = std::clamp(4 * detour_for_, kShortestDetour, kLongestDetour);
+  calm_at_ = context_.now + detour_for_;
 }
 
 void Archives::note_batch(const Result& result, Nanos round_trip) {

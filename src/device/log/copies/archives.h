@@ -53,6 +53,8 @@ class Archives {
  private:
   /// The nearest gateways that can take records, at most two. The one to try next comes first.
   [[nodiscard]] std::vector<const net::Route*> usable() const;
+  /// Rests, and then tries another way. The request may have been refused.
+  void note_failure(bool by_the_gateway, bool by_a_relay);
   void note_batch(const Result& result, Nanos round_trip);
   void note(const LogId& log, const Replicator::Outcome& outcome, bool replace, Result& result);
 
@@ -63,6 +65,7 @@ class Archives {
   unsigned attempt_ = 0;  ///< Picks the lane and the gateway. It stays while it works.
   Uptime calm_at_;        ///< When it may go back to the shortest way.
   Nanos detour_for_ = 0;
+  bool is_shut_ = false;  ///< A relay turned back the last of several requests that failed.
   Progress progress_;
   /// Which of the gateways in reach take records.
   enum class Outlet : std::uint8_t { none, nearest, further } outlet_ = Outlet::none;
