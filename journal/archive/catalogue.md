@@ -22,7 +22,7 @@ On the two archives of the 0.4 sample, 1,010 stamps, the findings are those of t
 
 ## Measured
 
-`bench/archive_scale.py` repeats 200 s of a district of 700 devices over 90 days, signing it all again. Times are CPU seconds, on two busy cores, with packs of 16 kB.
+`bench/archive_scale.py` repeats 320 s of a district of 700 devices over 90 days, signing it all again. Times are CPU seconds, on two busy cores, with packs of 16 kB.
 
 | stamps | 22,000 | 67,000 | 2.2 million | 0.4, with 2.2 million of another mine |
 | --- | --- | --- | --- | --- |
