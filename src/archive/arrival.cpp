@@ -17,7 +17,8 @@ std::string to_string(const Cursor& cursor) { return fmt::format("{}-{:016x}", c
 std::optional<Cursor> parse_cursor(std::string_view text) {
   const std::size_t dash = text.find('-');
   const auto count = parse_number<std::uint64_t>(text.substr(0, dash));
-  const auto salt = dash == text.npos ? std::nullopt : parse_number<std::uint64_t>(text.substr(dash + 1), 16);
+  const auto salt =
+      dash == std::string_view::npos ? std::nullopt : parse_number<std::uint64_t>(text.substr(dash + 1), 16);
   return count && salt ? std::optional(Cursor{*count, *salt}) : std::nullopt;
 }
 

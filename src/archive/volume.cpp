@@ -122,7 +122,8 @@ std::vector<Row> Volume::read(const KeyRange& range, std::vector<Bytes>& damaged
   }
   if (!has_older) return rows;
   std::ranges::stable_sort(rows, {}, &Row::key);
-  rows.erase(std::ranges::unique(rows, {}, &Row::key).begin(), rows.end());
+  const auto same_key = [](const Row& one, const Row& other) { return one.key == other.key; };
+  rows.erase(std::unique(rows.begin(), rows.end(), same_key), rows.end());
   if (range.descending) std::ranges::reverse(rows);
   rows.resize(std::min(rows.size(), range.limit));
   return rows;

@@ -137,12 +137,13 @@ class Lister {
 void drop_sealed(std::vector<Summary>& items, std::vector<Summary> sealed) {
   std::ranges::sort(sealed, {}, &Summary::digest);
   std::erase_if(items, [&](const Summary& item) {
-    return std::ranges::any_of(std::ranges::equal_range(sealed, item.digest, {}, &Summary::digest),
-                               [&](const Summary& each) {
-                                 Summary as_wide = item;
-                                 as_wide.reach = item.reach.hull(each.reach);
-                                 return as_wide == each;
-                               });
+    const auto first = std::ranges::lower_bound(sealed, item.digest, {}, &Summary::digest);
+    const auto end = std::ranges::upper_bound(sealed, item.digest, {}, &Summary::digest);
+    return std::any_of(first, end, [&](const Summary& each) {
+      Summary as_wide = item;
+      as_wide.reach = item.reach.hull(each.reach);
+      return as_wide == each;
+    });
   });
 }
 
