@@ -70,6 +70,7 @@ A tunnel on one channel needs the high side: at 0.18 it carried 5.5 kB/s, and at
 | a train is waited out: records at 25% loss | 19, 22 kB/s | 21, 24 |
 | no way is made for a flood of notices: a vote's hop in a cold start at 25% loss | 1.7 to 3.7 s | 1.3 to 1.7 |
 | a busy battery device gathers for 9 hops' time, not 14 (10 was kept): its p99 wait; its current | 837 ms; 2.7 mA | 623; 3.3 |
+| on links that are up to 3 ms late at random, failures hardly widen the window: a vote's hop; least synchronized of ten seeds | 0.8 to 1.8 s; 89% | 0.7 to 1.0 s; 99% |
 | on a fast radio stamps retry sooner, and own records wait for them: p99 wait at 100 a second on mains | 102 ms | 72 |
 
 ## What failed
