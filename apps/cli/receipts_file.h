@@ -17,8 +17,8 @@ std::vector<Receipt> read_receipts(const std::filesystem::path& file);
 /// The same for those beside a record. Empty if there is no such file.
 std::vector<Receipt> read_receipts_beside(const std::filesystem::path& record);
 
-/// Writes the record with `fetched` beside it, keeping any receipts that are already there for the same entry.
-/// Both are durable once their folder is synced.
+/// Writes the record with `fetched` beside it, keeping any receipts that are already there for the same
+/// entry. Both are durable once their folder is synced.
 void save_with_receipts(const std::filesystem::path& record_file, ByteView record, ByteView fetched);
 
 /// RECORD.cover
