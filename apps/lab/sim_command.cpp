@@ -126,7 +126,8 @@ void add_sim_command(CLI::App& app, int& exit_code) {
   command.add_flag("--real-signatures", arguments->options.real_signatures,
                    "Use Ed25519 and SHA-256, which is much slower");
   command.add_flag("--keep-disks", arguments->keep_disks,
-                   "Write DIR/roster, its authority's key and DIR/devices/N for `meshtime collect`; implies --real-signatures");
+                   "Write DIR/roster, its authority's key and DIR/devices/N for `meshtime collect`; implies "
+                   "--real-signatures");
   command.add_option("--watch", arguments->options.watched, "Print these devices' reports in each round")
       ->delimiter(',')
       ->allow_extra_args(false)

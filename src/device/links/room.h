@@ -13,8 +13,8 @@ struct Room {
   bool catching_up = false;
   bool more_to_spare = false;  ///< Frames are small, and there are plenty of beacons out of turn to ask for.
   bool out_of_turn = false;
-  bool acknowledged = false;   ///< What goes out of turn is sent until its audience has it.
-  bool packed = false;         ///< See `AirState::packed`.
+  bool acknowledged = false;  ///< What goes out of turn is sent until its audience has it.
+  bool packed = false;        ///< See `AirState::packed`.
 };
 
 }  // namespace meshtime
