@@ -174,8 +174,9 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
 // The disk has instants against the calendar only while that is rated, and watched to its rating.
 void DurableState::on_rules(const MineRules& rules) {
   const bool rerated = rules.calendar != rules_.calendar || rules.calendar_tick != rules_.calendar_tick;
+  const Nanos last_tick = calendar_tick();
   rules_ = rules;
-  if (rerated) edge_ = {rules.ratings, calendar_tick(), latest_zero_, edge_.read_at()};
+  if (calendar_tick() != last_tick) edge_ = {rules.ratings, calendar_tick(), latest_zero_, edge_.read_at()};
   if (!rerated || !restored_) return;
   // No calendar has watched the counter until now.
   if (calendar_zero_) calendar_zero_ = latest_zero_;

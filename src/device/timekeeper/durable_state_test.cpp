@@ -367,6 +367,18 @@ TEST(DurableState, ACounterThatNobodySeesCarriesTheRecallOnlyWhileItKeepsToTheCa
   EXPECT_FALSE(durable.carried());
 }
 
+// A group founded on disks that had lost it could be half a second from voters that had not.
+TEST(DurableState, RatingAChipAnewKeepsTheEdgeThatTheHostHasFound) {
+  const HostClocks clocks{.calendar = {.name = 1, .tick = kSecond}};
+  DurableState durable(on_battery(100 * kMillisecond), {0}, {kCalendarEpoch}, clocks);
+  durable.restore({}, {}, {});
+  durable.time_edge({kCalendarEpoch}, 10 * kMillisecond, {kSecond});
+  durable.remember(recall_at({kSecond}));
+  durable.on_rules(on_battery(kSecond));
+  const Saved saved = decode_saved(durable.poll({kSecond}).value(), {kCalendarEpoch}, {}, clocks);
+  EXPECT_LT(saved.calendar_lag.value(), 50 * kMillisecond);
+}
+
 TEST(DurableState, AChipThatIsCoarserThanItsRatingCountsFromWhenItIsRatedAnew) {
   const HostClocks clocks{.calendar = {.name = 1, .tick = kSecond}};
   DurableState durable(on_battery(100 * kMillisecond), {0}, {kCalendarEpoch}, clocks);
