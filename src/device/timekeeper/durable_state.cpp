@@ -176,7 +176,9 @@ void DurableState::on_rules(const MineRules& rules) {
   const bool rerated = rules.calendar != rules_.calendar || rules.calendar_tick != rules_.calendar_tick;
   const Nanos last_tick = calendar_tick();
   rules_ = rules;
-  if (calendar_tick() != last_tick) edge_ = {rules.ratings, calendar_tick(), latest_zero_, edge_.read_at()};
+  const bool edge_holds = calendar_tick() == last_tick &&
+                          edge_.zero().widened(kTrimStep).overlaps({latest_zero_, latest_zero_ + last_tick});
+  if (rerated && !edge_holds) edge_ = {rules.ratings, calendar_tick(), latest_zero_, edge_.read_at()};
   if (!rerated || !restored_) return;
   // No calendar has watched the counter until now.
   if (calendar_zero_) calendar_zero_ = latest_zero_;
