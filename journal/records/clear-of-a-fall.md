@@ -94,3 +94,8 @@ took the third row to 324 to 457, and the dead end to 41 on one seed. On close v
 Mid-tunnel at four a second, one lost far copy turned a device to the gateway's side for good, where it made none. Trying outward again took late stamps from 108, 23 and 51 to 14, 15 and 46. Seed 3 still loses one.
 
 R5 stays open: past the air's capacity, a fall still takes old stamps.
+
+## A `get` that waits
+
+Since `get` waits for a far holder's proof, a new era's restart can fall inside it. The restart answered every open request with "ask again", so one drill saw an issuer not give its own record.
+That cause is by reading and by the times in its report, as the drill's folder was gone. A `get` now outlives the restart.

@@ -235,6 +235,7 @@ void Device::follow_era(Counter now) {
   impl_->keeper.follow_on(last->keeper, now);
   impl_->log.inherit(last->log, impl_->enter(now));
   set_taps(taps_);
+  for (const auto& [ticket, id] : impl_->restarts.take_gets()) get(ticket, id, now);
 }
 
 bool Device::memory_is_low() const {
@@ -347,7 +348,7 @@ void Device::stamp(const StampRequest& request, Counter now) {
 void Device::get(std::uint64_t ticket, const std::string& id, Counter now) {
   if (memory_is_low())
     return output_.stamps.push_back({.ticket = ticket, .error = kMemoryLow, .in_doubt = true});
-  impl_->restarts.asked(ticket);
+  impl_->restarts.asked_for(ticket, id);
   impl_->log.get(ticket, id, impl_->enter(now));
   impl_->drain(now);
 }

@@ -132,6 +132,21 @@ TEST(Device, ANewEraIsARestartWhetherItIsHeardOrReadFromTheDisk) {
   EXPECT_NE(room.devices[5]->boot(), started);
 }
 
+TEST(Device, ARecordThatIsAskedForAsANewEraBeginsIsStillGiven) {
+  Room room;
+  room.run(10 * kSecond);
+  const StampResult issued = room.stamp(0);
+  const RosterPtr next = RosterAuthority(room.mine.authority, TrueTime{1'800'000'010 * kSecond})
+                             .new_era(*room.mine.roster, std::array{0U, 1U, 2U, 3U});
+  Device& first = *room.devices[0];
+  first.get(7, issued.id, room.now(0));
+  EXPECT_FALSE(first.offer_roster(next->section(next->version()), room.now(0)));
+  ASSERT_NE(first.boot(), issued.answer.boot);
+  room.run(kSecond);
+  EXPECT_EQ(room.last().ticket, 7U);
+  EXPECT_EQ(room.last().record, issued.record) << room.last().error;
+}
+
 TEST(Device, AKeyThatIsRevokedWithANewEraIsShutOutWhileTheEraWaitsForForecasts) {
   Room room;
   room.run(60 * kSecond);

@@ -54,6 +54,11 @@ void Restarts::restart(DeviceOutput& output) {
   ++fences_;
 }
 
+void Restarts::answered(std::uint64_t ticket) {
+  if (open_tickets_.erase(ticket) == 0)
+    std::erase_if(gets_, [&](const auto& get) { return get.first == ticket; });
+}
+
 bool Restarts::is_stale(const DiskResult& result) {
   if (result.token != kFenceToken) return fences_ > 0 && (result.token & Membership::kDiskToken) == 0;
   --fences_;

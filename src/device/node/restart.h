@@ -28,8 +28,11 @@ class Restarts {
   void restart(DeviceOutput& output);
 
   void asked(std::uint64_t ticket) { open_tickets_.insert(ticket); }
-  void answered(std::uint64_t ticket) { open_tickets_.erase(ticket); }
-  [[nodiscard]] std::size_t open_requests() const { return open_tickets_.size(); }
+  void asked_for(std::uint64_t ticket, const std::string& id) { gets_.emplace_back(ticket, id); }
+  void answered(std::uint64_t ticket);
+  /// The records that clients still wait for, which the next start can give as well.
+  std::vector<std::pair<std::uint64_t, std::string>> take_gets() { return std::exchange(gets_, {}); }
+  [[nodiscard]] std::size_t open_requests() const { return open_tickets_.size() + gets_.size(); }
   /// True for the result of a request that was made before the last restart. Results come in order.
   bool is_stale(const DiskResult& result);
 
@@ -40,7 +43,8 @@ class Restarts {
   CopyLimits limits_;
   std::optional<Credentials> next_;
   std::set<std::uint64_t> open_tickets_;  ///< No more than the log lets wait.
-  int fences_ = 0;                        ///< Requests on their way that mark a restart in the disk's queue.
+  std::vector<std::pair<std::uint64_t, std::string>> gets_;
+  int fences_ = 0;  ///< Requests on their way that mark a restart in the disk's queue.
 };
 
 }  // namespace meshtime
