@@ -26,7 +26,7 @@ The first row has no rival and no turn, so its gain is the bridges'. The second 
 Two successors that arrive together need not have met head on, as one may be overtaking the other. So a neighbour counts only if it went straight from the lost group to the rival, and each member needs two such neighbours of its own.
 A liar could otherwise have the datum brought to a dead end. At first each rival had to have come twelve hops. The second is usually founded 3 s late, so a small loop missed that on both seeds tried. Now their sum counts.
 
-On small frames a map takes about a hundred frames from each device, and one was begun whenever the feeds stopped. A heal also met a move of one side's datum, and took 59 s in place of 45.
+On small frames a map takes about a hundred frames from each device, and seemingly 0.1 to 0.3 mA for checking signatures while it lasts, and one was begun whenever the feeds stopped. A heal also met a move of one side's datum, and took 59 s in place of 45.
 A leased mine now makes no map there until some device is too far, and no move is invited while new voters are being heard.
 Going by hops alone still moved the datum of a deep mine that had 145 µs, which then had up to 700 for a minute. So that device must also be wide. The move after the fallen ramp was then still under way at 360 s.
 At 25% loss a move from the dead feeds cost the lease, and left 18 ms where staying had 290 µs. So a datum at the anchors moves only after a detour.
