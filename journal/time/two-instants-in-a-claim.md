@@ -52,7 +52,7 @@ A long branch with four neighbours went from a median of 284 µs to 222, but its
 - **Keeping each old edge where it is tighter** ([the patch](../../experiments/time/kept-edges.patch)). It seemed bound to help now that the two edges are lost separately, and on the first seed it took a lossy tunnel from 352 to 315.
   Three more gave 395 to 428, 288 to 297 and 353 to 359. It was noise.
 - **Tighter links made sleepers deaf.** They listen for as long as a link is wide, and a width comes from its quickest frames. With 3 ms of jitter, 4 seeds of 12 then kept losing their group, against none before.
-  The first guess, that gains had crowded out echoes, was wrong: leaving them out changed nothing. A slow link's allowance now shrinks by at most a sixteenth for each beacon, and 24 seeds of 24 keep their time.
+  The first guess, that gains had crowded out echoes, was wrong: leaving them out changed nothing. A slow link's allowance now shrinks by at most a sixteenth for each beacon, unless the link has become plainly quick, and 24 seeds of 24 keep their time.
 - **125 µs was not reached.** What is left is bias and jitter under the second-best rule. Two tips together had gained 3% in a prototype, and lost more under loss, so they were not built.
 
 Two points were settled on paper. If a device's last turn was dropped, it still claims that instant: going back a further round would have everybody downstream carry the claim there and back.

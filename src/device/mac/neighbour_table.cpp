@@ -70,7 +70,8 @@ bool NeighbourTable::observe(Station& station, const Sighting& sighting) {
 void NeighbourTable::note_width(Station& station, std::optional<Nanos> width) const {
   const auto is_slow = [](const Station& each) { return each.wide_beacons == kBeaconsOfASlowLink; };
   // A width comes from a link's quickest frames. Where each is late at random, the next may be far slower.
-  if (width && is_slow(station)) width = std::max(*width, station.most_delay - station.most_delay / 16);
+  if (width && *width > kUsualDelay / 4 && is_slow(station))
+    width = std::max(*width, station.most_delay - station.most_delay / 16);
   if (width && context_.ratings.timed_frames)
     station.wide_beacons = *width > kUsualDelay ? std::min(station.wide_beacons + 1, kBeaconsOfASlowLink) : 0;
   const bool believed = is_slow(station) && std::ranges::count_if(stations_, is_slow) > 1;
