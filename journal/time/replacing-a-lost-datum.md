@@ -74,4 +74,5 @@ These are of one seed that nothing was tuned on, with stamps, and with the narro
 - **A successor behind a poor crossing.** Two dead members leave a gap with few links. On one seed of two of a rockburst, everything beyond it was 100 µs wider for as long as it ran. A bad link there is the likely cause. Datums are placed by hops, not by width.
 - **A short loop (S160).** The two sides give their datum up as much as 5 s apart, and the first successor crosses 30 hops in little more. Two seeds of four then have no meeting in the middle.
 - **The part that wins a heal (S161)** is chosen with no regard to its place. One build also had no tight mine-wide time 50 s after the heal on two seeds, probably for a margin. That was not traced.
+- **A deep mine at 25% loss (S162)** still changed its datum on both seeds tried, and one had no time for 270 s. The cause was not traced.
 - **Fewer votes.** Resting six voters of 31 in each round would save a fifth of the votes, and leave four spare where there are ten. One short round doubles them for ten minutes, so it was not built.
