@@ -27,7 +27,7 @@ So only large differences mean anything. The radio and the size of entries were 
 | no far copy across a flowing upload, no bulk while crowded, and 80 s of patience, together | tunnel 79% witnessed; late 127, 93 | 94%; 63, 48 | yes |
 | uploads join those that pass, with longer gathering | 3,101 and 4,688 messages | 2,299 and 3,262; median 4 s later | yes |
 | a question is marked by the queue that it overtakes | vein 33% clear | 80% | yes |
-| a relay repeats its advert for a neighbour whose count is too high | level 77% clear | 93%; no gain in a vein. On one overloaded channel, 8 to 14 sound devices then showed as dead | no |
+| a relay repeats its advert for a neighbour whose count is too high | level 77% clear; tunnel 21.1 a second | 93%; 24.6. But on one overloaded channel, 8 to 14 sound devices showed as dead | not by sleepers on one channel |
 | full batches keep three out while answers take under 20 s | tunnel 87% witnessed | 95% | yes |
 | batches of 4,000 bytes for 2,500 | | no clear change | no |
 | records yield less while there is no time | late 63, 48 | 118, 101 | no |
@@ -51,7 +51,7 @@ A relay cannot tell who made an alarm without checking its signature, for which 
 
 ## Results
 
-These include shorter entries, chained receipts and a radio that counts its rivals. But for the district's first row, they were measured before the repeated adverts were taken out again. All seeds are fresh, but for the small mines and the load of six.
+These include shorter entries, chained receipts and a radio that counts its rivals. The row for one channel is from before its sleepers stopped repeating adverts. A build without those lost 326 at six. All seeds are fresh, but for the small mines and the load of six.
 
 | | before | after |
 | --- | --- | --- |

@@ -12,6 +12,7 @@ constexpr Nanos kForgetAfter = 3 * kHealthPeriod + 8 * kSecond;
 constexpr Nanos kCostOfRound = kHealthPeriod / 2;
 constexpr Nanos kRoundCredit = 4 * kCostOfRound;
 constexpr int kMostTellings = 5;  // Of an advert, until a device further out is heard to pass it on.
+constexpr int kMostCorrections = 3;
 
 }  // namespace
 
@@ -57,6 +58,13 @@ void Routes::pass_on(Route& route) {
     route.passing_on.reset(route.advert.turn() / 3, kMostTellings, context_.now, context_.random);
 }
 
+void Routes::correct(Route& route) {
+  // Among sleepers on one channel, further messages for all cost the far end its health reports.
+  if (context_.on_battery() && context_.roster().rules().ratings.channels <= 1) return;
+  if (!context_.is_vehicle(context_.self()) && route.corrections++ < kMostCorrections)
+    route.passing_on.reset(route.advert.turn(), 1, context_.now, context_.random);
+}
+
 void Routes::tell_again() {
   for (Route& route : routes_) {
     if (context_.now - route.heard < kHealthPeriod && !route.passing_on.next_timer().is_set()) pass_on(route);
@@ -70,11 +78,14 @@ void Routes::note_neighbour(Route& route, DeviceId sender, const Advert& advert)
                                  [&](const Route::Neighbour& each) { return each.device == sender; });
   // Somebody further out has heard.
   if (advert.hops > own.hops) route.passing_on.satisfy();
+  // But not from here, if it takes itself for further out than it is. Its records would go a hop too many.
+  if (advert.hops > own.hops + 1) correct(route);
   if (known || advert.hops > own.hops || context_.is_vehicle(sender)) return;
   if (advance(advert.link, own.hops - advert.hops, scheme) != own.link) return;
   if (advert.hops + 1 < own.hops) {
     own.hops = static_cast<std::uint8_t>(advert.hops + 1);
     own.link = advance(advert.link, 1, scheme);
+    correct(route);
     std::erase_if(route.neighbours, [&](const Route::Neighbour& each) { return each.hops > own.hops; });
   }
   route.neighbours.push_back({sender, advert.hops, advert.parents});

@@ -35,6 +35,7 @@ struct Route {
   Uptime paid_at;   ///< When the gateway's ration will have covered its rounds so far.
   Trickle passing_on;
   std::vector<Neighbour> neighbours;  ///< Those no further from the gateway.
+  int corrections = 0;                ///< Tellings for the sake of a count of hops that was too high.
 };
 
 struct Step {
@@ -80,6 +81,7 @@ class Routes {
   [[nodiscard]] bool is_better(const Route& a, const Route& b) const;
   Route* begin_round(DeviceId sender, const Advert& advert);
   void pass_on(Route& route);
+  void correct(Route& route);
   void note_neighbour(Route& route, DeviceId sender, const Advert& advert);
   [[nodiscard]] std::optional<Step> step_from_vehicle(Lane lane, std::span<const DeviceId> not_to) const;
 
