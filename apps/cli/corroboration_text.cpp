@@ -70,7 +70,7 @@ void print_both_bounds(const VerifiedRecord& record, const Roster& roster) {
   print_neighbours(record, roster);
 }
 
-Json with_neighbours(Json json, const VerifiedRecord& record, const Exhibits& exhibits) {
+Json with_neighbours(const Json& json, const VerifiedRecord& record, const Exhibits& exhibits) {
   const Corroboration& said = record.corroboration;
   Json neighbours = Json::object()
                         .set("holders", to_json(said.holders))
@@ -81,7 +81,7 @@ Json with_neighbours(Json json, const VerifiedRecord& record, const Exhibits& ex
   set_edges(neighbours, "true_", said.bounds.true_interval);
   neighbours.set("existed_by_ns", said.existed_by ? Json::nanos(said.existed_by->ns) : Json())
       .set("most_backdated_ns", Json::nanos(said.most_backdated));
-  return with_cargo(std::move(json), record.stamp().data, record.stamp().urgent)
+  return with_cargo(json, record.stamp().data, record.stamp().urgent)
       .set("label", record.stamp().label)
       .set("device_name", exhibits.roster()
                               ->entry(inquiry::issuer_now(record.entry, *exhibits.roster()))

@@ -11,6 +11,6 @@ void print_label_and_place(const VerifiedRecord& record, const Exhibits& exhibit
 /// The stamp's own bounds, then the neighbours', under a heading each.
 void print_both_bounds(const VerifiedRecord& record, const Roster& roster);
 /// Sets `label`, `device_name`, `place`, `issuers_word` and `neighbours`.
-Json with_neighbours(Json json, const VerifiedRecord& record, const Exhibits& exhibits);
+Json with_neighbours(const Json& json, const VerifiedRecord& record, const Exhibits& exhibits);
 
 }  // namespace meshtime::cli

@@ -14,3 +14,5 @@ The core grew between these trials, so each row is against the image just before
 | No streams, four more sorts and one partition | 10 KB smaller: 689 KB. It was `mallinfo` that brought in the streams |
 
 What is left to take: libsodium's table of 31 KB, 148 `std::function`s at 5 KB for their managers alone, and 16 KB of map and vector growth.
+
+Later fixes took it to 690,572 bytes, and the guard was raised to 692,000 with nothing cut.
