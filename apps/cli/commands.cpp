@@ -20,6 +20,7 @@ void add_segments_commands(Commands& commands);
 void add_bundle_command(Commands& commands);
 void add_watch_commands(Commands& commands);
 void add_mine_command(Commands& commands);
+void add_join_command(Commands& commands);
 void add_roster_commands(Commands& commands);
 
 Commands all_commands() {
@@ -41,6 +42,7 @@ Commands all_commands() {
   add_bundle_command(commands);
   add_watch_commands(commands);
   add_mine_command(commands);
+  add_join_command(commands);
   add_roster_commands(commands);
   return commands;
 }

@@ -16,6 +16,7 @@ namespace meshtime::cli {
 void add_roster_commands(Commands& commands) {
   commands.push_back({"roster", "Create a mine, enrol its devices, revoke them, and keep its voters alive"});
   add_roster_founding_commands(commands);
+  add_roster_admit_commands(commands);
   add_roster_detail_commands(commands);
   add_roster_device_commands(commands);
   add_roster_update_commands(commands);
@@ -139,12 +140,13 @@ int report_change(const Arguments& arguments, const Mine& mine, const std::strin
   } else if (installed) {
     fmt::print("{} is at version {}. The running device has it, and passes it on.\n", file, roster.version());
   } else if (roster.version() == roster_format::kFirstVersion) {
-    fmt::print("{} is at version 1. Run `sudo meshtime roster install` with it on each device.\n", file);
-  } else {
     fmt::print(
-        "{} is at version {}. Run `sudo meshtime roster install` with it on any running device, and on each "
-        "new one.\n",
-        file, roster.version());
+        "{} is at version 1. Run `sudo meshtime roster install` with it on one device. "
+        "Those that have run `meshtime join` fetch it from there, and any others need it too.\n",
+        file);
+  } else {
+    fmt::print("{} is at version {}. Run `sudo meshtime roster install` with it on any running device.\n",
+               file, roster.version());
   }
   if (reseat_due) fmt::print("The voters may no longer be a fair sample: see `meshtime roster reseat`.\n");
   return kYes;

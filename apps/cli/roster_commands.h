@@ -13,6 +13,7 @@ void add_roster_founding_commands(Commands& commands);
 void add_roster_detail_commands(Commands& commands);
 /// For the authority, afterwards.
 void add_roster_update_commands(Commands& commands);
+void add_roster_admit_commands(Commands& commands);
 /// For use on a device.
 void add_roster_device_commands(Commands& commands);
 void add_roster_key_commands(Commands& commands);

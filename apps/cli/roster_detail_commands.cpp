@@ -6,17 +6,20 @@
 
 #include "common/base/error.h"
 #include "common/base/text.h"
+#include "enrolment.h"
 #include "host/os/files.h"
 #include "host/provision/list_changes.h"
+#include "host/provision/sheet.h"
 #include "host/provision/zones.h"
 #include "output.h"
-#include "roster_commands.h"
 
 namespace meshtime::cli {
 namespace {
 
 constexpr std::size_t kMostTold = 20;
 constexpr const char* kListedFile = "listed";
+constexpr const char* kZonesHelp = "Such as 'level-3/east; ramp'. With none, it counts as everywhere";
+constexpr std::array kOptionsOfOne{"KEY", "--name", "--role", "--place", "--zones", "--x", "--y", "--z"};
 
 std::optional<std::string_view> given(const Arguments& arguments, const std::string& name) {
   return arguments.has(name) ? std::optional<std::string_view>(arguments.text(name)) : std::nullopt;
@@ -37,36 +40,44 @@ std::string describe_amendments(const Roster& roster, const std::map<DeviceId, D
   return fmt::to_string(fmt::join(lines, "\n"));
 }
 
-std::vector<ListedDevice> read_list(const std::string& file) {
-  const MappedFile mapped = map_file(file, kMaxDeviceListBytes);
-  DeviceList list = parse_device_list(as_text(mapped.bytes));
-  if (!list.ignored_columns.empty())
-    warn(fmt::format("{}: ignoring the columns {}", file, fmt::join(list.ignored_columns, ", ")));
-  return std::move(list.devices);
+ListChanges changes_for_one(const Arguments& arguments, const Roster& roster, const KnownKeys& known,
+                            Enrolment& done) {
+  const auto cell = [&](std::size_t index) { return given(arguments, kOptionsOfOne.at(index)); };
+  const ListedDevice device =
+      parse_device({cell(0), cell(1), cell(2), cell(3), cell(4), cell(5), cell(6), cell(7)}, known);
+  if (!device.unheard.empty()) {
+    done = {.warnings = {device.unheard}, .unheard = 1};
+    return {};
+  }
+  // A key that is pasted twice must not turn one device into another.
+  if (const auto held = roster.holder(device.details.entry.key);
+      held && details_of(roster, *held).entry.name != device.details.entry.name) {
+    throw BadInput(
+        fmt::format("the key is already that of {}, with another name: see `meshtime roster rename`",
+                    describe_device(roster, *held)));
+  }
+  return list_changes(roster, {&device, 1}, std::nullopt);
 }
 
-/// Also gives the `rows` of a spreadsheet.
-ListChanges changes_from(const Arguments& arguments, const Mine& mine, std::vector<ListedDevice>& rows) {
-  const std::array options{"KEY", "--name", "--role", "--place", "--zones", "--x", "--y", "--z"};
-  const bool described = std::ranges::any_of(options, [&](const char* name) { return arguments.has(name); });
-  if (arguments.has("--csv") ? described : !arguments.has("KEY"))
-    throw BadInput("give either a KEY, with the device's details, or --csv FILE");
-  if (described) {
-    const auto cell = [&](std::size_t index) { return given(arguments, options.at(index)); };
-    const ListedDevice device =
-        parse_device({cell(0), cell(1), cell(2), cell(3), cell(4), cell(5), cell(6), cell(7)});
-    // A key that is pasted twice must not turn one device into another.
-    if (const auto held = find_device(mine.roster(), device.details.entry.key);
-        held && details_of(mine.roster(), *held).entry.name != device.details.entry.name) {
-      throw BadInput(
-          fmt::format("the key is already that of {}, with another name: see `meshtime roster rename`",
-                      describe_device(mine.roster(), *held)));
-    }
-    return list_changes(mine.roster(), {&device, 1}, std::nullopt);
-  }
+/// Also gives the spreadsheet's `rows`.
+ListChanges changes_in_list(const Arguments& arguments, const Mine& mine, const KnownKeys& known,
+                            Enrolment& done, std::vector<ListedDevice>& rows) {
   const std::string& file = arguments.text("--csv");
+  DeviceList list = read_device_list(file, known);
+  rows = std::move(list.devices);
+  if (!list.ignored_columns.empty())
+    done.warnings.push_back(
+        fmt::format("{}: ignoring the columns {}", file, fmt::join(list.ignored_columns, ", ")));
+  done.unheard = list.unheard.size();
+  for (const std::string& line : std::span(list.unheard).first(std::min(done.unheard, kMostTold)))
+    done.warnings.push_back(fmt::format("{}: {}", file, line));
   try {
-    rows = read_list(file);
+    for (const ListedDevice& row : rows) {
+      if (list.of_requests && row.details.entry.name.empty())
+        throw BadInput(on_line(row.line,
+                               "anybody can ask to join. If this fingerprint is that of a device of "
+                               "yours, give it a name. Otherwise delete the row"));
+    }
     if (arguments.has("--overwrite")) return list_changes(mine.roster(), rows, std::nullopt);
     return list_changes(mine.roster(), rows, read_last_listed(mine.folder() / kListedFile));
   } catch (const BadInput& error) {
@@ -76,19 +87,13 @@ ListChanges changes_from(const Arguments& arguments, const Mine& mine, std::vect
 
 int run_enrol(const Arguments& arguments) {
   Mine mine(arguments.text("--mine"));
-  const RosterPtr before = mine.roster().at_version(mine.roster().version());
-  std::vector<ListedDevice> rows;
-  const auto [fresh, amended, stale] = changes_from(arguments, mine, rows);
-  for (const std::string& line : stale) warn("the list is out of date: " + line);
-  if (!fresh.empty() || !amended.empty()) mine.change(amended, fresh, checked_date(arguments, mine));
-  if (!rows.empty()) note_listed(mine.folder() / kListedFile, rows);
-  std::vector<DeviceId> numbers(fresh.size());
-  std::iota(numbers.begin(), numbers.end(), before->size());
-  std::string what = describe_amendments(*before, amended) + (amended.empty() ? "" : "\n");
-  if (numbers.size() > 1) what += fmt::format("Enrolled devices {} to {}.", numbers.front(), numbers.back());
-  if (numbers.size() == 1) what += fmt::format("Enrolled {}.", describe_devices(mine.roster(), numbers));
-  if (numbers.empty()) what += "No device is new.";
-  return report_change(arguments, mine, what, numbers);
+  const Enrolment done = enrol(arguments, mine);
+  const std::string advice = "A new device's fingerprint needs `meshtime roster admit`";
+  if (done.unheard > 0 && arguments.has("KEY")) throw BadInput(done.warnings.front() + ". " + advice);
+  for (const std::string& line : done.warnings) warn(line);
+  if (done.unheard > 0) warn(fmt::format("{} of the list are not enrolled. {}", done.unheard, advice));
+  report_change(arguments, mine, done.what, done.fresh);
+  return done.unheard > 0 ? kNo : kYes;
 }
 
 /// Has `edit` change the details of each DEVICE.
@@ -141,43 +146,81 @@ int run_park(const Arguments& arguments) {
   return amend(arguments, [&](Details& details) { details.entry.parked = !arguments.has("--off"); });
 }
 
+std::array<Parameter, 4> site_parameters() {
+  return {{{"--place", Parameter::optional, "Where it is, in words; up to 60 bytes"},
+           {"--x", Parameter::optional, "Its position, in metres on the mine's grid"},
+           {"--y", Parameter::optional, "The same, for y"},
+           {"--z", Parameter::optional, "The same, for z"}}};
+}
+
 }  // namespace
+
+DeviceList read_device_list(const std::string& file, const KnownKeys& known) try {
+  return parse_device_list(as_text(map_file(file, kMaxDeviceListBytes).bytes), known);
+} catch (const BadInput& error) {
+  throw BadInput(fmt::format("{}: {}", file, error.what()));
+}
+
+Enrolment enrol(const Arguments& arguments, Mine& mine, KnownKeys asking) {
+  const auto is_given = [&](const char* name) { return arguments.has(name); };
+  if (arguments.has("--csv") ? std::ranges::any_of(kOptionsOfOne, is_given) : !arguments.has("KEY"))
+    throw BadInput("give either a KEY, with the device's details, or --csv FILE");
+  const RosterPtr before = mine.roster().at_version(mine.roster().version());
+  asking.merge(keys_of(*before));
+  Enrolment done;
+  std::vector<ListedDevice> rows;
+  const auto [fresh, amended, stale] = arguments.has("KEY")
+                                           ? changes_for_one(arguments, *before, asking, done)
+                                           : changes_in_list(arguments, mine, asking, done, rows);
+  for (const std::string& line : stale) done.warnings.push_back("the list is out of date: " + line);
+  done.changed = !fresh.empty() || !amended.empty();
+  if (done.changed) mine.change(amended, fresh, checked_date(arguments, mine));
+  if (!rows.empty()) note_listed(mine.folder() / kListedFile, rows);
+  std::vector<DeviceId>& numbers = done.fresh;
+  numbers.resize(fresh.size());
+  std::iota(numbers.begin(), numbers.end(), before->size());
+  std::string& what = done.what = describe_amendments(*before, amended) + (amended.empty() ? "" : "\n");
+  if (numbers.size() > 1) what += fmt::format("Enrolled devices {} to {}.", numbers.front(), numbers.back());
+  if (numbers.size() == 1) what += fmt::format("Enrolled {}.", describe_devices(mine.roster(), numbers));
+  if (numbers.empty()) what += "No device is new.";
+  return done;
+}
+
+std::vector<Parameter> enrolment_parameters(const std::string& key_help) {
+  const auto [place, x, y, z] = site_parameters();
+  return {mine_parameter(),
+          {"KEY", Parameter::optional, key_help},
+          {"--name", Parameter::optional, "For people; up to 31 bytes"},
+          {"--role", Parameter::optional,
+           "fixed (the default), anchor, gateway, anchor+gateway, vehicle or collector"},
+          place,
+          {"--zones", Parameter::optional, kZonesHelp},
+          x,
+          y,
+          z,
+          {"--csv", Parameter::optional,
+           "A file with the columns key or fingerprint, name, role, place, zones, x, y, z and parked"},
+          {"--overwrite", Parameter::flag, "Let the file undo changes that were made without it"}};
+}
 
 void add_roster_detail_commands(Commands& commands) {
   const char* which = "A device's name, number or public key";
   const Parameter one{"DEVICE", Parameter::required, which};
   const Parameter several{"DEVICE", Parameter::one_or_more, which};
-  const char* zones = "Such as 'level-3/east; ramp'. With none, it counts as everywhere";
-  const Parameter place{"--place", Parameter::optional, "Where it is, in words; up to 60 bytes"};
-  const Parameter x{"--x", Parameter::optional, "Its position, in metres on the mine's grid"};
-  const Parameter y{"--y", Parameter::optional, "The same, for y"};
-  const Parameter z{"--z", Parameter::optional, "The same, for z"};
+  const auto [place, x, y, z] = site_parameters();
   const Parameter since{"--since", Parameter::optional, "When it was moved there, if that was before now"};
-  commands.push_back(
-      {"roster enrol",
-       "Add one device, or add and change devices from a spreadsheet",
-       {mine_parameter(),
-        {"KEY", Parameter::optional, "The public key that `roster keygen` printed"},
-        {"--name", Parameter::optional, "For people; up to 31 bytes"},
-        {"--role", Parameter::optional,
-         "fixed (the default), anchor, gateway, anchor+gateway, vehicle or collector"},
-        place,
-        {"--zones", Parameter::optional, zones},
-        x,
-        y,
-        z,
-        {"--csv", Parameter::optional,
-         "A file with the columns key, name, role, place, zones, x, y, z and parked"},
-        {"--overwrite", Parameter::flag, "Let the file undo changes that were made without it"}},
-       run_enrol});
+  commands.push_back({"roster enrol", "Add one device, or add and change devices from a spreadsheet",
+                      enrolment_parameters("The public key that `join` or `roster keygen` printed"),
+                      run_enrol});
   commands.push_back({"roster rename",
                       "Give a device another name",
                       {mine_parameter(), one, {"NAME", Parameter::required, "Up to 31 bytes"}},
                       run_rename});
-  commands.push_back({"roster move",
-                      "Replace a device's zones, position and place",
-                      {mine_parameter(), one, {"ZONES", Parameter::required, zones}, place, x, y, z, since},
-                      run_move});
+  commands.push_back(
+      {"roster move",
+       "Replace a device's zones, position and place",
+       {mine_parameter(), one, {"ZONES", Parameter::required, kZonesHelp}, place, x, y, z, since},
+       run_move});
   commands.push_back({"roster place",
                       "Say in words where a device is",
                       {mine_parameter(), one, {"PLACE", Parameter::required, "Up to 60 bytes"}, since},

@@ -51,8 +51,9 @@ int run_install(const Arguments& arguments) {
   const RosterPtr roster = load_roster(arguments.text("ROSTER"));
   if (arguments.has("--authority"))
     require_authority(*roster, parse_public_key(arguments.text("--authority")));
+  if (const auto pinned = pinned_authority(folder)) require_authority(*roster, *pinned);
   const PublicKey key = read_key(folder / kKeyFile).public_key;
-  const auto device = find_device(*roster, key);
+  const auto device = roster->holder(key);
   if (!device)
     throw BadInput(fmt::format("this device's key, {}, is not in that roster: enrol it first", to_hex(key)));
   require_no_old_daemon(folder);

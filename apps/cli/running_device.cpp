@@ -8,6 +8,7 @@
 #include "common/base/error.h"
 #include "host/monitor/ask_mine.h"
 #include "host/provision/folder.h"
+#include "host/provision/keys.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -67,6 +68,14 @@ Reply RunningDevice::call(ipc::RequestBody request) {
 RosterPtr RunningDevice::roster() { return monitor::running_roster(daemon_, kPatience); }
 
 RosterPtr RunningDevice::rival() { return monitor::running_roster(daemon_, kPatience, true); }
+
+std::optional<ipc::Newcomers> RunningDevice::newcomers() {
+  ipc::ReplyBody reply = daemon_.call(ipc::AskNewcomers{}, kPatience);
+  auto* heard = std::get_if<ipc::Newcomers>(&reply);
+  if (heard == nullptr) return std::nullopt;
+  std::erase_if(heard->requests, [](const auto& request) { return !is_public_key(request.key); });
+  return std::move(*heard);
+}
 
 std::uint32_t RunningDevice::offer(const Roster& roster) {
   const RosterPtr held = this->roster();

@@ -20,6 +20,8 @@ class RunningDevice {
   [[nodiscard]] RosterPtr roster();
   /// See `Membership::rival`.
   [[nodiscard]] RosterPtr rival();
+  /// Absent unless it is a gateway. What is no key at all is left out.
+  [[nodiscard]] std::optional<ipc::Newcomers> newcomers();
   /// Hands over the updates that it lacks, and returns the version that it then holds.
   std::uint32_t offer(const Roster& roster);
   /// Throws unless its roster is included in `roster`.

@@ -57,7 +57,7 @@ class Session {
     if (archive_ && archive_->roster()->version() > device_.roster->version())
       device_.roster = archive_->roster();
     const Roster& roster = *device_.roster;
-    if (!collector_) collector_ = find_device(roster, channel_.peer());
+    if (!collector_) collector_ = roster.holder(channel_.peer());
     if (!collector_ || !roster.entry(*collector_).value_or(RosterEntry{}).collector ||
         !is_live(roster, *collector_, channel_.peer()))
       throw std::runtime_error("the key is no collector's in its roster");

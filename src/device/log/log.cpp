@@ -400,11 +400,20 @@ void Log::on_archive_changed(Uptime now) {
   finish();
 }
 
+bool Log::ask_to_admit(std::span<const PublicKey> keys, Uptime now) {
+  const bool sent = begin(now).network.joining.pass_on(keys);
+  finish();
+  return sent;
+}
+
+std::vector<JoinRequest> Log::take_join_requests() { return parts_->network.joining.take_requests(); }
+
 std::optional<DeviceId> Log::on_cable(ByteView bytes, Uptime now) {
   Parts& parts = begin(now);
   if (!parts.network.gateway || !parts.archiver) return std::nullopt;
   const std::optional<net::CablePeers::Heard> heard = parts.network.gateway->peers.hear(bytes);
   if (!heard) return std::nullopt;
+  if (heard->topic == net::CablePeers::Topic::knocks) parts.network.joining.on_cable(heard->body);
   if (heard->topic == net::CablePeers::Topic::health)
     parts.network.gateway->table.merge(heard->from, heard->body, heard->delay);
   if (heard->topic == net::CablePeers::Topic::request)

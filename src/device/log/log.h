@@ -10,6 +10,7 @@
 #include "device/log/log_report.h"
 #include "device/log/requests.h"
 #include "device/log/time_source.h"
+#include "device/net/join_request.h"
 #include "device/record/checkpoint.h"
 
 namespace meshtime {
@@ -78,6 +79,10 @@ class Log {
   void on_archive_changed(Uptime now);
   std::optional<DeviceId> on_cable(ByteView bytes, Uptime now);
   [[nodiscard]] std::optional<MineReport> mine_report(Uptime now) const;
+
+  // See `net::JoinRelay`.
+  bool ask_to_admit(std::span<const PublicKey> keys, Uptime now);
+  std::vector<JoinRequest> take_join_requests();
 
   /// Until this is true the device must give no time: see `withheld`.
   [[nodiscard]] bool head_confirmed() const;

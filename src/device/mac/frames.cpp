@@ -15,7 +15,6 @@ constexpr unsigned kDemandShift = 4;
 constexpr unsigned kLaterKinds = 0x10;
 constexpr unsigned kPiece = 0x08;
 constexpr unsigned kAnswer = 0x04;
-constexpr unsigned kKnock = 0x03;  // Kept for a stranger that asks to join, and so has no number yet.
 constexpr unsigned kMiddle = 0x02;
 constexpr unsigned kEncore = 0x01;
 constexpr unsigned kPreface = 0x00;
@@ -77,15 +76,24 @@ AnswerFrame read_answer(unsigned head, Reader& in) {
   return frame;
 }
 
+ByteView without_preface(ByteView frame) {
+  if (frame.size() < 2 || frame[0] != (kVersion | kPreface)) return frame;
+  return frame.subspan(std::min<std::size_t>(2U + frame[1], frame.size()));
+}
+
 }  // namespace
 
 MineTag mine_tag(const Roster& roster) { return Reader(roster.authority()).word<MineTag>(); }
 
 bool is_other_version(ByteView frame) { return !frame.empty() && frame[0] < kVersion; }
 
+std::optional<ByteView> knock_body(ByteView frame) {
+  frame = without_preface(frame);
+  return !frame.empty() && frame[0] == kKnockByte ? std::optional(frame.subspan(1)) : std::nullopt;
+}
+
 Frame decode_frame(ByteView frame) {
-  if (frame.size() > 1 && frame[0] == (kVersion | kPreface))
-    frame = frame.subspan(std::min<std::size_t>(2U + frame[1], frame.size()));
+  frame = without_preface(frame);
   if (is_other_version(frame)) return {};
   Reader in(frame);
   const unsigned head = in.byte();
@@ -97,7 +105,7 @@ Frame decode_frame(ByteView frame) {
                         in.word<std::uint16_t>(),
                         in.rest(),
                         Demand{take(head >> kDemandShift, kTwoBits)}};
-  } else if ((head & kLaterKinds) != 0 || head == (kVersion | kKnock)) {
+  } else if ((head & kLaterKinds) != 0 || head == kKnockByte) {
     return {};
   } else if ((head & kPiece) != 0) {
     decoded = read_piece(head, in);

@@ -100,6 +100,11 @@ struct AnswerFrame {
 /// Views point into the frame. It is empty for what is malformed, or of a version or kind that is unknown.
 using Frame = std::variant<std::monostate, TurnFrame, MiddleFrame, EncoreFrame, PieceFrame, AnswerFrame>;
 
+/// Begins the frames to and from a newcomer, which has no number yet. They are device/join's.
+inline constexpr std::uint8_t kKnockByte = 0xA3;
+/// What follows that byte. Absent for any other frame.
+std::optional<ByteView> knock_body(ByteView frame);
+
 Frame decode_frame(ByteView frame);
 Bytes encode(const TurnFrame& frame);
 Bytes encode(const MiddleFrame& frame);

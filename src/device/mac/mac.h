@@ -62,6 +62,9 @@ class Mac final : public Air {
   /// The frame is untrusted. Returns the message that it completes.
   std::optional<Incoming> on_frame(ByteView frame, Counter arrived, std::uint8_t channel);
   void on_dropped(std::uint32_t token);
+  /// When the radio can next spare `length` for an exchange with a newcomer. If that is now, it listens on
+  /// `channel` for so long, and keeps its own messages back.
+  Uptime lend(Nanos length, std::uint8_t channel);
   /// Call last in each call of the device. `listen` is set only if the plan has changed.
   void poll(std::vector<OutgoingFrame>& frames, std::optional<std::vector<Listening>>& listen);
   [[nodiscard]] Deadline next_timer() const { return std::min(courier_.next_timer(), encores_.next_timer()); }

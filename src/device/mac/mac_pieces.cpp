@@ -103,6 +103,21 @@ void Mac::on_greeting(Station& sender, bool by_name, Uptime at) {
   redraw_ = true;
 }
 
+Uptime Mac::lend(Nanos length, std::uint8_t channel) {
+  const Uptime now = clock_.now();
+  if (context_.hopping.shared() && context_.ratings.bit_rate == 0) return now;
+  if (const auto exchange = courier_.awaited() ? courier_.awaited() : lingering_;
+      exchange && exchange->span.latest > now)
+    return exchange->span.latest;
+  if (std::exchange(redraw_, false)) {
+    schedule_.draw_up(table_, sleep_, now);
+    replan_ = true;
+  }
+  const Uptime free = schedule_.next_free(now, length, true);
+  if (free == now) linger(now, length, 0, channel, Priority::groups);
+  return free;
+}
+
 // It stays on the channel of a frame that `came`, for the next frame of a burst or else for a repeat.
 void Mac::linger(Uptime came, Nanos answering, Nanos burst, std::uint8_t channel, Priority priority) {
   const Uptime until =

@@ -22,6 +22,7 @@ void Net::on_message(DeviceId from, MessageKind kind, ByteView body) {
   // A later version may have other kinds.
   const auto notice = static_cast<Notice>(body[0]);
   if (notice == Notice::advert) on_advert(from, body.subspan(1));
+  if (notice == Notice::knocks) joining.on_notice(from, body);
   if (notice == Notice::neighbours) surroundings.on_list(from, body.subspan(1));
   if (notice == Notice::opening && body.size() > 1) on_opening(std::min(body[1], kHopsOfAnOpening));
 }

@@ -1,7 +1,7 @@
 // A device's part in carrying packets and health through the mine. No I/O.
 #pragma once
 
-#include "device/net/gateway/gateway.h"
+#include "device/net/join_relay.h"
 
 namespace meshtime::net {
 
@@ -40,6 +40,7 @@ class Net {
   Forwarder forwarder{context_, routes, surroundings, [this](Packet packet) { deliver(std::move(packet)); }};
   HealthWave wave{context_, routes, forwarder};
   std::optional<Gateway> gateway;
+  JoinRelay joining{context_, routes, gateway};
 };
 
 }  // namespace meshtime::net

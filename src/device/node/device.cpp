@@ -3,6 +3,7 @@
 
 #include <utility>
 
+#include "device/join/door.h"
 #include "device/links/links.h"
 #include "device/log/log.h"
 #include "device/mac/mac.h"
@@ -215,6 +216,10 @@ class Device::Impl {
   Counter last_call;
   KeeperTime time;
   Log log;
+  join::Door door{restarts.identity(),
+                  clock,
+                  {[this](Nanos length, std::uint8_t channel) { return mac.lend(length, channel); },
+                   [this](std::span<const PublicKey> keys) { return log.ask_to_admit(keys, clock.now()); }}};
   DeviceOutput& output;
   DiskWatch disk;
   Deadline flush_by;
@@ -268,6 +273,7 @@ Device::~Device() = default;
 
 void Device::on_frame(ByteView frame, Counter arrived, Counter now, std::uint8_t channel) {
   impl_->enter(now);
+  if (const auto body = knock_body(frame)) return memory_is_low() ? void() : impl_->door.on_frame(*body);
   const auto message = impl_->mac.on_frame(frame, arrived, channel);
   if (!message || (taps_.incoming && !taps_.incoming(message->from, message->kind, message->body))) {
     // Only the radio has anything to do.
@@ -324,6 +330,7 @@ void Device::on_timer(Counter now) {
   impl_->membership.on_timer(now);
   impl_->drain_membership();
   impl_->log.on_timer(impl_->clock.now());
+  impl_->door.on_timer(output_.frames);
   impl_->drain(now);
   follow_era(now);
 }
@@ -428,6 +435,8 @@ std::optional<MineReport> Device::mine_report(Counter now) const {
   return impl_->log.mine_report(impl_->clock.uptime_at(now));
 }
 
+std::vector<JoinRequest> Device::take_join_requests() { return impl_->log.take_join_requests(); }
+
 AirReport Device::air_report() const { return impl_->mac.report(); }
 
 UplinkReport Device::uplink_report() const { return impl_->log.uplink_report(); }
@@ -446,7 +455,8 @@ BootId Device::boot() const { return impl_->restarts.identity().boot; }
 
 Counter Device::next_timer() const {
   return std::min({impl_->keeper.next_timer(), impl_->membership.next_timer(),
-                   impl_->clock.counter_at(std::min(impl_->log.next_timer(), impl_->mac.next_timer()))});
+                   impl_->clock.counter_at(std::min(
+                       {impl_->log.next_timer(), impl_->mac.next_timer(), impl_->door.next_timer()}))});
 }
 
 DeviceOutput& Device::output() { return impl_->output; }

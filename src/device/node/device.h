@@ -14,6 +14,7 @@
 #include "device/mac/air.h"
 #include "device/mac/radio.h"
 #include "device/mac/report.h"
+#include "device/net/join_request.h"
 #include "device/record/receipt.h"
 #include "device/roster/census.h"
 #include "device/timekeeper/timekeeper.h"
@@ -126,6 +127,8 @@ class Device {
   void on_archived(std::uint64_t token, const std::optional<LogHolding>& holding, Counter now);
   /// The archive may have lost something. Every device then asks what it has.
   void on_archive_changed(Counter now);
+  /// Those that have come since the last call.
+  std::vector<JoinRequest> take_join_requests();
   /// The bytes are untrusted. Returns the gateway that they are from, if they are sound and fresh.
   std::optional<DeviceId> on_cable(ByteView bytes, Counter now);
   [[nodiscard]] std::optional<MineReport> mine_report(Counter now) const;

@@ -20,6 +20,7 @@ std::optional<Credentials> Restarts::take(const Credentials& credentials) {
   RosterPtr last = credentials.roster;
   if (!is_later(last)) {
     identity_.roster = last;
+    identity_.key = credentials.key;
     return credentials;
   }
   next_ = credentials;
@@ -28,6 +29,7 @@ std::optional<Credentials> Restarts::take(const Credentials& credentials) {
   while (is_later(last)) last = last->at_version(last->version() - 1);
   if (!is_live(*last, identity_.device, credentials.key.public_key)) return std::nullopt;
   identity_.roster = last;
+  identity_.key = credentials.key;
   return Credentials{last, credentials.key};
 }
 

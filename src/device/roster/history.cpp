@@ -329,6 +329,24 @@ std::vector<KeyTerm> RosterHistory::keys(DeviceId device, std::uint32_t version)
   return held;
 }
 
+// Strangers can have this asked, so it compares keys where they lie.
+std::optional<DeviceId> RosterHistory::holder(const PublicKey& key, std::uint32_t version) const {
+  for (DeviceId device = 0; device < at(version).size;) {
+    const std::uint8_t* entry = entry_bytes(device).data();
+    for (const DeviceId end = at(enrolled_in(device)).size; device < end; ++device, entry += kEntryBytes) {
+      if (*entry == key[0] && std::equal(key.begin(), key.end(), entry)) return device;
+    }
+  }
+  for (const auto& [device, events] : events_) {
+    for (const KeyEvent& event : events) {
+      if (event.version > version || event.key != key) continue;
+      if (event.change == Change::rotate) return device;
+      if (event.change == Change::merge) return event.heir;
+    }
+  }
+  return std::nullopt;
+}
+
 std::vector<KeyTerm> RosterHistory::own_keys(DeviceId device, std::uint32_t version) const {
   std::vector<KeyTerm> held{{.key = roster_format::entry_key(entry_bytes(device))}};
   if (device >= header_.devices) held.front().began = update_of(enrolled_in(device)).effective;

@@ -68,6 +68,7 @@ class RosterHistory {
   [[nodiscard]] bool ever_changed(DeviceId device) const { return events_.contains(device); }
   /// Newest first.
   [[nodiscard]] std::vector<KeyTerm> keys(DeviceId device, std::uint32_t version) const;
+  [[nodiscard]] std::optional<DeviceId> holder(const PublicKey& key, std::uint32_t version) const;
 
  private:
   /// Which signatures to check. Each update holds the digest of the one before, so a signature answers for

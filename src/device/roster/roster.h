@@ -185,6 +185,8 @@ class Roster {
                                              const Signature& signature) const = 0;
   /// Every key that `device` has held, newest first. Those with an `heir` come last, and have ended.
   [[nodiscard]] virtual std::vector<KeyTerm> keys(DeviceId device) const = 0;
+  /// The device that holds, or once held, `key`. Reads the whole roster.
+  [[nodiscard]] virtual std::optional<DeviceId> holder(const PublicKey& key) const = 0;
 
   /// The roster as it was at an earlier version, or this one; null for any other. Takes constant time.
   [[nodiscard]] virtual RosterPtr at_version(std::uint32_t version) const = 0;

@@ -83,6 +83,10 @@ class SignedRoster final : public Roster {
     return history_->keys(device, version_);
   }
 
+  [[nodiscard]] std::optional<DeviceId> holder(const PublicKey& key) const override {
+    return history_->holder(key, version_);
+  }
+
   [[nodiscard]] RosterPtr at_version(std::uint32_t version) const override {
     return holds(version) ? std::make_shared<SignedRoster>(history_, version) : nullptr;
   }

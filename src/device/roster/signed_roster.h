@@ -46,7 +46,4 @@ std::string describe_devices(const Roster& roster, const Devices& devices) {
 /// A name or a place, safe to show on a terminal.
 std::string printable(std::string text);
 
-/// The device that holds, or once held, `key`. Reads the whole roster.
-std::optional<DeviceId> find_device(const Roster& roster, const PublicKey& key);
-
 }  // namespace meshtime

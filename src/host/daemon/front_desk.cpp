@@ -159,6 +159,16 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::AskCensus& request) {
   clients_.reply(to, report);
 }
 
+void FrontDesk::list_newcomers() {
+  for (const JoinRequest& request : device_.take_join_requests()) newcomers_.add(request, platform_.now());
+}
+
+void FrontDesk::handle(const ReplyTo& to, const ipc::AskNewcomers& /*request*/) {
+  if (!device_.roster()->entry(status_.device).value_or(RosterEntry{}).gateway)
+    return clients_.reply(to, ipc::Refusal{"this device is no gateway"});
+  clients_.reply(to, newcomers_.list(platform_.now()));
+}
+
 void FrontDesk::handle(const ReplyTo& to, const ipc::OfferRoster& request) {
   if (const Problem problem = device_.offer_roster(request.update, platform_.now()))
     return clients_.reply(to, ipc::Refusal{problem.why()});

@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "host/daemon/client_server.h"
+#include "host/daemon/join_list.h"
 #include "host/daemon/log_desk.h"
 #include "host/daemon/neighbour_watch.h"
 #include "host/daemon/platform.h"
@@ -21,6 +22,7 @@ class FrontDesk {
   void finish(StampResult result);
   /// Takes the result if it is a collector's, and says whether it was.
   bool finish(DiskResult& result) { return logs_.finish(result); }
+  void list_newcomers();
   void keep_listening() { clients_.keep_listening(); }
   void resume() { clients_.resume(); }
   void flush() { clients_.flush(); }
@@ -44,6 +46,7 @@ class FrontDesk {
   void handle(const ReplyTo& to, const ipc::AskMine& request);
   void handle(const ReplyTo& to, const ipc::AskRoster& request);
   void handle(const ReplyTo& to, const ipc::AskReport& request);
+  void handle(const ReplyTo& to, const ipc::AskNewcomers& request);
   void handle(const ReplyTo& to, const ipc::OfferRoster& request);
   void handle(const ReplyTo& to, const ipc::AskCensus& request);
   /// The rest are a collector's.
@@ -58,6 +61,7 @@ class FrontDesk {
   ClientServer clients_;
   LogDesk logs_;
   NeighbourWatch neighbours_;
+  JoinList newcomers_;
   std::unordered_map<std::uint64_t, Pending> pending_;
   std::uint64_t last_ticket_ = 0;
   Counter arrived_;  ///< When the request in hand was read.

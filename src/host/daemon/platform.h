@@ -17,16 +17,25 @@ struct CounterBroken : std::runtime_error {
   Counter last_reading;  ///< No earlier than any that the device was given.
 };
 
-/// The running loop, as its platform sees it. For use on the loop's thread only, from any call that the loop
-/// makes to the platform, `send` included.
-class Port {
+/// As much of a loop as a radio needs. A daemon that is still joining has no more.
+class RadioPort {
  public:
-  virtual ~Port() = default;
+  virtual ~RadioPort() = default;
 
   /// `arrived` is the receive timestamp. It may err late, never early, and is not after `Platform::now`.
   virtual void on_frame(ByteView frame, Counter arrived, std::uint8_t channel) = 0;
   /// The transmit timestamp of a frame that had a `stamp_token`. It may err early, never late.
   virtual void on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes) = 0;
+  /// Calls `ready` whenever `fd` has input or a queued error. The platform keeps `fd` open until `unwatch`,
+  /// or until `serve` returns. Input that is left unread causes another call.
+  virtual void watch(int fd, std::function<void()> ready) = 0;
+  virtual void unwatch(int fd) = 0;
+};
+
+/// The running loop, as its platform sees it. For use on the loop's thread only, from any call that the loop
+/// makes to the platform, `send` included.
+class Port : public RadioPort {
+ public:
   /// A timed frame with a `stamp_token` did not leave.
   virtual void on_dropped(std::uint32_t stamp_token) = 0;
   virtual void on_feed(const FeedPulse& pulse) = 0;
@@ -35,10 +44,6 @@ class Port {
   /// Gives the platform the device's frames and plan at once, as an answer needs. Not from within `send`.
   virtual void transmit() = 0;
 
-  /// Calls `ready` whenever `fd` has input or a queued error. The platform keeps `fd` open until `unwatch`,
-  /// or until `serve` returns. Input that is left unread causes another call.
-  virtual void watch(int fd, std::function<void()> ready) = 0;
-  virtual void unwatch(int fd) = 0;
   [[nodiscard]] virtual const Roster& roster() const = 0;
   /// The answer that a client would be given for this reading.
   [[nodiscard]] virtual Answer answer(Counter at) const = 0;

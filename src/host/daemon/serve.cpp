@@ -272,6 +272,7 @@ class Daemon final : public Port {
     if (page_ && std::exchange(outlook_changed_, false)) publish(*page_);
     for (StampResult& result : std::exchange(output.stamps, {})) desk_.finish(std::move(result));
     for (Accusation& accusation : std::exchange(output.accusations, {})) note_flag(std::move(accusation));
+    desk_.list_newcomers();
     desk_.flush();
     roster_saver_.check();
 

@@ -181,6 +181,14 @@ struct Fields<Report> {
   }
 };
 template <>
+struct Fields<Newcomers::Request> {
+  static void list(auto& io, auto& v) { io(v.key, v.age, v.heard_by); }
+};
+template <>
+struct Fields<Newcomers> {
+  static void list(auto& io, auto& v) { io(v.requests); }
+};
+template <>
 struct Fields<RosterTaken> {
   static void list(auto& io, auto& v) { io(v.version); }
 };

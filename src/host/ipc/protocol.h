@@ -24,6 +24,8 @@ inline constexpr std::uint8_t kOldestVersion = 2;
 /// No start has this name, so an event that was captured in it only looks its retry key up.
 inline constexpr BootId kNoBoot = 0;
 inline constexpr const char* kSocketFile = "socket";
+/// Until it has a roster, the daemon tells whoever connects here how far it has come.
+inline constexpr const char* kJoiningSocketFile = "joining";
 inline constexpr std::size_t kMaxBatch = 256;
 /// Stamps and look-ups that one daemon has in hand. Any more fail at once, and may be retried.
 inline constexpr std::size_t kMaxPending = 4096;
@@ -105,6 +107,9 @@ struct AskRoster {
   bool rival = false;  ///< Asks for another branch that it knows of. There are no bytes if it knows none.
 };
 
+/// Answered by `Newcomers`, on a gateway.
+struct AskNewcomers {};
+
 struct Stamped {
   /// As `copies`, with an error: the event was stamped as `id`, and only archives have its record.
   static constexpr int kArchived = -1;
@@ -183,6 +188,16 @@ struct RosterBytes {
   Bytes bytes;
 };
 
+/// Those that have lately asked to join.
+struct Newcomers {
+  struct Request {
+    PublicKey key{};
+    Nanos age = 0;
+    std::vector<DeviceId> heard_by;
+  };
+  std::vector<Request> requests;
+};
+
 struct RosterTaken {
   std::uint32_t version = 0;
 };
@@ -210,10 +225,11 @@ struct Refusal {
 };
 
 /// A message's kind on the wire is its place in these lists, so new ones go at the end.
-using RequestBody = std::variant<Now, Capture, Stamp, Get, AskReport, OfferRoster, AskChallenge, ReadLogs,
-                                 FreeLogs, AskCensus, AnswersAt, AskMine, AskRoster, StampUnderTwoKeys>;
+using RequestBody =
+    std::variant<Now, Capture, Stamp, Get, AskReport, OfferRoster, AskChallenge, ReadLogs, FreeLogs,
+                 AskCensus, AnswersAt, AskMine, AskRoster, StampUnderTwoKeys, AskNewcomers>;
 using ReplyBody = std::variant<Refusal, Answer, Captured, Stamped, Report, RosterTaken, Challenge, LogRows,
-                               Freeing, CensusReport, Answers, Mine, RosterBytes>;
+                               Freeing, CensusReport, Answers, Mine, RosterBytes, Newcomers>;
 
 struct Request {
   std::uint64_t tag = 0;  ///< Any number but `kUntagged`; its replies repeat it.

@@ -17,7 +17,7 @@ Notifier::Notifier() {
   }
 }
 
-void Notifier::start(Port& /*port*/) {
+void Notifier::say_ready() {
   tell("READY=1");
   if (ping_period_ > 0) on_wake();
 }

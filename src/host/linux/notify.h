@@ -10,7 +10,8 @@ class Notifier final : public Service {
  public:
   Notifier();
 
-  void start(Port& port) override;
+  void start(Port& /*port*/) override { say_ready(); }
+  void say_ready();
   [[nodiscard]] HostTime next_wake() const override { return next_ping_; }
   void on_wake() override;
 

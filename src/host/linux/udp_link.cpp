@@ -63,7 +63,7 @@ UdpLink::UdpLink(Route route, ForeignClock& wall, bool spare)
   }
 }
 
-void UdpLink::start(Port& port, std::function<void()> readable) {
+void UdpLink::start(RadioPort& port, std::function<void()> readable) {
   port_ = &port;
   readable_ = std::move(readable);
   if (socket_) port.watch(socket_->fd(), readable_);

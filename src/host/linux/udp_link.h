@@ -22,7 +22,7 @@ class UdpLink {
   UdpLink(Route route, ForeignClock& wall, bool spare = false);
 
   /// `readable` should call `receive`.
-  void start(Port& port, std::function<void()> readable);
+  void start(RadioPort& port, std::function<void()> readable);
   void receive(const std::function<void(const Datagram&)>& take);
   /// Call before each beacon. Makes the socket again if its interface has changed, it cannot send, or it has
   /// long heard nothing.
@@ -53,7 +53,7 @@ class UdpLink {
   bool spare_;
   std::string name_;
   Trouble trouble_;
-  Port* port_ = nullptr;
+  RadioPort* port_ = nullptr;
   std::function<void()> readable_;
   std::optional<StampedSocket> socket_;
   int index_ = 0;       ///< Of the interface that the socket is bound to.

@@ -38,7 +38,7 @@ UdpRadio::UdpRadio(const RadioConfig& config, const Oscillator& oscillator, Fore
   for (const Address& peer : config.peers) links_.emplace_back(UdpLink::Route{peer, "", config.listen}, wall);
 }
 
-void UdpRadio::start(Port& port) {
+void UdpRadio::attach(RadioPort& port) {
   port_ = &port;
   for (UdpLink& link : links_) {
     link.start(port, [this, &link] {

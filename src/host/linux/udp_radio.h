@@ -14,7 +14,10 @@ class UdpRadio final : public Service {
  public:
   UdpRadio(const RadioConfig& config, const Oscillator& oscillator, ForeignClock& wall);
 
-  void start(Port& port) override;
+  void start(Port& port) override { attach(port); }
+  void attach(RadioPort& port);
+  /// Follows changes of the network. Each beacon does so by itself.
+  void tend_links();
   void send(const OutgoingFrame& frame);
   [[nodiscard]] HostTime next_wake() const override {
     return sending_ ? sending_->give_up : HostTime::never();
@@ -34,7 +37,6 @@ class UdpRadio final : public Service {
 
   void take(const Datagram& datagram, UdpLink& link);
   void take_notice(std::string_view name, std::string_view source, UdpLink& spare);
-  void tend_links();
   void send_notices();
   void send_stamped(const OutgoingFrame& frame);
   void report_sent();
@@ -42,7 +44,7 @@ class UdpRadio final : public Service {
   const Oscillator& oscillator_;
   bool local_group_;
   std::string name_;  ///< In its notices, so that it knows its own when the network hands them back.
-  Port* port_ = nullptr;
+  RadioPort* port_ = nullptr;
   Interfaces interfaces_;
   std::deque<UdpLink> links_;  ///< Each spare follows the link that it stands in for.
   std::size_t turn_ = 0;

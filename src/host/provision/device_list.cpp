@@ -24,6 +24,8 @@ Column column_of(std::string_view title) {
   using Cells = DeviceCells;
   static const std::map<std::string_view, Column> columns{{"key", &Cells::key},
                                                           {"publickey", &Cells::key},
+                                                          {"fingerprint", &Cells::fingerprint},
+                                                          {"heardby", &Cells::heard_by},
                                                           {"name", &Cells::name},
                                                           {"devicename", &Cells::name},
                                                           {"role", &Cells::role},
@@ -46,14 +48,16 @@ Column column_of(std::string_view title) {
   return found == columns.end() ? nullptr : found->second;
 }
 
-bool is_header(const SheetRow& row) {
-  return std::any_of(row.cells.begin(), row.cells.end(),
-                     [](const std::string& cell) { return column_of(cell) == &DeviceCells::key; });
+bool names_devices(const std::string& title) {
+  return column_of(title) == &DeviceCells::key || column_of(title) == &DeviceCells::fingerprint;
 }
 
-/// Whether it has a key in it, even one that is mistyped.
-bool holds_a_key(std::string_view cell) {
-  constexpr std::size_t kFewestDigits = 40;
+bool is_header(const SheetRow& row) { return std::ranges::any_of(row.cells, names_devices); }
+
+/// Whether it has a key or a fingerprint in it, even one that is mistyped.
+bool holds_a_key(std::string_view text) {
+  constexpr std::size_t kFewestDigits = 20;
+  const std::string cell = as_keyword(text);
   const auto is_digit = [](char letter, bool /*wanted*/) {
     return std::isxdigit(static_cast<unsigned char>(letter)) != 0;
   };
@@ -74,8 +78,8 @@ bool holds_a_row(const std::string& cell) {
 /// No row that could be a device's is ever passed over.
 void refuse_hidden_rows(std::span<const SheetRow> rows) {
   const auto header = std::ranges::find_if(rows, is_header);
-  const auto keys = static_cast<std::size_t>(std::ranges::find(header->cells, &DeviceCells::key, column_of) -
-                                             header->cells.begin());
+  const auto keys =
+      static_cast<std::size_t>(std::ranges::find_if(header->cells, names_devices) - header->cells.begin());
   for (const SheetRow& row : rows) {
     const std::string key = keys < row.cells.size() ? row.cells[keys] : "";
     if (row.line < header->line && holds_a_key(key) && key.find(' ') == std::string::npos)
@@ -87,7 +91,8 @@ void refuse_hidden_rows(std::span<const SheetRow> rows) {
 
 /// The rows, split by the separator that gives a header.
 std::vector<SheetRow> find_table(std::string_view text) {
-  std::string problem = "no row has a column called `key`: the header must be like `key,name,role`";
+  std::string problem =
+      "no row has a column called `key` or `fingerprint`: the header must be like `key,name,role`";
   for (const char separator : {',', ';', '\t', '|'}) {
     try {
       std::vector<SheetRow> rows = read_sheet(text, separator);
@@ -145,14 +150,16 @@ bool has_decimal_commas(std::span<const SheetRow> rows, const std::vector<Column
   return false;
 }
 
-ListedDevice read_row(const SheetRow& row, const std::vector<Column>& columns, bool decimal_commas) {
+ListedDevice read_row(const SheetRow& row, const std::vector<Column>& columns, const KnownKeys& known,
+                      bool decimal_commas) {
   if (row.cells.size() > columns.size()) throw BadInput("the row has more cells than the header");
   DeviceCells cells;
   for (std::size_t i = 0; i < columns.size(); ++i) {
     if (columns[i] != nullptr) cells.*columns[i] = i < row.cells.size() ? std::string_view(row.cells[i]) : "";
   }
-  if (cells.key == "") throw BadInput("the row has no key");
-  ListedDevice device = parse_device(cells, decimal_commas);
+  if (cells.key.value_or("").empty() && cells.fingerprint.value_or("").empty())
+    throw BadInput(cells.key ? "the row has no key" : "the row has no fingerprint");
+  ListedDevice device = parse_device(cells, known, decimal_commas);
   device.line = row.line;
   return device;
 }
@@ -164,12 +171,28 @@ bool parse_parked(std::string_view cell) {
   throw BadInput(fmt::format("parked must be yes, no or empty, not '{}'", cell));
 }
 
+void take_key(const DeviceCells& cells, const KnownKeys& known, ListedDevice& device) {
+  std::string_view key = cells.key.value_or("");
+  std::string_view stated = cells.fingerprint.value_or("");
+  if (stated.empty() && resembles_fingerprint(key)) std::swap(key, stated);
+  const std::string fingerprint = stated.empty() ? "" : parse_fingerprint(stated);
+  if (stated.empty() || !key.empty()) {
+    device.details.entry.key = parse_public_key(key);
+    if (!stated.empty() && fingerprint_of(device.details.entry.key) != fingerprint)
+      throw BadInput(fmt::format("the fingerprint {} is not that of the key beside it", fingerprint));
+  } else if (const auto found = known.find(fingerprint); found != known.end()) {
+    device.details.entry.key = found->second;
+  } else {
+    device.unheard = fmt::format("no request to join with the fingerprint {} is known", fingerprint);
+  }
+}
+
 }  // namespace
 
-ListedDevice parse_device(const DeviceCells& cells, bool decimal_commas) {
+ListedDevice parse_device(const DeviceCells& cells, const KnownKeys& known, bool decimal_commas) {
   ListedDevice device;
   auto& [entry, site] = device.details;
-  entry.key = parse_public_key(cells.key.value_or(""));
+  take_key(cells, known, device);
   entry.name = parse_name(cells.name.value_or(""));
   parse_role(cells.role.value_or(""), entry);
   entry.place = parse_place(cells.place.value_or(""));
@@ -185,7 +208,7 @@ ListedDevice parse_device(const DeviceCells& cells, bool decimal_commas) {
   return device;
 }
 
-DeviceList parse_device_list(std::string_view text) {
+DeviceList parse_device_list(std::string_view text, const KnownKeys& known) {
   if (text.find('\0') != std::string_view::npos || !is_utf8(text)) {
     throw BadInput("it is not UTF-8 text: save it as \"CSV UTF-8\"");
   }
@@ -199,12 +222,15 @@ DeviceList parse_device_list(std::string_view text) {
   for (const SheetRow& row : std::span(rows).subspan(1)) {
     if (row.cells == rows.front().cells) continue;
     try {
-      list.devices.push_back(read_row(row, columns, decimal_commas));
+      ListedDevice device = read_row(row, columns, known, decimal_commas);
+      device.unheard.empty() ? list.devices.push_back(std::move(device))
+                             : list.unheard.push_back(on_line(row.line, device.unheard));
     } catch (const BadInput& error) {
       throw BadInput(on_line(row.line, error.what()));
     }
   }
-  if (list.devices.empty()) throw BadInput("there are no devices below the header");
+  list.of_requests = std::ranges::count(columns, &DeviceCells::heard_by) > 0;
+  if (list.devices.empty() && list.unheard.empty()) throw BadInput("there are no devices below the header");
   return list;
 }
 

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "common/base/error.h"
+#include "common/base/text.h"
 #include "device/roster/format.h"
 #include "device/roster/signed_roster.h"
 #include "host/os/files.h"
@@ -89,7 +90,7 @@ void save_roster(const fs::path& file, const Roster& roster) {
 
 LiveKey read_live_key(const fs::path& file, const Roster& roster) {
   const KeyPair key = read_key(file);
-  const auto device = find_device(roster, key.public_key);
+  const auto device = roster.holder(key.public_key);
   if (!device) {
     throw BadInput(fmt::format("the key {} in {} is not in the roster: enrol it, then install the new roster",
                                to_hex(key.public_key), file.string()));
@@ -118,6 +119,28 @@ RosterPtr roster_or_its_copy(const fs::path& folder, const Scheme& scheme) {
     }
     throw;
   }
+}
+
+void pin_authority(const fs::path& folder, const PublicKey& authority) {
+  publish_file(folder / kAuthorityFile, bytes_of(to_hex(authority) + '\n'), Publish::replace);
+}
+
+std::optional<PublicKey> pinned_authority(const fs::path& folder) {
+  const fs::path file = folder / kAuthorityFile;
+  if (std::error_code denied; !exists(file, denied)) return std::nullopt;
+  std::string text;
+  std::ifstream(file) >> text;
+  try {
+    return parse_public_key(text);
+  } catch (const BadInput&) {
+    throw BadInput(fmt::format("{} is damaged: run `meshtime join --authority` again", file.string()));
+  }
+}
+
+bool awaits_roster(const fs::path& folder) {
+  std::error_code denied;
+  return !exists(folder / kRosterFile, denied) && !exists(folder / kRosterCopyFile, denied) &&
+         pinned_authority(folder);
 }
 
 DeviceFiles load_device(const fs::path& folder, const Scheme& scheme) {
@@ -153,7 +176,7 @@ void update_folder(const fs::path& folder, const Roster& roster) {
 
   const std::optional<KeyPair> next = read_next_key(folder);
   if (!next) return;
-  const auto device = find_device(roster, key.public_key);
+  const auto device = roster.holder(key.public_key);
   if (device && !is_live(roster, *device, key.public_key) && is_live(roster, *device, next->public_key)) {
     rename_durably(folder / kNextKeyFile, folder / kKeyFile);
   }

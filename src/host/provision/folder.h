@@ -14,6 +14,8 @@ inline constexpr const char* kRosterFile = "roster";
 /// A daemon's second copy, from which it starts if the first is damaged.
 inline constexpr const char* kRosterCopyFile = "roster.copy";
 inline constexpr const char* kRosterLockFile = "roster.lock";
+/// The public key of the mine that `meshtime join` named.
+inline constexpr const char* kAuthorityFile = "authority";
 
 /// Reads a roster file and checks it against the authority that it names. Refuses a draft.
 RosterPtr load_roster(const std::filesystem::path& file, const Scheme& scheme = ed25519());
@@ -24,6 +26,11 @@ void save_roster(const std::filesystem::path& file, const Roster& roster);
 
 /// A device's roster, or its copy if that is damaged.
 RosterPtr roster_or_its_copy(const std::filesystem::path& folder, const Scheme& scheme = ed25519());
+
+void pin_authority(const std::filesystem::path& folder, const PublicKey& authority);
+std::optional<PublicKey> pinned_authority(const std::filesystem::path& folder);
+/// True from `meshtime join` until the folder has a roster.
+bool awaits_roster(const std::filesystem::path& folder);
 
 struct DeviceFiles {
   DeviceId device = 0;

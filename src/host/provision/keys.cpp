@@ -41,6 +41,8 @@ KeyPair read_key(const std::filesystem::path& file) {
   return ed25519().key_from_seed(Reader(*seed).array<kDigits / 2>());
 }
 
+bool is_public_key(const PublicKey& key) { return crypto_core_ed25519_is_valid_point(key.data()) == 1; }
+
 PublicKey parse_public_key(std::string_view text) {
   if (text.starts_with(kLabel)) throw BadInput("that is a private key, which must stay on its device");
   if (text.size() != kDigits) {
@@ -48,10 +50,11 @@ PublicKey parse_public_key(std::string_view text) {
   }
   const auto bytes = from_hex(text);
   if (!bytes) throw BadInput("a public key has only the digits 0-9 and a-f");
-  if (crypto_core_ed25519_is_valid_point(bytes->data()) != 1) {
+  const auto key = Reader(*bytes).array<sizeof(PublicKey)>();
+  if (!is_public_key(key)) {
     throw BadInput(fmt::format("{} is not a possible public key: look for a mistyped digit", text));
   }
-  return Reader(*bytes).array<sizeof(PublicKey)>();
+  return key;
 }
 
 }  // namespace meshtime

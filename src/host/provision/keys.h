@@ -16,6 +16,8 @@ void write_key(const std::filesystem::path& file, const KeyPair& key);
 /// Refuses a file that other users may read or write.
 KeyPair read_key(const std::filesystem::path& file);
 
+/// Whether it is a possible Ed25519 public key.
+bool is_public_key(const PublicKey& key);
 /// 64 hexadecimal digits, in either case, that are a possible Ed25519 public key.
 PublicKey parse_public_key(std::string_view text);
 

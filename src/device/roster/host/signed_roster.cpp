@@ -34,13 +34,4 @@ std::string printable(std::string text) {
   return text;
 }
 
-std::optional<DeviceId> find_device(const Roster& roster, const PublicKey& key) {
-  for (DeviceId device = 0; device < roster.size(); ++device) {
-    for (const KeyTerm& term : roster.keys(device)) {
-      if (term.key == key) return term.heir.value_or(device);
-    }
-  }
-  return std::nullopt;
-}
-
 }  // namespace meshtime

@@ -1,0 +1,1 @@
+meshtime_library(join mt_mac mt_roster)
