@@ -25,6 +25,8 @@ void liar(ByteView input);
 void forger(ByteView input);
 /// That forger in a mine that uses every service, on each kind of radio. It bends every frame too.
 void services(ByteView input);
+/// A newcomer and its sponsor, whose frames the input bends.
+void joining(ByteView input);
 
 struct Target {
   std::string_view name;
@@ -34,6 +36,6 @@ struct Target {
 inline constexpr std::array kTargets{Target{"messages", messages}, Target{"evidence", evidence},
                                      Target{"records", records},   Target{"rosters", rosters},
                                      Target{"local", local},       Target{"liar", liar},
-                                     Target{"forger", forger},     Target{"services", services}};
+                                     Target{"forger", forger},     Target{"services", services}, Target{"joining", joining}};
 
 }  // namespace meshtime::fuzz
