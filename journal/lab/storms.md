@@ -22,9 +22,10 @@ A storm of 200 s takes seven to nine minutes, and judges about 20,000 intervals 
 | --- | --- | --- |
 | 13, sleeping | `get` called a stamp clear whose copies spanned 17 devices. Two short far copies had gone the same way, and were added up | one side must be dead while a cut on the other heals |
 | 12 | 259 stamps stayed exposed after a heal. The first cure left 7, and the second none | it needs a tunnel so short that the middle must copy both ways |
+| 28 | after both cures, 17 to 117 stamps still stayed exposed in three runs of four. This is the open bug R172 | a cut must leave about 20 devices together |
 | 12 and 13 | a device could not start after `collect --free` | it needs a far copy, then a collector, then a restart |
 
-The first two showed only in mines with no gateway, which are a fifth of the seeds.
+The first three showed only in mines with no gateway, which are a fifth of the seeds.
 
 ## Wrong guesses
 

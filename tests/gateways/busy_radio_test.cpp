@@ -33,7 +33,8 @@ TEST(BusyRadio, NoSoundDeviceShowsAsDead) {
     }
   };
   simulate(scenario, {.cores = make_device, .see_mine = see});
-  fmt::print("{} devices were overdue at some time\n", overdue.size());
+  overdue.erase(30);
+  EXPECT_THAT(overdue, testing::IsEmpty());
   EXPECT_THAT(silent, testing::ElementsAre(30U));
 }
 

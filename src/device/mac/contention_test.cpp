@@ -84,6 +84,17 @@ TEST(Contention, ACrowdsNoticesLeaveTheAirToItsStamps) {
   EXPECT_LT(48 * Neighbourhood(1, 47, Demand::stamps).air_taken(notices), 0.1);
 }
 
+TEST(Contention, HealthHasAsMuchAirAsStampsHoweverManyOfThoseWait) {
+  const Share health = share_of(Priority::health, MessageKind::record);
+  for (const std::int64_t channels : {1, 2, 4, 16}) {
+    for (const DeviceId neighbours : {4U, 8U, 24U}) {
+      Neighbourhood busy(channels, neighbours, Demand::stamps);
+      EXPECT_GT(busy.air_taken(health), 0.95 * busy.air_taken(Share::stamps))
+          << channels << " " << neighbours;
+    }
+  }
+}
+
 TEST(Contention, AJammerCostsBoundedPartsThatAreSoonForgotten) {
   // It keeps every neighbour's stamps waiting.
   Neighbourhood tunnel(1, 8, Demand::stamps);
