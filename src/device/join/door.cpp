@@ -138,7 +138,7 @@ void Door::on_timer(std::vector<OutgoingFrame>& frames) {
   if (rests_until_ > now) return;
   rests_until_ = now + kShareOfTime * length;
   for (Bytes& bytes : serves ? next_train(*guest, static_cast<std::size_t>(count))
-                             : std::vector{encode(replies_.back().word)}) {
+                             : std::vector<Bytes>{encode(replies_.back().word)}) {
     frames.push_back({.bytes = std::move(bytes),
                       .kind = MessageKind::uplink,
                       .channel = channel,
