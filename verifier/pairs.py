@@ -9,10 +9,11 @@ from typing import NamedTuple
 from .carry import LOWER, UPPER, Freedom, Sample, drift, freedom, stretched, tightest_first, up
 from .entry import Entry
 from .events import Event
-from .link_survey import LinkSurvey
+from .link_survey import LinkSurvey, link_of
+from .notes import TIMELINE_PPB
 from .order import CANNOT_TELL, COUNTER_MEMORY, Comparison, between, compare
 from .roster import VEHICLE, Roster
-from .trails import DENSE_ROUND, ROUND, Logged, Tag, logged_in, tag_of
+from .trails import DENSE_ROUND, ROUND, Logged, Moment, Tag, logged_in, tag_of
 from .wire import MAX_COUNTER, SECOND, Bounds, Start
 
 FURTHEST_TIE = 58 * SECOND
@@ -93,13 +94,34 @@ class Pairs:
 
     def _find_links(self, ruler: Start, target: Start, name: Round) -> Tie | None:
         trail = self._trail(target, name)
-        return self._survey(name).tie(tag_of(ruler), trail, self._moves(target)) if trail else None
+        return self._survey(name).tie(tag_of(ruler), trail, self._moves(ruler), self._moves(target)) if trail else None
+
+    def _borne_out(self, trail: Logged, own: Moment, name: Round) -> Moment:
+        """Each edge is the looser of the device's own and the best that a neighbour logged for it."""
+        if self._moves(trail.start) or not self._terms.tolerated_faults:
+            return own
+        ppb, ticks = freedom(self._terms, True, False).slope + 2 * TIMELINE_PPB, 2 * self._terms.tick_ns
+        accounts = [(other.moment, stretched(trail.counter - then.latest, trail.counter - then.earliest, ppb))
+                    for other in map(self._trails[name].get, trail.links)
+                    if other and other.moment and (then := link_of(other, trail))]
+
+        def scale(index: int, is_alike: Callable[[Moment], bool]) -> Bounds | None:
+            here = [Bounds(said.earliest + later.earliest - ticks, said.latest + later.latest + ticks)
+                    for theirs, later in accounts if is_alike(theirs) and (said := theirs.scales[index])]
+            if not (here and (stated := own.scales[index])):
+                return None
+            return Bounds(min(stated.earliest, max(each.earliest for each in here)),
+                          max(stated.latest, min(each.latest for each in here)))
+
+        return own._replace(scales=(scale(0, lambda theirs: theirs.era == own.era),
+                                    scale(1, lambda theirs: (theirs.era, theirs.group) == (own.era, own.group)),
+                                    scale(2, lambda _: True)))
 
     def _by_intervals(self, ruler: Start, target: Start, name: Round) -> Tie | None:
         start, end = self._trail(ruler, name), self._trail(target, name)
         if not (start and end and start.moment and end.moment):
             return None
-        apart = between(start.moment, end.moment)
+        apart = between(self._borne_out(start, start.moment, name), self._borne_out(end, end.moment, name))
         if not apart or max(-apart.earliest, apart.latest) > SECOND:
             return None
         (least, most), ticks = stretched(*apart, freedom(self._terms, True, True).slope), 2 * self._terms.tick_ns

@@ -102,17 +102,16 @@ std::string_view describe(Basis basis) {
 }
 
 std::string describe(const TiedGap& tied) {
-  const std::string span = format_span(tied.trails.hull({0, 0}).width());
-  if (tied.hops == 0)
-    return fmt::format(
-        "the times in their two devices' trails, and those devices' counters, if these kept their ratings "
-        "for {}",
-        span);
+  const std::string source =
+      tied.hops == 0
+          ? "the times in the trails of their two devices and of their neighbours"
+          : fmt::format("the links between their two devices, {} {} apart, as those on the way logged them",
+                        tied.hops, tied.hops == 1 ? "hop" : "hops");
   return fmt::format(
-      "the links between their two devices, {} {} apart, as the trails of those on the way logged them. One "
-      "in each "
-      "neighbourhood may have lied or forged its trail, but the two issuers must have stayed sound for {}",
-      tied.hops, tied.hops == 1 ? "hop" : "hops", span);
+      "{}. Both issuers' counters must have kept their ratings for {}. One device in each neighbourhood may "
+      "have lied or forged its trail, but not two{}",
+      source, format_span(tied.trails.hull({0, 0}).width()),
+      tied.by_a_vehicle ? ", and not the vehicle that made a stamp" : "");
 }
 
 void print_order(const Comparison& found, const Party& earlier, const Exhibits& exhibits) {
@@ -158,6 +157,7 @@ int run_compare(const Arguments& arguments) {
   const bool one_event = first.issuer == second.issuer && are_tries_of_one_event(first.record, second.record);
   const Comparison found = one_event ? Comparison{} : tightest(first.timing, second.timing, exhibits);
   const auto& gap = found.gap;
+  const auto untied = found.tied ? compare(first.timing, second.timing).gap : gap;
   const bool in_doubt = first.timing.in_doubt || second.timing.in_doubt;
   std::string rests_on = found.tied ? describe(*found.tied) : std::string(describe(found.basis));
   if (found.conflict) rests_on = "nothing: their scales contradict each other, so an issuer was faulty";
@@ -170,6 +170,8 @@ int run_compare(const Arguments& arguments) {
               .set("order_witnessed", found.order == Order::cannot_tell ? Json() : Json(found.witnessed))
               .set("gap_least_ns", gap ? Json::nanos(gap->earliest) : Json())
               .set("gap_most_ns", gap ? Json::nanos(gap->latest) : Json())
+              .set("without_trails_least_ns", untied ? Json::nanos(untied->earliest) : Json())
+              .set("without_trails_most_ns", untied ? Json::nanos(untied->latest) : Json())
               .set("basis", gap ? Json(name(found.basis)) : Json())
               .set("hops", found.basis == Basis::links ? Json(found.tied.value_or(TiedGap{}).hops) : Json())
               .set("rests_on", rests_on)
@@ -183,6 +185,7 @@ int run_compare(const Arguments& arguments) {
   print_order(found, found.order == Order::after ? second : first, exhibits);
   if (gap) print_row("Gap", fmt::format("second minus first is {} of true time", format_gap(*gap)));
   print_row("Rests on", rests_on);
+  if (found.tied) print_row("Otherwise", untied ? format_gap(*untied) : "the gap is unknown");
   print_party("First", first, found.basis, exhibits);
   print_party("Second", second, found.basis, exhibits);
   return code;

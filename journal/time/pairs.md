@@ -38,6 +38,26 @@ Where the accounts do not overlap, the hull still counts, so one forger cannot t
 **The price is an assumption.** A trail is signed up to two minutes after its instant, so two neighbours that are faulty in turn could both forge one round. The hull would not cure that, as both ends of a link may take a turn.
 Only countersigned timestamps would, at a signature for each link. So the basis says what it rests on, and counts only where it is the narrowest. A first version let the lower hash decide between two trails for one round, which a forger can search for. Now neither counts.
 
+## Journals that are forged later
+
+A test rewrote journals after a blast. Two neighbours of one issuer, or that issuer alone, claimed a link to the other issuer six hops away. The gap then missed the truth by 14 to 21 µs.
+We had called the issuers sound because a stamp rests on its issuer anyway. That was a wrong guess: a stamp is held by its client and two neighbours within a second, but a journal can be signed anew for as long as a cut lasts.
+
+| cure | verdict |
+| --- | --- |
+| Use only the records' own evidence | safe, but 290 µs. `compare` now gives this beside the tight gap |
+| Use only trails that an archive had within 60 s | within the live assumptions, but gives nothing behind a fall, or from 0.4's archives, which are the two cases that matter. Not built |
+| Have neighbours countersign trails | they can sign anew in their turn, too. Not built |
+| **Believe the issuers' counters, but not their journals** | built |
+
+The ruler's accounts became one source among its neighbours' sources. The other issuer's result is held against the best of its neighbours' accounts of it: if it forged, they did not. Its intervals are held against theirs in the same way.
+A link to the ruler that the ruler did not log no longer counts. Before, one liar could use such a link to make every true way look too long, and so take the tight gap away.
+
+It cost almost nothing. On one new seed the blast's p99 was 14.9, 22.8, 30.3 and 48.7 µs at 1, 3, 5 and 10 hops, and calm stamps with no dense trails had 29, 63, 66 and 106. None of 18,000 gaps missed.
+
+**Two forgers that bear each other out cannot be caught.** Two devices that both log a link leave the same journals whether the link was there or not, and the journals are all that is left of it. The same holds for a vehicle alone.
+So that part stays an assumption, a known issue and an expected failure.
+
 ## Results
 
 On two new seeds of the district's deepest branch with a blast and a collapse, and one of version 0.4, 51,000 gaps were held against true time, and none missed. [pairs.md](../../docs/pairs.md) has the table.

@@ -62,8 +62,9 @@ enum class Basis : std::uint8_t {
 /// A bound on a gap from trails that tie two counters. See inquiry/pairs/pair_book.h.
 struct TiedGap {
   Interval<Nanos> gap;
-  Interval<Nanos> trails;  ///< How long after one of the stamps the first was made, and the last.
-  std::size_t hops = 0;    ///< Of links between the issuers, or 0 if it is by their own trails' intervals.
+  Interval<Nanos> trails;     ///< How long after one of the stamps the first was made, and the last.
+  std::size_t hops = 0;       ///< Of links between the issuers, or 0 if it is by their own trails' intervals.
+  bool by_a_vehicle = false;  ///< Nobody else logs a vehicle's counter, so its own journal is believed.
 };
 
 struct Comparison {

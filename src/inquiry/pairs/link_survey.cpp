@@ -40,9 +40,10 @@ Nanos cost(Interval<Nanos> bounds, Side side) {
 /// The second-best rule with tips, as devices apply it, but with whole names for tags.
 class LinkSurvey::Corridor {
  public:
+  using Steps = std::vector<std::pair<std::size_t, Interval<Nanos>>>;
   struct Place {
     std::optional<Interval<Nanos>> direct;
-    std::vector<std::pair<std::size_t, Interval<Nanos>>> steps;
+    Steps steps;
     std::size_t liars = 0;
     bool takes_tips = true;
   };
@@ -60,6 +61,11 @@ class LinkSurvey::Corridor {
       }
     }
     return known_[target].edge;
+  }
+
+  /// The best word along those steps, on the side that was last solved.
+  [[nodiscard]] Nanos best(Side side, const Steps& steps) const {
+    return rule({.steps = steps, .takes_tips = false}, kUnknown, side).edge;
   }
 
  private:
@@ -123,8 +129,10 @@ const std::vector<LinkSurvey::Step>& LinkSurvey::steps(std::size_t index) {
       return Interval<Nanos>{lead + least, lead + most};
     };
     found.push_back({from, step(link.theirs)});
-    if (const auto back = reversed(*other, *node.trail, slope_ppb_))
+    if (const auto back = reversed(*other, *node.trail, slope_ppb_)) {
+      found.back().theirs = step(*back);
       found.back().agreed = step(agreed(link.theirs, *back));
+    }
   }
   return found;
 }
@@ -151,7 +159,8 @@ std::pair<std::vector<std::size_t>, std::size_t> LinkSurvey::between(std::size_t
   std::vector<std::size_t> next;
   std::size_t hops = 0;
   for (;; grow(ball)) {
-    next = nodes_[ruler].named_by;
+    // Anybody can claim to be beside the ruler, and so make the true ways look too long.
+    next = steps(ruler).empty() ? nodes_[ruler].named_by : std::vector<std::size_t>();
     for (const Step& step : steps(ruler)) next.push_back(step.from);
     hops = kMostPairHops + 1;
     for (const std::size_t each : next) hops = std::min(hops, ball.to(each) + 1);
@@ -175,37 +184,48 @@ std::pair<std::vector<std::size_t>, std::size_t> LinkSurvey::between(std::size_t
   return {found, hops};
 }
 
-std::optional<Interval<Nanos>> LinkSurvey::direct(const Node& ruler, const Node& node) const {
-  auto counter = ruler.trail != nullptr ? reversed(*ruler.trail, *node.trail, slope_ppb_) : std::nullopt;
-  if (!counter) counter = node.trail->link_to(ruler.start);
+std::optional<Interval<Nanos>> LinkSurvey::direct(const Node& ruler, bool moves, const Node& node) const {
+  if (ruler.trail != nullptr && !ruler.trail->links.empty() && !ruler.trail->link_to(node.start))
+    return std::nullopt;
+  const auto counter = moves && ruler.trail != nullptr ? reversed(*ruler.trail, *node.trail, slope_ppb_)
+                                                       : node.trail->link_to(ruler.start);
   if (!counter) return std::nullopt;
   return Interval<Nanos>{counter->earliest - node.trail->counter, counter->latest - node.trail->counter};
 }
 
-std::optional<LinkSurvey::Found> LinkSurvey::tie(const Member& ruler, const Member& target,
-                                                 bool target_moves) {
-  const std::size_t origin = find(tag_of(ruler));
-  const std::size_t end = find(tag_of(target));
+std::optional<LinkSurvey::Found> LinkSurvey::tie(const End& ruler, const End& target) {
+  const std::size_t origin = find(tag_of(ruler.start));
+  const std::size_t end = find(tag_of(target.start));
   const LoggedLinks* trail = nodes_[end].trail;
-  if (trail == nullptr || trail->member != target) return std::nullopt;
+  if (trail == nullptr || trail->member != target.start) return std::nullopt;
   const auto [nodes, hops] = between(origin, end);
   if (nodes.empty()) return std::nullopt;
 
-  std::unordered_map<std::size_t, std::size_t> place_of;
+  // The ruler's own accounts are words like any other's, and need seconding.
+  std::unordered_map<std::size_t, std::size_t> place_of{{origin, 0}};
   for (const std::size_t each : nodes) place_of.emplace(each, place_of.size());
-  std::vector<Corridor::Place> places;
+  std::vector<Corridor::Place> places{{.direct = Interval<Nanos>{}}};
+  Corridor::Steps by_others;
   for (const std::size_t each : nodes) {
-    const bool moves = each == end && target_moves;
-    places.push_back({direct(nodes_[origin], nodes_[each]), {}, moves ? 2 * liars_ : liars_, !moves});
+    const bool moves = each == end && target.moves;
+    places.push_back(
+        {direct(nodes_[origin], ruler.moves, nodes_[each]), {}, moves ? 2 * liars_ : liars_, !moves});
     for (const Step& step : steps(each)) {
       const auto used = each == end ? step.agreed.value_or(step.own) : step.agreed;
-      if (const auto from = place_of.find(step.from); used && from != place_of.end())
-        places.back().steps.emplace_back(from->second, *used);
+      const auto from = place_of.find(step.from);
+      if (!used || from == place_of.end()) continue;
+      places.back().steps.emplace_back(from->second, *used);
+      if (each == end && step.theirs) by_others.emplace_back(from->second, *step.theirs);
     }
   }
   Corridor corridor(std::move(places));
-  const Nanos lower = corridor.solve(Side::lower, place_of.at(end));
-  const Nanos upper = corridor.solve(Side::upper, place_of.at(end));
+  const auto edge = [&](Side side) {
+    const Nanos own = corridor.solve(side, place_of.at(end));
+    // If the target forged its trail then its neighbours did not, and the best of their accounts is right.
+    return target.moves || liars_ == 0 ? own : std::max(own, corridor.best(side, by_others));
+  };
+  const Nanos lower = edge(Side::lower);
+  const Nanos upper = edge(Side::upper);
   if (lower == kUnknown || upper == kUnknown || -lower > upper) return std::nullopt;
   return Found{{trail->counter, {trail->counter - lower, trail->counter + upper}}, hops};
 }

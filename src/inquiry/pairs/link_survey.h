@@ -26,14 +26,21 @@ class LinkSurvey {
 
   LinkSurvey(const MineRules& rules, Lookup lookup);
 
-  /// Both devices are taken to be sound. The ruler need have no trail, as its neighbours' name it.
-  std::optional<Found> tie(const Member& ruler, const Member& target, bool target_moves);
+  struct End {
+    Member start;
+    bool moves = false;
+  };
+  /// Both counters are taken to be sound. Either journal may be forged, but for a vehicle's, of which nobody
+  /// else keeps an account. A fixed ruler need have no trail, as its neighbours' name it.
+  std::optional<Found> tie(const End& ruler, const End& target);
 
  private:
   struct Step {
     std::size_t from = 0;
-    /// What it adds to a ruler's lead over the counter: by the device's own trail, and by both ends'.
+    /// What it adds to a ruler's lead over the counter: by the device's own trail, by the other's, and by
+    /// both.
     Interval<Nanos> own;
+    std::optional<Interval<Nanos>> theirs;
     std::optional<Interval<Nanos>> agreed;
   };
   struct Node {
@@ -61,8 +68,8 @@ class LinkSurvey {
   /// Those on a way from the target that is at most two hops longer than the shortest, the nearest to the
   /// ruler first. Also the hops of the shortest.
   std::pair<std::vector<std::size_t>, std::size_t> between(std::size_t ruler, std::size_t target);
-  /// The ruler's lead over a device's counter, if either logged a link to the other.
-  [[nodiscard]] std::optional<Interval<Nanos>> direct(const Node& ruler, const Node& node) const;
+  /// The ruler's lead over a device's counter, by the device's own link to it, or by a moving ruler's.
+  [[nodiscard]] std::optional<Interval<Nanos>> direct(const Node& ruler, bool moves, const Node& node) const;
 
   std::size_t liars_;
   std::int64_t slope_ppb_;

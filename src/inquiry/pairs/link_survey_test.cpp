@@ -56,16 +56,30 @@ struct LoggedMesh {
     }
   }
 
+  /// Their counters were sound. Afterwards each rewrites its own trail: it shifts its accounts, or narrows
+  /// them to one end of the other's, and makes up more.
+  void forge(Nanos by) {
+    for (DeviceId device = 0; device < kDevices; ++device) {
+      if (!std::exchange(lies[device], false)) continue;
+      for (const DenseLink& link : std::exchange(trails[device].links, {}))
+        log_link(device, link.device, {by, by});
+      for (DeviceId other = 0; other < kDevices; ++other) {
+        if (other > device + kReach && random.below(4) == 0) log_link(device, other, {by, by});
+      }
+    }
+  }
+
   /// How many ties were found, and how many of them miss.
-  std::pair<int, int> survey(int tolerated_faults) {
-    LinkSurvey survey({.tolerated_faults = tolerated_faults},
-                      [&](StartTag start) { return &trails[start.first]; });
+  std::pair<int, int> survey(int tolerated_faults, bool buries_ruler = false) {
     std::pair<int, int> counts;
     for (int pair = 0; pair < 40; ++pair) {
       const auto ruler = static_cast<DeviceId>(random.below(kDevices));
       const auto target = static_cast<DeviceId>(random.below(kDevices));
       if (ruler == target || lies[ruler] || lies[target]) continue;
-      if (const auto found = survey.tie({ruler, 1}, {target, 1}, false))
+      LinkSurvey survey({.tolerated_faults = tolerated_faults}, [&](StartTag start) {
+        return buries_ruler && start.first == ruler ? nullptr : &trails[start.first];
+      });
+      if (const auto found = survey.tie({{ruler, 1}}, {{target, 1}}))
         counts = {counts.first + 1, counts.second + (found->tie.y.contains(trails[ruler].counter) ? 0 : 1)};
     }
     return counts;
@@ -87,19 +101,38 @@ TEST(LinkSurvey, LiarsInEveryNeighbourhoodMoveNoTie) {
     ASSERT_EQ(missed, 0) << seed;
     found += ties;
     missed_if_trusted += mesh.survey(0).second;
+    // Only a ruler with no trail cannot deny a made-up link.
+    ASSERT_EQ(mesh.survey(1, true).second, 0) << seed;
+    missed_if_trusted += mesh.survey(0, true).second;
   }
   EXPECT_GT(found, 20'000);
   EXPECT_GT(missed_if_trusted, 100) << "the lies were harmless";
+}
+
+TEST(LinkSurvey, AnIssuerThatRewritesItsTrailMovesNoTie) {
+  int found = 0;
+  int missed_if_trusted = 0;
+  for (std::uint64_t seed = 0; seed < 500; ++seed) {
+    LoggedMesh mesh(seed);
+    mesh.choose_liars();
+    mesh.forge((seed % 2 == 0 ? 1 : -1) * (Nanos{500} << seed / 2 % 12));
+    const auto [ties, missed] = mesh.survey(1);
+    ASSERT_EQ(missed, 0) << seed;
+    found += ties;
+    missed_if_trusted += mesh.survey(0).second;
+  }
+  EXPECT_GT(found, 10'000);
+  EXPECT_GT(missed_if_trusted, 100) << "the forgeries were harmless";
 }
 
 TEST(LinkSurvey, ARulerWithNoTrailIsFoundThroughItsNeighbours) {
   LoggedMesh mesh(2);
   LinkSurvey survey({},
                     [&](StartTag start) { return start.first == 10 ? nullptr : &mesh.trails[start.first]; });
-  const auto found = survey.tie({10, 1}, {30, 1}, false).value_or(LinkSurvey::Found{});
+  const auto found = survey.tie({{10, 1}}, {{30, 1}}).value_or(LinkSurvey::Found{});
   EXPECT_EQ(found.hops, 5U);
   EXPECT_TRUE(found.tie.y.contains(mesh.trails[10].counter));
-  EXPECT_FALSE(survey.tie({10, 2}, {30, 1}, false)) << "another start of it";
+  EXPECT_FALSE(survey.tie({{10, 2}}, {{30, 1}})) << "another start of it";
 }
 
 }  // namespace

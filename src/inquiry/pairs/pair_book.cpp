@@ -1,6 +1,7 @@
 #include "inquiry/pairs/pair_book.h"
 
 #include "device/evidence/trail.h"
+#include "inquiry/pairs/borne_out.h"
 #include "inquiry/pairs/ties.h"
 
 namespace meshtime::inquiry {
@@ -68,7 +69,7 @@ std::optional<PairBook::Tie> PairBook::by_links(const Timing& ruler, const Timin
   const auto lookup = [this, round](StartTag start) { return trail(start, round); };
   LinkSurvey& survey =
       block_at(round.first).surveys.try_emplace(round, roster_->rules(), lookup).first->second;
-  const auto found = survey.tie(start_of(ruler), start_of(target), moves(target));
+  const auto found = survey.tie({start_of(ruler), moves(ruler)}, {start_of(target), moves(target)});
   return found ? std::optional(Tie{found->tie, found->hops}) : std::nullopt;
 }
 
@@ -78,10 +79,16 @@ std::optional<PairBook::Tie> PairBook::by_intervals(const Timing& ruler, const T
   const LoggedLinks* to = trail(tag_of(start_of(target)), round);
   if (from == nullptr || to == nullptr || from->member != start_of(ruler) || to->member != start_of(target))
     return std::nullopt;
-  const auto apart =
-      inquiry::compare({.device = 0, .answer = from->answer}, {.device = 1, .answer = to->answer}).gap;
-  if (!apart || !Interval<Nanos>{-kSecond, kSecond}.holds(*apart)) return std::nullopt;
   const Ratings& ratings = roster_->rules().ratings;
+  const auto times = [&](const Timing& timing, const LoggedLinks& own) {
+    if (moves(timing) || roster_->rules().tolerated_faults == 0) return own.answer;
+    return borne_out(
+        own, [&](StartTag start) { return trail(start, round); }, ratings);
+  };
+  const auto apart = inquiry::compare({.device = 0, .answer = times(ruler, *from)},
+                                      {.device = 1, .answer = times(target, *to)})
+                         .gap;
+  if (!apart || !Interval<Nanos>{-kSecond, kSecond}.holds(*apart)) return std::nullopt;
   const auto [least, most] =
       stretched(*apart, against_true_time(ratings, false).slope_ppb).widened(2 * ratings.tick_ns);
   return Tie{{to->counter, {from->counter + least, from->counter + most}}};
@@ -122,7 +129,8 @@ std::optional<TiedGap> PairBook::gap(const Timing& ruler, const Timing& target) 
   const std::vector<Tie> ties = ties_around(ruler, target, trail_time(target).value_or(0));
   if (ties.empty()) return std::nullopt;
   const Nanos reading = target.answer.counter.ns;
-  TiedGap found{.trails = {ties.front().sample.x - reading, ties.back().sample.x - reading}};
+  TiedGap found{.trails = {ties.front().sample.x - reading, ties.back().sample.x - reading},
+                .by_a_vehicle = moves(ruler) || moves(target)};
   std::vector<Sample> samples;
   for (const Tie& tie : ties) {
     samples.push_back(tie.sample);

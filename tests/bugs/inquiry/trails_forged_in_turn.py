@@ -1,49 +1,9 @@
-"""Every device is sound during a blast at 71 s. Later, some rewrite their own journals, which no archive has yet.
+"""An issuer, or its neighbours in turn, make up a link that its other end never logged."""
 
-Each claims a link to the far issuer. They are two neighbours of the near issuer, or that issuer alone. Each needs only
-its own key and disk, and one moment: the journals are as if the first had done it at 140 s and the second at 210 s.
-"""
-
-import shutil
 from pathlib import Path
 
-import meshtime
-from rig import SOURCE, Simulation, must, require, rows, text
-
-SEED, LAST, LIE_NS = 1, 23, 25_000
-SCENARIO = f"""seed = {SEED}
-layout = "drive.csv"
-settle_s = 60
-duration_s = 215
-anchor = {{where = "portal", devices = 3}}
-load = {{stamps_per_s = 0}}
-oscillator = {{shock_ppm = 5}}
-power = {{}}
-radio = {{bit_rate = 250_000, max_frame_bytes = 116, overhead_bytes = 17, timestamps = "mac", channels = 16}}
-event = [{{at_s = 71, do = "burst", stamps_each = 6, within_s = 0.1}}]
-"""
+from _forged_trails import judge
 
 
 def case(folder: Path) -> None:
-    (folder / "drive.csv").write_text(f"tunnel,from,to,length_m\ndrive,portal,,{30 * LAST}\n")
-    (folder / "mine.toml").write_text(SCENARIO)
-    Simulation(folder / "mine.toml", folder / "mine", "--keep-disks")
-    stamps = {int(row["device"]): row for row in rows(folder / "mine/stamps.csv") if row["issued_ns"]}
-    # The issuer with the lower number in the roster is the ruler.
-    far, near = sorted((0, LAST), key=lambda device: int(stamps[device]["id"].split("-")[0]))
-    gap = int(stamps[near]["true_ns"]) - int(stamps[far]["true_ns"])
-    wrong = []
-    plots: dict[str, list[int]] = {"nobody": [], "one neighbour": [abs(near - 1)],
-                                   "two neighbours": [abs(near - 1), abs(near - 2)], "an issuer": [near]}
-    for who, forgers in plots.items():
-        mine = shutil.copytree(folder / "mine", folder / who)
-        for forger in forgers:
-            must("env", f"PYTHONPATH={SOURCE}", "/usr/bin/python3", "-B", Path(__file__).with_name("_invent_a_link.py"),
-                 mine, SEED, forger, far, LIE_NS)
-        text("collect", archive := mine / "archive", mine / "devices", "--roster", mine / "roster")
-        found = meshtime.compare(stamps[far]["id"], stamps[near]["id"], archive=archive)
-        least, most = found.gap_least_ns, found.gap_most_ns
-        assert forgers or (least is not None and not found.in_doubt), found
-        if least is not None and most is not None and not found.in_doubt and not least <= gap <= most:
-            wrong.append(f"with trails forged by {who} it is {least} to {most} ns, by {found.basis}")
-    require(not wrong, f"the true gap of {gap} ns is missed, with no doubt raised: {'; '.join(wrong)}")
+    judge(folder, "one neighbour", "two neighbours", "the near issuer", "the far issuer")

@@ -1,0 +1,9 @@
+"""Two devices make up a link between them, and each bears the other out."""
+
+from pathlib import Path
+
+from _forged_trails import judge
+
+
+def case(folder: Path) -> None:
+    judge(folder, "both issuers")
