@@ -107,7 +107,7 @@ void add_merge_command(CLI::App& app, int& exit_code) {
   command->add_option("FOLDER", arguments->folders, "One for each host")->required();
   command->add_option("--out", arguments->out, "The folder for the report")->required()->type_name("DIR");
   // It saves the report of a run that lost a host; nothing was measured. Off, as that host's devices go
-  // unchecked. Use it only if the host is gone. See journal/switches-off-by-default.md.
+  // unchecked. Use it only if the host is gone. See journal/hosts/switches-off-by-default.md.
   command->add_flag("--allow-missing", arguments->allow_missing,
                     "Goes on without hosts that left no logbook");
   command->callback([arguments, &exit_code] {

@@ -1,4 +1,4 @@
-"""One edge of a bound along a tunnel, under rival rules for combining neighbours. See journal/tips.md."""
+"""One edge of a bound along a tunnel, under rival rules for combining neighbours. See journal/time/tips.md."""
 
 import itertools
 import random

@@ -1,4 +1,4 @@
-"""How many rounds news lags along a lossy tunnel, if beacons enclose others. See journal/slow-radios.md."""
+"""How many rounds news lags along a lossy tunnel, if beacons enclose others. See journal/air/slow-radios.md."""
 
 import random
 

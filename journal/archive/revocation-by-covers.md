@@ -1,6 +1,6 @@
 # Revocation goes by covers
 
-Replaces [a date on each clock](../a-revocation-has-a-date-on-each-clock.md).
+Replaces [a date on each clock](a-revocation-has-a-date-on-each-clock.md).
 
 ## The problem
 

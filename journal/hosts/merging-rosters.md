@@ -2,7 +2,7 @@
 
 ## Problem
 
-Two copies of an authority can sign across a cut, and [nothing can prevent it](../bug-v8-two-histories.md). The cure was to visit every device of one side, and to keep two archives for good.
+Two copies of an authority can sign across a cut, and [nothing can prevent it](../bugs/verdicts/v8-two-histories.md). The cure was to visit every device of one side, and to keep two archives for good.
 
 ## Choices
 

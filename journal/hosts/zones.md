@@ -2,8 +2,8 @@
 
 ## Problem
 
-`mine --place` guessed which devices a few words meant. Each round of rules found a wording that left a dead device out of a GO ([O90](../bug-o90-go-leaves-out-an-open-stretch.md)),
-and each fix took more devices that were elsewhere ([O74](../bug-o74-a-place-takes-too-much.md)). `portal - level 5` and `pump - level 5` have one shape, and only one reaches level 3.
+`mine --place` guessed which devices a few words meant. Each round of rules found a wording that left a dead device out of a GO ([O90](../bugs/operating/o90-go-leaves-out-an-open-stretch.md)),
+and each fix took more devices that were elsewhere ([O74](../bugs/operating/o74-a-place-takes-too-much.md)). `portal - level 5` and `pump - level 5` have one shape, and only one reaches level 3.
 A device with no place was never taken.
 
 ## Choice

@@ -3,7 +3,7 @@
 ## The problem
 
 Version 0.4 promised that a key stamps once. To keep that, a device had to prove a key unused, so it had to hear from whoever might hold its lost stamps.
-[A dozen fixes](../who-may-hold-a-retry-key.md) each taught it one more way to learn who that was. Four bugs were left, in two pairs that pull against each other:
+[A dozen fixes](who-may-hold-a-retry-key.md) each taught it one more way to learn who that was. Four bugs were left, in two pairs that pull against each other:
 
 | the device | so | open as |
 | --- | --- | --- |

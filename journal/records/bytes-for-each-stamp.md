@@ -58,8 +58,8 @@ Data of exactly 32 bytes has a code of its own, as a length would have made it d
 
 An alarm past its ration is issued, not refused: the event matters more than its speed. A client waits for delivery by asking again, which needs no state in the device and outlasts a restart.
 
-No other fact was found missing. A log's closing is already a signed head. [V81](../bug-v81-clearing-that-was-never-logged.md) concerns only journals that are already written, and
-[V108](../bug-v108-lone-stamp-gets-only-an-estimate.md) a step that no device can observe.
+No other fact was found missing. A log's closing is already a signed head. [V81](../bugs/verdicts/v81-clearing-that-was-never-logged.md) concerns only journals that are already written, and
+[V108](../bugs/verdicts/v108-lone-stamp-gets-only-an-estimate.md) a step that no device can observe.
 
 ## What the signatures cost
 

@@ -1,6 +1,6 @@
 # Three faults that nothing can see are assumptions, and a gap says when it rests on one
 
-A [liar's last words](../bug-t4-last-words-of-a-liar.md), [calendars that are all set while off](../bug-t50-calendars-set-while-off.md) and a [counter that stands still](../bug-t56-counter-stands-still.md) each have two histories that no device can tell apart.
+A [liar's last words](../bugs/time/t4-last-words-of-a-liar.md), [calendars that are all set while off](../bugs/time/t50-calendars-set-while-off.md) and a [counter that stands still](../bugs/time/t56-counter-stands-still.md) each have two histories that no device can tell apart.
 They are now in the table of assumptions. `meshtimed --check`, and each start, look for the settings that cause the last two. Those are warnings in the log and not in `status`: most hosts can be suspended and never are.
 
 An inquiry still needs to know which of its gaps would be wrong if the calendars were.

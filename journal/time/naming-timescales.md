@@ -5,7 +5,7 @@
 An era was known by its number. Two copies of an authority each began an era 1 during a cut, dated an hour apart. Both sides then said they were within 0.5 ms, and `surely_before` put a later answer before an earlier one.
 Such a fork cannot be prevented while two copies of a key can sign, so the two times must be told apart.
 
-Devices [knew a group by 128 bits](../naming-a-group.md), but answers showed 63, in which a founder finds a collision with about 2^32 digests.
+Devices [knew a group by 128 bits](naming-a-group.md), but answers showed 63, in which a founder finds a collision with about 2^32 digests.
 
 ## The choice
 

@@ -63,7 +63,7 @@ These are of one seed that nothing was tuned on, with stamps, and with the narro
 | rule | without it |
 | --- | --- |
 | No thin datum is founded again that gave way to a worse placed heir | The same p99 on each of twenty seeds of `datum_stays_put.toml`, for which it was made. Removed |
-| A thin datum on small frames keeps the long lease | Those seeds were at most 210 µs, against 211. Seed 157 once had 8,093. Removed, which cures [S46](../bug-s46-slow-narrowing-at-default-ratings.md) |
+| A thin datum on small frames keeps the long lease | Those seeds were at most 210 µs, against 211. Seed 157 once had 8,093. Removed, which cures [S46](../bugs/service/s46-slow-narrowing-at-default-ratings.md) |
 | On small frames, a sooner end of a margin is not told in its last 5 s | 67 s against 68, on one seed. Removed, as lines are now fast enough for it |
 
 ## Not cured

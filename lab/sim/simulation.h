@@ -17,7 +17,7 @@ struct SimOptions {
   LiarFactory liars;  ///< Needed only for `lie` events.
   /// Makes records that the real tools can verify. Off, as the first 120 s of one-tunnel.toml then cost 21.2
   /// s of processor in place of 1.5. Turn it on to collect a run's disks, as --keep-disks does. See
-  /// journal/simulator-threads.md.
+  /// journal/lab/simulator-threads.md.
   bool real_signatures = false;
   /// The most threads to use; 0 for as many as there are cores. Neither this nor `region_size` changes a
   /// result.
