@@ -131,6 +131,41 @@ TEST_P(Falls, EveryStampIsClearInAMinuteAndNoneIsCalledSoTooSoon) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Falls, testing::Range<std::uint64_t>(0, 40));
 
+class Heals : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(Heals, InATunnelJustLongerThanAFallEveryStampSpansOneAMinuteAfterTheLastCut) {
+  Random random(GetParam());
+  const auto length = static_cast<DeviceId>(kFall + 1 + GetParam() % 8);
+  LogMesh mesh(length, GetParam(), {}, static_cast<DeviceId>(2 + random.below(3)));
+  if (GetParam() % 3 != 0) mesh.survey();
+  for (LogMesh::Node& node : mesh.nodes) {
+    node.on_battery = GetParam() / 8 % 2 == 0;
+    mesh.start(node.device);
+  }
+  std::vector<StampResult> issued;
+  const auto stamp_everywhere = [&] {
+    for (DeviceId device = 0; device < length; ++device) issued.push_back(mesh.await(mesh.stamp(device)));
+  };
+  for (int cuts = 0; cuts < 2; ++cuts) {
+    mesh.run(random.below(50 * kSecond));
+    const auto cut = static_cast<DeviceId>(3 + random.below(length - 5));
+    mesh.is_parted = [cut](DeviceId a, DeviceId b) { return (a < cut) != (b < cut); };
+    mesh.run(10 * kSecond);
+    stamp_everywhere();
+    mesh.run(random.below(90 * kSecond));
+    mesh.is_parted = {};
+    stamp_everywhere();
+  }
+  mesh.run(kClearWithin);
+  for (const StampResult& stamp : issued) {
+    const std::vector<DeviceId> holders = mesh.holders_of(stamp);
+    ASSERT_GE(holders.back() - holders.front(), DeviceId{kFall})
+        << stamp.id << " is on " << testing::PrintToString(holders) << " of " << length;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Heals, testing::Range<std::uint64_t>(0, 32));
+
 /// The parameter is one of the mines with no gateway and with branches.
 class ClearByAFarCopy : public testing::TestWithParam<std::uint64_t> {};
 
@@ -154,6 +189,24 @@ TEST_P(ClearByAFarCopy, IsSaidOnlyWhileItIsTrueThoughHoldersLieOrAreWipedOrDestr
     mesh.wipe(holder);
     mesh.run(30 * kSecond);
   }
+}
+
+TEST_P(ClearByAFarCopy, IsNotReportedOnceItsHolderHasLeftAQuestionUnanswered) {
+  DrawnMine mine(GetParam());
+  LogMesh& mesh = mine.mesh;
+  const StampResult issued = mesh.await(mesh.stamp(0));
+  mesh.run(kClearWithin);
+  ASSERT_EQ(mesh.report(0).exposed, 0U);
+  const DeviceId holder =
+      std::ranges::max(mesh.holders_of(issued), {}, [&](DeviceId one) { return mine.distances[0][one]; });
+  mesh.nodes[holder].disk = {};
+  mesh.stop(holder);
+  ASSERT_NE(mesh.get(0, issued.id).clear, true);
+  for (int second = 0; second < 60; ++second) {
+    ASSERT_TRUE(mesh.report(0).exposed_for > kClearWithin || mine.is_clear(issued)) << second;
+    mesh.run(kSecond);
+  }
+  EXPECT_EQ(mesh.report(0).exposed, 0U);
 }
 
 TEST_P(ClearByAFarCopy, IsNotSaidOfAWayThatMayHaveGoneRoundAnUnsurveyedLoop) {

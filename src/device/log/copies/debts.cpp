@@ -5,23 +5,6 @@ namespace {
 
 using To = CopyRule::To;
 
-/// The places whose far copies have gone as far as the mine allows.
-RangeSet hemmed_in(const LogState& state, const Terrain& terrain) {
-  if (!terrain.leads_on) return state.stored;
-  RangeSet once;
-  RangeSet both_ways;
-  RangeSet by_the_best;
-  RangeSet mated;
-  for (const Copy& copy : state.copies) {
-    if (!copy.stopped_short() || terrain.leads_past(copy)) continue;
-    both_ways = both_ways | (terrain.has_other_side(copy) ? once & copy.held : copy.held);
-    once = once | copy.held;
-    if (!terrain.outdoes(copy)) by_the_best = by_the_best | copy.held;
-    if (terrain.has_mate(copy)) mated = mated | copy.held;
-  }
-  return (both_ways & by_the_best) - mated;
-}
-
 RangeSet unarchived(const LogStanding& log) { return log.state.stored - log.archived; }
 
 RangeSet alarms(const LogStanding& log) { return log.exposed & log.state.urgent; }
@@ -76,20 +59,14 @@ const std::array<CopyRule, kCopyRuleCount> kCopyRules{{
     {To::second_archive, Priority::bulk, in_one_archive, on_spare_air<after_minutes<5>, 30>},
 }};
 
-bool Terrain::outdoes(const Copy& copy) const {
-  return best_short_by && (*best_short_by == 0 || *best_short_by + kWorthAnotherCopy <= copy.short_by);
-}
-
-LogStanding standing(const LogState& state, Stream stream, Duty duty, const Terrain& terrain) {
+LogStanding standing(const LogState& state, Stream stream, Duty duty, const RangeSet& far,
+                     const std::function<RangeSet(const RangeSet&)>& hemmed_in) {
   LogStanding log{state, duty == Duty::issuer, stream, state.archived()};
   if (duty == Duty::holder) return log;
   const RangeSet within_a_fall = (log.own ? state.stored : (state.stored & state.entrusted) - log.archived) -
-                                 state.far - state.unwritten - state.collected -
-                                 safely_archived(state.copies);
+                                 far - state.unwritten - state.collected - safely_archived(state.copies);
   if (within_a_fall.empty()) return log;
-  log.hemmed_in = within_a_fall & hemmed_in(state, terrain);
-  // What has stopped some would stop the rest, and a short copy adds little to an archive's.
-  if (!log.hemmed_in.empty()) log.hemmed_in = log.hemmed_in | (within_a_fall & log.archived);
+  log.hemmed_in = hemmed_in(within_a_fall);
   log.exposed = within_a_fall - (log.hemmed_in & log.archived);
   return log;
 }

@@ -11,26 +11,11 @@ namespace meshtime {
 /// While a gateway is taking entries, it has this long to make a far copy needless.
 inline constexpr Nanos kGatewaysChance = 28 * kSecond;
 
-/// A way that still ends short must lead so many devices further to be worth another copy.
-inline constexpr std::size_t kWorthAnotherCopy = 4;
-
 /// What a device knows of where it is.
 struct Terrain {
   bool on_battery = false;
   bool gateway_flows = false;  ///< New entries are reaching an archive.
   bool crowded = false;        ///< The air has none to spare.
-  bool leads_on = true;        ///< A neighbour may hear somebody that this device does not.
-  /// How far short the longest way to a far holder ends, if that is known.
-  std::optional<std::size_t> best_short_by;
-  /// Whether a way leads off on the other side from that of a far copy.
-  std::function<bool(const Copy&)> has_other_side;
-  /// Whether a way is known whose end is far enough from the holder of a copy.
-  std::function<bool(const Copy&)> has_mate;
-  /// Whether a way is known that leads well past the holder of a copy, on the same side.
-  std::function<bool(const Copy&)> leads_past;
-
-  /// Whether a copy that stopped short is worth making again.
-  [[nodiscard]] bool outdoes(const Copy& copy) const;
 };
 
 /// What this device is to a log.
@@ -52,7 +37,9 @@ struct LogStanding {
   RangeSet hemmed_in;  ///< They want a far copy, for which no way is long enough.
 };
 
-LogStanding standing(const LogState& state, Stream stream, Duty duty, const Terrain& terrain);
+/// `far` are the places whose far copies count. `hemmed_in` picks those out of others.
+LogStanding standing(const LogState& state, Stream stream, Duty duty, const RangeSet& far,
+                     const std::function<RangeSet(const RangeSet&)>& hemmed_in);
 
 /// Each batch costs a dozen messages, whatever it holds, so entries wait for company.
 struct Gathering {

@@ -120,6 +120,11 @@ bool HolderWatch::has_proven_within(DeviceId far_holder, Nanos span) const {
   return found != contacts_.end() && found->second.proven >= context_.now - span;
 }
 
+bool HolderWatch::is_silent(DeviceId far_holder) const {
+  const auto found = contacts_.find({Copy::Kind::far, far_holder});
+  return found != contacts_.end() && found->second.silences > 0;
+}
+
 Nanos HolderWatch::known_for(DeviceId neighbour) const {
   // One that was silent for long has been forgotten.
   Nanos known = std::max<Nanos>(context_.now.ns - kGoneAfter, 0);

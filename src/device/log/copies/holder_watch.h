@@ -51,6 +51,8 @@ class HolderWatch {
   /// Has a far holder prove this entry, unless it is being asked already. Returns since when it has been.
   Uptime ask_to_prove(const Copy& far, const Place& place);
   [[nodiscard]] bool has_proven_within(DeviceId far_holder, Nanos span) const;
+  /// It has left the last question unanswered.
+  [[nodiscard]] bool is_silent(DeviceId far_holder) const;
   /// It has claimed an entry that it could not prove.
   [[nodiscard]] bool is_distrusted(DeviceId far_holder) const {
     return net::contains(distrusted_, far_holder);

@@ -19,7 +19,7 @@ constexpr Nanos kAlarmInsistsFor = 30 * kSecond;
 /// About how many devices off a gateway is.
 std::size_t reach_of(const net::Route& route) { return route.advert.hops * net::Surroundings::kLongestHop; }
 
-bool is_near(const net::Route& route) { return reach_of(route) <= 2 * FarHolders::kDistance; }
+bool is_near(const net::Route& route) { return reach_of(route) <= 2 * FarWays::kDistance; }
 
 /// The oldest go first, but the newest do not wait for a long backlog.
 RangeSet first_in_line(const RangeSet& places, Seq newest_end) {
@@ -31,10 +31,16 @@ RangeSet first_in_line(const RangeSet& places, Seq newest_end) {
 }  // namespace
 
 Terrain Mover::terrain() const {
-  Terrain around = far_.terrain();
-  around.gateway_flows = archives_.flows();
-  around.crowded = replicator_.is_crowded();
-  return around;
+  return {context_.on_battery(), archives_.flows(), replicator_.is_crowded()};
+}
+
+LogStanding Mover::standing_of(const LogId& log, const RangeSet& in_doubt) const {
+  const LogState& state = store_.state(log);
+  const Duty duty = log.device == context_.self() ? Duty::issuer
+                    : lost_.since(log.device)     ? Duty::heir
+                                                  : Duty::holder;
+  return standing(state, log.stream, duty, state.far - in_doubt,
+                  [&](const RangeSet& places) { return far_.hemmed_in(log, places); });
 }
 
 // Nothing says how old an entry of another start is, so it is taken to be overdue.
@@ -44,11 +50,10 @@ Uptime Mover::birth_of(const LogId& log, Seq seq) const {
 }
 
 Mover::Exposure Mover::exposure(Uptime now) const {
-  const Terrain around = terrain();
   Exposure all;
   for (const auto& [log, state] : store_.logs()) {
     if (log.stream != Stream::stamps || (log.device != context_.self() && state.entrusted.empty())) continue;
-    const LogStanding stands = standing_of(log, around);
+    const LogStanding stands = standing_of(log, far_.in_doubt(state));
     const RangeSet& places = stands.exposed;
     if (places.empty()) continue;
     all.entries += places.count();
@@ -66,7 +71,7 @@ bool Mover::is_clear(const LogId& log, Seq seq) const {
   if (!state.stored.contains(seq)) return state.erased.contains(seq) && !state.unrefillable().contains(seq);
   const bool has_left =
       state.far.contains(seq) || state.collected.contains(seq) || state.archived().contains(seq);
-  return has_left && !standing_of(log, terrain()).exposed.contains(seq);
+  return has_left && !standing_of(log).exposed.contains(seq);
 }
 
 void Mover::wake(const LogId& log) {
@@ -83,9 +88,9 @@ void Mover::wake() {
 
 void Mover::on_opening() {
   // By then the devices at the opening have told each other whom they hear.
-  explore_at_ = context_.now + kLookForAWayEvery + context_.random.below(kLookForAWayEvery);
-  far_.reopen(explore_at_);
-  look_at_.no_later_than(explore_at_);
+  const Uptime then = context_.now + kLookForAWayEvery + context_.random.below(kLookForAWayEvery);
+  far_.reopen(then);
+  look_at_.no_later_than(then);
 }
 
 void Mover::on_convoy() { look_at_ = convoy_at_ = context_.now; }
@@ -110,12 +115,14 @@ void Mover::run() {
 bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agenda& agenda) {
   const LogState& state = store_.state(log);
   const bool own = log.device == context_.self();
-  const LogStanding stands = standing_of(log, around);
+  const LogStanding stands = standing_of(log);
   Debts owed = debts(stands);
-  const bool may_explore =
-      around.leads_on && !(around.crowded && (around.gateway_flows || stands.exposed.empty()));
   bool any = !stands.hemmed_in.empty();
-  if (any) may_explore ? explore(log) : look_at_.no_later_than(context_.now + 3 * kLookForAWayEvery);
+  const bool pressing = !(stands.hemmed_in - stands.archived).empty();
+  if (any && (!around.crowded || (pressing && !around.gateway_flows)))
+    look_at_.no_later_than(far_.explore(log, pressing));
+  // A neighbour's new list can open a way.
+  if (any) look_at_.no_later_than(context_.now + 3 * kLookForAWayEvery);
   for (std::size_t i = 0; i < kCopyRuleCount; ++i) {
     const CopyRule& rule = kCopyRules[i];
     const bool upload = rule.to != To::far_holder;
@@ -172,7 +179,7 @@ bool Mover::is_better_uploaded(const Terrain& around) const {
 
 // It costs a second answer, which slow air can spare only if that clears the entries much sooner.
 bool Mover::is_worth_a_ride(const net::Route& route) const {
-  if (reach_of(route) <= FarHolders::kDistance) return false;
+  if (reach_of(route) <= FarWays::kDistance) return false;
   const bool prompt = archives_.progress().flows(context_.now) && !replicator_.is_crowded();
   return prompt ? archives_.has_only_one_word() : !is_near(route);
 }
@@ -192,9 +199,8 @@ void Mover::pay_far(const CopyRule& rule, Debt debt) {
   if (bytes == 0) return;
   const LogState& state = store_.state(debt.log);
   const Terrain around = terrain();
-  const std::optional<DeviceId> inward = archives_.first_relay();
-  const std::optional<FarHolders::Way> way = far_.way_for(state, debt.places, around, inward);
-  if (!way || (rule.priority < Priority::bulk && is_current(debt.log) && is_better_uploaded(around)))
+  if (!surroundings_.knows_places() ||
+      (rule.priority < Priority::bulk && is_current(debt.log) && is_better_uploaded(around)))
     return look_at_.no_later_than(context_.now + kLookForAWayEvery);
   Replicator::Job job = job_for(rule, debt, bytes);
   // In a small mine every way ends short, and one entry shows that as well as many.
@@ -206,7 +212,7 @@ void Mover::pay_far(const CopyRule& rule, Debt debt) {
     job.request.checkpoint = encode_checkpoint(*checkpoint_);
   }
   if (rule.rest_per_wait > 0) spare_air_at_.clear();
-  far_.send(std::move(job), *way, [this, &rule] {
+  far_.send(std::move(job), around.gateway_flows ? archives_.first_relay() : std::nullopt, [this, &rule] {
     if (rule.rest_per_wait > 0)
       spare_air_at_ = context_.now + std::min(rule.rest_per_wait * far_.queued(), kLongestRest);
   });
@@ -243,11 +249,6 @@ void Mover::on_upload(const LogId& log, const Archives::Result& result) {
   if (log.device == context_.self()) return;
   watch_.release(log);
   indebted_.erase(log);
-}
-
-void Mover::explore(const LogId& log) {
-  if (context_.now >= explore_at_) explore_at_ = context_.now + far_.explore(log);
-  look_at_.no_later_than(explore_at_);
 }
 
 }  // namespace meshtime

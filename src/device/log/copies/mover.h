@@ -3,6 +3,7 @@
 
 #include "device/log/copies/archive_watch.h"
 #include "device/log/copies/births.h"
+#include "device/log/copies/debts.h"
 #include "device/log/copies/far_holders.h"
 #include "device/log/copies/lost_issuers.h"
 
@@ -63,12 +64,8 @@ class Mover {
   using Agenda = std::array<std::optional<Debt>, kCopyRuleCount>;
 
   [[nodiscard]] Terrain terrain() const;
-  [[nodiscard]] LogStanding standing_of(const LogId& log, const Terrain& around) const {
-    const Duty duty = log.device == context_.self() ? Duty::issuer
-                      : lost_.since(log.device)     ? Duty::heir
-                                                    : Duty::holder;
-    return standing(store_.state(log), log.stream, duty, around);
-  }
+  /// The far copies of the places `in_doubt` do not count.
+  [[nodiscard]] LogStanding standing_of(const LogId& log, const RangeSet& in_doubt = {}) const;
   [[nodiscard]] bool is_current(const LogId& log) const {
     return log.device == context_.self() && log.boot == context_.boot();
   }
@@ -86,8 +83,6 @@ class Mover {
   [[nodiscard]] Replicator::Job job_for(const CopyRule& rule, const Debt& debt, std::size_t bytes) const;
   void pay_far(const CopyRule& rule, Debt debt);
   void pay_archive(const CopyRule& rule, Debt debt);
-  /// Has other ways tried now and then, for the sake of a log with entries that no known way gets clear.
-  void explore(const LogId& log);
   void on_upload(const LogId& log, const Archives::Result& result);
 
   Context& context_;
@@ -107,7 +102,6 @@ class Mover {
   std::optional<Checkpoint> checkpoint_;
   Deadline spare_air_at_ = Uptime{};  ///< See `CopyRule::rest_per_wait`.
   Deadline look_at_;
-  Uptime explore_at_;
   Uptime convoy_at_;
 };
 

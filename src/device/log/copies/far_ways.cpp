@@ -1,0 +1,163 @@
+#include "device/log/copies/far_ways.h"
+
+#include <algorithm>
+
+#include "common/base/error.h"
+#include "device/net/routes.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::size_t kHop = net::Surroundings::kLongestHop;
+/// After about so many batches the best way is sought afresh, as a better one may have mended.
+constexpr int kBatchesPerWay = 16;
+constexpr std::ptrdiff_t kEndsOfASide = 3;
+
+}  // namespace
+
+// Among loops, another way of as many hops can be shorter by nearly one.
+std::size_t FarWays::whole_distance() const {
+  return kDistance + (moves() ? kHop : 0) + (surroundings_.branches() ? kHop : kHop / 2);
+}
+
+// In one tunnel, a first holder on the other side is margin enough.
+std::size_t FarWays::onward(DeviceId first_hop) const {
+  return whole_distance() - (!surroundings_.branches() && opposite(first_hop) ? kHop / 2 : 0);
+}
+
+// Around a cut that has just healed, lists of neighbours can put two on different sides that are not.
+bool FarWays::lead_apart(const net::Path& one, const net::Path& other) const {
+  const auto hops_to = [&](const net::Path& way) {
+    return surroundings_.surveyed_hops(context_.self(), way.back());
+  };
+  return std::ranges::find_first_of(one, other) == one.end() &&
+         surroundings_.are_opposite(one[0], other[0]) &&
+         surroundings_.surveyed_hops(one.back(), other.back()) + 1 >= hops_to(one) + hops_to(other);
+}
+
+bool FarWays::are_mates(const Copy& one, const Copy& other) const {
+  if (!one.stopped_short() || !other.stopped_short()) return false;
+  const std::size_t whole = whole_distance();
+  const std::size_t reach = 2 * whole - std::min(one.short_by + other.short_by, 2 * whole);
+  if (!surroundings_.branches()) return !moves() && reach >= whole && lead_apart(one.way, other.way);
+  const auto hops = static_cast<std::size_t>(surroundings_.surveyed_hops(one.device, other.device));
+  // All hops but the last are as long as those of the two ways.
+  return hops > 0 && (hops - 1) * reach / (one.way.size() + other.way.size()) + 1 >= kDistance;
+}
+
+const Copy& FarWays::at_best(const Copy& copy) const {
+  const auto found = std::ranges::find_if(chosen_, [&](const End& end) { return end.at.is_at(copy); });
+  return found == chosen_.end() ? copy : found->at;
+}
+
+std::optional<DeviceId> FarWays::opposite(DeviceId first_hop, std::uint8_t detour) const {
+  for (const std::uint8_t by : {detour, std::uint8_t{0}}) {
+    const std::optional<DeviceId> other = surroundings_.furthest(first_hop, {}, by);
+    if (other && surroundings_.are_opposite(first_hop, *other)) return other;
+  }
+  return std::nullopt;
+}
+
+std::optional<DeviceId> FarWays::dead_end_behind(DeviceId first_hop) const {
+  const auto nearness = [&](DeviceId device) { return surroundings_.overlap(device, device); };
+  std::optional<DeviceId> last;
+  for (const RadioPeer& peer : context_.peers()) {
+    if (surroundings_.are_opposite(first_hop, peer.device) &&
+        (!last || nearness(peer.device) < nearness(*last)))
+      last = peer.device;
+  }
+  return last;
+}
+
+bool FarWays::is_tried(DeviceId first_hop) const {
+  return std::ranges::any_of(
+      ends_, [&](const End& end) { return !surroundings_.are_opposite(first_hop, end.way.first_hop); });
+}
+
+std::optional<DeviceId> FarWays::untried(std::optional<DeviceId> inward) const {
+  const auto is_stale = [&](const End& end) { return context_.peer(end.way.first_hop) == nullptr; };
+  if (chosen_.empty() || std::ranges::any_of(chosen_, is_stale))
+    return surroundings_.furthest(avoided_ ? avoided_ : inward, {}, detour_);
+  const End& best = chosen_[0];
+  // One failure outward must not leave a device with only the way that its uploads take.
+  std::optional<DeviceId> other = !enough_ ? opposite(best.way.first_hop, detour_)
+                                  : inward ? opposite(*inward, detour_)
+                                           : std::nullopt;
+  if (!other && !enough_ && best.at.short_by < 2 * kHop) other = dead_end_behind(best.way.first_hop);
+  return other && !is_tried(*other) ? other : std::nullopt;
+}
+
+FarWays::Shares FarWays::share_out(const LogState& state, const RangeSet& places,
+                                   std::optional<DeviceId> inward) const {
+  Shares shares{.hemmed_in = places};
+  const auto give = [&](Way way, const Copy* but_for) {
+    RangeSet taken = but_for != nullptr ? shares.hemmed_in - but_for->held : shares.hemmed_in;
+    shares.hemmed_in = shares.hemmed_in - taken;
+    if (!taken.empty()) shares.legs.push_back({way, std::move(taken)});
+  };
+  const std::optional<DeviceId> fresh = untried(inward);
+  bool leads_out = fresh.has_value();
+  for (const End& end : chosen_) {
+    if ((fresh && enough_) || context_.peer(end.way.first_hop) == nullptr) break;
+    const bool is_last = enough_ && &end == &chosen_.back();
+    give(end.way, is_last ? nullptr : find_copy(state.copies, end.at));
+    leads_out = leads_out || is_last;
+  }
+  if (fresh) give({*fresh, detour_}, nullptr);
+  ensure(!leads_out || shares.hemmed_in.empty(), "no entry rests while a way may get it clear");
+  // The legs take turns, so one that fails or is busy holds up no other.
+  if (!shares.legs.empty() && avoided_ == shares.legs[0].way.first_hop)
+    std::swap(shares.legs[0], shares.legs.back());
+  return shares;
+}
+
+std::optional<FarWays::Way> FarWays::to_explore(int turn) {
+  const auto detour = static_cast<std::uint8_t>(turn % 4 < 2 ? 0 : context_.random.below(net::Lane::kCount));
+  const std::optional<DeviceId> first_hop = surroundings_.furthest(avoided_, {}, detour);
+  return first_hop ? std::optional(Way{*first_hop, detour}) : std::nullopt;
+}
+
+void FarWays::learn(Way way, const std::optional<Copy>& end) {
+  std::erase_if(
+      ends_, [&](const End& old) { return old.way == way || context_.peer(old.way.first_hop) == nullptr; });
+  if (end) add({way, *end});
+  choose();
+  if (!end) detour_ = static_cast<std::uint8_t>(1 + context_.random.below(net::Lane::kCount - 1));
+  if (!end || end->short_by > 0) return void(avoided_ = way.first_hop);
+  if (context_.random.below(way.detour == 0 ? kBatchesPerWay : kBatchesPerWay / 4) != 0) return;
+  ends_.clear();
+  avoided_.reset();
+  detour_ = 0;
+  choose();
+}
+
+// Among equals the older stays first, as each new choice costs a copy of all that is hemmed in.
+void FarWays::add(End end) {
+  const auto place =
+      std::ranges::upper_bound(ends_, end.at.short_by, {}, [](const End& one) { return one.at.short_by; });
+  ends_.insert(place, std::move(end));
+  for (End& next : std::exchange(ends_, {})) {
+    const auto is_beside = [&](const End& one) { return !are_opposite(one, next); };
+    const auto is_same = [&](const End& one) { return one.at.device == next.at.device && is_beside(one); };
+    if (std::ranges::count_if(ends_, is_beside) < kEndsOfASide && std::ranges::none_of(ends_, is_same))
+      ends_.push_back(std::move(next));
+  }
+}
+
+void FarWays::choose() {
+  chosen_.clear();
+  enough_ = false;
+  if (ends_.empty()) return;
+  chosen_.push_back(ends_[0]);
+  enough_ = ends_[0].at.short_by == 0;
+  for (auto one = ends_.begin(); one != ends_.end(); ++one) {
+    for (auto other = one + 1; other != ends_.end() && !enough_; ++other) {
+      enough_ = are_mates(one->at, other->at);
+      if (enough_ || (chosen_.size() == 1 && one == ends_.begin() && are_opposite(*one, *other)))
+        chosen_ = {*one, *other};
+    }
+  }
+  if (enough_ || !untried(std::nullopt)) enclosed_ = !enough_;
+}
+
+}  // namespace meshtime
