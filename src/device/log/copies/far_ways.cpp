@@ -90,21 +90,25 @@ std::optional<DeviceId> FarWays::untried(std::optional<DeviceId> inward) const {
 FarWays::Shares FarWays::share_out(const LogState& state, const RangeSet& places,
                                    std::optional<DeviceId> inward) const {
   Shares shares{.hemmed_in = places};
-  const auto give = [&](Way way, const Copy* but_for) {
-    RangeSet taken = but_for != nullptr ? shares.hemmed_in - but_for->held : shares.hemmed_in;
+  // A vehicle finds new ends wherever it goes, and must not send its whole history to each.
+  const RangeSet resting =
+      moves() && enclosed_ == true ? held_once(state.copies, Copy::Kind::far) : RangeSet();
+  const auto give = [&](Way way, const RangeSet& but_for) {
+    RangeSet taken = shares.hemmed_in - but_for - resting;
     shares.hemmed_in = shares.hemmed_in - taken;
     if (!taken.empty()) shares.legs.push_back({way, std::move(taken)});
   };
   const std::optional<DeviceId> fresh = untried(inward);
-  bool leads_out = fresh.has_value();
+  bool gets_clear = false;
   for (const End& end : chosen_) {
     if ((fresh && enough_) || context_.peer(end.way.first_hop) == nullptr) break;
     const bool is_last = enough_ && &end == &chosen_.back();
-    give(end.way, is_last ? nullptr : find_copy(state.copies, end.at));
-    leads_out = leads_out || is_last;
+    const Copy* copy = is_last ? nullptr : find_copy(state.copies, end.at);
+    give(end.way, copy != nullptr ? copy->held : RangeSet());
+    gets_clear = is_last;
   }
-  if (fresh) give({*fresh, detour_}, nullptr);
-  ensure(!leads_out || shares.hemmed_in.empty(), "no entry rests while a way may get it clear");
+  if (fresh) give({*fresh, detour_}, {});
+  ensure(!gets_clear || shares.hemmed_in.empty(), "no entry rests while a known way would get it clear");
   // The legs take turns, so one that fails or is busy holds up no other.
   if (!shares.legs.empty() && avoided_ == shares.legs[0].way.first_hop)
     std::swap(shares.legs[0], shares.legs.back());

@@ -192,7 +192,7 @@ Replicator::Job Mover::job_for(const CopyRule& rule, const Debt& debt, std::size
           .age = context_.now - birth_of(debt.log, debt.places.first())};
 }
 
-void Mover::pay_far(const CopyRule& rule, Debt debt) {
+void Mover::pay_far(const CopyRule& rule, const Debt& debt) {
   if (rule.rest_per_wait > 0 && !spare_air_at_.due(context_.now))
     return look_at_.no_later_than(spare_air_at_);
   const std::size_t bytes = allowed(far_.progress().opens_at(), Way::away, rule.priority);

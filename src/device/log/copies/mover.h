@@ -81,7 +81,7 @@ class Mover {
   /// Whether an upload should leave a far copy on its way.
   [[nodiscard]] bool is_worth_a_ride(const net::Route& route) const;
   [[nodiscard]] Replicator::Job job_for(const CopyRule& rule, const Debt& debt, std::size_t bytes) const;
-  void pay_far(const CopyRule& rule, Debt debt);
+  void pay_far(const CopyRule& rule, const Debt& debt);
   void pay_archive(const CopyRule& rule, Debt debt);
   void on_upload(const LogId& log, const Archives::Result& result);
 
