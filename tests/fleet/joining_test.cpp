@@ -26,6 +26,9 @@ struct Story {
   Counter joined = Counter::never();
   Counter timed = Counter::never();
   std::map<DeviceId, Nanos> door_air;
+
+  /// Everybody then stops, which saves the rest of the run.
+  [[nodiscard]] bool is_over() const { return timed != Counter::never(); }
 };
 
 /// A device, or the newcomer that will be one. At the gateway, the authority admits that as soon as it asks.
@@ -67,14 +70,15 @@ class Unit final : public Core {
   void set_taps(const Taps& taps) override { device_->set_taps(taps); }
   void on_calendar(CalendarTime calendar, Counter /*now*/) override { calendar_ = calendar; }
   [[nodiscard]] Counter next_timer() const override {
+    if (story_.is_over()) return Counter::never();
     return device_ ? device_->next_timer() : newcomer_ ? newcomer_->next_timer() : kSwitchedOn;
   }
   DeviceOutput& output() override { return output_; }
-  [[nodiscard]] Answer answer(Counter at) const override { return device_ ? device_->answer(at) : Answer{}; }
+  [[nodiscard]] Answer answer(Counter at) const override { return device_ && !story_.is_over() ? device_->answer(at) : Answer{}; }
 
  private:
   void call(const std::function<void(Device&)>& act) {
-    if (!device_) return;
+    if (!device_ || story_.is_over()) return;
     std::swap(output_, device_->output());
     act(*device_);
     std::swap(output_, device_->output());
@@ -167,7 +171,7 @@ radio = {{{} bit_rate = 250_000, max_frame_bytes = 116, overhead_bytes = 17, tim
 
 int successes(int seeds, Trial trial) {
   int count = 0;
-  for (; trial.seed <= seeds; ++trial.seed) count += play(trial).timed != Counter::never() ? 1 : 0;
+  for (; trial.seed <= seeds; ++trial.seed) count += play(trial).is_over() ? 1 : 0;
   return count;
 }
 
@@ -190,8 +194,10 @@ TEST(Joining, AFloodOfKeysGetsLittleAirAndOnlyDelaysARealRequest) {
   int joined = 0;
   for (int seed = 1; seed <= 4; ++seed) {
     const Story story = play({.seed = seed, .duration_s = kDuration, .length_m = 450, .lie = 13});
-    joined += story.timed != Counter::never() ? 1 : 0;
-    for (const auto& [device, air] : story.door_air) EXPECT_LT(air, kDuration * kSecond / 400) << device;
+    joined += story.is_over() ? 1 : 0;
+    const Nanos flooded = std::min(story.timed, Counter{kDuration * kSecond}) - kSwitchedOn;
+    constexpr Nanos kForTheRoster = 500 * kMillisecond;
+    for (const auto& [device, air] : story.door_air) EXPECT_LT(air, kForTheRoster + flooded / 400) << device;
   }
   EXPECT_GE(joined, 3);
 }

@@ -70,7 +70,7 @@ class JoiningTest(FolderTest):
         fingerprint = self.visit(device, other)["fingerprint"]
         self.await_log(device, "another authority")
         self.assertEqual(ask("join", "--timeout-s", 0, "--device", device, code=1)["state"], "other_mine")
-        self.assertIn("not joined", text("now", "--device", device, code=1))
+        self.assertIn("not joined", text("status", "--device", device, code=1))
         self.assertIn("no request", self.refused("admit", fingerprint, code=1))
 
         asked = ask("join", "--authority", self.authority, "--device", device)
