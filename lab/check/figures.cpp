@@ -98,6 +98,7 @@ void add_stamps(const Index& index, Figures& figures) {
   const auto asked = static_cast<double>(waits.size() + burst_waits.size());
   figures["stamps_asked"] = asked;
   figures["stamps_not_issued"] = asked - issued;
+  figures["issued_share"] = ratio(issued, asked);
   figures["stamps_issued_per_s"] = ratio(issued, in_seconds(index.end_ns() - index.settled_ns()));
   figures["three_copies_share"] = ratio(with_three, asked);
   figures["stamps_not_recovered"] = lost;
@@ -221,6 +222,7 @@ Figures figures_of(const Index& index, const std::vector<Moment>& timeline,
   add_rounds(index, timeline, figures);
   add_stamps(index, figures);
   add_journeys(index, figures);
+  add_accident(index, timeline, figures);
   figures["holdover_s"] = holdover_seconds(index);
   add_costs(outcome, figures);
   add_power(outcome, figures);

@@ -28,6 +28,8 @@ inline double ratio(double part, double whole) { return whole > 0 ? part / whole
 
 /// How soon records were archived, witnessed and clear of a fall.
 void add_journeys(const Index& index, Figures& figures);
+/// Of the first cut after `settle_s`. Adds nothing without one.
+void add_accident(const Index& index, const std::vector<Moment>& timeline, Figures& figures);
 /// Adds nothing without battery devices.
 void add_power(const Outcome& outcome, Figures& figures);
 

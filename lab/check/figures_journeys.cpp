@@ -70,6 +70,8 @@ void add_witnesses(const Index& index, Figures& figures) {
   std::vector<double> alarms = delays_to(index, &StampRow::archived_ns, kAllowed, true);
   add("witnessed_in_30s_share", share_within(index, &StampRow::witnessed_ns, 30 * kSecond));
   add("witnessed_in_120s_share", share_within(index, &StampRow::witnessed_ns, kAllowed));
+  const auto never = static_cast<double>(std::ranges::count(delays, kInfinity));
+  add("witnessed_by_end_share", 1 - ratio(never, static_cast<double>(delays.size())));
   add("witnessed_per_s", witnessed_per_s(index));
   add("witness_delay_p50_s", percentile(delays, 0.5));
   add("witness_delay_p99_s", percentile(delays, 0.99));

@@ -165,6 +165,8 @@ std::string figure_block(const Analysis& analysis) {
                "burst_archived_share", "archive_delay_p99_s"}) +
          line({"witnessed_in_120s_share", "witnessed_per_s", "clear_in_60s_share", "clear_delay_max_s",
                "urgent_archive_delay_p99_s"}) +
+         line({"before_accident_p99_us", "group_tight_after_fall_s", "tight_after_heal_s", "issued_share",
+               "witnessed_by_end_share"}) +
          line({"not_clear", "exposure_unsaid"}) +
          fmt::format("figures: violations={} goals_missed={} goals_open={}\n", analysis.violations.total(),
                      std::ranges::count_if(analysis.goals, &Goal::missed),

@@ -7,6 +7,7 @@
 
 #include "common/base/error.h"
 #include "host/provision/folder.h"
+#include "lab/device/udp.h"
 #include "lab/world/chance.h"
 
 namespace meshtime::lab::processes {
@@ -181,8 +182,9 @@ void Hardware::start(Port& port) {
     const auto archived = [this](const ArchiveBatch& batch) {
       tell_custody(custody_of_archived(batch.rows, device_, latest_));
     };
+    const std::string listen = endpoint_text(board_->bind_address(), board_->route(device_).port);
     cable_ =
-        std::make_unique<Cable>(folder_.parent_path().parent_path() / kArchiveFolder, port, *this, archived);
+        std::make_unique<Cable>(folder_, mine_->scenario().mirrored ? listen : "", port, *this, archived);
     follow_cable();
   }
   tell({.kind = News::Kind::listening, .device = device_, .at = started_, .boot = boot_});

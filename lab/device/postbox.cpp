@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::size_t kReadAtOnce = 8;
 constexpr std::size_t kMostRead = 4096;
+constexpr int kCableRoom = 4 << 20;
 /// 127.255.0.1: a loopback address with a whole range of ports to itself.
 constexpr std::uint32_t kQuietAddress = 0x7FFF'0001;
 
@@ -28,6 +29,7 @@ Postbox::Postbox(const Board& board, const Scenario& scenario, DeviceNumber devi
   Route& route = board.route(device);
   socket_ = bind_udp(board.bind_address(), route.fixed ? route.port.load() : 0);
   route.port = port_of(socket_);
+  if (scenario.is_gateway(device)) ask_for_room(socket_, kCableRoom);
   if (!in_lockstep) return;
   quiet_socket_ = bind_udp(htonl(kQuietAddress), 0);
   route.quiet_port = port_of(quiet_socket_);

@@ -1,7 +1,10 @@
 #include "lab/device/udp.h"
 
+#include <arpa/inet.h>
+#include <linux/sock_diag.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <cerrno>
 #include <string>
 
@@ -11,6 +14,13 @@ namespace meshtime::lab::processes {
 
 sockaddr_in endpoint(std::uint32_t address, std::uint16_t port) {
   return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {address}};
+}
+
+std::string endpoint_text(std::uint32_t address, std::uint16_t port) {
+  std::array<char, INET_ADDRSTRLEN> text{};
+  return std::string(inet_ntop(AF_INET, &address, text.data(), text.size()))
+      .append(":")
+      .append(std::to_string(port));
 }
 
 Descriptor bind_udp(std::uint32_t address, std::uint16_t port) {
@@ -30,6 +40,18 @@ std::uint16_t port_of(const Descriptor& socket) {
     throw_errno("cannot read a socket's port");
   }
   return ntohs(here.sin_port);
+}
+
+void ask_for_room(const Descriptor& socket, int bytes) {
+  setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &bytes, sizeof bytes);
+}
+
+std::uint32_t overflow_of(const Descriptor& socket) {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> counts{};
+  socklen_t size = sizeof counts;
+  if (getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, counts.data(), &size) != 0)
+    throw_errno("cannot read a socket's counts");
+  return counts[SK_MEMINFO_DROPS];
 }
 
 }  // namespace meshtime::lab::processes

@@ -108,6 +108,10 @@ void Clients::ask(DeviceNumber device, std::uint32_t round, bool frozen) {
   deadlines_.push_back({host_now() + kAnswerPatience, device, client.started, tag});
 }
 
+void Clients::miss(DeviceNumber device, std::uint32_t round, Nanos at) {
+  log_answer(device, {round, at}, silence());
+}
+
 void Clients::stamp(const StampOrder& order) {
   Client& client = clients_.at(order.device);
   if (client.orders.size() + client.early.size() >= kMaxOrders) return finish({order}, refusal("too many"));

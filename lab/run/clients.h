@@ -40,6 +40,8 @@ class Clients {
 
   /// Asks the time. A device that cannot reply is logged at once as unsynchronized.
   void ask(DeviceNumber device, std::uint32_t round, bool frozen);
+  /// Logs as unanswered a round in which the host was in no state to ask.
+  void miss(DeviceNumber device, std::uint32_t round, Nanos at);
   /// Orders a stamp of the reading at `order.at`, which must have passed.
   void stamp(const StampOrder& order);
   /// Orders a stamp that is no part of the scenario's load, and so is not logged.

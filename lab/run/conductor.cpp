@@ -148,10 +148,14 @@ class Conductor::Impl {
     wait(starting ? host_now() : std::min(next_tick_, board_.host_time(next_due())));
   }
 
-  /// After a pause, the answers would not be of the same time as those of other hosts.
+  /// The answers would not be of the same time as those of other hosts, so these rounds had none.
   void skip_missed_rounds(Nanos now) {
     const Nanos missed = std::min(now - board_.true_span(kHostSilence), scenario_.duration);
-    for (; asked_ == 0 && rounds_.next() < missed; rounds_.pop()) ++round_;
+    for (; asked_ == 0 && rounds_.next() < missed; rounds_.pop(), ++round_) {
+      for (const DeviceNumber device : share_.devices) {
+        if (fleet_.running(device, rounds_.next())) clients_.miss(device, round_, rounds_.next());
+      }
+    }
   }
 
   void ask(Nanos now) {
@@ -254,6 +258,7 @@ class Conductor::Impl {
 
   void close(bool opened, bool complete) {
     console_.close();
+    if (opened && peers_) peers_->tick(false);
     if (opened) fleet_.log_costs();
     // A stamp that was ordered near the end may need neighbours on other hosts, so those stay up too.
     const HostTime deadline = host_now() + kLastReplies;

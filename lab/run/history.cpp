@@ -38,6 +38,7 @@ struct Historian {
   void operator()(const entry::Lost& lost) const { history->outages.push_back({lost}); }
   void operator()(const entry::Back& back) const { end_outages(back.at, back.device); }
   void operator()(const entry::Paused& paused) const { history->pauses.push_back({paused.from, paused.to}); }
+  void operator()(const entry::Lapsed& lapse) const { history->lapses.push_back({lapse.from, lapse.to}); }
   void operator()(const entry::Touch& touch) const {
     if (touch.regained) return end_silences(touch.at, touch.other);
     history->silences.emplace_back(touch.other, Gap{touch.at});

@@ -36,6 +36,7 @@ struct History {
   std::vector<Cue> shared;
   std::vector<Outage> outages;
   std::vector<Gap> pauses;
+  std::vector<Gap> lapses;
   std::vector<std::pair<HostIndex, Gap>> silences;  ///< Of other hosts.
   std::optional<entry::Closed> closed;              ///< Of the last shift.
 

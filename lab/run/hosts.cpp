@@ -51,6 +51,21 @@ void spread(const Mine& mine, std::size_t hosts, std::vector<HostIndex>& homes) 
   }
 }
 
+/// Each goes to the host in whose district it drives longest, as every frame between hosts is a datagram.
+void follow_vehicles(Mine mine, std::size_t hosts, std::vector<HostIndex>& homes) {
+  constexpr Nanos kLooks = 64;
+  const Scenario& scenario = mine.scenario();
+  mine.plan(scenario.duration);
+  for (DeviceNumber vehicle = scenario.layout.fixed_devices(); vehicle < scenario.devices(); ++vehicle) {
+    std::vector<std::size_t> met(hosts);
+    for (Nanos look = 0; look < kLooks; ++look) {
+      for (const Link& link : mine.links_from(vehicle, scenario.duration / kLooks * look, {}))
+        ++met[homes[link.to]];
+    }
+    homes[vehicle] = static_cast<HostIndex>(std::ranges::max_element(met) - met.begin());
+  }
+}
+
 }  // namespace
 
 std::vector<Host> parse_hosts(std::string_view text, const std::string& file_name) {
@@ -107,6 +122,7 @@ std::vector<HostIndex> place_devices(const Mine& mine, std::size_t hosts, Placem
     homes[device] = static_cast<HostIndex>(device < fixed ? device * hosts / fixed : device % hosts);
   }
   if (placement == Placement::spread) spread(mine, hosts, homes);
+  if (placement == Placement::district && hosts > 1) follow_vehicles(mine, hosts, homes);
   return homes;
 }
 

@@ -165,6 +165,13 @@ struct Touch {
   static void fields(auto& io, auto& v) { io(v.other, v.at, v.regained); }
 };
 
+/// The host was too busy to call the others, or to take all that they sent. So a silence then shows nothing.
+struct Lapsed {
+  Nanos from = 0;
+  Nanos to = 0;
+  static void fields(auto& io, auto& v) { io(v.from, v.to); }
+};
+
 /// The conductor stopped in good order.
 struct Closed {
   bool disks_read = false;
@@ -174,10 +181,10 @@ struct Closed {
 }  // namespace entry
 
 /// An entry's kind in the file is its place in this list, so new ones go at the end.
-using Entry =
-    std::variant<entry::Opened, entry::Tally, Cue, entry::Shared, entry::Asked, entry::Stamp, entry::Flag,
-                 entry::Lost, entry::Back, entry::Cost, entry::Recovered, entry::Note, entry::Closed,
-                 entry::Spent, entry::Kept, entry::Aired, entry::Exposed, entry::Paused, entry::Touch>;
+using Entry = std::variant<entry::Opened, entry::Tally, Cue, entry::Shared, entry::Asked, entry::Stamp,
+                           entry::Flag, entry::Lost, entry::Back, entry::Cost, entry::Recovered, entry::Note,
+                           entry::Closed, entry::Spent, entry::Kept, entry::Aired, entry::Exposed,
+                           entry::Paused, entry::Touch, entry::Lapsed>;
 
 /// The first eight bytes of the SHA-256.
 std::uint64_t fingerprint(ByteView bytes);

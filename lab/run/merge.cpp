@@ -190,6 +190,10 @@ std::size_t note_outages(const std::vector<History>& hosts, check::Outcome& outc
       outcome.notes.push_back(fmt::format("host {} stood still from {} to {} s", index, pause.from / kSecond,
                                           pause.to / kSecond));
     }
+    if (const Nanos busy = time_too_busy(host); busy >= kSecond) {
+      outcome.notes.push_back(fmt::format(
+          "host {} was too busy to keep in touch for {} s, which excuses nothing", index, busy / kSecond));
+    }
     for (const Outage& outage : host.outages) {
       if (outage.lost.crashed) ++crashes;
       if (++lost > kOutagesNamed) continue;

@@ -25,6 +25,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kOldDisks = "old-disks";
 constexpr const char* kAuthorityFile = "authority.key";
+constexpr const char* kCollectorFile = "collector.key";
 constexpr const char* kClockFile = "clock";
 constexpr Nanos kStartPatience = 10 * kSecond;
 
@@ -85,7 +86,7 @@ void MineFolder::clear() const {
                    " holds devices or a roster that the lab did not make: use another folder");
   }
   for (const auto& device : fs::directory_iterator(path_ / kDevicesFolder)) fs::remove_all(device);
-  for (const char* name : {kOldDisks, kRosterFile, kAuthorityFile, kArchiveFolder})
+  for (const char* name : {kOldDisks, kRosterFile, kAuthorityFile, kCollectorFile, kArchiveFolder})
     fs::remove_all(path_ / name);
   // A run that is stopped writes no report, and must not seem to have written the last one.
   if (occupied) {
@@ -99,6 +100,8 @@ void MineFolder::provision(const Scenario& scenario, std::span<const DeviceNumbe
   const fs::path roster = path_ / kRosterFile;
   fs::remove(path_ / kClockFile);
   if (!fs::exists(path_ / kAuthorityFile)) write_key(path_ / kAuthorityFile, cast.authority(scheme));
+  if (scenario.mirrored && !fs::exists(path_ / kCollectorFile))
+    write_key(path_ / kCollectorFile, cast.collector(scheme));
   if (!fs::exists(roster)) {
     save_roster(roster, *cast.roster(scheme));
   }

@@ -26,8 +26,12 @@ std::vector<Gap> without(Gap whole, std::vector<Gap> holes) {
   return rest;
 }
 
+std::vector<Gap> both(std::vector<Gap> some, const std::vector<Gap>& more) {
+  some.insert(some.end(), more.begin(), more.end());
+  return some;
+}
+
 void add(std::vector<Partition>& partitions, Gap gap, std::pair<HostIndex, HostIndex> pair, Nanos blur) {
-  if (gap.to - gap.from < blur) return;
   auto same = std::ranges::find_if(partitions, [&](const Partition& each) {
     return std::abs(each.from - gap.from) < blur && std::abs(each.to - gap.to) < blur;
   });
@@ -43,22 +47,33 @@ bool Partition::parts(HostIndex a, HostIndex b) const {
 }
 
 std::vector<Partition> find_partitions(std::span<const History> hosts, Nanos end) {
-  std::map<HostIndex, std::vector<Gap>> absences;
-  for (const History& host : hosts) absences[host.opened.value_or(entry::Opened{}).host] = absences_of(host);
+  std::map<HostIndex, const History*> by_index;
+  for (const History& host : hosts) by_index[host.opened.value_or(entry::Opened{}).host] = &host;
   std::vector<Partition> partitions;
-  for (const History& host : hosts) {
-    const entry::Opened opened = host.opened.value_or(entry::Opened{});
-    for (const auto& [other, gap] : host.silences) {
-      if (!absences.contains(other)) continue;
-      std::vector<Gap> explained = absences[opened.host];
-      std::ranges::copy(absences[other], std::back_inserter(explained));
-      for (const Gap rest : without({gap.from, std::min(gap.to, end)}, std::move(explained)))
-        add(partitions, rest, std::minmax(opened.host, other),
-            static_cast<Nanos>(kHostSilence * opened.speed));
+  for (const auto& [self, host] : by_index) {
+    const auto blur = static_cast<Nanos>(kHostSilence * host->opened.value_or(entry::Opened{}).speed);
+    for (const auto& [index, gap] : host->silences) {
+      if (!by_index.contains(index)) continue;
+      const History& other = *by_index.at(index);
+      const std::vector<Gap> absences = both(absences_of(*host), absences_of(other));
+      for (const Gap rest : without({gap.from, std::min(gap.to, end)}, absences)) {
+        std::vector<Gap> proven = without(rest, both(host->lapses, other.lapses));
+        std::erase_if(proven, [&](Gap each) { return each.to - each.from < blur; });
+        if (!proven.empty())
+          add(partitions, {proven.front().from, proven.back().to}, std::minmax(self, index), blur);
+      }
     }
   }
   std::ranges::sort(partitions, {}, &Partition::from);
   return partitions;
+}
+
+Nanos time_too_busy(const History& host) {
+  Nanos sum = 0;
+  for (const Gap lapse : host.lapses) {
+    for (const Gap rest : without(lapse, absences_of(host))) sum += rest.to - rest.from;
+  }
+  return sum;
 }
 
 }  // namespace meshtime::lab::processes

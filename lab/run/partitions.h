@@ -17,8 +17,11 @@ struct Partition {
   [[nodiscard]] bool parts(HostIndex a, HostIndex b) const;
 };
 
-/// A silence counts only while nothing else explains it: neither host was down or paused. One that goes one
-/// way parts both, as a link needs both directions. The histories have all been opened.
+/// A silence counts only while nothing else explains it: neither host was down, paused or too busy. One that
+/// goes one way parts both, as a link needs both directions. The histories have all been opened.
 std::vector<Partition> find_partitions(std::span<const History> hosts, Nanos end);
+
+/// The sum of its lapses while it was up and not paused.
+Nanos time_too_busy(const History& host);
 
 }  // namespace meshtime::lab::processes

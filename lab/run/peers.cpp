@@ -16,19 +16,23 @@ constexpr std::uint8_t kVersion = 3;
 constexpr std::size_t kSamples = 32;
 constexpr std::size_t kWidthsEach = 64;
 constexpr std::size_t kLongestDatagram = 65'507;
-constexpr std::uint64_t kTicksEachCall = 4;
 /// Each host is called once in so many calls, so that a silence means several messages lost.
 constexpr std::size_t kCallsEachHost = 2;
 
 // Spans of host time.
+constexpr Nanos kCallEvery = 175 * kMillisecond;
 constexpr Nanos kStartDelay = 2 * kSecond;
 /// Smaller errors of the clock are left, so that it seldom changes.
 constexpr Nanos kLeastStep = 50 * kMicrosecond;
 /// A host that is cut off, or loses power, holds the others up no longer than this.
 constexpr Nanos kLagMemory = 500 * kMillisecond;
+/// Calls that are no further apart than this reach each host twice within `kHostSilence`.
+constexpr Nanos kLateCall = kHostSilence / (2 * kCallsEachHost);
 constexpr Nanos kFresh = 2 * kSecond;
 /// A host with a run in its folder goes on alone after this long, and the first host after half of it.
 constexpr Nanos kResumeAlone = 10 * kSecond;
+
+constexpr int kBufferBytes = 4 << 20;
 
 struct Width {
   DeviceNumber device = 0;
@@ -83,7 +87,9 @@ Peers::Peers(const Plan& plan, std::optional<Epoch> resumed, Stage& stage, Clien
       socket_(bind_udp(bind_address(plan.hosts, plan.self), plan.hosts[plan.self].port)),
       waiting_at_(plan.hosts.size(), host_now() - kFresh),
       cues_at_(plan.hosts.size()),
-      contacts_(plan.hosts.size()) {}
+      contacts_(plan.hosts.size()) {
+  ask_for_room(socket_, kBufferBytes);
+}
 
 Peers::Message Peers::message() const {
   Message made{.mine = mine_,
@@ -195,7 +201,8 @@ void Peers::on_reply(const Message& reply) {
 
 void Peers::tick(bool wants_answers) {
   if (!ready_since_) ready_since_ = host_now();
-  if (ticks_++ % kTicksEachCall != 0) return;
+  if (called_ && host_now() - *called_ < kCallEvery) return;
+  ++calls_;
   if (!epoch_) return join();
   keep_in_touch(*epoch_);
   if (plan_->self != 0 && wants_answers) send_widths();
@@ -204,10 +211,10 @@ void Peers::tick(bool wants_answers) {
 void Peers::keep_in_touch(const Epoch& epoch) {
   take_messages();  // It may be this host that was slow.
   const HostTime now = host_now();
+  note_lapse(epoch, now);
   for (std::size_t host = 0; host < contacts_.size(); ++host) {
     if (host == plan_->self) continue;
-    if (host == 0 || (host + ticks_ / kTicksEachCall) % kCallsEachHost == 0)
-      send(static_cast<HostIndex>(host), message());
+    if (host == 0 || (host + calls_) % kCallsEachHost == 0) send(static_cast<HostIndex>(host), message());
     Contact& contact = contacts_[host];
     const HostTime heard = contact.heard.value_or(now);
     contact.heard = heard;
@@ -216,12 +223,23 @@ void Peers::keep_in_touch(const Epoch& epoch) {
   }
 }
 
+void Peers::note_lapse(const Epoch& epoch, HostTime now) {
+  const HostTime called = std::exchange(called_, now).value_or(now);
+  const std::uint32_t overflowed = overflow_of(socket_);
+  if (std::exchange(overflowed_, overflowed) != overflowed || now - called > kLateCall)
+    logbook_->add(entry::Lapsed{true_time(epoch, called), true_time(epoch, now)});
+}
+
+Nanos Peers::true_time(const Epoch& epoch, HostTime at) const {
+  return static_cast<Nanos>(static_cast<double>(at - epoch.origin) * plan_->speed);
+}
+
 void Peers::log_touch(const Epoch& epoch, std::size_t host, HostTime at, bool regained) {
-  const auto true_at = static_cast<Nanos>(static_cast<double>(at - epoch.origin) * plan_->speed);
-  logbook_->add(entry::Touch{static_cast<HostIndex>(host), true_at, regained});
+  logbook_->add(entry::Touch{static_cast<HostIndex>(host), true_time(epoch, at), regained});
 }
 
 void Peers::join() {
+  called_ = host_now();
   const Nanos waited = host_now() - ready_since_.value_or(host_now());
   const bool first = plan_->self == 0;
   if (resumed_ && !guide_ && waited >= (first ? kResumeAlone / 2 : kResumeAlone)) epoch_ = resumed_;

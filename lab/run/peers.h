@@ -65,6 +65,8 @@ class Peers {
   void join();
   void send_widths();
   void keep_in_touch(const Epoch& epoch);
+  void note_lapse(const Epoch& epoch, HostTime now);
+  [[nodiscard]] Nanos true_time(const Epoch& epoch, HostTime at) const;
   void log_touch(const Epoch& epoch, std::size_t host, HostTime at, bool regained);
 
   const Plan* plan_;
@@ -80,8 +82,10 @@ class Peers {
   std::vector<std::uint32_t> cues_at_;  ///< How many shared cues each host last had.
   std::optional<HostIndex> guide_;      ///< The running host that this one takes the time from.
   std::vector<Sample> samples_;
-  std::uint64_t ticks_ = 0;
+  std::uint64_t calls_ = 0;
   std::vector<Contact> contacts_;
+  std::optional<HostTime> called_;
+  std::uint32_t overflowed_ = 0;  ///< Messages that the socket had no room for.
 };
 
 }  // namespace meshtime::lab::processes

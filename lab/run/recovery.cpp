@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <list>
 #include <mutex>
 #include <unordered_set>
 
@@ -77,6 +78,18 @@ class Finds {
   Recovery result_;
 };
 
+std::list<inquiry::Archive> open_archives(const std::filesystem::path& surface) {
+  std::list<inquiry::Archive> archives;
+  if (inquiry::Archive::exists(surface)) {
+    archives.emplace_back(surface);
+  } else if (is_directory(surface)) {
+    for (const auto& own : std::filesystem::directory_iterator(surface)) {
+      if (inquiry::Archive::exists(own.path())) archives.emplace_back(own.path());
+    }
+  }
+  return archives;
+}
+
 }  // namespace
 
 Recovery recover_records(const std::filesystem::path& folder) {
@@ -87,9 +100,11 @@ Recovery recover_records(const std::filesystem::path& folder) {
     if (std::filesystem::exists(device.path() / kStoreFile)) disks.push_back(device.path());
   }
   std::sort(disks.begin(), disks.end());
-  std::optional<inquiry::Archive> archive;
-  if (inquiry::Archive::exists(folder / kArchiveFolder)) archive.emplace(folder / kArchiveFolder);
-  const std::vector<DeviceId> volumes = archive ? archive->devices() : std::vector<DeviceId>();
+  const std::list<inquiry::Archive> archives = open_archives(folder / kArchiveFolder);
+  std::vector<std::pair<const inquiry::Archive*, DeviceId>> volumes;
+  for (const inquiry::Archive& archive : archives) {
+    for (const DeviceId device : archive.devices()) volumes.emplace_back(&archive, device);
+  }
   Finds finds(roster);
   std::atomic<std::size_t> next = 0;
   // A verifier remembers the evidence that it has checked, so each thread keeps one for all its disks.
@@ -99,8 +114,9 @@ Recovery recover_records(const std::filesystem::path& folder) {
     for (std::size_t i = next++; i < disks.size() + volumes.size(); i = next++) {
       if (i < disks.size()) {
         finds.read_disk(disks[i], verifier);
-      } else if (archive) {
-        finds.read_volume(*archive, volumes[i - disks.size()], verifier);
+      } else {
+        const auto& [archive, device] = volumes[i - disks.size()];
+        finds.read_volume(*archive, device, verifier);
       }
     }
   });

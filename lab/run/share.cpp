@@ -6,7 +6,11 @@
 #include <fstream>
 
 #include "common/base/error.h"
+#include "host/os/address_list.h"
+#include "lab/check/table_writer.h"
+#include "lab/device/udp.h"
 #include "lab/run/limits.h"
+#include "lab/world/cast.h"
 
 namespace meshtime::lab::processes {
 namespace {
@@ -20,8 +24,7 @@ std::uint32_t listening_address(const Plan& plan) {
 }
 
 /// Fills in the board's routes, and returns this host's devices.
-std::vector<DeviceNumber> route(const Plan& plan, const Mine& mine, const Board& board) {
-  const std::vector<HostIndex> homes = place_devices(mine, plan.host_count(), plan.placement);
+std::vector<DeviceNumber> route(const Plan& plan, const std::vector<HostIndex>& homes, const Board& board) {
   const auto ports = plan.hosts.empty() ? std::vector<std::uint16_t>{} : assign_ports(plan.hosts, homes);
   std::vector<DeviceNumber> devices;
   for (DeviceNumber device = 0; device < homes.size(); ++device) {
@@ -34,6 +37,21 @@ std::vector<DeviceNumber> route(const Plan& plan, const Mine& mine, const Board&
     if (route.local) devices.push_back(device);
   }
   return devices;
+}
+
+/// Real gateways learn each other's addresses over the cable, and tell them to mirrors.
+void publish_gateways(const Plan& plan, const std::vector<HostIndex>& homes, const Board& board,
+                      const MineFolder& folder) {
+  const Cast cast(plan.scenario);
+  std::string list;
+  for (const DeviceNumber gateway : plan.scenario.gateways) {
+    list += fmt::format("{} {}\n", cast.id_of(gateway),
+                        endpoint_text(plan.hosts[homes[gateway]].address, board.route(gateway).port));
+  }
+  check::write_file(folder.path() / kAddressListFile, list);
+  for (const DeviceNumber gateway : plan.scenario.gateways) {
+    if (homes[gateway] == plan.self) check::write_file(folder.of(gateway) / kAddressListFile, list);
+  }
 }
 
 bool goes_on(const Plan& plan, const History& history, const std::vector<DeviceNumber>& devices) {
@@ -54,7 +72,10 @@ Share::Share(Plan wanted)
       mine(plan.scenario),
       board(plan.scenario.devices(), plan.speed, listening_address(plan)),
       folder(plan.folder) {
-  devices = route(plan, mine, board);
+  if (plan.scenario.mirrored && plan.hosts.empty())
+    throw BadInput("mirrored gateways need fixed ports: give --hosts, with a list of one if need be");
+  const std::vector<HostIndex> homes = place_devices(mine, plan.host_count(), plan.placement);
+  devices = route(plan, homes, board);
   board.append(pack(Source::of(plan.scenario)));
   if (plan.stay_up || !plan.hosts.empty()) history = History::read(folder.path());
   if (!goes_on(plan, history, devices)) {
@@ -67,6 +88,7 @@ Share::Share(Plan wanted)
   // The logbook comes first, since it marks the folder as the lab's.
   std::ofstream(folder.path() / kLogbookFile, history.opened ? std::ios::app : std::ios::trunc).flush();
   folder.provision(plan.scenario, devices);
+  if (plan.scenario.mirrored) publish_gateways(plan, homes, board, folder);
 }
 
 std::optional<Epoch> Share::resumed() const {

@@ -18,7 +18,8 @@ class Ticker {
          Logbook& logbook);
 
  private:
-  void note_tick(Nanos now) const;
+  /// `starved` is the host time for which the thread has waited for a processor since its last tick.
+  void note_tick(Nanos now, Nanos starved) const;
 
   const Board* board_;
   Logbook* logbook_;

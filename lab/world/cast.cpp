@@ -34,7 +34,7 @@ Cast::Cast(const Scenario& scenario)
 }
 
 KeyPair Cast::key_of(DeviceNumber device, const Scheme& scheme, std::size_t rotations) const {
-  // The authority's key is detail 1.
+  // The authority's key is detail 1, and the collector's 3.
   return key_from(chance(scenario_->seed, Purpose::key, device, 2 * rotations), scheme);
 }
 
@@ -44,6 +44,10 @@ KeyPair Cast::newest_key(DeviceNumber device, const Roster& roster) const {
 
 KeyPair Cast::authority(const Scheme& scheme) const {
   return key_from(chance(scenario_->seed, Purpose::key, 0, 1), scheme);
+}
+
+KeyPair Cast::collector(const Scheme& scheme) const {
+  return key_from(chance(scenario_->seed, Purpose::key, 0, 3), scheme);
 }
 
 std::vector<RosterEntry> Cast::entries(const Scheme& scheme) const {
@@ -56,6 +60,8 @@ std::vector<RosterEntry> Cast::entries(const Scheme& scheme) const {
                        .gateway = scenario_->is_gateway(device)});
   }
   for (const DeviceNumber device : anchor_devices(*scenario_)) entries[ids_[device]].anchor = true;
+  if (scenario_->mirrored)
+    entries.push_back({.key = collector(scheme).public_key, .collector = true, .name = "lab-collector"});
   return entries;
 }
 

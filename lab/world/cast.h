@@ -27,6 +27,7 @@ class Cast {
   /// The last key that this roster gives it.
   [[nodiscard]] KeyPair newest_key(DeviceNumber device, const Roster& roster) const;
   [[nodiscard]] KeyPair authority(const Scheme& scheme) const;
+  [[nodiscard]] KeyPair collector(const Scheme& scheme) const;
   /// What the roster holds, in its order.
   [[nodiscard]] std::vector<RosterEntry> entries(const Scheme& scheme) const;
   [[nodiscard]] MineRules rules() const;

@@ -154,9 +154,10 @@ std::optional<PowerSettings> read_power(Keys keys) {
   return power;
 }
 
-std::vector<DeviceNumber> read_gateways(Keys keys, const Layout& layout) {
+std::vector<DeviceNumber> read_gateways(Keys keys, const Layout& layout, bool& mirrored) {
   if (keys.empty()) return {};
   std::vector<Place> where = keys.places("where", layout);
+  keys.flag("mirrored", mirrored);
   keys.refuse_others("in [gateways]");
   if (where.empty()) where.emplace_back();
   std::set<DeviceNumber> gateways;
@@ -222,7 +223,7 @@ Scenario read_scenario(std::string_view text, const std::string& source_name,
              scenario.devices());
   scenario.anchor = read_anchor(top.table("anchor"), scenario.layout);
   scenario.power = read_power(top.table("power"));
-  scenario.gateways = read_gateways(top.table("gateways"), scenario.layout);
+  scenario.gateways = read_gateways(top.table("gateways"), scenario.layout, scenario.mirrored);
   read_small_tables(top, scenario);
   read_event_list(top, scenario);
   return scenario;

@@ -246,6 +246,8 @@ struct Scenario {
   std::optional<AnchorSettings> anchor;
   std::optional<PowerSettings> power;
   std::vector<DeviceNumber> gateways;  ///< By number.
+  /// The roster ends with a collector, and each gateway's process serves an archive of its own to mirrors.
+  bool mirrored = false;
   double stamps_per_s = 0;
   double zipf = 1;
   std::vector<Event> events;  ///< In order of `from`; those at one instant in the file's order.

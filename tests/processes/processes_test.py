@@ -137,6 +137,37 @@ class LabTest(Labs):
         self.assertIn("7", {row["device"] for row in copied})
         self.assertEqual({row["recovered"] for row in copied}, {"1"})
 
+    def test_a_starved_host_is_neither_paused_nor_parted(self) -> None:
+        shares = [self.folder / f"share{host}" for host in range(2)]
+        words = ["run", self.scenario(200), "--speed", 10, "--hosts", self.hosts(2)]
+        labs = [self.launch(*words, "--out", shares[host], "--host", host) for host in range(2)]
+        until(lambda: now(shares[1] / "devices/12"), "a time")
+        core = {max(os.sched_getaffinity(0))}
+        # The least of shares, beside so many, is a turn in several seconds.
+        for thread in (int(each.name) for each in Path(f"/proc/{labs[1].pid}/task").iterdir()):
+            os.sched_setaffinity(thread, core)
+            os.sched_setscheduler(thread, os.SCHED_IDLE, os.sched_param(0))
+        hogs = [subprocess.Popen(["sh", "-c", "read _; while :; do :; done"], stdin=subprocess.PIPE)
+                for _ in range(200)]
+        try:
+            for hog in hogs:
+                os.sched_setaffinity(hog.pid, core)
+                assert hog.stdin
+                hog.stdin.close()
+            time.sleep(8)
+        finally:
+            for hog in hogs:
+                hog.kill()
+            for hog in hogs:
+                hog.wait()
+        self.assertEqual([lab.wait(PATIENCE_S) for lab in labs], [0, 0])
+        out = self.folder / "out"
+        self.expect(0, "merge", *shares, "--out", out)
+        self.assertEqual(json.loads((out / "run.json").read_text())["events"], [])
+        self.assertRegex((out / "run.json").read_text(), "host 1 was too busy to keep in touch for ([3-9]|..) s")
+        rounds = sorted(int(row["round"]) for row in Report(out).rows("answers", 12))
+        self.assertEqual(rounds, list(range(rounds[0], rounds[-1] + 1)), "a round that was not asked has no answer")
+
     def test_batteries_gateways_and_a_new_era(self) -> None:
         out = self.folder / "out"
         more = """

@@ -12,6 +12,7 @@ from protocol import STAMPED, Line, Reply, digest_of, fingerprint, get_request
 from rows import STATUSES, SURFACE, Edges, Fetched, Issued, Listed, Row, Vouched
 
 SURFACE_ARCHIVE = "surface-archive"
+MIRROR = "mirror"
 VERIFIED = "verified"
 
 
@@ -49,12 +50,16 @@ def verify(host: Host, stamp: Issued, record: bytes) -> tuple[str, Vouched]:
                     list(true) if true else None))
 
 
+def surface_of(host: Host) -> Path:
+    return host.mine / (MIRROR if (host.mine / MIRROR).exists() else SURFACE_ARCHIVE)
+
+
 def get(host: Host, device: int, stamp: Issued) -> Optional[bytes]:
     """The record; no bytes if the device says that it has none; None if it gives no reply."""
     if device == SURFACE:
         with tempfile.TemporaryDirectory() as folder:
             file = Path(folder, "record")
-            host.meshtime("export", host.mine / SURFACE_ARCHIVE, stamp.id, "--out", file)
+            host.meshtime("export", surface_of(host), stamp.id, "--out", file)
             return file.read_bytes() if file.exists() else b""
     with closing(Line(host.folder(device), 30)) as line:
         try:
@@ -71,7 +76,7 @@ def audit(host: Host, stamps: list[Issued], everywhere: bool) -> None:
     out = host.writer("audit")
     device_of = {host.meshtime("--device", host.folder(device), "status").get("device"): device
                  for device in host.devices}
-    others = [*host.devices, *([SURFACE] if (host.mine / SURFACE_ARCHIVE).exists() else [])]
+    others = [*host.devices, *([SURFACE] if surface_of(host).exists() else [])]
 
     def fetch(stamp: Issued) -> list[Row]:
         seen: list[Row] = []

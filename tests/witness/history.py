@@ -4,10 +4,10 @@ from collections import defaultdict
 from collections.abc import Iterable
 from functools import cached_property
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, Optional
 
-from rows import (SECOND, Asked, Assured, Doubted, Failed, Fetched, Issued, Listed, Row, Silent, Start, Surveyed, Told,
-                  Vouched, Watched)
+from rows import (SECOND, Asked, Assured, Broke, Doubted, Failed, Fetched, Issued, Listed, Row, Silent, Start, Streamed,
+                  Surveyed, Told, Vouched, Watched)
 
 LIES = ("lie", "quiet_lie")  # The second need not be flagged.
 LOST_DISKS = ("empty", "old")
@@ -25,6 +25,16 @@ class Fault(NamedTuple):
     devices: frozenset[int]
     since: int
     until: int
+
+
+class Ordered(NamedTuple):
+    """A stamp of the scenario's own load that a sound device issued."""
+    id: str
+    device: int
+    at: int
+    archived: Optional[int]
+    urgent: bool
+    stated: str
 
 
 class Breach(NamedTuple):
@@ -48,6 +58,9 @@ class History:
         self.archived = {each for row in self.listed if row.at_surface for each in row.tries}
         self.assurances = [row for row in rows if isinstance(row, Assured)]
         self.surveys = [row for row in rows if isinstance(row, Surveyed)]
+        self.streamed = [row for row in rows if isinstance(row, Streamed)]
+        self.first_streamed = {row.id: row for row in reversed(self.streamed)}
+        self.breaks = [row for row in rows if isinstance(row, Broke)]
         self.era_of_boot = {row.answer.boot: row.answer.era for row in self.answers}
         self.device_of = {row.number: row.device for row in self.watches}
         self.replies: dict[str, list[Issued]] = defaultdict(list)
@@ -61,6 +74,11 @@ class History:
         self.exact: list[Told] = []  # The lab's own answers, whose instants are known to a tick.
         self.in_range: dict[int, set[int]] = {}  # By the lab's layout, for each fixed device.
         self.vehicles: set[int] = set()
+        self.mirrored = False  # The rest is known only then.
+        self.ordered: list[Ordered] = []
+        self.cables_cut: list[tuple[int, int]] = []
+        self.gateways_lost: list[int] = []
+        self.end = 0
         self.tight_us = 200.0
 
     def add_faults(self, path: Path) -> None:

@@ -1,4 +1,5 @@
 """One machine's share of a running mine, as a client sees it."""
+import hashlib
 import json
 import subprocess
 import time
@@ -12,6 +13,13 @@ def edges_in(printed: dict[str, Any], prefix: str) -> Edges:
     """One of the intervals in a command's JSON."""
     earliest, latest = printed.get(f"{prefix}earliest_ns"), printed.get(f"{prefix}latest_ns")
     return (int(earliest), int(latest)) if earliest and latest else None
+
+
+def stated(printed: dict[str, Any]) -> str:
+    """A fingerprint of the answer in a command's JSON, or in a row of the lab's tables."""
+    fields = (printed["status"], printed["time_ns"] or None, (printed["group"] or "")[:16], int(printed["anchored"]),
+              int(printed["era"]), *(edges_in(printed, prefix) for prefix in ("", "group_", "true_")))
+    return hashlib.sha256(repr(fields).encode()).hexdigest()[:16]
 
 
 class Host:
@@ -39,11 +47,13 @@ class Host:
         start = Start(VERSION, self.name, self.devices, self.zero, self.speed, self.true(), time.time())
         return Writer(self.record, job, start)
 
+    def words(self, *words: object) -> list[str]:
+        return [str(self._command), "--json", *map(str, words)]
+
     def meshtime(self, *words: object, timeout_s: float = 60) -> dict[str, Any]:
         """The command's JSON, which has `error` if it failed."""
         try:
-            done = subprocess.run([str(self._command), "--json", *map(str, words)], capture_output=True,
-                                  timeout=timeout_s)
+            done = subprocess.run(self.words(*words), capture_output=True, timeout=timeout_s)
         except subprocess.TimeoutExpired:
             return {"error": UNANSWERED}
         result: dict[str, Any] = json.loads(done.stdout or '{"error": "no output"}')

@@ -7,6 +7,7 @@ import forecast_promises
 import gateway_promises
 import record_promises
 import service_promises
+import stream_promises
 import time_promises
 from audit import VERIFIED
 from history import BACK_WITHIN, KINDS, LOST_DISKS, OUTAGES, Breach, History
@@ -19,7 +20,7 @@ SHOWN = 5
 
 def breaches(history: History, readings: list[Told]) -> list[Breach]:
     return [*time_promises.breaches(readings), *record_promises.breaches(history),
-            *copy_promises.breaches(history), *gateway_promises.breaches(history),
+            *copy_promises.breaches(history), *gateway_promises.breaches(history), *stream_promises.breaches(history),
             *forecast_promises.breaches(history, readings), *service_promises.breaches(history, readings)]
 
 
@@ -50,6 +51,20 @@ def waits(history: History) -> dict[str, Any]:
     return {name: {**spread([wait for wait, _ in stamps]), "not_issued": sum(copies == 0 for _, copies in stamps),
                    "three_copies": sum(copies >= record_promises.FULL_COPIES for _, copies in stamps)}
             for name, stamps in sorted(classes.items())}
+
+
+def stream(history: History) -> dict[str, Any]:
+    """Delays are of the scenario's own stamps. An alarm that never came counts as infinitely slow."""
+    came = history.first_streamed
+    return {"events": len(history.streamed),
+            "owed": len(stream_promises.owed(history)),
+            "of_clients": sum(stamp.id in came for stamp in history.stamps),
+            "of_the_scenario": sum(stamp.id in came for stamp in history.ordered),
+            "archive_to_consumer_ms": spread([(came[stamp.id].at - stamp.archived) / 1e6 for stamp in history.ordered
+                                              if stamp.archived and stamp.id in came]),
+            "alarm_to_consumer_ms": spread([(came[stamp.id].at - stamp.at) / 1e6 if stamp.id in came else float("inf")
+                                            for stamp in history.ordered
+                                            if stamp.urgent and stamp.at < history.end - 120 * SECOND])}
 
 
 def report(history: History) -> dict[str, Any]:
@@ -94,6 +109,7 @@ def report(history: History) -> dict[str, Any]:
                                              for row in in_lasting_cuts(history, readings)]),
         "calm_group_half_width_us": spread([half_width_us(row.answer.group_interval) for row in calm]),
         "wait_ms": waits(history),
+        **({"stream": stream(history)} if history.mirrored else {}),
         "evidence": {kind: [breach.evidence for breach in found if f"{breach.promise} {breach.kind}" == kind][:SHOWN]
                      for kind in kinds},
     }

@@ -3,10 +3,11 @@ import csv
 import json
 from collections import Counter
 from collections.abc import Iterator
+from functools import cache
 from pathlib import Path
 
-from history import NEVER, Fault
-from host import edges_in
+from history import NEVER, Fault, History, Ordered
+from host import edges_in, stated
 from rows import STATUSES, TICK, Answer, Told
 
 PROVABLE = ("offset", "two_faced", "tight", "usurp", "garbage", "clock_fault", "anchor_lie")
@@ -38,9 +39,13 @@ def faults(folder: Path) -> Iterator[Fault]:
             yield Fault(KIND_OF[action], devices, since, since if action == "new_era" else until)
 
 
+@cache
+def components(folder: Path) -> list[tuple[int, int, int]]:
+    return [(int(row["true_ns"]), int(row["device"]), int(row["component"])) for row in table(folder / "answers.csv")]
+
+
 def cut_off(folder: Path, since: int, until: int) -> frozenset[int]:
-    parts = {int(row["device"]): row["component"] for row in table(folder / "answers.csv")
-             if since <= int(row["true_ns"]) < until}
+    parts = {device: part for at, device, part in components(folder) if since <= at < until}
     largest = [part for part, _ in Counter(parts.values()).most_common(1)]
     return frozenset(device for device, part in parts.items() if part not in largest)
 
@@ -50,6 +55,22 @@ def layout(folder: Path) -> tuple[dict[int, set[int]], set[int]]:
     sites = dict(enumerate(json.loads((folder / "run.json").read_text())["setup"]["sites"]))
     return ({device: set(site["neighbours"]) for device, site in sites.items() if not site["vehicle"]},
             {device for device, site in sites.items() if site["vehicle"]})
+
+
+def add_surface(folder: Path, history: History) -> None:
+    """What a mirror should have been given."""
+    run = json.loads((folder / "run.json").read_text())
+    history.mirrored = True
+    history.end = int(run["setup"]["start_ns"]) + int(run["setup"]["duration_ns"])
+    history.cables_cut = [(event["from_ns"], event["to_ns"] or NEVER) for event in run["events"]
+                          if event["action"] == "gateway_down"]
+    history.gateways_lost = [event["from_ns"] for event in run["events"]
+                             if event["action"] == "kill" and not event["to_ns"]
+                             and any(run["setup"]["sites"][device]["gateway"] for device in event["devices"])]
+    history.ordered = [Ordered(row["id"], int(row["device"]), int(row["true_ns"]),
+                               int(row["archived_ns"]) if row["archived_ns"] else None, row["urgent"] == "1",
+                               stated(row))
+                       for row in table(folder / "stamps.csv") if row["issued_ns"] and row["faulty"] == "0"]
 
 
 def exact_answers(folder: Path) -> Iterator[Told]:

@@ -154,7 +154,27 @@ class Watched(NamedTuple):
     heard: list[int]
 
 
-Row = Union[Start, Told, Silent, Asked, Issued, Doubted, Failed, Fetched, Vouched, Listed, Assured, Surveyed, Watched]
+class Streamed(NamedTuple):
+    """A line of `events`, and when its consumer read it. `data` is in hexadecimal, and `stated` sums up its answer."""
+    id: str
+    at: int
+    cursor: str
+    name: str
+    label: str
+    digest: str
+    data: str
+    urgent: bool
+    stated: str
+
+
+class Broke(NamedTuple):
+    """The stream of events ended, or refused its consumer's cursor."""
+    at: int
+    error: str
+
+
+Row = Union[Start, Told, Silent, Asked, Issued, Doubted, Failed, Fetched, Vouched, Listed, Assured, Surveyed, Watched,
+            Streamed, Broke]
 KINDS: dict[str, Any] = {kind.__name__: kind for kind in get_args(Row)}
 
 

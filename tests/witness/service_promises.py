@@ -53,9 +53,10 @@ def outside(readings: list[Told], spans: list[tuple[int, int]]) -> list[Told]:
 
 
 def troubles(history: History) -> list[Fault]:
-    """The mine's start, and every fault of a machine or the network."""
+    """The mine's start, and every fault of a machine or the network. The mine gets over a device that is destroyed."""
     return [Fault("start", frozenset(), 0, history.starts[0].zero),
-            *(fault for fault in history.faults if fault.kind not in LIES)]
+            *(fault._replace(until=fault.since) if (fault.kind, fault.until) == ("empty", NEVER) else fault
+              for fault in history.faults if fault.kind not in LIES)]
 
 
 def in_calm(history: History, readings: list[Told]) -> list[Told]:

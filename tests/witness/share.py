@@ -19,32 +19,29 @@ HERE = Path(__file__).parent
 BIN = Path(os.environ.get("MESHTIME_BUILD", HERE.parents[1] / "build")) / "bin"
 
 
+def witness(options: argparse.Namespace, command: str, *more: object) -> list[str]:
+    return [str(word) for word in (sys.executable, "-B", HERE / "witness.py", command, options.mine, "--record",
+                                   options.results, "--host", options.host, "--meshtime", BIN / "meshtime", *more)]
+
+
 def serve_clients(lab: "subprocess.Popen[bytes]", options: argparse.Namespace) -> bool:
     """Records the clients until `--clients-until-s`, and then fetches and verifies their records."""
-    def witness(command: str, *more: object) -> list[str]:
-        return [str(word) for word in (sys.executable, "-B", HERE / "witness.py", command, options.mine, "--record",
-                                       options.results, "--host", options.host, "--meshtime", BIN / "meshtime", *more)]
-
     def wait_until(at_s: float) -> bool:
         while lab.poll() is None and host.true() < host.zero + at_s * SECOND:
             time.sleep(0.2)
         return lab.poll() is None
 
-    while not (options.mine / "clock").exists():
-        if lab.poll() is not None:
-            return False
-        time.sleep(0.2)
     host = Host(options.host, options.mine, BIN / "meshtime", options.results)
     recorder = None
     if wait_until(options.clients_from_s) and host.true() < host.zero + (options.clients_until_s - 5) * SECOND:
         recorder = subprocess.Popen(witness(
-            "record", "--answers-per-s", options.answers_per_s, "--stamps-per-s", options.stamps_per_s,
+            options, "record", "--answers-per-s", options.answers_per_s, "--stamps-per-s", options.stamps_per_s,
             "--burst-every-s", 10**6, "--watch-every-s", options.watch_every_s))
         wait_until(options.clients_until_s)
         recorder.terminate()
     # The recorder itself may take minutes yet over its last pass of the devices.
     audited = (wait_until(options.clients_until_s + (TIMEOUT_S + 2) * host.speed)
-               and subprocess.call(witness("audit")) == 0 and lab.poll() is None)
+               and subprocess.call(witness(options, "audit")) == 0 and lab.poll() is None)
     if not audited:
         print("the run ended before the clients' records were verified: stop them sooner", file=sys.stderr)
     return (recorder is None or recorder.wait() == 0) and audited
@@ -62,15 +59,27 @@ def main() -> int:
     parser.add_argument("--answers-per-s", type=float, default=0.1, help="for each device")
     parser.add_argument("--stamps-per-s", type=float, default=0.003, help="the mean for each device")
     parser.add_argument("--watch-every-s", type=float, default=120, help="how often flags and health are read")
+    parser.add_argument("--mirror-on", help="the host that runs a mirror and a consumer; give the same on all")
     options, more = parser.parse_known_args()
+    if (options.results / "logbook").exists():
+        parser.error(f"{options.results} holds the results of a run that has ended")
+    if options.mirror_on:
+        more += ["--set", "gateways.mirrored=true"]
     options.results.mkdir(parents=True, exist_ok=True)
     if (options.mine / "logbook").exists():
         (options.mine / "clock").unlink(missing_ok=True)
     with subprocess.Popen([BIN / "meshtime-lab", "run", options.scenario, "--out", options.mine, "--hosts",
                            options.hosts, "--host", options.host, *more]) as lab:
+        while not (options.mine / "clock").exists():
+            if lab.poll() is not None:
+                return lab.returncode
+            time.sleep(0.2)
+        surface = subprocess.Popen(witness(options, "follow")) if options.mirror_on == options.host else None
         served = serve_clients(lab, options)
-    if (options.mine / "logbook").exists():
-        shutil.copy(options.mine / "logbook", options.results)
+    if surface:
+        surface.terminate()
+        served = surface.wait() == 0 and served
+    shutil.copy(options.mine / "logbook", options.results)
     return lab.returncode or int(not served)
 
 

@@ -9,9 +9,9 @@ import judge
 import lab_rows
 import rows
 from audit import VERIFIED
-from history import Fault, History
+from history import Fault, History, Ordered
 from rows import (SECOND, SYNCHRONIZED, Answer, Asked, Assured, Doubted, Failed, Fetched, Issued, Listed, Row, Start,
-                  Surveyed, Told, Vouched, Watched)
+                  Streamed, Surveyed, Told, Vouched, Watched)
 from time_promises import conflicts
 
 US = 1000
@@ -61,6 +61,21 @@ class Planted(unittest.TestCase):
         for sign in (1, -1):
             self.gives("", told(0, AT), told(1, AT, sign * 100 * US))
             self.gives("time_line", told(0, AT), told(1, AT, sign * (100 * US + 1)))
+
+    def test_each_archived_stamp_is_streamed_once_and_unchanged(self) -> None:
+        ordered = Ordered("a", 1, AT, 100 * SECOND, False, "said")
+        event = Streamed("a", 101 * SECOND, "1", "lab-1", "", "d", "", False, "said")
+        lab: dict[str, Any] = {"mirrored": True, "ordered": [ordered], "end": 200 * SECOND}
+        self.gives("", event, **lab)
+        self.gives("not_streamed", **lab)
+        self.gives("not_streamed", **lab, cables_cut=[(101 * SECOND, 169 * SECOND)])
+        self.gives("", **lab, cables_cut=[(101 * SECOND, 171 * SECOND)])
+        self.gives("not_streamed", **lab, gateways_lost=[103 * SECOND])
+        self.gives("", **lab, gateways_lost=[101 * SECOND])
+        self.gives("streamed_twice", event, event._replace(cursor="2"), **lab)
+        self.gives("stream_broke", event, rows.Broke(AT, "no such cursor"), **lab)
+        for altered in (event._replace(stated="other"), event._replace(name="lab-2"), event._replace(data="00")):
+            self.gives("streamed_altered", altered, **lab)
 
     def test_one_line_fits_different_instants(self) -> None:
         for sign in (1, -1):

@@ -13,6 +13,7 @@ from typing import Optional
 import judge
 import lab_rows
 import rows
+import surface
 from audit import audit, list_events
 from history import History
 from host import Host
@@ -49,9 +50,19 @@ def record(host: Host, options: argparse.Namespace) -> int:
     return int(any(job.exitcode for job in jobs))
 
 
+def follow(host: Host, _: argparse.Namespace) -> int:
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+    surface.follow(host)
+    return 0
+
+
 def fetch_again(host: Host, options: argparse.Namespace) -> int:
-    found = rows.read([host.record, *options.also], "missing" if options.missing else "stamps")
-    audit(host, [row for row in found if isinstance(row, rows.Issued)], options.missing)
+    folders = [host.record, *options.also]
+    done = {row.id for row in rows.read(folders, "audit")
+            if isinstance(row, rows.Fetched) and row.verdict} if options.rest else set()
+    found = rows.read(folders, "missing" if options.missing else "stamps")
+    audit(host, [row for row in found if isinstance(row, rows.Issued) and row.id not in done],
+          options.missing or options.rest)
     return 0
 
 
@@ -75,6 +86,8 @@ def check(options: argparse.Namespace) -> int:
         history.faults += lab_rows.lies(options.lab)
         history.in_range, history.vehicles = lab_rows.layout(options.lab)
         history.exact = list(lab_rows.exact_answers(options.lab))
+        if any(any(folder.glob("stream-*")) for folder in options.records):
+            lab_rows.add_surface(options.lab, history)
     history.tight_us = options.tight_us
     if options.timeline:
         write_timeline(history, options.timeline)
@@ -103,9 +116,11 @@ def parser() -> argparse.ArgumentParser:
     load.add_argument("--district", type=int, default=100, help="how many consecutive devices burst together")
     load.add_argument("--longest-delay-s", type=float, default=60, help="from a capture or a stamp to its next use")
     load.add_argument("--watch-every-s", type=float, default=15, help="how often flags, health and `wait` are read")
+    commands.add_parser("follow", parents=[on_host], help="mirror every gateway and read its events, until SIGTERM")
     again = commands.add_parser("audit", parents=[on_host], help="fetch and verify the records issued here")
     again.add_argument("--also", type=Path, nargs="*", default=[], help="other folders, such as a replaced machine's")
     again.add_argument("--missing", action="store_true", help="ask every device for what `check --missing` listed")
+    again.add_argument("--rest", action="store_true", help="look here for whatever no audit has found, as in a mirror")
     commands.add_parser("collect", parents=[on_host], help="list the events on the disks, once the mine has stopped")
     verdict = commands.add_parser("check", help="check the records of all machines; exits 1 if a promise is broken")
     verdict.add_argument("records", type=Path, nargs="+")
@@ -123,7 +138,8 @@ def main() -> int:
         if options.command == "check":
             return check(options)
         host = Host(options.host, options.mine, options.meshtime, options.record)
-        return {"record": record, "audit": fetch_again, "collect": collect}[options.command](host, options)
+        commands = {"record": record, "follow": follow, "audit": fetch_again, "collect": collect}
+        return commands[options.command](host, options)
     except (OSError, ValueError) as error:
         print(f"witness: {error}", file=sys.stderr)
         return 2

@@ -12,8 +12,7 @@
 namespace meshtime {
 
 void ChildService::start(Port& port) {
-  port_ = &port;
-  on_wake();
+  start_soon(port);
   // Whoever has been answered by the daemon may expect this service too.
   constexpr int kPatienceMs = 5000;
   pollfd word{.fd = line_.get(), .events = POLLIN};

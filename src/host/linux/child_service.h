@@ -21,6 +21,11 @@ class ChildService final : public Service {
   ChildService& operator=(const ChildService&) = delete;
 
   void start(Port& port) override;
+  /// As `start`, but it does not wait until the program serves.
+  void start_soon(Port& port) {
+    port_ = &port;
+    on_wake();
+  }
   void close(Port& port) override {
     if (child_ != 0) port.unwatch(line_.get());
   }
