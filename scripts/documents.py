@@ -12,9 +12,9 @@ AREAS = {"time": "Time", "air": "The air", "records": "Records", "archive": "Arc
          "hosts": "Hosts and fleets", "lab": "The lab"}
 OPENING = """# Why it is as it is
 
-Each entry is one decision: the problem, every option that was tried with its numbers, and what failed. Its figures are of
-its day, and [the manual](../README.md#documents) has today's. [bugs/](bugs/) has the cause and cure of single bugs.
-`scripts/documents.py` writes this index.
+Each entry is one decision: the problem, every option that was tried with its numbers, and what failed. Its figures are
+of its day, and [the manual](../README.md#documents) has today's. [bugs/](bugs/) has the cause and cure of single
+bugs. `scripts/documents.py` writes this index.
 """
 
 
