@@ -13,7 +13,8 @@ namespace {
 class Unwelcoming : public Liar {
  public:
   bool on_parcel(Parcel& parcel) override {
-    return parcel.kind != MessageKind::uplink || net::Notice{Reader(parcel.body).byte()} != net::Notice::knocks;
+    return parcel.kind != MessageKind::uplink ||
+           net::Notice{Reader(parcel.body).byte()} != net::Notice::knocks;
   }
 };
 
