@@ -186,7 +186,9 @@ void AuditVerdict::count(const Finding& finding) {
 
 std::string AuditVerdict::sentence() const {
   const std::string verdict =
-      is_sound()    ? fmt::format("SOUND: no fault, {}", counted(cautions, "caution"))
+      is_sound() ? fmt::format("SOUND: no fault, {}", counted(cautions, "caution"))
+      : faults + missing_gateways + awaited == 0
+          ? fmt::format("NO FAULT FOUND, but only part was read this time; {}", counted(cautions, "caution"))
       : faults == 0 ? fmt::format("INCOMPLETE: no fault, {}; gateways not read: {}; entries awaited: {}",
                                   counted(cautions, "caution"), missing_gateways, awaited)
                     : fmt::format("NOT SOUND: {}, {}; records that no finding names still verify",

@@ -33,11 +33,12 @@ struct AuditVerdict {
   std::uint64_t faults = 0;
   std::uint64_t cautions = 0;
   std::uint64_t missing_gateways = 0;
-  std::uint64_t awaited = 0;  ///< Entries.
-  bool doubts = false;        ///< The time of some stamp is in doubt.
+  std::uint64_t awaited = 0;       ///< Entries.
+  bool doubts = false;             ///< The time of some stamp is in doubt.
+  std::uint64_t unread_bytes = 0;  ///< Taken on the word of earlier audits.
 
   void count(const inquiry::Finding& finding);
-  [[nodiscard]] bool is_sound() const { return faults + missing_gateways + awaited == 0; }
+  [[nodiscard]] bool is_sound() const { return faults + missing_gateways + awaited + unread_bytes == 0; }
   [[nodiscard]] std::string sentence() const;
 };
 

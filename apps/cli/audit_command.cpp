@@ -3,6 +3,7 @@
 
 #include "bundle_files.h"
 #include "common/base/error.h"
+#include "common/utc/utc.h"
 #include "device/roster/signed_roster.h"
 #include "exhibits.h"
 #include "inquiry/issuers.h"
@@ -12,6 +13,8 @@ namespace meshtime::cli {
 namespace {
 
 using namespace inquiry;
+
+constexpr std::uint64_t kMegabyte = 1'000'000;
 
 /// Writes findings in sorted batches, so that memory stays bounded. JSON is one object, whose list of
 /// findings comes first.
@@ -35,7 +38,9 @@ class AuditReport {
     if (batch_.size() == kBatch) flush();
   }
 
-  AuditVerdict finish(const AuditCounts& counts) {
+  AuditVerdict finish(const AuditCounts& counts, const Scrubbed& scrubbed) {
+    scrubbed_ = scrubbed;
+    verdict_.unread_bytes = scrubbed.unread_bytes;
     flush();
     std::sort(uncovered_.begin(), uncovered_.end());
     json_ ? finish_json(counts) : finish_text(counts);
@@ -98,6 +103,8 @@ class AuditReport {
         .set("uncovered", to_json(uncovered_, roster_))
         .set("missing_gateways", verdict_.missing_gateways)
         .set("awaited", verdict_.awaited)
+        .set("unread_bytes", scrubbed_.unread_bytes)
+        .set("unread_since", scrubbed_.unread_since ? Json(unread_since()) : Json())
         .set("heads", heads)
         .set("sources", cut != nullptr ? cut->manifest.source_list.count : archive_.sources().size())
         .set("roots", list(roots_of(archive_)))
@@ -114,6 +121,10 @@ class AuditReport {
       names.push_back(describe_holders(device, roster_));
     return fmt::format("{}: {}{}", devices.size(), fmt::join(names, ", "),
                        names.size() < devices.size() ? ", ..." : "");
+  }
+
+  [[nodiscard]] std::string unread_since() const {
+    return format_utc(tai_from_posix(scrubbed_.unread_since.value_or(0) * kSecond)).substr(0, 19) + 'Z';
   }
 
   [[nodiscard]] std::string describe_heads() const {
@@ -135,6 +146,13 @@ class AuditReport {
         {"Logs of", fmt::format("{} devices{}", counts.devices.load(),
                                 archive_.excerpt() ? ", each cut to this excerpt's span" : "")}};
     facts.emplace_back("Read", describe_reading(archive_, verdict_));
+    if (scrubbed_.unread_since) {
+      facts.emplace_back(
+          "Not read now",
+          fmt::format("{} of {} MB, which passed at {} or later; --full reads all",
+                      scrubbed_.unread_bytes / kMegabyte,
+                      (scrubbed_.unread_bytes + scrubbed_.read_bytes) / kMegabyte, unread_since()));
+    }
     if (!archive_.excerpt()) facts.emplace_back("Last heads", describe_heads());
     if (!missing_disks_.empty())
       facts.emplace_back("Disks missing", name_devices({missing_disks_.begin(), missing_disks_.end()}));
@@ -157,6 +175,7 @@ class AuditReport {
   bool begun_ = false;
   std::mutex mutex_;
   AuditVerdict verdict_;
+  Scrubbed scrubbed_;
   std::vector<Finding> batch_;
   std::vector<Finding> uncovered_;
   std::set<DeviceId> missing_disks_;
@@ -175,7 +194,10 @@ Archive open_audited(const Arguments& arguments) {
 }
 
 int run_audit(const Arguments& arguments) {
-  const AuditOptions options{jobs_of(arguments), arguments.seconds("--late-s"), arguments.has("--full")};
+  AuditOptions options{jobs_of(arguments), arguments.seconds("--late-s"), arguments.has("--full")};
+  if (arguments.has("--reread-mb"))
+    options.reread_bytes =
+        static_cast<std::uint64_t>(arguments.integer("--reread-mb", 0, 1'000'000'000)) * kMegabyte;
   const Archive archive = open_audited(arguments);
   if (arguments.has("--root")) {
     const auto root = from_hex(arguments.text("--root"));
@@ -193,11 +215,12 @@ AuditVerdict write_audit(const Archive& archive, const AuditOptions& options, bo
                          const std::function<void(const std::string&)>& write) {
   AuditCounts counts{};
   AuditReport report(archive, json, write);
+  Scrubbed scrubbed;
   {
     const Progress progress([&] { return fmt::format("{} records verified", counts.records.load()); });
-    audit(archive, options, counts, [&](Finding finding) { report.add(std::move(finding)); });
+    scrubbed = audit(archive, options, counts, [&](Finding finding) { report.add(std::move(finding)); });
   }
-  return report.finish(counts);
+  return report.finish(counts, scrubbed);
 }
 
 void add_audit_command(Commands& commands) {
@@ -210,6 +233,9 @@ void add_audit_command(Commands& commands) {
             {"--full", Parameter::flag,
              "Check again what earlier audits of a large archive have; if it is stopped, `audit` goes on "
              "from there"},
+            {"--reread-mb", Parameter::optional,
+             "How much that earlier audits passed to read again for rot (default: all in 30 days, and at "
+             "least 2 GB)"},
             {"--late-s", Parameter::optional, "How long after its event a stamp may be signed and witnessed",
              std::to_string(kAllowedDelay / kSecond)},
             jobs_parameter()}),

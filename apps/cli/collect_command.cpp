@@ -308,8 +308,10 @@ class Collection {
     });
     read.digest = device.digest();
     if (!arguments_.has("--free")) return;
-    device.free(safe, archive_);
-    acknowledged_ += safe.size();
+    const Freed freed = device.free(safe, archive_);
+    acknowledged_ += freed.spans;
+    kept_ += freed.kept;
+    unsent_ += freed.unsent;
   }
 
   void show() const {
@@ -334,6 +336,8 @@ class Collection {
                        .set("seals_not_copied", seals_left)
                        .set("retired_segments", retired_)
                        .set("acknowledged_spans", acknowledged_.load())
+                       .set("kept_for_gateways", kept_.load())
+                       .set("freed_unsent", unsent_.load())
                        .set("authority", authority));
     }
     for (const std::string& failure : failures_) warn(failure);
@@ -350,6 +354,13 @@ class Collection {
       print_row("Seal not copied", root + "; only a new archive takes over the seals of its sources");
     if (acknowledged_ > 0)
       print_row("Acknowledged", fmt::format("{} spans, which devices have freed", acknowledged_.load()));
+    if (kept_ > 0)
+      print_row("Not freed", fmt::format("{} stamps, which have yet to reach a gateway", kept_.load()));
+    if (unsent_ > 0)
+      warn(
+          fmt::format("{} stamps were freed for room before they reached a gateway. Collect this archive "
+                      "into any mirror's",
+                      unsent_.load()));
     if (retired_ > 0)
       print_row("Retired", fmt::format("{} segments, which their gateways no longer keep", retired_));
     print_row("Authority", fmt::format("{}, roster version {}", authority, archive_.roster()->version()));
@@ -370,6 +381,8 @@ class Collection {
   std::size_t retired_ = 0;
   std::atomic<std::size_t> done_ = 0;
   std::atomic<std::size_t> acknowledged_ = 0;
+  std::atomic<std::uint64_t> kept_ = 0;
+  std::atomic<std::uint64_t> unsent_ = 0;
 };
 
 int collect(const Arguments& arguments) {

@@ -73,7 +73,8 @@ int run_timeline(const Arguments& arguments) {
   const auto [rows, events] = arranged_events(archive, query);
   if (csv) csv->write(bytes_of(timeline_csv(rows, roster, zone())));
   if (page) {
-    const AuditVerdict verdict = write_audit(archive, {query.threads}, false, [](const std::string&) {});
+    const AuditVerdict verdict =
+        write_audit(archive, {.threads = query.threads, .reread_bytes = 0}, false, [](const std::string&) {});
     const Heading heading = heading_of(archive, arguments.text("ARCHIVE"), query, events, verdict);
     page->write(bytes_of(timeline_page(rows, roster, zone(), heading)));
   }

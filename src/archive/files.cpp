@@ -36,6 +36,14 @@ Descriptor lock_within(const fs::path& file, std::chrono::milliseconds patience)
   return lock;
 }
 
+void write_database(const fs::path& file, const std::function<void(Database&)>& fill) {
+  publish_file(file, {}, Publish::new_secret);
+  Database database(file, Database::Access::device);
+  database.begin();
+  fill(database);
+  database.commit();
+}
+
 void sync_file(const fs::path& file) {
   const Descriptor opened(open(file.c_str(), O_RDWR | O_CLOEXEC));
   if (!opened || fsync(opened.get()) != 0) throw_errno("cannot write " + file.string());

@@ -3,9 +3,11 @@
 
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <stdexcept>
 
 #include "host/os/descriptor.h"
+#include "host/store/database.h"
 
 namespace meshtime::archive {
 
@@ -28,6 +30,8 @@ struct Busy : std::runtime_error {
 /// Locks a file, which it makes if need be, against other processes and threads. Empty if it stays locked.
 Descriptor lock_within(const std::filesystem::path& file, std::chrono::milliseconds patience);
 
+/// Makes a new one, in one commit.
+void write_database(const std::filesystem::path& file, const std::function<void(Database&)>& fill);
 void sync_file(const std::filesystem::path& file);
 /// The copy appears whole or not at all.
 void copy_durably(const std::filesystem::path& from, const std::filesystem::path& to);

@@ -23,7 +23,7 @@ std::optional<Places> Holdings::follow(SnapshotPtr now) {
   std::optional<Places> touched;
   if (!snapshot_) touched.emplace();
   if (snapshot_ && edition == edition_ && now->knows(cursor_)) touched = now->touched_since(cursor_);
-  if (!touched) logs_.clear();
+  if (!touched || (snapshot_ && snapshot_->retired() != now->retired())) logs_.clear();
   for (const auto& [log, places] : touched.value_or(Places())) {
     const auto known = logs_.find(log);
     if (known == logs_.end()) continue;

@@ -7,6 +7,13 @@
 namespace meshtime::archive {
 namespace {
 
+Bytes read_bytes(Reader& in) {
+  const ByteView bytes = in.sized();
+  return {bytes.begin(), bytes.end()};
+}
+
+}  // namespace
+
 void write_ranges(Writer& out, const RangeSet& set) {
   out.varint(set.ranges().size());
   Seq last = 0;
@@ -24,13 +31,6 @@ RangeSet read_ranges(Reader& in) {
   }
   return set;
 }
-
-Bytes read_bytes(Reader& in) {
-  const ByteView bytes = in.sized();
-  return {bytes.begin(), bytes.end()};
-}
-
-}  // namespace
 
 Bytes encode_listing(const Listing& listing) {
   Writer out;

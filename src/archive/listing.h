@@ -33,6 +33,10 @@ struct Cover {
   std::set<std::string> replaces;  ///< The names of files that it holds all of.
 };
 
+/// Of any number of ranges.
+void write_ranges(Writer& out, const RangeSet& set);
+RangeSet read_ranges(Reader& in);
+
 Bytes encode_listing(const Listing& listing);
 Bytes encode_cover(const Cover& cover);
 /// These take untrusted bytes.

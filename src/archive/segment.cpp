@@ -113,30 +113,49 @@ std::vector<Row> Segment::read(const KeyRange& range) const {
   return rows;
 }
 
+bool Segment::each_row(const std::function<void(const Row&)>& visit) const {
+  SegmentHash hash;
+  KeyRange rest{.to = {0xFF}, .limit = kPageRows};
+  for (std::vector<Row> rows = read(rest); !rows.empty(); rows = read(rest)) {
+    rest.from = key_after(rows.back().key);
+    for (const Row& row : rows) {
+      hash.take(row);
+      visit(row);
+    }
+  }
+  return hash.text() == name_.hash;
+}
+
+void Segment::reread() const {
+  const std::lock_guard lock(mutex_);
+  drop_from_cache(file(kDataEnding));
+  if (!each_row([](const Row&) {})) check();
+  reread_ = true;
+}
+
+bool Segment::was_read() const {
+  const std::lock_guard lock(mutex_);
+  return checked_ || reread_;
+}
+
 void Segment::check(const std::function<void()>& step) const {
   const std::lock_guard lock(mutex_);
   if (is_retired() || std::exchange(checked_, true)) return;
   Lister lister;
-  SegmentHash hash;
   try {
-    KeyRange rest{.to = {0xFF}, .limit = kPageRows};
-    for (std::vector<Row> rows = read(rest); !rows.empty(); rows = read(rest)) {
-      rest.from = key_after(rows.back().key);
-      for (const Row& row : rows) {
-        hash.take(row);
-        if (row.key >= arrivals_key(0)) continue;
-        const auto items = decode_pack(decompress(row.value));
-        items && items->back().key == row.key ? lister.take(*items, row.value.size()) : meet_damage();
-      }
+    const bool is_as_named = each_row([&](const Row& row) {
       step();
-    }
+      if (row.key >= arrivals_key(0)) return;
+      const auto items = decode_pack(decompress(row.value));
+      items && items->back().key == row.key ? lister.take(*items, row.value.size()) : meet_damage();
+    });
+    health_.damaged = health_.damaged || !is_as_named;
   } catch (const Damaged&) {
     return;
   } catch (...) {
     checked_ = false;
     throw;
   }
-  health_.damaged = health_.damaged || hash.text() != name_.hash;
   Listings found = lister.finish();
   for (const auto& [first, end] : cover_.devices.ranges()) {
     for (Seq device = first; device < end; ++device) found[static_cast<DeviceId>(device)];
@@ -180,6 +199,16 @@ std::shared_ptr<const Listing> Segment::as_listed(DeviceId device) const {
   }
   if (listed_.size() >= most_listed_) listed_.clear();
   return listed_[device] = std::make_shared<const Listing>(std::move(*listing));
+}
+
+void Segment::add_entries_to(Places& places) const {
+  for (const auto& [first, end] : cover_.devices.ranges()) {
+    for (auto device = static_cast<DeviceId>(first); device < end; ++device) {
+      for (const auto listed = as_listed(device); const Run& run : *listed) {
+        for (const RangeSet::Range range : run.held.ranges()) places[log_in(run.first_key)].add(range);
+      }
+    }
+  }
 }
 
 std::shared_ptr<const Listing> Segment::listing(DeviceId device) const {

@@ -40,6 +40,9 @@ Bytes arrivals_key(std::uint64_t count);
 /// In the list. That of the cover is empty of any device.
 Bytes listing_key(std::optional<DeviceId> device);
 
+/// Places by log. A log may have none, if only something about it as a whole is meant.
+using Places = std::map<LogId, RangeSet>;
+
 /// What a read does when it meets damage.
 enum class OnDamage : std::uint8_t {
   salvage,  ///< Goes on with all that can be recovered, in a temporary copy.
@@ -78,12 +81,18 @@ class Segment {
   /// where it differs. `step` is called often, and may throw.
   void check(const std::function<void()>& step = [] {}) const;
   [[nodiscard]] Health health() const;
+  /// For one that has passed `check` before, in any program: finds rot since, at a fraction of the cost.
+  void reread() const;
+  /// By either of those.
+  [[nodiscard]] bool was_read() const;
 
   [[nodiscard]] RangeSet devices() const;
   /// Where to find the device's items. Never null.
   [[nodiscard]] std::shared_ptr<const Listing> listing(DeviceId device) const;
   /// What it had when it was closed.
   [[nodiscard]] std::shared_ptr<const Listing> as_listed(DeviceId device) const;
+  /// The places of the entries that it had then.
+  void add_entries_to(Places& places) const;
   /// How many devices' listings it may keep in memory.
   void remember_at_most(std::size_t listings) const;
 
@@ -96,6 +105,8 @@ class Segment {
   std::vector<Row> read(const KeyRange& range) const;
   std::optional<Bytes> read_list(std::optional<DeviceId> device) const;
   void meet_damage() const;
+  /// Returns whether the rows are those of its name.
+  bool each_row(const std::function<void(const Row&)>& visit) const;  // NOLINT(modernize-use-nodiscard)
 
   std::filesystem::path stem_;
   SegmentName name_;
@@ -111,6 +122,7 @@ class Segment {
   mutable std::size_t most_listed_ = 64;
   mutable std::optional<Listings> found_;  ///< If that is not what the list says.
   mutable bool checked_ = false;
+  mutable bool reread_ = false;
   mutable Health health_;
 };
 using Segments = std::vector<std::shared_ptr<const Segment>>;

@@ -17,14 +17,6 @@ constexpr std::size_t kItemsInHand = 2048;
 
 using Put = std::function<void(const Row&)>;
 
-void write_file(const fs::path& file, const std::function<void(const Put&)>& fill) {
-  publish_file(file, {}, Publish::new_secret);
-  Database database(file, Database::Access::device);
-  database.begin();
-  fill([&](const Row& row) { database.put(row); });
-  database.commit();
-}
-
 /// Gives the items of all sources in order. Equal keys come together, oldest first.
 class Merger {
  public:
@@ -143,9 +135,9 @@ std::string write_segment(const fs::path& folder, SegmentName span, Cover cover,
   const Draft list(folder / "draft");
   SegmentHash hash;
   Listings listings;
-  write_file(data.path(), [&](const Put& put) {
+  write_database(data.path(), [&](Database& file) {
     const auto put_and_hash = [&](const Row& row) {
-      put(row);
+      file.put(row);
       hash.take(row);
       step();
     };
@@ -154,9 +146,9 @@ std::string write_segment(const fs::path& folder, SegmentName span, Cover cover,
   });
   cover.devices = {};
   for (const auto& [device, listing] : listings) cover.devices.add({device, Seq{device} + 1});
-  write_file(list.path(), [&](const Put& put) {
-    put({listing_key(std::nullopt), encode_cover(cover)});
-    for (const auto& [device, listing] : listings) put({listing_key(device), encode_listing(listing)});
+  write_database(list.path(), [&](Database& file) {
+    file.put({listing_key(std::nullopt), encode_cover(cover)});
+    for (const auto& [device, listing] : listings) file.put({listing_key(device), encode_listing(listing)});
   });
   span.hash = hash.text();
   rename_durably(data.path(), folder / (span.text() + kDataEnding));

@@ -75,9 +75,22 @@ std::vector<Arrival> Snapshot::arrivals_after(const Cursor& cursor) const {
 
 Places Snapshot::touched_since(const Cursor& cursor) const {
   require_known(*this, cursor);
+  return touched_by({cursor.count, count()});
+}
+
+RangeSet Snapshot::retired() const {
+  RangeSet counts;
+  for (const auto& segment : segments) {
+    if (segment->is_retired()) counts.add({segment->name().first, segment->name().end});
+  }
+  return counts;
+}
+
+Places Snapshot::touched_by(RangeSet::Range counts) const {
   Places places;
-  const std::uint64_t end = count();
-  for (auto some = next_arrivals(cursor.count, end, kArrivalsAtOnce); !some.empty();
+  const std::uint64_t end = counts.end;
+  for (auto some = next_arrivals(counts.first, end, kArrivalsAtOnce);
+       !some.empty() && some[0].cursor.count <= end;
        some = next_arrivals(some.back().cursor.count, end, kArrivalsAtOnce)) {
     for (const Arrival& arrival : some) {
       RangeSet& touched = places[arrival.log()];
@@ -119,7 +132,7 @@ std::string Snapshot::edition() const {
   for (const auto& segment : segments) {
     mendings += segment->cover().mendings;
     filed += segment->name().end - segment->name().first;
-    if (const Segment::Health health = segment->health(); segment->is_retired() || health.damaged) {
+    if (const Segment::Health health = segment->health(); health.damaged) {
       text += fmt::format("{} {} {} {};", segment->name().text(), segment->bytes(),
                           segment->marks()[0].changed_ns, fmt::join(health.harmed, ","));
     }

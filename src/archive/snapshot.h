@@ -11,9 +11,6 @@ struct UnknownCursor : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-/// Places by log. A log may have none, if only something about it as a whole is meant.
-using Places = std::map<LogId, RangeSet>;
-
 /// Safe from any thread. `Volume` reads its items.
 struct Snapshot {
   struct Open {
@@ -37,11 +34,13 @@ struct Snapshot {
   /// The next arrivals up to `cursor()`: some thousands at most, and none only at the end. Their counts skip
   /// what is lost or retired. Throws UnknownCursor.
   [[nodiscard]] std::vector<Arrival> arrivals_after(const Cursor& cursor) const;
-  /// Where anything has arrived since then. Throws UnknownCursor.
+  /// Where anything has arrived since then, unless that is retired. Throws UnknownCursor.
   [[nodiscard]] Places touched_since(const Cursor& cursor) const;
-  /// Stays the same for as long as the archive only grows. It changes when anything is lost, mended, retired
-  /// or attached, which the order of arrival does not show.
+  [[nodiscard]] Places touched_by(RangeSet::Range counts) const;
+  /// Changes when anything is lost or mended, which the order of arrival does not show.
   [[nodiscard]] std::string edition() const;
+  /// The counts that are in retired segments.
+  [[nodiscard]] RangeSet retired() const;
 
   [[nodiscard]] std::vector<DeviceId> devices() const;
   /// The counts that no file has.

@@ -44,6 +44,8 @@ class Store {
 
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
   [[nodiscard]] const Options& options() const { return options_; }
+  /// In POSIX nanoseconds.
+  [[nodiscard]] std::int64_t opened_ns() const { return opened_.count(); }
 
  private:
   /// Keeps out other threads, and then other programs.
@@ -63,6 +65,7 @@ class Store {
 
   std::filesystem::path folder_;
   Options options_;
+  std::chrono::nanoseconds opened_ = std::chrono::system_clock::now().time_since_epoch();
   std::mutex mutex_;
   SnapshotPtr last_ = std::make_shared<const Snapshot>();
 };

@@ -26,6 +26,8 @@ constexpr std::uint64_t kLeastGrowth = 8;
 constexpr std::uint64_t kLargestSegment = std::uint64_t{4} << 30U;
 /// A draft that nobody has written to for this long was left by a program that died.
 constexpr std::int64_t kDraftLifeS = 600;
+/// Of a file, as on FAT.
+constexpr Nanos kCoarsestDate = 2 * kSecond;
 
 std::int64_t now_s() { return std::chrono::system_clock::to_time_t(std::chrono::system_clock::now()); }
 
@@ -229,15 +231,30 @@ void Upkeep::merge() {
   }
 }
 
+void Upkeep::leave() {
+  if (options_.bulk_grace < options_.grace) options_.bulk_grace = {};
+  remove_replaced(false);
+}
+
 void Upkeep::remove_replaced(bool at_once) {
   const SnapshotPtr now = store_.snapshot();
   std::uint64_t bytes = 0;
   for (const auto& [file, since] : now->replaced) bytes += FileMark::of(file).size;
   at_once = at_once || room_in(store_.folder()).value_or(DiskRoom{bytes}).bytes < bytes;
+  std::uint64_t in_use = 0;
+  for (const auto& segment : now->segments) in_use += segment->bytes();
+  // Each segment's files go together.
+  std::set<fs::path> bulk;
+  for (const auto& [file, since] : now->replaced) {
+    if (10 * bytes > in_use && (file.extension() == OpenFile::kEnding ||
+                                FileMark::of(file).changed_ns >= store_.opened_ns() - kCoarsestDate))
+      bulk.insert(file.stem());
+  }
   // A segment's list goes first: without its data, that would tell of a loss.
   // NOLINTNEXTLINE(modernize-loop-convert): clang 14 cannot take views::reverse.
   for (auto each = now->replaced.rbegin(); each != now->replaced.rend(); ++each) {
-    if (!at_once && std::abs(now_s() - each->second) < options_.grace.count()) continue;
+    const auto grace = bulk.contains(each->first.stem()) ? options_.bulk_grace : options_.grace;
+    if (!at_once && std::abs(now_s() - each->second) < grace.count()) continue;
     fs::remove(each->first);
     fs::remove(journal_of(each->first));
   }

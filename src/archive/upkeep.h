@@ -12,6 +12,9 @@ class Upkeep {
   struct Options {
     /// Replaced files stay this long, for whoever is copying the folder and has listed it already.
     std::chrono::seconds grace{0};
+    /// In its place, for files that were written since the store was opened, while they take over a tenth of
+    /// the room that the segments do.
+    std::chrono::seconds bulk_grace = grace;
     /// Segments that were closed further apart are not merged, so that they can be retired in good time.
     std::chrono::seconds longest_span = std::chrono::days(30);
     /// Called often. It may throw, to stop the work.
@@ -32,6 +35,8 @@ class Upkeep {
   void scrub(const Segment& segment);
   /// Merges until few segments are left, and removes the files that have been replaced.
   void merge();
+  /// For the last to add, unless it has no `bulk_grace`: nobody else would remove those files.
+  void leave();
   /// Nobody else merges or mends while the result lives. Throws `Busy`.
   [[nodiscard]] Descriptor lock_segments() const;
 

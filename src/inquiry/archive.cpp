@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <set>
 
 #include "common/base/error.h"
@@ -26,6 +27,8 @@ namespace fs = std::filesystem;
 constexpr const char* kMarkFile = "format";
 constexpr const char* kNotesFolder = "notes";
 constexpr const char* kSourcesFile = "sources";
+/// Begins a first line of that file which is no source, and says how many items the rest have brought.
+constexpr std::string_view kCountMark = "items\t";
 constexpr const char* kLockFile = "lock";
 constexpr std::size_t kMaxSourcesBytes = std::size_t{1} << 30U;
 constexpr std::string_view kMark = "meshtime archive 2\n";
@@ -66,6 +69,7 @@ std::vector<Provenance> sources_in(const fs::path& path) {
   const MappedFile list = map_file(path / kSourcesFile, kMaxSourcesBytes);
   const std::vector<std::string> lines = split_text(as_text(list.bytes), '\n');
   for (const std::string& line : lines) {
+    if (&line == lines.data() && line.starts_with(kCountMark)) continue;
     if (!line.empty()) sources.push_back(&line == &lines.back() ? damaged_source(line) : parse_source(line));
   }
   return sources;
@@ -73,12 +77,24 @@ std::vector<Provenance> sources_in(const fs::path& path) {
 
 constexpr std::size_t kMostReachedBytes = 1 << 20;
 
-void add_sources_to(const fs::path& path, const std::vector<Provenance>& taken) {
+std::uint64_t count_in_sources(const fs::path& path) {
+  std::string line;
+  std::getline(std::ifstream(path / kSourcesFile), line);
+  return line.starts_with(kCountMark)
+             ? parse_number<std::uint64_t>(line.substr(kCountMark.size())).value_or(0)
+             : 0;
+}
+
+/// With no `count`, the lines tell of a loss, after which the earlier ones promise nothing.
+void add_sources_to(const fs::path& path, const std::vector<Provenance>& taken,
+                    std::optional<std::uint64_t> count = std::nullopt) {
   const auto alone = lock_file(path / kLockFile);
   std::vector<Provenance> all = sources_in(path);
   all.insert(all.end(), taken.begin(), taken.end());
   std::set<std::string> listed;
   std::string text;
+  if (count && std::ranges::any_of(all, tells_of_reach))
+    text = fmt::format("{}{}\n", kCountMark, std::max(*count, count_in_sources(path)));
   for (const Provenance& source : all) {
     const auto [line, fresh] = listed.insert(to_line(source));
     if (fresh) text += *line + '\n';
@@ -151,8 +167,9 @@ Archive::Archive(const fs::path& path, const RosterPtr& other, archive::Store::O
       add_sources_to(path, lines_of_loss(sources_in(path), what));
     };
     store_ = std::make_shared<archive::Store>(path / kSegmentsFolder, std::move(options));
-    // In this order, the logs have all that the first two speak of, and the roster all that the logs need.
+    // In this order, the logs have all that the first three speak of, and the roster all that the logs need.
     reached_ = as_text(bytes_if_readable(path / kReachedFile, kMostReachedBytes));
+    listed_count_ = count_in_sources(path);
     old_devices_ = old_devices(path);
     shown_->snapshot = store_->snapshot();
     use_roster(roster_of_folder(path, other != nullptr));
@@ -327,7 +344,9 @@ bool Archive::is_a_gateways() const try {
   return true;
 }
 
-void Archive::add_sources(const std::vector<Provenance>& taken) const { add_sources_to(folder(), taken); }
+void Archive::add_sources(const std::vector<Provenance>& taken) const {
+  add_sources_to(folder(), taken, snapshot()->count());
+}
 
 void Archive::note_loss(const std::string& what) const { store().options().on_loss(what); }
 
@@ -373,6 +392,8 @@ archive::Store& Archive::store() const {
 
 void Archive::prepare_to_add(const std::function<void()>& step) {
   if (!has_logs(folder())) note_loss("its folder of logs was gone");
+  if (is_behind_its_sources()) note_loss("it ended before its list of sources did");
+  listed_count_ = 0;
   archive::Store::create(path_ / kSegmentsFolder);
   if (as_text(bytes_if_readable(path_ / kMarkFile, 4096)) != kMark)
     publish_file(path_ / kMarkFile, bytes_of(kMark), Publish::replace);
@@ -391,8 +412,11 @@ archive::Items Archive::add(archive::Items items) const {
 }
 
 archive::Upkeep Archive::upkeep(const std::function<void()>& step) const {
-  // Only an archive that never rests has to be copied while it is added to.
-  return {store(), {.grace = std::chrono::hours(fs::exists(path_ / kGatewayFile) ? 1 : 0), .step = step}};
+  const bool never_rests = fs::exists(path_ / kGatewayFile) || fs::exists(path_ / kMirrorLock);
+  return {store(),
+          {.grace = std::chrono::hours(1),
+           .bulk_grace = std::chrono::minutes(never_rests ? 60 : 1),
+           .step = step}};
 }
 
 void Archive::tidy(const std::function<void()>& step) const {
@@ -405,6 +429,7 @@ void Archive::close() const {
   upkeep().mend();
   store().turn_over();
   tidy();
+  upkeep().leave();
   add({});
 }
 

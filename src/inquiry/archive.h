@@ -12,6 +12,7 @@ namespace meshtime::inquiry {
 inline constexpr const char* kSealsFolder = "seals";
 /// Names the one gateway that adds to the archive.
 inline constexpr const char* kGatewayFile = "gateway";
+inline constexpr const char* kMirrorLock = "mirror.lock";
 
 inline constexpr const char* kSegmentsFolder = "segments";
 /// How far it has taken each other archive.
@@ -58,6 +59,8 @@ class Archive {
   [[nodiscard]] bool lost_volume(DeviceId device) const;
   /// In the order that they were added.
   [[nodiscard]] std::vector<Provenance> sources() const;
+  /// It has fewer items than when those were last added to, as a copy may that was taken meanwhile.
+  [[nodiscard]] bool is_behind_its_sources() const { return listed_count_ > snapshot()->count(); }
   /// Whether a gateway may add to it, which it does without listing a source each time.
   [[nodiscard]] bool is_a_gateways() const;
   /// The bytes of each note about the device's stamps; see inquiry/note.h.
@@ -116,6 +119,7 @@ class Archive {
   RosterPtr roster_;
   std::optional<Cut> cut_;
   std::string reached_;
+  std::uint64_t listed_count_ = 0;
   archive::FileMark roster_mark_;  ///< At the last `refresh`.
   std::set<DeviceId> old_devices_;
   std::shared_ptr<archive::Store> store_;

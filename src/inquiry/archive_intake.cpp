@@ -28,16 +28,17 @@ class Progress {
     const std::vector<std::string> lines = split_text(as_text(map_file(file_, 4096).bytes), '\n');
     const auto cursor = [&](std::size_t line) { return archive::parse_cursor(lines.at(line)).value(); };
     const archive::SnapshotPtr ours = ours_.snapshot();
-    if (lines.at(0) != theirs_->edition() || lines.at(2) != ours->edition() || !ours->knows(cursor(3)))
+    if (lines.at(0) != theirs_->edition() || lines.at(2) != ours->edition() || !ours->knows(cursor(3)) ||
+        theirs_->retired().end() > cursor(1).count)
       return std::nullopt;
     return theirs_->touched_since(cursor(1));
   } catch (const std::exception&) {
     return std::nullopt;
   }
 
-  void save(const std::string& their_edition) const {
+  void save() const {
     const archive::SnapshotPtr ours = ours_.snapshot();
-    const std::string text = fmt::format("{}\n{}\n{}\n{}\n", their_edition, to_string(theirs_->cursor()),
+    const std::string text = fmt::format("{}\n{}\n{}\n{}\n", theirs_->edition(), to_string(theirs_->cursor()),
                                          ours->edition(), to_string(ours->cursor()));
     make_folder(file_.parent_path(), Owner::of_parent);
     publish_file(file_, bytes_of(text), Publish::replace);
@@ -158,17 +159,15 @@ std::vector<Provenance> take_archive(Intake& intake, const Archive& other, std::
     problems.push_back(hold_against_seals(other, threads, itself.digest));
   std::erase(problems, "");
   if (!problems.empty()) itself.problem = problems[0];
-  if (problems.empty() && other.is_large()) progress.save(other.snapshot()->edition());
+  if (problems.empty() && other.is_large()) progress.save();
   lines.push_back(std::move(itself));
   return lines;
 }
 
 Retired relieve(const Archive& ours, const Archive& other, std::chrono::seconds age) {
-  const std::string before = other.store().snapshot()->edition();
   const Retired done =
       retire(other, age, [&](const archive::Segment& segment) { require_held(ours, segment); });
-  confirm_retired(other);
-  if (before == other.snapshot()->edition()) Progress(ours, other).save(other.store().snapshot()->edition());
+  if (holds_all(ours, retired_places(*other.store().snapshot()))) confirm_retired(other);
   return done;
 }
 

@@ -111,13 +111,24 @@ class ProofCheck {
       : archive_(archive), covers_(archive), memo_(MemoFile::of(archive, ".audit", kTables)) {
     if (!memo_) return;
     memo_->lock(MemoFile::Lock::exclusive, options.threads);
+    ScrubLog scrub_log;
+    memo_->recall("scrubbed", scrub_log);
+    scrubbed_ =
+        scrub(archive, scrub_log, options.afresh ? UINT64_MAX : options.reread_bytes, options.threads);
+    if (options.afresh) archive.check_files(options.threads);
+    if (memo_->is_overtaken()) memo_->lock(MemoFile::Lock::exclusive, options.threads);
     for (const auto news = memo_->begin_update(options.afresh);
          const auto& [log, places] : news.value_or(archive::Places())) {
       for (const RangeSet blocks = whole_blocks(places); const auto& [first, end] : blocks.ranges())
         memo_->run("DELETE FROM checked WHERE log = ? AND first >= ? AND first < ?",
                    {key_of(log), sql_number(first), sql_number(end)});
     }
+    memo_->remember("scrubbed", scrub_log);
+    memo_->commit();
+    memo_->run("BEGIN IMMEDIATE");
   }
+
+  [[nodiscard]] const Scrubbed& scrubbed() const { return scrubbed_; }
 
   void run(const LogSpan& span, const std::function<void(Checked&)>& take) {
     RangeSet done;
@@ -165,6 +176,7 @@ class ProofCheck {
   const Archive& archive_;
   CoverBook covers_;
   std::unique_ptr<MemoFile> memo_;
+  Scrubbed scrubbed_;
   std::mutex mutex_;
   std::chrono::steady_clock::time_point committed_;
 };
@@ -185,11 +197,15 @@ void check_devices(const Archive& archive, const AuditOptions& options, AuditCou
 
 }  // namespace
 
-void audit(const Archive& archive, const AuditOptions& options, AuditCounts& counts, const Report& report) {
-  // The proofs take far longer, and hold up no question.
-  check_devices(archive, options, counts, report);
-  counts.devices = archive.devices().size();
+Scrubbed audit(const Archive& archive, const AuditOptions& options, AuditCounts& counts,
+               const Report& report) {
   ProofCheck proofs(archive, options);
+  const Scrubbed scrubbed = proofs.scrubbed();
+  // The proofs take far longer, and hold up no question.
+  check_devices(archive,
+                {options.threads, options.allowed_delay, options.afresh || scrubbed.has_seal_changed}, counts,
+                report);
+  counts.devices = archive.devices().size();
   const std::vector<LogSpan> jobs = plan(archive, options.threads);
   run_jobs(options.threads, jobs.size(), [&](std::size_t job) {
     proofs.run(jobs[job], [&](Checked& found) {
@@ -201,6 +217,7 @@ void audit(const Archive& archive, const AuditOptions& options, AuditCounts& cou
   });
   proofs.finish();
   archive.require_current_roster();
+  return scrubbed;
 }
 
 }  // namespace meshtime::inquiry

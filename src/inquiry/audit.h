@@ -4,13 +4,15 @@
 #include <atomic>
 
 #include "inquiry/judge.h"
+#include "inquiry/scrub.h"
 
 namespace meshtime::inquiry {
 
 struct AuditOptions {
   std::size_t threads = 1;
   Nanos allowed_delay = kAllowedDelay;
-  bool afresh = false;  ///< Believes nothing that was found in a large archive before.
+  bool afresh = false;                        ///< Believes nothing that was found in a large archive before.
+  std::optional<std::uint64_t> reread_bytes;  ///< See `scrub`.
 };
 
 /// Each counts what has verified so far.
@@ -24,6 +26,7 @@ struct AuditCounts {
 
 /// Calls `report` from any thread, in no order. Memory grows with the numbers of logs and of accusations, but
 /// not of records.
-void audit(const Archive& archive, const AuditOptions& options, AuditCounts& counts, const Report& report);
+Scrubbed audit(const Archive& archive, const AuditOptions& options, AuditCounts& counts,
+               const Report& report);
 
 }  // namespace meshtime::inquiry

@@ -9,7 +9,7 @@
 #include "inquiry/dating.h"
 #include "inquiry/issuers.h"
 #include "inquiry/order.h"
-#include "inquiry/retirement.h"
+#include "inquiry/remains.h"
 #include "inquiry/selection.h"
 #include "inquiry/starts.h"
 #include "inquiry/suspicion.h"

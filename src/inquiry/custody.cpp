@@ -5,7 +5,7 @@
 #include "common/base/error.h"
 #include "inquiry/countersignature.h"
 #include "inquiry/inventory.h"
-#include "inquiry/retirement.h"
+#include "inquiry/remains.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -50,6 +50,7 @@ void check_manifest(const Archive& archive, const Manifest& manifest, ByteView c
 const std::vector<Seal>& Custody::seals() const {
   std::call_once(read_, [&] {
     const std::vector<Provenance> sources = archive_.sources();
+    retired_ = findings_on_retired(archive_);
     for (const SealHead& head : heads_of_seals(archive_)) {
       auto& manifest = seals_.emplace_back(read_seal(head)).manifest;
       if (!manifest) continue;
@@ -61,6 +62,16 @@ const std::vector<Seal>& Custody::seals() const {
     }
   });
   return seals_;
+}
+
+/// Every span that may have such an item is told that something is outstanding.
+bool Custody::may_be_retired(const Summary& item) const {
+  return !item.always && std::ranges::any_of(retired_, [&](const Finding& told) {
+    if (item.reach.earliest > item.reach.latest) return true;
+    // A checkpoint may come long after its entries.
+    return told.kind == FindingKind::awaited && item.reach.earliest <= told.when.latest &&
+           (item.of_device || item.reach.latest >= told.when.earliest);
+  });
 }
 
 bool Custody::covers(const StampId& id, const Digest& item) const {
@@ -107,7 +118,6 @@ std::set<std::string> Custody::check_device(DeviceId device, const Report& repor
   });
   std::set<std::string> broken;
   bool told = false;
-  const std::optional<Interval<MeshTime>> retired = time_retired(archive_, device);
   for (const Seal& seal : seals()) {
     if (!seal.manifest || seal.log.size() == 0) {
       broken.insert(seal.folder.filename());
@@ -116,11 +126,8 @@ std::set<std::string> Custody::check_device(DeviceId device, const Report& repor
     const std::string name = seal.folder.filename();
     const auto items = sealed_items(seal, device);
     std::vector<Summary> gone = items.value_or(std::vector<Summary>());
-    std::erase_if(gone, [&](const Summary& item) {
-      // Every span that may have such an item is told that it is outstanding.
-      return held.contains(item.digest) ||
-             (retired && (item.reach.earliest > item.reach.latest || retired->overlaps(item.reach)));
-    });
+    std::erase_if(gone,
+                  [&](const Summary& item) { return held.contains(item.digest) || may_be_retired(item); });
     if ((items && gone.empty()) || !broken.insert(name).second || std::exchange(told, true)) continue;
     if (items) report_unwitnessing(device, seal.log.all_items(device), gone, report);
     report(left_out({device}, items ? fmt::format("{} items that root {} covers are gone", gone.size(), name)

@@ -33,6 +33,7 @@ class Custody {
  private:
   /// They are read when first wanted, and kept without their accounts.
   const std::vector<Seal>& seals() const;
+  [[nodiscard]] bool may_be_retired(const Summary& item) const;
   void report_unwitnessing(DeviceId device, const std::vector<Summary>& sealed,
                            const std::vector<Summary>& gone, const Report& report) const;
   void check_proof(const Cut& cut, DeviceId device, const Report& report) const;
@@ -41,6 +42,7 @@ class Custody {
   bool growing_ = !archive_.excerpt() && is_of_a_running_mine(archive_.sources());
   mutable std::once_flag read_;
   mutable std::vector<Seal> seals_;
+  mutable std::vector<Finding> retired_;
   mutable std::vector<std::size_t> current_;  ///< The seals that have all of the archive's sources.
 };
 

@@ -270,8 +270,7 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
     throw BadInput(
         "an excerpt can be cut only from the whole archive, which proves that nothing is left out");
   const Judge judge(archive, threads);
-  Excerpted made{.cut = {selection}, .missing = judge.general_findings()};
-  std::erase_if(made.missing, [&](const Finding& each) { return !selection.may_miss(each); });
+  Excerpted made{.cut = {selection}};
   const Search search(judge, selection.during);
   const Draft draft(file);
   {
@@ -299,6 +298,8 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
                        early_proofs.push_back(cutter.proof({}, *inventory.early_items));
                    });
     archive.require_current_roster();
+    made.missing = judge.general_findings();
+    std::erase_if(made.missing, [&](const Finding& each) { return !selection.may_miss(each); });
     made.cut.manifest = stock.manifest;
     std::vector<Finding> bearing;
     for (const auto& [device, share] : stock.manifest.shares) {

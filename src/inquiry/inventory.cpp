@@ -264,7 +264,7 @@ Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVis
     visit(device, volume, inventory, dossier);
   });
   Manifest::Share general{.findings = discreetly(findings_on_sources(archive, judge.flags().stamping()))};
-  std::ranges::move(findings_on_files(archive), std::back_inserter(general.findings));
+  std::ranges::move(judge.on_files(), std::back_inserter(general.findings));
   give_account(kWholeArchive.device, general, hidden_by);
   if (general.account) manifest.shares[kWholeArchive.device] = std::move(general);
   if (!base) return stock;

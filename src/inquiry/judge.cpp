@@ -237,11 +237,21 @@ Judgement Judge::on(const VerifiedRecord& record) const {
   return judgement;
 }
 
+std::vector<Finding> Judge::on_files() const {
+  std::vector<Finding> findings = findings_on_files(archive_);
+  if (catalogue_ && catalogue_->file().is_overtaken()) {
+    findings.push_back(
+        {.log = kWholeArchive,
+         .detail = "a file has rotted since it was last read, and the next command will say what that cost"});
+  }
+  return findings;
+}
+
 std::vector<Finding> Judge::general_findings() const {
   std::vector<Finding> findings = of_seals().first;
   if (std::string problem = archive_.excerpt() ? problem_with_rows(archive_) : ""; !problem.empty())
     findings.push_back({.log = kWholeArchive, .detail = std::move(problem)});
-  std::ranges::move(findings_on_files(archive_), std::back_inserter(findings));
+  std::ranges::move(on_files(), std::back_inserter(findings));
   std::ranges::move(findings_on_sources(archive_, flags_.stamping()), std::back_inserter(findings));
   const bool is_new = custody_.is_growing() && archive_.devices().empty();
   const auto has_no_log = [&](DeviceId device) { return archive_.volume(device).logs(device).empty(); };

@@ -62,6 +62,8 @@ class Judge {
 
   /// The findings that are about no one device: on its sources, its seals, or its being empty.
   [[nodiscard]] std::vector<Finding> general_findings() const;
+  /// Those of them that are on its files. Ask last, as reading may bring damage to light.
+  [[nodiscard]] std::vector<Finding> on_files() const;
   /// Every device that the roster or the archive names, in order.
   [[nodiscard]] std::vector<DeviceId> devices() const;
   /// False if the archive holds no journal, so that it could not know of any flag.

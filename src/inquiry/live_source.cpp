@@ -2,7 +2,11 @@
 
 #include <thread>
 
+#include "device/log/requests.h"
+#include "device/log/store/log_state.h"
 #include "device/record/layout.h"
+#include "host/os/folder.h"
+#include "inquiry/item_tree.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -21,10 +25,29 @@ Wanted expect(ipc::ReplyBody reply) {
                                       : "the device gave the wrong kind of reply");
 }
 
+bool has_a_gateway(const Roster& roster) {
+  for (DeviceId device = 0; device < roster.size(); ++device) {
+    if (const auto entry = roster.entry(device); entry && entry->gateway && !entry->revoked) return true;
+  }
+  return false;
+}
+
+/// Whether the device could take as much again as it has.
+bool has_room(const std::map<LogId, LogState>& index, const std::filesystem::path& folder) {
+  const CopyLimits limits;
+  std::uint64_t total = 0;
+  std::map<DeviceId, std::uint64_t> shares;
+  for (const auto& [log, state] : index) {
+    total += state.bytes;
+    if (2 * (shares[log.device] += state.bytes) > limits.bytes_per_issuer) return false;
+  }
+  return 2 * total <= limits.bytes && total <= room_in(folder).value_or(DiskRoom{total}).bytes;
+}
+
 }  // namespace
 
 LiveSource::LiveSource(const std::filesystem::path& folder, const Collector& collector)
-    : connection_(folder), collector_(collector) {
+    : folder_(folder), connection_(folder), collector_(collector) {
   began_ = expect<ipc::Captured>(call(ipc::Capture{}));
   const auto challenge = expect<ipc::Challenge>(call(ipc::AskChallenge{}));
   device_ = challenge.device;
@@ -38,14 +61,17 @@ bool LiveSource::may_await_receipts(const Entry& entry) const {
   return entry.log == LogId{device_, began_.boot} && std::ranges::any_of(entry.stamps, recent);
 }
 
+void LiveSource::scan_if_served(Table table, const std::function<void(const LogId&, const Row&)>& visit) try {
+  scan(table_key(table), [&](const Row& row) { visit(archive::log_in(row.key), row); });
+} catch (const SourceLost& refusal) {
+  // The daemons of earlier releases serve no such rows.
+  if (!std::string_view(refusal.what()).ends_with("not part of any log")) throw;
+}
+
 std::vector<LogId> LiveSource::refilled() {
-  try {
-    return Rows::refilled();
-  } catch (const SourceLost& refusal) {
-    // The daemons of earlier releases keep no such rows.
-    if (std::string_view(refusal.what()).ends_with("not part of any log")) return {};
-    throw;
-  }
+  std::vector<LogId> logs;
+  scan_if_served(Table::refilled, [&](const LogId& log, const Row&) { logs.push_back(log); });
+  return logs;
 }
 
 ipc::ReplyBody LiveSource::call(const ipc::RequestBody& request) {
@@ -76,10 +102,25 @@ std::vector<Row> LiveSource::read(const KeyRange& range, std::vector<Bytes>& /*d
   return rows;
 }
 
-void LiveSource::free(const std::vector<LogSpan>& spans, const Archive& archive) {
+Freed LiveSource::free(const std::vector<LogSpan>& spans, const Archive& archive) {
+  std::map<LogId, LogState> index;
+  if (has_a_gateway(*archive.roster())) {
+    scan_if_served(Table::index, [&](const LogId& log, const Row& row) {
+      if (auto state = decode_log_state(row.value)) index[log] = std::move(*state);
+    });
+  }
+  const bool can_keep = has_room(index, folder_);
+  std::map<LogId, RangeSet> delivered;
+  for (const auto& [log, state] : index) delivered[log] = state.archived() | state.collected | state.erased;
+  Freed freed;
   // Holders erase what the last entry of a run links to, so each run is one chain in the archive.
   std::vector<Acknowledgement> runs;
   const auto take = [&](const Entry& entry) {
+    if (!index.empty() && !delivered[entry.log].contains(entry.seq) &&
+        (!entry.stamps.empty() || undigested_summary_of(entry).always)) {
+      (can_keep ? freed.kept : freed.unsent) += entry.log.device == device_ ? entry.stamps.size() : 0;
+      if (can_keep) return;
+    }
     const bool same_log = !runs.empty() && runs.back().log == entry.log;
     if (same_log && runs.back().end > entry.seq) return;
     if (!same_log || runs.back().end != entry.seq || runs.back().last != entry.previous)
@@ -91,6 +132,8 @@ void LiveSource::free(const std::vector<LogSpan>& spans, const Archive& archive)
   for (const Acknowledgement& run : runs) acknowledge(run);
   // It erases in order, is busy for a span that it is still erasing, and then refuses if any erase failed.
   if (!runs.empty()) acknowledge(runs.back());
+  freed.spans = runs.size();
+  return freed;
 }
 
 void LiveSource::acknowledge(Acknowledgement archived) {

@@ -11,6 +11,12 @@ struct Collector {
   KeyPair key;
 };
 
+struct Freed {
+  std::size_t spans = 0;
+  std::uint64_t kept = 0;    ///< Its own stamps that stay, as no gateway is known to have them.
+  std::uint64_t unsent = 0;  ///< Such stamps that went all the same, as the device needs the room.
+};
+
 /// Calls throw SourceLost if the device refuses or stops answering.
 class LiveSource final : public Rows {
  public:
@@ -24,13 +30,16 @@ class LiveSource final : public Rows {
   [[nodiscard]] DeviceId device() const { return device_; }
   /// Of the rows that it has sent so far, in order. Absent if there were none.
   [[nodiscard]] const std::optional<Digest>& digest() const { return digest_; }
-  /// Has the device free these spans, which must be durable in the archive, and waits until it has.
-  void free(const std::vector<LogSpan>& spans, const Archive& archive);
+  /// Has the device free these spans, which must be durable in the archive, and waits until it has. While it
+  /// has room, it keeps the stamps and accusations that it may still have to send to a gateway.
+  Freed free(const std::vector<LogSpan>& spans, const Archive& archive);
 
  private:
+  void scan_if_served(Table table, const std::function<void(const LogId&, const Row&)>& visit);
   void acknowledge(Acknowledgement archived);
   ipc::ReplyBody call(const ipc::RequestBody& request);
 
+  std::filesystem::path folder_;
   ipc::Connection connection_;
   Collector collector_;
   Signature proof_{};

@@ -9,7 +9,7 @@
 #include "device/roster/format.h"
 #include "device/roster/signed_roster.h"
 #include "host/os/files.h"
-#include "inquiry/retirement.h"
+#include "inquiry/remains.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -80,6 +80,16 @@ void find_stale_gateways(const Archive& archive, std::vector<Provenance> sources
   }
 }
 
+std::vector<Provenance> lines_of_lost_gateways(const std::vector<Provenance>& sources) {
+  std::set<std::string> gateways;
+  std::vector<Provenance> lines;
+  for (const Provenance& source : sources) {
+    if (tells_of_reach(source) && gateways.insert(source.name).second)
+      lines.push_back(taken_now(kLost, source.name));
+  }
+  return lines;
+}
+
 struct ReachNote {
   MeshTime time;
   std::uint64_t count = 0;  ///< Of the archive's items then.
@@ -129,6 +139,8 @@ std::map<DeviceId, MeshTime> reach_of(const Archive& archive) {
   return times;
 }
 
+bool tells_of_reach(const Provenance& source) { return source.kind.starts_with(kReached); }
+
 bool is_short(const Archive& archive) {
   return std::ranges::any_of(read_notes(std::istringstream(archive.reached())), [&](const auto& each) {
     return each.second.front().count > archive.snapshot()->count();
@@ -142,6 +154,7 @@ std::vector<Provenance> lines_of_gateway(DeviceId gateway) {
 
 std::vector<Provenance> lines_of_reach(const Archive& archive) {
   std::vector<Provenance> lines;
+  if (archive.is_behind_its_sources()) lines = lines_of_lost_gateways(archive.sources());
   auto notes = read_notes(std::istringstream(archive.reached()));
   for (const auto& [gateway, time] : reach_of(archive)) {
     const std::string name = kind_of_source("device", gateway);
@@ -153,13 +166,9 @@ std::vector<Provenance> lines_of_reach(const Archive& archive) {
 }
 
 std::vector<Provenance> lines_of_loss(const std::vector<Provenance>& sources, const std::string& what) {
-  std::set<std::string> gateways;
-  for (const Provenance& source : sources) {
-    if (source.kind.starts_with(kReached)) gateways.insert(source.name);
-  }
   std::vector<Provenance> lines{taken_now("mended", "what the archive had before it was mended")};
   lines[0].problem = what;
-  for (const std::string& gateway : gateways) lines.push_back(taken_now(kLost, gateway));
+  std::ranges::move(lines_of_lost_gateways(sources), std::back_inserter(lines));
   return lines;
 }
 
@@ -188,16 +197,11 @@ bool is_of_a_running_mine(const std::vector<Provenance>& sources) {
 }
 
 std::vector<Finding> findings_on_files(const Archive& archive) {
-  std::vector<Finding> findings;
+  std::vector<Finding> findings = findings_on_retired(archive);
   const archive::SnapshotPtr files = archive.snapshot();
   for (std::string& loss : files->losses())
     findings.push_back({.log = kWholeArchive, .detail = std::move(loss)});
   for (const auto& segment : files->segments) {
-    if (const std::uint64_t undated = segment->is_retired() ? undated_in(*segment) : 0; undated > 0) {
-      findings.push_back({.log = kWholeArchive,
-                          .kind = FindingKind::uncovered,
-                          .detail = fmt::format("a retired segment has {} stamps with no time", undated)});
-    }
     if (!segment->health().bad_list || segment->health().damaged) continue;
     findings.push_back({.log = kWholeArchive,
                         .kind = FindingKind::spoilt_copy,

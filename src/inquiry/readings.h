@@ -34,4 +34,7 @@ std::vector<Finding> findings_on_files(const Archive& archive);
 std::vector<Finding> findings_on_sources(const Archive& archive,
                                          const std::optional<Interval<MeshTime>>& stamping);
 
+/// It says how far a gateway was read.
+bool tells_of_reach(const Provenance& source);
+
 }  // namespace meshtime::inquiry

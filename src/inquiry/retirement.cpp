@@ -5,12 +5,12 @@
 #include <fstream>
 
 #include "archive/draft.h"
-#include "archive/segment_writer.h"
+#include "archive/holdings.h"
 #include "common/base/error.h"
 #include "common/base/text.h"
 #include "host/os/files.h"
 #include "host/os/folder.h"
-#include "inquiry/item_tree.h"
+#include "inquiry/remains.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -28,37 +28,6 @@ constexpr std::int64_t kConfirmedForS = std::int64_t{30} * 3600;
 
 std::int64_t now_s() { return std::chrono::system_clock::to_time_t(std::chrono::system_clock::now()); }
 
-/// What must stay of a segment.
-struct Remains {
-  Interval<MeshTime> time = Summary{}.reach;
-  std::uint64_t undated = 0;
-  /// Accusations, which bear on every span; the last entry of each journal, which dates its start; and the
-  /// archive's own notes.
-  archive::Items items;
-};
-
-Remains remains_of(const std::shared_ptr<const Segment>& segment) {
-  Remains left;
-  std::map<LogId, archive::Item> last;
-  const archive::Source source = archive::source_of(segment);
-  for (archive::Items pack = source.next_items(); !pack.empty(); pack = source.next_items()) {
-    for (const archive::Item& item : pack) {
-      const Table table{item.key[0]};
-      const auto entry = item.blobs.empty() ? std::nullopt : archive::entry_of(item);
-      const Summary summary = entry ? undigested_summary_of(*entry) : Summary();
-      left.time = left.time.hull(summary.reach);
-      for (const Stamp& stamp : entry ? std::span(entry->stamps) : std::span<const Stamp>())
-        left.undated += is_dated(stamp.answer, false) ? 0U : 1U;
-      if (summary.of_mine) last[entry.value().log] = item;
-      if (summary.always) add_entry(left.items, entry.value(), false);
-      if (table == kDamageTable || table == kOwnDiskTable || table == archive::kHadTable)
-        left.items.push_back(item);
-    }
-  }
-  for (const auto& [log, item] : last) add_entry(left.items, archive::entry_of(item).value(), false);
-  return left;
-}
-
 /// Throws unless the copy reads back from its disk as the segment of that name.
 void copy_segment(const archive::SegmentName& name, const fs::path& from, const fs::path& to,
                   std::string_view advice = "") {
@@ -74,18 +43,6 @@ void copy_segment(const archive::SegmentName& name, const fs::path& from, const 
   if (!copy.health().damaged) return;
   fs::remove(to / file);
   throw BadInput(fmt::format("{} is damaged, or was not copied soundly{}", (from / file).string(), advice));
-}
-
-Interval<MeshTime> time_of_places(const archive::Snapshot& files, const LogId& log, const RangeSet& places) {
-  Interval<MeshTime> time = Summary{}.reach;
-  const auto has_some = [&](const archive::Run& run) {
-    return archive::log_in(run.first_key) == log && !(run.held & places).empty();
-  };
-  for (const auto& segment : files.segments) {
-    if (segment->is_retired() && std::ranges::any_of(*segment->as_listed(log.device), has_some))
-      time = time.hull(time_of(*segment));
-  }
-  return time.earliest <= time.latest ? time : kAllTime;
 }
 
 }  // namespace
@@ -105,12 +62,7 @@ Retired retire(const Archive& archive, std::chrono::seconds age,
       throw BadInput(fmt::format("{} is damaged: run `meshtime segments mend` first",
                                  segment->file(kDataEnding).string()));
     secure(*segment);
-    Remains left = remains_of(segment);
-    store.repeat(std::move(left.items));
-    publish_file(
-        segment->file(kRetiredEnding),
-        bytes_of(fmt::format("{} {} {}\n", left.time.earliest.ns, left.time.latest.ns, left.undated)),
-        Publish::replace);
+    leave_remains(archive, segment);
     fs::remove(segment->file(kDataEnding));
     ++done.segments;
     done.bytes += segment->bytes();
@@ -132,7 +84,7 @@ Retired attach(const Archive& archive, const fs::path& from, Interval<MeshTime> 
   for (const archive::SnapshotPtr now = archive.store().snapshot(); const auto& segment : now->segments) {
     const fs::path file = segment->file(kDataEnding).filename();
     if (!fs::exists(segment->file(kRetiredEnding)) || !fs::exists(from / file) ||
-        (span != kAllTime && !time_of(*segment).overlaps(span)))
+        !hidden_by({.when = time_of(*segment)}).overlaps(span))
       continue;
     // Readers must never see one that has not been checked.
     const Draft arriving(folder / "salvage");
@@ -159,45 +111,19 @@ bool is_retired_confirmed(const Archive& archive) {
          std::abs(now_s() - since) < kConfirmedForS;
 }
 
-Interval<MeshTime> time_of(const Segment& retired) {
-  Interval<MeshTime> time;
-  std::ifstream note(retired.file(kRetiredEnding));
-  return note >> time.earliest.ns >> time.latest.ns && note.get() == ' ' && time.earliest.ns >= 0 ? time
-                                                                                                  : kAllTime;
-}
-
-std::uint64_t undated_in(const Segment& retired) {
-  std::ifstream note(retired.file(kRetiredEnding));
-  std::string time;
-  std::uint64_t undated = 0;
-  note >> time >> time >> undated;
-  return undated;
-}
-
-std::optional<Interval<MeshTime>> time_retired(const Archive& archive, DeviceId device) {
-  std::optional<Interval<MeshTime>> time;
-  for (const archive::SnapshotPtr shown = archive.snapshot(); const auto& segment : shown->segments) {
-    if (segment->is_retired() && segment->cover().devices.contains(device))
-      time = time_of(*segment).hull(time.value_or(Summary{}.reach));
+archive::Places retired_places(const archive::Snapshot& files) {
+  archive::Places places;
+  for (const auto& segment : files.segments) {
+    if (segment->is_retired()) segment->add_entries_to(places);
   }
-  return time && time->earliest > time->latest ? kAllTime : time;
+  return places;
 }
 
-std::vector<Finding> findings_on_retired(const Archive& archive, Volume& volume, DeviceId device) {
-  std::vector<Finding> findings;
-  if (!time_retired(archive, device)) return findings;
-  const archive::SnapshotPtr shown = archive.snapshot();
-  for (const auto& [log, listed] : volume.listed()) {
-    RangeSet here = listed.held;
-    volume.walk(log, listed.retired & listed.open, {.on_entry = [&](const Entry& entry) {
-                  here.add({entry.seq, entry.seq + 1});
-                }});
-    for (const RangeSet away = listed.retired - here; const RangeSet::Range range : away.ranges()) {
-      findings.push_back({log, range.first, range.end - 1, std::nullopt, FindingKind::awaited,
-                          "they are in a retired segment", time_of_places(*shown, log, RangeSet(range))});
-    }
-  }
-  return findings;
+bool holds_all(const Archive& archive, const archive::Places& places) {
+  archive::Holdings holdings;
+  holdings.follow(archive.snapshot());
+  return std::ranges::all_of(
+      places, [&](const auto& each) { return (each.second - holdings.holding(each.first).held).empty(); });
 }
 
 }  // namespace meshtime::inquiry

@@ -1,5 +1,4 @@
-// Takes old segments out of an archive, and puts them back. A retired segment leaves its list and the time
-// that it spans, so every question about that time is told what is outstanding.
+// Takes old segments out of an archive, and puts them back.
 #pragma once
 
 #include "inquiry/archive.h"
@@ -25,12 +24,9 @@ Retired attach(const Archive& archive, const std::filesystem::path& from, Interv
 void confirm_retired(const Archive& archive);
 [[nodiscard]] bool is_retired_confirmed(const Archive& archive);
 
-/// The time that a retired segment's entries bear on.
-Interval<MeshTime> time_of(const archive::Segment& retired);
-/// No span can be sure that they are not in it.
-std::uint64_t undated_in(const archive::Segment& retired);
-/// The hull of that over those with any of the device's logs. Absent if there are none.
-std::optional<Interval<MeshTime>> time_retired(const Archive& archive, DeviceId device);
-std::vector<Finding> findings_on_retired(const Archive& archive, Volume& volume, DeviceId device);
+/// Those of the entries in retired segments.
+archive::Places retired_places(const archive::Snapshot& files);
+/// By its lists, retired ones included.
+[[nodiscard]] bool holds_all(const Archive& archive, const archive::Places& places);
 
 }  // namespace meshtime::inquiry

@@ -36,7 +36,7 @@ Depot::Depot(const std::filesystem::path& path, std::size_t threads)
     : archive_(path), threads_(static_cast<std::ptrdiff_t>(threads)) {
   if (exists(archive_.folder() / inquiry::kGatewayFile))
     throw BadInput(path.string() + " is a gateway's archive: a mirror needs one of its own");
-  lock_ = archive::lock_within(path / "mirror.lock", std::chrono::seconds(2));
+  lock_ = archive::lock_within(path / inquiry::kMirrorLock, std::chrono::seconds(2));
   if (!lock_)
     throw BadInput(
         fmt::format("another mirror is filling {}: give each an archive of its own", path.string()));

@@ -32,6 +32,18 @@ std::vector<Arrived> stamps_of(const Entry& entry, Verifier& verifier, const Ros
   return stamps;
 }
 
+/// An entry whose segment is retired may arrive again, as from a second gateway.
+archive::Places arrived_before(const archive::Snapshot& files, std::uint64_t count, DeviceId device) {
+  archive::Places places;
+  for (const auto& segment : files.segments) {
+    if (segment->name().end >= count || segment->health().damaged) continue;
+    for (const auto listing = segment->listing(device); const archive::Run& run : *listing) {
+      for (const RangeSet::Range range : run.held.ranges()) places[archive::log_in(run.first_key)].add(range);
+    }
+  }
+  return places;
+}
+
 }  // namespace
 
 Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::size_t threads) {
@@ -47,8 +59,12 @@ Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::si
   run_jobs(threads, shares.size(), [&](std::size_t job) {
     archive::Volume volume = archive.volume(shares[job].first);
     Verifier verifier(archive.roster());
+    archive::Places told = arrived_before(*archive.snapshot(), arrivals[0].cursor.count, shares[job].first);
     for (const std::size_t each : shares[job].second) {
       const auto entry = volume.entry_of(arrivals[each]);
+      if (entry && told[entry->log].contains(entry->seq) &&
+          arrivals[each].key == entry_key(entry->log, entry->seq))
+        continue;
       entry ? void(entries[each] = stamps_of(*entry, verifier, *archive.roster())) : void(++unreadable);
     }
   });

@@ -60,9 +60,24 @@ def data_files(archive: Path) -> list[Path]:
     return sorted([*archive.glob("segments/0*.db"), *archive.glob("segments/0*.open")])
 
 
+def read_rows(file: Path) -> dict[bytes, bytes]:
+    with contextlib.closing(sqlite3.connect(f"file:{file}?immutable=1", uri=True)) as table:
+        return dict(table.execute("SELECT key, value FROM item ORDER BY key"))
+
+
+def write_rows(file: Path, rows: dict[bytes, bytes]) -> None:
+    file.unlink(missing_ok=True)
+    with contextlib.closing(sqlite3.connect(file)) as table, table:
+        table.execute("PRAGMA user_version=1")
+        table.execute("CREATE TABLE item(key BLOB NOT NULL UNIQUE, value BLOB, sum INTEGER)")
+        for key, value in rows.items():
+            checksum = int.from_bytes(hashlib.sha256(_sized(key) + value).digest()[:4], "big", signed=True)
+            table.execute("INSERT INTO item VALUES(?, ?, ?)", (key, value, checksum))
+
+
 def items_in_file(file: Path) -> Iterator[Item]:
-    with contextlib.closing(sqlite3.connect(f"file:{file}?immutable=1", uri=True)) as rows:
-        for value, in rows.execute("SELECT value FROM item WHERE key < x'fe' ORDER BY key"):
+    for key, value in read_rows(file).items():
+        if key < b"\xfe":
             yield from _unpack(value[9:] if file.suffix == ".open" else _decompress(value))
 
 
@@ -77,15 +92,10 @@ def forge(archive: Path, edit: Callable[[list[Item]], Iterable[Item]]) -> None:
     assert after != before, "nothing was changed"
     shutil.rmtree(archive / "segments")
     (archive / "segments").mkdir()
-    with contextlib.closing(sqlite3.connect(archive / f"segments/{0:012}-{0:016}.open")) as rows, rows:
-        rows.execute("PRAGMA user_version=1")
-        rows.execute("CREATE TABLE item(key BLOB NOT NULL UNIQUE, value BLOB, sum INTEGER)")
-        for count, item in enumerate(after):
-            key = count.to_bytes(8, "big")
-            value = (salt + b"\1\0" + _sized(item.key) + _sized(item.value) + _varint(len(item.blobs))
-                     + b"".join(b"\0" + _sized(blob) for blob in item.blobs))
-            checksum = int.from_bytes(hashlib.sha256(_sized(key) + value).digest()[:4], "big", signed=True)
-            rows.execute("INSERT INTO item VALUES(?, ?, ?)", (key, value, checksum))
+    write_rows(archive / f"segments/{0:012}-{0:016}.open",
+               {count.to_bytes(8, "big"): salt + b"\1\0" + _sized(item.key) + _sized(item.value)
+                + _varint(len(item.blobs)) + b"".join(b"\0" + _sized(blob) for blob in item.blobs)
+                for count, item in enumerate(after)})
 
 
 def drop(archive: Path, chosen: Callable[[Item], bool]) -> None:

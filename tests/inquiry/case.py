@@ -18,6 +18,8 @@ from segments import items_in
 
 HERE = Path(__file__).resolve().parent
 BLAST = ("--from", "2027-01-15T08:02:20Z", "--to", "08:02:26Z")
+STEPS = "fsync,fdatasync,rename,renameat,renameat2,unlink,unlinkat"
+MISHAPS = (("signal=KILL", STEPS), ("error=ENOSPC", STEPS), ("error=ENOSPC", "pwrite64"))
 SUMMARY = struct.Struct(">32sqqBx")
 PAGE_DATA = re.compile(r'(?<=<script id="data" type="application/json">)[^<]*')
 
@@ -132,8 +134,8 @@ class Case(FolderTest):
         return rows_of(self.place("csv"))
 
 
-def cut_short(call: int, *words: object, how: str = "signal=KILL", settings: tuple[str, ...] = ()) -> int:
+def cut_short(call: int, *words: object, how: str = "signal=KILL", settings: tuple[str, ...] = (),
+              calls: str = STEPS) -> int:
     """Makes a command fail at that sync, rename or removal, counting each kind by itself. Gives its exit code."""
-    calls = "fsync,fdatasync,rename,renameat,renameat2,unlink,unlinkat"
     return run("env", *settings, "strace", "-fo", "/dev/null", "-e", f"trace={calls}",
                "-e", f"inject={calls}:{how}:when={call}", BUILD / "bin/meshtime", *words).returncode

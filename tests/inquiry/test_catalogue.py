@@ -11,9 +11,9 @@ from pathlib import Path
 from random import Random
 from typing import Any
 
-from case import check_bundle, cut_short, rows_of
-from mine import BUILD, FolderTest, run, text
-from segments import Item, drop, items_in, spoil
+from case import HERE, MISHAPS, check_bundle, cut_short, rows_of
+from mine import BUILD, FolderTest, must, run, text
+from segments import Item, drop, items_in, read_rows, spoil, write_rows
 
 SEEDS = range(*map(int, os.environ.get("MESHTIME_SEEDS", "1:3").split(":")))
 SECONDS, STEPS = 900, 8
@@ -34,7 +34,7 @@ def clock(seconds: float) -> str:
     return f"2027-01-15T08:{int(seconds) // 60:02}:{int(seconds) % 60:02}Z"
 
 
-class Catalogue(FolderTest):
+class Rig(FolderTest):
     whole: Path
     maxDiff = 4000
 
@@ -100,6 +100,15 @@ class Catalogue(FolderTest):
             tables.append((bundle / "timeline.csv").read_text() + str(made["missing"]))
         self.assertEqual(*tables)
 
+    def sealed_twice(self, name: str) -> tuple[Path, list[str]]:
+        archive, steps, roots = self.place(name), self.steps(Random(0)), []
+        for half in (steps[:-1], steps[-1:]):
+            self.add(archive, sum(half, []))
+            roots.append(self.ask("seal", archive)["root"])
+        return archive, roots
+
+
+class Catalogue(Rig):
     def test_every_answer_is_the_same_as_the_archive_grows(self) -> None:
         for seed in SEEDS:
             random, archive, roots = Random(seed), self.place("growing"), list[str]()
@@ -123,13 +132,6 @@ class Catalogue(FolderTest):
                 self.assertIn(f"extends\t{earlier}\t{count}\n", (archive / "seals" / later / "manifest").read_text())
             self.assertEqual(*(self.ask("audit", each)["findings"] for each in (archive, self.whole)))
 
-    def sealed_twice(self, name: str) -> tuple[Path, list[str]]:
-        archive, steps, roots = self.place(name), self.steps(Random(0)), []
-        for half in (steps[:-1], steps[-1:]):
-            self.add(archive, sum(half, []))
-            roots.append(self.ask("seal", archive)["root"])
-        return archive, roots
-
     def test_a_seal_keeps_only_what_is_new_and_needs_the_one_that_it_extends(self) -> None:
         archive, roots = self.sealed_twice("sealed")
         first, second = ((archive / "seals" / each / "items.db").stat().st_size for each in roots)
@@ -141,6 +143,8 @@ class Catalogue(FolderTest):
         self.assertIn("a seal that it extends is gone", self.alike("audit", archive))
         self.assertNotIn("extends", Path(self.ask("seal", archive)["manifest"]).read_text())
 
+
+class Upkeep(Rig):
     def test_later_damage_reaches_what_was_judged_before(self) -> None:
         archive = Path(shutil.copytree(self.whole, self.place("damaged")))
         self.assertNotRegex(self.alike("audit", archive), LOSS)
@@ -173,6 +177,65 @@ class Catalogue(FolderTest):
         self.ask("segments", "mend", archive)
         self.assertNotIn("is damaged or false", self.alike("audit", archive))
 
+    def test_rot_that_leaves_no_mark_is_found_in_turn_and_nothing_unread_is_called_sound(self) -> None:
+        archive, _ = self.sealed_twice("rotting")
+        must("cc", "-shared", "-fPIC", HERE / "bad_sector.c", "-o", preload := self.folder / "bad.so")
+
+        def with_rot(file: Path, *words: object) -> str:
+            done = run("env", "MESHTIME_LARGE_ARCHIVE=0", f"XDG_CACHE_HOME={self.folder}/cache", f"LD_PRELOAD={preload}",
+                       f"BAD_INODE={file.stat().st_ino}", f"BAD_OFFSET={file.stat().st_size // 8192 * 4096}",
+                       BUILD / "bin/meshtime", *words)
+            return done.stdout + done.stderr
+
+        self.assertEqual(self.ask("audit", archive)["unread_bytes"], 0)
+        part = self.ask("audit", archive, "--reread-mb", 0)
+        self.assertTrue(part["unread_bytes"] and part["unread_since"] and not part["sound"])
+        files = [*archive.glob("segments/*.db"), *archive.glob("seals/*/items.db")]
+        for file in files:
+            self.assertNotRegex(self.alike("audit", archive), LOSS)
+            self.assertIn("Not read now", said := with_rot(file, "audit", archive, "--reread-mb", 0))
+            self.assertNotRegex(said, LOSS)
+            self.assertRegex("".join(with_rot(file, "audit", archive, "--reread-mb", 1) for _ in files), LOSS, file)
+        self.assertNotRegex(self.alike("audit", archive), LOSS)
+        self.assertIn("has rotted", with_rot(files[0], "timeline", archive))
+        self.assertIn("is damaged", with_rot(files[0], "timeline", archive, "--from", clock(0), "--to", clock(1)))
+
+    def test_a_copy_whose_list_of_sources_is_ahead_of_it_does_not_count_them_as_read(self) -> None:
+        gateway = Path(shutil.copytree(self.whole, self.place("gateway")))
+        (gateway / "sources").write_text("2027-01-15T09:00:00Z\tgateway\t\tdevice 0\t\n")
+        (gateway / "reached").write_text(f"0 {2 * 10**18} 0\n")
+        self.add(archive := self.place("busy"), self.steps(Random(0))[0])
+        copy = Path(shutil.copytree(archive, self.place("copy")))
+        self.ask("collect", archive, gateway)
+        shutil.copy(archive / "sources", copy)
+        for source in (archive, copy):
+            self.ask("collect", later := self.place("later"), source)
+            self.ask("segments", "mend", source)
+            self.assertEqual(["\tlost\t" in (each / "sources").read_text() for each in (later, source)],
+                             [source == copy] * 2)
+
+    def test_a_copy_that_was_listed_before_a_collect_finds_every_segment(self) -> None:
+        archive, items = self.place("listed"), sum(self.steps(Random(0)), [])
+        for part in range(15):
+            self.add(archive, items[part::16])
+        for file in (listed := [*archive.glob("segments/*.db"), *archive.glob("segments/*.list")]):
+            os.utime(file, (0, 0))
+        self.add(archive, items[15::16])
+        self.assertEqual(len(self.ask("segments", "list", archive)["segments"]), 1)
+        self.assertTrue(all(map(Path.exists, listed)))
+        run("faketime", "--exclude-monotonic", "-f", "+2h", "env", "NO_FAKE_STAT=1", BUILD / "bin/meshtime", "segments",
+            "mend", archive)
+        self.assertFalse(any(map(Path.exists, listed)))
+
+    def test_an_audit_goes_on_from_a_full_one_that_was_killed(self) -> None:
+        right = self.said("audit", self.whole, cache=None)
+        settings = ("MESHTIME_LARGE_ARCHIVE=0", f"XDG_CACHE_HOME={self.folder / 'resumed'}")
+        for call in range(1, 5):
+            self.assertIn(cut_short(call, "audit", self.whole, "--full", settings=settings), (-9, 137))
+            self.assertEqual(self.said("audit", self.whole, cache="resumed"), right)
+
+
+class Retirement(Rig):
     def test_what_is_retired_is_named_for_its_own_time_alone_and_comes_back_whole(self) -> None:
         archive, shelf = self.place("retiring"), self.place("shelf")
         steps = self.steps(Random(0))
@@ -205,25 +268,46 @@ class Catalogue(FolderTest):
         text("segments", "attach", archive, shelf)
         self.assertEqual((self.alike("audit", archive), self.alike(*early)), (before, answers[0]))
 
+    def test_no_edit_of_what_a_retired_segment_leaves_hides_its_stamps(self) -> None:
+        archive = Path(shutil.copytree(self.whole, self.place("edited")))
+        self.ask("seal", archive)
+        self.ask("segments", "retire", archive, self.place("shelf"), "--keep-days", 0)
+        [left], question = archive.glob("segments/*.retired"), ("timeline", archive, "--from", clock(450), "--to",
+                                                                clock(460))
+        self.assertNotRegex(self.said("audit", archive, cache=None)[1], LOSS)
+        first_minute = {b"S": bytes([1, 0, 1, 0])}
+        write_rows(left, read_rows(left) | first_minute)
+        self.assertIn("covers are gone", self.said("audit", archive, cache=None)[1])
+        shutil.rmtree(archive / "seals")
+        self.assertIn("they are in a retired segment (after", self.alike(*question))
+        write_rows(left, first_minute)
+        self.assertIn("they are in a retired segment", self.alike(*question))
+        left.write_text("0 1 0\n")
+        self.assertIn("they are in a retired segment", self.alike(*question))
+
+    def test_what_is_retired_is_not_collected_again_and_is_no_new_event_if_it_is(self) -> None:
+        archive, shelf = self.place("again"), self.place("shelf")
+        self.ask("collect", archive, self.whole)
+        events = text("events", archive)
+        self.ask("segments", "retire", archive, shelf, "--keep-days", 0)
+        self.assertEqual(self.ask("collect", archive, self.whole)["new_records"], 0)
+        self.assertGreater(self.ask("collect", archive, self.folder / "mine/devices")["new_records"], 1000)
+        self.ask("segments", "attach", archive, shelf)
+        self.assertEqual(text("events", archive), events)
+
     def test_no_kill_or_full_disk_in_retiring_or_attaching_hides_anything(self) -> None:
         archive, shelf = Path(shutil.copytree(self.whole, self.place("moving"))), self.place("moved")
         question = ("timeline", archive, "--from", clock(100), "--to", clock(110))
         whole = self.said(*question)
-        for how in ("signal=KILL", "error=ENOSPC"):
+        for how, calls in MISHAPS:
             for move in (("retire", archive, shelf, "--keep-days", 0), ("attach", archive, shelf)):
                 for call in itertools.count(1):
-                    failed, said = cut_short(call, "segments", *move, how=how), self.said(*question)
+                    failed = cut_short(call ** 3 if "write" in calls else call, "segments", *move, how=how, calls=calls)
+                    said = self.said(*question)
                     self.assertTrue(said == whole or "in a retired segment" in said[2], (how, move, call, said))
                     if not failed or not any(archive.glob("segments/*.retired")) and move[0] == "attach":
                         break
                     self.assertLess(call, 50)
-                self.assertEqual((call > 1, said == whole), (True, move[0] == "attach"))
+                self.assertEqual((call > 1 or "write" in calls, said == whole), (True, move[0] == "attach"))
         self.assertEqual(*(self.ask("audit", each)["findings"] for each in (archive, self.whole)))
         self.assertEqual({file.suffix for file in shelf.iterdir()}, {".db"})
-
-    def test_an_audit_goes_on_from_a_full_one_that_was_killed(self) -> None:
-        right = self.said("audit", self.whole, cache=None)
-        settings = ("MESHTIME_LARGE_ARCHIVE=0", f"XDG_CACHE_HOME={self.folder / 'resumed'}")
-        for call in range(1, 5):
-            self.assertIn(cut_short(call, "audit", self.whole, "--full", settings=settings), (-9, 137))
-            self.assertEqual(self.said("audit", self.whole, cache="resumed"), right)

@@ -1,9 +1,10 @@
-"""The archives of all four releases move into segments whole, however often that is killed."""
+"""The archives of all four releases move into segments whole, however often that is killed or the disk fills."""
 
+import itertools
 import shutil
 from pathlib import Path
 
-from case import HERE, check_bundle, cut_short
+from case import HERE, MISHAPS, check_bundle, cut_short
 from mine import BUILD, SOURCE, FolderTest, run, text
 
 SAMPLES = (*sorted(HERE.glob("version-*.tar.xz")), SOURCE / "tests/released/version-0.4.tar.xz")
@@ -16,14 +17,14 @@ def answers(archive: Path) -> list[tuple[int, str]]:
 
 class Migration(FolderTest):
     def test_no_kill_changes_an_answer_and_seals_still_hold(self) -> None:
-        for sample in SAMPLES:
-            shutil.unpack_archive(sample, self.folder / sample.name)
-            archive = min(mark.parent for mark in (self.folder / sample.name).rglob("format"))
-            with self.subTest(sample.name):
+        for sample, (how, calls) in (*itertools.product(SAMPLES, MISHAPS[:1]), *zip(SAMPLES[2:], MISHAPS[1:])):
+            shutil.unpack_archive(sample, home := self.folder / how / sample.name)
+            archive = min(mark.parent for mark in home.rglob("format"))
+            with self.subTest(sample.name, how=how):
                 before, kills = answers(archive), 0
                 self.assertIn("Verified", before[0][1])
                 old = run(BUILD / "bin/meshtime", "bundle", archive, "--out", archive.with_name("old")).stdout
-                while cut_short(1 + kills * kills, "segments", "mend", archive, "--jobs", 1):
+                while cut_short(1 + kills * kills, "segments", "mend", archive, "--jobs", 1, how=how, calls=calls):
                     kills += 1
                     self.assertEqual(answers(archive), before, kills)
                 text("segments", "mend", archive)

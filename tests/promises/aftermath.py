@@ -74,8 +74,7 @@ class Aftermath:
     def inquire(self, collected: Path) -> None:
         """Works on the stopped mine."""
         seen, archives = self._seen, sorted(set(self._site.archives.values()))
-        freed = self._ids(collected)
-        seen.archived = [self._ids(archive) | freed for archive in archives]
+        seen.archived = [self._ids(archive) for archive in archives]
         self._must("collect", self._whole, *self._site.devices, *archives, *filter(Path.exists, [collected]),
                    "--roster", self._site.roster)
         self._must("reconcile", self._whole)

@@ -13,7 +13,8 @@ constexpr std::size_t kMaxReading = 4;
 constexpr std::size_t kMaxReplyBytes = ipc::kMaxMessageBytes / 4;
 
 bool within_logs(const KeyRange& range) {
-  for (const Table table : {Table::blobs, Table::checkpoints, Table::entries, Table::refilled}) {
+  for (const Table table :
+       {Table::blobs, Table::checkpoints, Table::entries, Table::refilled, Table::index}) {
     const KeyRange whole = keys_under(table_key(table), 1);
     if (range.from >= whole.from && range.to <= whole.to) return true;
   }

@@ -46,14 +46,21 @@ std::string digest_of_keys(const Roster& roster) {
   return to_hex(roster.authority()) + to_hex(sha256(all.view()));
 }
 
+std::string stamp_of(const archive::Segment& segment) {
+  return stamp_of_files({segment.file(archive::kDataEnding), segment.file(archive::kListEnding)});
+}
+
 /// All but the logs that a conclusion may depend on.
 std::string terms_of(const Archive& archive) {
   static const std::uint64_t program = [] {
     const MappedFile itself = map_file("/proc/self/exe", ~std::size_t{0});
     return XXH3_64bits(itself.bytes.data(), itself.bytes.size());
   }();
-  return fmt::format("{} {} {} {}", program, archive.snapshot()->edition(), digest_of_keys(*archive.roster()),
-                     is_of_a_running_mine(archive.sources()));
+  std::vector<fs::path> retired;
+  for (const archive::SnapshotPtr shown = archive.snapshot(); const auto& segment : shown->segments)
+    retired.push_back(segment->is_retired() ? segment->file(archive::kRetiredEnding) : "");
+  return fmt::format("{} {} {} {} {}", stamp_of_files(retired), program, archive.snapshot()->edition(),
+                     digest_of_keys(*archive.roster()), is_of_a_running_mine(archive.sources()));
 }
 
 }  // namespace
@@ -84,7 +91,21 @@ std::unique_ptr<MemoFile> MemoFile::of(const Archive& archive, const char* endin
 MemoFile::MemoFile(const Archive& archive, fs::path path, const char* tables, Descriptor lock)
     : archive_(archive), path_(std::move(path)), tables_(tables), lock_(std::move(lock)) {}
 
-MemoFile::~MemoFile() { disconnect(); }
+MemoFile::~MemoFile() {
+  try {
+    // Damage has come to light in a file that had passed, so the next command must read that again.
+    if (Subject kept; !edition_.empty() && is_overtaken() && recall("subject", kept)) {
+      for (const archive::SnapshotPtr shown = archive_.snapshot(); const auto& segment : shown->segments) {
+        if (segment->health().damaged) kept.sound_files.erase(stamp_of(*segment));
+      }
+      remember("subject", kept);
+    }
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): then that one will meet it too.
+  }
+  disconnect();
+}
+
+bool MemoFile::is_overtaken() const { return archive_.snapshot()->edition() != edition_; }
 
 void MemoFile::disconnect() {
   for (const auto& [sql, statement] : std::exchange(prepared_, {})) sqlite3_finalize(statement);
@@ -154,17 +175,19 @@ bool MemoFile::lock(Lock how, std::size_t threads) {
     }
   } catch (const DatabaseError& error) {
     if (!error.damage) throw;
+    disconnect();
   }
   if (was_.count > archive_.snapshot()->count()) archive_.move_on();
   const archive::SnapshotPtr shown = archive_.snapshot();
   std::vector<std::string> sound(shown->segments.size());
   run_jobs(threads, sound.size(), [&](std::size_t job) {
     const archive::Segment& segment = *shown->segments[job];
-    sound[job] = stamp_of_files({segment.file(archive::kDataEnding), segment.file(archive::kListEnding)});
+    sound[job] = stamp_of(segment);
     if (!was_.sound_files.contains(sound[job])) segment.check();
     if (segment.health().damaged || segment.health().bad_list) sound[job].clear();
   });
   is_ = {terms_of(archive_), shown->cursor(), shown->count(), {sound.begin(), sound.end()}};
+  edition_ = shown->edition();
   return is_ == was_;
 }
 

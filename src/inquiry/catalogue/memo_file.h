@@ -32,12 +32,15 @@ class MemoFile {
   std::optional<archive::Places> begin_update(bool afresh);
   /// Commits. The file then counts as being about the archive as that is shown.
   void commit();
+  /// A file that had passed before has been found damaged since it was locked.
+  [[nodiscard]] bool is_overtaken() const;
 
   /// `sql` must be a constant.
   std::vector<Values> run(const char* sql, const Values& arguments = {});
 
   template <class... T>
   bool recall(const std::string& name, T&&... values) {
+    if (connection_ == nullptr) return false;
     const std::vector<Values> rows = run("SELECT value FROM memo WHERE name = ?", {to_kept(name)});
     if (!rows.empty()) from_kept(std::get<Bytes>(rows[0][0]), values...);
     return !rows.empty();
@@ -70,6 +73,7 @@ class MemoFile {
   Descriptor lock_;
   Subject was_;
   Subject is_;
+  std::string edition_;
   std::mutex mutex_;
   sqlite3* connection_ = nullptr;
   std::map<const char*, sqlite3_stmt*> prepared_;

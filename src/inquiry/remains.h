@@ -1,0 +1,20 @@
+// What a retired segment leaves behind, so that every question about its time is told what is outstanding.
+// Nobody signs the file, so a log's retired stamps are dated as a gap is: by signed entries at both ends.
+#pragma once
+
+#include "inquiry/archive.h"
+
+namespace meshtime::inquiry {
+
+/// Writes the file, and adds to the archive again whatever bears on other times than the segment's own.
+void leave_remains(const Archive& archive, const std::shared_ptr<const archive::Segment>& segment);
+
+/// From the first to the last time that its items bear on.
+Interval<MeshTime> time_of(const archive::Segment& retired);
+
+/// By the files' own word. A sealed item is excused only at the times that these name.
+std::vector<Finding> findings_on_retired(const Archive& archive);
+/// By the device's signatures alone.
+std::vector<Finding> findings_on_retired(const Archive& archive, Volume& volume, DeviceId device);
+
+}  // namespace meshtime::inquiry
