@@ -182,9 +182,9 @@ class Upkeep(Rig):
         must("cc", "-shared", "-fPIC", HERE / "bad_sector.c", "-o", preload := self.folder / "bad.so")
 
         def with_rot(file: Path, *words: object) -> str:
-            done = run("env", "MESHTIME_LARGE_ARCHIVE=0", f"XDG_CACHE_HOME={self.folder}/cache", f"LD_PRELOAD={preload}",
+            done = run("env", "MESHTIME_LARGE_ARCHIVE=0", f"XDG_CACHE_HOME={self.folder}/cache",
                        f"BAD_INODE={file.stat().st_ino}", f"BAD_OFFSET={file.stat().st_size // 8192 * 4096}",
-                       BUILD / "bin/meshtime", *words)
+                       f"LD_PRELOAD={preload}", BUILD / "bin/meshtime", *words)
             return done.stdout + done.stderr
 
         self.assertEqual(self.ask("audit", archive)["unread_bytes"], 0)
@@ -215,7 +215,7 @@ class Upkeep(Rig):
                              [source == copy] * 2)
 
     def test_a_copy_that_was_listed_before_a_collect_finds_every_segment(self) -> None:
-        archive, items = self.place("listed"), sum(self.steps(Random(0)), [])
+        archive, items = self.place("listed"), [*itertools.chain(*self.steps(Random(0)))]
         for part in range(15):
             self.add(archive, items[part::16])
         for file in (listed := [*archive.glob("segments/*.db"), *archive.glob("segments/*.list")]):
