@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <fstream>
+#include <thread>
 
 #include "device/record/archive_rows.h"
 #include "host/gateway/kept_archive.h"
@@ -55,15 +56,25 @@ int main(int argc, char** argv) try {
   const std::ptrdiff_t at_once = words.size() > 2 ? std::stol(words[2]) : 200;
   const HostTime began = host_now();
   KeptArchive kept(words[1], source.roster(), 0, inquiry::taken_now("gateway", "device 0"));
+  const HostTime opened = host_now();
+  std::jthread upkeep([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::seconds(1))) kept.keep_up([] {});
+  });
+  Nanos longest = 0;
   for (auto next = all.begin(); next != all.end();) {
     const auto first = std::exchange(next, next + std::min(at_once, all.end() - next));
+    const HostTime before = host_now();
     kept.take({first, next}, source.roster());
-    if (kept.archive().snapshot()->opens.size() > 1) kept.archive().tidy();
+    longest = std::max(longest, host_now() - before);
   }
+  const Nanos took = host_now() - opened;
+  upkeep = {};
   kept.archive().close();
   const auto count = static_cast<double>(all.size());
-  fmt::print("{} entries, {:.0f} a second, {:.0f} bytes written for each\n", count,
-             count * kSecond / static_cast<double>(host_now() - began), bytes_written() / count);
+  fmt::print(
+      "{} entries, {:.0f} a second, {:.0f} bytes written for each; start {} ms, longest commit {} ms\n",
+      count, count * kSecond / static_cast<double>(took), bytes_written() / count,
+      (opened - began) / kMillisecond, longest / kMillisecond);
   return 0;
 } catch (const std::exception& error) {
   (void)std::fprintf(stderr, "%s\n", error.what());

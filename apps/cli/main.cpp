@@ -1,4 +1,8 @@
 // meshtime, the client: parses the command line, runs one command, and turns failures into exit codes.
+// Its newer interface takes longer to set up than to hash a row.
+#define OPENSSL_SUPPRESS_DEPRECATED
+#include <openssl/sha.h>
+
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
@@ -6,6 +10,7 @@
 
 #include "command.h"
 #include "common/base/error.h"
+#include "common/crypto/fast_hash.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -70,7 +75,18 @@ Declared declare(CLI::App& root, Command command) {
   return {std::move(command), app, std::move(options)};
 }
 
+/// With the processor's own instructions, if it has any.
+Digest openssl_sha256(ByteView bytes) {
+  SHA256_CTX state;
+  Digest digest{};
+  SHA256_Init(&state);
+  SHA256_Update(&state, bytes.data(), bytes.size());
+  SHA256_Final(digest.data(), &state);
+  return digest;
+}
+
 int run(int argc, char** argv) {
+  use_sha256(openssl_sha256);
   CLI::App root("Ask a meshtime device the time, stamp events, and check their records.", "meshtime");
   root.fallthrough()->require_subcommand(0, 1);
   root.set_version_flag("--version", "meshtime " MESHTIME_VERSION);

@@ -87,11 +87,9 @@ bool prepare_archive(const Arguments& arguments, const mirror::Plan& plan) {
 }
 
 int run_mirror(const Arguments& arguments) {
-  mirror::Plan plan{arguments.text("ARCHIVE"),
-                    {},
-                    given_key_file(arguments),
-                    jobs_of(arguments),
-                    arguments.has("--follow")};
+  mirror::Plan plan{arguments.text("ARCHIVE"), {},
+                    given_key_file(arguments), jobs_of(arguments),
+                    arguments.has("--follow"), arguments.has("--relieve")};
   for (const std::string& address : arguments.list("--gateway"))
     plan.seeds.push_back(Address::parse(address, kGatewayPort));
   (void)std::signal(SIGPIPE, SIG_IGN);
@@ -128,6 +126,11 @@ void add_mirror_command(Commands& commands) {
             {"--gateway", Parameter::words, "The address of a gateway. One is enough to find the rest"},
             {"--key", Parameter::required, "A collector's private key"},
             {"--follow", Parameter::flag, "Go on until stopped, and tell of each gateway that comes or goes"},
+            // It bounds the gateways' disks. Off, as this archive becomes the last copy of what is older. Use
+            // it once this archive is backed up. See journal/archive/retention.md.
+            {"--relieve", Parameter::flag,
+             "Let gateways give up what is older than their keep_days, once it is read back from this "
+             "archive"},
             jobs_parameter()}),
        run_mirror});
 }

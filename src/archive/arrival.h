@@ -20,6 +20,8 @@ struct Cursor {
 std::string to_string(const Cursor& cursor);
 std::optional<Cursor> parse_cursor(std::string_view text);
 
+inline constexpr std::uint64_t kMostSaltOfRepeats = UINT32_MAX;
+
 struct Arrival {
   Cursor cursor;  ///< Just after it.
   /// An entry's whole key. Of any other item, only as much as names its place.
@@ -29,6 +31,8 @@ struct Arrival {
   /// The place in that log that it bears on, if any.
   [[nodiscard]] std::optional<Seq> place() const;
   [[nodiscard]] bool is_entry() const;
+  /// See `Store::repeat`.
+  [[nodiscard]] bool is_repeat() const { return cursor.salt <= kMostSaltOfRepeats; }
 };
 
 Arrival arrival_of(const Item& item, Cursor cursor);

@@ -200,7 +200,8 @@ void OpenFile::recover(const Look& seen, bool alone) {
   recovered_alone_ = alone;
 }
 
-void OpenFile::append(const Items& items) {
+void OpenFile::append(const Items& items, bool repeats) {
+  const std::uint64_t salt = repeats ? salt_ & kMostSaltOfRepeats : std::max(salt_, kMostSaltOfRepeats + 1);
   Parcels added(parcels_.end() - (parcels_.empty() ? 0 : 1), parcels_.end());
   {
     Database database(path_, Database::Access::device);
@@ -211,8 +212,8 @@ void OpenFile::append(const Items& items) {
       const auto pack = rest.first(pack_length(rest));
       const std::uint64_t first = condition_.end + done;
       added.push_back(
-          std::make_shared<const Parcel>(Parcel{first, first + pack.size(), salt_, done == 0,
-                                                pack.front().key, pack.back().key, encode_pack(pack)}));
+          std::make_shared<const Parcel>(Parcel{first, first + pack.size(), salt, done == 0, pack.front().key,
+                                                pack.back().key, encode_pack(pack)}));
       database.put(row_of(*added.back()));
       done += pack.size();
     }

@@ -52,7 +52,7 @@ class OpenFile {
   /// object. `alone`: nobody is writing to it, and the caller may.
   [[nodiscard]] bool catch_up(bool alone);
   /// One commit, durable on return. The caller is alone, and has caught up.
-  void append(const Items& items);
+  void append(const Items& items, bool repeats);
   /// Whether the disk still gives these back.
   [[nodiscard]] bool has_on_disk(const Parcels& parcels) const;
 

@@ -201,14 +201,17 @@ std::shared_ptr<const Listing> Segment::as_listed(DeviceId device) const {
   return listed_[device] = std::make_shared<const Listing>(std::move(*listing));
 }
 
-void Segment::add_entries_to(Places& places) const {
+void Segment::each_run(const std::function<void(const Run&)>& visit) const {
   for (const auto& [first, end] : cover_.devices.ranges()) {
-    for (auto device = static_cast<DeviceId>(first); device < end; ++device) {
-      for (const auto listed = as_listed(device); const Run& run : *listed) {
-        for (const RangeSet::Range range : run.held.ranges()) places[log_in(run.first_key)].add(range);
-      }
-    }
+    for (auto device = static_cast<DeviceId>(first); device < end; ++device)
+      std::ranges::for_each(*as_listed(device), visit);
   }
+}
+
+void Segment::add_entries_to(Places& places) const {
+  each_run([&](const Run& run) {
+    for (const RangeSet::Range range : run.held.ranges()) places[log_in(run.first_key)].add(range);
+  });
 }
 
 std::shared_ptr<const Listing> Segment::listing(DeviceId device) const {

@@ -91,6 +91,7 @@ class Segment {
   [[nodiscard]] std::shared_ptr<const Listing> listing(DeviceId device) const;
   /// What it had when it was closed.
   [[nodiscard]] std::shared_ptr<const Listing> as_listed(DeviceId device) const;
+  void each_run(const std::function<void(const Run&)>& visit) const;
   /// The places of the entries that it had then.
   void add_entries_to(Places& places) const;
   /// How many devices' listings it may keep in memory.

@@ -86,13 +86,14 @@ RangeSet Snapshot::retired() const {
   return counts;
 }
 
-Places Snapshot::touched_by(RangeSet::Range counts) const {
+Places Snapshot::touched_by(RangeSet::Range counts, bool with_repeats) const {
   Places places;
   const std::uint64_t end = counts.end;
   for (auto some = next_arrivals(counts.first, end, kArrivalsAtOnce);
        !some.empty() && some[0].cursor.count <= end;
        some = next_arrivals(some.back().cursor.count, end, kArrivalsAtOnce)) {
     for (const Arrival& arrival : some) {
+      if (arrival.is_repeat() && !with_repeats) continue;
       RangeSet& touched = places[arrival.log()];
       if (const auto seq = arrival.place()) touched.add({*seq, *seq + 1});
     }

@@ -36,7 +36,7 @@ struct Snapshot {
   [[nodiscard]] std::vector<Arrival> arrivals_after(const Cursor& cursor) const;
   /// Where anything has arrived since then, unless that is retired. Throws UnknownCursor.
   [[nodiscard]] Places touched_since(const Cursor& cursor) const;
-  [[nodiscard]] Places touched_by(RangeSet::Range counts) const;
+  [[nodiscard]] Places touched_by(RangeSet::Range counts, bool with_repeats = true) const;
   /// Changes when anything is lost or mended, which the order of arrival does not show.
   [[nodiscard]] std::string edition() const;
   /// The counts that are in retired segments.

@@ -194,7 +194,7 @@ Items Store::add(Items items, SnapshotPtr* after) {
   if (!items.empty()) {
     Snapshot now = *before;
     Snapshot::Open& open = now.opens.back();
-    open.file->append(items);
+    open.file->append(items, false);
     open.condition = open.file->condition();
     last_ = std::make_shared<const Snapshot>(std::move(now));
   }
@@ -205,7 +205,7 @@ Items Store::add(Items items, SnapshotPtr* after) {
 void Store::repeat(Items items) {
   settle(items);
   const Alone alone = lock();
-  if (!items.empty()) writable()->opens.back().file->append(items);
+  if (!items.empty()) writable()->opens.back().file->append(items, true);
 }
 
 void Store::turn_over() {

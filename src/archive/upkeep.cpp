@@ -110,7 +110,18 @@ void Upkeep::close(std::chrono::milliseconds patience) {
   remove_replaced(false);
 }
 
-void Upkeep::rebuild(const Snapshot& now, const Segments& parts, bool mending) {
+std::function<void()> Upkeep::closing_step() {
+  return [this, last = now_s()]() mutable {
+    options_.step();
+    try {
+      if (const std::int64_t now = now_s(); std::exchange(last, now) != now) close();
+    } catch (const Busy&) {  // NOLINT(bugprone-empty-catch): it can wait.
+    }
+  };
+}
+
+void Upkeep::rebuild(const Snapshot& now, const Segments& parts, bool mending,
+                     const std::function<void()>& step) {
   SegmentName span{parts.front()->name().first};
   Cover cover{.mendings = mending ? 1U : 0U};
   std::vector<Source> sources;
@@ -134,7 +145,7 @@ void Upkeep::rebuild(const Snapshot& now, const Segments& parts, bool mending) {
     sources.push_back(source_of(left));
     sources.push_back(source_of(what_it_had(*part, *left)));
   }
-  write_segment(store_.folder(), span, cover, sources, options_.step);
+  write_segment(store_.folder(), span, cover, sources, step);
 }
 
 bool Upkeep::needs_mending(const Snapshot& now) {
@@ -155,7 +166,7 @@ void Upkeep::mend() {
   const Descriptor lock = lock_segments();
   SnapshotPtr now = store_.snapshot();
   for (const auto& segment : now->segments) {
-    if (is_unwell(segment)) rebuild(*now, {segment}, segment->health().damaged);
+    if (is_unwell(segment)) rebuild(*now, {segment}, segment->health().damaged, options_.step);
   }
   for (const RangeSet holes = now->holes(); const auto& [first, end] : holes.ranges()) {
     store_.options().on_loss(fmt::format("the files with {} of its items were gone", end - first));
@@ -167,7 +178,7 @@ void Upkeep::mend() {
     const Segments both = first_overlap(now->segments);
     if (both.empty()) break;
     for (const auto& each : both) each->check(options_.step);
-    rebuild(*now, both, true);
+    rebuild(*now, both, true, options_.step);
   }
   remove_replaced(true);
 }
@@ -175,13 +186,13 @@ void Upkeep::mend() {
 void Upkeep::scrub(const Segment& segment) {
   drop_from_cache(segment.file(kDataEnding));
   const auto fresh = std::make_shared<const Segment>(store_.folder(), segment.name(), OnDamage::refuse);
-  fresh->check(options_.step);
+  fresh->check(closing_step());
   if (!is_unwell(fresh)) return;
   const Descriptor lock = lock_segments();
   const SnapshotPtr now = store_.snapshot();
   // It may have been merged away meanwhile.
   if (std::ranges::count(now->segments, fresh->marks(), &Segment::marks) == 0) return;
-  rebuild(*now, {fresh}, fresh->health().damaged);
+  rebuild(*now, {fresh}, fresh->health().damaged, closing_step());
   remove_replaced(true);
 }
 
@@ -222,12 +233,14 @@ void Upkeep::merge() {
     const SnapshotPtr now = store_.snapshot();
     Segments parts = next_merge(*now);
     if (parts.empty()) return;
+    const std::function<void()> step = closing_step();
     // Each is held against its name first, as the new name would hide any change.
     for (auto& part : parts) {
       part = std::make_shared<const Segment>(store_.folder(), part->name(), OnDamage::refuse);
-      part->check(options_.step);
+      part->check(step);
     }
-    rebuild(*now, parts, std::ranges::any_of(parts, [](const auto& each) { return each->health().damaged; }));
+    rebuild(*now, parts, std::ranges::any_of(parts, [](const auto& each) { return each->health().damaged; }),
+            step);
   }
 }
 

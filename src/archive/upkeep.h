@@ -42,7 +42,9 @@ class Upkeep {
 
  private:
   void close(const Snapshot::Open& open);
-  void rebuild(const Snapshot& now, const Segments& parts, bool mending);
+  void rebuild(const Snapshot& now, const Segments& parts, bool mending, const std::function<void()>& step);
+  /// A step for long work, which closes files meanwhile. Every reader keeps those in memory.
+  [[nodiscard]] std::function<void()> closing_step();
   void set_aside(const std::filesystem::path& file) const;
   void remove_replaced(bool at_once);
   [[nodiscard]] Segments next_merge(const Snapshot& now) const;

@@ -15,7 +15,7 @@ Bytes copy_of(ByteView key) { return {key.begin(), key.end()}; }
 
 }  // namespace
 
-Volume::Volume(SnapshotPtr snapshot, DeviceId device, RosterPtr roster, std::unique_ptr<StoredRows> file)
+Volume::Volume(SnapshotPtr snapshot, DeviceId device, RosterPtr roster, std::shared_ptr<StoredRows> file)
     : Rows(std::move(roster)),
       snapshot_(snapshot ? std::move(snapshot) : std::make_shared<const Snapshot>()),
       device_(device),

@@ -19,7 +19,7 @@ class Volume final : public Rows {
 
   /// Either source may be null. `file` is an excerpt, or a volume of format 1.
   Volume(SnapshotPtr snapshot, DeviceId device, RosterPtr roster = nullptr,
-         std::unique_ptr<StoredRows> file = nullptr);
+         std::shared_ptr<StoredRows> file = nullptr);
   /// Of packs in memory, none of which is empty.
   Volume(std::vector<Items> packs, DeviceId device);
 
@@ -59,7 +59,7 @@ class Volume final : public Rows {
 
   SnapshotPtr snapshot_;
   DeviceId device_;
-  std::unique_ptr<StoredRows> file_;
+  std::shared_ptr<StoredRows> file_;
   std::optional<std::vector<Layer>> layers_;  ///< Oldest first.
   std::map<Bytes, SharedBytes> blobs_;
   Items last_read_;  ///< Whose blobs are not yet in there.

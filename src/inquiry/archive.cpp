@@ -311,7 +311,20 @@ void Archive::move_on() const {
 }
 
 Volume Archive::volume(DeviceId device, StoreReader::Check check) const {
-  if (excerpt_) return {nullptr, device, roster_, std::make_unique<StoredRows>(path_, Descriptor(), check)};
+  if (excerpt_) {
+    std::shared_ptr<StoredRows> rows;
+    if (const std::lock_guard lock(shown_->mutex);
+        !shown_->idle.empty() && check == StoreReader::Check::quick) {
+      rows = shown_->idle.back();
+      shown_->idle.pop_back();
+    }
+    if (!rows) rows = std::make_shared<StoredRows>(path_, Descriptor(), check);
+    const auto give_back = [shown = shown_, rows](StoredRows*) {
+      const std::lock_guard lock(shown->mutex);
+      shown->idle.push_back(rows);
+    };
+    return {nullptr, device, roster_, {rows.get(), give_back}};
+  }
   auto old = old_devices_.contains(device) ? old_volume(path_, device, check) : nullptr;
   if (!old && old_devices_.contains(device) && !lost_volume(device))
     throw BadInput(fmt::format("{} was migrated while it was read: try again", path_.string()));

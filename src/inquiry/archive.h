@@ -126,7 +126,8 @@ class Archive {
   struct Shown {
     std::mutex mutex;
     archive::SnapshotPtr snapshot = std::make_shared<const archive::Snapshot>();
-    std::mutex adding;  ///< So that it never goes back to an earlier one.
+    std::mutex adding;                              ///< So that it never goes back to an earlier one.
+    std::vector<std::shared_ptr<StoredRows>> idle;  ///< Readers of an excerpt, which take long to open.
   };
   std::shared_ptr<Shown> shown_ = std::make_shared<Shown>();
 };

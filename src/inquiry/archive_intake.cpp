@@ -140,7 +140,9 @@ std::vector<Provenance> take_archive(Intake& intake, const Archive& other, std::
   const std::optional<archive::Places> news = other.is_large() ? progress.news() : std::nullopt;
   if (!news) other.check_files(threads);
   std::vector<DeviceId> devices = other.devices();
-  std::erase_if(devices, [&](DeviceId each) { return !has_news(news, each); });
+  std::erase_if(devices, [&](DeviceId each) {
+    return news && news->lower_bound({each}) == news->lower_bound({each + 1});
+  });
   std::vector<std::string> problems(devices.size());
   problems.push_back(take_list(other, lines));
   std::ranges::move(lines_of_reach(other), std::back_inserter(lines));

@@ -12,8 +12,6 @@ namespace {
 
 constexpr const char* kTables =
     "CREATE TABLE checked(log, first, result, PRIMARY KEY(log, first)) WITHOUT ROWID";
-/// The most work that an interruption can cost.
-constexpr std::chrono::seconds kCommitEvery(5);
 constexpr Seq kPlacesInJob = 32 * kBlockPlaces;
 
 struct Checked {
@@ -117,15 +115,9 @@ class ProofCheck {
         scrub(archive, scrub_log, options.afresh ? UINT64_MAX : options.reread_bytes, options.threads);
     if (options.afresh) archive.check_files(options.threads);
     if (memo_->is_overtaken()) memo_->lock(MemoFile::Lock::exclusive, options.threads);
-    for (const auto news = memo_->begin_update(options.afresh);
-         const auto& [log, places] : news.value_or(archive::Places())) {
-      for (const RangeSet blocks = whole_blocks(places); const auto& [first, end] : blocks.ranges())
-        memo_->run("DELETE FROM checked WHERE log = ? AND first >= ? AND first < ?",
-                   {key_of(log), sql_number(first), sql_number(end)});
-    }
+    forget(memo_->begin_update(options.afresh));
     memo_->remember("scrubbed", scrub_log);
-    memo_->commit();
-    memo_->run("BEGIN IMMEDIATE");
+    memo_->commit_now_and_then();
   }
 
   [[nodiscard]] const Scrubbed& scrubbed() const { return scrubbed_; }
@@ -163,22 +155,31 @@ class ProofCheck {
  private:
   static Bytes key_of(const LogId& log) { return log_key(Table::entries, log); }
 
+  void forget(const Changes& changes) {
+    archive::Places retired;
+    for (const auto& segment : changes.is_all_new ? archive::Segments() : changes.retired)
+      segment->add_entries_to(retired);
+    for (const archive::Places* some : {&changes.arrived, &changes.attached, &std::as_const(retired)}) {
+      for (const auto& [log, places] : *some) {
+        for (const RangeSet blocks = whole_blocks(places); const auto& [first, end] : blocks.ranges())
+          memo_->run("DELETE FROM checked WHERE log = ? AND first >= ? AND first < ?",
+                     {key_of(log), sql_number(first), sql_number(end)});
+      }
+    }
+    for (const DeviceId device : changes.rekeyed)
+      memo_->run("DELETE FROM checked WHERE log >= ? AND log < ?", {key_of({device}), key_of({device + 1})});
+  }
+
   void remember(const LogSpan& block, const Checked& found) {
-    const std::lock_guard lock(mutex_);
     memo_->run("INSERT INTO checked VALUES(?, ?, ?)",
                {key_of(block.log), sql_number(block.first), to_kept(found)});
-    if (std::chrono::steady_clock::now() - committed_ < kCommitEvery) return;
-    memo_->commit();
-    memo_->run("BEGIN IMMEDIATE");
-    committed_ = std::chrono::steady_clock::now();
+    memo_->commit_now_and_then();
   }
 
   const Archive& archive_;
   CoverBook covers_;
   std::unique_ptr<MemoFile> memo_;
   Scrubbed scrubbed_;
-  std::mutex mutex_;
-  std::chrono::steady_clock::time_point committed_;
 };
 
 void check_devices(const Archive& archive, const AuditOptions& options, AuditCounts& counts,

@@ -119,7 +119,8 @@ class LogCheck {
         log_(log),
         ending_(shared.endings[log]),
         dating_(roster_, log, shared.counters.of(log.boot), allowed_delay, shared.report),
-        suspicion_(shared.flags, shared.counters, shared.report) {}
+        queries_(shared.flags, shared.counters.course(log.boot)),
+        suspicion_(shared.flags, shared.counters, queries_, shared.report) {}
 
   void run(const Catalogue* catalogue) {
     // Receipts that were set aside bear on no place.
@@ -130,7 +131,7 @@ class LogCheck {
       return of_receipt;
     });
     first_finding_ = shared_.findings.size();
-    const Bytes premises = to_kept(premises_now());
+    const Bytes premises = to_kept(premises_now(), shared_.flags.ever_accused(log_.device));
     const auto read = [&](const LogSpan& span) {
       for (const Checkpoint& checkpoint : checkpoints_of(volume_, log_, span.first)) {
         if (checkpoint.size > span.end || !verify_checkpoint(checkpoint, roster_)) continue;
@@ -146,6 +147,7 @@ class LogCheck {
            {[&](ByteView state) { return restore(state, premises); }, read, [&] { return save(premises); }});
     dating_.finish();
     suspicion_.finish();
+    shared_.heeds_flags = shared_.heeds_flags || !queries_.empty();
     shared_.heads.insert(shared_.heads.end(), heads_.begin(), heads_.end());
   }
 
@@ -170,11 +172,11 @@ class LogCheck {
   }
 
   Bytes save(const Bytes& premises) {
-    if (shared_.heeds_flags || !last_ || last_->version() == 1) return {};
+    if (shared_.tails.size() > 1 || !last_ || last_->version() == 1) return {};
     const std::vector<Finding> findings(
         shared_.findings.begin() + static_cast<std::ptrdiff_t>(first_finding_), shared_.findings.end());
     return to_kept(premises, furthest_, shared_.counters.of(log_.boot), gaps_end_, own_disk_before(gaps_end_),
-                   findings, shared_.starts.seen_of(log_.boot),
+                   queries_, findings, shared_.starts.seen_of(log_.boot),
                    shared_.tails_of(log_.boot).seen_of(log_.boot), own_state());
   }
 
@@ -185,10 +187,12 @@ class LogCheck {
     Stretches counter;
     Seq gaps_end = 0;
     std::vector<std::pair<Seq, Seq>> own_disk;
-    read_kept(in, std::tie(its_premises, furthest, counter, gaps_end, own_disk));
+    FlagQueries queries = queries_;
+    read_kept(in, std::tie(its_premises, furthest, counter, gaps_end, own_disk, queries));
     if (its_premises != premises || !agree_until(counter, shared_.counters.of(log_.boot), furthest) ||
-        own_disk != own_disk_before(gaps_end))
+        own_disk != own_disk_before(gaps_end) || !queries.still_hold())
       return false;
+    queries_ = std::move(queries);
     std::vector<Finding> findings;
     Bytes start;
     Tails::Start tail;
@@ -333,7 +337,13 @@ class LogCheck {
       return;
     std::erase_if(held.receipts, [&](const Receipt& each) { return !verify_receipt(each, roster_); });
     Corroboration found = corroborate(entry, index, hash, held.receipts, roster_);
-    shared_.heeds_flags = shared_.heeds_flags || !found.contradicting.empty();
+    if (const Counter reading = entry.stamps[index].answer.counter; found.contradicting.size() == 1) {
+      queries_.note({*found.contradicting.begin(),
+                     occasion_of(entry).stated,
+                     std::nullopt,
+                     {reading, reading},
+                     entry.terms.roster_version});
+    }
     if (found.contradicting.empty() || shared_.flags.dismisses(found, entry)) return;
     const FindingKind fault = found.postdated ? FindingKind::postdated : FindingKind::contradicted;
     shared_.report({log_, entry.seq, entry.seq, index, found.refuted ? fault : FindingKind::disputed,
@@ -346,6 +356,7 @@ class LogCheck {
   LogId log_;
   Ending& ending_;
   Dating dating_;
+  FlagQueries queries_;
   Suspicion suspicion_;
   std::multimap<Seq, Digest> roots_;
   MerkleTree tree_;
@@ -415,7 +426,6 @@ Continuity check_continuity(const Archive& archive, const FlagBook& flags, const
   shared.heeds_flags = flags.ever_accused(device);
   for (const DeviceId holder : holders_of(device, *archive.roster()))
     shared.tails.try_emplace(holder, archive.roster(), device, shared.own_disk, flags.is_astray());
-  if (shared.heeds_flags || shared.tails.size() > 1) catalogue = nullptr;
   for (const LogId& log : logs_named(volume, device))
     LogCheck(shared, volume, log, allowed_delay).run(catalogue);
   check_heads(shared, volume, device);

@@ -2,6 +2,7 @@
 
 #include "common/base/wide.h"
 #include "device/bounds/windows.h"
+#include "inquiry/flag_queries.h"
 #include "inquiry/order.h"
 #include "inquiry/trail_book.h"
 
@@ -119,7 +120,12 @@ class StartCheck {
              Counter linked)
       : flags_(flags), start_(start), course_(course), ratings_(ratings), linked_(linked) {}
 
-  auto kept() { return std::tie(linked_, seen_, last_trail_, newest_stamp_, found_, settled_); }
+  auto kept() {
+    return std::tie(linked_, seen_, last_trail_, newest_stamp_, found_, settled_, was_accused_, queries_);
+  }
+  [[nodiscard]] bool still_holds() const {
+    return was_accused_ == flags_.ever_accused(start_.device) && queries_.still_hold();
+  }
   /// It has since been given a reading among those that it had settled.
   [[nodiscard]] bool was_hasty() const { return hasty_; }
 
@@ -214,9 +220,11 @@ class StartCheck {
            !has_jumped(from, to, ratings) && !may_have_slipped(from, to, ratings);
   }
 
-  [[nodiscard]] bool is_accused(Counter reading, const When& when) const {
-    return flags_.ever_accused(start_.device) &&
-           flags_.doubts_counter(start_.device, occasion_in(course_, start_.boot, {reading, reading}, when));
+  bool is_accused(Counter reading, const When& when) {
+    if (!was_accused_) return false;
+    const FlagQuery query{start_.device, when, start_.boot, {reading, reading}};
+    queries_.note(query);
+    return flags_.doubts_counter(start_.device, query.occasion(course_));
   }
 
   /// Of a quick run of like sightings, one every few seconds and the last are enough.
@@ -239,6 +247,8 @@ class StartCheck {
   std::optional<Counter> last_trail_;
   std::optional<Counter> newest_stamp_;
   Stretches found_;
+  bool was_accused_ = flags_.ever_accused(start_.device);
+  FlagQueries queries_{flags_, course_};
 };
 
 /// By the start that made them: the trails that a device signed only at a later one.
@@ -255,14 +265,26 @@ Inherited inherited_by(DeviceId device, Rows& volume, const Roster& roster) {
   return found;
 }
 
+Milestones milestones_of(const LogId& log, Rows& volume, const Catalogue* catalogue) {
+  Milestones found;
+  const auto restore = [&](ByteView state) {
+    from_kept(state, found);
+    return true;
+  };
+  const auto take = [&](const Answer& answer, const Trail*) { found.take(answer.counter, when_of(answer)); };
+  resume(catalogue, log.stream == Stream::stamps ? Pass::course_of_stamps : Pass::course_of_journal, volume,
+         log,
+         {restore, [&](const LogSpan& span) { each_answer(volume, span, take); },
+          [&] { return to_kept(found); }});
+  return found;
+}
+
 Stretches stretches_of(const Roster& roster, const FlagBook& flags, const Member& start, Rows& volume,
                        Course& course, const Catalogue* catalogue, const Inherited& inherited) {
   const Bookmark end{kMaxSeq + 1, kMaxSeq + 1};
-  if (flags.ever_accused(start.device)) {
-    // Any later accusation or answer may change how its earlier readings are dated.
-    catalogue = nullptr;
-    each_answer(volume, start, {}, end,
-                [&](const Answer& answer, const Trail*) { course.add(answer.counter, when_of(answer)); });
+  for (const Stream stream : {Stream::stamps, Stream::journal}) {
+    if (flags.ever_accused(start.device))
+      milestones_of({start.device, start.boot, stream}, volume, catalogue).add_to(course);
   }
   const Seq stamps = place_for_bookmark(catalogue, volume, {start.device, start.boot});
   const Seq journal = place_for_bookmark(catalogue, volume, {start.device, start.boot, Stream::journal});
@@ -276,6 +298,11 @@ Stretches stretches_of(const Roster& roster, const FlagBook& flags, const Member
     if (!from.state.empty() && then != linked) continue;
     StartCheck check(flags, start, course, roster.rules().ratings, linked);
     if (!from.state.empty()) from_kept(from.state, check);
+    if (!check.still_holds()) continue;
+    if (catalogue != nullptr) {
+      catalogue->note_reading({start.device, start.boot}, from.stamps);
+      catalogue->note_reading({start.device, start.boot, Stream::journal}, from.journal);
+    }
     const auto take = [&](const Answer& answer, const Trail* trail) { check.take(answer, trail); };
     Bookmark pause{std::max(from.stamps, stamps), std::max(from.journal, journal)};
     each_answer(volume, start, from, pause, take);

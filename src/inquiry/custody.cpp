@@ -104,6 +104,34 @@ void Custody::check_whole(const Report& report) const {
   }
 }
 
+bool Custody::bears_out(DeviceId device, const std::set<std::string>& roots) const {
+  if (roots.empty()) return true;
+  std::set<Digest> sought;
+  for (const Seal& seal : seals()) {
+    if (!roots.contains(seal.folder.filename())) continue;
+    const auto items = sealed_items(seal, device);
+    if (!items) return false;
+    for (const Summary& item : *items) sought.insert(item.digest);
+  }
+  Volume volume = archive_.volume(device);
+  const auto take_row = [&](const Row& row) { sought.erase(summary_of(row).digest); };
+  for (const Table table : {kDamageTable, kOwnDiskTable}) volume.scan(device_key(table, device), take_row);
+  std::vector<LogSpan> rest = volume.logs(device);
+  for (Seq step = kBlockPlaces; !sought.empty() && !rest.empty(); step *= 2) {
+    for (LogSpan& span : rest) {
+      const LogSpan last{span.log, span.end - std::min(step, span.end), span.end};
+      volume.walk(last, {[&](const Entry& each) { sought.erase(summary_of(each).digest); },
+                         [&](const Receipt& each) { sought.erase(summary_of(each, {}).digest); }});
+      volume.scan(KeyRange{checkpoint_keys({span.log, last.first})[0],
+                           checkpoint_keys({span.log, step == kBlockPlaces ? kMaxSeq : last.end})[0]},
+                  take_row);
+      span.end = last.first;
+    }
+    std::erase_if(rest, [](const LogSpan& each) { return each.end <= each.first; });
+  }
+  return sought.empty();
+}
+
 std::set<std::string> Custody::check_device(DeviceId device, const Report& report) const {
   if (const Cut* cut = archive_.cut()) check_proof(*cut, device, report);
   if (seals().empty()) return {};

@@ -20,6 +20,8 @@ class Custody {
   /// Returns the roots of the seals that it does not bear out, which no later seal may extend.
   std::set<std::string> check_device(DeviceId device,
                                      const Report& report) const;  // NOLINT(modernize-use-nodiscard)
+  /// Whether it has all that those seals add, which is sought from the end of each log backward.
+  [[nodiscard]] bool bears_out(DeviceId device, const std::set<std::string>& roots) const;
   /// Whether the archive holds the entry with this digest, or an excerpt proves that its root does.
   [[nodiscard]] bool covers(const StampId& id, const Digest& item) const;
   /// What was read from the device's own disk. Nobody signs that, so while the sources are as they were

@@ -44,7 +44,7 @@ class DeviceEvents {
     for (const Finding& finding : cut != nullptr ? cut->findings_on(device_) : dossier_.findings()) {
       if (casts_doubt(finding.kind)) found_.doubted.insert(device_);
     }
-    const NoteBook notes = search_.notes(device_, dossier_);
+    const NoteBook notes = search_.notes(device_, dossier_, NoteUse::counting);
     for (const std::string& problem : notes.problems())
       found_.missing.push_back({.log = {device_}, .detail = problem});
     if (const archive::Places places = search_.stamps(volume_, device_, notes); !places.empty()) {

@@ -173,7 +173,12 @@ bool looked_for(const Manifest& manifest, FindingKind kind) {
 /// An earlier version lists the sources themselves.
 bool tells_of_its_sources(const Manifest& sealed, const Cut& fresh) {
   const std::vector<Finding> told = Cut{.manifest = sealed}.findings_on(kWholeArchive.device);
-  const std::vector<Finding> found = fresh.findings_on(kWholeArchive.device);
+  std::vector<Finding> found = fresh.findings_on(kWholeArchive.device);
+  // It may have been made before other times were retired, and then counts their undated stamps.
+  std::erase_if(found, [&](const Finding& each) {
+    return each.kind == FindingKind::uncovered ||
+           (each.kind == FindingKind::awaited && !fresh.selection.may_miss(each));
+  });
   return sealed.version < 3 || std::ranges::all_of(found, [&](const Finding& each) {
            return std::ranges::count(told, each.kind, &Finding::kind) >=
                   std::ranges::count(found, each.kind, &Finding::kind);
@@ -194,21 +199,71 @@ bool lacks_evidence(const Manifest& sealed, const Finding& finding, const Manife
   return finding.kind <= FindingKind::key && !names_every_place(truth.findings, finding, alike);
 }
 
+bool names_any_of(const Finding& finding, const std::vector<LogSpan>& spans) {
+  return std::ranges::any_of(spans, [&](const LogSpan& span) {
+    return span.log == finding.log && span.first <= finding.last && finding.first < span.end;
+  });
+}
+
+/// Leaves what it says of the entries in the excerpt. The evidence for the rest may be retired.
+Manifest::Share as_shown(Manifest::Share share, Rows& excerpt, DeviceId device) {
+  const std::vector<LogSpan> spans = excerpt.logs(device);
+  std::erase_if(share.findings, [&](const Finding& each) {
+    return !is_loss(each.kind) && !is_blind_spot(each.kind) && !names_any_of(each, spans);
+  });
+  StretchesByStart whole = std::exchange(share.stretches, {});
+  for (const LogSpan& span : spans) {
+    Interval<Counter> readings{Counter::never(), {-kMaxCounter}};
+    excerpt.walk(span, {.on_entry = [&](const Entry& entry) {
+                   for (const Stamp& stamp : entry.stamps)
+                     readings = readings.hull({stamp.answer.counter, stamp.answer.counter});
+                 }});
+    for (const auto list : {&Stretches::unbroken, &Stretches::rewound}) {
+      for (const Interval<Counter>& each : whole[span.log.boot].*list) {
+        const Interval<Counter> part{std::max(each.earliest, readings.earliest),
+                                     std::min(each.latest, readings.latest)};
+        if (part.earliest <= part.latest) (share.stretches[span.log.boot].*list).push_back(part);
+      }
+    }
+  }
+  return share;
+}
+
+/// As when a segment has been attached since.
+bool awaits_too_much(const Manifest& sealed, const Cut& fresh) {
+  const auto awaits = [&](const std::pair<const DeviceId, Manifest::Share>& share) {
+    return std::ranges::any_of(share.second.findings, [&](const Finding& each) {
+      return each.kind == FindingKind::awaited && fresh.selection.may_miss(each);
+    });
+  };
+  return std::ranges::any_of(sealed.shares, [&](const auto& share) {
+    const auto now = fresh.manifest.shares.find(share.first);
+    return awaits(share) && (now == fresh.manifest.shares.end() || !awaits(*now));
+  });
+}
+
 /// How a seal's manifest would mislead the reader of an excerpt, for whoever sealed the archive wrote it.
 /// Empty if it would not. `bearing` are the findings that show in the excerpt.
 std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::vector<Finding>& bearing,
-                         const Roster& roster) {
+                         const Archive& archive, Rows& excerpt) {
+  if (awaits_too_much(sealed, fresh)) return "awaits records that are here";
+  const bool has_retired = !archive.snapshot()->retired().empty();
   for (const Finding& finding : bearing) {
     if (!owns_up_to(sealed, finding) && looked_for(sealed, finding.kind))
       return fmt::format("leaves out a finding ({}: {})", name(finding.kind), finding.subject());
   }
   if (!tells_of_its_sources(sealed, fresh)) return "leaves out a finding about its sources";
-  for (const auto& [device, share] : sealed.shares) {
+  for (auto [device, share] : sealed.shares) {
     if (!fresh.selection.has(device)) continue;
     const auto found = fresh.manifest.shares.find(device);
-    const Manifest::Share truth = found == fresh.manifest.shares.end() ? Manifest::Share() : found->second;
+    Manifest::Share truth = found == fresh.manifest.shares.end() ? Manifest::Share() : found->second;
+    if (has_retired) {
+      share = as_shown(std::move(share), excerpt, device);
+      truth = as_shown(std::move(truth), excerpt, device);
+      truth.timeless = std::max(truth.timeless, share.timeless);
+    }
     for (const Finding& finding : share.findings) {
-      if (lacks_evidence(sealed, finding, truth, device, roster))
+      if (lacks_evidence(sealed, finding, truth, device, *archive.roster()))
         return fmt::format("has a finding with no evidence ({}: {})", name(finding.kind), finding.subject());
     }
     if (sealed.version > 1 ? share.timeless != truth.timeless : share.timeless > truth.timeless)
@@ -236,7 +291,7 @@ void adopt_seal(const Archive& archive, const Stocktake& stock, Rows& excerpt,
                           backing_of(finding, excerpt, *archive.roster()) == Backing::evidence;
       (beside ? added : owed).push_back(finding);
     }
-    if (const std::string objection = objection_to(*seal.manifest, fresh, owed, *archive.roster());
+    if (const std::string objection = objection_to(*seal.manifest, fresh, owed, archive, excerpt);
         !objection.empty()) {
       made.passed_over =
           fmt::format("the manifest of root {} {}", seal.folder.filename().string(), objection);
@@ -248,12 +303,6 @@ void adopt_seal(const Archive& archive, const Stocktake& stock, Rows& excerpt,
     cut.added = std::move(added);
   }
   if (cut.manifest.version > 1) cut.overlooked = 0;
-}
-
-bool names_any_of(const Finding& finding, const std::vector<LogSpan>& spans) {
-  return std::ranges::any_of(spans, [&](const LogSpan& span) {
-    return span.log == finding.log && span.first <= finding.last && finding.first < span.end;
-  });
 }
 
 /// Whether a finding shows in the timeline of an excerpt that holds these spans.
@@ -282,7 +331,7 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
     const Stocktake stock =
         take_stock(judge, threads,
                    [&](DeviceId device, Rows& volume, const Inventory& inventory, const Dossier& dossier) {
-                     NoteBook notes = search.notes(device, dossier);
+                     NoteBook notes = search.notes(device, dossier, NoteUse::full);
                      notes.sign_amendments();
                      if (!notes.problems().empty())
                        throw NotProven(fmt::format("device {}: {}. Run `meshtime reconcile` again", device,

@@ -46,9 +46,11 @@ struct Diary {
   bool astray = false;
   std::size_t journals = 0;
   std::optional<Interval<MeshTime>> stamping;
-  std::set<DeviceId> watched;  ///< Whom its vigils are over.
+  std::optional<std::set<DeviceId>> watched;  ///< Whom its vigils are over, once they are known.
+  std::map<BootId, Leads> leads;
 
-  auto kept() { return std::tie(spells, vigils, readings, astray, journals, stamping, watched); }
+  auto kept() { return std::tie(leads, spells, vigils, readings, astray, journals, stamping, watched); }
+  static std::string memo(DeviceId device) { return fmt::format("diary {}", device); }
 };
 
 bool has_stamps_astray(Rows& volume, const LogId& log, const Catalogue* catalogue) {
@@ -69,12 +71,12 @@ bool has_stamps_astray(Rows& volume, const LogId& log, const Catalogue* catalogu
 }
 
 void read_journal(const Archive& archive, Rows& volume, const LogId& log, const Catalogue* catalogue,
-                  Diary& diary) {
+                  Diary& diary, bool afresh = false) {
   JournalSpells journal(archive);
   bool astray = false;
   const auto restore = [&](ByteView state) {
-    from_kept(state, astray, journal);
-    return true;
+    if (!afresh) from_kept(state, astray, journal);
+    return !afresh;
   };
   const auto read = [&](const LogSpan& span) {
     volume.walk(span, {.on_entry = [&](const Entry& entry) {
@@ -83,12 +85,14 @@ void read_journal(const Archive& archive, Rows& volume, const LogId& log, const 
                 }});
   };
   const auto save = [&] {
+    if (afresh) return Bytes();
     journal.thin();
     return journal.has_forgotten_too_much() ? Bytes() : to_kept(astray, journal);
   };
   resume(catalogue, Pass::spells, volume, log, {restore, read, save});
-  if (journal.has_forgotten_too_much()) return read_journal(archive, volume, log, nullptr, diary);
-  journal.end_by_stamps(volume, {log.device, log.boot});
+  if (journal.has_forgotten_too_much()) return read_journal(archive, volume, log, catalogue, diary, true);
+  journal.end_by_stamps(volume, {log.device, log.boot}, catalogue);
+  diary.leads[log.boot] = journal.leads();
   std::ranges::move(journal.spells(), std::back_inserter(diary.spells));
   for (const auto& [start, readings] : journal.readings()) take_in(diary.readings, start, readings);
   diary.astray = diary.astray || astray;
@@ -128,6 +132,12 @@ void take_in(HeardReadings& heard, const LogId& start, Interval<Counter> reading
   known = known.hull(readings);
 }
 
+std::map<BootId, Leads> leads_of(DeviceId hearer, const Catalogue& catalogue) {
+  std::map<BootId, Leads> leads;
+  catalogue.file().recall(Diary::memo(hearer), leads);
+  return leads;
+}
+
 Occasion occasion_of(const Entry& entry) {
   Occasion occasion{.boot = entry.log.boot};
   for (const Stamp& stamp : entry.stamps) take_in(occasion.stated, when_of(stamp.answer));
@@ -143,15 +153,20 @@ Occasion occasion_in(const Course& course, BootId boot, Interval<Counter> readin
 }
 
 void FlagBook::read(const Archive& archive, const CoverBook& covers, std::size_t threads,
-                    const Catalogue* catalogue, const std::optional<archive::Places>& news) {
+                    const Catalogue* catalogue) {
   const std::vector<DeviceId> devices = archive.devices();
   std::map<DeviceId, Diary> diaries;
   for (const DeviceId device : devices) diaries[device];
-  const auto memo = [&](std::size_t job) { return fmt::format("diary {}", devices[job]); };
   run_jobs(threads, devices.size(), [&](std::size_t job) {
     Diary& diary = diaries.at(devices[job]);
-    if (catalogue == nullptr || has_news(news, devices[job]) || !catalogue->file().recall(memo(job), diary))
-      diary = read_diary(archive, devices[job], catalogue);
+    const DeviceId device = devices[job];
+    if (catalogue != nullptr && !catalogue->is_stale(device, Conclusion::diary) &&
+        catalogue->file().recall(Diary::memo(device), diary))
+      return;
+    diary = read_diary(archive, device, catalogue);
+    if (catalogue == nullptr) return;
+    catalogue->file().remember(Diary::memo(device), diary);
+    catalogue->set_fresh(device, Conclusion::diary);
   });
   for (const auto& [device, diary] : diaries) {
     if (diary.stamping) stamping_ = diary.stamping->hull(stamping_.value_or(*diary.stamping));
@@ -173,9 +188,9 @@ void FlagBook::read(const Archive& archive, const CoverBook& covers, std::size_t
     for (const auto& [start, readings] : diary.readings) {
       if (start.device != devices[job] && ever_accused(start.device)) watched.insert(start.device);
     }
-    if (std::exchange(diary.watched, watched) == watched && !has_news(news, devices[job])) return;
+    if (std::exchange(diary.watched, watched) == watched || watched.empty()) return;
     diary.vigils = vigils_by(devices[job], watched, archive, covers, catalogue);
-    if (catalogue != nullptr) catalogue->file().remember(memo(job), diary);
+    if (catalogue != nullptr) catalogue->file().remember(Diary::memo(devices[job]), diary);
   });
   for (const auto& [device, diary] : diaries) {
     for (const Vigil& vigil : diary.vigils) vigils_[vigil.watched.device].push_back(vigil);
@@ -211,6 +226,15 @@ std::vector<const FlagSpell*> FlagBook::against(DeviceId accused, const Occasion
     if (may_meet(spell, occasion)) spells.push_back(&spell);
   }
   return spells;
+}
+
+std::string FlagBook::name_spells(DeviceId accused, const Occasion& occasion) const {
+  std::string names;
+  for (const FlagSpell* spell : against(accused, occasion)) {
+    const FlagSpell& first = *std::ranges::find(spells_.at(accused), spell->accuser, &FlagSpell::accuser);
+    names += fmt::format("{}.{}.{} ", spell->accuser, spell - &first, static_cast<int>(spell->verdict));
+  }
+  return names;
 }
 
 bool FlagBook::doubts_counter(DeviceId device, const Occasion& occasion) const {

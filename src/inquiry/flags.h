@@ -35,6 +35,11 @@ Occasion occasion_in(const Course& course, BootId boot, Interval<Counter> readin
 using HeardReadings = std::map<LogId, Interval<Counter>>;
 void take_in(HeardReadings& heard, const LogId& start, Interval<Counter> readings);
 
+/// For each start likewise: how far the counter of one that heard it was ahead of its own.
+using Leads = std::map<LogId, Interval<Nanos>>;
+/// By each start of the hearer.
+std::map<BootId, Leads> leads_of(DeviceId hearer, const Catalogue& catalogue);
+
 struct FlagSpell {
   DeviceId accuser = 0;
   Verdict verdict = Verdict::bad_clock;
@@ -55,17 +60,19 @@ class FlagBook {
  public:
   explicit FlagBook(const Archive& archive)
       : roster_(archive.roster()), excerpted_(archive.cut() != nullptr) {}
-  /// Reads every journal, or with a catalogue the `news` in them. Only soundly signed accusations count. An
+  /// Reads every journal, or with a catalogue what is new in them. Only soundly signed accusations count. An
   /// excerpt has too few trails to date a spell, so it keeps only the part that the spell's own entries date;
   /// its manifest has the whole archive's findings.
   void read(const Archive& archive, const CoverBook& covers, std::size_t threads,
-            const Catalogue* catalogue = nullptr, const std::optional<archive::Places>& news = std::nullopt);
+            const Catalogue* catalogue = nullptr);
   auto kept() { return std::tie(spells_, vigils_, hearers_, readings_, journals_, astray_, stamping_); }
 
   [[nodiscard]] bool ever_accused(DeviceId device) const { return spells_.contains(device); }
   /// Why the device may have been faulty within a minute of the occasion. Absent if nobody says so but
   /// accusers that were themselves convicted.
   [[nodiscard]] std::optional<Charge> case_against(DeviceId accused, const Occasion& occasion) const;
+  /// Differs between two occasions unless the same spells may lie within a minute of both.
+  [[nodiscard]] std::string name_spells(DeviceId accused, const Occasion& occasion) const;
   /// Whether anybody accused it of more than a faulty feed, within a minute of the occasion.
   [[nodiscard]] bool doubts_counter(DeviceId device, const Occasion& occasion) const;
   /// More devices accused it than can have been lying, within a minute of the occasion.

@@ -164,7 +164,8 @@ std::optional<archive::Places> news_since(const Judge& judge, const std::optiona
   if (judge.catalogue() == nullptr || !seal ||
       !judge.catalogue()->file().recall(memo_of_cover(seal->folder), cursor))
     return std::nullopt;
-  return judge.archive().snapshot()->touched_since(cursor);
+  const archive::SnapshotPtr shown = judge.archive().snapshot();
+  return shown->touched_by({cursor.count, shown->count()}, shown->retired().end() > cursor.count);
 }
 
 std::optional<SealHead> seal_to_extend(const Judge& judge, std::size_t threads) {
@@ -218,6 +219,23 @@ void note_sealed(const Judge& judge, const std::filesystem::path& seal) {
     catalogue->file().remember(memo_of_cover(seal), judge.archive().snapshot()->cursor());
     catalogue->file().remember(memo_of_seal(seal), true);
   }
+}
+
+void note_moved(const Archive& archive, const Catalogue& catalogue, const Changes& changes) {
+  if (changes.retired.empty() && changes.attached_counts.empty()) return;
+  MemoFile& file = catalogue.file();
+  RangeSet unsealed;
+  file.recall("retired unsealed", unsealed);
+  std::uint64_t covered = 0;
+  for (const SealHead& seal : heads_of_seals(archive)) {
+    if (!(unsealed & changes.attached_counts).empty()) file.forget(memo_of_cover(seal.folder));
+    if (archive::Cursor cursor; file.recall(memo_of_cover(seal.folder), cursor))
+      covered = std::max(covered, cursor.count);
+  }
+  for (const auto& segment : changes.retired) {
+    if (segment->name().end > covered) unsealed.add({segment->name().first, segment->name().end});
+  }
+  file.remember("retired unsealed", unsealed - changes.attached_counts);
 }
 
 Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVisitor& visit) {

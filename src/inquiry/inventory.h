@@ -35,4 +35,7 @@ Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVis
 /// Tells the catalogue that this seal, just made, covers all that the judge saw.
 void note_sealed(const Judge& judge, const std::filesystem::path& seal);
 
+/// What was retired before any seal covered it must be listed once it is back.
+void note_moved(const Archive& archive, const Catalogue& catalogue, const Changes& changes);
+
 }  // namespace meshtime::inquiry

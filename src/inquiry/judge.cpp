@@ -4,6 +4,7 @@
 
 #include "host/os/workers.h"
 #include "inquiry/excerpt_rows.h"
+#include "inquiry/inventory.h"
 #include "inquiry/order.h"
 #include "inquiry/readings.h"
 
@@ -12,6 +13,13 @@ namespace meshtime::inquiry {
 namespace {
 
 std::string memo_of(DeviceId device) { return fmt::format("examined {}", device); }
+
+/// Two witnesses whose keys were both stolen count as one.
+bool rests_on_witnesses(const Finding& finding) {
+  using enum FindingKind;
+  return finding.kind == rewritten || finding.kind == postdated || finding.kind == contradicted ||
+         finding.kind == disputed;
+}
 
 }  // namespace
 
@@ -69,46 +77,66 @@ Judge::Judge(const Archive& archive, std::size_t threads, Nanos allowed_delay, b
   }
   MemoFile& file = catalogue_->file();
   // Another command may take the lock between any two of these.
-  while (afresh || !file.lock(MemoFile::Lock::shared, threads) || !has_checked_every_seal()) {
+  while (afresh || !file.lock(MemoFile::Lock::shared, threads) || !unchecked_seals().empty()) {
     file.lock(MemoFile::Lock::exclusive, threads);
-    catch_up(file.begin_update(std::exchange(afresh, false)), threads);
+    expect(file.begin_update(std::exchange(afresh, false)));
+    catch_up(threads);
     file.commit();
   }
   file.recall("flags", flags_);
 }
 
-bool Judge::has_checked_every_seal() const {
-  return std::ranges::all_of(roots_of(archive_), [&](const std::string& root) {
-    return catalogue_->file().recall(memo_of_seal(archive_.path() / kSealsFolder / root));
-  });
+std::set<std::string> Judge::unchecked_seals() const {
+  std::set<std::string> roots;
+  for (const std::string& root : roots_of(archive_)) {
+    if (!catalogue_->file().recall(memo_of_seal(archive_.path() / kSealsFolder / root))) roots.insert(root);
+  }
+  return roots;
 }
 
-void Judge::catch_up(const std::optional<archive::Places>& news, std::size_t threads) {
+void Judge::expect(const Changes& changes) const {
+  catalogue_->expect(changes);
+  note_moved(archive_, *catalogue_, changes);
+  for (const DeviceId device :
+       changes.has_attached_unseen || !changes.rekeyed.empty() ? devices() : std::vector<DeviceId>()) {
+    if (changes.has_attached_unseen) catalogue_->set_stale(device, Conclusion::custody);
+    if (Examined found; !changes.rekeyed.empty() && catalogue_->file().recall(memo_of(device), found) &&
+                        std::ranges::any_of(found.logs.findings, rests_on_witnesses)) {
+      drop_bookmarks(*catalogue_, device);
+      catalogue_->set_stale(device, Conclusion::logs);
+    }
+  }
+}
+
+void Judge::catch_up(std::size_t threads) {
   MemoFile& file = catalogue_->file();
-  catalogue_->take(news, threads);
+  catalogue_->index(threads);
   const bool was_astray = file.recall("flags", flags_) && flags_.is_astray();
   flags_ = FlagBook(archive_);
-  flags_.read(archive_, covers_, threads, catalogue_.get(), news);
+  flags_.read(archive_, covers_, threads, catalogue_.get());
   file.remember("flags", flags_);
-  const bool redated = was_astray != flags_.is_astray();
-  if (redated) file.run("DELETE FROM bookmarks WHERE pass >= ?", {static_cast<std::int64_t>(Pass::stamps)});
-  const bool has_new_seal = !has_checked_every_seal();
-  for (const std::string& root : roots_of(archive_))
-    file.remember(memo_of_seal(archive_.path() / kSealsFolder / root), true);
   const std::vector<DeviceId> all = devices();
+  if (was_astray != flags_.is_astray()) {
+    file.run("DELETE FROM bookmarks WHERE pass >= ?", {static_cast<std::int64_t>(Pass::stamps)});
+    for (const DeviceId device : all) catalogue_->set_stale(device, Conclusion::logs);
+  }
+  const std::set<std::string> new_seals = unchecked_seals();
   run_jobs(threads, all.size(), [&](std::size_t job) {
     const DeviceId device = all[job];
     Examined found;
-    const bool is_known = file.recall(memo_of(device), found);
-    const bool has_changed = !is_known || has_news(news, device);
-    const bool of_custody = has_new_seal || !is_known || (has_changed && !found.broken_seals.empty());
-    const bool of_logs =
-        has_changed || has_new_seal || redated || found.logs.heeds_flags || flags_.ever_accused(device);
-    if (of_custody) check_custody(device, found);
-    if (of_logs)
-      found.logs = check_continuity(archive_, flags_, custody_, device, allowed_delay_, catalogue_.get());
-    if (of_logs) file.remember(memo_of(device), found);
+    const bool is_new =
+        !file.recall(memo_of(device), found) || catalogue_->is_stale(device, Conclusion::custody);
+    const bool has_changed = is_new || !new_seals.empty() || catalogue_->is_stale(device, Conclusion::logs);
+    if (!has_changed && !found.logs.heeds_flags && !flags_.ever_accused(device)) return;
+    if (is_new || (has_changed && !found.broken_seals.empty()) || !custody_.bears_out(device, new_seals))
+      check_custody(device, found);
+    found.logs = check_continuity(archive_, flags_, custody_, device, allowed_delay_, catalogue_.get());
+    file.remember(memo_of(device), found);
+    for (const Conclusion which : {Conclusion::custody, Conclusion::logs})
+      catalogue_->set_fresh(device, which);
   });
+  for (const std::string& root : new_seals)
+    file.remember(memo_of_seal(archive_.path() / kSealsFolder / root), true);
 }
 
 void Judge::check_custody(DeviceId device, Examined& found) const {

@@ -82,8 +82,9 @@ class Judge {
     auto kept() { return std::tie(broken_seals, of_custody, logs); }
   };
 
-  [[nodiscard]] bool has_checked_every_seal() const;
-  void catch_up(const std::optional<archive::Places>& news, std::size_t threads);
+  [[nodiscard]] std::set<std::string> unchecked_seals() const;
+  void expect(const Changes& changes) const;
+  void catch_up(std::size_t threads);
   void check_custody(DeviceId device, Examined& found) const;
   [[nodiscard]] Examined examined(DeviceId device) const;
   /// What is wrong with the seals as a whole, and the devices that they name.

@@ -23,7 +23,8 @@ Interval<Counter> reach_of(const OpenNote& note) {
 /// Makes a note allow for all that the logs show, as `reconcile` would. An excerpt may hold too little of
 /// them, so there a note that allows for steps is taken at its word, and any other counts only where the logs
 /// bear it out.
-void amend(std::vector<OpenNote>& notes, const Judge& judge, const CounterBook& counters) {
+void amend(std::vector<OpenNote>& notes, const Judge& judge, const CounterBook& counters,
+           const NoteFilter& wanted) {
   const Archive& archive = judge.archive();
   std::map<BootId, std::pair<Stretches, UnseenSteps>> starts;
   for (OpenNote& note : notes) {
@@ -35,13 +36,14 @@ void amend(std::vector<OpenNote>& notes, const Judge& judge, const CounterBook& 
                          archive.excerpt()
                              ? find_stretches(*archive.roster(), judge.flags(), note.issuer, volume, course)
                              : counters.of(note.issuer.boot),
-                         UnseenSteps(judge, volume, note.issuer));
+                         UnseenSteps(judge, note.issuer));
     }
     auto& [counter, steps] = starts.at(note.issuer.boot);
     if (!counter.unbroken.empty() && note.span.earliest < counter.unbroken[0].earliest) {
       note.watched_from = counter.unbroken[0].earliest;
       note.amended = true;
     }
+    if (wanted && wanted(note) == NoteUse::counting) continue;
     Watch watch = steps.within(reach_of(note));
     watch.unwatched = archive.excerpt() && !counter.is_unbroken(reach_of(note));
     allow_for(note, watch);
@@ -94,7 +96,7 @@ NoteBook::NoteBook(const std::vector<Bytes>& notes, const RosterPtr& roster) : r
 }
 
 NoteBook::NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier,
-                   const std::vector<Bytes>& more, const std::function<bool(const OpenNote&)>& wanted)
+                   const std::vector<Bytes>& more, const NoteFilter& wanted)
     : roster_(judge.archive().roster()) {
   const Archive& archive = judge.archive();
   open(archive.notes(device));
@@ -111,9 +113,9 @@ NoteBook::NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier,
       if (cut != nullptr) uncovered_.insert(origin.item);
     }
     if (foreign) problems_.emplace_back("a note's landmark is not in the archive");
-    return foreign || (wanted && !wanted(note));
+    return foreign || (wanted && wanted(note) == NoteUse::none);
   });
-  amend(notes_, judge, dossier.counters());
+  amend(notes_, judge, dossier.counters(), wanted);
   put_estimates_last();
   const Dossier whole(listed ? cut->findings_on(device) : std::vector<Finding>(),
                       listed ? dossier.counters() : CounterBook());

@@ -7,6 +7,13 @@
 
 namespace meshtime::inquiry {
 
+enum class NoteUse : std::uint8_t {
+  none,
+  counting,  ///< It matters only whether its stamps get a time, and not which.
+  full,
+};
+using NoteFilter = std::function<NoteUse(const OpenNote&)>;
+
 /// Whether a landmark is in doubt or from after its key's revocation, or the note takes the issuer's counter
 /// to be unbroken, and it is not known to be, from the note's first instant to its last.
 bool is_doubted(const OpenNote& note, const Judge& judge, const Dossier& dossier);
@@ -16,7 +23,8 @@ bool may_bear_on(const OpenNote& note, Interval<MeshTime> span);
 /// Picks the notes that are about one stamp.
 inline auto covering(const Answer& answer) {
   return [answer](const OpenNote& note) {
-    return note.issuer.boot == answer.boot && note.span.contains(answer.counter);
+    return note.issuer.boot == answer.boot && note.span.contains(answer.counter) ? NoteUse::full
+                                                                                 : NoteUse::none;
   };
 }
 
@@ -29,7 +37,7 @@ class NoteBook {
   /// whose landmarks the archive lacks.
   /// Given `wanted`, it only checks the form of the rest, and leaves them out.
   NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier, const std::vector<Bytes>& more = {},
-           const std::function<bool(const OpenNote&)>& wanted = {});
+           const NoteFilter& wanted = {});
 
   /// A note that proves less than it says must not be handed on. This puts notes that say no more in its
   /// place, signed by a key that is then forgotten.

@@ -61,13 +61,15 @@ class Reconciler {
         volume_(volume),
         issuer_(issuer),
         counter_(dossier.counters().of(issuer.boot)),
-        unseen_steps_(judge, volume, issuer),
+        unseen_steps_(judge, issuer),
         counts_(counts) {}
 
   /// Narrows the stamps that lacked mesh time or an anchor, and adds the long spans without the former to
   /// `splits`.
-  void narrow(Splits& splits) {
-    Landmarks landmarks = find_landmarks(volume_, issuer_);
+  void narrow(Splits& splits, bool wants_truth) {
+    Landmarks landmarks =
+        focus_on(catalogue_ != nullptr ? catalogue_->loose_blocks(log_, wants_truth) : Blocks(), wants_truth);
+    if (catalogue_ != nullptr) counts_.records += catalogue_->extent(log_).second;
     scales_ = {{"mesh", std::move(landmarks.mesh),
                 [](const Answer& each) { return each.status != Status::synchronized; },
                 [](const Answer& each) { return !each.interval; }},
@@ -75,7 +77,7 @@ class Reconciler {
                 [](const Answer& each) { return !each.true_interval; }}};
     write_notes();
     write_estimates();
-    each_stamp(volume_, issuer_,
+    each_stamp(volume_, issuer_, places_,
                [&](const Entry& entry, std::size_t index) { count(timing_of(entry, index)); });
     const std::vector<Landmark>& mesh = scales_[0].landmarks;
     for (const auto& [key, run] : scales_[0].runs) {
@@ -95,18 +97,46 @@ class Reconciler {
       };
       return answer.status == Status::synchronized && std::any_of(splits.begin(), splits.end(), holds);
     };
-    scales_ = {{"split", landmarks_around(find_landmarks(volume_, issuer_).mesh, splits), wants, wants}};
+    Blocks blocks;
+    for (const Interval<MeshTime>& split : catalogue_ != nullptr ? splits : Splits())
+      std::ranges::copy(catalogue_->blocks(log_, false, split), std::back_inserter(blocks));
+    for (Catalogue::Block& block : blocks) block.readings = widened_to(splits, block);
+    scales_ = {{"split", landmarks_around(focus_on(blocks, false).mesh, splits), wants, wants}};
     write_notes();
   }
 
  private:
+  using Blocks = std::vector<Catalogue::Block>;
+
+  /// Its readings, and all those in the splits that it reaches into.
+  static Interval<Counter> widened_to(const Splits& splits, const Catalogue::Block& block) {
+    Nanos margin = 0;
+    for (const Interval<MeshTime>& split : splits) {
+      if (split.overlaps(block.reach)) margin = std::clamp(split.width(), margin, kMaxCounter);
+    }
+    return {std::max(block.readings.earliest, Counter{-kMaxCounter}) - margin,
+            std::min(block.readings.latest, Counter{kMaxCounter}) + margin};
+  }
+
+  /// With a catalogue, only the stamps of these blocks are looked at from here on.
+  Landmarks focus_on(const Blocks& blocks, bool wants_truth) {
+    places_ = catalogue_ != nullptr ? RangeSet() : RangeSet(0, kMaxSeq + 1);
+    std::vector<Interval<Counter>> spans;
+    for (const Catalogue::Block& block : blocks) {
+      if (spans.empty() || (&block - 1)->places.end != block.places.first) spans.push_back(block.readings);
+      spans.back() = spans.back().hull(block.readings);
+      places_.add(block.places);
+    }
+    return find_landmarks(volume_, issuer_, catalogue_, spans, wants_truth);
+  }
+
   void write_notes() {
-    each_stamp(volume_, issuer_,
+    each_stamp(volume_, issuer_, places_,
                [&](const Entry& entry, std::size_t index) { join_run(entry.stamps[index].answer); });
     for (Scale& scale : scales_) {
       for (auto& [key, run] : scale.runs) draft(scale, key.first, run);
     }
-    each_stamp(volume_, issuer_,
+    each_stamp(volume_, issuer_, places_,
                [&](const Entry& entry, std::size_t index) { try_notes(timing_of(entry, index)); });
     for (const Scale& scale : scales_) {
       for (const auto& [key, run] : scale.runs) publish(scale.name, run);
@@ -137,7 +167,7 @@ class Reconciler {
   void write_estimates() {
     const std::vector<Interval<Counter>>& stretches = counter_.unbroken;
     std::map<std::size_t, std::pair<Interval<Counter>, std::uint64_t>> runs;  // By the next stretch.
-    each_stamp(volume_, issuer_, [&](const Entry& entry, std::size_t index) {
+    each_stamp(volume_, issuer_, places_, [&](const Entry& entry, std::size_t index) {
       const Answer& answer = entry.stamps[index].answer;
       if (!is_unwatched(answer)) return;
       const auto next = std::ranges::lower_bound(stretches, answer.counter, {}, &Interval<Counter>::latest);
@@ -221,7 +251,7 @@ class Reconciler {
   void count(const Timing& timing) {
     const Answer& before = timing.answer;
     const Answer after = try_notes(timing);
-    ++counts_.records;
+    if (catalogue_ == nullptr) ++counts_.records;
     if (after.interval != before.interval) ++(before.interval ? counts_.narrower : counts_.dated);
     if (after.true_interval != before.true_interval) ++counts_.narrower_true;
   }
@@ -244,6 +274,9 @@ class Reconciler {
   UnseenSteps unseen_steps_;
   ReconcileCounts& counts_;
   std::vector<Scale> scales_;
+  const Catalogue* catalogue_ = judge_.catalogue();
+  LogId log_{issuer_.device, issuer_.boot};
+  RangeSet places_;
 };
 
 Splits longest_distinct(const std::vector<Splits>& by_device) {
@@ -277,11 +310,14 @@ void reconcile(const Archive& archive, const KeyPair& key, std::size_t threads, 
         step({judge, dossier, key, volume, {device, span.log.boot}, counts});
     }
   };
+  bool has_had_anchors = false;
+  for (std::uint32_t version = archive.roster()->version(); version > 0 && !has_had_anchors; --version)
+    has_had_anchors = archive.roster()->at_version(version)->has_anchors();
   std::vector<Splits> seen(devices.size());
   run_jobs(threads, devices.size(), [&](std::size_t job) {
     // Logs collected since the last run may have put one of its notes in doubt.
     archive.drop_notes(devices[job]);
-    each_start(devices[job], [&](Reconciler start) { start.narrow(seen[job]); });
+    each_start(devices[job], [&](Reconciler start) { start.narrow(seen[job], has_had_anchors); });
     ++counts.devices;
   });
   const Splits splits = longest_distinct(seen);

@@ -55,7 +55,7 @@ Times times_of(const Segment& retired) {
 /// Goes through a segment's items in order.
 class Sifter {
  public:
-  explicit Sifter(const Archive& archive) : archive_(archive) {}
+  explicit Sifter(archive::SnapshotPtr files) : files_(std::move(files)) {}
 
   void take(const archive::Item& item) {
     const Table table{item.key[0]};
@@ -103,13 +103,13 @@ class Sifter {
   /// Its entry is in another segment, or has not come.
   void take_stray(const Receipt& receipt) {
     if (!volume_ || volume_->first != receipt.log.device)
-      volume_.emplace(receipt.log.device, archive_.volume(receipt.log.device));
+      volume_.emplace(receipt.log.device, Volume(files_, receipt.log.device));
     const auto entry = volume_->second.entry(receipt.log, receipt.seq);
     times_.add(entry ? undigested_summary_of(*entry).reach
                      : receipt.reading.interval.value_or(receipt.interval.value_or(kNoTime)));
   }
 
-  const Archive& archive_;
+  archive::SnapshotPtr files_;
   std::optional<std::pair<DeviceId, Volume>> volume_;
   std::pair<LogId, Seq> last_place_;
   Times times_;
@@ -178,11 +178,13 @@ std::multimap<LogId, Absence> absences_of(DeviceId device, const archive::Snapsh
 
 }  // namespace
 
-void leave_remains(const Archive& archive, const std::shared_ptr<const Segment>& segment) {
-  Sifter sifter(archive);
+void leave_remains(const Archive& archive, const std::shared_ptr<const Segment>& segment,
+                   const std::function<void()>& step) {
+  Sifter sifter(archive.snapshot());
   const archive::Source source = archive::source_of(segment);
   for (archive::Items pack = source.next_items(); !pack.empty(); pack = source.next_items()) {
     for (const archive::Item& item : pack) sifter.take(item);
+    step();
   }
   archive.store().repeat(sifter.staying());
   const Draft draft(archive.store().folder() / "draft");

@@ -7,7 +7,8 @@
 namespace meshtime::inquiry {
 
 /// Writes the file, and adds to the archive again whatever bears on other times than the segment's own.
-void leave_remains(const Archive& archive, const std::shared_ptr<const archive::Segment>& segment);
+void leave_remains(const Archive& archive, const std::shared_ptr<const archive::Segment>& segment,
+                   const std::function<void()>& step);
 
 /// From the first to the last time that its items bear on.
 Interval<MeshTime> time_of(const archive::Segment& retired);

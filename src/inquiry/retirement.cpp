@@ -22,6 +22,9 @@ using archive::Segment;
 
 /// The length of what a `Draft` adds to a name.
 constexpr std::size_t kDraftEnding = 17;
+constexpr const char* kRetentionFile = "keep-days";
+constexpr const char* kReleasedFile = "released";
+constexpr std::int64_t kReleasedForS = 3600;
 constexpr const char* kConfirmedFile = "confirmed";
 /// Enough for a daily `collect` that is a little late.
 constexpr std::int64_t kConfirmedForS = std::int64_t{30} * 3600;
@@ -47,22 +50,34 @@ void copy_segment(const archive::SegmentName& name, const fs::path& from, const 
 
 }  // namespace
 
+archive::Segments old_segments(const archive::Snapshot& files, std::chrono::seconds age) {
+  archive::Segments old = files.segments;
+  std::erase_if(old, [&](const auto& each) {
+    return each->is_retired() || now_s() - each->cover().closed_s < age.count();
+  });
+  return old;
+}
+
 Retired retire(const Archive& archive, std::chrono::seconds age,
-               const std::function<void(const Segment&)>& secure) {
+               const std::function<void(const Segment&)>& secure, const std::set<std::string>* only,
+               const std::function<void()>& step) {
   archive::Store& store = archive.store();
   const Descriptor no_merging = archive.upkeep().lock_segments();
   Retired done;
-  for (const archive::SnapshotPtr now = store.snapshot(); const auto& segment : now->segments) {
+  for (const auto& old : old_segments(*store.snapshot(), age)) {
     // The caller knows nothing of what came after it looked.
-    if (segment->is_retired() || segment->name().end > archive.snapshot()->count() ||
-        now_s() - segment->cover().closed_s < age.count())
+    if (old->name().end > archive.snapshot()->count() ||
+        (only != nullptr && !only->contains(old->name().text())))
       continue;
-    segment->check();
+    // Other threads would wait while theirs was checked.
+    const auto segment =
+        std::make_shared<const Segment>(store.folder(), old->name(), archive::OnDamage::refuse);
+    segment->check(step);
     if (segment->health().damaged || segment->health().bad_list)
       throw BadInput(fmt::format("{} is damaged: run `meshtime segments mend` first",
                                  segment->file(kDataEnding).string()));
     secure(*segment);
-    leave_remains(archive, segment);
+    leave_remains(archive, segment, step);
     fs::remove(segment->file(kDataEnding));
     ++done.segments;
     done.bytes += segment->bytes();
@@ -98,6 +113,32 @@ Retired attach(const Archive& archive, const fs::path& from, Interval<MeshTime> 
     done.bytes += fs::file_size(folder / file);
   }
   return done;
+}
+
+void set_retention(const Archive& archive, std::optional<std::chrono::days> age) {
+  const fs::path file = archive.store().folder() / kRetentionFile;
+  if (retention_of(archive) == age) return;
+  age ? publish_file(file, bytes_of(fmt::format("{}\n", age->count())), Publish::replace)
+      : void(fs::remove(file));
+}
+
+std::optional<std::chrono::days> retention_of(const Archive& archive) {
+  int days = 0;
+  return std::ifstream(archive.store().folder() / kRetentionFile) >> days
+             ? std::optional(std::chrono::days(days))
+             : std::nullopt;
+}
+
+void release(const Archive& archive, const std::set<std::string>& names) {
+  publish_file(archive.store().folder() / kReleasedFile,
+               bytes_of(fmt::format("{}\n{}\n", now_s(), fmt::join(names, "\n"))), Publish::replace);
+}
+
+std::set<std::string> lately_released(const Archive& archive) {
+  std::ifstream file(archive.store().folder() / kReleasedFile);
+  if (std::int64_t since = 0; !(file >> since) || since < 0 || std::abs(now_s() - since) > kReleasedForS)
+    return {};
+  return {std::istream_iterator<std::string>(file), {}};
 }
 
 void confirm_retired(const Archive& archive) {

@@ -2,7 +2,7 @@
 
 #include "common/base/error.h"
 #include "device/evidence/part.h"
-#include "inquiry/landmarks.h"
+#include "inquiry/catalogue/bookmarks.h"
 #include "inquiry/order.h"
 
 namespace meshtime::inquiry {
@@ -23,7 +23,11 @@ void JournalSpells::take(const Entry& entry) {
     for (const TrailLink& link : trail.links) {
       hear(link.neighbour);
       const Counter theirs{std::clamp(link.theirs, -kMaxCounter, kMaxCounter)};
-      take_in(readings_, {link.neighbour.device, link.neighbour.boot}, {theirs, theirs});
+      const LogId start{link.neighbour.device, link.neighbour.boot};
+      take_in(readings_, start, {theirs, theirs});
+      const Nanos lead = std::clamp(last_.ns, -kMaxCounter, kMaxCounter) - theirs.ns;
+      Interval<Nanos>& leads = leads_.try_emplace(start, Interval<Nanos>{lead, lead}).first->second;
+      leads = leads.hull({lead, lead});
     }
   }
   for (const Note& note : entry.notes) {
@@ -57,29 +61,44 @@ void JournalSpells::take(const Entry& entry, const LoggedAccusation& logged) {
   raised_[open->second].mute_until = mute_until;
 }
 
-void JournalSpells::end_by_stamps(Rows& volume, const Member& start) {
+void JournalSpells::end_by_stamps(Rows& volume, const Member& start, const Catalogue* catalogue) {
+  std::map<DeviceId, Counter> quiet_from;
+  for (const auto& [device, index] : open_) {
+    // Past its ration, it may have raised the flag again without logging that.
+    if (const std::vector<Counter>& accused = accused_at_.at(device); std::ssize(accused) < kFlagsAtOnce)
+      quiet_from[device] = std::ranges::max(accused) + kFlagDelay;
+  }
+  if (excerpted_ || quiet_from.empty()) return;
+  std::map<DeviceId, Counter> relied_on;
   const auto end_by = [&](const Bearing& bearing, const Entry& entry) {
     for (const Voucher& voucher : bearing.vouchers) {
-      if (!open_.contains(voucher.device) ||
-          std::ranges::count(bearing.left_out, voucher.device, &LeftOut::device) > 0)
-        continue;
-      const std::vector<Counter>& accused = accused_at_.at(voucher.device);
-      // Past its ration, it may have raised the flag again without logging that.
-      if (std::ssize(accused) < kFlagsAtOnce &&
-          Counter{bearing.at} > std::ranges::max(accused) + kFlagDelay && is_signed(verifier_, entry))
-        raised_[open_.extract(voucher.device).mapped()].to = Counter{bearing.at};
+      if (quiet_from.contains(voucher.device) && !relied_on.contains(voucher.device) &&
+          std::ranges::count(bearing.left_out, voucher.device, &LeftOut::device) == 0 &&
+          Counter{bearing.at} > quiet_from[voucher.device] && is_signed(verifier_, entry))
+        relied_on[voucher.device] = Counter{bearing.at};
     }
   };
-  if (excerpted_ || open_.empty()) return;
-  each_stamp(volume, start, [&](const Entry& entry, std::size_t index) {
-    try {
-      for (const PartPtr& part :
-           open_.empty() ? std::vector<PartPtr>() : verifier_.open_parts(entry, index)) {
-        if (const auto* on = std::get_if<BearingPart>(&part->content)) end_by(on->bearing, entry);
+  const auto take_entry = [&](const Entry& entry) {
+    for (std::size_t index = 0; index < entry.stamps.size() && relied_on.size() < quiet_from.size();
+         ++index) {
+      try {
+        for (const PartPtr& part : verifier_.open_parts(entry, index)) {
+          if (const auto* on = std::get_if<BearingPart>(&part->content)) end_by(on->bearing, entry);
+        }
+      } catch (const NotProven&) {  // NOLINT(bugprone-empty-catch): the audit names that stamp.
       }
-    } catch (const NotProven&) {  // NOLINT(bugprone-empty-catch): the audit names that stamp.
     }
-  });
+  };
+  const auto restore = [&](ByteView state) {
+    std::map<DeviceId, Counter> then;
+    from_kept(state, then);
+    if (then == quiet_from) from_kept(state, then, relied_on);
+    return then == quiet_from;
+  };
+  resume(catalogue, Pass::reliance, volume, {start.device, start.boot},
+         {restore, [&](const LogSpan& span) { volume.walk(span, {.on_entry = take_entry}); },
+          [&] { return to_kept(quiet_from, relied_on); }});
+  for (const auto& [device, reading] : relied_on) raised_[open_.extract(device).mapped()].to = reading;
 }
 
 void JournalSpells::thin() {

@@ -23,17 +23,18 @@ class JournalSpells {
   /// Earlier releases could fail to log a clearing. But a device relies on no neighbour that it has flagged,
   /// so this ends each open spell at the first later stamp of that start whose evidence relies on the
   /// accused.
-  void end_by_stamps(Rows& volume, const Member& start);
+  void end_by_stamps(Rows& volume, const Member& start, const Catalogue* catalogue);
   [[nodiscard]] std::vector<LoggedSpell> spells() const;
   [[nodiscard]] const HeardReadings& readings() const { return readings_; }
+  [[nodiscard]] const Leads& leads() const { return leads_; }
 
   /// Forgets how to date readings that are well past, and far from any spell.
   void thin();
   /// The counter has since gone back among those, so the journal must be read again from its beginning.
   [[nodiscard]] bool has_forgotten_too_much() const { return went_back_; }
   auto kept() {
-    return std::tie(course_, raised_, open_, paid_at_, accused_at_, readings_, last_heard_, unheard_, last_,
-                    thinned_to_);
+    return std::tie(course_, raised_, open_, paid_at_, accused_at_, readings_, leads_, last_heard_, unheard_,
+                    last_, thinned_to_);
   }
 
  private:
@@ -58,6 +59,7 @@ class JournalSpells {
   std::map<DeviceId, Counter> paid_at_;
   std::map<DeviceId, std::vector<Counter>> accused_at_;
   HeardReadings readings_;
+  Leads leads_;
   std::map<DeviceId, BootId> last_heard_;
   std::multimap<DeviceId, std::size_t> unheard_;  ///< Spells with no link to their accused since they began.
   Counter last_;

@@ -5,14 +5,16 @@
 #include "verify/standing.h"
 
 namespace meshtime::inquiry {
+namespace {
 
-Occasion Suspicion::occasion(const Entry& entry, const std::vector<Receipt>& receipts) const {
+FlagQuery query_for(const Entry& entry, const std::vector<Receipt>& receipts) {
   const auto [first, last] =
       std::ranges::minmax_element(entry.stamps, {}, [](const Stamp& stamp) { return stamp.answer.counter; });
-  Occasion found = occasion_in(counters_.course(entry.log.boot), entry.log.boot,
-                               {first->answer.counter, last->answer.counter}, occasion_of(entry).stated);
-  found.roster = named_roster(entry, flags_.roster());
-  if (found.stated.empty()) found.stated = found.carried;
+  FlagQuery query{entry.log.device,
+                  occasion_of(entry).stated,
+                  entry.log.boot,
+                  {first->answer.counter, last->answer.counter},
+                  entry.terms.roster_version};
   // A faulty issuer's own time may be far out, so the first receipt dates the entry too.
   const Receipt* held = nullptr;
   for (const Receipt& receipt : receipts) {
@@ -21,14 +23,19 @@ Occasion Suspicion::occasion(const Entry& entry, const std::vector<Receipt>& rec
       held = &receipt;
   }
   if (held != nullptr)
-    take_in(found.stated, when_of({.era = era_beside(entry, held->era), .interval = held->interval}));
-  return found;
+    query.held = when_of({.era = era_beside(entry, held->era), .interval = held->interval});
+  return query;
 }
+
+}  // namespace
 
 void Suspicion::take(const Entry& entry, const std::vector<Receipt>& receipts) {
   if (entry.stamps.empty()) return;
   if (flags_.ever_accused(entry.log.device)) {
-    const Occasion when = occasion(entry, receipts);
+    const FlagQuery query = query_for(entry, receipts);
+    queries_.note(query);
+    Occasion when = query.occasion(counters_.course(entry.log.boot));
+    when.roster = named_roster(entry, flags_.roster());
     auto charge = flags_.case_against(entry.log.device, when);
     if (charge && (!flags_.leaves_lone_witnesses_to_manifest() || flags_.convicted(entry.log.device, when)))
       accused_.add({entry.log, entry.seq, entry.seq, std::nullopt, charge->kind, std::move(charge->detail)});

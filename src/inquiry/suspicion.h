@@ -5,13 +5,14 @@
 
 #include "inquiry/counters.h"
 #include "inquiry/findings.h"
+#include "inquiry/flag_queries.h"
 
 namespace meshtime::inquiry {
 
 class Suspicion {
  public:
-  Suspicion(const FlagBook& flags, const CounterBook& counters, const Report& report)
-      : flags_(flags), counters_(counters), accused_(report), admitted_(report) {}
+  Suspicion(const FlagBook& flags, const CounterBook& counters, FlagQueries& queries, const Report& report)
+      : flags_(flags), counters_(counters), queries_(queries), accused_(report), admitted_(report) {}
 
   /// Takes a log's entries in order, each with its receipts.
   void take(const Entry& entry, const std::vector<Receipt>& receipts);
@@ -19,10 +20,9 @@ class Suspicion {
   auto kept() { return std::tie(accused_, admitted_, recent_); }
 
  private:
-  [[nodiscard]] Occasion occasion(const Entry& entry, const std::vector<Receipt>& receipts) const;
-
   const FlagBook& flags_;
   const CounterBook& counters_;
+  FlagQueries& queries_;
   Runs accused_;
   Runs admitted_;
   std::deque<std::pair<Seq, Counter>> recent_;  ///< The entries of the last `kFlagDelay`.

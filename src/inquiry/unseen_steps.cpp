@@ -6,11 +6,22 @@ namespace meshtime::inquiry {
 namespace {
 
 constexpr Nanos kSameRound = kTrailGap / 2;
+constexpr Interval<Counter> kAllReadings{{-kMaxCounter}, {kMaxCounter}};
+
+Interval<Counter> shifted(Interval<Counter> span, Wide first, Wide last) {
+  const auto bounded = [](Wide reading) {
+    return Counter{static_cast<Nanos>(std::clamp<Wide>(reading, -kMaxCounter, kMaxCounter))};
+  };
+  return {bounded(span.earliest.ns + first), bounded(span.latest.ns + last)};
+}
 
 }  // namespace
 
-UnseenSteps::UnseenSteps(const Judge& judge, Rows& volume, const Member& start)
-    : judge_(judge), start_(start) {
+void UnseenSteps::read(Interval<Counter> window) {
+  if (window_ && window_->hull(window) == window_) return;
+  window_ = judge_.catalogue() != nullptr ? window : kAllReadings;
+  own_.clear();
+  with_neighbours_.reset();
   const auto take = [&](const Entry& entry) {
     for (const Trail& trail : linked_trails(entry, *judge_.archive().roster())) {
       for (const TrailLink& link : trail.links) {
@@ -20,7 +31,21 @@ UnseenSteps::UnseenSteps(const Judge& judge, Rows& volume, const Member& start)
       }
     }
   };
-  volume.walk(LogId{start.device, start.boot, Stream::journal}, {.on_entry = take});
+  Volume volume = judge_.archive().volume(start_.device);
+  volume.walk({start_.device, start_.boot, Stream::journal},
+              judge_.catalogue() != nullptr ? trails_at(volume, start_, window) : RangeSet(0, kMaxSeq + 1),
+              {.on_entry = take});
+}
+
+const UnseenSteps::Trails& UnseenSteps::trails_for(Interval<Counter> span) {
+  constexpr Wide kMargin = Wide{8} * kTrailGap;
+  for (Wide back = kMargin;; back *= 64) {
+    read(shifted(span, -back, kMargin));
+    const Trails& trails = lacks_trails(span) ? with_neighbours() : own_;
+    if (trails.upper_bound(span.latest + kTrailGap) != trails.begin() ||
+        window_.value().earliest == kAllReadings.earliest)
+      return trails;
+  }
 }
 
 bool UnseenSteps::lacks_trails(Interval<Counter> span) const {
@@ -39,7 +64,7 @@ const UnseenSteps::Trails& UnseenSteps::with_neighbours() {
   const auto take = [&](const Entry& entry) {
     for (const Trail& trail : linked_trails(entry, *judge_.archive().roster())) {
       for (const TrailLink& link : trail.links) {
-        if (link.neighbour != start_) continue;
+        if (link.neighbour != start_ || !window_.value().contains({link.theirs})) continue;
         const Counter ours{link.theirs};
         const auto round = all.lower_bound(ours - kSameRound);
         const Counter at = round != all.end() && round->first <= ours + kSameRound ? round->first : ours;
@@ -51,8 +76,16 @@ const UnseenSteps::Trails& UnseenSteps::with_neighbours() {
   };
   for (const DeviceId neighbour : judge_.flags().hearers(start_)) {
     Volume volume = judge_.archive().volume(neighbour);
-    for (const LogSpan& span : volume.logs(neighbour)) {
-      if (span.log.stream == Stream::journal) volume.walk(span.log, {.on_entry = take});
+    const Catalogue* catalogue = judge_.catalogue();
+    auto leads = catalogue != nullptr ? leads_of(neighbour, *catalogue) : std::map<BootId, Leads>();
+    for (auto [log, places] : all_places(volume, neighbour, Stream::journal)) {
+      if (catalogue != nullptr) {
+        const auto lead = leads[log.boot].find({start_.device, start_.boot});
+        if (lead == leads[log.boot].end()) continue;
+        places = trails_at(volume, {neighbour, log.boot},
+                           shifted(window_.value(), lead->second.earliest, lead->second.latest));
+      }
+      volume.walk(log, places, {.on_entry = take});
     }
   }
   return all;
@@ -112,7 +145,7 @@ Watch UnseenSteps::outrun(int sign, Trails::const_iterator first, Trails::const_
 }
 
 Watch UnseenSteps::within(Interval<Counter> span) {
-  const Trails& trails = lacks_trails(span) ? with_neighbours() : own_;
+  const Trails& trails = trails_for(span);
   const auto begin = trails.lower_bound(span.earliest - kTrailGap);
   const auto end = trails.upper_bound(span.latest + kTrailGap);
   // A blackout takes the last trails of all, and then only the one before tells how wide the links were.

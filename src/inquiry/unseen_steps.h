@@ -12,7 +12,7 @@ namespace meshtime::inquiry {
 class UnseenSteps {
  public:
   /// The judge must outlive it.
-  UnseenSteps(const Judge& judge, Rows& volume, const Member& start);
+  UnseenSteps(const Judge& judge, const Member& start) : judge_(judge), start_(start) {}
 
   /// What a note must allow for within the span, if either this counter or all its neighbours' were sound.
   [[nodiscard]] Watch within(Interval<Counter> span);
@@ -28,6 +28,10 @@ class UnseenSteps {
   using Links = std::map<Start, Link>;
   using Trails = std::map<Counter, Links>;
 
+  /// With no catalogue, it reads the whole journal.
+  void read(Interval<Counter> window);
+  /// Those that are near the span, and at least one before if there are none.
+  const Trails& trails_for(Interval<Counter> span);
   [[nodiscard]] bool lacks_trails(Interval<Counter> span) const;
   const Trails& with_neighbours();
   static Wide width_of(const Links& links);
@@ -38,7 +42,8 @@ class UnseenSteps {
 
   const Judge& judge_;
   Member start_;
-  Trails own_;  ///< Those that have links.
+  std::optional<Interval<Counter>> window_;  ///< That has been read.
+  Trails own_;                               ///< Those that have links.
   std::optional<Trails> with_neighbours_;
 };
 

@@ -89,6 +89,17 @@ std::vector<std::pair<Nanos, Seq>> trails_beside(Rows& volume, const Member& mem
   return places;
 }
 
+RangeSet trails_at(Rows& volume, const Member& member, Interval<Counter> readings) {
+  const LogId log{member.device, member.boot, Stream::journal};
+  RangeSet places;
+  volume.scan(KeyRange{trail_key(log, readings.earliest.ns), key_after(trail_key(log, readings.latest.ns))},
+              [&](const Row& row) {
+                const Seq seq = Reader(row.value).varint(kMaxSeq);
+                places.add({seq, seq + 1});
+              });
+  return places;
+}
+
 std::vector<Trail> trails_in(const Entry& entry) {
   std::vector<Trail> trails;
   for (const Note& note : entry.notes) {

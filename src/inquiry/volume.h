@@ -47,6 +47,8 @@ std::vector<Checkpoint> checkpoints_of(Rows& volume, const LogId& log, Seq size 
 /// The places of the trails nearest to a counter value on one side of it, nearest first.
 std::vector<std::pair<Nanos, Seq>> trails_beside(Rows& volume, const Member& member, Nanos counter, Side side,
                                                  std::size_t most);
+/// The places of the trails at these readings.
+RangeSet trails_at(Rows& volume, const Member& member, Interval<Counter> readings);
 /// The trails that an entry holds, if they are of that entry's start.
 std::vector<Trail> trails_in(const Entry& entry);
 /// The rows of `kTrailsTable` that lead to them.

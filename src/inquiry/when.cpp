@@ -1,5 +1,6 @@
 #include "inquiry/when.h"
 
+#include "common/base/wide.h"
 #include "device/bounds/windows.h"
 #include "device/wire/claim.h"
 #include "inquiry/order.h"
@@ -11,6 +12,7 @@ using Points = std::map<Counter, Interval<Nanos>>;
 
 constexpr Nanos kPointGap = 60 * kSecond;
 constexpr Nanos kGroupReach = 300 * kSecond;
+constexpr Nanos kMilestoneGap = 3600 * kSecond;
 /// No scale runs faster or slower than a sound counter by this much.
 constexpr std::int64_t kScalePpb = 1'000 * kPpm;
 
@@ -94,6 +96,26 @@ When Course::over(Interval<Counter> span) const {
       when[scale] = at(points, span.earliest).hull(at(points, span.latest));
   }
   return when;
+}
+
+void Milestones::take(Counter reading, When when) {
+  reading = bounded(reading);
+  const auto runs_on = [&](const When::value_type& from, const When::value_type& to) {
+    const Wide slip = Wide{to.second.middle()} - from.second.middle() - (reading - answers_.back().first);
+    return from.first == to.first && -kSecond < slip && slip < kSecond;
+  };
+  const bool goes_on = !answers_.empty() && std::ranges::equal(answers_.back().second, when, runs_on);
+  // A stamp may be about an earlier reading than the one before it.
+  if (goes_on && reading < answers_.back().first && answers_.size() > 1 && reading > answers_.end()[-2].first)
+    return;
+  const bool follows = goes_on && reading >= answers_.back().first;
+  if (follows && !is_last_needed_) answers_.pop_back();
+  is_last_needed_ = !follows || reading - answers_.back().first >= kMilestoneGap;
+  answers_.emplace_back(reading, std::move(when));
+}
+
+void Milestones::add_to(Course& course) const {
+  for (const auto& [reading, when] : answers_) course.add(reading, when, true);
 }
 
 }  // namespace meshtime::inquiry

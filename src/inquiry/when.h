@@ -49,4 +49,17 @@ class Course {
   std::map<Timescale, std::map<Counter, Interval<Nanos>>> points_;
 };
 
+/// Those of a log's answers that date all the rest to a few seconds: one an hour, and those on either side of
+/// a jump or a change of scales.
+class Milestones {
+ public:
+  void take(Counter reading, When when);
+  void add_to(Course& course) const;
+  auto kept() { return std::tie(answers_, is_last_needed_); }
+
+ private:
+  std::vector<std::pair<Counter, When>> answers_;
+  bool is_last_needed_ = true;
+};
+
 }  // namespace meshtime::inquiry

@@ -4,7 +4,9 @@
 
 #include "common/base/error.h"
 #include "device/roster/signed_roster.h"
+#include "host/os/host_clock.h"
 #include "inquiry/readings.h"
+#include "inquiry/retirement.h"
 #include "mirror/cargo.h"
 
 namespace meshtime::mirror {
@@ -114,13 +116,22 @@ Depot::Reading Depot::begin(DeviceId gateway, const Address& address) {
   return {gateway, bookmark.address, bookmark.cursor, scars_};
 }
 
-void Depot::take(Haul& haul, const PublicKey& sender, Reading& reading) {
+void Depot::keep(Haul& haul, const PublicKey& sender, DeviceId gateway) {
   keep_roster(std::move(haul.roster));
-  if (!is_live(*roster(), reading.gateway, sender)) throw std::runtime_error("its key has ended");
-  if (!haul.packs.empty()) {
-    const Turns one(turns_, queue_, 1);
-    unload(std::move(haul.packs), source_name(reading.gateway), intake_);
-  }
+  if (!is_live(*roster(), gateway, sender)) throw std::runtime_error("its key has ended");
+  if (haul.packs.empty()) return;
+  const Turns one(turns_, queue_, 1);
+  unload(std::move(haul.packs), source_name(gateway), intake_);
+}
+
+bool Depot::holds(const archive::Places& places) const {
+  archive_.add({});
+  if (const std::lock_guard lock(mutex_); scars_of(archive_) != scars_) return false;
+  return !archive::Upkeep::needs_mending(*archive_.snapshot()) && inquiry::holds_all(archive_, places);
+}
+
+void Depot::take(Haul& haul, const PublicKey& sender, Reading& reading) {
+  keep(haul, sender, reading.gateway);
   reading.cursor = haul.cursor;
   reading.at_end = haul.at_end;
   if (reading.problem.empty()) reading.problem = haul.problem;
@@ -161,8 +172,11 @@ void Depot::keep_up(const std::function<bool()>& gives_up) {
   std::string trouble;
   try {
     save();
-    archive_.tidy([&] {
+    archive_.tidy([&, saved = host_now()]() mutable {
       if (gives_up()) throw GivenUp();
+      if (host_now() - saved < kSaveEvery) return;
+      save();
+      saved = host_now();
     });
     if (archive::Upkeep::needs_mending(*archive_.store().snapshot())) {
       archive_.upkeep().mend();

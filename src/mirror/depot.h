@@ -10,6 +10,8 @@
 
 namespace meshtime::mirror {
 
+inline constexpr Nanos kSaveEvery = 2 * kSecond;
+
 /// A bookmark passes only what is durable, so a kill costs no more than reading a little twice. Safe from any
 /// thread. Calls throw std::runtime_error.
 class Depot {
@@ -40,6 +42,10 @@ class Depot {
   Reading begin(DeviceId gateway, const Address& address);
   /// Takes the haul's roster and packs out of it. `sender` must still be a gateway's key.
   void take(Haul& haul, const PublicKey& sender, Reading& reading);
+  /// The same, and no bookmark moves.
+  void keep(Haul& haul, const PublicKey& sender, DeviceId gateway);
+  /// By its files as they are now. False while any is damaged or gone.
+  [[nodiscard]] bool holds(const archive::Places& places) const;
   /// Saves how far it has got, and tidies the files until `gives_up`. One thread should call it now and then.
   /// It throws nothing, and leaves a remark instead.
   void keep_up(const std::function<bool()>& gives_up);

@@ -10,6 +10,9 @@ namespace {
 constexpr std::uint8_t kVersion = 1;
 constexpr unsigned kAtEnd = 1;
 constexpr unsigned kSkips = 2;
+constexpr unsigned kWaits = 1;
+constexpr unsigned kRelieves = 2;
+constexpr unsigned kHoldsRetired = 4;
 constexpr std::size_t kMostWordsBytes = 500;
 
 Writer start(const archive::Cursor& cursor, unsigned flags) {
@@ -37,7 +40,8 @@ void require_sound(const Reader& in) {
 }  // namespace
 
 Bytes encode(const Ask& ask) {
-  Writer out = start(ask.after, ask.waits ? 1 : 0);
+  Writer out = start(ask.after, (ask.waits ? kWaits : 0) | (ask.relieves ? kRelieves : 0) |
+                                    (ask.holds_retired ? kHoldsRetired : 0));
   out.varint(ask.roster_version);
   out.raw(ask.roster_head);
   return out.take();
@@ -46,7 +50,10 @@ Bytes encode(const Ask& ask) {
 Ask decode_ask(ByteView bytes) {
   Reader in(bytes);
   Ask ask{read_start(in)};
-  ask.waits = in.varint() % 2 != 0;
+  const std::uint64_t flags = in.varint();
+  ask.waits = (flags & kWaits) != 0;
+  ask.relieves = (flags & kRelieves) != 0;
+  ask.holds_retired = (flags & kHoldsRetired) != 0;
   ask.roster_version = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
   ask.roster_head = in.array<sizeof(Digest)>();
   require_sound(in);
@@ -61,6 +68,11 @@ Bytes encode(const Haul& haul) {
     out.sized(field);
   out.varint(haul.packs.size());
   for (const archive::Items& pack : haul.packs) out.sized(archive::encode_pack(pack));
+  out.varint(haul.retired.size());
+  for (const auto& [log, places] : haul.retired) {
+    out.raw(log_key(Table::entries, log));
+    archive::write_ranges(out, places);
+  }
   return out.take();
 }
 
@@ -79,6 +91,10 @@ Haul decode_haul(ByteView bytes) {
   for (std::size_t left = in.varint(in.rest().size()); left > 0 && in.ok(); --left) {
     auto pack = archive::decode_pack(in.sized());
     pack && !pack->empty() ? haul.packs.push_back(std::move(*pack)) : in.fail();
+  }
+  for (std::size_t left = in.varint(in.rest().size()); left > 0 && in.ok(); --left) {
+    const LogId log = archive::log_in(in.raw(archive::kShelfBytes));
+    haul.retired[log] = archive::read_ranges(in);
   }
   require_sound(in);
   return haul;

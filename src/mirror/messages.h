@@ -1,7 +1,7 @@
 // What a mirror asks of a gateway, and what it gets. The bytes are in docs/formats-gateways.md.
 #pragma once
 
-#include "archive/arrival.h"
+#include "archive/segment.h"
 #include "common/base/time.h"
 
 namespace meshtime::mirror {
@@ -14,6 +14,9 @@ struct Ask {
   std::uint32_t roster_version = 0;
   Digest roster_head{};
   bool waits = false;  ///< The answer may wait a few seconds for news.
+  /// In place of news, it wants the next part of the old segments, and has read back all earlier parts.
+  bool relieves = false;
+  bool holds_retired = false;  ///< With that: all that the last answer listed.
 };
 
 struct Haul {
@@ -26,6 +29,7 @@ struct Haul {
   bool skips = false;   ///< Some of what arrived is retired or lost.
   std::string problem;  ///< Some of it could not be read, and should be asked for again later.
   std::vector<archive::Items> packs;
+  archive::Places retired;  ///< After the last of the old segments.
 };
 
 Bytes encode(const Ask& ask);

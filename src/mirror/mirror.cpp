@@ -18,7 +18,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kTendEvery{50};
 constexpr std::chrono::seconds kCallAgainAfter{1};
-constexpr Nanos kSaveEvery = 2 * kSecond;
+constexpr Nanos kRelieveEvery = 3600 * kSecond;
 
 Haul exchange(Channel& channel, const Ask& ask) {
   channel.send(encode(ask));
@@ -34,6 +34,7 @@ class Line {
     std::optional<DeviceId> gateway;               ///< While it is connected, and has proved that.
     std::string trouble = "it has yet to answer";  ///< Empty while it has been read to its end.
     bool has_skipped = false;
+    std::string unrelieved;  ///< Why it is, if that was asked for.
     bool is_done = false;
     std::map<DeviceId, Address> others;  ///< By its word.
   };
@@ -79,18 +80,42 @@ class Line {
     if (!depot_.gateway_with(channel.peer())) depot_.keep_roster(exchange(channel, {}).roster);
     const auto gateway = depot_.gateway_with(channel.peer());
     if (!gateway) throw std::runtime_error("its key is no gateway's in the roster");
+    HostTime relieve_at = plan_.relieves ? host_now() : HostTime::never();
     for (Depot::Reading reading = depot_.begin(*gateway, address_); !stop.stop_requested();) {
       const RosterPtr roster = depot_.roster();
-      Haul haul = exchange(channel, {reading.cursor, roster->version(), roster->head(), reading.at_end});
+      Haul haul = exchange(channel, {reading.cursor, roster->version(), roster->head(),
+                                     reading.at_end && host_now() < relieve_at});
       depot_.take(haul, channel.peer(), reading);
+      if (reading.at_end && host_now() >= relieve_at && !relieve_some(channel, *gateway))
+        relieve_at = host_now() + kRelieveEvery;
       const std::lock_guard lock(mutex_);
       state_.gateway = gateway;
       state_.trouble =
           reading.at_end || !reading.problem.empty() ? reading.problem : "it is still being read";
       state_.has_skipped = state_.has_skipped || haul.skips;
       if (!haul.addresses.empty()) state_.others = parse_address_list(haul.addresses, address_);
-      if (reading.at_end && !plan_.follows) return;
+      if (reading.at_end && !plan_.follows && host_now() < relieve_at) return;
     }
+  }
+
+  /// Returns whether there is more.
+  bool relieve_some(Channel& channel, DeviceId gateway) {
+    const RosterPtr roster = depot_.roster();
+    Ask ask{.roster_version = roster->version(), .roster_head = roster->head(), .relieves = true};
+    // Asking vouches for the last part, which may have been read from a file that has since been removed.
+    Haul haul = depot_.holds({})
+                    ? exchange(channel, ask)
+                    : Haul{.at_end = true, .problem = "is not relieved while this archive is damaged"};
+    depot_.keep(haul, channel.peer(), gateway);
+    if (!haul.at_end) return true;
+    if (haul.problem.empty()) {
+      ask.holds_retired = depot_.holds(haul.retired);
+      haul.problem =
+          ask.holds_retired ? exchange(channel, ask).problem : "has retired records that this archive lacks";
+    }
+    const std::lock_guard lock(mutex_);
+    state_.unrelieved = haul.problem;
+    return false;
   }
 
   Address address_;
@@ -123,6 +148,7 @@ class Switchboard {
         if (state.has_skipped)
           standing.remarks.push_back(each.first +
                                      " has retired or lost some of what this archive had yet to take");
+        if (!state.unrelieved.empty()) standing.remarks.push_back(each.first + ' ' + state.unrelieved);
         troubles[each.first] = state.trouble;
         is_busy = is_busy || !state.is_done;
       });

@@ -16,6 +16,7 @@ struct Plan {
   std::filesystem::path key_file;
   std::size_t threads = 1;  ///< That check signatures at once.
   bool follows = false;
+  bool relieves = false;
 };
 
 struct Standing {

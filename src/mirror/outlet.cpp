@@ -13,6 +13,7 @@
 #include "inquiry/readings.h"
 #include "mirror/cargo.h"
 #include "mirror/channel.h"
+#include "mirror/relief.h"
 
 namespace meshtime::mirror {
 namespace {
@@ -63,6 +64,14 @@ class Session {
       throw std::runtime_error("the key is no collector's in its roster");
   }
 
+  /// Its failure, as on a full disk, must not stop the news.
+  Haul relieve(const Ask& ask) try {
+    return relief_.answer(*archive_, ask);
+  } catch (const std::runtime_error& error) {
+    relief_ = {};
+    return {.at_end = true, .problem = std::string("cannot be relieved: ") + error.what()};
+  }
+
   Haul answer(const Ask& ask) {
     if (!archive_) archive_ = std::make_unique<inquiry::Archive>(path_, device_.roster);
     archive_->refresh();
@@ -70,7 +79,7 @@ class Session {
          ask.waits && archive_->snapshot()->cursor() == ask.after && host_now() < until; archive_->refresh())
       std::this_thread::sleep_for(kLookEvery);
     require_collector();
-    Haul haul = load(*archive_, ask.after);
+    Haul haul = ask.relieves ? relieve(ask) : load(*archive_, ask.after);
     if (haul.cursor.count == archive_->snapshot()->count())
       haul.reached = inquiry::reach_of(*archive_)[device_.device];
     if (const Roster& roster = *device_.roster;
@@ -88,6 +97,7 @@ class Session {
   Channel channel_;
   std::optional<DeviceId> collector_;
   std::unique_ptr<inquiry::Archive> archive_;
+  Relief relief_;
   std::string addresses_;  ///< As last sent.
 };
 

@@ -1,5 +1,4 @@
-// Serves a gateway's archive to mirrors. It only reads, and takes no lock, so no mirror can hold the gateway
-// up.
+// Serves a gateway's archive to mirrors. It takes no lock, so no mirror can hold the gateway up.
 #pragma once
 
 #include <filesystem>

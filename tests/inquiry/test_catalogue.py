@@ -3,10 +3,12 @@
 MESHTIME_SEEDS=FIRST:END tries other seeds.
 """
 
+import contextlib
 import itertools
 import json
 import os
 import shutil
+from collections.abc import Iterator
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -100,6 +102,14 @@ class Rig(FolderTest):
             tables.append((bundle / "timeline.csv").read_text() + str(made["missing"]))
         self.assertEqual(*tables)
 
+    @contextlib.contextmanager
+    def keeping_catalogues(self) -> Iterator[None]:
+        """One that is made again is a new file."""
+        with contextlib.ExitStack() as stack:
+            files = [stack.enter_context(each.open()) for each in self.folder.glob("cache/meshtime/*")]
+            yield
+            self.assertEqual([each.name for each in files if os.fstat(each.fileno()).st_nlink == 0], [])
+
     def sealed_twice(self, name: str) -> tuple[Path, list[str]]:
         archive, steps, roots = self.place(name), self.steps(Random(0)), []
         for half in (steps[:-1], steps[-1:]):
@@ -109,6 +119,11 @@ class Rig(FolderTest):
 
 
 class Catalogue(Rig):
+    def assert_notes_agree(self, archive: Path) -> None:
+        self.assertEqual(*((self.ask("reconcile", archive, cache=cache),
+                            {file.name: file.read_bytes() for file in archive.glob("notes/*/*.note")})
+                           for cache in (None, "cache")))
+
     def test_every_answer_is_the_same_as_the_archive_grows(self) -> None:
         for seed in SEEDS:
             random, archive, roots = Random(seed), self.place("growing"), list[str]()
@@ -124,13 +139,25 @@ class Catalogue(Rig):
                         self.alike("verify", row["id"], "--archive", archive)
                         self.alike("trace", row["id"], "--archive", archive)
                     if step == STEPS // 2:
-                        self.ask("reconcile", archive)
+                        self.assert_notes_agree(archive)
                     sealing = random.random() < 0.6
                     roots += [self.ask("seal", archive)["root"]] if sealing else []
                     self.assert_bundles_agree(archive, span, roots[-1] if sealing else "")
             for count, (earlier, later) in enumerate(zip(roots, roots[1:]), 1):
                 self.assertIn(f"extends\t{earlier}\t{count}\n", (archive / "seals" / later / "manifest").read_text())
             self.assertEqual(*(self.ask("audit", each)["findings"] for each in (archive, self.whole)))
+
+    def test_a_change_of_keys_changes_the_same_answers_and_keeps_the_catalogue(self) -> None:
+        archive, authority = self.sealed_twice("rekeyed")[0], self.place("authority")
+        shutil.copytree(self.folder / "mine", authority, ignore=shutil.ignore_patterns("devices"))
+        self.alike("audit", archive)
+        with self.keeping_catalogues():
+            date = ("--date", "2027-01-16")
+            for change in (("revoke", 2, *date), ("cover", 2, "--archive", archive, "--all"), ("revoke", 4, *date)):
+                text("roster", *change, "--mine", authority)
+                self.alike("audit", archive, "--roster", authority / "roster")
+                self.alike("timeline", archive, "--from", clock(540), "--to", clock(600), "--roster",
+                           authority / "roster")
 
     def test_a_seal_keeps_only_what_is_new_and_needs_the_one_that_it_extends(self) -> None:
         archive, roots = self.sealed_twice("sealed")
@@ -247,8 +274,12 @@ class Retirement(Rig):
         early, late = (("timeline", archive, "--from", clock(at), "--to", clock(at + 20)) for at in (30, 800))
         answers = self.alike(*early), self.said(*late)[:2]
         self.assertEqual(self.ask("segments", "retire", archive, shelf, "--keep-days", 0)["segments"], 1)
-        self.assertNotRegex(self.alike("audit", archive, "--root", root), LOSS)
-        self.assertIn("in a retired segment", self.alike(*early))
+        for cache in ("cache", "fresh", None):
+            self.assertNotRegex(self.said("audit", archive, "--root", root, cache=cache)[1], LOSS)
+            self.assertIn("in a retired segment", self.said(*early, cache=cache)[2])
+            self.assertIn(f"{root}\n", self.said("bundle", archive, *late[2:], "--out", self.place("bundle"),
+                                                 cache=cache)[1], cache)
+        self.assertEqual(*(self.said("audit", archive, cache=cache) for cache in ("fresh", None)))
         self.assertEqual(self.said(*early)[0], 1)
         self.assertEqual(self.said(*late)[:2], answers[1])
         self.assertIn("stamps with no time", self.alike(*late, "--json", "--csv", self.folder / "rows.csv"))
@@ -267,6 +298,29 @@ class Retirement(Rig):
         text("segments", "attach", archive, shelf, "--from", clock(800), code=1)
         text("segments", "attach", archive, shelf)
         self.assertEqual((self.alike("audit", archive), self.alike(*early)), (before, answers[0]))
+
+    def test_segments_come_and_go_in_any_order_and_no_catalogue_is_made_again(self) -> None:
+        for seed in SEEDS:
+            random, archive, shelves = Random(seed), self.place(f"shifting{seed}"), list[Path]()
+            first, *later = self.steps(random)
+            self.add(archive, first)
+            with self.subTest(seed=seed), self.keeping_catalogues():
+                for step, items in enumerate(later):
+                    if random.random() < 0.4:
+                        self.ask("seal", archive, cache=random.choice(("cache", None)))
+                    if random.random() < 0.6:
+                        shelves.append(self.place(f"shelf{step}"))
+                        self.ask("segments", "retire", archive, shelves[-1], "--keep-days", 0)
+                    self.add(archive, items)
+                    if shelves and random.random() < 0.3:
+                        text("segments", "attach", archive, shelves.pop(random.randrange(len(shelves))))
+                    self.assertNotIn("left out", self.said("audit", archive)[1])
+                for shelf in random.sample(shelves, len(shelves)):
+                    text("segments", "attach", archive, shelf)
+                    self.said("audit", archive)
+                self.alike("audit", archive, "--json")
+                self.alike("timeline", archive, "--from", clock(0), "--to", clock(SECONDS))
+                self.assertEqual(*(self.ask("seal", archive, cache=cache)["root"] for cache in ("cache", None)))
 
     def test_no_edit_of_what_a_retired_segment_leaves_hides_its_stamps(self) -> None:
         archive = Path(shutil.copytree(self.whole, self.place("edited")))

@@ -6,9 +6,12 @@
 
 #include "common/base/codec.h"
 #include "common/base/error.h"
+#include "common/crypto/fast_hash.h"
 
 namespace meshtime {
 namespace {
+
+Digest (*faster_sha256)(ByteView) = nullptr;
 
 using SodiumSecret = std::array<std::uint8_t, crypto_sign_SECRETKEYBYTES>;
 
@@ -77,8 +80,11 @@ class Ed25519 final : public Scheme {
 
 std::uint64_t sha256_work() { return hashed_bytes; }
 
+void use_sha256(Digest (*hash)(ByteView)) { faster_sha256 = hash; }
+
 Digest sha256(ByteView bytes) {
   hashed_bytes += std::max<std::size_t>(bytes.size(), 64);
+  if (faster_sha256 != nullptr) return faster_sha256(bytes);
   Digest digest{};
   crypto_hash_sha256(digest.data(), bytes.data(), bytes.size());
   return digest;

@@ -1,4 +1,4 @@
-// A scheme that checks each short signed message once, however many times it meets it.
+// A scheme that checks each signed message once, however many times it meets it.
 #pragma once
 
 #include <atomic>
@@ -32,7 +32,7 @@ class RememberingScheme final : public Scheme {
 
  private:
   static constexpr std::size_t kSlots = std::size_t{1} << 20U;
-  static constexpr std::size_t kLongestMessage = 512;
+  static constexpr std::size_t kLongestMessage = 16 << 10;
 
   /// 128 bits of the digest of a key, signature and message that were found good.
   struct Slot {

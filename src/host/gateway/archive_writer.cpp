@@ -47,12 +47,13 @@ bool is_within(const std::filesystem::path& inner, const std::filesystem::path& 
 }  // namespace
 
 ArchiveWriter::ArchiveWriter(std::filesystem::path archive, std::filesystem::path mount_note, Port& port,
-                             Platform& platform, Archived archived)
+                             Platform& platform, Archived archived, std::optional<std::chrono::days> keep)
     : path_(std::move(archive)),
       mount_note_(std::move(mount_note)),
       port_(port),
       platform_(platform),
       archived_(std::move(archived)),
+      keep_(keep),
       roster_(port.device().roster()),
       thread_([this, self = port.report().device] { work(self); }) {
   port.watch(mailbox_.fd(), [this] { mailbox_.run(); });
@@ -84,7 +85,7 @@ void ArchiveWriter::keep_up() {
     const std::shared_ptr<KeptArchive> archive = to_keep_up_;
     lock.unlock();
     try {
-      if (archive) archive->keep_up([this] { require_running(); });
+      if (archive) archive->keep_up([this] { require_running(); }, keep_);
       told.clear();
     } catch (const std::runtime_error& error) {
       if (std::exchange(told, error.what()).empty())

@@ -27,7 +27,8 @@ class ArchiveWriter {
   /// remembers where the archive's file system was mounted. Emulated gateways have none, and only they may
   /// share an archive. Nothing is called once `port` is gone.
   ArchiveWriter(std::filesystem::path archive, std::filesystem::path mount_note, Port& port,
-                Platform& platform, Archived archived = {});
+                Platform& platform, Archived archived = {},
+                std::optional<std::chrono::days> keep = std::nullopt);
   ~ArchiveWriter();
   ArchiveWriter(const ArchiveWriter&) = delete;
   ArchiveWriter& operator=(const ArchiveWriter&) = delete;
@@ -61,6 +62,7 @@ class ArchiveWriter {
   Port& port_;
   Platform& platform_;
   Archived archived_;
+  std::optional<std::chrono::days> keep_;
   bool up_ = false;   ///< As the thread last told,
   std::string told_;  ///< with this problem.
   bool stalled_ = false;

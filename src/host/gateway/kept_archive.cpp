@@ -205,9 +205,17 @@ std::vector<LogHolding> KeptArchive::take(const std::vector<ArchiveBatch>& batch
   }
 }
 
-void KeptArchive::keep_up(const Step& step) {
+void KeptArchive::keep_up(const Step& step, std::optional<std::chrono::days> keep) {
   require_same();
+  inquiry::set_retention(archive_, keep);
   archive_.tidy(step);
+  scrub(step);
+  if (const std::set<std::string> names = inquiry::lately_released(archive_); keep && !names.empty())
+    inquiry::retire(
+        archive_, *keep, [](const archive::Segment&) {}, &names, step);
+}
+
+void KeptArchive::scrub(const Step& step) {
   const HostTime began = host_now();
   if (began < next_scrub_) return;
   const archive::Segments segments = archive_.store().snapshot()->segments;

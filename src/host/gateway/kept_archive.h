@@ -25,8 +25,9 @@ class KeptArchive {
 
   /// Adds the batches in one commit, and answers each. Damage that it meets is mended first.
   std::vector<LogHolding> take(const std::vector<ArchiveBatch>& batches, const RosterPtr& roster);
-  /// Closes and merges files, and now and then reads one through from the disk.
-  void keep_up(const Step& step);
+  /// Closes and merges files, and now and then reads one through from the disk. It retires older ones than
+  /// `keep` once a mirror holds them.
+  void keep_up(const Step& step, std::optional<std::chrono::days> keep = std::nullopt);
 
   /// Whether anything may have been lost, or has come to work again, since the last call.
   bool take_change() { return std::exchange(changed_, false); }
@@ -38,6 +39,7 @@ class KeptArchive {
   [[nodiscard]] std::size_t logs_remembered() const { return holdings_.logs_remembered(); }
 
  private:
+  void scrub(const Step& step);
   void claim(DeviceId self);
   /// Throws if the folder is no longer the archive that was opened.
   void require_same() const;

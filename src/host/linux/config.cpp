@@ -134,6 +134,8 @@ GatewayConfig read_gateway(const std::optional<Section>& gateway, const std::fil
   if (!gateway) return config;
   if (gateway->has("archive")) config.archive = folder / gateway->text("archive");
   if (gateway->has("collector_key")) config.collector_key = folder / gateway->text("collector_key");
+  if (gateway->has("keep_days"))
+    config.keep_days = std::chrono::days(gateway->number("keep_days", 0, 100'000, 1));
   read_peers(*gateway, kGatewayPort, kMaxGateways, config);
   // So that all gateways can share one list.
   if (config.listen) std::erase(config.peers, *config.listen);
@@ -227,8 +229,8 @@ Config load_config(const std::filesystem::path& file) {
   if (const auto server = top.section("ntp_server", {"listen"})) {
     config.ntp_listen = server->address("listen", server->text("listen"), ntp::kPort);
   }
-  config.gateway =
-      read_gateway(top.section("gateway", {"archive", "collector_key", "listen", "peers"}), config.folder);
+  config.gateway = read_gateway(
+      top.section("gateway", {"archive", "collector_key", "keep_days", "listen", "peers"}), config.folder);
   if (const auto http = top.section("http", {"listen", "within_us"})) config.http = read_http(*http);
   return config;
 }

@@ -1,6 +1,7 @@
 // The daemon's configuration file. docs/daemon.md describes each key.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -45,6 +46,9 @@ struct GatewayConfig {
   /// that was not measured. Off, as that archive is then the last copy. Turn it on in a mine with one gateway
   /// whose archive is backed up. See journal/hosts/switches-off-by-default.md.
   std::optional<std::filesystem::path> collector_key;
+  /// It bounds the archive's disk. Off, as a mirror then has the last copy of what is older, and any
+  /// collector's key can say so. Set it once the mirror is backed up. See journal/archive/retention.md.
+  std::optional<std::chrono::days> keep_days;
   std::optional<Address> listen;
   std::vector<Address> peers;
 };

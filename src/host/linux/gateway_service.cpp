@@ -49,7 +49,8 @@ void GatewayService::follow_roster() {
     return;
   }
   if (!writer_)
-    writer_ = std::make_unique<ArchiveWriter>(config_.archive, config_.mount_note, *port_, platform_);
+    writer_ = std::make_unique<ArchiveWriter>(config_.archive, config_.mount_note, *port_, platform_, nullptr,
+                                              config_.keep_days);
   look_at_ = host_now() + kRetryPeriod;
   const auto keep_trying = [this](Trouble& trouble, void (GatewayService::*step)()) {
     try {

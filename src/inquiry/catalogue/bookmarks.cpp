@@ -52,6 +52,11 @@ void drop_bookmarks(const Catalogue& catalogue, const LogId& log, Seq seq) {
                        {key_of(log.device, log.boot), sql_number(seq)});
 }
 
+void drop_bookmarks(const Catalogue& catalogue, DeviceId device) {
+  catalogue.file().run("DELETE FROM bookmarks WHERE start >= ? AND start < ?",
+                       {key_of(device, 0), key_of(device + 1, 0)});
+}
+
 Seq place_for_bookmark(const Catalogue* catalogue, Rows& volume, const LogId& log) {
   if (catalogue == nullptr) return 0;
   const std::vector<LogSpan> logs = volume.logs(log.device);
@@ -77,6 +82,7 @@ void resume(const Catalogue* catalogue, Pass pass, Rows& volume, const LogId& lo
     from = each.*place;
     break;
   }
+  if (catalogue != nullptr) catalogue->note_reading(log, from);
   if (const Seq pause = place_for_bookmark(catalogue, volume, log); catalogue != nullptr && pause > from) {
     work.read({log, std::exchange(from, pause), pause});
     Bookmark bookmark{.state = work.save()};

@@ -7,7 +7,17 @@
 
 namespace meshtime::inquiry {
 
-enum class Pass : std::uint8_t { stamps_astray, spells, vigils, stretches, stamps, journal };
+enum class Pass : std::uint8_t {
+  stamps_astray,
+  spells,
+  reliance,
+  vigils,
+  course_of_stamps,
+  course_of_journal,
+  stretches,
+  stamps,
+  journal
+};
 
 struct Bookmark {
   Seq stamps = 0;  ///< How many places of each log had been read.
@@ -21,6 +31,7 @@ std::vector<Bookmark> bookmarks_of(const Catalogue* catalogue, Pass pass, const 
 void keep_bookmark(const Catalogue& catalogue, Pass pass, const Member& start, const Bookmark& bookmark);
 /// Those that had read that place.
 void drop_bookmarks(const Catalogue& catalogue, const LogId& log, Seq seq);
+void drop_bookmarks(const Catalogue& catalogue, DeviceId device);
 
 /// Where to leave a bookmark: short of the end, where receipts are still coming. Zero if the log is too
 /// short.

@@ -6,7 +6,7 @@
 #include <tuple>
 #include <type_traits>
 
-#include "common/base/codec.h"
+#include "archive/listing.h"
 
 namespace meshtime::inquiry {
 
@@ -14,6 +14,8 @@ template <class T>
 void write_kept(Writer& out, const T& value) {
   if constexpr (requires(T each) { each.kept(); }) {
     write_kept(out, const_cast<T&>(value).kept());
+  } else if constexpr (std::is_same_v<T, RangeSet>) {
+    archive::write_ranges(out, value);
   } else if constexpr (requires { std::tuple_size<T>::value; }) {
     std::apply([&](const auto&... each) { (write_kept(out, each), ...); }, value);
   } else if constexpr (std::is_trivially_copyable_v<T>) {
@@ -33,6 +35,8 @@ void read_kept(Reader& in, Reference&& value) {
   using T = std::remove_cvref_t<Reference>;
   if constexpr (requires { value.kept(); }) {
     read_kept(in, value.kept());
+  } else if constexpr (std::is_same_v<T, RangeSet>) {
+    value = archive::read_ranges(in);
   } else if constexpr (requires { std::tuple_size<T>::value; }) {
     std::apply([&](auto&... each) { (read_kept(in, each), ...); }, value);
   } else if constexpr (std::is_trivially_copyable_v<T>) {

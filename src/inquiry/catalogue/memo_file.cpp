@@ -23,6 +23,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kPatienceMs = 60'000;
+constexpr std::chrono::seconds kCommitEvery(5);
+/// Commits take no more than one part in this many of the time.
+constexpr int kCommitShare = 20;
 constexpr const char* kSettings =
     "PRAGMA synchronous=NORMAL; PRAGMA cache_size=-200000; PRAGMA temp_store=MEMORY";
 
@@ -34,16 +37,32 @@ fs::path cache_folder() {
   return home != nullptr && *home == '/' ? fs::path(home) / ".cache" : fs::path();
 }
 
-/// Of the roster's updates that can change what is found about earlier entries.
-std::string digest_of_keys(const Roster& roster) {
+/// Of the roster's updates that can change what is found about any device's earlier entries.
+std::string digest_of_rules(const Roster& roster) {
   using enum roster_format::Change;
-  static const std::set harmless{enrol, reseat, new_era, place, gateway, spare, successor, site};
+  static const std::set harmless{enrol,  reseat, new_era, place,  gateway, spare,  successor, site,
+                                 survey, rename, role,    rotate, retire,  revoke, cover};
   Writer all;
   for (std::uint32_t version = roster_format::kFirstVersion + 1; version <= roster.version(); ++version) {
     Reader in(roster.section(version));
     if (!harmless.contains(roster_format::read_update(in).value.change)) all.raw(roster.section(version));
   }
   return to_hex(roster.authority()) + to_hex(sha256(all.view()));
+}
+
+std::map<DeviceId, Digest> keys_in(const Roster& roster) {
+  std::map<DeviceId, Digest> digests;
+  for (DeviceId device = 0; device < roster.size(); ++device) {
+    Writer all;
+    for (const KeyTerm& term : roster.keys(device)) {
+      if (term.ended || term.revoked)
+        write_kept(all, std::tuple(term.key, term.ended.value_or(TrueTime{}).ns, term.revoked));
+    }
+    for (const LogCover& cover : roster.covers(device))
+      write_kept(all, std::tie(cover.first, cover.end, cover.last));
+    if (!all.view().empty()) digests[device] = sha256(all.view());
+  }
+  return digests;
 }
 
 std::string stamp_of(const archive::Segment& segment) {
@@ -56,11 +75,9 @@ std::string terms_of(const Archive& archive) {
     const MappedFile itself = map_file("/proc/self/exe", ~std::size_t{0});
     return XXH3_64bits(itself.bytes.data(), itself.bytes.size());
   }();
-  std::vector<fs::path> retired;
-  for (const archive::SnapshotPtr shown = archive.snapshot(); const auto& segment : shown->segments)
-    retired.push_back(segment->is_retired() ? segment->file(archive::kRetiredEnding) : "");
-  return fmt::format("{} {} {} {} {}", stamp_of_files(retired), program, archive.snapshot()->edition(),
-                     digest_of_keys(*archive.roster()), is_of_a_running_mine(archive.sources()));
+  return fmt::format("{} {} {} {} {}", program, archive.snapshot()->edition(),
+                     digest_of_rules(*archive.roster()), archive.roster()->has_anchors(),
+                     is_of_a_running_mine(archive.sources()));
 }
 
 }  // namespace
@@ -187,16 +204,56 @@ bool MemoFile::lock(Lock how, std::size_t threads) {
     if (segment.health().damaged || segment.health().bad_list) sound[job].clear();
   });
   is_ = {terms_of(archive_), shown->cursor(), shown->count(), {sound.begin(), sound.end()}};
+  for (const auto& segment : shown->segments) {
+    const std::string name = segment->name().text();
+    if (segment->is_retired())
+      is_.retired[name] =
+          stamp_of_files({segment->file(archive::kRetiredEnding), segment->file(archive::kListEnding)});
+    if (!segment->is_retired() || was_.seen.contains(name)) is_.seen.insert(name);
+  }
+  is_.retired_counts = shown->retired();
+  is_.roster = archive_.roster()->head();
+  is_.keys = is_.roster == was_.roster ? was_.keys : keys_in(*archive_.roster());
   edition_ = shown->edition();
   return is_ == was_;
 }
 
-std::optional<archive::Places> MemoFile::begin_update(bool afresh) {
+Changes MemoFile::changes() const {
+  const archive::SnapshotPtr shown = archive_.snapshot();
+  Changes found{.is_all_new = was_.terms.empty(),
+                .attached_counts = was_.retired_counts - is_.retired_counts};
+  for (const auto& segment : shown->segments) {
+    const std::string name = segment->name().text();
+    if (segment->is_retired()) {
+      if (!was_.retired.contains(name) || was_.retired.at(name) != is_.retired.at(name))
+        found.retired.push_back(segment);
+    } else if (!(found.attached_counts & RangeSet(segment->name().first, segment->name().end)).empty()) {
+      found.has_attached_unseen = found.has_attached_unseen || !was_.seen.contains(name);
+    }
+  }
+  if (found.is_all_new) return found;
+  found.arrived = shown->touched_since(was_.cursor);
+  for (const auto& segment : found.retired) {
+    if (segment->name().end > was_.cursor.count) segment->add_entries_to(found.arrived);
+  }
+  for (const RangeSet::Range counts : found.attached_counts.ranges()) {
+    for (const auto& [log, places] : shown->touched_by(counts))
+      found.attached[log] = found.attached[log] | places;
+  }
+  for (const auto& [device, keys] : is_.keys) {
+    if (!was_.keys.contains(device) || was_.keys.at(device) != keys) found.rekeyed.insert(device);
+  }
+  return found;
+}
+
+Changes MemoFile::begin_update(bool afresh) {
   const archive::SnapshotPtr shown = archive_.snapshot();
   if (!afresh && was_.terms == is_.terms && was_.count <= is_.count && shown->knows(was_.cursor)) {
     run("BEGIN IMMEDIATE");
-    return shown->touched_since(was_.cursor);
+    return changes();
   }
+  was_ = {};
+  std::erase_if(is_.seen, [&](const std::string& name) { return is_.retired.contains(name); });
   disconnect();
   discard();
   connect();
@@ -206,7 +263,19 @@ std::optional<archive::Places> MemoFile::begin_update(bool afresh) {
   run("BEGIN IMMEDIATE");
   run("CREATE TABLE memo(name BLOB PRIMARY KEY, value BLOB)");
   check(sqlite3_exec(connection_, tables_, nullptr, nullptr, nullptr));
-  return std::nullopt;
+  return changes();
+}
+
+void MemoFile::commit_now_and_then() {
+  const std::lock_guard lock(mutex_);
+  const auto began = std::chrono::steady_clock::now();
+  if (began < commit_at_) return;
+  Subject unfinished = is_;
+  unfinished.is_finished = false;
+  remember("subject", unfinished);
+  run("COMMIT");
+  run("BEGIN IMMEDIATE");
+  commit_at_ = began + kCommitEvery + (std::chrono::steady_clock::now() - began) * kCommitShare;
 }
 
 void MemoFile::commit() {

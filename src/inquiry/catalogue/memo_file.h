@@ -9,6 +9,17 @@
 
 namespace meshtime::inquiry {
 
+/// What has happened to an archive since a memo was last brought up to date.
+struct Changes {
+  bool is_all_new = false;  ///< The memo had to be emptied.
+  archive::Places arrived;
+  archive::Segments retired;
+  RangeSet attached_counts;
+  archive::Places attached;
+  bool has_attached_unseen = false;  ///< Some of that is in a file which the memo has never known.
+  std::set<DeviceId> rekeyed;        ///< Their keys or covers have changed.
+};
+
 /// An SQLite file whose pages have checksums. One that is found damaged is deleted. Safe from any thread.
 class MemoFile {
  public:
@@ -26,10 +37,12 @@ class MemoFile {
   /// Waits for the lock, which it then keeps, and checks the segments that it has not seen. Returns whether
   /// the file is about the archive as that is shown. If it is about a later state, the archive is moved on.
   bool lock(Lock how, std::size_t threads);
-  /// Under an exclusive lock, begins a transaction and says where anything has arrived. Absent if the file
-  /// had to be emptied: the archive has done more than grow, or the program or the roster's keys have
-  /// changed.
-  std::optional<archive::Places> begin_update(bool afresh);
+  /// Under an exclusive lock, begins a transaction. The file is emptied if the archive has lost anything, or
+  /// the program or the mine's rules have changed.
+  Changes begin_update(bool afresh);
+  /// Commits if it is time to, and begins again. The changes are not told a second time, so the file must by
+  /// now list the work that is left.
+  void commit_now_and_then();
   /// Commits. The file then counts as being about the archive as that is shown.
   void commit();
   /// A file that had passed before has been found damaged since it was locked.
@@ -49,6 +62,7 @@ class MemoFile {
   void remember(const std::string& name, const T&... values) {
     run("REPLACE INTO memo VALUES(?, ?)", {to_kept(name), to_kept(values...)});
   }
+  void forget(const std::string& name) { run("DELETE FROM memo WHERE name = ?", {to_kept(name)}); }
 
  private:
   /// Which archive it is about.
@@ -57,11 +71,21 @@ class MemoFile {
     archive::Cursor cursor;
     std::uint64_t count = 0;
     std::set<std::string> sound_files;
+    std::set<std::string> seen;                  ///< The segments that it has known whole.
+    std::map<std::string, std::string> retired;  ///< With the stamps of their remains.
+    RangeSet retired_counts;
+    Digest roster{};
+    std::map<DeviceId, Digest> keys;
+    bool is_finished = true;
 
-    auto kept() { return std::tie(terms, cursor, count, sound_files); }
+    auto kept() {
+      return std::tie(terms, cursor, count, sound_files, seen, retired, retired_counts, roster, keys,
+                      is_finished);
+    }
     friend bool operator==(const Subject&, const Subject&) = default;
   };
 
+  [[nodiscard]] Changes changes() const;
   void connect();
   void disconnect();
   void discard();
@@ -74,7 +98,8 @@ class MemoFile {
   Subject was_;
   Subject is_;
   std::string edition_;
-  std::mutex mutex_;
+  std::chrono::steady_clock::time_point commit_at_;
+  std::recursive_mutex mutex_;
   sqlite3* connection_ = nullptr;
   std::map<const char*, sqlite3_stmt*> prepared_;
 };

@@ -14,17 +14,19 @@ Search::Search(const Judge& judge, const std::optional<Interval<MeshTime>>& duri
   if (!digest) undated_ = catalogue_->undated(judge.flags().is_astray());
 }
 
-NoteBook Search::notes(DeviceId device, const Dossier& dossier) const {
+NoteBook Search::notes(DeviceId device, const Dossier& dossier, NoteUse distant) const {
   if (catalogue_ == nullptr) return {judge_, device, dossier};
   const auto is_wanted = [&](const OpenNote& note) {
     const LogId log{device, note.issuer.boot};
-    if (during_ && may_bear_on(note, *during_)) return true;
-    RangeSet places = found_.contains(log) ? found_.at(log) : RangeSet();
-    for (const Catalogue::Block& block : undated_.contains(device)
-                                             ? catalogue_->undated_blocks(log, judge_.flags().is_astray())
-                                             : std::vector<Catalogue::Block>())
-      places.add(block.places);
-    return !places.empty() && !(places & catalogue_->at_readings(log, note.span)).empty();
+    if ((during_ && may_bear_on(note, *during_)) ||
+        (found_.contains(log) && !(found_.at(log) & catalogue_->at_readings(log, note.span)).empty()))
+      return NoteUse::full;
+    const auto is_in_span = [&](const Catalogue::Block& block) { return block.readings.overlaps(note.span); };
+    return undated_.contains(device) &&
+                   std::ranges::any_of(catalogue_->undated_blocks(log, judge_.flags().is_astray()),
+                                       is_in_span)
+               ? distant
+               : NoteUse::none;
   };
   return {judge_, device, dossier, {}, is_wanted};
 }

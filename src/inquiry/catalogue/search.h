@@ -12,8 +12,9 @@ class Search {
   Search(const Judge& judge, const std::optional<Interval<MeshTime>>& during,
          const std::optional<Digest>& digest = std::nullopt, bool each_undated = false);
 
-  /// At least the device's notes that may bear on the answer.
-  [[nodiscard]] NoteBook notes(DeviceId device, const Dossier& dossier) const;
+  /// At least the device's notes that may bear on the answer. `distant` is for those that only date stamps
+  /// outside it.
+  [[nodiscard]] NoteBook notes(DeviceId device, const Dossier& dossier, NoteUse distant) const;
   [[nodiscard]] archive::Places stamps(Rows& volume, DeviceId device, const NoteBook& notes) const;
   /// How many of the device's undated stamps lie elsewhere, given how many were `seen` in those places.
   [[nodiscard]] std::uint64_t undated_beside(DeviceId device, std::uint64_t seen) const;
