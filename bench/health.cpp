@@ -65,9 +65,14 @@ void measure(const Roster& made, DeviceId silent) {
   const auto mine = timed("decode", [&] { return std::get<ipc::Mine>(ipc::decode_reply(sent).body); });
   const MineView view = timed(
       "judge", [&] { return judge_mine(mine.report.value_or(MineReport{}), *roster, 0, kDefaultWithin); });
-  timed("go", [&] { return judge_readiness(view, {.place = "level-1/drive-12", .within = kDefaultWithin}); });
-  timed("json", [&] { return mine_json(view); });
-  timed("page", [&] { return mine_page(view); });
+  const Demand demand{.place = "level-1/drive-12"};
+  const std::vector<DeviceId> zone = timed("zone", [&] { return devices_to_ask(view, demand); });
+  timed("ways", [&] {
+    return RollCall(mine.report.value_or(MineReport{}), *roster, 0, zone, false, [] { return 0; }, 0).run(0);
+  });
+  timed("go", [&] { return judge_readiness(view, demand, {}, 0); });
+  timed("json", [&] { return mine_json(view, {}); });
+  timed("page", [&] { return mine_page(view, {}); });
   timed("metrics", [&] {
     std::vector<Metric> metrics;
     add_mine_metrics(metrics, view);

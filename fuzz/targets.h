@@ -19,6 +19,8 @@ void rosters(ByteView input);
 /// The client protocol, typed instants, feed lines, NTP packets and the datagrams by which gateways find each
 /// other.
 void local(ByteView input);
+/// Gateways' questions, their answers and errands, and lists of alarms.
+void questions(ByteView input);
 /// A mine with one liar, whose messages the input bends. Every promise must hold.
 void liar(ByteView input);
 /// The same with a liar that can sign for everybody, so that nothing is owed but not to crash.
@@ -34,6 +36,6 @@ struct Target {
 inline constexpr std::array kTargets{Target{"messages", messages}, Target{"evidence", evidence},
                                      Target{"records", records},   Target{"rosters", rosters},
                                      Target{"local", local},       Target{"liar", liar},
-                                     Target{"forger", forger},     Target{"services", services}};
+                                     Target{"forger", forger},     Target{"services", services}, Target{"questions", questions}};
 
 }  // namespace meshtime::fuzz

@@ -3,6 +3,10 @@
 groups:
   - name: meshtime-mine
     rules:
+      - alert: MeshtimeAlarm
+        expr: min by (device, name, label) (meshtime_mine_alarm_age_seconds) < 600
+        labels: {severity: critical}
+        annotations: {summary: "Alarm from {{ $labels.name }}: {{ $labels.label }}"}
       - alert: MeshtimeDeviceSilent
         expr: min by (device, name) (meshtime_mine_device_silent) == 1
         labels: {severity: critical}

@@ -14,7 +14,7 @@ SYSTEM_HEADERS = re.compile(
 # Within these components, a subfolder may include only those before it.
 SUBFOLDERS = {
     "log": ["store", "exchange", "keys", "copies", "stamps", "gateway"],
-    "net": ["health", "gateway"],
+    "net": ["health", "questions", "gateway"],
     "groups": ["lease", "news", "recovery"],
 }
 # The radio and the network carry time, but know nothing of how it is kept.

@@ -5,7 +5,9 @@
 
 #include "command.h"
 #include "common/base/error.h"
-#include "host/monitor/ask_mine.h"
+#include "device/record/label.h"
+#include "far_device.h"
+#include "host/monitor/batteries.h"
 #include "host/monitor/mine_page.h"
 #include "host/monitor/readiness.h"
 #include "host/provision/zones.h"
@@ -17,7 +19,6 @@ namespace {
 using Cells = std::vector<std::string>;
 
 constexpr std::size_t kMostTroubled = 20;
-constexpr Nanos kPatience = 10 * kSecond;
 
 Cells cells_of(const monitor::DeviceView& view) {
   const std::string status = fmt::format("{}{}{}", view.status(), view.silent ? ": " : "", view.fate);
@@ -31,6 +32,7 @@ Cells cells_of(const monitor::DeviceView& view) {
           std::to_string(view.flagged_by.size()),
           view.current() != nullptr ? std::to_string(health.backlog) : "?",
           fmt::format("{:.1f} MB", static_cast<double>(health.disk_bytes) / 1e6),
+          monitor::battery_text(health.battery),
           monitor::software_text(health.software),
           std::to_string(health.roster_version),
           view.place};
@@ -54,8 +56,34 @@ void print_table(const std::vector<Cells>& rows) {
   }
 }
 
-void print_mine(const monitor::MineView& mine, bool only_troubled) {
+void print_alarms(const std::vector<ipc::Alarm>& alarms, bool all) {
+  if (alarms.empty()) return;
+  print_line("\nAlarms:");
+  std::size_t shown = 0;
+  for (const ipc::Alarm& each : alarms) {
+    if (!all && shown >= kMostTroubled && each.age > monitor::kAlarmIsNews) break;
+    ++shown;
+    print_line(fmt::format("  {} ago, from {}{}: {}{}{}", monitor::age_text(each.age), each.name,
+                           each.place.empty() ? "" : " (" + each.place + ")",
+                           each.label.empty() ? "no label" : each.label,
+                           each.delay ? ", after " + format_span(*each.delay) + " on its way" : "",
+                           each.data ? "\n    Data: " + data_text(*each.data) : ""));
+  }
+  if (shown < alarms.size())
+    print_line(fmt::format("  and {} earlier, which --attention lists", alarms.size() - shown));
+}
+
+void print_batteries(const monitor::MineView& mine) {
+  std::vector<Cells> rows;
+  for (const monitor::DeviceView* view : monitor::change_next(mine))
+    rows.push_back({"  " + view->name, monitor::battery_text(view->battery()), view->place});
+  print_line(fmt::format("\n{}{}", monitor::batteries_summary(mine), rows.empty() ? "" : " Change these next:"));
+  print_table(rows);
+}
+
+void print_mine(const monitor::MineView& mine, const ipc::Alarms& alarms, bool only_troubled) {
   print_line(fmt::format("{}. {}\n{}", mine.verdict(), mine.summary, mine.records()));
+  print_alarms(alarms.alarms, only_troubled);
   const std::size_t shown = std::min(mine.findings.size(), only_troubled ? SIZE_MAX : kMostTroubled);
   if (shown > 0) print_line("\nNeeds attention:");
   for (const monitor::Finding& each : std::span(mine.findings).first(shown)) {
@@ -65,9 +93,10 @@ void print_mine(const monitor::MineView& mine, bool only_troubled) {
   }
   if (shown < mine.findings.size())
     print_line(fmt::format("  and {} more, which --attention lists", mine.findings.size() - shown));
+  print_batteries(mine);
   if (only_troubled) return;
   std::vector<Cells> all{{"name", "status", "half-width", "group", "last heard", "flags", "backlog", "disk",
-                          "software", "roster", "place"}};
+                          "battery", "software", "roster", "place"}};
   for (const monitor::DeviceView& view : mine.devices) all.push_back(cells_of(view));
   print_line("");
   print_table(all);
@@ -114,21 +143,35 @@ int print_go(const monitor::Readiness& ready, Nanos within, bool json) {
   return ready.go ? kYes : kNo;
 }
 
+int clear_blast(ipc::Connection& daemon, monitor::Sighting seen, const monitor::Demand& demand,
+                const Arguments& arguments) {
+  const std::vector<DeviceId> devices = monitor::devices_to_ask(seen.judge(demand.within), demand);
+  const Nanos began = monitor::roll_clock();
+  const monitor::Roll roll = monitor::call_roll(daemon, seen, devices, false, kGatewayPatience);
+  // Flags and the roster count too, and may have changed meanwhile.
+  if (monitor::roll_clock() - began > kSecond) seen = sight_mine(daemon, arguments, seen.roster);
+  monitor::take_answers(seen.report, roll, monitor::roll_clock());
+  const monitor::MineView view = seen.judge(demand.within);
+  return print_go(monitor::judge_readiness(view, demand, roll, monitor::roll_clock()), demand.within,
+                  arguments.json());
+}
+
 int mine(const Arguments& arguments) {
   const Nanos within = arguments.integer("--within-us", 1, 1'000'000'000) * kMicrosecond;
-  const auto judged = monitor::ask_mine(arguments.device(), within, kPatience);
-  if (!judged) throw BadInput("this device is not a gateway, and only a gateway hears from the whole mine");
-  const monitor::MineView& view = *judged;
+  ipc::Connection daemon(arguments.device());
+  monitor::Sighting seen = sight_mine(daemon, arguments);
   if (arguments.has("NAME") || arguments.has("--place")) {
     const monitor::Demand demand{
         arguments.list("NAME"),
         arguments.has("--place") ? std::optional(arguments.text("--place")) : std::nullopt, within,
         arguments.has("--group")};
-    return print_go(monitor::judge_readiness(view, demand), within, arguments.json());
+    return clear_blast(daemon, std::move(seen), demand, arguments);
   }
   if (arguments.has("--group"))
     throw BadInput("--group is for a go or no-go, so name some devices or a --place");
-  arguments.json() ? print_line(monitor::mine_json(view)) : print_mine(view, arguments.has("--attention"));
+  const monitor::MineView view = seen.judge(within);
+  const ipc::Alarms alarms = monitor::ask_alarms(daemon, kGatewayPatience);
+  arguments.json() ? print_line(monitor::mine_json(view, alarms)) : print_mine(view, alarms, arguments.has("--attention"));
   return view.healthy ? kYes : kNo;
 }
 

@@ -43,7 +43,9 @@ void require_newest(const Roster& roster, const std::filesystem::path& folder) {
 
 void require_none_ahead(const Roster& roster, const std::filesystem::path& folder,
                         std::span<const DeviceId> leaving) {
-  const auto mine = monitor::ask_mine(folder, monitor::kDefaultWithin, kPatience);
+  ipc::Connection daemon(folder);
+  const auto seen = monitor::ask_mine(daemon, folder, kPatience);
+  const auto mine = seen ? std::optional(seen->judge(monitor::kDefaultWithin)) : std::nullopt;
   // Once it has forked, one merge takes in whatever else is signed.
   if (!mine || mine->has("forked_roster")) return;
   std::vector<std::string> ahead;

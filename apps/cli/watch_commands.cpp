@@ -3,6 +3,8 @@
 
 #include "client/cpp/client.h"
 #include "command.h"
+#include "far_device.h"
+#include "host/monitor/batteries.h"
 #include "host/monitor/metrics.h"
 #include "output.h"
 #include "record_status.h"
@@ -56,13 +58,25 @@ Json to_json(const std::vector<Item>& items) {
   return list;
 }
 
-Json status_json(const ipc::Report& report) {
-  const KeeperReport& keeper = report.keeper;
+Json terms_json(const KeeperReport& keeper) {
   Json terms;
   if (keeper.terms) {
     for (const Term& term : list_terms(*keeper.terms))
       terms.set(std::string(term.name) + "_ns", Json::nanos(term.size));
   }
+  return terms;
+}
+
+Json battery_json(const Battery& battery) {
+  return Json::object()
+      .set("supply", monitor::supply_name(battery))
+      .set("battery", monitor::battery_text(battery))
+      .set("battery_percent", battery.percent)
+      .set("battery_hours_left", battery.hours_left);
+}
+
+Json status_json(const ipc::Report& report) {
+  const KeeperReport& keeper = report.keeper;
   Json forecasts = Json::array();
   for (const Forecast& forecast : keeper.forecast) {
     forecasts.push(Json::object()
@@ -75,7 +89,8 @@ Json status_json(const ipc::Report& report) {
       .set("device", report.device)
       .set("name", text_or_null(report.name_of(report.device)))
       .set("roster_version", report.roster_version)
-      .set("terms", terms)
+      .set("terms", terms_json(keeper))
+.take_fields(battery_json(report.battery))
       .set("datum", to_json(keeper.datum))
       .set("depth", keeper.depth)
       .set("support", keeper.support)
@@ -122,6 +137,12 @@ std::string describe_voters(const ipc::Report& report) {
                      *spare < 0 ? "too few" : "to spare", named(report, report.voters_unheard));
 }
 
+void print_terms(const KeeperReport& keeper) {
+  if (!keeper.terms) return;
+  for (const Term& term : list_terms(*keeper.terms))
+    print_row(fmt::format("Bound: {}", term.name), fmt::format("{:>9}  {}", format_span(term.size), term.meaning));
+}
+
 void print_status(const ipc::Report& report) {
   const KeeperReport& keeper = report.keeper;
   print_row("Device", fmt::format("{}{}, roster version {}", named(report, {report.device}),
@@ -131,12 +152,7 @@ void print_status(const ipc::Report& report) {
     print_row("Should pass in", fmt::format("about {} s", divide_up(*keeper.reason_lasts, kSecond)));
   const std::string advice = advice_on(keeper);
   if (!advice.empty()) print_row("Advice", advice);
-  if (keeper.terms) {
-    for (const Term& term : list_terms(*keeper.terms)) {
-      print_row(fmt::format("Bound: {}", term.name),
-                fmt::format("{:>9}  {}", format_span(term.size), term.meaning));
-    }
-  }
+  print_terms(keeper);
   std::vector<std::string> forecasts;
   for (const Forecast& forecast : keeper.forecast) {
     if (!forecast.half_width || forecast.after < 10 * kSecond) continue;
@@ -161,6 +177,7 @@ void print_status(const ipc::Report& report) {
   if (const ipc::Counters& counts = report.counters; counts.feed_pulses + counts.feed_pulses_dropped > 0)
     print_row("Feed",
               fmt::format("{} pulses taken and {} dropped", counts.feed_pulses, counts.feed_pulses_dropped));
+  print_row("Battery", monitor::battery_text(report.battery));
   print_records(report.log);
   if (report.uplink.gateway) {
     print_row("Gateway",
@@ -188,23 +205,13 @@ void print_status(const ipc::Report& report) {
                              report.disk_error);
 }
 
-int status(const Arguments& arguments) {
-  const ipc::Report report = client::Client(arguments.device()).report();
-  if (arguments.json()) {
-    print(status_json(report));
-  } else {
-    print_status(report);
-  }
-  return report.keeper.answer.status == Status::unsynchronized ? kNo : kYes;
-}
-
-Json neighbours_json(const ipc::Report& report) {
+Json list_neighbours(const ipc::Report& report, bool is_far = false) {
   Json list = Json::array();
   for (const NeighbourReport& neighbour : report.keeper.neighbours) {
     list.push(Json::object()
                   .set("device", neighbour.device)
                   .set("name", text_or_null(report.name_of(neighbour.device)))
-                  .set("boot", to_hex(neighbour.boot))
+                  .set("boot", is_far ? Json() : Json(to_hex(neighbour.boot)))
                   .set("verdict", name(neighbour.verdict))
                   .set("flagged", is_flag(neighbour.verdict))
                   .set("silent_for_ns", Json::nanos(neighbour.silent_for))
@@ -214,6 +221,10 @@ Json neighbours_json(const ipc::Report& report) {
                   .set("offset_ns", Json::nanos(neighbour.offset))
                   .set("drift_ppm", neighbour.drift_ppm));
   }
+  return list;
+}
+
+Json neighbours_json(const ipc::Report& report) {
   Json flags = Json::array();
   for (const Accusation& flag : report.flags) {
     flags.push(Json::object()
@@ -224,7 +235,7 @@ Json neighbours_json(const ipc::Report& report) {
                    .set("excess_ns", Json::nanos(flag.excess))
                    .set("statement", to_hex(flag.statement)));
   }
-  return Json::object().set("device", report.device).set("neighbours", list).set("flags", flags);
+  return Json::object().set("device", report.device).set("neighbours", list_neighbours(report)).set("flags", flags);
 }
 
 char mark(Verdict verdict) {
@@ -266,15 +277,82 @@ void print_neighbours(const ipc::Report& report) {
   if (report.keeper.too_thin) print_line(std::string("Warning: ") + kThinAdvice);
 }
 
-int neighbours(const Arguments& arguments) {
-  ipc::Report report = client::Client(arguments.device()).report();
-  std::sort(report.keeper.neighbours.begin(), report.keeper.neighbours.end(),
-            [](const auto& a, const auto& b) { return a.device < b.device; });
-  if (arguments.json()) {
-    print(neighbours_json(report));
-  } else {
-    print_neighbours(report);
+Json far_json(const FarDevice& far) {
+  const Health& health = far.health;
+  return Json::object()
+      .set("device", far.view.device)
+      .set("name", far.view.name)
+      .set("place", far.view.place)
+      .set("answer_took_ns", Json::nanos(far.answer_took))
+      .set("running_for_ns", Json::nanos(far.running_for))
+      .set("software", monitor::software_text(health.software))
+      .set("roster_version", health.roster_version)
+      .set("status", name(health.status))
+      .set("reason", health.reason == Reason::none ? Json() : Json(describe(health.reason)))
+      .set("anchored", health.anchored)
+      .set("half_width_ns", Json::nanos(health.half_width))
+      .set("group", health.group_half_width ? Json(monitor::group_text(health.group)) : Json())
+      .set("group_half_width_ns", Json::nanos(health.group_half_width))
+      .set("terms", terms_json(far.report.keeper))
+      .take_fields(battery_json(health.battery))
+      .set("backlog", health.backlog)
+      .set("oldest_exposed_s", health.exposed_for / kSecond)
+      .set("disk_bytes", health.disk_bytes)
+      .set("advice", text_or_null(far.view.advice))
+      .set("neighbours", list_neighbours(far.report, true));
+}
+
+void print_far_status(const FarDevice& far) {
+  const Health& health = far.health;
+  print_row("Device", fmt::format("{}{}, software {}, roster version {}", far.view.name,
+                                  far.view.place.empty() ? "" : " (" + far.view.place + ")",
+                                  monitor::software_text(health.software), health.roster_version));
+  print_row("Answer", fmt::format("signed by it, and came in {}", format_span(far.answer_took)));
+  print_row("Running for", monitor::age_text(far.running_for));
+  print_row("Status", fmt::format("{}{}", name(health.status), health.anchored ? ", anchored" : ""));
+  if (health.reason != Reason::none) print_row("Reason", describe(health.reason));
+  if (health.half_width) print_row("Half-width", "at most " + format_span(*health.half_width));
+  print_terms(far.report.keeper);
+  if (health.group_half_width) {
+    print_row("Group", fmt::format("{}, within {}", monitor::group_text(health.group),
+                                   format_span(*health.group_half_width)));
   }
+  print_row("Battery", monitor::battery_text(health.battery));
+  print_row("Records", fmt::format("{:.1f} MB; backlog {}; oldest stamp exposed to a fall: {}",
+                                   static_cast<double>(health.disk_bytes) / 1e6, health.backlog,
+                                   health.exposed_for > 0 ? monitor::age_text(health.exposed_for) : "none"));
+  if (!far.view.advice.empty()) print_row("Warning", far.view.advice);
+  print_line("");
+}
+
+/// Returns its status.
+Status show_far_device(const Arguments& arguments, bool with_state) {
+  FarDevice far = ask_far_device(arguments);
+  std::ranges::sort(far.report.keeper.neighbours, {}, &NeighbourReport::device);
+  if (arguments.json()) {
+    print(far_json(far));
+  } else {
+    if (with_state) print_far_status(far);
+    print_neighbours(far.report);
+  }
+  return far.health.status;
+}
+
+int status(const Arguments& arguments) {
+  if (arguments.has("--of")) return show_far_device(arguments, true) == Status::unsynchronized ? kNo : kYes;
+  const ipc::Report report = client::Client(arguments.device()).report();
+  arguments.json() ? print(status_json(report)) : print_status(report);
+  return report.keeper.answer.status == Status::unsynchronized ? kNo : kYes;
+}
+
+int neighbours(const Arguments& arguments) {
+  if (arguments.has("--of")) {
+    show_far_device(arguments, false);
+    return kYes;
+  }
+  ipc::Report report = client::Client(arguments.device()).report();
+  std::ranges::sort(report.keeper.neighbours, {}, &NeighbourReport::device);
+  arguments.json() ? print(neighbours_json(report)) : print_neighbours(report);
   return kYes;
 }
 
@@ -308,8 +386,9 @@ int metrics(const Arguments& arguments) {
 }  // namespace
 
 void add_watch_commands(Commands& commands) {
-  commands.push_back({"status", "Show the device's state, and what makes up its bound", {}, status});
-  commands.push_back({"neighbours", "Show each neighbour's offset, drift and verdict", {}, neighbours});
+  const Parameter of{"--of", Parameter::optional, "On a gateway: ask this far device instead"};
+  commands.push_back({"status", "Show the device's state, and what makes up its bound", {of}, status});
+  commands.push_back({"neighbours", "Show each neighbour's offset, drift and verdict", {of}, neighbours});
   commands.push_back({"metrics", "Print the device's metrics as Prometheus text", {}, metrics});
 }
 

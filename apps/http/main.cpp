@@ -3,6 +3,8 @@
 // hold up the time.
 #include <fmt/core.h>
 
+#include <atomic>
+
 #include "common/base/text.h"
 #include "host/ipc/connection.h"
 #include "host/monitor/ask_mine.h"
@@ -18,6 +20,7 @@ using httplib::Request;
 using httplib::Response;
 
 constexpr Nanos kDaemonPatience = 2 * kSecond;
+constexpr const char* kNoGateway = "This device is not a gateway, so it serves only /metrics.\n";
 
 /// An address as it is written in a URL, less its port and brackets.
 std::string host_in(const std::string& authority) {
@@ -39,6 +42,7 @@ class WebSite {
     });
     serve_mine("/", monitor::mine_page, web::kHtml);
     serve_mine("/mine.json", monitor::mine_json, web::kJson);
+    server_.routes().Get("/alarms.json", [this](const Request&, Response& response) { serve_alarms(response); });
     server_.start();
   }
 
@@ -65,32 +69,52 @@ class WebSite {
   }
 
   [[nodiscard]] std::optional<monitor::MineView> mine() const {
-    return monitor::ask_mine(folder_, within_, kDaemonPatience);
+    ipc::Connection daemon(folder_);
+    const auto seen = monitor::ask_mine(daemon, folder_, kDaemonPatience, roster_.load());
+    if (!seen) return std::nullopt;
+    roster_ = seen->roster;
+    return seen->judge(within_);
+  }
+
+  [[nodiscard]] ipc::Alarms alarms() const { return ask<ipc::Alarms>(ipc::AskAlarms{}); }
+
+  /// These cost next to nothing, so the page can ask for them far more often than for the mine.
+  void serve_alarms(Response& response) const {
+    try {
+      const ipc::Alarms all = alarms();
+      if (!all.is_gateway) return web::refuse(response, 404, kNoGateway);
+      response.set_content(monitor::alarms_json(all), web::kJson);
+    } catch (const std::runtime_error& error) {
+      web::refuse(response, 503, fmt::format("{}\n", error.what()));
+    }
   }
 
   [[nodiscard]] std::vector<monitor::Metric> metrics() const {
     try {
       std::vector<monitor::Metric> all = monitor::list_metrics(ask<ipc::Report>(ipc::AskReport{}));
-      if (const auto view = mine()) monitor::add_mine_metrics(all, *view);
+      if (const auto view = mine()) {
+monitor::add_mine_metrics(all, *view);
+monitor::add_alarm_metrics(all, alarms());
+}
       return all;
     } catch (const ipc::Unreachable&) {
       return monitor::metrics_without_daemon();
     }
   }
 
-  void serve_mine(const char* path, std::string (*render)(const monitor::MineView&), const char* type) {
+  void serve_mine(const char* path, decltype(&monitor::mine_page) render, const char* type) {
     server_.routes().Get(path, [=, this](const Request&, Response& response) {
       try {
         const auto view = mine();
         if (!view)
-          return web::refuse(response, 404, "This device is not a gateway, so it serves only /metrics.\n");
-        response.set_content(render(*view), type);
+          return web::refuse(response, 404, kNoGateway);
+        response.set_content(render(*view, alarms()), type);
       } catch (const std::runtime_error& error) {
         // The page goes on asking, so it comes back to life with the daemon.
         if (render != monitor::mine_page)
           return web::refuse(response, 503, fmt::format("{}\n", error.what()));
         response.status = 503;
-        response.set_content(render({.gateway = "this gateway", .summary = error.what()}), type);
+        response.set_content(render({.gateway = "this gateway", .summary = error.what()}, {}), type);
       }
     });
   }
@@ -98,6 +122,7 @@ class WebSite {
   std::filesystem::path folder_;
   Nanos within_;
   std::string address_;
+  mutable std::atomic<RosterPtr> roster_;
   web::Server server_;
 };
 

@@ -7,8 +7,8 @@ namespace {
 
 class DeviceCore final : public Core {
  public:
-  DeviceCore(Identity identity, Counter now, CalendarTime calendar, CopyLimits limits)
-      : device_(std::move(identity), now, calendar, limits) {}
+  DeviceCore(Identity identity, Counter now, CalendarTime calendar, CopyLimits limits, DeviceClient client = {})
+      : device_(std::move(identity), now, calendar, limits), client_at_(client ? now : Counter::never()), client_(std::move(client)) {}
 
   void on_frame(ByteView frame, Counter arrived, Counter now, std::uint8_t channel) override {
     device_.on_frame(frame, arrived, now, channel);
@@ -22,7 +22,9 @@ class DeviceCore final : public Core {
   void set_taps(const Taps& taps) override { device_.set_taps(taps); }
   void inject(const Parcel& parcel, Counter now) override { device_.inject(parcel, now); }
   void on_calendar(CalendarTime calendar, Counter now) override { device_.on_calendar(calendar, now); }
-  void on_timer(Counter now) override { device_.on_timer(now); }
+  void on_timer(Counter now) override {
+if (now >= client_at_) client_at_ = client_(device_, now);
+device_.on_timer(now); }
   void stamp(const StampRequest& request, Counter now) override { device_.stamp(request, now); }
   void begin_stop(Counter now) override { device_.begin_stop(now); }
   [[nodiscard]] bool may_stop(Counter now) const override { return device_.may_stop(now); }
@@ -37,7 +39,7 @@ class DeviceCore final : public Core {
     device_.on_archived(token, holding, now);
   }
   void on_cable(ByteView bytes, Counter now) override { device_.on_cable(bytes, now); }
-  [[nodiscard]] Counter next_timer() const override { return device_.next_timer(); }
+  [[nodiscard]] Counter next_timer() const override { return std::min(device_.next_timer(), client_at_); }
   DeviceOutput& output() override { return device_.output(); }
   [[nodiscard]] Answer answer(Counter at) const override { return device_.answer(at); }
   [[nodiscard]] Outlook outlook(Counter now) const override { return device_.outlook(now); }
@@ -51,12 +53,20 @@ class DeviceCore final : public Core {
 
  private:
   Device device_;
+  Counter client_at_;
+  DeviceClient client_;
 };
 
 }  // namespace
 
 std::unique_ptr<Core> make_device(Identity identity, Counter now, CalendarTime calendar) {
   return std::make_unique<DeviceCore>(std::move(identity), now, calendar, CopyLimits{});
+}
+
+CoreFactory devices_with_client(DeviceClient client) {
+  return [client = std::move(client)](Identity identity, Counter now, CalendarTime calendar) {
+    return std::make_unique<DeviceCore>(std::move(identity), now, calendar, CopyLimits{}, client);
+  };
 }
 
 CoreFactory devices_with(CopyLimits limits) {

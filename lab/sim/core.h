@@ -58,5 +58,8 @@ using CoreFactory = std::function<std::unique_ptr<Core>(Identity, Counter now, C
 std::unique_ptr<Core> make_device(Identity identity, Counter now, CalendarTime calendar);
 /// The same, with other limits on its disk.
 CoreFactory devices_with(CopyLimits limits);
+/// Uses a device as a program on its host would, first when it starts. Returns when to be called again.
+using DeviceClient = std::function<Counter(Device&, Counter now)>;
+CoreFactory devices_with_client(DeviceClient client);
 
 }  // namespace meshtime::lab

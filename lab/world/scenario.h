@@ -70,6 +70,7 @@ enum class Lie : std::uint8_t {
   misquote,
   tips,
   names,
+  meddle,
 };
 /// A plan of the liar `found` that is aimed at one rule.
 enum class Ruse : std::uint8_t {

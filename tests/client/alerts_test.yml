@@ -52,3 +52,11 @@ tests:
         exp_samples:
           - {labels: '{alertname="MeshtimeArchiveFailing"}', value: 1}
           - {labels: '{alertname="MeshtimeFewVoters"}', value: 1}
+  # An alarm fires at once and only once, however many gateways show it.
+  - interval: 1m
+    input_series:
+      - {series: 'meshtime_mine_alarm_age_seconds{instance="a", device="3", name="fan", label="gas"}', values: 1+60x12}
+      - {series: 'meshtime_mine_alarm_age_seconds{instance="b", device="3", name="fan", label="gas"}', values: 1+60x12}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="MeshtimeAlarm", alertstate="firing"})', eval_time: 0m, exp_samples: [{value: 1}]}
+      - {expr: ALERTS, eval_time: 11m, exp_samples: []}

@@ -15,17 +15,24 @@ from mine import BUILD, FolderTest, ask, free_ports, text, until
 
 STRETCH = "a stretch of 250 devices is cut off beyond post-3848, post-3849"
 SELECT = "getSelection().selectAllChildren(document.querySelector(arguments[0])); return getSelection().toString()"
+# The colour that the map has at a device.
+COLOUR_AT = """const [x, y] = map.spots[arguments[0]].map((at) => at * map.canvas.width / map.canvas.clientWidth);
+return [...map.pen.getImageData(x, y, 1, 1).data].slice(0, 3)"""
+RED, GREEN, BLUE, GREY = [194, 43, 43], [27, 158, 119], [37, 99, 235], [107, 114, 128]
 # The page gets `change` applied to each report from now on.
 REWRITE = """window.realFetch ??= fetch; const change = (mine) => { %s };
-window.fetch = async (...asked) => { const mine = await (await realFetch(...asked)).json(); change(mine);
+window.fetch = async (...asked) => { const mine = await (await realFetch(...asked)).json();
+                                     if (asked[0] === 'mine.json') change(mine);
                                      return new Response(JSON.stringify(mine)); };"""
 
 
 class GatewayTest(FolderTest):
+    shape: tuple[str, ...] = ()
+
     @classmethod
     def setUpClass(cls) -> None:
         super().setUpClass()
-        daemon = cls.enterClassContext(subprocess.Popen([BUILD / "bin/troubled-gateway", cls.folder]))
+        daemon = cls.enterClassContext(subprocess.Popen([BUILD / "bin/troubled-gateway", cls.folder, *cls.shape]))
         cls.addClassCleanup(daemon.kill)
         until((cls.folder / "socket").exists, "the socket")
 
@@ -97,7 +104,7 @@ class ServerTest(GatewayTest):
         self.check_that_it_serves_in_little_memory()
 
 
-class PageTest(GatewayTest):
+class BrowserTest(GatewayTest):
     def open(self, width: int) -> Browser:
         self.serve()
         page = self.enterContext(contextlib.closing(Browser()))
@@ -105,10 +112,25 @@ class PageTest(GatewayTest):
             "width": width, "height": 900, "deviceScaleFactor": 1, "mobile": width < 600}})
         page.open(f"http://127.0.0.1:{self.port}/")
         page.wait_for("#link", "^Live")
-        if pictures := os.environ.get("MESHTIME_PICTURES"):
-            page.photograph(Path(pictures, f"mine-{width}.png"))
+        self.photograph(page, str(width))
         return page
 
+    def photograph(self, page: Browser, name: str) -> None:
+        if pictures := os.environ.get("MESHTIME_PICTURES"):
+            page.photograph(Path(pictures, f"{type(self).__name__}-{name}.png"))
+
+    def print(self, page: Browser) -> str:
+        if pictures := os.environ.get("MESHTIME_PICTURES"):
+            Path(pictures, f"{type(self).__name__}.pdf").write_bytes(base64.b64decode(page.call("/print", {})))
+        page.call("/goog/cdp/execute", {"cmd": "Emulation.setEmulatedMedia", "params": {"media": "print"}})
+        return str(page.run("dispatchEvent(new Event('beforeprint')); return document.body.innerText"))
+
+    def check_that_it_fits(self, page: Browser, width: int) -> None:
+        self.assertEqual(page.run("return [document.documentElement, ...document.querySelectorAll('section')].filter("
+                                  f"(each) => each.scrollWidth > Math.min(each.clientWidth, {width})).length"), 0)
+
+
+class PageTest(BrowserTest):
     def test_it_leads_with_the_worst_and_finds_the_rest(self) -> None:
         page = self.open(1280)
         self.assertRegex(page.text("#verdict"), r"^Not healthy\. 500 of 4100")
@@ -147,15 +169,11 @@ class PageTest(GatewayTest):
         page = self.open(718)  # A4, less its margins.
         page.run(REWRITE % "mine.devices.forEach((each) => each.flagged_by = [each.name = 'pump_station_'.repeat(2)])")
         page.wait_for("#devices td", "pump_station")
-        if pictures := os.environ.get("MESHTIME_PICTURES"):
-            Path(pictures, "mine.pdf").write_bytes(base64.b64decode(page.call("/print", {})))
-        page.call("/goog/cdp/execute", {"cmd": "Emulation.setEmulatedMedia", "params": {"media": "print"}})
-        page.run("dispatchEvent(new Event('beforeprint'))")
-        printed = page.run("return document.body.innerText")
+        printed = self.print(page)
         self.assertRegex(printed, r"As of \d{4}-\d\d-\d\d \d\d:\d\d")
         self.assertEqual(printed.count("To do: "), 53)
         self.assertIn("And 3,600 with no known problem", printed)
-        self.assertLessEqual(page.run("return document.querySelector('table').getBoundingClientRect().right"), 718)
+        self.assertLessEqual(page.run("return document.querySelector('#devices table').offsetWidth"), 718 - 30)
 
     def test_a_bound_near_the_limit_does_not_make_the_banner_flash(self) -> None:
         page = self.open(1280)
@@ -168,6 +186,68 @@ class PageTest(GatewayTest):
         page.wait_for("#verdict", r"^Healthy\. Well")
 
     def test_it_fits_a_phone(self) -> None:
+        self.check_that_it_fits(self.open(360), 360)
+
+
+class MapTest(BrowserTest):
+    shape = ("8000",)
+
+    def raise_alarms(self, *lines: bytes) -> None:
+        (self.folder / "alarms").write_bytes(b"\n".join(lines))
+        self.addCleanup((self.folder / "alarms").unlink, missing_ok=True)
+
+    def test_it_draws_groups_falls_and_the_cells_to_change(self) -> None:
+        page = self.open(1280)
+        self.assertRegex(page.text("#map-key"), r"synchronized: 7,74\d cut off: 125 group 9c07: 125 .* fall: 2$")
+        self.assertRegex(page.text("#cells"), r"^name left place post-650 3%, 21 days level 2/east")
+        self.assertEqual([page.run(COLOUR_AT, device) for device in (7999, 4609, 1999)], [GREEN, BLUE, GREY])
+        for view in ("Plan", "Links", "Section"):
+            page.click(f"#view [value={view.lower()}]")
+            self.photograph(page, view)
+        west, east, below = page.run("return [209, 399, 7999].map((device) => map.spots[device])")
+        self.assertTrue(west[0] < east[0] and west[1] == east[1] < below[1])
+        self.assertEqual(page.errors(), [])
+
+    def test_an_alarm_shows_as_text_while_the_mine_is_slow_and_stays_until_it_is_seen(self) -> None:
+        page = self.open(1280)
+        self.assertEqual(page.text("#alarm-count"), "Alarms in the last day: none")
+        page.run("const real = fetch; fetch = (url) => url === 'mine.json' ? new Promise(() => {}) : real(url)")
+        self.raise_alarms(b"4600\t<i>gas</i>\t</script><img src=x onerror=alert(1)>\xff", b"1850\tmethane\tCH4 2.1%")
+        page.wait_for("#alarm-count", "^2 new alarms", 20)
+        self.photograph(page, "alarm")
+        self.assertRegex(page.text("#alarms"), r"<i>gas</i> from post-4600 .* </script><img src=x .*>\\xff$")
+        page.click("#alarms button")
+        self.photograph(page, "near")
+        self.assertRegex(page.text("#picked"), r"^post-1850 \(level 5/east.*synchronized")
+        self.assertEqual(page.run(COLOUR_AT, 1850), RED)
+        page.click("#seen")
+        self.assertEqual(page.run(COLOUR_AT, 1850), GREEN)
+        page.open(f"http://127.0.0.1:{self.port}/")
+        self.assertEqual((page.text("#alarm-count"), page.errors()), ("Alarms in the last day: 2", []))
+        self.server.kill()
+        page.wait_for("#alarm-count", "no news")
+
+    def test_a_phone_and_a_print_have_the_map_and_every_new_alarm(self) -> None:
+        self.raise_alarms(b"5\t%s\t%s" % (b"x" * 64, b"y" * 256),
+                          *(b"%d\tmethane\tCH4 2.1%%" % device for device in range(1820, 1870, 10)))
         page = self.open(360)
-        self.assertEqual(page.run("return [document.documentElement, ...document.querySelectorAll('section')]"
-                                  ".filter((each) => each.scrollWidth > Math.min(each.clientWidth, 360)).length"), 0)
+        page.tap("#seen")
+        self.assertEqual(page.text("#alarm-count"), "2 new alarms")
+        self.check_that_it_fits(page, 360)
+        page.tap("#map")
+        self.photograph(page, "360-map")
+        self.assertRegex(page.text("#picked"), "^post-")
+        page.run("localStorage.clear(); location.reload()")
+        page.wait_for("#alarm-count", "^6 new")
+        self.assertEqual(self.print(page).count("Arrived 4 s ago"), 6)
+        self.assertEqual(page.run(COLOUR_AT, 5), RED)
+
+
+class SchematicTest(BrowserTest):
+    shape = ("8000", "bare")
+
+    def test_with_no_coordinates_it_draws_every_device_from_its_links(self) -> None:
+        page = self.open(1280)
+        self.assertIn("no coordinates", page.text("#map-note"))
+        self.assertEqual(page.run("return new Set(map.spots.filter(Boolean).map(String)).size"), 8000)
+        self.assertEqual(page.errors(), [])

@@ -1,77 +1,101 @@
-// Stands in for the daemon of a gateway that hears 4,100 devices in a line, 500 of them in trouble. It makes
-// a roster and a socket in the folder that it is given, and answers every request with its table.
-#include <fmt/core.h>
+// Stands in for the daemon of a gateway of a large mine that is in trouble. It makes a roster and a socket in
+// the folder that it is given, and answers for every device that is not gone.
+//   troubled-gateway FOLDER                  4,100 devices in a line, with no coordinates
+//   troubled-gateway FOLDER DEVICES [bare]   a mine of levels; `bare` leaves out its coordinates
+// Each line of FOLDER/alarms is an alarm: a device, a label and data, with tabs between.
 #include <poll.h>
 #include <sys/socket.h>
 
-#include "device/roster/builder.h"
+#include <fstream>
+#include <thread>
+
 #include "device/roster/test_mine.h"
 #include "host/ipc/channel.h"
 #include "host/ipc/protocol.h"
 #include "host/os/folder.h"
 #include "host/provision/folder.h"
+#include "troubled_mines.h"
 
 namespace meshtime {
 namespace {
 
-constexpr DeviceId kDevices = 4100;
-/// The last 250 are cut off, and 50 others are dead.
-constexpr DeviceId kCutAt = 3850;
+class Gateway {
+ public:
+  Gateway(std::filesystem::path folder, TroubledMine mine) : folder_(std::move(folder)), mine_(std::move(mine)) {}
 
-bool is_gone(DeviceId device) { return device >= kCutAt || (device < 2000 && device % 40 == 20); }
-
-MineReport table(const Roster& roster, Nanos tick) {
-  MineReport report{.listening_for = 9'000 * kSecond, .archiving = true, .archived = 123'456};
-  for (DeviceId device = 0; device < kDevices; ++device) {
-    HeardDevice& heard = report.devices.emplace_back();
-    heard = {.device = device, .age = ((is_gone(device) ? 100 : 0) + tick % 40) * kSecond};
-    heard.health = {.status = Status::synchronized,
-                    .reason = Reason::none,
-                    .too_thin = device >= 2000 && device < 2100,
-                    .half_width = (device >= 3000 && device < 3100 ? 480 : 96) * kMicrosecond,
-                    .group_half_width = 88 * kMicrosecond,
-                    .roster_version = roster.version(),
-                    .roster_head = head_tag(roster)};
-    for (const DeviceId beside : {device - 2, device - 1, device + 1, device + 2}) {
-      if (beside >= kDevices) continue;
-      heard.neighbours.push_back(beside);
-      if (is_gone(beside) && !is_gone(device)) heard.health.lost.push_back(beside);
+  [[noreturn]] void serve() {
+    save_roster(folder_ / kRosterFile, *mine_.roster);
+    const Descriptor listener = bind_local(folder_ / ipc::kSocketFile, SOCK_STREAM, 0600);
+    listen(listener.get(), 16);
+    for (pollfd waiting{.fd = listener.get(), .events = POLLIN};;) {
+      poll(&waiting, 1, -1);
+      std::thread([this, client = accept(listener.get(), nullptr, nullptr)] {
+        talk(ipc::Channel{Descriptor(client)});
+      }).detach();
     }
   }
-  return report;
-}
 
-[[noreturn]] void serve(const std::filesystem::path& folder) {
-  std::vector<RosterEntry> entries;
-  Sites sites;
-  for (DeviceId device = 0; device < kDevices; ++device) {
-    sites[device].zones = {fmt::format("level {}/{}", device / 100, device % 100 < 50 ? "east" : "west")};
-    entries.push_back({.key = test_key(device).public_key,
-                       .name = fmt::format("post-{}", device),
-                       .place = fmt::format("<b>Level {}, {} m", device / 100, device % 100 * 30)});
+ private:
+  void talk(ipc::Channel client) {
+    for (pollfd waiting{.fd = client.fd(), .events = POLLIN}; poll(&waiting, 1, -1) > 0 && client.fill(); waiting.events = POLLIN) {
+      while (const auto message = client.next()) {
+        const ipc::Request request = ipc::decode_request(*message);
+        client.queue(encode(ipc::Reply{request.tag, answer(request.body)}));
+      }
+      for (waiting.events = POLLOUT; client.flush() && client.unsent() > 0;) poll(&waiting, 1, -1);
+    }
   }
-  entries[0].gateway = true;
-  const RosterPtr roster = open_roster(
-      build_roster(test_key(~0U), {}, entries, ed25519(), {}, roster_format::kFirstVersion, {}, {}, sites));
-  save_roster(folder / kRosterFile, *roster);
-  const Descriptor listener = bind_local(folder / ipc::kSocketFile, SOCK_STREAM, 0600);
-  listen(listener.get(), 16);
-  for (Nanos tick = 0;; ++tick) {
-    pollfd waiting{.fd = listener.get(), .events = POLLIN};
-    poll(&waiting, 1, -1);
-    ipc::Channel client{Descriptor(accept(listener.get(), nullptr, nullptr))};
-    client.queue(encode(ipc::Reply{1, ipc::Mine{0, table(*roster, tick), roster->head()}}));
-    waiting.fd = client.fd();
-    poll(&waiting, 1, -1);
-    client.fill();
-    for (waiting.events = POLLOUT; client.flush() && client.unsent() > 0;) poll(&waiting, 1, -1);
+
+  ipc::ReplyBody answer(const ipc::RequestBody& request) {
+    if (std::holds_alternative<ipc::AskReport>(request)) return ipc::Report{};
+    if (std::holds_alternative<ipc::AskAlarms>(request)) return alarms();
+    if (const auto* asking = std::get_if<ipc::AskAfar>(&request)) return gather(asking->errands);
+    MineReport report = mine_.report;
+    const Nanos tick = ticks_++;
+    for (HeardDevice& heard : report.devices) heard.age += tick % 40 * kSecond;
+    return ipc::Mine{0, std::move(report), mine_.roster->head()};
   }
-}
+
+  [[nodiscard]] ipc::Alarms alarms() const {
+    ipc::Alarms all{.is_gateway = true};
+    std::ifstream lines(folder_ / "alarms");
+    for (std::array<std::string, 3> cells; getline(getline(getline(lines, cells[0], '\t'), cells[1], '\t'), cells[2]);) {
+      const auto device = static_cast<DeviceId>(std::stoul(cells[0]));
+      const RosterEntry entry = mine_.roster->entry(device).value_or(RosterEntry{});
+      all.alarms.insert(all.alarms.begin(), {std::to_string(++all.arrived), device, entry.name, entry.place, cells[1],
+                                             Bytes(cells[2].begin(), cells[2].end()), 4 * kSecond, 2 * kSecond});
+    }
+    return all;
+  }
+
+  [[nodiscard]] Gathered gather(const std::vector<Errand>& errands) const {
+    Gathered gathered;
+    for (const Errand& errand : errands) {
+      Writer out;
+      for (const Stop& stop : errand.tree) {
+        const HeardDevice& heard = mine_.report.devices.at(stop.device);
+        if (!stop.asked || heard.age > 0) continue;
+        const Bytes said = encode_checkup({stop.device, heard.health});
+        out.varint(said.size() + sizeof(Signature));
+        out.raw(said);
+        out.raw(ed25519().sign(test_key(stop.device), checkup_signed_bytes(errand.nonce, said)));
+      }
+      if (!out.view().empty()) gathered.answers.push_back({errand.nonce, out.take()});
+    }
+    return gathered;
+  }
+
+  std::filesystem::path folder_;
+  TroubledMine mine_;
+  std::atomic<Nanos> ticks_ = 0;
+};
 
 }  // namespace
 }  // namespace meshtime
 
 int main(int count, char** words) {  // NOLINT(bugprone-exception-escape): that fails the test, as it should.
-  if (count == 2) meshtime::serve(words[1]);
+  using namespace meshtime;
+  if (count == 2) Gateway(words[1], troubled_line()).serve();
+  if (count > 2) Gateway(words[1], troubled_levels(static_cast<DeviceId>(std::stoul(words[2])), count == 3)).serve();
   return 2;
 }

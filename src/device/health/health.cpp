@@ -20,6 +20,7 @@ constexpr unsigned kHearsFork = 64;
 constexpr unsigned kHearsTwins = 128;
 constexpr unsigned kHasLater = 256;
 constexpr std::uint8_t kAbsent = 255;
+constexpr unsigned kFirstLevel = 4;
 
 /// A byte holds 0 to 15 exactly, and then eight steps to each doubling.
 std::uint64_t expand(std::uint8_t code) {
@@ -60,9 +61,27 @@ std::optional<EraId> era_of(const Health& health, const Roster& roster) {
   return held && head_tag(*held) == health.roster_head ? std::optional(held->era().id()) : std::nullopt;
 }
 
+void write_battery(Writer& out, const Battery& battery) {
+  if (!battery.percent) return out.byte(static_cast<std::uint8_t>(battery.supply));
+  out.byte(static_cast<std::uint8_t>(kFirstLevel + 2 * std::min<unsigned>(*battery.percent, 100) +
+                                     (battery.supply == Battery::Supply::low ? 1 : 0)));
+  out.byte(battery.hours_left ? static_cast<std::uint8_t>(squeeze(*battery.hours_left + 1) - 1) : kAbsent);
+}
+
+Battery read_battery(Reader& in) {
+  const unsigned code = in.byte();
+  if (code < kFirstLevel) return {static_cast<Battery::Supply>(code)};
+  const std::uint8_t hours = in.byte();
+  return {code % 2 != 0 ? Battery::Supply::low : Battery::Supply::battery,
+          std::min((code - kFirstLevel) / 2, 100U),
+          hours == kAbsent ? std::nullopt : std::optional(expand(hours))};
+}
+
 void write_health(Writer& out, const Health& health) {
   out.byte(health.boot);
-  for (const std::optional<DeviceId>& neighbour : health.beside) out.varint(neighbour ? *neighbour + 1 : 0);
+  for (const auto& neighbour : {health.beside[0], health.beside[1], health.via})
+    out.varint(neighbour ? *neighbour + 1 : 0);
+  write_battery(out, health.battery);
   out.byte(static_cast<std::uint8_t>(
       static_cast<unsigned>(health.status) | (health.anchored ? kAnchored : 0) |
       (health.too_thin ? kTooThin : 0) | (health.disk_failing ? kDiskFailing : 0) |
@@ -94,10 +113,11 @@ void write_health(Writer& out, const Health& health) {
 
 Health read_health(Reader& in) {
   const std::uint8_t boot = in.byte();
-  decltype(Health::beside) beside;
-  for (std::optional<DeviceId>& neighbour : beside) {
+  std::array<std::optional<DeviceId>, 3> named;
+  for (std::optional<DeviceId>& neighbour : named) {
     if (const auto number = static_cast<DeviceId>(in.varint(kMaxDevices)); number > 0) neighbour = number - 1;
   }
+  const Battery battery = read_battery(in);
   const unsigned flags = in.byte();
   if ((flags & 3U) > static_cast<unsigned>(Status::synchronized)) in.fail();
   const std::uint8_t made = in.byte();
@@ -108,9 +128,11 @@ Health read_health(Reader& in) {
                 .short_of_copies = (flags & kShortOfCopies) != 0,
                 .half_width = read_span(in),
                 .group_half_width = read_span(in),
-                .beside = beside,
+                .beside = {named[0], named[1]},
                 .boot = boot,
-                .made = made};
+                .made = made,
+.via = named[2],
+.battery = battery};
   health.backlog = expand(in.byte());
   health.disk_bytes = expand(in.byte()) * kKiB;
   health.group = read_name(in);

@@ -25,6 +25,16 @@ inline constexpr std::size_t kMaxAccusedInHealth = 4;
 inline constexpr std::size_t kMaxLostInHealth = 4;
 inline constexpr std::size_t kMaxTwinsInHealth = 4;
 
+struct Battery {
+  enum class Supply : std::uint8_t { unknown, mains, battery, low };  ///< `low` is the gauge's own word.
+
+  Supply supply = Supply::unknown;
+  std::optional<std::uint8_t> percent;      ///< Only on a battery.
+  std::optional<std::uint64_t> hours_left;  ///< Only with that. It is rounded down on its way.
+
+  friend bool operator==(const Battery&, const Battery&) = default;
+};
+
 /// Sizes are rounded up by at most an eighth on their way.
 struct Health {
   Status status = Status::unsynchronized;
@@ -57,6 +67,8 @@ struct Health {
   /// span since it heard the round's advert.
   std::uint8_t made = 0;
   Nanos exposed_for = 0;  ///< The age of its oldest exposed stamp, rounded up to seconds; 0 if it has none.
+  std::optional<DeviceId> via;  ///< Its first relay towards the gateway.
+  Battery battery;
 
   friend bool operator==(const Health&, const Health&) = default;
 };
@@ -68,6 +80,8 @@ constexpr std::uint32_t software_number(std::uint32_t major, std::uint32_t minor
 /// The era in which its sender is. Absent if it holds a version that is not in this roster's history.
 std::optional<EraId> era_of(const Health& health, const Roster& roster);
 
+void write_battery(Writer& out, const Battery& battery);
+Battery read_battery(Reader& in);
 void write_health(Writer& out, const Health& health);
 Health read_health(Reader& in);
 

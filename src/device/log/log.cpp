@@ -141,7 +141,7 @@ struct Log::Parts {
     return report;
   }
 
-  [[nodiscard]] Health health() {
+  [[nodiscard]] Health health(HealthReporter& memory) {
     Health health = owner.health();
     const UplinkReport uplink = uplink_report();
     health.backlog = uplink.backlog;
@@ -155,9 +155,15 @@ struct Log::Parts {
         (!cable_up || archive_faulty || context.now < refilling_until || (archiver && archiver->is_behind()));
     // A vehicle's neighbours say nothing of where the mine is cut.
     const bool moves = context.is_vehicle(context.self());
-    reporter.complete(health, uplink.archived, moves ? std::vector<NeighbourReport>() : owner.neighbours(),
+    memory.complete(health, uplink.archived, moves ? std::vector<NeighbourReport>() : owner.neighbours(),
                       context.now.ns);
     return health;
+  }
+
+  [[nodiscard]] Checkup checkup(bool in_detail) {
+    // Reports name the neighbours in turn, and an answer must not take one of their turns.
+    HealthReporter aside = reporter;
+    return {context.self(), health(aside), in_detail ? std::optional(owner.details()) : std::nullopt};
   }
 
   [[nodiscard]] Nanos date() const {
@@ -205,8 +211,9 @@ struct Log::Parts {
                    {.on_packet = [this](net::Packet packet) { on_packet(std::move(packet)); },
                     .on_round = [this](const net::Advert& advert) { on_round(advert); },
                     .on_opening = [this] { mover.on_opening(); },
-                    .health = [this] { return health(); },
-                    .date = [this] { return date(); }}};
+                    .health = [this] { return health(reporter); },
+                    .date = [this] { return date(); },
+.checkup = [this](bool in_detail) { return checkup(in_detail); }}};
   Replicator replicator{context, store, network.forwarder};
   Archives archives{context, store, replicator, network.routes};
   ArchiveWatch archive_watch{context, store, archives, [this](const LogId& log) { mover.wake(log); }};
@@ -346,7 +353,7 @@ void Log::on_message(DeviceId from, MessageKind kind, ByteView body, Uptime now)
 }
 
 void Log::on_delivery(const Delivery& delivery, Uptime now) {
-  begin(now).network.forwarder.on_delivery(delivery);
+  begin(now).network.on_delivery(delivery);
   finish();
 }
 
@@ -411,9 +418,19 @@ std::optional<DeviceId> Log::on_cable(ByteView bytes, Uptime now) {
     parts.archiver->on_partner_request(heard->from, heard->body);
   if (heard->topic == net::CablePeers::Topic::answer)
     parts.archiver->on_partner_answer(heard->from, heard->body);
+  if (heard->topic == net::CablePeers::Topic::bulletin)
+    output_.bulletins.push_back({heard->from, {heard->body.begin(), heard->body.end()}});
+  if (parts.network.errands) parts.network.errands->on_cable(heard->from, heard->topic, heard->body);
   finish();
   return heard->from;
 }
+
+void Log::use_network(const std::function<void(net::Net&)>& use, Uptime now) {
+  use(begin(now).network);
+  finish();
+}
+
+const net::Net& Log::network() const { return parts_->network; }
 
 std::optional<MineReport> Log::mine_report(Uptime now) const {
   if (!parts_->network.gateway || !parts_->archiver) return std::nullopt;

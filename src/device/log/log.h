@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "device/health/health.h"
+#include "device/health/checkup.h"
 #include "device/log/cable.h"
 #include "device/log/context.h"
 #include "device/log/log_report.h"
@@ -13,6 +13,9 @@
 #include "device/record/checkpoint.h"
 
 namespace meshtime {
+namespace net {
+class Net;
+}  // namespace net
 
 /// What the log asks of its owner, who takes these after each call.
 struct LogOutput {
@@ -20,6 +23,7 @@ struct LogOutput {
   std::vector<StampResult> stamps;
   std::vector<ArchiveBatch> archive;
   std::vector<CableMessage> cable;
+  std::vector<Bulletin> bulletins;
 };
 
 /// Not thread-safe. What comes from other devices is untrusted. Disk tokens never have their top bit set.
@@ -32,6 +36,7 @@ class Log {
     std::function<Health()> health;
     std::function<std::vector<NeighbourReport>()> neighbours;
     std::function<CalendarTime()> calendar;
+    std::function<Checkup::Details()> details;
   };
 
   /// The owner's parts must outlive this.
@@ -78,6 +83,10 @@ class Log {
   void on_archive_changed(Uptime now);
   std::optional<DeviceId> on_cable(ByteView bytes, Uptime now);
   [[nodiscard]] std::optional<MineReport> mine_report(Uptime now) const;
+
+  /// For what the network does that has nothing to do with records.
+  void use_network(const std::function<void(net::Net&)>& use, Uptime now);
+  [[nodiscard]] const net::Net& network() const;
 
   /// Until this is true the device must give no time: see `withheld`.
   [[nodiscard]] bool head_confirmed() const;

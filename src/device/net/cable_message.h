@@ -14,4 +14,10 @@ struct CableMessage {
   Bytes bytes;
 };
 
+/// What the hosts of two gateways tell each other. The devices only see that it is authentic and fresh.
+struct Bulletin {
+  DeviceId gateway = 0;  ///< The other one.
+  Bytes bytes;
+};
+
 }  // namespace meshtime

@@ -11,19 +11,30 @@ constexpr Nanos kOpeningsApart = 60 * kSecond;
 
 void Net::follow_roster() {
   routes.follow_roster();
-  if (!context_.is_gateway(context_.self())) return gateway.reset();
-  if (!gateway) gateway.emplace(context_);
+  if (!context_.is_gateway(context_.self())) {
+    errands.reset();
+    return gateway.reset();
+  }
+  if (!gateway) errands.emplace(context_, routes, questions, gateway.emplace(context_).peers);
   gateway->peers.refresh();
 }
 
 void Net::on_message(DeviceId from, MessageKind kind, ByteView body) {
+  if (kind == MessageKind::record && !body.empty() && body[0] == kAnswersMark)
+    return questions.on_answers(from, body.subspan(1));
   if (kind == MessageKind::record) return forwarder.on_message(from, body);
   if (body.empty() || from == context_.self()) return;
   // A later version may have other kinds.
   const auto notice = static_cast<Notice>(body[0]);
   if (notice == Notice::advert) on_advert(from, body.subspan(1));
   if (notice == Notice::neighbours) surroundings.on_list(from, body.subspan(1));
+  if (notice == Notice::question) questions.on_question(from, body.subspan(1));
   if (notice == Notice::opening && body.size() > 1) on_opening(std::min(body[1], kHopsOfAnOpening));
+}
+
+void Net::on_delivery(const Delivery& delivery) {
+  forwarder.on_delivery(delivery);
+  questions.on_delivery(delivery);
 }
 
 void Net::on_opening(std::uint8_t hops_left) {
@@ -57,15 +68,20 @@ void Net::deliver(Packet packet) {
   if (gateway) gateway->on_health(packet);
 }
 
-Health Net::health() const {
-  Health health = owner_.health();
+Health Net::completed(Health health) const {
   health.roster_head = head_tag(context_.roster());
   health.made = static_cast<std::uint8_t>(divide_down(owner_.date(), kReportUnit));
   return health;
 }
 
+Checkup Net::checkup(bool in_detail) const {
+  Checkup own = owner_.checkup(in_detail);
+  own.health = completed(std::move(own.health));
+  return own;
+}
+
 void Net::run() {
-  const std::function<Health()> own = [this] { return health(); };
+  const std::function<Health()> own = [this] { return completed(owner_.health()); };
   if (const auto advert = gateway ? gateway->run(own, owner_.date) : std::nullopt) {
     routes.originate(*advert);
     owner_.on_round(*advert);
@@ -76,11 +92,12 @@ void Net::run() {
   surroundings.run();
   routes.run();
   wave.run(own);
+  questions.run();
   forwarder.run();
 }
 
 Deadline Net::next_timer() const {
-  return std::min({surroundings.next_timer(), routes.next_timer(), wave.next_timer(), forwarder.next_timer(),
+  return std::min({surroundings.next_timer(), routes.next_timer(), wave.next_timer(), questions.next_timer(), forwarder.next_timer(),
                    gateway ? gateway->next_timer() : Deadline()});
 }
 

@@ -1,6 +1,7 @@
 // A device's part in carrying packets and health through the mine. No I/O.
 #pragma once
 
+#include "device/net/gateway/errands.h"
 #include "device/net/gateway/gateway.h"
 
 namespace meshtime::net {
@@ -14,6 +15,7 @@ class Net {
     std::function<void()> on_opening;             ///< A way may have opened within the reach of a far copy.
     std::function<Health()> health;
     std::function<Nanos()> date;  ///< The device's best guess at the time.
+    std::function<Checkup(bool in_detail)> checkup;
   };
 
   Net(Context& context, Owner owner) : context_(context), owner_(std::move(owner)) { follow_roster(); }
@@ -21,6 +23,7 @@ class Net {
   /// Takes on or gives up a gateway's work, as the roster says.
   void follow_roster();
   void on_message(DeviceId from, MessageKind kind, ByteView body);
+  void on_delivery(const Delivery& delivery);
   void run();
   [[nodiscard]] Deadline next_timer() const;
 
@@ -28,7 +31,8 @@ class Net {
   void deliver(Packet packet);
   void on_advert(DeviceId from, ByteView body);
   void on_opening(std::uint8_t hops_left);
-  [[nodiscard]] Health health() const;
+  [[nodiscard]] Health completed(Health health) const;
+  [[nodiscard]] Checkup checkup(bool in_detail) const;
 
   Context& context_;
   Owner owner_;
@@ -39,7 +43,9 @@ class Net {
   Routes routes{context_};
   Forwarder forwarder{context_, routes, surroundings, [this](Packet packet) { deliver(std::move(packet)); }};
   HealthWave wave{context_, routes, forwarder};
+  QuestionRelay questions{context_, routes, [this](bool in_detail) { return checkup(in_detail); }};
   std::optional<Gateway> gateway;
+  std::optional<Errands> errands;  ///< Whenever there is a gateway.
 };
 
 }  // namespace meshtime::net

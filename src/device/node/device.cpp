@@ -1,11 +1,11 @@
 #include "device/node/device.h"
-#include "device/net/packet.h"
 
 #include <utility>
 
 #include "device/links/links.h"
 #include "device/log/log.h"
 #include "device/mac/mac.h"
+#include "device/net/net.h"
 #include "device/node/disk_watch.h"
 #include "device/node/keeper_time.h"
 #include "device/node/restart.h"
@@ -61,7 +61,7 @@ class Device::Impl {
         time(keeper, keeper.roster(), restarts.identity().device, last_call),
         log(restarts.identity(),
             {time, mac, [this] { return health(); }, [this] { return neighbours(); },
-             [this] { return restarts.calendar(last_call); }},
+             [this] { return restarts.calendar(last_call); }, [this] { return details(); }},
             clock.now(), restarts.limits()),
         output(out) {
     drain_membership();
@@ -127,6 +127,7 @@ class Device::Impl {
     LogOutput& logged = log.output();
     move_all(logged.archive, output.archive);
     move_all(logged.cable, output.cable);
+    move_all(logged.bulletins, output.bulletins);
     for (const DiskRequest& request : logged.disk) disk.on_request(request);
     move_all(logged.disk, output.disk);
     for (const StampResult& result : logged.stamps) restarts.answered(result.ticket);
@@ -195,7 +196,8 @@ class Device::Impl {
                   .no_spare_voter = report.votes_to_spare == 0,
                   .group = answer.group,
                   .disk_bytes = records.own_bytes + records.copy_bytes,
-                  .software = software_number(MESHTIME_VERSION_NUMBERS)};
+                  .software = software_number(MESHTIME_VERSION_NUMBERS),
+.battery = battery};
     if (answer.interval) health.half_width = answer.interval->half_width();
     if (answer.group_interval) health.group_half_width = answer.group_interval->half_width();
     for (const NeighbourReport& neighbour : report.neighbours) {
@@ -205,6 +207,12 @@ class Device::Impl {
     return health;
   }
 
+  [[nodiscard]] Checkup::Details details() const {
+    KeeperReport report = keeper.report(last_call);
+    return {clock.now().ns, log.head_confirmed() ? report.terms : std::nullopt, std::move(report.neighbours)};
+  }
+
+  Battery battery;
   Restarts restarts;
   Membership membership;
   UptimeClock clock;
@@ -232,6 +240,7 @@ void Device::follow_era(Counter now) {
   const std::unique_ptr<Impl> last = std::move(impl_);
   last->restarts.restart(output_);
   impl_ = std::make_unique<Impl>(std::move(last->restarts), std::move(last->membership), output_, now);
+  impl_->battery = last->battery;
   impl_->keeper.follow_on(last->keeper, now);
   impl_->log.inherit(last->log, impl_->enter(now));
   set_taps(taps_);
@@ -427,6 +436,37 @@ std::optional<DeviceId> Device::on_cable(ByteView bytes, Counter now) {
 std::optional<MineReport> Device::mine_report(Counter now) const {
   return impl_->log.mine_report(impl_->clock.uptime_at(now));
 }
+
+Gathered Device::ask(std::uint64_t client, std::span<const Errand> errands, Counter now) {
+  Gathered gathered;
+  const auto use = [&](net::Net& network) {
+    if (!network.errands) return;
+    gathered = network.errands->gather(client);
+    for (const Errand& errand : errands) network.errands->begin(client, errand);
+  };
+  impl_->log.use_network(use, impl_->enter(now));
+  impl_->drain(now);
+  return gathered;
+}
+
+void Device::send_bulletins(std::span<const Bulletin> bulletins, Counter now) {
+  const auto use = [&](net::Net& network) {
+    for (const auto& [to, bytes] : bulletins) {
+      if (network.gateway) network.gateway->peers.send(to, net::CablePeers::Topic::bulletin, bytes);
+    }
+  };
+  impl_->log.use_network(use, impl_->enter(now));
+  impl_->drain(now);
+}
+
+std::vector<DeviceId> Device::gateways_in_touch() const {
+  const std::optional<net::Gateway>& gateway = impl_->log.network().gateway;
+  return gateway ? gateway->peers.in_touch() : std::vector<DeviceId>();
+}
+
+void Device::set_battery(const Battery& battery) { impl_->battery = battery; }
+
+const Battery& Device::battery() const { return impl_->battery; }
 
 AirReport Device::air_report() const { return impl_->mac.report(); }
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "common/base/disk.h"
-#include "device/health/health.h"
+#include "device/health/checkup.h"
 #include "device/log/cable.h"
 #include "device/log/requests.h"
 #include "device/mac/air.h"
@@ -28,6 +28,7 @@ struct DeviceOutput {
   std::vector<Accusation> accusations;
   std::vector<ArchiveBatch> archive;  ///< A gateway's. Answer each with one `on_archived`.
   std::vector<CableMessage> cable;    ///< A gateway's, for other gateways' `on_cable`.
+  std::vector<Bulletin> bulletins;    ///< From other gateways' `send_bulletins`.
   /// When the receiver must be able to hear a frame begin, in order and without overlap. It replaces the last
   /// plan from now on. Until the first plan the receiver is always on, on channel 0. A device on mains
   /// may make plans too: its receiver follows them, and costs nothing.
@@ -85,6 +86,9 @@ class Device {
   /// once that would not cover the records that it owes. It then keeps time and finishes what it has begun,
   /// but refuses stamps, lookups and roster updates, and takes no new records or reports from neighbours.
   void set_spare_memory(std::ptrdiff_t bytes) { spare_memory_ = bytes; }
+  /// For its health. It is unknown until the first call.
+  void set_battery(const Battery& battery);
+  [[nodiscard]] const Battery& battery() const;
   /// Prepares for a clean stop: a member of the datum has itself replaced. It goes on serving meanwhile.
   void begin_stop(Counter now);
   /// After `begin_stop`, whether nobody relies on it any more. It is true within `kLongestStop` in any case.
@@ -129,6 +133,10 @@ class Device {
   /// The bytes are untrusted. Returns the gateway that they are from, if they are sound and fresh.
   std::optional<DeviceId> on_cable(ByteView bytes, Counter now);
   [[nodiscard]] std::optional<MineReport> mine_report(Counter now) const;
+  /// Begins errands for `client`, a random number of the caller's, and returns what has come of earlier ones.
+  Gathered ask(std::uint64_t client, std::span<const Errand> errands, Counter now);
+  void send_bulletins(std::span<const Bulletin> bulletins, Counter now);
+  [[nodiscard]] std::vector<DeviceId> gateways_in_touch() const;
 
   /// Changes with each new era.
   [[nodiscard]] BootId boot() const;

@@ -23,7 +23,8 @@ FrontDesk::FrontDesk(EventLoop& loop, const std::filesystem::path& folder, Devic
       status_(status),
       clients_(loop, folder, std::bind_front(&Platform::reading_since, &platform),
                std::bind_front(&FrontDesk::take, this)),
-      logs_(clients_, device, status.device, disk) {}
+      logs_(clients_, device, status.device, disk),
+      alarms_(folder, device, platform, disk) {}
 
 void FrontDesk::take(std::uint64_t client, const ipc::Request& request, Counter arrived) {
   arrived_ = arrived;
@@ -100,6 +101,16 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::AskMine& /*request*/) {
                  ipc::Mine{status_.device, device_.mine_report(platform_.now()), device_.roster()->head()});
 }
 
+void FrontDesk::handle(const ReplyTo& to, const ipc::AskAfar& request) {
+  if (request.errands.size() > ipc::kMaxBatch)
+    return clients_.reply(to, ipc::Refusal{fmt::format("a batch has at most {} errands", ipc::kMaxBatch)});
+  clients_.reply(to, device_.ask(request.client, request.errands, platform_.now()));
+}
+
+void FrontDesk::handle(const ReplyTo& to, const ipc::AskAlarms& /*request*/) {
+  clients_.reply(to, alarms_.list());
+}
+
 void FrontDesk::handle(const ReplyTo& to, const ipc::AskRoster& request) {
   const RosterPtr roster = request.rival ? device_.rival_roster() : device_.roster();
   clients_.reply(to, ipc::RosterBytes{roster ? roster_bytes(*roster, request.offset, ipc::RosterBytes::kMost)
@@ -116,6 +127,7 @@ ipc::Report FrontDesk::report() {
   neighbours_.complete(report.keeper.neighbours, roster, now);
   report.counters.clients_dropped = clients_.dropped();
   report.air = device_.air_report();
+  report.battery = device_.battery();
   report.uplink = device_.uplink_report();
   report.log = device_.log_report(now);
   if (report.disk_error.empty()) report.disk_error = report.log.disk_error;

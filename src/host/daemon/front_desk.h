@@ -3,6 +3,7 @@
 
 #include <unordered_map>
 
+#include "host/daemon/alarm_desk.h"
 #include "host/daemon/client_server.h"
 #include "host/daemon/log_desk.h"
 #include "host/daemon/neighbour_watch.h"
@@ -21,6 +22,8 @@ class FrontDesk {
   void finish(StampResult result);
   /// Takes the result if it is a collector's, and says whether it was.
   bool finish(DiskResult& result) { return logs_.finish(result); }
+  /// See `AlarmDesk::run`.
+  void post_alarms() { alarms_.run(); }
   void keep_listening() { clients_.keep_listening(); }
   void resume() { clients_.resume(); }
   void flush() { clients_.flush(); }
@@ -46,6 +49,8 @@ class FrontDesk {
   void handle(const ReplyTo& to, const ipc::AskReport& request);
   void handle(const ReplyTo& to, const ipc::OfferRoster& request);
   void handle(const ReplyTo& to, const ipc::AskCensus& request);
+  void handle(const ReplyTo& to, const ipc::AskAfar& request);
+  void handle(const ReplyTo& to, const ipc::AskAlarms& request);
   /// The rest are a collector's.
   void handle(const ReplyTo& to, const auto& request) { logs_.handle(to, request, arrived_); }
   /// A ticket for the device, or nothing if the client has been told that there is no room.
@@ -57,6 +62,7 @@ class FrontDesk {
   ipc::Report& status_;
   ClientServer clients_;
   LogDesk logs_;
+  AlarmDesk alarms_;
   NeighbourWatch neighbours_;
   std::unordered_map<std::uint64_t, Pending> pending_;
   std::uint64_t last_ticket_ = 0;

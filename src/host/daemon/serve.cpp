@@ -257,6 +257,7 @@ class Daemon final : public Port {
   /// Does all that the device has asked for, and sets the timer.
   void settle() {
     desk_.resume();
+    desk_.post_alarms();
     DeviceOutput& output = device_.output();
     if (const auto boot = std::exchange(output.restarted, std::nullopt)) {
       spdlog::warn("era {} begins: restarted as boot {}", device_.roster()->era().number, to_hex(*boot));

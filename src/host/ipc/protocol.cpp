@@ -116,13 +116,47 @@ struct Fields<Answers> {
   static void list(auto& io, auto& v) { io(v.answers); }
 };
 template <>
+inline constexpr Battery::Supply kLast<Battery::Supply> = Battery::Supply::low;
+template <>
+struct Fields<Battery> {
+  static void list(auto& io, auto& v) { io(v.supply, v.percent, v.hours_left); }
+};
+template <>
+struct Fields<Stop> {
+  static void list(auto& io, auto& v) { io(v.device, v.asked, v.below); }
+};
+template <>
+struct Fields<Errand> {
+  static void list(auto& io, auto& v) { io(v.nonce, v.in_detail, v.tree); }
+};
+template <>
+struct Fields<AskAfar> {
+  static void list(auto& io, auto& v) { io(v.client, v.errands); }
+};
+template <>
+struct Fields<Gathered::Answers> {
+  static void list(auto& io, auto& v) { io(v.nonce, v.bytes); }
+};
+template <>
+struct Fields<Gathered> {
+  static void list(auto& io, auto& v) { io(v.answers, v.hop_time); }
+};
+template <>
+struct Fields<Alarm> {
+  static void list(auto& io, auto& v) { io(v.id, v.device, v.name, v.place, v.label, v.data, v.age, v.delay); }
+};
+template <>
+struct Fields<Alarms> {
+  static void list(auto& io, auto& v) { io(v.is_gateway, v.arrived, v.alarms); }
+};
+template <>
 struct Fields<Health> {
   static void list(auto& io, auto& v) {
     io(v.status, v.reason, v.anchored, v.too_thin, v.disk_failing, v.short_of_copies, v.half_width,
        v.group_half_width, v.group.high, v.backlog, v.disk_bytes, v.software, v.roster_version, v.accuses,
        v.no_spare_voter, v.archive_failing, v.cloned, v.backlog_age, v.unrefillable, v.lost, v.roster_head,
        v.overdue_copies, v.hears_fork, v.twins);
-    io.since(3, v.group.low, v.exposed_for);
+    io.since(3, v.group.low, v.exposed_for, v.via, v.battery);
   }
 };
 template <>
@@ -178,6 +212,7 @@ struct Fields<Report> {
   static void list(auto& io, auto& v) {
     io(v.device, v.roster_version, v.keeper, v.counters, v.disk_error, v.flags, v.names, v.warnings,
        v.voters_unheard, v.uplink, v.log, v.calendars_unrated, v.air);
+    io.since(3, v.battery);
   }
 };
 template <>

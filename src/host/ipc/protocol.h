@@ -10,7 +10,7 @@
 
 #include "common/base/disk.h"
 #include "common/crypto/crypto.h"
-#include "device/health/health.h"
+#include "device/health/checkup.h"
 #include "device/log/log_report.h"
 #include "device/mac/report.h"
 #include "device/roster/census.h"
@@ -105,6 +105,14 @@ struct AskRoster {
   bool rival = false;  ///< Asks for another branch that it knows of. There are no bytes if it knows none.
 };
 
+/// Answered by `Gathered`. See `Device::ask`.
+struct AskAfar {
+  std::uint64_t client = 0;
+  std::vector<Errand> errands;  ///< At most `kMaxBatch`.
+};
+/// Answered by `Alarms`.
+struct AskAlarms {};
+
 struct Stamped {
   /// As `copies`, with an error: the event was stamped as `id`, and only archives have its record.
   static constexpr int kArchived = -1;
@@ -166,6 +174,7 @@ struct Report {
   AirReport air;
   bool calendars_unrated = false;
   std::vector<DeviceId> voters_unheard;  ///< Those missing from the timekeeper's `seats_heard`.
+  Battery battery;
 
   /// Empty if it has none.
   [[nodiscard]] std::string name_of(DeviceId named) const;
@@ -175,6 +184,24 @@ struct Mine {
   DeviceId device = 0;
   std::optional<MineReport> report;  ///< Absent unless the device is a gateway.
   Digest roster_head{};
+};
+
+/// An urgent stamp that has reached a gateway.
+struct Alarm {
+  std::string id;
+  DeviceId device = 0;
+  std::string name;  ///< The roster's, or else the device's number.
+  std::string place;
+  std::string label;
+  std::optional<Bytes> data;
+  Nanos age = 0;               ///< Since it first reached one.
+  std::optional<Nanos> delay;  ///< Until then, if its time and that gateway's could be compared.
+};
+
+struct Alarms {
+  bool is_gateway = false;
+  std::uint64_t arrived = 0;  ///< Since this start.
+  std::vector<Alarm> alarms;  ///< The newest first.
 };
 
 /// Of the file of the roster in force, which the daemon may not have saved. Empty at its end.
@@ -211,9 +238,9 @@ struct Refusal {
 
 /// A message's kind on the wire is its place in these lists, so new ones go at the end.
 using RequestBody = std::variant<Now, Capture, Stamp, Get, AskReport, OfferRoster, AskChallenge, ReadLogs,
-                                 FreeLogs, AskCensus, AnswersAt, AskMine, AskRoster, StampUnderTwoKeys>;
+                                 FreeLogs, AskCensus, AnswersAt, AskMine, AskRoster, StampUnderTwoKeys, AskAfar, AskAlarms>;
 using ReplyBody = std::variant<Refusal, Answer, Captured, Stamped, Report, RosterTaken, Challenge, LogRows,
-                               Freeing, CensusReport, Answers, Mine, RosterBytes>;
+                               Freeing, CensusReport, Answers, Mine, RosterBytes, Gathered, Alarms>;
 
 struct Request {
   std::uint64_t tag = 0;  ///< Any number but `kUntagged`; its replies repeat it.

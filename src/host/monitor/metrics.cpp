@@ -4,7 +4,9 @@
 
 #include <cmath>
 #include <limits>
+#include <set>
 
+#include "host/monitor/batteries.h"
 #include "host/monitor/terms.h"
 
 namespace meshtime::monitor {
@@ -26,8 +28,13 @@ class MetricList {
   template <class Number>
   void sample(const DeviceView& view, Number value, std::string_view problem = {}) {
     sample(std::to_string(view.device), value);
-    metrics_.back().samples.back().more_labels = {{"name", view.name}};
-    if (!problem.empty()) metrics_.back().samples.back().more_labels.emplace_back("problem", problem);
+    add_label("name", view.name);
+    if (!problem.empty()) add_label("problem", problem);
+  }
+
+  /// Of the last sample.
+  void add_label(const char* name, std::string_view value) {
+    metrics_.back().samples.back().more_labels.emplace_back(name, value);
   }
 
   template <class Number>
@@ -196,6 +203,24 @@ void add_devices(MetricList& list, const std::vector<DeviceView>& devices) {
              [](const DeviceView& view) { return view.heard->health.disk_bytes; });
 }
 
+void add_batteries(MetricList& list, const MineView& mine) {
+  list.family("mine_device_battery_ratio", "device", "Its battery's level, from 0 to 1, if that is known.");
+  std::size_t unknown = 0;
+  for (const DeviceView& view : mine.devices) {
+    const Battery battery = view.battery();
+    if (battery.percent) list.sample(view, *battery.percent / 100.0);
+    if (!view.parked && !battery.percent && battery.supply != Battery::Supply::mains) ++unknown;
+  }
+  list.single("mine_batteries_unknown", unknown, "Devices that give no level, and may not be on mains.");
+  list.family("mine_device_battery_left_seconds", "device", "How long that should last, if its gauge can say.");
+  for (const DeviceView& view : mine.devices) {
+    if (const auto hours = view.battery().hours_left) list.sample(view, *hours * 3600);
+  }
+  list.family("mine_battery_to_change", "device", "The next cells to run out, ranked from 1.");
+  int rank = 0;
+  for (const DeviceView* view : change_next(mine)) list.sample(*view, ++rank);
+}
+
 std::string label_text(std::string_view name, std::string_view value) {
   std::string text = fmt::format("{}=\"", name);
   for (const char letter : value) {
@@ -241,6 +266,20 @@ void add_mine_metrics(std::vector<Metric>& metrics, const MineView& mine) {
   list.family("mine_problems", "problem", "Devices that need attention, by reason.");
   for (std::size_t i = 0; i < kProblemNames.size(); ++i) list.sample(kProblemNames[i], mine.with_problem[i]);
   add_devices(list, mine.devices);
+  add_batteries(list, mine);
+  for (Metric& metric : list.take()) metrics.push_back(std::move(metric));
+}
+
+void add_alarm_metrics(std::vector<Metric>& metrics, const ipc::Alarms& alarms) {
+  MetricList list;
+  list.single("mine_alarms_total", alarms.arrived, "Urgent stamps that have reached any gateway.");
+  list.family("mine_alarm_age_seconds", "device", "Since its latest alarm with that label arrived, for a day.");
+  std::set<std::pair<DeviceId, std::string_view>> listed;
+  for (const ipc::Alarm& alarm : alarms.alarms) {
+    if (!listed.emplace(alarm.device, alarm.label).second) continue;
+    list.sample(DeviceView{.device = alarm.device, .name = alarm.name}, seconds(alarm.age));
+    list.add_label("label", alarm.label);
+  }
   for (Metric& metric : list.take()) metrics.push_back(std::move(metric));
 }
 
@@ -252,6 +291,8 @@ std::vector<Metric> list_metrics(const ipc::Report& report) {
   list.single("host_warnings", report.warnings.size(),
               "Troubles with the network, feed or host: see status.");
   list.single("disk_failing", !report.disk_error.empty(), "1 if the disk has failed in the last minute.");
+  list.family("battery_ratio", "", "The battery's level, from 0 to 1, if that is known.");
+  if (report.battery.percent) list.sample("", *report.battery.percent / 100.0);
   add_time(list, report.keeper);
   add_neighbours(list, report.keeper.neighbours);
   add_counters(list, report.counters);

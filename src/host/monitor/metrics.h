@@ -27,6 +27,7 @@ std::vector<Metric> list_metrics(const ipc::Report& report);
 /// What stands in for them while the daemon does not answer.
 std::vector<Metric> metrics_without_daemon();
 void add_mine_metrics(std::vector<Metric>& metrics, const MineView& mine);
+void add_alarm_metrics(std::vector<Metric>& metrics, const ipc::Alarms& alarms);
 /// The text exposition format, less the last line's end.
 std::string to_prometheus(const std::vector<Metric>& metrics);
 

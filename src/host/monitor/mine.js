@@ -4,14 +4,17 @@
  * @typedef {{device: number, name: string, place: string, status: string, half_width_ns: ?string,
  *     group: ?string, last_heard_s: ?number, flagged_by: string[], backlog: ?number, disk_bytes: ?number,
  *     software: ?string, roster_version: ?number, problems: string[], zones: string[], troubles: string,
- *     oldest_exposed_s: ?number}} DeviceRow
+ *     oldest_exposed_s: ?number, group_half_width_ns: ?string, role: string, position: ?number[],
+ *     neighbours: number[], via: ?number, battery: string}} DeviceRow
  * @typedef {{kind: string, alarm: boolean, who: string, where: string, what: string, remedy: string,
  *     devices: string[]}} Finding
  * @typedef {{healthy: boolean, verdict: string, summary: string, gateway: string, groups: number,
- *     records: string, oldest_exposed_s: number, findings: Finding[], devices: DeviceRow[]}} Mine
+ *     records: string, oldest_exposed_s: number, findings: Finding[], devices: DeviceRow[],
+ *     batteries: string, change_next: string[], alarms: Alarm[], falls: number[][]}} Mine
  */
 
 const FIRST_ROWS = {
+  alarms: 4,
   findings: 10,
   devices: 100
 };
@@ -21,6 +24,10 @@ const SETTLING_MS = 120000;
 /** @type {Set<string>} The findings whose devices are all named. */
 const opened = new Set();
 let mine = /** @type {Mine} */ (pageData());
+let alarms = mine.alarms;
+let alarmsAreLive = true;
+const seenAlarms = new SeenAlarms();
+const map = new MineMap(describeDevice);
 let printing = false;
 let lastWide = {at: -Infinity, summary: ''};
 
@@ -32,6 +39,18 @@ function halfWidthUs(device) {
 /** @param {DeviceRow} device */
 function statusText({status, troubles}) {
   return troubles.includes(status) ? troubles : [status, troubles].filter(Boolean).join(', ');
+}
+
+/** @param {DeviceRow} device */
+function placeOf(device) {
+  return device.place || device.zones.join('; ');
+}
+
+/** @param {DeviceRow} each */
+function describeDevice(each) {
+  return `${each.name}${placeOf(each) && ` (${placeOf(each)})`}: ${statusText(each)}. ` +
+      `Half-width ${show(halfWidthUs(each), 'µs')}; battery ${each.battery}; ` +
+      `last heard ${show(each.last_heard_s, 's ago')}.`;
 }
 
 /** @param {string} text */
@@ -63,9 +82,14 @@ function morph(live, fresh) {
   });
 }
 
+/** @type {(id: string, text: string) => void} */
+function say(id, text) {
+  morph(byId(id, HTMLElement), add(document.createElement('div'), 'p', text));
+}
+
 /**
  * @template Item
- * @param {'findings' | 'devices'} id
+ * @param {'alarms' | 'findings' | 'devices'} id
  * @param {Item[]} items
  * @param {(parent: HTMLElement, first: Item[]) => void} fill
  * @param {number} printed How many a print must have.
@@ -81,6 +105,7 @@ function showList(id, items, fill, printed) {
   more.textContent = `Show more: ${show(items.length - rowsShown[id])} follow`;
   more.onclick = () => {
     rowsShown[id] *= 5;
+    showAlarms();
     showLists();
   };
   return items.length - first.length;
@@ -117,15 +142,15 @@ function addFindings(parent, findings) {
 function addDevices(parent, devices) {
   const header = [
     'name', 'place', 'status', 'half-width', 'last heard', 'group', 'flagged by', 'backlog', 'exposed',
-    'disk', 'software', 'roster'
+    'disk', 'battery', 'software', 'roster'
   ];
   /** @param {DeviceRow} each */
   const cells = (each) =>
-      [each.name, each.place || each.zones.join('; '), statusText(each), show(halfWidthUs(each), 'µs'),
+      [each.name, placeOf(each), statusText(each), show(halfWidthUs(each), 'µs'),
        show(each.last_heard_s, 's ago'), each.group ?? '–', each.flagged_by.join(', '),
        each.backlog === null ? 'unknown' : show(each.backlog),
        each.oldest_exposed_s === null ? 'unknown' : show(each.oldest_exposed_s || null, 's'),
-       show(each.disk_bytes && Math.ceil(each.disk_bytes / 1e5) / 10, 'MB'), each.software ?? '–',
+       show(each.disk_bytes && Math.ceil(each.disk_bytes / 1e5) / 10, 'MB'), each.battery, each.software ?? '–',
        show(each.roster_version)];
   const rows = addTable(parent, header, devices.map(cells)).rows;
   devices.forEach((each, place) => {
@@ -154,6 +179,39 @@ function showLists() {
   const rest =
       showList('devices', devices, addDevices, devices.filter((each) => each.problems.length).length);
   byId('unlisted', HTMLElement).textContent = rest ? `And ${show(rest)} with no known problem.` : '';
+  map.found = wanted ? devices : [];
+  map.draw();
+}
+
+function showAlarms() {
+  const isSeen = (/** @type {Alarm} */ each) => seenAlarms.ids.has(each.id);
+  const fresh = alarms.filter((each) => !isSeen(each));
+  const count = fresh.length ? `${fresh.length} new alarm${fresh.length > 1 ? 's' : ''}` :
+                               `Alarms in the last day: ${alarms.length || 'none'}`;
+  say('alarm-count', alarmsAreLive ? count : `${count}, but there is no news of alarms now`);
+  document.title = `${fresh.length ? `${count}! ` : ''}The mine, from ${mine.gateway}`;
+  byId('alarm-box', HTMLElement).className = fresh.length ? 'ringing' : '';
+  byId('seen', HTMLButtonElement).hidden = fresh.length === 0;
+  /** @type {(parent: HTMLElement, first: Alarm[]) => void} */
+  const fill = (parent, first) => {
+    for (const each of first) addAlarm(parent, each, isSeen(each), () => map.goTo(each.device));
+  };
+  const rest = showList('alarms', [...fresh, ...alarms.filter(isSeen)], fill, fresh.length);
+  say('unlisted-alarms', rest ? `And ${show(rest)} that were marked as seen.` : '');
+  if (String(fresh.map((each) => each.id)) === String(map.alarms.map((each) => each.id))) return;
+  map.alarms = fresh;
+  map.draw();
+}
+
+function showBatteries() {
+  say('batteries', mine.batteries);
+  const next = mine.change_next.flatMap((name) => mine.devices.find((each) => each.name === name) ?? []);
+  const fresh = document.createElement('div');
+  if (next.length) {
+    const {rows} = addTable(fresh, ['name', 'left', 'place'], next.map((each) => [each.name, each.battery, placeOf(each)]));
+    next.forEach((each, place) => rows[place + 1].cells[1].className = each.problems.includes('low_battery') ? 'bad' : '');
+  }
+  morph(byId('cells', HTMLElement), fresh);
 }
 
 // A bound that is near the limit crosses it again and again, and must not make the banner flash.
@@ -169,9 +227,7 @@ function showBanner() {
 }
 
 function showMine() {
-  /** @type {(id: string, text: string) => void} */
-  const say = (id, text) => morph(byId(id, HTMLElement), add(document.createElement('div'), 'p', text));
-  say('title', document.title = `The mine, from ${mine.gateway}`);
+  say('title', `The mine, from ${mine.gateway}`);
   byId('date', HTMLElement).textContent =
       `As of ${new Date().toLocaleString('sv', {timeZoneName: 'longOffset'})}, by this computer's clock`;
   showBanner();
@@ -190,10 +246,23 @@ function showMine() {
     ['oldest exposed stamp', show(mine.oldest_exposed_s || null, 's')], ['groups', show(mine.groups)]
   ]);
   morph(byId('cards', HTMLElement), cards);
+  showBatteries();
+  map.show(mine);
+  showAlarms();
   showLists();
 }
 
 showMine();
+byId('seen', HTMLButtonElement).onclick = () => {
+  // Only those on the screen have been seen.
+  const shown = map.alarms.slice(0, rowsShown.alarms).map((each) => each.id);
+  seenAlarms.mark(alarms.filter((each) => seenAlarms.ids.has(each.id) || shown.includes(each.id)));
+  showAlarms();
+};
+followAlarms((latest) => {
+  [alarms, alarmsAreLive] = [latest ?? alarms, latest !== null];
+  showAlarms();
+});
 byId('find', HTMLInputElement).addEventListener('input', () => {
   Object.assign(rowsShown, FIRST_ROWS);
   showLists();
@@ -201,6 +270,7 @@ byId('find', HTMLInputElement).addEventListener('input', () => {
 for (const event of ['beforeprint', 'afterprint']) {
   addEventListener(event, () => {
     printing = event === 'beforeprint';
+    showAlarms();
     showLists();
   });
 }

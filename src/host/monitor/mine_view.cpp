@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
 #include <map>
 
 #include "device/roster/rules.h"
+#include "host/monitor/batteries.h"
 #include "host/monitor/silence.h"
 
 namespace meshtime::monitor {
@@ -28,19 +30,13 @@ constexpr std::array<std::string_view, kProblemNames.size()> kCounted{"silent",
                                                                       "with a long backlog",
                                                                       "with too few neighbours",
                                                                       "on an old roster",
-                                                                      "on a newer roster"};
+                                                                      "on a newer roster", "with a low battery"};
 
 /// By then each device has named as many of its neighbours as a gateway keeps.
 constexpr Nanos kNeighboursNamed = 5 * kHealthPeriod;
 constexpr std::string_view kForkRemedy = "run `meshtime roster merge` on any running device";
 
 bool by_name(const std::string& a, const std::string& b) { return strverscmp(a.c_str(), b.c_str()) < 0; }
-
-std::string age_text(Nanos age) {
-  const Nanos seconds = age / kSecond;
-  if (seconds < 180) return fmt::format("{} s", seconds);
-  return seconds < 10'800 ? fmt::format("{} min", seconds / 60) : fmt::format("{} h", seconds / 3'600);
-}
 
 class Judge {
  public:
@@ -86,11 +82,14 @@ class Judge {
       const RosterEntry entry = roster_.entry(device).value_or(RosterEntry{});
       expects_feed_ = expects_feed_ || (entry.anchor && !entry.parked && !entry.withdrawn);
       if (entry.revoked || entry.collector) continue;
+      Site site = roster_.site(device);
       views_[device] = {.device = device,
                         .name = name_of(device),
                         .place = entry.place,
-                        .zones = roster_.site(device).zones,
-                        .parked = entry.parked};
+                        .zones = std::move(site.zones),
+                        .parked = entry.parked,
+.role = entry.gateway ? "gateway" : entry.vehicle ? "vehicle" : "fixed",
+.position = site.position};
       if (entry.parked) {
         parked_.push_back(std::move(views_.extract(device).mapped()));
         continue;
@@ -319,6 +318,10 @@ class Judge {
     } else {
       what += ": dead, or cut off";
     }
+    if (const Battery last = views_[silence.devices[0]].battery(); silence.devices.size() == 1 && is_low(last)) {
+      what += fmt::format("; its battery was running out ({})", battery_text(last));
+      remedy = "change its cells";
+    }
     if (another_may_run_) what += "; or else moved, and reporting to a gateway that is out of touch";
     find(stretch ? "cut_off" : "silent", silence.devices, what, remedy);
     for (const DeviceId device : silence.devices) {
@@ -328,17 +331,19 @@ class Judge {
     }
   }
 
-  static void note(DeviceView& view, Problem problem, const std::string& what, std::string_view remedy) {
+  static void note(DeviceView& view, Problem problem, std::string_view what, std::string_view remedy) {
     view.problems.push_back(problem);
     view.advice += fmt::format("{}{}. To do: {}", view.advice.empty() ? "" : ". ", what, remedy);
   }
 
+  void check_that(DeviceView& view, bool holds, Problem problem, std::string_view what, std::string_view remedy) {
+    if (!holds) return;
+    note(view, problem, what, remedy);
+    alike_[{problem, std::string(what), std::string(remedy)}].push_back(view.device);
+  }
+
   void find_problems(DeviceView& view) {
-    const auto check = [&](bool holds, Problem problem, const std::string& what, std::string_view remedy) {
-      if (!holds) return;
-      note(view, problem, what, remedy);
-      alike_[{problem, what, std::string(remedy)}].push_back(view.device);
-    };
+    const auto check = std::bind_front(&Judge::check_that, this, std::ref(view));
     const Health* health = view.health();
     // The rest of such a report is of either unit.
     if ((health != nullptr && health->cloned) || twins_.contains(view.device)) {
@@ -353,7 +358,7 @@ class Judge {
           kForkRemedy);
     check(!view.flagged_by.empty(), Problem::flagged,
           fmt::format("flagged, on the word of {}", fmt::join(view.flagged_by, ", ")),
-          "if several flag it, replace and revoke it; if one does, run `meshtime neighbours` on both");
+          "if several flag it, replace and revoke it; if one does, run `meshtime neighbours --of NAME` for both");
     if (health == nullptr) return;
     const std::string_view cure =
         advice(health->reason).empty() ? "wait, as this passes" : advice(health->reason);
@@ -374,7 +379,7 @@ class Judge {
     check(health->status == Status::synchronized && health->half_width > within_ + within_ / 8, Problem::wide,
           fmt::format("its half-width is beyond {} us", within_ / kMicrosecond),
           "wait two minutes after a split or a death; then see which part of the bound is large in `meshtime "
-          "status`");
+          "status --of NAME`");
     check(health->short_of_copies, Problem::short_of_copies,
           "it holds damaged records, or has no room for its neighbours' copies",
           "run `meshtime collect --free` there; replace its disk if `meshtime status` counts damage");
@@ -395,6 +400,7 @@ class Judge {
         fmt::format("it has version {} of the roster, and this gateway only {}, so it may keep another time",
                     health->roster_version, roster_.version()),
         "wait five minutes; then run `sudo meshtime roster install` on this gateway");
+    check(is_low(health->battery), Problem::low_battery, "its battery is running out", "change its cells");
   }
 
   void count(DeviceView view) {
@@ -492,6 +498,12 @@ bool MineView::has(std::string_view kind) const {
 
 MineView judge_mine(const MineReport& report, const Roster& roster, DeviceId gateway, Nanos within) {
   return Judge(report, roster, gateway, within).run();
+}
+
+std::string age_text(Nanos age) {
+  const Nanos seconds = age / kSecond;
+  if (seconds < 180) return fmt::format("{} s", seconds);
+  return seconds < 10'800 ? fmt::format("{} min", seconds / 60) : fmt::format("{} h", seconds / 3'600);
 }
 
 std::string group_text(GroupId group) { return fmt::format("{:04x}", group.high >> 48U); }

@@ -14,6 +14,9 @@ inline constexpr Nanos kDefaultWithin = 200 * kMicrosecond;
 /// A record that has waited this long for an archive is failing to reach one.
 inline constexpr Nanos kLongWait = 60 * kSecond;
 
+/// An alarm is shown first, and alerted on, for this long after it arrives.
+inline constexpr Nanos kAlarmIsNews = 600 * kSecond;
+
 /// After this, a device has missed a report.
 inline constexpr Nanos kReportDue = kHealthPeriod + 15 * kSecond;
 
@@ -35,13 +38,14 @@ enum class Problem : std::uint8_t {
   too_thin,
   old_roster,
   newer_roster,
+  low_battery,
 };
 
 /// For metrics and JSON.
-inline constexpr std::array<std::string_view, 16> kProblemNames{
+inline constexpr std::array<std::string_view, 17> kProblemNames{
     "silent",       "cloned",   "forked_roster", "flagged",     "records_lost",    "unsynchronized",
     "disk_failing", "exposed",  "holdover",      "wide",        "short_of_copies", "overdue_copies",
-    "backlog",      "too_thin", "old_roster",    "newer_roster"};
+    "backlog",      "too_thin", "old_roster",    "newer_roster", "low_battery"};
 
 struct DeviceView {
   DeviceId device = 0;
@@ -49,6 +53,8 @@ struct DeviceView {
   std::string place;
   std::vector<std::string> zones;
   bool parked = false;  ///< Nothing is expected of it.
+  std::string_view role;  ///< `gateway`, `vehicle` or `fixed`.
+  std::optional<Coordinates> position;
   std::optional<HeardDevice> heard;
   bool silent = false;
   std::string_view fate;  ///< If so: `dead`, `cut off`, or `dead or cut off`.
@@ -66,6 +72,8 @@ struct DeviceView {
   [[nodiscard]] const Health* current() const {
     return heard && heard->age <= kReportDue ? &heard->health : nullptr;
   }
+  /// Its last word, which may be why it fell silent.
+  [[nodiscard]] Battery battery() const { return heard ? heard->health.battery : Battery{}; }
   [[nodiscard]] bool has(Problem problem) const;
   /// Its own, or `parked`, `silent`, or `unknown` if there is reason to think that only its reports are
   /// missing.
@@ -76,7 +84,7 @@ struct DeviceView {
 
 /// One thing for an operator to see to, however many devices it is about.
 struct Finding {
-  std::string_view kind;  ///< A problem's name, or one of those that docs/gateways.md lists.
+  std::string_view kind;  ///< A problem's name, or one of those that docs/watching.md lists.
   std::string what;
   std::string remedy;
   std::vector<std::string> devices;  ///< By name.
@@ -115,6 +123,8 @@ struct MineView {
 /// A half-width beyond `within` needs attention.
 MineView judge_mine(const MineReport& report, const Roster& roster, DeviceId gateway, Nanos within);
 
+/// As in `97 s` or `12 min`.
+std::string age_text(Nanos age);
 /// Its first four digits.
 std::string group_text(GroupId group);
 std::string software_text(std::uint32_t number);

@@ -4,6 +4,8 @@
 
 #include "common/base/error.h"
 #include "device/roster/test_mine.h"
+#include "host/monitor/batteries.h"
+#include "host/monitor/falls.h"
 #include "host/monitor/metrics.h"
 #include "host/monitor/readiness.h"
 #include "host/monitor/silence.h"
@@ -39,9 +41,16 @@ class MineViewTest : public testing::Test {
   }
   [[nodiscard]] MineView view() const { return judge_mine(report, *roster, 0, kDefaultWithin); }
 
+  /// Each device's last report stands for its answer.
+  [[nodiscard]] Readiness ready(const MineView& mine, const Demand& demand) const {
+    Roll roll;
+    for (const HeardDevice& heard : report.devices)
+      roll[heard.device] = {Checkup{heard.device, heard.health}, -heard.news_age()};
+    return judge_readiness(mine, demand, roll, 0);
+  }
   [[nodiscard]] bool go(Demand demand) const {
     demand.within = kSecond;
-    return judge_readiness(view(), demand).go;
+    return ready(view(), demand).go;
   }
   void hold(DeviceId device, const Roster& held) {
     report.devices.at(device).health.roster_version = held.version();
@@ -120,7 +129,7 @@ TEST_F(MineViewTest, DevicesWhoseNeighboursHaveNotLostThemAreOnlyLate) {
   }
   EXPECT_EQ(view().verdict(), "Unknown");
   EXPECT_THAT(view().findings, ElementsAre(Field(&Finding::kind, "late")));
-  EXPECT_FALSE(judge_readiness(view(), {.names = {"post-9"}, .within = kSecond}).go);
+  EXPECT_FALSE(ready(view(), {.names = {"post-9"}, .within = kSecond}).go);
   report.devices[1].health.lost = {2};
   EXPECT_THAT(view().findings,
               ElementsAre(Field(&Finding::what, HasSubstr("2 devices is cut off beyond post-10"))));
@@ -144,7 +153,7 @@ TEST_F(MineViewTest, ADeadDeviceAmongLateOnesCutsNobodyOff) {
 TEST_F(MineViewTest, AHandOverIsNoSplit) {
   report.devices[1].health.group = 7;
   EXPECT_TRUE(view().healthy);
-  EXPECT_FALSE(judge_readiness(view(), {.names = {"portal", "post-10"}, .group = true}).go);
+  EXPECT_FALSE(ready(view(), {.names = {"portal", "post-10"}, .group = true}).go);
   report.devices[1].health.status = Status::holdover;
   EXPECT_EQ(view().groups, 2);
 }
@@ -218,7 +227,7 @@ TEST_F(MineViewTest, GoHoldsExactlyWhenEveryDeviceThatMayBeInTheZoneIsReady) {
     }
     update(authority.place(*authority.set_sites(*founding, sites), places));
     const MineView mine = view();
-    const Readiness ready = judge_readiness(mine, {.place = asked, .within = kSecond});
+    const Readiness ready = this->ready(mine, {.place = asked, .within = kSecond});
     std::set<DeviceId> taken;
     for (const auto& [device, obstacle] : ready.devices) taken.insert(device->device);
     ASSERT_EQ(taken, there) << seed;
@@ -267,13 +276,58 @@ TEST_F(MineViewTest, AParkedDeviceRaisesNoAlarmAndNeverGetsAGo) {
   EXPECT_FALSE(go({.place = "store"}));
 }
 
-TEST_F(MineViewTest, AReportThatWasLongOnItsWayGivesNoGo) {
-  report.devices[1].age = 30 * kSecond;
-  report.devices[1].delay = 20 * kSecond;
-  EXPECT_EQ(judge_readiness(view(), {.names = {"post-10"}}).oldest_news, 50 * kSecond);
+TEST_F(MineViewTest, OnlyAFreshAnswerGivesAGoHoweverNewTheLastReport) {
+  const Demand demand{.names = {"post-10"}, .within = kSecond};
+  EXPECT_FALSE(judge_readiness(view(), demand, {}, 0).go);
+  const Roll roll{{1, {Checkup{1, report.devices[1].health}, kSecond}}};
+  EXPECT_TRUE(judge_readiness(view(), demand, roll, 11 * kSecond).go);
+  EXPECT_EQ(judge_readiness(view(), demand, roll, 11 * kSecond).oldest_news, 10 * kSecond);
+  EXPECT_FALSE(judge_readiness(view(), demand, roll, 11 * kSecond + 1).go);
+}
+
+TEST_F(MineViewTest, AnAnswerReplacesTheLastReportButClearsNoClone) {
+  const Health well = report.devices[1].health;
+  report.devices[1] = {1, 4, 200 * kSecond};
+  report.devices[4].health.cloned = true;
+  take_answers(report, {{1, {Checkup{1, well}}}, {2, {Checkup{2}}}, {4, {Checkup{4, well}}}}, 0);
   EXPECT_TRUE(go({.names = {"post-10"}}));
-  report.devices[1].age = 40 * kSecond;
-  EXPECT_FALSE(go({.names = {"post-10"}}));
+  EXPECT_FALSE(go({.names = {"post-9"}}));
+  EXPECT_FALSE(go({.names = {"far"}}));
+}
+
+TEST_F(MineViewTest, TheCellThatRunsOutFirstIsChangedFirstAndAnUnknownOneSaysSo) {
+  using enum Battery::Supply;
+  report.devices[0].health.battery = {mains};
+  report.devices[1].health.battery = {battery, 30, 6000};
+  report.devices[2].health.battery = {battery, 40, 4000};
+  report.devices[3].health.battery = {battery, 25};
+  const auto next = [&] {
+    const MineView mine = view();
+    std::vector<DeviceId> devices;
+    for (const DeviceView* each : change_next(mine)) devices.push_back(each->device);
+    return devices;
+  };
+  EXPECT_THAT(next(), ElementsAre(2, 3, 1));
+  EXPECT_TRUE(view().healthy);
+  EXPECT_EQ(batteries_summary(view()), "Batteries: 3 with charge to spare, 1 on mains, 1 of unknown level.");
+  report.devices[4].health.battery = {low};
+  EXPECT_THAT(next(), ElementsAre(4, 2, 3, 1));
+  EXPECT_TRUE(view().has("low_battery"));
+  report.devices[3] = {3, 4, 200 * kSecond, {.battery = {battery, 1, 30}}};
+  EXPECT_THAT(view().findings.at(0).what, HasSubstr("its battery was running out (1%, 30 h)"));
+}
+
+TEST_F(MineViewTest, AFallShowsWhetherOrNotThoseBeyondItReport) {
+  for (const DeviceId device : {0U, 1U, 3U, 4U}) report.devices[device].health.lost = {2};
+  report.devices[2].age = 200 * kSecond;
+  EXPECT_THAT(find_falls(view()), testing::IsEmpty()) << "one dead device";
+  report.devices[2].age = kSecond;
+  for (const DeviceId device : {0U, 1U}) report.devices[device].health.lost = {2, 3};
+  for (const DeviceId device : {2U, 3U}) report.devices[device].health.lost = {1};
+  report.devices[4].health.lost = {};
+  EXPECT_THAT(find_falls(view()), ElementsAre(testing::UnorderedElementsAre(0, 1, 2, 3)));
+  report.devices[2].age = report.devices[3].age = 60 * kSecond;
+  EXPECT_THAT(find_falls(view()), ElementsAre(testing::UnorderedElementsAre(0, 1)));
 }
 
 TEST_F(MineViewTest, OneLiarFarAwayStopsNoBlast) {

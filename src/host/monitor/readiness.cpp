@@ -37,16 +37,16 @@ std::string obstacle_of(const DeviceView& view, const MineView& mine, const Dema
 ZonePath known_zone(const MineView& mine, const std::string& place) {
   ZonePath asked = zone_path(place);
   if (asked.empty()) throw BadInput("the place is empty: name a zone");
-  bool has_zones = false;
+  std::set<std::string_view> seen;
   for (const DeviceView& view : mine.devices) {
     for (const std::string& zone : view.zones) {
+      if (!seen.insert(zone).second) continue;
       for (ZonePath path = zone_path(zone); !path.empty() && lies_in(path, asked); path.pop_back()) {
         if (lies_in(asked, path)) return asked;
       }
-      has_zones = true;
     }
   }
-  if (!has_zones) return asked;
+  if (seen.empty()) return asked;
   throw BadInput(fmt::format(
       "no device in service is in the zone '{}': `meshtime roster show --zones` lists them", place));
 }
@@ -60,35 +60,75 @@ bool may_be_in(const DeviceView& view, const ZonePath& asked) {
   });
 }
 
+/// It is in the view's order. Each has whether it was named.
+std::vector<std::pair<const DeviceView*, bool>> select(const MineView& mine, const Demand& demand) {
+  const ZonePath zone = demand.place ? known_zone(mine, *demand.place) : ZonePath();
+  const std::set<std::string_view> names(demand.names.begin(), demand.names.end());
+  std::set<std::string_view> unknown = names;
+  std::map<std::pair<std::vector<std::string>, bool>, bool> is_there;  // Many devices share their zones.
+  std::vector<std::pair<const DeviceView*, bool>> taken;
+  for (const DeviceView& view : mine.devices) {
+    if (names.contains(view.name)) {
+      unknown.erase(view.name);
+      taken.emplace_back(&view, true);
+    } else if (demand.place) {
+      const auto [there, added] = is_there.try_emplace({view.zones, view.parked});
+      if (added) there->second = may_be_in(view, zone);
+      if (there->second) taken.emplace_back(&view, false);
+    }
+  }
+  if (!unknown.empty())
+    throw BadInput(fmt::format("the roster has no device '{}' in service", *unknown.begin()));
+  if (taken.empty()) throw BadInput("no device in service is there");
+  return taken;
+}
+
+std::string fresh_obstacle_of(const DeviceView& view, const Response& response, Nanos now) {
+  if (view.parked) return "it is parked";
+  if (!response.answer) return fmt::format("{}{}", view.silent ? "it is silent, and " : "", describe(response.lack));
+  if (now - response.asked_at <= kAnswerLasts) return "";
+  return response.lack == Response::Lack::no_answer
+             ? fmt::format("it gave no answer within {} s", kAnswerLasts / kSecond)
+             : std::string(describe(response.lack));
+}
+
 }  // namespace
 
-Readiness judge_readiness(const MineView& mine, const Demand& demand) {
-  for (const std::string& name : demand.names) {
-    if (std::ranges::count(mine.devices, name, &DeviceView::name) == 0)
-      throw BadInput(fmt::format("the roster has no device '{}' in service", name));
+std::vector<DeviceId> devices_to_ask(const MineView& mine, const Demand& demand) {
+  std::vector<DeviceId> devices;
+  for (const auto& [view, is_named] : select(mine, demand)) {
+    if (!view->parked) devices.push_back(view->device);
   }
-  const ZonePath zone = demand.place ? known_zone(mine, *demand.place) : ZonePath();
+  return devices;
+}
 
+Readiness judge_readiness(const MineView& mine, const Demand& demand, const Roll& roll, Nanos now) {
   Readiness ready;
   const DeviceView* first = nullptr;
-  for (const DeviceView& view : mine.devices) {
-    std::string obstacle = obstacle_of(view, mine, demand);
-    const bool is_named = std::ranges::count(demand.names, view.name) > 0;
-    if (!is_named && !(demand.place && may_be_in(view, zone))) {
-      if (demand.place && !obstacle.empty()) ready.left_out.push_back(&view);
-      continue;
-    }
+  const Response unasked;
+  for (const auto& [view, is_named] : select(mine, demand)) {
+    const Response& response = roll.contains(view->device) ? roll.at(view->device) : unasked;
+    std::string obstacle = fresh_obstacle_of(*view, response, now);
+    if (obstacle.empty()) obstacle = obstacle_of(*view, mine, demand);
     if (demand.group && obstacle.empty()) {
-      if (first == nullptr) first = &view;
-      if (view.heard->health.group != first->heard->health.group)
-        obstacle = "it is not in the group of " + first->name;
+      if (first == nullptr) first = view;
+      if (view->health()->group != first->health()->group) obstacle = "it is not in the group of " + first->name;
     }
-    if (view.heard) ready.oldest_news = std::max(ready.oldest_news, view.heard->news_age());
+    if (view->heard)
+      ready.oldest_news =
+          std::max(ready.oldest_news, response.answer ? now - response.asked_at : view->heard->news_age());
     ready.go = ready.go && obstacle.empty();
-    if (!is_named && view.zones.empty()) ++ready.without_zone;
-    ready.devices.emplace_back(&view, std::move(obstacle));
+    if (!is_named && view->zones.empty()) ++ready.without_zone;
+    ready.devices.emplace_back(view, std::move(obstacle));
   }
-  if (ready.devices.empty()) throw BadInput("no device in service is there");
+  auto taken = ready.devices.begin();
+  for (const DeviceView& view : mine.devices) {
+    if (taken != ready.devices.end() && taken->first == &view) {
+      ++taken;
+    } else if (demand.place && !obstacle_of(view, mine, demand).empty()) {
+      ready.left_out.push_back(&view);
+    }
+  }
   return ready;
 }
 

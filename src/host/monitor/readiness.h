@@ -2,6 +2,7 @@
 #pragma once
 
 #include "host/monitor/mine_view.h"
+#include "host/monitor/roll_call.h"
 
 namespace meshtime::monitor {
 
@@ -17,12 +18,14 @@ struct Readiness {
   Nanos oldest_news = 0;
   /// Each with why it is not ready, which is empty if it is. They point into the view.
   std::vector<std::pair<const DeviceView*, std::string>> devices;
-  /// Those in other zones that are not ready, if a place was given.
+  /// Those in other zones that are not ready by their last reports, if a place was given.
   std::vector<const DeviceView*> left_out;
   std::size_t without_zone = 0;  ///< How many were taken only for that.
 };
 
 /// Throws BadInput for a name or a zone that the roster lacks. One with no zones at all has every place.
-Readiness judge_readiness(const MineView& mine, const Demand& demand);
+std::vector<DeviceId> devices_to_ask(const MineView& mine, const Demand& demand);
+/// Throws the same. The view must have been judged after `take_answers`.
+Readiness judge_readiness(const MineView& mine, const Demand& demand, const Roll& roll, Nanos now);
 
 }  // namespace meshtime::monitor

@@ -10,7 +10,7 @@ namespace meshtime::net {
 
 class CablePeers {
  public:
-  enum class Topic : std::uint8_t { health, request, answer, echo, issuers };
+  enum class Topic : std::uint8_t { health, request, answer, echo, issuers, errand, gathered, bulletin };
   struct Heard {
     DeviceId from = 0;
     Topic topic = Topic::health;

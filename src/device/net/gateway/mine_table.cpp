@@ -80,8 +80,13 @@ void MineTable::repeat_news() {
 }
 
 bool MineTable::is_missing(DeviceId device) const {
-  if (const auto known = known_.find(device); known != known_.end())
-    return context_.now - known->second.heard > kSilentAfter;
+  if (const auto known = known_.find(device); known != known_.end()) {
+    // This is asked as a round begins, so two whole rounds have passed. Those of another gateway may not have.
+    const auto gateway = known_.find(known->second.gateway);
+    const bool may_yet_come = known->second.gateway != context_.self() && gateway != known_.end() &&
+                              context_.now - gateway->second.heard < kHealthPeriod;
+    return context_.now - known->second.heard > (may_yet_come ? kSilentAfter : 2 * kHealthPeriod);
+  }
   const auto entry =
       listening_for(context_.now) > kSilentAfter ? context_.roster().entry(device) : std::nullopt;
   return entry && !entry->collector;

@@ -105,6 +105,7 @@ void HealthWave::report(const Route& route, Health health) {
   if (health.status != Status::synchronized)
     health.made = static_cast<std::uint8_t>(std::min<Nanos>((context_.now - route.heard) / kReportUnit, 255));
   const Advert& advert = route.advert;
+  if (const auto step = routes_.step(advert.gateway, {}, {})) health.via = step->to;
   Writer out;
   out.varint(context_.self());
   write_health(out, health);

@@ -5,10 +5,11 @@
 namespace meshtime::net {
 namespace {
 
-/// Health begins with its boot and two neighbours. A bit of the mask stands for each byte of the head that
+/// Health begins with its boot, three neighbours and its battery. A bit of the mask stands for each byte of the head that
 /// follows. The last two stand for its group, software and roster, which seldom differ, and for the tail.
 constexpr std::size_t kHeadBytes = 6;
 constexpr std::size_t kMaxPartBytes = 64;
+constexpr std::size_t kNamed = 3;
 
 struct Previous {
   std::array<std::uint8_t, kHeadBytes> head{};
@@ -55,10 +56,11 @@ void write_shortened(Writer& out, ByteView reports) {
     out.byte(said.byte());
     // Neighbours mostly have numbers that are close together. None is the device itself, so 0 still means
     // none.
-    for (const auto& neighbour : report.health.beside) {
+    for (const auto& neighbour : {report.health.beside[0], report.health.beside[1], report.health.via}) {
       said.varint();
       out.zigzag(std::int64_t{neighbour.value_or(report.device)} - report.device);
     }
+    write_battery(out, read_battery(said));
     const Previous own = split(said);
     unsigned mask = 0;
     for (std::size_t i = 0; i < own.parts.size(); ++i)
@@ -82,10 +84,11 @@ Bytes read_shortened(Reader& in) {
     const DeviceId device = read_device(in);
     out.varint(device);
     out.byte(in.byte());
-    for (std::size_t i = 0; i < std::tuple_size_v<decltype(Health::beside)>; ++i) {
+    for (std::size_t i = 0; i < kNamed; ++i) {
       const std::int64_t apart = in.zigzag(kMaxDevices);
       out.varint(apart == 0 ? 0 : static_cast<DeviceId>(device + apart + 1));
     }
+    write_battery(out, read_battery(in));
     const unsigned mask = in.byte();
     for (std::size_t i = 0; i < kHeadBytes; ++i) {
       if ((mask >> i & 1U) != 0) last.head[i] = in.byte();

@@ -1,0 +1,40 @@
+// A gateway's question, and the answers to it, as they go from one device to the next.
+#pragma once
+
+#include "device/health/checkup.h"
+#include "device/net/context.h"
+
+namespace meshtime::net {
+
+/// Begins a message of the kind `record` that holds answers. No packet begins so.
+inline constexpr std::uint8_t kAnswersMark = 5;
+inline constexpr std::uint64_t kQuestionsInARoundUnit = 16;
+
+struct Question {
+  DeviceId gateway = 0;
+  /// It grows, and is at least `kQuestionsInARoundUnit` times the gateway's round. So an old one shows.
+  std::uint64_t number = 0;
+  std::uint64_t nonce = 0;
+  bool in_detail = false;
+  // Of the whole tree. No signature covers a branch, so these limit what a relay can make of one.
+  std::size_t stops = 0;
+  std::size_t asked = 0;
+  Signature signature{};
+
+  /// How long a ration takes to pay for it.
+  [[nodiscard]] Nanos cost(const Ratings& ratings) const;
+};
+
+Bytes signed_bytes(const Question& question);
+/// A branch follows these bytes. `read_question` is not given the first.
+void write_question(Writer& out, const Question& question);
+Question read_question(Reader& in);
+
+void write_tree(Writer& out, std::span<const Stop> tree);
+/// Fails unless it is one whole tree.
+std::vector<Stop> read_tree(Reader& in);
+
+/// The answers follow, each `sized`.
+Writer begin_answers(const Question& question);
+
+}  // namespace meshtime::net

@@ -1,0 +1,151 @@
+#include "device/net/questions/question_relay.h"
+
+#include <algorithm>
+
+#include "common/base/error.h"
+
+namespace meshtime::net {
+namespace {
+
+/// Somebody waits for these, as for a stamp, and they are rationed.
+constexpr Priority kPriority = Priority::stamps;
+constexpr std::size_t kDatagramBytes = 1000;
+/// By then the gateway has begun another round, or the way to it is forgotten.
+constexpr Nanos kAccountKept = 4 * kHealthPeriod;
+
+/// The first whole answers, up to `most` bytes or just past it.
+ByteView first_answers(ByteView answers, std::size_t most) {
+  std::size_t whole = 0;
+  for (Reader in(answers); whole < most && !in.raw(in.varint(2 * usual_answer_bytes(true))).empty();)
+    whole = answers.size() - in.rest().size();
+  return answers.first(whole);
+}
+
+}  // namespace
+
+void QuestionRelay::Account::close_oldest() {
+  closed = std::max(closed, open.front().question.number);
+  open.pop_front();
+}
+
+bool QuestionRelay::ask(const Question& question, std::span<const Stop> tree, Taker take) {
+  return begin({question, context_.self(), std::move(take)}, tree, kCredit);
+}
+
+bool QuestionRelay::is_new(const Question& question) const {
+  const Route* route = routes_.find(question.gateway);
+  if (route == nullptr || question.number / kQuestionsInARoundUnit < route->advert.round) return false;
+  const auto account = accounts_.find(question.gateway);
+  const auto is_it = [&](const Open& open) { return open.question.number == question.number; };
+  return account == accounts_.end() ||
+         (question.number > account->second.closed && std::ranges::none_of(account->second.open, is_it));
+}
+
+void QuestionRelay::on_question(DeviceId from, ByteView body) {
+  Reader in(body);
+  const Question question = read_question(in);
+  const std::vector<Stop> tree = read_tree(in);
+  if (in.ok() && tree[0].device == context_.self() && tree.size() <= question.stops &&
+      question.gateway != context_.self() && context_.peer(from) != nullptr && is_new(question) &&
+      context_.roster().verify(question.gateway, signed_bytes(question), question.signature))
+    begin({question, from}, tree, kCredit * 3 / 2);
+}
+
+bool QuestionRelay::begin(Open open, std::span<const Stop> tree, Nanos credit) {
+  const Question& question = open.question;
+  Account& account = accounts_[question.gateway];
+  if (account.paid_at - context_.now > credit) return false;
+  account.paid_at =
+      std::max(account.paid_at, context_.now) + question.cost(context_.roster().rules().ratings);
+  open.until = context_.now + kOpenFor;
+  // Where a branch's first device is out of reach, the next may not be.
+  for (std::span<const Stop> rest = tree.subspan(1); !rest.empty();) {
+    const RadioPeer* peer = context_.peer(rest[0].device);
+    const bool reaches = peer != nullptr && std::ranges::count(open.branches, peer->device, &Branch::device) == 0 &&
+                         (!peer->vehicle || context_.now - peer->heard < 4 * context_.air.beacon_period());
+    const std::span<const Stop> branch = rest.first(reaches ? rest[0].below + 1 : 1);
+    rest = rest.subspan(branch.size());
+    if (!reaches) continue;
+    Writer out;
+    write_question(out, question);
+    write_tree(out, branch);
+    const auto asked = static_cast<std::size_t>(std::ranges::count(branch, true, &Stop::asked));
+    open.branches.push_back(
+        {peer->device, out.take(), 2 * std::min(asked, question.asked) * usual_answer_bytes(question.in_detail)});
+  }
+  if (tree[0].asked) {
+    const Bytes said = encode_checkup(own_(question.in_detail));
+    Writer out;
+    out.varint(said.size() + sizeof(Signature));
+    out.raw(said);
+    out.raw(context_.sign(checkup_signed_bytes(question.nonce, said)));
+    open.answers = out.take();
+  }
+  if (account.open.size() == kMaxOpenOfOne) account.close_oldest();
+  account.open.push_back(std::move(open));
+  return true;
+}
+
+void QuestionRelay::on_answers(DeviceId from, ByteView body) {
+  Reader in(body);
+  const auto account = accounts_.find(read_device(in));
+  const auto number = in.word<std::uint16_t>();
+  if (account == accounts_.end()) return;
+  std::size_t room = kMaxHeldBytes;
+  for (const Open& open : account->second.open) room -= std::min(room, open.answers.size());
+  for (Open& open : account->second.open) {
+    const auto branch = std::ranges::find(open.branches, from, &Branch::device);
+    if (static_cast<std::uint16_t>(open.question.number) != number || branch == open.branches.end()) continue;
+    const ByteView taken = first_answers(in.rest(), room);
+    if (taken.size() > branch->may_bring) return;
+    branch->may_bring -= taken.size();
+    open.answers.insert(open.answers.end(), taken.begin(), taken.end());
+  }
+}
+
+void QuestionRelay::on_delivery(const Delivery& delivery) {
+  for (auto& [gateway, account] : accounts_) {
+    for (Open& open : account.open) open.token = open.token == delivery.token ? 0 : open.token;
+  }
+}
+
+bool QuestionRelay::send(Open& open) {
+  bool sent_all = true;
+  for (Branch& branch : open.branches) {
+    if (branch.unsent.empty()) continue;
+    if (context_.peer(branch.device) == nullptr ||
+        context_.air.send({MessageKind::uplink, kPriority, branch.device, branch.unsent}))
+      branch.unsent = Bytes();
+    sent_all = sent_all && branch.unsent.empty();
+  }
+  if (open.take) {
+    const Bytes all = std::exchange(open.answers, {});
+    for (ByteView rest = all, some; !rest.empty(); rest = rest.subspan(some.size())) {
+      some = first_answers(rest, kDatagramBytes);
+      ensure(!some.empty(), "only whole answers are held");
+      open.take(some);
+    }
+  }
+  if (open.answers.empty() || open.token != 0) return sent_all;
+  const ByteView going = first_answers(open.answers, context_.usual_bytes() / 2);
+  Writer out = begin_answers(open.question);
+  out.raw(going);
+  if (!context_.air.send({MessageKind::record, kPriority, open.from, out.take(), last_token_ + 1}))
+    return false;
+  open.token = ++last_token_;
+  open.answers = Bytes(open.answers.begin() + std::ssize(going), open.answers.end());
+  return sent_all;
+}
+
+void QuestionRelay::run() {
+  retry_at_.clear();
+  std::erase_if(accounts_, [&](const auto& each) { return context_.now - each.second.paid_at > kAccountKept; });
+  for (auto& [gateway, account] : accounts_) {
+    while (!account.open.empty() && account.open.front().until <= context_.now) account.close_oldest();
+    for (Open& open : account.open) {
+      if (!send(open)) retry_at_ = context_.now + context_.air.beacon_period() / 16;
+    }
+  }
+}
+
+}  // namespace meshtime::net

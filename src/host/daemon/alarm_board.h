@@ -1,0 +1,67 @@
+// The last day's urgent stamps, as every gateway shows them. Archives are the record, and this only a view.
+#pragma once
+
+#include <map>
+
+#include "common/base/random.h"
+#include "device/log/cable.h"
+#include "host/ipc/protocol.h"
+#include "host/os/host_clock.h"
+
+namespace meshtime {
+
+/// The gateway that an alarm reaches checks its signature, and tells all the others at once. Each also lists
+/// what it has to one other every second, and is sent the rest, which mends any loss or outage. No I/O.
+class AlarmBoard {
+ public:
+  static constexpr Nanos kKeptFor = 86'400 * kSecond;
+  static constexpr Nanos kListEvery = kSecond;
+  /// Past either, the device that has most loses its oldest. So a stuck sensor displaces only itself.
+  static constexpr std::size_t kMaxAlarms = 1024;
+  static constexpr std::size_t kMaxOfOne = 16;
+
+  explicit AlarmBoard(std::uint64_t seed) : random_(seed) {}
+
+  /// `present` is this gateway's answer. These two take untrusted input.
+  void take(const ArchiveBatch& batch, const Roster& roster, const std::function<Answer()>& present,
+            HostTime now);
+  void take(const Bulletin& bulletin, HostTime now);
+  [[nodiscard]] bool is_due(HostTime now) const { return !untold_.empty() || !replies_.empty() || now >= list_at_; }
+  /// Returns what to send.
+  std::vector<Bulletin> run(const std::vector<DeviceId>& in_touch, HostTime now);
+  [[nodiscard]] ipc::Alarms list(const Roster& roster, HostTime now) const;
+  [[nodiscard]] std::uint64_t arrived() const { return arrived_; }
+
+  /// `date` is on a clock that runs through a restart.
+  [[nodiscard]] Bytes save(HostTime now, Nanos date) const;
+  void restore(ByteView saved, HostTime now, Nanos date);
+
+ private:
+  struct Posted {
+    StampId id;
+    std::string label;
+    std::optional<Bytes> data;
+    HostTime arrived;
+    std::optional<Nanos> delay;
+  };
+  /// A digest of the id, the label and the data, so a false copy hides no true one.
+  using Key = std::uint64_t;
+
+  static void write(Writer& out, const Posted& alarm, HostTime now);
+  /// Returns how many were new.
+  std::size_t read_all(Reader in, HostTime written, HostTime now);
+  /// Absent unless it is new, and stays.
+  std::optional<Key> post(Posted alarm, HostTime now);
+  void shed_excess();
+  void answer_list(DeviceId to, Reader in, HostTime now);
+  void add_lists(DeviceId to, std::vector<Bulletin>& bulletins) const;
+
+  Random random_;
+  std::map<Key, Posted> alarms_;
+  std::vector<Key> untold_;
+  std::vector<Bulletin> replies_;
+  std::uint64_t arrived_ = 0;
+  HostTime list_at_;
+};
+
+}  // namespace meshtime

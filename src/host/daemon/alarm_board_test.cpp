@@ -1,0 +1,93 @@
+#include "host/daemon/alarm_board.h"
+
+#include <gmock/gmock.h>
+
+#include "device/record/archive_rows.h"
+#include "device/record/test_entries.h"
+
+namespace meshtime {
+namespace {
+
+class AlarmBoardTest : public testing::Test {
+ protected:
+  static constexpr DeviceId kDevices = 80;
+
+  AlarmBoardTest() {
+    std::vector<RosterEntry> entries;
+    for (DeviceId device = 0; device < kDevices; ++device) entries.push_back({test_key(device).public_key});
+    roster = open_roster(build_roster(test_key(~0U), {}, entries));
+  }
+
+  /// An ordinary stamp and `count` urgent ones, all of time 0, reach the gateway.
+  void raise(std::size_t gateway, DeviceId device, std::size_t count = 1, std::optional<DeviceId> signer = {}) {
+    Entry entry{.log = {device, 7}, .seq = seq++, .terms = terms_of(*roster)};
+    const Bytes data{0, '<', 255};
+    entry.stamps.assign(count + 1, {.digest = sha256(data), .answer = {.boot = 7, .time = MeshTime{}}, .label = "gas", .data = data, .urgent = true});
+    entry.stamps[0].urgent = false;
+    entry.signature = ed25519().sign(test_key(signer.value_or(device)), signed_bytes(device, encode_payload(entry)));
+    const std::vector<Blob> blobs = blobs_of(entry, ed25519());
+    ArchiveBatch batch{.log = entry.log, .rows = {{entry_key(entry.log, entry.seq), pack_entry(entry, blobs)}}};
+    for (const Blob& blob : blobs) batch.rows.push_back({blob_key(entry.log, entry.seq, blob.tag), *blob.bytes});
+    now = now + kMillisecond;
+    for (int time = 0; time < 2; ++time)
+      boards.at(gateway).take(batch, *roster, [&] { return Answer{.era = roster->era().id(), .time = MeshTime{now.ns}}; }, now);
+  }
+
+  void talk(int seconds, int loss_percent) {
+    for (int step = 0; step < 4 * seconds; ++step, now = now + kSecond / 4) {
+      for (DeviceId from = 0; from < 3; ++from) {
+        for (const auto& [to, bytes] : boards[from].run({(from + 1) % 3, (from + 2) % 3}, now)) {
+          EXPECT_LT(bytes.size(), 1400);
+          if (random.below(100) >= loss_percent) boards[to].take({from, bytes}, now);
+        }
+      }
+    }
+  }
+
+  [[nodiscard]] std::vector<ipc::Alarm> at(std::size_t gateway) const { return boards[gateway].list(*roster, now).alarms; }
+
+  RosterPtr roster;
+  std::vector<AlarmBoard> boards{AlarmBoard(1), AlarmBoard(2), AlarmBoard(3)};
+  Random random{1};
+  HostTime now;
+  Seq seq = 0;
+};
+
+TEST_F(AlarmBoardTest, OnlyASignedUrgentStampOfTheLastDayIsShownAndOnlyOnce) {
+  raise(0, 4, 1, 5);
+  raise(0, 5);
+  talk(1, 0);
+  ASSERT_EQ(at(2).size(), 1);
+  EXPECT_EQ(at(2)[0].data, (Bytes{0, '<', 255}));
+  EXPECT_EQ(at(2)[0].device, 5);
+  now = now + AlarmBoard::kKeptFor;
+  raise(0, 6);
+  talk(1, 0);
+  EXPECT_THAT(at(2), testing::IsEmpty());
+  EXPECT_EQ(boards[2].arrived(), 1);
+}
+
+TEST_F(AlarmBoardTest, EveryGatewayComesToHaveAllThroughLossAndAnEmptyDisk) {
+  for (DeviceId device = 0; device < 60; ++device) raise(device % 2, device, 5);
+  talk(2, 100);
+  boards[2] = AlarmBoard(4);
+  talk(30, 40);
+  for (std::size_t gateway = 0; gateway < 3; ++gateway) EXPECT_EQ(at(gateway).size(), 300);
+  EXPECT_EQ(boards[2].arrived(), 300);
+}
+
+TEST_F(AlarmBoardTest, StuckSensorsDisplaceOnlyThemselves) {
+  raise(0, 0);
+  for (DeviceId device = 1; device < kDevices; ++device) raise(0, device, 20);
+  EXPECT_EQ(at(0).size(), AlarmBoard::kMaxAlarms);
+  EXPECT_EQ(at(0).back().device, 0);
+}
+
+TEST_F(AlarmBoardTest, AlarmsAgeThroughARestart) {
+  raise(0, 3);
+  boards[1].restore(boards[0].save(now + 5 * kSecond, 100 * kSecond), now, 160 * kSecond);
+  EXPECT_EQ(at(1).at(0).age, 65 * kSecond);
+}
+
+}  // namespace
+}  // namespace meshtime

@@ -1,0 +1,12 @@
+// Where the mine's links have broken together, as in a fall.
+#pragma once
+
+#include "host/monitor/mine_view.h"
+
+namespace meshtime::monitor {
+
+/// For each such place, the devices beside it that still report. Those beyond may be silent, or may report to
+/// a gateway of their own. One dead device, or one link that has faded, is no fall.
+std::vector<std::vector<DeviceId>> find_falls(const MineView& mine);
+
+}  // namespace meshtime::monitor

@@ -1,0 +1,67 @@
+// The alarms at the top of a gateway's page. They are fetched apart from the rest, and far more often.
+
+/**
+ * @typedef {{id: string, device: number, name: string, place: string, label: string, data_text: ?string,
+ *     age_s: number, delay_s: ?number}} Alarm
+ */
+
+const ALARM_PAUSE_MS = 400;
+const ALARM_PATIENCE_MS = 5000;
+
+/** @param {number} seconds */
+function ageText(seconds) {
+  if (seconds < 180) return `${Math.round(seconds)} s`;
+  return seconds < 10800 ? `${Math.floor(seconds / 60)} min` : `${Math.floor(seconds / 3600)} h`;
+}
+
+/** The page changes nothing on the gateway, so only this browser knows which alarms its reader has seen. */
+class SeenAlarms {
+  constructor() {
+    /** @type {Set<string>} */
+    this.ids = new Set();
+    try {
+      this.ids = new Set(localStorage.getItem('seen alarms')?.split(' '));
+    } catch {
+      // With no storage, they are all new again after a reload.
+    }
+  }
+
+  /** @param {Alarm[]} alarms */
+  mark(alarms) {
+    this.ids = new Set(alarms.map((each) => each.id));
+    try {
+      localStorage.setItem('seen alarms', [...this.ids].join(' '));
+    } catch {
+      // The same.
+    }
+  }
+}
+
+/**
+ * @param {HTMLElement} parent
+ * @param {Alarm} alarm
+ * @param {boolean} seen
+ * @param {() => void} locate
+ */
+function addAlarm(parent, alarm, seen, locate) {
+  const row = add(parent, 'p', '', seen ? 'seen' : '');
+  row.dataset.key = alarm.id;
+  add(row, 'button', 'Show on map').onclick = locate;
+  add(add(row, 'b'), 'bdi', alarm.label || 'No label');
+  add(row, 'bdi', ` from ${alarm.name}${alarm.place && ` (${alarm.place})`}`);
+  const late = alarm.delay_s === null ? ', and its time is not known' :
+      alarm.delay_s >= 10             ? `, after ${ageText(alarm.delay_s)} on its way` :
+                                        '';
+  add(row, 'span', `Arrived ${ageText(alarm.age_s)} ago${late}`, 'faint');
+  if (alarm.data_text !== null) add(row, 'code', alarm.data_text);
+}
+
+/** @param {(alarms: ?Alarm[]) => void} take Gets null while the server gives none. */
+async function followAlarms(take) {
+  for (;; await new Promise((resolve) => setTimeout(resolve, ALARM_PAUSE_MS))) {
+    const request = new AbortController();
+    const timer = setTimeout(() => request.abort(), ALARM_PATIENCE_MS);
+    take(await fetch('alarms.json', {signal: request.signal}).then((reply) => reply.json()).catch(() => null));
+    clearTimeout(timer);
+  }
+}

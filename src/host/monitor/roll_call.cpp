@@ -1,0 +1,155 @@
+#include "host/monitor/roll_call.h"
+
+#include <algorithm>
+
+namespace meshtime::monitor {
+namespace {
+
+using Lack = Response::Lack;
+
+/// What the caller needs to judge the answers.
+Nanos time_to_judge(const Roster& roster) { return 200 * kMillisecond + roster.size() * 50 * kMicrosecond; }
+/// For the cables, and for hosts that are busy.
+constexpr Nanos kShortestLull = 700 * kMillisecond;
+/// There and back, and a call often fails.
+constexpr Nanos kHopTimesForAHop = 4;
+
+}  // namespace
+
+std::string_view describe(Lack lack) {
+  switch (lack) {
+    case Lack::no_way:
+      return "no gateway that is in touch knows a way to it";
+    case Lack::rationed:
+      return "its gateway has used up its ration of questions: ask again in a minute";
+    case Lack::no_answer:
+      break;
+  }
+  return "it did not answer";
+}
+
+void take_answers(MineReport& report, const Roll& roll, Nanos now) {
+  std::map<DeviceId, std::size_t> places;
+  for (std::size_t place = 0; place < report.devices.size(); ++place) {
+    if (roll.contains(report.devices[place].device)) places[report.devices[place].device] = place;
+  }
+  for (const auto& [device, response] : roll) {
+    if (!response.answer) continue;
+    HeardDevice& heard =
+        places.contains(device) ? report.devices[places[device]] : report.devices.emplace_back(HeardDevice{device});
+    // Neither of two units knows that it is one.
+    const bool cloned = heard.health.cloned && heard.age <= kSilentAfter;
+    heard.health = response.answer->health;
+    heard.health.cloned = cloned;
+    heard.age = now - response.asked_at;
+    heard.delay = 0;
+  }
+}
+
+RollCall::RollCall(const MineReport& report, const Roster& roster, DeviceId asker,
+                   std::span<const DeviceId> devices, bool in_detail, std::function<std::uint64_t()> nonces,
+                   Nanos now)
+    : roster_(roster),
+      ways_(report, roster, asker),
+      in_detail_(in_detail),
+      nonces_(std::move(nonces)),
+      wanted_since_(now),
+      give_up_at_(now + kPatience) {
+  for (const DeviceId device : devices) {
+    roll_.try_emplace(device);
+    wanted_.try_emplace(device);
+  }
+  // Nobody should wait long for one that is silent already.
+  for (const HeardDevice& heard : report.devices) {
+    if (heard.age > kSilentAfter && wanted_.contains(heard.device)) wanted_[heard.device] = kTries - 2;
+  }
+}
+
+Nanos RollCall::longest_lull() const {
+  return std::min(kShortestLull + kHopTimesForAHop * hops_ * hop_time_ * (in_detail_ ? 2 : 1), kAnswerLasts);
+}
+
+void RollCall::end_try(Nanos now) {
+  const std::vector<DeviceId> unanswered(awaited_.begin(), awaited_.end());
+  ways_.blame(unanswered);
+  for (const DeviceId device : unanswered) {
+    if (++wanted_.at(device) == kTries) wanted_.erase(device);
+  }
+  awaited_.clear();
+  rationed_ = false;
+  if (now >= give_up_at_) wanted_.clear();
+}
+
+void RollCall::refresh(Nanos now) {
+  const auto is_older = [&](const Response& response, Nanos age) {
+    return response.answer && now - response.asked_at > age;
+  };
+  if (in_detail_ || std::ranges::none_of(roll_, [&](const auto& each) {
+        return is_older(each.second, kAnswerLasts - time_to_judge(roster_));
+      }))
+    refreshes_left_ = 0;
+  if (refreshes_left_ == 0) return;
+  --refreshes_left_;
+  wanted_since_ = now;
+  give_up_at_ = now + kAnswerLasts;
+  for (const auto& [device, response] : roll_) {
+    if (response.answer) wanted_[device] = kTries / 2;
+  }
+}
+
+std::vector<Errand> RollCall::run(Nanos now) {
+  if ((rationed_ || !awaited_.empty()) && now < std::min(news_at_ + longest_lull(), give_up_at_)) return {};
+  end_try(now);
+  if (wanted_.empty()) refresh(now);
+  if (wanted_.empty()) return {};
+  std::vector<Ways::Sought> sought;
+  sought.reserve(wanted_.size());
+  for (const auto& [device, misses] : wanted_) sought.push_back({device, misses});
+  Ways::Plan plan =
+      ways_.plan(sought, Errand::kMaxAsked * usual_answer_bytes(false) / usual_answer_bytes(in_detail_));
+  for (const DeviceId device : plan.unreachable) {
+    roll_.at(device).lack = Lack::no_way;
+    wanted_.erase(device);
+  }
+  std::vector<Errand> errands;
+  for (std::vector<Stop>& tree : plan.trees) {
+    const Errand& errand = errands.emplace_back(Errand{nonces_(), in_detail_, std::move(tree)});
+    Sent& sent = sent_[errand.nonce] = {now};
+    for (const Stop& stop : errand.tree) {
+      if (!stop.asked) continue;
+      sent.asked.push_back(stop.device);
+      awaited_.insert(stop.device);
+      roll_.at(stop.device).lack = Lack::no_answer;
+    }
+  }
+  hops_ = plan.hops;
+  news_at_ = now;
+  return errands;
+}
+
+void RollCall::take(const Gathered& gathered, Nanos now) {
+  hop_time_ = gathered.hop_time;
+  for (const auto& [nonce, bytes] : gathered.answers) {
+    const auto sent = sent_.find(nonce);
+    if (sent == sent_.end()) continue;
+    const auto& [asked_at, asked] = sent->second;
+    for (const DeviceId device : bytes.empty() ? std::span(asked) : std::span<const DeviceId>()) {
+      if (awaited_.erase(device) == 0) continue;
+      roll_.at(device).lack = Lack::rationed;
+      rationed_ = true;
+    }
+    for (Reader in(bytes); !in.rest().empty();) {
+      std::optional<Checkup> answer = open_checkup(in.sized(), nonce, roster_);
+      if (!answer || !roll_.contains(answer->device) || answer->details.has_value() != in_detail_) continue;
+      Response& response = roll_.at(answer->device);
+      if (response.answer && response.asked_at >= asked_at) continue;
+      if (asked_at >= wanted_since_ && wanted_.erase(answer->device) > 0) {
+        awaited_.erase(answer->device);
+        news_at_ = now;
+      }
+      response = {std::move(answer), asked_at};
+    }
+  }
+}
+
+}  // namespace meshtime::monitor

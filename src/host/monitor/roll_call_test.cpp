@@ -1,0 +1,124 @@
+#include "host/monitor/roll_call.h"
+
+#include <gmock/gmock.h>
+
+#include "common/base/random.h"
+#include "device/roster/test_mine.h"
+
+namespace meshtime::monitor {
+namespace {
+
+/// A tunnel in which each device hears three on each side, with a gateway at each end.
+class RollCallTest : public testing::Test {
+ protected:
+  static constexpr DeviceId kLast = 119;
+
+  RollCallTest() {
+    std::vector<RosterEntry> entries;
+    for (DeviceId device = 0; device <= kLast; ++device) {
+      keys.push_back(test_key(device));
+      entries.push_back({.key = keys.back().public_key, .gateway = device % kLast == 0});
+      HeardDevice& heard = report.devices.emplace_back(HeardDevice{device});
+      for (DeviceId back = 1; back <= std::min(device, 3U); ++back) heard.neighbours.push_back(device - back);
+    }
+    roster = open_roster(build_roster(test_key(~0U), {}, entries));
+  }
+
+  [[nodiscard]] Bytes answers_to(const Errand& errand) const {
+    Writer out;
+    std::vector<std::pair<DeviceId, std::size_t>> way;  // Each with where its branch ends.
+    for (std::size_t place = 0; place < errand.tree.size(); ++place) {
+      const auto [device, asked, below] = errand.tree[place];
+      std::erase_if(way, [&](const auto& each) { return each.second < place; });
+      const bool hears = !dead.contains(device) && (way.empty() || way.back().first + 3 - device <= 6);
+      if (hears && asked) {
+        const Bytes said = encode_checkup({device});
+        out.varint(said.size() + sizeof(Signature));
+        out.raw(said);
+        out.raw(ed25519().sign(keys[device], checkup_signed_bytes(errand.nonce, said)));
+      }
+      way.emplace_back(device, place + below);
+      if (!hears || liars.contains(device)) place += below;
+    }
+    return out.take();
+  }
+
+  /// Returns those with a fresh answer at the end.
+  std::set<DeviceId> call(const std::set<DeviceId>& devices) {
+    std::uint64_t nonce = 0;
+    now = 0;
+    RollCall call(report, *roster, 0, std::vector(devices.begin(), devices.end()), false, [&] { return ++nonce; }, now);
+    for (; !call.finished() && now < 60 * kSecond; now += 100 * kMillisecond) {
+      Gathered gathered{.hop_time = hop_time};
+      for (const Errand& errand : call.run(now)) {
+        roots.insert(errand.tree[0].device);
+        const Bytes answers = answers_to(errand);
+        if (!answers.empty()) gathered.answers.push_back({errand.nonce, now < rationed_until ? Bytes() : answers});
+      }
+      call.take(gathered, now);
+    }
+    EXPECT_TRUE(call.finished());
+    roll = call.roll();
+    std::set<DeviceId> fresh;
+    for (const auto& [device, response] : roll) {
+      if (response.answer && now - response.asked_at <= kAnswerLasts) fresh.insert(device);
+    }
+    return fresh;
+  }
+
+  std::vector<KeyPair> keys;
+  RosterPtr roster;
+  MineReport report{.gateways_in_touch = {kLast}};
+  std::set<DeviceId> dead;
+  std::set<DeviceId> liars;  ///< They pass nothing on.
+  Nanos hop_time = kMillisecond;
+  Nanos rationed_until = 0;
+  Nanos now = 0;
+  std::set<DeviceId> roots;
+  Roll roll;
+};
+
+TEST_F(RollCallTest, TheNearestGatewayAsks) {
+  EXPECT_THAT(call({100}), testing::ElementsAre(100));
+  EXPECT_THAT(roots, testing::ElementsAre(kLast));
+  EXPECT_LT(now, kSecond / 2);
+}
+
+TEST_F(RollCallTest, ExactlyTheLivingAnswerPastLiarsThatOfferShortCuts) {
+  const MineReport honest = report;
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    Random random(seed);
+    const auto draw = [&](DeviceId first, DeviceId count) { return first + static_cast<DeviceId>(random.below(count)); };
+    report = honest;
+    liars = {draw(1, 25), draw(35, 25), draw(90, 25)};
+    for (const DeviceId liar : liars) report.devices[liar].neighbours.push_back(draw(0, kLast));
+    report.devices[*std::next(liars.begin())].health.via = 0;
+    std::set<DeviceId> zone;
+    for (const DeviceId first = draw(1, 100); zone.size() < 8;) zone.insert(draw(first, 16));
+    dead = {*zone.begin()};
+    EXPECT_EQ(call(zone), std::set(std::next(zone.begin()), zone.end())) << seed;
+  }
+}
+
+TEST_F(RollCallTest, AnotherGatewayAsksWhenTheNearestHasJustDied) {
+  dead = {kLast};
+  EXPECT_THAT(call({90}), testing::ElementsAre(90));
+}
+
+TEST_F(RollCallTest, AnswersThatGrowOldWhileOneIsSoughtAreAskedForAgain) {
+  hop_time = 40 * kMillisecond;
+  dead = {50};
+  EXPECT_THAT(call({49, 50}), testing::ElementsAre(49));
+  EXPECT_GT(now, kAnswerLasts);
+}
+
+TEST_F(RollCallTest, ItWaitsForARationAndDoesNotBlameTheDevice) {
+  rationed_until = 15 * kSecond;
+  EXPECT_THAT(call({5}), testing::ElementsAre(5));
+  rationed_until = 100 * kSecond;
+  EXPECT_THAT(call({5}), testing::IsEmpty());
+  EXPECT_EQ(roll.at(5).lack, Response::Lack::rationed);
+}
+
+}  // namespace
+}  // namespace meshtime::monitor
