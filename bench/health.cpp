@@ -68,7 +68,9 @@ void measure(const Roster& made, DeviceId silent) {
   const Demand demand{.place = "level-1/drive-12"};
   const std::vector<DeviceId> zone = timed("zone", [&] { return devices_to_ask(view, demand); });
   timed("ways", [&] {
-    return RollCall(mine.report.value_or(MineReport{}), *roster, 0, zone, false, [] { return 0; }, 0).run(0);
+    return RollCall(
+               mine.report.value_or(MineReport{}), *roster, 0, zone, false, [] { return 0; }, 0)
+        .run(0);
   });
   timed("go", [&] { return judge_readiness(view, demand, {}, 0); });
   timed("json", [&] { return mine_json(view, {}); });

@@ -33,9 +33,9 @@ struct Target {
   void (*run)(ByteView);
 };
 
-inline constexpr std::array kTargets{Target{"messages", messages}, Target{"evidence", evidence},
-                                     Target{"records", records},   Target{"rosters", rosters},
-                                     Target{"local", local},       Target{"liar", liar},
-                                     Target{"forger", forger},     Target{"services", services}, Target{"questions", questions}};
+inline constexpr std::array kTargets{
+    Target{"messages", messages}, Target{"evidence", evidence}, Target{"records", records},
+    Target{"rosters", rosters},   Target{"local", local},       Target{"liar", liar},
+    Target{"forger", forger},     Target{"services", services}, Target{"questions", questions}};
 
 }  // namespace meshtime::fuzz

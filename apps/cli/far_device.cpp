@@ -35,23 +35,27 @@ FarDevice ask_far_device(const Arguments& arguments) {
   const Nanos now = monitor::roll_clock();
   const monitor::Response& response = roll.at(last.device);
   if (!response.answer) {
-    throw std::runtime_error(fmt::format(
-        "{}: {}. {}{}", last.name, describe(response.lack),
-        last.heard ? "Its last report came " + monitor::age_text(last.heard->age) + " ago"
-        : last.parked ? "It is parked" : "It has not reported since this gateway started",
-        last.advice.empty() ? "" : "; " + last.advice));
+    throw std::runtime_error(
+        fmt::format("{}: {}. {}{}", last.name, describe(response.lack),
+                    last.heard    ? "Its last report came " + monitor::age_text(last.heard->age) + " ago"
+                    : last.parked ? "It is parked"
+                                  : "It has not reported since this gateway started",
+                    last.advice.empty() ? "" : "; " + last.advice));
   }
   const Health& health = response.answer->health;
   Checkup::Details details = response.answer->details.value_or(Checkup::Details{});
-  ipc::Report report{.device = last.device,
-                     .keeper = {.terms = details.terms, .too_thin = health.too_thin, .neighbours = std::move(details.neighbours)}};
+  ipc::Report report{
+      .device = last.device,
+      .keeper = {
+          .terms = details.terms, .too_thin = health.too_thin, .neighbours = std::move(details.neighbours)}};
   const auto add_name = [&](DeviceId device) {
     report.names.push_back({device, seen.roster->entry(device).value_or(RosterEntry{}).name});
   };
   for (const NeighbourReport& neighbour : report.keeper.neighbours) add_name(neighbour.device);
   add_name(last.device);
   monitor::take_answers(seen.report, roll, now);
-  return {find_view(seen, last.name), health, details.running_for, now - response.asked_at, std::move(report)};
+  return {find_view(seen, last.name), health, details.running_for, now - response.asked_at,
+          std::move(report)};
 }
 
 }  // namespace meshtime::cli

@@ -9,7 +9,8 @@ namespace meshtime::cli {
 inline constexpr Nanos kGatewayPatience = 10 * kSecond;
 
 /// As `monitor::ask_mine`, but throws BadInput on a device that is no gateway.
-monitor::Sighting sight_mine(ipc::Connection& daemon, const Arguments& arguments, RosterPtr earlier = nullptr);
+monitor::Sighting sight_mine(ipc::Connection& daemon, const Arguments& arguments,
+                             RosterPtr earlier = nullptr);
 
 struct FarDevice {
   monitor::DeviceView view;  ///< Judged by its answer.

@@ -77,7 +77,8 @@ void print_batteries(const monitor::MineView& mine) {
   std::vector<Cells> rows;
   for (const monitor::DeviceView* view : monitor::change_next(mine))
     rows.push_back({"  " + view->name, monitor::battery_text(view->battery()), view->place});
-  print_line(fmt::format("\n{}{}", monitor::batteries_summary(mine), rows.empty() ? "" : " Change these next:"));
+  print_line(
+      fmt::format("\n{}{}", monitor::batteries_summary(mine), rows.empty() ? "" : " Change these next:"));
   print_table(rows);
 }
 
@@ -171,7 +172,8 @@ int mine(const Arguments& arguments) {
     throw BadInput("--group is for a go or no-go, so name some devices or a --place");
   const monitor::MineView view = seen.judge(within);
   const ipc::Alarms alarms = monitor::ask_alarms(daemon, kGatewayPatience);
-  arguments.json() ? print_line(monitor::mine_json(view, alarms)) : print_mine(view, alarms, arguments.has("--attention"));
+  arguments.json() ? print_line(monitor::mine_json(view, alarms))
+                   : print_mine(view, alarms, arguments.has("--attention"));
   return view.healthy ? kYes : kNo;
 }
 

@@ -90,7 +90,7 @@ Json status_json(const ipc::Report& report) {
       .set("name", text_or_null(report.name_of(report.device)))
       .set("roster_version", report.roster_version)
       .set("terms", terms_json(keeper))
-.take_fields(battery_json(report.battery))
+      .take_fields(battery_json(report.battery))
       .set("datum", to_json(keeper.datum))
       .set("depth", keeper.depth)
       .set("support", keeper.support)
@@ -140,7 +140,8 @@ std::string describe_voters(const ipc::Report& report) {
 void print_terms(const KeeperReport& keeper) {
   if (!keeper.terms) return;
   for (const Term& term : list_terms(*keeper.terms))
-    print_row(fmt::format("Bound: {}", term.name), fmt::format("{:>9}  {}", format_span(term.size), term.meaning));
+    print_row(fmt::format("Bound: {}", term.name),
+              fmt::format("{:>9}  {}", format_span(term.size), term.meaning));
 }
 
 void print_status(const ipc::Report& report) {
@@ -235,7 +236,10 @@ Json neighbours_json(const ipc::Report& report) {
                    .set("excess_ns", Json::nanos(flag.excess))
                    .set("statement", to_hex(flag.statement)));
   }
-  return Json::object().set("device", report.device).set("neighbours", list_neighbours(report)).set("flags", flags);
+  return Json::object()
+      .set("device", report.device)
+      .set("neighbours", list_neighbours(report))
+      .set("flags", flags);
 }
 
 char mark(Verdict verdict) {

@@ -42,7 +42,8 @@ class WebSite {
     });
     serve_mine("/", monitor::mine_page, web::kHtml);
     serve_mine("/mine.json", monitor::mine_json, web::kJson);
-    server_.routes().Get("/alarms.json", [this](const Request&, Response& response) { serve_alarms(response); });
+    server_.routes().Get("/alarms.json",
+                         [this](const Request&, Response& response) { serve_alarms(response); });
     server_.start();
   }
 
@@ -93,9 +94,9 @@ class WebSite {
     try {
       std::vector<monitor::Metric> all = monitor::list_metrics(ask<ipc::Report>(ipc::AskReport{}));
       if (const auto view = mine()) {
-monitor::add_mine_metrics(all, *view);
-monitor::add_alarm_metrics(all, alarms());
-}
+        monitor::add_mine_metrics(all, *view);
+        monitor::add_alarm_metrics(all, alarms());
+      }
       return all;
     } catch (const ipc::Unreachable&) {
       return monitor::metrics_without_daemon();
@@ -106,8 +107,7 @@ monitor::add_alarm_metrics(all, alarms());
     server_.routes().Get(path, [=, this](const Request&, Response& response) {
       try {
         const auto view = mine();
-        if (!view)
-          return web::refuse(response, 404, kNoGateway);
+        if (!view) return web::refuse(response, 404, kNoGateway);
         response.set_content(render(*view, alarms()), type);
       } catch (const std::runtime_error& error) {
         // The page goes on asking, so it comes back to life with the daemon.

@@ -36,7 +36,8 @@ class Meddler final : public Forger {
         number_ = std::max(number_, advert->round * net::kQuestionsInARoundUnit);
     }
     // It needs some true answers to repeat.
-    const bool relays = way<Way>() == Way::pesters || (way<Way>() == Way::answers_for_others && kept_.empty());
+    const bool relays =
+        way<Way>() == Way::pesters || (way<Way>() == Way::answers_for_others && kept_.empty());
     return relays || !is_notice(net::Notice::question, parcel.kind, parcel.body);
   }
 

@@ -7,8 +7,11 @@ namespace {
 
 class DeviceCore final : public Core {
  public:
-  DeviceCore(Identity identity, Counter now, CalendarTime calendar, CopyLimits limits, DeviceClient client = {})
-      : device_(std::move(identity), now, calendar, limits), client_at_(client ? now : Counter::never()), client_(std::move(client)) {}
+  DeviceCore(Identity identity, Counter now, CalendarTime calendar, CopyLimits limits,
+             DeviceClient client = {})
+      : device_(std::move(identity), now, calendar, limits),
+        client_at_(client ? now : Counter::never()),
+        client_(std::move(client)) {}
 
   void on_frame(ByteView frame, Counter arrived, Counter now, std::uint8_t channel) override {
     device_.on_frame(frame, arrived, now, channel);
@@ -23,8 +26,9 @@ class DeviceCore final : public Core {
   void inject(const Parcel& parcel, Counter now) override { device_.inject(parcel, now); }
   void on_calendar(CalendarTime calendar, Counter now) override { device_.on_calendar(calendar, now); }
   void on_timer(Counter now) override {
-if (now >= client_at_) client_at_ = client_(device_, now);
-device_.on_timer(now); }
+    if (now >= client_at_) client_at_ = client_(device_, now);
+    device_.on_timer(now);
+  }
   void stamp(const StampRequest& request, Counter now) override { device_.stamp(request, now); }
   void begin_stop(Counter now) override { device_.begin_stop(now); }
   [[nodiscard]] bool may_stop(Counter now) const override { return device_.may_stop(now); }

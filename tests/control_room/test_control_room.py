@@ -18,7 +18,7 @@ SELECT = "getSelection().selectAllChildren(document.querySelector(arguments[0]))
 # The colour that the map has at a device.
 COLOUR_AT = """const [x, y] = map.spots[arguments[0]].map((at) => at * map.canvas.width / map.canvas.clientWidth);
 return [...map.pen.getImageData(x, y, 1, 1).data].slice(0, 3)"""
-RED, GREEN, BLUE, GREY = [194, 43, 43], [27, 158, 119], [37, 99, 235], [107, 114, 128]
+RED, GREEN, BLUE, GREY = [194, 43, 43], [108, 196, 161], [37, 99, 235], [91, 98, 112]
 # The page gets `change` applied to each report from now on.
 REWRITE = """window.realFetch ??= fetch; const change = (mine) => { %s };
 window.fetch = async (...asked) => { const mine = await (await realFetch(...asked)).json();

@@ -21,7 +21,8 @@ namespace {
 
 class Gateway {
  public:
-  Gateway(std::filesystem::path folder, TroubledMine mine) : folder_(std::move(folder)), mine_(std::move(mine)) {}
+  Gateway(std::filesystem::path folder, TroubledMine mine)
+      : folder_(std::move(folder)), mine_(std::move(mine)) {}
 
   [[noreturn]] void serve() {
     save_roster(folder_ / kRosterFile, *mine_.roster);
@@ -37,7 +38,8 @@ class Gateway {
 
  private:
   void talk(ipc::Channel client) {
-    for (pollfd waiting{.fd = client.fd(), .events = POLLIN}; poll(&waiting, 1, -1) > 0 && client.fill(); waiting.events = POLLIN) {
+    for (pollfd waiting{.fd = client.fd(), .events = POLLIN}; poll(&waiting, 1, -1) > 0 && client.fill();
+         waiting.events = POLLIN) {
       while (const auto message = client.next()) {
         const ipc::Request request = ipc::decode_request(*message);
         client.queue(encode(ipc::Reply{request.tag, answer(request.body)}));
@@ -59,11 +61,13 @@ class Gateway {
   [[nodiscard]] ipc::Alarms alarms() const {
     ipc::Alarms all{.is_gateway = true};
     std::ifstream lines(folder_ / "alarms");
-    for (std::array<std::string, 3> cells; getline(getline(getline(lines, cells[0], '\t'), cells[1], '\t'), cells[2]);) {
+    for (std::array<std::string, 3> cells;
+         getline(getline(getline(lines, cells[0], '\t'), cells[1], '\t'), cells[2]);) {
       const auto device = static_cast<DeviceId>(std::stoul(cells[0]));
       const RosterEntry entry = mine_.roster->entry(device).value_or(RosterEntry{});
-      all.alarms.insert(all.alarms.begin(), {std::to_string(++all.arrived), device, entry.name, entry.place, cells[1],
-                                             Bytes(cells[2].begin(), cells[2].end()), 4 * kSecond, 2 * kSecond});
+      all.alarms.insert(all.alarms.begin(),
+                        {std::to_string(++all.arrived), device, entry.name, entry.place, cells[1],
+                         Bytes(cells[2].begin(), cells[2].end()), 4 * kSecond, 2 * kSecond});
     }
     return all;
   }
@@ -96,6 +100,7 @@ class Gateway {
 int main(int count, char** words) {  // NOLINT(bugprone-exception-escape): that fails the test, as it should.
   using namespace meshtime;
   if (count == 2) Gateway(words[1], troubled_line()).serve();
-  if (count > 2) Gateway(words[1], troubled_levels(static_cast<DeviceId>(std::stoul(words[2])), count == 3)).serve();
+  if (count > 2)
+    Gateway(words[1], troubled_levels(static_cast<DeviceId>(std::stoul(words[2])), count == 3)).serve();
   return 2;
 }

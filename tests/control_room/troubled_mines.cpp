@@ -20,7 +20,10 @@ class Digger {
   /// It hears the last two devices on the way to it.
   DeviceId add(std::optional<DeviceId> after, Part part, std::string place, Site site) {
     const auto device = static_cast<DeviceId>(entries.size());
-    entries.push_back({.key = test_key(device).public_key, .name = fmt::format("post-{}", device), .gateway = !after, .place = std::move(place)});
+    entries.push_back({.key = test_key(device).public_key,
+                       .name = fmt::format("post-{}", device),
+                       .gateway = !after,
+                       .place = std::move(place)});
     sites_[device] = std::move(site);
     parts_.push_back(part);
     const bool sealed = part == Part::sealed;
@@ -43,8 +46,8 @@ class Digger {
   Health& health(DeviceId device) { return report.devices.at(device).health; }
 
   TroubledMine finish() {
-    const RosterPtr roster = open_roster(
-        build_roster(test_key(~0U), {}, entries, ed25519(), {}, roster_format::kFirstVersion, {}, {}, sites_));
+    const RosterPtr roster = open_roster(build_roster(test_key(~0U), {}, entries, ed25519(), {},
+                                                      roster_format::kFirstVersion, {}, {}, sites_));
     for (HeardDevice& heard : report.devices) {
       heard.health.roster_version = roster->version();
       heard.health.roster_head = head_tag(*roster);
@@ -95,7 +98,8 @@ class LevelDigger : public Digger {
       entries.back().gateway = step % 30 == 25;
       std::optional<DeviceId> inner = last;
       for (int in = 1; in <= 10 && step % 10 == 0 && step < 100; ++in)
-        inner = post(inner, part, fmt::format("{}/crosscut {}", zone, step / 10), in, {x, y + 20 * in, -100.0 * level});
+        inner = post(inner, part, fmt::format("{}/crosscut {}", zone, step / 10), in,
+                     {x, y + 20 * in, -100.0 * level});
     }
   }
 
@@ -103,10 +107,12 @@ class LevelDigger : public Digger {
                 std::array<double, 3> metres) {
     Site site{{zone}};
     if (with_coordinates_)
-      site.position = {std::llround(1000 * metres[0]), std::llround(1000 * metres[1]), std::llround(1000 * metres[2])};
+      site.position = {std::llround(1000 * metres[0]), std::llround(1000 * metres[1]),
+                       std::llround(1000 * metres[2])};
     const DeviceId device = add(after, entries.size() % 1500 == 1077 ? Part::gone : part,
                                 fmt::format("{}, {} m", zone, 25 * step), std::move(site));
-    const auto percent = static_cast<std::uint8_t>(device % 2000 == 650 ? 3 + device / 2000 % 7 : 14 + device * 37 % 87);
+    const auto percent =
+        static_cast<std::uint8_t>(device % 2000 == 650 ? 3 + device / 2000 % 7 : 14 + device * 37 % 87);
     health(device).battery = {Battery::Supply::battery, percent, percent * (150 + device % 70)};
     return device;
   }

@@ -33,7 +33,8 @@ struct Call {
 /// Makes calls at the first gateway, one after another, as `meshtime mine` would.
 class Caller {
  public:
-  Caller(const Scenario& scenario, std::vector<Call>& calls) : scenario_(scenario), cast_(scenario), calls_(calls) {}
+  Caller(const Scenario& scenario, std::vector<Call>& calls)
+      : scenario_(scenario), cast_(scenario), calls_(calls) {}
 
   SimResult run() {
     SimResult result = simulate(
@@ -44,14 +45,16 @@ class Caller {
 
  private:
   Counter visit(Device& device, Counter now) {
-    if (device.number() != cast_.id_of(scenario_.gateways.at(0)) || next_ == calls_.size()) return Counter::never();
+    if (device.number() != cast_.id_of(scenario_.gateways.at(0)) || next_ == calls_.size())
+      return Counter::never();
     Call& call = calls_[next_];
     if (now.ns < call.at) return {call.at};
     if (!roll_call_) {
       std::vector<DeviceId> ids(call.devices.size());
       std::ranges::transform(call.devices, ids.begin(), [&](DeviceNumber each) { return cast_.id_of(each); });
-      roll_call_ = std::make_unique<monitor::RollCall>(device.mine_report(now).value_or(MineReport{}), *device.roster(), device.number(), ids,
-                         false, [this] { return random_.next(); }, call.at = now.ns);
+      roll_call_ = std::make_unique<monitor::RollCall>(
+          device.mine_report(now).value_or(MineReport{}), *device.roster(), device.number(), ids, false,
+          [this] { return random_.next(); }, call.at = now.ns);
     }
     roll_call_->take(device.ask(next_, roll_call_->run(now.ns), now), now.ns);
     if (roll_call_->finished()) conclude(call, now.ns);
@@ -115,7 +118,8 @@ TEST(Questions, NoLiarAnswersForTheDeadOrSilencesTheLiving) {
                                                          variant, variant == 3 ? 50 : 46),
                                              kTunnel);
     std::vector<Call> calls;
-    for (const Nanos at : {80, 90, 100, 122, 140}) calls.push_back({at * kSecond, stretch(0, variant == 3 ? 25 : 51)});
+    for (const Nanos at : {80, 90, 100, 122, 140})
+      calls.push_back({at * kSecond, stretch(0, variant == 3 ? 25 : 51)});
     EXPECT_EQ(Caller(scenario, calls).run().judgement.violations, 0);
     for (const Call& call : calls) {
       EXPECT_EQ(call.lacking, call.at < 120 * kSecond ? stretch(0, 0) : stretch(20, 1))
@@ -181,8 +185,9 @@ TEST(Questions, DISABLED_HowLongAZoneTakes) {
   }
   Caller(scenario, calls).run();
   for (const Call& call : calls) {
-    fmt::print("at {} s, {} from {}: {} ms, the oldest {} ms, {} lacking\n", call.at / kSecond, call.devices.size(),
-               call.devices[0], call.took / kMillisecond, call.oldest / kMillisecond, call.lacking.size());
+    fmt::print("at {} s, {} from {}: {} ms, the oldest {} ms, {} lacking\n", call.at / kSecond,
+               call.devices.size(), call.devices[0], call.took / kMillisecond, call.oldest / kMillisecond,
+               call.lacking.size());
   }
 }
 

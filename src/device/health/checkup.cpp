@@ -37,7 +37,8 @@ void write_details(Writer& out, const Checkup::Details& details) {
     write_number(out, each.silent_for, kMillisecond);
     write_number(out, each.link_half_width, kSpanUnit);
     write_number(out, each.offset, kSpanUnit);
-    const auto drift = static_cast<std::int64_t>(std::clamp(each.drift_ppm.value_or(0), -1e6, 1e6) * kPpbInAPpm);
+    const auto drift =
+        static_cast<std::int64_t>(std::clamp(each.drift_ppm.value_or(0), -1e6, 1e6) * kPpbInAPpm);
     write_number(out, each.drift_ppm ? std::optional(drift) : std::nullopt, 1);
   }
 }

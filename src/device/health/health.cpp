@@ -131,8 +131,8 @@ Health read_health(Reader& in) {
                 .beside = {named[0], named[1]},
                 .boot = boot,
                 .made = made,
-.via = named[2],
-.battery = battery};
+                .via = named[2],
+                .battery = battery};
   health.backlog = expand(in.byte());
   health.disk_bytes = expand(in.byte()) * kKiB;
   health.group = read_name(in);

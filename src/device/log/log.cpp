@@ -156,7 +156,7 @@ struct Log::Parts {
     // A vehicle's neighbours say nothing of where the mine is cut.
     const bool moves = context.is_vehicle(context.self());
     memory.complete(health, uplink.archived, moves ? std::vector<NeighbourReport>() : owner.neighbours(),
-                      context.now.ns);
+                    context.now.ns);
     return health;
   }
 
@@ -213,7 +213,7 @@ struct Log::Parts {
                     .on_opening = [this] { mover.on_opening(); },
                     .health = [this] { return health(reporter); },
                     .date = [this] { return date(); },
-.checkup = [this](bool in_detail) { return checkup(in_detail); }}};
+                    .checkup = [this](bool in_detail) { return checkup(in_detail); }}};
   Replicator replicator{context, store, network.forwarder};
   Archives archives{context, store, replicator, network.routes};
   ArchiveWatch archive_watch{context, store, archives, [this](const LogId& log) { mover.wake(log); }};

@@ -97,8 +97,8 @@ void Net::run() {
 }
 
 Deadline Net::next_timer() const {
-  return std::min({surroundings.next_timer(), routes.next_timer(), wave.next_timer(), questions.next_timer(), forwarder.next_timer(),
-                   gateway ? gateway->next_timer() : Deadline()});
+  return std::min({surroundings.next_timer(), routes.next_timer(), wave.next_timer(), questions.next_timer(),
+                   forwarder.next_timer(), gateway ? gateway->next_timer() : Deadline()});
 }
 
 }  // namespace meshtime::net

@@ -197,7 +197,7 @@ class Device::Impl {
                   .group = answer.group,
                   .disk_bytes = records.own_bytes + records.copy_bytes,
                   .software = software_number(MESHTIME_VERSION_NUMBERS),
-.battery = battery};
+                  .battery = battery};
     if (answer.interval) health.half_width = answer.interval->half_width();
     if (answer.group_interval) health.group_half_width = answer.group_interval->half_width();
     for (const NeighbourReport& neighbour : report.neighbours) {

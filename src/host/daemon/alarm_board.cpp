@@ -33,7 +33,8 @@ std::optional<Nanos> time_between(const Answer& then, const Answer& now) {
   if (then.time && now.time && then.era == now.era)
     return std::max<Nanos>(wrapped_difference(now.time->ns, then.time->ns), 0);
   if (!then.true_interval || !now.true_interval) return std::nullopt;
-  return std::max<Nanos>(wrapped_difference(now.true_interval->earliest.ns, then.true_interval->latest.ns), 0);
+  return std::max<Nanos>(wrapped_difference(now.true_interval->earliest.ns, then.true_interval->latest.ns),
+                         0);
 }
 
 }  // namespace
@@ -91,9 +92,12 @@ void AlarmBoard::take(const ArchiveBatch& batch, const Roster& roster, const std
     for (std::size_t index = 0; entry && index < entry->stamps.size(); ++index) {
       const Stamp& stamp = entry->stamps[index];
       if (!stamp.urgent) continue;
-      const auto key = post(
-          {{entry->log, entry->seq, index}, stamp.label, stamp.data, now, time_between(stamp.answer, present())},
-          now);
+      const auto key = post({{entry->log, entry->seq, index},
+                             stamp.label,
+                             stamp.data,
+                             now,
+                             time_between(stamp.answer, present())},
+                            now);
       if (!key) continue;
       untold_.push_back(*key);
       ++arrived_;
@@ -114,7 +118,8 @@ void AlarmBoard::answer_list(DeviceId to, Reader in, HostTime now) {
   std::set<Key> held;
   while (!in.rest().empty()) held.insert(in.word<Key>());
   std::vector<const Posted*> lacking;
-  for (auto each = alarms_.lower_bound(first); in.ok() && each != alarms_.end() && each->first <= last; ++each) {
+  for (auto each = alarms_.lower_bound(first); in.ok() && each != alarms_.end() && each->first <= last;
+       ++each) {
     if (!held.contains(each->first)) lacking.push_back(&each->second);
   }
   std::ranges::sort(lacking, {}, &Posted::arrived);
@@ -163,12 +168,14 @@ ipc::Alarms AlarmBoard::list(const Roster& roster, HostTime now) const {
   std::vector<const Posted*> newest_first;
   newest_first.reserve(alarms_.size());
   for (const auto& [key, alarm] : alarms_) newest_first.push_back(&alarm);
-  std::ranges::sort(newest_first, std::greater(), [](const Posted* each) { return std::tie(each->arrived, each->id); });
+  std::ranges::sort(newest_first, std::greater(),
+                    [](const Posted* each) { return std::tie(each->arrived, each->id); });
   for (const Posted* alarm : newest_first) {
     const DeviceId device = alarm->id.log.device;
     const RosterEntry entry = roster.entry(device).value_or(RosterEntry{});
-    all.alarms.push_back({to_string(alarm->id), device, entry.name.empty() ? std::to_string(device) : entry.name,
-                          entry.place, alarm->label, alarm->data, now - alarm->arrived, alarm->delay});
+    all.alarms.push_back({to_string(alarm->id), device,
+                          entry.name.empty() ? std::to_string(device) : entry.name, entry.place, alarm->label,
+                          alarm->data, now - alarm->arrived, alarm->delay});
   }
   return all;
 }

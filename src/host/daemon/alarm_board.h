@@ -26,7 +26,9 @@ class AlarmBoard {
   void take(const ArchiveBatch& batch, const Roster& roster, const std::function<Answer()>& present,
             HostTime now);
   void take(const Bulletin& bulletin, HostTime now);
-  [[nodiscard]] bool is_due(HostTime now) const { return !untold_.empty() || !replies_.empty() || now >= list_at_; }
+  [[nodiscard]] bool is_due(HostTime now) const {
+    return !untold_.empty() || !replies_.empty() || now >= list_at_;
+  }
   /// Returns what to send.
   std::vector<Bulletin> run(const std::vector<DeviceId>& in_touch, HostTime now);
   [[nodiscard]] ipc::Alarms list(const Roster& roster, HostTime now) const;

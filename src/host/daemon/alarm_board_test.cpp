@@ -19,18 +19,27 @@ class AlarmBoardTest : public testing::Test {
   }
 
   /// An ordinary stamp and `count` urgent ones, all of time 0, reach the gateway.
-  void raise(std::size_t gateway, DeviceId device, std::size_t count = 1, std::optional<DeviceId> signer = {}) {
+  void raise(std::size_t gateway, DeviceId device, std::size_t count = 1,
+             std::optional<DeviceId> signer = {}) {
     Entry entry{.log = {device, 7}, .seq = seq++, .terms = terms_of(*roster)};
     const Bytes data{0, '<', 255};
-    entry.stamps.assign(count + 1, {.digest = sha256(data), .answer = {.boot = 7, .time = MeshTime{}}, .label = "gas", .data = data, .urgent = true});
+    entry.stamps.assign(count + 1, {.digest = sha256(data),
+                                    .answer = {.boot = 7, .time = MeshTime{}},
+                                    .label = "gas",
+                                    .data = data,
+                                    .urgent = true});
     entry.stamps[0].urgent = false;
-    entry.signature = ed25519().sign(test_key(signer.value_or(device)), signed_bytes(device, encode_payload(entry)));
+    entry.signature =
+        ed25519().sign(test_key(signer.value_or(device)), signed_bytes(device, encode_payload(entry)));
     const std::vector<Blob> blobs = blobs_of(entry, ed25519());
-    ArchiveBatch batch{.log = entry.log, .rows = {{entry_key(entry.log, entry.seq), pack_entry(entry, blobs)}}};
-    for (const Blob& blob : blobs) batch.rows.push_back({blob_key(entry.log, entry.seq, blob.tag), *blob.bytes});
+    ArchiveBatch batch{.log = entry.log,
+                       .rows = {{entry_key(entry.log, entry.seq), pack_entry(entry, blobs)}}};
+    for (const Blob& blob : blobs)
+      batch.rows.push_back({blob_key(entry.log, entry.seq, blob.tag), *blob.bytes});
     now = now + kMillisecond;
     for (int time = 0; time < 2; ++time)
-      boards.at(gateway).take(batch, *roster, [&] { return Answer{.era = roster->era().id(), .time = MeshTime{now.ns}}; }, now);
+      boards.at(gateway).take(
+          batch, *roster, [&] { return Answer{.era = roster->era().id(), .time = MeshTime{now.ns}}; }, now);
   }
 
   void talk(int seconds, int loss_percent) {
@@ -44,7 +53,9 @@ class AlarmBoardTest : public testing::Test {
     }
   }
 
-  [[nodiscard]] std::vector<ipc::Alarm> at(std::size_t gateway) const { return boards[gateway].list(*roster, now).alarms; }
+  [[nodiscard]] std::vector<ipc::Alarm> at(std::size_t gateway) const {
+    return boards[gateway].list(*roster, now).alarms;
+  }
 
   RosterPtr roster;
   std::vector<AlarmBoard> boards{AlarmBoard(1), AlarmBoard(2), AlarmBoard(3)};

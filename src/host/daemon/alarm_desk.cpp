@@ -6,7 +6,8 @@
 
 namespace meshtime {
 
-AlarmDesk::AlarmDesk(const std::filesystem::path& folder, Device& device, Platform& platform, DiskThread& disk)
+AlarmDesk::AlarmDesk(const std::filesystem::path& folder, Device& device, Platform& platform,
+                     DiskThread& disk)
     : file_(folder / "alarms"), device_(device), platform_(platform), disk_(disk), board_(device.boot()) {
   try {
     if (std::filesystem::exists(file_))
@@ -20,7 +21,8 @@ void AlarmDesk::run() {
   DeviceOutput& output = device_.output();
   const HostTime now = host_now();
   for (const ArchiveBatch& batch : output.archive)
-    board_.take(batch, *device_.roster(), [this] { return device_.answer(platform_.now()); }, now);
+    board_.take(
+        batch, *device_.roster(), [this] { return device_.answer(platform_.now()); }, now);
   for (const Bulletin& bulletin : std::exchange(output.bulletins, {})) board_.take(bulletin, now);
   if (board_.arrived() != saved_ && saving_.expired()) save(now);
   if (!board_.is_due(now)) return;

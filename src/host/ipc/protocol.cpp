@@ -143,7 +143,9 @@ struct Fields<Gathered> {
 };
 template <>
 struct Fields<Alarm> {
-  static void list(auto& io, auto& v) { io(v.id, v.device, v.name, v.place, v.label, v.data, v.age, v.delay); }
+  static void list(auto& io, auto& v) {
+    io(v.id, v.device, v.name, v.place, v.label, v.data, v.age, v.delay);
+  }
 };
 template <>
 struct Fields<Alarms> {

@@ -237,8 +237,9 @@ struct Refusal {
 };
 
 /// A message's kind on the wire is its place in these lists, so new ones go at the end.
-using RequestBody = std::variant<Now, Capture, Stamp, Get, AskReport, OfferRoster, AskChallenge, ReadLogs,
-                                 FreeLogs, AskCensus, AnswersAt, AskMine, AskRoster, StampUnderTwoKeys, AskAfar, AskAlarms>;
+using RequestBody =
+    std::variant<Now, Capture, Stamp, Get, AskReport, OfferRoster, AskChallenge, ReadLogs, FreeLogs,
+                 AskCensus, AnswersAt, AskMine, AskRoster, StampUnderTwoKeys, AskAfar, AskAlarms>;
 using ReplyBody = std::variant<Refusal, Answer, Captured, Stamped, Report, RosterTaken, Challenge, LogRows,
                                Freeing, CensusReport, Answers, Mine, RosterBytes, Gathered, Alarms>;
 

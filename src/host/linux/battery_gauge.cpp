@@ -18,7 +18,9 @@ std::string text_in(const fs::path& file) {
 }
 
 /// The kernel gives each as an `int`.
-std::optional<std::int64_t> number_in(const fs::path& file) { return parse_number<std::int32_t>(text_in(file)); }
+std::optional<std::int64_t> number_in(const fs::path& file) {
+  return parse_number<std::int32_t>(text_in(file));
+}
 
 /// A gauge counts charge, in uAh and uA, or energy, in uWh and uW. The two must not be mixed.
 void add_count(Battery& battery, const fs::path& supply, const std::string& amount, const std::string& flow) {

@@ -26,10 +26,13 @@ Battery battery_of(const std::string& attributes) {
 
 TEST(BatteryGauge, TakesWhicheverAttributesADriverGives) {
   EXPECT_EQ(battery_of("b/type=Battery b/capacity=37 b/time_to_empty_avg=7300"), (Battery{battery, 37, 2}));
-  EXPECT_EQ(battery_of("b/type=Battery b/charge_now=4750000 b/charge_full_design=19000000 b/current_avg=-950"),
-            (Battery{battery, 25, 5000}));
-  EXPECT_EQ(battery_of("b/type=UPS b/energy_now=60 b/energy_empty=20 b/energy_full=100 b/power_now=9 b/current_avg=1"),
-            (Battery{battery, 50}));
+  EXPECT_EQ(
+      battery_of("b/type=Battery b/charge_now=4750000 b/charge_full_design=19000000 b/current_avg=-950"),
+      (Battery{battery, 25, 5000}));
+  EXPECT_EQ(
+      battery_of(
+          "b/type=UPS b/energy_now=60 b/energy_empty=20 b/energy_full=100 b/power_now=9 b/current_avg=1"),
+      (Battery{battery, 50}));
   EXPECT_EQ(battery_of("b/type=Battery b/capacity_level=Critical"), Battery{low});
   EXPECT_EQ(battery_of("a/type=Battery a/capacity=80 b/type=Battery b/capacity=20"), (Battery{battery, 20}));
 }

@@ -62,8 +62,8 @@ ipc::Alarms ask_alarms(ipc::Connection& daemon, Nanos patience) {
 
 Nanos roll_clock() { return read_clock(CLOCK_BOOTTIME); }
 
-Roll call_roll(ipc::Connection& daemon, const Sighting& seen, std::span<const DeviceId> devices, bool in_detail,
-               Nanos patience) {
+Roll call_roll(ipc::Connection& daemon, const Sighting& seen, std::span<const DeviceId> devices,
+               bool in_detail, Nanos patience) {
   RollCall call(seen.report, *seen.roster, seen.gateway, devices, in_detail, random_word, roll_clock());
   const std::uint64_t client = random_word();
   for (std::vector<Errand> due; !call.finished();) {
@@ -72,7 +72,8 @@ Roll call_roll(ipc::Connection& daemon, const Sighting& seen, std::span<const De
     const auto gathered = ask<Gathered>(daemon, ipc::AskAfar{client, {first, due.end()}}, patience);
     due.erase(first, due.end());
     call.take(gathered, roll_clock());
-    if (gathered.answers.empty() && !call.finished()) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    if (gathered.answers.empty() && !call.finished())
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
   return call.roll();
 }

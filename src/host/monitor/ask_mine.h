@@ -30,7 +30,7 @@ ipc::Alarms ask_alarms(ipc::Connection& daemon, Nanos patience);
 /// The clock of `call_roll`, which runs on through a suspend.
 Nanos roll_clock();
 /// Returns once the `RollCall` has finished.
-Roll call_roll(ipc::Connection& daemon, const Sighting& seen, std::span<const DeviceId> devices, bool in_detail,
-               Nanos patience);
+Roll call_roll(ipc::Connection& daemon, const Sighting& seen, std::span<const DeviceId> devices,
+               bool in_detail, Nanos patience);
 
 }  // namespace meshtime::monitor

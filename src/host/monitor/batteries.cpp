@@ -36,12 +36,16 @@ bool is_low(const Battery& battery) {
 }
 
 std::string_view supply_name(const Battery& battery) {
-  return battery.supply == Supply::unknown ? "unknown" : battery.supply == Supply::mains ? "mains" : "battery";
+  return battery.supply == Supply::unknown ? "unknown"
+         : battery.supply == Supply::mains ? "mains"
+                                           : "battery";
 }
 
 std::string battery_text(const Battery& battery) {
-  if (!battery.percent) return is_low(battery) ? "low" : battery.supply == Supply::mains ? "mains" : "unknown";
-  return fmt::format("{}%{}", *battery.percent, battery.hours_left ? ", " + life_text(*battery.hours_left) : "");
+  if (!battery.percent)
+    return is_low(battery) ? "low" : battery.supply == Supply::mains ? "mains" : "unknown";
+  return fmt::format("{}%{}", *battery.percent,
+                     battery.hours_left ? ", " + life_text(*battery.hours_left) : "");
 }
 
 std::vector<const DeviceView*> change_next(const MineView& mine) {
@@ -53,8 +57,8 @@ std::vector<const DeviceView*> change_next(const MineView& mine) {
     const Battery battery = view->battery();
     const int percent = battery.percent.value_or(0);
     return std::tuple(!is_low(battery),
-                      battery.hours_left ? static_cast<double>(*battery.hours_left) : usual * percent, percent,
-                      view->device);
+                      battery.hours_left ? static_cast<double>(*battery.hours_left) : usual * percent,
+                      percent, view->device);
   };
   const auto end = cells.begin() + std::min<std::ptrdiff_t>(std::ssize(cells), kCellsListed);
   std::ranges::partial_sort(cells, end, {}, life);
@@ -66,7 +70,8 @@ std::string batteries_summary(const MineView& mine) {
   std::array<std::size_t, kKinds.size()> counts{};
   for (const DeviceView& view : mine.devices) {
     const Battery battery = view.battery();
-    if (!view.parked) ++counts.at(is_low(battery) ? 0 : battery.percent ? 1 : battery.supply == Supply::mains ? 2 : 3);
+    if (!view.parked)
+      ++counts.at(is_low(battery) ? 0 : battery.percent ? 1 : battery.supply == Supply::mains ? 2 : 3);
   }
   std::vector<std::string> parts;
   for (std::size_t kind = 0; kind < kKinds.size(); ++kind) {

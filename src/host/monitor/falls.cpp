@@ -30,8 +30,10 @@ std::vector<std::vector<DeviceId>> find_falls(const MineView& mine) {
         if (placed.insert(each->second).second) around.push_back(each->second);
       }
     }
-    const bool cuts_off = std::ranges::any_of(around, [&](DeviceId each) { return views[each]->fate == "cut off"; });
-    const std::size_t gone = std::erase_if(around, [&](DeviceId each) { return views[each]->current() == nullptr; });
+    const bool cuts_off =
+        std::ranges::any_of(around, [&](DeviceId each) { return views[each]->fate == "cut off"; });
+    const std::size_t gone =
+        std::erase_if(around, [&](DeviceId each) { return views[each]->current() == nullptr; });
     if (!around.empty() && (cuts_off || gone > 1 || (gone == 0 && around.size() > 3)))
       falls.push_back(std::move(around));
   }

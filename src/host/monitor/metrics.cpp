@@ -212,7 +212,8 @@ void add_batteries(MetricList& list, const MineView& mine) {
     if (!view.parked && !battery.percent && battery.supply != Battery::Supply::mains) ++unknown;
   }
   list.single("mine_batteries_unknown", unknown, "Devices that give no level, and may not be on mains.");
-  list.family("mine_device_battery_left_seconds", "device", "How long that should last, if its gauge can say.");
+  list.family("mine_device_battery_left_seconds", "device",
+              "How long that should last, if its gauge can say.");
   for (const DeviceView& view : mine.devices) {
     if (const auto hours = view.battery().hours_left) list.sample(view, *hours * 3600);
   }
@@ -273,7 +274,8 @@ void add_mine_metrics(std::vector<Metric>& metrics, const MineView& mine) {
 void add_alarm_metrics(std::vector<Metric>& metrics, const ipc::Alarms& alarms) {
   MetricList list;
   list.single("mine_alarms_total", alarms.arrived, "Urgent stamps that have reached any gateway.");
-  list.family("mine_alarm_age_seconds", "device", "Since its latest alarm with that label arrived, for a day.");
+  list.family("mine_alarm_age_seconds", "device",
+              "Since its latest alarm with that label arrived, for a day.");
   std::set<std::pair<DeviceId, std::string_view>> listed;
   for (const ipc::Alarm& alarm : alarms.alarms) {
     if (!listed.emplace(alarm.device, alarm.label).second) continue;

@@ -150,8 +150,8 @@ function addDevices(parent, devices) {
        show(each.last_heard_s, 's ago'), each.group ?? '–', each.flagged_by.join(', '),
        each.backlog === null ? 'unknown' : show(each.backlog),
        each.oldest_exposed_s === null ? 'unknown' : show(each.oldest_exposed_s || null, 's'),
-       show(each.disk_bytes && Math.ceil(each.disk_bytes / 1e5) / 10, 'MB'), each.battery, each.software ?? '–',
-       show(each.roster_version)];
+       show(each.disk_bytes && Math.ceil(each.disk_bytes / 1e5) / 10, 'MB'), each.battery,
+       each.software ?? '–', show(each.roster_version)];
   const rows = addTable(parent, header, devices.map(cells)).rows;
   devices.forEach((each, place) => {
     rows[place + 1].dataset.key = String(each.device);
@@ -208,8 +208,11 @@ function showBatteries() {
   const next = mine.change_next.flatMap((name) => mine.devices.find((each) => each.name === name) ?? []);
   const fresh = document.createElement('div');
   if (next.length) {
-    const {rows} = addTable(fresh, ['name', 'left', 'place'], next.map((each) => [each.name, each.battery, placeOf(each)]));
-    next.forEach((each, place) => rows[place + 1].cells[1].className = each.problems.includes('low_battery') ? 'bad' : '');
+    const {rows} = addTable(
+        fresh, ['name', 'left', 'place'], next.map((each) => [each.name, each.battery, placeOf(each)]));
+    next.forEach(
+        (each, place) => rows[place + 1].cells[1].className =
+            each.problems.includes('low_battery') ? 'bad' : '');
   }
   morph(byId('cells', HTMLElement), fresh);
 }

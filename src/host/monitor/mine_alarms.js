@@ -46,13 +46,13 @@ class SeenAlarms {
 function addAlarm(parent, alarm, seen, locate) {
   const row = add(parent, 'p', '', seen ? 'seen' : '');
   row.dataset.key = alarm.id;
-  add(row, 'button', 'Show on map').onclick = locate;
+  add(row, 'button', 'Locate').onclick = locate;
   add(add(row, 'b'), 'bdi', alarm.label || 'No label');
   add(row, 'bdi', ` from ${alarm.name}${alarm.place && ` (${alarm.place})`}`);
   const late = alarm.delay_s === null ? ', and its time is not known' :
       alarm.delay_s >= 10             ? `, after ${ageText(alarm.delay_s)} on its way` :
                                         '';
-  add(row, 'span', `Arrived ${ageText(alarm.age_s)} ago${late}`, 'faint');
+  add(row, 'span', ` Arrived ${ageText(alarm.age_s)} ago${late} `, 'faint');
   if (alarm.data_text !== null) add(row, 'code', alarm.data_text);
 }
 
@@ -61,7 +61,8 @@ async function followAlarms(take) {
   for (;; await new Promise((resolve) => setTimeout(resolve, ALARM_PAUSE_MS))) {
     const request = new AbortController();
     const timer = setTimeout(() => request.abort(), ALARM_PATIENCE_MS);
-    take(await fetch('alarms.json', {signal: request.signal}).then((reply) => reply.json()).catch(() => null));
+    take(
+        await fetch('alarms.json', {signal: request.signal}).then((reply) => reply.json()).catch(() => null));
     clearTimeout(timer);
   }
 }

@@ -31,7 +31,8 @@ function neighbourLists(devices) {
  * @param {number[][]} positions
  */
 function strikeOf(positions) {
-  const [meanX, meanY] = [0, 1].map((axis) => positions.reduce((sum, at) => sum + at[axis], 0) / positions.length);
+  const [meanX, meanY] =
+      [0, 1].map((axis) => positions.reduce((sum, at) => sum + at[axis], 0) / positions.length);
   let [along, across] = [0, 0];
   for (const [x, y] of positions) {
     along += (x - meanX) ** 2 - (y - meanY) ** 2;
@@ -51,12 +52,15 @@ function surveyedLayout(devices, lists, project) {
   /** @type {Layout['points']} */
   const surveyed = [];
   for (const each of devices) surveyed[each.device] = each.position ? project(each.position) : undefined;
-  const points = surveyed.map((point, device) => point ?? lists[device].map((other) => surveyed[other]).find(Boolean));
+  const points =
+      surveyed.map((point, device) => point ?? lists[device].map((other) => surveyed[other]).find(Boolean));
   const unplaced = devices.filter((each) => !each.position);
   const beside = unplaced.filter((each) => points[each.device]).length;
   return {
     points,
-    note: unplaced.length ? `No coordinates: ${show(unplaced.length)}, of which ${show(beside)} drawn beside a neighbour.` : ''
+    note: unplaced.length ?
+        `No coordinates: ${show(unplaced.length)}, of which ${show(beside)} drawn beside a neighbour.` :
+        ''
   };
 }
 
@@ -118,7 +122,8 @@ function schematicLayout(devices, lists, gateway) {
   const layBranch = (start) => {
     const tunnel = [start];
     for (const slice of tunnel) tunnel.push(...slice.beyond.slice(0, 1));
-    const row = 1 + taken.slice(Math.max(start.hops - 1, 0), start.reach + 2).reduce((a, b) => Math.max(a, b), 0);
+    const row =
+        1 + taken.slice(Math.max(start.hops - 1, 0), start.reach + 2).reduce((a, b) => Math.max(a, b), 0);
     for (const slice of tunnel) {
       taken[slice.hops] = row;
       const isRoom = slice.devices.length > 12 || (start.hops === 0 && start.reach < 3);
@@ -129,7 +134,8 @@ function schematicLayout(devices, lists, gateway) {
     }
     for (const slice of tunnel.reverse()) slice.beyond.slice(1).forEach(layBranch);
   };
-  const roots = [...devices].sort((a, b) => Number(b.name === gateway) - Number(a.name === gateway) || a.device - b.device);
+  const roots = [...devices].sort(
+      (a, b) => Number(b.name === gateway) - Number(a.name === gateway) || a.device - b.device);
   for (const {device, name} of roots) {
     if (hops[device] === undefined && (lists[device].length || name === gateway))
       layBranch(sliceFrom(device, lists, hops));
@@ -137,7 +143,8 @@ function schematicLayout(devices, lists, gateway) {
   const left = devices.filter((each) => !points[each.device]).length;
   return {
     points,
-    note: `Hops from ${gateway} go to the right.${left ? ` Not drawn, as no link is known: ${show(left)}.` : ''}`
+    note: `Hops from ${gateway} go to the right.${
+        left ? ` Not drawn, as no link is known: ${show(left)}.` : ''}`
   };
 }
 

@@ -3,12 +3,12 @@
 /** @typedef {{words: string, colour: string, size: number}} Look */
 
 const LOOKS = {
-  synchronized: {words: 'synchronized', colour: '#1b9e77', size: 1},
+  synchronized: {words: 'synchronized', colour: '#6cc4a1', size: 1},
   unknown: {words: 'parked or unknown', colour: '#c3c9d4', size: 1},
-  cutOff: {words: 'cut off', colour: '#6b7280', size: 1},
-  timeless: {words: 'no time', colour: '#d6249f', size: 1.3},
-  troubled: {words: 'needs attention', colour: '#f59e0b', size: 1.5},
-  silent: {words: 'silent', colour: '#111827', size: 1.7},
+  cutOff: {words: 'cut off', colour: '#5b6270', size: 1.2},
+  timeless: {words: 'no time', colour: '#d6249f', size: 1.4},
+  troubled: {words: 'needs attention', colour: '#f08c00', size: 1.9},
+  silent: {words: 'silent', colour: '#111827', size: 2},
 };
 const GROUP_COLOURS = ['#2563eb', '#7c3aed', '#0891b2', '#8c510a'];
 const ALARM_RED = '#c22b2b';
@@ -16,17 +16,19 @@ const MARGIN_PX = 28;
 const MOST_NAMED = 60;
 
 /**
- * The devices of each look, the boldest last. All that are synchronized keep one time, even through a hand-over.
+ * The devices of each look, the boldest last. All that are synchronized keep one time, even through a
+ * hand-over.
  * @param {DeviceRow[]} devices
  */
 function looksOf(devices) {
   /** @type {Map<string, Look>} */
   const groups = new Map();
-  const others = {words: 'other groups', colour: '#93a8d8', size: 1};
-  const isApart = (/** @type {DeviceRow} */ each) => each.status !== 'synchronized' && each.group_half_width_ns !== null;
+  const others = {words: 'other groups', colour: '#93a8d8', size: 1.2};
+  const isApart = (/** @type {DeviceRow} */ each) =>
+      each.status !== 'synchronized' && each.group_half_width_ns !== null;
   for (const group of [...new Set(devices.filter(isApart).map((each) => String(each.group)))].sort()) {
     const colour = GROUP_COLOURS[groups.size];
-    groups.set(group, colour ? {words: `group ${group}`, colour, size: 1} : others);
+    groups.set(group, colour ? {words: `group ${group}`, colour, size: 1.2} : others);
   }
   /** @param {DeviceRow} each */
   const lookOf = (each) => {
@@ -36,7 +38,9 @@ function looksOf(devices) {
     return (isApart(each) && groups.get(String(each.group))) || LOOKS.timeless;
   };
   /** @type {Map<Look, DeviceRow[]>} */
-  const byLook = new Map([...Object.values(LOOKS), ...groups.values()].sort((a, b) => a.size - b.size).map((look) => [look, []]));
+  const byLook = new Map([...Object.values(LOOKS), ...groups.values()]
+                             .sort((a, b) => a.size - b.size)
+                             .map((look) => [look, []]));
   for (const each of devices) byLook.get(lookOf(each))?.push(each);
   return [...byLook].filter(([, members]) => members.length);
 }
@@ -132,7 +136,8 @@ class MineMap {
     const spot = this.spots[device];
     const near = Math.sqrt(this.spots.length / 100);
     if (spot) {
-      this.move(spot[0] - this.canvas.clientWidth / 2, spot[1] - this.canvas.clientHeight / 2, near / this.zoom);
+      this.move(
+          spot[0] - this.canvas.clientWidth / 2, spot[1] - this.canvas.clientHeight / 2, near / this.zoom);
     }
     this.draw();
     this.canvas.scrollIntoView({block: 'center'});
@@ -149,7 +154,8 @@ class MineMap {
     this.layout = layOut(mine, this.lists, this.view.value, this.turn);
     this.looks = looksOf(mine.devices);
     byId('map-note', HTMLElement).textContent =
-        `${surveyed ? '' : 'The roster has no coordinates, so this is drawn from the links. '}${this.layout.note}`;
+        `${surveyed ? '' : 'The roster has no coordinates, so this is drawn from the links. '}${
+            this.layout.note}`;
     const key = byId('map-key', HTMLElement);
     key.replaceChildren();
     for (const [{words, colour}, members] of this.looks) {
@@ -158,7 +164,7 @@ class MineMap {
       item.append(`${words}: ${show(members.length)}`);
     }
     add(key, 'span', '□ gateway');
-    if (mine.falls.length) add(key, 'span', `▲ broken links, as from a fall: ${mine.falls.length}`);
+    if (mine.falls.length) add(key, 'span', `▲ broken links, as from a fall: ${mine.falls.length}`, 'warn');
   }
 
   /** Works out `spots`. A schematic is stretched to fill the canvas, and a survey is kept to scale. */
@@ -166,12 +172,14 @@ class MineMap {
     const size = this.size = [this.canvas.clientWidth, this.canvas.clientHeight];
     const [low, high] = [[Infinity, Infinity], [-Infinity, -Infinity]];
     for (const point of this.layout.points) {
-      point?.forEach((at, axis) => [low[axis], high[axis]] = [Math.min(low[axis], at), Math.max(high[axis], at)]);
+      point?.forEach(
+          (at, axis) => [low[axis], high[axis]] = [Math.min(low[axis], at), Math.max(high[axis], at)]);
     }
     const spans = [0, 1].map((axis) => Math.max(high[axis] - low[axis], 1));
     const fills = spans.map((span, axis) => (size[axis] - 2 * MARGIN_PX) / span);
     this.pixelsInAMetre = this.view.value === 'links' ? 0 : Math.min(...fills) * this.zoom;
-    [0, 1].forEach((axis) => this.extent[axis] = spans[axis] * (this.pixelsInAMetre || fills[axis] * this.zoom));
+    [0, 1].forEach(
+        (axis) => this.extent[axis] = spans[axis] * (this.pixelsInAMetre || fills[axis] * this.zoom));
     /** @type {(point: Point, axis: number) => number} */
     const place = (point, axis) => size[axis] / 2 +
         ((point[axis] - (low[axis] + high[axis]) / 2) / spans[axis] - this.middle[axis]) * this.extent[axis];
@@ -199,13 +207,15 @@ class MineMap {
     this.labels = [];
     this.fit();
     const visible = mine.devices.filter((each) => this.seen(each.device));
-    const dot = Math.min(Math.max(Math.sqrt(canvas.clientWidth * canvas.clientHeight / visible.length) / 7, 0.7), 5);
+    const dot =
+        Math.min(Math.max(Math.sqrt(canvas.clientWidth * canvas.clientHeight / visible.length) / 7, 0.7), 5);
     this.drawLinks(mine.devices, dot);
     for (const [{colour, size}, members] of this.looks) this.drawDots(members, dot * size + size - 1, colour);
-    this.drawGateways(visible, dot + 1.5);
+    this.drawGateways(visible, 1.3 * dot + 0.8);
     if (this.found.length <= 10 * MOST_NAMED) this.drawRings(this.found, dot + 3, '#2563eb', 1.5);
-    this.drawFalls(mine.falls);
+    const signs = this.drawFalls(mine);
     this.drawAlarms();
+    for (const [spot, place] of signs) this.label(spot, place, '#8a5a00', 14);
     const picked = mine.devices.filter((each) => each.device === this.picked);
     this.drawRings(picked, dot + 6, '#111827', 2);
     for (const named of [picked, this.found, visible.filter((each) => each.role === 'gateway'), visible]) {
@@ -264,18 +274,23 @@ class MineMap {
 
   /** @type {(devices: DeviceRow[], half: number) => void} */
   drawGateways(devices, half) {
-    [this.pen.strokeStyle, this.pen.lineWidth] = ['#1c2330', 1];
+    [this.pen.strokeStyle, this.pen.lineWidth] = ['#48536a', 1];
     for (const {device, role} of devices) {
       const spot = this.spots[device];
       if (spot && role === 'gateway') this.pen.strokeRect(spot[0] - half, spot[1] - half, 2 * half, 2 * half);
     }
   }
 
-  /** @param {number[][]} falls */
-  drawFalls(falls) {
+  /**
+   * Returns where each sign is, and what to call it.
+   * @param {Mine} mine
+   */
+  drawFalls({falls, devices}) {
     const {pen} = this;
+    /** @type {[Point, string][]} */
+    const signs = [];
     for (const beside of falls) {
-      const spots = /** @type {Point[]} */ (beside.map((device) => this.spots[device]).filter(Boolean));
+      const spots = /** @type {Point[]} */ (beside.map((device) => this.seen(device)).filter(Boolean));
       // In a schematic, the two sides of a fall can be far apart.
       if (!this.pixelsInAMetre) spots.splice(1);
       const [x, y] = [0, 1].map((axis) => spots.reduce((sum, spot) => sum + spot[axis], 0) / spots.length);
@@ -286,7 +301,10 @@ class MineMap {
       pen.stroke(sign);
       pen.stroke(new Path2D(`M ${x} ${y - 5} v 6 m 0 1.5 v 2`));
       this.labels.push(new DOMRect(x - 11, y - 12, 22, 19));
+      const first = devices.find((each) => each.device === beside[0]);
+      signs.push([[x, y], first?.place || `near ${first?.name}`]);
     }
+    return signs;
   }
 
   drawAlarms() {
@@ -310,8 +328,11 @@ class MineMap {
     const left = Math.min(Math.max(spot[0] - width / 2, 2), this.size[0] - width - 2);
     const box = [-apart - 14, apart]
                     .map((down) => new DOMRect(left - 2, spot[1] + down, width + 4, 14))
-                    .find((one) => one.top >= 0 && labels.every(
-                        (other) => one.right < other.left || other.right < one.left || one.bottom < other.top || other.bottom < one.top));
+                    .find(
+                        (one) => one.top >= 0 &&
+                            labels.every(
+                                (other) => one.right < other.left || other.right < one.left ||
+                                    one.bottom < other.top || other.bottom < one.top));
     if (!box) return;
     labels.push(box);
     [pen.fillStyle, pen.strokeStyle, pen.lineWidth] = [colour, '#fff', 4];

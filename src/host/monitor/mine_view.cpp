@@ -30,7 +30,8 @@ constexpr std::array<std::string_view, kProblemNames.size()> kCounted{"silent",
                                                                       "with a long backlog",
                                                                       "with too few neighbours",
                                                                       "on an old roster",
-                                                                      "on a newer roster", "with a low battery"};
+                                                                      "on a newer roster",
+                                                                      "with a low battery"};
 
 /// By then each device has named as many of its neighbours as a gateway keeps.
 constexpr Nanos kNeighboursNamed = 5 * kHealthPeriod;
@@ -88,8 +89,10 @@ class Judge {
                         .place = entry.place,
                         .zones = std::move(site.zones),
                         .parked = entry.parked,
-.role = entry.gateway ? "gateway" : entry.vehicle ? "vehicle" : "fixed",
-.position = site.position};
+                        .role = entry.gateway   ? "gateway"
+                                : entry.vehicle ? "vehicle"
+                                                : "fixed",
+                        .position = site.position};
       if (entry.parked) {
         parked_.push_back(std::move(views_.extract(device).mapped()));
         continue;
@@ -318,7 +321,8 @@ class Judge {
     } else {
       what += ": dead, or cut off";
     }
-    if (const Battery last = views_[silence.devices[0]].battery(); silence.devices.size() == 1 && is_low(last)) {
+    if (const Battery last = views_[silence.devices[0]].battery();
+        silence.devices.size() == 1 && is_low(last)) {
       what += fmt::format("; its battery was running out ({})", battery_text(last));
       remedy = "change its cells";
     }
@@ -336,7 +340,8 @@ class Judge {
     view.advice += fmt::format("{}{}. To do: {}", view.advice.empty() ? "" : ". ", what, remedy);
   }
 
-  void check_that(DeviceView& view, bool holds, Problem problem, std::string_view what, std::string_view remedy) {
+  void check_that(DeviceView& view, bool holds, Problem problem, std::string_view what,
+                  std::string_view remedy) {
     if (!holds) return;
     note(view, problem, what, remedy);
     alike_[{problem, std::string(what), std::string(remedy)}].push_back(view.device);
@@ -358,7 +363,8 @@ class Judge {
           kForkRemedy);
     check(!view.flagged_by.empty(), Problem::flagged,
           fmt::format("flagged, on the word of {}", fmt::join(view.flagged_by, ", ")),
-          "if several flag it, replace and revoke it; if one does, run `meshtime neighbours --of NAME` for both");
+          "if several flag it, replace and revoke it; if one does, run `meshtime neighbours --of NAME` for "
+          "both");
     if (health == nullptr) return;
     const std::string_view cure =
         advice(health->reason).empty() ? "wait, as this passes" : advice(health->reason);

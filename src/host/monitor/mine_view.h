@@ -43,8 +43,8 @@ enum class Problem : std::uint8_t {
 
 /// For metrics and JSON.
 inline constexpr std::array<std::string_view, 17> kProblemNames{
-    "silent",       "cloned",   "forked_roster", "flagged",     "records_lost",    "unsynchronized",
-    "disk_failing", "exposed",  "holdover",      "wide",        "short_of_copies", "overdue_copies",
+    "silent",       "cloned",   "forked_roster", "flagged",      "records_lost",    "unsynchronized",
+    "disk_failing", "exposed",  "holdover",      "wide",         "short_of_copies", "overdue_copies",
     "backlog",      "too_thin", "old_roster",    "newer_roster", "low_battery"};
 
 struct DeviceView {
@@ -52,7 +52,7 @@ struct DeviceView {
   std::string name;  ///< The roster's, or else the device's number.
   std::string place;
   std::vector<std::string> zones;
-  bool parked = false;  ///< Nothing is expected of it.
+  bool parked = false;    ///< Nothing is expected of it.
   std::string_view role;  ///< `gateway`, `vehicle` or `fixed`.
   std::optional<Coordinates> position;
   std::optional<HeardDevice> heard;

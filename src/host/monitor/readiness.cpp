@@ -85,7 +85,8 @@ std::vector<std::pair<const DeviceView*, bool>> select(const MineView& mine, con
 
 std::string fresh_obstacle_of(const DeviceView& view, const Response& response, Nanos now) {
   if (view.parked) return "it is parked";
-  if (!response.answer) return fmt::format("{}{}", view.silent ? "it is silent, and " : "", describe(response.lack));
+  if (!response.answer)
+    return fmt::format("{}{}", view.silent ? "it is silent, and " : "", describe(response.lack));
   if (now - response.asked_at <= kAnswerLasts) return "";
   return response.lack == Response::Lack::no_answer
              ? fmt::format("it gave no answer within {} s", kAnswerLasts / kSecond)
@@ -112,7 +113,8 @@ Readiness judge_readiness(const MineView& mine, const Demand& demand, const Roll
     if (obstacle.empty()) obstacle = obstacle_of(*view, mine, demand);
     if (demand.group && obstacle.empty()) {
       if (first == nullptr) first = view;
-      if (view->health()->group != first->health()->group) obstacle = "it is not in the group of " + first->name;
+      if (view->health()->group != first->health()->group)
+        obstacle = "it is not in the group of " + first->name;
     }
     if (view->heard)
       ready.oldest_news =

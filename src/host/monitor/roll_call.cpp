@@ -35,8 +35,8 @@ void take_answers(MineReport& report, const Roll& roll, Nanos now) {
   }
   for (const auto& [device, response] : roll) {
     if (!response.answer) continue;
-    HeardDevice& heard =
-        places.contains(device) ? report.devices[places[device]] : report.devices.emplace_back(HeardDevice{device});
+    HeardDevice& heard = places.contains(device) ? report.devices[places[device]]
+                                                 : report.devices.emplace_back(HeardDevice{device});
     // Neither of two units knows that it is one.
     const bool cloned = heard.health.cloned && heard.age <= kSilentAfter;
     heard.health = response.answer->health;

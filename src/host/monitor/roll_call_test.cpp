@@ -47,13 +47,15 @@ class RollCallTest : public testing::Test {
   std::set<DeviceId> call(const std::set<DeviceId>& devices) {
     std::uint64_t nonce = 0;
     now = 0;
-    RollCall call(report, *roster, 0, std::vector(devices.begin(), devices.end()), false, [&] { return ++nonce; }, now);
+    RollCall call(
+        report, *roster, 0, std::vector(devices.begin(), devices.end()), false, [&] { return ++nonce; }, now);
     for (; !call.finished() && now < 60 * kSecond; now += 100 * kMillisecond) {
       Gathered gathered{.hop_time = hop_time};
       for (const Errand& errand : call.run(now)) {
         roots.insert(errand.tree[0].device);
         const Bytes answers = answers_to(errand);
-        if (!answers.empty()) gathered.answers.push_back({errand.nonce, now < rationed_until ? Bytes() : answers});
+        if (!answers.empty())
+          gathered.answers.push_back({errand.nonce, now < rationed_until ? Bytes() : answers});
       }
       call.take(gathered, now);
     }
@@ -88,7 +90,9 @@ TEST_F(RollCallTest, ExactlyTheLivingAnswerPastLiarsThatOfferShortCuts) {
   const MineReport honest = report;
   for (std::uint64_t seed = 0; seed < 100; ++seed) {
     Random random(seed);
-    const auto draw = [&](DeviceId first, DeviceId count) { return first + static_cast<DeviceId>(random.below(count)); };
+    const auto draw = [&](DeviceId first, DeviceId count) {
+      return first + static_cast<DeviceId>(random.below(count));
+    };
     report = honest;
     liars = {draw(1, 25), draw(35, 25), draw(90, 25)};
     for (const DeviceId liar : liars) report.devices[liar].neighbours.push_back(draw(0, kLast));

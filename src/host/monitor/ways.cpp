@@ -106,7 +106,8 @@ void Ways::find_cheapest() {
 std::vector<DeviceId> Ways::search_for(const Sought& vehicle) const {
   const Node& node = nodes_[vehicle.device];
   if (!node.via) return {};
-  const auto reach = static_cast<int>(std::min(node.age, kSilentAfter) / kVehicleHop) + 1 + 2 * vehicle.misses;
+  const auto reach =
+      static_cast<int>(std::min(node.age, kSilentAfter) / kVehicleHop) + 1 + 2 * vehicle.misses;
   std::vector<std::pair<DeviceId, int>> around{{*node.via, 0}};
   std::set<DeviceId> seen{*node.via};
   for (std::size_t next = 0; next < around.size() && around[next].second < reach; ++next) {

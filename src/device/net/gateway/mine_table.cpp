@@ -81,7 +81,8 @@ void MineTable::repeat_news() {
 
 bool MineTable::is_missing(DeviceId device) const {
   if (const auto known = known_.find(device); known != known_.end()) {
-    // This is asked as a round begins, so two whole rounds have passed. Those of another gateway may not have.
+    // This is asked as a round begins, so two whole rounds have passed. Those of another gateway may not
+    // have.
     const auto gateway = known_.find(known->second.gateway);
     const bool may_yet_come = known->second.gateway != context_.self() && gateway != known_.end() &&
                               context_.now - gateway->second.heard < kHealthPeriod;

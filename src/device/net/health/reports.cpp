@@ -5,8 +5,9 @@
 namespace meshtime::net {
 namespace {
 
-/// Health begins with its boot, three neighbours and its battery. A bit of the mask stands for each byte of the head that
-/// follows. The last two stand for its group, software and roster, which seldom differ, and for the tail.
+/// Health begins with its boot, three neighbours and its battery. A bit of the mask stands for each byte of
+/// the head that follows. The last two stand for its group, software and roster, which seldom differ, and for
+/// the tail.
 constexpr std::size_t kHeadBytes = 6;
 constexpr std::size_t kMaxPartBytes = 64;
 constexpr std::size_t kNamed = 3;

@@ -61,7 +61,8 @@ bool QuestionRelay::begin(Open open, std::span<const Stop> tree, Nanos credit) {
   // Where a branch's first device is out of reach, the next may not be.
   for (std::span<const Stop> rest = tree.subspan(1); !rest.empty();) {
     const RadioPeer* peer = context_.peer(rest[0].device);
-    const bool reaches = peer != nullptr && std::ranges::count(open.branches, peer->device, &Branch::device) == 0 &&
+    const bool reaches = peer != nullptr &&
+                         std::ranges::count(open.branches, peer->device, &Branch::device) == 0 &&
                          (!peer->vehicle || context_.now - peer->heard < 4 * context_.air.beacon_period());
     const std::span<const Stop> branch = rest.first(reaches ? rest[0].below + 1 : 1);
     rest = rest.subspan(branch.size());
@@ -70,8 +71,8 @@ bool QuestionRelay::begin(Open open, std::span<const Stop> tree, Nanos credit) {
     write_question(out, question);
     write_tree(out, branch);
     const auto asked = static_cast<std::size_t>(std::ranges::count(branch, true, &Stop::asked));
-    open.branches.push_back(
-        {peer->device, out.take(), 2 * std::min(asked, question.asked) * usual_answer_bytes(question.in_detail)});
+    open.branches.push_back({peer->device, out.take(),
+                             2 * std::min(asked, question.asked) * usual_answer_bytes(question.in_detail)});
   }
   if (tree[0].asked) {
     const Bytes said = encode_checkup(own_(question.in_detail));
@@ -139,7 +140,8 @@ bool QuestionRelay::send(Open& open) {
 
 void QuestionRelay::run() {
   retry_at_.clear();
-  std::erase_if(accounts_, [&](const auto& each) { return context_.now - each.second.paid_at > kAccountKept; });
+  std::erase_if(accounts_,
+                [&](const auto& each) { return context_.now - each.second.paid_at > kAccountKept; });
   for (auto& [gateway, account] : accounts_) {
     while (!account.open.empty() && account.open.front().until <= context_.now) account.close_oldest();
     for (Open& open : account.open) {

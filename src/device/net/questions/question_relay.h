@@ -66,7 +66,7 @@ class QuestionRelay {
   Context& context_;
   const Routes& routes_;
   std::function<Checkup(bool)> own_;
-  std::map<DeviceId, Account> accounts_;  ///< Of the gateways that have lately asked.
+  std::map<DeviceId, Account> accounts_;                ///< Of the gateways that have lately asked.
   std::uint64_t last_token_ = std::uint64_t{1} << 62U;  ///< Apart from the forwarder's.
   Deadline retry_at_;
 };

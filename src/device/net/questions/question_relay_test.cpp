@@ -38,7 +38,8 @@ class QuestionRelayTest : public testing::Test {
     return receivers;
   }
 
-  std::vector<DeviceId> ask(std::uint64_t number, const std::vector<Stop>& tree = {{2, true}}, DeviceId signer = 0) {
+  std::vector<DeviceId> ask(std::uint64_t number, const std::vector<Stop>& tree = {{2, true}},
+                            DeviceId signer = 0) {
     Question question{.number = number, .nonce = number, .stops = 4, .asked = 2};
     question.signature = ed25519().sign(test_key(signer), signed_bytes(question));
     Writer out;
