@@ -71,7 +71,7 @@ Nanos RollCall::longest_lull() const {
 
 void RollCall::end_try(Nanos now) {
   const std::vector<DeviceId> unanswered(awaited_.begin(), awaited_.end());
-  ways_.blame(unanswered);
+  ways_.blame(unanswered, nonces_());
   for (const DeviceId device : unanswered) {
     if (++wanted_.at(device) == kTries) wanted_.erase(device);
   }

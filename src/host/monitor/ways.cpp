@@ -4,6 +4,8 @@
 #include <queue>
 #include <set>
 
+#include "common/base/random.h"
+
 namespace meshtime::monitor {
 namespace {
 
@@ -94,7 +96,8 @@ void Ways::find_cheapest() {
     if (cost > relay.cost || relay.hops == kMostHops) continue;
     for (const DeviceId neighbour : relay.beside) {
       Node& next = nodes_[neighbour];
-      const std::int64_t total = cost + relay.suspicion + (next.via == device ? kProvenHop : kOtherHop);
+      const std::int64_t total = cost + relay.suspicion + (relay.hops == 0 ? next.directly : 0) +
+                                 (next.via == device ? kProvenHop : kOtherHop);
       if (total >= next.cost) continue;
       std::tie(next.cost, next.parent, next.gateway, next.hops) =
           std::tuple(total, device, relay.gateway, relay.hops + 1);
@@ -142,17 +145,19 @@ Ways::Plan Ways::plan(std::span<const Sought> sought, std::size_t most_in_a_tree
   return plan;
 }
 
-void Ways::blame(std::span<const DeviceId> unanswered) {
+void Ways::blame(std::span<const DeviceId> unanswered, std::uint64_t salt) {
   std::map<DeviceId, std::int64_t> shares;
   for (const DeviceId device : unanswered) {
     for (auto [each, end] = last_stops_.equal_range(device); each != end; ++each) {
       const Node& last = nodes_[each->second];
+      if (last.hops == 0) nodes_[device].directly += kFailure;
       shares[last.gateway] = kFailureOfAGateway;
       for (DeviceId relay = each->second; nodes_[relay].hops > 0; relay = nodes_[relay].parent)
         shares[relay] = std::max(shares[relay], kFailure / last.hops);
     }
   }
-  for (const auto& [relay, share] : shares) nodes_[relay].suspicion += share;
+  for (const auto& [relay, share] : shares)
+    nodes_[relay].suspicion += share + static_cast<std::int64_t>(mix(salt + relay) % kOtherHop);
 }
 
 }  // namespace meshtime::monitor

@@ -25,8 +25,8 @@ class Ways {
 
   /// Those beyond `most_in_a_tree` are left for another time.
   Plan plan(std::span<const Sought> sought, std::size_t most_in_a_tree);
-  /// These did not answer by the last plan.
-  void blame(std::span<const DeviceId> unanswered);
+  /// These did not answer by the last plan. The `salt` makes a second caller try other ways than the first.
+  void blame(std::span<const DeviceId> unanswered, std::uint64_t salt);
 
  private:
   static constexpr std::int64_t kNoWay = INT64_MAX;
@@ -37,7 +37,8 @@ class Ways {
     Nanos age = 0;
     bool relays = false;
     bool vehicle = false;
-    std::int64_t suspicion = 0;  ///< What it costs as a relay.
+    std::int64_t suspicion = 0;  ///< What it costs as a relay,
+    std::int64_t directly = 0;   ///< and to reach with none.
     // By the last plan:
     std::int64_t cost = kNoWay;
     DeviceId parent = 0;
