@@ -6,15 +6,16 @@ namespace meshtime {
 
 // Senders that aim at one cell cannot sense each other, so each draws one cell from every run of so many. A
 // wait would not do: all that end during the beacons would meet in the next free cell.
-bool Aim::is_drawn(std::int64_t cell, double one_in) const {
-  constexpr std::int64_t kParts = 16;  // Of a cell.
+Uptime Aim::next_drawn(Uptime from, Nanos step, double one_in) const {
+  constexpr std::int64_t kParts = 16;  // Of a step.
   const auto length = static_cast<std::int64_t>(std::max(one_in, 1.0) * kParts);
-  const auto drawn_in = [&](std::int64_t run) {
+  const std::int64_t first = from.ns / step;
+  for (std::int64_t run = first * kParts / length;; ++run) {
     const std::uint64_t lot = mix(static_cast<std::uint64_t>(run) << 20U ^ context_.device);
-    return (run * length + static_cast<std::int64_t>(lot % static_cast<std::uint64_t>(length))) / kParts;
-  };
-  const std::int64_t run = cell * kParts / length;
-  return drawn_in(run) == cell || drawn_in(run + 1) == cell;
+    const auto drawn =
+        (run * length + static_cast<std::int64_t>(lot % static_cast<std::uint64_t>(length))) / kParts;
+    if (drawn >= first) return std::max(from, Uptime{drawn * step});
+  }
 }
 
 Nanos Aim::cell_gap(const Station& station, Uptime at) const {
@@ -55,9 +56,13 @@ Chance Aim::next_cell(const Station& station, Uptime from, Nanos length, double 
   const auto is_free = [&] {
     return schedule_.is_free(cell, length, channel()) && schedule_.is_free_at(station, cell, length);
   };
-  for (; cell < first + context_.pace.period; cell = {next_phase(clock, phase, gap, cell.ns + gap / 2)}) {
-    if (is_drawn(cell.ns / gap, window) && is_free())
-      return {cell, channel(), cell == first ? Waiting::cell : Waiting::beacons};
+  for (;; cell = cell + gap / 2) {
+    cell = {next_phase(clock, phase, gap, cell.ns - gap / 4)};
+    const Uptime drawn = next_drawn(cell, gap, window);
+    if (drawn != cell) cell = {next_phase(clock, phase, gap, drawn.ns)};
+    if (cell >= first + context_.pace.period) break;
+    if (is_free())
+      return {std::max(cell, first), channel(), cell <= first ? Waiting::cell : Waiting::beacons};
   }
   return {.waits_for = Waiting::beacons};
 }
@@ -67,7 +72,7 @@ Chance Aim::next_moment(Uptime from, Nanos length, double window, bool minds_bea
   for (Uptime at = from; at < from + 2 * context_.pace.period; at = at + step - remainder_of(at.ns, step)) {
     if (minds_beacons) at = schedule_.next_free(at, length, true);
     if (at == Uptime::never()) break;
-    if (is_drawn(at.ns / step, window)) return {at, 0, Waiting::beacons};
+    if (next_drawn(at, step, window) == at) return {at, 0, Waiting::beacons};
   }
   return {.waits_for = Waiting::beacons};
 }

@@ -34,7 +34,8 @@ class Aim {
   [[nodiscard]] Chance next_cell_for_all(Uptime from, Nanos length, bool has_body) const;
 
  private:
-  [[nodiscard]] bool is_drawn(std::int64_t cell, double one_in) const;
+  /// The first moment from `from` on that lies in a step which this device has drawn.
+  [[nodiscard]] Uptime next_drawn(Uptime from, Nanos step, double one_in) const;
 
   const MacContext& context_;
   const NeighbourTable& table_;

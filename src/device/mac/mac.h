@@ -149,6 +149,7 @@ class Mac final : public Air {
   mutable std::vector<RadioPeer> peers_;
   std::vector<DeviceId> sought_;
   int rounds_since_move_ = 0;
+  bool at_front_ = false;
   bool redraw_ = true;
   bool replan_ = false;
 };
