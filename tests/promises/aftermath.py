@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import meshtime
-from clients import Clients, command, plain
+from clients import Clients, command
 from plan import FALL
 from rig import SOURCE, rows
 from seen import Event, Fall, Issue, Printed, Seen
@@ -50,9 +50,11 @@ class Aftermath:
         """Asks the running devices."""
         seen, site = self._seen, self._site
         seen.mishaps += [f"device {device} has ended by itself" for device in seen.plan.devices if not site.pid(device)]
-        seen.last_answers = [plain(client.now()) for client in clients.of]
-        seen.flagging = [(device, flag) for device, folder in enumerate(site.devices)
-                         for flag in command("--device", folder, "neighbours").get("flags", [])]
+        seen.last_answers = clients.answers_now()
+        told = [command("--device", folder, "neighbours") for folder in site.devices]
+        liars = [told[liar].get("device") for liar in seen.plan.liars]
+        seen.flagging = [(device, flag) for device in seen.plan.sound for flag in told[device].get("flags", [])
+                         if flag["device"] not in liars]
 
         def fetch(event: Event, issue: Issue) -> None:
             with contextlib.suppress(meshtime.Error):
@@ -62,11 +64,12 @@ class Aftermath:
             list(pool.map(fetch, *zip(*seen.stamps())))
 
     def dig(self, at: int, photograph: Path) -> None:
-        """Tries a fall at each end of the tunnel, and one between."""
+        """Tries a fall at each end and junction, and one between. Each takes the vehicles too, as they may be there."""
         plan = self._seen.plan
         at_surface = {each for archive in photograph.glob("archive*") for each in self._ids(archive)}
-        for first in (0, self._draw.randrange(1, plan.size - FALL), plan.size - FALL):
-            buried, left = range(first, first + FALL), photograph / f"left{first}"
+        between = self._draw.randrange(1, plan.size - FALL) + FALL // 2
+        for centre in {0, between, plan.fork, plan.main[-1], plan.fixed[-1]}:
+            buried, left = [*plan.fall_at(centre), *plan.devices[plan.size:]], photograph / f"left{centre}"
             command("collect", left, *(photograph / str(device) for device in plan.devices if device not in buried),
                     *photograph.glob("archive*"), "--roster", self._site.roster)
             self._seen.falls.append(Fall(at, buried, self._ids(left), at_surface))

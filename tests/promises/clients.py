@@ -53,7 +53,7 @@ class Clients:
     def at_work(self) -> Iterator[None]:
         for loop in (self._steady_load, self._blasts, self._ask_whether_clear):
             self._spawn(loop)
-        for device in self._plan.devices:
+        for device in self._plan.sound:
             self._spawn(partial(self._ask_the_time, device))
         try:
             yield
@@ -61,6 +61,9 @@ class Clients:
             self._over.set()
             for job in self._jobs:
                 job.result()
+
+    def answers_now(self) -> list[Answer]:
+        return [plain(self.of[device].now()) for device in self._plan.sound]
 
     def _spawn(self, job: Callable[[], None]) -> None:
         self._jobs.append(self._pool.submit(job))
@@ -78,15 +81,16 @@ class Clients:
             self._seen.answers.append(Told(device, since, self._site.true(), plain(answer)))
 
     def _steady_load(self) -> None:
-        by_rank = self._draw.sample(self._plan.devices, self._plan.size)
-        weights = [1 / rank for rank in range(3, self._plan.size + 3)]
+        by_rank = self._draw.sample(self._plan.sound, len(self._plan.sound))
+        weights = [1 / rank for rank in range(3, len(by_rank) + 3)]
         while self._rest(1 / self._plan.stamps_per_s):
             self._spawn(partial(self._sense, self._draw.choices(by_rank, weights)[0], 1))
 
     def _blasts(self) -> None:
         while self._rest(BLAST_EVERY_S):
-            for device in self._plan.around(self._draw.choice(self._plan.devices), 6):
-                self._spawn(partial(self._sense, device, self._draw.choice((1, 3, 10))))
+            for device in self._plan.around(self._draw.choice(self._plan.fixed), 6):
+                if device not in self._plan.liars:
+                    self._spawn(partial(self._sense, device, self._draw.choice((1, 3, 10))))
 
     def _occur(self, device: int) -> tuple[Event, meshtime.Event]:
         draw, moment, captured = self._draw, None, None

@@ -60,7 +60,7 @@ class Fall(NamedTuple):
     """What the archives and the other disks held at an instant, had these devices been destroyed then."""
 
     at: int
-    devices: range
+    devices: Collection[int]
     survivors: set[str]
     at_surface: set[str]
 

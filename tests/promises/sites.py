@@ -15,6 +15,7 @@ import meshtime
 from feeds import SECOND, true_posix_ns
 from plan import Fault, Plan
 from rig import BUILD, Bridge, Mine, fill, must, text, until, within
+from rig.daemons import PORT
 
 SPACING_M = 30
 SMALL_DISK_MB = 64
@@ -93,9 +94,12 @@ class Daemons(Site):
     def __init__(self, plan: Plan, folder: Path) -> None:
         self._mine = Mine(folder, plan.size, plan.reach, plan.gateways, plan.anchors,
                           disks_mb=dict.fromkeys(plan.struck_by(["full"]), SMALL_DISK_MB))
-        for first in range(plan.size - plan.reach):
-            text("roster", "survey", "--mine", self._mine.authority,
-                 *(f"--together=post-{device}" for device in range(first, first + plan.reach + 1)))
+        for device in plan.devices:
+            heard = [other for other in plan.around(device, plan.reach) if other != device]
+            self._mine.settings[device]["radio"]["peers"] = [f"{Mine.address(other)}:{PORT}" for other in heard]
+            for other in (other for other in heard if other > device):
+                text("roster", "survey", "--mine", self._mine.authority, f"--together=post-{device}",
+                     f"--together=post-{other}")
         self._mine.install(*plan.devices)
         for gateway in plan.gateways:
             self.cable = self.cable or f"127.0.2.{gateway + 1}"
@@ -157,21 +161,30 @@ class Sleepers(Site):
         self.devices = [self._mine / "devices" / str(device) for device in plan.devices]
         self.archives = dict.fromkeys(plan.gateways, self._mine / "surface-archive")
 
+    def _place(self, device: int) -> str:
+        main = self._plan.main
+        return f"decline@{SPACING_M * device}" if device in main else f"heading@{SPACING_M * (device - main[-1])}"
+
     def _scenario(self) -> Path:
         plan = self._plan
         (self._folder / "tunnel.csv").write_text(
-            f"tunnel,from,to,length_m\ndecline,portal,,{SPACING_M * (plan.size - 1)}\n")
-        tables = [f'seed = {plan.seed}\nduration_s = 36000\nsample_s = 30\nlayout = "tunnel.csv"', SLEEPING_WORLD]
+            f"tunnel,from,to,length_m\ndecline,portal,,{SPACING_M * plan.main[-1]}\n"
+            + (f"heading,{self._place(plan.fork)},,{SPACING_M * plan.heading}\n" if plan.heading else ""))
+        tables = [f'seed = {plan.seed}\nduration_s = 36000\nsample_s = 30\nlayout = "tunnel.csv"', SLEEPING_WORLD,
+                  f"[mine]\nvehicles = {plan.vehicles}"]
         if plan.anchors:
             tables.append(f'[anchor]\nwhere = "portal"\ndevices = {len(plan.anchors)}')
         if plan.gateways:
-            tables.append(f"[gateways]\nwhere = {json.dumps([f'decline@{SPACING_M * at}' for at in plan.gateways])}")
+            tables.append(f"[gateways]\nwhere = {json.dumps([self._place(at) for at in plan.gateways])}")
         for fault in plan.faults:
-            doings = {"cut": f'"cut"\nwhere = "decline@{SPACING_M * fault.devices[0]}"',
+            doings = {"cut": f'"cut"\nwhere = "{self._place(fault.devices[0])}"',
                       "unheard": f'"link"\nloss = 1\ndevices = {list(fault.devices)}',
                       "full": f'"disk_full"\ndevices = {list(fault.devices)}'}
             if fault.kind in doings:
                 tables.append(f"[[event]]\nat_s = {fault.at_s}\nfor_s = {fault.for_s}\ndo = {doings[fault.kind]}")
+        for liar, lie in plan.liars.items():
+            tables.append(f'[[event]]\nat_s = {plan.storm_from_s}\ndo = "lie"\ndevices = [{liar}]\nhow = "{lie.how}"\n'
+                          f"offset_us = {lie.offset_us}")
         scenario = self._folder / "tunnel.toml"
         scenario.write_text("\n".join(tables) + "\n")
         return scenario

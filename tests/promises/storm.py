@@ -12,8 +12,8 @@ from pathlib import Path
 
 import verdicts
 from aftermath import Aftermath
-from clients import Clients, plain
-from plan import KINDS, draw_plan
+from clients import Clients
+from plan import KINDS, LAB_TWISTS, TWISTS, draw_plan
 from rig import within
 from seen import Seen
 from sites import Daemons, Sleepers
@@ -25,7 +25,7 @@ MENDED_WITHIN_S = 240
 
 
 def play(options: argparse.Namespace, folder: Path) -> Seen:
-    seen = Seen(draw_plan(options.seed, options.sleeping, options.storm_s, options.only))
+    seen = Seen(draw_plan(options.seed, options.sleeping, options.storm_s, options.only, options.twists))
     print(seen.plan)
     scratch = folder / "scratch"
     scratch.mkdir(parents=True)
@@ -36,7 +36,7 @@ def play(options: argparse.Namespace, folder: Path) -> Seen:
         clients = Clients(site, seen, scratch)
 
         def is_mended() -> bool:
-            seen.last_answers = [plain(client.now()) for client in clients.of]
+            seen.last_answers = clients.answers_now()
             return verdicts.is_mended(seen)
 
         with Surface(site, seen, scratch).following(), clients.at_work():
@@ -71,8 +71,11 @@ def main() -> int:
     parser.add_argument("--storm-s", type=float, default=200, help="for how long faults come")
     parser.add_argument("--calm-s", type=float, default=130, help="the least calm after them")
     parser.add_argument("--only", nargs="*", choices=KINDS, default=KINDS, help="keep only these kinds of fault")
+    parser.add_argument("--with", dest="twists", nargs="*", choices=TWISTS, default=(), help="add these to the mine")
     parser.add_argument("--keep", type=Path, help="a folder for the disks and the record; an old one is judged again")
     options = parser.parse_args()
+    if not options.sleeping and set(options.twists) & set(LAB_TWISTS):
+        parser.error(f"{' and '.join(LAB_TWISTS)} need --sleeping")
     if options.keep and (options.keep / "seen.pickle").exists():
         return int(not judge(pickle.loads((options.keep / "seen.pickle").read_bytes())))
     with tempfile.TemporaryDirectory(prefix="meshtime-") as folder:

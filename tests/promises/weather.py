@@ -9,10 +9,14 @@ from collections.abc import Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import meshtime
 from clients import command
 from plan import BACKUP_AGE_S, LONGEST_STOP_S, OUTAGES, RESTARTS, Fault
+from rig import within
 from seen import Seen, Struck
 from sites import Site
+
+ERA_WITHIN_S = 400  # Longer than any storm keeps a device apart.
 
 
 def stored(device: Path) -> list[Path]:
@@ -25,7 +29,7 @@ class Weather:
         self._draw = random.Random(seen.plan.seed)
         self._turns = [threading.Lock() for _ in seen.plan.devices]
         self._freezing = threading.Lock()
-        self._freezes = [0] * seen.plan.size
+        self._freezes = [0] * len(seen.plan.devices)
         self._collecting = threading.Lock()
         self.collected = folder / "collected"
         self.photographs: list[tuple[int, Path]] = []
@@ -80,6 +84,8 @@ class Weather:
                 else:
                     shutil.copytree(site.archives[first], self._backup(fault))
         site.sleep_until(fault.at_s)
+        if fault.kind == "era":
+            return self._begin_an_era(first)
         since = site.at(fault.at_s)
         if fault.kind == "free":
             self._free(first)
@@ -88,6 +94,30 @@ class Weather:
                   self._paused(fault) if fault.kind == "pause" else site.hindered(fault)):
                 site.sleep(fault.for_s)
         self._seen.struck.append(Struck(fault.kind, fault.devices, since, site.true()))
+
+    def _begin_an_era(self, first: int) -> None:
+        """It restarts each device when it gets there."""
+        site, clients = self._site, [meshtime.Client(folder) for folder in self._site.devices]
+        last_in_the_old = dict.fromkeys(self._seen.plan.sound, site.true())
+        before, said = site.roster.read_bytes(), {}
+
+        def is_signed() -> bool:
+            said.update(command("--device", site.devices[first], "roster", "new-era", "--mine", site.roster.parent,
+                                "--date", meshtime.format_utc(site.true())))
+            return site.roster.read_bytes() != before
+
+        def is_everywhere() -> bool:
+            if first in last_in_the_old:
+                command("--device", site.devices[first], "roster", "install", site.roster)
+            for device, since in list(last_in_the_old.items()):
+                last_in_the_old[device] = site.true()
+                if clients[device].now().era:
+                    self._seen.struck.append(Struck("era", [device], since, site.true()))
+                    del last_in_the_old[device]
+            return not last_in_the_old
+
+        if not (within(ERA_WITHIN_S / site.speed, is_signed) and within(ERA_WITHIN_S / site.speed, is_everywhere)):
+            self._seen.mishaps.append(f"the new era never reached {list(last_in_the_old)}: {said}")
 
     def _backup(self, fault: Fault) -> Path:
         return self._folder / f"{fault.kind}{fault.devices[0]}"
@@ -146,7 +176,8 @@ class Weather:
             said = command("collect", self.collected, self._site.devices[device], "--key", self._site.collector,
                            "--free", timeout_s=20)
         site = self._site
-        hindered = any(device in fault.devices and fault.kind in OUTAGES and site.at(fault.at_s) < site.true()
+        hindered = any((device in fault.devices or fault.kind == "era") and fault.kind in OUTAGES
+                       and site.at(fault.at_s) < site.true()
                        and since < site.at(fault.span()[1] + LONGEST_STOP_S) for fault in self._seen.plan.faults)
         if said["exit_code"] and not hindered:
             self._seen.mishaps.append(f"`collect --free` of device {device} said {said}")
