@@ -152,7 +152,8 @@ def draw_plan(seed: int, sleeping: bool, storm_s: float, kinds: Collection[str] 
                 stamps_per_s=size * 0.05 if sleeping else draw.choice((3, 8)),
                 storm_from_s=from_s, storm_to_s=from_s + storm_s)
     if "junction" in twists:
-        plan.heading = twist.randrange(4, size // 2)
+        plan.heading = twist.randrange(4, 13)
+        plan.size += plan.heading
         plan.fork = twist.choice(plan.main[3:-3])
     if "vehicles" in twists:
         plan.vehicles = twist.choice((1, 2, 4))

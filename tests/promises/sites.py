@@ -14,7 +14,7 @@ from pathlib import Path
 import meshtime
 from feeds import SECOND, true_posix_ns
 from plan import Fault, Plan
-from rig import BUILD, Bridge, Mine, fill, must, text, until, within
+from rig import BUILD, Bridge, Mine, fill, run, text, until, within
 from rig.daemons import PORT
 
 SPACING_M = 30
@@ -212,7 +212,10 @@ class Sleepers(Site):
             return None
 
     def start(self, device: int) -> None:
-        must(BUILD / "bin/meshtime-lab", "start", self.devices[device])
+        # The lab gives up waiting sooner than a busy host catches up with a blackout.
+        if run(BUILD / "bin/meshtime-lab", "start", self.devices[device]).returncode:
+            until(lambda: not run(BUILD / "bin/meshtime", "--device", self.devices[device], "metrics").returncode,
+                  f"device {device}")
 
     def hindered(self, fault: Fault) -> contextlib.AbstractContextManager[None]:
         return contextlib.nullcontext()  # The scenario has these.
