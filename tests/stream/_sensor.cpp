@@ -10,7 +10,8 @@ int main(int count, char** words) try {
   constexpr std::chrono::seconds kTimeout{120};
   std::ostringstream reading;
   reading << std::cin.rdbuf();
-  const meshtime::Event event{.retry_key = words[2], .label = words[2], .data = reading.str(), .urgent = count > 3};
+  const meshtime::Event event{
+      .retry_key = words[2], .label = words[2], .data = reading.str(), .urgent = count > 3};
   const meshtime::Client device(words[1]);
   const meshtime::Stamp stamp = device.stamp(event, kTimeout);
   if (stamp.data != event.data || (event.urgent && !device.wait_delivered(stamp.id, kTimeout))) return 1;

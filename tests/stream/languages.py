@@ -43,8 +43,9 @@ def compiled(compiler: list[str], source: str, folder: Path) -> Sensor:
 
 
 def in_the_shell(device: Path, label: str, reading: bytes, urgent: bool) -> tuple[str, bool]:
-    return told_by([COMMAND, "--json", "--device", device, "stamp", "-", "--carry", "--label", label, "--timeout-s", 120,
-                    "--out", device.with_suffix(".record"), *["--urgent", "--wait-delivered"] * urgent], reading)
+    return told_by([COMMAND, "--json", "--device", device, "stamp", "-", "--carry", "--label", label,
+                    "--timeout-s", 120, "--out", device.with_suffix(".record"),
+                    *["--urgent", "--wait-delivered"] * urgent], reading)
 
 
 def in_python(device: Path, label: str, reading: bytes, urgent: bool) -> tuple[str, bool]:
