@@ -28,6 +28,7 @@ struct PlanArguments {
   std::string host;
   std::string placement = "district";
   int wait_s = 300;
+  double delay_ms = 0;
   bool quiet = false;
 
   void add_to(CLI::App& command, const char* folder_option, const char* folder_help) {
@@ -46,6 +47,11 @@ struct PlanArguments {
         ->needs(list);
     command.add_option("--wait-s", wait_s, "How long to wait for the other hosts")
         ->check(CLI::Range(1, 86'400));
+    // It shows on loopback what a network's delay would do. Off, as a real one has its own. See
+    // journal/lab/ferry.md.
+    command.add_option("--delay-ms", delay_ms, "Keeps frames for other hosts back this long")
+        ->check(CLI::Range(0.0, 1000.0))
+        ->needs(list);
     command.add_flag("--quiet", quiet, "Shows no progress");
   }
 
@@ -59,6 +65,7 @@ struct PlanArguments {
               .stay_up = stay_up,
               .placement = placement == "spread" ? Placement::spread : Placement::district,
               .patience = wait_s * kSecond,
+              .delay = static_cast<Nanos>(delay_ms * kMillisecond),
               .quiet = quiet};
     if (hosts.empty()) return made;
     made.hosts = load_hosts(hosts);

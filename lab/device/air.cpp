@@ -11,7 +11,6 @@ namespace {
 constexpr Nanos kRemoteGrace = kMillisecond;
 /// Host time after which a process looks again for a datagram.
 constexpr Nanos kLookAgain = kMillisecond;
-constexpr Nanos kLeeway = 50 * kMillisecond;
 /// Host time for which the air is remembered, to judge a frame that is heard of late.
 constexpr Nanos kLateNews = 100 * kMillisecond;
 constexpr Nanos kForgetPeriod = 200 * kMillisecond;
@@ -47,10 +46,6 @@ void Air::apply(const Event& event) {
 Nanos Air::next_input() const {
   return std::min(held_.empty() ? kForever : held_.front().due,
                   cabled_.empty() ? kForever : cabled_.front().first);
-}
-
-Nanos Air::leeway(const Signal& signal) const {
-  return signal.pressing || !lockstep_.in_force() ? 0 : kLeeway;
 }
 
 Nanos Air::quiet_until(Nanos timer) const {
@@ -136,7 +131,7 @@ Nanos Air::rest(Nanos now, Nanos timer) {
   now_ = now;
   timer_ = timer;
   while (!leaving_.empty() && arrival_of(leaving_.front().sending.transmission) <= now) {
-    post(leaving_.front(), Postbox::Kind::frame);
+    post(leaving_.front());
     leaving_.erase(leaving_.begin());
   }
   Ear& ear = board_->slot(device_).ear;
@@ -150,17 +145,16 @@ Nanos Air::rest(Nanos now, Nanos timer) {
     lockstep_.rouse(device_, quiet_until(timer), now);
   }
 
-  std::vector<Letter> letters;
   std::erase_if(asked_, [&](const Query& query) { return query.awaited_until <= now; });
   std::erase_if(owed_, [&](const Query& query) {
     const auto is_its_frame = [&](const Held& frame) {
       return frame.transmission.sender == query.other && arrival_of(frame.transmission) == query.arrives;
     };
     if (std::ranges::any_of(held_, is_its_frame)) return false;
-    letters.push_back(letter(Postbox::Kind::passed, query.other, query.serial));
+    board_->quay(device_).put({{.transmission = {.sender = device_}, .serial = query.serial, .passed = true},
+                               {{.to = query.other}}});
     return true;
   });
-  postbox_.send(letters);
   forget();
 
   const Nanos post_at = leaving_.empty() ? kForever : arrival_of(leaving_.front().sending.transmission);
@@ -186,18 +180,12 @@ void Air::forget() {
   const AirCounts counted = std::exchange(radio_.counts(), {});
   for (std::size_t index = 0; index < AirCounts::kSize; ++index)
     count_up(board_->slot(device_).air.at(index), counted.all.at(index));
-  std::erase_if(senders_, [&](const Sender& each) {
-    return std::max(each.serial, each.heard) < before - kSenderMemory;
-  });
+  std::erase_if(senders_, [&](const Sender& each) { return each.serial < before - kSenderMemory; });
 }
 
 void Air::count(Count what, Nanos at, std::uint64_t amount) {
   if (at < scenario_->settle || at >= scenario_->duration) return;
   count_up(board_->slot(device_).counts.at(static_cast<std::size_t>(what)), amount);
-}
-
-Air::Letter Air::letter(Postbox::Kind kind, DeviceNumber to, Nanos serial) const {
-  return {kind, {{.sender = device_}, {.to = to}, serial}};
 }
 
 }  // namespace meshtime::lab::processes

@@ -7,13 +7,11 @@
 #include "lab/device/lockstep.h"
 #include "lab/device/postbox.h"
 #include "lab/device/surroundings.h"
-#include "lab/world/cast.h"
 
 namespace meshtime::lab::processes {
 
 /// A receiver on this host senses a frame on the board. If its radio may be listening, it gets the datagram
-/// once the frame has arrived. A receiver on another host gets the datagram as the frame starts,
-/// and holds it.
+/// once the frame has arrived. On another host, the `Ferry` does both as the frame starts.
 ///
 /// It reads no clock: every instant comes from its caller or from the model. So after the host has kept it
 /// waiting, it takes each step as of its own instant, and in step with its neighbours. Not thread-safe.
@@ -77,14 +75,11 @@ class Air {
   };
   struct Leaving {
     Sending sending;
-    Nanos serial = 0;
-    bool pressing = true;
-    std::vector<Link> links;
+    std::vector<Signal> signals;
   };
   struct Sender {
     DeviceNumber device = 0;
-    Nanos serial = -1;        ///< Of its last frame.
-    Nanos heard = -kForever;  ///< When its process last showed that it runs.
+    Nanos serial = -kForever;  ///< Of its last frame.
   };
   /// A question between two hosts, which holds its sender up until the receiver has dealt with it.
   struct Query {
@@ -101,8 +96,6 @@ class Air {
 
   // air.cpp
   [[nodiscard]] Nanos next_input() const;
-  /// How long the neighbours go on, while a frame waits to be handed over with the next.
-  [[nodiscard]] Nanos leeway(const Signal& signal) const;
   [[nodiscard]] Nanos quiet_until(Nanos timer) const;
   /// The time before which a step for `at` must wait for datagrams. It may be past.
   [[nodiscard]] Nanos awaited_until(Nanos at) const;
@@ -111,17 +104,16 @@ class Air {
   void forget();
   void count(Count what, Nanos at, std::uint64_t amount = 1);
   [[nodiscard]] Nanos arrival_of(const Transmission& sent) const { return sent.end + fixed_delay_; }
-  [[nodiscard]] Letter letter(Postbox::Kind kind, DeviceNumber to, Nanos serial = 0) const;
 
   // air_sending.cpp
   void transmit(Nanos at);
   /// Tells the neighbours of the frame that the radio has just decided to send, if any.
   void announce();
   void announce(const Sending& sending);
-  /// Whether a device of this host could hear that frame, if it does nothing else before `quiet_until`.
-  [[nodiscard]] bool may_hear(DeviceNumber device, Nanos quiet_until, const Transmission& sent) const;
-  void post(const Leaving& leaving, Postbox::Kind kind);
-  void post_abroad(const Leaving& leaving);
+  [[nodiscard]] Concern concern_of(const Sending& sending) const;
+  [[nodiscard]] ByteView bytes_for(const AirFrame& frame, DeviceNumber receiver) const;
+  void post(const Leaving& leaving);
+  void post_abroad(const AirFrame& frame, const Consignment& consignment);
 
   // air_hearing.cpp
   void receive(bool quiet);
@@ -162,7 +154,6 @@ class Air {
   std::optional<Question> question_;
   Transmission last_handed_;
   Radio radio_;
-  std::optional<Cast> cast_;  ///< Only for a liar with two faces.
 };
 
 }  // namespace meshtime::lab::processes

@@ -37,22 +37,13 @@ void Air::take(const Letter& letter) {
       cabled_.emplace_back(now_, Bytes(letter.bytes.begin(), letter.bytes.end()));
     return;
   }
-  Signal signal = letter.signal;
+  const Signal& signal = letter.signal;
   const Transmission& sent = signal.transmission;
-  sender(sent.sender).heard = now_;
   if (letter.kind == Kind::passed) {
     std::erase_if(asked_, [&](const Query& query) {
       return query.other == sent.sender && query.serial == signal.serial;
     });
     return;
-  }
-  if (letter.kind == Kind::question) owed_.push_back({sent.sender, signal.serial, arrival_of(sent)});
-  if (!board_->route(sent.sender).local) {
-    remote_until_ = sent.start + kSenderMemory;
-    // A neighbour that is behind may yet send this device something that changes its plan.
-    const Nanos undisturbed = lockstep_.reachable(device_, quiet_until(timer_), now_);
-    signal.posted = signal.posted && may_hear(device_, undisturbed, sent);
-    if (signal.posted) board_->slot(device_).ear.expect(sent.channel);
   }
   hear(signal);
   for (Held& frame : held_) {
@@ -68,9 +59,11 @@ Air::Sender& Air::sender(DeviceNumber device) {
 
 void Air::hear(const Signal& signal) {
   const Transmission& sent = signal.transmission;
-  Nanos& last = sender(sent.sender).serial;
-  if (sent.start < started_ || signal.serial <= last) return;
-  last = signal.serial;
+  Sender& from = sender(sent.sender);
+  if (sent.start < started_ || signal.serial <= from.serial) return;
+  from.serial = signal.serial;
+  if (signal.awaited) owed_.push_back({sent.sender, signal.serial, arrival_of(sent)});
+  if (!board_->route(sent.sender).local) remote_until_ = sent.start + kSenderMemory;
   if (sent.channel == last_handed_.channel && sent.start < last_handed_.end && last_handed_.start < sent.end)
     count(Count::misjudged, sent.start);
   const Arrivals arrivals = radio_.hear(sent, signal.link);
@@ -79,7 +72,7 @@ void Air::hear(const Signal& signal) {
     hold({.due = std::min(at, sent.end + kJudgedWithin),
           .at = at,
           .sensed = now_,
-          .leeway = leeway(signal),
+          .leeway = lockstep_.leeway(signal),
           .transmission = sent});
   }
 }

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "device/mac/frames.h"
 #include "lab/device/air.h"
 
 namespace meshtime::lab::processes {
@@ -11,8 +12,6 @@ namespace {
 constexpr Nanos kRemotePatience = 40 * kMillisecond;
 /// A device whose process has sent nothing for this long is not waited for: its host may be down or cut off.
 constexpr Nanos kRemoteSilence = 2 * kSecond;
-/// For flight, ticks and rounding.
-constexpr Nanos kSlack = 50 * kMicrosecond;
 
 }  // namespace
 
@@ -29,15 +28,14 @@ void Air::listen(std::vector<Listening> windows, Nanos at) {
   if (lockstep_.in_force()) {
     const auto tick = static_cast<Nanos>(scenario_->oscillator.tick_ns);
     board_->slot(device_).ear.plan(windows, oscillator_->counter(started_, at), at,
-                                   radio_.notice() + tick + kSlack);
+                                   lockstep_.notice() + tick);
   }
   radio_.listen(std::move(windows), at);
 }
 
 void Air::send_cable(DeviceNumber gateway, ByteView bytes) {
   if (!scenario_->is_gateway(gateway)) return;
-  Letter message = letter(Postbox::Kind::cable, gateway);
-  message.bytes = bytes;
+  const Letter message{Postbox::Kind::cable, {{.sender = device_}, {.to = gateway}}, bytes};
   postbox_.send({&message, 1});
 }
 
@@ -59,26 +57,23 @@ void Air::announce(const Sending& sending) {
   const std::vector<Link> links = surroundings_.signals(sent.start);
   lockstep_.set_neighbours(device_, links);
   serial_ = std::max(serial_ + 1, sent.start);
-  const bool pressing =
-      sent.departure == Departure::answer ||
-      board_->slot(device_).ear.may_hear(sent.channel, arrival_of(sent) + switch_ + kAnswerGap);
-  std::vector<Link> here;
+  const Concern concern = concern_of(sending);
+  std::vector<Signal> here;
   std::vector<Link> abroad;
   for (const Link& link : links) {
-    if (!board_->route(link.to).local) {
+    const Route& route = board_->route(link.to);
+    if (!route.local) {
       abroad.push_back(link);
       continue;
     }
-    const bool posted = !link.far && may_hear(link.to, board_->promise(link.to).quiet_until, sent);
-    const Signal signal{sent, link, serial_, posted, pressing};
-    board_->slot(link.to).antenna.post(signal);
-    if (!posted) continue;
-    board_->slot(link.to).ear.expect(sent.channel);
-    lockstep_.rouse(link.to, arrival_of(sent) + leeway(signal) + switch_, now_);
-    here.push_back(link);
+    const bool posted = !link.far && lockstep_.may_hear(link.to, board_->promise(link.to).quiet_until, sent);
+    const Signal signal{sent, link, serial_, posted, concern.is_for(route.id)};
+    lockstep_.reach(signal, now_);
+    if (posted) here.push_back(signal);
   }
-  if (!abroad.empty()) post_abroad({sending, serial_, pressing, std::move(abroad)});
-  if (!here.empty()) leaving_.push_back({sending, serial_, pressing, std::move(here)});
+  if (!abroad.empty())
+    post_abroad(sending.frame, {{sent, serial_, concern}, std::move(abroad), sending.frame.bytes});
+  if (!here.empty()) leaving_.push_back({sending, std::move(here)});
 
   count(Count::all_frames, sent.start);
   count(Count::all_bytes, sent.start, sending.frame.air_bytes());
@@ -87,37 +82,45 @@ void Air::announce(const Sending& sending) {
   count(Count::time_bytes, sent.start, sending.frame.air_bytes());
 }
 
-bool Air::may_hear(DeviceNumber device, Nanos quiet_until, const Transmission& sent) const {
-  // A device with a step to take first may change its plan, or tune for a frame of its own.
-  return !lockstep_.in_force() || quiet_until <= sent.start + radio_.notice() + kSlack ||
-         board_->slot(device).ear.may_hear(sent.channel, sent.start);
+// It spares wake-ups and waits. An answer from anybody else is still heard, though perhaps late.
+Concern Air::concern_of(const Sending& sending) const {
+  using Who = Concern::Who;
+  if (!lockstep_.in_force()) return {.who = Who::all};
+  const Frame frame = sending.frame.faces.empty() ? decode_frame(sending.frame.bytes) : Frame();
+  if (const auto* piece = std::get_if<PieceFrame>(&frame); piece != nullptr && piece->to)
+    return {*piece->to, Who::addressee, !piece->goes_on};
+  if (const auto* answer = std::get_if<AnswerFrame>(&frame)) return {answer->to, Who::addressee};
+  if (!std::holds_alternative<std::monostate>(frame)) return {};
+  const Transmission& sent = sending.transmission;
+  if (sent.departure == Departure::answer) return {.who = Who::all};
+  const bool listens =
+      board_->slot(device_).ear.may_hear(sent.channel, arrival_of(sent) + switch_ + kAnswerGap);
+  return listens ? Concern{.who = Who::all, .asks = true} : Concern{};
 }
 
-void Air::post(const Leaving& leaving, Postbox::Kind kind) {
-  const AirFrame& frame = leaving.sending.frame;
-  if (!frame.faces.empty() && !cast_) cast_.emplace(*scenario_);
+ByteView Air::bytes_for(const AirFrame& frame, DeviceNumber receiver) const {
+  return frame.bytes_for(board_->route(receiver).id);
+}
+
+void Air::post(const Leaving& leaving) {
   std::vector<Letter> letters;
-  letters.reserve(leaving.links.size());
-  for (const Link& link : leaving.links) {
-    const ByteView bytes = cast_ ? frame.bytes_for(cast_->id_of(link.to)) : frame.bytes;
-    letters.push_back({link.far ? Postbox::Kind::frame : kind,
-                       {leaving.sending.transmission, link, leaving.serial, !link.far, leaving.pressing},
-                       link.far ? ByteView() : bytes});
-  }
+  letters.reserve(leaving.signals.size());
+  for (const Signal& signal : leaving.signals)
+    letters.push_back({Postbox::Kind::frame, signal, bytes_for(leaving.sending.frame, signal.link.to)});
   postbox_.send(letters);
 }
 
-void Air::post_abroad(const Leaving& leaving) {
-  const Transmission& sent = leaving.sending.transmission;
-  const Nanos arrives = arrival_of(sent);
-  const bool asks = lockstep_.in_force() && sent.departure != Departure::answer && leaving.pressing;
-  post(leaving, asks ? Postbox::Kind::question : Postbox::Kind::frame);
-  if (!asks) return;
+void Air::post_abroad(const AirFrame& frame, const Consignment& consignment) {
+  const Consignment::Label& label = consignment.label;
+  const Nanos arrives = arrival_of(label.transmission);
   const Nanos patience = std::min(lockstep_.patience(), board_->true_span(kRemotePatience));
-  for (const Link& link : leaving.links) {
-    if (!link.far && now_ < sender(link.to).heard + kRemoteSilence)
+  if (frame.faces.empty()) board_->quay(device_).put(consignment);
+  for (const Link& link : consignment.links) {
+    if (!frame.faces.empty()) board_->quay(device_).put({label, {link}, bytes_for(frame, link.to)});
+    if (label.concern.asks && !link.far && label.concern.is_for(board_->route(link.to).id) &&
+        label.serial < sender(link.to).serial + kRemoteSilence)
       asked_.push_back(
-          {link.to, leaving.serial, arrives, std::max(arrives + lockstep_.delay(), now_) + patience});
+          {link.to, label.serial, arrives, std::max(arrives + lockstep_.delay(), now_) + patience});
   }
 }
 

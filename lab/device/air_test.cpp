@@ -5,6 +5,9 @@
 
 #include <deque>
 
+#include "device/mac/frames.h"
+#include "lab/device/ferry.h"
+#include "lab/device/udp.h"
 #include "lab/world/test_mines.h"
 
 namespace meshtime::lab::processes {
@@ -45,15 +48,25 @@ class AirTest : public testing::TestWithParam<bool> {
     ears.resize(scenario.devices());
     for (DeviceNumber device = 0; device < scenario.devices(); ++device) {
       board->route(device).address = htonl(INADDR_LOOPBACK);
+      board->route(device).id = device;
       board->route(device).local = GetParam();
       airs.push_back(
           std::make_unique<Air>(*board, *mine, device, oscillators.emplace_back(scenario, device), 0));
     }
+    Descriptor socket = bind_udp(htonl(INADDR_LOOPBACK), 0);
+    const sockaddr_in address = endpoint(htonl(INADDR_LOOPBACK), port_of(socket));
+    ferry.emplace(*board, scenario, std::move(socket), Ferry::Service{{address}});
   }
 
   void send(DeviceNumber device, std::uint8_t mark, Nanos at) {
     run_until(at);
     airs[device]->send({{Bytes(kBytes, mark), MessageKind::beacon, 1}}, at);
+    carry();
+  }
+
+  void carry() {
+    ferry->cross(ferry_time += kMillisecond);
+    ferry->land(now);
   }
 
   /// Gives every radio but a frozen one its turn at each instant that any of them is due.
@@ -67,6 +80,7 @@ class AirTest : public testing::TestWithParam<bool> {
           ears[device].now = now;
           airs[device]->advance(now, true, ears[device]);
           due = std::min(due, airs[device]->rest(now, kForever));
+          carry();
         }
       }
       if (now == end) return;
@@ -81,6 +95,8 @@ class AirTest : public testing::TestWithParam<bool> {
   std::deque<Oscillator> oscillators;
   std::vector<std::unique_ptr<Air>> airs;
   std::vector<Recorder> ears;
+  std::optional<Ferry> ferry;
+  Nanos ferry_time = 0;  ///< It runs fast, so that nothing is left to gather.
   Nanos now = 0;
   std::optional<DeviceNumber> frozen;
 };
@@ -207,9 +223,11 @@ TEST_P(AirTest, NeitherEndOfAQuestionGoesOnWhileTheOtherIsLate) {
   constexpr Nanos kLate = 20 * kMillisecond;
   const Nanos arrived = kSecond + kFloor + 10 * kMicrosecond;
   send(11, 1, kSecond / 2);
+  const Bytes piece(kBytes);
+  Bytes question = encode(PieceFrame{.from = 10, .to = 11, .bytes = piece});
+  question.resize(kBytes);
   airs[10]->send(
-      {{Bytes(kBytes), MessageKind::record, 1, 0, Departure::timed, oscillators[10].counter(0, kSecond)}},
-      now);
+      {{question, MessageKind::record, 1, 0, Departure::timed, oscillators[10].counter(0, kSecond)}}, now);
   run_until(kSecond - kMillisecond);
   frozen = 11;
   run_until(kSecond + kLate);

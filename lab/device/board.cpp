@@ -22,8 +22,8 @@ constexpr std::size_t kScriptBytes = std::size_t{256} << 20U;  // Only the pages
 
 std::size_t bytes_for(DeviceNumber devices) {
   return kHeaderBytes +
-         devices *
-             (sizeof(Slot) + sizeof(Promise) + sizeof(RoughPlace) + sizeof(Route) + sizeof(Neighbours)) +
+         devices * (sizeof(Slot) + sizeof(Quay) + sizeof(Promise) + sizeof(RoughPlace) + sizeof(Route) +
+                    sizeof(Neighbours)) +
          alignof(Slot) + kScriptBytes;
 }
 
@@ -99,6 +99,7 @@ void Board::map(DeviceNumber devices) {
   carve(places_);
   carve(neighbours_);
   carve(slots_);
+  carve(quays_);
   script_ = static_cast<std::uint8_t*>(memory) + used;
 }
 

@@ -11,6 +11,7 @@
 #include "host/os/descriptor.h"
 #include "host/os/host_clock.h"
 #include "lab/device/ear.h"
+#include "lab/device/quay.h"
 #include "lab/world/custody.h"
 #include "lab/world/radio.h"
 
@@ -55,6 +56,8 @@ struct Route {
   /// 0 while nothing listens. A device with no `fixed` port takes a free one at each start.
   std::atomic<std::uint16_t> port = 0;
   std::atomic<std::uint16_t> quiet_port = 0;  ///< See `Postbox`.
+  DeviceId id = 0;                            ///< By which frames name it.
+  std::uint16_t host = 0;
   bool fixed = false;
   bool local = false;
 };
@@ -66,7 +69,8 @@ struct Signal {
   /// Rises with each frame of one sender. It is `start`, but for an answer that came late.
   Nanos serial = 0;
   bool posted = false;   ///< Its bytes are sent to this receiver, as that may be listening.
-  bool pressing = true;  ///< It is an answer, or its sender listens for one.
+  bool pressing = true;  ///< See `Concern`.
+  bool awaited = false;  ///< Its sender is on another host, and waits for word that it has been dealt with.
 };
 
 /// The latest signals that reach one device. Many write and one reads. Nobody waits, so a process may be
@@ -132,6 +136,7 @@ struct HostPace {
   std::atomic<Nanos> ticked = kForever;   ///< When the host was last seen to run, if anybody looks.
   std::atomic<Nanos> resumed = 0;         ///< After it last stood still, which is no process's fault.
   std::atomic<Nanos> held_to = kForever;  ///< No device goes further, as another host is behind.
+  std::atomic<bool> is_last = true;       ///< No other host is as far behind.
   std::atomic<Nanos> skipped_to = 0;      ///< No device is given an earlier instant.
 };
 
@@ -171,6 +176,7 @@ class Board {
   [[nodiscard]] std::uint64_t run() const { return header_->run; }
   [[nodiscard]] Route& route(DeviceNumber device) const { return routes_[device]; }
   [[nodiscard]] Slot& slot(DeviceNumber device) const { return slots_[device]; }
+  [[nodiscard]] Quay& quay(DeviceNumber device) const { return quays_[device]; }
   [[nodiscard]] Promise& promise(DeviceNumber device) const { return promises_[device]; }
   [[nodiscard]] std::atomic<RoughPlace>& place(DeviceNumber vehicle) const { return places_[vehicle]; }
   [[nodiscard]] Neighbours& neighbours(DeviceNumber device) const { return neighbours_[device]; }
@@ -221,6 +227,7 @@ class Board {
   std::size_t size_ = 0;
   Header* header_ = nullptr;
   std::span<Slot> slots_;
+  std::span<Quay> quays_;
   std::span<Promise> promises_;
   std::span<std::atomic<RoughPlace>> places_;
   std::span<Route> routes_;

@@ -9,6 +9,7 @@
 #include "lab/device/air.h"
 #include "lab/device/cable.h"
 #include "lab/device/script.h"
+#include "lab/world/cast.h"
 #include "lab/world/feed.h"
 #include "lab/world/liar.h"
 #include "lab/world/processor.h"

@@ -15,9 +15,17 @@ constexpr Nanos kPatience = 50 * kMillisecond;
 constexpr Nanos kTurn = 500 * kMicrosecond;
 constexpr Nanos kPatienceInStep = 500 * kMillisecond;
 
+constexpr Nanos kLeeway = 50 * kMillisecond;
 constexpr Nanos kDelay = 5 * kMillisecond;
 /// Ignored unless it is asked for, so it harms no other process that has been given the same number.
 constexpr int kRing = SIGURG;
+
+Nanos notice_of(const Scenario& scenario) {
+  constexpr Nanos kSlack = 50 * kMicrosecond;
+  const Nanos wake = scenario.power ? static_cast<Nanos>(scenario.power->wake_us * kMicrosecond) : 0;
+  const RadioSettings& radio = scenario.radio;
+  return std::max(wake, radio.switch_ns) + radio.detect_ns + radio.switch_ns + kSlack;
+}
 
 }  // namespace
 
@@ -25,6 +33,8 @@ Lockstep::Lockstep(const Board& board, const Scenario& scenario)
     : board_(&board),
       in_force_(scenario.radio.mac_timestamps),
       switch_(scenario.radio.switch_ns),
+      fixed_delay_(scenario.radio.fixed_delay()),
+      notice_(notice_of(scenario)),
       patience_(board.true_span(in_force_ ? kPatienceInStep : kPatience)) {}
 
 Nanos Lockstep::delay() const { return in_force_ ? kDelay : 0; }
@@ -75,6 +85,22 @@ void Lockstep::promise(DeviceNumber device, Nanos quiet_until, Nanos now) const 
   promise.made.store(now, std::memory_order_relaxed);
   promise.quiet_until.store(std::max(quiet_until, Promise::kAbsent + 1), std::memory_order_release);
   std::atomic_thread_fence(std::memory_order_seq_cst);
+}
+
+bool Lockstep::may_hear(DeviceNumber device, Nanos quiet_until, const Transmission& sent) const {
+  // A device with a step to take first may change its plan, or tune for a frame of its own.
+  return !in_force_ || quiet_until <= sent.start + notice_ ||
+         board_->slot(device).ear.may_hear(sent.channel, sent.start);
+}
+
+Nanos Lockstep::leeway(const Signal& signal) const { return signal.pressing || !in_force_ ? 0 : kLeeway; }
+
+void Lockstep::reach(const Signal& signal, Nanos now) const {
+  Slot& slot = board_->slot(signal.link.to);
+  slot.antenna.post(signal);
+  if (!signal.posted) return;
+  slot.ear.expect(signal.transmission.channel);
+  rouse(signal.link.to, signal.transmission.end + fixed_delay_ + leeway(signal) + switch_, now);
 }
 
 void Lockstep::rouse(DeviceNumber device, Nanos quiet_until, Nanos now) const {

@@ -23,6 +23,8 @@ class Lockstep {
   [[nodiscard]] Nanos delay() const;
   /// How long a process may neglect a step that is due, before the others go on without it.
   [[nodiscard]] Nanos patience() const { return patience_; }
+  /// The longest that a receiver is on before a frame of its own starts, with room for flight and rounding.
+  [[nodiscard]] Nanos notice() const { return notice_; }
   [[nodiscard]] bool keeps_up(DeviceNumber device, Nanos now) const;
   /// How far the step of the slowest is overdue, of those that are waited for.
   [[nodiscard]] Nanos behind(std::span<const DeviceNumber> devices, Nanos now) const;
@@ -33,6 +35,12 @@ class Lockstep {
   [[nodiscard]] Nanos reachable(DeviceNumber device, Nanos at, Nanos now) const;
   /// The device starts no further frame before `quiet_until`, unless it is sent one.
   void promise(DeviceNumber device, Nanos quiet_until, Nanos now) const;
+  /// Whether a device of this host could hear that frame, if it does nothing else before `quiet_until`.
+  [[nodiscard]] bool may_hear(DeviceNumber device, Nanos quiet_until, const Transmission& sent) const;
+  /// Lets a device of this host sense a frame.
+  void reach(const Signal& signal, Nanos now) const;
+  /// How long the neighbours go on, while a frame waits to be handed over with the next.
+  [[nodiscard]] Nanos leeway(const Signal& signal) const;
   /// Cuts a device's promise short, as it has been sent a frame.
   void rouse(DeviceNumber device, Nanos quiet_until, Nanos now) const;
 
@@ -51,6 +59,8 @@ class Lockstep {
   const Board* board_;
   bool in_force_;
   Nanos switch_;
+  Nanos fixed_delay_;
+  Nanos notice_;
   Nanos patience_;
 };
 

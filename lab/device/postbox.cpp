@@ -35,7 +35,7 @@ Postbox::Postbox(const Board& board, const Scenario& scenario, DeviceNumber devi
   route.quiet_port = port_of(quiet_socket_);
 }
 
-void Postbox::send(std::span<const Letter> letters) const {
+void Postbox::send(int socket, const Board& board, std::span<const Letter> letters) {
   struct Datagram {
     Envelope envelope;
     sockaddr_in to;
@@ -46,12 +46,12 @@ void Postbox::send(std::span<const Letter> letters) const {
   std::vector<mmsghdr> messages;
   messages.reserve(letters.size());
   for (const Letter& letter : letters) {
-    const Route& route = board_->route(letter.signal.link.to);
-    const bool quiet = quiet_socket_ && route.local && letter.kind == Kind::frame;
+    const Route& route = board.route(letter.signal.link.to);
+    const bool quiet = route.quiet_port != 0 && letter.kind == Kind::frame;
     const std::uint16_t port = quiet ? route.quiet_port : route.port;
     if (port == 0) continue;
     Datagram& datagram = datagrams.emplace_back();
-    datagram.envelope = {.run = board_->run(), .kind = letter.kind, .signal = letter.signal};
+    datagram.envelope = {.run = board.run(), .kind = letter.kind, .signal = letter.signal};
     datagram.to = endpoint(quiet ? htonl(kQuietAddress) : route.address, port);
     datagram.parts = {iovec{&datagram.envelope, sizeof(Envelope)},
                       iovec{const_cast<std::uint8_t*>(letter.bytes.data()), letter.bytes.size()}};
@@ -62,7 +62,7 @@ void Postbox::send(std::span<const Letter> letters) const {
   }
   // One that is refused must not hold back the rest.
   for (std::size_t done = 0; done < messages.size();) {
-    const int sent = sendmmsg(fd(), &messages[done], static_cast<unsigned>(messages.size() - done), 0);
+    const int sent = sendmmsg(socket, &messages[done], static_cast<unsigned>(messages.size() - done), 0);
     done += static_cast<std::size_t>(std::max(sent, 1));
   }
 }

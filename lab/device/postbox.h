@@ -8,13 +8,12 @@
 
 namespace meshtime::lab::processes {
 
-/// In lockstep, frames from this host go to a second, *quiet* socket, which wakes nobody and is read as they
+/// In lockstep, frames go to a second, *quiet* socket, which wakes nobody and is read as they
 /// fall due. A datagram that the host refuses is lost. Nothing blocks.
 class Postbox {
  public:
   enum class Kind : std::uint64_t {
     frame,
-    question,  ///< A frame whose sender waits to hear whether it is answered.
     cable,
     passed,  ///< The sender has dealt with the receiver's question of that serial.
   };
@@ -29,7 +28,8 @@ class Postbox {
   Postbox(const Board& board, const Scenario& scenario, DeviceNumber device, bool in_lockstep);
 
   /// In one system call.
-  void send(std::span<const Letter> letters) const;
+  static void send(int socket, const Board& board, std::span<const Letter> letters);
+  void send(std::span<const Letter> letters) const { send(fd(), *board_, letters); }
   /// Takes the letters of this run that have come. Their bytes last only for the call.
   void receive(bool quiet, const std::function<void(const Letter&)>& take);
 

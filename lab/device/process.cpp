@@ -1,6 +1,7 @@
 #include "lab/device/process.h"
 
 #include <malloc.h>
+#include <netinet/in.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -45,6 +46,8 @@ void run_devices(const LiarFactory& make_liar) {
   const auto device = static_cast<DeviceNumber>(std::stoul(folder.filename()));
   hold_unsynced_writes();
   tell({.kind = News::Kind::loaded, .device = device});
+  // On machines of their own, they give way to whatever carries their frames between those.
+  if (board.bind_address() == htonl(INADDR_ANY)) std::ignore = nice(10);
   ask_for_short_turns();
   board.wait_until_open();
   sleep_until(board.host_time(switch_on_time(scenario, device)));

@@ -6,6 +6,7 @@
 #include "common/base/error.h"
 #include "device/timekeeper/report.h"
 #include "lab/device/surroundings.h"
+#include "lab/device/udp.h"
 #include "lab/run/console.h"
 #include "lab/run/lag_watch.h"
 #include "lab/run/progress.h"
@@ -28,6 +29,14 @@ constexpr Nanos kQuickestIdleRounds = kSecond;
 /// Requests between two looks at the replies, so that a round adds little to a stamp's wait.
 constexpr int kRequestsAtOnce = 16;
 
+Ferry ferry_of(const Share& share) {
+  const Plan& plan = share.plan;
+  Ferry::Service service{.self = plan.self, .delay = share.board.true_span(plan.delay)};
+  for (const Host& host : plan.hosts) service.ferries.push_back(endpoint(host.address, host.ferry_port()));
+  return {share.board, plan.scenario,
+          bind_udp(share.board.bind_address(), plan.hosts[plan.self].ferry_port()), service};
+}
+
 }  // namespace
 
 class Conductor::Impl {
@@ -45,8 +54,9 @@ class Conductor::Impl {
         stamps_(scenario_),
         stage_(parts(), share_.plan.self == 0, share_.history.decided, share_.history.shared),
         console_(parts(), stage_, share_.devices) {
-    if (share_.plan.host_count() > 1)
-      peers_.emplace(share_.plan, share_.resumed(), stage_, clients_, logbook_);
+    if (share_.plan.host_count() == 1) return;
+    peers_.emplace(share_.plan, share_.resumed(), stage_, clients_, logbook_);
+    ferry_.emplace(ferry_of(share_));
   }
 
   Control& control() { return console_; }
@@ -108,6 +118,7 @@ class Conductor::Impl {
     opened_ = true;
     board_.open();
     ticker_.emplace(board_, scenario_, share_.devices, logbook_);
+    if (ferry_) ticker_->drive(*ferry_);
     progress_.say(fmt::format("{} device processes are running in {}{}", share_.devices.size(),
                               plan.folder.string(),
                               now > 0 ? fmt::format(", from {} s", now / kSecond) : ""));
@@ -173,6 +184,7 @@ class Conductor::Impl {
     next_tick_ = host_now() + kTick;
     if (now >= scenario_.settle) fleet_.start_metering();
     clients_.expire();
+    lag_.look();
     fleet_.take_start_requests();
     console_.serve();
     if (peers_) peers_->tick(stage_.wants_answers(now));
@@ -211,10 +223,6 @@ class Conductor::Impl {
 
   /// Sleeps until there is input or it is time, and handles the input.
   void wait(HostTime until) {
-    if (opened_) {
-      lag_.look(peers_ ? &*peers_ : nullptr);
-      until = std::min(until, lag_.next_look());
-    }
     std::array<pollfd, 4> inputs = {{{clients_.fd(), POLLIN, 0},
                                      {fleet_.news_fd(), POLLIN, 0},
                                      {signals_.fd(), POLLIN, 0},
@@ -312,6 +320,7 @@ class Conductor::Impl {
   Stage stage_;
   Console console_;
   std::optional<Peers> peers_;
+  std::optional<Ferry> ferry_;
   std::optional<Ticker> ticker_;
   LagWatch lag_{board_, scenario_, share_.devices};
   bool opened_ = false;

@@ -51,18 +51,29 @@ void spread(const Mine& mine, std::size_t hosts, std::vector<HostIndex>& homes) 
   }
 }
 
-/// Each goes to the host in whose district it drives longest, as every frame between hosts is a datagram.
+/// Each goes to the host in whose district it drives longest, of those that lack their even share.
 void follow_vehicles(Mine mine, std::size_t hosts, std::vector<HostIndex>& homes) {
   constexpr Nanos kLooks = 64;
   const Scenario& scenario = mine.scenario();
   mine.plan(scenario.duration);
+  std::vector<std::tuple<std::size_t, DeviceNumber, HostIndex>> wishes;
   for (DeviceNumber vehicle = scenario.layout.fixed_devices(); vehicle < scenario.devices(); ++vehicle) {
     std::vector<std::size_t> met(hosts);
     for (Nanos look = 0; look < kLooks; ++look) {
       for (const Link& link : mine.links_from(vehicle, scenario.duration / kLooks * look, {}))
         ++met[homes[link.to]];
     }
-    homes[vehicle] = static_cast<HostIndex>(std::ranges::max_element(met) - met.begin());
+    for (HostIndex host = 0; host < static_cast<HostIndex>(hosts); ++host)
+      wishes.emplace_back(met[host], vehicle, host);
+  }
+  std::ranges::sort(wishes, std::greater());
+  std::vector<std::size_t> room(hosts, (scenario.mine.vehicles + hosts - 1) / hosts);
+  std::vector<bool> placed(homes.size());
+  for (const auto& [met, vehicle, host] : wishes) {
+    if (placed[vehicle] || room[host] == 0) continue;
+    placed[vehicle] = true;
+    --room[host];
+    homes[vehicle] = host;
   }
 }
 
@@ -129,12 +140,13 @@ std::vector<HostIndex> place_devices(const Mine& mine, std::size_t hosts, Placem
 std::vector<std::uint16_t> assign_ports(const std::vector<Host>& hosts, const std::vector<HostIndex>& homes) {
   std::vector<std::uint16_t> last;
   last.reserve(hosts.size());
-  for (const Host& host : hosts) last.push_back(host.port);
+  for (const Host& host : hosts) last.push_back(host.ferry_port());
   std::vector<std::uint16_t> ports;
   ports.reserve(homes.size());
   for (const HostIndex home : homes) {
     ports.push_back(++last[home]);
-    if (ports.back() == 0) throw BadInput(hosts[home].name + ": its devices' ports would pass 65535");
+    if (ports.back() <= hosts[home].port)
+      throw BadInput(hosts[home].name + ": its devices' ports would pass 65535");
   }
   for (std::size_t a = 0; a < hosts.size(); ++a) {
     for (std::size_t b = 0; b < a; ++b) {

@@ -19,7 +19,9 @@ inline constexpr std::size_t kMaxHosts = 1024;
 struct Host {
   std::string name;                   ///< As the list has it, with any port.
   std::uint32_t address = 0;          ///< IPv4, in network order.
-  std::uint16_t port = kDefaultPort;  ///< The conductor's. Its devices take the next ones.
+  std::uint16_t port = kDefaultPort;  ///< The conductor's. Its ferry and its devices take the next ones.
+
+  [[nodiscard]] std::uint16_t ferry_port() const { return static_cast<std::uint16_t>(port + 1); }
 };
 
 /// Reads one `name[:port]` a line, and resolves the names. Throws BadInput, naming the line and the cause.

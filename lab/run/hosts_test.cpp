@@ -34,9 +34,9 @@ TEST(Hosts, ABadListNamesTheLineAndTheCause) {
 TEST(Hosts, PortsThatOverlapOrOverflowAreRefused) {
   const std::vector<HostIndex> homes = {0, 1, 0, 1};
   const auto ports = [&](const char* list) { return assign_ports(parse_hosts(list, "list"), homes); };
-  EXPECT_THAT(ports("127.0.0.1:10\n127.0.0.1:13"), testing::ElementsAre(11, 14, 12, 15));
-  EXPECT_THAT([&] { ports("127.0.0.1:10\n127.0.0.1:12"); }, refused_with("same address"));
-  EXPECT_THAT([&] { ports("127.0.0.1:65534\n127.0.0.2"); }, refused_with("65535"));
+  EXPECT_THAT(ports("127.0.0.1:10\n127.0.0.1:14"), testing::ElementsAre(12, 16, 13, 17));
+  EXPECT_THAT([&] { ports("127.0.0.1:10\n127.0.0.1:13"); }, refused_with("same address"));
+  EXPECT_THAT([&] { ports("127.0.0.1:65533\n127.0.0.2"); }, refused_with("65535"));
 }
 
 TEST(Hosts, SpreadingPutsNoTwoOfANeighbourhoodOnOneHost) {

@@ -3,32 +3,20 @@
 #include <fmt/core.h>
 
 namespace meshtime::lab::processes {
-namespace {
 
-// Spans of host time.
-constexpr Nanos kLookAlone = 100 * kMillisecond;
-constexpr Nanos kLookAmongHosts = 5 * kMillisecond;
-/// The devices of one host run no further than this ahead of those of a host that is behind.
-constexpr Nanos kHostsApart = 25 * kMillisecond;
-
-}  // namespace
-
-void LagWatch::look(Peers* peers) {
-  const Nanos apart = board_->true_span(kHostsApart);
-  if (peers != nullptr) board_->pace().held_to = peers->slowest() + apart;
-  if (host_now() < next_look_) return;
-  next_look_ = host_now() + (peers != nullptr && lockstep_.in_force() ? kLookAmongHosts : kLookAlone);
+void LagWatch::look() {
   const Nanos now = board_->now();
   behind_ = lockstep_.behind(devices_, now);
   most_behind_ = std::max(most_behind_, behind_);
+  last_share_ += ((board_->pace().is_last ? 1 : 0) - last_share_) / 100;
   if (behind_ >= kSecond) last_behind_ = now;
-  const bool late = behind_ > apart;
-  if (peers != nullptr && (std::exchange(told_behind_, late) || late))
-    peers->tell_behind(late ? now - behind_ : kForever);
 }
 
 std::string LagWatch::now_behind() const {
-  return behind_ < kSecond ? "" : fmt::format("; the devices are {} s behind", behind_ / kSecond);
+  if (behind_ < kSecond) return {};
+  const std::string blame =
+      fmt::format(", and another host is slower {:.0f}% of the time", 100 * (1 - last_share_));
+  return fmt::format("; the devices are {} s behind{}", behind_ / kSecond, last_share_ < 1 ? blame : "");
 }
 
 std::string LagWatch::ever_behind(HostIndex host) const {

@@ -1,22 +1,21 @@
 // How far one host's devices in lockstep are behind true time.
 #pragma once
 
+#include <string>
+
 #include "lab/device/lockstep.h"
-#include "lab/run/peers.h"
+#include "lab/run/hosts.h"
 
 namespace meshtime::lab::processes {
 
-/// It also holds this host's devices back while another host's are behind. Otherwise the links between the
-/// two would break, and an overloaded host would pass for a partition.
 class LagWatch {
  public:
   /// The board and the devices must outlive it.
   LagWatch(const Board& board, const Scenario& scenario, std::span<const DeviceNumber> devices)
       : board_(&board), lockstep_(board, scenario), devices_(devices) {}
 
-  /// Call it at `next_look`, and after messages from other hosts. `peers` is null on one machine.
-  void look(Peers* peers);
-  [[nodiscard]] HostTime next_look() const { return next_look_; }
+  /// Call it several times a second.
+  void look();
 
   /// For the line of progress, and for the report. Each is empty unless the lag is, or was, a second or more.
   [[nodiscard]] std::string now_behind() const;
@@ -26,11 +25,10 @@ class LagWatch {
   const Board* board_;
   Lockstep lockstep_;
   std::span<const DeviceNumber> devices_;
-  HostTime next_look_;
   Nanos behind_ = 0;
   Nanos most_behind_ = 0;
   Nanos last_behind_ = 0;
-  bool told_behind_ = false;
+  double last_share_ = 1;  ///< Of its latest looks, those at which no other host was as far behind.
 };
 
 }  // namespace meshtime::lab::processes

@@ -12,7 +12,7 @@
 namespace meshtime::lab::processes {
 namespace {
 
-constexpr std::uint8_t kVersion = 3;
+constexpr std::uint8_t kVersion = 4;
 constexpr std::size_t kSamples = 32;
 constexpr std::size_t kWidthsEach = 64;
 constexpr std::size_t kLongestDatagram = 65'507;
@@ -24,8 +24,6 @@ constexpr Nanos kCallEvery = 175 * kMillisecond;
 constexpr Nanos kStartDelay = 2 * kSecond;
 /// Smaller errors of the clock are left, so that it seldom changes.
 constexpr Nanos kLeastStep = 50 * kMicrosecond;
-/// A host that is cut off, or loses power, holds the others up no longer than this.
-constexpr Nanos kLagMemory = 500 * kMillisecond;
 /// Calls that are no further apart than this reach each host twice within `kHostSilence`.
 constexpr Nanos kLateCall = kHostSilence / (2 * kCallsEachHost);
 constexpr Nanos kFresh = 2 * kSecond;
@@ -64,11 +62,10 @@ struct Peers::Message {
   std::optional<Cue> cue;  ///< The first that the receiver is thought to lack.
   std::vector<Width> widths;
   std::vector<Stage::Turn> turns;
-  std::optional<Nanos> reached;  ///< Only while its devices are behind. It needs no reply.
 
   static void fields(auto& io, auto& v) {
     io(v.version, v.mine, v.from, v.reply, v.asked, v.waiting, v.elapsed, v.run, v.cues, v.cue_place, v.cue,
-       v.widths, v.turns, v.reached);
+       v.widths, v.turns);
   }
 };
 
@@ -127,7 +124,7 @@ void Peers::take_messages() {
 
 void Peers::on_message(const Message& message) {
   const std::string& name = plan_->hosts[message.from].name;
-  if (!message.reply && !message.reached) {
+  if (!message.reply) {
     Message reply = this->message();
     reply.reply = true;
     reply.asked = message.asked;
@@ -162,26 +159,6 @@ void Peers::on_message(const Message& message) {
   Contact& contact = contacts_[message.from];
   contact.heard = now;
   if (std::exchange(contact.lost, false)) log_touch(*epoch_, message.from, now, true);
-  if (!message.reached) return;
-  contact.reached = *message.reached;
-  contact.reached_told = now;
-}
-
-void Peers::tell_behind(Nanos reached) {
-  Message news = message();
-  news.reached = reached;
-  for (std::size_t host = 0; host < contacts_.size(); ++host) {
-    if (host != plan_->self) send(static_cast<HostIndex>(host), news);
-  }
-}
-
-Nanos Peers::slowest() const {
-  Nanos slowest = kForever;
-  const HostTime stale = host_now() - kLagMemory;
-  for (const Contact& contact : contacts_) {
-    if (contact.reached_told > stale) slowest = std::min(slowest, contact.reached);
-  }
-  return slowest;
 }
 
 void Peers::on_reply(const Message& reply) {

@@ -32,12 +32,7 @@ class Peers {
   void take_messages();
   /// Call it about every 50 ms, from when this host's devices are ready. Throws BadInput past its patience.
   void tick(bool wants_answers);
-  /// Tells the others the true time that this host's devices have reached. Call it often while they are
-  /// behind, and then with `kForever`.
-  void tell_behind(Nanos reached);
 
-  /// The least that any other host has lately told, or `kForever`.
-  [[nodiscard]] Nanos slowest() const;
   /// Present once the hosts have agreed on it. Its origin then moves only earlier, to keep up with the host
   /// whose clock runs fastest. So true time never goes back, and no host's clock is needed.
   [[nodiscard]] const std::optional<Epoch>& epoch() const { return epoch_; }
@@ -54,8 +49,6 @@ class Peers {
   struct Contact {
     std::optional<HostTime> heard;
     bool lost = false;
-    Nanos reached = kForever;
-    HostTime reached_told;
   };
 
   [[nodiscard]] Message message() const;

@@ -17,6 +17,7 @@ struct Plan {
   HostIndex self = 0;
   Placement placement = Placement::district;
   Nanos patience = 300 * kSecond;  ///< How long to wait for the other hosts.
+  Nanos delay = 0;                 ///< Added to frames for other hosts.
   bool quiet = false;
 
   [[nodiscard]] HostIndex host_count() const {

@@ -26,9 +26,12 @@ std::uint32_t listening_address(const Plan& plan) {
 /// Fills in the board's routes, and returns this host's devices.
 std::vector<DeviceNumber> route(const Plan& plan, const std::vector<HostIndex>& homes, const Board& board) {
   const auto ports = plan.hosts.empty() ? std::vector<std::uint16_t>{} : assign_ports(plan.hosts, homes);
+  const Cast cast(plan.scenario);
   std::vector<DeviceNumber> devices;
   for (DeviceNumber device = 0; device < homes.size(); ++device) {
     Route& route = board.route(device);
+    route.id = cast.id_of(device);
+    route.host = homes[device];
     route.local = homes[device] == plan.self;
     route.fixed = !plan.hosts.empty();
     const bool by_loopback = route.local && board.bind_address() == htonl(INADDR_ANY);

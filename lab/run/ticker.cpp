@@ -14,6 +14,7 @@ constexpr std::size_t kDevicesEachThread = 512;
 // Spans of host time.
 constexpr Nanos kTickInLockstep = kMillisecond;
 constexpr Nanos kTick = 20 * kMillisecond;
+constexpr Nanos kFerryTick = 250 * kMicrosecond;
 constexpr Nanos kStall = 50 * kMillisecond;
 
 /// A gap between ticks may be a pause, which excuses the devices, or an overload, which does not. The kernel
@@ -66,6 +67,17 @@ Ticker::Ticker(const Board& board, const Scenario& scenario, std::span<const Dev
       }
     });
   }
+}
+
+void Ticker::drive(Ferry& ferry) {
+  threads_.emplace_back([this, &ferry](const std::stop_token& stop) {
+    ask_for_short_turns();
+    // It is never woken by a datagram, as thousands come in a second.
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::nanoseconds(kFerryTick))) {
+      ferry.land(board_->now());
+      ferry.cross(board_->now());
+    }
+  });
 }
 
 void Ticker::note_tick(Nanos now, Nanos starved) const {

@@ -4,7 +4,7 @@
 #include <thread>
 #include <vector>
 
-#include "lab/device/lockstep.h"
+#include "lab/device/ferry.h"
 #include "lab/run/logbook.h"
 
 namespace meshtime::lab::processes {
@@ -16,6 +16,9 @@ class Ticker {
   /// The board's clock must be set. All the arguments must outlive it.
   Ticker(const Board& board, const Scenario& scenario, std::span<const DeviceNumber> devices,
          Logbook& logbook);
+
+  /// Runs it on one more thread. It must outlive this.
+  void drive(Ferry& ferry);
 
  private:
   /// `starved` is the host time for which the thread has waited for a processor since its last tick.
