@@ -10,6 +10,7 @@
 #include "device/log/log_report.h"
 #include "device/log/requests.h"
 #include "device/log/time_source.h"
+#include "device/net/join_request.h"
 #include "device/record/checkpoint.h"
 
 namespace meshtime {
@@ -83,6 +84,10 @@ class Log {
   void on_archive_changed(Uptime now);
   std::optional<DeviceId> on_cable(ByteView bytes, Uptime now);
   [[nodiscard]] std::optional<MineReport> mine_report(Uptime now) const;
+
+  // See `net::JoinRelay`.
+  bool ask_to_admit(std::span<const PublicKey> keys, Uptime now);
+  std::vector<JoinRequest> take_join_requests();
 
   /// For what the network does that has nothing to do with records.
   void use_network(const std::function<void(net::Net&)>& use, Uptime now);

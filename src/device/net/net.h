@@ -3,6 +3,7 @@
 
 #include "device/net/gateway/errands.h"
 #include "device/net/gateway/gateway.h"
+#include "device/net/join_relay.h"
 
 namespace meshtime::net {
 
@@ -45,6 +46,7 @@ class Net {
   HealthWave wave{context_, routes, forwarder};
   QuestionRelay questions{context_, routes, [this](bool in_detail) { return checkup(in_detail); }};
   std::optional<Gateway> gateway;
+  JoinRelay joining{context_, routes, gateway};
   std::optional<Errands> errands;  ///< Whenever there is a gateway.
 };
 

@@ -5,6 +5,7 @@
 
 #include "host/daemon/alarm_desk.h"
 #include "host/daemon/client_server.h"
+#include "host/daemon/join_list.h"
 #include "host/daemon/log_desk.h"
 #include "host/daemon/neighbour_watch.h"
 #include "host/daemon/platform.h"
@@ -22,6 +23,7 @@ class FrontDesk {
   void finish(StampResult result);
   /// Takes the result if it is a collector's, and says whether it was.
   bool finish(DiskResult& result) { return logs_.finish(result); }
+  void list_newcomers();
   /// See `AlarmDesk::run`.
   void post_alarms() { alarms_.run(); }
   void keep_listening() { clients_.keep_listening(); }
@@ -47,6 +49,7 @@ class FrontDesk {
   void handle(const ReplyTo& to, const ipc::AskMine& request);
   void handle(const ReplyTo& to, const ipc::AskRoster& request);
   void handle(const ReplyTo& to, const ipc::AskReport& request);
+  void handle(const ReplyTo& to, const ipc::AskNewcomers& request);
   void handle(const ReplyTo& to, const ipc::OfferRoster& request);
   void handle(const ReplyTo& to, const ipc::AskCensus& request);
   void handle(const ReplyTo& to, const ipc::AskAfar& request);
@@ -64,6 +67,7 @@ class FrontDesk {
   LogDesk logs_;
   AlarmDesk alarms_;
   NeighbourWatch neighbours_;
+  JoinList newcomers_;
   std::unordered_map<std::uint64_t, Pending> pending_;
   std::uint64_t last_ticket_ = 0;
   Counter arrived_;  ///< When the request in hand was read.
