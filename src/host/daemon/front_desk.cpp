@@ -63,7 +63,8 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
   std::uint32_t index = 0;
   for (const ipc::Event& event : request.events) {
     const bool looks_up = event.at && event.at->boot == ipc::kNoBoot;
-    const auto ticket = admit({to, index++, !looks_up, request.want_records, event.retry_key.has_value()});
+    const auto ticket =
+        admit({to, index++, !looks_up, request.want_records, event.retry_key.has_value(), event.urgent});
     if (!ticket) continue;
     const bool is_captured = event.at && (!event.at_call || event.at->boot == device_.boot());
     const ipc::Captured at = is_captured ? *event.at : ipc::Captured{arrived_, device_.boot()};
@@ -188,7 +189,8 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::OfferRoster& request) {
 }
 
 std::optional<std::uint64_t> FrontDesk::admit(const Pending& pending) {
-  if (pending_.size() >= ipc::kMaxPending) {
+  // A flood of ordinary stamps must not shut an alarm out.
+  if (pending_.size() >= ipc::kMaxPending + (pending.urgent ? ipc::kMaxBatch : 0)) {
     // A retry key that has not been looked up may have a stamp already.
     conclude(pending,
              {.error = fmt::format("the device is busy with {} requests: try again", ipc::kMaxPending),

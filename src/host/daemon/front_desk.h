@@ -37,6 +37,7 @@ class FrontDesk {
     bool is_stamp = false;
     bool want_record = true;
     bool keyed = false;
+    bool urgent = false;
   };
 
   void take(std::uint64_t client, const ipc::Request& request, Counter arrived);
