@@ -63,6 +63,23 @@ TEST(Carrying, ALostAnswerOrBatchIsNoticedInSecondsAndOnlyALostBatchGoesAgain) {
   }
 }
 
+TEST(Carrying, LaterStampsDoNotWaitForAnswersThatAreLostOnCrowdedAir) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    Tunnel mesh(seed);
+    bool answers = true;
+    mesh.filter(5, 6, [&](net::Packet& packet) {
+      packet.crowded = packet.topic == Topic::answer;
+      return answers || packet.topic != Topic::answer;
+    });
+    for (int turn = 0; turn < 4; ++turn) {
+      const StampResult issued = mesh.await(mesh.stamp(Tunnel::kEnd));
+      mesh.run(11 * kSecond);
+      answers = false;
+      EXPECT_EQ(mesh.archived(1, {issued}), 1U) << seed << ", " << turn;
+    }
+  }
+}
+
 TEST(Carrying, ARelayThatSwallowsEveryUploadLeavesNoStampExposedForAMinute) {
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {
     Tunnel mesh(seed);
@@ -135,6 +152,64 @@ TEST(Alarm, AFloodFromOneOriginOrUnderManyNamesLeavesOthersTheirRation) {
       EXPECT_TRUE(turn % 1000 != 0 || ration.admits(names == 1 ? 1 : 2, 7, 400, now)) << turn;
     }
     EXPECT_LE(admitted, names == 1 ? 46 : 226);
+  }
+}
+
+TEST(Alarm, KeepsItsClassWhileALiarMakesUpOriginsAndReplaysItsWarrant) {
+  Tunnel mesh(1);
+  std::optional<net::Packet> overheard;
+  std::map<bool, std::map<Priority, int>> arrived;  // By whether it has come through the liar.
+  constexpr DeviceId kLiar = 11;
+  mesh.filter(0, 1, [&](const net::Packet& packet) {
+    if (packet.topic != Topic::request || packet.behind.empty() || packet.body.size() < 200) return true;
+    const bool is_false = net::contains(packet.behind, kLiar);
+    ++arrived[is_false][packet.priority];
+    if (!is_false) overheard = packet;
+    return !is_false;
+  });
+  for (int turn = 0; turn < 400; ++turn) {
+    if (turn % 100 == 50) mesh.alarm();
+    net::Packet forged = overheard.value_or(net::Packet{.priority = Priority::alarms});
+    forged.heading = {.rule = net::Heading::Rule::inward};
+    if (turn % 8 != 0) forged.body.resize(600);
+    forged.behind = {turn % 4 == 0 ? Tunnel::kEnd : static_cast<DeviceId>(100 + turn)};
+    Writer out;
+    net::write_packet(out, forged, true);
+    mesh.nodes[10].log->on_message(kLiar, MessageKind::record, out.view(), mesh.nodes[10].now());
+    mesh.run(kSecond / 5);
+  }
+  EXPECT_EQ(mesh.uplink().archived, 4U);
+  EXPECT_GE(arrived[false][Priority::alarms], 4);
+  EXPECT_EQ(arrived[false][Priority::health], 0);
+  EXPECT_LT(arrived[true][Priority::alarms], arrived[true][Priority::health]);
+}
+
+TEST(Alarm, ReachesTheOtherGatewayInSecondsIfTheNearerOrTheWayToItHasJustBeenLost) {
+  for (std::uint64_t seed = 1; seed <= 9; ++seed) {
+    LogMesh mesh(14, seed, {0, 13}, 2);
+    mesh.run(50 * kSecond + mesh.random.below(kHealthPeriod));
+    if (seed % 3 == 0) mesh.stop(0);
+    if (seed % 3 == 1) mesh.nodes[0].log->set_cable(false, mesh.nodes[0].now());
+    if (seed % 3 == 2) mesh.is_parted = [](DeviceId a, DeviceId b) { return (a < 2) != (b < 2); };
+    LogMesh::Node& node = mesh.nodes[5];
+    node.log->stamp({.ticket = 1, .at = node.counter(), .urgent = true}, node.now());
+    mesh.run(5 * kSecond);
+    EXPECT_EQ(mesh.archived(13, {mesh.results[1]}), 1U) << seed;
+  }
+}
+
+TEST(Alarm, RestartsDoNotRefillItsRation) {
+  LogMesh mesh(3);
+  LogMesh::Node& node = mesh.nodes[0];
+  for (const Nanos ration : {kUrgentAtOnce, kUrgentAfterARestart, kUrgentAfterARestart}) {
+    int urgent = 0;
+    for (int turn = 0; turn < 10; ++turn) {
+      node.log->stamp({.ticket = ++mesh.last_ticket, .at = node.counter(), .urgent = true}, node.now());
+      urgent += mesh.await(mesh.last_ticket).urgent ? 1 : 0;
+    }
+    EXPECT_EQ(urgent, ration);
+    mesh.start(0);
+    mesh.run(kSecond);
   }
 }
 

@@ -29,6 +29,7 @@ struct Log::Parts {
 
   void on_loaded() {
     keys.open();
+    issuer.on_loaded();
     store.has_lost_rows() ? scrubber.hurry() : scrubber.start();
     near.wake();
     mover.wake();
@@ -92,7 +93,7 @@ struct Log::Parts {
   }
 
   void on_shrunk(DeviceId neighbour) {
-    watch.doubt(neighbour);
+    watch.on_shrunk(neighbour);
     near.on_shrunk(neighbour);
   }
 

@@ -20,6 +20,7 @@ inline constexpr Nanos kInDoubtAfter = 20 * kSecond;
 /// A device's ration of urgent stamps: so many at once, and one more for each such span.
 inline constexpr Nanos kUrgentAtOnce = 8;
 inline constexpr Nanos kUrgentEvery = 10 * kSecond;
+inline constexpr Nanos kUrgentAfterARestart = 2;
 
 /// As the boot of a request: its retry key is only looked up.
 inline constexpr BootId kOnlyLookUp = 0;

@@ -1,11 +1,13 @@
 // How much a relay lets go ahead of stamps as alarms.
 #pragma once
 
-#include "device/net/context.h"
+#include "device/net/packet.h"
 
 namespace meshtime::net {
 
-/// An origin is only the word of the neighbour that brings its packet, so each neighbour has a ration too.
+/// An origin is only the word of the neighbour that brings its packet, so each neighbour has a ration too. A
+/// liar further out can use that up. An alarm then keeps its class by its *warrant*: its origin's signature,
+/// under a round of its gateway's.
 class AlarmRation {
  public:
   static constexpr Nanos kCredit = 30 * kSecond;
@@ -13,23 +15,21 @@ class AlarmRation {
   static constexpr Nanos kByteOfANeighbour = kMillisecond;
   static constexpr std::size_t kMaxAccounts = 512;
 
+  static Bytes warrant_for(const Packet& own, const Route& route, const Context& context);
+
   /// True if the packet is within both rations, which then pay for it.
-  bool admits(DeviceId neighbour, DeviceId origin, std::size_t bytes, Uptime now) {
-    std::erase_if(paid_at_, [&](const auto& account) { return account.second <= now; });
-    if (paid_at_.size() >= kMaxAccounts) return false;
-    Uptime& of_origin = paid_at_.try_emplace({neighbour, origin}, now).first->second;
-    Uptime& of_neighbour = paid_at_.try_emplace({neighbour, std::nullopt}, now).first->second;
-    if (std::max(of_origin, of_neighbour) - now >= kCredit) return false;
-    of_origin = of_origin + kPacketOfAnOrigin;
-    of_neighbour = of_neighbour + static_cast<Nanos>(std::max(bytes, kLeastBytes)) * kByteOfANeighbour;
-    return true;
-  }
+  bool admits(DeviceId neighbour, DeviceId origin, std::size_t bytes, Uptime now);
+  /// True if its warrant is sound, recent, new here, and within the ration of its signer.
+  bool honours(const Packet& packet, const Route& route, const Context& context);
 
  private:
-  /// So one neighbour cannot take all the accounts.
-  static constexpr std::size_t kLeastBytes = 200;
-
   std::map<std::pair<DeviceId, std::optional<DeviceId>>, Uptime> paid_at_;
+  struct Honoured {
+    DeviceId origin = 0;
+    std::uint32_t signature = 0;  ///< Its start.
+    Uptime paid_at;
+  };
+  std::vector<Honoured> honoured_;
 };
 
 }  // namespace meshtime::net

@@ -40,8 +40,14 @@ bool is_own(const Packet& packet, std::uint8_t serial) {
 }  // namespace
 
 void Forwarder::send(Packet packet, Nanos linger) {
-  if (is_own(packet, packet.serial))
-    windows_.on_sent(packet, context_.now, packet.body.size() > context_.usual_bytes() * 7 / 8);
+  if (is_own(packet, packet.serial)) {
+    const std::size_t usual = context_.usual_bytes();
+    const std::size_t bytes = packet.priority == Priority::exposed ? packet.body.size() : usual;
+    windows_.on_sent(packet, context_.now, packet.body.size() > usual * 7 / 8,
+                     1 + bytes * Windows::kPartsOfABatch / usual);
+  }
+  if (const Route* route = packet.has_warrant() ? routes_.find(packet.heading.gateway) : nullptr)
+    packet.warrant = AlarmRation::warrant_for(packet, *route, context_);
   send_for(std::nullopt, std::move(packet), linger);
 }
 
@@ -123,7 +129,10 @@ Priority Forwarder::class_of(const Packet& packet, DeviceId cause) {
   const DeviceId origin = !packet.behind.empty() ? packet.behind.front()
                           : ahead.empty()        ? context_.self()
                                                  : ahead.back();
-  if (packet.priority == Priority::alarms && alarms_.admits(cause, origin, size_of(packet), context_.now))
+  const Route* route = packet.has_warrant() ? routes_.find(packet.heading.gateway) : nullptr;
+  if (packet.priority == Priority::alarms &&
+      (alarms_.admits(cause, origin, size_of(packet), context_.now) ||
+       (route != nullptr && alarms_.honours(packet, *route, context_))))
     return Priority::alarms;
   return std::max(packet.priority, direct ? Priority::stamps : Priority::health);
 }
@@ -174,8 +183,8 @@ std::optional<Step> Forwarder::next_step(const Waiting& waiting) const {
   const Packet& packet = waiting.packet;
   const Heading& heading = packet.heading;
   if (!heading.ahead.empty()) {
-    // An answer that is lost costs its whole journey.
-    const bool insists = packet.topic == Topic::answer && packet.priority != Priority::stamps &&
+    // An answer that is lost costs its whole journey, and a failure a long wait.
+    const bool insists = packet.topic != Topic::request && packet.priority != Priority::stamps &&
                          is_heard(heading.ahead.front());
     const std::size_t tries = insists ? kMaxTries : 1;
     // One that has just asked may not have been heard here yet.

@@ -11,8 +11,10 @@ inline constexpr std::size_t kMaxHopsAway = 24;
 inline constexpr std::size_t kMaxPath = 2 * std::size_t{kMaxHops};
 inline constexpr Nanos kOldestAge = 2 * kClearWithin;
 inline constexpr std::size_t kMaxLaterBytes = 32;
+inline constexpr std::size_t kMaxWarrantBytes = 10 + sizeof(Signature);
 /// The most that a packet's body holds, however long its path.
-inline constexpr std::size_t kMaxBodyBytes = kMaxMessageBytes - 2 * kMaxPath - kMaxLaterBytes - 16;
+inline constexpr std::size_t kMaxBodyBytes =
+    kMaxMessageBytes - 2 * kMaxPath - kMaxLaterBytes - kMaxWarrantBytes - 16;
 
 /// How each device finds the next.
 struct Heading {
@@ -56,8 +58,12 @@ struct Packet {
   /// Of an exposed request: that of its oldest entry when it was sent, up to `kOldestAge`. The older go
   /// first.
   Nanos age = 0;
-  Bytes later;  ///< Fields of a later version, which relays pass on.
+  Bytes later;    ///< Fields of a later version, which relays pass on.
+  Bytes warrant;  ///< Of an alarm on its way in. See `AlarmRation`.
 
+  [[nodiscard]] bool has_warrant() const {
+    return priority == Priority::alarms && heading.rule == Heading::Rule::inward;
+  }
   /// A packet that goes back the way this one came.
   [[nodiscard]] Packet reply(Topic what, Bytes bytes = {}) const;
 };

@@ -13,6 +13,8 @@ constexpr Nanos kCostOfRound = kHealthPeriod / 2;
 constexpr Nanos kRoundCredit = 4 * kCostOfRound;
 constexpr int kMostTellings = 5;  // Of an advert, until a device further out is heard to pass it on.
 constexpr int kMostCorrections = 3;
+/// At a start new neighbours come one after another, and share a telling.
+constexpr Nanos kTellAgainWithin = 3 * kSecond;
 
 }  // namespace
 
@@ -67,7 +69,9 @@ void Routes::correct(Route& route) {
 
 void Routes::tell_again() {
   for (Route& route : routes_) {
-    if (context_.now - route.heard < kHealthPeriod && !route.passing_on.next_timer().is_set()) pass_on(route);
+    if (context_.now - route.heard < kHealthPeriod && !route.passing_on.next_timer().is_set() &&
+        !context_.is_vehicle(context_.self()) && route.advert.hops < kMaxHops)
+      route.passing_on.reset(kTellAgainWithin, 2, context_.now, context_.random);
   }
 }
 
@@ -106,10 +110,14 @@ void Routes::follow_roster() {
 
 void Routes::run() {
   for (Route& route : routes_) {
-    if (!route.passing_on.take(context_.now, context_.random)) continue;
+    const bool is_due = route.passing_on.take(context_.now, context_.random);
+    if (!is_due && !route.withheld) continue;
     const auto better = std::count_if(routes_.begin(), routes_.end(),
                                       [&](const Route& other) { return is_better(other, route); });
-    if (static_cast<std::size_t>(better) >= kPassedOn && route.advert.hops > 0) continue;
+    route.withheld = static_cast<std::size_t>(better) >= kPassedOn && route.advert.hops > 0;
+    // Nearer gateways have been lost, and those further out must not wait for this one's next round.
+    if (!is_due && !route.withheld && context_.now - route.heard < kOverdueAfter) pass_on(route);
+    if (!is_due || route.withheld) continue;
     const auto nearer =
         std::count_if(route.neighbours.begin(), route.neighbours.end(),
                       [&](const Route::Neighbour& each) { return each.hops < route.advert.hops; });

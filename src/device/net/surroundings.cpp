@@ -83,7 +83,8 @@ void Surroundings::refresh() {
       if (!vehicle_) tell_soon();
     } else if (!peer.vehicle && known_.size() < kMaxKnown) {
       const auto hears_it = [&](const Known& one) { return contains(heard_by(one.device), peer.device); };
-      if (!vehicle_ && std::ranges::none_of(known_, hears_it)) met_ = Meeting::stranger;
+      met_ = std::max(
+          met_, !vehicle_ && std::ranges::none_of(known_, hears_it) ? Meeting::stranger : Meeting::restarted);
       known_.push_back({.device = peer.device, .in_reach = now, .boot = peer.boot});
       changed = true;
     }

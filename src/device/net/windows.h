@@ -14,7 +14,8 @@ struct Allowance {
 
 /// Each rule and class has a window. Clean answers widen it, and marked or missing ones narrow it. Below one
 /// request it becomes a rest between requests, so any number of senders can share one relay. The rest is
-/// bounded, as a mark is only a relay's word.
+/// bounded, as a mark is only a relay's word. Small batches take only their part of a window, so one whose
+/// answer is late holds up no others.
 class Windows {
  public:
   static constexpr std::size_t kWidest = 4;
@@ -24,8 +25,10 @@ class Windows {
   static constexpr std::size_t kOfABusySender = 3;
   static constexpr Nanos kBearableTrip = 20 * kSecond;
 
+  static constexpr std::size_t kPartsOfABatch = 4;
+
   /// One that `is_full` has more waiting behind it.
-  void on_sent(const Packet& request, Uptime now, bool is_full = false);
+  void on_sent(const Packet& request, Uptime now, bool is_full = false, std::size_t parts = kPartsOfABatch);
   /// It does nothing unless the request is still out.
   void on_ended(std::uint8_t serial, bool crowded, Uptime now);
   /// Not set while the window is full. Bulk also waits out the rests of exposed records.
@@ -43,8 +46,10 @@ class Windows {
     Way way;
     Uptime sent;
     bool is_full = false;
+    std::size_t parts = 0;
   };
 
+  /// In whole batches.
   [[nodiscard]] std::size_t out_on(Way way) const;
 
   std::map<Way, Window> windows_;

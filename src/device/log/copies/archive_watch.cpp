@@ -110,7 +110,11 @@ void ArchiveWatch::on_round(const net::Advert& advert) {
     }
   }
   adopt_damaged();
-  for (const net::Missing& missing : advert.missing) adopt_missing(missing);
+  // After an outage all around are missed until their reports are in, and the gateway asks again for the
+  // rest.
+  if (!context_.on_battery() || archives_.steady_for() > 5 * kHealthPeriod / 2) {
+    for (const net::Missing& missing : advert.missing) adopt_missing(missing);
+  }
   look_at_ = context_.now;
 }
 
@@ -133,8 +137,9 @@ void ArchiveWatch::adopt_missing(const net::Missing& missing) {
     const LogStore::Logs logs = store_.logs_of(issuer);
     next = logs.end();
     // A neighbour that is heard here has one chance to send its own, with all their receipts. It may be deaf.
-    if (issuer == context_.self() ||
-        (!missing.alive && context_.peer(issuer) != nullptr && spared_.insert(issuer).second))
+    // On crowded air, its reports are more likely only late.
+    if (issuer == context_.self() || (!missing.alive && context_.peer(issuer) != nullptr &&
+                                      (archives_.is_crowded() || spared_.insert(issuer).second)))
       continue;
     for (const auto& [log, state] : logs) adopt(log);
   }

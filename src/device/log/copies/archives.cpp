@@ -9,6 +9,8 @@ namespace {
 /// After an outage, devices begin over this long.
 constexpr Nanos kStartSpread = 10 * kSecond;
 constexpr Nanos kLongQueues = 10 * kSecond;
+/// But for its hops.
+constexpr Nanos kAlarmAnsweredIn = 2 * kSecond;
 /// Other ways are longer, so the shortest is soon tried again, unless it keeps failing.
 constexpr Nanos kShortestDetour = 20 * kSecond;
 constexpr Nanos kLongestDetour = 320 * kSecond;
@@ -41,6 +43,7 @@ void Archives::on_round() {
     return outlet == Outlet::further
                ? void()
                : progress_.forgive(context_.now + context_.random.below(kStartSpread / 2));
+  disturbed_at_ = context_.now;
   // Cables often fail and return together. The last to fail, or the first back, must not draw the whole mine.
   progress_.rest_until(context_.now + context_.random.below(kStartSpread) +
                        (outlet == Outlet::further ? net::Routes::kOverdueAfter : 0));
@@ -48,13 +51,11 @@ void Archives::on_round() {
 
 bool Archives::flows() const {
   const net::Route* route = first();
-  // Adverts get through queues, but not through a fall.
-  if (route == nullptr || (context_.now - route->heard > net::Routes::kOverdueAfter &&
-                           progress_.silence(context_.now) > kLongQueues))
-    return false;
-  // One lost request says nothing, and in long queues several are lost.
-  return (progress_.failures() < 2 || (replicator_.is_crowded() && !is_shut_ && progress_.failures() < 4)) &&
-         (outlet_ == Outlet::nearest || progress_.flows(context_.now));
+  if (route == nullptr || (outlet_ != Outlet::nearest && !progress_.flows(context_.now))) return false;
+  // Crowded air loses answers and adverts alike, so only a relay's word shows a fall.
+  if (is_crowded()) return progress_.failures() < 2 || !is_shut_;
+  return progress_.failures() < 2 && (context_.now - route->heard <= net::Routes::kOverdueAfter ||
+                                      progress_.silence(context_.now) <= kLongQueues);
 }
 
 const net::Route* Archives::first() const {
@@ -82,11 +83,21 @@ std::optional<DeviceId> Archives::first_relay() const {
   return step ? std::optional(step->to) : std::nullopt;
 }
 
+Nanos Archives::send_alarm(Replicator::Job job, unsigned turn, Done done) {
+  const std::vector<const net::Route*> routes = usable();
+  const net::Route& route = *routes.at(turn % routes.size());
+  const Nanos wait = kAlarmAnsweredIn + route.advert.hops * replicator_.calm_hop();
+  job.heading.lane.number = static_cast<std::uint8_t>(turn / routes.size() % net::Lane::kCount);
+  job.patience = kLongQueues + 2 * wait;
+  send(std::move(job), route, std::move(done));
+  return wait;
+}
+
 void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
   if (progress_.failures() == 0 && context_.now >= calm_at_) attempt_ = 0;
   const DeviceId gateway = route.advert.gateway;
-  const auto lane =
-      static_cast<std::uint8_t>(attempt_ == 0 ? 0 : 1 + (attempt_ - 1) % (net::Lane::kCount - 1));
+  const unsigned turn = attempt_ + job.heading.lane.number;
+  const auto lane = static_cast<std::uint8_t>(turn == 0 ? 0 : 1 + (turn - 1) % (net::Lane::kCount - 1));
   job.heading = {net::Heading::Rule::inward, {}, gateway, job.heading.onward, {lane}};
   progress_.begin(job, route.advert.hops, replicator_.calm_hop(), context_.now);
   const bool asks = job.request.everywhere;
@@ -132,6 +143,7 @@ void Archives::note_failure(bool by_the_gateway, bool by_a_relay) {
   progress_.on_failure(context_.now, context_.random);
   // A refusal is the gateway's own word, and a relay fails a request only once it has tried every way.
   is_shut_ = by_a_relay && progress_.failures() > 1;
+  if (is_shut_) disturbed_at_ = context_.now;
   const bool must_turn = (by_the_gateway || is_shut_) && usable().size() > 1;
   for (++attempt_; must_turn && is_for_the_next(attempt_) == is_for_the_next(attempt);) ++attempt_;
   if (attempt == 0) detour_for_ = std::clamp(4 * detour_for_, kShortestDetour, kLongestDetour);

@@ -32,12 +32,20 @@ class Archives {
 
   /// A gateway has begun a round.
   void on_round();
+  /// A way that failed may be open by then.
+  void reopen(Uptime then) {
+    if (progress_.failures() > 0) progress_.forgive(then);
+  }
+  [[nodiscard]] bool is_crowded() const { return replicator_.is_crowded(); }
   /// The way for an entry that no archive has. Null if there is none.
   [[nodiscard]] const net::Route* first() const;
   /// The way for some of these places, which one archive has. The rest are taken out. Null if there is none.
   [[nodiscard]] const net::Route* second_for(const LogState& state, RangeSet& places) const;
   /// Fills in the job's heading and patience. Neither of these calls `done` from within itself.
   void send(Replicator::Job job, const net::Route& route, Done done);
+  /// The same for alarms, whose turns go to each gateway in reach, and by other relays. Returns how long its
+  /// answer is worth waiting for. There must be a `first` way.
+  Nanos send_alarm(Replicator::Job job, unsigned turn, Done done);
   /// Asks every archive within reach, by cable or by radio, what it has of a log now. They read `span` again
   /// first. False if there is no gateway to ask.
   bool survey(const LogId& log, RangeSet::Range span, const RangeSet& compared, Done done);
@@ -45,6 +53,8 @@ class Archives {
   [[nodiscard]] const Progress& progress() const { return progress_; }
   /// Whether new entries are reaching an archive.
   [[nodiscard]] bool flows() const;
+  /// For how long gateways have been in reach as they are now.
+  [[nodiscard]] Nanos steady_for() const { return context_.now - disturbed_at_; }
   /// Whether one gateway alone answered for the last batch.
   [[nodiscard]] bool has_only_one_word() const { return vouched_ == Vouched::by_one; }
   /// The neighbour through which entries now go to a gateway.
@@ -64,6 +74,7 @@ class Archives {
   const net::Routes& routes_;
   unsigned attempt_ = 0;  ///< Picks the lane and the gateway. It stays while it works.
   Uptime calm_at_;        ///< When it may go back to the shortest way.
+  Uptime disturbed_at_;
   Nanos detour_for_ = 0;
   bool is_shut_ = false;  ///< A relay turned back the last of several requests that failed.
   Progress progress_;

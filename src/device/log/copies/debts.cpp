@@ -7,7 +7,9 @@ using To = CopyRule::To;
 
 RangeSet unarchived(const LogStanding& log) { return log.state.stored - log.archived; }
 
-RangeSet alarms(const LogStanding& log) { return log.exposed & log.state.urgent; }
+RangeSet alarms(const LogStanding& log) {
+  return log.state.urgent & (log.own ? unarchived(log) : log.exposed);
+}
 /// An accusation takes along the trails before it.
 RangeSet exposed_and_unarchived(const LogStanding& log) {
   return unarchived(log) & (log.stream == Stream::journal ? RangeSet(0, log.exposed.end()) : log.exposed);
@@ -32,6 +34,9 @@ Gathering briefly(const Terrain& terrain) {
 Gathering in_good_time(const Terrain& terrain) {
   return {1500 * kMillisecond, terrain.on_battery ? 25 * kSecond : 5 * kSecond};
 }
+Gathering at_leisure(const Terrain& terrain) {
+  return terrain.on_battery ? Gathering{kGatewaysChance} : in_good_time(terrain);
+}
 Gathering after_a_gateways_chance(const Terrain& terrain) {
   return terrain.gateway_flows ? Gathering{kGatewaysChance} : in_good_time(terrain);
 }
@@ -42,7 +47,7 @@ Gathering after_minutes(const Terrain& /*terrain*/) {
 /// A mark is only a relay's word, so it holds nothing up for ever.
 template <Gathering (*otherwise)(const Terrain&), Nanos minutes>
 Gathering on_spare_air(const Terrain& terrain) {
-  return terrain.crowded ? after_minutes<minutes>(terrain) : otherwise(terrain);
+  return terrain.spare ? otherwise(terrain) : Gathering{.first = minutes * 60 * kSecond, .halts = true};
 }
 
 }  // namespace
@@ -52,7 +57,7 @@ const std::array<CopyRule, kCopyRuleCount> kCopyRules{{
     {To::first_archive, Priority::alarms, alarms, in_a_moment, 0, false},
     {To::first_archive, Priority::exposed, exposed_and_unarchived, briefly},
     {To::far_holder, Priority::exposed, only_on_neighbours, after_a_gateways_chance},
-    {To::far_holder, Priority::bulk, on_one_gateways_word, on_spare_air<in_good_time, 10>, 48},
+    {To::far_holder, Priority::bulk, on_one_gateways_word, on_spare_air<at_leisure, 10>, 48},
     {To::first_archive, Priority::bulk, own_backlog<Stream::stamps>, briefly},
     {To::first_archive, Priority::bulk, adopted, at_once},
     {To::first_archive, Priority::bulk, own_backlog<Stream::journal>, on_spare_air<after_minutes<8>, 30>},

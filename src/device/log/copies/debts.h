@@ -15,7 +15,8 @@ inline constexpr Nanos kGatewaysChance = 28 * kSecond;
 struct Terrain {
   bool on_battery = false;
   bool gateway_flows = false;  ///< New entries are reaching an archive.
-  bool crowded = false;        ///< The air has none to spare.
+  bool crowded = false;        ///< Hops are slow.
+  bool spare = false;          ///< They have not been for a while, nor has the time been sought.
 };
 
 /// What this device is to a log.
@@ -46,6 +47,7 @@ struct Gathering {
   Nanos first = 0;     ///< The oldest waits this long,
   Nanos every = 0;     ///< and this long after the last that went.
   bool joins = false;  ///< Half-way through that, they go along with others that come by.
+  bool halts = false;  ///< None go until the air has had nothing to spare for `first`.
 };
 
 struct CopyRule {

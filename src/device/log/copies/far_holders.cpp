@@ -23,7 +23,17 @@ RangeSet FarHolders::hemmed_in(const LogId& log, const RangeSet& places) const {
       log.boot != context_.boot() && std::ranges::any_of(state.copies, &Copy::stopped_short);
   // A short copy adds little to an archive's.
   const RangeSet spared = ways_.is_enclosed().value_or(was_enclosed) ? places & state.archived() : RangeSet();
-  return surroundings_.knows_places() ? spared | ways_.share_out(state, places).hemmed_in : spared;
+  return surroundings_.knows_places() ? spared | ways_.share_out(state, places, at_rest(log)).hemmed_in
+                                      : spared;
+}
+
+// A vehicle finds new ends wherever it goes, and must not send its whole history to each.
+RangeSet FarHolders::at_rest(const LogId& log) const {
+  if (!moves()) return {};
+  const LogState& state = store_.state(log);
+  const bool is_current = log == LogId{context_.self(), context_.boot()};
+  return held_once(state.copies, Copy::Kind::far) &
+         RangeSet(0, is_current ? births_.first_since(context_.now - kClearWithin / 2) : state.end);
 }
 
 RangeSet FarHolders::in_doubt(const LogState& state) const {
@@ -40,8 +50,8 @@ RangeSet FarHolders::in_doubt(const LogState& state) const {
 }
 
 void FarHolders::send(Replicator::Job job, std::optional<DeviceId> inward, std::function<void()> done) {
-  FarWays::Shares shares =
-      ways_.share_out(store_.state(job.log), job.owed, progress_.failures() == 0 ? inward : std::nullopt);
+  FarWays::Shares shares = ways_.share_out(store_.state(job.log), job.owed, at_rest(job.log),
+                                           progress_.failures() == 0 ? inward : std::nullopt);
   ensure(!shares.legs.empty(), "an entry that is owed a far copy has a way");
   const Way way = shares.legs[0].way;
   job.owed = std::move(shares.legs[0].places);
@@ -61,6 +71,7 @@ void FarHolders::send(Replicator::Job job, std::optional<DeviceId> inward, std::
 void FarHolders::send_along(Replicator::Job job, Way way, std::function<void()> done) {
   const std::size_t onward = ways_.onward(way.first_hop);
   job.heading = {net::Heading::Rule::away, {way.first_hop}, 0, onward, {way.detour}};
+  job.patience = 0;
   progress_.begin(job, kUsualHops, replicator_.calm_hop(), context_.now);
   const LogId log = job.log;
   replicator_.start(
@@ -76,7 +87,7 @@ void FarHolders::send_along(Replicator::Job job, Way way, std::function<void()> 
 
 void FarHolders::conclude(Way way, const std::optional<Copy>& end, const std::function<void()>& done) {
   end ? progress_.on_answer(context_.now) : progress_.on_failure(context_.now, context_.random);
-  ways_.learn(way, end);
+  if (ways_.learn(way, end) && done && !moves()) explored_ = std::min(explored_, kEagerTurns / 2);
   if (done) done();
   on_ended_();
 }

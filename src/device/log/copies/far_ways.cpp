@@ -59,6 +59,7 @@ std::optional<DeviceId> FarWays::opposite(DeviceId first_hop, std::uint8_t detou
 }
 
 std::optional<DeviceId> FarWays::dead_end_behind(DeviceId first_hop) const {
+  if (ends_.empty() || ends_[0].at.short_by >= 2 * kHop) return std::nullopt;
   const auto nearness = [&](DeviceId device) { return surroundings_.overlap(device, device); };
   std::optional<DeviceId> last;
   for (const RadioPeer& peer : context_.peers()) {
@@ -83,16 +84,14 @@ std::optional<DeviceId> FarWays::untried(std::optional<DeviceId> inward) const {
   std::optional<DeviceId> other = !enough_ ? opposite(best.way.first_hop, detour_)
                                   : inward ? opposite(*inward, detour_)
                                            : std::nullopt;
-  if (!other && !enough_ && best.at.short_by < 2 * kHop) other = dead_end_behind(best.way.first_hop);
+  if (!other && !enough_) other = dead_end_behind(best.way.first_hop);
   return other && !is_tried(*other) ? other : std::nullopt;
 }
 
-FarWays::Shares FarWays::share_out(const LogState& state, const RangeSet& places,
+FarWays::Shares FarWays::share_out(const LogState& state, const RangeSet& places, const RangeSet& at_rest,
                                    std::optional<DeviceId> inward) const {
   Shares shares{.hemmed_in = places};
-  // A vehicle finds new ends wherever it goes, and must not send its whole history to each.
-  const RangeSet resting =
-      moves() && enclosed_ == true ? held_once(state.copies, Copy::Kind::far) : RangeSet();
+  const RangeSet resting = enclosed_ == true ? at_rest : RangeSet();
   const auto give = [&](Way way, const RangeSet& but_for) {
     RangeSet taken = shares.hemmed_in - but_for - resting;
     shares.hemmed_in = shares.hemmed_in - taken;
@@ -117,22 +116,29 @@ FarWays::Shares FarWays::share_out(const LogState& state, const RangeSet& places
 
 std::optional<FarWays::Way> FarWays::to_explore(int turn) {
   const auto detour = static_cast<std::uint8_t>(turn % 4 < 2 ? 0 : context_.random.below(net::Lane::kCount));
-  const std::optional<DeviceId> first_hop = surroundings_.furthest(avoided_, {}, detour);
+  std::optional<DeviceId> first_hop =
+      avoided_ && !opposite(*avoided_) ? dead_end_behind(*avoided_) : std::nullopt;
+  if (!first_hop) first_hop = surroundings_.furthest(avoided_, {}, detour);
   return first_hop ? std::optional(Way{*first_hop, detour}) : std::nullopt;
 }
 
-void FarWays::learn(Way way, const std::optional<Copy>& end) {
+bool FarWays::learn(Way way, const std::optional<Copy>& end) {
+  const auto before = std::ranges::find(ends_, way, &End::way);
+  const bool has_moved = end && before != ends_.end() && before->at.device != end->device;
   std::erase_if(
       ends_, [&](const End& old) { return old.way == way || context_.peer(old.way.first_hop) == nullptr; });
   if (end) add({way, *end});
-  choose();
   if (!end) detour_ = static_cast<std::uint8_t>(1 + context_.random.below(net::Lane::kCount - 1));
-  if (!end || end->short_by > 0) return void(avoided_ = way.first_hop);
-  if (context_.random.below(way.detour == 0 ? kBatchesPerWay : kBatchesPerWay / 4) != 0) return;
-  ends_.clear();
-  avoided_.reset();
-  detour_ = 0;
+  if (!end || end->short_by > 0) {
+    avoided_ = way.first_hop;
+  } else if (context_.random.below(way.detour == 0 ? kBatchesPerWay : kBatchesPerWay / 4) == 0) {
+    ends_.clear();
+    avoided_.reset();
+    detour_ = 0;
+    enclosed_ = false;
+  }
   choose();
+  return has_moved;
 }
 
 // Among equals the older stays first, as each new choice costs a copy of all that is hemmed in.

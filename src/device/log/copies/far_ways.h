@@ -32,12 +32,13 @@ class FarWays {
       : context_(context), surroundings_(surroundings) {}
 
   /// The neighbours' places must be known. Uploads begin at `inward`, so that side is tried last.
-  [[nodiscard]] Shares share_out(const LogState& state, const RangeSet& places,
+  /// The places `at_rest` take only ways that are known to be long enough.
+  [[nodiscard]] Shares share_out(const LogState& state, const RangeSet& places, const RangeSet& at_rest,
                                  std::optional<DeviceId> inward = {}) const;
   /// A way to try for the sake of what is hemmed in. Turns go to each side, by the best relays and by others.
   std::optional<Way> to_explore(int turn);
-  /// Where a way has ended, unless it failed.
-  void learn(Way way, const std::optional<Copy>& end);
+  /// Where a way has ended, unless it failed. True if it last ended elsewhere.
+  bool learn(Way way, const std::optional<Copy>& end);
 
   /// How far to send along a way,
   [[nodiscard]] std::size_t onward(DeviceId first_hop) const;
@@ -63,7 +64,7 @@ class FarWays {
   [[nodiscard]] bool lead_apart(const net::Path& one, const net::Path& other) const;
   /// The first hop of a way that leads off on the other side, if there is one.
   [[nodiscard]] std::optional<DeviceId> opposite(DeviceId first_hop, std::uint8_t detour = 0) const;
-  /// The furthest neighbour on the other side, where the tunnel ends within reach.
+  /// The furthest neighbour on the other side, where the tunnel ends within reach, if so little may matter.
   [[nodiscard]] std::optional<DeviceId> dead_end_behind(DeviceId first_hop) const;
   [[nodiscard]] bool is_tried(DeviceId first_hop) const;
   [[nodiscard]] std::optional<DeviceId> untried(std::optional<DeviceId> inward) const;

@@ -27,6 +27,7 @@ constexpr Nanos kSeekFor = 40 * kSecond;
 constexpr Nanos kFirstCheckAfter = 5 * kSecond;
 constexpr Nanos kCheckFarEvery = 120 * kSecond;
 constexpr Nanos kCheckWatchedOnBattery = 900 * kSecond;
+constexpr Nanos kHopsOfAStart = 400;
 constexpr Nanos kFarPatience = 30 * kSecond;
 constexpr std::size_t kMaxDistrusted = 8;
 constexpr int kMostTellings = 3;
@@ -54,6 +55,10 @@ void HolderWatch::doubt(DeviceId neighbour) {
   contact->second.ask_at = context_.now;
 }
 
+void HolderWatch::on_shrunk(DeviceId neighbour) {
+  if (holds_any({kNear, neighbour}) || restorer_.needs(neighbour)) doubt(neighbour);
+}
+
 void HolderWatch::tell(DeviceId issuer) {
   const auto contact = contacts_.find({kNear, issuer});
   if (contact == contacts_.end()) return;
@@ -68,6 +73,9 @@ void HolderWatch::on_collected() {
 
 void HolderWatch::on_round(const net::Advert& advert) {
   watched_until_ = context_.now + 4 * kHealthPeriod;
+  // A gateway that misses this device too knows nothing of those around it.
+  if (std::ranges::any_of(advert.missing, [&](const net::Missing& run) { return run.has(context_.self()); }))
+    return;
   for (auto& [holder, contact] : contacts_) {
     const auto names_it = [device = holder.second](const net::Missing& run) { return run.has(device); };
     if (holder.first == Copy::Kind::far && context_.now - contact.checked >= kHealthPeriod &&
@@ -322,6 +330,9 @@ void HolderWatch::ask(const Key& key, Contact& contact) {
   const bool lacking = store_.was_empty() && !contact.answered && key.first == kNear;
   const bool is_prompt =
       key.first == kNear && notice == nullptr && !(context_.neighbours_asked && replicator_.is_crowded());
+  // After a power cut all ask at once, and a question that is put again too soon slows every answer.
+  const Nanos prompt =
+      std::clamp(kHopsOfAStart * context_.air.hop_time(1), 2 * kSecond, net::Forwarder::kLongestUrgentWait);
   Replicator::Job job{.heading = {.ahead = contact.way},
                       .priority = context_.neighbours_asked ? Priority::health : Priority::stamps,
                       .log = from.log,
@@ -329,7 +340,7 @@ void HolderWatch::ask(const Key& key, Contact& contact) {
                                   .shrunk = contact.to_tell,
                                   .lacking = lacking,
                                   .span = {from.seq, from.seq}},
-                      .patience = is_prompt ? 2 * kSecond << std::min(contact.silences, 2) : kFarPatience};
+                      .patience = is_prompt ? prompt << std::min(contact.silences, 2) : kFarPatience};
   if (notice != nullptr) {
     job.request.acknowledgement = encode_acknowledgement(*notice);
     job.request.spared = spared_of(store_.state(notice->log), *notice, key);

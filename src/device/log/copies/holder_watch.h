@@ -32,6 +32,8 @@ class HolderWatch {
 
   /// The neighbour may have lost copies, or has failed to supply what it said that it has.
   void doubt(DeviceId neighbour);
+  /// It says that it may have less than it had.
+  void on_shrunk(DeviceId neighbour);
   /// This disk has less of that device's than it had, so that one should ask again.
   void tell(DeviceId issuer);
   /// A collector has freed entries, of which any neighbour may have a copy whose receipt was lost.

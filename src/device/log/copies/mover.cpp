@@ -13,8 +13,8 @@ constexpr Seq kLongBacklog = 64;
 /// How often a device with no way to a far holder looks for one. It costs no air.
 constexpr Nanos kLookForAWayEvery = 3 * kSecond;
 constexpr Nanos kLongestRest = 600 * kSecond;
-/// So long, it is tried again at once, however the last requests have fared.
-constexpr Nanos kAlarmInsistsFor = 30 * kSecond;
+/// An alarm goes again after this part of its age, and at each round of a gateway.
+constexpr Nanos kAgeForAnAlarmsRest = 3;
 
 /// About how many devices off a gateway is.
 std::size_t reach_of(const net::Route& route) { return route.advert.hops * net::Surroundings::kLongestHop; }
@@ -31,7 +31,7 @@ RangeSet first_in_line(const RangeSet& places, Seq newest_end) {
 }  // namespace
 
 Terrain Mover::terrain() const {
-  return {context_.on_battery(), archives_.flows(), replicator_.is_crowded()};
+  return {context_.on_battery(), archives_.flows(), replicator_.is_crowded(), context_.now > busy_until_};
 }
 
 LogStanding Mover::standing_of(const LogId& log, const RangeSet& in_doubt) const {
@@ -82,7 +82,11 @@ void Mover::wake(const LogId& log) {
 }
 
 void Mover::wake() {
-  for (const auto& [log, state] : store_.own_logs()) indebted_.try_emplace(log);
+  for (const auto& [log, state] : store_.own_logs()) {
+    Gates& gates = indebted_[log];
+    if (!gates.alarms_sent.empty())
+      gates.alarms_sent = gates.alarms_sent & replicator_.in_flight(log, Way::inward);
+  }
   look_at_ = context_.now;
 }
 
@@ -90,6 +94,7 @@ void Mover::on_opening() {
   // By then the devices at the opening have told each other whom they hear.
   const Uptime then = context_.now + kLookForAWayEvery + context_.random.below(kLookForAWayEvery);
   far_.reopen(then);
+  archives_.reopen(then);
   look_at_.no_later_than(then);
 }
 
@@ -98,6 +103,10 @@ void Mover::on_convoy() { look_at_ = convoy_at_ = context_.now; }
 void Mover::run() {
   if (!look_at_.due(context_.now)) return;
   look_at_.clear();
+  if (context_.now > busy_until_ + kLookForAWayEvery) spare_at_ = context_.now;
+  const bool seeks_time = context_.on_battery() && !context_.time.answer(context_.time.counter()).interval;
+  if (seeks_time || replicator_.is_crowded())
+    busy_until_ = context_.now + (context_.on_battery() ? kGatewaysChance : 0);
   const Terrain around = terrain();
   Agenda agenda;
   for (auto next = indebted_.begin(); next != indebted_.end();) {
@@ -108,7 +117,10 @@ void Mover::run() {
   }
   for (std::size_t i = 0; i < kCopyRuleCount; ++i) {
     const CopyRule& rule = kCopyRules[i];
-    if (agenda[i]) rule.to == To::far_holder ? pay_far(rule, *agenda[i]) : pay_archive(rule, *agenda[i]);
+    const auto pay = rule.to == To::far_holder           ? &Mover::pay_far
+                     : rule.priority == Priority::alarms ? &Mover::pay_alarm
+                                                         : &Mover::pay_archive;
+    if (agenda[i]) (this->*pay)(rule, *agenda[i]);
   }
 }
 
@@ -117,9 +129,15 @@ bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agen
   const bool own = log.device == context_.self();
   const LogStanding stands = standing_of(log);
   Debts owed = debts(stands);
+  gates.alarms_sent = gates.alarms_sent & state.urgent;
+  if (state.urgent.empty()) gates.alarm_turn = 0;
+  if (gates.alarms_again_at.due(context_.now) && !std::exchange(gates.alarms_sent, {}).empty())
+    ++gates.alarm_turn;
+  if (gates.alarms_sent.empty()) gates.alarms_again_at.clear();
+  look_at_.no_later_than(gates.alarms_again_at);
   bool any = !stands.hemmed_in.empty();
   const bool pressing = !(stands.hemmed_in - stands.archived).empty();
-  if (any && (!around.crowded || (pressing && !around.gateway_flows)))
+  if (any && (around.spare || (pressing && !around.gateway_flows)))
     look_at_.no_later_than(far_.explore(log, pressing));
   // A neighbour's new list can open a way.
   if (any) look_at_.no_later_than(context_.now + 3 * kLookForAWayEvery);
@@ -130,13 +148,21 @@ bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agen
     if (places.empty() || (upload && own && !watch_.has_heard_a_gateway())) continue;
     if (rule.to == To::second_archive && archives_.second_for(state, places) == nullptr) continue;
     any = true;
-    if (around.crowded) look_at_.no_later_than(context_.now + kLookForAWayEvery);
-    places = places - replicator_.in_flight(log, upload ? Way::inward : Way::away);
-    places = ripe(log, places, own || !upload ? rule.gathering(around) : Gathering{}, gates[i]);
+    if (!around.spare) look_at_.no_later_than(context_.now + kLookForAWayEvery);
+    places = places - (rule.priority == Priority::alarms
+                           ? gates.alarms_sent
+                           : replicator_.in_flight(log, upload ? Way::inward : Way::away));
+    places = ripe(log, places, own || !upload ? rule.gathering(around) : Gathering{}, gates.by_rule[i]);
     if (places.empty()) continue;
+    // An heir first learns whether the archives have its entries, as they mostly do.
+    if (!upload && !own && around.gateway_flows && !watch_.takes_at(log, false).is_set()) {
+      look_at_.no_later_than(context_.now + kLookForAWayEvery);
+      continue;
+    }
     // No answer of an archive's could make this start's exposed entries less pressing.
     const Deadline from =
-        upload ? watch_.takes_at(log, is_current(log) && rule.priority < Priority::bulk) : Uptime{};
+        upload ? watch_.takes_at(log, rule.priority < (is_current(log) ? Priority::bulk : Priority::exposed))
+               : Uptime{};
     if (!from.due(context_.now)) {
       look_at_.no_later_than(from);
     } else if (!agenda[i] || (is_current(log) && !is_current(agenda[i]->log))) {
@@ -147,6 +173,7 @@ bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agen
 }
 
 RangeSet Mover::ripe(const LogId& log, const RangeSet& places, Gathering gathering, Gate& gate) {
+  if (gathering.halts) return context_.now - spare_at_ >= gathering.first ? places : RangeSet();
   const RangeSet::Range waiting = places.run_from(gate.open_before);
   if (waiting.first == waiting.end) return places;
   const Uptime at =
@@ -219,17 +246,31 @@ void Mover::pay_far(const CopyRule& rule, const Debt& debt) {
   look_at_.no_later_than(context_.now + Replicator::kReadWithin);
 }
 
-void Mover::pay_archive(const CopyRule& rule, Debt debt) {
+void Mover::pay_alarm(const CopyRule& rule, const Debt& debt) {
+  const std::size_t bytes = archives_.first() == nullptr ? 0 : allowed(Uptime{}, Way::inward, rule.priority);
+  if (bytes == 0) return;
+  Gates& gates = indebted_[debt.log];
+  const Nanos wait = archives_.send_alarm(
+      job_for(rule, debt, bytes), gates.alarm_turn,
+      [this, log = debt.log](const Archives::Result& result) { on_upload(log, result); });
+  const Nanos age = context_.now - birth_of(debt.log, debt.places.end() - 1);
+  gates.alarms_sent = gates.alarms_sent | debt.places;
+  gates.alarms_again_at.no_later_than(context_.now +
+                                      std::max(wait, std::min(age / kAgeForAnAlarmsRest, kGatewaysChance)));
+  look_at_.no_later_than(context_.now + Replicator::kReadWithin);
+}
+
+void Mover::pay_archive(const CopyRule& rule, const Debt& whole) {
+  Debt debt = whole;
   const LogState& state = store_.state(debt.log);
   const net::Route* route =
       rule.to == To::second_archive ? archives_.second_for(state, debt.places) : archives_.first();
-  const bool insists = rule.priority == Priority::alarms &&
-                       context_.now - birth_of(debt.log, debt.places.end() - 1) < kAlarmInsistsFor;
-  const std::size_t bytes = route == nullptr ? 0
-                                             : allowed(insists ? Uptime{} : archives_.progress().opens_at(),
-                                                       Way::inward, rule.priority);
+  const std::size_t bytes =
+      route == nullptr ? 0 : allowed(archives_.progress().opens_at(), Way::inward, rule.priority);
   if (bytes == 0) return;
   Replicator::Job job = job_for(rule, debt, bytes);
+  // One entry shows as well as many whether a way has opened again.
+  if (archives_.progress().failures() > 1 && !archives_.flows()) job.bytes = 1;
   const std::optional<DeviceId> inward = archives_.first_relay();
   if (inward && rule.priority == Priority::exposed && is_worth_a_ride(*route) &&
       !(debt.places - state.far - replicator_.in_flight(debt.log, Way::away)).empty())
@@ -245,7 +286,7 @@ void Mover::on_upload(const LogId& log, const Archives::Result& result) {
   if (!indebted_.contains(log) || !result.refused || !result.is_spare) return;
   // A second copy that is refused must hold up nothing else.
   ensure(kCopyRules.back().to == To::second_archive, "the last rule is for a second archive");
-  indebted_[log].back() = {0, context_.now + kCopyRules.back().gathering(terrain()).every};
+  indebted_[log].by_rule.back() = {0, context_.now + kCopyRules.back().gathering(terrain()).every};
   if (log.device == context_.self()) return;
   watch_.release(log);
   indebted_.erase(log);

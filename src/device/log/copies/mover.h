@@ -32,7 +32,8 @@ class Mover {
         watch_(archive_watch),
         lost_(lost),
         sign_checkpoint_(std::move(sign_checkpoint)),
-        far_(context, store, replicator, surroundings, holder_watch, [this] { look_at_ = context_.now; }) {}
+        far_(context, store, replicator, surroundings, holder_watch, births_[0],
+             [this] { look_at_ = context_.now; }) {}
 
   /// The log may have new debts.
   void wake(const LogId& log);
@@ -55,7 +56,13 @@ class Mover {
     Seq open_before = 0;
     Uptime shut_until;
   };
-  using Gates = std::array<Gate, kCopyRuleCount>;
+  struct Gates {
+    std::array<Gate, kCopyRuleCount> by_rule;
+    /// Alarms wait for no failure, and rest after none. These go again at that time, by the next way.
+    RangeSet alarms_sent;
+    Deadline alarms_again_at;
+    unsigned alarm_turn = 0;
+  };
   struct Debt {
     LogId log;
     RangeSet places;
@@ -82,7 +89,8 @@ class Mover {
   [[nodiscard]] bool is_worth_a_ride(const net::Route& route) const;
   [[nodiscard]] Replicator::Job job_for(const CopyRule& rule, const Debt& debt, std::size_t bytes) const;
   void pay_far(const CopyRule& rule, const Debt& debt);
-  void pay_archive(const CopyRule& rule, Debt debt);
+  void pay_alarm(const CopyRule& rule, const Debt& debt);
+  void pay_archive(const CopyRule& rule, const Debt& whole);
   void on_upload(const LogId& log, const Archives::Result& result);
 
   Context& context_;
@@ -93,15 +101,17 @@ class Mover {
   ArchiveWatch& watch_;
   const LostIssuers& lost_;
   std::function<Checkpoint()> sign_checkpoint_;
+  std::array<Births, 2> births_;  ///< Of this start's logs, by stream.
   FarHolders far_;
   std::map<LogId, Gates> indebted_;
-  std::array<Births, 2> births_;  ///< Of this start's logs, by stream.
   Uptime started_ = context_.now;
   /// Of each wait, in percent. Devices that felt the same blast must not all send at the same instant.
   Nanos share_ = 75 + context_.random.below(26);
   std::optional<Checkpoint> checkpoint_;
   Deadline spare_air_at_ = Uptime{};  ///< See `CopyRule::rest_per_wait`.
   Deadline look_at_;
+  Uptime busy_until_;  ///< See `Terrain::spare`.
+  Uptime spare_at_;    ///< When it last was.
   Uptime convoy_at_;
 };
 

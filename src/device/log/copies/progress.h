@@ -8,12 +8,14 @@
 
 namespace meshtime {
 
-/// It is about loss alone: after a failure nothing goes for a while, and then one request at a time. How much
+/// It is about loss alone: after a failure nothing goes for a while, and then requests take turns. How much
 /// the air can take is the forwarder's to say.
 class Progress {
  public:
-  /// When another request may start. Not set if that depends on one that is out.
-  [[nodiscard]] Deadline opens_at() const { return failures_ > 0 && out_ > 0 ? Deadline() : rests_until_; }
+  /// When another request may start.
+  [[nodiscard]] Uptime opens_at() const {
+    return std::max(rests_until_, failures_ > 0 && out_ > 0 ? began_ + kLongestTurn : Uptime{});
+  }
   [[nodiscard]] bool flows(Uptime now) const { return failures_ == 0 && now >= rests_until_; }
   /// In a row.
   [[nodiscard]] int failures() const { return failures_; }
@@ -27,15 +29,17 @@ class Progress {
     const Nanos queues = std::max(std::min(kHopsOfQueues * calm, kLongestTrip), 3 * round_trip_);
     return ((kLeastPatience + 6 * hops * calm) << doublings()) + queues;
   }
-  /// Sets the job's waits.
+  /// Sets the job's waits, unless it has its own.
   void begin(Replicator::Job& job, Nanos hops, Nanos calm, Uptime now) {
+    ++out_;
+    began_ = now;
+    unanswered_since_.no_later_than(now);
+    if (job.patience > 0) return;
     // A request with no entries overtakes the queues.
     job.patience = job.owed.empty() ? std::min(patience(hops, calm), kLongestTrip / 2 + 6 * hops * calm)
                                     : patience(hops, calm);
     job.usual = ((kLeastPatience / 3 + 3 * hops * calm) << doublings()) +
                 (round_trip_ > 0 ? round_trip_ * 3 / 2 : std::min(kHopsOfQueues * calm, kLongestTrip) / 6);
-    ++out_;
-    unanswered_since_.no_later_than(now);
   }
   /// Follows each `begin`, whatever the end.
   void on_ended() { ensure(out_-- > 0, "a request ends only once"); }
@@ -61,10 +65,12 @@ class Progress {
   /// Queues can grow this long at once, as when a blast has every device send.
   static constexpr Nanos kHopsOfQueues = 500;
   static constexpr Nanos kLongestTrip = 70 * kSecond;
+  static constexpr Nanos kLongestTurn = kClearWithin / 4;
 
   int out_ = 0;
   int failures_ = 0;
   Nanos round_trip_ = 0;
+  Uptime began_;  ///< The last request.
   Uptime rests_until_;
   Deadline unanswered_since_;
 };

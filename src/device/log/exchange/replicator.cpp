@@ -18,6 +18,10 @@ constexpr Nanos kMostProbes = 2;
 /// can show that that is lost.
 constexpr bool follows_the_batch(std::size_t probe) { return probe > 0; }
 
+bool is_probed(const Replicator::Job& job, const RangeSet& places) {
+  return job.usual > 0 && job.priority < Priority::bulk && !places.empty();
+}
+
 /// Until the mine has one time, its parts have different evidence.
 Form least_form(const Replicator::Job& job, const Entry& entry) {
   const bool is_apart = !entry.stamps.empty() && entry.stamps[0].answer.status != Status::synchronized;
@@ -151,11 +155,40 @@ void Replicator::transmit(Exchange& exchange) {
       .priority = job.priority, .heading = job.heading, .serial = *exchange.serial, .body = std::move(body)};
   packet.age = job.age;
   exchange.probes.clear();
-  exchange.dead_at.clear();
-  if (job.usual > 0 && job.priority < Priority::bulk && !exchange.places.empty())
+  if (is_probed(job, exchange.places)) {
     exchange.probe_at = context_.now + job.usual;
+    exchange.dead_at = std::exchange(exchange.until, context_.now + 2 * job.patience);
+  }
   if (job.on_the_way) packet.copy_serial = add_rider(exchange);
   forwarder_.send(std::move(packet));
+}
+
+bool Replicator::go_together(const Exchange& one, const Exchange& other) {
+  const auto flow = [](const Job& job) {
+    return std::tie(job.log, job.priority, job.heading.rule, job.heading.gateway, job.heading.ahead);
+  };
+  const auto is_out = [](const Exchange& each) { return each.serial && is_probed(each.job, each.places); };
+  return &one != &other && is_out(one) && is_out(other) && flow(one.job) == flow(other.job);
+}
+
+bool Replicator::has_arrived(const Exchange& exchange, const Outcome& outcome) {
+  if (outcome.statements.empty() || outcome.statements[0].logs.size() != 1) return false;
+  const LogHolding& has = outcome.statements[0].logs[0];
+  return (exchange.places - (has.held - has.thin.worse_than(thinness_of(exchange)))).empty();
+}
+
+void Replicator::finish_with_others(Ticket ticket, const Outcome& outcome) {
+  const Exchange& answered = open_.at(ticket);
+  std::vector<Ticket> arrived;
+  for (auto& [other, exchange] : open_) {
+    if (!go_together(answered, exchange)) continue;
+    if (has_arrived(exchange, outcome))
+      arrived.push_back(other);
+    else if (exchange.sent_at < answered.sent_at)
+      exchange.until.no_later_than(context_.now + kLag + outcome.round_trip);
+  }
+  finish(ticket, outcome);
+  for (const Ticket other : arrived) finish(other, {.end = outcome.end, .statements = outcome.statements});
 }
 
 // Sending a batch again because it is slow would slow the rest. A question costs less, though on crowded air
@@ -165,11 +198,15 @@ void Replicator::probe(Exchange& exchange) {
   const std::uint8_t serial = exchange.serial.value_or(0);
   const Nanos turn = std::ssize(exchange.probes) + 1;
   exchange.probe_at = context_.now + job.usual / 2;
+  const auto asks_for_it = [&](const auto& other) {
+    return go_together(exchange, other.second) && other.second.sent_at > exchange.sent_at;
+  };
   if (forwarder_.holds(serial) ||
-      (is_crowded() && context_.now - exchange.sent_at < job.patience * turn / (kMostProbes + 1)))
+      (is_crowded() && (context_.now - exchange.sent_at < job.patience * turn / (kMostProbes + 1) ||
+                        std::ranges::any_of(open_, asks_for_it))))
     return;
   if (turn == kMostProbes) exchange.probe_at.clear();
-  if (turn == 1 && !is_crowded()) exchange.dead_at = context_.now + 2 * job.usual;
+  if (turn == 1 && !is_crowded()) exchange.dead_at.no_later_than(context_.now + 2 * job.usual);
   const Seq first = exchange.places.first();
   Bytes body = encode_request({.log = job.log, .nonce = context_.random.next(), .span = {first, first}});
   const Priority priority =
@@ -189,17 +226,13 @@ void Replicator::on_probe_answer(Ticket ticket, const net::Packet& packet) {
                          .challenge = exchange.probes[probe]};
     Outcome outcome{.end = Outcome::End::answered};
     if (!read_answer(asked, Reader(packet.body), outcome) || outcome.statements[0].logs.size() != 1) continue;
-    exchange.dead_at.clear();
+    exchange.dead_at = exchange.sent_at + exchange.job.patience;
     forwarder_.note_mark(packet);
-    const LogHolding& has = outcome.statements[0].logs[0];
-    if ((exchange.places - (has.held - has.thin.worse_than(thinness_of(exchange)))).empty()) {
+    if (has_arrived(exchange, outcome)) {
       forwarder_.on_answered(packet);
-      return finish(ticket, std::move(outcome));
+      return finish_with_others(ticket, outcome);
     }
     if (follows_the_batch(probe)) return exchange.until.no_later_than(context_.now + kLag);
-    // The way is open, and the batch stands in a queue.
-    if (packet.crowded && exchange.if_overdue == Outcome::End::silent)
-      exchange.until = exchange.sent_at + 2 * exchange.job.patience;
   }
 }
 
@@ -322,7 +355,8 @@ void Replicator::on_reply(const net::Packet& packet) {
   Outcome outcome{.end = Outcome::End::answered, .round_trip = context_.now - exchange.sent_at};
   if (!read_answer(exchange, Reader(packet.body), outcome)) return on_probe_answer(ticket, packet);
   forwarder_.on_answered(packet);
-  finish(ticket, std::move(outcome));
+  is_probed(exchange.job, exchange.places) ? finish_with_others(ticket, outcome)
+                                           : finish(ticket, std::move(outcome));
 }
 
 bool Replicator::is_held_up(Ticket ticket) const {
@@ -339,6 +373,9 @@ RangeSet Replicator::in_flight(const LogId& log, Rule rule) const {
 }
 
 void Replicator::run() {
+  for (auto& [ticket, exchange] : open_) {
+    if (exchange.dead_at.due(context_.now) && is_crowded()) exchange.dead_at = context_.now + 2 * kLag;
+  }
   const auto overdue = [&](const auto& one) {
     return std::min(one.second.until, one.second.dead_at).due(context_.now);
   };

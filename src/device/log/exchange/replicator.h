@@ -111,6 +111,11 @@ class Replicator {
   [[nodiscard]] BatchWriter::Known known_for(const Job& job) const;
   Bytes encode(Exchange& exchange, Thread& thread);
   [[nodiscard]] bool read_answer(const Exchange& exchange, Reader in, Outcome& outcome);
+  /// Whether the answer to one speaks for the other too, as a statement lists all that its signer has.
+  [[nodiscard]] static bool go_together(const Exchange& one, const Exchange& other);
+  [[nodiscard]] static bool has_arrived(const Exchange& exchange, const Outcome& outcome);
+  /// Finishes an exchange, and all others that its answer shows to have arrived.
+  void finish_with_others(Ticket ticket, const Outcome& outcome);
   void probe(Exchange& exchange);
   void on_probe_answer(Ticket ticket, const net::Packet& packet);
   [[nodiscard]] static Thinness thinness_of(const Exchange& exchange);

@@ -82,9 +82,8 @@ std::size_t most_bytes_of(const StampRequest& request) {
   return kMostStampBytes + request.label.size() + (request.data ? request.data->size() : 0);
 }
 
-bool is_delivered(const LogState& state, Seq seq) {
-  return state.collected.contains(seq) || state.archived().contains(seq);
-}
+/// A visiting collector may be underground for hours yet.
+bool is_delivered(const LogState& state, Seq seq) { return state.archived().contains(seq); }
 
 std::string disk_doubt(std::string_view cause) {
   return "the disk is full or failing: " + std::string(cause);
@@ -100,6 +99,14 @@ void StampIssuer::note_counter() {
   // It may have stepped there at any time since the start.
   if (const Counter now = context_.time.counter(); now < Counter{})
     lowest_ = std::min(lowest_, now - context_.now.ns);
+}
+
+// Nothing says how long ago an earlier start spent its ration, and a device may restart again and again.
+void StampIssuer::on_loaded() {
+  const auto has_stamps = [](const auto& log) { return log.first.stream == Stream::stamps; };
+  if (std::ranges::any_of(store_.own_logs(), has_stamps))
+    urgency_paid_at_ =
+        std::max(urgency_paid_at_, Uptime{(kUrgentAtOnce - kUrgentAfterARestart) * kUrgentEvery});
 }
 
 void StampIssuer::stamp(StampRequest request) {

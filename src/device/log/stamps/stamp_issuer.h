@@ -31,6 +31,8 @@ class StampIssuer {
   /// At each call. A counter that has stepped below zero has had negative readings, even once it is past
   /// them.
   void note_counter();
+  /// The store has opened.
+  void on_loaded();
   void stamp(StampRequest request);
   void get(std::uint64_t ticket, const std::string& id);
   /// Of this start's log, as far as it is on the disk.
