@@ -279,7 +279,9 @@ std::optional<DeviceId> Surroundings::furthest(std::optional<DeviceId> away_from
     if (behind.empty() ? known->beyond == 0 : std::ranges::any_of(behind, is_near)) continue;
     const Slope leads = slope(peer.device, behind);
     if (leads.rise < 0) continue;
-    const auto chance = static_cast<double>(detour == 0 ? 0 : mix(peer.device * 256ULL + detour) % 5);
+    // Every other detour still ends at a tunnel's very last device.
+    const DeviceId lot = known->beyond == 0 && detour % 2 == 0 ? context_.self() : peer.device;
+    const auto chance = static_cast<double>(detour == 0 ? 0 : mix(lot * 256ULL + detour) % 5);
     const bool wrong_side = behind.empty() && away_from && !are_opposite(peer.device, *away_from);
     const double sum = (wrong_side ? kCostOfTheWrongSide : 0) + cost(peer, away_from.value_or(peer.device)) +
                        cost(peer, peer.device) / 2 + chance + (leads.rise == 0 ? kCostOfNoGain : 0) +

@@ -36,6 +36,13 @@ void Archives::on_round() {
     return std::ranges::all_of(able,
                                [&](const net::Route* one) { return other->advert.hops < one->advert.hops; });
   };
+  // The nearest gateway's advert has come through, so the way that a relay turned back is open again.
+  const auto nearest =
+      std::ranges::min_element(able, {}, [](const net::Route* one) { return one->advert.hops; });
+  if (nearest != able.end() && (*nearest)->heard == context_.now && std::exchange(is_shut_, false)) {
+    attempt_ = 0;
+    progress_.on_answer(context_.now);
+  }
   const Outlet outlet = able.empty()                                       ? Outlet::none
                         : std::ranges::any_of(routes_.ranked(), is_nearer) ? Outlet::further
                                                                            : Outlet::nearest;

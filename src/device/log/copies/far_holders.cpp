@@ -27,13 +27,14 @@ RangeSet FarHolders::hemmed_in(const LogId& log, const RangeSet& places) const {
                                       : spared;
 }
 
-// A vehicle finds new ends wherever it goes, and must not send its whole history to each.
+// A vehicle finds new ends wherever it goes, and must not send its whole history to each. Nor is that worth
+// it for an end that is still much too near.
 RangeSet FarHolders::at_rest(const LogId& log) const {
-  if (!moves()) return {};
+  if (!moves() && ways_.is_nearly_enough()) return {};
   const LogState& state = store_.state(log);
-  const bool is_current = log == LogId{context_.self(), context_.boot()};
+  const bool spares_the_young = ways_.is_nearly_enough() && log == LogId{context_.self(), context_.boot()};
   return held_once(state.copies, Copy::Kind::far) &
-         RangeSet(0, is_current ? births_.first_since(context_.now - kClearWithin / 2) : state.end);
+         RangeSet(0, spares_the_young ? births_.first_since(context_.now - kClearWithin / 2) : state.end);
 }
 
 RangeSet FarHolders::in_doubt(const LogState& state) const {
@@ -70,7 +71,7 @@ void FarHolders::send(Replicator::Job job, std::optional<DeviceId> inward, std::
 
 void FarHolders::send_along(Replicator::Job job, Way way, std::function<void()> done) {
   const std::size_t onward = ways_.onward(way.first_hop);
-  job.heading = {net::Heading::Rule::away, {way.first_hop}, 0, onward, {way.detour}};
+  job.heading = {net::Heading::Rule::away, ways_.start_of(way), 0, onward, {way.detour}};
   job.patience = 0;
   progress_.begin(job, kUsualHops, replicator_.calm_hop(), context_.now);
   const LogId log = job.log;
@@ -87,7 +88,12 @@ void FarHolders::send_along(Replicator::Job job, Way way, std::function<void()> 
 
 void FarHolders::conclude(Way way, const std::optional<Copy>& end, const std::function<void()>& done) {
   end ? progress_.on_answer(context_.now) : progress_.on_failure(context_.now, context_.random);
-  if (ways_.learn(way, end) && done && !moves()) explored_ = std::min(explored_, kEagerTurns / 2);
+  const std::size_t before = ways_.span();
+  ways_.learn(way, end);
+  // Where the ends are changing, a better one may be near.
+  if (ways_.span() != before && ways_.is_nearly_enough() && !moves())
+    explored_ =
+        ways_.span() > before + net::Surroundings::kLongestHop ? 0 : std::min(explored_, kEagerTurns / 2);
   if (done) done();
   on_ended_();
 }

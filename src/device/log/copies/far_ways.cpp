@@ -59,7 +59,7 @@ std::optional<DeviceId> FarWays::opposite(DeviceId first_hop, std::uint8_t detou
 }
 
 std::optional<DeviceId> FarWays::dead_end_behind(DeviceId first_hop) const {
-  if (ends_.empty() || ends_[0].at.short_by >= 2 * kHop) return std::nullopt;
+  if (!is_nearly_enough()) return std::nullopt;
   const auto nearness = [&](DeviceId device) { return surroundings_.overlap(device, device); };
   std::optional<DeviceId> last;
   for (const RadioPeer& peer : context_.peers()) {
@@ -122,9 +122,28 @@ std::optional<FarWays::Way> FarWays::to_explore(int turn) {
   return first_hop ? std::optional(Way{*first_hop, detour}) : std::nullopt;
 }
 
-bool FarWays::learn(Way way, const std::optional<Copy>& end) {
-  const auto before = std::ranges::find(ends_, way, &End::way);
-  const bool has_moved = end && before != ends_.end() && before->at.device != end->device;
+std::size_t FarWays::span() const {
+  std::size_t devices = 0;
+  for (const End& end : chosen_) devices += whole_distance() - std::min(end.at.short_by, whole_distance());
+  return devices;
+}
+
+bool FarWays::is_nearly_enough() const { return span() + 2 * kHop > whole_distance(); }
+
+// No list names a vehicle, so its first relay cannot tell which way is onward.
+net::Path FarWays::start_of(Way way) const {
+  const auto nearness = [&](DeviceId device) {
+    return std::ranges::count_if(context_.peers(), [&](const RadioPeer& peer) {
+      return peer.device == device || net::contains(surroundings_.heard_by(peer.device), device);
+    });
+  };
+  const std::span<const DeviceId> next = surroundings_.heard_by(way.first_hop);
+  if (!moves() || next.empty() || way.detour % 2 != 0) return {way.first_hop};
+  const DeviceId second = std::ranges::min(next, {}, nearness);
+  return nearness(second) == 1 ? net::Path{way.first_hop, second} : net::Path{way.first_hop};
+}
+
+void FarWays::learn(Way way, const std::optional<Copy>& end) {
   std::erase_if(
       ends_, [&](const End& old) { return old.way == way || context_.peer(old.way.first_hop) == nullptr; });
   if (end) add({way, *end});
@@ -138,7 +157,6 @@ bool FarWays::learn(Way way, const std::optional<Copy>& end) {
     enclosed_ = false;
   }
   choose();
-  return has_moved;
 }
 
 // Among equals the older stays first, as each new choice costs a copy of all that is hemmed in.

@@ -37,8 +37,13 @@ class FarWays {
                                  std::optional<DeviceId> inward = {}) const;
   /// A way to try for the sake of what is hemmed in. Turns go to each side, by the best relays and by others.
   std::optional<Way> to_explore(int turn);
-  /// Where a way has ended, unless it failed. True if it last ended elsewhere.
-  bool learn(Way way, const std::optional<Copy>& end);
+  /// Where a way has ended, unless it failed.
+  void learn(Way way, const std::optional<Copy>& end);
+  /// About how many devices the furthest known ends lie apart, and whether a few more might be enough.
+  [[nodiscard]] std::size_t span() const;
+  [[nodiscard]] bool is_nearly_enough() const;
+  /// The relays that a way must begin with.
+  [[nodiscard]] net::Path start_of(Way way) const;
 
   /// How far to send along a way,
   [[nodiscard]] std::size_t onward(DeviceId first_hop) const;

@@ -80,7 +80,8 @@ void Replicator::gather(Ticket ticket) {
       stored->receipts.resize(std::min(stored->receipts.size(), kMaxReceiptsSent));
       const std::size_t before = reading.trial.size();
       reading.trial.add(*stored, Form::lean, reading.trial_thread, known_for(reading.job), context_.roster());
-      reading.bytes += reading.trial.size() - before;
+      // The first brings evidence that the receiver may have, and that would cost the next batch as much.
+      reading.bytes += std::min(reading.trial.size() - before, before == 0 ? reading.job.bytes / 8 + 1 : SIZE_MAX);
       reading.entries.push_back(std::move(*stored));
     } else {
       reading.bytes += reading.job.bytes / kMaxEntries + 1;
