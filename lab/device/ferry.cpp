@@ -81,9 +81,10 @@ void Ferry::load(const Consignment& consignment, Nanos now) {
   Consignment share{consignment.label, {}, consignment.bytes};
   for (std::vector<Link> left = consignment.links; !left.empty();) {
     const std::size_t host = host_of(left.front());
-    const auto there = std::ranges::partition(left, [&](const Link& link) { return host_of(link) != host; });
-    share.links.assign(there.begin(), there.end());
-    left.erase(there.begin(), there.end());
+    const auto there =
+        std::partition(left.begin(), left.end(), [&](const Link& link) { return host_of(link) != host; });
+    share.links.assign(there, left.end());
+    left.erase(there, left.end());
     Shore& shore = shores_[host];
     if (shore.cargo.view().size() + share.bytes.size() > kFullCargo) cast_off(host, now);
     share.write(shore.cargo);
