@@ -7,6 +7,7 @@
 
 #include "common/base/error.h"
 #include "host/provision/folder.h"
+#include "lab/device/gauge.h"
 #include "lab/device/udp.h"
 #include "lab/world/chance.h"
 
@@ -264,13 +265,19 @@ void Hardware::pace(DeviceOutput& output, bool stopping) {
 }
 
 void Hardware::spend() {
+  if (!on_battery_ && port_ != nullptr) port_->device().set_battery({Battery::Supply::mains});
   if (!on_battery_) return;
   Work work = std::exchange(unspent_, {});
   work += meter_.take();
   if (latest_ < mine_->scenario().settle || latest_ >= mine_->scenario().duration) work = {};
   work += air_.take_work(latest_);
-  for (std::size_t part = 0; part < kWorkParts.size(); ++part)
+  for (std::size_t part = 0; part < kWorkParts.size(); ++part) {
     count_up(board_->slot(device_).work.at(part), work.*kWorkParts.at(part));
+    work.*kWorkParts.at(part) = board_->slot(device_).work.at(part);
+  }
+  if (const Scenario& scenario = mine_->scenario(); scenario.power && port_ != nullptr)
+    port_->device().set_battery(
+        gauge_after(work, std::min(latest_, scenario.duration) - scenario.settle, *scenario.power));
 }
 
 void Hardware::on_restart(BootId boot) {

@@ -10,7 +10,17 @@ namespace meshtime::net {
 
 class CablePeers {
  public:
-  enum class Topic : std::uint8_t { health, request, answer, echo, issuers, knocks };
+  enum class Topic : std::uint8_t {
+    health,
+    request,
+    answer,
+    echo,
+    issuers,
+    knocks,
+    errand,
+    gathered,
+    bulletin
+  };
   struct Heard {
     DeviceId from = 0;
     Topic topic = Topic::health;
