@@ -56,8 +56,12 @@ const std::vector<Seal>& Custody::seals() const {
       if (!manifest) continue;
       if (manifest->sources == sources) current_.push_back(seals_.size() - 1);
       for (auto& [device, share] : manifest->shares) {
+        std::erase_if(share.pages, [&](const Page& each) { return each.seal + 1 < head.log.size(); });
         if (manifest->version > 2)
-          share = {.items = share.items, .timeless = share.timeless, .account = share.account};
+          share = {.items = share.items,
+                   .timeless = share.timeless,
+                   .account = share.account,
+                   .pages = share.pages};
       }
     }
   });

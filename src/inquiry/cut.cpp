@@ -48,18 +48,33 @@ void read_unsealed_part(ByteView bytes, Rows& file, const Roster& roster, Cut& c
 }
 
 Bytes shown_account(DeviceId device, const Manifest::Share& share, const Selection& selection,
-                    const std::function<bool(const Finding&)>& is_shown) {
-  std::vector<Summary> leaves;
-  std::set<Digest> shown;
+                    const Shown& is_shown) {
   std::string lines;
-  for (const Statement& each : share.statements) {
-    leaves.push_back(each.summary);
-    if (!each.summary.needed(selection, device) && !(each.finding && is_shown(*each.finding))) continue;
-    shown.insert(each.summary.digest);
-    lines += each.line + '\n';
+  const auto leaves_of = [&](const std::vector<Statement>& statements) {
+    std::vector<Branch> leaves;
+    for (const Statement& each : statements) {
+      Branch& leaf = leaves.emplace_back(cut_off(each.summary));
+      leaf.shown =
+          each.summary.needed(selection, device) || (each.finding && is_shown.finding(*each.finding)) ||
+          (each.unbroken && is_shown.unbroken({device, each.unbroken->first}, each.unbroken->second));
+      if (leaf.shown) lines += each.line + '\n';
+    }
+    return leaves;
+  };
+  const auto may_show = [&](const StretchesByStart::value_type& each) {
+    const std::vector<Interval<Counter>>& all = each.second.unbroken;
+    return !all.empty() && is_shown.unbroken({device, each.first}, all.front().hull(all.back()));
+  };
+  std::vector<Branch> branches = leaves_of(share.statements);
+  for (const auto& [root, content, seal] : share.pages) {
+    const bool opens = root.needed(selection, device) ||
+                       std::ranges::any_of(content->findings, is_shown.finding) ||
+                       std::ranges::any_of(content->stretches, may_show);
+    branches.push_back(opens ? join_branches(leaves_of(statements_of(device, *content)), selection, device)
+                             : cut_off(root));
   }
   Writer out;
-  out.sized(prove_items(leaves, shown, selection, device).proof);
+  out.sized(join_branches(branches, selection, device).proof);
   out.raw(bytes_of(lines));
   return out.take();
 }
@@ -102,8 +117,7 @@ std::vector<Finding> Cut::findings_on(DeviceId device) const {
   return findings;
 }
 
-std::vector<Row> excerpt_header(const Roster& roster, const Cut& cut,
-                                const std::function<bool(const Finding&)>& is_shown) {
+std::vector<Row> excerpt_header(const Roster& roster, const Cut& cut, const Shown& is_shown) {
   Writer header;
   header.byte(kExcerptVersion);
   header.raw(roster_bytes(roster));

@@ -7,6 +7,12 @@
 
 namespace meshtime::inquiry {
 
+/// The statements that an excerpt shows, beside those that it must.
+struct Shown {
+  std::function<bool(const Finding&)> finding;
+  std::function<bool(const LogId&, Interval<Counter>)> unbroken;
+};
+
 struct Cut {
   Selection selection;
   Manifest manifest;
@@ -22,8 +28,7 @@ struct Cut {
 };
 
 /// It shows the statements that the selection needs, and the findings that `is_shown` picks.
-std::vector<Row> excerpt_header(const Roster& roster, const Cut& cut,
-                                const std::function<bool(const Finding&)>& is_shown);
+std::vector<Row> excerpt_header(const Roster& roster, const Cut& cut, const Shown& is_shown);
 
 struct ExcerptHeader {
   RosterPtr roster;

@@ -13,6 +13,9 @@
 namespace meshtime::inquiry {
 namespace {
 
+/// By the log of stamps of each start: those of its entries and notes in the excerpt.
+using Readings = std::multimap<LogId, Interval<Counter>>;
+
 /// Copies one device's share.
 class Cutter {
  public:
@@ -36,13 +39,18 @@ class Cutter {
   }
 
   /// Returns how many records it copied.
-  std::uint64_t copy(const CoverBook& covers, VolumeWriter& excerpt) {
+  std::uint64_t copy(const CoverBook& covers, VolumeWriter& excerpt, Readings& readings) {
     const auto prove_cover = [&](const LogSpan& span) {
       for (const Row& row : covers.proof_rows(span)) excerpt.put(row);
     };
     std::uint64_t records = 0;
     for (const LogSpan& span : spans_) {
       std::optional<Seq> last;
+      Interval<Counter>& hull = readings
+                                    .emplace(LogId{device_, span.log.boot},
+                                             Interval<Counter>{Counter::never(), {-Counter::never().ns}})
+                                    ->second;
+      const auto take_in = [&](const Answer& answer) { hull = hull.hull({answer.counter, answer.counter}); };
       const auto copy_entry = [&](const Entry& entry) {
         try {
           excerpt.put(entry, std::exchange(last, entry.seq) == entry.seq);
@@ -53,6 +61,8 @@ class Cutter {
         held_reach_ =
             held_reach_.hull(entry.stamps.empty() ? held_reach_ : undigested_summary_of(entry).reach);
         records += entry.stamps.size();
+        for (const Stamp& stamp : entry.stamps) take_in(stamp.answer);
+        for (const Trail& trail : trails_in(entry)) take_in(trail.answer);
       };
       const auto copy_receipt = [&](const Receipt& receipt) {
         excerpt.put(receipt);
@@ -65,8 +75,11 @@ class Cutter {
     for (const OpenNote& note : notes_.notes()) {
       if (records == 0) break;
       excerpt.put(excerpt_note(device_, note.bytes));
-      for (const Answer& landmark : note.landmarks)
+      Interval<Counter>& hull = readings.emplace(LogId{device_, note.issuer.boot}, note.span)->second;
+      for (const Answer& landmark : note.landmarks) {
         held_reach_ = held_reach_.hull(reach_of(landmark).value_or(held_reach_));
+        hull = hull.hull({landmark.counter, landmark.counter});
+      }
       for (const LandmarkEntry& origin : note.origins) {
         held_.insert(origin.item);
         prove_cover({origin.id.log, origin.id.seq, origin.id.seq + 1});
@@ -282,8 +295,10 @@ void adopt_seal(const Archive& archive, const Stocktake& stock, Rows& excerpt,
   Cut& cut = made.cut;
   const Cut fresh = cut;
   for (const SealHead& head : heads_of_seals(archive)) {
-    const Seal seal = head.may_cover(stock.manifest) ? read_seal(head) : Seal();
-    if (!seal.manifest || !stock.is_covered_by(*seal.manifest) || !cut.countersignature.empty()) continue;
+    Seal seal = head.may_cover(stock.manifest) ? read_seal(head) : Seal();
+    if (!seal.manifest || !stock.is_covered_by(*seal.manifest) || !cut.countersignature.empty() ||
+        !open_account(seal, stock.manifest))
+      continue;
     std::vector<Finding> added;
     std::vector<Finding> owed;
     for (const Finding& finding : bearing) {
@@ -297,7 +312,7 @@ void adopt_seal(const Archive& archive, const Stocktake& stock, Rows& excerpt,
           fmt::format("the manifest of root {} {}", seal.folder.filename().string(), objection);
       continue;
     }
-    cut.manifest = *seal.manifest;
+    cut.manifest = std::move(*seal.manifest);
     if (reply_is_intact(seal) != Intact::no) cut.countersignature = seal.countersignature;
     cut.sealed = true;
     cut.added = std::move(added);
@@ -309,6 +324,27 @@ void adopt_seal(const Archive& archive, const Stocktake& stock, Rows& excerpt,
 bool bears_on(const Finding& finding, const Selection& selection, const std::vector<LogSpan>& spans) {
   return selection.may_miss(finding) || (casts_doubt(finding.kind) && selection.has(finding.log.device)) ||
          (is_remark(finding.kind) && names_any_of(finding, spans));
+}
+
+Shown shown_with(const Selection& selection, std::map<DeviceId, std::vector<LogSpan>>& spans,
+                 const Readings& readings) {
+  return {[&](const Finding& finding) {
+            return names_any_of(finding, spans[finding.log.device]) || bears_on(finding, selection, {});
+          },
+          [&](const LogId& log, Interval<Counter> stretch) {
+            const auto [first, end] = readings.equal_range(log);
+            return selection.has(log.device) &&
+                   std::any_of(first, end, [&](const auto& each) { return each.second.overlaps(stretch); });
+          }};
+}
+
+bool open_account(Seal& seal, const Manifest& fresh) {
+  return std::ranges::all_of(seal.manifest.value().shares, [&](auto& each) {
+    const auto known = fresh.shares.find(each.first);
+    return open_pages(each.first, each.second,
+                      known != fresh.shares.end() ? known->second.pages : std::vector<Page>(),
+                      [&](const Page& page) { return seal.log.text_of(each.first, page); });
+  });
 }
 
 }  // namespace
@@ -326,6 +362,7 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
     VolumeWriter excerpt(draft.path(), archive.roster()->scheme());
     std::mutex mutex;
     std::map<DeviceId, std::vector<LogSpan>> spans;
+    Readings readings;
     std::vector<Row> proofs;
     std::vector<Row> early_proofs;
     const Stocktake stock =
@@ -341,7 +378,7 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
                      const std::lock_guard lock(mutex);
                      spans[device] = chosen;
                      made.cut.overlooked += cutter.overlooked();
-                     made.records += cutter.copy(judge.covers(), excerpt);
+                     made.records += cutter.copy(judge.covers(), excerpt, readings);
                      proofs.push_back(cutter.proof(inventory.sealed, inventory.unsealed));
                      if (inventory.early_items)
                        early_proofs.push_back(cutter.proof({}, *inventory.early_items));
@@ -359,10 +396,8 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
       }
     }
     adopt_seal(archive, stock, excerpt, bearing, made);
-    const auto is_shown = [&](const Finding& finding) {
-      return names_any_of(finding, spans[finding.log.device]) || bears_on(finding, selection, {});
-    };
-    for (const Row& row : excerpt_header(*archive.roster(), made.cut, is_shown)) excerpt.put(row);
+    for (const Row& row : excerpt_header(*archive.roster(), made.cut, shown_with(selection, spans, readings)))
+      excerpt.put(row);
     for (const Row& row : made.cut.manifest.version < 3 ? early_proofs : proofs) excerpt.put(row);
     excerpt.commit();
   }

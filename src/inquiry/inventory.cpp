@@ -154,6 +154,36 @@ std::vector<Finding> discreetly(std::vector<Finding> findings) {
   return findings;
 }
 
+/// Keeps the pages of accounts in the catalogue, if there is one.
+class Accounts {
+ public:
+  explicit Accounts(const Catalogue* catalogue) : catalogue_(catalogue) {}
+
+  /// Safe from any thread.
+  void give(DeviceId device, Manifest::Share& share, const Manifest::ReachOf& reach_of) {
+    KnownPages before;
+    if (catalogue_ != nullptr) catalogue_->file().recall(memo_of(device), before);
+    KnownPages after = before;
+    give_account(device, share, reach_of, after);
+    const std::lock_guard lock(mutex_);
+    if (catalogue_ != nullptr && after != before) changed_[device] = std::move(after);
+  }
+
+  void save() const {
+    if (changed_.empty()) return;
+    catalogue_->file().run("BEGIN IMMEDIATE");
+    for (const auto& [device, pages] : changed_) catalogue_->file().remember(memo_of(device), pages);
+    catalogue_->file().run("COMMIT");
+  }
+
+ private:
+  static std::string memo_of(DeviceId device) { return "pages " + std::to_string(device); }
+
+  const Catalogue* catalogue_;
+  std::mutex mutex_;
+  std::map<DeviceId, KnownPages> changed_;
+};
+
 std::string memo_of_cover(const std::filesystem::path& seal) {
   return "covered by " + seal.filename().string();
 }
@@ -256,6 +286,7 @@ Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVis
     manifest.shares[device].timeless = undated[device];
     stock.early_roots[device];
   }
+  Accounts accounts(judge.catalogue());
   std::atomic<bool> has_grown = false;
   run_jobs(threads, devices.size(), [&](std::size_t job) {
     const DeviceId device = devices[job];
@@ -275,7 +306,7 @@ Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVis
     share.items = sealed.root(device, inventory.unsealed);
     share.findings = discreetly(dossier.findings());
     share.stretches = dossier.counters().all();
-    give_account(device, share, [&](const Finding& finding) { return lister.reach_of(finding); });
+    accounts.give(device, share, [&](const Finding& finding) { return lister.reach_of(finding); });
     if (!share.items) return;
     if (wants_early)
       stock.early_roots.at(device) = root_of(inventory.early_items.emplace(early_items_of(volume, device)));
@@ -283,7 +314,8 @@ Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVis
   });
   Manifest::Share general{.findings = discreetly(findings_on_sources(archive, judge.flags().stamping()))};
   std::ranges::move(judge.on_files(), std::back_inserter(general.findings));
-  give_account(kWholeArchive.device, general, hidden_by);
+  accounts.give(kWholeArchive.device, general, hidden_by);
+  accounts.save();
   if (general.account) manifest.shares[kWholeArchive.device] = std::move(general);
   if (!base) return stock;
   if (!has_grown && !news) note_sealed(judge, base->folder);

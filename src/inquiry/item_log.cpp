@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "common/base/text.h"
+
 namespace meshtime::inquiry {
 namespace {
 
@@ -26,6 +28,13 @@ Bytes row_key(DeviceId device, std::size_t row) {
   Writer key;
   key.raw(device_key(kProofTable, device));
   key.word(std::uint64_t{row * kItemsInRow});
+  return key.take();
+}
+
+Bytes page_key(DeviceId device, const Page& page) {
+  Writer key;
+  key.raw(device_key(kAccountTable, device));
+  key.raw(page.root.digest);
   return key.take();
 }
 
@@ -180,6 +189,17 @@ std::vector<Summary> ItemLog::all_items(DeviceId device) const {
     std::ranges::move(items_in(read(seal, keys_under(device_key(kProofTable, device), kAllRows))),
                       std::back_inserter(all));
   return all;
+}
+
+std::string ItemLog::text_of(DeviceId device, const Page& page) const {
+  const std::vector<Row> rows =
+      page.seal < size() ? read(page.seal, keys_under(page_key(device, page), 1)) : std::vector<Row>();
+  return rows.empty() ? "" : std::string(as_text(archive::decompress(rows[0].value)));
+}
+
+Row ItemLog::row_for(DeviceId device, const Page& page) {
+  return {page_key(device, page),
+          archive::compress(bytes_of(inquiry::text_of(statements_of(device, *page.content))))};
 }
 
 std::set<Digest> ItemLog::needed(DeviceId device, std::span<const Summary> next,

@@ -4,7 +4,7 @@
 
 #include <mutex>
 
-#include "inquiry/item_tree.h"
+#include "inquiry/manifest.h"
 #include "inquiry/volume.h"
 
 namespace meshtime::inquiry {
@@ -30,6 +30,9 @@ class ItemLog {
                                                                const std::optional<Summary>& root) const;
   /// Those of every seal, unchecked.
   [[nodiscard]] std::vector<Summary> all_items(DeviceId device) const;
+  /// Unchecked. Empty if it is gone.
+  [[nodiscard]] std::string text_of(DeviceId device, const Page& page) const;
+  static Row row_for(DeviceId device, const Page& page);
 
   // In the rest, `next` are the device's items of one more seal.
 

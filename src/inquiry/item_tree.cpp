@@ -142,6 +142,13 @@ Branch join_branches(const Branch& left, const Branch& right, const Selection& s
   return {whole, out.take(), true};
 }
 
+Branch join_branches(std::span<const Branch> branches, const Selection& selection, DeviceId device) {
+  if (branches.size() <= 1) return branches.empty() ? Branch() : branches[0];
+  const std::size_t left = left_size(branches.size());
+  return join_branches(join_branches(branches.first(left), selection, device),
+                       join_branches(branches.subspan(left), selection, device), selection, device);
+}
+
 Branch prove_items(std::span<const Summary> items, const std::set<Digest>& held, const Selection& selection,
                    DeviceId device) {
   if (items.size() <= 1) {

@@ -52,6 +52,8 @@ struct Branch {
 Branch cut_off(const Summary& summary);
 /// Cut off, unless something in it is shown or needed.
 Branch join_branches(const Branch& left, const Branch& right, const Selection& selection, DeviceId device);
+/// Over some that are not empty.
+Branch join_branches(std::span<const Branch> branches, const Selection& selection, DeviceId device);
 /// The tree, less each branch that has nothing in it that is `held` or needed.
 Branch prove_items(std::span<const Summary> items, const std::set<Digest>& held, const Selection& selection,
                    DeviceId device);

@@ -131,6 +131,53 @@ std::string source_lines(const std::vector<Provenance>& sources) {
   return text;
 }
 
+Summary root_over(const std::vector<Statement>& statements, const std::vector<Page>& pages = {}) {
+  std::vector<Summary> leaves;
+  std::ranges::transform(statements, std::back_inserter(leaves), &Statement::summary);
+  std::ranges::transform(pages, std::back_inserter(leaves), &Page::root);
+  return root_of(leaves);
+}
+
+/// Each list grows at its end, so it is cut into pages from its start. What is left comes last.
+std::vector<Page::Content> cut_into_pages(const Manifest::Share& share) {
+  constexpr auto kFull = static_cast<std::ptrdiff_t>(Page::kStatements);
+  std::vector<Page::Content> pages;
+  Page::Content rest;
+  for (auto next = share.findings.begin(); next != share.findings.end();) {
+    if (share.findings.end() - next >= kFull && next[kFull - 1].kind == next->kind &&
+        next[kFull - 1].log == next->log) {
+      pages.push_back({{next, next + kFull}});
+      next += kFull;
+    } else {
+      rest.findings.push_back(*next++);
+    }
+  }
+  for (const auto& [boot, start] : share.stretches) {
+    auto next = start.unbroken.begin();
+    for (; start.unbroken.end() - next > kFull; next += kFull)
+      pages.emplace_back().stretches[boot].unbroken.assign(next, next + kFull);
+    rest.stretches[boot] = {{next, start.unbroken.end()}, start.rewound};
+  }
+  pages.push_back(std::move(rest));
+  return pages;
+}
+
+Digest digest_of(const Page::Content& content) {
+  Writer all;
+  const auto add = [&](auto... numbers) { (all.word(static_cast<std::uint64_t>(numbers)), ...); };
+  for (const Finding& each : content.findings) {
+    add(each.log.boot, each.log.stream, each.first, each.last, each.stamp.value_or(SIZE_MAX), each.kind,
+        each.when.earliest.ns, each.when.latest.ns);
+    all.sized(bytes_of(each.detail));
+  }
+  for (const auto& [boot, start] : content.stretches) {
+    add(boot);
+    all.raw({reinterpret_cast<const std::uint8_t*>(start.unbroken.data()),
+             std::span(start.unbroken).size_bytes()});
+  }
+  return sha256(all.view());
+}
+
 }  // namespace
 
 Manifest::SourceList::SourceList(const std::vector<Provenance>& sources)
@@ -154,30 +201,91 @@ bool take_statement(const std::string& line, DeviceId device, Manifest::Share& s
                         .of_mine = fields[0] == "mine"};
   share.statements.push_back({line, summary});
   if (fields[3] == "finding") share.statements.back().finding = share.findings.back();
+  if (fields[3] == "unbroken") {
+    const auto boot = number<BootId>(fields[5], 16);
+    share.statements.back().unbroken = {boot, share.stretches[boot].unbroken.back()};
+  }
   return summary.of_device || summary.of_mine;
 }
 
-void give_account(DeviceId device, Manifest::Share& share, const Manifest::ReachOf& reach_of) {
-  const Manifest::Share told = std::exchange(share, {share.items, share.timeless});
-  std::vector<Summary> leaves;
+std::vector<Statement> statements_of(DeviceId device, const Page::Content& content) {
+  Manifest::Share share;
   const auto state = [&](bool to_all, Interval<MeshTime> reach, const std::string& remark) {
     take_statement(
         fmt::format("{}\t{}\t{}\t{}", to_all ? "mine" : "device", reach.earliest.ns, reach.latest.ns, remark),
         device, share);
-    leaves.push_back(share.statements.at(leaves.size()).summary);
   };
-  for (const Finding& finding : told.findings)
-    state(bears_on_all_devices(finding), reach_of(finding), join_fields(fields_of(finding)));
-  for (const std::string& line : stretch_lines(device, told.stretches)) state(false, kAllTime, line);
-  for (const DeviceId witness : told.unheeded) state(true, kAllTime, unheeded_line(device, witness));
-  if (!leaves.empty()) share.account = root_of(leaves);
+  for (std::size_t each = 0; each < content.findings.size(); ++each)
+    state(bears_on_all_devices(content.findings[each]), content.reaches.at(each),
+          join_fields(fields_of(content.findings[each])));
+  // To leave out an unbroken stretch only claims less.
+  for (const std::string& line : stretch_lines(device, content.stretches))
+    state(false, line.starts_with("unbroken") ? Summary{}.reach : kAllTime, line);
+  return std::move(share.statements);
+}
+
+std::string text_of(const std::vector<Statement>& statements) {
+  std::string text;
+  for (const Statement& statement : statements) text += statement.line + '\n';
+  return text;
+}
+
+void give_account(DeviceId device, Manifest::Share& share, const Manifest::ReachOf& reach_of,
+                  KnownPages& known) {
+  const KnownPages earlier = std::exchange(known, {});
+  std::vector<Page::Content> contents = cut_into_pages(share);
+  const auto state = [&](Page::Content& content) {
+    std::ranges::transform(content.findings, std::back_inserter(content.reaches), reach_of);
+    return statements_of(device, content);
+  };
+  share.statements = state(contents.back());
+  contents.pop_back();
+  for (Page::Content& content : contents) {
+    const Digest digest = digest_of(content);
+    const auto same = earlier.find(digest);
+    const Summary root = same != earlier.end() ? same->second.first : root_over(state(content));
+    if (same != earlier.end()) content.reaches = same->second.second;
+    known[digest] = {root, content.reaches};
+    share.pages.push_back({root, std::make_shared<const Page::Content>(std::move(content))});
+  }
+  if (!share.statements.empty() || !share.pages.empty())
+    share.account = root_over(share.statements, share.pages);
+}
+
+bool open_pages(DeviceId device, Manifest::Share& share, const std::vector<Page>& fresh,
+                const std::function<std::string(const Page&)>& read) {
+  std::map<Digest, std::shared_ptr<const Page::Content>> known;
+  for (const Page& page : fresh) known[page.root.digest] = page.content;
+  for (Page& page : share.pages) {
+    page.content = known[page.root.digest];
+    if (!page.content) {
+      Manifest::Share its;
+      for (const std::string& line : split_text(read(page), '\n')) take_statement(line, device, its);
+      Page::Content content{std::move(its.findings), {}, std::move(its.stretches)};
+      for (const Statement& each : its.statements) content.reaches.push_back(each.summary.reach);
+      if (root_over(statements_of(device, content)) != page.root) return false;
+      page.content = std::make_shared<const Page::Content>(std::move(content));
+    }
+    std::ranges::copy(page.content->findings, std::back_inserter(share.findings));
+  }
+  std::map<BootId, std::ptrdiff_t> paged;
+  for (const Page& page : share.pages) {
+    for (const auto& [boot, start] : page.content->stretches) {
+      std::vector<Interval<Counter>>& all = share.stretches[boot].unbroken;
+      all.insert(all.begin() + paged[boot], start.unbroken.begin(), start.unbroken.end());
+      paged[boot] += std::ssize(start.unbroken);
+    }
+  }
+  return true;
 }
 
 std::string account_text(const Manifest& manifest) {
   if (manifest.version < 3) return {};
   std::string text = source_lines(manifest.sources);
   for (const auto& [device, share] : manifest.shares) {
-    for (const Statement& statement : share.statements) text += statement.line + '\n';
+    text += text_of(share.statements);
+    for (const Page& page : share.pages)
+      text += fmt::format("page\t{}\t{}\t{}\n", device, page.seal, hex_of(page.root));
   }
   return text;
 }
@@ -188,14 +296,15 @@ bool take_account(std::string_view text, Manifest& manifest) {
     const Fields fields = split_text(line, '\t');
     if (fields[0] == "source") {
       take_line(line, manifest);
+    } else if (fields[0] == "page" && fields.size() == 4) {
+      manifest.shares[number<DeviceId>(fields[1])].pages.push_back(
+          {summary_from(fields[3]), nullptr, number<std::size_t>(fields[2])});
     } else if (fields.size() > 4) {
       take_statement(line, number<DeviceId>(fields[4]), manifest.shares[number<DeviceId>(fields[4])]);
     }
   }
   const auto is_whole = [](const auto& each) {
-    std::vector<Summary> leaves;
-    std::ranges::transform(each.second.statements, std::back_inserter(leaves), &Statement::summary);
-    return root_of(leaves) == each.second.account.value_or(Summary{});
+    return root_over(each.second.statements, each.second.pages) == each.second.account.value_or(Summary{});
   };
   return account_text(manifest) == text && Manifest::SourceList(manifest.sources) == manifest.source_list &&
          std::ranges::all_of(manifest.shares, is_whole);

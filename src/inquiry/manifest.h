@@ -15,8 +15,26 @@ namespace meshtime::inquiry {
 struct Statement {
   std::string line;
   Summary summary;
-  std::optional<Finding> finding;  ///< If it is one.
+  std::optional<Finding> finding;                                ///< If it is one.
+  std::optional<std::pair<BootId, Interval<Counter>>> unbroken;  ///< Likewise.
 };
+
+/// Like statements that follow one another, as one branch of an account. Old pages seldom change, so they are
+/// not written out or hashed again.
+struct Page {
+  static constexpr std::size_t kStatements = 64;
+  struct Content {
+    std::vector<Finding> findings;
+    std::vector<Interval<MeshTime>> reaches;  ///< Of each of those.
+    StretchesByStart stretches;
+  };
+
+  Summary root;
+  std::shared_ptr<const Content> content;  ///< Null in a seal's, until it is opened.
+  std::size_t seal = 0;                    ///< Which one in the line of seals has its text.
+};
+/// The roots and reaches of pages, by a digest of the rest of their contents.
+using KnownPages = std::map<Digest, std::pair<Summary, std::vector<Interval<MeshTime>>>>;
 
 struct Manifest {
   /// What it says of one device.
@@ -29,7 +47,8 @@ struct Manifest {
     std::set<DeviceId> unheeded;  ///< Their accusations of it, or their receipts, were set aside.
     // From version 3, those three are in a tree of statements. An excerpt has only some of them.
     std::optional<Summary> account;
-    std::vector<Statement> statements;
+    std::vector<Statement> statements;  ///< Those on no page.
+    std::vector<Page> pages;
   };
   /// All that a manifest of version 3 shows of its sources, whose names are the collector's own affair.
   struct SourceList {
@@ -65,8 +84,15 @@ struct Manifest {
   [[nodiscard]] bool names(const Roster& newest) const;
 };
 
-/// Makes the share's account from its findings, stretches and unheeded witnesses.
-void give_account(DeviceId device, Manifest::Share& share, const Manifest::ReachOf& reach_of);
+/// Makes the share's account from its findings and stretches. Leaves its pages in `known`, and no others.
+void give_account(DeviceId device, Manifest::Share& share, const Manifest::ReachOf& reach_of,
+                  KnownPages& known);
+std::vector<Statement> statements_of(DeviceId device, const Page::Content& content);
+std::string text_of(const std::vector<Statement>& statements);
+/// Adds what the pages of a seal's share say to the rest. It reads only those that `fresh` lacks. False if
+/// one is damaged.
+bool open_pages(DeviceId device, Manifest::Share& share, const std::vector<Page>& fresh,
+                const std::function<std::string(const Page&)>& read);
 /// The sources and statements, which a seal keeps beside the text. Empty before version 3.
 std::string account_text(const Manifest& manifest);
 /// Adds them to the parsed text. False unless they are the ones that it covers.

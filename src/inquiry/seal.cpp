@@ -74,6 +74,22 @@ void mend_seal(const Seal& seal, const Seal& copy) {
     copy_file_of(copy, name, seal.folder);
 }
 
+/// Those that the seal which it extends does not have.
+void put_new_pages(const Archive& archive, Manifest& manifest, Database& items) {
+  const Manifest::Extension before = manifest.extends.value_or(Manifest::Extension{});
+  Manifest earlier =
+      seal_in(archive, archive.folder() / kSealsFolder / to_hex(before.root)).manifest.value_or(Manifest{});
+  for (auto& [device, share] : manifest.shares) {
+    std::map<Digest, std::size_t> seals;
+    for (const Page& page : earlier.shares[device].pages) seals[page.root.digest] = page.seal;
+    for (Page& page : share.pages) {
+      const auto [holder, is_new] = seals.emplace(page.root.digest, before.seals);
+      page.seal = holder->second;
+      if (is_new) items.put(ItemLog::row_for(device, page));
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<SealHead> heads_of_seals(const Archive& archive) {
@@ -147,6 +163,7 @@ Seal make_seal(const Archive& archive, std::size_t threads) {
           const std::lock_guard lock(mutex);
           for (const Row& row : rows) items.put(row);
         });
+    put_new_pages(archive, manifest, items);
     items.commit();
   }
   fs::remove(journal_of(draft.path() / kItemsFile));
@@ -205,6 +222,11 @@ std::optional<std::vector<Summary>> sealed_items(const Seal& seal, DeviceId devi
   const auto root = share == seal.manifest->shares.end() ? std::nullopt : share->second.items;
   // The next seal will go by its index.
   if (seal.manifest->version > 2 && seal.log.root(device, {}) != root) return std::nullopt;
+  const auto is_gone = [&](const Page& page) {
+    return page.seal + 1 >= seal.log.size() && seal.log.text_of(device, page).empty();
+  };
+  if (share != seal.manifest->shares.end() && std::ranges::any_of(share->second.pages, is_gone))
+    return std::nullopt;
   return seal.log.last_items(device, root);
 }
 

@@ -159,6 +159,24 @@ class Catalogue(Rig):
                 self.alike("timeline", archive, "--from", clock(540), "--to", clock(600), "--roster",
                            authority / "roster")
 
+    def test_a_long_account_is_kept_once_and_shown_in_part(self) -> None:
+        def is_kept(item: Item) -> bool:
+            """Every third entry is lost, with its receipts."""
+            return item.key[:1] != b"E" or item.key[13] > 0 or int.from_bytes(item.key[14:19], "big") % 3 > 0
+
+        archive, steps, pages = self.place("long"), self.steps(Random(0)), []
+        for part in (steps[:-1], steps[-1:]):
+            self.add(archive, [*filter(is_kept, itertools.chain(*part))])
+            seal = archive / "seals" / self.ask("seal", archive)["root"]
+            pages.append({key for key in read_rows(seal / "items.db") if key[:1] == b"F"})
+        self.assertTrue(pages[0] and not pages[0] & pages[1])
+        self.assertRegex((seal / "account").read_text(), r"(?m)^page\t\d+\t0\t")
+        self.assertEqual(self.ask("seal", archive, cache=None)["root"], seal.name)
+        self.assert_bundles_agree(archive, ("--from", clock(100), "--to", clock(120)), seal.name)
+        for items in archive.glob("seals/*/items.db"):
+            write_rows(items, {key: value for key, value in read_rows(items).items() if key not in pages[0]})
+        self.assertIn("its list of items is damaged", self.alike("audit", archive))
+
     def test_a_seal_keeps_only_what_is_new_and_needs_the_one_that_it_extends(self) -> None:
         archive, roots = self.sealed_twice("sealed")
         first, second = ((archive / "seals" / each / "items.db").stat().st_size for each in roots)
