@@ -11,7 +11,12 @@ install(FILES ${PROJECT_SOURCE_DIR}/apps/daemon/meshtimed.toml hardware-timestam
               chrony-sockets.conf
         DESTINATION ${CMAKE_INSTALL_DATADIR}/meshtime)
 install(PROGRAMS setup-host DESTINATION ${CMAKE_INSTALL_DATADIR}/meshtime)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/images TYPE DOC)
+install(CODE "
+  get_filename_component(doc \"${CMAKE_INSTALL_DOCDIR}\" ABSOLUTE BASE_DIR \"\${CMAKE_INSTALL_PREFIX}\")
+  get_filename_component(man \"${CMAKE_INSTALL_MANDIR}\" ABSOLUTE BASE_DIR \"\${CMAKE_INSTALL_PREFIX}\")
+  execute_process(COMMAND_ERROR_IS_FATAL ANY COMMAND python3 \"${CMAKE_CURRENT_SOURCE_DIR}/manual.py\"
+                  \"$<TARGET_FILE_DIR:meshtime>\" \"\$ENV{DESTDIR}\${doc}\" \"\$ENV{DESTDIR}\${man}\")")
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples DESTINATION ${CMAKE_INSTALL_DOCDIR}
         PATTERN CMakeLists.txt EXCLUDE PATTERN __pycache__ EXCLUDE)
 

@@ -25,6 +25,7 @@ struct Story {
   Counter listed = Counter::never();
   Counter joined = Counter::never();
   Counter timed = Counter::never();
+  int false_rosters = 0;
   std::map<DeviceId, Nanos> door_air;
 
   [[nodiscard]] bool is_over() const { return timed != Counter::never(); }
@@ -92,6 +93,7 @@ class Unit final : public Core {
     if (!newcomer_) return;
     auto [frames, listen] = std::exchange(newcomer_->output(), {});
     output_ = {.frames = std::move(frames), .listen = std::move(listen)};
+    story_.false_rosters = newcomer_->progress().false_rosters;
     if (!newcomer_->roster()) return;
     identity_.roster = std::exchange(newcomer_, nullptr)->roster();
     identity_.key = story_.key;
@@ -196,7 +198,12 @@ TEST(Joining, ARosterOfTwentyThousandIsFetched) {
 }
 
 TEST(Joining, AFalseSponsorIsPassedOver) {
-  EXPECT_GE(successes(4, {.duration_s = 800, .length_m = 450, .radio = "", .lie = 14}), 3);
+  int recovered = 0;
+  for (int seed = 1; seed <= 4; ++seed) {
+    const Story story = play({.seed = seed, .duration_s = 800, .length_m = 450, .radio = "", .lie = 14});
+    recovered += story.false_rosters > 0 && story.is_over() ? 1 : 0;
+  }
+  EXPECT_GE(recovered, 3);
 }
 
 TEST(Joining, AFloodOfKeysGetsLittleAirAndOnlyDelaysARealRequest) {

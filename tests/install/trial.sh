@@ -61,17 +61,24 @@ folder_of() {
   if (($1 == 1)); then echo /var/lib/meshtime; else echo "/var/lib/meshtime-$1"; fi
 }
 
+# Prints the row of `join` that is named.
+visit() {
+  install -d -m 0750 -o meshtime -g meshtime "$(folder_of "$1")"
+  meshtime --device "$(folder_of "$1")" join --authority "$authority" | sed -n "s/^$2 *: //p"
+  start_device "$1"
+}
+
 provision() {
   local n
-  as crew meshtime roster init --mine mine
-  echo key,name >devices.csv
-  for n in "${devices[@]}"; do
-    install -d -m 0750 -o meshtime -g meshtime "$(folder_of "$n")"
-    echo "$(meshtime --device "$(folder_of "$n")" roster keygen),device-$n" >>devices.csv
-  done
+  authority=$(as crew meshtime roster init --mine mine | sed -n 's/^Created the authority //p')
+  printf 'key,name,role\n%s,device-1,gateway\n' "$(visit 1 Key)" >devices.csv
+  for n in 2 3 4 5; do echo "$(visit "$n" Key),device-$n" >>devices.csv; done
   as crew meshtime roster enrol --mine mine --csv devices.csv
   as crew meshtime roster seal --mine mine
-  for n in "${devices[@]}"; do meshtime --device "$(folder_of "$n")" roster install mine/roster; done
+  meshtime roster install mine/roster
+  meshtime join --wait
+  as crew meshtime roster admit --mine mine "$(visit 6 Fingerprint)" --name device-6 --timeout-s 240
+  for n in "${devices[@]}"; do meshtime --device "$(folder_of "$n")" join --wait; done
 }
 
 start_device() {
@@ -128,10 +135,10 @@ if command -v systemd-analyze >/dev/null; then
   complaints=$(systemd-analyze verify "$unit" 2>&1)
   if grep meshtimed <<<"$complaints"; then exit 1; fi
 fi
+python3 "$(dirname "$0")/check_manual.py" "${unit%/lib/*}"
 useradd --create-home --home-dir "$work/crew" --user-group --groups meshtime crew
 cd "$work/crew"
 provision
-for n in "${devices[@]}"; do start_device "$n"; done
 use_mine
 if [[ $1 == package ]]; then
   dpkg --purge meshtime

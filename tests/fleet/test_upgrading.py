@@ -1,0 +1,158 @@
+"""A running mine moves from 0.4 to this version as the changelog says, and from this to a later one at leisure."""
+
+import json
+import os
+import subprocess
+import threading
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from mine import BUILD, SOURCE, FolderTest, ask, must, run, status, text, until, warned
+from tunnel import Tunnel
+
+RELEASED = Path(os.environ.get("MESHTIME_RELEASED_0_4", BUILD / "released-0.4"))
+LATER = BUILD / "later"
+
+
+class RunningMine(FolderTest):
+    """Eight devices with no feed and no rated calendar. The first is a gateway."""
+
+    def commission(self, build: Path) -> None:
+        def roster(*words: object) -> str:
+            return must(build / "bin/meshtime", "roster", *words).strip()
+
+        tunnel = self.tunnel = Tunnel(self.folder, 8, reach=4)
+        self.addCleanup(tunnel.close)
+        self.records: dict[str, Path] = {}
+        self.sheet = self.write("devices.csv", "key,name,role\n" + "".join(
+            f"{roster('keygen', '--device', device)},{device.name},{'' if number else 'gateway'}\n"
+            for number, device in enumerate(tunnel.devices)))
+        for command in (["init"], ["enrol", "--csv", str(self.sheet)], ["seal"]):
+            roster(*command, "--mine", tunnel.authority, "--device", tunnel.devices[0])
+        for device in tunnel.devices:
+            roster("install", tunnel.roster, "--device", device)
+            tunnel.start(device, build)
+        for device in tunnel.devices:
+            tunnel.await_time(device, build)
+
+        self.clients = dict.fromkeys(tunnel.devices, build)
+        self.answers = {device: [self.now(device)] for device in tunnel.devices}
+        self.over = threading.Event()
+        self.watching = self.enterContext(ThreadPoolExecutor()).submit(self.watch)
+        self.addCleanup(self.over.set)
+
+    def now(self, device: Path) -> Any:
+        answer = json.loads(run(self.clients[device] / "bin/meshtime", "now", "--json", "--device", device).stdout)
+        return {**answer, "asked": time.monotonic()}
+
+    def watch(self) -> None:
+        ends = False
+        while not ends:
+            ends = self.over.wait(0.5)
+            for device, answers in self.answers.items():
+                answers.append(self.now(device))
+
+    def longest_outage_s(self) -> float:
+        """Also checks that no time fell or leapt, and that no era began."""
+        self.over.set()
+        self.watching.result()
+        gaps = []
+        for answers in self.answers.values():
+            timed = [answer for answer in answers if answer.get("time_ns")]
+            self.assertEqual((timed[0], timed[-1]), (answers[0], answers[-1]))
+            self.assertEqual({answer["era"] for answer in timed}, {0})
+            times = [int(answer["time_ns"]) for answer in timed]
+            self.assertEqual(times, sorted(times))
+            self.assertAlmostEqual((times[-1] - times[0]) / 1e9, timed[-1]["asked"] - timed[0]["asked"], delta=5)
+            synchronized = [answer["asked"] for answer in timed if answer["status"] == "synchronized"]
+            gaps += [later - earlier for earlier, later in zip(synchronized, synchronized[1:])]
+        return float(max(gaps))
+
+    def stamp(self, device: Path) -> Any:
+        record = self.folder / f"{len(self.records)}.record"
+        stamp = json.loads(must(self.clients[device] / "bin/meshtime", "stamp", self.write(record.stem), "--json",
+                                "--out", record, "--device", device))
+        self.records[stamp["id"]] = record
+        return stamp
+
+    def check_records(self) -> None:
+        archive, again = self.tunnel.devices[0] / "archive", self.folder / "again"
+        for stamp_id, record in self.records.items():
+            text("verify", record, "--roster", self.tunnel.roster)
+            text("get", stamp_id, "--out", again, "--device", self.tunnel.devices[int(stamp_id.split("-")[0])])
+            self.assertEqual(again.read_bytes(), record.read_bytes())
+            again.unlink()
+
+        def archived() -> set[str]:
+            time.sleep(1)
+            return {json.loads(line)["id"] for line in must(BUILD / "bin/meshtime", "events", archive).splitlines()}
+
+        until(lambda: archived() >= set(self.records), "every stamp to reach the archive")
+        text("audit", archive)
+
+
+class FromTheLastRelease(RunningMine):
+    def test_in_one_visit(self) -> None:
+        built = subprocess.run([SOURCE / "tests/client/build-released", RELEASED, "42c1d7e"], check=False)
+        if built.returncode == 77:
+            self.skipTest("this checkout's history does not reach version 0.4.0")
+        built.check_returncode()
+        self.commission(RELEASED / "build")
+        tunnel = self.tunnel
+        for device in tunnel.devices:
+            self.stamp(device)
+        text("seal", tunnel.devices[0] / "archive")
+        for device in tunnel.devices[::-1]:
+            self.stamp(device)
+            self.assertEqual(tunnel.stop(device), 0)
+            self.clients[device] = BUILD
+            tunnel.start(device)
+            tunnel.await_daemon(device)
+            if device == tunnel.devices[-1]:
+                until(lambda: warned(device, "another version"), "the old neighbours to be reported")
+        upgraded = time.monotonic()
+        for device in tunnel.devices:
+            tunnel.await_time(device)
+        back_after_s = time.monotonic() - upgraded
+        print(f"the time was back after {back_after_s:.0f} s")
+        self.assertLess(back_after_s, 120)
+
+        header, *rows = self.sheet.read_text().splitlines()
+        self.sheet.write_text(f"{header},zones\n" + "".join(f"{row},level-1\n" for row in rows))
+        tunnel.sign("enrol", "--csv", self.sheet)
+        tunnel.sign("survey", "--archive", tunnel.devices[0] / "archive")
+        version = ask("roster", "install", tunnel.roster, "--device", tunnel.devices[0])["version"]
+        for device in tunnel.devices:
+            until(lambda: status(device)["roster_version"] == version, "the roster to spread")
+            self.assertEqual(self.stamp(device)["copies"], 3)
+        self.check_records()
+        print(f"the first to be upgraded had none for {self.longest_outage_s():.0f} s")
+
+
+class ToALaterVersion(RunningMine):
+    def test_old_and_new_work_together(self) -> None:
+        self.commission(BUILD)
+        tunnel = self.tunnel
+        gateway, far = tunnel.devices[0], tunnel.devices[-1]
+        for device in (gateway, tunnel.devices[-2], far):
+            tunnel.stop(device)
+            tunnel.start(device, LATER)
+            tunnel.await_time(device)
+        for device in tunnel.devices:
+            self.assertEqual(self.stamp(device)["copies"], 3)
+        self.check_records()
+        for news in ("a frame's field", "a new kind of frame", "a new kind of message"):
+            until(lambda: news in far.with_suffix(".log").read_text(), news)
+        # The gateway hears only devices of this version, so they have passed the field on.
+        self.assertRegex(gateway.with_suffix(".log").read_text(), r"a packet's field from device [1-4]\.")
+        for device in tunnel.devices:
+            self.assertEqual((status(device)["status"], status(device)["flagged"]), ("synchronized", []))
+            self.assertFalse(warned(device, "another version"))
+        self.assertLess(self.longest_outage_s(), 60)
+
+
+if __name__ == "__main__":
+    unittest.main()
