@@ -12,6 +12,7 @@
 #include "host/provision/sheet.h"
 #include "host/provision/zones.h"
 #include "output.h"
+#include "seating.h"
 
 namespace meshtime::cli {
 namespace {
@@ -59,9 +60,36 @@ ListChanges changes_for_one(const Arguments& arguments, const Roster& roster, co
   return list_changes(roster, {&device, 1}, std::nullopt);
 }
 
-/// Also gives the spreadsheet's `rows`.
-ListChanges changes_in_list(const Arguments& arguments, const Mine& mine, const KnownKeys& known,
-                            Enrolment& done, std::vector<ListedDevice>& rows) {
+void stage_retirements(const Arguments& arguments, Mine& mine, std::span<const DeviceId> devices,
+                       Enrolment& done) {
+  if (devices.empty()) return;
+  RosterPtr next = mine.authority(checked_date(arguments, mine)).withdraw(mine.roster(), devices);
+  Seating seating(arguments, mine);
+  guard_quorum(seating, *next, devices, "Retire fewer, and reseat in between");
+  done.what = fmt::format("Retired {} for good.\n", describe_devices(mine.roster(), devices));
+  done.changed = true;
+  mine.stage(std::move(next));
+}
+
+/// Parking only says what is so, and is never refused.
+void warn_of_parked_voters(const Roster& before, const Roster& after) {
+  const auto on_duty = [](const Roster& roster) {
+    return static_cast<std::size_t>(std::ranges::count_if(roster.voters(), [&](DeviceId voter) {
+      const RosterEntry entry = roster.entry(voter).value_or(RosterEntry{});
+      return !entry.parked && !entry.revoked;
+    }));
+  };
+  if (after.version() != roster_format::kDraftVersion &&
+      on_duty(after) < std::min(on_duty(before), after.quorum()))
+    warn(
+        fmt::format("only {} voters are left that are not parked, and a quorum is {}: run `meshtime roster "
+                    "reseat` before you switch the others off",
+                    on_duty(after), after.quorum()));
+}
+
+/// Also gives the spreadsheet's `rows`, and stages its retirements.
+ListChanges changes_in_list(const Arguments& arguments, Mine& mine, const KnownKeys& known, Enrolment& done,
+                            std::vector<ListedDevice>& rows) {
   const std::string& file = arguments.text("--csv");
   DeviceList list = read_device_list(file, known);
   rows = std::move(list.devices);
@@ -78,6 +106,7 @@ ListChanges changes_in_list(const Arguments& arguments, const Mine& mine, const 
                                "anybody can ask to join. If this fingerprint is that of a device of "
                                "yours, give it a name. Otherwise delete the row"));
     }
+    stage_retirements(arguments, mine, retired_by(mine.roster(), rows), done);
     if (arguments.has("--overwrite")) return list_changes(mine.roster(), rows, std::nullopt);
     return list_changes(mine.roster(), rows, read_last_listed(mine.folder() / kListedFile));
   } catch (const BadInput& error) {
@@ -105,6 +134,7 @@ int amend(const Arguments& arguments, const std::function<void(Details&)>& edit,
   std::map<DeviceId, Details> wanted;
   for (const DeviceId device : devices) edit(wanted[device] = details_of(*before, device));
   mine.change(wanted, {}, checked_date(arguments, mine), since);
+  warn_of_parked_voters(*before, mine.roster());
   return report_change(arguments, mine, describe_amendments(*before, wanted), devices);
 }
 
@@ -173,13 +203,14 @@ Enrolment enrol(const Arguments& arguments, Mine& mine, KnownKeys asking) {
                                            ? changes_for_one(arguments, *before, asking, done)
                                            : changes_in_list(arguments, mine, asking, done, rows);
   for (const std::string& line : stale) done.warnings.push_back("the list is out of date: " + line);
-  done.changed = !fresh.empty() || !amended.empty();
+  done.changed = done.changed || !fresh.empty() || !amended.empty();
   if (done.changed) mine.change(amended, fresh, checked_date(arguments, mine));
+  warn_of_parked_voters(*before, mine.roster());
   if (!rows.empty()) note_listed(mine.folder() / kListedFile, rows);
   std::vector<DeviceId>& numbers = done.fresh;
   numbers.resize(fresh.size());
   std::iota(numbers.begin(), numbers.end(), before->size());
-  std::string& what = done.what = describe_amendments(*before, amended) + (amended.empty() ? "" : "\n");
+  std::string& what = done.what += describe_amendments(*before, amended) + (amended.empty() ? "" : "\n");
   if (numbers.size() > 1) what += fmt::format("Enrolled devices {} to {}.", numbers.front(), numbers.back());
   if (numbers.size() == 1) what += fmt::format("Enrolled {}.", describe_devices(mine.roster(), numbers));
   if (numbers.empty()) what += "No device is new.";
@@ -188,19 +219,21 @@ Enrolment enrol(const Arguments& arguments, Mine& mine, KnownKeys asking) {
 
 std::vector<Parameter> enrolment_parameters(const std::string& key_help) {
   const auto [place, x, y, z] = site_parameters();
-  return {mine_parameter(),
-          {"KEY", Parameter::optional, key_help},
-          {"--name", Parameter::optional, "For people; up to 31 bytes"},
-          {"--role", Parameter::optional,
-           "fixed (the default), anchor, gateway, anchor+gateway, vehicle or collector"},
-          place,
-          {"--zones", Parameter::optional, kZonesHelp},
-          x,
-          y,
-          z,
-          {"--csv", Parameter::optional,
-           "A file with the columns key or fingerprint, name, role, place, zones, x, y, z and parked"},
-          {"--overwrite", Parameter::flag, "Let the file undo changes that were made without it"}};
+  return {
+      mine_parameter(),
+      {"KEY", Parameter::optional, key_help},
+      {"--name", Parameter::optional, "For people; up to 31 bytes"},
+      {"--role", Parameter::optional,
+       "fixed (the default), anchor, gateway, anchor+gateway, vehicle or collector"},
+      place,
+      {"--zones", Parameter::optional, kZonesHelp},
+      x,
+      y,
+      z,
+      {"--csv", Parameter::optional,
+       "A file with the columns key or fingerprint, name, role, place, zones, x, y, z, parked and retired"},
+      {"--overwrite", Parameter::flag, "Let the file undo changes that were made without it"},
+      alive_parameter()};
 }
 
 void add_roster_detail_commands(Commands& commands) {

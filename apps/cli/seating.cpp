@@ -28,10 +28,13 @@ std::vector<DeviceId> presumed_alive(const Roster& roster) {
 
 }  // namespace
 
-Seating::Seating(const Arguments& arguments, Purpose purpose)
-    : mine(arguments.text("--mine")),
+Seating::Seating(const Arguments& arguments, Mine open)
+    : mine(std::move(open)),
       arguments_(arguments),
-      device_(RunningDevice::find(arguments.device(), mine.roster())) {
+      device_(RunningDevice::find(arguments.device(), mine.roster())) {}
+
+Seating::Seating(const Arguments& arguments, Purpose purpose)
+    : Seating(arguments, Mine(arguments.text("--mine"))) {
   (void)mine.authority({});  // A draft has no seats to change.
   if (!device_ || purpose == Purpose::merge) return;
   device_->require_follower_of(mine.roster());

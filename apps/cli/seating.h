@@ -13,6 +13,8 @@ class Seating {
 
   /// Throws if an update would fork the roster, unless it is a merge.
   explicit Seating(const Arguments& arguments, Purpose purpose = Purpose::other);
+  /// For a command that has the folder open, and has checked that itself.
+  Seating(const Arguments& arguments, Mine open);
 
   [[nodiscard]] bool is_told() const { return arguments_.has("--alive"); }
   [[nodiscard]] bool can_count() const { return device_ || is_told(); }

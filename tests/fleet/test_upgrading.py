@@ -123,7 +123,7 @@ class FromTheLastRelease(RunningMine):
         header, *rows = self.sheet.read_text().splitlines()
         self.sheet.write_text(f"{header},zones\n" + "".join(f"{row},level-1\n" for row in rows))
         tunnel.sign("enrol", "--csv", self.sheet)
-        tunnel.sign("survey", "--archive", tunnel.devices[0] / "archive")
+        tunnel.sign("survey", *(f"--together={device.name}" for device in tunnel.devices[:5]))
         version = ask("roster", "install", tunnel.roster, "--device", tunnel.devices[0])["version"]
         for device in tunnel.devices:
             until(lambda: status(device)["roster_version"] == version, "the roster to spread")

@@ -52,14 +52,16 @@ def start_mine() -> None:
        "ip -n n1 link set side up; ip -n n2 link set side up\n"
        "tc qdisc add dev p2 root netem delay 30ms")
     for number, folder in enumerate(FOLDERS):
-        sh(f"meshtime --device {folder} roster install /trial/mine/roster")
         if number:
+            sh(f"meshtime --device {folder} roster install /trial/mine/roster")
             Path(f"{folder}.toml").write_text(f'folder = "{folder}"\n[radio]\ninterfaces = ["radio", "side"]')
             sh(f"systemd-run -p NetworkNamespacePath=/run/netns/n{number} meshtimed --config {folder}.toml")
     sh("""sed -i -E 's/^# (interfaces|.chrony|utc_socket|mesh_socket)/\\1/; s/eth0/radio/' /etc/meshtime/meshtimed.toml
           cp /usr/share/meshtime/chrony.conf /etc/chrony/conf.d/meshtime.conf
           install -D -t /etc/systemd/system/chrony.service.d -m 644 /usr/share/meshtime/chrony-sockets.conf
-          systemctl daemon-reload; systemctl restart chrony; systemctl start meshtimed""")
+          systemctl daemon-reload; systemctl restart chrony""")
+    authority = json.loads(sh("meshtime --json roster show /trial/mine/roster"))["authority"]
+    print(sh(f"meshtime join --authority {authority} --wait; systemctl is-enabled meshtimed"))
 
 
 def main() -> None:

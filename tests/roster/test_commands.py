@@ -54,6 +54,40 @@ class Commands(FolderTest):
         shutil.rmtree(self.home)
         self.assertNotIn("calendar", text("roster", "init", "--calendar", "battery", *self.mine).replace(self.id(), ""))
 
+    def test_a_list_retires_devices_whole_or_not_at_all(self) -> None:
+        self.draft(4)
+        self.roster("seal")
+        first = f"key,name,retired\n{self.key(0)},gas-0,yes\n"
+        for row, cause in ((f"{self.key(1)},gas-1,yes", "quorum"), (f"{self.key(0)},gas-0,no", "not on line 3"),
+                           (f"{self.key(4)},gas-1,", "already that of"), (f"{self.key(1)},gas-1,soon", "yes, no")):
+            self.assertIn(cause, self.roster("enrol", "--csv", self.write("list.csv", first + row), "--alive=1",
+                                             "--alive=0", "--alive=2", "--alive=3", code=2)["error"])
+        self.assertEqual(self.roster("show")["version"], 1)
+        sheet = self.write("list.csv", f"{first}{self.key(4)},gas-0,\n")
+        self.assertRegex(text("roster", "enrol", "--csv", sheet, *self.mine), "Retired device 0.*\nEnrolled device 4")
+        self.assertEqual(self.roster("enrol", "--csv", sheet)["version"], 3)
+
+    def test_the_row_of_a_replaced_unit_does_not_retire_its_successor(self) -> None:
+        self.draft(7)
+        self.roster("seal")
+        version = self.roster("admit", self.key(7), "--replaces", "gas-0")["version"]
+        old = f"key,name,retired\n{self.key(0)},gas-0,yes\n"
+        self.assertIn("newer key", self.roster("enrol", "--csv", self.write("list.csv", old), code=2)["error"])
+        both = self.write("list.csv", f"{old}{self.key(7)},gas-0,\n")
+        self.assertEqual(self.roster("enrol", "--csv", both)["version"], version)
+
+    def test_a_name_is_the_same_however_its_accents_were_saved(self) -> None:
+        self.draft(2)
+        self.assertEqual(self.roster("rename", "gas-0", "Su\u0308d")["names"], ["S\u00fcd"])
+        self.assertIn("already", self.roster("rename", "gas-1", "S\u00fcd", code=2)["error"])
+        self.assertEqual(self.roster("park", "Su\u0308d")["devices"], [0])
+
+    def test_parking_a_quorum_away_is_warned_of(self) -> None:
+        self.draft(4)
+        self.roster("seal")
+        self.assertNotIn("quorum is", text("roster", "park", "gas-0", *self.mine))
+        self.assertIn("quorum is 3", text("roster", "park", "gas-1", *self.mine))
+
     def test_an_old_list_does_not_make_a_gateway_again(self) -> None:
         self.draft(4)
         self.roster("seal")

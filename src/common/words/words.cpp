@@ -33,6 +33,10 @@ Kind kind_of(utf8proc_int32_t point) {
 
 }  // namespace
 
+std::string composed(std::string_view text) {
+  return mapped(text, unsigned{UTF8PROC_STABLE} | UTF8PROC_COMPOSE);
+}
+
 std::string fold_case(std::string_view text) { return mapped(text, kFold); }
 
 std::vector<std::string> words_of(std::string_view text) {

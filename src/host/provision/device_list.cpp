@@ -7,6 +7,7 @@
 
 #include "common/base/error.h"
 #include "common/base/text.h"
+#include "common/words/words.h"
 #include "host/provision/keys.h"
 #include "host/provision/sheet.h"
 #include "host/provision/zones.h"
@@ -35,6 +36,7 @@ Column column_of(std::string_view title) {
                                                           {"zones", &Cells::zones},
                                                           {"zone(s)", &Cells::zones},
                                                           {"parked", &Cells::parked},
+                                                          {"retired", &Cells::retired},
                                                           {"x", &Cells::x},
                                                           {"xm", &Cells::x},
                                                           {"x(m)", &Cells::x},
@@ -164,11 +166,11 @@ ListedDevice read_row(const SheetRow& row, const std::vector<Column>& columns, c
   return device;
 }
 
-bool parse_parked(std::string_view cell) {
+bool parse_yes(std::string_view column, std::string_view cell) {
   const std::string word = as_keyword(cell);
-  if (word == "yes" || word == "y" || word == "true" || word == "1" || word == "parked") return true;
+  if (word == "yes" || word == "y" || word == "true" || word == "1" || word == column) return true;
   if (word == "no" || word == "n" || word == "false" || word == "0" || word.empty()) return false;
-  throw BadInput(fmt::format("parked must be yes, no or empty, not '{}'", cell));
+  throw BadInput(fmt::format("{} must be yes, no or empty, not '{}'", column, cell));
 }
 
 void take_key(const DeviceCells& cells, const KnownKeys& known, ListedDevice& device) {
@@ -196,7 +198,8 @@ ListedDevice parse_device(const DeviceCells& cells, const KnownKeys& known, bool
   entry.name = parse_name(cells.name.value_or(""));
   parse_role(cells.role.value_or(""), entry);
   entry.place = parse_place(cells.place.value_or(""));
-  entry.parked = parse_parked(cells.parked.value_or(""));
+  entry.parked = parse_yes("parked", cells.parked.value_or(""));
+  device.retired = parse_yes("retired", cells.retired.value_or(""));
   site = {parse_zones(cells.zones.value_or("")),
           parse_position({cells.x.value_or(""), cells.y.value_or(""), cells.z.value_or("")}, decimal_commas)};
   if (!entry.name.empty()) device.stated.push_back(Detail::name);
@@ -223,6 +226,7 @@ DeviceList parse_device_list(std::string_view text, const KnownKeys& known) {
     if (row.cells == rows.front().cells) continue;
     try {
       ListedDevice device = read_row(row, columns, known, decimal_commas);
+      if (device.retired && !device.unheard.empty()) continue;
       device.unheard.empty() ? list.devices.push_back(std::move(device))
                              : list.unheard.push_back(on_line(row.line, device.unheard));
     } catch (const BadInput& error) {
@@ -239,11 +243,12 @@ DeviceId resolve_device(const Roster& roster, std::string_view text) {
   // A revoked device's name is free again, but must not come to mean the device of that number.
   const auto number = parse_number<DeviceId>(text);
   const bool is_a_number = number && *number < roster.size() && text == std::to_string(*number);
+  const std::string name = is_utf8(text) ? composed(text) : std::string(text);
   std::vector<DeviceId> matches;
   for (DeviceId device = 0; device < roster.size(); ++device) {
     const RosterEntry entry = roster.entry(device).value_or(RosterEntry{});
-    bool match = (is_a_number && device == number) ||
-                 (!text.empty() && (!entry.revoked || is_a_number) && text == entry.name);
+    bool match = (is_a_number && device == number) || (!text.empty() && (!entry.revoked || is_a_number) &&
+                                                       (text == entry.name || name == entry.name));
     for (const KeyTerm& term : roster.keys(device)) {
       match = match || (term.heir.value_or(device) == device && std::ranges::equal(key, term.key));
     }

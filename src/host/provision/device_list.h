@@ -10,12 +10,14 @@ struct ListedDevice {
   std::size_t line = 0;  ///< 0 if it came from no file.
   Details details;
   std::vector<Detail> stated;  ///< The rest stay as they are, if the device is enrolled already.
-  std::string unheard;         ///< If no known key has its fingerprint, it has no key, and this says so.
+  bool retired = false;
+  std::string unheard;  ///< If no known key has its fingerprint, it has no key, and this says so.
 };
 
 /// The cells of a row. A column that the list lacks is absent.
 struct DeviceCells {
-  std::optional<std::string_view> key, name, role, place, zones, x, y, z, parked, fingerprint, heard_by;
+  std::optional<std::string_view> key, name, role, place, zones, x, y, z, parked, retired, fingerprint,
+      heard_by;
 };
 
 /// An empty name, role or place states nothing. A fingerprint may stand for a key that is `known`.

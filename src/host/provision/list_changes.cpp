@@ -112,13 +112,37 @@ LastListed read_last_listed(const std::filesystem::path& file) {
 
 void note_listed(const std::filesystem::path& file, std::span<const ListedDevice> listed) {
   LastListed last = read_last_listed(file);
-  for (const auto& [line, details, stated, unheard] : listed) {
+  for (const auto& [line, details, stated, retired, unheard] : listed) {
     for (const Detail detail : stated) last[{details.entry.key, detail}] = text_of(detail, details);
   }
   std::ostringstream out;
   for (const auto& [of, text] : last)
     out << to_hex(of.first) << ' ' << name_of(of.second) << ' ' << std::quoted(text) << '\n';
   publish_file(file, bytes_of(out.str()), Publish::replace);
+}
+
+std::vector<DeviceId> retired_by(const Roster& roster, std::span<const ListedDevice> listed) {
+  std::vector<DeviceId> devices;
+  for (const ListedDevice& row : listed) {
+    const auto device = row.retired ? roster.holder(row.details.entry.key) : std::nullopt;
+    if (!device || details_of(roster, *device).entry.revoked || std::ranges::count(devices, *device) > 0)
+      continue;
+    const auto kept = std::ranges::find_if(listed, [keys = roster.keys(*device)](const ListedDevice& other) {
+      return !other.retired && std::ranges::count(keys, other.details.entry.key, &KeyTerm::key) > 0;
+    });
+    const std::string who = describe_device(roster, *device);
+    if (!is_live(roster, *device, row.details.entry.key)) {
+      // It is the row of a unit that was replaced.
+      if (kept != listed.end()) continue;
+      throw BadInput(
+          on_line(row.line, who + " runs on with a newer key. To retire it, put that key in its row"));
+    }
+    if (kept != listed.end())
+      throw BadInput(
+          on_line(row.line, fmt::format("{} is retired here, but not on line {}", who, kept->line)));
+    devices.push_back(*device);
+  }
+  return devices;
 }
 
 ListChanges list_changes(const Roster& roster, std::span<const ListedDevice> listed,
@@ -131,6 +155,7 @@ ListChanges list_changes(const Roster& roster, std::span<const ListedDevice> lis
   Comparison comparison(roster, last);
   std::map<DeviceId, std::size_t> lines;
   for (const ListedDevice& row : listed) {
+    if (row.retired) continue;
     const auto next = static_cast<DeviceId>(roster.size() + changes.fresh.size());
     const DeviceId device = holders.try_emplace(row.details.entry.key, next).first->second;
     if (const auto [first, fresh] = lines.emplace(device, row.line); !fresh) {

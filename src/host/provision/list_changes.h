@@ -13,6 +13,9 @@ using LastListed = std::map<std::pair<PublicKey, Detail>, std::string>;
 LastListed read_last_listed(const std::filesystem::path& file);
 void note_listed(const std::filesystem::path& file, std::span<const ListedDevice> listed);
 
+/// The devices in service that the list retires. `list_changes` passes over their rows.
+std::vector<DeviceId> retired_by(const Roster& roster, std::span<const ListedDevice> listed);
+
 struct ListChanges {
   std::vector<Details> fresh;
   std::map<DeviceId, Details> amended;

@@ -49,6 +49,8 @@ class Mine {
   /// For changes to a sealed roster, whose result goes to `commit`.
   [[nodiscard]] RosterAuthority authority(TrueTime now, std::optional<TrueTime> effective = {}) const;
   void commit(RosterPtr roster);
+  /// The same, but it is saved only with the next change.
+  void stage(RosterPtr roster) { roster_ = std::move(roster); }
 
  private:
   struct Draft {

@@ -94,7 +94,7 @@ TEST_F(Folder, NoDeviceRunsOnADraft) {
 
 std::string summary(const std::string& text) {
   std::string out;
-  for (const auto& [line, details, stated, unheard] : parse_device_list(text).devices) {
+  for (const auto& [line, details, stated, retired, unheard] : parse_device_list(text).devices) {
     const RosterEntry& entry = details.entry;
     out += to_hex(entry.key).substr(0, 4) + "/" + entry.name + "/" + std::string(role_of(entry)) + " ";
   }

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "common/base/error.h"
+#include "common/words/words.h"
 
 namespace meshtime {
 namespace {
@@ -94,9 +95,10 @@ std::string checked_text(const char* what, std::string_view text, std::size_t mo
   const auto is_control = [](char letter) { return std::iscntrl(static_cast<unsigned char>(letter)) != 0; };
   if (!is_utf8(text) || std::any_of(text.begin(), text.end(), is_control))
     throw BadInput(fmt::format("a {} must be one line of UTF-8 text", what));
-  if (text.size() > most)
+  std::string letters = composed(text);
+  if (letters.size() > most)
     throw BadInput(fmt::format("the {} '{}' is longer than {} bytes", what, text, most));
-  return std::string(text);
+  return letters;
 }
 
 bool is_utf8(std::string_view text) {
