@@ -37,3 +37,6 @@ Changes 128 and up are passed over, so a later release can add facts that old de
 Version 0.4 ignored any cell that said what the roster once had, so that an old list undid no correction. With parking and zones that ignores real edits: `yes` and then `no`,
 or a device that goes back to its level. The missing fact is what the list said last time, so the authority's folder keeps that. The old rule serves where it is unknown.
 The price is that an older copy of the list counts as an edit. Each change is printed.
+
+A column `retired` ends a device. A missing row does not, as a filtered or half-saved list would then retire a level for good. The row of a unit that was replaced names the same device as its successor,
+and marking that one retired is the natural thing to do, so only a row with a live key counts.

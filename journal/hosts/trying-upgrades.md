@@ -1,0 +1,21 @@
+# Trying upgrades with real builds
+
+## From 0.4
+
+A saved store shows that data opens. It cannot show that the time survives, which rests on the host's raw clock running on between the two daemons. So the test builds 42c1d7e, unoptimised, and upgrades eight running daemons in turn,
+in the hardest mine: no feed, and no rated calendar. The changelog's `roster survey --archive` could not be followed at once, as a young archive has no trails for ten minutes.
+
+## To a later version
+
+| way to make "a later build" | |
+| --- | --- |
+| a patch, built by the test | a second build of the daemon, and the patch rots with each edit near it |
+| a switch in the product | code that no user needs |
+| **one more file, linked in round two calls** | one compilation. It names two mangled symbols, so a change of either fails the link |
+
+The first run crashed the later daemon, not today's: its counters of frames sent have no place for a new kind of message. A version that adds one must append a counter.
+
+## The package
+
+Pages link to sources and tests that the package lacks. Shipping those would ship the repository, and there is no public address to point to. So installing turns each such link into words that give its path.
+Man pages are made from `--help` at the same moment, one for each command, and cannot differ from it.
