@@ -77,8 +77,9 @@ int run_pending(const Arguments& arguments) {
 std::optional<KnownKeys> keys_asking(const Arguments& arguments, RunningDevice* running) {
   KnownKeys asking;
   if (arguments.has("--pending")) {
-    for (const ListedDevice& row : read_device_list(arguments.text("--pending")).devices)
-      asking.emplace(fingerprint_of(row.details.entry.key), row.details.entry.key);
+    for (const ListedDevice& row : read_device_list(arguments.text("--pending")).devices) {
+      if (row.unheard.empty()) asking.emplace(fingerprint_of(row.details.entry.key), row.details.entry.key);
+    }
     return asking;
   }
   const auto heard = running != nullptr ? running->newcomers() : std::nullopt;
@@ -99,6 +100,7 @@ Enrolment replace_unit(const Arguments& arguments, Mine& mine, KnownKeys known) 
   const ListedDevice unit = parse_device({.key = arguments.text("KEY")}, known);
   if (!unit.unheard.empty()) return {.warnings = {unit.unheard}, .unheard = 1};
   const NewKey fresh{device, unit.details.entry.key};
+  require_device_key(roster, fresh.key);
   if (const auto holder = roster.holder(fresh.key)) {
     if (is_live(roster, device, fresh.key)) return {fmt::format("That unit is {} already.", who)};
     throw BadInput("that key is, or once was, that of " + describe_device(roster, *holder));

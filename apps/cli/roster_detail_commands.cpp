@@ -96,9 +96,6 @@ ListChanges changes_in_list(const Arguments& arguments, Mine& mine, const KnownK
   if (!list.ignored_columns.empty())
     done.warnings.push_back(
         fmt::format("{}: ignoring the columns {}", file, fmt::join(list.ignored_columns, ", ")));
-  done.unheard = list.unheard.size();
-  for (const std::string& line : std::span(list.unheard).first(std::min(done.unheard, kMostTold)))
-    done.warnings.push_back(fmt::format("{}: {}", file, line));
   try {
     for (const ListedDevice& row : rows) {
       if (list.of_requests && row.details.entry.name.empty())
@@ -107,8 +104,17 @@ ListChanges changes_in_list(const Arguments& arguments, Mine& mine, const KnownK
                                "yours, give it a name. Otherwise delete the row"));
     }
     stage_retirements(arguments, mine, retired_by(mine.roster(), rows), done);
-    if (arguments.has("--overwrite")) return list_changes(mine.roster(), rows, std::nullopt);
-    return list_changes(mine.roster(), rows, read_last_listed(mine.folder() / kListedFile));
+    const auto last = arguments.has("--overwrite")
+                          ? std::nullopt
+                          : std::optional(read_last_listed(mine.folder() / kListedFile));
+    // The whole list must be sound before any of it counts.
+    const ListChanges changes = list_changes(mine.roster(), rows, last);
+    std::erase_if(rows, [&](const ListedDevice& row) {
+      if (!row.unheard.empty() && !row.retired && ++done.unheard <= kMostTold)
+        done.warnings.push_back(fmt::format("{}: {}", file, on_line(row.line, row.unheard)));
+      return !row.unheard.empty();
+    });
+    return done.unheard == 0 ? changes : list_changes(mine.roster(), rows, last);
   } catch (const BadInput& error) {
     throw BadInput(fmt::format("{}: {}", file, error.what()));
   }

@@ -16,6 +16,7 @@ int run_rotate(const Arguments& arguments) {
   Mine mine(arguments.text("--mine"));
   const NewKey next{resolve_device(mine.roster(), arguments.text("DEVICE")),
                     parse_public_key(arguments.text("KEY"))};
+  require_device_key(mine.roster(), next.key);
   mine.commit(mine.authority(checked_date(arguments, mine)).rotate(mine.roster(), {&next, 1}));
   return report_change(
       arguments, mine,

@@ -6,11 +6,14 @@
 
 #include "client/cpp/client.h"
 #include "command.h"
+#include "host/provision/folder.h"
 #include "output.h"
 #include "report_text.h"
 
 namespace meshtime::cli {
 namespace {
+
+constexpr const char* kNotJoined = "it has not joined its mine yet: see `meshtime join`";
 
 int now(const Arguments& arguments) {
   const Answer answer = client::Client(arguments.device()).now();
@@ -18,6 +21,7 @@ int now(const Arguments& arguments) {
     print(to_json(answer));
   } else {
     print_rows(answer);
+    if (awaits_roster(arguments.device())) print_row("Advice", kNotJoined);
   }
   return answer.status == Status::unsynchronized ? kNo : kYes;
 }
@@ -97,7 +101,8 @@ int wait(const Arguments& arguments) {
   } else {
     print_line(verdict(demand, answer));
     if (report) print_cautions(demand, *report);
-    if (!report && !advice(answer.reason).empty()) print_row("Advice", advice(answer.reason));
+    if (!report && !advice(answer.reason).empty())
+      print_row("Advice", awaits_roster(arguments.device()) ? kNotJoined : advice(answer.reason));
   }
   return report ? kYes : kNo;
 }

@@ -13,7 +13,8 @@ in the hardest mine: no feed, and no rated calendar. The changelog's `roster sur
 | a switch in the product | code that no user needs |
 | **one more file, linked in round two calls** | one compilation. It names two mangled symbols, so a change of either fails the link |
 
-The first run crashed the later daemon, not today's: its counters of frames sent have no place for a new kind of message. A version that adds one must append a counter.
+The radio's own tests had long shown that a new kind of message is answered for and dropped. Real daemons died of it: the answer bears its message's kind, and their table of frames sent had no such row.
+One frame from anybody would have done that. It was first taken for a fault of the later build alone, which died the same way.
 
 ## The package
 

@@ -23,3 +23,4 @@ endfunction()
 fleet_test(joining test_joining.py)
 fleet_test(upgrade test_upgrading.py FromTheLastRelease)
 fleet_test(later_version test_upgrading.py ToALaterVersion)
+set_tests_properties(fleet_upgrade PROPERTIES TIMEOUT 3600)  # Its first run builds version 0.4.

@@ -25,7 +25,6 @@ namespace {
 constexpr std::uint8_t kNewFrame = 0xB0;
 constexpr std::uint8_t kNewExtra = 9;
 constexpr std::uint8_t kValue = 42;
-constexpr std::array<std::uint8_t, 2> kNewMessage{8, kValue};
 
 void note(const std::string& what) {
   static std::set<std::string> noted;
@@ -56,13 +55,6 @@ bool look_at_packets(DeviceId from, MessageKind kind, ByteView body) {
 
 void later_send(UdpRadio* radio, const OutgoingFrame& frame) {
   OutgoingFrame longer = frame;
-  // Today's daemon has no counter for the new kind, so it comes this far under an old one.
-  Frame decoded = decode_frame(frame.bytes);
-  if (auto* piece = std::get_if<PieceFrame>(&decoded);
-      piece != nullptr && piece->index == 0 && std::ranges::equal(piece->bytes, kNewMessage)) {
-    piece->kind = kLaterMessage;
-    longer.bytes = encode(*piece);
-  }
   longer.bytes = with_preface(Bytes{kValue}, longer.bytes);
   todays_send(radio, longer);
   if (frame.stamp_token != 0) todays_send(radio, {.bytes = {kNewFrame, kValue}});
@@ -85,8 +77,7 @@ void later_on_frame(Device* device, ByteView frame, Counter arrived, Counter now
   if (const auto* answer = std::get_if<AnswerFrame>(&decoded); answer != nullptr && now >= next_message) {
     next_message = now + kSecond;
     for (const auto to : {std::optional(answer->from), std::optional<DeviceId>()})
-      device->inject(
-          {.kind = MessageKind::uplink, .to = to, .body = {kNewMessage.begin(), kNewMessage.end()}}, now);
+      device->inject({.kind = kLaterMessage, .to = to, .body = {8, kValue}}, now);
   }
 }
 

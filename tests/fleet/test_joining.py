@@ -70,7 +70,8 @@ class JoiningTest(FolderTest):
         fingerprint = self.visit(device, other)["fingerprint"]
         self.await_log(device, "another authority")
         self.assertEqual(ask("join", "--timeout-s", 0, "--device", device, code=1)["state"], "other_mine")
-        self.assertIn("not joined", text("status", "--device", device, code=1))
+        for command in ("status", "now", "wait --within-us 200 --timeout-s 0"):
+            self.assertIn("not joined", text(*command.split(), "--device", device, code=1))
         self.assertIn("no request", self.refused("admit", fingerprint, code=1))
 
         asked = ask("join", "--authority", self.authority, "--device", device)
@@ -79,6 +80,9 @@ class JoiningTest(FolderTest):
         until(lambda: self.pending() == self.pending(4) == {fingerprint}, "both gateways to list it")
         mistyped = "01"[fingerprint[0] == "0"] + fingerprint[1:]
         self.assertIn("mistyped", self.refused("admit", mistyped))
+        self.assertIn("six groups", self.refused("admit", fingerprint[:9]))
+        for more in ((), ("--replaces", "post-1")):
+            self.assertIn("not of a device", self.refused("admit", f" {self.authority}", *more))
         admitted = self.tunnel.sign("admit", fingerprint.upper().replace("-", " "), "--name", "gas-7")
         self.assertEqual((admitted["devices"], admitted["installed"]), ([FOUNDERS], True))
         self.assertEqual(self.pending(), set())
@@ -92,6 +96,8 @@ class JoiningTest(FolderTest):
     def test_2_a_new_heading_from_a_spreadsheet(self) -> None:
         heading = self.tunnel.devices[FOUNDERS + 1:FOUNDERS + 5]
         rows = [f"{self.visit(device)['fingerprint']};{device.name};east\r\n" for device in heading]
+        twice = f"key;name;zones\n{ask('join', '--device', heading[0])['key']};{heading[-1].name}\n{rows[-1]}"
+        self.assertIn("already that of", self.refused("admit", "--csv", self.write("twice.csv", twice)))
         sheet = self.write("heading.csv", "Fingerprint;Name;Zones\r\n" + "".join(rows))
         self.assertEqual(len(self.tunnel.sign("admit", "--csv", sheet, "--timeout-s", 200)["devices"]), 4)
         self.stamp(heading[-1], "heading")

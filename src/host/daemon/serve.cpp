@@ -8,6 +8,7 @@
 
 #include "common/base/error.h"
 #include "device/log/store/owner.h"
+#include "device/mac/frames.h"
 #include "device/roster/signed_roster.h"
 #include "host/daemon/disk_thread.h"
 #include "host/daemon/front_desk.h"
@@ -91,7 +92,9 @@ class Daemon final : public Port {
     // Sending can call back into the device, which may then ask for more.
     while (!output.frames.empty()) {
       for (const OutgoingFrame& frame : std::exchange(output.frames, {})) {
-        count(status_.counters.sent.at(static_cast<std::size_t>(frame.kind)), frame.bytes);
+        // An answer has the kind of its message, which may be a later version's.
+        const MessageKind kind = frame.kind == kLaterMessage ? MessageKind::uplink : frame.kind;
+        count(status_.counters.sent.at(static_cast<std::size_t>(kind)), frame.bytes);
         platform_.send(frame);
       }
     }

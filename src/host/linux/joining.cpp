@@ -88,7 +88,7 @@ class Joiner final : public RadioPort {
 
   [[nodiscard]] State state() const {
     if (!unsaved_.empty()) return {"unsaved", "It cannot save the roster: " + unsaved_};
-    State state = state_of(newcomer_.progress());
+    State state = state_of(pinned_authority(folder_) == authority_ ? newcomer_.progress() : join::Progress{});
     ipc::Report report;
     if (state.first == "unheard") radio_.report(report);
     for (const std::string& warning : report.warnings) state.second += " Warning: " + warning + '.';

@@ -78,6 +78,11 @@ std::string_view role_of(const RosterEntry& entry) {
   return entry.anchor ? "anchor" : "fixed";
 }
 
+void require_device_key(const Roster& roster, const PublicKey& key) {
+  if (key == roster.authority() || key == roster.signer() || key == roster.spare())
+    throw BadInput(fmt::format("{} is a key of the mine's authority, not of a device", to_hex(key)));
+}
+
 std::string parse_name(std::string_view name) { return checked_text("name", name, kMaxNameBytes); }
 std::string parse_place(std::string_view place) { return checked_text("place", place, kMaxPlaceBytes); }
 

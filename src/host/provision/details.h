@@ -14,6 +14,9 @@ struct Details {
 
 Details details_of(const Roster& roster, DeviceId device);
 
+/// Throws for a key of the authority's, which is easily pasted in place of a device's.
+void require_device_key(const Roster& roster, const PublicKey& key);
+
 enum class Detail : std::uint8_t { name, role, place, zones, position, parked };
 inline constexpr std::array kDetails{Detail::name,  Detail::role,     Detail::place,
                                      Detail::zones, Detail::position, Detail::parked};

@@ -185,6 +185,7 @@ void take_key(const DeviceCells& cells, const KnownKeys& known, ListedDevice& de
   } else if (const auto found = known.find(fingerprint); found != known.end()) {
     device.details.entry.key = found->second;
   } else {
+    device.details.entry.key = sha256(bytes_of(fingerprint));
     device.unheard = fmt::format("no request to join with the fingerprint {} is known", fingerprint);
   }
 }
@@ -225,16 +226,13 @@ DeviceList parse_device_list(std::string_view text, const KnownKeys& known) {
   for (const SheetRow& row : std::span(rows).subspan(1)) {
     if (row.cells == rows.front().cells) continue;
     try {
-      ListedDevice device = read_row(row, columns, known, decimal_commas);
-      if (device.retired && !device.unheard.empty()) continue;
-      device.unheard.empty() ? list.devices.push_back(std::move(device))
-                             : list.unheard.push_back(on_line(row.line, device.unheard));
+      list.devices.push_back(read_row(row, columns, known, decimal_commas));
     } catch (const BadInput& error) {
       throw BadInput(on_line(row.line, error.what()));
     }
   }
   list.of_requests = std::ranges::count(columns, &DeviceCells::heard_by) > 0;
-  if (list.devices.empty() && list.unheard.empty()) throw BadInput("there are no devices below the header");
+  if (list.devices.empty()) throw BadInput("there are no devices below the header");
   return list;
 }
 

@@ -11,7 +11,7 @@ struct ListedDevice {
   Details details;
   std::vector<Detail> stated;  ///< The rest stay as they are, if the device is enrolled already.
   bool retired = false;
-  std::string unheard;  ///< If no known key has its fingerprint, it has no key, and this says so.
+  std::string unheard;  ///< If no known key has its fingerprint, this says so, and its key is a stand-in.
 };
 
 /// The cells of a row. A column that the list lacks is absent.
@@ -26,8 +26,7 @@ ListedDevice parse_device(const DeviceCells& cells, const KnownKeys& known = {},
 struct DeviceList {
   std::vector<ListedDevice> devices;
   std::vector<std::string> ignored_columns;
-  std::vector<std::string> unheard;  ///< Of the rows that were left out for that.
-  bool of_requests = false;          ///< It comes from `roster pending`, so strangers have rows in it.
+  bool of_requests = false;  ///< It comes from `roster pending`, so strangers have rows in it.
 };
 
 inline constexpr std::size_t kMaxDeviceListBytes = std::size_t{32} << 20U;

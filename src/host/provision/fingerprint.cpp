@@ -50,7 +50,7 @@ bool resembles_fingerprint(std::string_view text) {
   const std::string digits = digits_of(text);
   const auto count = static_cast<std::size_t>(
       std::ranges::count_if(digits, [](unsigned char letter) { return std::isxdigit(letter) != 0; }));
-  return count >= kDigits - 4 && digits.size() <= kDigits + 4;
+  return (count >= kDigits - 4 || text.find('-') == 2 * kGroupBytes) && digits.size() <= kDigits + 4;
 }
 
 KnownKeys keys_of(const Roster& roster) {

@@ -11,7 +11,7 @@ namespace meshtime {
 std::string fingerprint_of(const PublicKey& key);
 /// The same, from digits in either case and with any hyphens, spaces or colons.
 std::string parse_fingerprint(std::string_view text);
-/// Whether it is as long as one, to within a slip of the hand.
+/// Whether it begins like one, or is as long to within a slip of the hand.
 bool resembles_fingerprint(std::string_view text);
 
 /// By fingerprint.

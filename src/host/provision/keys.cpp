@@ -6,6 +6,7 @@
 #include "common/base/codec.h"
 #include "common/base/error.h"
 #include "host/os/files.h"
+#include "host/provision/sheet.h"
 
 namespace meshtime {
 namespace {
@@ -44,6 +45,7 @@ KeyPair read_key(const std::filesystem::path& file) {
 bool is_public_key(const PublicKey& key) { return crypto_core_ed25519_is_valid_point(key.data()) == 1; }
 
 PublicKey parse_public_key(std::string_view text) {
+  text = trimmed(text);
   if (text.starts_with(kLabel)) throw BadInput("that is a private key, which must stay on its device");
   if (text.size() != kDigits) {
     throw BadInput(fmt::format("a public key has {} hexadecimal digits, not {}", kDigits, text.size()));

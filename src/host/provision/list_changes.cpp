@@ -166,6 +166,7 @@ ListChanges list_changes(const Roster& roster, std::span<const ListedDevice> lis
     }
     device == next ? changes.fresh.push_back(row.details) : comparison.note_enrolled(device, row, changes);
   }
+  for (const Details& fresh : changes.fresh) require_device_key(roster, fresh.entry.key);
   refuse_shared_names(roster, changes, lines);
   return changes;
 }
