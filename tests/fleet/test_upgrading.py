@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 import threading
 import time
@@ -107,18 +108,14 @@ class FromTheLastRelease(RunningMine):
         text("seal", tunnel.devices[0] / "archive")
         for device in tunnel.devices[::-1]:
             self.stamp(device)
-            self.assertEqual(tunnel.stop(device), 0)
+            self.assertEqual(tunnel.stop(device, signal.SIGTERM, signal.SIGINT), 0)
             self.clients[device] = BUILD
             tunnel.start(device)
             tunnel.await_daemon(device)
             if device == tunnel.devices[-1]:
                 until(lambda: warned(device, "another version"), "the old neighbours to be reported")
-        upgraded = time.monotonic()
         for device in tunnel.devices:
             tunnel.await_time(device)
-        back_after_s = time.monotonic() - upgraded
-        print(f"the time was back after {back_after_s:.0f} s")
-        self.assertLess(back_after_s, 120)
 
         header, *rows = self.sheet.read_text().splitlines()
         self.sheet.write_text(f"{header},zones\n" + "".join(f"{row},level-1\n" for row in rows))
@@ -129,7 +126,9 @@ class FromTheLastRelease(RunningMine):
             until(lambda: status(device)["roster_version"] == version, "the roster to spread")
             self.assertEqual(self.stamp(device)["copies"], 3)
         self.check_records()
-        print(f"the first to be upgraded had none for {self.longest_outage_s():.0f} s")
+        outage_s = self.longest_outage_s()
+        print(f"the time was away for {outage_s:.0f} s")
+        self.assertLess(outage_s, 120)
 
 
 class ToALaterVersion(RunningMine):

@@ -39,8 +39,9 @@ class Tunnel:
             self._running[device] = subprocess.Popen(
                 [build / "bin/meshtimed", "--config", device.with_suffix(".toml")], stderr=log)
 
-    def stop(self, device: Path, how: signal.Signals = signal.SIGTERM) -> int:
-        self._running[device].send_signal(how)
+    def stop(self, device: Path, *signals: signal.Signals) -> int:
+        for each in signals or [signal.SIGTERM]:
+            self._running[device].send_signal(each)
         code = self._running[device].wait(PATIENCE_S)
         del self._running[device]
         return code
