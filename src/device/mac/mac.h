@@ -123,7 +123,6 @@ class Mac final : public Air {
 
   const UptimeClock& clock_;
   MacContext context_;
-  bool vehicle_;
   std::function<Counter()> work_done_at_;
   std::function<bool(Parcel&)> filter_;
   Counter work_noted_;

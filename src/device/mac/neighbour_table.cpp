@@ -112,6 +112,11 @@ bool NeighbourTable::is_expected(const Station& station, Uptime now) const {
          now - station.greeted_us < kVehicleRounds * period;
 }
 
+bool NeighbourTable::is_passed_by(const Station& station, Uptime now) const {
+  const Nanos span = kVehicleRounds * context_.pace.period;
+  return context_.vehicle && !station.proven(span, now) && now - station.answered > span;
+}
+
 bool NeighbourTable::in_step(const Station& station) const {
   return std::abs(station.rhythm.lag(context_.rounds, context_.pace)) < context_.pace.lateness / 2;
 }

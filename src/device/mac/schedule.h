@@ -38,6 +38,8 @@ class Schedule {
   [[nodiscard]] std::vector<Uptime> turns_of(const Station& station, Nanos later_by, Uptime from) const;
   [[nodiscard]] std::uint8_t channel_of(const Station& station, Uptime turn, std::int64_t step) const;
   void await_turns(const Station& station, bool in_step, Uptime now);
+  /// Its turns are heard if nothing else is in the way.
+  void glance_at(const Station& station, Uptime now);
   void await_move(const Station& station, Nanos by, Uptime now);
   void await_encores(const Station& station, Uptime now);
   void await_messages_for_all(const Station& station, Uptime now);
