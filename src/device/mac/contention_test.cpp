@@ -84,6 +84,18 @@ TEST(Contention, ACrowdsNoticesLeaveTheAirToItsStamps) {
   EXPECT_LT(48 * Neighbourhood(1, 47, Demand::stamps).air_taken(notices), 0.1);
 }
 
+TEST(Contention, AStrainedCrowdGivesMostOfItsAirToTheTimeAndTakesItBackAtOnce) {
+  for (const std::int64_t channels : {4, 6, 8}) {
+    Neighbourhood crowd(channels, 24, Demand::time);
+    const double unstrained = crowd.contention.parts(Share::stamps);
+    ASSERT_TRUE(crowd.contention.review(crowd.table, crowd.now));
+    EXPECT_GT(crowd.contention.parts(Share::stamps), 12 * crowd.contention.parts(Share::news));
+    for (DeviceId device = 1; device <= 24; ++device)
+      crowd.hear(device, device == 1 ? Demand::time : Demand::stamps);
+    EXPECT_LT(crowd.contention.parts(Share::stamps), unstrained / 4);
+  }
+}
+
 TEST(Contention, HealthHasAsMuchAirAsStampsHoweverManyOfThoseWait) {
   const Share health = share_of(Priority::health, MessageKind::record);
   for (const std::int64_t channels : {1, 2, 4, 16}) {

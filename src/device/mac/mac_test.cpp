@@ -114,22 +114,23 @@ TEST(Mac, ATrainHasOneAnswerAndOnlyItsLostPiecesGoAgain) {
   EXPECT_LE(std::ranges::count_if(air.sent, is_answer), 5);
 }
 
-TEST(Mac, ALostAnswerCostsOnlyAShortQuestion) {
-  TestAir air(2);
-  air.run(air.pace.period / 3);
-  int answers = 0;
-  air.is_lost = [&](DeviceId /*from*/, const OutgoingFrame& frame) {
-    return is_answer(frame) && answers++ == 0;
-  };
-  air.send(0, parcel_for(1, 100));
-  air.run(air.pace.period);
-  EXPECT_EQ(air.nodes[1].received.size(), 1U);
-  ASSERT_EQ(air.sent.size(), 4U);
-  EXPECT_LT(air.sent[2].bytes.size(), 8U + sizeof(MineTag));
-  EXPECT_TRUE(air.nodes[0].deliveries.at(0).delivered);
+TEST(Mac, ALostAnswerCostsRecordsOnlyAShortQuestionAndAStampOneRepeat) {
+  for (const Priority priority : {Priority::bulk, Priority::stamps}) {
+    TestAir air(2);
+    air.run(air.pace.period / 3);
+    int answers = 0;
+    air.is_lost = [&](DeviceId /*from*/, const OutgoingFrame& frame) {
+      return is_answer(frame) && answers++ == 0;
+    };
+    air.send(0, parcel_for(1, 100, priority));
+    air.run(air.pace.period);
+    EXPECT_EQ(air.nodes[1].received.size(), 1U);
+    ASSERT_EQ(air.sent.size(), 4U);
+    EXPECT_EQ(air.sent[2].bytes.size() < 8U + sizeof(MineTag), priority == Priority::bulk);
+    EXPECT_TRUE(air.nodes[0].deliveries.at(0).delivered);
+  }
 }
 
-// Its first piece could have been sent before the rest existed.
 TEST(Mac, ABeaconInPiecesArrivesWithItsLastAndClaimsNoTimeOnTheAir) {
   TestAir air(2);
   air.inject(1, encode(PieceFrame{.from = 0, .kind = MessageKind::beacon, .bytes = numbered(90)}));

@@ -114,7 +114,8 @@ bool NeighbourTable::is_expected(const Station& station, Uptime now) const {
 
 bool NeighbourTable::is_passed_by(const Station& station, Uptime now) const {
   const Nanos span = kVehicleRounds * context_.pace.period;
-  return context_.vehicle && !station.proven(span, now) && now - station.answered > span;
+  return context_.vehicle && !context_.hopping.shared() && !station.proven(span, now) &&
+         now - station.answered > span;
 }
 
 bool NeighbourTable::in_step(const Station& station) const {

@@ -43,6 +43,8 @@ class Schedule {
   void await_move(const Station& station, Nanos by, Uptime now);
   void await_encores(const Station& station, Uptime now);
   void await_messages_for_all(const Station& station, Uptime now);
+  /// Moves, encores and messages for all.
+  void await_the_rest(const NeighbourTable& table, bool is_awake, Uptime now);
   void add_cells(Nanos gap, Uptime now);
   void keep_clear(Interval<Uptime> span, bool in_sweep);
   /// Adds those parts of it that no earlier appointment is in the way of.
