@@ -123,7 +123,7 @@ struct Promise {
   std::atomic<bool> asleep;
 };
 
-/// The devices of this host that one device's frames can reach, or the first so many of them.
+/// The devices that one device's frames can reach, or the first so many of them.
 struct Neighbours {
   std::atomic<std::uint32_t> count;
   std::array<std::atomic<DeviceNumber>, 143> places;
@@ -133,11 +133,9 @@ struct Neighbours {
 
 /// What has befallen all the processes of the host.
 struct HostPace {
-  std::atomic<Nanos> ticked = kForever;   ///< When the host was last seen to run, if anybody looks.
-  std::atomic<Nanos> resumed = 0;         ///< After it last stood still, which is no process's fault.
-  std::atomic<Nanos> held_to = kForever;  ///< No device goes further, as another host is behind.
-  std::atomic<bool> is_last = true;       ///< No other host is as far behind.
-  std::atomic<Nanos> skipped_to = 0;      ///< No device is given an earlier instant.
+  std::atomic<Nanos> ticked = kForever;  ///< When the host was last seen to run, if anybody looks.
+  std::atomic<Nanos> resumed = 0;        ///< After it last stood still, which is no process's fault.
+  std::atomic<Nanos> skipped_to = 0;     ///< No device is given an earlier instant.
 };
 
 struct RoughPlace {

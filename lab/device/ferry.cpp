@@ -18,11 +18,18 @@ constexpr int kLandedAtOnce = 128;
 // Spans of host time.
 /// Frames that nobody waits for gather this long.
 constexpr Nanos kGathering = kMillisecond;
-constexpr Nanos kLookEvery = 2 * kMillisecond;
-/// The devices of one host run no further than this ahead of those of a host that is behind.
-constexpr Nanos kHostsApart = 25 * kMillisecond;
-/// A host that is cut off, or loses power, holds the others up no longer than this.
-constexpr Nanos kLagMemory = 500 * kMillisecond;
+/// A device runs no further than this ahead of a neighbour on another host. It covers a few crossings.
+constexpr Nanos kApart = 15 * kMillisecond;
+/// Neighbours stop waiting for a device of which they are told nothing, as its host may be down.
+constexpr Nanos kTellAgain = 100 * kMillisecond;
+
+/// True time for which a host counts as having a neighbour of the device.
+constexpr Nanos kNeighbourMemory = 5 * kSecond;
+
+template <class T>
+auto bytes_in(const T& plain) {
+  return std::bit_cast<std::array<std::uint8_t, sizeof(T)>>(plain);
+}
 
 }  // namespace
 
@@ -36,37 +43,32 @@ Ferry::Ferry(const Board& board, const Scenario& scenario, Descriptor socket, Se
       buffer_(kLongestDatagram) {
   ask_for_room(socket_, kBufferBytes);
   for (DeviceNumber device = 0; device < scenario.devices(); ++device) {
-    if (board.route(device).host == service_.self) devices_.push_back(device);
+    if (board.route(device).host == service_.self) passengers_.push_back({device});
   }
 }
 
-void Ferry::keep_pace(Nanos now) {
-  const Nanos apart = board_->true_span(kHostsApart);
-  Nanos slowest = kForever;
-  for (const Shore& shore : shores_) {
-    if (now - shore.heard < board_->true_span(kLagMemory)) slowest = std::min(slowest, shore.reached);
-  }
-  if (board_->pace().held_to != slowest + apart) board_->pace().held_to = slowest + apart;
-  if (now < next_look_) return;
-  next_look_ = now + board_->true_span(kLookEvery);
-  const Nanos behind = lockstep_.behind(devices_, now);
-  reached_ = behind > apart ? now - behind : kForever;
-  board_->pace().is_last = reached_ < slowest;
+void Ferry::tell_lag(Passenger& passenger, Nanos now) {
+  Nanos until = lockstep_.limit_by(passenger.device, now, now) + board_->true_span(kApart);
+  if (until >= now) until = kForever;
+  const bool is_stale = until != kForever && now - passenger.told_at > board_->true_span(kTellAgain);
+  if (std::exchange(passenger.told, until) == until && !is_stale) return;
+  passenger.told_at = now;
+  for (const auto& [host, began] : passenger.hosts)
+    shores_[host].leashes.raw(bytes_in(Leash{passenger.device, until}));
 }
 
 void Ferry::cross(Nanos now) {
-  keep_pace(now);
+  const bool looks = now >= next_look_;
+  if (looks) next_look_ = now + board_->true_span(kGathering);
   Consignment consignment;
-  for (const DeviceNumber device : devices_) {
-    board_->quay(device).take(waiting_);
-    for (Reader in(waiting_); !in.rest().empty() && consignment.read(in);) load(consignment, now);
+  for (Passenger& passenger : passengers_) {
+    if (looks && !passenger.hosts.empty()) tell_lag(passenger, now);
+    board_->quay(passenger.device).take(waiting_);
+    for (Reader in(waiting_); !in.rest().empty() && consignment.read(in);) load(passenger, consignment, now);
   }
   for (std::size_t host = 0; host < shores_.size(); ++host) {
     const Shore& shore = shores_[host];
-    const bool has_news =
-        !shore.cargo.view().empty() || (host != service_.self && std::min(reached_, shore.told) != kForever &&
-                                        now - shore.sent >= board_->true_span(2 * kLookEvery));
-    if (shore.pressing || (has_news && now - shore.sent >= board_->true_span(kGathering)))
+    if (shore.pressing || (looks && !(shore.cargo.view().empty() && shore.leashes.view().empty())))
       cast_off(host, now);
   }
   for (; !crossings_.empty() && crossings_.front().at <= now; crossings_.pop_front()) {
@@ -76,8 +78,10 @@ void Ferry::cross(Nanos now) {
   }
 }
 
-void Ferry::load(const Consignment& consignment, Nanos now) {
+void Ferry::load(Passenger& passenger, const Consignment& consignment, Nanos now) {
   const auto host_of = [this](const Link& link) { return board_->route(link.to).host; };
+  std::erase_if(passenger.hosts,
+                [&](const auto& each) { return each.second < consignment.label.serial - kNeighbourMemory; });
   Consignment share{consignment.label, {}, consignment.bytes};
   for (std::vector<Link> left = consignment.links; !left.empty();) {
     const std::size_t host = host_of(left.front());
@@ -85,6 +89,8 @@ void Ferry::load(const Consignment& consignment, Nanos now) {
         std::partition(left.begin(), left.end(), [&](const Link& link) { return host_of(link) != host; });
     share.links.assign(there, left.end());
     left.erase(there, left.end());
+    if (host != service_.self && lockstep_.in_force() && !share.label.passed)
+      passenger.hosts[host] = share.label.serial;
     Shore& shore = shores_[host];
     if (shore.cargo.view().size() + share.bytes.size() > kFullCargo) cast_off(host, now);
     share.write(shore.cargo);
@@ -98,13 +104,11 @@ void Ferry::load(const Consignment& consignment, Nanos now) {
 void Ferry::cast_off(std::size_t host, Nanos now) {
   Shore& shore = shores_[host];
   Writer datagram;
-  datagram.raw(std::bit_cast<std::array<std::uint8_t, sizeof(Manifest)>>(
-      Manifest{.from = service_.self, .run = board_->run(), .reached = reached_}));
+  datagram.raw(bytes_in(Manifest{.from = service_.self, .run = board_->run()}));
+  datagram.sized(std::exchange(shore.leashes, {}).view());
   datagram.raw(std::exchange(shore.cargo, {}).view());
   crossings_.push_back({now + service_.delay, host, datagram.take()});
   shore.pressing = false;
-  shore.sent = now;
-  shore.told = reached_;
 }
 
 void Ferry::land(Nanos now) {
@@ -121,8 +125,11 @@ void Ferry::land(ByteView datagram, Nanos now) {
   if (!in.ok() || manifest.version != Manifest{}.version || manifest.run != board_->run() ||
       manifest.from >= shores_.size())
     return;
-  shores_[manifest.from].heard = now;
-  shores_[manifest.from].reached = manifest.reached;
+  for (Reader leashes(in.sized()); leashes.rest().size() >= sizeof(Leash);) {
+    const auto [device, until] = std::bit_cast<Leash>(leashes.array<sizeof(Leash)>());
+    const auto number = static_cast<DeviceNumber>(device);
+    if (device < scenario_->devices() && !board_->route(number).local) lockstep_.promise(number, until, now);
+  }
   const auto is_here = [this](const Link& link) {
     return link.to < scenario_->devices() && board_->route(link.to).host == service_.self;
   };

@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 
 #include <deque>
+#include <map>
 
 #include "lab/device/lockstep.h"
 #include "lab/device/postbox.h"
@@ -11,8 +12,8 @@
 namespace meshtime::lab::processes {
 
 /// It does for a frame from abroad what a sender on this host would, so only a radio that may hear the frame
-/// costs a datagram. It also holds this host's devices back while another host's are behind. Otherwise the
-/// links between the two would break. See journal/lab/ferry.md. Nothing blocks. For one thread.
+/// costs a datagram. It also tells of each device that is behind, so that its neighbours abroad wait for it.
+/// Otherwise their links would break. See journal/lab/ferry.md. Nothing blocks. For one thread.
 class Ferry {
  public:
   struct Service {
@@ -33,15 +34,23 @@ class Ferry {
     std::uint32_t version = 1;
     std::uint32_t from = 0;
     std::uint64_t run = 0;
-    Nanos reached = kForever;  ///< By the sender's devices, while they are behind.
+  };
+  /// How far a device's neighbours on other hosts may go.
+  struct Leash {
+    std::uint64_t device = 0;
+    Nanos until = kForever;
   };
   struct Shore {
     Writer cargo;
+    Writer leashes;
     bool pressing = false;
-    Nanos sent = -kForever;
+  };
+  /// A device of this host.
+  struct Passenger {
+    DeviceNumber device = 0;
+    std::map<std::size_t, Nanos> hosts;  ///< That its frames have lately gone to, and when the last began.
     Nanos told = kForever;
-    Nanos heard = -kForever;
-    Nanos reached = kForever;
+    Nanos told_at = 0;
   };
   struct Crossing {
     Nanos at = 0;
@@ -49,8 +58,8 @@ class Ferry {
     Bytes datagram;
   };
 
-  void keep_pace(Nanos now);
-  void load(const Consignment& consignment, Nanos now);
+  void tell_lag(Passenger& passenger, Nanos now);
+  void load(Passenger& passenger, const Consignment& consignment, Nanos now);
   void cast_off(std::size_t host, Nanos now);
   void land(ByteView datagram, Nanos now);
   void land(const Consignment& consignment, Nanos now);
@@ -60,10 +69,9 @@ class Ferry {
   Descriptor socket_;
   Service service_;
   Lockstep lockstep_;
-  std::vector<DeviceNumber> devices_;
+  std::vector<Passenger> passengers_;
   std::vector<Shore> shores_;
   std::deque<Crossing> crossings_;
-  Nanos reached_ = kForever;
   Nanos next_look_ = -kForever;
   Bytes waiting_;
   Bytes buffer_;

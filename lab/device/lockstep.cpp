@@ -66,7 +66,9 @@ void Lockstep::set_neighbours(DeviceNumber device, std::span<const Link> links) 
   Neighbours& neighbours = board_->neighbours(device);
   std::uint32_t count = 0;
   for (const Link& link : links) {
-    if (count < neighbours.places.size() && board_->route(link.to).local)
+    const Route& route = board_->route(link.to);
+    if (count < neighbours.places.size() &&
+        (route.local || (!link.far && route.host != board_->route(device).host)))
       neighbours.places[count++].store(link.to, std::memory_order_relaxed);
   }
   neighbours.count.store(count, std::memory_order_release);
@@ -74,7 +76,6 @@ void Lockstep::set_neighbours(DeviceNumber device, std::span<const Link> links) 
 
 Nanos Lockstep::reachable(DeviceNumber device, Nanos at, Nanos now) const {
   if (!in_force_) return at;
-  at = std::min(at, board_->pace().held_to.load());
   for (const DeviceNumber neighbour : board_->neighbours(device).all()) at = limit_by(neighbour, at, now);
   return at;
 }

@@ -29,8 +29,10 @@ class Lockstep {
   /// How far the step of the slowest is overdue, of those that are waited for.
   [[nodiscard]] Nanos behind(std::span<const DeviceNumber> devices, Nanos now) const;
 
-  /// Takes those that are on this host.
+  /// Those on other hosts have their promises from the `Ferry`.
   void set_neighbours(DeviceNumber device, std::span<const Link> links) const;
+  /// `at`, or less if that device is waited for and may start a frame sooner.
+  [[nodiscard]] Nanos limit_by(DeviceNumber device, Nanos at, Nanos now) const;
   /// The latest instant up to `at` before which no neighbour can still start a frame.
   [[nodiscard]] Nanos reachable(DeviceNumber device, Nanos at, Nanos now) const;
   /// The device starts no further frame before `quiet_until`, unless it is sent one.
@@ -53,7 +55,6 @@ class Lockstep {
   void wake_neighbours(DeviceNumber device, Nanos now) const;
 
  private:
-  [[nodiscard]] Nanos limit_by(DeviceNumber device, Nanos at, Nanos now) const;
   [[nodiscard]] bool take_if_ready(DeviceNumber device, Nanos now) const;
 
   const Board* board_;

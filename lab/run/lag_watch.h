@@ -28,7 +28,6 @@ class LagWatch {
   Nanos behind_ = 0;
   Nanos most_behind_ = 0;
   Nanos last_behind_ = 0;
-  double last_share_ = 1;  ///< Of its latest looks, those at which no other host was as far behind.
 };
 
 }  // namespace meshtime::lab::processes
