@@ -7,8 +7,8 @@
 #include "files.h"
 #include "host/os/files.h"
 #include "host/provision/keys.h"
-#include "inquiry/excerpt.h"
-#include "inquiry/reconcile.h"
+#include "inquiry/custody/excerpt.h"
+#include "inquiry/notes/reconcile.h"
 #include "output.h"
 #include "receipts_file.h"
 

@@ -5,9 +5,9 @@
 #include "command.h"
 #include "common/base/error.h"
 #include "device/roster/signed_roster.h"
-#include "inquiry/countersignature.h"
+#include "inquiry/custody/countersignature.h"
+#include "inquiry/intake/readings.h"
 #include "inquiry/issuers.h"
-#include "inquiry/readings.h"
 #include "output.h"
 
 namespace meshtime::cli {

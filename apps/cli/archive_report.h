@@ -1,9 +1,9 @@
 // What the commands on a whole archive say about it in the same words: its span, its verdict and its losses.
 #pragma once
 
-#include "inquiry/audit.h"
-#include "inquiry/excerpt.h"
-#include "inquiry/timeline.h"
+#include "inquiry/custody/excerpt.h"
+#include "inquiry/judge/audit.h"
+#include "inquiry/timeline/timeline.h"
 #include "json.h"
 
 namespace meshtime::cli {

@@ -6,7 +6,7 @@
 #include "common/base/error.h"
 #include "exhibits.h"
 #include "host/os/files.h"
-#include "inquiry/excerpt.h"
+#include "inquiry/custody/excerpt.h"
 #include "output.h"
 
 namespace meshtime {

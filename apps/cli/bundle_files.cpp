@@ -13,8 +13,8 @@
 #include "files.h"
 #include "host/os/files.h"
 #include "host/provision/folder.h"
-#include "inquiry/countersignature.h"
-#include "inquiry/excerpt_rows.h"
+#include "inquiry/custody/countersignature.h"
+#include "inquiry/custody/excerpt_rows.h"
 #include "output.h"
 
 namespace meshtime {

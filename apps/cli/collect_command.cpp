@@ -16,9 +16,9 @@
 #include "host/provision/folder.h"
 #include "host/store/raw_file.h"
 #include "host/store/store.h"
-#include "inquiry/archive_intake.h"
-#include "inquiry/live_source.h"
-#include "inquiry/seal.h"
+#include "inquiry/custody/seal.h"
+#include "inquiry/intake/archive_intake.h"
+#include "inquiry/intake/live_source.h"
 #include "output.h"
 
 namespace meshtime::cli {

@@ -10,7 +10,7 @@
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
 #include "inquiry/names.h"
-#include "inquiry/surroundings.h"
+#include "inquiry/timeline/surroundings.h"
 #include "output.h"
 #include "receipts_file.h"
 

@@ -7,9 +7,9 @@
 
 #include "command.h"
 #include "host/provision/folder.h"
-#include "inquiry/events.h"
-#include "inquiry/note_book.h"
-#include "inquiry/try_book.h"
+#include "inquiry/notes/note_book.h"
+#include "inquiry/timeline/events.h"
+#include "inquiry/timeline/try_book.h"
 #include "json.h"
 
 namespace meshtime::cli {

@@ -3,7 +3,7 @@
 
 #include "common/base/error.h"
 #include "host/os/workers.h"
-#include "inquiry/survey.h"
+#include "inquiry/trace/survey.h"
 #include "output.h"
 #include "roster_commands.h"
 

@@ -4,8 +4,8 @@
 #include "common/base/error.h"
 #include "exhibits.h"
 #include "host/os/files.h"
-#include "inquiry/countersignature.h"
-#include "inquiry/seal.h"
+#include "inquiry/custody/countersignature.h"
+#include "inquiry/custody/seal.h"
 #include "output.h"
 
 namespace meshtime::cli {

@@ -4,7 +4,7 @@
 #include "common/base/error.h"
 #include "common/utc/utc.h"
 #include "exhibits.h"
-#include "inquiry/retirement.h"
+#include "inquiry/intake/retirement.h"
 #include "output.h"
 
 namespace meshtime::cli {

@@ -4,7 +4,7 @@
 #include "common/base/error.h"
 #include "corroboration_text.h"
 #include "exhibits.h"
-#include "inquiry/trace.h"
+#include "inquiry/trace/trace.h"
 #include "output.h"
 
 namespace meshtime::cli {

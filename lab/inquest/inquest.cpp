@@ -5,7 +5,7 @@
 
 #include "common/base/random.h"
 #include "host/os/workers.h"
-#include "inquiry/trace.h"
+#include "inquiry/trace/trace.h"
 
 namespace meshtime::lab {
 

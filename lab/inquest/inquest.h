@@ -3,8 +3,8 @@
 
 #include <deque>
 
-#include "inquiry/events.h"
 #include "inquiry/pairs/pair_book.h"
+#include "inquiry/timeline/events.h"
 #include "lab/check/rows.h"
 
 namespace meshtime::lab {

@@ -14,10 +14,10 @@
 #include "host/os/workers.h"
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
-#include "inquiry/kept_heads.h"
-#include "inquiry/note.h"
-#include "inquiry/old_archive.h"
-#include "inquiry/readings.h"
+#include "inquiry/intake/kept_heads.h"
+#include "inquiry/intake/old_archive.h"
+#include "inquiry/intake/readings.h"
+#include "inquiry/notes/note.h"
 
 namespace meshtime::inquiry {
 namespace {

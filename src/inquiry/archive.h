@@ -5,7 +5,7 @@
 #include <set>
 
 #include "archive/upkeep.h"
-#include "inquiry/cut.h"
+#include "inquiry/custody/cut.h"
 
 namespace meshtime::inquiry {
 
@@ -63,7 +63,7 @@ class Archive {
   [[nodiscard]] bool is_behind_its_sources() const { return listed_count_ > snapshot()->count(); }
   /// Whether a gateway may add to it, which it does without listing a source each time.
   [[nodiscard]] bool is_a_gateways() const;
-  /// The bytes of each note about the device's stamps; see inquiry/note.h.
+  /// The bytes of each note about the device's stamps; see inquiry/notes/note.h.
   [[nodiscard]] std::vector<Bytes> notes(DeviceId device) const;
   /// The record of a stamp, unverified. Throws NotProven if the archive lacks it.
   [[nodiscard]] Bytes record(const StampId& id) const;

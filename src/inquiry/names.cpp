@@ -5,8 +5,8 @@
 #include "common/base/error.h"
 #include "device/roster/format.h"
 #include "inquiry/findings.h"
+#include "inquiry/intake/sources.h"
 #include "inquiry/issuers.h"
-#include "inquiry/sources.h"
 #include "verify/standing.h"
 
 namespace meshtime::inquiry {

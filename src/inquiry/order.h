@@ -29,7 +29,7 @@ struct Timing {
   /// Other answers of the same start, to which notes tie the event through the issuer's counter.
   std::vector<Answer> landmarks;
   std::int64_t excess_ppb = 0;  ///< How far outside its rating that counter's rate may have been meanwhile.
-  bool in_doubt = false;        ///< By its judgement; see inquiry/judge.h.
+  bool in_doubt = false;        ///< By its judgement; see inquiry/judge/judge.h.
   Witnessing witnessing;
   /// The stretch of the issuer's counter around it that is known to be unbroken.
   std::optional<Interval<Counter>> unbroken;

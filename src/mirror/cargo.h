@@ -1,7 +1,7 @@
 // Takes what has arrived out of one archive, and puts it into another.
 #pragma once
 
-#include "inquiry/intake.h"
+#include "inquiry/intake/intake.h"
 #include "mirror/messages.h"
 
 namespace meshtime::mirror {

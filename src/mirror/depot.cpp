@@ -5,8 +5,8 @@
 #include "common/base/error.h"
 #include "device/roster/signed_roster.h"
 #include "host/os/host_clock.h"
-#include "inquiry/readings.h"
-#include "inquiry/retirement.h"
+#include "inquiry/intake/readings.h"
+#include "inquiry/intake/retirement.h"
 #include "mirror/cargo.h"
 
 namespace meshtime::mirror {

@@ -3,7 +3,7 @@
 
 #include <semaphore>
 
-#include "inquiry/intake.h"
+#include "inquiry/intake/intake.h"
 #include "mirror/bookmarks.h"
 #include "mirror/messages.h"
 #include "mirror/mirror.h"

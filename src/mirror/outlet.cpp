@@ -10,7 +10,7 @@
 #include "host/os/address_list.h"
 #include "host/os/host_clock.h"
 #include "host/provision/folder.h"
-#include "inquiry/readings.h"
+#include "inquiry/intake/readings.h"
 #include "mirror/cargo.h"
 #include "mirror/channel.h"
 #include "mirror/relief.h"

@@ -1,6 +1,6 @@
 #include "mirror/relief.h"
 
-#include "inquiry/retirement.h"
+#include "inquiry/intake/retirement.h"
 
 namespace meshtime::mirror {
 namespace {

@@ -1,7 +1,7 @@
 #include "stream/doubts.h"
 
 #include "host/os/workers.h"
-#include "inquiry/judge.h"
+#include "inquiry/judge/judge.h"
 
 namespace meshtime::stream {
 namespace {

@@ -4,8 +4,8 @@
 #include <mutex>
 
 #include "host/os/test_folder.h"
-#include "inquiry/audit.h"
-#include "inquiry/intake.h"
+#include "inquiry/intake/intake.h"
+#include "inquiry/judge/audit.h"
 #include "lab/liar/liars.h"
 #include "lab/sim/simulation.h"
 #include "lab/world/cast.h"

@@ -6,11 +6,11 @@
 #include "device/record/accusation.h"
 #include "device/roster/builder.h"
 #include "host/provision/keys.h"
-#include "inquiry/chain.h"
-#include "inquiry/events.h"
-#include "inquiry/excerpt.h"
-#include "inquiry/note_book.h"
-#include "inquiry/trace.h"
+#include "inquiry/custody/excerpt.h"
+#include "inquiry/judge/chain.h"
+#include "inquiry/notes/note_book.h"
+#include "inquiry/timeline/events.h"
+#include "inquiry/trace/trace.h"
 #include "tests/inquiry/accident.h"
 
 namespace meshtime::inquiry {

@@ -3,10 +3,10 @@
 
 #include "common/base/error.h"
 #include "device/evidence/part.h"
-#include "inquiry/excerpt.h"
-#include "inquiry/reconcile.h"
-#include "inquiry/timeline.h"
-#include "inquiry/trace.h"
+#include "inquiry/custody/excerpt.h"
+#include "inquiry/notes/reconcile.h"
+#include "inquiry/timeline/timeline.h"
+#include "inquiry/trace/trace.h"
 #include "lab/inquest/inquest.h"
 #include "tests/inquiry/accident.h"
 

@@ -10,7 +10,7 @@
 #include "common/base/text.h"
 #include "device/log/gateway/second_archive.h"
 #include "host/os/files.h"
-#include "inquiry/readings.h"
+#include "inquiry/intake/readings.h"
 
 namespace meshtime {
 namespace {

@@ -9,8 +9,8 @@
 #include "host/os/files.h"
 #include "host/os/folder.h"
 #include "host/provision/folder.h"
-#include "inquiry/kept_heads.h"
-#include "inquiry/retirement.h"
+#include "inquiry/intake/kept_heads.h"
+#include "inquiry/intake/retirement.h"
 
 namespace meshtime {
 namespace {

@@ -15,7 +15,7 @@
 #include "host/os/files.h"
 #include "host/os/workers.h"
 #include "host/store/page_sums.h"
-#include "inquiry/readings.h"
+#include "inquiry/intake/readings.h"
 
 namespace meshtime::inquiry {
 namespace {

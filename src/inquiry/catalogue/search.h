@@ -1,7 +1,7 @@
 // Where to look for the stamps that a question may be about: by the catalogue, or with none everywhere.
 #pragma once
 
-#include "inquiry/note_book.h"
+#include "inquiry/notes/note_book.h"
 
 namespace meshtime::inquiry {
 

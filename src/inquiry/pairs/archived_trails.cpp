@@ -1,6 +1,6 @@
 // All that pairs ask of an archive.
 #include "inquiry/catalogue/catalogue.h"
-#include "inquiry/covers.h"
+#include "inquiry/judge/covers.h"
 #include "inquiry/pairs/pair_book.h"
 
 namespace meshtime::inquiry {

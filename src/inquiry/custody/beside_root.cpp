@@ -1,0 +1,73 @@
+#include "inquiry/custody/beside_root.h"
+
+#include "common/base/wide.h"
+#include "device/record/accusation.h"
+#include "inquiry/judge/flags.h"
+#include "inquiry/order.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+/// From each accusation of the device to its clearing, with as much on either side as a flag can reach.
+std::vector<Interval<MeshTime>> times_accused(Rows& excerpt, DeviceId device) {
+  constexpr Nanos kReach = kFlagDelay + kTrailGap;
+  std::vector<Interval<MeshTime>> times;
+  for (const LogSpan& span : excerpt.logs()) {
+    std::size_t open = times.size();
+    const auto take = [&](const Entry& entry) {
+      for (const Note& note : entry.notes) {
+        const auto logged = note.kind == NoteKind::accusation ? decode_accusation(note.body) : std::nullopt;
+        if (!logged || logged->accusation.accused != device) continue;
+        Interval<MeshTime> when = logged->when.value_or(kAllTime);
+        when = in_range(std::optional(when))
+                   ? Interval<MeshTime>{when.earliest - kReach, when.latest + kReach}
+                   : kAllTime;
+        if (!logged->accusation.cleared) times.push_back({when.earliest, kAllTime.latest});
+        for (; logged->accusation.cleared && when != kAllTime && open < times.size(); ++open)
+          times[open].latest = when.latest;
+      }
+    };
+    if (span.log.stream == Stream::journal) excerpt.walk(span.log, {.on_entry = take});
+  }
+  return times;
+}
+
+}  // namespace
+
+Backing backing_of(const Finding& finding, Rows& excerpt, const Roster& roster) {
+  if (!casts_doubt(finding.kind)) return Backing::word;
+  if (finding.kind == FindingKind::disputed &&
+      roster.entry(finding.log.device).value_or(RosterEntry{}).revoked)
+    return Backing::evidence;
+  std::map<Seq, Interval<MeshTime>> unexplained;
+  std::map<Seq, Counter> readings;
+  const auto date = [&](Seq seq, Interval<MeshTime> when) {
+    if (seq <= finding.last) unexplained[seq] = when.hull(unexplained.try_emplace(seq, when).first->second);
+  };
+  std::map<Seq, Counter> admissions;
+  const auto on_entry = [&](const Entry& entry) {
+    for (const Stamp& stamp : entry.stamps) {
+      date(entry.seq, stamp.answer.interval.value_or(kAllTime));
+      readings[entry.seq] = stamp.answer.counter;
+      if (stamp.answer.reason == Reason::own_clock_fault)
+        admissions[entry.seq] = entry.stamps.back().answer.counter;
+    }
+  };
+  const auto on_receipt = [&](const Receipt& each) {
+    if (each.interval && readings.contains(each.seq)) date(each.seq, *each.interval);
+  };
+  excerpt.walk({finding.log, std::min(finding.first, kMaxSeq), kMaxSeq + 1},
+               {.on_entry = on_entry, .on_receipt = on_receipt});
+  const bool flagged = finding.kind == FindingKind::flagged;
+  const std::vector<Interval<MeshTime>> accused = times_accused(excerpt, finding.log.device);
+  if (unexplained.empty()) return flagged && !accused.empty() ? Backing::evidence : Backing::word;
+  const auto has_cause = [&](const auto& entry) {
+    return std::ranges::any_of(accused, [&](const auto& time) { return time.overlaps(entry.second); }) ||
+           std::any_of(admissions.lower_bound(entry.first), admissions.end(), [&](const auto& each) {
+             return Wide{each.second.ns} - readings.at(entry.first).ns <= kFlagDelay;
+           });
+  };
+  return flagged && std::ranges::all_of(unexplained, has_cause) ? Backing::evidence : Backing::forged;
+}
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,328 @@
+#include "inquiry/custody/inventory.h"
+
+#include <atomic>
+
+#include "device/record/tries.h"
+#include "device/roster/signed_roster.h"
+#include "host/os/workers.h"
+#include "inquiry/intake/readings.h"
+#include "inquiry/order.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+constexpr Interval<MeshTime> kNoTime = Summary{}.reach;
+
+/// Sums up one device's items, with what depends on its other items.
+class Lister {
+ public:
+  Lister(const Judge& judge, DeviceId device, Rows& volume)
+      : device_(device), volume_(volume), astray_(judge.flags().is_astray()) {
+    for_possible_tries(judge, device, [&](const Entry& entry) {
+      for (const KeyedStamp& each : keyed_stamps(entry)) {
+        Interval<MeshTime>& all = tries_.try_emplace(each.event, kNoTime).first->second;
+        all = all.hull(inquiry::reach_of(entry.stamps[each.id.index].answer).value_or(kNoTime));
+        places_of_.emplace(each.event, each.id);
+      }
+    });
+  }
+
+  [[nodiscard]] std::uint64_t undated() const { return undated_; }
+
+  std::vector<Summary> list_all() {
+    archive::Places places;
+    for (const LogId& log : logs_named(volume_, device_)) places[log] = {0, kMaxSeq + 1};
+    return list(places);
+  }
+
+  /// With the earlier tries of their events, whose times they widen.
+  std::vector<Summary> list_new(const archive::Places& news) {
+    archive::Places places = news;
+    const auto take = [&](const Entry& entry) {
+      for (const KeyedStamp& each : keyed_stamps(entry)) {
+        for (auto [other, end] = places_of_.equal_range(each.event); other != end; ++other)
+          places[other->second.log].add({other->second.seq, other->second.seq + 1});
+      }
+    };
+    for (const auto& [log, its] : tries_.empty() ? archive::Places() : news)
+      volume_.walk(log, its, {.on_entry = take});
+    return places.empty() ? std::vector<Summary>() : list(places);
+  }
+
+  /// Each excerpt that reaches into this time must show the finding.
+  Interval<MeshTime> reach_of(const Finding& finding) {
+    if (is_loss(finding.kind) || is_blind_spot(finding.kind)) return hidden_by(finding);
+    // A stamp whose time is in doubt may belong in any span.
+    if (finding.log == kWholeArchive || casts_doubt(finding.kind)) return kAllTime;
+    return reach_of({finding.log, finding.first, finding.last + 1}, kNoTime);
+  }
+
+ private:
+  [[nodiscard]] Summary widened(const Entry& entry) const {
+    Summary summary = undigested_summary_of(entry);
+    for (const KeyedStamp& each : tries_.empty() ? std::vector<KeyedStamp>() : keyed_stamps(entry)) {
+      if (tries_.contains(each.event)) summary.reach = summary.reach.hull(tries_.at(each.event));
+    }
+    return summary;
+  }
+
+  [[nodiscard]] std::uint64_t undated_in(const Entry& entry) const {
+    return static_cast<std::uint64_t>(std::ranges::count_if(
+        entry.stamps, [&](const Stamp& each) { return !is_dated(each.answer, astray_); }));
+  }
+
+  /// Widens `reach` to when the stamps or trails there may be selected. Notes may put an undated stamp
+  /// anywhere.
+  Interval<MeshTime> reach_of(const LogSpan& span, Interval<MeshTime> reach) {
+    volume_.walk(span, {.on_entry = [&](const Entry& entry) {
+                   reach = reach.hull(undated_in(entry) > 0 ? kAllTime : widened(entry).reach);
+                 }});
+    return reach;
+  }
+
+  void list_entries(const LogId& log, const RangeSet& places, std::vector<Summary>& items) {
+    std::optional<Seq> place;
+    Summary there;
+    const auto take_entry = [&](const Entry& entry) {
+      items.push_back(widened(entry));
+      items.back().digest = summary_of(entry).digest;
+      if (std::exchange(place, entry.seq) != entry.seq) there = items.back();
+      undated_ += undated_in(entry);
+    };
+    const auto take_receipt = [&](const Receipt& receipt) {
+      items.push_back(summary_of(receipt, place == receipt.seq ? there : Summary{}));
+    };
+    volume_.walk(log, places, {.on_entry = take_entry, .on_receipt = take_receipt});
+  }
+
+  /// A checkpoint goes with the entries that it is the first to cover.
+  void list_checkpoints(const LogId& log, const RangeSet& places, std::vector<Summary>& items) {
+    if (places.empty()) return;
+    KeyRange range = keys_under(log_key(Table::checkpoints, log), 1);
+    const Bytes first = checkpoint_keys({log, places.first()})[0];
+    if (const auto before = volume_.view()({range.from, first, 1, true}); !before.empty())
+      range.from = before[0].key;
+    LogSpan covered{log};
+    volume_.scan(range, [&](const Row& row) {
+      const auto checkpoint = decode_checkpoint(row.value);
+      if (checkpoint && checkpoint->size != covered.end) covered = {log, covered.end, checkpoint->size};
+      if (covered.first < covered.end && (places & RangeSet(covered.first, covered.end)).empty()) return;
+      Summary& summary = items.emplace_back(summary_of(row));
+      if (!checkpoint) return;
+      summary.reach = reach_of(covered, kNoTime);
+      summary.of_device = true;
+    });
+  }
+
+  std::vector<Summary> list(const archive::Places& places) {
+    std::vector<Summary> items;
+    for (const auto& [log, its] : places) list_entries(log, its, items);
+    for (const auto& [log, its] : places) list_checkpoints(log, its, items);
+    for (const Table table : {kDamageTable, kOwnDiskTable})
+      volume_.scan(device_key(table, device_), [&](const Row& row) { items.push_back(summary_of(row)); });
+    return items;
+  }
+
+  DeviceId device_;
+  Rows& volume_;
+  bool astray_;
+  /// From the first to the last try of each retry key. They are one event, so an excerpt with one has them
+  /// all.
+  std::map<EventName, Interval<MeshTime>> tries_;
+  std::multimap<EventName, StampId> places_of_;
+  std::uint64_t undated_ = 0;
+};
+
+/// Leaves those that no seal lists, or lists for too few excerpts.
+void drop_sealed(std::vector<Summary>& items, std::vector<Summary> sealed) {
+  std::ranges::sort(sealed, {}, &Summary::digest);
+  std::erase_if(items, [&](const Summary& item) {
+    const auto first = std::ranges::lower_bound(sealed, item.digest, {}, &Summary::digest);
+    const auto end = std::ranges::upper_bound(sealed, item.digest, {}, &Summary::digest);
+    return std::any_of(first, end, [&](const Summary& each) {
+      Summary as_wide = item;
+      as_wide.reach = item.reach.hull(each.reach);
+      return as_wide == each;
+    });
+  });
+}
+
+std::vector<Finding> discreetly(std::vector<Finding> findings) {
+  for (Finding& finding : findings) {
+    if (!finding.discreet.empty()) finding.detail = finding.discreet;
+  }
+  return findings;
+}
+
+/// Keeps the pages of accounts in the catalogue, if there is one.
+class Accounts {
+ public:
+  explicit Accounts(const Catalogue* catalogue) : catalogue_(catalogue) {}
+
+  /// Safe from any thread.
+  void give(DeviceId device, Manifest::Share& share, const Manifest::ReachOf& reach_of) {
+    KnownPages before;
+    if (catalogue_ != nullptr) catalogue_->file().recall(memo_of(device), before);
+    KnownPages after = before;
+    give_account(device, share, reach_of, after);
+    const std::lock_guard lock(mutex_);
+    if (catalogue_ != nullptr && after != before) changed_[device] = std::move(after);
+  }
+
+  void save() const {
+    if (changed_.empty()) return;
+    catalogue_->file().run("BEGIN IMMEDIATE");
+    for (const auto& [device, pages] : changed_) catalogue_->file().remember(memo_of(device), pages);
+    catalogue_->file().run("COMMIT");
+  }
+
+ private:
+  static std::string memo_of(DeviceId device) { return "pages " + std::to_string(device); }
+
+  const Catalogue* catalogue_;
+  std::mutex mutex_;
+  std::map<DeviceId, KnownPages> changed_;
+};
+
+std::string memo_of_cover(const std::filesystem::path& seal) {
+  return "covered by " + seal.filename().string();
+}
+
+/// Where anything has arrived since the seal was found to cover all. Absent if that is not known.
+std::optional<archive::Places> news_since(const Judge& judge, const std::optional<SealHead>& seal) {
+  archive::Cursor cursor;
+  if (judge.catalogue() == nullptr || !seal ||
+      !judge.catalogue()->file().recall(memo_of_cover(seal->folder), cursor))
+    return std::nullopt;
+  const archive::SnapshotPtr shown = judge.archive().snapshot();
+  return shown->touched_by({cursor.count, shown->count()}, shown->retired().end() > cursor.count);
+}
+
+std::optional<SealHead> seal_to_extend(const Judge& judge, std::size_t threads) {
+  std::vector<SealHead> heads = heads_of_seals(judge.archive());
+  std::erase_if(heads, [](const SealHead& each) { return each.version < 3 || each.log.size() == 0; });
+  std::set<std::string> broken = heads.empty() ? std::set<std::string>() : judge.broken_seals(threads);
+  std::optional<SealHead> longest;
+  for (SealHead& head : heads) {
+    if (head.extends && broken.contains(to_hex(head.extends->root))) broken.insert(head.folder.filename());
+    if (!broken.contains(head.folder.filename())) longest = std::move(head);
+  }
+  return longest;
+}
+
+}  // namespace
+
+std::vector<Summary> early_items_of(Rows& volume, DeviceId device) {
+  std::vector<Summary> items;
+  for (const LogSpan& span : volume.logs(device)) {
+    std::optional<Seq> place;
+    Summary there;
+    const auto take_entry = [&](const Entry& entry) {
+      items.push_back(summary_of(entry));
+      if (std::exchange(place, entry.seq) != entry.seq) there = items.back();
+    };
+    const auto take_receipt = [&](const Receipt& receipt) {
+      items.push_back(summary_of(receipt, place == receipt.seq ? there : Summary{}));
+    };
+    volume.walk(span.log, {.on_entry = take_entry, .on_receipt = take_receipt});
+  }
+  for (const Table table : {Table::checkpoints, kDamageTable, kOwnDiskTable})
+    volume.scan(device_key(table, device), [&](const Row& row) { items.push_back(summary_of(row)); });
+  return items;
+}
+
+bool Stocktake::is_covered_by(const Manifest& sealed) const {
+  std::map<DeviceId, Summary> theirs;
+  std::map<DeviceId, Summary> ours;
+  for (const auto& [device, share] : sealed.shares) {
+    if (share.items) theirs[device] = *share.items;
+  }
+  for (const auto& [device, early] : early_roots) {
+    if (const auto& root = sealed.version < 3 ? early : manifest.shares.at(device).items)
+      ours[device] = *root;
+  }
+  return sealed.roster == manifest.roster && sealed.source_list == manifest.source_list && ours == theirs;
+}
+
+void note_sealed(const Judge& judge, const std::filesystem::path& seal) {
+  if (const Catalogue* catalogue = judge.catalogue()) {
+    catalogue->file().remember(memo_of_cover(seal), judge.archive().snapshot()->cursor());
+    catalogue->file().remember(memo_of_seal(seal), true);
+  }
+}
+
+void note_moved(const Archive& archive, const Catalogue& catalogue, const Changes& changes) {
+  if (changes.retired.empty() && changes.attached_counts.empty()) return;
+  MemoFile& file = catalogue.file();
+  RangeSet unsealed;
+  file.recall("retired unsealed", unsealed);
+  std::uint64_t covered = 0;
+  for (const SealHead& seal : heads_of_seals(archive)) {
+    if (!(unsealed & changes.attached_counts).empty()) file.forget(memo_of_cover(seal.folder));
+    if (archive::Cursor cursor; file.recall(memo_of_cover(seal.folder), cursor))
+      covered = std::max(covered, cursor.count);
+  }
+  for (const auto& segment : changes.retired) {
+    if (segment->name().end > covered) unsealed.add({segment->name().first, segment->name().end});
+  }
+  file.remember("retired unsealed", unsealed - changes.attached_counts);
+}
+
+Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVisitor& visit) {
+  const Archive& archive = judge.archive();
+  Stocktake stock{{archive.roster()->version(), sha256(roster_bytes(*archive.roster())), archive.sources()}};
+  Manifest& manifest = stock.manifest;
+  manifest.astray = judge.flags().is_astray();
+  const std::optional<SealHead> base = seal_to_extend(judge, threads);
+  const ItemLog sealed = base ? base->log : ItemLog();
+  const std::optional<archive::Places> news = news_since(judge, base);
+  std::map<DeviceId, std::uint64_t> undated =
+      news ? judge.catalogue()->undated(manifest.astray) : decltype(undated)();
+  const bool wants_early = std::ranges::any_of(heads_of_seals(archive), [&](const SealHead& each) {
+    return each.version < 3 && each.may_cover(manifest);
+  });
+  const std::vector<DeviceId> devices = judge.devices();
+  for (const DeviceId device : devices) {
+    manifest.shares[device].timeless = undated[device];
+    stock.early_roots[device];
+  }
+  Accounts accounts(judge.catalogue());
+  std::atomic<bool> has_grown = false;
+  run_jobs(threads, devices.size(), [&](std::size_t job) {
+    const DeviceId device = devices[job];
+    Volume volume = archive.volume(device);
+    Lister lister(judge, device, volume);
+    Inventory inventory{sealed};
+    Manifest::Share& share = manifest.shares.at(device);
+    if (archive::Places its; news && judge.former_numbers().akin_to(device).size() == 1) {
+      add_places(its, *news, device);
+      inventory.unsealed = lister.list_new(its);
+    } else {
+      drop_sealed(inventory.unsealed = lister.list_all(), sealed.all_items(device));
+      share.timeless = lister.undated();
+    }
+    if (!inventory.unsealed.empty()) has_grown = true;
+    const Dossier dossier = judge.dossier(device);
+    share.items = sealed.root(device, inventory.unsealed);
+    share.findings = discreetly(dossier.findings());
+    share.stretches = dossier.counters().all();
+    accounts.give(device, share, [&](const Finding& finding) { return lister.reach_of(finding); });
+    if (!share.items) return;
+    if (wants_early)
+      stock.early_roots.at(device) = root_of(inventory.early_items.emplace(early_items_of(volume, device)));
+    visit(device, volume, inventory, dossier);
+  });
+  Manifest::Share general{.findings = discreetly(findings_on_sources(archive, judge.flags().stamping()))};
+  std::ranges::move(judge.on_files(), std::back_inserter(general.findings));
+  accounts.give(kWholeArchive.device, general, hidden_by);
+  accounts.save();
+  if (general.account) manifest.shares[kWholeArchive.device] = std::move(general);
+  if (!base) return stock;
+  if (!has_grown && !news) note_sealed(judge, base->folder);
+  // An archive that has not changed has the manifest of its last seal.
+  manifest.extends = base->extends;
+  if (root_of(manifest) != base->root) manifest.extends = {base->root, sealed.size()};
+  return stock;
+}
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,176 @@
+#include "inquiry/intake/archive_intake.h"
+
+#include <fmt/format.h>
+
+#include "archive/holdings.h"
+#include "common/base/error.h"
+#include "common/base/text.h"
+#include "host/os/files.h"
+#include "host/os/workers.h"
+#include "inquiry/custody/inventory.h"
+#include "inquiry/intake/kept_heads.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// How far one archive has taken another. It holds for as long as both have only grown.
+class Progress {
+ public:
+  Progress(const Archive& ours, const Archive& other)
+      : ours_(ours),
+        theirs_(other.snapshot()),
+        file_(ours.path() / kTakenFolder / to_hex(sha256(bytes_of(fs::canonical(other.path()).string())))) {}
+
+  /// Absent if all of it must be read.
+  [[nodiscard]] std::optional<archive::Places> news() const try {
+    const std::vector<std::string> lines = split_text(as_text(map_file(file_, 4096).bytes), '\n');
+    const auto cursor = [&](std::size_t line) { return archive::parse_cursor(lines.at(line)).value(); };
+    const archive::SnapshotPtr ours = ours_.snapshot();
+    if (lines.at(0) != theirs_->edition() || lines.at(2) != ours->edition() || !ours->knows(cursor(3)) ||
+        theirs_->retired().end() > cursor(1).count)
+      return std::nullopt;
+    return theirs_->touched_since(cursor(1));
+  } catch (const std::exception&) {
+    return std::nullopt;
+  }
+
+  void save() const {
+    const archive::SnapshotPtr ours = ours_.snapshot();
+    const std::string text = fmt::format("{}\n{}\n{}\n{}\n", theirs_->edition(), to_string(theirs_->cursor()),
+                                         ours->edition(), to_string(ours->cursor()));
+    make_folder(file_.parent_path(), Owner::of_parent);
+    publish_file(file_, bytes_of(text), Publish::replace);
+  }
+
+ private:
+  const Archive& ours_;
+  archive::SnapshotPtr theirs_;
+  fs::path file_;
+};
+
+// Each of these returns what was wrong, if anything was.
+
+/// Takes every sound line, and where the list is damaged those that its seals have kept.
+std::string take_list(const Archive& other, std::vector<Provenance>& lines) {
+  try {
+    lines = other.sources();
+    if (std::erase_if(lines, [](const Provenance& each) { return each.kind.empty(); }) == 0) return {};
+  } catch (const BadInput&) {  // NOLINT(bugprone-empty-catch): then none of it is sound.
+  }
+  for (const Seal& seal : seals_of(other)) {
+    if (seal.manifest)
+      lines.insert(lines.end(), seal.manifest->sources.begin(), seal.manifest->sources.end());
+  }
+  return "its list of sources is damaged";
+}
+
+std::string take_volume(Intake& intake, const Archive& other, DeviceId device,
+                        const archive::Places* only) try {
+  Volume volume = other.volume(device, StoreReader::Check::whole);
+  intake.merge(volume, device, other.path(), only);
+  std::string problem =
+      other.lost_volume(device) ? "its file in the archive is gone or empty" : volume.breakage();
+  for (const auto& [log, listed] : volume.listed()) {
+    if (problem.empty() && only == nullptr && !listed.retired.empty()) {
+      archive::Holdings ours;
+      ours.follow(intake.archive().snapshot());
+      if (!(listed.retired - listed.held - ours.holding(log).held).empty())
+        problem = "some of its logs are retired";
+    }
+    if (!problem.empty() && log.stream == Stream::stamps)
+      intake.put({archive::had_item(log, (listed.held | listed.retired).end(), false)});
+  }
+  volume.scan(device_key(archive::kHadTable, device), [&](const Row& row) {
+    const LogId log = archive::log_in(row.key);
+    const Seq end = std::clamp<Seq>(archive::number_in(row.key), 1, kMaxSeq);
+    intake.put({archive::had_item(log, end, false)});
+    if (row.value == Bytes{1} && !volume.entry(log, end - 1)) problem = "it has lost stamps that it once had";
+  });
+  return problem;
+} catch (const std::exception& error) {
+  return error.what();
+}
+
+/// Reads each of its entries and receipts back from our own files. Throws NotProven if one is not there.
+void require_held(const Archive& ours, const archive::Segment& segment) {
+  KeyRange rest = keys_under(table_key(Table::entries), 1);
+  for (auto pack = segment.pack(rest); pack; pack = segment.pack(rest)) {
+    rest.from = key_after(pack->back().key);
+    const RowPlace first = parse_place(pack->front().key).value_or(RowPlace{});
+    const Seq last = parse_place(pack->back().key).value_or(RowPlace{}).seq;
+    archive::Items both =
+        ours.volume(first.log.device).items(place_range(first.log, first.seq, last + 1, ~std::size_t{0}));
+    const std::size_t held = both.size();
+    for (const archive::Item& item : *pack) {
+      const auto entry = archive::entry_of(item);  // Of two for one place, either may have come first.
+      both.push_back(entry ? archive::item_of(*entry) : item);
+    }
+    archive::settle(both);
+    if (both.size() != held)
+      throw NotProven(
+          fmt::format("nothing more was retired, as some of {} is not here", segment.name().text()));
+  }
+}
+
+/// What its seals cover and it lacks was not read either.
+std::string hold_against_seals(const Archive& other, std::size_t threads, std::optional<Digest>& root) try {
+  const Manifest manifest =
+      take_stock(Judge(other, threads), threads, [](DeviceId, Rows&, const Inventory&, const Dossier&) {
+      }).manifest;
+  root = root_of(manifest);
+  for (const auto& [device, share] : manifest.shares) {
+    for (const Finding& finding : share.findings) {
+      if (is_loss(finding.kind) && finding.log.boot == 0 && !finding.detail.ends_with(kItemsAreDamaged))
+        return fmt::format("device {}: {}", device, finding.detail);
+    }
+  }
+  return {};
+} catch (const std::exception& error) {
+  return error.what();
+}
+
+}  // namespace
+
+std::vector<Provenance> take_archive(Intake& intake, const Archive& other, std::size_t threads) {
+  std::vector<Provenance> lines;
+  Provenance itself = taken_now("archive", other.path());
+  const Progress progress(intake.archive(), other);
+  const std::optional<archive::Places> news = other.is_large() ? progress.news() : std::nullopt;
+  if (!news) other.check_files(threads);
+  std::vector<DeviceId> devices = other.devices();
+  std::erase_if(devices, [&](DeviceId each) {
+    return news && news->lower_bound({each}) == news->lower_bound({each + 1});
+  });
+  std::vector<std::string> problems(devices.size());
+  problems.push_back(take_list(other, lines));
+  std::ranges::move(lines_of_reach(other), std::back_inserter(lines));
+  run_jobs(threads, devices.size(), [&](std::size_t job) {
+    if (const std::string problem = take_volume(intake, other, devices[job], news ? &*news : nullptr);
+        !problem.empty())
+      problems[job] = fmt::format("device {}: {}", devices[job], problem);
+  });
+  const archive::Items heads = lost_heads(other, intake.archive().roster());
+  intake.put(heads);
+  intake.commit();
+  std::ranges::move(other.snapshot()->losses(), std::back_inserter(problems));
+  // In a copy of a running archive, the heads may be a moment ahead.
+  if (!heads.empty() && is_short(other)) problems.emplace_back("it has lost stamps that it once had");
+  if (!other.is_large() || (!news && !roots_of(other).empty()))
+    problems.push_back(hold_against_seals(other, threads, itself.digest));
+  std::erase(problems, "");
+  if (!problems.empty()) itself.problem = problems[0];
+  if (problems.empty() && other.is_large()) progress.save();
+  lines.push_back(std::move(itself));
+  return lines;
+}
+
+Retired relieve(const Archive& ours, const Archive& other, std::chrono::seconds age) {
+  const Retired done =
+      retire(other, age, [&](const archive::Segment& segment) { require_held(ours, segment); });
+  if (holds_all(ours, retired_places(*other.store().snapshot()))) confirm_retired(other);
+  return done;
+}
+
+}  // namespace meshtime::inquiry

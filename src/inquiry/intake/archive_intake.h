@@ -1,0 +1,17 @@
+// Merges one archive into another.
+#pragma once
+
+#include "inquiry/intake/intake.h"
+#include "inquiry/intake/retirement.h"
+
+namespace meshtime::inquiry {
+
+/// Returns lines for the list of sources: its own sources, and then itself, with the first thing that was not
+/// read in full. Damage in one part of it costs no other part. Throws std::runtime_error only if its volumes
+/// cannot be listed.
+std::vector<Provenance> take_archive(Intake& intake, const Archive& other, std::size_t threads);
+/// Once `take_archive` has found no problem, has the other archive retire its segments of that age, as ours
+/// holds them.
+Retired relieve(const Archive& ours, const Archive& other, std::chrono::seconds age);
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,240 @@
+#include "inquiry/intake/readings.h"
+
+#include <fmt/core.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "common/base/text.h"
+#include "device/roster/format.h"
+#include "device/roster/signed_roster.h"
+#include "host/os/files.h"
+#include "inquiry/intake/remains.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+constexpr const char* kReached = "reached";
+/// A gateway had got further than its archive, as that was read, bears out.
+constexpr const char* kShort = "short";
+constexpr const char* kLost = "lost";
+/// Enough for a copy of the folder that took a minute.
+constexpr std::size_t kNotesKept = 20;
+/// A running gateway's note of it is younger than this.
+constexpr Nanos kOldestNote = 30 * kSecond;
+
+/// Version 0.4 wrote a line of its own for that.
+bool reads_again(const Provenance& later, const Provenance& failed) {
+  return later.name == failed.name &&
+         (later.kind == "settled" || (later.kind + ' ').starts_with(failed.kind + ' '));
+}
+
+std::vector<Provenance> failed_readings(const std::vector<Provenance>& sources) {
+  std::vector<Provenance> failed;
+  for (const Provenance& source : sources) {
+    std::erase_if(failed, [&](const Provenance& each) { return reads_again(source, each); });
+    if (!source.problem.empty()) failed.push_back(source);
+  }
+  return failed;
+}
+
+/// An archive of disks alone needs no gateway's archive, as whatever they have erased shows as a gap.
+std::vector<DeviceId> unread_gateways(const std::vector<Provenance>& sources, const Roster& roster) {
+  const bool has_archives = std::ranges::any_of(sources, is_a_gateway);
+  std::set<std::string> read;
+  for (const Provenance& source : sources) {
+    if (is_a_gateway(source) == has_archives) read.insert(has_archives ? source.name : source.kind);
+  }
+  std::vector<DeviceId> gateways = gateways_of(roster);
+  std::erase_if(gateways, [&](DeviceId each) {
+    return read.contains(kind_of_source("device", each)) || read.contains(kind_of_source("disk", each));
+  });
+  return gateways;
+}
+
+void find_stale_gateways(const Archive& archive, std::vector<Provenance> sources,
+                         const std::optional<Interval<MeshTime>>& stamping, std::vector<Finding>& findings) {
+  std::ranges::move(lines_of_reach(archive), std::back_inserter(sources));
+  std::map<std::string, Nanos> reached;
+  std::map<std::string, Nanos> owed;
+  for (const Provenance& source : sources) {
+    const std::vector<std::string> words = split_text(source.kind, ' ');
+    if (words[0] == kLost) reached[source.name] = 0;
+    if (words[0] != kReached && words[0] != kShort) continue;
+    Nanos& known = (words[0] == kReached ? reached : owed)[source.name];
+    known = std::max(known, parse_number<Nanos>(words.back()).value_or(0));
+  }
+  const std::vector<DeviceId> unread = unread_gateways(sources, *archive.roster());
+  for (const DeviceId gateway : gateways_of(*archive.roster())) {
+    const RosterEntry now = archive.roster()->entry(gateway).value_or(RosterEntry{});
+    if (!now.gateway || now.revoked) continue;
+    const auto until = reached.find(kind_of_source("device", gateway));
+    if (until == reached.end() || std::ranges::count(unread, gateway) > 0) continue;
+    const Nanos time = until->second;
+    if (time >= owed[until->first] && (!stamping || time >= stamping->latest.ns - kOldestNote)) continue;
+    findings.push_back({.log = kWholeArchive,
+                        .kind = FindingKind::missing_gateway,
+                        .detail = fmt::format("the archive of a gateway, {}, ends before the rest",
+                                              describe_device(*archive.roster(), gateway)),
+                        .when = {{time}, kAllTime.latest}});
+  }
+}
+
+std::vector<Provenance> lines_of_lost_gateways(const std::vector<Provenance>& sources) {
+  std::set<std::string> gateways;
+  std::vector<Provenance> lines;
+  for (const Provenance& source : sources) {
+    if (tells_of_reach(source) && gateways.insert(source.name).second)
+      lines.push_back(taken_now(kLost, source.name));
+  }
+  return lines;
+}
+
+struct ReachNote {
+  MeshTime time;
+  std::uint64_t count = 0;  ///< Of the archive's items then.
+};
+
+/// Each gateway's, the newest first.
+std::map<DeviceId, std::vector<ReachNote>> read_notes(std::istream&& text) {
+  std::map<DeviceId, std::vector<ReachNote>> notes;
+  DeviceId gateway = 0;
+  for (ReachNote note; text >> gateway >> note.time.ns >> note.count;) notes[gateway].push_back(note);
+  return notes;
+}
+
+std::string notes_with(const Archive& archive, const std::map<DeviceId, MeshTime>& times) {
+  auto earlier = read_notes(std::ifstream(archive.path() / kReachedFile));
+  const std::uint64_t count = archive.snapshot()->count();
+  std::string text;
+  for (const auto& [gateway, time] : times) {
+    std::vector<ReachNote> notes{{time, count}};
+    for (const ReachNote& note : earlier[gateway]) {
+      if (note.count < count && note.time <= time && notes.size() < kNotesKept) notes.push_back(note);
+    }
+    for (const ReachNote& note : notes) text += fmt::format("{} {} {}\n", gateway, note.time.ns, note.count);
+  }
+  return text;
+}
+
+}  // namespace
+
+void note_reached(const Archive& archive, DeviceId gateway, MeshTime now) try {
+  overwrite_file(archive.path() / kReachedFile, bytes_of(notes_with(archive, {{gateway, now}})));
+} catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): it then seems older than it is.
+}
+
+void note_reached(const Archive& archive, const std::map<DeviceId, MeshTime>& times) {
+  publish_file(archive.path() / kReachedFile, bytes_of(notes_with(archive, times)), Publish::replace);
+}
+
+std::map<DeviceId, MeshTime> reach_of(const Archive& archive) {
+  std::map<DeviceId, MeshTime> times;
+  const std::uint64_t count = archive.snapshot()->count();
+  for (const auto& [gateway, notes] : read_notes(std::istringstream(archive.reached()))) {
+    const auto borne_out =
+        std::ranges::find_if(notes, [&](const ReachNote& each) { return each.count <= count; });
+    times[gateway] = borne_out == notes.end() ? MeshTime{} : borne_out->time;
+  }
+  return times;
+}
+
+bool tells_of_reach(const Provenance& source) { return source.kind.starts_with(kReached); }
+
+bool is_short(const Archive& archive) {
+  return std::ranges::any_of(read_notes(std::istringstream(archive.reached())), [&](const auto& each) {
+    return each.second.front().count > archive.snapshot()->count();
+  });
+}
+
+std::vector<Provenance> lines_of_gateway(DeviceId gateway) {
+  const std::string name = kind_of_source("device", gateway);
+  return {taken_now(fmt::format("{} 0", kReached), name), taken_now("gateway", name)};
+}
+
+std::vector<Provenance> lines_of_reach(const Archive& archive) {
+  std::vector<Provenance> lines;
+  if (archive.is_behind_its_sources()) lines = lines_of_lost_gateways(archive.sources());
+  auto notes = read_notes(std::istringstream(archive.reached()));
+  for (const auto& [gateway, time] : reach_of(archive)) {
+    const std::string name = kind_of_source("device", gateway);
+    if (const ReachNote& newest = notes[gateway].front(); newest.count > archive.snapshot()->count())
+      lines.push_back(taken_now(fmt::format("{} {}", kShort, newest.time.ns), name));
+    lines.push_back(taken_now(fmt::format("{} {}", kReached, time.ns), name));
+  }
+  return lines;
+}
+
+std::vector<Provenance> lines_of_loss(const std::vector<Provenance>& sources, const std::string& what) {
+  std::vector<Provenance> lines{taken_now("mended", "what the archive had before it was mended")};
+  lines[0].problem = what;
+  std::ranges::move(lines_of_lost_gateways(sources), std::back_inserter(lines));
+  return lines;
+}
+
+std::vector<DeviceId> gateways_of(const Roster& roster) {
+  using roster_format::Change;
+  std::set<DeviceId> gateways;
+  const auto take = [&](const Roster& version) {
+    for (DeviceId device = 0; device < version.size(); ++device) {
+      if (const auto entry = version.entry(device); entry && entry->gateway) gateways.insert(device);
+    }
+  };
+  take(roster);
+  // One that is a gateway no longer may be alone with what it took.
+  for (std::uint32_t version = roster_format::kFirstVersion + 1; version <= roster.version(); ++version) {
+    Reader in(roster.section(version));
+    const Change change = roster_format::read_update(in).value.change;
+    if (change != Change::gateway && change != Change::role) continue;
+    if (const RosterPtr before = roster.at_version(version - 1)) take(*before);
+  }
+  return {gateways.begin(), gateways.end()};
+}
+
+bool is_of_a_running_mine(const std::vector<Provenance>& sources) {
+  return std::ranges::any_of(
+      sources, [](const Provenance& each) { return is_a_gateway(each) || each.kind.starts_with("device"); });
+}
+
+std::vector<Finding> findings_on_files(const Archive& archive) {
+  std::vector<Finding> findings = findings_on_retired(archive);
+  const archive::SnapshotPtr files = archive.snapshot();
+  for (std::string& loss : files->losses())
+    findings.push_back({.log = kWholeArchive, .detail = std::move(loss)});
+  for (const auto& segment : files->segments) {
+    if (!segment->health().bad_list || segment->health().damaged) continue;
+    findings.push_back({.log = kWholeArchive,
+                        .kind = FindingKind::spoilt_copy,
+                        .detail = fmt::format("the list of segment {} is damaged or false, and was not used. "
+                                              "`meshtime segments mend` makes it again",
+                                              segment->name().text())});
+  }
+  return findings;
+}
+
+std::vector<Finding> findings_on_sources(const Archive& archive,
+                                         const std::optional<Interval<MeshTime>>& stamping) {
+  if (const Cut* cut = archive.cut(); cut != nullptr && cut->manifest.version > 2)
+    return cut->findings_on(kWholeArchive.device);
+  const std::vector<Provenance> sources = archive.sources();
+  std::vector<Finding> findings;
+  for (const DeviceId gateway : archive.excerpt() && archive.cut() == nullptr
+                                    ? std::vector<DeviceId>()
+                                    : unread_gateways(sources, *archive.roster())) {
+    findings.push_back({.log = kWholeArchive,
+                        .kind = FindingKind::missing_gateway,
+                        .detail = fmt::format("the archive of a gateway, {}, was not read",
+                                              describe_device(*archive.roster(), gateway))});
+  }
+  if (!archive.excerpt()) find_stale_gateways(archive, sources, stamping, findings);
+  for (const Provenance& source : failed_readings(sources)) {
+    findings.push_back(
+        {.log = kWholeArchive,
+         .kind = FindingKind::unread,
+         .detail = fmt::format("{} was not read in full: {}", source.name, source.problem),
+         .discreet = fmt::format("a source that was collected at {} was not read in full", source.taken)});
+  }
+  return findings;
+}
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,249 @@
+#include "inquiry/intake/remains.h"
+
+#include <fmt/format.h>
+
+#include "archive/draft.h"
+#include "archive/segment_writer.h"
+#include "common/base/wide.h"
+#include "host/os/files.h"
+#include "inquiry/custody/item_tree.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+using archive::kRetiredEnding;
+using archive::Segment;
+
+constexpr Nanos kMinute = 60 * kSecond;
+constexpr Seq kMinutes = kAllTime.latest.ns / kMinute;
+constexpr Interval<MeshTime> kNoTime = Summary{}.reach;
+constexpr Table kTimesTable{'S'};
+
+struct Times {
+  RangeSet minutes;
+  std::uint64_t undated = 0;
+
+  void add(Interval<MeshTime> span) {
+    const auto minute = [](MeshTime time) { return static_cast<Seq>(std::max<Nanos>(time.ns, 0) / kMinute); };
+    if (span.earliest <= span.latest)
+      minutes.add({minute(span.earliest), std::min(minute(span.latest) + 1, kMinutes)});
+  }
+};
+
+Interval<MeshTime> span_of(RangeSet::Range minutes) {
+  return {{static_cast<Nanos>(minutes.first) * kMinute},
+          minutes.end < kMinutes ? MeshTime{static_cast<Nanos>(minutes.end) * kMinute} : kAllTime.latest};
+}
+
+/// Empty if it is damaged or missing.
+Bytes read_row(const Segment& retired, const Bytes& key) try {
+  std::vector<Bytes> damaged;
+  std::vector<Row> rows =
+      Database(retired.file(kRetiredEnding), Database::Access::read).read({key, key_after(key)}, damaged);
+  return rows.empty() ? Bytes() : std::move(rows[0].value);
+} catch (const DatabaseError&) {
+  return {};
+}
+
+Times times_of(const Segment& retired) {
+  const Bytes row = read_row(retired, table_key(kTimesTable));
+  Reader in(row);
+  Times times{archive::read_ranges(in) & RangeSet(0, kMinutes), in.varint()};
+  return in.ok() ? times : Times{{0, kMinutes}};
+}
+
+/// Goes through a segment's items in order.
+class Sifter {
+ public:
+  explicit Sifter(archive::SnapshotPtr files) : files_(std::move(files)) {}
+
+  void take(const archive::Item& item) {
+    const Table table{item.key[0]};
+    if (table == kDamageTable || table == kOwnDiskTable || table == archive::kHadTable)
+      staying_.push_back(item);
+    const auto place = parse_place(item.key);
+    if (const auto entry = item.blobs.empty() ? std::nullopt : archive::entry_of(item)) {
+      take(*entry, item);
+    } else if (place && last_place_ != std::pair(place->log, place->seq)) {
+      if (const auto receipt = decode_receipt(item.value)) take_stray(*receipt);
+    }
+  }
+
+  archive::Items staying() {
+    for (const auto& [log, item] : journal_ends_) add_entry(staying_, archive::entry_of(item).value(), false);
+    return std::move(staying_);
+  }
+
+  void write(Database& file) const {
+    Writer times;
+    archive::write_ranges(times, times_.minutes);
+    times.varint(times_.undated);
+    file.put({table_key(kTimesTable), times.take()});
+    for (const auto& [log, ends] : ends_) {
+      archive::Items items(ends.begin(), ends.end());
+      std::erase_if(items, [](const archive::Item& each) { return each.key.empty(); });
+      archive::settle(items);
+      file.put({log_key(Table::entries, log), archive::encode_pack(items)});
+    }
+  }
+
+ private:
+  void take(const Entry& entry, const archive::Item& item) {
+    last_place_ = {entry.log, entry.seq};
+    const Summary summary = undigested_summary_of(entry);
+    times_.add(summary.reach);
+    for (const Stamp& stamp : entry.stamps) times_.undated += is_dated(stamp.answer, false) ? 0U : 1U;
+    if (summary.always) add_entry(staying_, entry, false);
+    if (summary.of_mine) return void(journal_ends_[entry.log] = item);
+    auto& [first, last, first_dated, last_dated] = ends_[entry.log];
+    (first.key.empty() ? first : last) = item;
+    if (dated_span(entry, false)) (first_dated.key.empty() ? first_dated : last_dated) = item;
+  }
+
+  /// Its entry is in another segment, or has not come.
+  void take_stray(const Receipt& receipt) {
+    if (!volume_ || volume_->first != receipt.log.device)
+      volume_.emplace(receipt.log.device, Volume(files_, receipt.log.device));
+    const auto entry = volume_->second.entry(receipt.log, receipt.seq);
+    times_.add(entry ? undigested_summary_of(*entry).reach
+                     : receipt.reading.interval.value_or(receipt.interval.value_or(kNoTime)));
+  }
+
+  archive::SnapshotPtr files_;
+  std::optional<std::pair<DeviceId, Volume>> volume_;
+  std::pair<LogId, Seq> last_place_;
+  Times times_;
+  archive::Items staying_;                       ///< Accusations, and the archive's own notes.
+  std::map<LogId, archive::Item> journal_ends_;  ///< Each dates its start.
+  std::map<LogId, std::array<archive::Item, 4>> ends_;
+};
+
+struct End {
+  Seq seq = 0;
+  const Segment* segment = nullptr;
+};
+
+/// All time unless the remains have that entry, soundly signed. No time if none of theirs has any.
+Interval<MeshTime> signed_time_of(const LogId& log, const End& end, const Verifier& verifier) {
+  std::vector<Entry> entries;
+  for (const auto pack = archive::decode_pack(read_row(*end.segment, log_key(Table::entries, log)));
+       const archive::Item& item : pack.value_or(archive::Items())) {
+    if (auto entry = archive::entry_of(item); entry && entry->log == log && !entry->stamps.empty())
+      entries.push_back(std::move(*entry));
+  }
+  std::ranges::stable_sort(entries, {}, [&](const Entry& each) {
+    return std::max(each.seq, end.seq) - std::min(each.seq, end.seq);
+  });
+  if (entries.empty() || entries[0].seq != end.seq) return kAllTime;
+  for (const Entry& nearest : entries) {
+    if (!is_signed(verifier, nearest)) return kAllTime;
+    const auto dated = dated_span(nearest, false);
+    if (!dated) continue;
+    const Wide later = Wide{entries[0].stamps[0].answer.counter.ns} - nearest.stamps[0].answer.counter.ns;
+    const MeshTime carried{static_cast<Nanos>(std::clamp<Wide>(dated->earliest.ns + later, 0, kMaxTime))};
+    return dated->hull({carried, carried});
+  }
+  return kNoTime;
+}
+
+/// What retired segments that follow one another have of one log.
+struct Absence {
+  RangeSet places;
+  End first;
+  End last;
+
+  void add(const RangeSet& more, const Segment& segment) {
+    if (places.empty() || more.first() < first.seq) first = {more.first(), &segment};
+    if (more.end() > places.end()) last = {more.end() - 1, &segment};
+    for (const RangeSet::Range range : more.ranges()) places.add(range);
+  }
+};
+
+std::multimap<LogId, Absence> absences_of(DeviceId device, const archive::Snapshot& files) {
+  std::multimap<LogId, Absence> all;
+  std::map<LogId, Absence> open;
+  for (const auto& segment : files.segments) {
+    if (!segment->is_retired()) {
+      all.merge(open);
+      continue;
+    }
+    for (const auto listing = segment->as_listed(device); const archive::Run& run : *listing) {
+      if (const LogId log = archive::log_in(run.first_key); !run.held.empty() && log.stream == Stream::stamps)
+        open[log].add(run.held, *segment);
+    }
+  }
+  all.merge(open);
+  return all;
+}
+
+}  // namespace
+
+void leave_remains(const Archive& archive, const std::shared_ptr<const Segment>& segment,
+                   const std::function<void()>& step) {
+  Sifter sifter(archive.snapshot());
+  const archive::Source source = archive::source_of(segment);
+  for (archive::Items pack = source.next_items(); !pack.empty(); pack = source.next_items()) {
+    for (const archive::Item& item : pack) sifter.take(item);
+    step();
+  }
+  archive.store().repeat(sifter.staying());
+  const Draft draft(archive.store().folder() / "draft");
+  archive::write_database(draft.path(), [&](Database& file) { sifter.write(file); });
+  rename_durably(draft.path(), segment->file(kRetiredEnding));
+}
+
+Interval<MeshTime> time_of(const Segment& retired) {
+  const RangeSet minutes = times_of(retired).minutes;
+  return minutes.empty() ? kAllTime : span_of({minutes.first(), minutes.end()});
+}
+
+std::vector<Finding> findings_on_retired(const Archive& archive) {
+  Times all;
+  for (const archive::SnapshotPtr shown = archive.snapshot(); const auto& segment : shown->segments) {
+    const Times its = segment->is_retired() ? times_of(*segment) : Times();
+    for (const RangeSet::Range range : its.minutes.ranges()) all.minutes.add(range);
+    all.undated += its.undated;
+  }
+  std::vector<Finding> findings;
+  for (const RangeSet::Range range : all.minutes.ranges()) {
+    findings.push_back({.log = kWholeArchive,
+                        .kind = FindingKind::awaited,
+                        .detail = "some of that time is in a retired segment",
+                        .when = span_of(range)});
+  }
+  if (all.undated > 0) {
+    findings.push_back({.log = kWholeArchive,
+                        .kind = FindingKind::uncovered,
+                        .detail = fmt::format("retired segments have {} stamps with no time", all.undated)});
+  }
+  return findings;
+}
+
+std::vector<Finding> findings_on_retired(const Archive& archive, Volume& volume, DeviceId device) {
+  std::vector<Finding> findings;
+  const archive::SnapshotPtr shown = archive.snapshot();
+  const std::multimap<LogId, Absence> absences = absences_of(device, *shown);
+  if (absences.empty()) return findings;
+  const Verifier verifier(archive.roster());
+  auto listed = volume.listed();
+  for (const auto& [log, absence] : absences) {
+    RangeSet away = absence.places - listed[log].held;
+    volume.walk(log, away & listed[log].open, {.on_entry = [&](const Entry& entry) {
+                  away.remove({entry.seq, entry.seq + 1});
+                }});
+    const Interval<MeshTime> first = signed_time_of(log, absence.first, verifier);
+    const Interval<MeshTime> last = signed_time_of(log, absence.last, verifier);
+    for (const RangeSet::Range range : away.ranges()) {
+      const auto find = [&, its = log](FindingKind kind, const char* detail, Interval<MeshTime> when) {
+        findings.push_back({its, range.first, range.end - 1, std::nullopt, kind, detail, when});
+      };
+      if (first != kNoTime || last != kNoTime)
+        find(FindingKind::awaited, "they are in a retired segment", first.hull(last));
+      if (first == kNoTime || last == kNoTime)
+        find(FindingKind::uncovered, "they are retired, and nothing here dates them all", kAllTime);
+    }
+  }
+  return findings;
+}
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,80 @@
+#include "inquiry/judge/starts.h"
+
+#include <fmt/core.h>
+
+#include "inquiry/names.h"
+#include "inquiry/order.h"
+
+namespace meshtime::inquiry {
+
+/// A device may give a false time for a moment after a fault, and be restarted before it can mend.
+bool Starts::is_settled(BootId boot, Counter reading) const {
+  const Stretches& counter = counters_.of(boot);
+  const auto stretch = counter.around(reading);
+  return stretch && (*stretch == counter.unbroken.front() || stretch->width() >= kFlagDelay);
+}
+
+void Starts::take(const Entry& entry) {
+  Start& start = starts_[entry.log.boot];
+  const DeviceId issuer = issuer_now(entry, *archive_.roster());
+  const auto mark = [&](const Answer& answer) {
+    if (!answer.interval || !in_range(answer.interval) || !is_settled(entry.log.boot, answer.counter)) return;
+    start.era = answer.era;
+    if (!start.running_by || answer.interval->latest < start.running_by->time)
+      start.running_by = {answer.interval->latest, entry.log, entry.seq, issuer};
+    if (!start.running_until || answer.interval->earliest > start.running_until->time)
+      start.running_until = {answer.interval->earliest, entry.log, entry.seq, issuer};
+  };
+  for (const Stamp& stamp : entry.stamps) mark(stamp.answer);
+  for (const Trail& trail : trails_in(entry)) mark(trail.answer);
+}
+
+Bytes Starts::seen_of(BootId boot) const { return to_kept(starts_.at(boot)); }
+
+void Starts::take_again(BootId boot, ByteView seen) {
+  Start then;
+  from_kept(seen, then);
+  Start& start = starts_[boot];
+  if (!start.running_by) start.era = then.era;
+  if (then.running_by && (!start.running_by || then.running_by->time < start.running_by->time))
+    start.running_by = then.running_by;
+  if (then.running_until && (!start.running_until || then.running_until->time > start.running_until->time))
+    start.running_until = then.running_until;
+}
+
+void Starts::attest(BootId boot, Seq size) { starts_[boot].entries = std::max(starts_[boot].entries, size); }
+
+void Starts::report_overlaps(Rows& volume, const Report& report) const {
+  const Verifier verifier(archive_.roster());
+  const auto genuine = [&](const Mark& mark) {
+    const auto entry = volume.entry(mark.log, mark.seq);
+    return entry && is_signed(verifier, *entry);
+  };
+  // Whether one device was surely running as the first before it had stopped as the second.
+  const auto began_before_end = [](const Start& first, const Start& second) {
+    return first.running_by && second.running_until &&
+           first.running_by->issuer == second.running_until->issuer &&
+           first.running_by->time < second.running_until->time;
+  };
+  const auto sound = [&](const Start& start) {
+    return start.running_by && start.running_until && genuine(*start.running_by) &&
+           genuine(*start.running_until);
+  };
+  for (const auto& [boot, start] : starts_) {
+    for (const auto& [other_boot, other] : starts_) {
+      if (boot == other_boot || start.era != other.era || !began_before_end(start, other) ||
+          !began_before_end(other, start) || !sound(start) || !sound(other))
+        continue;
+      report({{device_, boot},
+              0,
+              std::max<Seq>(start.entries, 1) - 1,
+              std::nullopt,
+              FindingKind::overlap,
+              fmt::format("by its issuer's own signatures, this start ran at the same time as start {}",
+                          to_hex(other_boot))});
+      break;
+    }
+  }
+}
+
+}  // namespace meshtime::inquiry

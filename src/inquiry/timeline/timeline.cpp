@@ -1,0 +1,226 @@
+#include "inquiry/timeline/timeline.h"
+
+#include "common/utc/utc.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+/// How far a row is moved, or a search goes on, where going further would seldom help.
+constexpr std::size_t kNearby = 64;
+/// What a row may spend on the rows that it is not yet known to follow. Stopping early only claims less.
+constexpr std::size_t kMostSteps = 256;
+constexpr std::size_t kMostRuns = 16;
+
+/// The group's if it is the narrower, else the mine's, else that of true time.
+std::optional<Interval<MeshTime>> tightest_interval(const Answer& answer) {
+  const auto outer = rough_interval(answer);
+  const auto& group = answer.group_interval;
+  return outer && group && in_range(group) && group->width() < outer->width() ? group : outer;
+}
+
+/// A group's time may be offset from the mine's, so its middle is kept inside the mine-wide interval.
+MeshTime likeliest(const Answer& answer) {
+  const auto tightest = tightest_interval(answer);
+  const auto outer = rough_interval(answer);
+  return tightest && outer ? std::clamp(tightest->middle(), outer->earliest, outer->latest)
+                           : MeshTime::never();
+}
+
+Order order_of(const Event& first, const Event& second, PairBook* pairs) {
+  return pairs != nullptr ? pairs->order(first.timing, second.timing)
+                          : compare(first.timing, second.timing).order;
+}
+
+void sort_events(std::vector<Event>& events, PairBook* pairs) {
+  // A group that never had mine-wide time compares with nothing else, and would stand between all that do.
+  std::set<GroupId> placed;
+  for (const Event& event : events) {
+    const Answer& answer = event.timing.answer;
+    if (answer.group_interval && (answer.interval || answer.true_interval)) placed.insert(answer.group);
+  }
+  const auto key = [&](const Event& event) {
+    const Answer& answer = event.timing.answer;
+    const bool apart = !answer.interval && !answer.true_interval && !placed.contains(answer.group);
+    return std::tuple(apart, likeliest(answer), event.id.log, answer.counter, event.id);
+  };
+  std::sort(events.begin(), events.end(), [&](const Event& a, const Event& b) { return key(a) < key(b); });
+  // A counter, a note or a trail can prove an order that the middles do not show.
+  for (std::size_t next = 1; next < events.size(); ++next) {
+    for (std::size_t at = next; at > 0 && next - at < kNearby; --at) {
+      if (order_of(events[at - 1], events[at], pairs) != Order::after) break;
+      std::swap(events[at - 1], events[at]);
+    }
+  }
+}
+
+bool is_same_instant(const Timing& first, const Timing& second) {
+  return first.device == second.device && first.answer == second.answer;
+}
+
+/// Works out each row's claims. Inside it, a row is known by its place among those that are not in doubt.
+/// verifier/arrange.py must find the same.
+class Orderer {
+ public:
+  Orderer(std::vector<TimelineRow>& rows, PairBook* pairs) : rows_(rows), pairs_(pairs) {
+    for (std::size_t index = 0; index < rows.size(); ++index) {
+      const Timing& timing = rows[index].event.timing;
+      if (index > 0) {
+        const Timing& above = rows[index - 1].event.timing;
+        rows[index].previous = pairs != nullptr ? pairs->compare(above, timing) : compare(above, timing);
+      }
+      if (timing.in_doubt) continue;
+      const bool same = !trusted_.empty() && is_same_instant(rows[trusted_.back()].event.timing, timing);
+      if (!same) instants_.push_back({trusted_.size()});
+      instants_.back().last = trusted_.size();
+      trusted_.push_back(index);
+      reached_.push_back(std::max(likeliest(timing.answer), reached_.empty() ? MeshTime{} : reached_.back()));
+    }
+  }
+
+  void run() {
+    for (std::size_t at = 0; at < trusted_.size(); ++at) {
+      row(at).unordered = unordered_above(at);
+      summarize(at);
+      find_witnessed(at);
+    }
+    order_within_devices();
+    for (TimelineRow& each : rows_) {
+      for (RowRun& run : each.unordered) run = {trusted_[run.first], trusted_[run.last], run.exact};
+    }
+  }
+
+ private:
+  [[nodiscard]] TimelineRow& row(std::size_t at) const { return rows_[trusted_[at]]; }
+  [[nodiscard]] const RowRun& instant_of(std::size_t at) const {
+    return *std::ranges::lower_bound(instants_, at, {}, &RowRun::last);
+  }
+  [[nodiscard]] bool timed(std::size_t at) const {
+    return rough_interval(row(at).event.timing.answer).has_value();
+  }
+  [[nodiscard]] Order between(std::size_t first, std::size_t second) const {
+    return order_of(row(first).event, row(second).event, pairs_);
+  }
+  [[nodiscard]] bool before(std::size_t first, std::size_t second) const {
+    return between(first, second) == Order::before;
+  }
+
+  /// Whatever came before the nearest row that came first, came before this one too.
+  [[nodiscard]] std::vector<RowRun> unordered_above(std::size_t at) const {
+    std::vector<RowRun> found;  // Nearest first.
+    const auto add = [&](const RowRun& run) {
+      const bool joins =
+          !found.empty() && found.back().first == run.last + 1 && found.back().exact == run.exact;
+      if (!joins && found.size() < kMostRuns) return found.push_back(run);
+      found.back() = {run.first, found.back().last, joins && run.exact};
+    };
+    // `first` is a row of the same instant as `above`.
+    const auto came_first = [&](std::size_t above, std::size_t first) {
+      const Order order = between(above, at);
+      if (order != Order::before) add({first, above, order == Order::cannot_tell});
+      return order == Order::before;
+    };
+    std::size_t next = at;
+    bool met = false;
+    while (!met && next > 0 && (timed(at) || at - next < kNearby)) {
+      --next;
+      const std::size_t first = timed(at) ? instant_of(next).first : next;
+      met = came_first(next, first);
+      if (!met) next = first;
+    }
+    std::vector<RowRun> open = met ? row(next).unordered : std::vector<RowRun>();
+    if (!met && next > 0) open.push_back({0, next - 1});
+    for (std::size_t step = 0; step < kMostSteps && !open.empty() && before(open[0].first, at); ++step) {
+      if (open[0].first++ == open[0].last) open.erase(open.begin());
+    }
+    for (std::size_t steps = 0; !open.empty(); open.pop_back()) {
+      std::size_t end = open.back().last + 1;
+      for (; end > open.back().first && steps < kMostSteps; ++steps, --end) came_first(end - 1, end - 1);
+      if (end > open.back().first) add({open.back().first, end - 1, false});
+    }
+    std::reverse(found.begin(), found.end());
+    return found;
+  }
+
+  /// A device's rows may lie far apart, or out of order where they share no scale but its counter.
+  void order_within_devices() const {
+    std::map<DeviceId, std::vector<std::size_t>> devices;
+    for (std::size_t at = 0; at < trusted_.size(); ++at) {
+      if (timed(at)) devices[row(at).event.issuer].push_back(at);
+    }
+    const auto link = [&](const std::vector<std::size_t>& own) {
+      for (std::size_t each = 1; each < own.size(); ++each) {
+        if (before(own[each - 1], own[each])) row(own[each]).after_own = trusted_[own[each - 1]];
+      }
+    };
+    for (auto& [device, own] : devices) {
+      link(own);
+      std::ranges::stable_sort(own, {}, [&](std::size_t at) {
+        return std::pair(row(at).event.id.log, row(at).event.timing.answer.counter);
+      });
+      link(own);
+    }
+  }
+
+  void summarize(std::size_t at) const {
+    TimelineRow& own = row(at);
+    const std::size_t all = own.unordered.empty() ? at : own.unordered.front().first;
+    if (all > 0) own.after_all = trusted_[all - 1] + 1;
+    std::size_t end = at;
+    for (auto run = own.unordered.rbegin(); run != own.unordered.rend() && run->last + 1 == end; ++run)
+      end = run->first;
+    if (end > 0) own.surely_after = trusted_[end - 1];
+    for (std::size_t below = at + 1; !own.surely_after && below < trusted_.size() && timed(below);
+         below = instant_of(below).last + 1) {
+      if (before(below, at)) own.surely_after = trusted_[below];
+    }
+  }
+
+  void find_witnessed(std::size_t at) const {
+    const Timing& timing = row(at).event.timing;
+    if (!timed(at) || !rough_interval(timing.witnessing.span)) return;
+    const MeshTime held = likeliest(timing.answer) + timing.witnessing.within.value_or(0);
+    const std::size_t from = std::max(
+        at + 1, static_cast<std::size_t>(std::ranges::lower_bound(reached_, held) - reached_.begin()));
+    for (std::size_t below = from; below < std::min(from + kNearby, trusted_.size()); ++below) {
+      const Comparison found = compare(timing, row(below).event.timing);
+      if (found.order != Order::before || !found.witnessed) continue;
+      row(at).witnessed_before = trusted_[below];
+      return;
+    }
+  }
+
+  std::vector<TimelineRow>& rows_;
+  PairBook* pairs_;
+  std::vector<std::size_t> trusted_;  ///< The rows that are not in doubt.
+  std::vector<RowRun> instants_;      ///< Runs of those that are stamps of one reading, and so compare alike.
+  std::vector<MeshTime> reached_;     ///< For each of those, the greatest likeliest time up to it.
+};
+
+}  // namespace
+
+std::vector<TimelineRow> arrange(std::vector<Event> events, PairBook* pairs) {
+  sort_events(events, pairs);
+  std::vector<TimelineRow> rows;
+  rows.reserve(events.size());
+  for (Event& event : events) rows.push_back({std::move(event)});
+  Orderer(rows, pairs).run();
+  return rows;
+}
+
+std::string ShownTime::middle(const Zone& zone) const {
+  return utc ? zone.format(bounds.middle()) : zone.format_unproven(bounds.middle());
+}
+
+std::optional<ShownTime> shown_time(const Timing& timing) {
+  const Answer& answer = timing.answer;
+  const auto& truth = answer.true_interval;
+  if (!answer.anchored && truth && in_range(truth))
+    return ShownTime{{truth->earliest.ns, truth->latest.ns},
+                     !timing.in_doubt && utc_is_known(truth->latest.ns)};
+  const auto mesh = timing.estimate ? timing.estimate : rough_interval(answer);
+  if (!mesh) return std::nullopt;
+  return ShownTime{{mesh->earliest.ns, mesh->latest.ns},
+                   answer.anchored && !timing.in_doubt && utc_is_known(mesh->latest.ns)};
+}
+
+}  // namespace meshtime::inquiry

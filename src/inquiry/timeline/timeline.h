@@ -1,0 +1,68 @@
+// Events from many devices in one list, with what is proven about their order.
+#pragma once
+
+#include "common/civil/civil.h"
+#include "inquiry/pairs/pair_book.h"
+#include "inquiry/timeline/events.h"
+
+namespace meshtime::inquiry {
+
+/// Of the data in a page, and so of a bundle.
+inline constexpr int kPageVersion = 4;
+
+/// Rows `first` to `last`, counted from 0, less any that are in doubt.
+struct RowRun {
+  std::size_t first = 0;
+  std::size_t last = 0;
+  bool exact = true;  ///< If not, `compare` may order some of them after all.
+};
+
+struct TimelineRow {
+  Event event;
+  Comparison previous;  ///< Of the row above, against this one.
+  /// The rows above that are not shown to have come first, in order. All others did, unless they are in
+  /// doubt.
+  std::vector<RowRun> unordered;
+  /// The nearest row above that came first; or, if there is none, one below.
+  std::optional<std::size_t> surely_after;
+  /// Each of this many rows at the top came first, unless it is in doubt.
+  std::size_t after_all = 0;
+  /// A row of the same device, with a time, that came first.
+  std::optional<std::size_t> after_own;
+  /// A row below whose instant came after neighbours held this one's record: the nearest that was found.
+  std::optional<std::size_t> witnessed_before;
+
+  /// No event was shown to come before it.
+  [[nodiscard]] bool could_be_first() const { return !surely_after; }
+};
+
+/// Lists events in their likeliest order, with those that have no mine-wide or true time last. A place in the
+/// list proves nothing: only the fields of its row do. With no `pairs`, they rest on the stamps alone.
+std::vector<TimelineRow> arrange(std::vector<Event> events, PairBook* pairs = nullptr);
+
+/// The time to tell people.
+struct ShownTime {
+  Interval<Nanos> bounds;
+  bool utc = false;  ///< True time is proven to be inside. If not, it is mesh time, or the issuer's claim.
+
+  [[nodiscard]] std::string middle(const Zone& zone) const;
+};
+std::optional<ShownTime> shown_time(const Timing& timing);
+
+/// A row's cells, each with the name of its column. docs/inquiry.md lists them.
+using Cells = std::vector<std::pair<std::string_view, std::string>>;
+Cells cells_of(const TimelineRow& row, std::size_t index, const Roster& roster, const Zone& zone);
+
+std::string timeline_csv(const std::vector<TimelineRow>& rows, const Roster& roster, const Zone& zone);
+
+/// What a page says before its rows.
+struct Heading {
+  std::vector<std::pair<std::string, std::string>> facts;
+  std::vector<std::string> missing;
+};
+
+/// A page that needs no other file.
+std::string timeline_page(const std::vector<TimelineRow>& rows, const Roster& roster, const Zone& zone,
+                          const Heading& heading);
+
+}  // namespace meshtime::inquiry

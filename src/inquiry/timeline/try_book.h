@@ -1,0 +1,28 @@
+// Folds the tries of one retry key into one event. verifier/tries.py must choose the same.
+#pragma once
+
+#include "inquiry/judge/judge.h"
+
+namespace meshtime::inquiry {
+
+/// An event that was stamped more than once.
+struct Tries {
+  StampId first;                ///< The earliest that is known, which stands for the event.
+  std::vector<StampId> others;  ///< In order of id.
+  std::string caution;          ///< Why the event's time is in doubt, if one of those may have come first.
+};
+
+/// Of one device. A stamp whose signature fails, or that a revocation disowns, is a try of nothing: it could
+/// otherwise take a sound one's place.
+class TryBook {
+ public:
+  TryBook(const Judge& judge, DeviceId device);
+
+  /// Null unless the stamp's event has another try.
+  [[nodiscard]] const Tries* of(const StampId& stamp) const;
+
+ private:
+  std::map<StampId, std::shared_ptr<const Tries>> events_;
+};
+
+}  // namespace meshtime::inquiry
