@@ -36,6 +36,10 @@ SourceSearch find_sources(const Arguments& arguments) {
   if (is_device(target) || Archive::owns(target))
     throw BadInput(
         fmt::format("{} is evidence itself: an archive needs a folder of its own", target.string()));
+  for (const fs::path& source : arguments.has("--keep-days") ? search.sources : std::set<fs::path>()) {
+    if (std::ranges::mismatch(source, target).in1 == source.end())
+      throw BadInput(fmt::format("--keep-days needs an archive that lies outside {}", source.string()));
+  }
   if (search.sources.empty())
     throw BadInput(search.passed_over.empty() ? "an archive cannot be collected into itself"
                                               : *search.passed_over.begin());

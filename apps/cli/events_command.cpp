@@ -8,6 +8,8 @@
 #include "common/base/text.h"
 #include "exhibits.h"
 #include "host/os/host_clock.h"
+#include "inquiry/intake/readings.h"
+#include "inquiry/intake/retirement.h"
 #include "mirror/bookmarks.h"
 #include "output.h"
 #include "stream/doubts.h"
@@ -106,6 +108,14 @@ class Follower {
       if (told_.insert(loss).second) warn("the archive is damaged, so events may be left out: " + loss);
       is_whole_ = false;
     }
+    for (const auto& source : host_now() < look_at_sources_ ? std::vector<inquiry::Provenance>()
+                                                            : inquiry::failed_readings(archive_.sources())) {
+      if (!source.problem.ends_with(inquiry::kLacksRetired)) continue;
+      if (told_.insert(source.name).second)
+        warn(fmt::format("events may be left out. {}: {}", source.name, source.problem));
+      is_whole_ = false;
+    }
+    if (host_now() >= look_at_sources_) look_at_sources_ = host_now() + 10 * kSecond;
     const std::uint64_t scars = mirror::scars_of(archive_);
     if (std::exchange(scars_, scars) != scars && position_ != Position{})
       warn(
@@ -167,6 +177,7 @@ class Follower {
   bool is_whole_ = true;
   std::set<std::string> told_;
   std::uint64_t scars_ = 0;
+  HostTime look_at_sources_;
 
   Doubts doubted_;
   std::pair<archive::Cursor, Digest> judged_;

@@ -4,7 +4,6 @@
 
 #include "common/base/error.h"
 #include "device/roster/signed_roster.h"
-#include "host/os/host_clock.h"
 #include "inquiry/intake/readings.h"
 #include "inquiry/intake/retirement.h"
 #include "mirror/cargo.h"
@@ -135,6 +134,11 @@ void Depot::take(Haul& haul, const PublicKey& sender, Reading& reading) {
   reading.cursor = haul.cursor;
   reading.at_end = haul.at_end;
   if (reading.problem.empty()) reading.problem = haul.problem;
+  if (!haul.retired.empty() || (!reading.lacked.empty() && host_now() >= reading.look_at)) {
+    if (!haul.retired.empty()) reading.lacked = std::move(haul.retired);
+    if (holds(reading.lacked)) reading.lacked.clear();
+    reading.look_at = host_now() + kSaveEvery;
+  }
   const std::lock_guard lock(mutex_);
   if (reading.scars != scars_)
     throw std::runtime_error("this archive has lost something, so it is read again");
@@ -143,7 +147,8 @@ void Depot::take(Haul& haul, const PublicKey& sender, Reading& reading) {
   progress_.bookmarks[reading.gateway] = {reading.cursor, reading.address};
   if (!reading.at_end) return;
   MeshTime& reached = progress_.reached[reading.gateway];
-  reached = std::max(reached, haul.reached);
+  reached = reading.lacked.empty() ? std::max(reached, haul.reached) : MeshTime{};
+  if (!reading.lacked.empty()) progress_.problems[reading.gateway] = inquiry::kLacksRetired;
 }
 
 void Depot::save() {

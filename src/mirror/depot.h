@@ -3,6 +3,7 @@
 
 #include <semaphore>
 
+#include "host/os/host_clock.h"
 #include "inquiry/intake/intake.h"
 #include "mirror/bookmarks.h"
 #include "mirror/messages.h"
@@ -23,7 +24,9 @@ class Depot {
     archive::Cursor cursor;
     std::uint64_t scars = 0;  ///< The depot's, when it began.
     bool at_end = false;
-    std::string problem;  ///< The first, at which its bookmark stays.
+    std::string problem;     ///< The first, at which its bookmark stays.
+    archive::Places lacked;  ///< What it has retired, unless this archive has all of that.
+    HostTime look_at;        ///< For those again.
   };
 
   /// Throws BadInput for an archive that a gateway or another mirror fills.

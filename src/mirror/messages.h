@@ -29,7 +29,7 @@ struct Haul {
   bool skips = false;   ///< Some of what arrived is retired or lost.
   std::string problem;  ///< Some of it could not be read, and should be asked for again later.
   std::vector<archive::Items> packs;
-  archive::Places retired;  ///< After the last of the old segments.
+  archive::Places retired;  ///< At the end, if it is new or the old segments were asked for.
 };
 
 Bytes encode(const Ask& ask);

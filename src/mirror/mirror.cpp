@@ -10,6 +10,7 @@
 #include "host/os/address_list.h"
 #include "host/os/host_clock.h"
 #include "host/provision/folder.h"
+#include "inquiry/intake/retirement.h"
 #include "mirror/channel.h"
 #include "mirror/depot.h"
 
@@ -92,6 +93,7 @@ class Line {
       state_.gateway = gateway;
       state_.trouble =
           reading.at_end || !reading.problem.empty() ? reading.problem : "it is still being read";
+      if (state_.trouble.empty() && !reading.lacked.empty()) state_.trouble = inquiry::kLacksRetired;
       state_.has_skipped = state_.has_skipped || haul.skips;
       if (!haul.addresses.empty()) state_.others = parse_address_list(haul.addresses, address_);
       if (reading.at_end && !plan_.follows && host_now() < relieve_at) return;
@@ -209,7 +211,9 @@ RosterPtr ask_for_roster(const std::vector<Address>& seeds, const KeyPair& key) 
   throw std::runtime_error(troubles);
 }
 
-Standing run(const Plan& plan, const std::function<bool(const Standing&)>& go_on) {
+namespace {
+
+Standing run_once(const Plan& plan, const std::function<bool(const Standing&)>& go_on) {
   Depot depot(plan.archive, plan.threads);
   Standing standing;
   {
@@ -228,6 +232,19 @@ Standing run(const Plan& plan, const std::function<bool(const Standing&)>& go_on
   standing.records = depot.standing().records;
   standing.set_aside = depot.standing().set_aside;
   return standing;
+}
+
+}  // namespace
+
+Standing run(const Plan& plan, const std::function<bool(const Standing&)>& go_on) {
+  Standing first = run_once(plan, go_on);
+  const auto has_retired = [](const auto& each) { return each.second == inquiry::kLacksRetired; };
+  if (plan.follows || first.records == 0 || std::ranges::none_of(first.lacking, has_retired)) return first;
+  // A gateway that was read later may have had those.
+  Standing second = run_once(plan, go_on);
+  second.records += first.records;
+  second.set_aside += first.set_aside;
+  return second;
 }
 
 }  // namespace meshtime::mirror

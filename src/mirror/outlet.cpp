@@ -11,6 +11,7 @@
 #include "host/os/host_clock.h"
 #include "host/provision/folder.h"
 #include "inquiry/intake/readings.h"
+#include "inquiry/intake/retirement.h"
 #include "mirror/cargo.h"
 #include "mirror/channel.h"
 #include "mirror/relief.h"
@@ -80,6 +81,9 @@ class Session {
       std::this_thread::sleep_for(kLookEvery);
     require_collector();
     Haul haul = ask.relieves ? relieve(ask) : load(*archive_, ask.after);
+    if (const archive::SnapshotPtr now = archive_->snapshot();
+        !ask.relieves && haul.at_end && std::exchange(retired_, now->retired()) != now->retired())
+      haul.retired = inquiry::retired_places(*now);
     if (haul.cursor.count == archive_->snapshot()->count())
       haul.reached = inquiry::reach_of(*archive_)[device_.device];
     if (const Roster& roster = *device_.roster;
@@ -97,6 +101,7 @@ class Session {
   Channel channel_;
   std::optional<DeviceId> collector_;
   std::unique_ptr<inquiry::Archive> archive_;
+  RangeSet retired_;  ///< As last told.
   Relief relief_;
   std::string addresses_;  ///< As last sent.
 };

@@ -287,6 +287,15 @@ std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::ve
   return {};
 }
 
+bool open_account(Seal& seal, const Manifest& fresh) {
+  return std::ranges::all_of(seal.manifest.value().shares, [&](auto& each) {
+    const auto known = fresh.shares.find(each.first);
+    return open_pages(each.first, each.second,
+                      known != fresh.shares.end() ? known->second.pages : std::vector<Page>(),
+                      [&](const Page& page) { return seal.log.text_of(each.first, page); });
+  });
+}
+
 /// Another version of this program may word its findings differently, which alone would change the root. So
 /// an archive that is as it was sealed is cut under that seal's manifest, a countersigned one if there is
 /// any.
@@ -336,15 +345,6 @@ Shown shown_with(const Selection& selection, std::map<DeviceId, std::vector<LogS
             return selection.has(log.device) &&
                    std::any_of(first, end, [&](const auto& each) { return each.second.overlaps(stretch); });
           }};
-}
-
-bool open_account(Seal& seal, const Manifest& fresh) {
-  return std::ranges::all_of(seal.manifest.value().shares, [&](auto& each) {
-    const auto known = fresh.shares.find(each.first);
-    return open_pages(each.first, each.second,
-                      known != fresh.shares.end() ? known->second.pages : std::vector<Page>(),
-                      [&](const Page& page) { return seal.log.text_of(each.first, page); });
-  });
 }
 
 }  // namespace

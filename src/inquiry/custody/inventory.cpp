@@ -134,7 +134,7 @@ class Lister {
 };
 
 /// Leaves those that no seal lists, or lists for too few excerpts.
-void drop_sealed(std::vector<Summary>& items, std::vector<Summary> sealed) {
+void drop_sealed(std::vector<Summary>& items, std::vector<Summary> sealed, bool has_retired) {
   std::ranges::sort(sealed, {}, &Summary::digest);
   std::erase_if(items, [&](const Summary& item) {
     const auto first = std::ranges::lower_bound(sealed, item.digest, {}, &Summary::digest);
@@ -142,7 +142,9 @@ void drop_sealed(std::vector<Summary>& items, std::vector<Summary> sealed) {
     return std::any_of(first, end, [&](const Summary& each) {
       Summary as_wide = item;
       as_wide.reach = item.reach.hull(each.reach);
-      return as_wide == each;
+      // A receipt's entry may be retired, and so may the checkpoint before this one.
+      as_wide.stamps = item.stamps || each.stamps;
+      return as_wide == each || (has_retired && item.of_device);
     });
   });
 }
@@ -298,7 +300,8 @@ Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVis
       add_places(its, *news, device);
       inventory.unsealed = lister.list_new(its);
     } else {
-      drop_sealed(inventory.unsealed = lister.list_all(), sealed.all_items(device));
+      drop_sealed(inventory.unsealed = lister.list_all(), sealed.all_items(device),
+                  !archive.snapshot()->retired().empty());
       share.timeless = lister.undated();
     }
     if (!inventory.unsealed.empty()) has_grown = true;

@@ -76,8 +76,7 @@ std::string take_volume(Intake& intake, const Archive& other, DeviceId device,
     if (problem.empty() && only == nullptr && !listed.retired.empty()) {
       archive::Holdings ours;
       ours.follow(intake.archive().snapshot());
-      if (!(listed.retired - listed.held - ours.holding(log).held).empty())
-        problem = "some of its logs are retired";
+      if (!(listed.retired - listed.held - ours.holding(log).held).empty()) problem = kLacksRetired;
     }
     if (!problem.empty() && log.stream == Stream::stamps)
       intake.put({archive::had_item(log, (listed.held | listed.retired).end(), false)});

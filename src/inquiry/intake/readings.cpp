@@ -29,15 +29,6 @@ bool reads_again(const Provenance& later, const Provenance& failed) {
          (later.kind == "settled" || (later.kind + ' ').starts_with(failed.kind + ' '));
 }
 
-std::vector<Provenance> failed_readings(const std::vector<Provenance>& sources) {
-  std::vector<Provenance> failed;
-  for (const Provenance& source : sources) {
-    std::erase_if(failed, [&](const Provenance& each) { return reads_again(source, each); });
-    if (!source.problem.empty()) failed.push_back(source);
-  }
-  return failed;
-}
-
 /// An archive of disks alone needs no gateway's archive, as whatever they have erased shows as a gap.
 std::vector<DeviceId> unread_gateways(const std::vector<Provenance>& sources, const Roster& roster) {
   const bool has_archives = std::ranges::any_of(sources, is_a_gateway);
@@ -137,6 +128,15 @@ std::map<DeviceId, MeshTime> reach_of(const Archive& archive) {
     times[gateway] = borne_out == notes.end() ? MeshTime{} : borne_out->time;
   }
   return times;
+}
+
+std::vector<Provenance> failed_readings(const std::vector<Provenance>& sources) {
+  std::vector<Provenance> failed;
+  for (const Provenance& source : sources) {
+    std::erase_if(failed, [&](const Provenance& each) { return reads_again(source, each); });
+    if (!source.problem.empty()) failed.push_back(source);
+  }
+  return failed;
 }
 
 bool tells_of_reach(const Provenance& source) { return source.kind.starts_with(kReached); }

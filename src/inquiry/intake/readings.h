@@ -34,6 +34,8 @@ std::vector<Finding> findings_on_files(const Archive& archive);
 std::vector<Finding> findings_on_sources(const Archive& archive,
                                          const std::optional<Interval<MeshTime>>& stamping);
 
+/// Those that no later reading of the same source has made good.
+std::vector<Provenance> failed_readings(const std::vector<Provenance>& sources);
 /// It says how far a gateway was read.
 bool tells_of_reach(const Provenance& source);
 

@@ -5,6 +5,9 @@
 
 namespace meshtime::inquiry {
 
+/// Of a source.
+inline constexpr const char* kLacksRetired = "it has retired records that this archive lacks";
+
 struct Retired {
   std::size_t segments = 0;
   std::uint64_t bytes = 0;

@@ -18,6 +18,7 @@ void Starts::take(const Entry& entry) {
   Start& start = starts_[entry.log.boot];
   const DeviceId issuer = issuer_now(entry, *archive_.roster());
   const auto mark = [&](const Answer& answer) {
+    if (answer.counter < Counter{}) return;  // It was captured before this start.
     if (!answer.interval || !in_range(answer.interval) || !is_settled(entry.log.boot, answer.counter)) return;
     start.era = answer.era;
     if (!start.running_by || answer.interval->latest < start.running_by->time)

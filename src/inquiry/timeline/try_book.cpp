@@ -92,6 +92,7 @@ class StartDates {
   std::optional<MeshTime> date_of(const Entry& entry) {
     for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
       const Answer& answer = entry.stamps[index].answer;
+      if (answer.counter < Counter{}) continue;  // It was captured before this start.
       const auto when = rough_interval(answer);
       if (when && is_dated(answer, false) && is_sound(judge_, verifier_, entry, index)) return when->middle();
     }

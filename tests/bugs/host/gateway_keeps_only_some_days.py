@@ -16,6 +16,7 @@ def case(folder: Path) -> None:
     assert ask("collect", surface, kept, "--keep-days", 1)["retired_segments"] == 0
     assert ask("collect", surface, kept, "--keep-days", 0)["retired_segments"] == 1
     assert "no gateway's" in text("collect", kept, surface, "--keep-days", 0, code=2)
+    assert "lies outside" in text("collect", kept / "inner", kept, "--keep-days", 0, code=2)
     mine.stop(0, 2, how=signal.SIGTERM)
     mine.start(0, 2)
     mine.stamp(2, "new")
