@@ -4,7 +4,7 @@ import json
 import shutil
 from pathlib import Path
 
-from _surface import labels_in, mirror_once, mirror_words
+from _surface import mirror_once, mirror_words
 from rig import Mine, archived, ask, eventually, require, run, status, text, until
 from segments import spoil
 
@@ -39,5 +39,5 @@ def case(folder: Path) -> None:
     require(ask("audit", short)["faults"] == 0, "what is retired is a fault")
     confirmed.unlink()
     shutil.rmtree(archive)
-    require("this archive lacks" in relieve() and labels_in(archive) == ["new"] and not confirmed.exists(),
+    require("this archive lacks" in relieve() and [*archived(archive)] == ["new"] and not confirmed.exists(),
             "an empty mirror vouches for what was retired")
