@@ -17,3 +17,7 @@ Twelve machines of 8 cores give 83 devices a core, against the 128 that only jus
 
 Within a host, a frame is sent only to radios that listen. Between hosts it went to everybody in reach, one datagram each, and most vehicles are away from their host most of the time.
 The tunnel's one thread took 11 µs a packet, and was nearly full. Loopback hosts had hidden that, and so had mines with few vehicles.
+
+## The second question
+
+A ferry on each host now carries frames between hosts in batches, and hands them only to radios that listen. Loopback cannot show whether that is enough. Do the same twelve machines now keep up, and does the mine meet its figures?
