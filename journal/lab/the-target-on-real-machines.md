@@ -21,3 +21,10 @@ The tunnel's one thread took 11 µs a packet, and was nearly full. Loopback host
 ## The second question
 
 A ferry on each host now carries frames between hosts in batches, and hands them only to radios that listen. Loopback cannot show whether that is enough. Do the same twelve machines now keep up, and does the mine meet its figures?
+
+**It ran at 0.55 of its speed**, 113 s behind after 256, and we stopped it. The tunnels took only a third of a core now. The portal's host was slowest most often, with a quarter of its time idle, and the others had up to 60% idle.
+Over half of a device's time went in system calls, most of them waking another process, which is dear on these machines.
+
+## The third question
+
+Is what remains a want of cores, or of time for round trips? With 32 machines each has 250 devices. If it is round trips, they will be no quicker than twelve.
