@@ -28,3 +28,10 @@ Over half of a device's time went in system calls, most of them waking another p
 ## The third question
 
 Is what remains a want of cores, or of time for round trips? With 32 machines each has 250 devices. If it is round trips, they will be no quicker than twelve.
+
+**It is round trips.** Thirty-two ran the cold start at 0.45 of its speed, as twelve had, and were over half idle. Under load a round trip took 2 to 9 ms at the median, and up to 34 at p99.
+We guessed that the rule which keeps hosts within 25 ms made all wait for each one's hiccups. With 400 ms the speed was the same.
+
+## The fourth question
+
+None of those runs reached the accident. What breaks in it, across real machines? Twelve run at speed 0.4, with the calm before the accident cut from 400 s to 160.
