@@ -64,6 +64,7 @@ class Groups {
   DatumDuty duty_;
   VoteRelay relay_;
   Landmarks landmarks_;
+  bool lagging_ = false;  ///< See `Holdings`.
   bool forming_ = true;  ///< Its group is young, and has no lease yet.
 };
 

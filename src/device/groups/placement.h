@@ -20,6 +20,8 @@ bool flatters_its_place(const Charter& charter, const Situation& situation);
 bool needs_map(const GroupView& view, const Situation& situation);
 /// The distance up to which no move is worth its cost, for this device's sake.
 std::int64_t near_enough(const GroupView& view, const Situation& situation);
+/// Whether being far from the datum is cause for a map, even with no detour.
+bool may_be_misplaced(const GroupView& view, const Situation& situation);
 
 /// The reach that a member should state in this line, which invites a move to a better place. Others have
 /// been able to make one for `open_for`.

@@ -96,7 +96,7 @@ LineTeller::Datums LineTeller::note(const Holdings& holdings) {
     for (std::size_t m = 0; m < datums[d]->size(); ++m) {
       Succession& lines = told_[d].members[m];
       if (lines.newest != datums[d]->lines[m]) lines = {lines.newest, datums[d]->lines[m]};
-      lines.left_out = lines.left_out || holdings.urgent;
+      lines.left_out = lines.left_out || holdings.urgent || holdings.lagging;
     }
   }
   return datums;
@@ -113,6 +113,12 @@ Bytes LineTeller::shortest_form(const Datum& datum, std::size_t member, const Su
                      });
   return lines.newest ? encode_line(*lines.newest, known ? lines.last : std::nullopt, datum.charter.born)
                       : Bytes{};
+}
+
+// Under heavy loss most tellings fail, and a reader needs two. Backing off at once would take a line a minute
+// to cross the mine, by when it is void.
+bool LineTeller::is_keen(const Effort& effort) const {
+  return effort.acknowledged && has_spare_ && effort.tries <= kEagerTries;
 }
 
 bool LineTeller::is_too_long(const Bytes& line) const { return line.size() + kTellingHead > room_in_turn_; }
@@ -140,6 +146,7 @@ bool LineTeller::is_owed(const Peer& peer, const Succession& lines, Counter now)
     const Effort& effort = call->second;
     // Until it has been heard again, nothing shows that it still lacks the line.
     if (peer.heard <= effort.last && now - effort.last < kLongestWait) return false;
+    if (is_keen(effort)) return now - effort.last >= period_;
     const Nanos wait = std::min(((effort.tries - 1) * kRoundsToShow + 1) * period_, kLongestWait);
     return now - effort.last >= (effort.acknowledged ? wait : period_) &&
            (has_spare_ || !effort.acknowledged || now - effort.last >= kLongestWait);
@@ -221,6 +228,7 @@ void LineTeller::call_lacking(News& news, const Datums& datums, const Holdings& 
 }
 
 bool LineTeller::is_due(const Effort& effort, int at_once, Counter heard, Counter now) const {
+  if (is_keen(effort) && heard > effort.last + period_ * 3 / 4) return true;
   if (effort.acknowledged)
     return (heard > effort.last + period_ || now - effort.last >= kLongestWait) &&
            now - effort.last >= std::min(effort.tries * kRoundsToShow * period_, kLongestWait);
@@ -270,7 +278,7 @@ bool LineTeller::should_invite(const Holdings& holdings, std::uint8_t rank, cons
         is_due(found->second, room.more_to_spare && !peer.vehicle ? prompt_tries(room) : 1, peer.heard, now);
     if (room.acknowledged && found->second.tries == 0 && others_tell(peer, follows, peers, holdings)) {
       // One of the two may be a liar, so it waits for only a round.
-      found->second = {.tries = 1, .last = now - (kRoundsToShow - 1) * period_, .acknowledged = true};
+      found->second = {.tries = 1, .last = now - (has_spare_ ? 0 : kRoundsToShow - 1) * period_, .acknowledged = true};
       continue;
     }
     if (due) audience_.push_back(peer.member.device);
@@ -333,14 +341,14 @@ bool LineTeller::add_parent(News& news, const Holdings& holdings, const Peers& p
 
 void LineTeller::fill(News& news, const Holdings& holdings, const Peers& peers, Room room, Counter now) {
   audience_.clear();
+  has_spare_ = room.more_to_spare;
   if (!room.out_of_turn) room_in_turn_ = room.bytes - std::min(room.bytes, encode(news).size());
   const bool eager = room.ample || (room.out_of_turn && held_back_ && !room.acknowledged);
   Datums datums = note(holdings);
   if (add_invitations(news, holdings, peers, room, now)) datums[0] = nullptr;
   if (add_parent(news, holdings, peers, room, now)) datums[1] = nullptr;
-  has_spare_ = room.more_to_spare;
   thin_ = has_few_tellers(peers);
-  pressed_ = holdings.former != nullptr || holdings.urgent || thin_;
+  pressed_ = holdings.former != nullptr || holdings.urgent || holdings.lagging || thin_;
   // While first groups form, the air is too full for it.
   calls_ = room.acknowledged && !room.ample && (!holdings.urgent || holdings.former != nullptr);
   if (calls_ && room.out_of_turn) return call_lacking(news, datums, holdings, peers, room, now);

@@ -16,6 +16,7 @@ struct Holdings {
   bool urgent = false;                           ///< Everything at once, even if that takes more frames.
   const Neighbourhood* neighbourhood = nullptr;  ///< Needed where news is acknowledged.
   bool handing_over = false;   ///< The former has a lease, and answers are still given in it.
+  bool lagging = false;        ///< The sweep is too slow to be left to carry lines.
   bool first_forming = false;  ///< The mine has had no time yet, and this group is young.
 };
 
@@ -72,6 +73,8 @@ class LineTeller {
   Datums note(const Holdings& holdings);
   static Bytes shortest_form(const Datum& datum, std::size_t member, const Succession& lines,
                              const Peers& peers);
+  /// Whether to try again as soon as a reader is seen to lack what it was sent.
+  [[nodiscard]] bool is_keen(const Effort& effort) const;
   [[nodiscard]] bool is_too_long(const Bytes& line) const;
   /// Whether to try again for a neighbour that last spoke at `heard`. The first `at_once` tries wait for
   /// nothing.

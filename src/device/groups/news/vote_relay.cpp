@@ -9,12 +9,13 @@ namespace {
 
 constexpr std::size_t kMostCarriers = 5;
 constexpr std::size_t kMessagesAtOnce = 8;
-constexpr std::size_t kSmallFramesInBatch = 2;
+constexpr std::size_t kSmallFramesInBatch = 6;
 constexpr std::size_t kLongestBatch = 1'000;
 constexpr std::size_t kFrameHeaderBytes = 7;
 constexpr std::int64_t kFirstDearRound = 2;  // Most groups of a cold start are gone by then.
 constexpr std::int64_t kSpreadShare = 5;
 constexpr std::int64_t kGatheringHops = 6;
+constexpr std::int64_t kConvoyDistance = 56 * kDistancePerHop;
 constexpr std::int64_t kRoundsToAnswer = 4;
 constexpr std::int64_t kVoteRoundsInTrouble = 30;
 constexpr std::int64_t kRoundsToRelapse = 6;
@@ -81,7 +82,8 @@ void VoteRelay::review(const Datum* datum, std::int64_t round, bool member, cons
 }
 
 // A group that never gets a lease, as on the small side of a split, takes the dearer way every other round.
-void VoteRelay::note_lease(bool leased, std::optional<MeshTime> until, MeshTime time, MeshTime born) {
+void VoteRelay::note_lease(bool leased, std::optional<MeshTime> until, MeshTime time, MeshTime born,
+ Counter now) {
   const Nanos gap = vote_gap(rules_);
   const MeshTime round_began{time.ns / gap * gap};
   const bool settled = time - born > 4 * gap && time - round_began > gap / 2;
@@ -97,6 +99,12 @@ void VoteRelay::note_lease(bool leased, std::optional<MeshTime> until, MeshTime 
   // Votes that hurry on a few slow channels drown the news of the group that they are for.
   const bool scant_air = pace_.cramped && rules_.ratings.channels <= kFewChannels;
   unhurried_ = ((leased && time - born > 2 * gap) || scant_air) && !pace_.slow;
+  // Finding a carrier costs more frames than a vote does. So the furthest set out first, and each device waits
+  // for those behind it. All are in by half of the gap. If the last round was late, none waits.
+  const std::int64_t to_come = std::max<std::int64_t>(kConvoyDistance - distance_, 0);
+  convoy_at_ = unhurried_ && pace_.cramped && (!leased || until >= round_began + 2 * gap)
+                   ? now - (time - round_began) + 2 * pace_.period + gap * 3 / 10 * to_come / kConvoyDistance
+                   : now;
   doubles_ = rules_.tolerated_faults > 0 && (rounds_in_trouble_ > 0 || (!leased && is_dear));
 }
 
@@ -106,7 +114,10 @@ bool VoteRelay::gathers() const {
 
 // Those near the datum wait for the votes behind them, the nearest longest.
 void VoteRelay::hold(Counter now) {
-  if (gathers() && !gathering_) {
+  if (now < convoy_at_) {
+    gathering_ = true;
+    due_ = convoy_at_;
+  } else if (gathers() && !gathering_) {
     gathering_ = true;
     due_ = now + pace_.period / 4 * (kGatheringHops * kDistancePerHop - distance_) / kDistancePerHop;
   }
@@ -145,7 +156,7 @@ std::vector<Vote> VoteRelay::receive(ByteView body, const Datum& datum, const Ro
 
 void VoteRelay::add_own(const Vote& vote, Counter now) {
   keep(vote);
-  if (gathers()) return hold(now);
+  if (gathers() || now < convoy_at_) return hold(now);
   // Votes that set out together would crowd each other where they meet.
   const Nanos spread = unhurried_ ? std::max(pace_.period, vote_gap(rules_) / kSpreadShare) : pace_.period;
   due_ = now + random_.below(spread);
@@ -171,7 +182,6 @@ void VoteRelay::poll(const Datum& datum, const Peers& peers, std::vector<Message
   gathering_ = false;
   if (datum.group != group_) return;
   const std::vector<const Peer*> nearest = nearer(peers, now);
-  // Two small frames take three votes.
   const std::size_t frame = static_cast<std::size_t>(rules_.ratings.max_frame_bytes) - kFrameHeaderBytes;
   const std::size_t room = std::min((pace_.cramped ? kSmallFramesInBatch : 1) * frame, kLongestBatch);
   for (std::size_t sent = 0; sent < kMessagesAtOnce;) {

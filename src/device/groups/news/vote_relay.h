@@ -19,7 +19,7 @@ class VoteRelay {
   void review(const Datum* datum, std::int64_t round, bool member, const Peers& peers, Counter now,
               bool has_news = true);
   /// Call it after `review`, with the lease, time and birth of the same group.
-  void note_lease(bool leased, std::optional<MeshTime> until, MeshTime time, MeshTime born);
+  void note_lease(bool leased, std::optional<MeshTime> until, MeshTime time, MeshTime born, Counter now);
   /// The distance that it states until it first has a group.
   void resume(std::int64_t distance) { distance_ = group_ == 0 ? distance : distance_; }
   /// A packed room cannot hold each vote twice. Where two carriers are due, they take a round each in turn.
@@ -65,6 +65,7 @@ class VoteRelay {
   std::int64_t rounds_in_trouble_ = 0;
   std::int64_t calm_rounds_ = 1'000;  ///< Since it last took the dearer way.
   int relapses_ = 0;
+  Counter convoy_at_{-kMaxCounter};  ///< When this round's votes should pass.
   Counter due_ = Counter::never();
   std::vector<Kept> kept_;  ///< At most one for each seat of two seatings.
 };

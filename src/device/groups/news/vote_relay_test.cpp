@@ -40,7 +40,7 @@ class Relaying : public testing::Test, protected TestScene {
     const MeshTime later{time().ns / gap * gap + 23 * gap / 4};
     for (std::int64_t earlier = kRound - 8; earlier <= kRound; earlier += 2)
       relay.review(&datum, earlier, false, peers, now);
-    relay.note_lease(true, later + kSecond, later, datum.charter.born);
+    relay.note_lease(true, later + kSecond, later, datum.charter.born, now);
   }
   /// Those to whom it sends votes.
   std::vector<DeviceId> sent_in(Nanos span) {

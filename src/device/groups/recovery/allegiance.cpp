@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "common/base/extremes.h"
 #include "common/base/sorting.h"
 #include "device/groups/lease/margin.h"
 
@@ -23,6 +24,15 @@ std::optional<MeshTime> time_of(const Datum& datum, const Surveyor& surveyor, Co
   const Watch* watch = surveyor.find(datum.group);
   const auto course = watch != nullptr ? course_of(datum, watch->consensus.trends(), now.ns) : std::nullopt;
   return course ? std::optional(MeshTime{course->y}) : std::nullopt;
+}
+
+Nanos delay_of(const Watch& watch) {
+  Lowest<Nanos> delays(kMaxCounter);
+  for (std::size_t r = 0; r < kMaxMembers; ++r) {
+    if (const auto& bounds = watch.bearing->bounds[r])
+      delays.add(bounds->earliest - (std::max<std::int64_t>(watch.survey.origins()[r], 0) << kOriginShift));
+  }
+  return delays.without(watch.survey.view().rulers() > 2 ? 1 : 0);
 }
 
 // A collapse can part a datum that lives on round a loop. Each side then has only its own voters, and may
@@ -81,6 +91,7 @@ std::optional<GroupView> Allegiance::view_of(const DatumPtr& datum, const Roster
   view.natural_ppb = natural_ppb(*datum, view.rulers).value_or(course->ppb);
   view.half_width = usual_half_width(*watch->bearing);
   view.silence = watch->survey.silence(now);
+  view.delay = delay_of(*watch);
   view.live = view.footing.time(now) && view.silence < patience();
   return view;
 }

@@ -107,7 +107,11 @@ Cause cause_for(const Charter& charter, const Situation& situation, Party party)
       situation.followed_for < view.rate_known_after(Pace(situation.rules())) / share)
     return Cause::none;
   // Those beside the datum have the first chance to mend it, whoever invites the others.
-  const Nanos first_chance = is_beside_datum(situation) ? 0 : vote_gap(situation.rules());
+  // Dead devices can leave a member's own neighbour with a long way to the others.
+  const bool joins_a_member = party == Party::invited && std::ranges::any_of(charter.members, [&](const Member& each) {
+    return view.datum().charter.index_of(each).has_value();
+  });
+  const Nanos first_chance = is_beside_datum(situation) || joins_a_member ? 0 : vote_gap(situation.rules());
   const bool ails = situation.ailing_for > 2 * kShunAfter / share + first_chance;
   if ((ails || charter.members.size() > view.datum().size()) && !is_being_placed(view, situation))
     return Cause::weak_datum;
@@ -132,19 +136,26 @@ bool is_its_turn(Cause cause, Nanos waited, const Situation& situation) {
   const auto order = [&](std::int64_t distance, std::uint8_t reach, DeviceId device) {
     return std::tuple(mends ? distance : 0, reach, mix(device + 1));
   };
+  std::size_t in_other_groups = 0;
   const auto ahead = std::ranges::count_if(situation.peers->all(), [&](const Peer& peer) {
     const Neighbour* neighbour = situation.neighbourhood->find(peer.member.device);
     if (neighbour == nullptr || !situation.neighbourhood->sound(*neighbour, situation.now) ||
         situation.shuns(peer.member.device))
       return false;
     const bool moved_on = !peer.position.orphan && (!view || peer.followed != view->datum().group);
+    in_other_groups += moved_on ? 1 : 0;
     return moved_on || order(peer.position.distance, peer.position.reach, peer.member.device) <
                            order(situation.distance, situation.own_reach(), situation.self.device);
   });
   Nanos wait = ahead * kRoundsForATurn * round;
+  // Its invitation is on the way, and founding would only crowd that out.
+  if (!view && in_other_groups > situation.liars()) wait += orphans_patience(rules);
+  // Where news has been taking long, the next may only be later still.
+  const bool in_touch = view && situation.orphan_for && view->silence < Pace(rules).silence + view->delay &&
+                        view->delay > Pace(rules).silence;
   // One that has just started cannot tell a neighbour that is gone from one that it has yet to hear.
   const bool behind =
-      !view || ahead > rules.tolerated_faults || (cause == Cause::weak_datum && !is_beside_datum(situation));
+      !view || in_touch || ahead > rules.tolerated_faults || (cause == Cause::weak_datum && !is_beside_datum(situation));
   if (mends && (behind || ahead > 0) && situation.distance != kUnknownDistance) {
     // With a single neighbour ahead, the other way to the datum may be only a run of lost frames.
     const Nanos arrival = 3 * situation.distance * round / (2 * kDistancePerHop);
@@ -181,8 +192,11 @@ std::optional<std::pair<Charter, Origin>> draft_charter(std::vector<Member> memb
     if (between || succeeds(cause, situation, Party::founder)) {
       charter.map = parent->datum().charter.map;
       charter.generation = parent->datum().charter.generation + 1;
-      if (charter.reach == kUnknownReach)
-        charter.reach = std::max<std::uint8_t>(parent->datum().charter.reach, 1);
+    }
+    // Of the parts of a broken mine, that which is nearest the old datum is then the one that the others join.
+    if (charter.reach == kUnknownReach) {
+      charter.reach = static_cast<std::uint8_t>(std::clamp<std::int64_t>(
+          parent->datum().charter.reach + situation.distance / kDistancePerHop, 1, kUnknownReach));
     }
   }
   return std::pair(charter, start_of(*origin, charter, situation));

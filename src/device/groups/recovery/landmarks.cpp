@@ -16,7 +16,7 @@ constexpr std::size_t kFewestLandmarks = 40;
 constexpr std::size_t kFurthest = 3;
 // A group that replaces a lost one needs the air for its votes first.
 constexpr Nanos kCalmAfter = 40 * kSecond;
-constexpr Nanos kLastingDetour = 90 * kSecond;  // The records of an accident need the air before that.
+constexpr Nanos kLastingDetour = 40 * kSecond;  // By then a new sweep is laid, and widths are what they will be.
 
 std::size_t counts_per_frame(const Ratings& ratings) {
   const auto room = static_cast<std::size_t>(ratings.max_frame_bytes);
@@ -176,8 +176,9 @@ std::optional<HopMap> Landmarks::poll(Counter now) {
   return map.counts.empty() && !map.fresh ? std::nullopt : std::optional(map);
 }
 
+// An edition has to reach the landmarks before their counts can set out, so those come further apart.
 Nanos Landmarks::settled_for(Counter now) const {
-  return now - std::max(changed_, begins()) - std::max(16 * gap(), (pace_.slow ? 12 : 4) * pace_.period);
+  return now - std::max(changed_, begins()) - std::max((edition_ > 0 ? 40 : 16) * gap(), (pace_.slow ? 12 : 4) * pace_.period);
 }
 
 std::optional<std::uint8_t> Landmarks::reach(Counter now) const {

@@ -87,8 +87,8 @@ TEST_F(Mapping, ALastingDetourBeginsANewEdition) {
   };
   EXPECT_FALSE(redrawn_after(600 * kSecond, 200));
   EXPECT_FALSE(redrawn_after(600 * kSecond, 250));
-  EXPECT_FALSE(redrawn_after(60 * kSecond, 400));
-  EXPECT_TRUE(redrawn_after(60 * kSecond, 400));
+  EXPECT_FALSE(redrawn_after(30 * kSecond, 400));
+  EXPECT_TRUE(redrawn_after(30 * kSecond, 400));
 }
 
 TEST_F(Mapping, DistanceAloneBeginsOneOnlyForADatumThatChanceHasPlaced) {
