@@ -112,7 +112,7 @@ LastListed read_last_listed(const std::filesystem::path& file) {
 
 void note_listed(const std::filesystem::path& file, std::span<const ListedDevice> listed) {
   LastListed last = read_last_listed(file);
-  for (const auto& [line, details, stated] : listed) {
+  for (const auto& [line, details, stated, unheard] : listed) {
     for (const Detail detail : stated) last[{details.entry.key, detail}] = text_of(detail, details);
   }
   std::ostringstream out;
