@@ -106,7 +106,9 @@ Summary summarize(const Datum& datum, const Roster& roster) {
   const bool waits =
       summary.obstacle == Obstacle::awaiting_anchor ||
       (summary.obstacle == Obstacle::earlier_time_unknown && summary.pedigree < Pedigree::disk);
-  const bool established = summary.quorate && !waits;
+  // In a deep mine, a group on the feeds may still be on its way while a guess is being placed.
+  const bool yields = summary.guessed() && !summary.asks && roster.has_anchors();
+  const bool established = summary.quorate && !waits && !yields;
   summary.rank =
       static_cast<std::uint8_t>((established ? 128U : 0U) | static_cast<unsigned>(summary.pedigree) << 4U |
                                 std::min(static_cast<unsigned>(datum.charter.generation), 15U));
