@@ -123,7 +123,6 @@ class Mac final : public Air {
 
   const UptimeClock& clock_;
   MacContext context_;
-  bool vehicle_;
   std::function<Counter()> work_done_at_;
   std::function<bool(Parcel&)> filter_;
   Counter work_noted_;
@@ -152,6 +151,7 @@ class Mac final : public Air {
   mutable std::vector<RadioPeer> peers_;
   std::vector<DeviceId> sought_;
   int rounds_since_move_ = 0;
+  bool at_front_ = false;
   bool redraw_ = true;
   bool replan_ = false;
 };
