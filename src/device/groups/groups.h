@@ -65,7 +65,7 @@ class Groups {
   VoteRelay relay_;
   Landmarks landmarks_;
   bool lagging_ = false;  ///< See `Holdings`.
-  bool forming_ = true;  ///< Its group is young, and has no lease yet.
+  bool forming_ = true;   ///< Its group is young, and has no lease yet.
 };
 
 /// See `Vote::round`.

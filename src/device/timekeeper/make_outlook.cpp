@@ -105,7 +105,8 @@ Counter last_that(Test test, Interval<Counter> span) {
 
 }  // namespace
 
-Outlook as_far_as_backed(Outlook outlook, const std::function<Answer(Counter)>& answer) {
+Outlook as_far_as_backed(Outlook outlook, const Grounds& grounds,
+                         const std::function<Answer(Counter)>& answer) {
   // Up to the horizon its lines are drawn outside the device's bounds, so long as there are any.
   const Answer last = answer(outlook.base + outlook.horizon);
   if (!last.group_interval) outlook.group_interval = {};
@@ -120,8 +121,15 @@ Outlook as_far_as_backed(Outlook outlook, const std::function<Answer(Counter)>& 
     return holds(shown.interval, given.interval) && holds(shown.group_interval, given.group_interval) &&
            holds(shown.true_interval, given.true_interval);
   };
-  outlook.refuse_after =
-      last_that(backed, {last.counter, outlook.base + outlook.refuse_after}) - outlook.base;
+  // Bounds step outward as they age, and the page may catch up with that only later.
+  Counter end = outlook.base + outlook.refuse_after;
+  for (const Bearing* bearing :
+       {grounds.group.bearing.get(), grounds.other.bearing.get(), grounds.truth.get()}) {
+    auto step = bearing != nullptr ? bearing->next_ageing(last.counter) : std::nullopt;
+    while (step && *step < end && backed(*step)) step = bearing->next_ageing(*step);
+    end = std::min(end, step.value_or(end));
+  }
+  outlook.refuse_after = last_that(backed, {last.counter, end}) - outlook.base;
   return outlook;
 }
 

@@ -15,7 +15,8 @@ Nanos outlook_horizon(const MineRules& rules);
 Nanos longest_outlook(const MineRules& rules);
 
 /// Leaves out whatever claims more than the device will, if it hears nothing more.
-Outlook as_far_as_backed(Outlook outlook, const std::function<Answer(Counter)>& answer);
+Outlook as_far_as_backed(Outlook outlook, const Grounds& grounds,
+                         const std::function<Answer(Counter)>& answer);
 
 /// `answer` is the one that the grounds give now.
 Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClock& clock,

@@ -278,7 +278,8 @@ bool LineTeller::should_invite(const Holdings& holdings, std::uint8_t rank, cons
         is_due(found->second, room.more_to_spare && !peer.vehicle ? prompt_tries(room) : 1, peer.heard, now);
     if (room.acknowledged && found->second.tries == 0 && others_tell(peer, follows, peers, holdings)) {
       // One of the two may be a liar, so it waits for only a round.
-      found->second = {.tries = 1, .last = now - (has_spare_ ? 0 : kRoundsToShow - 1) * period_, .acknowledged = true};
+      found->second = {
+          .tries = 1, .last = now - (has_spare_ ? 0 : kRoundsToShow - 1) * period_, .acknowledged = true};
       continue;
     }
     if (due) audience_.push_back(peer.member.device);

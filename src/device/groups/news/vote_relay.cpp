@@ -83,7 +83,7 @@ void VoteRelay::review(const Datum* datum, std::int64_t round, bool member, cons
 
 // A group that never gets a lease, as on the small side of a split, takes the dearer way every other round.
 void VoteRelay::note_lease(bool leased, std::optional<MeshTime> until, MeshTime time, MeshTime born,
- Counter now) {
+                           Counter now) {
   const Nanos gap = vote_gap(rules_);
   const MeshTime round_began{time.ns / gap * gap};
   const bool settled = time - born > 4 * gap && time - round_began > gap / 2;
@@ -99,8 +99,8 @@ void VoteRelay::note_lease(bool leased, std::optional<MeshTime> until, MeshTime 
   // Votes that hurry on a few slow channels drown the news of the group that they are for.
   const bool scant_air = pace_.cramped && rules_.ratings.channels <= kFewChannels;
   unhurried_ = ((leased && time - born > 2 * gap) || scant_air) && !pace_.slow;
-  // Finding a carrier costs more frames than a vote does. So the furthest set out first, and each device waits
-  // for those behind it. All are in by half of the gap. If the last round was late, none waits.
+  // Finding a carrier costs more frames than a vote does. So the furthest set out first, and each device
+  // waits for those behind it. All are in by half of the gap. If the last round was late, none waits.
   const std::int64_t to_come = std::max<std::int64_t>(kConvoyDistance - distance_, 0);
   convoy_at_ = unhurried_ && pace_.cramped && (!leased || until >= round_began + 2 * gap)
                    ? now - (time - round_began) + 2 * pace_.period + gap * 3 / 10 * to_come / kConvoyDistance

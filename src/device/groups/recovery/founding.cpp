@@ -22,6 +22,12 @@ bool is_heir(Cause cause) { return cause >= Cause::weak_datum; }
 
 bool is_beside_datum(const Situation& situation) { return situation.distance <= 2 * kDistancePerHop; }
 
+// Where news has been taking long, the next may only be later still.
+bool is_merely_late(const GroupView& view, const Situation& situation) {
+  const Nanos silence = Pace(situation.rules()).silence;
+  return situation.orphan_for && view.delay > silence && view.silence < silence + view.delay;
+}
+
 bool has_shunned(const Charter& charter, const Situation& situation) {
   return std::ranges::any_of(charter.members,
                              [&](const Member& each) { return situation.shuns(each.device); });
@@ -46,6 +52,13 @@ bool will_do(const Charter& charter, const Situation& situation) {
 // Among sleepers they take up to half of the gap to come 40 hops.
 Nanos since_votes_came(const GroupView& view, const MineRules& rules) {
   return view.time().ns % vote_gap(rules) - vote_gap(rules) / 2;
+}
+
+bool is_time_for_an_heir(const GroupView& view, bool others_go_first, const MineRules& rules) {
+  const Nanos round = Pace(rules).period;
+  const Nanos since = since_votes_came(view, rules);
+  return since > (others_go_first ? kRoundsForATurn * round : 0) &&
+         since < std::max(vote_gap(rules) / 6, (kRoundsForATurn + 2) * round);
 }
 
 // Whether the new group carries on the followed one's line, and so outranks it and inherits its quorum.
@@ -108,9 +121,10 @@ Cause cause_for(const Charter& charter, const Situation& situation, Party party)
     return Cause::none;
   // Those beside the datum have the first chance to mend it, whoever invites the others.
   // Dead devices can leave a member's own neighbour with a long way to the others.
-  const bool joins_a_member = party == Party::invited && std::ranges::any_of(charter.members, [&](const Member& each) {
-    return view.datum().charter.index_of(each).has_value();
-  });
+  const bool joins_a_member =
+      party == Party::invited && std::ranges::any_of(charter.members, [&](const Member& each) {
+        return view.datum().charter.index_of(each).has_value();
+      });
   const Nanos first_chance = is_beside_datum(situation) || joins_a_member ? 0 : vote_gap(situation.rules());
   const bool ails = situation.ailing_for > 2 * kShunAfter / share + first_chance;
   if ((ails || charter.members.size() > view.datum().size()) && !is_being_placed(view, situation))
@@ -150,12 +164,9 @@ bool is_its_turn(Cause cause, Nanos waited, const Situation& situation) {
   Nanos wait = ahead * kRoundsForATurn * round;
   // Its invitation is on the way, and founding would only crowd that out.
   if (!view && in_other_groups > situation.liars()) wait += orphans_patience(rules);
-  // Where news has been taking long, the next may only be later still.
-  const bool in_touch = view && situation.orphan_for && view->silence < Pace(rules).silence + view->delay &&
-                        view->delay > Pace(rules).silence;
   // One that has just started cannot tell a neighbour that is gone from one that it has yet to hear.
-  const bool behind =
-      !view || in_touch || ahead > rules.tolerated_faults || (cause == Cause::weak_datum && !is_beside_datum(situation));
+  const bool behind = !view || is_merely_late(*view, situation) || ahead > rules.tolerated_faults ||
+                      (cause == Cause::weak_datum && !is_beside_datum(situation));
   if (mends && (behind || ahead > 0) && situation.distance != kUnknownDistance) {
     // With a single neighbour ahead, the other way to the datum may be only a run of lost frames.
     const Nanos arrival = 3 * situation.distance * round / (2 * kDistancePerHop);
@@ -166,9 +177,7 @@ bool is_its_turn(Cause cause, Nanos waited, const Situation& situation) {
   if (!urgent && (behind || (situation.truth && !situation.own_feed))) wait += 2 * vote_gap(rules);
   if (!view || !is_heir(cause) || !view->leased()) return waited >= wait;
   if (waited < wait + (behind ? vote_gap(rules) : 0)) return false;
-  const Nanos since = since_votes_came(*view, rules);
-  return since > (ahead > 0 ? kRoundsForATurn * round : 0) &&
-         since < std::max(vote_gap(rules) / 6, (kRoundsForATurn + 2) * round);
+  return is_time_for_an_heir(*view, ahead > 0, rules);
 }
 
 std::optional<std::pair<Charter, Origin>> draft_charter(std::vector<Member> members, Cause cause,
@@ -193,7 +202,8 @@ std::optional<std::pair<Charter, Origin>> draft_charter(std::vector<Member> memb
       charter.map = parent->datum().charter.map;
       charter.generation = parent->datum().charter.generation + 1;
     }
-    // Of the parts of a broken mine, that which is nearest the old datum is then the one that the others join.
+    // Of the parts of a broken mine, that which is nearest the old datum is then the one that the others
+    // join.
     if (charter.reach == kUnknownReach) {
       charter.reach = static_cast<std::uint8_t>(std::clamp<std::int64_t>(
           parent->datum().charter.reach + situation.distance / kDistancePerHop, 1, kUnknownReach));

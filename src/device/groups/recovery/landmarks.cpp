@@ -16,7 +16,8 @@ constexpr std::size_t kFewestLandmarks = 40;
 constexpr std::size_t kFurthest = 3;
 // A group that replaces a lost one needs the air for its votes first.
 constexpr Nanos kCalmAfter = 40 * kSecond;
-constexpr Nanos kLastingDetour = 40 * kSecond;  // By then a new sweep is laid, and widths are what they will be.
+constexpr Nanos kLastingDetour =
+    40 * kSecond;  // By then a new sweep is laid, and widths are what they will be.
 
 std::size_t counts_per_frame(const Ratings& ratings) {
   const auto room = static_cast<std::size_t>(ratings.max_frame_bytes);
@@ -98,6 +99,7 @@ void Landmarks::follow(std::uint32_t map, bool urgent, const Roster& roster, Cou
 }
 
 void Landmarks::ask_again(Counter now) {
+  least_distance_.reset();
   if (map_ == 0 || due_ != Counter::never()) return;
   fresh_sends_ = 1;
   due_ = now + gap();
@@ -178,7 +180,8 @@ std::optional<HopMap> Landmarks::poll(Counter now) {
 
 // An edition has to reach the landmarks before their counts can set out, so those come further apart.
 Nanos Landmarks::settled_for(Counter now) const {
-  return now - std::max(changed_, begins()) - std::max((edition_ > 0 ? 40 : 16) * gap(), (pace_.slow ? 12 : 4) * pace_.period);
+  return now - std::max(changed_, begins()) -
+         std::max((edition_ > 0 ? 40 : 16) * gap(), (pace_.slow ? 12 : 4) * pace_.period);
 }
 
 std::optional<std::uint8_t> Landmarks::reach(Counter now) const {

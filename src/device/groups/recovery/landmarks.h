@@ -23,7 +23,8 @@ class Landmarks {
   /// `near` enough for a datum that was placed `by_chance`. Returns whether there is such an edition.
   bool watch_for_detours(std::uint32_t map, std::int64_t distance, std::int64_t near, Counter now,
                          bool by_chance = false);
-  /// Call on joining a group, whose other followers may have counts that it has not heard.
+  /// Call on joining a group, whose other followers may have counts that it has not heard. Its new
+  /// distance is no detour.
   void ask_again(Counter now);
   void receive(const HopMap& map, const Neighbourhood& neighbourhood, Counter now);
 
