@@ -96,6 +96,28 @@ TEST(Contention, AStrainedCrowdGivesMostOfItsAirToTheTimeAndTakesItBackAtOnce) {
   }
 }
 
+TEST(Contention, BeaconsThatAreDrownedTakeTheirChannelBackButOneSilentLiarTakesNothing) {
+  for (const std::int64_t channels : {1, 2}) {
+    Neighbourhood tunnel(channels, 8, Demand::stamps);
+    for (Station& station : tunnel.table.all()) station.partner = true;
+    const auto parts_while = [&](auto is_heard) {
+      for (DeviceId round = 0; round < 100; ++round) {
+        for (DeviceId device = 1; device <= 8; ++device) {
+          if (is_heard(device, round)) tunnel.hear(device, Demand::stamps);
+        }
+        tunnel.contention.review(tunnel.table, tunnel.now + kMillisecond);
+        tunnel.now = tunnel.now + tunnel.context.pace.period;
+      }
+      return tunnel.contention.parts(Share::stamps);
+    };
+    const double usual = parts_while([](DeviceId /*device*/, DeviceId /*round*/) { return true; });
+    EXPECT_GT(parts_while([](DeviceId device, DeviceId round) { return (device + round) % 2 == 0; }),
+              4 * usual);
+    EXPECT_LE(parts_while([](DeviceId device, DeviceId round) { return device > 1 || round % 10 == 0; }),
+              usual);
+  }
+}
+
 TEST(Contention, HealthHasAsMuchAirAsStampsHoweverManyOfThoseWait) {
   const Share health = share_of(Priority::health, MessageKind::record);
   for (const std::int64_t channels : {1, 2, 4, 16}) {
