@@ -164,6 +164,35 @@ TEST_P(Heals, InATunnelJustLongerThanAFallEveryStampSpansOneAMinuteAfterTheLastC
   }
 }
 
+TEST_P(Heals, SoDoesEveryStampOfAVehicleThatDrivesToAndFro) {
+  Random random(GetParam());
+  const auto vehicle = static_cast<DeviceId>(kFall + 2 + GetParam() % 8);
+  LogMesh mesh(vehicle + 1, GetParam(), {}, 0, {vehicle});
+  const int cut = 6 + static_cast<int>(random.below(12));
+  int place = static_cast<int>(random.below(cut));
+  bool is_cut = false;
+  const auto place_of = [&](DeviceId device) { return device == vehicle ? place : static_cast<int>(device); };
+  mesh.is_parted = [&](DeviceId a, DeviceId b) {
+    return std::abs(place_of(a) - place_of(b)) > 4 || (is_cut && (place_of(a) < cut) != (place_of(b) < cut));
+  };
+  mesh.range = kMaxDevices;
+  mesh.survey();
+  std::vector<StampResult> issued;
+  for (int turn = 0, step = 1; turn < 45; ++turn) {
+    is_cut = turn >= 10 && turn < 25;
+    if (turn < 10 || is_cut ? place + step >= cut : place + step >= static_cast<int>(vehicle)) step = -1;
+    if (place + step < 0) step = 1;
+    place += step;
+    if (turn < 35 && turn % 3 == 0) issued.push_back(mesh.await(mesh.stamp(vehicle)));
+    mesh.run(kClearWithin / 10);
+  }
+  for (const StampResult& stamp : issued) {
+    const std::vector<DeviceId> holders = mesh.holders_of(stamp);
+    ASSERT_GE(holders[holders.size() - 2] - holders.front(), DeviceId{kFall})
+        << stamp.id << " is on " << testing::PrintToString(holders);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Heals, testing::Range<std::uint64_t>(0, 32));
 
 /// The parameter is one of the mines with no gateway and with branches.

@@ -33,6 +33,11 @@ std::size_t size_of(const Packet& packet) {
          3 * (packet.behind.size() + packet.heading.ahead.size());
 }
 
+bool is_beaconing(DeviceId neighbour, const Context& context) {
+  const RadioPeer* peer = context.peer(neighbour);
+  return peer != nullptr && context.now - peer->heard < 4 * context.air.beacon_period();
+}
+
 bool is_own(const Packet& packet, std::uint8_t serial) {
   return packet.topic == Topic::request && packet.serial == serial && packet.behind.empty();
 }
@@ -58,7 +63,7 @@ Allowance Forwarder::allowance(const Heading& heading, Priority priority) const 
 
 bool Forwarder::is_heard(DeviceId neighbour) const {
   const RadioPeer* peer = context_.peer(neighbour);
-  return peer != nullptr && (!peer->vehicle || context_.now - peer->heard < 4 * context_.air.beacon_period());
+  return peer != nullptr && (!peer->vehicle || is_beaconing(neighbour, context_));
 }
 
 Nanos Forwarder::slow_hop() const {
@@ -83,7 +88,6 @@ void Forwarder::note_mark(const Packet& answer) {
 }
 
 void Forwarder::on_answered(const Packet& answer) {
-  note_mark(answer);
   windows_.on_ended(answer.serial, answer.crowded, context_.now);
 }
 
@@ -222,10 +226,11 @@ void Forwarder::route(Waiting waiting) {
                     : away                       ? heading.onward == 0 || packet.behind.size() >= kMaxHopsAway
                                                  : heading.ahead.empty();
   std::optional<Step> step = here ? std::nullopt : next_step(waiting);
+  const bool is_only_busy =
+      std::ranges::any_of(waiting.tried, [&](DeviceId one) { return is_beaconing(one, context_); });
   // On crowded air neighbours fail that are only busy, and a failure would cost the batch its whole journey.
   if (!step && packet.priority == Priority::exposed && !waiting.tried.empty() && waiting.laps++ < kMostLaps &&
-      is_slow(packet.priority) &&
-      std::ranges::any_of(waiting.tried, [&](DeviceId one) { return is_heard(one); })) {
+      is_slow(packet.priority) && is_only_busy) {
     const Path tried = std::exchange(waiting.tried, {});
     step = next_step(waiting);
     if (!step) waiting.tried = tried;
@@ -233,7 +238,10 @@ void Forwarder::route(Waiting waiting) {
   // Just after a start, anywhere would be taken for the end of the tunnel.
   if (here || (away && !step && waiting.tried.empty() && surroundings_.knows_places()))
     return arrived_.push_back(std::move(packet));
-  if (!step || !has_room(waiting)) return fail(packet, waiting.cause);
+  if (!step || !has_room(waiting)) {
+    packet.crowded = step || is_only_busy;
+    return fail(packet, waiting.cause);
+  }
   if (is_paced(packet.priority) && packet.topic == Topic::request && !packet.behind.empty())
     packet.crowded =
         packet.crowded || queued(packet.priority, false) > kQueueBeforeMarking * context_.usual_bytes();
@@ -371,7 +379,8 @@ void Forwarder::run() {
       context_.air.cancel(token);
       for (Waiting& other : queue_) other.token = other.token == token ? 0 : other.token;
     }
-    const Waiting expired = std::move(*one);
+    Waiting expired = std::move(*one);
+    expired.packet.crowded = is_beaconing(expired.tried.back(), context_);
     queue_.erase(one);
     fail(expired.packet, expired.cause);
     retry_at_ = context_.now;

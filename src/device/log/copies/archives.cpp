@@ -22,7 +22,9 @@ bool is_for_the_next(unsigned attempt) { return attempt > 0 && (attempt - 1) % 6
 
 std::vector<const net::Route*> Archives::usable() const {
   std::vector<const net::Route*> routes = routes_.ranked();
-  std::erase_if(routes, [](const net::Route* route) { return !route->advert.archiving; });
+  std::erase_if(routes, [&](const net::Route* route) {
+    return !route->advert.archiving || (is_shut_ && context_.now - route->heard > net::Routes::kOverdueAfter);
+  });
   // A missed round is no reason to go the long way: failures show whether a gateway is gone.
   stable_sort_all(routes, {}, [](const net::Route* route) { return route->advert.hops; });
   routes.resize(std::min(routes.size(), net::Routes::kPassedOn));
@@ -47,7 +49,7 @@ void Archives::on_round() {
                         : std::ranges::any_of(routes_.ranked(), is_nearer) ? Outlet::further
                                                                            : Outlet::nearest;
   if (std::exchange(outlet_, outlet) == outlet)
-    return outlet == Outlet::further
+    return outlet == Outlet::further || std::ranges::count(able, context_.now, &net::Route::heard) == 0
                ? void()
                : progress_.forgive(context_.now + context_.random.below(kStartSpread / 2));
   disturbed_at_ = context_.now;

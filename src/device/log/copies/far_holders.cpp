@@ -23,18 +23,7 @@ RangeSet FarHolders::hemmed_in(const LogId& log, const RangeSet& places) const {
       log.boot != context_.boot() && std::ranges::any_of(state.copies, &Copy::stopped_short);
   // A short copy adds little to an archive's.
   const RangeSet spared = ways_.is_enclosed().value_or(was_enclosed) ? places & state.archived() : RangeSet();
-  return surroundings_.knows_places() ? spared | ways_.share_out(state, places, at_rest(log)).hemmed_in
-                                      : spared;
-}
-
-// A vehicle finds new ends wherever it goes, and must not send its whole history to each. Nor is that worth
-// it for an end that is still much too near.
-RangeSet FarHolders::at_rest(const LogId& log) const {
-  if (!moves() && ways_.is_nearly_enough()) return {};
-  const LogState& state = store_.state(log);
-  const bool spares_the_young = ways_.is_nearly_enough() && log == LogId{context_.self(), context_.boot()};
-  return held_once(state.copies, Copy::Kind::far) &
-         RangeSet(0, spares_the_young ? births_.first_since(context_.now - kClearWithin / 2) : state.end);
+  return surroundings_.knows_places() ? spared | ways_.share_out(state, places).hemmed_in : spared;
 }
 
 RangeSet FarHolders::in_doubt(const LogState& state) const {
@@ -51,8 +40,8 @@ RangeSet FarHolders::in_doubt(const LogState& state) const {
 }
 
 void FarHolders::send(Replicator::Job job, std::optional<DeviceId> inward, std::function<void()> done) {
-  FarWays::Shares shares = ways_.share_out(store_.state(job.log), job.owed, at_rest(job.log),
-                                           progress_.failures() == 0 ? inward : std::nullopt);
+  FarWays::Shares shares =
+      ways_.share_out(store_.state(job.log), job.owed, progress_.failures() == 0 ? inward : std::nullopt);
   ensure(!shares.legs.empty(), "an entry that is owed a far copy has a way");
   const Way way = shares.legs[0].way;
   job.owed = std::move(shares.legs[0].places);
@@ -105,6 +94,8 @@ Nanos FarHolders::queued() const {
 
 Uptime FarHolders::explore(const LogId& log, bool pressing) {
   const auto next = [&] {
+    // What a vehicle learns of one side is soon stale, so the other follows at once.
+    if (moves() && explored_ % 2 != 0) return explored_at_ + kSecond;
     const Nanos rest = explored_ * kExploringSlowsBy << std::clamp(explored_ - kEagerTurns, 0, 8);
     return explored_at_ + (context_.on_battery()
                                ? std::min(rest * (pressing ? 1 : kLeisure), kExploreEveryOnBattery)

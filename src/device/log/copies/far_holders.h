@@ -1,7 +1,6 @@
 // Sends entries to holders so far off that one fall cannot bury every copy, and notes what they have taken.
 #pragma once
 
-#include "device/log/copies/births.h"
 #include "device/log/copies/far_ways.h"
 #include "device/log/copies/holder_watch.h"
 #include "device/log/copies/progress.h"
@@ -14,13 +13,12 @@ class FarHolders {
 
   /// `on_ended` is called after each request.
   FarHolders(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
-             const HolderWatch& watch, const Births& births, std::function<void()> on_ended)
+             const HolderWatch& watch, std::function<void()> on_ended)
       : context_(context),
         store_(store),
         replicator_(replicator),
         surroundings_(surroundings),
         watch_(watch),
-        births_(births),
         on_ended_(std::move(on_ended)),
         ways_(context, surroundings) {}
 
@@ -44,7 +42,6 @@ class FarHolders {
 
  private:
   [[nodiscard]] bool moves() const { return context_.is_vehicle(context_.self()); }
-  [[nodiscard]] RangeSet at_rest(const LogId& log) const;
   void send_along(Replicator::Job job, Way way, std::function<void()> done);
   /// Returns where the way ended; absent unless a holder there has all that was sent.
   std::optional<Copy> note(const LogId& log, const Replicator::Outcome& outcome, std::size_t onward);
@@ -55,7 +52,6 @@ class FarHolders {
   Replicator& replicator_;
   const net::Surroundings& surroundings_;
   const HolderWatch& watch_;
-  const Births& births_;  ///< Of this start's stamps.
   std::function<void()> on_ended_;
   FarWays ways_;
   Progress progress_;

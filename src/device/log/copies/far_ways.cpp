@@ -88,10 +88,12 @@ std::optional<DeviceId> FarWays::untried(std::optional<DeviceId> inward) const {
   return other && !is_tried(*other) ? other : std::nullopt;
 }
 
-FarWays::Shares FarWays::share_out(const LogState& state, const RangeSet& places, const RangeSet& at_rest,
+FarWays::Shares FarWays::share_out(const LogState& state, const RangeSet& places,
                                    std::optional<DeviceId> inward) const {
   Shares shares{.hemmed_in = places};
-  const RangeSet resting = enclosed_ == true ? at_rest : RangeSet();
+  // While the ends are much too near, one copy is all that is worth its air.
+  const RangeSet resting =
+      enclosed_ == true && !is_nearly_enough() ? held_once(state.copies, Copy::Kind::far) : RangeSet();
   const auto give = [&](Way way, const RangeSet& but_for) {
     RangeSet taken = shares.hemmed_in - but_for - resting;
     shares.hemmed_in = shares.hemmed_in - taken;
@@ -106,7 +108,10 @@ FarWays::Shares FarWays::share_out(const LogState& state, const RangeSet& places
     give(end.way, copy != nullptr ? copy->held : RangeSet());
     gets_clear = is_last;
   }
-  if (fresh) give({*fresh, detour_}, {});
+  // A vehicle finds new ways wherever it goes, and must not send its whole history down each.
+  if (fresh)
+    give({*fresh, detour_},
+         moves() && enclosed_ == true ? held_twice(state.copies, Copy::Kind::far) : RangeSet());
   ensure(!gets_clear || shares.hemmed_in.empty(), "no entry rests while a known way would get it clear");
   // The legs take turns, so one that fails or is busy holds up no other.
   if (!shares.legs.empty() && avoided_ == shares.legs[0].way.first_hop)
@@ -128,7 +133,7 @@ std::size_t FarWays::span() const {
   return devices;
 }
 
-bool FarWays::is_nearly_enough() const { return span() + 2 * kHop > whole_distance(); }
+bool FarWays::is_nearly_enough() const { return (moves() ? widest_ : span()) + 2 * kHop > whole_distance(); }
 
 // No list names a vehicle, so its first relay cannot tell which way is onward.
 net::Path FarWays::start_of(Way way) const {
@@ -144,8 +149,10 @@ net::Path FarWays::start_of(Way way) const {
 }
 
 void FarWays::learn(Way way, const std::optional<Copy>& end) {
-  std::erase_if(
-      ends_, [&](const End& old) { return old.way == way || context_.peer(old.way.first_hop) == nullptr; });
+  std::erase_if(ends_, [&](const End& old) {
+    return old.way == way || (moves() && end && old.at.device == end->device) ||
+           context_.peer(old.way.first_hop) == nullptr;
+  });
   if (end) add({way, *end});
   if (!end) detour_ = static_cast<std::uint8_t>(1 + context_.random.below(net::Lane::kCount - 1));
   if (!end || end->short_by > 0) {
@@ -185,6 +192,7 @@ void FarWays::choose() {
         chosen_ = {*one, *other};
     }
   }
+  widest_ = std::max(widest_, span());
   if (enough_ || !untried(std::nullopt)) enclosed_ = !enough_;
 }
 

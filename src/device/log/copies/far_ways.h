@@ -32,8 +32,7 @@ class FarWays {
       : context_(context), surroundings_(surroundings) {}
 
   /// The neighbours' places must be known. Uploads begin at `inward`, so that side is tried last.
-  /// The places `at_rest` take only ways that are known to be long enough.
-  [[nodiscard]] Shares share_out(const LogState& state, const RangeSet& places, const RangeSet& at_rest,
+  [[nodiscard]] Shares share_out(const LogState& state, const RangeSet& places,
                                  std::optional<DeviceId> inward = {}) const;
   /// A way to try for the sake of what is hemmed in. Turns go to each side, by the best relays and by others.
   std::optional<Way> to_explore(int turn);
@@ -81,6 +80,7 @@ class FarWays {
   std::vector<End> ends_;    ///< The furthest first.
   std::vector<End> chosen_;  ///< The one or two of them that lie furthest apart,
   bool enough_ = false;      ///< and whether that is beyond a fall.
+  std::size_t widest_ = 0;   ///< The greatest `span` so far. A vehicle seldom knows both sides at once.
   std::optional<bool> enclosed_;
   std::optional<DeviceId> avoided_;  ///< The first hop of the last way that failed or ended short.
   std::uint8_t detour_ = 0;

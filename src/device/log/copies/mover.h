@@ -32,8 +32,7 @@ class Mover {
         watch_(archive_watch),
         lost_(lost),
         sign_checkpoint_(std::move(sign_checkpoint)),
-        far_(context, store, replicator, surroundings, holder_watch, births_[0],
-             [this] { look_at_ = context_.now; }) {}
+        far_(context, store, replicator, surroundings, holder_watch, [this] { look_at_ = context_.now; }) {}
 
   /// The log may have new debts.
   void wake(const LogId& log);

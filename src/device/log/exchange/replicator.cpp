@@ -18,6 +18,9 @@ constexpr Nanos kMostProbes = 2;
 /// can show that that is lost.
 constexpr bool follows_the_batch(std::size_t probe) { return probe > 0; }
 
+/// On crowded air, the one that was overtaken may stand in another relay's queue.
+Nanos lag(const Replicator::Job& job, bool crowded) { return crowded ? job.patience / 3 : kLag; }
+
 bool is_probed(const Replicator::Job& job, const RangeSet& places) {
   return job.usual > 0 && job.priority < Priority::bulk && !places.empty();
 }
@@ -81,7 +84,8 @@ void Replicator::gather(Ticket ticket) {
       const std::size_t before = reading.trial.size();
       reading.trial.add(*stored, Form::lean, reading.trial_thread, known_for(reading.job), context_.roster());
       // The first brings evidence that the receiver may have, and that would cost the next batch as much.
-      reading.bytes += std::min(reading.trial.size() - before, before == 0 ? reading.job.bytes / 8 + 1 : SIZE_MAX);
+      reading.bytes +=
+          std::min(reading.trial.size() - before, before == 0 ? reading.job.bytes / 8 + 1 : SIZE_MAX);
       reading.entries.push_back(std::move(*stored));
     } else {
       reading.bytes += reading.job.bytes / kMaxEntries + 1;
@@ -186,7 +190,7 @@ void Replicator::finish_with_others(Ticket ticket, const Outcome& outcome) {
     if (has_arrived(exchange, outcome))
       arrived.push_back(other);
     else if (exchange.sent_at < answered.sent_at)
-      exchange.until.no_later_than(context_.now + kLag + outcome.round_trip);
+      exchange.until.no_later_than(context_.now + lag(exchange.job, is_crowded()) + outcome.round_trip);
   }
   finish(ticket, outcome);
   for (const Ticket other : arrived) finish(other, {.end = outcome.end, .statements = outcome.statements});
@@ -233,7 +237,8 @@ void Replicator::on_probe_answer(Ticket ticket, const net::Packet& packet) {
       forwarder_.on_answered(packet);
       return finish_with_others(ticket, outcome);
     }
-    if (follows_the_batch(probe)) return exchange.until.no_later_than(context_.now + kLag);
+    if (follows_the_batch(probe))
+      return exchange.until.no_later_than(context_.now + lag(exchange.job, is_crowded()));
   }
 }
 
@@ -350,11 +355,13 @@ void Replicator::on_reply(const net::Packet& packet) {
   if (lacks || packet.topic == net::Packet::Topic::failure) {
     if (exchange.job.heading.rule == Rule::along) return finish(ticket, {Outcome::End::refused});
     // Anybody on the way can forge these, so a true answer still has a moment to come.
-    exchange.if_overdue = Outcome::End::refused;
+    // One that is marked says only that the relay was too busy.
+    if (!packet.crowded || lacks) exchange.if_overdue = Outcome::End::refused;
     return exchange.until.no_later_than(context_.now + kLag);
   }
   Outcome outcome{.end = Outcome::End::answered, .round_trip = context_.now - exchange.sent_at};
   if (!read_answer(exchange, Reader(packet.body), outcome)) return on_probe_answer(ticket, packet);
+  if (exchange.job.heading.rule != Rule::along) forwarder_.note_mark(packet);
   forwarder_.on_answered(packet);
   is_probed(exchange.job, exchange.places) ? finish_with_others(ticket, outcome)
                                            : finish(ticket, std::move(outcome));

@@ -48,6 +48,7 @@ bool Archiver::may_be_counted_on(DeviceId peer, DeviceId issuer) const {
 void Archiver::on_request(net::Packet packet) {
   // The holders of a revoked device's earlier records may still send those.
   const DeviceId sender = packet.behind.empty() ? context_.self() : packet.behind.front();
+  packet.crowded = packet.crowded && peers_.archiving;
   if (!peers_.archiving || !has_place_for(sender) || context_.is_revoked(sender))
     return forwarder_.send(packet.reply(Topic::failure));
   const auto opened = reader_.open(packet);
