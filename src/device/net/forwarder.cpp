@@ -49,7 +49,7 @@ void Forwarder::send(Packet packet, Nanos linger) {
     const std::size_t usual = context_.usual_bytes();
     const std::size_t bytes = packet.priority == Priority::exposed ? packet.body.size() : usual;
     windows_.on_sent(packet, context_.now, packet.body.size() > usual * 7 / 8,
-                     1 + bytes * Windows::kPartsOfABatch / usual);
+                     std::max<std::size_t>(bytes * Windows::kPartsOfABatch / (usual * 7 / 8), 1));
   }
   if (const Route* route = packet.has_warrant() ? routes_.find(packet.heading.gateway) : nullptr)
     packet.warrant = AlarmRation::warrant_for(packet, *route, context_);
@@ -115,7 +115,7 @@ void Forwarder::on_message(DeviceId from, ByteView message) {
       arrived_.push_back(std::move(packet));
     } else if (contains(packet.behind, context_.self()) || contains(packet.heading.ahead, context_.self()) ||
                (packet.heading.rule == Rule::away && is_padded(packet))) {
-      fail(packet, cause);
+      fail(packet, cause, false);
     } else {
       if (packet.copy_serial) leave_copy(packet);
       const bool leads = packet.priority == Priority::exposed && packet.heading.rule == Rule::inward &&
@@ -225,7 +225,8 @@ void Forwarder::route(Waiting waiting) {
   const bool here = heading.rule == Rule::inward ? heading.gateway == context_.self()
                     : away                       ? heading.onward == 0 || packet.behind.size() >= kMaxHopsAway
                                                  : heading.ahead.empty();
-  std::optional<Step> step = here ? std::nullopt : next_step(waiting);
+  if (here) return arrived_.push_back(std::move(packet));
+  std::optional<Step> step = next_step(waiting);
   const bool is_only_busy =
       std::ranges::any_of(waiting.tried, [&](DeviceId one) { return is_beaconing(one, context_); });
   // On crowded air neighbours fail that are only busy, and a failure would cost the batch its whole journey.
@@ -236,12 +237,10 @@ void Forwarder::route(Waiting waiting) {
     if (!step) waiting.tried = tried;
   }
   // Just after a start, anywhere would be taken for the end of the tunnel.
-  if (here || (away && !step && waiting.tried.empty() && surroundings_.knows_places()))
+  if (away && !step && waiting.tried.empty() && surroundings_.knows_places())
     return arrived_.push_back(std::move(packet));
-  if (!step || !has_room(waiting)) {
-    packet.crowded = step || is_only_busy;
-    return fail(packet, waiting.cause);
-  }
+  if (!step) return fail(packet, waiting.cause, is_only_busy);
+  if (!has_room(waiting)) return fail(packet, waiting.cause, true);
   if (is_paced(packet.priority) && packet.topic == Topic::request && !packet.behind.empty())
     packet.crowded =
         packet.crowded || queued(packet.priority, false) > kQueueBeforeMarking * context_.usual_bytes();
@@ -262,8 +261,11 @@ void Forwarder::route(Waiting waiting) {
   retry_at_ = context_.now;
 }
 
-void Forwarder::fail(const Packet& packet, Cause cause) {
-  if (packet.topic == Topic::request) send_for(cause, packet.reply(Topic::failure));
+void Forwarder::fail(const Packet& packet, Cause cause, bool is_only_busy) {
+  if (packet.topic != Topic::request) return;
+  Packet failure = packet.reply(Topic::failure);
+  failure.crowded = is_only_busy;
+  send_for(cause, std::move(failure));
 }
 
 bool Forwarder::holds(std::uint8_t serial) const {
@@ -379,10 +381,9 @@ void Forwarder::run() {
       context_.air.cancel(token);
       for (Waiting& other : queue_) other.token = other.token == token ? 0 : other.token;
     }
-    Waiting expired = std::move(*one);
-    expired.packet.crowded = is_beaconing(expired.tried.back(), context_);
+    const Waiting expired = std::move(*one);
     queue_.erase(one);
-    fail(expired.packet, expired.cause);
+    fail(expired.packet, expired.cause, is_beaconing(expired.tried.back(), context_));
     retry_at_ = context_.now;
   }
   // Only packets that go inward push back, as those that go opposite ways would wait for each other.

@@ -11,7 +11,8 @@ constexpr Nanos kForgetAfter = 3 * kHealthPeriod + 8 * kSecond;
 // A sound gateway begins three rounds in 100 s at most, and one more at each start.
 constexpr Nanos kCostOfRound = kHealthPeriod / 2;
 constexpr Nanos kRoundCredit = 4 * kCostOfRound;
-constexpr int kMostTellings = 5;  // Of an advert, until a device further out is heard to pass it on.
+constexpr int kMostTellings = 5;       // Of an advert, until a device further out is heard to pass it on.
+constexpr int kMostFirstTellings = 8;  // No other device can stand in for the gateway.
 constexpr int kMostCorrections = 3;
 /// At a start new neighbours come one after another, and share a telling.
 constexpr Nanos kTellAgainWithin = 3 * kSecond;
@@ -101,7 +102,7 @@ void Routes::originate(const Advert& advert) {
   std::erase_if(routes_, [&](const Route& route) { return route.advert.gateway == advert.gateway; });
   routes_.push_back(
       {.advert = advert, .key = context_.public_key(), .heard = context_.now, .began = context_.now});
-  routes_.back().passing_on.reset(advert.turn() / 3, 3, context_.now, context_.random);
+  routes_.back().passing_on.reset(advert.turn() / 3, kMostFirstTellings, context_.now, context_.random);
 }
 
 void Routes::follow_roster() {

@@ -16,6 +16,7 @@ constexpr Nanos kShortestDetour = 20 * kSecond;
 constexpr Nanos kLongestDetour = 320 * kSecond;
 
 /// Four lanes are tried to the nearest gateway, then two to the next, and so on in turn.
+constexpr unsigned kFirstForTheNext = 5;
 bool is_for_the_next(unsigned attempt) { return attempt > 0 && (attempt - 1) % 6 >= 4; }
 
 }  // namespace
@@ -23,13 +24,19 @@ bool is_for_the_next(unsigned attempt) { return attempt > 0 && (attempt - 1) % 6
 std::vector<const net::Route*> Archives::usable() const {
   std::vector<const net::Route*> routes = routes_.ranked();
   std::erase_if(routes, [&](const net::Route* route) {
-    return !route->advert.archiving || (is_shut_ && context_.now - route->heard > net::Routes::kOverdueAfter);
+    return !route->advert.archiving ||
+           (route->heard < shut_at_ && context_.now - route->heard > net::Routes::kOverdueAfter);
   });
   // A missed round is no reason to go the long way: failures show whether a gateway is gone.
   stable_sort_all(routes, {}, [](const net::Route* route) { return route->advert.hops; });
   routes.resize(std::min(routes.size(), net::Routes::kPassedOn));
   if (is_for_the_next(attempt_)) std::ranges::reverse(routes);
   return routes;
+}
+
+const net::Route* Archives::nearest() const {
+  const std::vector<const net::Route*> routes = usable();
+  return routes.empty() ? nullptr : is_for_the_next(attempt_) ? routes.back() : routes[0];
 }
 
 void Archives::on_round() {
@@ -39,9 +46,7 @@ void Archives::on_round() {
                                [&](const net::Route* one) { return other->advert.hops < one->advert.hops; });
   };
   // The nearest gateway's advert has come through, so the way that a relay turned back is open again.
-  const auto nearest =
-      std::ranges::min_element(able, {}, [](const net::Route* one) { return one->advert.hops; });
-  if (nearest != able.end() && (*nearest)->heard == context_.now && std::exchange(is_shut_, false)) {
+  if (!able.empty() && nearest()->heard == context_.now && std::exchange(is_shut_, false)) {
     attempt_ = 0;
     progress_.on_answer(context_.now);
   }
@@ -103,9 +108,14 @@ Nanos Archives::send_alarm(Replicator::Job job, unsigned turn, Done done) {
 }
 
 void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
-  if (progress_.failures() == 0 && context_.now >= calm_at_) attempt_ = 0;
+  const std::optional<DeviceId> last =
+      std::exchange(nearest_, nearest() == nullptr ? nearest_ : nearest()->advert.gateway);
+  if ((last &&
+       std::ranges::count(usable(), *last, [](const net::Route* one) { return one->advert.gateway; }) == 0) ||
+      (progress_.failures() == 0 && context_.now >= calm_at_))
+    attempt_ = 0;
   const DeviceId gateway = route.advert.gateway;
-  const unsigned turn = attempt_ + job.heading.lane.number;
+  const unsigned turn = (attempt_ == kFirstForTheNext ? 0 : attempt_) + job.heading.lane.number;
   const auto lane = static_cast<std::uint8_t>(turn == 0 ? 0 : 1 + (turn - 1) % (net::Lane::kCount - 1));
   job.heading = {net::Heading::Rule::inward, {}, gateway, job.heading.onward, {lane}};
   progress_.begin(job, route.advert.hops, replicator_.calm_hop(), context_.now);
@@ -152,7 +162,7 @@ void Archives::note_failure(bool by_the_gateway, bool by_a_relay) {
   progress_.on_failure(context_.now, context_.random);
   // A refusal is the gateway's own word, and a relay fails a request only once it has tried every way.
   is_shut_ = by_a_relay && progress_.failures() > 1;
-  if (is_shut_) disturbed_at_ = context_.now;
+  if (is_shut_) disturbed_at_ = shut_at_ = context_.now;
   const bool must_turn = (by_the_gateway || is_shut_) && usable().size() > 1;
   for (++attempt_; must_turn && is_for_the_next(attempt_) == is_for_the_next(attempt);) ++attempt_;
   if (attempt == 0) detour_for_ = std::clamp(4 * detour_for_, kShortestDetour, kLongestDetour);

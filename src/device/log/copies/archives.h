@@ -63,6 +63,7 @@ class Archives {
  private:
   /// The nearest gateways that can take records, at most two. The one to try next comes first.
   [[nodiscard]] std::vector<const net::Route*> usable() const;
+  [[nodiscard]] const net::Route* nearest() const;
   /// Rests, and then tries another way. The request may have been refused.
   void note_failure(bool by_the_gateway, bool by_a_relay);
   void note_batch(const Result& result, Nanos round_trip);
@@ -77,6 +78,9 @@ class Archives {
   Uptime disturbed_at_;
   Nanos detour_for_ = 0;
   bool is_shut_ = false;  ///< A relay turned back the last of several requests that failed.
+  Uptime shut_at_;
+  std::optional<DeviceId>
+      nearest_;  ///< At the last request. Attempts start afresh once that is out of reach.
   Progress progress_;
   /// Which of the gateways in reach take records.
   enum class Outlet : std::uint8_t { none, nearest, further } outlet_ = Outlet::none;

@@ -94,6 +94,9 @@ Nanos FarHolders::queued() const {
 
 Uptime FarHolders::explore(const LogId& log, bool pressing) {
   const auto next = [&] {
+    if (context_.on_battery() && progress_.silence(context_.now) > 0 &&
+        context_.now < explored_at_ + kExploreEveryOnMains)
+      return explored_at_ + kExploreEveryOnMains;
     // What a vehicle learns of one side is soon stale, so the other follows at once.
     if (moves() && explored_ % 2 != 0) return explored_at_ + kSecond;
     const Nanos rest = explored_ * kExploringSlowsBy << std::clamp(explored_ - kEagerTurns, 0, 8);

@@ -93,7 +93,8 @@ void Mover::wake() {
 void Mover::on_opening() {
   // By then the devices at the opening have told each other whom they hear.
   const Uptime then = context_.now + kLookForAWayEvery + context_.random.below(kLookForAWayEvery);
-  far_.reopen(then);
+  // Among sleepers the time needs the air just then, and a gateway's advert may make far copies needless.
+  far_.reopen(then + (context_.on_battery() && watch_.has_heard_a_gateway() ? kGatewaysChance / 2 : 0));
   archives_.reopen(then);
   look_at_.no_later_than(then);
 }
@@ -138,7 +139,7 @@ bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agen
   bool any = !stands.hemmed_in.empty();
   const bool pressing = !(stands.hemmed_in - stands.archived).empty();
   if (any && (around.spare || (pressing && !around.gateway_flows)))
-    look_at_.no_later_than(far_.explore(log, pressing));
+    look_at_.no_later_than(far_.explore(log, pressing && !around.gateway_flows));
   // A neighbour's new list can open a way.
   if (any) look_at_.no_later_than(context_.now + 3 * kLookForAWayEvery);
   for (std::size_t i = 0; i < kCopyRuleCount; ++i) {

@@ -14,7 +14,7 @@ class Progress {
  public:
   /// When another request may start.
   [[nodiscard]] Uptime opens_at() const {
-    return std::max(rests_until_, failures_ > 0 && out_ > 0 ? began_ + kLongestTurn : Uptime{});
+    return std::max(rests_until_, failures_ > 0 && out_ > 0 ? next_turn_ : Uptime{});
   }
   [[nodiscard]] bool flows(Uptime now) const { return failures_ == 0 && now >= rests_until_; }
   /// In a row.
@@ -32,7 +32,6 @@ class Progress {
   /// Sets the job's waits, unless it has its own.
   void begin(Replicator::Job& job, Nanos hops, Nanos calm, Uptime now) {
     ++out_;
-    began_ = now;
     unanswered_since_.no_later_than(now);
     if (job.patience > 0) return;
     // A request with no entries overtakes the queues.
@@ -40,6 +39,7 @@ class Progress {
                                     : patience(hops, calm);
     job.usual = ((kLeastPatience / 3 + 3 * hops * calm) << doublings()) +
                 (round_trip_ > 0 ? round_trip_ * 3 / 2 : std::min(kHopsOfQueues * calm, kLongestTrip) / 6);
+    next_turn_ = now + std::min(job.usual, kLongestTurn);
   }
   /// Follows each `begin`, whatever the end.
   void on_ended() { ensure(out_-- > 0, "a request ends only once"); }
@@ -70,7 +70,7 @@ class Progress {
   int out_ = 0;
   int failures_ = 0;
   Nanos round_trip_ = 0;
-  Uptime began_;  ///< The last request.
+  Uptime next_turn_;
   Uptime rests_until_;
   Deadline unanswered_since_;
 };
