@@ -33,6 +33,11 @@ std::size_t size_of(const Packet& packet) {
          3 * (packet.behind.size() + packet.heading.ahead.size());
 }
 
+bool is_beaconing(DeviceId neighbour, const Context& context) {
+  const RadioPeer* peer = context.peer(neighbour);
+  return peer != nullptr && context.now - peer->heard < 4 * context.air.beacon_period();
+}
+
 bool is_own(const Packet& packet, std::uint8_t serial) {
   return packet.topic == Topic::request && packet.serial == serial && packet.behind.empty();
 }
@@ -44,7 +49,7 @@ void Forwarder::send(Packet packet, Nanos linger) {
     const std::size_t usual = context_.usual_bytes();
     const std::size_t bytes = packet.priority == Priority::exposed ? packet.body.size() : usual;
     windows_.on_sent(packet, context_.now, packet.body.size() > usual * 7 / 8,
-                     1 + bytes * Windows::kPartsOfABatch / usual);
+                     std::max<std::size_t>(bytes * Windows::kPartsOfABatch / (usual * 7 / 8), 1));
   }
   if (const Route* route = packet.has_warrant() ? routes_.find(packet.heading.gateway) : nullptr)
     packet.warrant = AlarmRation::warrant_for(packet, *route, context_);
@@ -58,7 +63,7 @@ Allowance Forwarder::allowance(const Heading& heading, Priority priority) const 
 
 bool Forwarder::is_heard(DeviceId neighbour) const {
   const RadioPeer* peer = context_.peer(neighbour);
-  return peer != nullptr && (!peer->vehicle || context_.now - peer->heard < 4 * context_.air.beacon_period());
+  return peer != nullptr && (!peer->vehicle || is_beaconing(neighbour, context_));
 }
 
 Nanos Forwarder::slow_hop() const {
@@ -83,7 +88,6 @@ void Forwarder::note_mark(const Packet& answer) {
 }
 
 void Forwarder::on_answered(const Packet& answer) {
-  note_mark(answer);
   windows_.on_ended(answer.serial, answer.crowded, context_.now);
 }
 
@@ -111,7 +115,7 @@ void Forwarder::on_message(DeviceId from, ByteView message) {
       arrived_.push_back(std::move(packet));
     } else if (contains(packet.behind, context_.self()) || contains(packet.heading.ahead, context_.self()) ||
                (packet.heading.rule == Rule::away && is_padded(packet))) {
-      fail(packet, cause);
+      fail(packet, cause, false);
     } else {
       if (packet.copy_serial) leave_copy(packet);
       const bool leads = packet.priority == Priority::exposed && packet.heading.rule == Rule::inward &&
@@ -221,19 +225,22 @@ void Forwarder::route(Waiting waiting) {
   const bool here = heading.rule == Rule::inward ? heading.gateway == context_.self()
                     : away                       ? heading.onward == 0 || packet.behind.size() >= kMaxHopsAway
                                                  : heading.ahead.empty();
-  std::optional<Step> step = here ? std::nullopt : next_step(waiting);
+  if (here) return arrived_.push_back(std::move(packet));
+  std::optional<Step> step = next_step(waiting);
+  const bool is_only_busy =
+      std::ranges::any_of(waiting.tried, [&](DeviceId one) { return is_beaconing(one, context_); });
   // On crowded air neighbours fail that are only busy, and a failure would cost the batch its whole journey.
   if (!step && packet.priority == Priority::exposed && !waiting.tried.empty() && waiting.laps++ < kMostLaps &&
-      is_slow(packet.priority) &&
-      std::ranges::any_of(waiting.tried, [&](DeviceId one) { return is_heard(one); })) {
+      is_slow(packet.priority) && is_only_busy) {
     const Path tried = std::exchange(waiting.tried, {});
     step = next_step(waiting);
     if (!step) waiting.tried = tried;
   }
   // Just after a start, anywhere would be taken for the end of the tunnel.
-  if (here || (away && !step && waiting.tried.empty() && surroundings_.knows_places()))
+  if (away && !step && waiting.tried.empty() && surroundings_.knows_places())
     return arrived_.push_back(std::move(packet));
-  if (!step || !has_room(waiting)) return fail(packet, waiting.cause);
+  if (!step) return fail(packet, waiting.cause, is_only_busy);
+  if (!has_room(waiting)) return fail(packet, waiting.cause, true);
   if (is_paced(packet.priority) && packet.topic == Topic::request && !packet.behind.empty())
     packet.crowded =
         packet.crowded || queued(packet.priority, false) > kQueueBeforeMarking * context_.usual_bytes();
@@ -254,8 +261,11 @@ void Forwarder::route(Waiting waiting) {
   retry_at_ = context_.now;
 }
 
-void Forwarder::fail(const Packet& packet, Cause cause) {
-  if (packet.topic == Topic::request) send_for(cause, packet.reply(Topic::failure));
+void Forwarder::fail(const Packet& packet, Cause cause, bool is_only_busy) {
+  if (packet.topic != Topic::request) return;
+  Packet failure = packet.reply(Topic::failure);
+  failure.crowded = is_only_busy;
+  send_for(cause, std::move(failure));
 }
 
 bool Forwarder::holds(std::uint8_t serial) const {
@@ -373,7 +383,7 @@ void Forwarder::run() {
     }
     const Waiting expired = std::move(*one);
     queue_.erase(one);
-    fail(expired.packet, expired.cause);
+    fail(expired.packet, expired.cause, is_beaconing(expired.tried.back(), context_));
     retry_at_ = context_.now;
   }
   // Only packets that go inward push back, as those that go opposite ways would wait for each other.
