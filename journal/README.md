@@ -1,8 +1,8 @@
 # Why it is as it is
 
-Each entry is one decision: the problem, every option that was tried with its numbers, and what failed. Its figures are of
-its day, and [the manual](../README.md#documents) has today's. [bugs/](bugs/) has the cause and cure of single bugs.
-`scripts/documents.py` writes this index.
+Each entry is one decision: the problem, every option that was tried with its numbers, and what failed. Its figures are
+of its day, and [the manual](../README.md#documents) has today's. [bugs/](bugs/) has the cause and cure of single
+bugs. `scripts/documents.py` writes this index.
 
 ## Time
 
@@ -104,6 +104,7 @@ its day, and [the manual](../README.md#documents) has today's. [bugs/](bugs/) ha
 - [From kernel timestamps to the counter](hosts/timestamp-conversion.md)
 - [Holding the firmware image down](hosts/holding-the-image-down.md)
 - [Hundreds of gateways](hosts/hundreds-of-gateways.md)
+- [Joining in one visit](hosts/joining.md)
 - [Keeping a client's time from running backward](hosts/never-backward-across-threads.md)
 - [Leap seconds](hosts/leap-seconds.md)
 - [Merging two histories of the roster](hosts/merging-rosters.md)
@@ -119,6 +120,7 @@ its day, and [the manual](../README.md#documents) has today's. [bugs/](bugs/) ha
 - [The roster as a mapped file with a chain of updates](hosts/roster-format.md)
 - [The shared page](hosts/shared-page.md)
 - [The store's layout, and what it does about damage](hosts/store-layout.md)
+- [Trying upgrades with real builds](hosts/trying-upgrades.md)
 - [Upgrading without a leap](hosts/upgrading.md)
 - [What a gateway can tell an operator](hosts/control-room.md)
 - [Which transmit timestamp is early enough](hosts/transmit-timestamps.md)
@@ -146,5 +148,6 @@ its day, and [the manual](../README.md#documents) has today's. [bugs/](bugs/) ha
 - [Testing a bound that the emulated mine never strains](lab/testing-the-bound.md)
 - [The baseline](lab/baseline.md)
 - [The obvious protocols, on the same world](lab/naive-protocols.md)
+- [The target on real machines](lab/the-target-on-real-machines.md)
 - [What random mines found](lab/random-mines.md)
 - [Where the simulator's time goes](lab/simulator-speed.md)

@@ -176,7 +176,7 @@ struct RadioSettings {
   double fixed_delay_us = 200;
   /// The radio stamps frames itself, so the wait for the air is in no link's bound; that gain was not
   /// measured by itself. Off, as the default radio stands for one that cannot. Turn it on for 802.15.4. See
-  /// journal/emulated-radio.md.
+  /// journal/lab/emulated-radio.md.
   bool mac_timestamps = false;
   double bias_us = 2;
   double outward_bias_us = 0;
@@ -219,7 +219,7 @@ struct PowerSettings {
   double battery_mah = 19'000;
   /// Signing and checking delay the device, as on a real chip: in one tunnel a stamp's wait, p99, went from
   /// 387 to 843 ms. Off, so that scenarios without the key keep their results. Turn it on to predict waits on
-  /// batteries. See journal/emulated-radio.md.
+  /// batteries. See journal/lab/emulated-radio.md.
   bool work_takes_time = false;
 };
 

@@ -104,7 +104,7 @@ struct MineRules {
   /// With `battery`, a mine restarts by itself after a power cut of every host with no feed, where it
   /// otherwise needs a new era; the time saved was not measured. Off, as one unbacked clock too many makes
   /// bounds wrong. Turn it on if a battery keeps every device's clock. See
-  /// journal/switches-off-by-default.md.
+  /// journal/hosts/switches-off-by-default.md.
   CalendarKind calendar = CalendarKind::none;
   Nanos calendar_tick = kSecond;  ///< A reading of the calendar is less than this behind it.
 
