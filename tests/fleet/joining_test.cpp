@@ -145,15 +145,18 @@ Story play(const Trial& trial) {
   const std::string lie =
       fmt::format(R"(event = [{{at_s = 140, do = "lie", how = "drain", variant = {}, devices = [{}]}}])",
                   trial.lie, place - 3);
-  const Scenario scenario = parse_scenario(
-      fmt::format(R"(seed = {}
+  // The judge takes the newcomer for a member, which is owed a time from `settle_s` on.
+  const Scenario scenario =
+      parse_scenario(fmt::format(R"(seed = {}
 duration_s = {}
+settle_s = {}
 power = {{work_takes_time = true}}
 gateways = {{where = ["portal"]}}
 radio = {{{} bit_rate = 250_000, max_frame_bytes = 116, overhead_bytes = 17, timestamps = "mac", loss = {}}}
 {})",
-                  trial.seed, trial.duration_s, trial.radio, trial.loss, trial.lie != 0 ? lie : ""),
-      fmt::format("tunnel,from,to,length_m\nmain,portal,,{}\n", trial.length_m));
+                                 trial.seed, trial.duration_s, trial.duration_s - 200, trial.radio,
+                                 trial.loss, trial.lie != 0 ? lie : ""),
+                     fmt::format("tunnel,from,to,length_m\nmain,portal,,{}\n", trial.length_m));
   const Cast cast(scenario);
   Story story{.authority = cast.authority(cheap_scheme()), .replaced = cast.id_of(place)};
   std::vector<RosterEntry> more(trial.more_enrolled, {.vehicle = true});
