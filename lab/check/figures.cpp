@@ -108,6 +108,7 @@ void add_stamps(const Index& index, Figures& figures) {
       archive_delays.empty() ? kNotKnown : ratio(static_cast<double>(archive_delays.size()), issued);
   figures["archive_delay_p50_s"] = percentile(archive_delays, 0.5);
   figures["archive_delay_p99_s"] = percentile(archive_delays, 0.99);
+  figures["stamp_wait_p10_ms"] = percentile(waits, 0.1);
   figures["stamp_wait_p50_ms"] = percentile(waits, 0.5);
   figures["stamp_wait_p99_ms"] = percentile(waits, 0.99);
   figures["burst_wait_p99_ms"] = percentile(burst_waits, 0.99);

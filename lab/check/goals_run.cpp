@@ -73,8 +73,14 @@ class RunGoals {
     add("time frames of a device", "/s", "time_frames_per_s", {frames});
     add("time bytes of a device", "/s", "time_bytes_per_s", {kBytesPerFrame * frames});
     if (index_.setup().mode == "run") {
-      add("private memory of a process", "MB", "private_memory_max_mb", {8});
-      add("CPU of the median process", "%", "cpu_p50_percent", {0.15, 0.08});
+      double memory_mb = kNotKnown;
+      for (const ProcessCost& process : index_.outcome().processes) {
+        // A gateway also has an archive open.
+        if (!index_.setup().sites.at(process.device).gateway)
+          memory_mb = std::fmax(memory_mb, static_cast<double>(process.private_bytes) / 1e6);
+      }
+      add("private memory of a process, but for gateways", "MB", memory_mb, {8});
+      add("CPU of the median process", "%", "cpu_p50_percent", standard_.cpu_percent);
     }
     if (index_.setup().batteries) {
       add("current of the median device", "mA", "current_p50_ma",

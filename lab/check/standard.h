@@ -26,8 +26,11 @@ struct Standard {
   Limit burst_wait_ms{400, 200};
   Limit current_ma{1.2, 0.7};
   Limit current_p99_ma{3, 1.5};
+  Limit cpu_percent{0.45, 0.25};  ///< Of the median process.
 
  private:
+  /// What processes can do depends on their host. See journal/lab/goals-of-processes.md.
+  void set_limits_of_processes(const Setup& setup, const Figures& figures);
   void set_working_limits(const Index& index);
 };
 

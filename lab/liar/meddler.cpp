@@ -7,12 +7,8 @@
 namespace meshtime::lab {
 namespace {
 
-bool is_notice(net::Notice notice, MessageKind kind, ByteView body) {
-  return kind == MessageKind::uplink && !body.empty() && body[0] == static_cast<std::uint8_t>(notice);
-}
-
-bool has_answers(MessageKind kind, ByteView body) {
-  return kind == MessageKind::record && !body.empty() && body[0] == net::kAnswersMark;
+bool is_marked(std::uint8_t mark, MessageKind kind, ByteView body) {
+  return kind == MessageKind::record && !body.empty() && body[0] == mark;
 }
 
 class Meddler final : public Forger {
@@ -20,8 +16,8 @@ class Meddler final : public Forger {
   using Forger::Forger;
 
   bool on_message(DeviceId from, MessageKind kind, ByteView body) override {
-    if (has_answers(kind, body)) keep_answers(Reader(body.subspan(1)));
-    if (!is_notice(net::Notice::question, kind, body)) return true;
+    if (is_marked(net::kAnswersMark, kind, body)) keep_answers(Reader(body.subspan(1)));
+    if (!is_marked(net::kQuestionMark, kind, body)) return true;
     Reader in(body.subspan(1));
     question_ = net::read_question(in);
     const std::vector<Stop> tree = net::read_tree(in);
@@ -30,7 +26,8 @@ class Meddler final : public Forger {
   }
 
   bool on_parcel(Parcel& parcel) override {
-    if (is_notice(net::Notice::advert, parcel.kind, parcel.body)) {
+    if (parcel.kind == MessageKind::uplink &&
+        static_cast<net::Notice>(parcel.body.at(0)) == net::Notice::advert) {
       const auto advert = net::decode_advert(ByteView(parcel.body).subspan(1));
       if (advert && advert->gateway == self().device)
         number_ = std::max(number_, advert->round * net::kQuestionsInARoundUnit);
@@ -38,7 +35,7 @@ class Meddler final : public Forger {
     // It needs some true answers to repeat.
     const bool relays =
         way<Way>() == Way::pesters || (way<Way>() == Way::answers_for_others && kept_.empty());
-    return relays || !is_notice(net::Notice::question, parcel.kind, parcel.body);
+    return relays || !is_marked(net::kQuestionMark, parcel.kind, parcel.body);
   }
 
  private:
@@ -86,7 +83,7 @@ class Meddler final : public Forger {
       Writer out;
       write_question(out, question_);
       net::write_tree(out, std::array{Stop{victim, true}});
-      if (question_.number != 0) send(MessageKind::uplink, out.view(), victim);
+      if (question_.number != 0) send(MessageKind::record, out.view(), victim);
     }
   }
 

@@ -8,6 +8,7 @@
 #include "device/net/advert.h"
 #include "host/monitor/roll_call.h"
 #include "lab/liar/liars.h"
+#include "lab/sim/cheap_scheme.h"
 #include "lab/sim/simulation.h"
 #include "lab/world/cast.h"
 #include "lab/world/test_mines.h"
@@ -53,7 +54,7 @@ class Caller {
       std::vector<DeviceId> ids(call.devices.size());
       std::ranges::transform(call.devices, ids.begin(), [&](DeviceNumber each) { return cast_.id_of(each); });
       roll_call_ = std::make_unique<monitor::RollCall>(
-          device.mine_report(now).value_or(MineReport{}), *device.roster(), device.number(), ids, false,
+          device.mine_report(now).value_or(MineReport{}), *roster_, device.number(), ids, false,
           [this] { return random_.next(); }, call.at = now.ns);
     }
     roll_call_->take(device.ask(next_, roll_call_->run(now.ns), now), now.ns);
@@ -74,6 +75,8 @@ class Caller {
 
   const Scenario& scenario_;
   Cast cast_;
+  /// The device's own would charge the gateway's processor for the client's checks.
+  RosterPtr roster_ = cast_.roster(cheap_scheme());
   std::vector<Call>& calls_;
   std::size_t next_ = 0;
   std::unique_ptr<monitor::RollCall> roll_call_;

@@ -23,6 +23,7 @@ struct Errand {
   std::uint64_t nonce = 0;  ///< Every answer signs it, and so is no older.
   bool in_detail = false;
   std::vector<Stop> tree;
+  std::vector<DeviceId> vehicles;  ///< These are asked too, by every stop that has them in reach.
 };
 
 /// What has come of a client's errands since it last looked.

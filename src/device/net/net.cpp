@@ -20,6 +20,8 @@ void Net::follow_roster() {
 }
 
 void Net::on_message(DeviceId from, MessageKind kind, ByteView body) {
+  if (kind == MessageKind::record && !body.empty() && body[0] == kQuestionMark)
+    return questions.on_question(from, body.subspan(1));
   if (kind == MessageKind::record && !body.empty() && body[0] == kAnswersMark)
     return questions.on_answers(from, body.subspan(1));
   if (kind == MessageKind::record) return forwarder.on_message(from, body);
@@ -29,7 +31,6 @@ void Net::on_message(DeviceId from, MessageKind kind, ByteView body) {
   if (notice == Notice::advert) on_advert(from, body.subspan(1));
   if (notice == Notice::knocks) joining.on_notice(from, body);
   if (notice == Notice::neighbours) surroundings.on_list(from, body.subspan(1));
-  if (notice == Notice::question) questions.on_question(from, body.subspan(1));
   if (notice == Notice::opening && body.size() > 1) on_opening(std::min(body[1], kHopsOfAnOpening));
 }
 

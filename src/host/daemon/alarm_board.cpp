@@ -59,18 +59,18 @@ std::size_t AlarmBoard::read_all(Reader in, HostTime written, HostTime now) {
     }
     alarm.arrived = written - in.natural(INT32_MAX) * kMillisecond;
     if (const Nanos delay = in.natural(INT32_MAX); delay > 0) alarm.delay = (delay - 1) * kMillisecond;
-    if (in.ok() && id && label_problem(alarm.label).empty() && post(std::move(alarm), now)) ++added;
+    if (in.ok() && id && label_problem(alarm.label).empty() && post(alarm, now)) ++added;
   }
   return added;
 }
 
-std::optional<AlarmBoard::Key> AlarmBoard::post(Posted alarm, HostTime now) {
+std::optional<AlarmBoard::Key> AlarmBoard::post(const Posted& alarm, HostTime now) {
   // Old ones come again whenever an archive is filled anew.
   if (now - alarm.arrived >= kKeptFor || alarm.delay >= kKeptFor) return std::nullopt;
   Writer named;
   write(named, {alarm.id, alarm.label, alarm.data}, {});
   const auto key = Reader(sha256(named.view())).word<Key>();
-  if (!alarms_.try_emplace(key, std::move(alarm)).second) return std::nullopt;
+  if (!alarms_.try_emplace(key, alarm).second) return std::nullopt;
   shed_excess();
   return alarms_.contains(key) ? std::optional(key) : std::nullopt;
 }

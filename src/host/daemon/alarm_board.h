@@ -53,7 +53,7 @@ class AlarmBoard {
   /// Returns how many were new.
   std::size_t read_all(Reader in, HostTime written, HostTime now);
   /// Absent unless it is new, and stays.
-  std::optional<Key> post(Posted alarm, HostTime now);
+  std::optional<Key> post(const Posted& alarm, HostTime now);
   void shed_excess();
   void answer_list(DeviceId to, Reader in, HostTime now);
   void add_lists(DeviceId to, std::vector<Bulletin>& bulletins) const;

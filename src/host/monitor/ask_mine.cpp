@@ -38,7 +38,7 @@ RosterPtr running_roster(ipc::Connection& daemon, Nanos patience, bool rival) {
 }
 
 MineView Sighting::judge(Nanos within) const {
-  MineView mine = judge_mine(report, *roster, gateway, within);
+  MineView mine = judge_mine(report, *roster, gateway, within, {read_clock(CLOCK_REALTIME)});
   mine.roster_in_doubt = mine.roster_in_doubt || roster_changed;
   return mine;
 }
@@ -73,7 +73,7 @@ Roll call_roll(ipc::Connection& daemon, const Sighting& seen, std::span<const De
     due.erase(first, due.end());
     call.take(gathered, roll_clock());
     if (gathered.answers.empty() && !call.finished())
-      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+      std::this_thread::sleep_for(std::chrono::milliseconds(25));
   }
   return call.roll();
 }

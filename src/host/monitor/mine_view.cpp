@@ -35,14 +35,15 @@ constexpr std::array<std::string_view, kProblemNames.size()> kCounted{"silent",
 
 /// By then each device has named as many of its neighbours as a gateway keeps.
 constexpr Nanos kNeighboursNamed = 5 * kHealthPeriod;
+constexpr Nanos kTimeToInstall = 300 * kSecond;
 constexpr std::string_view kForkRemedy = "run `meshtime roster merge` on any running device";
 
 bool by_name(const std::string& a, const std::string& b) { return strverscmp(a.c_str(), b.c_str()) < 0; }
 
 class Judge {
  public:
-  Judge(const MineReport& report, const Roster& roster, DeviceId gateway, Nanos within)
-      : report_(report), roster_(roster), gateway_(gateway), within_(within) {}
+  Judge(const MineReport& report, const Roster& roster, DeviceId gateway, Nanos within, TrueTime date)
+      : report_(report), roster_(roster), gateway_(gateway), within_(within), date_(date) {}
 
   MineView run() {
     list_devices();
@@ -263,8 +264,22 @@ class Judge {
         "check its power and cable, and that `[gateway]` has `listen` and `peers` on every gateway");
   }
 
+  [[nodiscard]] bool is_new(DeviceId device) const {
+    return std::ranges::all_of(roster_.keys(device), [&](const KeyTerm& term) {
+      return term.began > date_ - kTimeToInstall && term.began < date_ + kTimeToInstall;
+    });
+  }
+
   void judge_silence() {
-    const std::vector<Silence> silences = explain_silence(report_, expected_, !out_of_touch_.empty());
+    std::set<DeviceId> due = expected_;
+    Silence newcomers{Silence::Cause::enrolled};
+    for (const auto& [device, view] : views_) {
+      if (view.heard || !is_new(device)) continue;
+      due.erase(device);
+      newcomers.devices.push_back(device);
+    }
+    std::vector<Silence> silences = explain_silence(report_, due, !out_of_touch_.empty());
+    if (!newcomers.devices.empty()) silences.push_back(std::move(newcomers));
     another_may_run_ = std::ranges::any_of(out_of_touch_, [&](DeviceId gateway) {
       return std::ranges::none_of(silences, [&](const Silence& each) {
         return each.cause == Silence::Cause::gone && std::ranges::count(each.devices, gateway) > 0;
@@ -289,6 +304,8 @@ class Judge {
       case Silence::Cause::starting:
         return unknown("starting", "are yet to report to this gateway, which has just started",
                        "wait a minute");
+      case Silence::Cause::enrolled:
+        return unknown("starting", "have just been enrolled, and are yet to report", "wait a few minutes");
       case Silence::Cause::gone:
         return tell_gone(silence);
     }
@@ -446,6 +463,7 @@ class Judge {
   const Roster& roster_;
   DeviceId gateway_;
   Nanos within_;
+  TrueTime date_;
   MineView mine_;
   std::map<DeviceId, DeviceView> views_;
   std::vector<DeviceView> parked_;  ///< They are only listed.
@@ -502,8 +520,9 @@ bool MineView::has(std::string_view kind) const {
   return std::ranges::count(findings, kind, &Finding::kind) > 0;
 }
 
-MineView judge_mine(const MineReport& report, const Roster& roster, DeviceId gateway, Nanos within) {
-  return Judge(report, roster, gateway, within).run();
+MineView judge_mine(const MineReport& report, const Roster& roster, DeviceId gateway, Nanos within,
+                    TrueTime date) {
+  return Judge(report, roster, gateway, within, date).run();
 }
 
 std::string age_text(Nanos age) {

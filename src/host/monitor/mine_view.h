@@ -120,8 +120,10 @@ struct MineView {
   [[nodiscard]] bool has(std::string_view kind) const;
 };
 
-/// A half-width beyond `within` needs attention.
-MineView judge_mine(const MineReport& report, const Roster& roster, DeviceId gateway, Nanos within);
+/// A half-width beyond `within` needs attention. `date` need only be right to a minute or two: it excuses a
+/// device that has just been enrolled.
+MineView judge_mine(const MineReport& report, const Roster& roster, DeviceId gateway, Nanos within,
+                    TrueTime date = {});
 
 /// As in `97 s` or `12 min`.
 std::string age_text(Nanos age);

@@ -150,6 +150,14 @@ TEST_F(MineViewTest, ADeadDeviceAmongLateOnesCutsNobodyOff) {
   EXPECT_EQ(view().with_problem[0], 3);
 }
 
+TEST_F(MineViewTest, ADeviceIsNotSilentForAFewMinutesAfterItIsEnrolled) {
+  const TrueTime date{1'900'000'000 * kSecond};
+  update(
+      RosterAuthority(test_key(~0U), date).enrol(*roster, std::array{RosterEntry{test_key(9).public_key}}));
+  EXPECT_EQ(judge_mine(report, *roster, 0, kDefaultWithin, date + 2 * kSecond).verdict(), "Unknown");
+  EXPECT_EQ(judge_mine(report, *roster, 0, kDefaultWithin, date + 400 * kSecond).verdict(), "Not healthy");
+}
+
 TEST_F(MineViewTest, AHandOverIsNoSplit) {
   report.devices[1].health.group = 7;
   EXPECT_TRUE(view().healthy);

@@ -91,7 +91,7 @@ void RollCall::refresh(Nanos now) {
   if (refreshes_left_ == 0) return;
   --refreshes_left_;
   wanted_since_ = now;
-  give_up_at_ = now + kAnswerLasts;
+  give_up_at_ = now + kAnswerLasts - time_to_judge(roster_);
   for (const auto& [device, response] : roll_) {
     if (response.answer) wanted_[device] = kTries / 2;
   }
@@ -111,20 +111,19 @@ std::vector<Errand> RollCall::run(Nanos now) {
     roll_.at(device).lack = Lack::no_way;
     wanted_.erase(device);
   }
-  std::vector<Errand> errands;
-  for (std::vector<Stop>& tree : plan.trees) {
-    const Errand& errand = errands.emplace_back(Errand{nonces_(), in_detail_, std::move(tree)});
-    Sent& sent = sent_[errand.nonce] = {now};
+  for (Errand& errand : plan.errands) {
+    errand.nonce = nonces_();
+    errand.in_detail = in_detail_;
+    Sent& sent = sent_[errand.nonce] = {now, errand.vehicles};
     for (const Stop& stop : errand.tree) {
-      if (!stop.asked) continue;
-      sent.asked.push_back(stop.device);
-      awaited_.insert(stop.device);
-      roll_.at(stop.device).lack = Lack::no_answer;
+      if (stop.asked) sent.asked.push_back(stop.device);
     }
+    awaited_.insert(sent.asked.begin(), sent.asked.end());
   }
+  for (const DeviceId device : awaited_) roll_.at(device).lack = Lack::no_answer;
   hops_ = plan.hops;
   news_at_ = now;
-  return errands;
+  return std::move(plan.errands);
 }
 
 void RollCall::take(const Gathered& gathered, Nanos now) {

@@ -14,6 +14,7 @@ struct Silence {
     late,      ///< Their neighbours report, and have lost none of them.
     unseen,    ///< They may be reporting to a gateway that is out of touch.
     starting,  ///< This gateway has not listened for long enough.
+    enrolled,  ///< They have only just been. `explain_silence` does not know that.
   };
 
   Cause cause = Cause::gone;

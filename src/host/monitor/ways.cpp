@@ -25,16 +25,23 @@ constexpr Nanos kVehicleHop = 15 * kSecond;
 class Ways::Tree {
  public:
   [[nodiscard]] bool has_room(std::size_t most_asked) const {
-    return asked_.size() < most_asked && below_.size() + kMostHops + 2 <= Errand::kMaxStops;
+    return asked_.size() + vehicles_.size() < most_asked &&
+           below_.size() + kMostHops + 2 <= Errand::kMaxStops;
   }
 
   /// Takes the question to `last`, and from there to `device` if that is another.
   void add(DeviceId device, DeviceId last, const std::vector<Node>& nodes) {
-    asked_.insert(device);
-    if (device != last) below_.emplace(last, device);
+    (device == last ? asked_ : vehicles_).insert(device);
     while (nodes[last].hops > 0 && below_.emplace(nodes[last].parent, last).second) last = nodes[last].parent;
   }
 
+  [[nodiscard]] Errand errand(DeviceId gateway) const {
+    Errand made{.vehicles = {vehicles_.begin(), vehicles_.end()}};
+    list(gateway, made.tree);
+    return made;
+  }
+
+ private:
   void list(DeviceId device, std::vector<Stop>& stops) const {  // NOLINT(misc-no-recursion): to `kMostHops`.
     const std::size_t place = stops.size();
     stops.push_back({device, asked_.contains(device)});
@@ -43,8 +50,8 @@ class Ways::Tree {
     stops[place].below = static_cast<std::uint32_t>(stops.size() - place - 1);
   }
 
- private:
   std::set<DeviceId> asked_;
+  std::set<DeviceId> vehicles_;
   std::set<std::pair<DeviceId, DeviceId>> below_;
 };
 
@@ -70,6 +77,10 @@ Ways::Ways(const MineReport& report, const Roster& roster, DeviceId asker)
       nodes_[heard.device].via = via;
       link(heard.device, *via);
     }
+  }
+  for (DeviceId device = 0; device < nodes_.size(); ++device) {
+    if (nodes_[device].age != INT64_MAX) continue;
+    for (const DeviceId surveyed : roster.links(device)) link(device, surveyed);
   }
   for (Node& node : nodes_) node.suspicion = node.age > kSilentAfter ? kPerhapsDead : 0;
   for (const HeardDevice& heard : report.devices) {
@@ -110,7 +121,7 @@ std::vector<DeviceId> Ways::search_for(const Sought& vehicle) const {
   const Node& node = nodes_[vehicle.device];
   if (!node.via) return {};
   const auto reach =
-      static_cast<int>(std::min(node.age, kSilentAfter) / kVehicleHop) + 1 + 2 * vehicle.misses;
+      static_cast<int>(std::min(node.age, kSilentAfter) / kVehicleHop) + 1 + 2 * std::min(vehicle.misses, 3);
   std::vector<std::pair<DeviceId, int>> around{{*node.via, 0}};
   std::set<DeviceId> seen{*node.via};
   for (std::size_t next = 0; next < around.size() && around[next].second < reach; ++next) {
@@ -141,7 +152,7 @@ Ways::Plan Ways::plan(std::span<const Sought> sought, std::size_t most_in_a_tree
       if (end == each.device && node.hops > 0) last_stops_.emplace(each.device, node.parent);
     }
   }
-  for (const auto& [gateway, tree] : trees) tree.list(gateway, plan.trees.emplace_back());
+  for (const auto& [gateway, tree] : trees) plan.errands.push_back(tree.errand(gateway));
   return plan;
 }
 
@@ -153,7 +164,7 @@ void Ways::blame(std::span<const DeviceId> unanswered, std::uint64_t salt) {
       if (last.hops == 0) nodes_[device].directly += kFailure;
       shares[last.gateway] = kFailureOfAGateway;
       for (DeviceId relay = each->second; nodes_[relay].hops > 0; relay = nodes_[relay].parent)
-        shares[relay] = std::max(shares[relay], kFailure / last.hops);
+        shares[relay] = std::max(shares[relay], kFailure / std::max(last.hops, 1));
     }
   }
   for (const auto& [relay, share] : shares)

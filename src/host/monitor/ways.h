@@ -15,7 +15,7 @@ class Ways {
     int misses = 0;
   };
   struct Plan {
-    std::vector<std::vector<Stop>> trees;  ///< One for each gateway that is used.
+    std::vector<Errand> errands;  ///< One for each gateway that is used, with no nonce yet.
     std::vector<DeviceId> unreachable;
     int hops = 0;  ///< Of the longest way.
   };

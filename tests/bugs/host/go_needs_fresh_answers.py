@@ -3,6 +3,7 @@
 import json
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from rig import BUILD, Mine, require, run, until
@@ -25,6 +26,9 @@ def case(folder: Path) -> None:
     until(lambda: not stoppers(), "a GO again")
     began = time.monotonic()
     require(not stoppers() and time.monotonic() < began + 5, "a sound mine waits for its GO")
+    with ThreadPoolExecutor(40) as pool:
+        reasons = {why for said in pool.map(lambda _: stoppers(), range(40)) for why in said.values()}
+    require(all("ration" in why for why in reasons), f"a crowd of askers is told that {reasons}")
 
     far = json.loads(asked("status", "--of", "post-8", "--json").stdout)
     require((far["name"], far["status"]) == ("post-8", "synchronized") and far["terms"], f"its status is {far}")

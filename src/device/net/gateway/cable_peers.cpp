@@ -116,7 +116,8 @@ std::optional<CablePeers::Heard> CablePeers::hear(ByteView bytes) {
   const bool fresh = echoed_boot == context_.boot() && context_.now - echoed <= kFreshFor;
   if (fresh || context_.now >= peer.in_touch_until) {
     peer.seconds = boot == peer.boot ? std::max(peer.seconds, seconds) : seconds;
-    if (std::exchange(peer.boot, boot) != boot) {
+    if (peer.boot != boot) {
+      peer.restarted = std::exchange(peer.boot, boot) != 0;
       peer.issuers_known = 0;
       peer.all_issuers.reset();
     }

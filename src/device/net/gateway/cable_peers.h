@@ -45,7 +45,9 @@ class CablePeers {
   std::optional<Heard> hear(ByteView bytes);
 
   [[nodiscard]] std::vector<DeviceId> in_touch() const;
-  /// Those of them that are archiving.
+  /// True once after that gateway has been heard in a new start.
+  bool take_restart(DeviceId peer) { return std::exchange(peers_.at(peer).restarted, false); }
+  /// Those in touch that are archiving.
   [[nodiscard]] std::vector<DeviceId> able() const;
   /// Every other gateway of the roster.
   [[nodiscard]] std::vector<DeviceId> all() const;
@@ -78,6 +80,7 @@ class CablePeers {
     PublicKey key{};
     BootId boot = 0;
     std::uint64_t seconds = 0;  ///< Its counter, to be echoed.
+    bool restarted = false;
     bool archiving = false;
     std::uint16_t edition = 0;
     Uptime in_touch_until;

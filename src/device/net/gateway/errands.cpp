@@ -7,12 +7,15 @@ namespace meshtime::net {
 using Topic = CablePeers::Topic;
 
 void Errands::begin(std::uint64_t client, const Errand& errand) {
-  if (errand.tree.empty() || errand.tree.size() > Errand::kMaxStops) return;
+  if (errand.tree.empty() || errand.tree.size() > Errand::kMaxStops ||
+      errand.vehicles.size() > Errand::kMaxAsked)
+    return;
   Writer out;
   out.word(client);
   out.word(errand.nonce);
   out.byte(errand.in_detail ? 1 : 0);
   write_tree(out, errand.tree);
+  write_devices(out, errand.vehicles);
   const DeviceId root = errand.tree[0].device;
   root == context_.self() ? run(root, Reader(out.view())) : peers_.send(root, Topic::errand, out.view());
 }
@@ -27,15 +30,12 @@ void Errands::run(DeviceId asker, Reader in) {
   Question question{.gateway = context_.self(), .nonce = in.word<std::uint64_t>()};
   question.in_detail = in.byte() % 2 != 0;
   const std::vector<Stop> tree = read_tree(in);
-  // A vehicle is sought in several places.
-  std::set<DeviceId> asked;
-  for (const Stop& stop : tree) {
-    if (stop.asked) asked.insert(stop.device);
-  }
+  question.vehicles = read_devices(in, Errand::kMaxAsked);
   question.stops = tree.size();
-  question.asked = asked.size();
+  question.asked =
+      question.vehicles.size() + static_cast<std::size_t>(std::ranges::count(tree, true, &Stop::asked));
   if (!in.ok() || tree[0].device != context_.self() ||
-      asked.size() * usual_answer_bytes(question.in_detail) > QuestionRelay::kMaxHeldBytes)
+      question.asked * usual_answer_bytes(question.in_detail) > QuestionRelay::kMaxHeldBytes)
     return;
   const auto take = [this, asker, client, nonce = question.nonce](ByteView answers) {
     Writer out;
@@ -57,9 +57,17 @@ void Errands::run(DeviceId asker, Reader in) {
 void Errands::keep(Reader in) {
   const auto client = std::ranges::find(clients_, in.word<std::uint64_t>(), &Client::number);
   const auto nonce = in.word<std::uint64_t>();
-  if (!in.ok() || client == clients_.end() || client->bytes > kMaxBytesOfAClient) return;
+  if (!in.ok() || client == clients_.end()) return;
   client->bytes += sizeof(Gathered::Answers) + in.rest().size();
   client->answers.push_back({nonce, {in.rest().begin(), in.rest().end()}});
+  shed_excess();
+}
+
+void Errands::shed_excess() {
+  std::size_t bytes = 0;
+  for (const Client& client : clients_) bytes += client.bytes;
+  for (; bytes > kMaxKeptBytes || clients_.size() > kMaxClients; clients_.erase(clients_.begin()))
+    bytes -= clients_.front().bytes;
 }
 
 Gathered Errands::gather(std::uint64_t client) {
@@ -69,8 +77,8 @@ Gathered Errands::gather(std::uint64_t client) {
     gathered.answers = std::move(known->answers);
     clients_.erase(known);
   }
-  if (clients_.size() == kMaxClients) clients_.erase(clients_.begin());
   clients_.push_back({client});
+  shed_excess();
   return gathered;
 }
 

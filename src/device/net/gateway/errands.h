@@ -9,8 +9,8 @@ namespace meshtime::net {
 
 class Errands {
  public:
-  static constexpr std::size_t kMaxClients = 32;
-  static constexpr std::size_t kMaxBytesOfAClient = 1U << 20U;
+  static constexpr std::size_t kMaxClients = 256;
+  static constexpr std::size_t kMaxKeptBytes = 2U << 20U;  ///< Past either, the idlest client is forgotten.
 
   Errands(Context& context, const Routes& routes, QuestionRelay& relay, CablePeers& peers)
       : context_(context), routes_(routes), relay_(relay), peers_(peers) {}
@@ -33,6 +33,7 @@ class Errands {
 
   void run(DeviceId asker, Reader in);
   void keep(Reader in);
+  void shed_excess();
 
   Context& context_;
   const Routes& routes_;

@@ -93,7 +93,9 @@ void Gateway::greet_peers() {
   const std::vector<DeviceId> in_touch = peers.in_touch();
   std::erase_if(met_, [&](const auto& each) { return !contains(in_touch, each.first); });
   for (const DeviceId peer : in_touch) {
-    if (met_.try_emplace(peer, context_.now).second) table.repeat_news();
+    const bool restarted = peers.take_restart(peer);
+    if (met_.try_emplace(peer, context_.now).second || restarted) table.repeat_news(context_.self());
+    if (restarted) table.repeat_news(peer);
   }
 }
 

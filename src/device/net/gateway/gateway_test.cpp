@@ -127,6 +127,25 @@ TEST(Gateway, OneThatComesBackIsInTouchOnlyOnceItsNewsIsIn) {
   EXPECT_TRUE(other.gateway.table.was_heard(2));
 }
 
+TEST(Gateway, OneThatRestartsAtOnceIsToldAllThatItKnew) {
+  const RosterPtr roster = roster_of(6);
+  auto one = std::make_unique<Unit>(0, 1, roster);
+  Unit other(1, 2, roster);
+  const auto talk = [&](int seconds) {
+    for (int n = 0; n < seconds; ++n) {
+      for (Unit* unit : {&*one, &other}) unit->run(kSecond);
+      one->send_cable(other);
+      other.send_cable(*one);
+    }
+  };
+  one->gateway.table.add(2, {}, one->context.now);
+  other.gateway.table.add(3, {}, other.context.now);
+  talk(20);
+  one = std::make_unique<Unit>(0, 3, roster);
+  talk(7);
+  for (const DeviceId device : {2U, 3U}) EXPECT_GE(one->news_age(device), 27 * kSecond);
+}
+
 TEST(Gateway, KnowsWhoseLogsAnotherMayHoldOnlyOnceItsWholeListHasCome) {
   const RosterPtr roster = roster_of(2000);
   auto one = std::make_unique<Unit>(0, 1, roster);
@@ -255,6 +274,23 @@ TEST(Gateway, AsksFirstAfterTheNearestWhereNumbersAreScattered) {
   const std::set<DeviceId> named = named_within_two_minutes(tunnel);
   for (std::size_t place = 0; place < 160; ++place)
     EXPECT_EQ(named.contains(tunnel[place]), place >= 100) << place;
+}
+
+TEST(Gateway, FortyAskAfterAllOfALargeFallInOneRoundThoughItsNumbersAreScattered) {
+  const RosterPtr roster = roster_of(8000);
+  const auto is_silent = [](DeviceId device) { return device % 200 != 0 && mix(device) % 4 == 0; };
+  std::set<DeviceId> named;
+  for (DeviceId gateway = 0; gateway < roster->size(); gateway += 200) {
+    Unit unit(gateway, 1, roster);
+    unit.gateway.set_archiving(true);
+    unit.context.enter(unit.context.now + kSilentAfter);
+    for (DeviceId device = 0; device < roster->size(); ++device) {
+      if (!is_silent(device)) unit.gateway.table.add(device, {}, unit.context.now);
+    }
+    named.merge(named_in_next_round(unit));
+  }
+  for (DeviceId device = 0; device < roster->size(); ++device)
+    ASSERT_EQ(named.contains(device), is_silent(device)) << device;
 }
 
 /// Which of the next rounds is the first to name `device`, while all of `reporting` report.

@@ -73,9 +73,10 @@ std::vector<Bytes> MineTable::take_news() {
   return pieces;
 }
 
-void MineTable::repeat_news() {
+void MineTable::repeat_news(DeviceId gateway) {
   for (auto& [device, known] : known_) {
-    if (known.gateway == context_.self() && std::exchange(known.to_share, 2) == 0) news_.push_back(device);
+    if (known.gateway == gateway && device != gateway && std::exchange(known.to_share, 2) == 0)
+      news_.push_back(device);
   }
 }
 

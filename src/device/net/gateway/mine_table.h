@@ -18,8 +18,8 @@ class MineTable {
   void merge(DeviceId gateway, ByteView news, Nanos delay = CablePeers::kFreshFor);
   /// The reports added since the last call, in pieces that fit a message. There is always one piece.
   std::vector<Bytes> take_news();
-  /// Makes news again of every report that came here, for a gateway that has missed them.
-  void repeat_news();
+  /// Makes news again of every report that came to `gateway`, for one that has missed or forgotten them.
+  void repeat_news(DeviceId gateway);
   [[nodiscard]] std::vector<HeardDevice> list(Uptime now) const;
   [[nodiscard]] Nanos listening_for(Uptime now) const { return now - started_; }
   /// It is silent, and may have left records behind. So may one that is revoked.

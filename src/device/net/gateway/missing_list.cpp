@@ -100,7 +100,9 @@ std::vector<Missing> MissingList::next_round() {
     ++ranked.back().run.end;
     ranked.back().rank = std::min(ranked.back().rank, rank);
   }
-  sort_all(ranked, {}, [](const RankedRun& each) { return std::pair(each.rank, each.run.first); });
+  // Each gateway starts from its own number, so that they share out those whose place none of them knows.
+  sort_all(ranked, {},
+           [&](const RankedRun& each) { return std::pair(each.rank, each.run.first - context_.self()); });
   std::vector<Missing> named = fit(ranked, usual_bytes_for_missing(context_.air));
   for (const Missing& run : named) {
     for (DeviceId device = run.first; device < run.end; ++device) {

@@ -14,6 +14,7 @@ void write_signed_part(Writer& out, const Question& question) {
   out.word(question.nonce);
   out.varint(question.stops);
   out.varint(2 * question.asked + (question.in_detail ? 1 : 0));
+  write_devices(out, question.vehicles);
 }
 
 }  // namespace
@@ -31,7 +32,7 @@ Bytes signed_bytes(const Question& question) {
 }
 
 void write_question(Writer& out, const Question& question) {
-  out.byte(static_cast<std::uint8_t>(Notice::question));
+  out.byte(kQuestionMark);
   write_signed_part(out, question);
   out.raw(question.signature);
 }
@@ -42,6 +43,7 @@ Question read_question(Reader& in) {
   const std::size_t wanted = in.varint(2 * Errand::kMaxAsked + 1);
   question.asked = wanted / 2;
   question.in_detail = wanted % 2 != 0;
+  question.vehicles = read_devices(in, question.asked);
   question.signature = in.array<sizeof(Signature)>();
   return question;
 }

@@ -6,8 +6,9 @@
 
 namespace meshtime::net {
 
-/// Begins a message of the kind `record` that holds answers. No packet begins so.
+/// These begin messages of the kind `record`, as no packet does. Other kinds share their ration with votes.
 inline constexpr std::uint8_t kAnswersMark = 5;
+inline constexpr std::uint8_t kQuestionMark = 6;
 inline constexpr std::uint64_t kQuestionsInARoundUnit = 16;
 
 struct Question {
@@ -19,6 +20,7 @@ struct Question {
   // Of the whole tree. No signature covers a branch, so these limit what a relay can make of one.
   std::size_t stops = 0;
   std::size_t asked = 0;
+  std::vector<DeviceId> vehicles;  ///< See `Errand`. They count as asked.
   Signature signature{};
 
   /// How long a ration takes to pay for it.

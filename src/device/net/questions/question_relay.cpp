@@ -29,13 +29,24 @@ void QuestionRelay::Account::close_oldest() {
 }
 
 bool QuestionRelay::ask(const Question& question, std::span<const Stop> tree, Taker take) {
+  // It would close one whose answers may be on their way.
+  const std::list<Open>& open = accounts_[question.gateway].open;
+  if (open.size() == kMaxOpenOfOne && open.front().until - context_.now > kOpenFor * 3 / 4) return false;
   return begin({question, context_.self(), std::move(take)}, tree, kCredit);
 }
 
 bool QuestionRelay::is_new(const Question& question) const {
-  const Route* route = routes_.find(question.gateway);
-  if (route == nullptr || question.number / kQuestionsInARoundUnit < route->advert.round) return false;
   const auto account = accounts_.find(question.gateway);
+  const std::uint64_t round = question.number / kQuestionsInARoundUnit;
+  if (const Route* route = routes_.find(question.gateway)) {
+    if (round < route->advert.round) return false;
+  } else {
+    // One that is further off may be the only way round a fault. Rounds go by the time, so any will do.
+    const std::vector<const Route*> routes = routes_.ranked();
+    if (routes.empty() || round + 2 * kHealthPeriod / kRoundUnit < routes[0]->advert.round ||
+        (account == accounts_.end() && accounts_.size() >= 2 * Routes::kMaxRoutes))
+      return false;
+  }
   const auto is_it = [&](const Open& open) { return open.question.number == question.number; };
   return account == accounts_.end() ||
          (question.number > account->second.closed && std::ranges::none_of(account->second.open, is_it));
@@ -51,6 +62,22 @@ void QuestionRelay::on_question(DeviceId from, ByteView body) {
     begin({question, from}, tree, kCredit * 3 / 2);
 }
 
+bool QuestionRelay::add_branch(Open& open, std::span<const Stop> branch) const {
+  const RadioPeer* peer = context_.peer(branch[0].device);
+  if (peer == nullptr || std::ranges::count(open.branches, peer->device, &Branch::device) > 0 ||
+      (peer->vehicle && context_.now - peer->heard > 4 * context_.air.beacon_period()))
+    return false;
+  const Question& question = open.question;
+  Writer out;
+  write_question(out, question);
+  write_tree(out, branch);
+  const std::size_t asked =
+      question.vehicles.size() + static_cast<std::size_t>(std::ranges::count(branch, true, &Stop::asked));
+  open.branches.push_back({peer->device, out.take(),
+                           2 * std::min(asked, question.asked) * usual_answer_bytes(question.in_detail)});
+  return true;
+}
+
 bool QuestionRelay::begin(Open open, std::span<const Stop> tree, Nanos credit) {
   const Question& question = open.question;
   Account& account = accounts_[question.gateway];
@@ -60,19 +87,11 @@ bool QuestionRelay::begin(Open open, std::span<const Stop> tree, Nanos credit) {
   open.until = context_.now + kOpenFor;
   // Where a branch's first device is out of reach, the next may not be.
   for (std::span<const Stop> rest = tree.subspan(1); !rest.empty();) {
-    const RadioPeer* peer = context_.peer(rest[0].device);
-    const bool reaches = peer != nullptr &&
-                         std::ranges::count(open.branches, peer->device, &Branch::device) == 0 &&
-                         (!peer->vehicle || context_.now - peer->heard < 4 * context_.air.beacon_period());
-    const std::span<const Stop> branch = rest.first(reaches ? rest[0].below + 1 : 1);
-    rest = rest.subspan(branch.size());
-    if (!reaches) continue;
-    Writer out;
-    write_question(out, question);
-    write_tree(out, branch);
-    const auto asked = static_cast<std::size_t>(std::ranges::count(branch, true, &Stop::asked));
-    open.branches.push_back({peer->device, out.take(),
-                             2 * std::min(asked, question.asked) * usual_answer_bytes(question.in_detail)});
+    const std::span<const Stop> branch = rest.first(rest[0].below + 1);
+    rest = rest.subspan(add_branch(open, branch) ? branch.size() : 1);
+  }
+  for (const DeviceId vehicle : question.vehicles) {
+    if (!context_.is_vehicle(context_.self())) add_branch(open, std::array{Stop{vehicle, true}});
   }
   if (tree[0].asked) {
     const Bytes said = encode_checkup(own_(question.in_detail));
@@ -115,7 +134,7 @@ bool QuestionRelay::send(Open& open) {
   for (Branch& branch : open.branches) {
     if (branch.unsent.empty()) continue;
     if (context_.peer(branch.device) == nullptr ||
-        context_.air.send({MessageKind::uplink, kPriority, branch.device, branch.unsent}))
+        context_.air.send({MessageKind::record, kPriority, branch.device, branch.unsent}))
       branch.unsent = Bytes();
     sent_all = sent_all && branch.unsent.empty();
   }

@@ -16,7 +16,7 @@ class QuestionRelay {
   /// How far ahead of its ration a gateway may ask. Devices allow half as much again.
   static constexpr Nanos kCredit = 60 * kSecond;
   static constexpr Nanos kOpenFor = 20 * kSecond;
-  static constexpr std::size_t kMaxOpenOfOne = 16;
+  static constexpr std::size_t kMaxOpenOfOne = 24;
   static constexpr std::size_t kMaxHeldBytes = Errand::kMaxAsked * usual_answer_bytes(false);
 
   /// Gets `sized` answers, about a datagram of them at a time.
@@ -59,6 +59,8 @@ class QuestionRelay {
   };
 
   [[nodiscard]] bool is_new(const Question& question) const;
+  /// False if its first device is out of reach, or has one already.
+  bool add_branch(Open& open, std::span<const Stop> branch) const;
   bool begin(Open open, std::span<const Stop> tree, Nanos credit);
   /// False if the radio has no room for some of it.
   bool send(Open& open);

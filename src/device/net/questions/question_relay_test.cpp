@@ -97,9 +97,15 @@ TEST_F(QuestionRelayTest, ABranchBringsBackOnlyWhatItsDevicesCouldHaveSaid) {
   EXPECT_EQ(carried(1), 0);
   EXPECT_EQ(carried(3), 2);
   EXPECT_EQ(carried(5), 2);
-  Reader in(out.view());
-  read_packet(in);
-  EXPECT_FALSE(in.ok()) << "no packet may begin as answers do";
+}
+
+TEST(Question, NoPacketBeginsLikeOneOrItsAnswers) {
+  for (const std::uint8_t mark : {kQuestionMark, kAnswersMark}) {
+    const std::array<std::uint8_t, 20> message{mark};
+    Reader in(message);
+    read_packet(in);
+    EXPECT_FALSE(in.ok());
+  }
 }
 
 TEST_F(QuestionRelayTest, AnAnswerOpensOnlyWholeAndForItsOwnNonce) {
