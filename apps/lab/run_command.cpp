@@ -29,6 +29,7 @@ struct PlanArguments {
   std::string placement = "district";
   int wait_s = 300;
   double delay_ms = 0;
+  double slack_ms = 40;
   bool quiet = false;
 
   void add_to(CLI::App& command, const char* folder_option, const char* folder_help) {
@@ -52,6 +53,10 @@ struct PlanArguments {
     command.add_option("--delay-ms", delay_ms, "Keeps frames for other hosts back this long")
         ->check(CLI::Range(0.0, 1000.0))
         ->needs(list);
+    command
+        .add_option("--slack-ms", slack_ms, "How far a device may run ahead of a neighbour on another host")
+        ->check(CLI::Range(1.0, 400.0))
+        ->needs(list);
     command.add_flag("--quiet", quiet, "Shows no progress");
   }
 
@@ -66,6 +71,7 @@ struct PlanArguments {
               .placement = placement == "spread" ? Placement::spread : Placement::district,
               .patience = wait_s * kSecond,
               .delay = static_cast<Nanos>(delay_ms * kMillisecond),
+              .slack = static_cast<Nanos>(slack_ms * kMillisecond),
               .quiet = quiet};
     if (hosts.empty()) return made;
     made.hosts = load_hosts(hosts);

@@ -71,6 +71,16 @@ Nanos Air::awaited_until(Nanos at) const {
                                       board_->true_span(kLookAgain) * (lockstep_.in_force() ? 1 : 20)));
 }
 
+void Air::waive(Nanos at) const {
+  if (std::ranges::none_of(asked_, [&](const Query& query) { return query.arrives + switch_ < at; })) return;
+  Nanos until = at + lockstep_.slack();
+  for (const Held& frame : held_) {
+    if (frame.transmission.departure != Departure::answer && board_->route(frame.transmission.sender).local)
+      until = std::min(until, frame.due + frame.leeway + switch_);
+  }
+  lockstep_.waive(device_, until);
+}
+
 Nanos Air::horizon() const {
   return lockstep_.reachable(device_, now_ < remote_until_ ? now_ - lockstep_.delay() : now_, now_);
 }
@@ -163,6 +173,7 @@ Nanos Air::rest(Nanos now, Nanos timer) {
     return radio_.has_reports() ? now : std::min(std::max(due, awaited_until(due)), post_at);
   }
   const Nanos due = quiet_until(timer) - switch_;
+  waive(due);
   const bool sleeps = !radio_.has_reports() && lockstep_.sleep(device_, awaited_until(due), now);
   lockstep_.wake_neighbours(device_, now);
   // It shows that it is not stuck. A deadline that seldom moves saves setting the timer.

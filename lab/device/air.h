@@ -99,6 +99,9 @@ class Air {
   [[nodiscard]] Nanos quiet_until(Nanos timer) const;
   /// The time before which a step for `at` must wait for datagrams. It may be past.
   [[nodiscard]] Nanos awaited_until(Nanos at) const;
+  /// While its step for `at` waits for another host, its neighbours need not, unless they have asked it
+  /// something.
+  void waive(Nanos at) const;
   /// Beside another host it keeps the `Lockstep::delay`, or it would run ahead of the frames from there.
   [[nodiscard]] Nanos horizon() const;
   void forget();
@@ -108,8 +111,8 @@ class Air {
   // air_sending.cpp
   void transmit(Nanos at);
   /// Tells the neighbours of the frame that the radio has just decided to send, if any.
-  void announce();
-  void announce(const Sending& sending);
+  void announce(Nanos at);
+  void announce(Sending sending, Nanos at);
   [[nodiscard]] Concern concern_of(const Sending& sending) const;
   [[nodiscard]] ByteView bytes_for(const AirFrame& frame, DeviceNumber receiver) const;
   void post(const Leaving& leaving);

@@ -8,7 +8,7 @@
 namespace meshtime::lab::processes {
 namespace {
 
-/// Host time for which a question waits for word from another host.
+/// Host time for which a question waits for word from another host, once that has had time to catch up.
 constexpr Nanos kRemotePatience = 40 * kMillisecond;
 /// A device whose process has sent nothing for this long is not waited for: its host may be down or cut off.
 constexpr Nanos kRemoteSilence = 2 * kSecond;
@@ -19,7 +19,7 @@ void Air::send(AirFrame frame, Nanos at) {
   transmit(at);
   if (question_) question_->earliest = at - kJudgedWithin;
   radio_.enqueue(std::move(frame), at, question_ ? &*question_ : nullptr);
-  announce();
+  announce(at);
   transmit(at);
 }
 
@@ -42,22 +42,25 @@ void Air::send_cable(DeviceNumber gateway, ByteView bytes) {
 void Air::transmit(Nanos at) {
   for (sense(); radio_.next_attempt() <= at; sense()) {
     const std::optional<Sending> left = radio_.attempt();
-    if (left && !std::exchange(announced_, false)) announce(*left);
-    announce();
+    if (left && !std::exchange(announced_, false)) announce(*left, at);
+    announce(at);
   }
 }
 
-void Air::announce() {
+void Air::announce(Nanos at) {
   if (const Sending* sending = radio_.leaving(); sending != nullptr && !std::exchange(announced_, true))
-    announce(*sending);
+    announce(*sending, at);
 }
 
-void Air::announce(const Sending& sending) {
-  const Transmission& sent = sending.transmission;
+void Air::announce(Sending sending, Nanos at) {
+  Transmission& sent = sending.transmission;
   const std::vector<Link> links = surroundings_.signals(sent.start);
   lockstep_.set_neighbours(device_, links);
   serial_ = std::max(serial_ + 1, sent.start);
   const Concern concern = concern_of(sending);
+  // An acknowledgement tells nothing of the time, so one that the host made late may arrive as in the model.
+  if (sent.departure == Departure::answer && concern.who == Concern::Who::addressee)
+    sent.extra_delay -= std::clamp<Nanos>(at - sent.start, 0, sent.extra_delay);
   std::vector<Signal> here;
   std::vector<Link> abroad;
   for (const Link& link : links) {
@@ -113,7 +116,8 @@ void Air::post(const Leaving& leaving) {
 void Air::post_abroad(const AirFrame& frame, const Consignment& consignment) {
   const Consignment::Label& label = consignment.label;
   const Nanos arrives = arrival_of(label.transmission);
-  const Nanos patience = std::min(lockstep_.patience(), board_->true_span(kRemotePatience));
+  const Nanos patience =
+      std::min(lockstep_.patience(), board_->true_span(kRemotePatience) + 2 * lockstep_.slack());
   if (frame.faces.empty()) board_->quay(device_).put(consignment);
   for (const Link& link : consignment.links) {
     if (!frame.faces.empty()) board_->quay(device_).put({label, {link}, bytes_for(frame, link.to)});

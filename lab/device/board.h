@@ -119,6 +119,7 @@ struct Promise {
   std::atomic<Nanos> quiet_until;  ///< `kAbsent` while its process is dead or frozen.
   std::atomic<Nanos> made;
   std::atomic<Nanos> held_until;
+  std::atomic<Nanos> waived_until;
   std::atomic<std::int32_t> process;
   std::atomic<bool> asleep;
 };
@@ -135,6 +136,7 @@ struct Neighbours {
 struct HostPace {
   std::atomic<Nanos> ticked = kForever;  ///< When the host was last seen to run, if anybody looks.
   std::atomic<Nanos> resumed = 0;        ///< After it last stood still, which is no process's fault.
+  std::atomic<Nanos> slack = 0;          ///< See `Lockstep::slack`.
   std::atomic<Nanos> skipped_to = 0;     ///< No device is given an earlier instant.
 };
 

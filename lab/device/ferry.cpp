@@ -18,8 +18,6 @@ constexpr int kLandedAtOnce = 128;
 // Spans of host time.
 /// Frames that nobody waits for gather this long.
 constexpr Nanos kGathering = kMillisecond;
-/// A device runs no further than this ahead of a neighbour on another host. It covers a few crossings.
-constexpr Nanos kApart = 15 * kMillisecond;
 /// Neighbours stop waiting for a device of which they are told nothing, as its host may be down.
 constexpr Nanos kTellAgain = 100 * kMillisecond;
 
@@ -48,7 +46,7 @@ Ferry::Ferry(const Board& board, const Scenario& scenario, Descriptor socket, Se
 }
 
 void Ferry::tell_lag(Passenger& passenger, Nanos now) {
-  Nanos until = lockstep_.limit_by(passenger.device, now, now) + board_->true_span(kApart);
+  Nanos until = lockstep_.limit_by(passenger.device, now, now) + lockstep_.slack();
   if (until >= now) until = kForever;
   const bool is_stale = until != kForever && now - passenger.told_at > board_->true_span(kTellAgain);
   if (std::exchange(passenger.told, until) == until && !is_stale) return;

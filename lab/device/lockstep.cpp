@@ -39,6 +39,8 @@ Lockstep::Lockstep(const Board& board, const Scenario& scenario)
 
 Nanos Lockstep::delay() const { return in_force_ ? kDelay : 0; }
 
+Nanos Lockstep::slack() const { return board_->pace().slack; }
+
 bool Lockstep::keeps_up(DeviceNumber device, Nanos now) const {
   const Promise& promise = board_->promise(device);
   const Nanos quiet_until = promise.quiet_until;
@@ -76,17 +78,23 @@ void Lockstep::set_neighbours(DeviceNumber device, std::span<const Link> links) 
 
 Nanos Lockstep::reachable(DeviceNumber device, Nanos at, Nanos now) const {
   if (!in_force_) return at;
-  for (const DeviceNumber neighbour : board_->neighbours(device).all()) at = limit_by(neighbour, at, now);
+  for (const DeviceNumber neighbour : board_->neighbours(device).all()) {
+    if (const Nanos limit = limit_by(neighbour, at, now); limit < at)
+      at = std::clamp(board_->promise(neighbour).waived_until.load(), limit, at);
+  }
   return at;
 }
 
 void Lockstep::promise(DeviceNumber device, Nanos quiet_until, Nanos now) const {
   Promise& promise = board_->promise(device);
   promise.asleep.store(false, std::memory_order_relaxed);
+  promise.waived_until.store(0, std::memory_order_relaxed);
   promise.made.store(now, std::memory_order_relaxed);
   promise.quiet_until.store(std::max(quiet_until, Promise::kAbsent + 1), std::memory_order_release);
   std::atomic_thread_fence(std::memory_order_seq_cst);
 }
+
+void Lockstep::waive(DeviceNumber device, Nanos until) const { board_->promise(device).waived_until = until; }
 
 bool Lockstep::may_hear(DeviceNumber device, Nanos quiet_until, const Transmission& sent) const {
   // A device with a step to take first may change its plan, or tune for a frame of its own.
@@ -110,6 +118,7 @@ void Lockstep::rouse(DeviceNumber device, Nanos quiet_until, Nanos now) const {
   Promise& promise = board_->promise(device);
   Nanos promised = promise.quiet_until;
   quiet_until = std::max(quiet_until, Promise::kAbsent + 1);
+  if (promise.waived_until > quiet_until) waive(device, quiet_until);
   if (promised <= quiet_until) return;
   // A device that was idle is not to blame for a frame that is sent late.
   if (promised > now) promise.made.store(now, std::memory_order_relaxed);

@@ -21,6 +21,9 @@ class Lockstep {
   [[nodiscard]] bool in_force() const { return in_force_; }
   /// How long after its instant a step is woken for. A frame has then arrived by the time that it is sent.
   [[nodiscard]] Nanos delay() const;
+  /// How far a device may be ahead of a neighbour that is on another host, or waits for one. With less than a
+  /// round trip, a crowd would wait for each of its round trips in turn.
+  [[nodiscard]] Nanos slack() const;
   /// How long a process may neglect a step that is due, before the others go on without it.
   [[nodiscard]] Nanos patience() const { return patience_; }
   /// The longest that a receiver is on before a frame of its own starts, with room for flight and rounding.
@@ -37,6 +40,8 @@ class Lockstep {
   [[nodiscard]] Nanos reachable(DeviceNumber device, Nanos at, Nanos now) const;
   /// The device starts no further frame before `quiet_until`, unless it is sent one.
   void promise(DeviceNumber device, Nanos quiet_until, Nanos now) const;
+  /// Until its next promise, its neighbours on this host may go as far as `until` without it.
+  void waive(DeviceNumber device, Nanos until) const;
   /// Whether a device of this host could hear that frame, if it does nothing else before `quiet_until`.
   [[nodiscard]] bool may_hear(DeviceNumber device, Nanos quiet_until, const Transmission& sent) const;
   /// Lets a device of this host sense a frame.

@@ -18,6 +18,7 @@ struct Plan {
   Placement placement = Placement::district;
   Nanos patience = 300 * kSecond;  ///< How long to wait for the other hosts.
   Nanos delay = 0;                 ///< Added to frames for other hosts.
+  Nanos slack = 0;                 ///< See `Lockstep::slack`.
   bool quiet = false;
 
   [[nodiscard]] HostIndex host_count() const {

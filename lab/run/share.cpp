@@ -79,6 +79,7 @@ Share::Share(Plan wanted)
     throw BadInput("mirrored gateways need fixed ports: give --hosts, with a list of one if need be");
   const std::vector<HostIndex> homes = place_devices(mine, plan.host_count(), plan.placement);
   devices = route(plan, homes, board);
+  board.pace().slack = board.true_span(plan.slack);
   board.append(pack(Source::of(plan.scenario)));
   if (plan.stay_up || !plan.hosts.empty()) history = History::read(folder.path());
   if (!goes_on(plan, history, devices)) {
