@@ -17,3 +17,21 @@ Twelve machines of 8 cores give 83 devices a core, against the 128 that only jus
 
 Within a host, a frame is sent only to radios that listen. Between hosts it went to everybody in reach, one datagram each, and most vehicles are away from their host most of the time.
 The tunnel's one thread took 11 µs a packet, and was nearly full. Loopback hosts had hidden that, and so had mines with few vehicles.
+
+## The second question
+
+A ferry on each host now carries frames between hosts in batches, and hands them only to radios that listen. Loopback cannot show whether that is enough. Do the same twelve machines now keep up, and does the mine meet its figures?
+
+**It ran at 0.55 of its speed**, 113 s behind after 256, and we stopped it. The tunnels took only a third of a core now. The portal's host was slowest most often, with a quarter of its time idle, and the others had up to 60% idle.
+Over half of a device's time went in system calls, most of them waking another process, which is dear on these machines.
+
+## The third question
+
+Is what remains a want of cores, or of time for round trips? With 32 machines each has 250 devices. If it is round trips, they will be no quicker than twelve.
+
+**It is round trips.** Thirty-two ran the cold start at 0.45 of its speed, as twelve had, and were over half idle. Under load a round trip took 2 to 9 ms at the median, and up to 34 at p99.
+We guessed that the rule which keeps hosts within 25 ms made all wait for each one's hiccups. With 400 ms the speed was the same.
+
+## The fourth question
+
+None of those runs reached the accident. What breaks in it, across real machines? Twelve run at speed 0.4, with the calm before the accident cut from 400 s to 160.
