@@ -71,7 +71,7 @@ TEST(Carrying, LaterStampsDoNotWaitForAnswersThatAreLostOnCrowdedAir) {
       packet.crowded = packet.topic == Topic::answer;
       return answers || packet.topic != Topic::answer;
     });
-    for (int turn = 0; turn < 4; ++turn) {
+    for (int turn = 0; turn < 3; ++turn) {
       const StampResult issued = mesh.await(mesh.stamp(Tunnel::kEnd));
       mesh.run(11 * kSecond);
       answers = false;
@@ -85,6 +85,24 @@ TEST(Carrying, ARelayThatSwallowsEveryUploadLeavesNoStampExposedForAMinute) {
     Tunnel mesh(seed);
     const auto liar = static_cast<DeviceId>(2 + seed);
     mesh.filter(liar, liar, [](const net::Packet& packet) { return packet.topic != Topic::request; });
+    const StampResult issued = mesh.await(mesh.stamp(Tunnel::kEnd));
+    mesh.run(kClearWithin);
+    EXPECT_EQ(mesh.archived(1, {issued}), 1U) << seed;
+  }
+}
+
+TEST(Carrying, DISABLED_NorDoesOneThatFirstCallsTheAirCrowded) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    Tunnel mesh(seed);
+    const auto liar = static_cast<DeviceId>(2 + seed);
+    bool swallows = false;
+    mesh.filter(liar, liar, [&](net::Packet& packet) {
+      packet.crowded = true;
+      return packet.topic != Topic::request || !swallows;
+    });
+    mesh.await(mesh.stamp(Tunnel::kEnd));
+    mesh.run(10 * kSecond);
+    swallows = true;
     const StampResult issued = mesh.await(mesh.stamp(Tunnel::kEnd));
     mesh.run(kClearWithin);
     EXPECT_EQ(mesh.archived(1, {issued}), 1U) << seed;

@@ -17,6 +17,10 @@ constexpr std::size_t kQueueBeforeRefusing = 5;
 /// On full air even one message takes this many times as long over a hop as in calm, or so many rounds.
 constexpr Nanos kSlowHop = 6;
 constexpr int kMostLaps = 2;
+/// In the units of `Surroundings::overlap`. It fades over so many times the delay.
+constexpr double kCostOfASlowHop = 4;
+constexpr Nanos kSlownessIsRemembered = 12;
+constexpr int kMostSurveyedHops = 10;
 /// On crowded air the next answer may take this long.
 constexpr Nanos kMarkLasts = 80 * kSecond;
 /// About what it takes to read a batch.
@@ -211,11 +215,48 @@ std::optional<Step> Forwarder::next_step(const Waiting& waiting) const {
     return Step{heading.gateway};
   Path not_to = waiting.tried;
   not_to.insert(not_to.end(), packet.behind.begin(), packet.behind.end());
-  if (!is_paced(packet.priority) || heading.lane.number != 0)
-    return routes_.step(heading.gateway, heading.lane, not_to);
-  // Records take the longest step, so that those of two neighbours go on side by side.
-  return routes_.step(heading.gateway, heading.lane, not_to,
-                      [&](DeviceId relay) { return surroundings_.overlap(relay, relay); });
+  if (packet.topic != Topic::request) return routes_.step(heading.gateway, heading.lane, not_to);
+  if (heading.lane.number != 0) {
+    if (const auto step = routes_.step(heading.gateway, heading.lane, not_to)) return step;
+  }
+  const auto cost = [this](DeviceId relay) { return cost_of(relay); };
+  return short_cut(packet, routes_.step(heading.gateway, heading.lane, not_to, cost), not_to);
+}
+
+// Records take the longest step, so that those of two neighbours go on side by side, unless that is slow.
+double Forwarder::cost_of(DeviceId relay) const {
+  const auto slow = forgiven_at_.find(relay);
+  Nanos delay = slow == forgiven_at_.end() ? 0 : (slow->second - context_.now) / kSlownessIsRemembered;
+  for (const Waiting& one : queue_) {
+    if (one.token != 0 && one.tried.back() == relay && one.packet.priority != Priority::bulk)
+      delay = std::max(delay, context_.now - one.handed - slow_hop() / 2);
+  }
+  return surroundings_.overlap(relay, relay) +
+         kCostOfASlowHop * static_cast<double>(std::max<Nanos>(delay, 0)) / static_cast<double>(slow_hop());
+}
+
+// Adverts are not answered, so many are lost, and their ways wander. They do know of falls, so they decide
+// wherever they lead back.
+std::optional<Step> Forwarder::short_cut(const Packet& packet, std::optional<Step> usual,
+                                         const Path& not_to) const {
+  const auto rise = [&](DeviceId neighbour) { return surroundings_.rise(neighbour, packet.heading.gateway); };
+  if (!context_.is_gateway(packet.heading.gateway) || (usual && rise(usual->to) > 0) ||
+      (!packet.behind.empty() && rise(packet.behind.back()) < 0))
+    return usual;
+  Path nearer;
+  for (const RadioPeer& peer : context_.peers()) {
+    if (rise(peer.device) < 0 && is_beaconing(peer.device, context_) && !contains(not_to, peer.device))
+      nearer.push_back(peer.device);
+  }
+  if (nearer.empty()) return usual;
+  return Step{std::ranges::min(nearer, {}, [this](DeviceId relay) { return cost_of(relay); })};
+}
+
+int Forwarder::hops_to(const Route& route) const {
+  const int surveyed = surroundings_.surveyed_hops(context_.self(), route.advert.gateway);
+  const bool is_likely =
+      surveyed > 0 && surveyed < kMostSurveyedHops && route.advert.hops <= 2 * surveyed + 1;
+  return is_likely ? surveyed : route.advert.hops;
 }
 
 void Forwarder::route(Waiting waiting) {
@@ -293,9 +334,24 @@ void Forwarder::on_delivery(const Delivery& delivery) {
     const Nanos took = context_.now - ended.front().from;
     slow_until_.at(static_cast<std::size_t>(ended.front().packet.priority)) =
         context_.now + (took > slow_hop() ? 2 * took : 0);
-    return;
   }
-  routes_.note_failure(ended.front().tried.back());
+  const DeviceId to = ended.front().tried.back();
+  const Nanos delay = context_.now - ended.front().handed - slow_hop() / 2;
+  const bool was_slow = delay > 0 && ended.front().packet.priority == Priority::exposed;
+  delivery.delivered ? ended.clear() : routes_.note_failure(to);
+  if (was_slow) {
+    std::erase_if(forgiven_at_, [&](const auto& one) { return one.second <= context_.now; });
+    forgiven_at_[to] = context_.now + std::min(kSlownessIsRemembered * delay, kLongestWait);
+  }
+  // Those that wait behind it may do better by another.
+  for (auto next = queue_.begin(); was_slow && next != queue_.end();) {
+    const auto one = next++;
+    if (one->token != 0 || one->tried.back() != to || one->packet.heading.rule != Rule::inward ||
+        one->packet.priority != Priority::exposed)
+      continue;
+    one->tried.pop_back();
+    ended.splice(ended.end(), queue_, one);
+  }
   for (Waiting& one : ended) route(std::move(one));
 }
 
@@ -352,7 +408,10 @@ void Forwarder::hand_over(Queue::iterator first) {
     return;
   }
   ++last_token_;
-  for (Waiting* one : going) one->token = last_token_;
+  for (Waiting* one : going) {
+    one->token = last_token_;
+    one->handed = context_.now;
+  }
 }
 
 void Forwarder::run() {

@@ -38,6 +38,8 @@ class Forwarder {
   void send_for(Cause cause, Packet packet, Nanos linger = 0);
   /// Ask before each request that can wait.
   [[nodiscard]] Allowance allowance(const Heading& heading, Priority priority) const;
+  /// How many a request will take.
+  [[nodiscard]] int hops_to(const Route& route) const;
   /// A hop has lately been slow, here or on the way of a request. It is the one sign of congestion.
   [[nodiscard]] bool is_crowded() const;
   /// The answer to a request of this device's has proved sound. `cancel` must still follow.
@@ -67,6 +69,7 @@ class Forwarder {
     Cause cause;
     Path tried;               ///< The last is the neighbour that it is for.
     std::uint64_t token = 0;  ///< Of its message, while the radio has that.
+    Uptime handed;            ///< To the radio.
     int laps = 0;             ///< How often all the neighbours have been tried.
   };
   using Queue = std::list<Waiting>;
@@ -79,6 +82,11 @@ class Forwarder {
   /// Finds the next hop, or ends the packet's way here.
   void route(Waiting waiting);
   [[nodiscard]] std::optional<Step> next_step(const Waiting& waiting) const;
+  /// Of a neighbour as a relay, against others that are as near the gateway.
+  [[nodiscard]] double cost_of(DeviceId relay) const;
+  /// The best neighbour that the survey puts nearer the gateway, or else the adverts' `usual` step.
+  [[nodiscard]] std::optional<Step> short_cut(const Packet& packet, std::optional<Step> usual,
+                                              const Path& not_to) const;
   [[nodiscard]] bool is_padded(const Packet& packet) const;
   /// See `Packet::copy_serial`.
   void leave_copy(Packet& packet);
@@ -101,6 +109,8 @@ class Forwarder {
   AlarmRation alarms_;
   /// By class: its last packet was slow to leave, so those that come before then are marked.
   std::array<Uptime, kPriorities> slow_until_{};
+  /// The neighbours that were slow to take records: when each is forgiven that.
+  std::map<DeviceId, Uptime> forgiven_at_;
   Uptime marked_until_;
   std::uint64_t last_token_ = 0;
   bool lacks_room_ = false;

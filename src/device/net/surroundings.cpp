@@ -250,7 +250,10 @@ int Surroundings::surveyed_hops(DeviceId one, DeviceId other) const {
 
 Slope Surroundings::slope(DeviceId device, const Path& behind) const {
   const auto fixed = std::ranges::find_if(behind, [&](DeviceId one) { return !context_.is_vehicle(one); });
-  const DeviceId start = fixed == behind.end() ? context_.self() : *fixed;
+  return slope_from(fixed == behind.end() ? context_.self() : *fixed, device);
+}
+
+Slope Surroundings::slope_from(DeviceId start, DeviceId device) const {
   follow_survey();
   if (slopes_.size() == kMaxSlopes && !slopes_.contains(start)) slopes_.clear();
   const auto [known, fresh] = slopes_.try_emplace(start);

@@ -47,6 +47,8 @@ class Surroundings {
   /// See device/net/slopes.h.
   [[nodiscard]] bool branches() const;
   [[nodiscard]] int surveyed_hops(DeviceId one, DeviceId other) const;
+  /// By the survey: the neighbour's hops from a device nearby, less this device's. 1 if it does not say.
+  [[nodiscard]] int rise(DeviceId neighbour, DeviceId from) const { return slope_from(from, neighbour).rise; }
   /// Whether the two lie on different sides, as neither hears the other.
   [[nodiscard]] bool are_opposite(DeviceId one, DeviceId other) const;
   /// About how many devices further from its start a hop to this neighbour takes a packet that has left those
@@ -75,6 +77,7 @@ class Surroundings {
   [[nodiscard]] std::size_t distance(const Known& target) const;
   /// A way is taken to lead on, unless the survey says otherwise.
   [[nodiscard]] Slope slope(DeviceId device, const Path& behind) const;
+  [[nodiscard]] Slope slope_from(DeviceId start, DeviceId device) const;
   void follow_survey() const;
   void refresh();
   void locate_all();

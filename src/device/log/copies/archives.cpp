@@ -28,7 +28,7 @@ std::vector<const net::Route*> Archives::usable() const {
            (route->heard < shut_at_ && context_.now - route->heard > net::Routes::kOverdueAfter);
   });
   // A missed round is no reason to go the long way: failures show whether a gateway is gone.
-  stable_sort_all(routes, {}, [](const net::Route* route) { return route->advert.hops; });
+  stable_sort_all(routes, {}, [&](const net::Route* route) { return replicator_.hops_to(*route); });
   routes.resize(std::min(routes.size(), net::Routes::kPassedOn));
   if (is_for_the_next(attempt_)) std::ranges::reverse(routes);
   return routes;
@@ -150,7 +150,8 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
     if (result.answered) {
       ++answers_;
       progress_.on_answer(context_.now);
-    } else if (attempt == attempt_ && !(result.refused && result.is_spare)) {
+    } else if (attempt == attempt_ && !(result.refused && result.is_spare) &&
+               (in_order || outcome.end != Replicator::Outcome::End::silent)) {
       note_failure(result.refused, outcome.end == Replicator::Outcome::End::refused);
     }
     done(std::move(result));

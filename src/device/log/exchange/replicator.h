@@ -62,6 +62,7 @@ class Replicator {
   /// The forwarder's, once the batches that are being read have gone to it.
   [[nodiscard]] net::Allowance allowance(const net::Heading& heading, Priority priority) const;
   [[nodiscard]] bool is_crowded() const { return forwarder_.is_crowded(); }
+  [[nodiscard]] int hops_to(const net::Route& route) const { return forwarder_.hops_to(route); }
   /// What one hop takes a full batch and its answer, on empty air.
   [[nodiscard]] Nanos calm_hop() const {
     return context_.air.hop_time(context_.usual_bytes()) + context_.air.hop_time(1);
