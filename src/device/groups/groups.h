@@ -64,7 +64,8 @@ class Groups {
   DatumDuty duty_;
   VoteRelay relay_;
   Landmarks landmarks_;
-  bool forming_ = true;  ///< Its group is young, and has no lease yet.
+  bool lagging_ = false;  ///< See `Holdings`.
+  bool forming_ = true;   ///< Its group is young, and has no lease yet.
 };
 
 /// See `Vote::round`.
