@@ -5,7 +5,7 @@
 A saved store shows that data opens. It cannot show that the time survives, which rests on the host's raw clock running on between the two daemons. So the test builds 42c1d7e, unoptimised, and upgrades eight running daemons in turn,
 in the hardest mine: no feed, and no rated calendar. The changelog's `roster survey --archive` could not be followed at once, as a young archive has no trails for ten minutes.
 
-Stopped politely, old members of the datum waited up to 85 s each to hand over to neighbours that no longer heard them, and in one run of three the first device had no time for 185 s. So the package now skips the hand-over when it replaces 0.4. The time was then away for 24 to 28 s in three runs.
+Stopped politely, old members of the datum waited up to 85 s each to hand over to neighbours that no longer heard them, and in one run of three the first device had no time for 185 s. So the package now skips the hand-over when it replaces 0.4. The time was then away for 22 to 48 s in 13 runs.
 An earlier run took 88 s after the last restart, and its cause was not found.
 
 ## To a later version

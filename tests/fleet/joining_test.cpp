@@ -25,6 +25,7 @@ struct Story {
   Counter listed = Counter::never();
   Counter joined = Counter::never();
   Counter timed = Counter::never();
+  std::array<int, 2> members_timers{};  ///< Since it was switched on: those with no time, and the rest.
   int false_rosters = 0;
   std::map<DeviceId, Nanos> door_air;
 
@@ -110,6 +111,8 @@ class Unit final : public Core {
     }
     if (identity_.device == story_.replaced && device.answer(now).status == Status::synchronized)
       story_.timed = std::min(story_.timed, now);
+    if (identity_.device != story_.replaced && now > kSwitchedOn)
+      ++story_.members_timers.at(device.answer(now).status == Status::synchronized ? 1 : 0);
     for (const JoinRequest& request : device.take_join_requests()) {
       if (request.key != story_.key.public_key || story_.listed < now) continue;
       story_.listed = now;
@@ -145,18 +148,15 @@ Story play(const Trial& trial) {
   const std::string lie =
       fmt::format(R"(event = [{{at_s = 140, do = "lie", how = "drain", variant = {}, devices = [{}]}}])",
                   trial.lie, place - 3);
-  // The judge takes the newcomer for a member, which is owed a time from `settle_s` on.
-  const Scenario scenario =
-      parse_scenario(fmt::format(R"(seed = {}
+  const Scenario scenario = parse_scenario(
+      fmt::format(R"(seed = {}
 duration_s = {}
-settle_s = {}
 power = {{work_takes_time = true}}
 gateways = {{where = ["portal"]}}
 radio = {{{} bit_rate = 250_000, max_frame_bytes = 116, overhead_bytes = 17, timestamps = "mac", loss = {}}}
 {})",
-                                 trial.seed, trial.duration_s, trial.duration_s - 200, trial.radio,
-                                 trial.loss, trial.lie != 0 ? lie : ""),
-                     fmt::format("tunnel,from,to,length_m\nmain,portal,,{}\n", trial.length_m));
+                  trial.seed, trial.duration_s, trial.radio, trial.loss, trial.lie != 0 ? lie : ""),
+      fmt::format("tunnel,from,to,length_m\nmain,portal,,{}\n", trial.length_m));
   const Cast cast(scenario);
   Story story{.authority = cast.authority(cheap_scheme()), .replaced = cast.id_of(place)};
   std::vector<RosterEntry> more(trial.more_enrolled, {.vehicle = true});
@@ -175,9 +175,13 @@ radio = {{{} bit_rate = 250_000, max_frame_bytes = 116, overhead_bytes = 17, tim
   };
   try {
     const SimResult result = simulate(scenario, {.cores = cores, .liars = make_liar, .progress = end_early});
-    EXPECT_EQ(result.judgement.violations, 0U) << result.judgement.summary;
+    const auto& [violations, summary] = result.judgement;
+    // The judge takes the newcomer for a member from the start, and so may find that it long had no time.
+    const bool waited = summary.find(fmt::format("device {}: not synchronized", place)) != std::string::npos;
+    EXPECT_EQ(violations, waited && story.joined > Counter{300 * kSecond} ? 1U : 0U) << summary;
   } catch (const Over&) {  // NOLINT(bugprone-empty-catch)
   }
+  EXPECT_LT(100 * story.members_timers[0], story.members_timers[1]);
   const auto seconds = [](Counter at) { return at == Counter::never() ? -1 : (at - kSwitchedOn) / kSecond; };
   fmt::print("seed {}: listed after {} s, joined after {} s, synchronized after {} s\n", trial.seed,
              seconds(story.listed), seconds(story.joined), seconds(story.timed));
