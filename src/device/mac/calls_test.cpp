@@ -41,6 +41,15 @@ TEST(Calls, AGatewayThatDoesNotHearIsLeftAloneForAWhileThoughItIsHeard) {
   EXPECT_TRUE(air.nodes[0].mac.can_call(kGateway));
 }
 
+TEST(PackedRoom, MapsTakeNoneOfItsOnlyChannel) {
+  for (const std::int64_t channels : {1, 4}) {
+    TestAir air = room(channels);
+    air.send(0, {.kind = MessageKind::map, .priority = Priority::health, .body = Bytes(75, 1)});
+    air.run(5 * kSecond);
+    EXPECT_EQ(air.nodes[1].received.size(), channels == 1 ? 0U : 1U);
+  }
+}
+
 TEST(Calls, FramesThatAreBentAtRandomLeaveNoLastingHarm) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     TestAir air = room();
