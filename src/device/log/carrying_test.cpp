@@ -77,6 +77,12 @@ TEST(Carrying, LaterStampsDoNotWaitForAnswersThatAreLostOnCrowdedAir) {
       answers = false;
       EXPECT_EQ(mesh.archived(1, {issued}), 1U) << seed << ", " << turn;
     }
+    // The window is now full, so the next waits for one answer, to a question.
+    answers = true;
+    const StampResult issued = mesh.await(mesh.stamp(Tunnel::kEnd));
+    mesh.run(kClearWithin / 2);
+    EXPECT_EQ(mesh.archived(1, {issued}), 1U) << seed;
+    EXPECT_EQ(mesh.nodes[1].entries_taken, 4U) << "none goes twice";
   }
 }
 

@@ -131,6 +131,26 @@ TEST_P(Falls, EveryStampIsClearInAMinuteAndNoneIsCalledSoTooSoon) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Falls, testing::Range<std::uint64_t>(0, 40));
 
+TEST(CopyOnTheWay, IsNotTakenToBeFarWhereLostAdvertsMakeTheWayToAGatewayTurnBack) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    LogMesh mesh(50, seed, {0}, 4);
+    mesh.nodes[0].discards = true;
+    if (seed % 2 == 0) mesh.survey();
+    mesh.run(30 * kSecond);
+    mesh.loss = 0.7;
+    for (DeviceId turn = 0; turn < 60; ++turn) {
+      const DeviceId issuer = 30 + turn % 15;
+      const StampResult issued = mesh.await(mesh.stamp(issuer));
+      mesh.run(3 * kSecond);
+      const StampId id = parse_stamp_id(issued.id).value();
+      const std::vector<DeviceId> holders = mesh.holders_of(issued);
+      ASSERT_TRUE(!mesh.nodes[issuer].log->is_clear(id.log, id.seq) ||
+                  holders.back() - holders.front() >= kFall)
+          << seed << ": " << testing::PrintToString(holders);
+    }
+  }
+}
+
 class Heals : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(Heals, InATunnelJustLongerThanAFallEveryStampSpansOneAMinuteAfterTheLastCut) {

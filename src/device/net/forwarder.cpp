@@ -384,10 +384,12 @@ void Forwarder::hand_over(Queue::iterator first) {
     Packet onward = one->packet;
     Heading& heading = onward.heading;
     if (!heading.ahead.empty()) heading.ahead.erase(heading.ahead.begin());
-    // A way to a gateway never turns back.
-    if (heading.onward > 0)
-      heading.onward -=
-          std::min(heading.onward, surroundings_.gain(to, onward.copy_serial ? Path() : onward.behind));
+    // A way to a gateway can turn back, which undoes what its last hop gained.
+    if (onward.copy_serial && !onward.behind.empty() &&
+        contains(surroundings_.heard_by(to), onward.behind.back()))
+      heading.onward = std::min(heading.onward + surroundings_.gain(onward.behind.back(), {}), kMaxOnward);
+    else if (heading.onward > 0)
+      heading.onward -= std::min(heading.onward, surroundings_.gain(to, onward.behind));
     if (heading.rule == Rule::inward) heading.lane.sideways = routes_.is_sideways(heading.gateway, to);
     write_packet(out, onward, one == going.back());
   }

@@ -40,6 +40,8 @@ Route* Routes::begin_round(DeviceId sender, const Advert& advert) {
   Route fresh{.advert = advert, .heard = context_.now, .neighbours = {{sender, advert.hops, advert.parents}}};
   ++fresh.advert.hops;
   const Route* replaced = find(advert.gateway);
+  fresh.retracts =
+      replaced != nullptr && !replaced->withheld && replaced->advert.archiving && !advert.archiving;
   fresh.paid_at = std::max(context_.now, replaced != nullptr ? replaced->paid_at : Uptime{}) + kCostOfRound;
   if (fresh.paid_at - context_.now > kRoundCredit) return nullptr;
   if (replaced == nullptr && routes_.size() >= kMaxRoutes) {
@@ -115,7 +117,8 @@ void Routes::run() {
     if (!is_due && !route.withheld) continue;
     const auto better = std::count_if(routes_.begin(), routes_.end(),
                                       [&](const Route& other) { return is_better(other, route); });
-    route.withheld = static_cast<std::size_t>(better) >= kPassedOn && route.advert.hops > 0;
+    route.withheld =
+        static_cast<std::size_t>(better) >= kPassedOn && route.advert.hops > 0 && !route.retracts;
     // Nearer gateways have been lost, and those further out must not wait for this one's next round.
     if (!is_due && !route.withheld && context_.now - route.heard < kOverdueAfter) pass_on(route);
     if (!is_due || route.withheld) continue;

@@ -36,7 +36,8 @@ struct Route {
   Trickle passing_on;
   std::vector<Neighbour> neighbours;  ///< Those no further from the gateway.
   int corrections = 0;                ///< Tellings for the sake of a count of hops that was too high.
-  bool withheld = false;              ///< Its last telling was left out, as others were better.
+  bool retracts = false;  ///< The last round said that the gateway takes records, and this one does not.
+  bool withheld = false;  ///< Its last telling was left out, as others were better.
 };
 
 struct Step {

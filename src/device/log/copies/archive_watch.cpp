@@ -42,11 +42,14 @@ void ArchiveWatch::review_all() {
 bool ArchiveWatch::note_edition(const net::Advert& advert) {
   if (editions_.size() == kMaxEditions && !editions_.contains(advert.gateway))
     editions_.erase(editions_.begin());
+  // Gateways on one cable share an edition, so another of them is no news.
+  const bool is_familiar =
+      std::ranges::any_of(editions_, [&](const auto& one) { return one.second.edition == advert.edition; });
   const auto [found, first] = editions_.try_emplace(advert.gateway, Heard{advert.edition});
   Heard& heard = found->second;
   const bool back = !first && !heard.gone_at.is_set();
   heard.gone_at = context_.now + kGoneAfter;
-  if (first || back) return true;
+  if (first || back) return back || !is_familiar;
   if (heard.edition == advert.edition || heard.paid_at - context_.now > (kReviewsAtOnce - 1) * kNoHurry)
     return false;
   heard.edition = advert.edition;

@@ -164,7 +164,11 @@ void Archives::note_failure(bool by_the_gateway, bool by_a_relay) {
   // A refusal is the gateway's own word, and a relay fails a request only once it has tried every way.
   is_shut_ = by_a_relay && progress_.failures() > 1;
   if (is_shut_) disturbed_at_ = shut_at_ = context_.now;
-  const bool must_turn = (by_the_gateway || is_shut_) && usable().size() > 1;
+  const std::vector<const net::Route*> routes = usable();
+  const bool must_turn =
+      routes.size() > 1 &&
+      (by_the_gateway || is_shut_ ||
+       (progress_.failures() == 2 && routes[1]->advert.hops <= 2 * routes[0]->advert.hops));
   for (++attempt_; must_turn && is_for_the_next(attempt_) == is_for_the_next(attempt);) ++attempt_;
   if (attempt == 0) detour_for_ = std::clamp(4 * detour_for_, kShortestDetour, kLongestDetour);
   calm_at_ = context_.now + detour_for_;

@@ -207,7 +207,7 @@ void Replicator::probe(Exchange& exchange) {
     return go_together(exchange, other.second) && other.second.sent_at > exchange.sent_at;
   };
   if (forwarder_.holds(serial) ||
-      (is_crowded() && (context_.now - exchange.sent_at < job.patience * turn / (kMostProbes + 1) ||
+      (is_crowded() && (context_.now - exchange.sent_at < job.patience * turn * turn / (kMostProbes + 1) ||
                         std::ranges::any_of(open_, asks_for_it))))
     return;
   if (turn == kMostProbes) exchange.probe_at.clear();
