@@ -411,7 +411,7 @@ void add_collect_command(Commands& commands) {
                    // up. See journal/switches-off-by-default.md.
                    {"--free", Parameter::flag, "Let running devices free the space of what is now archived"},
                    // It bounds a gateway's disk. Off, as this archive becomes the last copy of what is older.
-                   // Use it once this archive is backed up. See journal/archive/segments.md.
+                   // Use it once this archive is backed up. See journal/archive/retention.md.
                    {"--keep-days", Parameter::optional,
                     "Have gateways' archives give up what is older, once it is read back from this one"},
                    jobs_parameter()}),

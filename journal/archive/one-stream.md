@@ -12,7 +12,7 @@ Only the chosen design was built.
 | question | chosen | against it |
 | --- | --- | --- |
 | Push or pull? | the mirror asks, from its cursor | a gateway that pushes must know its mirrors, and queue for a slow one |
-| Who serves? | a program of its own, which only reads the archive | a thread of the daemon would put TLS, and strangers' bytes, in the process that keeps the time |
+| Who serves? | a program of its own, which takes no lock | a thread of the daemon would put TLS, and strangers' bytes, in the process that keeps the time |
 | What is sent? | items, in their order of arrival | closed segments are an hour late, and each record is in two gateways' |
 | Encryption | TLS 1.3, with the roster's keys in bare certificates | a handshake made of libsodium's parts would be ours to get wrong. An authority for certificates would be a second roster |
 | Threads | one for each gateway, with a few turns at checking | one loop for all must not block on a commit, and 200 threads cost little |
@@ -54,4 +54,9 @@ From `bench/mirror.py`, one run: 16 real gateways, the mirror and five consumers
 | the same for `events` | 8,800 |
 
 A lone stamp has three signatures, at about 60 us each, so the mirror's limit is about 5,500. Each end looks for news every 20 or 25 ms; inotify would not work on a network share.
-The same run with 129 gateways did not finish in 400 s on those two cores. Its cause was not traced.
+The same run with 129 gateways did not finish in 400 s on those two cores. With more, at d32729fe, one run each:
+
+| 129 real gateways, on the mirror's own cores | stamps a second | a consumer behind, p99 |
+| --- | --- | --- |
+| 8 cores | 7,300 | 0.31 s |
+| 32 cores | 12,900 | 0.131 s |
