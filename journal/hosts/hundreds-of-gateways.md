@@ -67,4 +67,4 @@ Letting every advert grow was rejected, as adverts also keep the routes, and a b
 ## The control room
 
 From `bench_health`, for 20,000 surveyed devices of which 5,000 are silent, on one busy core: 0.30 s to read and judge, then 0.05 s for GO, 0.40 s for the JSON or 0.08 s for the metrics.
-The daemon's own thread spends 6 ms on the reply. That is within a second, so it was left. Most of it is building JSON values, and looking up zones.
+The daemon's own thread spends 6 ms on the reply. That is within a second, and [has since been cut](the-control-room.md#speed).

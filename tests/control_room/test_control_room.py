@@ -16,7 +16,7 @@ from mine import BUILD, FolderTest, ask, free_ports, text, until
 STRETCH = "a stretch of 250 devices is cut off beyond post-3848, post-3849"
 SELECT = "getSelection().selectAllChildren(document.querySelector(arguments[0])); return getSelection().toString()"
 # The colour that the map has at a device.
-COLOUR_AT = """const [x, y] = map.spots[arguments[0]].map((at) => at * map.canvas.width / map.canvas.clientWidth);
+COLOUR_AT = """const [x, y] = map.spots[arguments[0]].map((at) => at * map.canvas.width / map.size[0]);
 return [...map.pen.getImageData(x, y, 1, 1).data].slice(0, 3)"""
 RED, GREEN, BLUE, GREY = [194, 43, 43], [108, 196, 161], [37, 99, 235], [91, 98, 112]
 # The page gets `change` applied to each report from now on.

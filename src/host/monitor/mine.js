@@ -272,7 +272,7 @@ byId('find', HTMLInputElement).addEventListener('input', () => {
 });
 for (const event of ['beforeprint', 'afterprint']) {
   addEventListener(event, () => {
-    printing = event === 'beforeprint';
+    printing = map.printing = event === 'beforeprint';
     showAlarms();
     showLists();
   });

@@ -89,7 +89,7 @@ function sliceFrom(root, lists, hops) {
     // A gateway knows only some links, so two devices may be joined only by way of the next slice.
     const near = new Set([first]);
     for (const device of near)
-      lists[device].forEach((other) => Math.abs(hops[other] - hops[first]) <= 1 && near.add(other));
+      lists[device].forEach((other) => [0, 1].includes(hops[other] - hops[first]) && near.add(other));
     const devices = [...near].filter((device) => hops[device] === hops[first]).sort((a, b) => a - b);
     /** @type {Slice} */
     const slice = {hops: hops[first], devices, beyond: [], reach: hops[first]};
@@ -97,8 +97,15 @@ function sliceFrom(root, lists, hops) {
     for (const device of devices) sliceOf.set(device, slice);
     slices.push(slice);
   }
-  for (const slice of [...slices].reverse())
-    slice.reach = slice.beyond.sort((a, b) => b.reach - a.reach)[0]?.reach ?? slice.hops;
+  for (const slice of [...slices].reverse()) {
+    const [longest, ...others] = slice.beyond.sort((a, b) => b.reach - a.reach);
+    if (!longest) continue;
+    // A stray device or two, with nothing beyond, are no branch.
+    const isStray = (/** @type {Slice} */ other) => other.beyond.length === 0 && other.devices.length < 3;
+    longest.devices.push(...others.filter(isStray).flatMap((other) => other.devices));
+    slice.beyond = [longest, ...others.filter((other) => !isStray(other))];
+    slice.reach = longest.reach;
+  }
   return slices[0];
 }
 

@@ -13,6 +13,8 @@ const LOOKS = {
 const GROUP_COLOURS = ['#2563eb', '#7c3aed', '#0891b2', '#8c510a'];
 const ALARM_RED = '#c22b2b';
 const MARGIN_PX = 28;
+const ROW_PX = 120;
+const PRINTED_SIZE = [960, 460];
 const MOST_NAMED = 60;
 
 /**
@@ -53,6 +55,7 @@ class MineMap {
     this.pen = /** @type {CanvasRenderingContext2D} */ (this.canvas.getContext('2d'));
     this.view = byId('view', HTMLSelectElement);
     this.chosenView = false;
+    this.printing = false;
     this.turn = 0;
     this.zoom = 1;
     /** @type {Point} What is in the middle, as a share of the whole drawing each way from its own. */
@@ -169,7 +172,7 @@ class MineMap {
 
   /** Works out `spots`. A schematic is stretched to fill the canvas, and a survey is kept to scale. */
   fit() {
-    const size = this.size = [this.canvas.clientWidth, this.canvas.clientHeight];
+    const {size} = this;
     const [low, high] = [[Infinity, Infinity], [-Infinity, -Infinity]];
     for (const point of this.layout.points) {
       point?.forEach(
@@ -177,6 +180,7 @@ class MineMap {
     }
     const spans = [0, 1].map((axis) => Math.max(high[axis] - low[axis], 1));
     const fills = spans.map((span, axis) => (size[axis] - 2 * MARGIN_PX) / span);
+    if (this.view.value === 'links' && high[1] - low[1] >= 1) fills[1] = Math.min(fills[1], ROW_PX);
     this.pixelsInAMetre = this.view.value === 'links' ? 0 : Math.min(...fills) * this.zoom;
     [0, 1].forEach(
         (axis) => this.extent[axis] = spans[axis] * (this.pixelsInAMetre || fills[axis] * this.zoom));
@@ -199,7 +203,8 @@ class MineMap {
     const {canvas, pen, mine} = this;
     if (!mine || canvas.clientWidth === 0) return;
     const ratio = Math.max(devicePixelRatio, 2);  // Enough for a print.
-    [canvas.width, canvas.height] = [canvas.clientWidth * ratio, canvas.clientHeight * ratio];
+    this.size = this.printing ? PRINTED_SIZE : [canvas.clientWidth, canvas.clientHeight];
+    [canvas.width, canvas.height] = this.size.map((side) => side * ratio);
     canvas.style.touchAction = this.zoom > 1 ? 'none' : '';
     pen.scale(ratio, ratio);
     pen.font = '600 12px system-ui, sans-serif';
@@ -207,8 +212,7 @@ class MineMap {
     this.labels = [];
     this.fit();
     const visible = mine.devices.filter((each) => this.seen(each.device));
-    const dot =
-        Math.min(Math.max(Math.sqrt(canvas.clientWidth * canvas.clientHeight / visible.length) / 7, 0.7), 5);
+    const dot = Math.min(Math.max(Math.sqrt(this.size[0] * this.size[1] / visible.length) / 7, 0.7), 5);
     this.drawLinks(mine.devices, dot);
     for (const [{colour, size}, members] of this.looks) this.drawDots(members, dot * size + size - 1, colour);
     this.drawGateways(visible, 1.3 * dot + 0.8);

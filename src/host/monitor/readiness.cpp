@@ -89,7 +89,9 @@ std::string fresh_obstacle_of(const DeviceView& view, const Response& response, 
     return fmt::format("{}{}", view.silent ? "it is silent, and " : "", describe(response.lack));
   if (now - response.asked_at <= kAnswerLasts) return "";
   return response.lack == Response::Lack::no_answer
-             ? fmt::format("it gave no answer within {} s", kAnswerLasts / kSecond)
+             ? fmt::format(
+                   "its last answer is over {} s old. If many are, ask a smaller zone, or add a gateway",
+                   kAnswerLasts / kSecond)
              : std::string(describe(response.lack));
 }
 

@@ -13,7 +13,8 @@ namespace meshtime::web {
 
 inline constexpr const char* kPlainText = "text/plain; charset=utf-8";
 inline constexpr const char* kHtml = "text/html; charset=utf-8";
-inline constexpr const char* kJson = "application/json; charset=utf-8";
+/// With any parameter, httplib would not compress it.
+inline constexpr const char* kJson = "application/json";
 
 /// Of headers and body together.
 inline constexpr std::size_t kMaxRequestBytes = 32'768;
