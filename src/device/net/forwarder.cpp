@@ -17,6 +17,10 @@ constexpr std::size_t kQueueBeforeRefusing = 5;
 /// On full air even one message takes this many times as long over a hop as in calm, or so many rounds.
 constexpr Nanos kSlowHop = 6;
 constexpr int kMostLaps = 2;
+/// In the units of `Surroundings::overlap`. It fades over so many times the delay.
+constexpr double kCostOfASlowHop = 4;
+constexpr Nanos kSlownessIsRemembered = 12;
+constexpr int kMostSurveyedHops = 10;
 /// On crowded air the next answer may take this long.
 constexpr Nanos kMarkLasts = 80 * kSecond;
 /// About what it takes to read a batch.
@@ -33,6 +37,11 @@ std::size_t size_of(const Packet& packet) {
          3 * (packet.behind.size() + packet.heading.ahead.size());
 }
 
+bool is_beaconing(DeviceId neighbour, const Context& context) {
+  const RadioPeer* peer = context.peer(neighbour);
+  return peer != nullptr && context.now - peer->heard < 4 * context.air.beacon_period();
+}
+
 bool is_own(const Packet& packet, std::uint8_t serial) {
   return packet.topic == Topic::request && packet.serial == serial && packet.behind.empty();
 }
@@ -44,7 +53,7 @@ void Forwarder::send(Packet packet, Nanos linger) {
     const std::size_t usual = context_.usual_bytes();
     const std::size_t bytes = packet.priority == Priority::exposed ? packet.body.size() : usual;
     windows_.on_sent(packet, context_.now, packet.body.size() > usual * 7 / 8,
-                     1 + bytes * Windows::kPartsOfABatch / usual);
+                     std::max<std::size_t>(bytes * Windows::kPartsOfABatch / (usual * 7 / 8), 1));
   }
   if (const Route* route = packet.has_warrant() ? routes_.find(packet.heading.gateway) : nullptr)
     packet.warrant = AlarmRation::warrant_for(packet, *route, context_);
@@ -58,7 +67,7 @@ Allowance Forwarder::allowance(const Heading& heading, Priority priority) const 
 
 bool Forwarder::is_heard(DeviceId neighbour) const {
   const RadioPeer* peer = context_.peer(neighbour);
-  return peer != nullptr && (!peer->vehicle || context_.now - peer->heard < 4 * context_.air.beacon_period());
+  return peer != nullptr && (!peer->vehicle || is_beaconing(neighbour, context_));
 }
 
 Nanos Forwarder::slow_hop() const {
@@ -83,7 +92,6 @@ void Forwarder::note_mark(const Packet& answer) {
 }
 
 void Forwarder::on_answered(const Packet& answer) {
-  note_mark(answer);
   windows_.on_ended(answer.serial, answer.crowded, context_.now);
 }
 
@@ -111,7 +119,7 @@ void Forwarder::on_message(DeviceId from, ByteView message) {
       arrived_.push_back(std::move(packet));
     } else if (contains(packet.behind, context_.self()) || contains(packet.heading.ahead, context_.self()) ||
                (packet.heading.rule == Rule::away && is_padded(packet))) {
-      fail(packet, cause);
+      fail(packet, cause, false);
     } else {
       if (packet.copy_serial) leave_copy(packet);
       const bool leads = packet.priority == Priority::exposed && packet.heading.rule == Rule::inward &&
@@ -207,11 +215,48 @@ std::optional<Step> Forwarder::next_step(const Waiting& waiting) const {
     return Step{heading.gateway};
   Path not_to = waiting.tried;
   not_to.insert(not_to.end(), packet.behind.begin(), packet.behind.end());
-  if (!is_paced(packet.priority) || heading.lane.number != 0)
-    return routes_.step(heading.gateway, heading.lane, not_to);
-  // Records take the longest step, so that those of two neighbours go on side by side.
-  return routes_.step(heading.gateway, heading.lane, not_to,
-                      [&](DeviceId relay) { return surroundings_.overlap(relay, relay); });
+  if (packet.topic != Topic::request) return routes_.step(heading.gateway, heading.lane, not_to);
+  if (heading.lane.number != 0) {
+    if (const auto step = routes_.step(heading.gateway, heading.lane, not_to)) return step;
+  }
+  const auto cost = [this](DeviceId relay) { return cost_of(relay); };
+  return short_cut(packet, routes_.step(heading.gateway, heading.lane, not_to, cost), not_to);
+}
+
+// Records take the longest step, so that those of two neighbours go on side by side, unless that is slow.
+double Forwarder::cost_of(DeviceId relay) const {
+  const auto slow = forgiven_at_.find(relay);
+  Nanos delay = slow == forgiven_at_.end() ? 0 : (slow->second - context_.now) / kSlownessIsRemembered;
+  for (const Waiting& one : queue_) {
+    if (one.token != 0 && one.tried.back() == relay && one.packet.priority != Priority::bulk)
+      delay = std::max(delay, context_.now - one.handed - slow_hop() / 2);
+  }
+  return surroundings_.overlap(relay, relay) +
+         kCostOfASlowHop * static_cast<double>(std::max<Nanos>(delay, 0)) / static_cast<double>(slow_hop());
+}
+
+// Adverts are not answered, so many are lost, and their ways wander. They do know of falls, so they decide
+// wherever they lead back.
+std::optional<Step> Forwarder::short_cut(const Packet& packet, std::optional<Step> usual,
+                                         const Path& not_to) const {
+  const auto rise = [&](DeviceId neighbour) { return surroundings_.rise(neighbour, packet.heading.gateway); };
+  if (!context_.is_gateway(packet.heading.gateway) || (usual && rise(usual->to) > 0) ||
+      (!packet.behind.empty() && rise(packet.behind.back()) < 0))
+    return usual;
+  Path nearer;
+  for (const RadioPeer& peer : context_.peers()) {
+    if (rise(peer.device) < 0 && is_beaconing(peer.device, context_) && !contains(not_to, peer.device))
+      nearer.push_back(peer.device);
+  }
+  if (nearer.empty()) return usual;
+  return Step{std::ranges::min(nearer, {}, [this](DeviceId relay) { return cost_of(relay); })};
+}
+
+int Forwarder::hops_to(const Route& route) const {
+  const int surveyed = surroundings_.surveyed_hops(context_.self(), route.advert.gateway);
+  const bool is_likely =
+      surveyed > 0 && surveyed < kMostSurveyedHops && route.advert.hops <= 2 * surveyed + 1;
+  return is_likely ? surveyed : route.advert.hops;
 }
 
 void Forwarder::route(Waiting waiting) {
@@ -221,19 +266,22 @@ void Forwarder::route(Waiting waiting) {
   const bool here = heading.rule == Rule::inward ? heading.gateway == context_.self()
                     : away                       ? heading.onward == 0 || packet.behind.size() >= kMaxHopsAway
                                                  : heading.ahead.empty();
-  std::optional<Step> step = here ? std::nullopt : next_step(waiting);
+  if (here) return arrived_.push_back(std::move(packet));
+  std::optional<Step> step = next_step(waiting);
+  const bool is_only_busy =
+      std::ranges::any_of(waiting.tried, [&](DeviceId one) { return is_beaconing(one, context_); });
   // On crowded air neighbours fail that are only busy, and a failure would cost the batch its whole journey.
   if (!step && packet.priority == Priority::exposed && !waiting.tried.empty() && waiting.laps++ < kMostLaps &&
-      is_slow(packet.priority) &&
-      std::ranges::any_of(waiting.tried, [&](DeviceId one) { return is_heard(one); })) {
+      is_slow(packet.priority) && is_only_busy) {
     const Path tried = std::exchange(waiting.tried, {});
     step = next_step(waiting);
     if (!step) waiting.tried = tried;
   }
   // Just after a start, anywhere would be taken for the end of the tunnel.
-  if (here || (away && !step && waiting.tried.empty() && surroundings_.knows_places()))
+  if (away && !step && waiting.tried.empty() && surroundings_.knows_places())
     return arrived_.push_back(std::move(packet));
-  if (!step || !has_room(waiting)) return fail(packet, waiting.cause);
+  if (!step) return fail(packet, waiting.cause, is_only_busy);
+  if (!has_room(waiting)) return fail(packet, waiting.cause, true);
   if (is_paced(packet.priority) && packet.topic == Topic::request && !packet.behind.empty())
     packet.crowded =
         packet.crowded || queued(packet.priority, false) > kQueueBeforeMarking * context_.usual_bytes();
@@ -254,8 +302,11 @@ void Forwarder::route(Waiting waiting) {
   retry_at_ = context_.now;
 }
 
-void Forwarder::fail(const Packet& packet, Cause cause) {
-  if (packet.topic == Topic::request) send_for(cause, packet.reply(Topic::failure));
+void Forwarder::fail(const Packet& packet, Cause cause, bool is_only_busy) {
+  if (packet.topic != Topic::request) return;
+  Packet failure = packet.reply(Topic::failure);
+  failure.crowded = is_only_busy;
+  send_for(cause, std::move(failure));
 }
 
 bool Forwarder::holds(std::uint8_t serial) const {
@@ -283,9 +334,24 @@ void Forwarder::on_delivery(const Delivery& delivery) {
     const Nanos took = context_.now - ended.front().from;
     slow_until_.at(static_cast<std::size_t>(ended.front().packet.priority)) =
         context_.now + (took > slow_hop() ? 2 * took : 0);
-    return;
   }
-  routes_.note_failure(ended.front().tried.back());
+  const DeviceId to = ended.front().tried.back();
+  const Nanos delay = context_.now - ended.front().handed - slow_hop() / 2;
+  const bool was_slow = delay > 0 && ended.front().packet.priority == Priority::exposed;
+  delivery.delivered ? ended.clear() : routes_.note_failure(to);
+  if (was_slow) {
+    std::erase_if(forgiven_at_, [&](const auto& one) { return one.second <= context_.now; });
+    forgiven_at_[to] = context_.now + std::min(kSlownessIsRemembered * delay, kLongestWait);
+  }
+  // Those that wait behind it may do better by another.
+  for (auto next = queue_.begin(); was_slow && next != queue_.end();) {
+    const auto one = next++;
+    if (one->token != 0 || one->tried.back() != to || one->packet.heading.rule != Rule::inward ||
+        one->packet.priority != Priority::exposed)
+      continue;
+    one->tried.pop_back();
+    ended.splice(ended.end(), queue_, one);
+  }
   for (Waiting& one : ended) route(std::move(one));
 }
 
@@ -342,7 +408,10 @@ void Forwarder::hand_over(Queue::iterator first) {
     return;
   }
   ++last_token_;
-  for (Waiting* one : going) one->token = last_token_;
+  for (Waiting* one : going) {
+    one->token = last_token_;
+    one->handed = context_.now;
+  }
 }
 
 void Forwarder::run() {
@@ -373,7 +442,7 @@ void Forwarder::run() {
     }
     const Waiting expired = std::move(*one);
     queue_.erase(one);
-    fail(expired.packet, expired.cause);
+    fail(expired.packet, expired.cause, is_beaconing(expired.tried.back(), context_));
     retry_at_ = context_.now;
   }
   // Only packets that go inward push back, as those that go opposite ways would wait for each other.
