@@ -11,6 +11,7 @@ namespace {
 enum Kind : std::uint8_t { kAlarms, kList };
 constexpr std::size_t kDatagramBytes = 1000;
 constexpr std::size_t kDatagramsForAList = 4;
+constexpr Nanos kCostOfTelling = 2 * kSecond;
 
 /// Nearly all entries are ordinary, so only the others' signatures are checked.
 std::optional<Entry> urgent_entry(const Row& row, const ArchiveBatch& batch, const Roster& roster) {
@@ -99,8 +100,11 @@ void AlarmBoard::take(const ArchiveBatch& batch, const Roster& roster, const std
                              time_between(stamp.answer, present())},
                             now);
       if (!key) continue;
-      untold_.push_back(*key);
       ++arrived_;
+      HostTime& paid_at = paid_at_[entry->log.device];
+      if (paid_at - now >= kCostOfTelling * Nanos{kMaxOfOne}) continue;
+      paid_at = std::max(paid_at, now) + kCostOfTelling;
+      untold_.push_back(*key);
     }
   }
 }
@@ -159,6 +163,7 @@ std::vector<Bulletin> AlarmBoard::run(const std::vector<DeviceId>& in_touch, Hos
   if (now < list_at_) return bulletins;
   list_at_ = now + kListEvery;
   std::erase_if(alarms_, [&](const auto& each) { return now - each.second.arrived >= kKeptFor; });
+  std::erase_if(paid_at_, [&](const auto& each) { return each.second <= now; });
   if (!in_touch.empty()) add_lists(in_touch[random_.next() % in_touch.size()], bulletins);
   return bulletins;
 }

@@ -61,6 +61,7 @@ class AlarmBoard {
   Random random_;
   std::map<Key, Posted> alarms_;
   std::vector<Key> untold_;
+  std::map<DeviceId, HostTime> paid_at_;  ///< The alarms of a device that floods spread only by the lists.
   std::vector<Bulletin> replies_;
   std::uint64_t arrived_ = 0;
   HostTime list_at_;

@@ -94,6 +94,17 @@ TEST_F(AlarmBoardTest, StuckSensorsDisplaceOnlyThemselves) {
   EXPECT_EQ(at(0).back().device, 0);
 }
 
+TEST_F(AlarmBoardTest, AFloodIsNotToldToEveryGatewayAndHoldsUpNoOtherAlarm) {
+  std::size_t told = 0;
+  for (int time = 0; time < 100; ++time) {
+    raise(0, 1);
+    told += boards[0].run({1}, now).size();
+  }
+  EXPECT_LT(told, 20);
+  raise(0, 2);
+  EXPECT_EQ(boards[0].run({1}, now).size(), 1);
+}
+
 TEST_F(AlarmBoardTest, AlarmsAgeThroughARestart) {
   raise(0, 3);
   boards[1].restore(boards[0].save(now + 5 * kSecond, 100 * kSecond), now, 160 * kSecond);

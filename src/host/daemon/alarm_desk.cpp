@@ -24,7 +24,7 @@ void AlarmDesk::run() {
     board_.take(
         batch, *device_.roster(), [this] { return device_.answer(platform_.now()); }, now);
   for (const Bulletin& bulletin : std::exchange(output.bulletins, {})) board_.take(bulletin, now);
-  if (board_.arrived() != saved_ && saving_.expired()) save(now);
+  if (board_.arrived() != saved_ && now >= save_at_ && saving_.expired()) save(now);
   if (!board_.is_due(now)) return;
   const std::vector<Bulletin> bulletins = board_.run(device_.gateways_in_touch(), now);
   if (!bulletins.empty()) device_.send_bulletins(bulletins, platform_.now());
@@ -32,6 +32,7 @@ void AlarmDesk::run() {
 
 void AlarmDesk::save(HostTime now) {
   saved_ = board_.arrived();
+  save_at_ = now + 2 * kSecond;  // Stamps wait for the same disk.
   auto bytes = std::make_shared<const Bytes>(board_.save(now, read_clock(CLOCK_REALTIME)));
   saving_ = bytes;
   disk_.run([file = file_, bytes = std::move(bytes)] {

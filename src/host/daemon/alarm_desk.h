@@ -23,7 +23,8 @@ class AlarmDesk {
   Platform& platform_;
   DiskThread& disk_;
   AlarmBoard board_;
-  std::uint64_t saved_ = 0;            ///< How many had arrived by the last save.
+  std::uint64_t saved_ = 0;  ///< How many had arrived by the last save.
+  HostTime save_at_;
   std::weak_ptr<const Bytes> saving_;  ///< Alive until that is done.
 };
 
