@@ -51,7 +51,9 @@ void Airwaves::meet_vehicles(Nanos from, Nanos until) {
       contacts_[vehicle].push_back(other);
       contacts_[other].push_back(vehicle);
     };
-    for (const Nearby& near : scenario.layout.devices_in(reach)) meet(near.device);
+    std::vector<Nearby> fixed = scenario.layout.devices_in(reach);
+    std::ranges::sort(fixed, {}, &Nearby::distance_m);
+    for (const Nearby& near : fixed) meet(near.device);
     for (const DeviceNumber other : traffic.vehicles_in(reach)) {
       if (other < vehicle) meet(other);
     }

@@ -20,6 +20,7 @@ class Airwaves {
   [[nodiscard]] std::span<const Link> links_from(DeviceNumber device, Nanos at,
                                                  std::vector<Link>& scratch) const;
   /// For each device, all that its frames may reach at some instant of the epoch, and a few more.
+  /// A vehicle's first is the nearest fixed device.
   [[nodiscard]] const std::vector<std::vector<DeviceNumber>>& contacts() const { return contacts_; }
 
  private:

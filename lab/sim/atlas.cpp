@@ -16,7 +16,7 @@ DeviceNumber device_at(const Layout& layout, Place place) {
 /// Counts hops inside a region, backward from the seats whose lead is zero.
 void spread_lead(Border& border, const Atlas& atlas, const Contacts& contacts, Nanos least_hop) {
   const std::vector<DeviceNumber>& seats = atlas.regions[border.from].seats;
-  std::vector<std::uint32_t> open;
+  std::vector<std::uint32_t>& open = border.nearest_first;
   for (std::uint32_t seat = 0; seat < seats.size(); ++seat) {
     if (border.lead[seat] == 0) open.push_back(seat);
   }
@@ -80,8 +80,7 @@ Atlas draw_atlas(const std::vector<std::uint32_t>& fixed_regions, const Contacts
   atlas.regions.resize(*std::max_element(fixed_regions.begin(), fixed_regions.end()) + 1);
   for (DeviceNumber device = 0; device < contacts.size(); ++device) {
     DeviceNumber host = device;
-    if (host >= fixed_regions.size())
-      host = contacts[device].empty() ? 0 : contacts[device][(contacts[device].size() - 1) / 2];
+    if (host >= fixed_regions.size()) host = contacts[device].empty() ? 0 : contacts[device].front();
     const std::uint32_t region = fixed_regions[host < fixed_regions.size() ? host : 0];
     atlas.addresses.push_back({region, static_cast<std::uint32_t>(atlas.regions[region].seats.size())});
     atlas.regions[region].seats.push_back(device);

@@ -16,6 +16,7 @@ struct Border {
   std::uint32_t to = 0;
   /// For each seat of the region `from`, the least time from a step there to the start of such a frame.
   std::vector<Nanos> lead;
+  std::vector<std::uint32_t> nearest_first;  ///< The seats, by their lead.
 };
 
 /// A border's frames can lead to a frame into some region no sooner than `lag` after they start.

@@ -63,9 +63,10 @@ std::optional<Shift> Dispatcher::claim(std::uint32_t first, std::uint32_t end,
 void Dispatcher::post(const Crossing& letter) {
   const Address address = atlas_.addresses[letter.link.to];
   desks_[address.region].next = std::min(desks_[address.region].next, letter.start);
+  if (letter.link.far) return;
   for (const std::uint32_t border : atlas_.regions[address.region].borders) {
     Nanos& earliest = earliest_frames_[border];
-    earliest = std::min(earliest, letter.broadcast->first_effect + atlas_.borders[border].lead[address.seat]);
+    earliest = std::min(earliest, letter.broadcast->first_reply + atlas_.borders[border].lead[address.seat]);
   }
 }
 

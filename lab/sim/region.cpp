@@ -69,7 +69,7 @@ std::size_t Region::run(Nanos safe) {
         deliver(broadcast, link);
       } else {
         outbox_.push_back({now, link, broadcast});
-        safe = std::min(safe, broadcast->first_effect);
+        if (!link.far) safe = std::min(safe, broadcast->first_reply);
       }
     }
   }
@@ -79,11 +79,14 @@ std::size_t Region::run(Nanos safe) {
 Nanos Region::earliest_frame(const Border& border) const {
   Nanos earliest = kForever;
   const std::size_t seats = stations_.size();
-  for (std::size_t seat = 0; seat < seats; ++seat)
+  for (const std::uint32_t seat : border.nearest_first) {
+    if (turns_[1].at + border.lead[seat] >= earliest) break;
     earliest = std::min(earliest, turns_[seats + seat].at + border.lead[seat]);
+  }
   for (const Crossing& crossing : inbox_) {
+    if (crossing.link.far) continue;
     earliest = std::min(
-        earliest, crossing.broadcast->first_effect + border.lead[atlas_.addresses[crossing.link.to].seat]);
+        earliest, crossing.broadcast->first_reply + border.lead[atlas_.addresses[crossing.link.to].seat]);
   }
   return earliest;
 }

@@ -401,7 +401,9 @@ std::shared_ptr<const Broadcast> Station::transmit() {
   }
   const Nanos floor = world_.roster->rules().ratings.floor(frame.air_bytes());
   const Nanos least = frame.departure == Departure::queued ? world_.least_queued_hop : world_.least_hop;
-  sending_ = std::make_shared<Broadcast>(Broadcast{std::move(*departure), now_ + std::max(floor, least)});
+  const Nanos effect = now_ + std::max(floor, least);
+  sending_ =
+      std::make_shared<Broadcast>(Broadcast{std::move(*departure), effect, effect + world_.least_reaction});
   return sending_;
 }
 

@@ -34,12 +34,15 @@ struct Surroundings {
   Nanos least_hop = 0;
   /// The same for queued frames. It is no less.
   Nanos least_queued_hop = 0;
+  /// No radio starts a frame sooner than this after it is asked to.
+  Nanos least_reaction = 0;
 };
 
 /// A frame on the air, shared by its receivers.
 struct Broadcast {
   Sending departure;
   Nanos first_effect = 0;  ///< No receiver is handed it before this.
+  Nanos first_reply = 0;   ///< No frame that it causes starts before this.
   bool cut_short = false;  ///< Its sender lost power. Set between epochs.
 };
 

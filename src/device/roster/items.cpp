@@ -1,5 +1,7 @@
 #include "device/roster/items.h"
 
+#include <utility>
+
 namespace meshtime::roster_format {
 
 bool Items::next() {
@@ -10,10 +12,15 @@ bool Items::next() {
     return in_.ok();
   }
   device_ += static_cast<DeviceId>(in_.varint(kMaxDevices));
-  unpacked_.resize(static_cast<std::size_t>(in_.varint(unpacked_.size())));
-  const ByteView rest = in_.sized();
-  unpacked_.insert(unpacked_.end(), rest.begin(), rest.end());
-  value_ = unpacked_;
+  const auto shared = static_cast<std::size_t>(in_.varint(value_.size()));
+  const ByteView before = std::exchange(value_, in_.sized()).first(shared);
+  // Most of a survey's values share nothing, and need no copy.
+  if (shared > 0) {
+    before.data() == unpacked_.data() ? unpacked_.resize(shared)
+                                      : unpacked_.assign(before.begin(), before.end());
+    unpacked_.insert(unpacked_.end(), value_.begin(), value_.end());
+    value_ = unpacked_;
+  }
   if (value_.size() > kMaxValueBytes) in_.fail();
   return in_.ok();
 }
