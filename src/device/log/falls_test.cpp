@@ -131,6 +131,26 @@ TEST_P(Falls, EveryStampIsClearInAMinuteAndNoneIsCalledSoTooSoon) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Falls, testing::Range<std::uint64_t>(0, 40));
 
+TEST(CopyOnTheWay, IsNotTakenToBeFarWhereLostAdvertsMakeTheWayToAGatewayTurnBack) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    LogMesh mesh(50, seed, {0}, 4);
+    mesh.nodes[0].discards = true;
+    if (seed % 2 == 0) mesh.survey();
+    mesh.run(30 * kSecond);
+    mesh.loss = 0.7;
+    for (DeviceId turn = 0; turn < 60; ++turn) {
+      const DeviceId issuer = 30 + turn % 15;
+      const StampResult issued = mesh.await(mesh.stamp(issuer));
+      mesh.run(3 * kSecond);
+      const StampId id = parse_stamp_id(issued.id).value();
+      const std::vector<DeviceId> holders = mesh.holders_of(issued);
+      ASSERT_TRUE(!mesh.nodes[issuer].log->is_clear(id.log, id.seq) ||
+                  holders.back() - holders.front() >= kFall)
+          << seed << ": " << testing::PrintToString(holders);
+    }
+  }
+}
+
 class Heals : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(Heals, InATunnelJustLongerThanAFallEveryStampSpansOneAMinuteAfterTheLastCut) {
@@ -161,6 +181,35 @@ TEST_P(Heals, InATunnelJustLongerThanAFallEveryStampSpansOneAMinuteAfterTheLastC
     const std::vector<DeviceId> holders = mesh.holders_of(stamp);
     ASSERT_GE(holders.back() - holders.front(), DeviceId{kFall})
         << stamp.id << " is on " << testing::PrintToString(holders) << " of " << length;
+  }
+}
+
+TEST_P(Heals, SoDoesEveryStampOfAVehicleThatDrivesToAndFro) {
+  Random random(GetParam());
+  const auto vehicle = static_cast<DeviceId>(kFall + 2 + GetParam() % 8);
+  LogMesh mesh(vehicle + 1, GetParam(), {}, 0, {vehicle});
+  const int cut = 6 + static_cast<int>(random.below(12));
+  int place = static_cast<int>(random.below(cut));
+  bool is_cut = false;
+  const auto place_of = [&](DeviceId device) { return device == vehicle ? place : static_cast<int>(device); };
+  mesh.is_parted = [&](DeviceId a, DeviceId b) {
+    return std::abs(place_of(a) - place_of(b)) > 4 || (is_cut && (place_of(a) < cut) != (place_of(b) < cut));
+  };
+  mesh.range = kMaxDevices;
+  mesh.survey();
+  std::vector<StampResult> issued;
+  for (int turn = 0, step = 1; turn < 45; ++turn) {
+    is_cut = turn >= 10 && turn < 25;
+    if (turn < 10 || is_cut ? place + step >= cut : place + step >= static_cast<int>(vehicle)) step = -1;
+    if (place + step < 0) step = 1;
+    place += step;
+    if (turn < 35 && turn % 3 == 0) issued.push_back(mesh.await(mesh.stamp(vehicle)));
+    mesh.run(kClearWithin / 10);
+  }
+  for (const StampResult& stamp : issued) {
+    const std::vector<DeviceId> holders = mesh.holders_of(stamp);
+    ASSERT_GE(holders[holders.size() - 2] - holders.front(), DeviceId{kFall})
+        << stamp.id << " is on " << testing::PrintToString(holders);
   }
 }
 

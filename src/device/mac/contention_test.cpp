@@ -84,6 +84,40 @@ TEST(Contention, ACrowdsNoticesLeaveTheAirToItsStamps) {
   EXPECT_LT(48 * Neighbourhood(1, 47, Demand::stamps).air_taken(notices), 0.1);
 }
 
+TEST(Contention, AStrainedCrowdGivesMostOfItsAirToTheTimeAndTakesItBackAtOnce) {
+  for (const std::int64_t channels : {4, 6, 8}) {
+    Neighbourhood crowd(channels, 24, Demand::time);
+    const double unstrained = crowd.contention.parts(Share::stamps);
+    ASSERT_TRUE(crowd.contention.review(crowd.table, crowd.now));
+    EXPECT_GT(crowd.contention.parts(Share::stamps), 12 * crowd.contention.parts(Share::news));
+    for (DeviceId device = 1; device <= 24; ++device)
+      crowd.hear(device, device == 1 ? Demand::time : Demand::stamps);
+    EXPECT_LT(crowd.contention.parts(Share::stamps), unstrained / 4);
+  }
+}
+
+TEST(Contention, BeaconsThatAreDrownedTakeTheirChannelBackButOneSilentLiarTakesNothing) {
+  for (const std::int64_t channels : {1, 2}) {
+    Neighbourhood tunnel(channels, 8, Demand::stamps);
+    for (Station& station : tunnel.table.all()) station.partner = true;
+    const auto parts_while = [&](auto is_heard) {
+      for (DeviceId round = 0; round < 100; ++round) {
+        for (DeviceId device = 1; device <= 8; ++device) {
+          if (is_heard(device, round)) tunnel.hear(device, Demand::stamps);
+        }
+        tunnel.contention.review(tunnel.table, tunnel.now + kMillisecond);
+        tunnel.now = tunnel.now + tunnel.context.pace.period;
+      }
+      return tunnel.contention.parts(Share::stamps);
+    };
+    const double usual = parts_while([](DeviceId /*device*/, DeviceId /*round*/) { return true; });
+    EXPECT_GT(parts_while([](DeviceId device, DeviceId round) { return (device + round) % 2 == 0; }),
+              4 * usual);
+    EXPECT_LE(parts_while([](DeviceId device, DeviceId round) { return device > 1 || round % 10 == 0; }),
+              usual);
+  }
+}
+
 TEST(Contention, HealthHasAsMuchAirAsStampsHoweverManyOfThoseWait) {
   const Share health = share_of(Priority::health, MessageKind::record);
   for (const std::int64_t channels : {1, 2, 4, 16}) {

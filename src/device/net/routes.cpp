@@ -11,7 +11,8 @@ constexpr Nanos kForgetAfter = 3 * kHealthPeriod + 8 * kSecond;
 // A sound gateway begins three rounds in 100 s at most, and one more at each start.
 constexpr Nanos kCostOfRound = kHealthPeriod / 2;
 constexpr Nanos kRoundCredit = 4 * kCostOfRound;
-constexpr int kMostTellings = 5;  // Of an advert, until a device further out is heard to pass it on.
+constexpr int kMostTellings = 5;       // Of an advert, until a device further out is heard to pass it on.
+constexpr int kMostFirstTellings = 8;  // No other device can stand in for the gateway.
 constexpr int kMostCorrections = 3;
 /// At a start new neighbours come one after another, and share a telling.
 constexpr Nanos kTellAgainWithin = 3 * kSecond;
@@ -39,6 +40,8 @@ Route* Routes::begin_round(DeviceId sender, const Advert& advert) {
   Route fresh{.advert = advert, .heard = context_.now, .neighbours = {{sender, advert.hops, advert.parents}}};
   ++fresh.advert.hops;
   const Route* replaced = find(advert.gateway);
+  fresh.retracts =
+      replaced != nullptr && !replaced->withheld && replaced->advert.archiving && !advert.archiving;
   fresh.paid_at = std::max(context_.now, replaced != nullptr ? replaced->paid_at : Uptime{}) + kCostOfRound;
   if (fresh.paid_at - context_.now > kRoundCredit) return nullptr;
   if (replaced == nullptr && routes_.size() >= kMaxRoutes) {
@@ -101,7 +104,7 @@ void Routes::originate(const Advert& advert) {
   std::erase_if(routes_, [&](const Route& route) { return route.advert.gateway == advert.gateway; });
   routes_.push_back(
       {.advert = advert, .key = context_.public_key(), .heard = context_.now, .began = context_.now});
-  routes_.back().passing_on.reset(advert.turn() / 3, 3, context_.now, context_.random);
+  routes_.back().passing_on.reset(advert.turn() / 3, kMostFirstTellings, context_.now, context_.random);
 }
 
 void Routes::follow_roster() {
@@ -114,7 +117,8 @@ void Routes::run() {
     if (!is_due && !route.withheld) continue;
     const auto better = std::count_if(routes_.begin(), routes_.end(),
                                       [&](const Route& other) { return is_better(other, route); });
-    route.withheld = static_cast<std::size_t>(better) >= kPassedOn && route.advert.hops > 0;
+    route.withheld =
+        static_cast<std::size_t>(better) >= kPassedOn && route.advert.hops > 0 && !route.retracts;
     // Nearer gateways have been lost, and those further out must not wait for this one's next round.
     if (!is_due && !route.withheld && context_.now - route.heard < kOverdueAfter) pass_on(route);
     if (!is_due || route.withheld) continue;
