@@ -74,12 +74,13 @@ class RunGoals {
     add("time bytes of a device", "/s", "time_bytes_per_s", {kBytesPerFrame * frames});
     if (index_.setup().mode == "run") {
       double memory_mb = kNotKnown;
+      double gateway_mb = kNotKnown;  // It also has an archive open.
       for (const ProcessCost& process : index_.outcome().processes) {
-        // A gateway also has an archive open.
-        if (!index_.setup().sites.at(process.device).gateway)
-          memory_mb = std::fmax(memory_mb, static_cast<double>(process.private_bytes) / 1e6);
+        double& most = index_.setup().sites.at(process.device).gateway ? gateway_mb : memory_mb;
+        most = std::fmax(most, static_cast<double>(process.private_bytes) / 1e6);
       }
       add("private memory of a process, but for gateways", "MB", memory_mb, {8});
+      if (!std::isnan(gateway_mb)) add("private memory of a gateway's process", "MB", gateway_mb, {100});
       add("CPU of the median process", "%", "cpu_p50_percent", standard_.cpu_percent);
     }
     if (index_.setup().batteries) {
