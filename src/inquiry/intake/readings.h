@@ -1,0 +1,42 @@
+// What an archive's list of sources says was read, and was not.
+#pragma once
+
+#include "inquiry/archive.h"
+
+namespace meshtime::inquiry {
+
+/// Every device that is a gateway, or ever was.
+std::vector<DeviceId> gateways_of(const Roster& roster);
+/// Whether any was a gateway's archive or a running device, to which entries come in any order.
+bool is_of_a_running_mine(const std::vector<Provenance>& sources);
+
+/// A gateway notes in its archive that it is still adding to it, so that an old copy can be told from a quiet
+/// one.
+void note_reached(const Archive& archive, DeviceId gateway, MeshTime now);
+/// A mirror's note of the same, for each gateway that it has read. It drops all others. Throws if it cannot.
+void note_reached(const Archive& archive, const std::map<DeviceId, MeshTime>& times);
+/// Whether it holds less than a gateway has noted that it did.
+[[nodiscard]] bool is_short(const Archive& archive);
+/// As much of those notes as the archive's logs bear out.
+std::map<DeviceId, MeshTime> reach_of(const Archive& archive);
+/// Lines that say that a gateway was read, though no further than a note shows.
+std::vector<Provenance> lines_of_gateway(DeviceId gateway);
+/// What `reach_of` gives, and any more that the notes say, as lines for a list of
+/// sources.
+std::vector<Provenance> lines_of_reach(const Archive& archive);
+/// Lines to add to an archive's own when it has lost something. Its gateways then have to be read again.
+std::vector<Provenance> lines_of_loss(const std::vector<Provenance>& sources, const std::string& what);
+
+/// What is known to be wrong with its files, and cannot be laid at any one device.
+std::vector<Finding> findings_on_files(const Archive& archive);
+/// Each gateway that was not read, or not as far as the rest, and each reading that failed and was not made
+/// again.
+std::vector<Finding> findings_on_sources(const Archive& archive,
+                                         const std::optional<Interval<MeshTime>>& stamping);
+
+/// Those that no later reading of the same source has made good.
+std::vector<Provenance> failed_readings(const std::vector<Provenance>& sources);
+/// It says how far a gateway was read.
+bool tells_of_reach(const Provenance& source);
+
+}  // namespace meshtime::inquiry
