@@ -213,6 +213,37 @@ TEST_P(Heals, SoDoesEveryStampOfAVehicleThatDrivesToAndFro) {
   }
 }
 
+TEST_P(Heals, SoDoesEveryStampFromASideHeading) {
+  Random random(GetParam());
+  const int length = kFall + 2 + static_cast<int>(GetParam() % 8);
+  const int junction = 6 + static_cast<int>(random.below(length - 12));
+  const int reach = 3 + static_cast<int>(random.below(2));
+  LogMesh mesh(static_cast<DeviceId>(length + 4), GetParam(), {}, 0);
+  const auto along = [&](DeviceId one) {
+    return static_cast<int>(one) < length ? static_cast<int>(one) : junction;
+  };
+  const auto aside = [&](DeviceId one) { return std::max(static_cast<int>(one) + 1 - length, 0); };
+  const auto apart = [&](DeviceId a, DeviceId b) {
+    return std::abs(along(a) - along(b)) + std::abs(aside(a) - aside(b));
+  };
+  mesh.is_parted = [&](DeviceId a, DeviceId b) { return apart(a, b) > reach; };
+  mesh.range = kMaxDevices;
+  mesh.survey();
+  mesh.run(30 * kSecond);
+  std::vector<StampResult> issued;
+  for (const LogMesh::Node& node : mesh.nodes) issued.push_back(mesh.await(mesh.stamp(node.device)));
+  mesh.run(kClearWithin);
+  for (const StampResult& stamp : issued) {
+    const std::vector<DeviceId> holders = mesh.holders_of(stamp);
+    int span = 0;
+    for (const DeviceId one : holders) {
+      for (const DeviceId other : holders) span = std::max(span, apart(one, other));
+    }
+    ASSERT_GE(span, kFall) << stamp.id << " is on " << testing::PrintToString(holders) << " of " << length
+                           << " at " << junction;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Heals, testing::Range<std::uint64_t>(0, 32));
 
 /// The parameter is one of the mines with no gateway and with branches.

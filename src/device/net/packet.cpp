@@ -48,7 +48,7 @@ void write_packet(Writer& out, const Packet& packet, bool last) {
   if (request && packet.priority == Priority::exposed)
     out.natural(std::min(packet.age, kOldestAge) / kSecond);
   if (packet.has_warrant()) out.sized(packet.warrant);
-  if (heading.rule == Heading::Rule::along) write_devices(out, heading.ahead);
+  if (heading.rule != Heading::Rule::inward) write_devices(out, heading.ahead);
   if (request) write_devices(out, packet.behind);
   last ? out.raw(packet.body) : out.sized(packet.body);
 }
@@ -90,7 +90,7 @@ Packet read_packet(Reader& in) {
     const ByteView warrant = in.raw(in.varint(kMaxWarrantBytes));
     packet.warrant.assign(warrant.begin(), warrant.end());
   }
-  if (heading.rule == Heading::Rule::along) heading.ahead = read_devices(in, kMaxPath);
+  if (heading.rule != Heading::Rule::inward) heading.ahead = read_devices(in, kMaxPath);
   if (request) packet.behind = read_devices(in, kMaxPath - 1);
   const ByteView body = (first & kHasLength) != 0 ? in.sized() : in.raw(in.rest().size());
   packet.body.assign(body.begin(), body.end());

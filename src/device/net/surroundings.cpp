@@ -54,9 +54,9 @@ bool Surroundings::has_just_lost_one() const {
 }
 
 bool Surroundings::knows_places() const {
-  const auto told = [](const Known& known) { return known.hears.has_value(); };
-  return listened() >= 4 * kTellWithin &&
-         (vehicle_ || listened() >= 20 * kTellWithin || std::ranges::all_of(known_, told));
+  const auto untold = std::ranges::count_if(known_, [](const Known& known) { return !known.hears; });
+  // One may be a liar, and never tell.
+  return listened() >= (vehicle_ || untold == 0 ? 4 : untold == 1 ? 8 : 20) * kTellWithin;
 }
 
 const Surroundings::Known* Surroundings::find(DeviceId device) const {

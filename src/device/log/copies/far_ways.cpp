@@ -39,7 +39,8 @@ bool FarWays::are_mates(const Copy& one, const Copy& other) const {
   if (!one.stopped_short() || !other.stopped_short()) return false;
   const std::size_t whole = whole_distance();
   const std::size_t reach = 2 * whole - std::min(one.short_by + other.short_by, 2 * whole);
-  if (!surroundings_.branches()) return !moves() && reach >= whole && lead_apart(one.way, other.way);
+  // Among loops the two sides may meet, and a vehicle has moved between them, so their distances do not add.
+  if (!surroundings_.branches() && !moves()) return reach >= whole && lead_apart(one.way, other.way);
   const auto hops = static_cast<std::size_t>(surroundings_.surveyed_hops(one.device, other.device));
   // All hops but the last are as long as those of the two ways.
   return hops > 0 && (hops - 1) * reach / (one.way.size() + other.way.size()) + 1 >= kDistance;
@@ -120,6 +121,12 @@ FarWays::Shares FarWays::share_out(const LogState& state, const RangeSet& places
 }
 
 std::optional<FarWays::Way> FarWays::to_explore(int turn) {
+  // From a side heading, both ends of a drive lie the same way, and relays prefer the further.
+  if (turn % 4 == 1 && surroundings_.branches() && !ends_.empty()) {
+    const DeviceId furthest = ends_[0].at.device;
+    const net::Path way = net::way_far_from(context_.roster(), context_.self(), furthest);
+    if (!way.empty() && way.size() < kDistance / 2) return Way{way[0], 0, furthest};
+  }
   const auto detour = static_cast<std::uint8_t>(turn % 4 < 2 ? 0 : context_.random.below(net::Lane::kCount));
   std::optional<DeviceId> first_hop =
       avoided_ && !opposite(*avoided_) ? dead_end_behind(*avoided_) : std::nullopt;
@@ -135,15 +142,19 @@ std::size_t FarWays::span() const {
 
 bool FarWays::is_nearly_enough() const { return (moves() ? widest_ : span()) + 2 * kHop > whole_distance(); }
 
-// No list names a vehicle, so its first relay cannot tell which way is onward.
 net::Path FarWays::start_of(Way way) const {
+  net::Path surveyed =
+      way.far_from ? net::way_far_from(context_.roster(), way.first_hop, *way.far_from) : net::Path();
+  surveyed.insert(surveyed.begin(), way.first_hop);
+  if (way.far_from || !moves()) return surveyed;
+  // No list names a vehicle, so its first relay cannot tell which way is onward.
   const auto nearness = [&](DeviceId device) {
     return std::ranges::count_if(context_.peers(), [&](const RadioPeer& peer) {
       return peer.device == device || net::contains(surroundings_.heard_by(peer.device), device);
     });
   };
   const std::span<const DeviceId> next = surroundings_.heard_by(way.first_hop);
-  if (!moves() || next.empty() || way.detour % 2 != 0) return {way.first_hop};
+  if (next.empty() || way.detour % 2 != 0) return {way.first_hop};
   const DeviceId second = std::ranges::min(next, {}, nearness);
   return nearness(second) == 1 ? net::Path{way.first_hop, second} : net::Path{way.first_hop};
 }
@@ -174,7 +185,8 @@ void FarWays::add(End end) {
   for (End& next : std::exchange(ends_, {})) {
     const auto is_beside = [&](const End& one) { return !are_opposite(one, next); };
     const auto is_same = [&](const End& one) { return one.at.device == next.at.device && is_beside(one); };
-    if (std::ranges::count_if(ends_, is_beside) < kEndsOfASide && std::ranges::none_of(ends_, is_same))
+    if (std::ranges::count_if(ends_, is_beside) < kEndsOfASide + (next.way.far_from ? 2 : 0) &&
+        std::ranges::none_of(ends_, is_same))
       ends_.push_back(std::move(next));
   }
 }
@@ -185,11 +197,16 @@ void FarWays::choose() {
   if (ends_.empty()) return;
   chosen_.push_back(ends_[0]);
   enough_ = ends_[0].at.short_by == 0;
+  int most_apart = 0;
   for (auto one = ends_.begin(); one != ends_.end(); ++one) {
     for (auto other = one + 1; other != ends_.end() && !enough_; ++other) {
       enough_ = are_mates(one->at, other->at);
-      if (enough_ || (chosen_.size() == 1 && one == ends_.begin() && are_opposite(*one, *other)))
-        chosen_ = {*one, *other};
+      const int apart = surroundings_.branches()
+                            ? surroundings_.surveyed_hops(one->at.device, other->at.device) - 1
+                        : are_opposite(*one, *other) ? 1
+                                                     : 0;
+      if (enough_ || apart > most_apart) chosen_ = {*one, *other};
+      most_apart = std::max(most_apart, apart);
     }
   }
   widest_ = std::max(widest_, span());

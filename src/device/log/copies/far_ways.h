@@ -16,6 +16,7 @@ class FarWays {
   struct Way {
     DeviceId first_hop = 0;
     std::uint8_t detour = 0;
+    std::optional<DeviceId> far_from;  ///< It follows the survey to the end that is furthest from this one.
 
     friend bool operator==(Way, Way) = default;
   };

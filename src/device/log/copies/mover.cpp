@@ -82,10 +82,11 @@ void Mover::wake(const LogId& log) {
 }
 
 void Mover::wake() {
+  const bool is_new = archives_.steady_for() == 0;
   for (const auto& [log, state] : store_.own_logs()) {
     Gates& gates = indebted_[log];
     if (!gates.alarms_sent.empty())
-      gates.alarms_sent = gates.alarms_sent & replicator_.in_flight(log, Way::inward);
+      gates.alarms_sent = is_new ? RangeSet() : gates.alarms_sent & replicator_.in_flight(log, Way::inward);
   }
   look_at_ = context_.now;
 }
