@@ -1,4 +1,5 @@
 // Every fixed device that seems to be in range, whether or not it is a partner. Anybody can make these up.
+// A vehicle counts other vehicles too.
 #pragma once
 
 #include <algorithm>
@@ -19,12 +20,13 @@ class Crowd {
   };
 
   /// It is dense from when more than `most` are heard, until a quarter fewer are.
-  explicit Crowd(std::size_t most) : most_(most) {}
+  explicit Crowd(std::size_t most, bool moves = false)
+      : most_(most), remembered_(moves ? kOnTheMove : kRemembered) {}
 
   void hear(const Voice& voice) {
     std::erase_if(voices_, [&](const Voice& each) {
       return each.device == voice.device || voice.heard < each.heard ||
-             voice.heard - each.heard > kRemembered;
+             voice.heard - each.heard > remembered_;
     });
     if (voices_.size() == kMaxVoices) voices_.erase(voices_.begin());
     voices_.push_back(voice);
@@ -48,7 +50,10 @@ class Crowd {
   static constexpr std::size_t kMaxVoices = 96;
   static constexpr Nanos kRemembered = 3'600 * kSecond;  // A sleeper hears the others only in its scans.
 
+  static constexpr Nanos kOnTheMove = 15 * kSecond;
+
   std::size_t most_;
+  Nanos remembered_;
   std::vector<Voice> voices_;  ///< The latest last.
   bool dense_ = false;
 };

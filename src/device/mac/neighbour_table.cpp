@@ -108,7 +108,7 @@ bool NeighbourTable::is_expected(const Station& station, Uptime now) const {
   if (!station.rhythm.known() ||
       now - station.rhythm.observed() > (station.partner ? kExpectedRounds : kStrangerRounds) * period)
     return false;
-  return !station.vehicle || station.proven(kVehicleRounds * period, now) ||
+  return !station.vehicle || station.proven(kVehicleRounds * period * 3 / 2, now) ||
          now - station.greeted_us < kVehicleRounds * period;
 }
 

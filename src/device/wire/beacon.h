@@ -49,6 +49,7 @@ struct Echo {
 
   bool is_short = false;
   bool pressing = false;  ///< If the turn has no room for it, that is worth a sequel.
+  bool listens = false;   ///< It hears a sequel that the turn does not announce, as a vehicle does.
   SharedKey key{};
   /// The latest of the sender's beacons that `device` is known to have opened, or 0.
   std::uint64_t holds = 0;

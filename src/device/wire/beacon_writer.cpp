@@ -332,6 +332,8 @@ std::size_t bytes_with_macs(std::size_t bits, std::span<const Echo> echoes) {
   return bytes;
 }
 
+bool must_be_woken(const Echo& echo) { return echo.pressing && !echo.listens; }
+
 bool shed_a_claim(Beacon& beacon) {
   if (std::exchange(beacon.claim.truth, std::nullopt)) return true;
   auto& former = beacon.claim.former;
@@ -429,7 +431,8 @@ Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
     echoes = widens || hopeless ? std::span(beacon.echoes) : echoes.first(echoes.size() - 1);
     if (const Held now_held = held_for(served()); now_held.size() != held.size())
       content = content_of(beacon, claim, held = now_held, format_, scheme);
-    beacon.timing.encores = beacon.timing.encores || served().size() > echoes.size();
+    beacon.timing.encores =
+        beacon.timing.encores || std::ranges::any_of(served().subspan(echoes.size()), must_be_woken);
     out = outline_of(beacon, echoes, echoes.size() < kFewestEchoes, at, format_);
     if (hopeless) break;
   }
@@ -437,6 +440,10 @@ Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
     bare_bytes_ = content.size() / 8 - std::min(content.size() / 8, beacon.payload.size());
   beacon.echoes.resize(served().size());
   in_frame_ = echoes.size();
+  const auto sleeps_through = [&](const Echo& echo) { return !echo.listens && !beacon.timing.encores; };
+  beacon.echoes.erase(
+      std::remove_if(beacon.echoes.begin() + std::ssize(echoes), beacon.echoes.end(), sleeps_through),
+      beacon.echoes.end());
   Draft draft{beacon.claim.device,          beacon.attempt, out.size(), {},
               covered_by_macs(claim, held), beacon.echoes,  in_frame_};
   if (!beacon.echoes.empty()) out.append(content);
