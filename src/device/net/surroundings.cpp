@@ -86,6 +86,11 @@ void Surroundings::refresh() {
       met_ = std::max(
           met_, !vehicle_ && std::ranges::none_of(known_, hears_it) ? Meeting::stranger : Meeting::restarted);
       known_.push_back({.device = peer.device, .in_reach = now, .boot = peer.boot});
+      // Vehicles that asked for lists would keep every device on a busy road telling.
+      if (Path links =
+              vehicle_ && !context_.is_vehicle(peer.device) ? context_.roster().links(peer.device) : Path();
+          !links.empty())
+        known_.back().hears = std::move(links);
       changed = true;
     }
   }

@@ -81,8 +81,8 @@ void FarHolders::conclude(Way way, const std::optional<Copy>& end, const std::fu
   ways_.learn(way, end);
   // Where the ends are changing, a better one may be near.
   if (ways_.span() != before && ways_.is_nearly_enough() && !moves())
-    explored_ =
-        ways_.span() > before + net::Surroundings::kLongestHop ? 0 : std::min(explored_, kEagerTurns / 2);
+    explored_ = std::min(explored_, kEagerTurns / 2);
+  if (ways_.span() > before + net::Surroundings::kLongestHop && !moves()) explored_ = 0;
   if (done) done();
   on_ended_();
 }
@@ -93,6 +93,11 @@ Nanos FarHolders::queued() const {
 }
 
 Uptime FarHolders::explore(const LogId& log, bool pressing) {
+  // After a start or a freeze, anything may have changed.
+  if (!surroundings_.knows_places()) {
+    explored_ = 0;
+    return context_.now + kExploringSlowsBy;
+  }
   const auto next = [&] {
     if (context_.on_battery() && progress_.silence(context_.now) > 0 &&
         context_.now < explored_at_ + kExploreEveryOnMains)
@@ -105,8 +110,7 @@ Uptime FarHolders::explore(const LogId& log, bool pressing) {
                                : std::min(rest, kExploreEveryOnMains));
   };
   if (context_.now < next()) return next();
-  if (const std::optional<Way> way =
-          surroundings_.knows_places() ? ways_.to_explore(explored_) : std::nullopt)
+  if (const std::optional<Way> way = ways_.to_explore(explored_))
     send_along({.priority = Priority::health, .log = log}, *way, {});
   explored_ += explored_ < 4 * kEagerTurns ? 1 : 1 - kEagerTurns;
   explored_at_ = context_.now;

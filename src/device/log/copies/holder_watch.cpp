@@ -314,6 +314,7 @@ void HolderWatch::run() {
         context_.now < contact.not_before || !can_reach(key, contact) ||
         (contact.page && restorer_.is_behind(key.second)))
       continue;
+    if (sparing && key.first == kNear && replicator_.is_crowded()) continue;
     if (sparing && !holds_any(key)) {
       if (context_.now < stranger_at_) continue;
       stranger_at_ = context_.now + kVehicleRest;

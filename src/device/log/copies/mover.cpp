@@ -85,8 +85,8 @@ void Mover::wake() {
   const bool is_new = archives_.steady_for() == 0;
   for (const auto& [log, state] : store_.own_logs()) {
     Gates& gates = indebted_[log];
-    if (!gates.alarms_sent.empty())
-      gates.alarms_sent = is_new ? RangeSet() : gates.alarms_sent & replicator_.in_flight(log, Way::inward);
+    if (!gates.alarms.sent.empty())
+      gates.alarms.sent = is_new ? RangeSet() : gates.alarms.sent & replicator_.in_flight(log, Way::inward);
   }
   look_at_ = context_.now;
 }
@@ -126,52 +126,57 @@ void Mover::run() {
   }
 }
 
+void Mover::Alarms::review(const RangeSet& undelivered, Uptime now) {
+  sent = sent & undelivered;
+  if (undelivered.empty()) turn = 0;
+  if (again_at.due(now) && !std::exchange(sent, {}).empty()) ++turn;
+  if (sent.empty()) again_at.clear();
+}
+
 bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agenda& agenda) {
-  const LogState& state = store_.state(log);
-  const bool own = log.device == context_.self();
   const LogStanding stands = standing_of(log);
-  Debts owed = debts(stands);
-  gates.alarms_sent = gates.alarms_sent & state.urgent;
-  if (state.urgent.empty()) gates.alarm_turn = 0;
-  if (gates.alarms_again_at.due(context_.now) && !std::exchange(gates.alarms_sent, {}).empty())
-    ++gates.alarm_turn;
-  if (gates.alarms_sent.empty()) gates.alarms_again_at.clear();
-  look_at_.no_later_than(gates.alarms_again_at);
+  gates.alarms.review(stands.state.urgent, context_.now);
+  look_at_.no_later_than(gates.alarms.again_at);
   bool any = !stands.hemmed_in.empty();
-  const bool pressing = !(stands.hemmed_in - stands.archived).empty();
-  if (any && (around.spare || (pressing && !around.gateway_flows)))
-    look_at_.no_later_than(far_.explore(log, pressing && !around.gateway_flows));
-  // A neighbour's new list can open a way.
-  if (any) look_at_.no_later_than(context_.now + 3 * kLookForAWayEvery);
+  if (any) {
+    const bool pressing = !around.gateway_flows && !(stands.hemmed_in - stands.archived).empty();
+    if (around.spare || pressing) look_at_.no_later_than(far_.explore(log, pressing));
+    // A neighbour's new list can open a way.
+    look_at_.no_later_than(context_.now + 3 * kLookForAWayEvery);
+  }
+  Debts owed = debts(stands);
   for (std::size_t i = 0; i < kCopyRuleCount; ++i) {
-    const CopyRule& rule = kCopyRules[i];
-    const bool upload = rule.to != To::far_holder;
-    RangeSet& places = owed[i];
-    if (places.empty() || (upload && own && !watch_.has_heard_a_gateway())) continue;
-    if (rule.to == To::second_archive && archives_.second_for(state, places) == nullptr) continue;
-    any = true;
-    if (!around.spare) look_at_.no_later_than(context_.now + kLookForAWayEvery);
-    places = places - (rule.priority == Priority::alarms
-                           ? gates.alarms_sent
-                           : replicator_.in_flight(log, upload ? Way::inward : Way::away));
-    places = ripe(log, places, own || !upload ? rule.gathering(around) : Gathering{}, gates.by_rule[i]);
-    if (places.empty()) continue;
-    // An heir first learns whether the archives have its entries, as they mostly do.
-    if (!upload && !own && around.gateway_flows && !watch_.takes_at(log, false).is_set()) {
-      look_at_.no_later_than(context_.now + kLookForAWayEvery);
+    const To to = kCopyRules[i].to;
+    if (owed[i].empty() || (to != To::far_holder && stands.own && !watch_.has_heard_a_gateway()) ||
+        (to == To::second_archive && archives_.second_for(stands.state, owed[i]) == nullptr))
       continue;
-    }
-    // No answer of an archive's could make this start's exposed entries less pressing.
-    const Deadline from =
-        upload ? watch_.takes_at(log, rule.priority < (is_current(log) ? Priority::bulk : Priority::exposed))
-               : Uptime{};
-    if (!from.due(context_.now)) {
-      look_at_.no_later_than(from);
-    } else if (!agenda[i] || (is_current(log) && !is_current(agenda[i]->log))) {
-      agenda[i] = {log, upload ? first_in_line(places, state.end) : places};
-    }
+    any = true;
+    RangeSet places = due(log, i, std::move(owed[i]), gates, around);
+    if (!places.empty() && (!agenda[i] || (is_current(log) && !is_current(agenda[i]->log))))
+      agenda[i] = {log, std::move(places)};
   }
   return any;
+}
+
+RangeSet Mover::due(const LogId& log, std::size_t index, RangeSet places, Gates& gates,
+                    const Terrain& around) {
+  const CopyRule& rule = kCopyRules[index];
+  const bool own = log.device == context_.self();
+  const bool upload = rule.to != To::far_holder;
+  if (!around.spare || !own) look_at_.no_later_than(context_.now + kLookForAWayEvery);
+  places = places - (rule.priority == Priority::alarms
+                         ? gates.alarms.sent
+                         : replicator_.in_flight(log, upload ? Way::inward : Way::away));
+  places = ripe(log, places, own || !upload ? rule.gathering(around) : Gathering{}, gates.by_rule[index]);
+  // An heir first learns whether the archives have its entries, as they mostly do.
+  if (!upload)
+    return own || !around.gateway_flows || watch_.takes_at(log, false).is_set() ? places : RangeSet();
+  // No answer of an archive's could make this start's exposed entries less pressing.
+  const Deadline from =
+      watch_.takes_at(log, rule.priority < (is_current(log) ? Priority::bulk : Priority::exposed));
+  if (places.empty() || from.due(context_.now)) return first_in_line(places, store_.state(log).end);
+  look_at_.no_later_than(from);
+  return {};
 }
 
 RangeSet Mover::ripe(const LogId& log, const RangeSet& places, Gathering gathering, Gate& gate) {
@@ -253,11 +258,11 @@ void Mover::pay_alarm(const CopyRule& rule, const Debt& debt) {
   if (bytes == 0) return;
   Gates& gates = indebted_[debt.log];
   const Nanos wait = archives_.send_alarm(
-      job_for(rule, debt, bytes), gates.alarm_turn,
+      job_for(rule, debt, bytes), gates.alarms.turn,
       [this, log = debt.log](const Archives::Result& result) { on_upload(log, result); });
   const Nanos age = context_.now - birth_of(debt.log, debt.places.end() - 1);
-  gates.alarms_sent = gates.alarms_sent | debt.places;
-  gates.alarms_again_at.no_later_than(context_.now +
+  gates.alarms.sent = gates.alarms.sent | debt.places;
+  gates.alarms.again_at.no_later_than(context_.now +
                                       std::max(wait, std::min(age / kAgeForAnAlarmsRest, kGatewaysChance)));
   look_at_.no_later_than(context_.now + Replicator::kReadWithin);
 }

@@ -55,12 +55,17 @@ class Mover {
     Seq open_before = 0;
     Uptime shut_until;
   };
+  /// Alarms wait for no failure, and rest after none. Those that were `sent` go again, by the next way.
+  struct Alarms {
+    RangeSet sent;
+    Deadline again_at;
+    unsigned turn = 0;
+
+    void review(const RangeSet& undelivered, Uptime now);
+  };
   struct Gates {
     std::array<Gate, kCopyRuleCount> by_rule;
-    /// Alarms wait for no failure, and rest after none. These go again at that time, by the next way.
-    RangeSet alarms_sent;
-    Deadline alarms_again_at;
-    unsigned alarm_turn = 0;
+    Alarms alarms;
   };
   struct Debt {
     LogId log;
@@ -78,6 +83,8 @@ class Mover {
   [[nodiscard]] Uptime birth_of(const LogId& log, Seq seq) const;
   /// Adds what is due of a log. False if nothing is owed, now or later.
   bool consider(const LogId& log, Gates& gates, const Terrain& around, Agenda& agenda);
+  /// Those of the places that a rule may send now.
+  RangeSet due(const LogId& log, std::size_t index, RangeSet places, Gates& gates, const Terrain& around);
   /// Those of the places that have gathered for long enough.
   RangeSet ripe(const LogId& log, const RangeSet& places, Gathering gathering, Gate& gate);
   /// The size of the batch that may go now, or 0.
