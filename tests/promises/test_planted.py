@@ -4,7 +4,7 @@ import unittest
 from hashlib import sha256
 
 import verdicts
-from plan import FALL, draw_plan
+from plan import FALL, LOST_DISKS, TWISTS, draw_plan
 from rows import SECOND, SYNCHRONIZED, Answer, Told
 from seen import Event, Failure, Fall, Issue, Seen, Struck
 
@@ -14,6 +14,22 @@ FIRST, SECOND_EVENT, END = 100 * SECOND, 101 * SECOND, 400 * SECOND
 def answer_at(true: int) -> Answer:
     edges = (true - 100_000, true + 100_000)
     return Answer(SYNCHRONIZED, 0, true, 1, true, edges, True, 7, edges, edges, 0)
+
+
+class Plans(unittest.TestCase):
+    def test_a_heading_is_reached_and_cut_off_through_its_fork(self) -> None:
+        plan = draw_plan(1, True, 0, ())
+        plan.size, plan.heading, plan.fork = 30, 6, 10
+        self.assertEqual(plan.around(24, 2), [9, 10, 11, 24, 25, 26])
+        self.assertEqual([plan.beyond(device) for device in (10, 11, 28)],
+                         [list(range(10, 30)), list(range(11, 24)), [28, 29]])
+
+    def test_no_neighbourhood_has_two_liars_or_two_lost_disks(self) -> None:
+        for seed in range(30):
+            plan = draw_plan(seed, True, 200, twists=TWISTS)
+            for faulty in (set(plan.liars), plan.struck_by(LOST_DISKS)):
+                for device in plan.fixed:
+                    self.assertLessEqual(len(faulty.intersection(plan.around(device, plan.reach))), 1, plan)
 
 
 class Planted(unittest.TestCase):
