@@ -8,6 +8,7 @@
 
 #include "common/base/answer.h"
 #include "common/crypto/crypto.h"
+#include "device/evidence/evidence.h"
 #include "device/log/log_report.h"
 #include "device/record/receipt.h"
 #include "device/record/tries.h"
@@ -40,6 +41,8 @@ struct StampRequest {
   std::optional<RetryKey> second_key;
   std::optional<Bytes> data;  ///< The event itself, for the stamp to carry. `digest` is then ignored.
   bool urgent = false;        ///< Past the device's ration, the stamp is an ordinary one.
+  /// For an `at` from before this start, which is below zero: what the host has kept of the last one.
+  std::shared_ptr<const std::pair<Answer, Evidence>> recalled;
 };
 
 /// The outcome of `stamp` or `get`.

@@ -502,6 +502,7 @@ Counter Device::next_timer() const {
 DeviceOutput& Device::output() { return impl_->output; }
 
 Answer Device::answer(Counter at) const { return impl_->given(impl_->keeper.answer(at)); }
+Evidence Device::evidence(Counter at) const { return impl_->keeper.evidence(at); }
 
 Outlook Device::outlook(Counter now) const {
   Outlook outlook = impl_->keeper.outlook(now);

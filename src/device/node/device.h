@@ -151,6 +151,7 @@ class Device {
 
   /// The answer as a client must be given it.
   [[nodiscard]] Answer answer(Counter at) const;
+  [[nodiscard]] Evidence evidence(Counter at) const;
   [[nodiscard]] Outlook outlook(Counter now) const;
   [[nodiscard]] KeeperReport report(Counter now) const;
   [[nodiscard]] LogReport log_report(Counter now) const;

@@ -1,6 +1,7 @@
 #include "host/daemon/front_desk.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <functional>
 #include <set>
@@ -24,7 +25,30 @@ FrontDesk::FrontDesk(EventLoop& loop, const std::filesystem::path& folder, Devic
       clients_(loop, folder, std::bind_front(&Platform::reading_since, &platform),
                std::bind_front(&FrontDesk::take, this)),
       logs_(clients_, device, status.device, disk),
-      alarms_(folder, device, platform, disk) {}
+      alarms_(folder, device, platform, disk) {
+  const auto counter = platform.host_counter();
+  const std::uint64_t clock = counter ? unbroken_name(host_id(), *counter) : 0;
+  try {
+    if (counter && clock != 0) past_.emplace(past_readings_of(folder), CounterBase{clock, counter->origin});
+  } catch (const std::system_error& error) {
+    spdlog::warn("{}, so captures will not outlast a restart", error.what());
+  }
+}
+
+void FrontDesk::keep_reading(Counter now) {
+  if (!past_) return;
+  if (kept_ && std::abs(now - kept_->counter) < PastReadings::kGap && (kept_->time || !device_.answer(now).time)) return;
+  const auto is_dated = [](const Answer& answer) { return answer.interval || answer.group_interval; };
+  if (kept_ && is_dated(*kept_) && !is_dated(device_.answer(kept_->counter))) past_->forget();
+  const Counter later = now + PastReadings::kServes;
+  if (is_dated(kept_.emplace(device_.answer(now))))
+    past_->keep(*kept_, device_.answer(later), device_.evidence(later));
+}
+
+std::optional<std::pair<Answer, Evidence>> FrontDesk::recall(const ipc::Captured& at) const {
+  if (!past_ || at.boot == device_.boot()) return std::nullopt;
+  return past_->recall(at.boot, at.counter, {device_.number(), device_.boot()}, *device_.roster(), arrived_);
+}
 
 void FrontDesk::take(std::uint64_t client, const ipc::Request& request, Counter arrived) {
   arrived_ = arrived;
@@ -46,8 +70,12 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::AnswersAt& request) {
   for (const auto& [counter, boot] : request.readings) {
     if (boot == device_.boot() && counter > arrived_)
       return clients_.reply(to, ipc::Refusal{"a counter reading is in the future"});
-    const Answer forgotten{.reason = Reason::before_history, .counter = counter, .boot = boot};
-    found.answers.push_back(boot == device_.boot() && counter.ns >= 0 ? device_.answer(counter) : forgotten);
+    Answer answer{.reason = Reason::before_history};
+    if (boot == device_.boot() && counter.ns >= 0) answer = device_.answer(counter);
+    if (const auto recalled = recall({counter, boot})) answer = recalled->first;
+    answer.counter = counter;
+    answer.boot = boot;
+    found.answers.push_back(answer);
   }
   clients_.reply(to, std::move(found));
 }
@@ -67,7 +95,9 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
         admit({to, index++, !looks_up, request.want_records, event.retry_key.has_value(), event.urgent});
     if (!ticket) continue;
     const bool is_captured = event.at && (!event.at_call || event.at->boot == device_.boot());
-    const ipc::Captured at = is_captured ? *event.at : ipc::Captured{arrived_, device_.boot()};
+    ipc::Captured at = is_captured ? *event.at : ipc::Captured{arrived_, device_.boot()};
+    const auto recalled = recall(at);
+    if (recalled) at = {recalled->first.counter, device_.boot()};
     platform_.on_call();
     device_.stamp({.ticket = *ticket,
                    .digest = event.digest,
@@ -77,7 +107,7 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
                    .label = event.label,
                    .second_key = event.second_key,
                    .data = event.data,
-                   .urgent = event.urgent},
+                   .urgent = event.urgent, .recalled = recalled ? std::make_shared<std::pair<Answer, Evidence>>(*recalled) : nullptr},
                   now);
   }
 }

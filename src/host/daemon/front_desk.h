@@ -8,6 +8,7 @@
 #include "host/daemon/join_list.h"
 #include "host/daemon/log_desk.h"
 #include "host/daemon/neighbour_watch.h"
+#include "host/daemon/past_readings.h"
 #include "host/daemon/platform.h"
 
 namespace meshtime {
@@ -26,6 +27,8 @@ class FrontDesk {
   void list_newcomers();
   /// See `AlarmDesk::run`.
   void post_alarms() { alarms_.run(); }
+  /// Call on each of the device's timers.
+  void keep_reading(Counter now);
   void keep_listening() { clients_.keep_listening(); }
   void resume() { clients_.resume(); }
   void flush() { clients_.flush(); }
@@ -59,6 +62,8 @@ class FrontDesk {
   void handle(const ReplyTo& to, const auto& request) { logs_.handle(to, request, arrived_); }
   /// A ticket for the device, or nothing if the client has been told that there is no room.
   std::optional<std::uint64_t> admit(const Pending& pending);
+  /// For a capture from an earlier start, if that left its evidence.
+  [[nodiscard]] std::optional<std::pair<Answer, Evidence>> recall(const ipc::Captured& at) const;
   void conclude(const Pending& pending, StampResult result);
 
   Device& device_;
@@ -71,6 +76,8 @@ class FrontDesk {
   JoinList newcomers_;
   std::unordered_map<std::uint64_t, Pending> pending_;
   std::uint64_t last_ticket_ = 0;
+  std::optional<PastReadings> past_;
+  std::optional<Answer> kept_;  ///< The last that went there.
   Counter arrived_;  ///< When the request in hand was read.
 };
 

@@ -171,6 +171,7 @@ class Daemon final : public Port {
     if (status_.disk_error.empty() || now - last_disk_error_ > kDiskErrorMemory)
       status_.disk_error = disk_state_;
     note_status(now);
+    desk_.keep_reading(now);
     open_page();
     look_at_disk(now);
   }

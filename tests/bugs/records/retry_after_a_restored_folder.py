@@ -19,6 +19,7 @@ def case(folder: Path) -> None:
 
     def restore() -> None:
         mine.stop(0)
+        mine.forget_readings()
         shutil.rmtree(mine.devices[0])
         shutil.copytree("backup", mine.devices[0], symlinks=True)
 

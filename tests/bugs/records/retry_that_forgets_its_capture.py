@@ -16,6 +16,7 @@ def case(folder: Path) -> None:
     at = ask("--device", mine.devices[0], "capture")["at"]
     later = mine.stamp(4, "later")[0].id
     mine.stop(0)
+    mine.forget_readings()
     shutil.copytree(mine.devices[0], "backup", symlinks=True, ignore=shutil.ignore_patterns("socket", "page"))
     mine.cut([0], [3, 4, 5])
     mine.start(0)

@@ -35,6 +35,14 @@ Clique largest_clique(const Clique& candidates, std::size_t wanted) {
   return best;
 }
 
+std::optional<Nanos> uptime_of_leaver(const Situation& situation) {
+  for (std::size_t m = 0; situation.followed && m < kMaxMembers; ++m) {
+    const auto& line = situation.followed->datum().lines[m];
+    if (line && line->leaving) return line->counter;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 bool fit_for_datum(const Neighbour& neighbour, const Situation& situation) {
@@ -45,6 +53,7 @@ bool fit_for_datum(const Neighbour& neighbour, const Situation& situation) {
 
 std::vector<Member> choose_datum(const Situation& situation, bool failed_before, Random& random) {
   std::vector<std::pair<double, const Neighbour*>> ranked;
+  const std::optional<Nanos> leaver_ran_for = uptime_of_leaver(situation);
   for (const auto& neighbour : situation.neighbourhood->all()) {
     const Peer* peer = situation.peers->find(neighbour->member().device);
     if (peer == nullptr || !fit_for_datum(*neighbour, situation) ||
@@ -53,7 +62,9 @@ std::vector<Member> choose_datum(const Situation& situation, bool failed_before,
     if (situation.shuns(peer->member.device) || (failed_before && random.below(4) == 0)) continue;
     // Members that stay have rulers whose rates everybody knows, and whose claims serve both groups.
     const bool stays = situation.followed && situation.followed->datum().charter.index_of(peer->member);
-    const auto width = static_cast<double>(neighbour->link_width.value_or(0) + 1);
+    // Where devices are restarted in turn, one that has been already will not ask to leave too.
+    const bool restarted = leaver_ran_for && neighbour->claim().at + kSegment < *leaver_ran_for;
+    const auto width = static_cast<double>(restarted ? 1 : neighbour->link_width.value_or(0) + 1);
     // In a burst a gateway's radio is so busy that the others could take it for lost.
     const bool gateway = situation.roster->entry(peer->member.device).value_or(RosterEntry{}).gateway;
     ranked.emplace_back(stays                       ? 0

@@ -91,6 +91,13 @@ TEST_F(Mapping, ALastingDetourBeginsANewEdition) {
   EXPECT_TRUE(redrawn_after(30 * kSecond, 400));
 }
 
+TEST_F(Mapping, BeingFurtherFromAnotherGroupsDatumIsNoDetour) {
+  landmarks.watch_for_detours(kMap, 20, 100, now);
+  landmarks.ask_again(now);
+  landmarks.watch_for_detours(kMap, 400, 100, now);
+  EXPECT_FALSE(landmarks.watch_for_detours(kMap, 400, 100, now + 600 * kSecond));
+}
+
 TEST_F(Mapping, DistanceAloneBeginsOneOnlyForADatumThatChanceHasPlaced) {
   for (const bool by_chance : {false, true}) {
     Landmarks unmapped{kSelf.device, false, {}, 1};

@@ -1,0 +1,158 @@
+#include "host/daemon/past_readings.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <chrono>
+
+#include "device/evidence/part.h"
+#include "host/os/folder.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::size_t kSlots = kHistory / PastReadings::kGap;
+constexpr std::size_t kSlotBytes = 1024;
+constexpr std::string_view kSuffix = "-past";
+
+using Moment = PastReadings::Moment;
+
+Bytes encode(const Moment& moment) {
+  Writer body;
+  body.word(moment.boot);
+  body.word(moment.clock.name);
+  body.zigzag(moment.clock.origin);
+  body.varint(moment.era);
+  body.zigzag(moment.at.ns);
+  body.varint(moment.times ? 1 : 0);
+  if (moment.times) {
+    body.zigzag(moment.times->earliest.ns);
+    body.zigzag(moment.times->latest.ns);
+  }
+  for (const Bytes& part : moment.parts) body.sized(part);
+  Writer out;
+  out.sized(body.view());
+  out.raw(sha256(body.view()));
+  return out.take();
+}
+
+// The digest shows a slot that was being written as its daemon was killed.
+std::optional<Moment> decode(ByteView slot) {
+  Reader outer(slot);
+  const ByteView body = outer.sized();
+  if (body.empty() || !std::ranges::equal(outer.raw(sizeof(Digest)), sha256(body))) return std::nullopt;
+  Reader in(body);
+  Moment moment{in.word<BootId>(),
+                {in.word<std::uint64_t>(), in.zigzag(kMaxTime)},
+                static_cast<std::uint32_t>(in.varint(UINT32_MAX)),
+                {in.zigzag(kMaxCounter)}};
+  if (in.varint(1) == 1) moment.times = {{in.zigzag(kMaxTime)}, {in.zigzag(kMaxTime)}};
+  while (!in.rest().empty()) {
+    const ByteView part = in.sized();
+    moment.parts.emplace_back(part.begin(), part.end());
+  }
+  return in.done() ? std::optional(std::move(moment)) : std::nullopt;
+}
+
+std::pair<BootId, Counter> order_of(const Moment& moment) { return {moment.boot, moment.at}; }
+
+/// The same part, for a counter that reads `shift` more.
+std::optional<Bytes> shifted(const Bytes& bytes, Nanos shift, const Roster& roster) {
+  const PartPtr part = read_part(bytes, roster).value;
+  if (!part) return std::nullopt;
+  if (const auto* mark = std::get_if<Mark>(&part->content)) return encode_part(Mark{mark->at + shift, mark->bounds});
+  const auto* held = std::get_if<BearingPart>(&part->content);
+  if (held == nullptr) return bytes;
+  Bearing bearing = held->bearing;
+  bearing.at += shift;
+  for (auto& baseline : bearing.baselines) {
+    if (baseline) baseline->x += shift;
+  }
+  return encode_part(held->role, bearing);
+}
+
+// Joining each moment's time to the next one's keeps times in the order of their readings.
+std::optional<MeshTime> time_at(Counter reading, const Moment& moment, const Moment* next) {
+  if (!moment.times) return std::nullopt;
+  const auto [from, expected] = *moment.times;
+  if (next != nullptr && next->boot == moment.boot && next->times)
+    return from + scale_down(next->times->earliest - from, reading - moment.at, next->at - moment.at);
+  return from + scale_down(expected - from, reading - moment.at, PastReadings::kServes);
+}
+
+}  // namespace
+
+PastReadings::PastReadings(const std::filesystem::path& file, CounterBase clock)
+    : file_(open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK, 0600)), clock_(clock) {
+  struct stat status {};
+  if (!file_ || fstat(file_.get(), &status) != 0) throw_errno("cannot open " + file.string());
+  // Anyone can make files in memory, and the device signs what it finds in this one.
+  errno = EACCES;
+  if (!S_ISREG(status.st_mode) || status.st_uid != geteuid() || (status.st_mode & 077U) != 0 || status.st_nlink != 1)
+    throw_errno(file.string() + " is not this user's alone");
+  Bytes slots(kSlots * kSlotBytes);
+  if (pread(file_.get(), slots.data(), slots.size(), 0) < 0) throw_errno("cannot read " + file.string());
+  for (std::size_t offset = 0; offset < slots.size(); offset += kSlotBytes) {
+    auto moment = decode(ByteView(slots).subspan(offset, kSlotBytes));
+    if (moment && moment->clock.name == clock.name) earlier_.push_back(std::move(*moment));
+  }
+  std::ranges::sort(earlier_, {}, order_of);
+}
+
+void PastReadings::keep(const Answer& now, const Answer& later, const Evidence& evidence) {
+  if (!later.interval && !later.group_interval) return;
+  Moment moment{now.boot, clock_, now.era.number, now.counter};
+  if (now.time && later.time) moment.times = {*now.time, *later.time};
+  for (const SharedBytes& part : evidence) moment.parts.push_back(*part);
+  const Bytes slot = encode(moment);
+  const std::size_t place = static_cast<std::size_t>((clock_.origin + now.counter.ns) / kGap) % kSlots;
+  // A moment that is not kept leaves its readings to the ones before, or refused.
+  if (slot.size() <= kSlotBytes)
+    std::ignore = pwrite(file_.get(), slot.data(), slot.size(), static_cast<off_t>(place * kSlotBytes));
+}
+
+void PastReadings::forget() {
+  earlier_.clear();
+  if (ftruncate(file_.get(), 0) != 0) file_ = {};
+}
+
+std::optional<std::pair<Answer, Evidence>> PastReadings::recall(BootId boot, Counter reading, Member self,
+                                                                const Roster& roster, Counter now) const {
+  const auto next = std::ranges::upper_bound(earlier_, std::pair(boot, reading), {}, order_of);
+  if (next == earlier_.begin()) return std::nullopt;
+  const auto moment = std::prev(next);
+  if (moment->boot != boot || reading > moment->at + kServes || moment->era != roster.era().number)
+    return std::nullopt;
+  const Nanos shift = moment->clock.origin - clock_.origin;
+  const Counter at = reading + shift;
+  if (at >= Counter{} || now - at > kHistory) return std::nullopt;
+  Evidence evidence;
+  std::vector<PartPtr> parts;
+  for (const Bytes& kept : moment->parts) {
+    auto bytes = shifted(kept, shift, roster);
+    if (!bytes || !parts.emplace_back(read_part(*bytes, roster).value)) return std::nullopt;
+    evidence.push_back(std::make_shared<const Bytes>(std::move(*bytes)));
+  }
+  const auto [answer, problem] =
+      answer_from(parts, {self.device, self.boot, at, time_at(reading, *moment, next == earlier_.end() ? nullptr : &*next)}, roster);
+  if (problem) return std::nullopt;
+  return std::pair(answer, std::move(evidence));
+}
+
+std::filesystem::path past_readings_of(const std::filesystem::path& folder) {
+  std::filesystem::path file = spare_socket(folder);
+  if (file.empty()) return file;
+  const auto stale = std::filesystem::file_time_type::clock::now() - std::chrono::nanoseconds(2 * kHistory);
+  std::error_code ignored;
+  for (const auto& other : std::filesystem::directory_iterator(file.parent_path(), ignored)) {
+    const std::string name = other.path().filename();
+    struct stat status {};
+    if (name.starts_with("meshtime-") && name.ends_with(kSuffix) && lstat(other.path().c_str(), &status) == 0 &&
+        status.st_uid == geteuid() && other.last_write_time(ignored) < stale)
+      std::filesystem::remove(other.path(), ignored);
+  }
+  return file += kSuffix;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,51 @@
+// Lets a daemon that restarts with no reboot answer for readings that were captured before it did.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "common/base/host_clocks.h"
+#include "device/evidence/evidence.h"
+#include "device/wire/claim.h"
+#include "host/os/descriptor.h"
+
+namespace meshtime {
+
+/// Keeps the evidence of the last minutes in shared memory, which outlives the process but not the kernel.
+/// Both starts count the same clock, so the next one only has to move that evidence below its own zero.
+class PastReadings {
+ public:
+  /// A moment's evidence serves for this long, as a page gives captures for some seconds after a kill.
+  static constexpr Nanos kServes = 4 * kSecond;
+  static constexpr Nanos kGap = kSecond;
+
+struct Moment {
+  BootId boot = 0;
+  CounterBase clock;
+  std::uint32_t era = 0;
+  Counter at;
+  std::optional<Interval<MeshTime>> times;  ///< Its clock then, and as it would be `kServes` later.
+  std::vector<Bytes> parts;
+};
+
+  /// `clock` is the counter's, and must have a name. Throws std::system_error.
+  PastReadings(const std::filesystem::path& file, CounterBase clock);
+
+  /// Call every `kGap`, with the answers for now and for `kServes` later, and the evidence for the second.
+  void keep(const Answer& now, const Answer& later, const Evidence& evidence);
+  /// For a device that has taken its answers back.
+  void forget();
+  /// The answer for a reading of an earlier start, as one of the start `self`, whose counter reads `now`.
+  [[nodiscard]] std::optional<std::pair<Answer, Evidence>> recall(BootId boot, Counter reading, Member self,
+                                                                  const Roster& roster, Counter now) const;
+
+ private:
+  Descriptor file_;
+  CounterBase clock_;
+  std::vector<Moment> earlier_;  ///< Those of earlier starts, in order of boot and reading.
+};
+
+/// Where a device's are kept. It also removes those of this user's that no daemon has lately written to.
+std::filesystem::path past_readings_of(const std::filesystem::path& folder);
+
+}  // namespace meshtime
