@@ -24,6 +24,7 @@ class VoteRelay {
   void resume(std::int64_t distance) { distance_ = group_ == 0 ? distance : distance_; }
   /// A packed room cannot hold each vote twice. Where two carriers are due, they take a round each in turn.
   void set_packed(bool packed) { packed_ = packed; }
+  void set_adrift(bool adrift) { adrift_ = adrift; }
   /// Takes an untrusted message, and returns the votes in it that are new here and verify.
   std::vector<Vote> receive(ByteView body, const Datum& datum, const Roster& roster, Counter now);
   void add_own(const Vote& vote, Counter now);
@@ -58,6 +59,7 @@ class VoteRelay {
   std::int64_t round_ = 0;
   std::int64_t distance_ = kUnknownDistance;
   bool doubles_ = false;
+  bool adrift_ = true;
   bool packed_ = false;
   bool unhurried_ = false;  ///< The group has had a lease for a while.
   bool gathering_ = false;
