@@ -3,12 +3,15 @@
 
 #include <semaphore>
 
-#include "inquiry/intake.h"
+#include "host/os/host_clock.h"
+#include "inquiry/intake/intake.h"
 #include "mirror/bookmarks.h"
 #include "mirror/messages.h"
 #include "mirror/mirror.h"
 
 namespace meshtime::mirror {
+
+inline constexpr Nanos kSaveEvery = 2 * kSecond;
 
 /// A bookmark passes only what is durable, so a kill costs no more than reading a little twice. Safe from any
 /// thread. Calls throw std::runtime_error.
@@ -21,7 +24,9 @@ class Depot {
     archive::Cursor cursor;
     std::uint64_t scars = 0;  ///< The depot's, when it began.
     bool at_end = false;
-    std::string problem;  ///< The first, at which its bookmark stays.
+    std::string problem;     ///< The first, at which its bookmark stays.
+    archive::Places lacked;  ///< What it has retired, unless this archive has all of that.
+    HostTime look_at;        ///< For those again.
   };
 
   /// Throws BadInput for an archive that a gateway or another mirror fills.
@@ -40,6 +45,10 @@ class Depot {
   Reading begin(DeviceId gateway, const Address& address);
   /// Takes the haul's roster and packs out of it. `sender` must still be a gateway's key.
   void take(Haul& haul, const PublicKey& sender, Reading& reading);
+  /// The same, and no bookmark moves.
+  void keep(Haul& haul, const PublicKey& sender, DeviceId gateway);
+  /// By its files as they are now. False while any is damaged or gone.
+  [[nodiscard]] bool holds(const archive::Places& places) const;
   /// Saves how far it has got, and tidies the files until `gives_up`. One thread should call it now and then.
   /// It throws nothing, and leaves a remark instead.
   void keep_up(const std::function<bool()>& gives_up);
