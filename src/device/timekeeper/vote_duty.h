@@ -28,4 +28,7 @@ class VoteDuty {
   std::int64_t round_ = 0;
 };
 
+/// Whether this is a voter whose disk still binds it to an earlier group.
+bool is_unsettled(const Situation& situation, const DurableState& durable);
+
 }  // namespace meshtime

@@ -55,7 +55,7 @@ def case(folder: Path) -> None:
         time.sleep(70 if number < 2 else 0)
     mine.stop()
 
-    for command in (("verify", *records), ("collect", folder / "archive", *mine.devices)):
+    for command in (*(("verify", record) for record in records), ("collect", folder / "archive", *mine.devices)):
         done = run(BUILD / "bin/meshtime", *command, "--roster", mine.roster)
         require(done.returncode == 0, f"{command[0]} fails: {done.stdout[-2000:]} {done.stderr}")
     audit = run(BUILD / "bin/meshtime", "audit", folder / "archive")

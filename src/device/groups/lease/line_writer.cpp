@@ -377,7 +377,10 @@ void LineWriter::state_support(Line& line, const Charter& charter, const Situati
   const bool healing = line.pedigree == Pedigree::kept && situation.now - grown_at_ < 2 * gap;
   line.reach = healing && !situation.at_feed(charter) ? kUnknownReach
                                                       : reach_to_state(line, charter, open_for, situation);
-  line.leaving = situation.stopping || situation.parted;
+  // Voters that know of it grant less. If only some did, the lease would end before their pledges.
+  const Nanos phase = course_of(line, Trend{}, situation.now.ns).y % gap;
+  const bool voting = phase < gap / 5 || phase > gap * 17 / 20;
+  line.leaving = (situation.stopping && (line.leaving || !voting)) || situation.parted;
 
   std::vector<double> plain = tally_.regions(true, since);
   line.first_turn_ppb.reset();

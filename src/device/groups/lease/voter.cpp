@@ -70,15 +70,17 @@ void Voter::forget(Counter now, const std::optional<Undertaking>& saved) {
 }
 
 // An exact lease was granted with every earlier one in view, so those that end within it are joined to it.
-void Voter::drop_overtaken(const Footing& group, Counter now) {
+bool Voter::drop_overtaken(const Footing& group, Counter now) {
   const auto overtaken = [&](Counter ends) {
     const auto band = group.band({now, std::max(now, ends)});
     return band && ends <= now && group.lease(band->last).exact;
   };
-  std::erase_if(pledges_, [&](const Pledge& pledge) {
+  const auto dropped = std::erase_if(pledges_, [&](const Pledge& pledge) {
     return pledge.group != group.group() && overtaken(pledge.course.span.latest);
   });
-  if (forgotten_ && overtaken(forgotten_->ended)) forgotten_.reset();
+  if (!forgotten_ || !overtaken(forgotten_->ended)) return dropped > 0;
+  forgotten_.reset();
+  return true;
 }
 
 std::vector<Band> Voter::bounds_on_forgotten(const Grounds& grounds, Counter now) const {

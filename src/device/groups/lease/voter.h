@@ -38,6 +38,9 @@ class Voter {
   Offer consider(const Footing& group, MeshTime until, const Grounds& grounds, bool history, Counter now);
   /// Call as the vote leaves.
   void pledge(const Offer& offer);
+  /// Drops the pledges that an exact lease of this group has overtaken. Call each round, as a group that is
+  /// soon handed over may never be voted on while it has one. True if there were any.
+  bool drop_overtaken(const Footing& group, Counter now);
 
  private:
   struct Forgotten {
@@ -58,7 +61,6 @@ class Voter {
   /// Where a time line that kept to `band` can be now.
   [[nodiscard]] Interval<MeshTime> possible(const Band& band, Counter now) const;
   void keep_both_sides(const Grounds& grounds, Counter now);
-  void drop_overtaken(const Footing& group, Counter now);
   [[nodiscard]] std::vector<Band> bounds_on_forgotten(const Grounds& grounds, Counter now) const;
   Obstacle weigh_forgotten(Grant& grant, const Footing& group, const Grounds& grounds, Counter now);
 
