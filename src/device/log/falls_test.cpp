@@ -131,6 +131,26 @@ TEST_P(Falls, EveryStampIsClearInAMinuteAndNoneIsCalledSoTooSoon) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Falls, testing::Range<std::uint64_t>(0, 40));
 
+TEST(CopyOnTheWay, IsNotTakenToBeFarWhereLostAdvertsMakeTheWayToAGatewayTurnBack) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    LogMesh mesh(50, seed, {0}, 4);
+    mesh.nodes[0].discards = true;
+    if (seed % 2 == 0) mesh.survey();
+    mesh.run(30 * kSecond);
+    mesh.loss = 0.7;
+    for (DeviceId turn = 0; turn < 60; ++turn) {
+      const DeviceId issuer = 30 + turn % 15;
+      const StampResult issued = mesh.await(mesh.stamp(issuer));
+      mesh.run(3 * kSecond);
+      const StampId id = parse_stamp_id(issued.id).value();
+      const std::vector<DeviceId> holders = mesh.holders_of(issued);
+      ASSERT_TRUE(!mesh.nodes[issuer].log->is_clear(id.log, id.seq) ||
+                  holders.back() - holders.front() >= kFall)
+          << seed << ": " << testing::PrintToString(holders);
+    }
+  }
+}
+
 class Heals : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(Heals, InATunnelJustLongerThanAFallEveryStampSpansOneAMinuteAfterTheLastCut) {
@@ -190,6 +210,37 @@ TEST_P(Heals, SoDoesEveryStampOfAVehicleThatDrivesToAndFro) {
     const std::vector<DeviceId> holders = mesh.holders_of(stamp);
     ASSERT_GE(holders[holders.size() - 2] - holders.front(), DeviceId{kFall})
         << stamp.id << " is on " << testing::PrintToString(holders);
+  }
+}
+
+TEST_P(Heals, SoDoesEveryStampFromASideHeading) {
+  Random random(GetParam());
+  const int length = kFall + 2 + static_cast<int>(GetParam() % 8);
+  const int junction = 6 + static_cast<int>(random.below(length - 12));
+  const int reach = 3 + static_cast<int>(random.below(2));
+  LogMesh mesh(static_cast<DeviceId>(length + 4), GetParam(), {}, 0);
+  const auto along = [&](DeviceId one) {
+    return static_cast<int>(one) < length ? static_cast<int>(one) : junction;
+  };
+  const auto aside = [&](DeviceId one) { return std::max(static_cast<int>(one) + 1 - length, 0); };
+  const auto apart = [&](DeviceId a, DeviceId b) {
+    return std::abs(along(a) - along(b)) + std::abs(aside(a) - aside(b));
+  };
+  mesh.is_parted = [&](DeviceId a, DeviceId b) { return apart(a, b) > reach; };
+  mesh.range = kMaxDevices;
+  mesh.survey();
+  mesh.run(30 * kSecond);
+  std::vector<StampResult> issued;
+  for (const LogMesh::Node& node : mesh.nodes) issued.push_back(mesh.await(mesh.stamp(node.device)));
+  mesh.run(kClearWithin);
+  for (const StampResult& stamp : issued) {
+    const std::vector<DeviceId> holders = mesh.holders_of(stamp);
+    int span = 0;
+    for (const DeviceId one : holders) {
+      for (const DeviceId other : holders) span = std::max(span, apart(one, other));
+    }
+    ASSERT_GE(span, kFall) << stamp.id << " is on " << testing::PrintToString(holders) << " of " << length
+                           << " at " << junction;
   }
 }
 
