@@ -19,6 +19,7 @@ class VoteDuty {
                              DurableState& durable);
 
  private:
+  void drop_overtaken(const Situation& situation, const DurableState& durable);
   [[nodiscard]] bool is_narrow_enough(const GroupView& view, const Situation& situation) const;
 
   Voter voter_;

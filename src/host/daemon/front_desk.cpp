@@ -37,7 +37,9 @@ FrontDesk::FrontDesk(EventLoop& loop, const std::filesystem::path& folder, Devic
 
 void FrontDesk::keep_reading(Counter now) {
   if (!past_) return;
-  if (kept_ && std::abs(now - kept_->counter) < PastReadings::kGap && (kept_->time || !device_.answer(now).time)) return;
+  if (kept_ && std::abs(now - kept_->counter) < PastReadings::kGap &&
+      (kept_->time || !device_.answer(now).time))
+    return;
   const auto is_dated = [](const Answer& answer) { return answer.interval || answer.group_interval; };
   if (kept_ && is_dated(*kept_) && !is_dated(device_.answer(kept_->counter))) past_->forget();
   const Counter later = now + PastReadings::kServes;
@@ -107,7 +109,8 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
                    .label = event.label,
                    .second_key = event.second_key,
                    .data = event.data,
-                   .urgent = event.urgent, .recalled = recalled ? std::make_shared<std::pair<Answer, Evidence>>(*recalled) : nullptr},
+                   .urgent = event.urgent,
+                   .recalled = recalled ? std::make_shared<std::pair<Answer, Evidence>>(*recalled) : nullptr},
                   now);
   }
 }

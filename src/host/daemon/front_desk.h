@@ -78,7 +78,7 @@ class FrontDesk {
   std::uint64_t last_ticket_ = 0;
   std::optional<PastReadings> past_;
   std::optional<Answer> kept_;  ///< The last that went there.
-  Counter arrived_;  ///< When the request in hand was read.
+  Counter arrived_;             ///< When the request in hand was read.
 };
 
 }  // namespace meshtime

@@ -61,7 +61,8 @@ std::pair<BootId, Counter> order_of(const Moment& moment) { return {moment.boot,
 std::optional<Bytes> shifted(const Bytes& bytes, Nanos shift, const Roster& roster) {
   const PartPtr part = read_part(bytes, roster).value;
   if (!part) return std::nullopt;
-  if (const auto* mark = std::get_if<Mark>(&part->content)) return encode_part(Mark{mark->at + shift, mark->bounds});
+  if (const auto* mark = std::get_if<Mark>(&part->content))
+    return encode_part(Mark{mark->at + shift, mark->bounds});
   const auto* held = std::get_if<BearingPart>(&part->content);
   if (held == nullptr) return bytes;
   Bearing bearing = held->bearing;
@@ -89,7 +90,8 @@ PastReadings::PastReadings(const std::filesystem::path& file, CounterBase clock)
   if (!file_ || fstat(file_.get(), &status) != 0) throw_errno("cannot open " + file.string());
   // Anyone can make files in memory, and the device signs what it finds in this one.
   errno = EACCES;
-  if (!S_ISREG(status.st_mode) || status.st_uid != geteuid() || (status.st_mode & 077U) != 0 || status.st_nlink != 1)
+  if (!S_ISREG(status.st_mode) || status.st_uid != geteuid() || (status.st_mode & 077U) != 0 ||
+      status.st_nlink != 1)
     throw_errno(file.string() + " is not this user's alone");
   Bytes slots(kSlots * kSlotBytes);
   if (pread(file_.get(), slots.data(), slots.size(), 0) < 0) throw_errno("cannot read " + file.string());
@@ -134,8 +136,10 @@ std::optional<std::pair<Answer, Evidence>> PastReadings::recall(BootId boot, Cou
     if (!bytes || !parts.emplace_back(read_part(*bytes, roster).value)) return std::nullopt;
     evidence.push_back(std::make_shared<const Bytes>(std::move(*bytes)));
   }
-  const auto [answer, problem] =
-      answer_from(parts, {self.device, self.boot, at, time_at(reading, *moment, next == earlier_.end() ? nullptr : &*next)}, roster);
+  const auto [answer, problem] = answer_from(
+      parts,
+      {self.device, self.boot, at, time_at(reading, *moment, next == earlier_.end() ? nullptr : &*next)},
+      roster);
   if (problem) return std::nullopt;
   return std::pair(answer, std::move(evidence));
 }
@@ -148,8 +152,9 @@ std::filesystem::path past_readings_of(const std::filesystem::path& folder) {
   for (const auto& other : std::filesystem::directory_iterator(file.parent_path(), ignored)) {
     const std::string name = other.path().filename();
     struct stat status {};
-    if (name.starts_with("meshtime-") && name.ends_with(kSuffix) && lstat(other.path().c_str(), &status) == 0 &&
-        status.st_uid == geteuid() && other.last_write_time(ignored) < stale)
+    if (name.starts_with("meshtime-") && name.ends_with(kSuffix) &&
+        lstat(other.path().c_str(), &status) == 0 && status.st_uid == geteuid() &&
+        other.last_write_time(ignored) < stale)
       std::filesystem::remove(other.path(), ignored);
   }
   return file += kSuffix;

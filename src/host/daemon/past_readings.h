@@ -19,14 +19,14 @@ class PastReadings {
   static constexpr Nanos kServes = 4 * kSecond;
   static constexpr Nanos kGap = kSecond;
 
-struct Moment {
-  BootId boot = 0;
-  CounterBase clock;
-  std::uint32_t era = 0;
-  Counter at;
-  std::optional<Interval<MeshTime>> times;  ///< Its clock then, and as it would be `kServes` later.
-  std::vector<Bytes> parts;
-};
+  struct Moment {
+    BootId boot = 0;
+    CounterBase clock;
+    std::uint32_t era = 0;
+    Counter at;
+    std::optional<Interval<MeshTime>> times;  ///< Its clock then, and as it would be `kServes` later.
+    std::vector<Bytes> parts;
+  };
 
   /// `clock` is the counter's, and must have a name. Throws std::system_error.
   PastReadings(const std::filesystem::path& file, CounterBase clock);

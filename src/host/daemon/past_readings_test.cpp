@@ -10,7 +10,8 @@
 namespace meshtime {
 namespace {
 
-/// One start runs for 200 s, and the next begins 2 s later. Mesh time is the first one's counter, plus `kZero`.
+/// One start runs for 200 s, and the next begins 2 s later. Mesh time is the first one's counter, plus
+/// `kZero`.
 class Recalling : public testing::Test {
  protected:
   static constexpr BootId kFirst = 7;
@@ -28,7 +29,8 @@ class Recalling : public testing::Test {
     }
   }
 
-  [[nodiscard]] std::optional<Answer> recall(const PastReadings& past, Nanos reading, BootId boot = kFirst) const {
+  [[nodiscard]] std::optional<Answer> recall(const PastReadings& past, Nanos reading,
+                                             BootId boot = kFirst) const {
     const auto found = past.recall(boot, {reading}, {0, 8}, *mine.roster, {10 * kSecond});
     return found ? std::optional(found->first) : std::nullopt;
   }
@@ -62,7 +64,8 @@ TEST_F(Recalling, DamageCostsOnlyAnswers) {
   std::string bytes = folder.read("past");
   Random random(1);
   for (int pass = 0; pass < 20; ++pass) {
-    for (int flip = 0; flip < 200; ++flip) bytes.at(static_cast<std::size_t>(random.below(std::ssize(bytes)))) ^= 16;
+    for (int flip = 0; flip < 200; ++flip)
+      bytes.at(static_cast<std::size_t>(random.below(std::ssize(bytes)))) ^= 16;
     folder.write("past", bytes);
     const PastReadings past(file, kNextClock);
     for (Nanos reading = 92 * kSecond; reading < 202 * kSecond; reading += kSecond)
@@ -71,7 +74,8 @@ TEST_F(Recalling, DamageCostsOnlyAnswers) {
 }
 
 TEST_F(Recalling, AFileThatOthersCouldHaveWrittenIsRefused) {
-  std::filesystem::permissions(file, std::filesystem::perms::others_write, std::filesystem::perm_options::add);
+  std::filesystem::permissions(file, std::filesystem::perms::others_write,
+                               std::filesystem::perm_options::add);
   EXPECT_THROW(PastReadings(file, kNextClock), std::system_error);
 }
 

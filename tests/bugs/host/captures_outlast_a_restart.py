@@ -17,7 +17,7 @@ def interval(answer: meshtime.Answer) -> meshtime.Interval:
 def case(folder: Path) -> None:
     mine = Mine(folder, 7, reach=6)
     mine.settle()
-    records = []
+    records: list[Path] = []
     # Among any three, one is likely to be a member of the datum, whose own counter is a ruler.
     for number in range(3):
         client, witness = mine.client(number), mine.client(6)

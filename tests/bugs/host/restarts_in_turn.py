@@ -46,7 +46,5 @@ def case(folder: Path) -> None:
         mine.start(number)
         watch(mine, restarting, lambda: time.monotonic() > end or half_width(mine, number) <= 200_000, number)
         require(time.monotonic() <= end, f"device {number} is not tight 15 s after its start")
-        print(number, round(time.monotonic() - end + 15, 1), len(restarting[(number + 1) % SIZE]))  # TRACE
-    for number in calm: print([round(median(w[i:i+50])/1000) for w in [calm[number]+restarting[number]] for i in range(0, len(w), 50)])  # TRACE
     for number, widths in restarting.items():
         require(widest(widths) <= limit, f"device {number} is widened to {widest(widths)} ns, over {limit}")

@@ -29,7 +29,8 @@ VoteRelay::VoteRelay(const MineRules& rules, std::uint64_t seed)
 
 // An orphan states its distance by a way that is gone. Votes would sink there, and distances only count up.
 bool VoteRelay::is_usable(const Peer& peer, Counter now) const {
-  return peer.followed == group_ && !peer.vehicle && !peer.flagged && now - peer.heard < pace_.silence && (adrift_ || !peer.position.orphan);
+  return peer.followed == group_ && !peer.vehicle && !peer.flagged && now - peer.heard < pace_.silence &&
+         (adrift_ || !peer.position.orphan);
 }
 
 // One hop past the nearest neighbours that a liar cannot have made up. Averaging two of them gives each

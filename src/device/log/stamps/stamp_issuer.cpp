@@ -70,7 +70,8 @@ StampResult archived(const StampId& id) {
 /// Neighbours date all the stamps of an entry or none, so it has only those that are alike in this.
 auto datability(const Answer& answer, Counter now) {
   return std::tuple(answer.interval.has_value(), answer.group_interval.has_value(),
-                    now - answer.counter > kDatedWithin || answer.counter < Counter{} || answer.reason == Reason::earlier_capture);
+                    now - answer.counter > kDatedWithin || answer.counter < Counter{} ||
+                        answer.reason == Reason::earlier_capture);
 }
 
 /// An alarm travels light.
@@ -125,7 +126,8 @@ void StampIssuer::stamp(StampRequest request) {
     pending.refusal = "the counter was captured before the device last started";
   } else if (!of_this_start && request.boot == kOnlyLookUp) {
     pending.refusal = "the device has no stamp under this retry key";
-  } else if (of_this_start && !request.recalled && (request.at > context_.time.counter() || request.at < lowest_)) {
+  } else if (of_this_start && !request.recalled &&
+             (request.at > context_.time.counter() || request.at < lowest_)) {
     pending.refusal = "the counter has never had that reading since the device started";
   } else if (is_overloaded() && !(request.urgent && may_be_urgent() && waiting_ < 2 * kMaxWaiting)) {
     pending.refusal =
