@@ -1,4 +1,4 @@
-"""Plots half-width against battery life as the frame budget varies, for docs/radio.md.
+"""Plots half-width against battery life as the frame budget varies, in OUT/battery.png.
 
     /usr/bin/python3 bench/battery.py OUT
 
@@ -47,7 +47,7 @@ def main() -> None:
     axes.set_xlim(left=0)
     axes.set_ylim(bottom=0)
     axes.grid(alpha=0.3)
-    figure.savefig(ROOT / "docs/images/battery.png", dpi=110)
+    figure.savefig(out / "battery.png", dpi=110)
 
 
 if __name__ == "__main__":

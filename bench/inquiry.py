@@ -1,4 +1,4 @@
-"""Measures the figures of docs/evidence.md and docs/inquiry.md.
+"""Measures what the inquiry's commands prove, and how fast.
 
 Usage: python3 bench/inquiry.py FOLDER THREADS [backdating|tracing|order|speed]...
 It simulates mines in FOLDER, which must be new, and needs `ninja -C build bench_inquest` first.

@@ -1,4 +1,4 @@
-"""Runs the simulations behind docs/performance.md, prints their figures and misses, and draws its plots.
+"""Runs a long list of simulations, prints their figures and misses, and draws OUT/half-width.png.
 
     /usr/bin/python3 bench/performance.py OUT [--list]
 
@@ -85,7 +85,7 @@ def draw(out: Path) -> None:
     for axes in (by_depth, by_bias):
         axes.axhline(200, color="grey", linestyle=":", label="200 µs")
         axes.legend()
-    figure.savefig(ROOT / "docs" / "images" / "half-width.png", dpi=90)
+    figure.savefig(out / "half-width.png", dpi=90)
 
 
 def main() -> None:

@@ -51,6 +51,7 @@ bugs. `scripts/documents.py` writes this index.
 - [Trains, and queued answers](air/trains.md)
 - [Version 4 of the radio protocol](air/radio-version-4.md)
 - [What the new air cost](air/what-the-new-air-cost.md)
+- [Why a group could not cross a crowd](air/fronts.md)
 - [Why dense mines and busy roads lost their time](air/time-is-never-starved.md)
 
 ## Records
@@ -84,6 +85,7 @@ bugs. `scripts/documents.py` writes this index.
 - [Auditing and tracing from an archive](archive/auditing-an-archive.md)
 - [Checking a bundle by making it again](archive/checking-a-bundle.md)
 - [Comparing times only on a scale that they share](archive/decision-shared-timescales.md)
+- [Giving records up](archive/retention.md)
 - [Narrowing stamps after a split](archive/narrowing-by-notes.md)
 - [Nearness goes by surveyed links](archive/surveyed-neighbourhoods.md)
 - [One archive, and one stream](archive/one-stream.md)
@@ -98,6 +100,9 @@ bugs. `scripts/documents.py` writes this index.
 ## Hosts and fleets
 
 - [A header that states the old page size](hosts/a-header-that-states-the-old-page-size.md)
+- [A manual that a newcomer can enter](hosts/the-manual.md)
+- [Alarms, cells and a map in the control room](hosts/the-control-room.md)
+- [Asking far devices](hosts/asking-far-devices.md)
 - [Changing the voters](hosts/roster-seats.md)
 - [Dark gateways, replugged adapters and IPv6 sources](hosts/networks-that-change.md)
 - [Fitting a small chip](hosts/fitting-a-small-chip.md)
@@ -136,6 +141,8 @@ bugs. `scripts/documents.py` writes this index.
 - [Expected failures](lab/expected-failures.md)
 - [Expected failures that do not rest on a lucky seed](lab/no-lucky-seeds.md)
 - [Faults of whole hosts](lab/faults-of-hosts.md)
+- [Figures of earlier versions](lab/figures-of-earlier-versions.md)
+- [Frames between hosts](lab/ferry.md)
 - [Holding devices to "beyond a fall in a minute"](lab/following-each-record.md)
 - [How the checker decides that intervals agree](lab/checker.md)
 - [Judging the air on mines that it was not tuned on](lab/working-mines.md)
@@ -147,6 +154,7 @@ bugs. `scripts/documents.py` writes this index.
 - [Storms: judging a fall without having one](lab/storms.md)
 - [Testing a bound that the emulated mine never strains](lab/testing-the-bound.md)
 - [The baseline](lab/baseline.md)
+- [The goals of a mine of processes](lab/goals-of-processes.md)
 - [The obvious protocols, on the same world](lab/naive-protocols.md)
 - [The target on real machines](lab/the-target-on-real-machines.md)
 - [What random mines found](lab/random-mines.md)

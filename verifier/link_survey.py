@@ -1,4 +1,4 @@
-"""Surveys one device's counter through the links that others logged at one instant: "A tie" in docs/pairs.md."""
+"""Surveys one device's counter by the links that others logged at one instant: "A tie" in formats-inquiry.md."""
 
 from collections import defaultdict
 from collections.abc import Callable

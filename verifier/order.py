@@ -1,4 +1,4 @@
-"""Bounds the true time between two stamps: "What `compare` proves" in docs/inquiry.md."""
+"""Bounds the true time between two stamps: "What `compare` proves" in docs/formats-inquiry.md."""
 
 from collections.abc import Iterator
 from typing import NamedTuple

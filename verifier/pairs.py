@@ -1,4 +1,4 @@
-"""Bounds the gap between two devices' stamps by the trails that tie their counters: docs/pairs.md."""
+"""Bounds the gap between two devices' stamps by the trails that tie their counters: docs/formats-inquiry.md."""
 
 import bisect
 from collections import defaultdict

@@ -1,4 +1,4 @@
-"""Works out a timeline again, and holds timeline.csv against it: "The timeline" in docs/inquiry.md."""
+"""Works out a timeline again, and holds timeline.csv against it: "The timeline" in docs/formats-inquiry.md."""
 
 import csv
 import io

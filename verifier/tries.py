@@ -1,4 +1,4 @@
-"""Folds the tries of one retry key into one event: "In an inquiry" in docs/retries.md."""
+"""Folds the tries of one retry key into one event: "Tries" in docs/formats-inquiry.md."""
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable

@@ -1,4 +1,4 @@
-// The timeline as CSV. docs/inquiry.md gives the columns.
+// The timeline as CSV. docs/formats-inquiry.md gives the columns.
 #include <fmt/format.h>
 
 #include "inquiry/timeline/timeline.h"
