@@ -54,9 +54,9 @@ bool Surroundings::has_just_lost_one() const {
 }
 
 bool Surroundings::knows_places() const {
-  const auto told = [](const Known& known) { return known.hears.has_value(); };
-  return listened() >= 4 * kTellWithin &&
-         (vehicle_ || listened() >= 20 * kTellWithin || std::ranges::all_of(known_, told));
+  const auto untold = std::ranges::count_if(known_, [](const Known& known) { return !known.hears; });
+  // One may be a liar, and never tell.
+  return listened() >= (vehicle_ || untold == 0 ? 4 : untold == 1 ? 8 : 20) * kTellWithin;
 }
 
 const Surroundings::Known* Surroundings::find(DeviceId device) const {
@@ -86,6 +86,11 @@ void Surroundings::refresh() {
       met_ = std::max(
           met_, !vehicle_ && std::ranges::none_of(known_, hears_it) ? Meeting::stranger : Meeting::restarted);
       known_.push_back({.device = peer.device, .in_reach = now, .boot = peer.boot});
+      // Vehicles that asked for lists would keep every device on a busy road telling.
+      if (Path links =
+              vehicle_ && !context_.is_vehicle(peer.device) ? context_.roster().links(peer.device) : Path();
+          !links.empty())
+        known_.back().hears = std::move(links);
       changed = true;
     }
   }
