@@ -147,6 +147,8 @@ TEST(Sweep, TrialsUseEveryEventAndKeepOneFaultToANeighbourhood) {
       }
     }
   }
+  // Nobody in a trial asks the questions that it works against. tests/gateways/questions_test.cpp does.
+  EXPECT_TRUE(kinds.insert(name(Lie::meddle)).second);
   EXPECT_EQ(kinds.size(), 17U + lie_names().size());
 }
 
