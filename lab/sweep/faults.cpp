@@ -166,7 +166,9 @@ class Saboteur {
   }
 
   std::string any_lie() {
-    const std::vector<std::string_view> lies = lie_names();
+    // Any change to this list gives every seed other lies, including those kept for a past failure.
+    std::vector<std::string_view> lies = lie_names();
+    std::erase(lies, name(Lie::meddle));
     const std::string_view how = lies[dice_.random().next() % lies.size()];
     return fmt::format("how = \"{}\"\n{}", how, shift());
   }
