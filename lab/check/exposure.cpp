@@ -12,6 +12,8 @@ namespace {
 /// What a device's crystal and its rounding may take from an age.
 constexpr Nanos kAgeTolerance = kSecond;
 
+}  // namespace
+
 void check_deadlines(const Index& index, Violations& found) {
   std::optional<Load> load;
   for (const StampRow& stamp : index.outcome().stamps) {
@@ -29,10 +31,7 @@ void check_deadlines(const Index& index, Violations& found) {
   }
 }
 
-}  // namespace
-
-void check_exposure(const Index& index, Violations& found) {
-  check_deadlines(index, found);
+void check_exposure_is_said(const Index& index, Violations& found) {
   for (const auto& [true_ns, device, oldest_ns, said_ns] : index.outcome().exposures) {
     if (said_ns + kAgeTolerance >= std::min(oldest_ns, kClearAfter) ||
         index.exempt(device, true_ns - oldest_ns, true_ns))

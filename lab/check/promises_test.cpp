@@ -15,7 +15,8 @@ using testing::IsEmpty;
 Kinds broken(const Outcome& run) {
   Kinds kinds;
   Violations found = check_promises(Index(run));
-  check_exposure(Index(run), found);
+  check_deadlines(Index(run), found);
+  check_exposure_is_said(Index(run), found);
   for (const auto& [breach, tally] : found.by_kind()) kinds.push_back(breach.name);
   return kinds;
 }
