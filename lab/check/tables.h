@@ -1,4 +1,4 @@
-// The CSV files of an output folder. docs/checking.md gives their columns.
+// The CSV files of an output folder. docs/formats-lab.md gives their columns.
 #pragma once
 
 #include "lab/check/analysis.h"

@@ -7,7 +7,7 @@
 
 namespace meshtime::page {
 
-/// Carries out an order given as JSON (docs/live-page.md), and says what happened. Throws BadInput.
+/// Carries out an order given as JSON (docs/formats-lab.md), and says what happened. Throws BadInput.
 std::string carry_out(lab::Control& mine, const std::filesystem::path& folder, const std::string& json);
 
 }  // namespace meshtime::page

@@ -6,7 +6,7 @@
 
 namespace meshtime::monitor {
 
-/// One line. docs/watching.md lists its fields.
+/// One line. docs/formats-json.md lists its fields.
 std::string mine_json(const MineView& mine, const ipc::Alarms& alarms);
 std::string alarms_json(const ipc::Alarms& alarms);
 std::string mine_page(const MineView& mine, const ipc::Alarms& alarms);

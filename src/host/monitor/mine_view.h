@@ -84,7 +84,7 @@ struct DeviceView {
 
 /// One thing for an operator to see to, however many devices it is about.
 struct Finding {
-  std::string_view kind;  ///< A problem's name, or one of those that docs/watching.md lists.
+  std::string_view kind;  ///< A problem's name, or one of those that docs/formats-json.md lists.
   std::string what;
   std::string remedy;
   std::vector<std::string> devices;  ///< By name.

@@ -1,5 +1,5 @@
 // One device's counter as the ruler, surveyed through the links that the devices around it logged at one
-// instant. The rule is in docs/pairs.md, and verifier/link_survey.py must find the same.
+// instant. The rule is in docs/formats-inquiry.md, and verifier/link_survey.py must find the same.
 #pragma once
 
 #include <deque>

@@ -49,7 +49,7 @@ struct ShownTime {
 };
 std::optional<ShownTime> shown_time(const Timing& timing);
 
-/// A row's cells, each with the name of its column. docs/inquiry.md lists them.
+/// A row's cells, each with the name of its column. docs/formats-inquiry.md lists them.
 using Cells = std::vector<std::pair<std::string_view, std::string>>;
 Cells cells_of(const TimelineRow& row, std::size_t index, const Roster& roster, const Zone& zone);
 
