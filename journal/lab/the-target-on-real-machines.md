@@ -35,3 +35,22 @@ We guessed that the rule which keeps hosts within 25 ms made all wait for each o
 ## The fourth question
 
 None of those runs reached the accident. What breaks in it, across real machines? Twelve run at speed 0.4, with the calm before the accident cut from 400 s to 160.
+
+**No promise broke** in 2,279,626 answers and 321,596 stamps, and every issued record was read back. But the mine lost its time, and not to the accident.
+
+| seed 77303, 480 s | |
+| --- | --- |
+| 99% tight after the cold start | 86 s |
+| half-width before the accident, p99 | 182 µs |
+| an alarm reaches an archive, p99 | 4.8 s |
+| stamps issued; witnessed by the end | 99.6%; 88.8% |
+| clear of a fall in 60 s | 82% |
+| group p99, 110 s after the falls | 225 µs |
+| groups, 140 s after the heal | 7 |
+
+In the minute of aftershocks the sealed district's hosts were up to 6 s behind, so its clients had no timely answers. From 300 s, claims stalled about 30 devices down each ramp. The worst ramp had had no accident.
+By then the vehicles, which start spread over the whole mine, have gathered on the ramps. A simulation that was stopped at 412 s had crept from 180 to 219 µs in the same minutes.
+
+## The fifth question
+
+A device that waits for another host now lets its neighbours go on. Does that bring the same twelve machines to speed 1?

@@ -1,5 +1,6 @@
 """The package's script restarts a daemon that runs, and its service does not wait for the network.
 
+One with an earlier radio is signalled first, so that it does not wait to hand over.
 `systemctl` is a stand-in that notes what it is told.
 """
 
@@ -26,7 +27,8 @@ def case(folder: Path) -> None:
         done = run("env", f"PATH={programs}:{os.environ['PATH']}", "sh", SOURCE / "packaging/debian/postinst",
                    "configure", earlier)
         require(done.returncode == 0, f"from {earlier!r}, the install fails: {done.stderr}")
-        require(told.read_text() == "try-restart meshtimed.service\n",
+        hurry = "kill --kill-who=main meshtimed.service\n" if earlier in ("0.3.9", "0.4.0") else ""
+        require(told.read_text() == hurry + "try-restart meshtimed.service\n",
                 f"from {earlier!r}, systemd is told {told.read_text()!r}")
     unit = (SOURCE / "packaging/meshtimed.service").read_text().splitlines()
     require("Restart=always" in unit, "nothing starts a daemon that has died")
