@@ -16,3 +16,5 @@ The core grew between these trials, so each row is against the image just before
 What is left to take: libsodium's table of 31 KB, 148 `std::function`s at 5 KB for their managers alone, and 16 KB of map and vector growth.
 
 Later fixes took it to 690,572 bytes, and the guard was raised to 692,000 with nothing cut.
+
+Joining, gateways' questions and the new ways for copies took it to 714,444, and the guard was raised to 725,000, again with nothing cut. Taking libsodium's table would mean keeping our own copy of its signing code.

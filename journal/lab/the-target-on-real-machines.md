@@ -51,6 +51,11 @@ None of those runs reached the accident. What breaks in it, across real machines
 In the minute of aftershocks the sealed district's hosts were up to 6 s behind, so its clients had no timely answers. From 300 s, claims stalled about 30 devices down each ramp. The worst ramp had had no accident.
 By then the vehicles, which start spread over the whole mine, have gathered on the ramps. A simulation that was stopped at 412 s had crept from 180 to 219 µs in the same minutes.
 
+Outside clients asked for 6,517 stamps and got 6,493, which all verified. Their p99 wait was 0.84 s with no fault, and 8.4 s inside the sealed district. A mirror of the 129 gateways gave its consumer 299,376 events, with none
+lost, doubled or altered, 2.0 s behind the archives at p99. The outside check failed on service: 29 requests had no reply, 235 stamps were not archived in time, and the mine was not tight.
+
 ## The fifth question
 
 A device that waits for another host now lets its neighbours go on. Does that bring the same twelve machines to speed 1?
+
+**Not yet.** With `--slack-ms 150` the cold start ran at 0.57 of its speed, and the calm after it at 0.85. It was 40 s behind after 135.

@@ -24,7 +24,8 @@ struct Ratings {
   Nanos detect_ns = 0;  ///< It must be on for this much of a frame's start. Sensing takes as long.
   /// The radio takes its own timestamps, and can send timed frames and answers. Beacons then keep to their
   /// turns, and receivers listen for less long; that gain was not measured by itself. Off, as a radio that
-  /// cannot do so would miss its turns. Turn it on if every radio can. See journal/air/one-owner-of-the-air.md.
+  /// cannot do so would miss its turns. Turn it on if every radio can. See
+  /// journal/air/one-owner-of-the-air.md.
   bool timed_frames = false;
 
   /// Those that a record states.
