@@ -64,14 +64,37 @@ The first guess was that a host which falls behind should skip to the present, a
 
 Skipping makes work, so it is metastable. `experiments/lab/skip-when-behind.patch` has it. The price of falling behind is that clients wait.
 
-Two other cures were not built. Slowing true time would serve the clients, but a run would no longer be at the speed that it states, and every outside reader of `clock` would be wrong.
-Answering from a forecast would give wider intervals in place of none, but the device may later steer its clock in what is already the client's past, so time could go back.
+Slowing true time would serve the clients, but a run would no longer be at the speed that it states. It was not built.
+
+A device that is behind can instead answer for the present at once, from what it last heard (`experiments/lab/answer-ahead.patch`). Here 41 devices had one busy core at speed 12, for 600 s, and fell about 75 s behind:
+
+| | answers with a time | tight | clocks that left 500 ppm of their counters | that ran backward |
+| --- | --- | --- | --- | --- |
+| clients wait | 46% | 46% | 0 | 0 |
+| answer ahead | 61% | 47% | 79 | 1 |
+
+Every interval held. But the device then steers its clock in what is already the client's past. Holding its steering until the last instant told would make a device's behaviour depend on its host, and a separate clock for clients would disagree with its stamps.
+A late answer is better than a wrong one, so clients still wait, and that is the known issue S170. A real daemon has no such trouble, as it never replays the past.
+
+## The whole mine
+
+`working-mine.toml` with its events removed, as 4,100 processes at speed 1 on 32 cores, at `d32729fe`. It is one run of 380 s on a fresh seed, 88101, with figures from 300 s.
+
+| | before | now | wanted |
+| --- | --- | --- | --- |
+| half-width, p99 | no time | 140 us, and all tight at 83 s | 200 |
+| stamps not issued | 39 to 51% | none of 15,898 | none |
+| stamp wait, p99 | | 1.54 s | 1 |
+| CPU of the median process | 0.85% | 0.23% | 0.45% |
+
+No promise was broken in 787,200 answers and 76,082 stamps. The cold start left it up to 15 s behind, until 83 s. Every stamp was clear of a fall within 21 s. Devices sent 1.88 time frames a second, and drew 0.85 mA at the median and 2.01 at p99.
+The median process had 1.4 MB of its own, and the largest 67 MB.
 
 ## What is left unfaithful
 
 - A process waits only for its neighbours. One that is two hops from a late process can run past a frame that will be relayed to it.
 - A frame that waits for the next wake-up can cause a frame in its neighbours' past.
-- Between hosts only a question waits, for word that it has been dealt with.
+- Between hosts, devices keep only [loosely in step](ferry.md).
 
 In each case a late answer arrives late, which is harsher than the model, or a collision is missed, which `misjudged_share` counts.
 
