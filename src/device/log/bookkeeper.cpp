@@ -1,0 +1,101 @@
+#include "device/log/bookkeeper.h"
+
+namespace meshtime {
+
+Bookkeeper::Bookkeeper(Context& shared, net::Net& carrier, CopyLimits limits)
+    : context(shared),
+      network(carrier),
+      store(context, limits,
+            {.on_loaded = [this] { on_loaded(); },
+             .on_entry = [this](const LogId& log) { on_entry(log); },
+             .on_damage = [this](const LogId& log) { on_damage(log); },
+             .on_erased = [this](const LogId& log) { watch.tell(log.device); },
+             .on_copy_lost = [this] { on_copy_lost(); },
+             .on_copy_found = [this] { near.wake(); }}) {}
+
+void Bookkeeper::on_loaded() {
+  keys.open();
+  issuer.on_loaded();
+  store.has_lost_rows() ? scrubber.hurry() : scrubber.start();
+  near.wake();
+  mover.wake();
+  archive_watch.on_roster();
+}
+
+void Bookkeeper::on_disk(DiskResult& result) {
+  if (store.note_losses(result)) {
+    keys.check();
+    scrubber.hurry();
+  }
+  context.disk.on_result(result, context.now);
+  if (store.note_held_up_written()) near.wake();
+}
+
+void Bookkeeper::on_entry(const LogId& log) {
+  mover.wake(log);
+  if (log.boot == context.boot()) return;
+  near.wake();
+  archive_watch.on_restored(log);
+}
+
+void Bookkeeper::on_damage(const LogId& log) {
+  restorer.repair(log);
+  watch.tell(log.device);
+}
+
+void Bookkeeper::inherit(const LogId& log) {
+  archive_watch.adopt(log);
+  mover.wake(log);
+}
+
+void Bookkeeper::on_copy_lost() {
+  near.wake();
+  mover.wake();
+}
+
+void Bookkeeper::on_round(const net::Advert& advert) {
+  archives.on_round();
+  archive_watch.on_round(advert);
+  mover.wake();
+  watch.on_round(advert);
+}
+
+void Bookkeeper::on_shrunk(DeviceId neighbour) {
+  watch.on_shrunk(neighbour);
+  near.on_shrunk(neighbour);
+}
+
+void Bookkeeper::on_checkpoint(const Checkpoint& checkpoint) {
+  watch.share(checkpoint);
+  archive_watch.on_checkpoint(checkpoint);
+}
+
+void Bookkeeper::run_disk() {
+  store.run();
+  journal.run();
+}
+
+void Bookkeeper::run_copies() {
+  near.run();
+  restorer.run();
+  watch.run();
+  clearance.run();
+  archive_watch.run();
+  lost_issuers.run();
+  if (network.forwarder.take_convoy()) mover.on_convoy();
+  mover.run();
+  keys.run();
+  scrubber.run();
+  overdue.run();
+  left_behind.run();
+  pruner.free_if_needed();
+}
+
+Deadline Bookkeeper::next_timer() const {
+  return std::min({replicator.next_timer(), near.next_timer(), restorer.next_timer(), watch.next_timer(),
+                   archive_watch.next_timer(), mover.next_timer(), clearance.next_timer(),
+                   scrubber.next_timer(), issuer.next_timer(), finder.next_timer(), keys.next_timer(),
+                   journal.next_timer(), store.next_timer()});
+}
+
+}  // namespace meshtime
