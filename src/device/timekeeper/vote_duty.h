@@ -19,6 +19,7 @@ class VoteDuty {
                              DurableState& durable);
 
  private:
+  void drop_overtaken(const Situation& situation, const DurableState& durable);
   [[nodiscard]] bool is_narrow_enough(const GroupView& view, const Situation& situation) const;
 
   Voter voter_;
@@ -27,5 +28,8 @@ class VoteDuty {
   GroupId group_ = 0;
   std::int64_t round_ = 0;
 };
+
+/// Whether this is a voter whose disk still binds it to an earlier group.
+bool is_unsettled(const Situation& situation, const DurableState& durable);
 
 }  // namespace meshtime
