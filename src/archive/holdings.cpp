@@ -43,8 +43,9 @@ LogHolding Holdings::holding(const LogId& log, RangeSet::Range reread) {
   Known known = remembered ? std::move(remembered.mapped()) : Known();
   if (!remembered) {
     const Volume::Listed listed = volume.listed()[log];
-    known = {listed.settled, listed.retired};
-    count(volume, log, (listed.held | listed.open) - listed.settled, known.rest, false);
+    // Nobody asks about the receipts of a journal.
+    known = {log.stream == Stream::stamps ? listed.settled : listed.held, listed.retired};
+    count(volume, log, (listed.held | listed.open) - known.settled, known.rest, false);
   }
   if (reread.first < reread.end) {
     known.settled.remove(reread);

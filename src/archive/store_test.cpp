@@ -139,6 +139,26 @@ TEST_F(ArchiveStore, ReadsAsOneMapAndKeepsItsOrderThroughClosingAndMerging) {
   EXPECT_GT(last->segments.at(0)->cover().replaces.size(), 1U) << "none were merged";
 }
 
+TEST_F(ArchiveStore, ADiskThatIsSparedHasEachItemMergedOnceAndFilesAreClosedMeanwhile) {
+  Upkeep quiet(store, {.spares_disk = true});
+  for (Seq seq = 0; seq < 128; ++seq) {
+    quiet.merge();
+    ASSERT_EQ(store.snapshot()->segments.size(), seq);
+    store.add({item_of(entry_at(0, seq))});
+    store.turn_over();
+    quiet.close();
+  }
+  const auto step = [&, is_first = true]() mutable {
+    if (!std::exchange(is_first, false)) return;
+    add_some();
+    store.turn_over();
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+  };
+  Upkeep(store, {.spares_disk = true, .step = step}).merge();
+  EXPECT_EQ(store.snapshot()->segments.size(), 2U);
+  EXPECT_EQ(store.snapshot()->opens.size(), 1U);
+}
+
 TEST_F(ArchiveStore, AFollowerBesideTwoWritersGetsEachItemOnce) {
   constexpr Seq kEach = 150;
   const auto write = [&](DeviceId device) {

@@ -19,10 +19,10 @@ namespace fs = std::filesystem;
 constexpr const char* kClosingLock = "closing.lock";
 constexpr const char* kMergingLock = "merging.lock";
 constexpr const char* kDamagedFolder = "damaged";
-/// A merge takes this many, and makes each of them this much larger. So an item is rewritten about three
-/// times.
 constexpr std::size_t kMergedAtOnce = 16;
-constexpr std::uint64_t kLeastGrowth = 8;
+constexpr std::size_t kMergedToSpareDisk = 128;
+/// A disk that gets fewer than those in this time needs no sparing.
+constexpr std::int64_t kSparedForS = std::int64_t{7} * 86'400;
 constexpr std::uint64_t kLargestSegment = std::uint64_t{4} << 30U;
 /// A draft that nobody has written to for this long was left by a program that died.
 constexpr std::int64_t kDraftLifeS = 600;
@@ -196,9 +196,9 @@ void Upkeep::scrub(const Segment& segment) {
   remove_replaced(true);
 }
 
-Segments Upkeep::next_merge(const Snapshot& now) const {
-  for (std::size_t end = now.segments.size(); end >= kMergedAtOnce; --end) {
-    const auto parts = std::span(now.segments).subspan(end - kMergedAtOnce, kMergedAtOnce);
+Segments Upkeep::next_merge(const Snapshot& now, std::size_t count, std::int64_t closed_by) const {
+  for (std::size_t end = now.segments.size(); end >= count; --end) {
+    const auto parts = std::span(now.segments).subspan(end - count, count);
     std::uint64_t total = 0;
     std::uint64_t largest = 0;
     bool fit =
@@ -208,7 +208,8 @@ Segments Upkeep::next_merge(const Snapshot& now) const {
       total += part->bytes();
       largest = std::max(largest, part->bytes());
     }
-    if (fit && total <= kLargestSegment && total >= kLeastGrowth * largest &&
+    if (fit && total <= kLargestSegment && 2 * total >= count * largest &&
+        parts.back()->cover().closed_s <= closed_by &&
         room_in(store_.folder()).value_or(DiskRoom{2 * total}).bytes >= 2 * total)
       return {parts.begin(), parts.end()};
   }
@@ -231,7 +232,9 @@ void Upkeep::merge() {
   while (true) {
     remove_replaced(false);
     const SnapshotPtr now = store_.snapshot();
-    Segments parts = next_merge(*now);
+    Segments parts = options_.spares_disk ? next_merge(*now, kMergedToSpareDisk, INT64_MAX) : Segments();
+    if (parts.empty())
+      parts = next_merge(*now, kMergedAtOnce, options_.spares_disk ? now_s() - kSparedForS : INT64_MAX);
     if (parts.empty()) return;
     const std::function<void()> step = closing_step();
     // Each is held against its name first, as the new name would hide any change.

@@ -17,6 +17,8 @@ class Upkeep {
     std::chrono::seconds bulk_grace = grace;
     /// Segments that were closed further apart are not merged, so that they can be retired in good time.
     std::chrono::seconds longest_span = std::chrono::days(30);
+    /// Each item is then merged once and not twice, at the price of more files for a question to look in.
+    bool spares_disk = false;
     /// Called often. It may throw, to stop the work.
     std::function<void()> step = [] {};
   };
@@ -47,7 +49,7 @@ class Upkeep {
   [[nodiscard]] std::function<void()> closing_step();
   void set_aside(const std::filesystem::path& file) const;
   void remove_replaced(bool at_once);
-  [[nodiscard]] Segments next_merge(const Snapshot& now) const;
+  [[nodiscard]] Segments next_merge(const Snapshot& now, std::size_t count, std::int64_t closed_by) const;
 
   Store& store_;
   Options options_;

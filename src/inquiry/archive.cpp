@@ -425,10 +425,12 @@ archive::Items Archive::add(archive::Items items) const {
 }
 
 archive::Upkeep Archive::upkeep(const std::function<void()>& step) const {
-  const bool never_rests = fs::exists(path_ / kGatewayFile) || fs::exists(path_ / kMirrorLock);
+  const bool at_a_gateway = fs::exists(path_ / kGatewayFile);
+  const bool never_rests = at_a_gateway || fs::exists(path_ / kMirrorLock);
   return {store(),
           {.grace = std::chrono::hours(1),
            .bulk_grace = std::chrono::minutes(never_rests ? 60 : 1),
+           .spares_disk = at_a_gateway,
            .step = step}};
 }
 

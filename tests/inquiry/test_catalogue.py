@@ -272,6 +272,17 @@ class Upkeep(Rig):
             "mend", archive)
         self.assertFalse(any(map(Path.exists, listed)))
 
+    def test_a_catalogue_is_made_in_the_end_though_each_command_is_killed_after_one_commit(self) -> None:
+        archive, kills = self.sealed_twice("killed")[0], 0
+        settings = ("MESHTIME_LARGE_ARCHIVE=0", f"XDG_CACHE_HOME={self.folder / 'piecemeal'}")
+        question = ("timeline", archive, "--from", clock(500), "--to", clock(650))
+        # A commit removes its journal, and so does each rolling back. A new catalogue removes two files.
+        while cut_short(3 if kills else 4, *question, "--jobs", 1, settings=settings, calls="unlink") < 0:
+            self.assertLess(kills := kills + 1, 100)
+        self.assertGreater(kills, 10)
+        for words in (question, ("audit", archive)):
+            self.assertEqual(self.said(*words, cache="piecemeal"), self.said(*words, cache=None))
+
     def test_an_audit_goes_on_from_a_full_one_that_was_killed(self) -> None:
         right = self.said("audit", self.whole, cache=None)
         settings = ("MESHTIME_LARGE_ARCHIVE=0", f"XDG_CACHE_HOME={self.folder / 'resumed'}")

@@ -8,6 +8,7 @@
 #include "common/base/text.h"
 #include "host/os/files.h"
 #include "host/os/folder.h"
+#include "host/os/workers.h"
 #include "host/provision/folder.h"
 #include "inquiry/intake/kept_heads.h"
 #include "inquiry/intake/retirement.h"
@@ -26,6 +27,7 @@ constexpr Nanos kBetweenScrubs = 30 * kSecond;
 /// A device's logs grow only while they are smaller than this many times the free space. So however many
 /// devices flood the archive, there is room for those that have less in it.
 constexpr std::uint64_t kQuotaOverFree = 9;
+constexpr std::size_t kBatchesForAThread = 32;
 
 /// Adds the soundly signed rows of a batch. A relay or another gateway may have changed the rest, which would
 /// be no finding against their issuer.
@@ -182,15 +184,28 @@ std::vector<LogHolding> KeptArchive::take(const std::vector<ArchiveBatch>& batch
   follow(roster);
   const std::uint64_t free_bytes = room_in(archive_.path()).value_or(DiskRoom{~std::uint64_t{0}}).bytes;
   for (const auto& [device, cause] : std::map(over_quota_)) has_room(device, free_bytes);
-  const Verifier verifier(archive_.roster());
-  archive::Items items;
+  std::uint64_t all_bytes = 0;
+  const archive::SnapshotPtr now = archive_.snapshot();
+  for (const auto& segment : now->segments) all_bytes += segment->bytes();
+  for (const auto& open : now->opens) all_bytes += open.condition.bytes;
+  std::vector<const ArchiveBatch*> admitted;
   for (const ArchiveBatch& batch : batches) {
     // An answer that lacks the batch shows its sender, as no failure could, that it must go to another
     // gateway.
-    if (!batch.rows.empty() && has_room(batch.log.device, free_bytes))
-      add_signed(batch, verifier, *archive_.roster(), items);
+    if (!batch.rows.empty() &&
+        (all_bytes / kQuotaOverFree <= free_bytes || has_room(batch.log.device, free_bytes)))
+      admitted.push_back(&batch);
     step_();
   }
+  std::vector<archive::Items> shares(admitted.size());
+  // One core is left for keeping the time.
+  const std::size_t threads = std::min(admitted.size() / kBatchesForAThread, usable_cores() - 1);
+  run_jobs(threads, admitted.size(), [&](std::size_t job) {
+    add_signed(*admitted[job], Verifier(archive_.roster()), *archive_.roster(), shares[job]);
+    step_();
+  });
+  archive::Items items;
+  for (archive::Items& share : shares) std::ranges::move(share, std::back_inserter(items));
   for (std::size_t mendable = archive_.snapshot()->segments.size() + 1;; --mendable) {
     try {
       std::vector<LogHolding> answers = add(items, batches);

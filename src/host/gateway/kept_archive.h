@@ -14,7 +14,7 @@ namespace meshtime {
 /// `archive::Busy`. Not thread-safe, but one other thread may call `keep_up`.
 class KeptArchive {
  public:
-  /// Called often during long work. It may throw, to stop that.
+  /// Called often during long work, from any thread. It may throw, to stop that.
   using Step = std::function<void()>;
 
   /// Makes the archive if there is none, and migrates an earlier release's. Throws if it is another gateway's

@@ -24,7 +24,8 @@ void run_jobs(std::size_t threads, std::size_t count, const std::function<void(s
       throw;
     }
   };
-  std::vector<std::future<void>> workers(std::min(std::max<std::size_t>(threads, 1), count));
+  if (threads <= 1) return work();
+  std::vector<std::future<void>> workers(std::min(threads, count));
   // One for which no thread can be started runs here, when it is waited for.
   for (auto& worker : workers) worker = std::async(std::launch::async | std::launch::deferred, work);
   for (auto& worker : workers) worker.get();

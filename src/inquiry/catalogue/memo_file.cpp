@@ -87,8 +87,8 @@ std::string stamp_of_files(const std::vector<fs::path>& files) {
   for (const fs::path& file : files) {
     struct stat found {};
     if (stat(file.c_str(), &found) != 0) continue;
-    stamp += fmt::format("{} {} {} {}.{};", file.filename().string(), found.st_ino, found.st_size,
-                         found.st_ctim.tv_sec, found.st_ctim.tv_nsec);
+    stamp += fmt::format("{} {} {}.{};", file.filename().string(), found.st_size, found.st_ctim.tv_sec,
+                         found.st_ctim.tv_nsec);
   }
   return to_hex(sha256(bytes_of(stamp)));
 }

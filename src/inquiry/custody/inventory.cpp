@@ -253,6 +253,15 @@ void note_sealed(const Judge& judge, const std::filesystem::path& seal) {
   }
 }
 
+std::size_t threads_for_listing(const Archive& archive, std::size_t threads) {
+  // On the disk. Their lists take about four times that.
+  constexpr std::uint64_t kMostBytes = 256U << 20U;
+  std::uint64_t largest = 1;
+  for (const DeviceId device : archive.is_large() ? archive.devices() : std::vector<DeviceId>())
+    largest = std::max(largest, archive.volume(device).bytes());
+  return std::min<std::uint64_t>(threads, 1 + kMostBytes / largest);
+}
+
 void note_moved(const Archive& archive, const Catalogue& catalogue, const Changes& changes) {
   if (changes.retired.empty() && changes.attached_counts.empty()) return;
   MemoFile& file = catalogue.file();
@@ -290,7 +299,7 @@ Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVis
   }
   Accounts accounts(judge.catalogue());
   std::atomic<bool> has_grown = false;
-  run_jobs(threads, devices.size(), [&](std::size_t job) {
+  run_jobs(news ? threads : threads_for_listing(archive, threads), devices.size(), [&](std::size_t job) {
     const DeviceId device = devices[job];
     Volume volume = archive.volume(device);
     Lister lister(judge, device, volume);

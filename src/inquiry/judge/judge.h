@@ -78,8 +78,9 @@ class Judge {
     std::set<std::string> broken_seals;
     std::vector<Finding> of_custody;
     Continuity logs;
+    std::string last_seals;  ///< Stands for those that were new when it was last examined.
 
-    auto kept() { return std::tie(broken_seals, of_custody, logs); }
+    auto kept() { return std::tie(broken_seals, of_custody, logs, last_seals); }
   };
 
   [[nodiscard]] std::set<std::string> unchecked_seals() const;

@@ -2,23 +2,17 @@
 
 from pathlib import Path
 
-from _tunnel import collected
-from rig import BUILD, archived, must, require, run
+from _other_disks import keep_an_archive_on
+from rig import must, run
 
 
 def case(folder: Path) -> None:
-    elsewhere, _ = collected(folder, 80, '{at_s = 70, do = "burst", stamps_each = 2}')
     image, disk = folder / "image", folder / "disk"
     disk.mkdir()
     must("truncate", "-s", "64M", image)
     must("mkfs.exfat", image)
     must("mount", "-t", "exfat-fuse", "-o", "loop", image, disk)
     try:
-        for command, *words in (("collect", folder / "mine/devices", elsewhere), ("seal",), ("reconcile",),
-                                ("audit",), ("bundle", "--out", disk / "bundle")):
-            done = run(BUILD / "bin/meshtime", command, disk / "archive", *words)
-            require(done.returncode == 0, f"{command} fails on exFAT: {done.stderr}")
-        require(run(BUILD / "bin/meshtime", "audit", disk / "bundle").returncode == 0, "its bundle does not verify")
-        require(archived(disk / "archive").keys() == archived(elsewhere).keys(), "it lacks stamps")
+        keep_an_archive_on(disk, folder)
     finally:
         run("umount", disk)
