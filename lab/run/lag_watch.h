@@ -1,6 +1,7 @@
 // How far one host's devices in lockstep are behind true time.
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "lab/device/lockstep.h"
@@ -18,13 +19,20 @@ class LagWatch {
   void look();
 
   /// For the line of progress, and for the report. Each is empty unless the lag is, or was, a second or more.
-  [[nodiscard]] std::string now_behind() const;
+  [[nodiscard]] std::string now_behind();
   [[nodiscard]] std::string ever_behind(HostIndex host) const;
 
  private:
+  /// How often a device has been the furthest behind since the last line of progress.
+  struct Blame {
+    int looks = 0;
+    int awaiting = 0;  ///< Those at which it waited for a datagram, and not for a processor.
+  };
+
   const Board* board_;
   Lockstep lockstep_;
   std::span<const DeviceNumber> devices_;
+  std::map<DeviceNumber, Blame> blame_;
   Nanos behind_ = 0;
   Nanos most_behind_ = 0;
   Nanos last_behind_ = 0;
