@@ -59,12 +59,14 @@ bugs. `scripts/documents.py` writes this index.
 - [A long life for the log](records/a-long-life-for-the-log.md)
 - [A retry key names an event](records/a-retry-key-names-an-event.md)
 - [A small store that is full keeps its keys](records/a-small-full-store-keeps-its-keys.md)
+- [A way for every entry](records/a-way-for-every-entry.md)
 - [Bytes for each stamp](records/bytes-for-each-stamp.md)
 - [Carrying records on crowded air](records/crowded-air.md)
 - [Getting records and health to the surface](records/reaching-the-surface.md)
 - [Getting stamps clear of a fall](records/clear-of-a-fall.md)
 - [Getting two receipts over a shared radio](records/copying-records.md)
 - [Moving records away from a fall](records/far-copies.md)
+- [No record waits in line for nothing](records/no-waiting-in-line.md)
 - [One replicator, one forwarder](records/one-replicator.md)
 - [Stamping through each interface](records/stamping-through-each-interface.md)
 - [Trails across a power cut](records/trails-across-a-power-cut.md)
