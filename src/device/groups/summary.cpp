@@ -107,7 +107,8 @@ Summary summarize(const Datum& datum, const Roster& roster) {
       summary.obstacle == Obstacle::awaiting_anchor ||
       (summary.obstacle == Obstacle::earlier_time_unknown && summary.pedigree < Pedigree::disk);
   // In a deep mine, a group on the feeds may still be on its way while a guess is being placed.
-  const bool yields = summary.guessed() && !summary.asks && roster.has_anchors();
+  const bool yields =
+      summary.guessed() && !summary.asks && datum.charter.generation == 0 && roster.has_anchors();
   const bool established = summary.quorate && !waits && !yields;
   summary.rank =
       static_cast<std::uint8_t>((established ? 128U : 0U) | static_cast<unsigned>(summary.pedigree) << 4U |

@@ -133,6 +133,16 @@ Cause cause_for(const Charter& charter, const Situation& situation, Party party)
                                                                              : Cause::none;
 }
 
+// The feeds may be dead, and the middle of the mine then takes a minute to find. So it waits only
+// if it has heard of them, or in a crowd, which would found dozens of groups.
+bool awaits_feeds(const Situation& situation, bool in_crowd) {
+  const bool fed = situation.own_feed || situation.truth_silence < kWaitForAnchors;
+  return (in_crowd || fed) && situation.uptime < kWaitForAnchors / (in_crowd ? 1 : 2) &&
+         Pace(situation.rules()).cramped && situation.roster->has_anchors() && !situation.era_has_time &&
+         ((in_crowd && !situation.own_feed) || !situation.origin ||
+          situation.origin->pedigree < Pedigree::feed);
+}
+
 // A datum is mended by those nearest it, and otherwise the best placed go first. As they may be liars, or
 // fail, everybody's turn comes in the end, but not before a group from the first could have arrived.
 bool is_its_turn(Cause cause, Nanos waited, const Situation& situation) {

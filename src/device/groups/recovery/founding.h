@@ -35,6 +35,8 @@ enum class Party : std::uint8_t { founder, invited };
 
 /// Why a datum with these members would be better than what this device has.
 Cause cause_for(const Charter& charter, const Situation& situation, Party party);
+/// Whether a new mine's device should found nothing yet, as a group on the feeds would only replace it.
+bool awaits_feeds(const Situation& situation, bool in_crowd);
 /// Whether a device that has had this cause for that long should act on it now.
 bool is_its_turn(Cause cause, Nanos waited, const Situation& situation);
 /// The charter of a group with these members, and the founder's start in it.
