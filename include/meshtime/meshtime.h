@@ -80,7 +80,7 @@ MESHTIME_MUST_CHECK bool meshtime_wait(meshtime_client* client, int64_t within_n
                                        int64_t timeout_ns, meshtime_answer* last);
 
 /* The answer for each of `count` moments, from `meshtime_capture`, as tight as it was then. Nothing is
- * stamped. A moment from before a restart, or more than two minutes ago, is MESHTIME_UNSYNCHRONIZED, as are
+ * stamped. A moment from before a reboot, or more than two minutes ago, is MESHTIME_UNSYNCHRONIZED, as are
  * all if the call fails. To date samples between two captures, give moments with counters between theirs. */
 MESHTIME_MUST_CHECK meshtime_result meshtime_answers_at(meshtime_client* client,
                                                         const meshtime_moment* moments, size_t count,
