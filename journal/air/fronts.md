@@ -40,6 +40,12 @@ Each of these was added to one of the rows above, and gained nothing:
 | no cells on lent channels; more cells under strain | Both let more calls out, and 2009 was 77% and 63% tight, for 96. **The air was past its peak** |
 | [fewer partners once a group has passed](../../experiments/air/fewer-partners-in-calm.patch) | half the greetings in 1010, and no better time |
 
+Two things came later, each on one seed.
+
+- The feeds founded a group on their calendars, and three seconds later one on true time, so each mine was crossed twice. With no such group in the first 30 s, 1011 and 2002 were 97% and 96% tight by 150 s, and 5106 was one group after 40 s for 80.
+  That wait delayed a start with dead feeds, so it holds only where a feed has been heard of, and in crowds.
+- Records take little of a front's air, so only stamps and maps are now cut. With 11 times the air for records, late stamps in four mines went from 153, 123, 15 and 6 to 94, 96, 2 and 1, and the time came no later. Seven times was kept.
+
 ## After the front
 
 Strain fed itself. A vote that had waited a quarter of a round demanded the air, which closed the lent channels and made the next one wait.
@@ -53,7 +59,7 @@ The answers that were still wide were all vehicles'. Each handshake in mine 2009
 | cause | cure | gain |
 | --- | --- | --- |
 | A vehicle made way for the beacons of all 25 in range | It does so only for those that it speaks to | 96.3% tight to 99.0 |
-| Its greetings were rationed, so a quarter of the replies to its introductions had nowhere to go | They go with each introduction | 100 such replies in 70 s to 2 |
+| Its greetings were rationed, so a quarter of the replies to its introductions had nowhere to go | They go with each introduction, which [now rides in its turn](traffic.md) | 100 such replies in 70 s to 2 |
 | It was served in every third turn, whether or not that came | It is served again until it shows that it has opened one | with the last: half the introductions, and 99.4 to 100% on four seeds, for 97.8 and 99.7 on two |
 
 ## One channel
@@ -61,6 +67,11 @@ The answers that were still wide were all vehicles'. Each handshake in mine 2009
 In sweep seed 9215, 21 devices sent 130% of one channel, and 38% of turns came. Rivals are counted from turns, so the fuller the air was, the fewer were counted. Interferers out of range never are.
 So a device now counts the turns that it misses, and the air that beacons share shrinks with them. Seed 7510290 went from no time to all tight, in four variants of six.
 Seed 9215 did so in none: three stamps a second are more than that air carries. A demand at fronts gave 52% and nothing.
+
+In a packed room of sixty, maps took up to a quarter of the channel for three minutes. With none, seed 2 had a time at 110 s for 200, and kept it for 98% through a burst.
+Cutting the air of votes, news or the lower classes there gained little or nothing.
+
+On two channels a round of votes stopped stamps. Counting news as stamps for its first round took their wait at p99 from 1.8-3.5 s to 1.6-2.1, on five and six seeds.
 
 Health reports had rested as records do, and 40 sound devices of an overloaded tunnel showed as overdue. They now weigh as stamps, and none does.
 

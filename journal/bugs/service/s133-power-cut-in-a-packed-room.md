@@ -11,3 +11,8 @@ Fifty sleepers shared one channel, and forty lost their power for 100 s. Three s
 We did not trace it, and tried no fix. It may be the unrest of [S4](s4-crowds.md): such a room also takes 90 to 315 s to be tight from cold.
 
 Open: `tests/bugs/radio/power_cut_in_a_room.py`
+
+## Closed
+
+Such a room now [sends no maps](../../air/fronts.md#one-channel), and a device that few hear leaves its slot sooner. Invitations are also repeated sooner. These were not measured singly.
+Seeds 21 to 40 all pass. On them, 95% of the devices have a time again 43 to 156 s after the power is back.
