@@ -14,6 +14,10 @@ Search::Search(const Judge& judge, const std::optional<Interval<MeshTime>>& duri
   if (!digest) undated_ = catalogue_->undated(judge.flags().is_astray());
 }
 
+bool Search::concerns(DeviceId device) const {
+  return catalogue_ == nullptr || during_ || found_.lower_bound({device}) != found_.lower_bound({device + 1});
+}
+
 NoteBook Search::notes(DeviceId device, const Dossier& dossier, NoteUse distant) const {
   if (catalogue_ == nullptr) return {judge_, device, dossier};
   const auto is_wanted = [&](const OpenNote& note) {

@@ -12,6 +12,8 @@ class Search {
   Search(const Judge& judge, const std::optional<Interval<MeshTime>>& during,
          const std::optional<Digest>& digest = std::nullopt, bool each_undated = false);
 
+  /// False if none of its stamps or notes will be read.
+  [[nodiscard]] bool concerns(DeviceId device) const;
   /// At least the device's notes that may bear on the answer. `distant` is for those that only date stamps
   /// outside it.
   [[nodiscard]] NoteBook notes(DeviceId device, const Dossier& dossier, NoteUse distant) const;

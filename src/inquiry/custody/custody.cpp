@@ -52,8 +52,14 @@ const std::vector<Seal>& Custody::seals() const {
     const std::vector<Provenance> sources = archive_.sources();
     retired_ = findings_on_retired(archive_);
     for (const SealHead& head : heads_of_seals(archive_)) {
-      auto& manifest = seals_.emplace_back(read_seal(head)).manifest;
+      const std::string memo = "whole account of " + memo_of_seal(head.folder);
+      const bool is_known = catalogue_ != nullptr && catalogue_->file().recall(memo);
+      auto& manifest = seals_.emplace_back(read_seal(head, !is_known)).manifest;
       if (!manifest) continue;
+      if (catalogue_ != nullptr && !is_known && std::ranges::all_of(manifest->shares, [&](const auto& each) {
+            return has_its_pages(seals_.back(), each.first);
+          }))
+        catalogue_->file().remember(memo, true);
       if (manifest->sources == sources) current_.push_back(seals_.size() - 1);
       for (auto& [device, share] : manifest->shares) {
         std::erase_if(share.pages, [&](const Page& each) { return each.seal + 1 < head.log.size(); });

@@ -1,6 +1,7 @@
 // Holds an archive against its seals, and an excerpt against the root that it was cut from.
 #pragma once
 
+#include "inquiry/catalogue/catalogue.h"
 #include "inquiry/custody/seal.h"
 #include "inquiry/intake/readings.h"
 #include "inquiry/judge/tails.h"
@@ -13,7 +14,7 @@ inline constexpr std::string_view kItemsAreDamaged = "its list of items is damag
 /// Safe from any thread. The archive must outlive it.
 class Custody {
  public:
-  explicit Custody(const Archive& archive) : archive_(archive) {}
+  Custody(const Archive& archive, const Catalogue* catalogue) : archive_(archive), catalogue_(catalogue) {}
 
   /// The roster, the sources and the countersignatures.
   void check_whole(const Report& report) const;
@@ -41,6 +42,7 @@ class Custody {
   void check_proof(const Cut& cut, DeviceId device, const Report& report) const;
 
   const Archive& archive_;
+  const Catalogue* catalogue_;  ///< May be null.
   bool growing_ = !archive_.excerpt() && is_of_a_running_mine(archive_.sources());
   mutable std::once_flag read_;
   mutable std::vector<Seal> seals_;

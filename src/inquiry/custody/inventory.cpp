@@ -74,7 +74,14 @@ class Lister {
   /// Widens `reach` to when the stamps or trails there may be selected. Notes may put an undated stamp
   /// anywhere.
   Interval<MeshTime> reach_of(const LogSpan& span, Interval<MeshTime> reach) {
-    volume_.walk(span, {.on_entry = [&](const Entry& entry) {
+    RangeSet unread(span.first, span.end);
+    const auto& listed = listed_[span.log];
+    for (auto each = std::ranges::lower_bound(listed, span.first, {}, &Listed::first);
+         each != listed.end() && each->first < span.end; ++each) {
+      reach = reach.hull(each->second);
+      unread.remove({each->first, each->first + 1});
+    }
+    volume_.walk(span.log, unread, {.on_entry = [&](const Entry& entry) {
                    reach = reach.hull(undated_in(entry) > 0 ? kAllTime : widened(entry).reach);
                  }});
     return reach;
@@ -88,6 +95,7 @@ class Lister {
       items.back().digest = summary_of(entry).digest;
       if (std::exchange(place, entry.seq) != entry.seq) there = items.back();
       undated_ += undated_in(entry);
+      listed_[log].emplace_back(entry.seq, undated_in(entry) > 0 ? kAllTime : items.back().reach);
     };
     const auto take_receipt = [&](const Receipt& receipt) {
       items.push_back(summary_of(receipt, place == receipt.seq ? there : Summary{}));
@@ -130,6 +138,8 @@ class Lister {
   /// all.
   std::map<EventName, Interval<MeshTime>> tries_;
   std::multimap<EventName, StampId> places_of_;
+  using Listed = std::pair<Seq, Interval<MeshTime>>;
+  std::map<LogId, std::vector<Listed>> listed_;  ///< The reach of each entry so far.
   std::uint64_t undated_ = 0;
 };
 

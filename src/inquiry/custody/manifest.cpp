@@ -290,13 +290,16 @@ std::string account_text(const Manifest& manifest) {
   return text;
 }
 
-bool take_account(std::string_view text, Manifest& manifest) {
+bool take_account(std::string_view text, Manifest& manifest, bool with_statements) {
   if (manifest.version < 3) return true;
-  for (const std::string& line : split_text(text, '\n')) {
+  std::string_view rest = text;
+  for (; rest.starts_with("source\t"); rest.remove_prefix(std::min(rest.find('\n'), rest.size() - 1) + 1))
+    take_line(std::string(rest.substr(0, rest.find('\n'))), manifest);
+  if (Manifest::SourceList(manifest.sources) != manifest.source_list) return false;
+  if (!with_statements) return true;
+  for (const std::string& line : split_text(rest, '\n')) {
     const Fields fields = split_text(line, '\t');
-    if (fields[0] == "source") {
-      take_line(line, manifest);
-    } else if (fields[0] == "page" && fields.size() == 4) {
+    if (fields[0] == "page" && fields.size() == 4) {
       manifest.shares[number<DeviceId>(fields[1])].pages.push_back(
           {summary_from(fields[3]), nullptr, number<std::size_t>(fields[2])});
     } else if (fields.size() > 4) {
@@ -306,8 +309,7 @@ bool take_account(std::string_view text, Manifest& manifest) {
   const auto is_whole = [](const auto& each) {
     return root_over(each.second.statements, each.second.pages) == each.second.account.value_or(Summary{});
   };
-  return account_text(manifest) == text && Manifest::SourceList(manifest.sources) == manifest.source_list &&
-         std::ranges::all_of(manifest.shares, is_whole);
+  return account_text(manifest) == text && std::ranges::all_of(manifest.shares, is_whole);
 }
 
 bool Manifest::is_timeless(const Answer& answer) const {

@@ -114,7 +114,7 @@ std::string memo_of_seal(const fs::path& folder) {
   return "seal " + stamp_of_files({folder / kManifestFile, folder / kAccountFile, folder / kItemsFile});
 }
 
-Seal read_seal(const SealHead& head) {
+Seal read_seal(const SealHead& head, bool with_statements) {
   const fs::path& folder = head.folder;
   Seal seal{.folder = folder, .log = head.log};
   // One byte is no reply, so the audit calls it damaged.
@@ -124,7 +124,7 @@ Seal read_seal(const SealHead& head) {
   if (to_hex(sha256(text)) != folder.filename()) return seal;
   Manifest manifest = parse_manifest(as_text(text));
   const Bytes account = read_if_sound(folder / kAccountFile, kMaxManifestBytes).value_or(Bytes());
-  if (take_account(as_text(account), manifest)) seal.manifest = std::move(manifest);
+  if (take_account(as_text(account), manifest, with_statements)) seal.manifest = std::move(manifest);
   return seal;
 }
 
@@ -216,17 +216,21 @@ std::vector<std::string> roots_of(const Archive& archive) {
   return roots;
 }
 
+bool has_its_pages(const Seal& seal, DeviceId device) {
+  const auto is_there = [&](const Page& page) {
+    return page.seal + 1 < seal.log.size() || !seal.log.text_of(device, page).empty();
+  };
+  return seal.manifest && (!seal.manifest->shares.contains(device) ||
+                           std::ranges::all_of(seal.manifest->shares.at(device).pages, is_there));
+}
+
 std::optional<std::vector<Summary>> sealed_items(const Seal& seal, DeviceId device) {
   if (!seal.manifest || seal.log.size() == 0) return std::nullopt;
   const auto share = seal.manifest->shares.find(device);
   const auto root = share == seal.manifest->shares.end() ? std::nullopt : share->second.items;
   // The next seal will go by its index.
   if (seal.manifest->version > 2 && seal.log.root(device, {}) != root) return std::nullopt;
-  const auto is_gone = [&](const Page& page) {
-    return page.seal + 1 >= seal.log.size() && seal.log.text_of(device, page).empty();
-  };
-  if (share != seal.manifest->shares.end() && std::ranges::any_of(share->second.pages, is_gone))
-    return std::nullopt;
+  if (!has_its_pages(seal, device)) return std::nullopt;
   return seal.log.last_items(device, root);
 }
 

@@ -41,7 +41,10 @@ struct Seal {
   ItemLog log;
 };
 
-Seal read_seal(const SealHead& head);
+/// Without its statements, it takes only the sources from its account.
+Seal read_seal(const SealHead& head, bool with_statements = true);
+/// Whether it has the text of each page that no earlier seal does.
+bool has_its_pages(const Seal& seal, DeviceId device);
 Intact reply_is_intact(const Seal& seal);
 /// It must have passed `check_countersignature`.
 void keep_reply(Seal& seal, const Bytes& reply);

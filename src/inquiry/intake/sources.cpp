@@ -36,14 +36,10 @@ std::string join_fields(const std::vector<std::string>& fields) {
 }
 
 std::vector<std::string> split_text(std::string_view text, char separator) {
-  std::vector<std::string> pieces(1);
-  for (const char next : text) {
-    if (next == separator) {
-      pieces.emplace_back();
-    } else {
-      pieces.back() += next;
-    }
-  }
+  std::vector<std::string> pieces;
+  pieces.reserve(static_cast<std::size_t>(std::ranges::count(text, separator)) + 1);
+  for (std::size_t from = 0; from <= text.size(); from += pieces.back().size() + 1)
+    pieces.emplace_back(text.substr(from, text.find(separator, from) - from));
   return pieces;
 }
 

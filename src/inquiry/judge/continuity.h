@@ -14,7 +14,8 @@ struct Continuity {
   std::map<DeviceId, Bytes> tails;  ///< A kept `Tails` for each that has had the number.
   bool heeds_flags = false;         ///< News from any other device may change it.
 
-  auto kept() { return std::tie(findings, counters, tails, heeds_flags); }
+  /// Its counters are kept apart.
+  auto kept() { return std::tie(findings, tails, heeds_flags); }
 };
 
 /// Follows the hash links, and holds them against receipts, checkpoints, flags and the heads that later logs

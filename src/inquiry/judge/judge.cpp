@@ -13,6 +13,7 @@ namespace meshtime::inquiry {
 namespace {
 
 std::string memo_of(DeviceId device) { return fmt::format("examined {}", device); }
+std::string memo_of_counters(DeviceId device) { return fmt::format("counters {}", device); }
 
 /// Two witnesses whose keys were both stolen count as one.
 bool rests_on_witnesses(const Finding& finding) {
@@ -65,11 +66,11 @@ Judgement Dossier::on(const StampId& id, const SignatureCheck& signature) const 
 Judge::Judge(const Archive& archive, std::size_t threads, Nanos allowed_delay, bool afresh)
     : archive_(archive),
       former_numbers_(*archive.roster()),
-      custody_(archive),
+      catalogue_(allowed_delay == kAllowedDelay ? Catalogue::of(archive) : nullptr),
+      custody_(archive, catalogue_.get()),
       covers_(archive),
       flags_(archive),
-      allowed_delay_(allowed_delay),
-      catalogue_(allowed_delay == kAllowedDelay ? Catalogue::of(archive) : nullptr) {
+      allowed_delay_(allowed_delay) {
   if (!catalogue_ || afresh) archive.check_files(threads);
   if (!catalogue_) {
     flags_.read(archive, covers_, threads);
@@ -140,6 +141,7 @@ void Judge::catch_up(std::size_t threads) {
             (has_new_seals && !custody_.bears_out(device, new_seals)))
           check_custody(device, found);
         found.logs = check_continuity(archive_, flags_, custody_, device, allowed_delay_, catalogue_.get());
+        file.remember(memo_of_counters(device), found.logs.counters);
         file.remember(memo_of(device), found);
         if (!has_changed) return;
         if (catalogue_->is_stale(device, Conclusion::custody))
@@ -155,13 +157,14 @@ void Judge::check_custody(DeviceId device, Examined& found) const {
       custody_.check_device(device, [&](Finding finding) { found.of_custody.push_back(std::move(finding)); });
 }
 
-Judge::Examined Judge::examined(DeviceId device) const {
+Judge::Examined Judge::examined(DeviceId device, bool needs_counters) const {
   Examined found;
   const auto is_there = [&](const std::string& root) {
     return exists(archive_.path() / kSealsFolder / root);
   };
   if (catalogue_ && catalogue_->file().recall(memo_of(device), found) &&
-      std::ranges::all_of(found.broken_seals, is_there))
+      std::ranges::all_of(found.broken_seals, is_there) &&
+      (!needs_counters || catalogue_->file().recall(memo_of_counters(device), found.logs.counters)))
     return found;
   check_custody(device, found);
   found.logs = check_continuity(archive_, flags_, custody_, device, allowed_delay_, nullptr);
@@ -195,8 +198,8 @@ std::pair<std::vector<Finding>, std::set<DeviceId>> Judge::of_seals() const {
   return found;
 }
 
-Dossier Judge::dossier(DeviceId device) const {
-  Examined found = examined(device);
+Dossier Judge::dossier(DeviceId device, bool needs_counters) const {
+  Examined found = examined(device, needs_counters);
   std::vector<Finding> findings = std::move(found.of_custody);
   const Issuers issuers(archive_, device);
   const auto revoked = [&](DeviceId issuer) {

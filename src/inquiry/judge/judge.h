@@ -49,7 +49,7 @@ class Judge {
 
   /// Reads all of the device's logs, unless the catalogue has the result. It checks a signature only before
   /// it accuses the issuer. For an excerpt, it adds what the whole archive showed.
-  [[nodiscard]] Dossier dossier(DeviceId device) const;
+  [[nodiscard]] Dossier dossier(DeviceId device, bool needs_counters = true) const;
   /// The roots of the seals that the archive does not bear out.
   [[nodiscard]] std::set<std::string> broken_seals(std::size_t threads) const;
   /// Null if the archive is read whole.
@@ -87,18 +87,18 @@ class Judge {
   void expect(const Changes& changes) const;
   void catch_up(std::size_t threads);
   void check_custody(DeviceId device, Examined& found) const;
-  [[nodiscard]] Examined examined(DeviceId device) const;
+  [[nodiscard]] Examined examined(DeviceId device, bool needs_counters) const;
   /// What is wrong with the seals as a whole, and the devices that they name.
   [[nodiscard]] std::pair<std::vector<Finding>, std::set<DeviceId>> of_seals() const;
   [[nodiscard]] std::vector<Finding> inherited(DeviceId device) const;
 
   const Archive& archive_;
   FormerNumbers former_numbers_;
+  std::unique_ptr<Catalogue> catalogue_;
   Custody custody_;
   CoverBook covers_;
   FlagBook flags_;
   Nanos allowed_delay_;
-  std::unique_ptr<Catalogue> catalogue_;
 };
 
 /// Visits at least those entries of the device's, under any number that it has had, whose events have several

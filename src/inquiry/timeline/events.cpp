@@ -32,7 +32,7 @@ class DeviceEvents {
         device_(device),
         total_(total),
         volume_(archive_.volume(device)),
-        dossier_(judge.dossier(device)),
+        dossier_(judge.dossier(device, search.concerns(device))),
         verifier_(archive_.roster()) {}
 
   Events gather() {
