@@ -29,6 +29,8 @@ So packets and cores were no longer the limit. A device that asks another host w
 | The last, with a slack of 40 ms | 0.84 |
 | With 120 ms | 0.81 |
 
+On the twelve machines, with a slack of 150 ms, that gave 0.57x early in the cold start and 0.85x late in it. In the crowd, the last device still waits for the network at three looks in four.
+
 Of 38,700 questions, 12 gave up waiting. An acknowledgement that a host makes late also no longer arrives late, as it says nothing of the time. That was not measured alone.
 
 ## Is it still the same air?
