@@ -72,7 +72,9 @@ These are of one seed that nothing was tuned on, with stamps, and with the narro
   Bounds grew by 6 µs a second while the anchors still told theirs, and by 10 afterwards, so they now go on telling them. The median then peaked 140 µs above calm, against 235.
 - **Feeds 100 hops from the workings** give a time at 78 s, and a p99 of 420 µs. An anchored interval must hold true time, so no place for the datum would narrow it.
 - **A successor behind a poor crossing.** Two dead members leave a gap with few links. On one seed of two of a rockburst, everything beyond it was 100 µs wider for as long as it ran. A bad link there is the likely cause. Datums are placed by hops, not by width.
-- **A short loop (S160).** The two sides give their datum up as much as 5 s apart, and the first successor crosses 30 hops in little more. Two seeds of four then have no meeting in the middle.
-- **The part that wins a heal (S161)** is chosen with no regard to its place. One build also had no tight mine-wide time 50 s after the heal on two seeds, probably for a margin. That was not traced.
-- **A deep mine at 25% loss (S162)** still changed its datum on both seeds tried, and one had no time for 270 s. The cause was not traced.
-- **Fewer votes.** Resting six voters of 31 in each round would save a fifth of the votes, and leave four spare where there are ten. One short round doubles them for ten minutes, so it was not built.
+- **A short loop (S160).** The two sides give their datum up as much as 5 s apart, and the first successor crosses 30 hops in little more. Two seeds of four then have no meeting in the middle. With a faster sweep, four seeds of twenty fail.
+- **A heal of many parts (S161).** The winner was chosen with no regard to its place. A successor now states its parent's reach plus its own distance, so the part nearest the old datum wins, as it did on all six seeds traced.
+  Three seeds of twenty still fail. In one that was traced, voters went back to the old group on lines that they had kept for 50 s. Those still asked for pledges, which ended in the cone of holdover, and left 25 ms.
+  [Refusing to pledge on such lines](../../experiments/recovery/no-pledge-on-stale-lines.patch) passes all twenty. It has not been tried on slow or lossy radios, where lines are often that old.
+
+[groups-under-heavy-loss.md](groups-under-heavy-loss.md) has the deep mine at 25% loss, and fewer votes.

@@ -19,7 +19,7 @@ The age of each device's news was traced in a district with no stamps, and in a 
 | Take a neighbour's slot from its invitation | 57 s against 59 |
 | Mend small disorders while the old order is kept | 71 s against 60 after a fall, and 27 s both ways after a lost datum |
 
-Members also keep their slots, as a sweep may begin anywhere. Closing the joints afterwards still widens a part of the mine for 10 to 20 s, and a sweep with no old order is laid no faster than before.
+Members also keep their slots, as a sweep may begin anywhere. Closing the joints afterwards still widens a part of the mine for 10 to 20 s.
 
 ## Lines
 
@@ -33,3 +33,36 @@ The guess was that they were too long, at 21 to 30 bytes against 11. That was th
 | hurry only for a device's first eight rounds in the group | 10 to 34 | 1.7 to 5 |
 
 The first lines, with the charter, still go by hand: 12 s for 56 hops, and twice that in a burst of stamps.
+
+## In the wake of the invitations
+
+The order in which devices join a group is already one in which news can flow, as each has two neighbours that joined before it. Holding the first slot, and taking slots from invitations, had each gained nothing alone.
+They work together with a third thing: room. A device draws one of the seven slots after its sources, and holds it for 20 rounds. Those that join at once then seldom clash, and a later move pushes nobody.
+
+These are seconds from a cold start until 99% of a branch of 40 hops is within 200 µs, on three seeds.
+
+| slots | seconds | p99 afterwards, µs |
+| --- | --- | --- |
+| as before | 64, 48, 72 | 134 to 144 |
+| one of three | 50, 58, 64 | |
+| one of six | 42, 44, 42 | |
+| one of seven, and its gaps left | 42, 44, 44 | 147 to 155 |
+| **one of seven, and gaps closed at once (kept)** | 48, 50, 46 | 138 to 144 |
+
+Once a sweep is in order, a change crosses it in a round, and all move together. An old sweep's gaps are closed far more slowly, as each cost about a microsecond, and moves came with stalls of seconds.
+Moving a turn to a new group's time after 6 rounds, not 12, gained nothing.
+
+## Round a loop
+
+After a fall beside a live datum, the stretch behind it kept its old distances, which could only count up. Votes sank there, and a district had 2 s of lease left.
+Nobody now takes a way through an orphan, and a sleeper that loses its news gives up its depth. A ring reached its new width in about 35 s, against 75.
+That width is 235 µs at 62 hops. So 68% and 91% of two seeds' stamps were tight in the first two minutes of `district-one-ramp`, and the first had 69% before this change.
+
+## A far move under a lease
+
+The sweep used to stay with the parent until 16 s before the change. Two groups' claims leave a small frame no room for readers upstream, which is the likely reason why the heir's news stopped for up to 49 s.
+An adit of 70 hops ended with a margin of 12 ms. The sweep now turns as the heir arrives. The adit went from 275 µs to 145, four minutes after its feeds stopped. Its median was up to 1.2 ms for 50 s meanwhile, and its p99 10 ms.
+
+Counting landmarks there widened it by a tenth, and takes two minutes, which is now most of a move. It begins after 40 s over 200 µs, where it waited 90 s over 160.
+A device could also take its distance from an earlier group's datum for the direct way, and begin a count for nothing. That was found by reading.
+It was first blamed for a slow widening of a mine of 8,000, but a crowd of vehicles is the likelier cause of that.

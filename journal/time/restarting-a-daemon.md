@@ -1,0 +1,34 @@
+# Restarting a daemon
+
+## Captures from before
+
+A capture is a reading of one start's counter, and the next start refused it. With no reboot, both count the same clock of the kernel's.
+
+| design | verdict |
+| --- | --- |
+| Carry the new start's first bounds backward | Not built. Lines reach back only 20 s, and a lease says nothing of the time before it. Both verifiers would need a new rule |
+| Keep the boot, and resume its log | Not built. A restored disk would then fork that log |
+| Save evidence on the disk | Not built. It changes every round, and would wear the flash |
+| **Keep each second's evidence in shared memory** | **Chosen.** The next start moves it below its own zero, and the record is an ordinary one with a negative counter |
+
+It takes 150 kB, and outlives a kill. A device that takes its answers back empties it. Neighbours have dropped their links to the old start, so none vouches for the instant.
+An inquiry must not date a start by such a stamp, or it would find that two starts overlapped.
+
+## Restarts in turn
+
+Seven real daemons, restarted one after another, were 3.3 ms wide for 12 s, where they have 45 µs. Eight simulated hosts had 3 to 15 ms on seven seeds of eight. A list of every vote showed three causes.
+
+| cause | cure | seeds with a lasting margin |
+| --- | --- | --- |
+| Old pledges were dropped only when voting under an exact lease. A group that is handed over at once never sees such a vote | Drop them in any round | 5 of 8 |
+| Voters restarted just after a hand-over, on disks that still bound them to the parent | Vote again as soon as it has settled, and wait for that before stopping | |
+| A member asked to leave just as votes were cast. Half granted 47 s and half 62, so the lease ended before their pledges | Do not first ask within a few seconds of a vote | 0 of 16, with the row above |
+
+Heirs also prefer devices that have started more lately than the member who leaves. What that gains alone was not measured.
+
+The seven daemons are now tight 5 to 7 s after each start, and no other's median over ten seconds rises by half.
+
+## Not cured
+
+Single answers do rise by more (S181). In the simulator that is the heir's last margin, about 120 µs for under a second as the parent's lease ends. Twelve real daemons showed four to five times their usual width.
+A member still takes about a minute to stop. Members that are killed in turn leave margins of milliseconds, as any loss in a hand-over does.
