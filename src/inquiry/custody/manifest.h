@@ -96,7 +96,7 @@ bool open_pages(DeviceId device, Manifest::Share& share, const std::vector<Page>
 /// The sources and statements, which a seal keeps beside the text. Empty before version 3.
 std::string account_text(const Manifest& manifest);
 /// Adds them to the parsed text. False unless they are the ones that it covers.
-bool take_account(std::string_view text, Manifest& manifest, bool with_statements);
+bool take_account(std::string_view text, Manifest& manifest, bool with_statements = true);
 /// Adds a line of that device's account. False if it is malformed. It is not held against the root.
 bool take_statement(const std::string& line, DeviceId device, Manifest::Share& share);
 
