@@ -16,3 +16,7 @@ These limits are looser than the old ones, and the product is no quicker for the
 It cannot see a change that slows every stamp alike. So the simulator, which has no host to allow for, keeps its fixed 35 ms, and still misses it.
 
 A lighter load would also have ended the misses, and was rejected. The demo's figures now start at 110 s and not at 90, which fell within the datum's first planned move.
+
+## What the demo gives
+
+On two cores of a machine with a load of 66 to 95, three runs met every goal but the stamp wait. That was 180, 360 and 1,023 ms, against limits of 115, 133 and 181, and rose with the load. It has not been run on a quiet machine.
