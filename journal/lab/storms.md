@@ -27,14 +27,31 @@ A storm of 200 s takes seven to nine minutes, and judges about 20,000 intervals 
 
 The first three showed only in mines with no gateway, which are a fifth of the seeds.
 
+## Twists
+
+Every storm was a straight tunnel of honest devices that stood still, while the far copy's hardest cases are headings and vehicles. `--with` adds a `junction`, an `era`, `vehicles` or `liars`.
+They are drawn from a stream of their own, so a seed without them has the faults that it always had.
+
+| question | chosen | because |
+| --- | --- | --- |
+| Where is a vehicle in a fall? | in every fall | a client cannot know where it is |
+| When does an era excuse a failed stamp? | around the instant when that device changes over | a cut can hold an era back for minutes, and one excuse for the whole mine would hide the rest |
+| Who may be flagged? | only the liars, whose own answers are not judged | |
+
+Twelve such storms were judged, on six builds. None had a wrong interval, a lost record or a false `clear`. Seed 305, sleeping, with vehicles and liars, has 24 devices and no gateway.
+It left 19 of a vehicle's stamps exposed, for up to 324 s. Two changes to the far copy left 5 and then 8, at 80 to 100 s, which is still late.
+
 ## Wrong guesses
 
 - A daemon that vanished in a pause looked like a crash in the event loop. The storm ran in the background, its shell had just ended, and the stopped process was sent SIGHUP.
 - Fetching each record in turn took seven minutes on the sleeping radio, as `get` waits for a far holder's proof. They are now fetched side by side.
+- The first heading was cut from the tunnel's own devices. That left a mine shorter than a fall, and 403 stamps that rightly never got clear. It is now added to the tunnel.
+- Two storms with liars ended in a device that would not start. It was running, but the busy host had fallen behind after a blackout, and `meshtime-lab start` waits only 10 s.
+- The sweep's test that every lie is drawn failed after a lie was added, so the new one seemed to be missing. In fact the longer list had given nearly every seed another lie, including the seeds kept for past failures.
 
 ## What it cannot see
 
-- Storms have no liars, vehicles, junctions or new eras. The sweep and the witness have those between them.
+- Only the sleeping radio has liars and vehicles. No storm has a loop, or more than one junction.
 - Daemons on one host share one crystal, and a kill loses none of their unsynced writes. Only `--sleeping` tests drift and power cuts.
 - A capture's bracket is tens of microseconds or more, so a gap that is wrong by less goes unseen. `tests/inquiry/test_pairs.py` has exact instants.
 - The 60 s is judged only after 95 s with no fault, which the short storms of CI do not wait for. They judge `clear`.
