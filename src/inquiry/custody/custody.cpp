@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <bit>
+
 #include "common/base/error.h"
 #include "inquiry/custody/countersignature.h"
 #include "inquiry/custody/inventory.h"
@@ -13,6 +15,28 @@ namespace {
 Finding left_out(const LogId& log, std::string detail) {
   return {.log = log, .kind = FindingKind::left_out, .detail = std::move(detail)};
 }
+
+/// Sorted, in a third of a set's memory.
+class Digests {
+ public:
+  void add(const Digest& digest) { all_.push_back(words_of(digest)); }
+  void sort() {
+    std::ranges::sort(all_);
+    all_.erase(std::unique(all_.begin(), all_.end()), all_.end());
+  }
+  [[nodiscard]] std::size_t size() const { return all_.size(); }
+  [[nodiscard]] std::optional<std::size_t> find(const Digest& digest) const {
+    const Words words = words_of(digest);
+    const auto at = std::ranges::lower_bound(all_, words);
+    return at != all_.end() && *at == words ? std::optional<std::size_t>(at - all_.begin()) : std::nullopt;
+  }
+
+ private:
+  using Words = std::array<std::uint64_t, 4>;
+  static Words words_of(const Digest& digest) { return std::bit_cast<Words>(digest); }
+
+  std::vector<Words> all_;
+};
 
 /// Absent unless the excerpt's proof for the device leads to its manifest.
 std::optional<ProvenItems> proven_items(const Cut& cut, Rows& volume, DeviceId device) {
@@ -116,22 +140,32 @@ void Custody::check_whole(const Report& report) const {
 
 bool Custody::bears_out(DeviceId device, const std::set<std::string>& roots) const {
   if (roots.empty()) return true;
-  std::set<Digest> sought;
+  Volume volume = archive_.volume(device);
+  const ListingRoom room(volume);
+  Digests sought;
   for (const Seal& seal : seals()) {
     if (!roots.contains(seal.folder.filename())) continue;
     const auto items = sealed_items(seal, device);
     if (!items) return false;
-    for (const Summary& item : *items) sought.insert(item.digest);
+    for (const Summary& item : *items) sought.add(item.digest);
   }
-  Volume volume = archive_.volume(device);
-  const auto take_row = [&](const Row& row) { sought.erase(summary_of(row).digest); };
+  sought.sort();
+  std::vector<bool> found(sought.size());
+  std::size_t left = sought.size();
+  const auto take = [&](const Digest& digest) {
+    if (const auto at = sought.find(digest); at && !found[*at]) {
+      found[*at] = true;
+      --left;
+    }
+  };
+  const auto take_row = [&](const Row& row) { take(summary_of(row).digest); };
   for (const Table table : {kDamageTable, kOwnDiskTable}) volume.scan(device_key(table, device), take_row);
   std::vector<LogSpan> rest = volume.logs(device);
-  for (Seq step = kBlockPlaces; !sought.empty() && !rest.empty(); step *= 2) {
+  for (Seq step = kBlockPlaces; left > 0 && !rest.empty(); step *= 2) {
     for (LogSpan& span : rest) {
       const LogSpan last{span.log, span.end - std::min(step, span.end), span.end};
-      volume.walk(last, {[&](const Entry& each) { sought.erase(summary_of(each).digest); },
-                         [&](const Receipt& each) { sought.erase(summary_of(each, {}).digest); }});
+      volume.walk(last, {[&](const Entry& each) { take(summary_of(each).digest); },
+                         [&](const Receipt& each) { take(summary_of(each, {}).digest); }});
       volume.scan(KeyRange{checkpoint_keys({span.log, last.first})[0],
                            checkpoint_keys({span.log, step == kBlockPlaces ? kMaxSeq : last.end})[0]},
                   take_row);
@@ -139,21 +173,23 @@ bool Custody::bears_out(DeviceId device, const std::set<std::string>& roots) con
     }
     std::erase_if(rest, [](const LogSpan& each) { return each.end <= each.first; });
   }
-  return sought.empty();
+  return left == 0;
 }
 
 std::set<std::string> Custody::check_device(DeviceId device, const Report& report) const {
   if (const Cut* cut = archive_.cut()) check_proof(*cut, device, report);
   if (seals().empty()) return {};
-  std::set<Digest> held;
   Volume volume = archive_.volume(device);
-  for (const Summary& item : early_items_of(volume, device)) held.insert(item.digest);
+  const ListingRoom room(volume);
+  Digests held;
+  for (const Summary& item : early_items_of(volume, device)) held.add(item.digest);
   // The archive that was sealed may have got two signings of one checkpoint in the other order.
   volume.scan(device_key(Table::checkpoints, device), [&](const Row& row) {
     const auto checkpoint = decode_checkpoint(row.value);
     if (!checkpoint) return;
-    for (const Bytes& key : checkpoint_keys(*checkpoint)) held.insert(summary_of(Row{key, row.value}).digest);
+    for (const Bytes& key : checkpoint_keys(*checkpoint)) held.add(summary_of(Row{key, row.value}).digest);
   });
+  held.sort();
   std::set<std::string> broken;
   bool told = false;
   for (const Seal& seal : seals()) {
@@ -163,9 +199,10 @@ std::set<std::string> Custody::check_device(DeviceId device, const Report& repor
     }
     const std::string name = seal.folder.filename();
     const auto items = sealed_items(seal, device);
-    std::vector<Summary> gone = items.value_or(std::vector<Summary>());
-    std::erase_if(gone,
-                  [&](const Summary& item) { return held.contains(item.digest) || may_be_retired(item); });
+    std::vector<Summary> gone;
+    for (const Summary& item : items ? std::span(*items) : std::span<const Summary>()) {
+      if (!held.find(item.digest) && !may_be_retired(item)) gone.push_back(item);
+    }
     if ((items && gone.empty()) || !broken.insert(name).second || std::exchange(told, true)) continue;
     if (items) report_unwitnessing(device, seal.log.all_items(device), gone, report);
     report(left_out({device}, items ? fmt::format("{} items that root {} covers are gone", gone.size(), name)

@@ -1,6 +1,7 @@
 #include "inquiry/custody/inventory.h"
 
 #include <atomic>
+#include <condition_variable>
 
 #include "device/record/tries.h"
 #include "device/roster/signed_roster.h"
@@ -12,6 +13,13 @@ namespace meshtime::inquiry {
 namespace {
 
 constexpr Interval<MeshTime> kNoTime = Summary{}.reach;
+
+/// In bytes of the disk. Lists of those items take about as much memory.
+constexpr std::uint64_t kListingRoom = 512U << 20U;
+std::mutex room_mutex;
+std::condition_variable room_freed;
+std::uint64_t room_taken = 0;
+thread_local std::uint64_t own_room = 0;
 
 /// Sums up one device's items, with what depends on its other items.
 class Lister {
@@ -263,13 +271,18 @@ void note_sealed(const Judge& judge, const std::filesystem::path& seal) {
   }
 }
 
-std::size_t threads_for_listing(const Archive& archive, std::size_t threads) {
-  // On the disk. Their lists take about four times that.
-  constexpr std::uint64_t kMostBytes = 256U << 20U;
-  std::uint64_t largest = 1;
-  for (const DeviceId device : archive.is_large() ? archive.devices() : std::vector<DeviceId>())
-    largest = std::max(largest, archive.volume(device).bytes());
-  return std::min<std::uint64_t>(threads, 1 + kMostBytes / largest);
+ListingRoom::ListingRoom(Volume& volume) : bytes_(own_room > 0 ? 0 : std::min(volume.bytes(), kListingRoom)) {
+  std::unique_lock lock(room_mutex);
+  room_freed.wait(lock, [&] { return room_taken + bytes_ <= kListingRoom; });
+  room_taken += bytes_;
+  own_room += bytes_;
+}
+
+ListingRoom::~ListingRoom() {
+  const std::lock_guard lock(room_mutex);
+  room_taken -= bytes_;
+  own_room -= bytes_;
+  room_freed.notify_all();
 }
 
 void note_moved(const Archive& archive, const Catalogue& catalogue, const Changes& changes) {
@@ -309,9 +322,11 @@ Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVis
   }
   Accounts accounts(judge.catalogue());
   std::atomic<bool> has_grown = false;
-  run_jobs(news ? threads : threads_for_listing(archive, threads), devices.size(), [&](std::size_t job) {
+  run_jobs(threads, devices.size(), [&](std::size_t job) {
     const DeviceId device = devices[job];
     Volume volume = archive.volume(device);
+    std::optional<ListingRoom> room;
+    if (!news) room.emplace(volume);
     Lister lister(judge, device, volume);
     Inventory inventory{sealed};
     Manifest::Share& share = manifest.shares.at(device);

@@ -35,8 +35,18 @@ Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVis
 /// Tells the catalogue that this seal, just made, covers all that the judge saw.
 void note_sealed(const Judge& judge, const std::filesystem::path& seal);
 
-/// As many of them as have memory for all of a device's items each.
-std::size_t threads_for_listing(const Archive& archive, std::size_t threads);
+/// Held while all of a device's items are in memory. It waits until others leave room for them.
+class ListingRoom {
+ public:
+  explicit ListingRoom(Volume& volume);
+  ~ListingRoom();
+  ListingRoom(const ListingRoom&) = delete;
+  ListingRoom& operator=(const ListingRoom&) = delete;
+
+ private:
+  std::uint64_t bytes_;
+};
+
 /// What was retired before any seal covered it must be listed once it is back.
 void note_moved(const Archive& archive, const Catalogue& catalogue, const Changes& changes);
 

@@ -40,6 +40,7 @@ Bytes page_key(DeviceId device, const Page& page) {
 
 std::vector<Summary> items_in(const std::vector<Row>& rows) {
   std::vector<Summary> items;
+  items.reserve(rows.size() * kItemsInRow);
   for (const Row& row : rows) {
     for (Reader in(row.value); !in.rest().empty();) items.push_back(read_summary(in));
   }

@@ -127,27 +127,25 @@ void Judge::catch_up(std::size_t threads) {
     return memo_of_seal(archive_.path() / kSealsFolder / root);
   });
   const std::string last_seals = to_hex(sha256(to_kept(memos)));
-  run_jobs(
-      new_seals.empty() ? threads : threads_for_listing(archive_, threads), all.size(), [&](std::size_t job) {
-        const DeviceId device = all[job];
-        Examined found;
-        const bool is_new =
-            !file.recall(memo_of(device), found) || catalogue_->is_stale(device, Conclusion::custody);
-        const bool has_new_seals =
-            std::exchange(found.last_seals, last_seals) != last_seals && !new_seals.empty();
-        const bool has_changed = is_new || has_new_seals || catalogue_->is_stale(device, Conclusion::logs);
-        if (!has_changed && !found.logs.heeds_flags && !flags_.ever_accused(device)) return;
-        if (is_new || (has_changed && !found.broken_seals.empty()) ||
-            (has_new_seals && !custody_.bears_out(device, new_seals)))
-          check_custody(device, found);
-        found.logs = check_continuity(archive_, flags_, custody_, device, allowed_delay_, catalogue_.get());
-        file.remember(memo_of_counters(device), found.logs.counters);
-        file.remember(memo_of(device), found);
-        if (!has_changed) return;
-        if (catalogue_->is_stale(device, Conclusion::custody))
-          catalogue_->set_fresh(device, Conclusion::custody);
-        catalogue_->set_fresh(device, Conclusion::logs);
-      });
+  run_jobs(threads, all.size(), [&](std::size_t job) {
+    const DeviceId device = all[job];
+    Examined found;
+    const bool is_new =
+        !file.recall(memo_of(device), found) || catalogue_->is_stale(device, Conclusion::custody);
+    const bool has_new_seals =
+        std::exchange(found.last_seals, last_seals) != last_seals && !new_seals.empty();
+    const bool has_changed = is_new || has_new_seals || catalogue_->is_stale(device, Conclusion::logs);
+    if (!has_changed && !found.logs.heeds_flags && !flags_.ever_accused(device)) return;
+    if (is_new || (has_changed && !found.broken_seals.empty()) ||
+        (has_new_seals && !custody_.bears_out(device, new_seals)))
+      check_custody(device, found);
+    found.logs = check_continuity(archive_, flags_, custody_, device, allowed_delay_, catalogue_.get());
+    file.remember(memo_of_counters(device), found.logs.counters);
+    file.remember(memo_of(device), found);
+    if (!has_changed) return;
+    if (catalogue_->is_stale(device, Conclusion::custody)) catalogue_->set_fresh(device, Conclusion::custody);
+    catalogue_->set_fresh(device, Conclusion::logs);
+  });
   for (const std::string& memo : memos) file.remember(memo, true);
 }
 
