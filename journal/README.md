@@ -16,6 +16,7 @@ bugs. `scripts/documents.py` writes this index.
 - [Eras and groups have names of 128 bits](time/naming-timescales.md)
 - [Founding by a few rules](time/founding-by-few-rules.md)
 - [Getting below the second-best rule](time/tips.md)
+- [Groups under heavy loss](time/groups-under-heavy-loss.md)
 - [Groups, certificates and votes](time/certificates.md)
 - [Keeping a forecast](time/keeping-forecasts.md)
 - [Lines and leases in place of certificates](time/lines-and-leases.md)
@@ -24,6 +25,7 @@ bugs. `scripts/documents.py` writes this index.
 - [Never backward, with any disk](time/never-backward.md)
 - [Placing the datum, and moving it unseen](time/placing-the-datum.md)
 - [Replacing a lost datum: bridges, no inherited quorum, and the middle of a loop](time/replacing-a-lost-datum.md)
+- [Restarting a daemon](time/restarting-a-daemon.md)
 - [Restarting for a new era](time/new-eras.md)
 - [Saving the time every half minute](time/saving-every-half-minute.md)
 - [Steering the rate](time/ensemble.md)
@@ -49,6 +51,7 @@ bugs. `scripts/documents.py` writes this index.
 - [Spreading a group among sleepers](air/spreading-a-group.md)
 - [Staying near the limit on a slow, lossy radio](air/slow-radios.md)
 - [Trains, and queued answers](air/trains.md)
+- [Vehicles that gather on a ramp](air/traffic.md)
 - [Version 4 of the radio protocol](air/radio-version-4.md)
 - [What the new air cost](air/what-the-new-air-cost.md)
 - [Why a group could not cross a crowd](air/fronts.md)
