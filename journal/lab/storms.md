@@ -38,7 +38,7 @@ They are drawn from a stream of their own, so a seed without them has the faults
 | When does an era excuse a failed stamp? | around the instant when that device changes over | a cut can hold an era back for minutes, and one excuse for the whole mine would hide the rest |
 | Who may be flagged? | only the liars, whose own answers are not judged | |
 
-Twelve such storms were judged, on six builds. None had a wrong interval, a lost record or a false `clear`. Seed 305, sleeping, with vehicles and liars, has 24 devices and no gateway.
+Twelve such storms were judged, on eight builds. None had a wrong interval, a lost record or a false `clear`. Seed 305, sleeping, with vehicles and liars, has 24 devices and no gateway.
 It left 19 of a vehicle's stamps exposed, for up to 324 s. Two changes to the far copy left 5 and then 8, at 80 to 100 s, which is still late.
 
 ## Wrong guesses
