@@ -59,3 +59,8 @@ lost, doubled or altered, 2.0 s behind the archives at p99. The outside check fa
 A device that waits for another host now lets its neighbours go on. Does that bring the same twelve machines to speed 1?
 
 **Not yet.** With `--slack-ms 150` the cold start ran at 0.57 of its speed, and the calm after it at 0.85. It was 40 s behind after 135.
+
+## The sixth question
+
+Vehicles in a crowd now leave the fixed devices their air. Does the same shortened mine now keep its time? And do the promises hold if whole machines lose power, are paused and are partitioned in the aftershocks?
+Only real machines lose unsynced writes and a network for real. Twelve run at speed 0.4 again.
