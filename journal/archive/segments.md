@@ -7,7 +7,7 @@ while it was checked. Nothing said what had arrived since when, nothing could be
 
 ## What was built
 
-One open file takes every device's rows in group commits, keyed by their count. At 8 MB it is sorted into a segment, and sixteen segments are merged into one, so a row is written about four times.
+One open file takes every device's rows in group commits, keyed by their count. At 8 MB it is sorted into a segment, and sixteen segments are merged into one, so a row is written about four times. A gateway merges 128 at once, and writes it three times.
 `add`, `holding` and `snapshot` are the ways in. [formats-archive.md](../../docs/formats-archive.md#segments) has the bytes.
 
 | question | choice | instead of | because |
