@@ -25,9 +25,12 @@ Each draws 32 tunnels of 21 to 29 devices, where only the last few devices will 
 | all devices were frozen during the heal | a freeze starts exploring afresh |
 | a vehicle's ways all went one way: no list names it, so its first relay cannot tell onward from back | the vehicle names the second relay |
 | a vehicle's end on one side was stale before it had learnt the other | it tries both within a second |
+| a vehicle's stale relays failed, which left it on detours that ended short | such a failure picks no detour, and it seeks both ends by the survey |
 | the issuer is in a side heading, so both ends lie the same way and relays always took the longer (14 of 32) | the survey gives the way to the device that is furthest from the best end |
 
 Wrong guesses: letting a vehicle rest after one short copy looked thrifty, and left 19 stamps of a storm exposed for five minutes. And the second relay's name had no effect at first, as packets of that rule never carried their list of relays.
+
+Letting a vehicle's new way to a holder replace its old one made a loop: where both sides led to one holder, each seemed untried in turn, and a batch went several times a second.
 
 Demanding a copy at each new best end made a sealed section of ten sleepers copy its logs again and again, for nothing. While the ends are over two hops too near, one copy is all.
 
@@ -40,5 +43,5 @@ Health counted a far holder until its fourth unanswered question. It now stops a
 
 ## The lab's check
 
-With late stamps counted as a broken promise, 4 of the sweep's 200 seeds on one channel failed on some build, 3 of those with channels, 2 old trials, and none of 80 on Linux hosts.
-Three of them were on fast radios on mains, and are cured. The rest are sleepers or slow radios, where hops take 10 to 70 s while the time is sought. So the check fails a run only on the former.
+With late stamps counted as a broken promise, 5 of the sweep's 200 seeds on one channel failed on some build, as did 3 with channels, 2 old trials, and none of 80 on Linux hosts.
+Four were on fast radios on mains, and are cured. The rest are sleepers or slow radios: most wait 10 to 70 s for a hop, and two find a heal too slowly. So the check fails a run only on the former.

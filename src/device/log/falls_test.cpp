@@ -213,6 +213,24 @@ TEST_P(Heals, SoDoesEveryStampOfAVehicleThatDrivesToAndFro) {
   }
 }
 
+TEST(HemmedIn, AVehicleWhoseWaysToBothSidesMeetFallsQuiet) {
+  for (const DeviceId ring : {12U, 13U, 14U, 15U, 16U, 17U}) {
+    LogMesh mesh(ring + 1, ring, {}, 0, {ring});
+    mesh.is_parted = [ring](DeviceId a, DeviceId b) {
+      const DeviceId apart = (a % ring + ring - b % ring) % ring;
+      return std::min(apart, ring - apart) > 2;
+    };
+    mesh.range = kMaxDevices;
+    mesh.survey();
+    mesh.run(30 * kSecond);
+    mesh.await(mesh.stamp(ring));
+    mesh.run(20 * kSecond);
+    const std::size_t messages = mesh.nodes[ring].messages;
+    mesh.run(20 * kSecond);
+    EXPECT_LT(mesh.nodes[ring].messages - messages, 20U) << ring;
+  }
+}
+
 TEST_P(Heals, SoDoesEveryStampFromASideHeading) {
   Random random(GetParam());
   const int length = kFall + 2 + static_cast<int>(GetParam() % 8);

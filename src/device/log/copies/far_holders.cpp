@@ -83,6 +83,7 @@ void FarHolders::conclude(Way way, const std::optional<Copy>& end, const std::fu
   if (ways_.span() != before && ways_.is_nearly_enough() && !moves())
     explored_ = std::min(explored_, kEagerTurns / 2);
   if (ways_.span() > before + net::Surroundings::kLongestHop && !moves()) explored_ = 0;
+  if (done && moves() && ways_.is_enclosed() == true && ways_.is_nearly_enough()) explored_ = 0;
   if (done) done();
   on_ended_();
 }

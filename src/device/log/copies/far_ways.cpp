@@ -71,13 +71,19 @@ std::optional<DeviceId> FarWays::dead_end_behind(DeviceId first_hop) const {
   return last;
 }
 
+bool FarWays::is_in_reach(Way way) const {
+  const RadioPeer* peer = context_.peer(way.first_hop);
+  return peer != nullptr &&
+         (!moves() || enclosed_ != true || context_.now - peer->heard < 3 * context_.air.beacon_period());
+}
+
 bool FarWays::is_tried(DeviceId first_hop) const {
   return std::ranges::any_of(
       ends_, [&](const End& end) { return !surroundings_.are_opposite(first_hop, end.way.first_hop); });
 }
 
 std::optional<DeviceId> FarWays::untried(std::optional<DeviceId> inward) const {
-  const auto is_stale = [&](const End& end) { return context_.peer(end.way.first_hop) == nullptr; };
+  const auto is_stale = [&](const End& end) { return !is_in_reach(end.way); };
   if (chosen_.empty() || std::ranges::any_of(chosen_, is_stale))
     return surroundings_.furthest(avoided_ ? avoided_ : inward, {}, detour_);
   const End& best = chosen_[0];
@@ -103,7 +109,7 @@ FarWays::Shares FarWays::share_out(const LogState& state, const RangeSet& places
   const std::optional<DeviceId> fresh = untried(inward);
   bool gets_clear = false;
   for (const End& end : chosen_) {
-    if ((fresh && enough_) || context_.peer(end.way.first_hop) == nullptr) break;
+    if ((fresh && enough_) || !is_in_reach(end.way)) break;
     const bool is_last = enough_ && &end == &chosen_.back();
     const Copy* copy = is_last ? nullptr : find_copy(state.copies, end.at);
     give(end.way, copy != nullptr ? copy->held : RangeSet());
@@ -121,11 +127,15 @@ FarWays::Shares FarWays::share_out(const LogState& state, const RangeSet& places
 }
 
 std::optional<FarWays::Way> FarWays::to_explore(int turn) {
-  // From a side heading, both ends of a drive lie the same way, and relays prefer the further.
-  if (turn % 4 == 1 && surroundings_.branches() && !ends_.empty()) {
-    const DeviceId furthest = ends_[0].at.device;
-    const net::Path way = net::way_far_from(context_.roster(), context_.self(), furthest);
-    if (!way.empty() && way.size() < kDistance / 2) return Way{way[0], 0, furthest};
+  // From a side heading, both ends of a drive lie the same way, and relays prefer the further. A vehicle
+  // keeps no way for long, so it seeks both.
+  if ((turn % 4 == 1 || (turn % 4 == 0 && moves())) && (moves() || surroundings_.branches()) &&
+      !ends_.empty()) {
+    const DeviceId from = moves() ? last_end_ : ends_[0].at.device;
+    const std::optional<DeviceId> here =
+        moves() ? surroundings_.furthest(std::nullopt, {}, 0) : context_.self();
+    const net::Path way = here ? net::way_far_from(context_.roster(), *here, from) : net::Path();
+    if (here && !way.empty() && way.size() < kDistance / 2) return Way{moves() ? *here : way[0], 0, from};
   }
   const auto detour = static_cast<std::uint8_t>(turn % 4 < 2 ? 0 : context_.random.below(net::Lane::kCount));
   std::optional<DeviceId> first_hop =
@@ -160,12 +170,16 @@ net::Path FarWays::start_of(Way way) const {
 }
 
 void FarWays::learn(Way way, const std::optional<Copy>& end) {
+  // A side must not lose its only end to the other's, or each would seem untried in turn.
   std::erase_if(ends_, [&](const End& old) {
-    return old.way == way || (moves() && end && old.at.device == end->device) ||
-           context_.peer(old.way.first_hop) == nullptr;
+    const bool is_replaced = moves() && end && old.at.device == end->device &&
+                             !surroundings_.are_opposite(old.way.first_hop, way.first_hop);
+    return old.way == way || is_replaced || !is_in_reach(old.way);
   });
   if (end) add({way, *end});
   if (!end) detour_ = static_cast<std::uint8_t>(1 + context_.random.below(net::Lane::kCount - 1));
+  // A vehicle's failures are mostly of relays that it has left behind, and a detour may miss the last device.
+  if (moves() && enclosed_ == true && (end || !is_in_reach(way))) detour_ = 0;
   if (!end || end->short_by > 0) {
     avoided_ = way.first_hop;
   } else if (context_.random.below(way.detour == 0 ? kBatchesPerWay : kBatchesPerWay / 4) == 0) {
@@ -179,6 +193,7 @@ void FarWays::learn(Way way, const std::optional<Copy>& end) {
 
 // Among equals the older stays first, as each new choice costs a copy of all that is hemmed in.
 void FarWays::add(End end) {
+  last_end_ = end.at.device;
   const auto place =
       std::ranges::upper_bound(ends_, end.at.short_by, {}, [](const End& one) { return one.at.short_by; });
   ends_.insert(place, std::move(end));
@@ -201,10 +216,10 @@ void FarWays::choose() {
   for (auto one = ends_.begin(); one != ends_.end(); ++one) {
     for (auto other = one + 1; other != ends_.end() && !enough_; ++other) {
       enough_ = are_mates(one->at, other->at);
-      const int apart = surroundings_.branches()
-                            ? surroundings_.surveyed_hops(one->at.device, other->at.device) - 1
-                        : are_opposite(*one, *other) ? 1
-                                                     : 0;
+      const int hops = moves() || surroundings_.branches()
+                           ? surroundings_.surveyed_hops(one->at.device, other->at.device)
+                           : 0;
+      const int apart = hops > 0 ? hops - 1 : are_opposite(*one, *other) ? 1 : 0;
       if (enough_ || apart > most_apart) chosen_ = {*one, *other};
       most_apart = std::max(most_apart, apart);
     }

@@ -71,6 +71,7 @@ class FarWays {
   [[nodiscard]] std::optional<DeviceId> opposite(DeviceId first_hop, std::uint8_t detour = 0) const;
   /// The furthest neighbour on the other side, where the tunnel ends within reach, if so little may matter.
   [[nodiscard]] std::optional<DeviceId> dead_end_behind(DeviceId first_hop) const;
+  [[nodiscard]] bool is_in_reach(Way way) const;
   [[nodiscard]] bool is_tried(DeviceId first_hop) const;
   [[nodiscard]] std::optional<DeviceId> untried(std::optional<DeviceId> inward) const;
   void add(End end);
@@ -82,6 +83,7 @@ class FarWays {
   std::vector<End> chosen_;  ///< The one or two of them that lie furthest apart,
   bool enough_ = false;      ///< and whether that is beyond a fall.
   std::size_t widest_ = 0;   ///< The greatest `span` so far. A vehicle seldom knows both sides at once.
+  DeviceId last_end_ = 0;
   std::optional<bool> enclosed_;
   std::optional<DeviceId> avoided_;  ///< The first hop of the last way that failed or ended short.
   std::uint8_t detour_ = 0;
