@@ -19,4 +19,4 @@ A lighter load would also have ended the misses, and was rejected. The demo's fi
 
 ## What the demo gives
 
-On two cores of a machine with a load of 66 to 95, three runs met every goal but the stamp wait. That was 180, 360 and 1,023 ms, against limits of 115, 133 and 181, and rose with the load. It has not been run on a quiet machine.
+On two cores of a machine with a load of 37 to 95, four runs met every goal but the stamp wait. That was 180, 208, 360 and 1,023 ms, against limits of 115, 135, 133 and 181. It has not been run on a quiet machine.

@@ -92,7 +92,9 @@ def case(folder: Path) -> None:
     mine.stop(9)
     mine.start(9)
     require(within(240, lambda: view()["healthy"]), f"the mine is not healed: {view()['findings']}")
-    require(view("--place", "anywhere")["go"], "a blast still gets no GO")
+    # Its last report may be from before its restart, but a GO needs it to have its time again.
+    require(within(60, lambda: view("--place", "anywhere")["go"]),
+            f"a blast still gets no GO: {view('--place', 'anywhere')['devices']}")
     mine.stop()
     for archive in mine.archives.values():
         check_archive(archive)
