@@ -67,7 +67,8 @@ class FaultsTest(MineTest):
 
     def test_a_killed_daemon(self) -> None:
         event = Event.of(b"before the crash", retry_key="crash")
-        stamp, moment = self.client.stamp(event), self.client.capture()
+        stamp = self.client.stamp(event)
+        before, moment, after = self.watcher.look(), self.client.capture(), self.watcher.look()
         self.mine.stop(self.device, signal.SIGKILL)
         self.assertRaises(meshtime.Unreachable, self.client.stamp, Event.of(b"lost"))
         self.assert_widens_then_refuses()
@@ -78,20 +79,27 @@ class FaultsTest(MineTest):
             self.assertRegex(waiting.result(), "^GO")
         self.assertEqual(self.client.get(stamp.id).record, stamp.record)
         self.assertEqual(self.client.stamp(event).record, stamp.record)
-        self.assertRaises(meshtime.Refused, self.client.stamp, Event.of(b"stale capture", moment))
+        dated = self.client.stamp(Event.of(b"captured before the crash", moment)).answer
+        self.assertIsNotNone(dated.interval)
+        self.assertFalse(dated.surely_before(before) or dated.surely_after(after), dated)
+        unknown = moment._replace(boot=moment.boot ^ 1)
+        self.assertRaises(meshtime.Refused, self.client.stamp, Event.of(b"stale capture", unknown))
 
     def test_a_stamp_in_flight_survives_a_restart_or_is_logged_with_no_time(self) -> None:
-        events = [Event.of(b"blast", self.client.capture(), f"shot {number}") for number in range(2000)]
+        captures = [(self.client.now(), self.client.capture(), self.client.now()) for _ in range(2000)]
+        events = [Event.of(b"blast", moment, f"shot {number}") for number, (_, moment, _) in enumerate(captures)]
         with ThreadPoolExecutor(1) as pool:
             batch = pool.submit(self.client.stamp_all, events, PATIENCE_S)
             time.sleep(0.02)
             self.mine.stop(self.device, signal.SIGKILL)
             self.mine.start(self.device)
-        for event, first, again in zip(events, batch.result(), self.client.stamp_all(events), strict=True):
+        tries = zip(captures, batch.result(), self.client.stamp_all(events), strict=True)
+        for (before, moment, after), first, again in tries:
             assert isinstance(again, meshtime.Stamp), again
             if not isinstance(first, meshtime.Unreachable):
                 self.assertEqual(getattr(first, "record", first), again.record)
-            if again.answer.moment != event.at:
+            self.assertFalse(again.answer.surely_before(before) or again.answer.surely_after(after), again)
+            if again.answer.moment != moment and not again.answer.interval:
                 self.assertIn("unsynchronized: the event was captured before", repr(again.answer))
 
     def test_an_event_with_no_capture_that_is_sent_again_is_about_an_instant_of_its_call(self) -> None:
