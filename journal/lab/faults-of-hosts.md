@@ -45,4 +45,7 @@ They took 53 ms from archive to consumer at the median, and 6.4 s at p99, which 
 
 ## Records
 
+A power cut takes the logbook's last half second. A stamp that was archived in it then seemed never to have got clear of a fall, which was 3 stamps in one small run and 1 in another.
+A host that starts again now first reads its disks and archives, and logs what the logbook lacks as of that start. So those stamps seem later than they were, and never sooner.
+
 "Not found" is now one of two things. A record is lost only if every disk that was seen to save it was read, and no unread host has a missing or cut-short logbook. Otherwise it is reported as not checked.

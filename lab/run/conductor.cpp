@@ -62,9 +62,14 @@ class Conductor::Impl {
   Control& control() { return console_; }
 
   bool run() {
+    std::vector<Custody> unlogged = find_unlogged();
     const std::optional<Epoch> epoch = load() ? meet() : std::nullopt;
     if (epoch) {
       open(*epoch);
+      for (Custody& change : std::exchange(unlogged, {})) {
+        change.at = board_.now();
+        logbook_.add(entry::Kept{change});
+      }
       while (!signals_.stop_wanted() && (share_.plan.stay_up || !played_out())) play();
     }
     const bool complete = epoch && !signals_.stop_wanted();
@@ -75,6 +80,13 @@ class Conductor::Impl {
  private:
   Stage::Parts parts() {
     return {&share_.mine, &board_, &logbook_, &fleet_, &clients_, &stamps_, &share_.folder};
+  }
+
+  /// Without it, a stamp that was archived just before a power cut would seem never to have been.
+  [[nodiscard]] std::vector<Custody> find_unlogged() const {
+    if (!share_.history.opened || share_.history.closed) return {};
+    const auto gateway = std::ranges::find_first_of(share_.devices, scenario_.gateways);
+    return unlogged_custody(share_.folder.path(), gateway == share_.devices.end() ? 0 : *gateway);
   }
 
   /// Starts every process, so that all can be switched on at one instant. False if a signal came first.

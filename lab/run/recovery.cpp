@@ -6,6 +6,7 @@
 #include <atomic>
 #include <list>
 #include <mutex>
+#include <set>
 #include <unordered_set>
 
 #include "device/record/disk_reader.h"
@@ -90,7 +91,60 @@ std::list<inquiry::Archive> open_archives(const std::filesystem::path& surface) 
   return archives;
 }
 
+void add_holdings(const DiskView& disk, Custody::Kind kind, DeviceNumber device, std::vector<Custody>& held) {
+  const auto on_entry = [&](const meshtime::Entry& entry) {
+    held.push_back({kind, entry.log, entry.seq, 0, device});
+  };
+  const auto on_receipt = [&](const Receipt& receipt) {
+    if (kind == Custody::Kind::archived && receipt.reading.age && receipt.holder != receipt.log.device)
+      held.push_back({Custody::Kind::dated, receipt.log, receipt.seq, receipt.holder, device});
+  };
+  for (const LogSpan& span : list_logs(disk)) {
+    if (span.log.stream == Stream::stamps) walk_log(disk, span, {on_entry, on_receipt});
+  }
+}
+
 }  // namespace
+
+std::vector<Custody> unlogged_custody(const std::filesystem::path& folder, DeviceNumber gateway) {
+  std::vector<std::function<void(std::vector<Custody>&)>> readers;
+  for (const auto& device : std::filesystem::directory_iterator(folder / kDevicesFolder)) {
+    if (!exists(device.path() / kStoreFile)) continue;
+    readers.emplace_back([path = device.path()](std::vector<Custody>& held) {
+      const StoreView store(path);
+      add_holdings([&](const KeyRange& range) { return store.read(range); }, Custody::Kind::saved,
+                   static_cast<DeviceNumber>(std::stoul(path.filename())), held);
+    });
+  }
+  readers.emplace_back([&](std::vector<Custody>& held) {
+    for (const inquiry::Archive& archive : open_archives(folder / kArchiveFolder)) {
+      for (const DeviceId device : archive.devices())
+        add_holdings(archive.volume(device).view(), Custody::Kind::archived, gateway, held);
+    }
+  });
+  std::vector<std::vector<Custody>> held(readers.size());
+  run_jobs(usable_cores(), readers.size(), [&](std::size_t job) {
+    try {
+      readers[job](held[job]);
+    } catch (const std::runtime_error&) {
+      held[job].clear();  // What cannot be read proves nothing.
+    }
+  });
+
+  const auto key_of = [](const Custody& each) {
+    return std::tuple(each.kind, each.log, each.seq,
+                      each.kind == Custody::Kind::saved ? each.device : each.witness);
+  };
+  std::set<decltype(key_of({}))> logged;
+  read_logbook(folder / kLogbookFile, [&](const Entry& row) {
+    if (const auto* kept = std::get_if<entry::Kept>(&row)) logged.insert(key_of(*kept));
+  });
+  std::vector<Custody> unlogged;
+  for (const std::vector<Custody>& some : held)
+    std::ranges::copy_if(some, std::back_inserter(unlogged),
+                         [&](const Custody& each) { return !logged.contains(key_of(each)); });
+  return unlogged;
+}
 
 Recovery recover_records(const std::filesystem::path& folder) {
   const RosterPtr roster = load_roster(folder / kRosterFile);

@@ -109,6 +109,7 @@ class Share(unittest.TestCase):
         codes = machines.judge()
         texts = [(folder / "all/verdicts" / name).read_text() for name in ("lab.txt", "witness.json")]
         self.assertEqual(set(codes), {0}, "".join(texts))
+        self.assertIn("not_clear=0 ", texts[0])
         verdict = json.loads(texts[1])
         self.assertEqual(set(verdict["faults"]), {"power", "pause", "cut", "empty"})
         self.assertGreater(verdict["stamps_issued"], 100)
