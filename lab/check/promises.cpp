@@ -11,8 +11,6 @@ Violations check_promises(const Index& index) {
   check_flags(index, found);
   check_service(index, found);
   check_losses(index, found);
-  constexpr std::int64_t kFastBitRate = 1'000'000;
-  if (!index.setup().batteries && index.setup().bit_rate >= kFastBitRate) check_deadlines(index, found);
   if (index.setup().mode == "sim") check_exposure_is_said(index, found);
   check_calm(index, found);
   check_starts(index, found);

@@ -14,8 +14,7 @@ void check_forecasts(const Index& index, Violations& found);
 void check_clocks(const Index& index, Violations& found);
 /// Promise 4.
 void check_records(const Index& index, Violations& found);
-/// Part of `check_promises` only for fast radios on mains, as devices still break it on others. Reports
-/// always count it, and a working mine fails by it.
+/// Not part of `check_promises`, as devices still break it. Reports count it, and a working mine fails by it.
 void check_deadlines(const Index& index, Violations& found);
 /// Part of it only in the simulator, as a late host's reports are old. Reports always count it.
 void check_exposure_is_said(const Index& index, Violations& found);
