@@ -64,3 +64,19 @@ A device that waits for another host now lets its neighbours go on. Does that br
 
 Vehicles in a crowd now leave the fixed devices their air. Does the same shortened mine now keep its time? And do the promises hold if whole machines lose power, are paused and are partitioned in the aftershocks?
 Only real machines lose unsynced writes and a network for real. Twelve run at speed 0.4 again.
+
+Between 186 and 228 s, two machines lost power, one of them with the mirror. One was paused for 16 s, and one was partitioned for 30. This is seed 77305, at `da685eb0`.
+
+| | |
+| --- | --- |
+| wrong intervals in 2,121,015 answers; issued stamps lost, of 310,342 asked | none; none |
+| events lost, doubled or altered, of 259,024 | none |
+| half-width before the accident, p99 | 191 µs |
+| stamps issued; witnessed by the end; clear of a fall in 60 s | 99.7%; 76%; 68% |
+| an alarm reaches an archive, p99 | 12.5 s |
+| outside clients' wait, p99: no fault; a fault elsewhere; cut off | 0.54; 4.8; 9.1 s |
+| 70 s after the heal | one group, 98% synchronized |
+| p99 half-width at the end, 135 s after it | 685 µs |
+
+So it now comes together again, but not tightly. No part had a quorum until the heal. Two things were said that were not true: 26 exposed stamps were not reported as exposed, and 11 views from gateways
+did not list two destroyed devices as silent. Neither has been traced.
