@@ -15,34 +15,50 @@ constexpr std::uint64_t kSurfaces = 5;
 
 enum class Shape : std::uint8_t { short_drive, headings, pillars };
 
-/// The devices between each two, along the tunnels. Device 0 is at the mouth of a drive.
-std::vector<std::vector<int>> draw_distances(Shape shape, Random random) {
-  const auto draw = [&](int least, int most) {
-    return static_cast<std::size_t>(least + random.below(most - least + 1));
-  };
-  const std::size_t length = shape == Shape::short_drive ? draw(32, 40) : draw(60, 66);
-  std::vector<std::pair<std::size_t, std::size_t>> tunnels;
-  std::size_t devices = 1;
-  const auto dig = [&](std::size_t from, std::size_t steps) {
-    for (; steps > 0; --steps) from = tunnels.emplace_back(from, devices++).second;
+/// Tunnels, as they are dug from device 0.
+class Workings {
+ public:
+  /// Returns the last device.
+  std::size_t dig(std::size_t from, std::size_t steps) {
+    for (; steps > 0; --steps) from = tunnels_.emplace_back(from, devices_++).second;
     return from;
-  };
-  dig(0, length);
-  for (std::size_t along = draw(3, 12); shape != Shape::short_drive && along + 6 < length;
-       along += draw(7, 16)) {
-    const std::size_t end = dig(along, shape == Shape::pillars ? 9 : draw(1, 10));
-    if (shape == Shape::pillars) tunnels.emplace_back(end, along + draw(3, 6));
   }
-  std::vector distances(devices, std::vector(devices, 1000));
-  for (std::size_t one = 0; one < devices; ++one) distances[one][one] = 0;
-  for (const auto& [one, other] : tunnels) distances[one][other] = distances[other][one] = 1;
-  for (std::size_t by = 0; by < devices; ++by) {
-    for (std::vector<int>& from : distances) {
-      for (std::size_t to = 0; to < devices; ++to)
-        from[to] = std::min(from[to], from[by] + distances[by][to]);
+  void join(std::size_t one, std::size_t other) { tunnels_.emplace_back(one, other); }
+
+  /// The devices between each two, along the tunnels.
+  [[nodiscard]] std::vector<std::vector<int>> distances() const {
+    std::vector distances(devices_, std::vector(devices_, 1000));
+    for (std::size_t one = 0; one < devices_; ++one) distances[one][one] = 0;
+    for (const auto& [one, other] : tunnels_) distances[one][other] = distances[other][one] = 1;
+    for (std::size_t by = 0; by < devices_; ++by) {
+      for (std::vector<int>& from : distances) {
+        for (std::size_t to = 0; to < devices_; ++to)
+          from[to] = std::min(from[to], from[by] + distances[by][to]);
+      }
     }
+    return distances;
   }
-  return distances;
+
+ private:
+  std::vector<std::pair<std::size_t, std::size_t>> tunnels_;
+  std::size_t devices_ = 1;
+};
+
+std::size_t draw(Random& random, std::size_t least, std::size_t most) {
+  return least + static_cast<std::size_t>(random.below(static_cast<int>(most - least + 1)));
+}
+
+/// Device 0 is at the mouth of a drive.
+std::vector<std::vector<int>> draw_distances(Shape shape, Random random) {
+  const std::size_t length = shape == Shape::short_drive ? draw(random, 32, 40) : draw(random, 60, 66);
+  Workings mine;
+  mine.dig(0, length);
+  for (std::size_t along = draw(random, 3, 12); shape != Shape::short_drive && along + 6 < length;
+       along += draw(random, 7, 16)) {
+    const std::size_t end = mine.dig(along, shape == Shape::pillars ? 9 : draw(random, 1, 10));
+    if (shape == Shape::pillars) mine.join(end, along + draw(random, 3, 6));
+  }
+  return mine.distances();
 }
 
 class DrawnMine {
@@ -214,20 +230,24 @@ TEST_P(Heals, SoDoesEveryStampOfAVehicleThatDrivesToAndFro) {
 }
 
 TEST(HemmedIn, AVehicleWhoseWaysToBothSidesMeetFallsQuiet) {
-  for (const DeviceId ring : {12U, 13U, 14U, 15U, 16U, 17U}) {
-    LogMesh mesh(ring + 1, ring, {}, 0, {ring});
-    mesh.is_parted = [ring](DeviceId a, DeviceId b) {
-      const DeviceId apart = (a % ring + ring - b % ring) % ring;
-      return std::min(apart, ring - apart) > 2;
-    };
+  for (std::size_t shape = 0; shape < 12; ++shape) {
+    // It stands in a ring, from whose far side a heading may lead off.
+    const std::size_t ring = 12 + shape % 6;
+    Workings mine;
+    mine.join(mine.dig(0, ring - 1), 0);
+    mine.dig(ring / 2, shape / 6 * 6);
+    const auto distances = mine.distances();
+    const auto vehicle = static_cast<DeviceId>(distances.size());
+    LogMesh mesh(vehicle + 1, ring, {}, 0, {vehicle});
+    mesh.is_parted = [&](DeviceId a, DeviceId b) { return distances[a % vehicle][b % vehicle] > 2; };
     mesh.range = kMaxDevices;
     mesh.survey();
     mesh.run(30 * kSecond);
-    mesh.await(mesh.stamp(ring));
+    mesh.await(mesh.stamp(vehicle));
     mesh.run(20 * kSecond);
-    const std::size_t messages = mesh.nodes[ring].messages;
+    const std::size_t messages = mesh.nodes[vehicle].messages;
     mesh.run(20 * kSecond);
-    EXPECT_LT(mesh.nodes[ring].messages - messages, 20U) << ring;
+    EXPECT_LT(mesh.nodes[vehicle].messages - messages, 20U) << shape;
   }
 }
 
@@ -259,6 +279,46 @@ TEST_P(Heals, SoDoesEveryStampFromASideHeading) {
     }
     ASSERT_GE(span, kFall) << stamp.id << " is on " << testing::PrintToString(holders) << " of " << length
                            << " at " << junction;
+  }
+}
+
+TEST_P(Heals, SoDoesEveryStampAmongBypassesAndStubsThoughARelayIsDeadOrABypassIsCut) {
+  Random random(GetParam());
+  const std::size_t length = kFall + GetParam() % 4;
+  Workings mine;
+  mine.dig(0, length);
+  const std::size_t fork = draw(random, 5, 7);
+  const std::size_t bypassed = draw(random, 8, 10);
+  const std::size_t last = mine.dig(fork, bypassed - 1);
+  mine.join(last, fork + bypassed);
+  mine.dig(draw(random, 8, 12), draw(random, 1, 6));
+  const auto distances = mine.distances();
+  const auto vehicle = static_cast<DeviceId>(distances.size());
+  const std::size_t parked = draw(random, 0, length);
+  const int reach = 2 + static_cast<int>(GetParam() % 3);
+  LogMesh mesh(vehicle + 1, GetParam(), {}, 0, {vehicle});
+  mesh.is_parted = [&](DeviceId a, DeviceId b) {
+    return distances[a == vehicle ? parked : a][b == vehicle ? parked : b] > reach;
+  };
+  mesh.range = kMaxDevices;
+  mesh.survey();
+  if (GetParam() / 4 % 2 != 0) mesh.stop(static_cast<DeviceId>(draw(random, 1, length - 1)));
+  for (int gone = 0; GetParam() / 8 % 2 != 0 && gone < reach; ++gone)
+    mesh.stop(static_cast<DeviceId>(last) - static_cast<DeviceId>(gone));
+  mesh.run(40 * kSecond);
+  std::vector<StampResult> issued;
+  for (const LogMesh::Node& node : mesh.nodes) {
+    if (node.log) issued.push_back(mesh.await(mesh.stamp(node.device)));
+  }
+  mesh.run(kClearWithin);
+  for (const StampResult& stamp : issued) {
+    std::vector<DeviceId> holders = mesh.holders_of(stamp);
+    std::erase(holders, vehicle);
+    int span = 0;
+    for (const DeviceId one : holders) {
+      for (const DeviceId other : holders) span = std::max(span, distances[one][other]);
+    }
+    ASSERT_GE(span, kFall) << stamp.id << " is on " << testing::PrintToString(holders);
   }
 }
 

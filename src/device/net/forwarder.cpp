@@ -190,6 +190,7 @@ void Forwarder::leave_copy(Packet& packet) {
 std::optional<Step> Forwarder::next_step(const Waiting& waiting) const {
   const Packet& packet = waiting.packet;
   const Heading& heading = packet.heading;
+  if (heading.follows_a_route()) return step_on_route(heading, waiting.tried);
   if (!heading.ahead.empty()) {
     // An answer that is lost costs its whole journey, and a failure a long wait.
     const bool insists = packet.topic != Topic::request && packet.priority != Priority::stamps &&
@@ -221,6 +222,18 @@ std::optional<Step> Forwarder::next_step(const Waiting& waiting) const {
   }
   const auto cost = [this](DeviceId relay) { return cost_of(relay); };
   return short_cut(packet, routes_.step(heading.gateway, heading.lane, not_to, cost), not_to);
+}
+
+std::optional<Step> Forwarder::step_on_route(const Heading& heading, const Path& tried) const {
+  Path open;
+  for (const DeviceId one : heading.ahead) {
+    if (context_.peer(one) != nullptr && !contains(tried, one)) open.push_back(one);
+  }
+  if (open.empty() || tried.size() >= kMaxTries) return std::nullopt;
+  while (open.size() > 1 && !is_beaconing(open.back(), context_)) open.pop_back();
+  const bool passes_by = heading.lane.number != 0 && mix(open.back() * 256ULL + heading.lane.number) % 2 == 0;
+  if (passes_by && open.size() > 1 && open.back() != heading.ahead.back()) open.pop_back();
+  return Step{open.back()};
 }
 
 // Records take the longest step, so that those of two neighbours go on side by side, unless that is slow.
@@ -278,7 +291,8 @@ void Forwarder::route(Waiting waiting) {
     if (!step) waiting.tried = tried;
   }
   // Just after a start, anywhere would be taken for the end of the tunnel.
-  if (away && !step && waiting.tried.empty() && surroundings_.knows_places())
+  if ((away || heading.follows_a_route()) && !step && !packet.behind.empty() && waiting.tried.empty() &&
+      surroundings_.knows_places())
     return arrived_.push_back(std::move(packet));
   if (!step) return fail(packet, waiting.cause, is_only_busy);
   if (!has_room(waiting)) return fail(packet, waiting.cause, true);
@@ -383,7 +397,8 @@ void Forwarder::hand_over(Queue::iterator first) {
   for (const Waiting* one : going) {
     Packet onward = one->packet;
     Heading& heading = onward.heading;
-    if (!heading.ahead.empty()) heading.ahead.erase(heading.ahead.begin());
+    if (!heading.ahead.empty())
+      heading.ahead.erase(heading.ahead.begin(), std::ranges::find(heading.ahead, to) + 1);
     // A way to a gateway can turn back, which undoes what its last hop gained.
     if (onward.copy_serial && !onward.behind.empty() &&
         contains(surroundings_.heard_by(to), onward.behind.back()))

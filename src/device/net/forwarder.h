@@ -82,6 +82,8 @@ class Forwarder {
   /// Finds the next hop, or ends the packet's way here.
   void route(Waiting waiting);
   [[nodiscard]] std::optional<Step> next_step(const Waiting& waiting) const;
+  /// See `Heading::follows_a_route`.
+  [[nodiscard]] std::optional<Step> step_on_route(const Heading& heading, const Path& tried) const;
   /// Of a neighbour as a relay, against others that are as near the gateway.
   [[nodiscard]] double cost_of(DeviceId relay) const;
   /// The best neighbour that the survey puts nearer the gateway, or else the adverts' `usual` step.

@@ -31,6 +31,9 @@ struct Heading {
   Lane lane;  ///< Each number but 0 leads through some other relays than the best.
 
   static Heading to(DeviceId neighbour) { return {.ahead = {neighbour}}; }
+  /// Then `ahead` names every device on the way. Each relay passes over as many as it can, and the packet
+  /// ends with the first that hears none of the rest.
+  [[nodiscard]] bool follows_a_route() const { return rule == Rule::away && onward == 0 && !ahead.empty(); }
 };
 
 /// A relay can drop or change anything, so the ends check what matters.

@@ -53,19 +53,6 @@ int hops_between(const Roster& roster, DeviceId one, DeviceId other) {
   return search.found.find(search.found.contains(other) ? other : search.order.back())->second.hops;
 }
 
-std::vector<DeviceId> way_far_from(const Roster& roster, DeviceId here, DeviceId other) {
-  if (other >= roster.size()) return {};
-  const Search search(roster, Search(roster, other).order.back());
-  const auto hops_left = [&](DeviceId device) {
-    const auto one = search.found.find(device);
-    return one == search.found.end() ? kMaxSearchedHops + 1 : one->second.hops;
-  };
-  std::vector<DeviceId> way;
-  while (search.found.contains(here) && hops_left(here) > 0)
-    here = way.emplace_back(std::ranges::min(roster.links(here), {}, hops_left));
-  return way;
-}
-
 std::vector<Slope> slopes(const Roster& roster, DeviceId start, DeviceId here) {
   if (start >= roster.size()) return {};
   auto [found, order, opened] = Search(roster, start);

@@ -16,8 +16,6 @@ struct Slope {
 bool branches_near(const Roster& roster, DeviceId here);
 /// 0 if the survey does not say. It gives too few for devices that are far apart.
 int hops_between(const Roster& roster, DeviceId one, DeviceId other);
-/// The relays from `here` to the device that lies furthest from `other`. Empty if the survey does not say.
-std::vector<DeviceId> way_far_from(const Roster& roster, DeviceId here, DeviceId other);
 /// Empty if the survey does not join the two devices nearby.
 std::vector<Slope> slopes(const Roster& roster, DeviceId start, DeviceId here);
 

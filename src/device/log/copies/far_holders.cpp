@@ -45,6 +45,12 @@ void FarHolders::send(Replicator::Job job, std::optional<DeviceId> inward, std::
   ensure(!shares.legs.empty(), "an entry that is owed a far copy has a way");
   const Way way = shares.legs[0].way;
   job.owed = std::move(shares.legs[0].places);
+  if (way.pole) {
+    const std::size_t gaps = poles_.gaps();
+    const std::optional<Poles::Route> route = poles_.route_to(*way.pole);
+    return route ? send_on_route(std::move(job), *route, way.pole, std::move(done))
+                 : review_poles(gaps, true, done);
+  }
   if (!moves()) return send_along(std::move(job), way, std::move(done));
   // A vehicle may drive up to its far holder, so it first leaves a copy where the way begins.
   job.heading = {net::Heading::Rule::away, {way.first_hop}};
@@ -73,6 +79,36 @@ void FarHolders::send_along(Replicator::Job job, Way way, std::function<void()> 
         if (end && !outcome.sent.empty()) progress_.on_round_trip(outcome.round_trip);
         conclude(way, end, done);
       });
+}
+
+void FarHolders::send_on_route(Replicator::Job job, const Poles::Route& route, std::optional<DeviceId> pole,
+                               std::function<void()> done) {
+  job.heading = {.rule = net::Heading::Rule::away, .ahead = route.devices, .lane = {route.lane}};
+  progress_.begin(job, kUsualHops, replicator_.calm_hop(), context_.now);
+  const LogId log = job.log;
+  replicator_.start(
+      std::move(job), [this, log, route, pole, done = std::move(done)](const Replicator::Outcome& outcome) {
+        const bool is_on_it =
+            !outcome.statements.empty() && net::contains(route.devices, outcome.statements[0].signer);
+        const auto end = is_on_it ? note(log, outcome, 0) : std::nullopt;
+        progress_.on_ended();
+        if (end && !outcome.sent.empty()) progress_.on_round_trip(outcome.round_trip);
+        end ? progress_.on_answer(context_.now) : progress_.on_failure(context_.now, context_.random);
+        const std::size_t gaps = poles_.gaps();
+        const bool had_poles = !poles_.all().empty();
+        poles_.learn(route, pole, end ? std::optional(end->device) : std::nullopt);
+        review_poles(gaps, had_poles, done);
+      });
+}
+
+void FarHolders::review_poles(std::size_t gaps_before, bool had_poles, const std::function<void()>& done) {
+  // A new gap may be only a fade.
+  if (poles_.gaps() > gaps_before) explored_ = std::min(explored_, kEagerTurns / 4);
+  // With no new gap to show why, nothing may rest on the old ends.
+  if (had_poles && poles_.all().empty() && poles_.gaps() <= gaps_before && poles_.gaps() < Poles::kMaxGaps)
+    ways_.forget();
+  if (done) done();
+  on_ended_();
 }
 
 void FarHolders::conclude(Way way, const std::optional<Copy>& end, const std::function<void()>& done) {
@@ -111,7 +147,10 @@ Uptime FarHolders::explore(const LogId& log, bool pressing) {
                                : std::min(rest, kExploreEveryOnMains));
   };
   if (context_.now < next()) return next();
-  if (const std::optional<Way> way = ways_.to_explore(explored_))
+  // The survey may be out of date, so relays also seek ways by themselves.
+  if (const std::optional<Poles::Route> route = explored_ % 3 == 2 ? std::nullopt : poles_.probe())
+    send_on_route({.priority = Priority::health, .log = log}, *route, std::nullopt, {});
+  else if (const std::optional<Way> way = ways_.to_explore(explored_))
     send_along({.priority = Priority::health, .log = log}, *way, {});
   explored_ += explored_ < 4 * kEagerTurns ? 1 : 1 - kEagerTurns;
   explored_at_ = context_.now;
@@ -122,6 +161,7 @@ void FarHolders::reopen(Uptime then) {
   explored_ = 0;
   explored_at_ = then;
   progress_.forgive(then);
+  poles_.reopen();
 }
 
 void FarHolders::ride_on(Replicator::Job& upload, DeviceId inward) {
@@ -131,6 +171,14 @@ void FarHolders::ride_on(Replicator::Job& upload, DeviceId inward) {
     note(log, outcome, onward);
     on_ended_();
   };
+}
+
+std::size_t FarHolders::short_by(const Statement& said, std::size_t onward) const {
+  const std::size_t whole = ways_.whole_distance();
+  if (onward == 0) return poles_.are(said.signer, said.signer) ? 0 : whole;
+  if (said.short_by > 0) return said.short_by + std::max(whole, onward) - onward;
+  // Relays reckon the length of their way, which a loop makes longer than the distance.
+  return whole - poles_.too_near(moves() ? said.way[0] : context_.self(), said.signer).value_or(whole);
 }
 
 std::optional<Copy> FarHolders::note(const LogId& log, const Replicator::Outcome& outcome,
@@ -144,15 +192,15 @@ std::optional<Copy> FarHolders::note(const LogId& log, const Replicator::Outcome
   const RangeSet kept = outcome.sent & said.logs[0].held;
   if (kept != (outcome.sent & said.covers(log)) || kept.empty() != outcome.sent.empty()) return std::nullopt;
 
-  const std::size_t short_by =
-      said.short_by == 0 ? 0 : said.short_by + std::max(ways_.whole_distance(), onward) - onward;
-  const Copy end{said.signer, Copy::Kind::far, {}, said.way, short_by};
+  const Copy end{said.signer, Copy::Kind::far, {}, said.way, short_by(said, onward)};
   const Copy* known = find_copy(store_.state(log).copies, end);
   const RangeSet held = said.logs[0].held | (known == nullptr ? RangeSet() : known->held - said.covers(log));
   store_.note_copy(log, end.with(held));
-  RangeSet clear = short_by == 0 ? kept : RangeSet();
+  RangeSet clear = end.short_by == 0 ? kept : RangeSet();
   for (const Copy& other : store_.state(log).copies) {
-    if (ways_.are_mates(end, ways_.at_best(other))) clear = clear | (held & other.held);
+    if (other.kind != Copy::Kind::far || ((held & other.held) - clear).empty()) continue;
+    if (poles_.are(end.device, other.device) || ways_.are_mates(end, ways_.at_best(other)))
+      clear = clear | (held & other.held);
   }
   if (clear.empty()) return end;
   store_.note_far(log, clear);

@@ -20,7 +20,8 @@ class FarHolders {
         surroundings_(surroundings),
         watch_(watch),
         on_ended_(std::move(on_ended)),
-        ways_(context, surroundings) {}
+        poles_(context),
+        ways_(context, surroundings, poles_) {}
 
   /// Those of the places whose far copies have gone as far as the mine allows.
   [[nodiscard]] RangeSet hemmed_in(const LogId& log, const RangeSet& places) const;
@@ -43,8 +44,15 @@ class FarHolders {
  private:
   [[nodiscard]] bool moves() const { return context_.is_vehicle(context_.self()); }
   void send_along(Replicator::Job job, Way way, std::function<void()> done);
-  /// Returns where the way ended; absent unless a holder there has all that was sent.
+  /// With no pole, it is a probe.
+  void send_on_route(Replicator::Job job, const Poles::Route& route, std::optional<DeviceId> pole,
+                     std::function<void()> done);
+  /// Follows whatever may have changed the poles.
+  void review_poles(std::size_t gaps_before, bool had_poles, const std::function<void()>& done);
+  /// Returns where the way ended; absent unless a holder there has all that was sent. A route has no
+  /// `onward`.
   std::optional<Copy> note(const LogId& log, const Replicator::Outcome& outcome, std::size_t onward);
+  [[nodiscard]] std::size_t short_by(const Statement& said, std::size_t onward) const;
   void conclude(Way way, const std::optional<Copy>& end, const std::function<void()>& done);
 
   Context& context_;
@@ -53,6 +61,7 @@ class FarHolders {
   const net::Surroundings& surroundings_;
   const HolderWatch& watch_;
   std::function<void()> on_ended_;
+  Poles poles_;
   FarWays ways_;
   Progress progress_;
   int explored_ = 0;  ///< Ways tried since the last opening, or since entries last got clear.

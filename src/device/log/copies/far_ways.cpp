@@ -40,10 +40,12 @@ bool FarWays::are_mates(const Copy& one, const Copy& other) const {
   const std::size_t whole = whole_distance();
   const std::size_t reach = 2 * whole - std::min(one.short_by + other.short_by, 2 * whole);
   // Among loops the two sides may meet, and a vehicle has moved between them, so their distances do not add.
-  if (!surroundings_.branches() && !moves()) return reach >= whole && lead_apart(one.way, other.way);
+  if (!surroundings_.branches() && !moves())
+    return reach >= whole && lead_apart(one.way, other.way) && !poles_.too_near(one.device, other.device);
   const auto hops = static_cast<std::size_t>(surroundings_.surveyed_hops(one.device, other.device));
   // All hops but the last are as long as those of the two ways.
-  return hops > 0 && (hops - 1) * reach / (one.way.size() + other.way.size()) + 1 >= kDistance;
+  return hops > 0 && (hops - 1) * reach / (one.way.size() + other.way.size()) + 1 >= kDistance &&
+         !poles_.too_near(one.device, other.device);
 }
 
 const Copy& FarWays::at_best(const Copy& copy) const {
@@ -98,14 +100,22 @@ std::optional<DeviceId> FarWays::untried(std::optional<DeviceId> inward) const {
 FarWays::Shares FarWays::share_out(const LogState& state, const RangeSet& places,
                                    std::optional<DeviceId> inward) const {
   Shares shares{.hemmed_in = places};
-  // While the ends are much too near, one copy is all that is worth its air.
-  const RangeSet resting =
-      enclosed_ == true && !is_nearly_enough() ? held_once(state.copies, Copy::Kind::far) : RangeSet();
+  RangeSet resting;
   const auto give = [&](Way way, const RangeSet& but_for) {
     RangeSet taken = shares.hemmed_in - but_for - resting;
     shares.hemmed_in = shares.hemmed_in - taken;
     if (!taken.empty()) shares.legs.push_back({way, std::move(taken)});
   };
+  for (const Poles::Pole& pole : poles_.all()) {
+    const bool is_last = poles_.are_enough() && &pole == &poles_.all().back();
+    const Copy* copy = is_last ? nullptr : state.copy_at(pole.device, Copy::Kind::far);
+    give({.pole = pole.device}, copy != nullptr ? copy->held : RangeSet());
+  }
+  // Those that are at one pole already are the older.
+  std::ranges::reverse(shares.legs);
+  if (poles_.seem_enough()) return shares;
+  // While the ends are much too near, one copy is all that is worth its air.
+  if (enclosed_ == true && !is_nearly_enough()) resting = held_once(state.copies, Copy::Kind::far);
   const std::optional<DeviceId> fresh = untried(inward);
   bool gets_clear = false;
   for (const End& end : chosen_) {
@@ -127,16 +137,6 @@ FarWays::Shares FarWays::share_out(const LogState& state, const RangeSet& places
 }
 
 std::optional<FarWays::Way> FarWays::to_explore(int turn) {
-  // From a side heading, both ends of a drive lie the same way, and relays prefer the further. A vehicle
-  // keeps no way for long, so it seeks both.
-  if ((turn % 4 == 1 || (turn % 4 == 0 && moves())) && (moves() || surroundings_.branches()) &&
-      !ends_.empty()) {
-    const DeviceId from = moves() ? last_end_ : ends_[0].at.device;
-    const std::optional<DeviceId> here =
-        moves() ? surroundings_.furthest(std::nullopt, {}, 0) : context_.self();
-    const net::Path way = here ? net::way_far_from(context_.roster(), *here, from) : net::Path();
-    if (here && !way.empty() && way.size() < kDistance / 2) return Way{moves() ? *here : way[0], 0, from};
-  }
   const auto detour = static_cast<std::uint8_t>(turn % 4 < 2 ? 0 : context_.random.below(net::Lane::kCount));
   std::optional<DeviceId> first_hop =
       avoided_ && !opposite(*avoided_) ? dead_end_behind(*avoided_) : std::nullopt;
@@ -153,10 +153,7 @@ std::size_t FarWays::span() const {
 bool FarWays::is_nearly_enough() const { return (moves() ? widest_ : span()) + 2 * kHop > whole_distance(); }
 
 net::Path FarWays::start_of(Way way) const {
-  net::Path surveyed =
-      way.far_from ? net::way_far_from(context_.roster(), way.first_hop, *way.far_from) : net::Path();
-  surveyed.insert(surveyed.begin(), way.first_hop);
-  if (way.far_from || !moves()) return surveyed;
+  if (!moves()) return {way.first_hop};
   // No list names a vehicle, so its first relay cannot tell which way is onward.
   const auto nearness = [&](DeviceId device) {
     return std::ranges::count_if(context_.peers(), [&](const RadioPeer& peer) {
@@ -183,25 +180,30 @@ void FarWays::learn(Way way, const std::optional<Copy>& end) {
   if (!end || end->short_by > 0) {
     avoided_ = way.first_hop;
   } else if (context_.random.below(way.detour == 0 ? kBatchesPerWay : kBatchesPerWay / 4) == 0) {
-    ends_.clear();
-    avoided_.reset();
-    detour_ = 0;
-    enclosed_ = false;
+    forget();
   }
+  choose();
+  if (!end) return;
+  enough_ || end->short_by == 0 ? poles_.forget() : poles_.seek(end->device);
+}
+
+void FarWays::forget() {
+  ends_.clear();
+  avoided_.reset();
+  detour_ = 0;
+  enclosed_ = false;
   choose();
 }
 
 // Among equals the older stays first, as each new choice costs a copy of all that is hemmed in.
 void FarWays::add(End end) {
-  last_end_ = end.at.device;
   const auto place =
       std::ranges::upper_bound(ends_, end.at.short_by, {}, [](const End& one) { return one.at.short_by; });
   ends_.insert(place, std::move(end));
   for (End& next : std::exchange(ends_, {})) {
     const auto is_beside = [&](const End& one) { return !are_opposite(one, next); };
     const auto is_same = [&](const End& one) { return one.at.device == next.at.device && is_beside(one); };
-    if (std::ranges::count_if(ends_, is_beside) < kEndsOfASide + (next.way.far_from ? 2 : 0) &&
-        std::ranges::none_of(ends_, is_same))
+    if (std::ranges::count_if(ends_, is_beside) < kEndsOfASide && std::ranges::none_of(ends_, is_same))
       ends_.push_back(std::move(next));
   }
 }

@@ -1,6 +1,7 @@
 // Where the ways from this device end, and which of them an entry must take to get beyond a fall.
 #pragma once
 
+#include "device/log/copies/poles.h"
 #include "device/log/store/log_state.h"
 #include "device/net/surroundings.h"
 
@@ -11,12 +12,12 @@ namespace meshtime {
 class FarWays {
  public:
   /// How many devices off a far holder lies.
-  static constexpr std::size_t kDistance = 20;
+  static constexpr std::size_t kDistance = Poles::kDistance;
 
   struct Way {
     DeviceId first_hop = 0;
     std::uint8_t detour = 0;
-    std::optional<DeviceId> far_from;  ///< It follows the survey to the end that is furthest from this one.
+    std::optional<DeviceId> pole;  ///< In place of those, it follows the survey to this device.
 
     friend bool operator==(Way, Way) = default;
   };
@@ -29,8 +30,8 @@ class FarWays {
     RangeSet hemmed_in;     ///< These are at the furthest ends already, which one fall could still take.
   };
 
-  FarWays(net::Context& context, const net::Surroundings& surroundings)
-      : context_(context), surroundings_(surroundings) {}
+  FarWays(net::Context& context, const net::Surroundings& surroundings, Poles& poles)
+      : context_(context), surroundings_(surroundings), poles_(poles) {}
 
   /// The neighbours' places must be known. Uploads begin at `inward`, so that side is tried last.
   [[nodiscard]] Shares share_out(const LogState& state, const RangeSet& places,
@@ -39,6 +40,8 @@ class FarWays {
   std::optional<Way> to_explore(int turn);
   /// Where a way has ended, unless it failed.
   void learn(Way way, const std::optional<Copy>& end);
+  /// The next entries find their way afresh.
+  void forget();
   /// About how many devices the furthest known ends lie apart, and whether a few more might be enough.
   [[nodiscard]] std::size_t span() const;
   [[nodiscard]] bool is_nearly_enough() const;
@@ -54,7 +57,9 @@ class FarWays {
   /// The same holder, by the best way to it that is known now.
   [[nodiscard]] const Copy& at_best(const Copy& copy) const;
   /// Whether the ways on both sides were too short, when that was last known.
-  [[nodiscard]] std::optional<bool> is_enclosed() const { return enclosed_; }
+  [[nodiscard]] std::optional<bool> is_enclosed() const {
+    return poles_.seem_enough() ? !poles_.are_enough() : enclosed_;
+  }
 
  private:
   struct End {
@@ -79,11 +84,11 @@ class FarWays {
 
   net::Context& context_;
   const net::Surroundings& surroundings_;
+  Poles& poles_;
   std::vector<End> ends_;    ///< The furthest first.
   std::vector<End> chosen_;  ///< The one or two of them that lie furthest apart,
   bool enough_ = false;      ///< and whether that is beyond a fall.
   std::size_t widest_ = 0;   ///< The greatest `span` so far. A vehicle seldom knows both sides at once.
-  DeviceId last_end_ = 0;
   std::optional<bool> enclosed_;
   std::optional<DeviceId> avoided_;  ///< The first hop of the last way that failed or ended short.
   std::uint8_t detour_ = 0;
