@@ -14,6 +14,10 @@ A capture is a reading of one start's counter, and the next start refused it. Wi
 It takes 150 kB, and outlives a kill. A device that takes its answers back empties it. Neighbours have dropped their links to the old start, so none vouches for the instant.
 An inquiry must not date a start by such a stamp, or it would find that two starts overlapped.
 
+`trace` then found too few trails for three such stamps of eight. It looked for the links of the start that had signed, and those begin after the event. It passed only where they began within a minute, under the same datum.
+The stamp now also signs the capture as it was taken, in the row that a late retry already had, and `trace` goes by that start's links. They come from the neighbours if the disk was wiped.
+Working the old reading out from the stamp's own time would need no row, but would check that time against itself.
+
 ## Restarts in turn
 
 Seven real daemons, restarted one after another, were 3.3 ms wide for 12 s, where they have 45 µs. Eight simulated hosts had 3 to 15 ms on seven seeds of eight. A list of every vote showed three causes.

@@ -356,7 +356,7 @@ void Device::stamp(const StampRequest& request, Counter now) {
   impl_->restarts.asked(request.ticket);
   StampRequest asked = request;
   if (!impl_->membership.has_live_key()) asked.refusal = "this device has been revoked, or its key retired";
-  impl_->keeper.on_stamp(request.at, request.urgent);
+  if (request.boot.value_or(boot()) == boot()) impl_->keeper.on_stamp(request.at, request.urgent);
   impl_->log.stamp(asked, impl_->enter(now));
   impl_->drain(now);
 }

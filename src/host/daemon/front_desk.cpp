@@ -97,9 +97,8 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
         admit({to, index++, !looks_up, request.want_records, event.retry_key.has_value(), event.urgent});
     if (!ticket) continue;
     const bool is_captured = event.at && (!event.at_call || event.at->boot == device_.boot());
-    ipc::Captured at = is_captured ? *event.at : ipc::Captured{arrived_, device_.boot()};
+    const ipc::Captured at = is_captured ? *event.at : ipc::Captured{arrived_, device_.boot()};
     const auto recalled = recall(at);
-    if (recalled) at = {recalled->first.counter, device_.boot()};
     platform_.on_call();
     device_.stamp({.ticket = *ticket,
                    .digest = event.digest,

@@ -1,5 +1,7 @@
 #include "inquiry/trace/trace.h"
 
+#include "device/record/tries.h"
+
 namespace meshtime::inquiry {
 namespace {
 
@@ -34,6 +36,15 @@ bool squares_with(const Answer& said, const Answer& stated, Interval<Nanos> coun
          (said.group != stated.group || on_scale(said.group_interval, stated.group_interval));
 }
 
+/// A reading from before the issuer's start was taken in an earlier one, which had the links of that time.
+std::optional<EarlierCapture> earlier_reading(const Record& record) {
+  const auto capture = capture_of(record.entry, record.index);
+  const bool is_reading = capture && capture->at.ns >= 0 && capture->at.ns <= kMaxCounter;
+  return is_reading && record.stamp().answer.counter < Counter{} ? capture : std::nullopt;
+}
+
+bool is_decided(const Strand& strand) { return strand.traced || strand.at_odds; }
+
 }  // namespace
 
 TraceVerdict verdict_of(const std::vector<Strand>& strands) {
@@ -51,21 +62,34 @@ std::string_view name(TraceVerdict verdict) {
 
 std::vector<Strand> Tracer::trace(const Record& record) {
   const Answer& answer = record.stamp().answer;
-  const Member issuer{record.entry.log.device, answer.boot};
-  const auto logged = book_.round_at(issuer, answer.counter);
+  const DeviceId device = record.entry.log.device;
+  const auto capture = earlier_reading(record);
   std::vector<Strand> strands;
   for (const Source& source : sources_of(record, verifier_)) {
-    const Nanos stated = source.time_of(source.stated).value_or(Interval<Nanos>{}).middle();
-    const std::int64_t stated_round = divide_down(stated, kTrailGap);
-    strands.push_back(follow(source, issuer, answer, logged.value_or(stated_round)));
-    if (!strands.back().traced && !strands.back().at_odds && logged.value_or(stated_round) != stated_round)
-      strands.back() = follow(source, issuer, answer, stated_round);
+    Strand strand;
+    if (capture) {
+      Answer captured = answer;
+      captured.counter = capture->at;
+      Source then = source;
+      then.surveyed = capture->at - (answer.counter - source.surveyed);
+      strand = follow(then, {device, capture->boot}, captured);
+    }
+    strands.push_back(is_decided(strand) ? strand : follow(source, {device, answer.boot}, answer));
   }
   return strands;
 }
 
-Strand Tracer::follow(const Source& source, const Member& issuer, const Answer& answer,
-                      std::int64_t last_round) {
+Strand Tracer::follow(const Source& source, const Member& issuer, const Answer& answer) {
+  const Nanos stated = source.time_of(source.stated).value_or(Interval<Nanos>{}).middle();
+  const std::int64_t stated_round = divide_down(stated, kTrailGap);
+  const std::int64_t logged_round = book_.round_at(issuer, answer.counter).value_or(stated_round);
+  Strand strand = follow_from(logged_round, source, issuer, answer);
+  if (is_decided(strand) || logged_round == stated_round) return strand;
+  return follow_from(stated_round, source, issuer, answer);
+}
+
+Strand Tracer::follow_from(std::int64_t last_round, const Source& source, const Member& issuer,
+                           const Answer& answer) {
   const Origin& origin = source.origin;
   const Counter reading = answer.counter;
   Strand strand{source.scale, source.required, source.time_of(source.stated).value_or(Interval<Nanos>{})};

@@ -55,7 +55,9 @@ class Tracer {
         usable;  ///< The issuer's readings from which its counter may carry a bound to the stamp.
   };
 
-  Strand follow(const Source& source, const Member& issuer, const Answer& answer, std::int64_t last_round);
+  Strand follow(const Source& source, const Member& issuer, const Answer& answer);
+  Strand follow_from(std::int64_t last_round, const Source& source, const Member& issuer,
+                     const Answer& answer);
   /// True if the round reaches enough of the rulers.
   bool sample(std::int64_t number, const Origin& origin, const Member& issuer, Reach& reach, Strand& strand);
   Round& round_of(std::int64_t number);

@@ -122,12 +122,11 @@ void StampIssuer::stamp(StampRequest request) {
   const bool of_this_start = request.boot.value_or(context_.boot()) == context_.boot();
   if (!request.refusal.empty()) {
     pending.refusal = request.refusal;
-  } else if (!of_this_start && !request.retry_key) {
+  } else if (!of_this_start && !request.retry_key && !request.recalled) {
     pending.refusal = "the counter was captured before the device last started";
   } else if (!of_this_start && request.boot == kOnlyLookUp) {
     pending.refusal = "the device has no stamp under this retry key";
-  } else if (of_this_start && !request.recalled &&
-             (request.at > context_.time.counter() || request.at < lowest_)) {
+  } else if (of_this_start && (request.at > context_.time.counter() || request.at < lowest_)) {
     pending.refusal = "the counter has never had that reading since the device started";
   } else if (is_overloaded() && !(request.urgent && may_be_urgent() && waiting_ < 2 * kMaxWaiting)) {
     pending.refusal =
@@ -394,7 +393,7 @@ void StampIssuer::seal() {
       stamp.parts.push_back(static_cast<std::uint8_t>(find_blob(parts, blob.tag) - parts.data()));
     }
     for (const RetryKey& key : keys_of(pending.request)) note_retry_key(entry, key);
-    if (stamp.answer.reason == Reason::earlier_capture)
+    if (stamp.answer.reason == Reason::earlier_capture || pending.request.recalled)
       note_capture(entry, {pending.request.boot.value_or(0), pending.request.at});
     entry.stamps.push_back(std::move(stamp));
     batch->requests.push_back(pending.request);
