@@ -53,6 +53,7 @@ struct Totals {
   std::uint64_t stamps = 0;
   std::uint64_t with_violations = 0;
   std::uint64_t with_flags = 0;
+  std::uint64_t with_late_stamps = 0;
 };
 
 void print_totals(const std::map<Excess, Totals>& all) {
@@ -63,6 +64,10 @@ void print_totals(const std::map<Excess, Totals>& all) {
         "{}: {} seeds, {} failed; {} broke a promise, {} raised a flag; {} answers and {} stamps checked\n",
         kTitles.at(static_cast<std::size_t>(excess)), totals.trials, totals.failed, totals.with_violations,
         totals.with_flags, totals.answers, totals.stamps);
+    if (totals.with_late_stamps > 0) {
+      fmt::print("Not counted there: {} had stamps that were late in getting clear of a fall\n",
+                 totals.with_late_stamps);
+    }
   }
 }
 
@@ -91,9 +96,15 @@ int run_sweep(const SweepArguments& arguments) {
     totals.with_violations += result.violations > 0 ? 1 : 0;
     totals.with_flags += result.flagged ? 1 : 0;
     for (const std::string& failure : result.failures) fmt::print("seed {}: {}\n", seed, failure);
+    if (!result.not_clear.empty()) {
+      ++totals.with_late_stamps;
+      fmt::print("seed {}: {}\n", seed, result.not_clear);
+    }
     if (!result.failures.empty()) {
       ++totals.failed;
       ++failed;
+    }
+    if (!result.failures.empty() || !result.not_clear.empty()) {
       if (!arguments.out.empty()) save_trial(result.trial, result.calm_s, arguments.out, seed);
       (void)std::fflush(stdout);
     }

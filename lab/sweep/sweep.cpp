@@ -84,6 +84,19 @@ std::vector<std::string> signs_of_harm(const Trial& trial, const check::Index& i
   return failures;
 }
 
+std::string line_for(const check::Breach& breach, const check::Violations::Tally& tally,
+                     const check::Index& index) {
+  const check::Violation& first = tally.first.front();
+  return fmt::format("{}: promise {} broken {} times, first by device {} at {:.3f} s: {}", breach.name,
+                     breach.promise, tally.count, first.device, index.seconds(first.true_ns), first.detail);
+}
+
+std::string late_stamps(const check::Index& index) {
+  check::Violations late;
+  check::check_deadlines(index, late);
+  return late.total() == 0 ? "" : line_for(check::kNotClear, late.by_kind().at(check::kNotClear), index);
+}
+
 TrialResult run_until_mended(const Trial& trial, const CoreFactory& cores) {
   TrialResult result;
   for (const double calm_s : kCalmSeconds) {
@@ -103,15 +116,13 @@ TrialResult run_until_mended(const Trial& trial, const CoreFactory& cores) {
               run.outcome.stamps.size(),
               run.judgement.violations,
               check::time_was_lost(index),
-              !run.outcome.flags.empty()};
+              !run.outcome.flags.empty(),
+              late_stamps(index)};
     if (result.violations > 0) {
       const check::Violations violations = check::check_promises(index);
       for (const auto& [breach, tally] : violations.by_kind()) {
         if (trial.excess != Excess::none && tally.last_ns < from_ns) continue;
-        const check::Violation& first = tally.first.front();
-        result.failures.push_back(fmt::format(
-            "{}: promise {} broken {} times, first by device {} at {:.3f} s: {}", breach.name, breach.promise,
-            tally.count, first.device, index.seconds(first.true_ns), first.detail));
+        result.failures.push_back(line_for(breach, tally, index));
       }
     }
     // A longer calm may mend a mine, but takes back no broken promise.

@@ -21,6 +21,7 @@ struct TrialResult {
   std::uint64_t violations = 0;  ///< An excess may cause some, until the calm's last seconds.
   bool time_lost = false;        ///< Only a new era is sure to mend the mine.
   bool flagged = false;          ///< Some device raised a flag.
+  std::string not_clear;         ///< A line, if stamps were late in getting clear of a fall.
 };
 
 /// A trial fails if a promise is broken, or if the mine has not mended by the end of the calm: one group,

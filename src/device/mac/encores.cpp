@@ -33,6 +33,7 @@ void Encores::reword(ByteView beacon) {
 }
 
 bool Encores::add(ByteView beacon, Uptime ready, bool with_spare) {
+  if (context_.pace.encore_gap == 0) return false;
   const std::int64_t first =
       std::max(taken_ + 1, std::min(divide_up(ready - turn_, context_.pace.encore_gap), Pace::kEncores + 1));
   const std::int64_t parts = parts_of(beacon);
