@@ -20,6 +20,7 @@ struct Journey {
   std::optional<Nanos> witnessed_ns;
   std::optional<Nanos> clear_ns;
   std::optional<Nanos> left_issuer_ns;  ///< When its issuer first had it no more.
+  std::optional<Nanos> gone_ns;         ///< Since when no disk has had it.
 };
 
 /// Plays one entry's steps through, with the disks that the run's events destroyed.
@@ -44,6 +45,7 @@ class Follower {
       if (kind == Kind::saved || kind == Kind::erased) std::erase(holders, who);
       if (kind == Kind::saved) holders.push_back(who);
       if (kind == Kind::erased && who == issuer && !journey.left_issuer_ns) journey.left_issuer_ns = at_ns;
+      journey.gone_ns = holders.empty() ? std::optional(journey.gone_ns.value_or(at_ns)) : std::nullopt;
       if (kind == Kind::dated) witnesses.insert(who);
       if (kind == Kind::archived && !journey.archived_ns) journey.archived_ns = at_ns;
       if (journey.archived_ns && witnesses.size() >= 2 && !journey.witnessed_ns) journey.witnessed_ns = at_ns;
@@ -141,7 +143,9 @@ void Journeys::describe(const Mine& mine, check::Outcome& outcome) const {
       stamp.disks = devices_that(Kind::saved, steps, issued_ns - kStart.ns).size();
     const Nanos clear_ns = journey.clear_ns.value_or(end_ns);
     if (clear_ns - issued_ns > check::kClearAfter) {
-      if (const auto way = ways.first(issuer, issued_ns - kStart.ns)) stamp.way_out_ns = (kStart + *way).ns;
+      const std::optional<Nanos> way = ways.first(issuer, issued_ns - kStart.ns);
+      if (way && (kStart + *way).ns < journey.gone_ns.value_or(kForever))
+        stamp.way_out_ns = (kStart + *way).ns;
     }
 
     const auto reports = reports_.find(issuer);

@@ -98,6 +98,17 @@ TEST(Journeys, AWayOutIsThroughWorkingDevicesAndOpenTunnels) {
   EXPECT_FALSE(shorter.stamp().way_out_ns);
 }
 
+TEST(Journeys, AWayThatOpensAfterTheLastCopyIsDestroyedIsNone) {
+  for (const int destroyed : {30, 90}) {
+    for (const bool copied : {false, true}) {
+      Trip trip;
+      trip.run.events = {{"kill", at(destroyed), at(100), {5}, "empty"}};
+      if (copied) trip.add(Kind::saved, 6, 21);
+      EXPECT_EQ(trip.stamp().way_out_ns.has_value(), copied || destroyed == 90) << destroyed << copied;
+    }
+  }
+}
+
 TEST(Journeys, ADevicesWordIsKeptWhileItsStampIsExposed) {
   Trip trip;
   for (const int second : {10, 50, 110}) trip.journeys.add_report(5, second * kSecond, 7);
