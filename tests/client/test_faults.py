@@ -77,6 +77,7 @@ class FaultsTest(MineTest):
             self.mine.start(self.device)
             self.assertNotEqual(self.watcher.watch_until(Status.SYNCHRONIZED)[-1].moment.boot, moment.boot)
             self.assertRegex(waiting.result(), "^GO")
+        self.assertIn(f"-{moment.boot:016x}-", stamp.id)
         self.assertEqual(self.client.get(stamp.id).record, stamp.record)
         self.assertEqual(self.client.stamp(event).record, stamp.record)
         dated = self.client.stamp(Event.of(b"captured before the crash", moment)).answer
@@ -96,8 +97,11 @@ class FaultsTest(MineTest):
         tries = zip(captures, batch.result(), self.client.stamp_all(events), strict=True)
         for (before, moment, after), first, again in tries:
             assert isinstance(again, meshtime.Stamp), again
-            if not isinstance(first, meshtime.Unreachable):
+            logged_before = f"-{moment.boot:016x}-" in again.id
+            if logged_before or not isinstance(first, meshtime.Unreachable):
                 self.assertEqual(getattr(first, "record", first), again.record)
+            if logged_before:
+                self.assertEqual(again.answer.moment, moment)
             self.assertFalse(again.answer.surely_before(before) or again.answer.surely_after(after), again)
             if again.answer.moment != moment and not again.answer.interval:
                 self.assertIn("unsynchronized: the event was captured before", repr(again.answer))

@@ -7,6 +7,7 @@ import contextlib
 import itertools
 import json
 import os
+import re
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
@@ -308,7 +309,12 @@ class Retirement(Rig):
             self.assertIn("in a retired segment", self.said(*early, cache=cache)[2])
             self.assertIn(f"{root}\n", self.said("bundle", archive, *late[2:], "--out", self.place("bundle"),
                                                  cache=cache)[1], cache)
-        self.assertEqual(*(self.said("audit", archive, cache=cache) for cache in ("fresh", None)))
+        for question in (("audit", archive), ("audit", archive, "--root", root), early):
+            old, fresh, slow = (self.said(*question, cache=cache) for cache in ("cache", "fresh", None))
+            self.assertEqual(fresh, slow)
+            # An old catalogue remembers the retired entries' times, so it may date a gap more closely.
+            self.assertEqual(*((code, re.sub(r"\([^()]* by the mine's clock\)", "", said + complaint))
+                               for code, said, complaint in (old, slow)))
         self.assertEqual(self.said(*early)[0], 1)
         self.assertEqual(self.said(*late)[:2], answers[1])
         self.assertIn("stamps with no time", self.alike(*late, "--json", "--csv", self.folder / "rows.csv"))

@@ -46,5 +46,7 @@ def case(folder: Path) -> None:
         mine.start(number)
         watch(mine, restarting, lambda: time.monotonic() > end or half_width(mine, number) <= 200_000, number)
         require(time.monotonic() <= end, f"device {number} is not tight 15 s after its start")
+    worst = max(map(widest, restarting.values()))
+    require(worst <= 4 * limit, f"restarts keep a device at {worst} ns, over six times its calm width")
     for number, widths in restarting.items():
         require(widest(widths) <= limit, f"device {number} is widened to {widest(widths)} ns, over {limit}")

@@ -91,10 +91,10 @@ def case(folder: Path) -> None:
     check_records(mine, ids)
     mine.stop(9)
     mine.start(9)
+    eventually(60, mine.synchronized, "a restart leaves a device with no time")
     require(within(240, lambda: view()["healthy"]), f"the mine is not healed: {view()['findings']}")
-    # Its last report may be from before its restart, but a GO needs it to have its time again.
-    require(within(60, lambda: view("--place", "anywhere")["go"]),
-            f"a blast still gets no GO: {view('--place', 'anywhere')['devices']}")
+    blast = view("--place", "anywhere")
+    require(blast["go"], f"a blast still gets no GO: {blast['devices']}")
     mine.stop()
     for archive in mine.archives.values():
         check_archive(archive)
