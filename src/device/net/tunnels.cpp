@@ -32,7 +32,7 @@ const std::vector<DeviceId>& Tunnels::adjacent(DeviceId device) {
   const auto [known, fresh] = adjacent_.try_emplace(device);
   if (!fresh) return known->second;
   const Circle own = circle_of(roster_, device);
-  links_ += own.size() - 1;
+  links_.insert(std::ranges::upper_bound(links_, own.size() - 1), own.size() - 1);
   std::vector<Circle> circles;
   std::vector<std::size_t> near;
   near.reserve(own.size());
@@ -70,7 +70,8 @@ std::vector<Tunnels::Stop> Tunnels::walk(DeviceId start, std::size_t furthest, s
 // A stub or a loop that is shorter than a link can be mistaken for a stretch of the tunnel.
 std::size_t Tunnels::doubt() const {
   const bool branches = std::ranges::any_of(adjacent_, [](const auto& one) { return one.second.size() > 2; });
-  return branches ? 1 + links_ / adjacent_.size() / 3 : 0;
+  const std::size_t usual = links_.at(links_.size() / 2);
+  return branches || links_.back() > usual ? 2 + usual / 4 : 0;
 }
 
 }  // namespace meshtime::net

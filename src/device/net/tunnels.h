@@ -34,7 +34,7 @@ class Tunnels {
 
   const Roster& roster_;
   std::map<DeviceId, std::vector<DeviceId>> adjacent_;
-  std::size_t links_ = 0;  ///< Of all those devices.
+  std::vector<std::size_t> links_;  ///< How many each of those has, in rising order.
 };
 
 }  // namespace meshtime::net
