@@ -97,7 +97,7 @@ TEST(Carrying, ARelayThatSwallowsEveryUploadLeavesNoStampExposedForAMinute) {
   }
 }
 
-TEST(Carrying, DISABLED_NorDoesOneThatFirstCallsTheAirCrowded) {
+TEST(Carrying, NorDoesOneThatFirstCallsTheAirCrowded) {
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {
     Tunnel mesh(seed);
     const auto liar = static_cast<DeviceId>(2 + seed);

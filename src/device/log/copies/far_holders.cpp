@@ -136,8 +136,11 @@ Uptime FarHolders::explore(const LogId& log, bool pressing) {
     return context_.now + kExploringSlowsBy;
   }
   const auto next = [&] {
-    if (context_.on_battery() && progress_.silence(context_.now) > 0 &&
-        context_.now < explored_at_ + kExploreEveryOnMains)
+    if (poles_.seem_enough() && poles_.gaps() == 0) return explored_at_ + kExploreEveryOnBattery;
+    // A question overtakes the records, so it must not take the air that they wait for.
+    const bool is_busy = poles_.seem_enough() || replicator_.is_crowded() ||
+                         (context_.on_battery() && progress_.silence(context_.now) > 0);
+    if (is_busy && context_.now < explored_at_ + kExploreEveryOnMains)
       return explored_at_ + kExploreEveryOnMains;
     // What a vehicle learns of one side is soon stale, so the other follows at once.
     if (moves() && explored_ % 2 != 0) return explored_at_ + kSecond;

@@ -16,6 +16,7 @@ constexpr std::ptrdiff_t kProbedBeyondAGap = 8;
 constexpr int kFailuresOfAPole = 3;
 /// After about so many batches all is sought afresh, as a better way may have mended.
 constexpr int kBatchesPerChoice = 32;
+constexpr int kBatchesPerLane = 6;
 
 }  // namespace
 
@@ -129,7 +130,8 @@ std::optional<Poles::Route> Poles::probe() {
   if (!path) return std::nullopt;
   path->insert(path->end(), gap.beyond.begin(), gap.beyond.end());
   // A relay may have lied that the way ends with it, and some lanes pass it by.
-  const auto lane = static_cast<std::uint8_t>(context_.random.below(net::Lane::kCount));
+  const auto lane =
+      static_cast<std::uint8_t>(context_.random.below(3) == 0 ? context_.random.below(net::Lane::kCount) : 0);
   return can_begin(*path) ? std::optional(Route{std::move(*path), lane}) : std::nullopt;
 }
 
@@ -154,6 +156,8 @@ void Poles::learn(const Route& route, std::optional<DeviceId> pole, std::optiona
   const auto known = std::ranges::find(poles_, *pole, &Pole::device);
   if (known == poles_.end()) return;
   known->failures = end ? 0 : known->failures + 1;
+  // Other lanes take more hops.
+  if (end && context_.random.below(kBatchesPerLane) == 0) lane_ = 0;
   if (!end) {
     lane_ = static_cast<std::uint8_t>(1 + context_.random.below(net::Lane::kCount - 1));
     // The pole itself may be the cause, as when its disk is full.

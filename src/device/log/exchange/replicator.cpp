@@ -13,10 +13,16 @@ constexpr std::size_t kMaxEntries = 32;
 /// An answer may come this long after that to a request which went the same way behind it.
 constexpr Nanos kLag = 2 * kSecond;
 constexpr Nanos kMostProbes = 2;
+/// A relay that drops everything can also call the air crowded. It is found in time to go round it.
+constexpr Nanos kFirstDoubt = kClearWithin / 3;
+constexpr Nanos kNextDoubt = 8 * kSecond;
 
 /// The first probe overtakes the queues, which finds a lost answer soonest. Only one that follows the batch
 /// can show that that is lost.
 constexpr bool follows_the_batch(std::size_t probe) { return probe > 0; }
+
+/// Between them, the first two avoid any one relay.
+net::Lane side_lane(std::size_t probe) { return {static_cast<std::uint8_t>(1 + probe)}; }
 
 /// On crowded air, the one that was overtaken may stand in another relay's queue.
 Nanos lag(const Replicator::Job& job, bool crowded) { return crowded ? job.patience / 3 : kLag; }
@@ -160,12 +166,19 @@ void Replicator::transmit(Exchange& exchange) {
       .priority = job.priority, .heading = job.heading, .serial = *exchange.serial, .body = std::move(body)};
   packet.age = job.age;
   exchange.probes.clear();
+  exchange.side_probes.clear();
   if (is_probed(job, exchange.places)) {
     exchange.probe_at = context_.now + job.usual;
+    exchange.doubt_at = context_.now + kFirstDoubt;
     exchange.dead_at = std::exchange(exchange.until, context_.now + 2 * job.patience);
   }
   if (job.on_the_way) packet.copy_serial = add_rider(exchange);
   forwarder_.send(std::move(packet));
+}
+
+void Replicator::send_again(Exchange& exchange) {
+  forwarder_.cancel(std::exchange(exchange.serial, std::nullopt).value_or(0));
+  transmit(exchange);
 }
 
 bool Replicator::go_together(const Exchange& one, const Exchange& other) {
@@ -187,6 +200,8 @@ void Replicator::finish_with_others(Ticket ticket, const Outcome& outcome) {
   std::vector<Ticket> arrived;
   for (auto& [other, exchange] : open_) {
     if (!go_together(answered, exchange)) continue;
+    if (exchange.doubt_at.is_set() && exchange.job.heading.lane.number == answered.job.heading.lane.number)
+      exchange.doubt_at = context_.now + kFirstDoubt;
     if (has_arrived(exchange, outcome))
       arrived.push_back(other);
     else if (exchange.sent_at < answered.sent_at)
@@ -212,23 +227,39 @@ void Replicator::probe(Exchange& exchange) {
     return;
   if (turn == kMostProbes) exchange.probe_at.clear();
   if (turn == 1 && !is_crowded()) exchange.dead_at.no_later_than(context_.now + 2 * job.usual);
+  exchange.probes.push_back(ask(exchange, job.heading.lane, follows_the_batch(exchange.probes.size())));
+}
+
+// Silence alone may be a queue, or lost answers. But a way is dead if it is silent while another is not.
+void Replicator::doubt(Exchange& exchange) {
+  exchange.doubt_at = context_.now + kNextDoubt;
+  if (forwarder_.holds(exchange.serial.value_or(0)) || !is_crowded()) return;
+  if (exchange.probes.empty()) return exchange.probes.push_back(ask(exchange, exchange.job.heading.lane, false));
+  exchange.side_probes.push_back(ask(exchange, side_lane(exchange.side_probes.size()), false));
+  if (exchange.side_probes.size() == 2) exchange.doubt_at.clear();
+}
+
+Challenge Replicator::ask(const Exchange& exchange, net::Lane lane, bool follows) {
+  const Job& job = exchange.job;
   const Seq first = exchange.places.first();
-  Bytes body = encode_request({.log = job.log, .nonce = context_.random.next(), .span = {first, first}});
-  const Priority priority =
-      follows_the_batch(exchange.probes.size()) ? job.priority : std::min(job.priority, Priority::health);
-  exchange.probes.push_back(Challenge::of(context_.self(), job.log, body, context_.scheme()));
-  forwarder_.send({.priority = priority,
-                   .heading = job.heading,
-                   .serial = serial,
-                   .body = std::move(body),
-                   .age = job.age});
+  net::Packet packet{
+      .priority = follows ? job.priority : std::min(job.priority, Priority::health),
+      .heading = job.heading,
+      .serial = exchange.serial.value_or(0),
+      .body = encode_request({.log = job.log, .nonce = context_.random.next(), .span = {first, first}}),
+      .age = job.age};
+  packet.heading.lane = lane;
+  const Challenge challenge = Challenge::of(context_.self(), job.log, packet.body, context_.scheme());
+  forwarder_.send(std::move(packet));
+  return challenge;
 }
 
 void Replicator::on_probe_answer(Ticket ticket, const net::Packet& packet) {
   Exchange& exchange = open_.at(ticket);
-  for (std::size_t probe = 0; probe < exchange.probes.size(); ++probe) {
+  const std::size_t straight = exchange.probes.size();
+  for (std::size_t probe = 0; probe < straight + exchange.side_probes.size(); ++probe) {
     const Exchange asked{.job = {.heading = exchange.job.heading, .log = exchange.job.log},
-                         .challenge = exchange.probes[probe]};
+                         .challenge = probe < straight ? exchange.probes[probe] : exchange.side_probes[probe - straight]};
     Outcome outcome{.end = Outcome::End::answered};
     if (!read_answer(asked, Reader(packet.body), outcome) || outcome.statements[0].logs.size() != 1) continue;
     exchange.dead_at = exchange.sent_at + exchange.job.patience;
@@ -237,6 +268,12 @@ void Replicator::on_probe_answer(Ticket ticket, const net::Packet& packet) {
       forwarder_.on_answered(packet);
       return finish_with_others(ticket, outcome);
     }
+    exchange.doubt_at.clear();
+    if (probe >= straight) {
+      exchange.job.heading.lane = side_lane(probe - straight);
+      return send_again(exchange);
+    }
+    exchange.side_probes.clear();
     if (follows_the_batch(probe))
       return exchange.until.no_later_than(context_.now + lag(exchange.job, is_crowded()));
   }
@@ -342,9 +379,7 @@ void Replicator::on_reply(const net::Packet& packet) {
   if (lacks && exchange.form != Form::packed) {
     exchange.form = exchange.form == Form::lean ? Form::whole : Form::packed;
     forwarder_.on_answered(packet);
-    forwarder_.cancel(packet.serial);
-    exchange.serial.reset();
-    return transmit(exchange);
+    return send_again(exchange);
   }
   // If it can make nothing of them, the cause may be damage here.
   for (std::size_t i = 0; lacks && i < exchange.entries.size(); ++i) {
@@ -392,13 +427,14 @@ void Replicator::run() {
     finish(late->first, {late->second.if_overdue});
   for (auto& [ticket, exchange] : open_) {
     if (exchange.probe_at.due(context_.now)) probe(exchange);
+    if (exchange.doubt_at.due(context_.now)) doubt(exchange);
   }
 }
 
 Deadline Replicator::next_timer() const {
   Deadline next;
   for (const auto& [ticket, exchange] : open_)
-    next.no_later_than(std::min({exchange.until, exchange.probe_at, exchange.dead_at}));
+    next.no_later_than(std::min({exchange.until, exchange.probe_at, exchange.dead_at, exchange.doubt_at}));
   return next;
 }
 

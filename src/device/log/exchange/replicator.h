@@ -99,11 +99,14 @@ class Replicator {
     Deadline probe_at;
     std::vector<Challenge> probes;
     Deadline dead_at;  ///< Unless a probe is answered by then.
+    Deadline doubt_at;  ///< While none has been.
+    std::vector<Challenge> side_probes;  ///< By other relays.
   };
   using Partner = std::pair<net::Heading::Rule, DeviceId>;
 
   void gather(Ticket ticket);
   void transmit(Exchange& exchange);
+  void send_again(Exchange& exchange);
   std::uint8_t next_serial();
   /// Opens the exchange in which a relay answers for the same request, and returns its serial.
   std::uint8_t add_rider(Exchange& exchange);
@@ -118,6 +121,9 @@ class Replicator {
   /// Finishes an exchange, and all others that its answer shows to have arrived.
   void finish_with_others(Ticket ticket, const Outcome& outcome);
   void probe(Exchange& exchange);
+  void doubt(Exchange& exchange);
+  /// Whether the receiver has the entries. A question overtakes them, unless it `follows`.
+  Challenge ask(const Exchange& exchange, net::Lane lane, bool follows);
   void on_probe_answer(Ticket ticket, const net::Packet& packet);
   [[nodiscard]] static Thinness thinness_of(const Exchange& exchange);
   void finish(Ticket ticket, Outcome outcome);
