@@ -12,14 +12,26 @@ namespace {
 /// What a device's crystal and its rounding may take from an age.
 constexpr Nanos kAgeTolerance = kSecond;
 
-}  // namespace
+constexpr std::int64_t kFastBitRate = 1'000'000;
+/// No queue explains a wait as long as this, if nothing happens meanwhile.
+constexpr Nanos kStuckAfter = 3 * kClearAfter;
 
-void check_deadlines(const Index& index, Violations& found) {
+bool changes_in(const Index& index, Nanos from, Nanos to) {
+  const auto has_an_edge = [&](const auto& spell) {
+    return (spell.from_ns > from && spell.from_ns <= to) || (spell.to_ns > from && spell.to_ns <= to);
+  };
+  return to > index.end_ns() || std::ranges::any_of(index.outcome().events, has_an_edge) ||
+         std::ranges::any_of(index.outcome().faults, has_an_edge);
+}
+
+void check_clear_within(Nanos allowed, const Index& index, Violations& found) {
   std::optional<Load> load;
   for (const StampRow& stamp : index.outcome().stamps) {
     if (stamp.seen.faulty || !stamp.way_out_ns) continue;
-    const Nanos due = *stamp.way_out_ns + kClearAfter;
+    const Nanos due = *stamp.way_out_ns + allowed;
     if (stamp.clear_ns && *stamp.clear_ns <= due) continue;
+    // The way is known to have lasted only for the first minute.
+    if (allowed > kClearAfter && changes_in(index, *stamp.way_out_ns + kClearAfter - 1, due)) continue;
     if (!load) load.emplace(index);
     if (!load->within_capacity(stamp.seen.device, *stamp.way_out_ns, due)) continue;
     const std::string when =
@@ -29,6 +41,14 @@ void check_deadlines(const Index& index, Violations& found) {
                fmt::format("{} of {:.1f} s had a way out from {:.1f} s, and got clear {}", stamp.id,
                            index.seconds(stamp.seen.true_ns), index.seconds(*stamp.way_out_ns), when)});
   }
+}
+
+}  // namespace
+
+void check_deadlines(const Index& index, Violations& found) { check_clear_within(kClearAfter, index, found); }
+
+void check_deadlines_but_for_slow_air(const Index& index, Violations& found) {
+  check_clear_within(index.setup().bit_rate >= kFastBitRate ? kClearAfter : kStuckAfter, index, found);
 }
 
 void check_exposure_is_said(const Index& index, Violations& found) {

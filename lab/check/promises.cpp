@@ -11,7 +11,10 @@ Violations check_promises(const Index& index) {
   check_flags(index, found);
   check_service(index, found);
   check_losses(index, found);
-  if (index.setup().mode == "sim") check_exposure_is_said(index, found);
+  if (index.setup().mode == "sim") {
+    check_deadlines_but_for_slow_air(index, found);
+    check_exposure_is_said(index, found);
+  }
   check_calm(index, found);
   check_starts(index, found);
   check_drag(index, found);
