@@ -14,7 +14,7 @@ void check_forecasts(const Index& index, Violations& found);
 void check_clocks(const Index& index, Violations& found);
 /// Promise 4.
 void check_records(const Index& index, Violations& found);
-/// Not part of `check_promises`, as devices still break it. Reports count it, and a working mine fails by it.
+/// Reports count all that this finds, and a working mine fails by it.
 void check_deadlines(const Index& index, Violations& found);
 /// Slow radios are known to miss the minute, so on those it finds only stamps that are stuck.
 void check_deadlines_but_for_slow_air(const Index& index, Violations& found);
