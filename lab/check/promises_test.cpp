@@ -242,6 +242,21 @@ TEST(Promise4, AStampHasAMinuteFromWhenItHasAWayOut) {
   EXPECT_THAT(broken(run), ElementsAre("not_clear"));
 }
 
+TEST(Promise4, ASimulationFailsByALateStampOnAFastRadioAndByAStuckOneOnAny) {
+  for (const auto& [bit_rate, wait, fails] : {std::tuple{1'000'000, 60, false},
+                                              {1'000'000, 61, true},
+                                              {250'000, 180, false},
+                                              {250'000, 181, true}}) {
+    Outcome run = calm_run();
+    run.setup.mode = "sim";
+    run.setup.bit_rate = bit_rate;
+    StampRow& stamp = add_stamp(run, 2, 5);
+    stamp.way_out_ns = at(10);
+    stamp.clear_ns = at(10 + wait);
+    EXPECT_EQ(check_promises(Index(run)).by_kind().contains(kNotClear), fails) << bit_rate << ", " << wait;
+  }
+}
+
 TEST(Promise4, OnlyABacklogPastTheCapacityExcusesALateStamp) {
   // The air works off ten seconds of this load in 67.
   for (const auto& [from, to, excused] :

@@ -234,7 +234,8 @@ void Replicator::probe(Exchange& exchange) {
 void Replicator::doubt(Exchange& exchange) {
   exchange.doubt_at = context_.now + kNextDoubt;
   if (forwarder_.holds(exchange.serial.value_or(0)) || !is_crowded()) return;
-  if (exchange.probes.empty()) return exchange.probes.push_back(ask(exchange, exchange.job.heading.lane, false));
+  if (exchange.probes.empty())
+    return exchange.probes.push_back(ask(exchange, exchange.job.heading.lane, false));
   exchange.side_probes.push_back(ask(exchange, side_lane(exchange.side_probes.size()), false));
   if (exchange.side_probes.size() == 2) exchange.doubt_at.clear();
 }
@@ -258,8 +259,9 @@ void Replicator::on_probe_answer(Ticket ticket, const net::Packet& packet) {
   Exchange& exchange = open_.at(ticket);
   const std::size_t straight = exchange.probes.size();
   for (std::size_t probe = 0; probe < straight + exchange.side_probes.size(); ++probe) {
-    const Exchange asked{.job = {.heading = exchange.job.heading, .log = exchange.job.log},
-                         .challenge = probe < straight ? exchange.probes[probe] : exchange.side_probes[probe - straight]};
+    const Exchange asked{
+        .job = {.heading = exchange.job.heading, .log = exchange.job.log},
+        .challenge = probe < straight ? exchange.probes[probe] : exchange.side_probes[probe - straight]};
     Outcome outcome{.end = Outcome::End::answered};
     if (!read_answer(asked, Reader(packet.body), outcome) || outcome.statements[0].logs.size() != 1) continue;
     exchange.dead_at = exchange.sent_at + exchange.job.patience;

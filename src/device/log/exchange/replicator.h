@@ -98,8 +98,8 @@ class Replicator {
     Outcome::End if_overdue = Outcome::End::silent;
     Deadline probe_at;
     std::vector<Challenge> probes;
-    Deadline dead_at;  ///< Unless a probe is answered by then.
-    Deadline doubt_at;  ///< While none has been.
+    Deadline dead_at;                    ///< Unless a probe is answered by then.
+    Deadline doubt_at;                   ///< While none has been.
     std::vector<Challenge> side_probes;  ///< By other relays.
   };
   using Partner = std::pair<net::Heading::Rule, DeviceId>;
