@@ -43,6 +43,21 @@ A vein with four neighbours, four channels and 18% loss moved its datums without
 A line of 400 devices and 40 vehicles was cut into 31 pieces for 100 s. It was one group 38 s after the heal before this work, and 41 to 55 s on its variants. After 80 s of 70% loss, about a hundred groups were one in 30 s.
 So the guess that groups are founded faster than they merge was wrong, where the air is not starved. Such a storm still leaves a margin of 20 to 30 ms, and takes two minutes or more.
 
+In a loop that healed from twelve cuts, the winner was chosen with no regard to its place. A successor now states its parent's reach plus its own distance, so the part nearest the old datum wins, as it did on all six seeds traced.
+Three seeds of twenty still had 25 ms (S161). Voters went back to the old group on lines that they had kept for 50 s. Those still asked for pledges, which ended in the cone of holdover.
+No voter now pledges on lines with under 20 s of their notice left, and all twenty pass. The fear was that slow radios would lose votes by it. Four seeds of `slow-radio.toml`, for 1,200 s, gave the same figures with and without it.
+
+## A member on another time
+
+A random mine took 132 s, and 48 ms, to replace its datum. One member's counter had stepped by 230 ms, and another died. A successor was founded in 9 s, but the first member's flag then lapsed, three gave news again, and everybody went back.
+Intervals rested on the dead one, as the stepped one was trimmed. A datum with one silent member, and another that is over 10 ms from the rest, is now given up. That seed took 70 s.
+
+| 13 devices, with that fault scripted | group interval 20 to 40 s later, p90 | mine-wide tight again |
+| --- | --- | --- |
+| before | 54 to 281 µs | in 80 s |
+| such a datum counts as dead | 7 to 9 µs | in about 125 s on seven seeds of nine. Its members stopped drawing lines, so the successor's measured them ever worse |
+| **it is left, but its lines go on** | 9 to 19 µs | in 80 s |
+
 ## Under load
 
 These are of one seed that nothing was tuned on, with stamps, and with the narrower beacons and the new sharing of the air. Each run was ended soon after it was tight, and the rockburst came at 140 s.
@@ -73,8 +88,5 @@ These are of one seed that nothing was tuned on, with stamps, and with the narro
 - **Feeds 100 hops from the workings** give a time at 78 s, and a p99 of 420 µs. An anchored interval must hold true time, so no place for the datum would narrow it.
 - **A successor behind a poor crossing.** Two dead members leave a gap with few links. On one seed of two of a rockburst, everything beyond it was 100 µs wider for as long as it ran. A bad link there is the likely cause. Datums are placed by hops, not by width.
 - **A short loop (S160).** The two sides give their datum up as much as 5 s apart, and the first successor crosses 30 hops in little more. Two seeds of four then have no meeting in the middle. With a faster sweep, four seeds of twenty fail.
-- **A heal of many parts (S161).** The winner was chosen with no regard to its place. A successor now states its parent's reach plus its own distance, so the part nearest the old datum wins, as it did on all six seeds traced.
-  Three seeds of twenty still fail. In one that was traced, voters went back to the old group on lines that they had kept for 50 s. Those still asked for pledges, which ended in the cone of holdover, and left 25 ms.
-  [Refusing to pledge on such lines](../../experiments/recovery/no-pledge-on-stale-lines.patch) passes all twenty. It has not been tried on slow or lossy radios, where lines are often that old.
 
 [groups-under-heavy-loss.md](groups-under-heavy-loss.md) has the deep mine at 25% loss, and fewer votes.

@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t kGroupsRemembered = 16;
 constexpr std::size_t kMostShunned = 2;
 constexpr Nanos kOffItsLine = 100 * kMicrosecond;
+constexpr Nanos kOnAnotherTime = 10 * kMillisecond;
 constexpr Nanos kVagueHeir = 10 * kMillisecond;
 constexpr Nanos kShunFor = 600 * kSecond;
 constexpr Nanos kForgetSilence = 300 * kSecond;
@@ -33,6 +34,21 @@ Nanos delay_of(const Watch& watch) {
       delays.add(bounds->earliest - (std::max<std::int64_t>(watch.survey.origins()[r], 0) << kOriginShift));
   }
   return delays.without(watch.survey.view().rulers() > 2 ? 1 : 0);
+}
+
+// Three members' news keeps a datum of four alive. But if one of them is on another time, as after a step
+// of its counter, intervals grow with the silent one's age.
+bool has_lost_two(const GroupView& view, const Survey& survey, Nanos patience, Counter now) {
+  if (members_trimmed(view.datum().size(), survey.view().rules.tolerated_faults) == 0) return false;
+  for (std::size_t silent = 0; silent < kMaxMembers; ++silent) {
+    if (survey.silence(silent, now) < patience) continue;
+    RulerBounds times = view.footing.member_times(now);
+    times[silent].reset();
+    return std::ranges::any_of(times, [&](const auto& time) {
+      return time && !time->widened(kOnAnotherTime).contains(view.time().ns);
+    });
+  }
+  return false;
 }
 
 // A collapse can part a datum that lives on round a loop. Each side then has only its own voters, and may
@@ -93,6 +109,7 @@ std::optional<GroupView> Allegiance::view_of(const DatumPtr& datum, const Roster
   view.silence = watch->survey.silence(now);
   view.delay = delay_of(*watch);
   view.live = view.footing.time(now) && view.silence < patience();
+  view.crippled = has_lost_two(view, watch->survey, patience(), now);
   return view;
 }
 
@@ -238,7 +255,7 @@ bool Allegiance::join_better(const Peers& peers, const Roster& roster, Surveyor&
                             ? view_of(followed_, roster, surveyor, now)
                             : std::nullopt;
     const bool vague = view && parent && view->half_width > 16 * parent->half_width + kVagueHeir;
-    joined = view && view->live && !vague && may_return(watch.survey);
+    joined = view && view->live && !view->crippled && !vague && may_return(watch.survey);
     if (joined) join(datum, roster, surveyor, now);
   }
   keep_surveys(surveyor);
@@ -346,7 +363,7 @@ void Allegiance::review(const Roster& roster, const Neighbourhood& neighbourhood
                         Counter now) {
   const Nanos elapsed = std::clamp<Nanos>(now - std::exchange(reviewed_, now), 0, kForgetSilence);
   const auto view = view_of(followed_, roster, surveyor, now);
-  if (view && view->live) {
+  if (view && view->live && !view->crippled) {
     const Watch& watch = *surveyor.find(followed_->group);
     // Only a silence that has ended says how long one can be.
     const Nanos ended = view->silence <= last_silence_ ? std::min(last_silence_ + elapsed, patience()) : 0;
