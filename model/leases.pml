@@ -26,7 +26,7 @@
 #define place(g) ((g) * APART)
 
 typedef Undertaking { byte group; byte low; byte high; bool settled };
-typedef Terms { byte at[LEASE] = NONE };
+typedef Terms { byte at[LEASE] = NONE; byte after_parent /* For so many ticks. */ };
 typedef Voter {
   short left[GROUPS] = FREE; /* Of its pledge to each group. Below 1, that has ended. */
   Terms granted[GROUPS];     /* The best for each tick to come. Members may hold any vote that was ever sent. */
@@ -97,7 +97,13 @@ inline rely_on_leases() {
     }
     exact[i] = (terms == EXACT);
     lowest = max(lowest, place(i) - max(terms - 1, 0));
-    highest = min(highest, place(i) + max(terms - 1, 0))
+    highest = min(highest, place(i) + max(terms - 1, 0));
+    count = FAULTY;
+    for (k : 0 .. SOUND - 1) { count = count + (voters[k].granted[i].after_parent > 0) }
+    if
+    :: count >= QUORUM && i > 0 -> lowest = max(lowest, place(i - 1)); highest = min(highest, place(i))
+    :: else
+    fi
   }
   count = 0;
   for (i : 0 .. GROUPS - 1) { count = count + exact[i] }
@@ -124,6 +130,16 @@ inline vote(v, g) {
      :: else
      fi;
      voters[v].left[g] = LEASE;
+     /* Grant::after_parent */
+     if
+#ifdef NO_SOLE_PARENT
+     :: parent_binds ->
+#else
+     :: g > 0 && binding == parent_binds ->
+#endif
+        voters[v].granted[g].after_parent = LEASE
+     :: else
+     fi;
      /* LineWriter::terms_as_heir */
      if
 #ifdef NO_HEIRS_LIMIT
@@ -188,7 +204,8 @@ inline tick() {
     for (i : 0 .. GROUPS - 1) {
       voters[j].left[i] = max(voters[j].left[i] - 1, FREE);
       for (k : 1 .. LEASE - 1) { voters[j].granted[i].at[k - 1] = voters[j].granted[i].at[k] }
-      voters[j].granted[i].at[LEASE - 1] = NONE
+      voters[j].granted[i].at[LEASE - 1] = NONE;
+      voters[j].granted[i].after_parent = max(voters[j].granted[i].after_parent - 1, 0)
     }
     if
     :: voters[j].forgotten_left > FREE + 1 -> voters[j].forgotten_left--

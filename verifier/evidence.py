@@ -28,6 +28,7 @@ class Lease(NamedTuple):
     exact: bool
     admits_anchor: bool
     nobody_anchored: bool
+    after_parent: bool
 
 
 def member_time(side: int, line: Line, counter: int, notice: int) -> int | None:
@@ -67,6 +68,10 @@ def refuses_anchor(line: Line, time: Bounds) -> bool:
 
 def is_alone(line: Line, time: Bounds) -> bool:
     return is_exact(line, time) or bool(margin_by(line, time) < inf and line.grant and line.grant.unanchored)
+
+
+def follows_parent(line: Line, time: Bounds) -> bool:
+    return is_exact(line, time) or bool(line.grant and line.grant.after_parent and time.latest <= line.grant.until)
 
 
 class Footing:
@@ -111,11 +116,18 @@ class Footing:
         lines = [self.datum.lines[member] for member in panel.members] if panel else []
         if not panel or (margin := sorted(margin_by(line, time) for line in lines)[panel.liars]) == inf:
             return None
-        exact, admitting, alone, refusing = (sum(test(line, time) for line in lines)
-                                             for test in (is_exact, admits_anchor, is_alone, refuses_anchor))
+        tests = (is_exact, admits_anchor, is_alone, refuses_anchor, follows_parent)
+        exact, admitting, alone, refusing, following = (sum(test(line, time) for line in lines) for test in tests)
         return Lease(Bounds(time.earliest - int(margin), time.latest + int(margin)), exact > panel.liars,
                      exact > panel.liars and admitting + self.spare >= len(self.datum.members),
-                     alone > panel.liars and refusing > self.spare + panel.liars)
+                     alone > panel.liars and refusing > self.spare + panel.liars, following > panel.liars)
+
+
+def _between(heir: Footing | None, parent: Footing | None) -> Bounds | None:
+    if not (heir and parent and heir.time and parent.time and heir.datum.parent == parent.datum.group):
+        return None
+    hull = Bounds(min(heir.time.earliest, parent.time.earliest), max(heir.time.latest, parent.time.latest))
+    return hull if (lease := heir.lease()) and lease.after_parent else None
 
 
 def _both(a: Bounds, b: Bounds) -> Bounds:
@@ -176,7 +188,9 @@ class Evidence:
         if time is None:
             return Answer(UNSYNCHRONIZED, None, None, False, group, group_time, truth)
         leases = [lease for footing in (own, other) if footing and (lease := footing.lease())]
-        low, high = self._time_line(leases, reading)
+        low, high = time_line = self._time_line(leases, reading)
+        if (between := _between(own, other) or _between(other, own)) and not any(lease.exact for lease in leases):
+            low, high = _both(time_line, between)
         true_earliest, true_latest = truth or (-inf, inf)
         nobody_anchored = any(lease.nobody_anchored for lease in leases)
         earliest, latest = min(low, time), max(high, time)

@@ -12,7 +12,7 @@ SEAM = 0x28
 WHOLE_NAMES = 6
 """What 0.5 adds to the kind of a datum."""
 EXACT, GRANTED, ANCHORED_BEFORE, ANCHORED = 1, 2, 4, 8
-ENDS, UNANCHORED, ENDED = 1, 2, 4
+ENDS, UNANCHORED, ENDED, AFTER_PARENT = 1, 2, 4, 8
 ONE_FAULT_WINDOW = 58 * SECOND
 NEARBY = 2**50
 
@@ -22,6 +22,7 @@ class Grant(NamedTuple):
     margin: int
     exact_from: int | None
     unanchored: bool
+    after_parent: bool
 
 
 class Line(NamedTuple):
@@ -43,6 +44,7 @@ class Datum(NamedTuple):
     group: int
     members: list[Start]
     lines: dict[int, Line]
+    parent: int
 
 
 class Bearing(NamedTuple):
@@ -91,21 +93,22 @@ class Opener(Reader):
                 "a datum's members are not enough fixed devices, in order")
         require(self.v() == self.roster.era(self.version), "a datum is of another era")
         born = self.v(2**61 // SECOND) * SECOND
-        require(not has_parent or self.u(128 if whole_names else 64), "a datum's parent has no name")
+        parent = self.u(128 if whole_names else 64) if has_parent else 0
+        require(not has_parent or parent, "a datum's parent has no name")
         self.u(32), self.v(2**32 - 1), self.u(8)  # map, generation, reach
         if whole_names:
             digest = sha256(b"meshtime group" + self.roster.era_name(self.version) + self.since(first)).digest()
             group = int.from_bytes(digest[:16], "big") | 1 << 64 | 1
         else:
             group = int.from_bytes(sha256(b"meshtime charter" + self.since(first)).digest()[:8], "big") | 1
-        return Datum(group, members, {member: self.line(born) for member in self.mask(count)})
+        return Datum(group, members, {member: self.line(born) for member in self.mask(count)}, parent)
 
     def grant(self, knee: int) -> Grant:
-        flags = self.v(6)
-        require(flags != ENDS | ENDED, "a grant is malformed")
+        flags = self.v(14)
+        require(not (flags & ENDS and flags & ENDED), "a grant is malformed")
         until, margin = knee + self.seconds(), self.v(NEARBY // 1000) * 1000
         exact_from = knee + self.z(NEARBY // 10**6) * 10**6 if flags & ENDS else 0 if flags & ENDED else None
-        return Grant(until, margin, exact_from, bool(flags & UNANCHORED))
+        return Grant(until, margin, exact_from, bool(flags & UNANCHORED), bool(flags & AFTER_PARENT))
 
     def line(self, born: int) -> Line:
         flags, age = self.v(15), self.v(2**57 // SECOND) * SECOND

@@ -32,7 +32,31 @@ Heirs also prefer devices that have started more lately than the member who leav
 
 The seven daemons are now tight 5 to 7 s after each start, and no other's median over ten seconds rises by half.
 
+## The last margin
+
+Medians hid a peak (S181). For about 1.5 s as the parent's lease ended, every daemon went from 45 µs to between 240 and 310. That was the heir's margin, which cannot begin to close until then.
+
+| idea | verdict |
+| --- | --- |
+| Members state the margin again at the last moment | Not built. One that did so by chance still had 115 µs. It is at least the two groups' half-widths together, which is three times the usual width |
+| The three that stay keep the very same lines | Unsound. If one of them lies, the two groups' times are the medians of different threes, and differ by as much as the other two do |
+| Take a mark just as the lease ends | Not built. Its cone grows at 681 ppm, and the margin closes at 275 |
+| **Answer with the span of both groups' intervals** | **Chosen.** The margin counts the links' doubt twice over, and the span counts it once |
+
+That is sound if no other lease pulls mesh time away. Leases need only be joined in pairs, by the voter that they share. The span holds the parent's time, and it holds the heir's, which every other pledge of such a voter can reach.
+Votes already said so, and lines now pass it on in one bit. A member that sets it falsely gains less than one that forges an exact lease, which the lab has. The model holds with it, and fails under `NO_SOLE_PARENT`.
+
+| peak half-width, µs | calm | before | now |
+| --- | --- | --- | --- |
+| the middle of eight simulated hosts; two seeds before, five now | 42 to 48 | 184, 283 | 48 to 54 |
+| any of seven daemons as a lease ends, ten readings a second | 52 to 74 | 239 to 311 | 51 to 79 |
+
+Forecasts take no credit for it, as the parent's lines could give out at any instant of one.
+
+## A datum that walked
+
+Restarts in order along a tunnel pushed the datum ahead of them, from devices 0 to 3 as far as 3 to 6. Device 0 was then a hop further off, and went from 37 µs to 59 (S182). A new member is now one that hears the leaver, if there is any.
+
 ## Not cured
 
-Single answers do rise by more (S181). In the simulator that is the heir's last margin, about 120 µs for under a second as the parent's lease ends. Twelve real daemons showed four to five times their usual width.
-A member still takes about a minute to stop. Members that are killed in turn leave margins of milliseconds, as any loss in a hand-over does.
+A member still takes about a minute to stop. Members that are killed in turn leave margins of milliseconds, as any loss in a hand-over does (S101).

@@ -271,6 +271,11 @@ LeaseState Footing::lease(Interval<MeshTime> time) const {
       state.exact &&
       count([&](const Line& line) { return admits_anchor(line, time); }) + spare >= datum->size();
   state.nobody_anchored = count(alone) > panel->liars && refuses_anchor(*this, *panel, time);
+  const auto follows_parent = [&](const Line& line) {
+    return is_exact(line, time) ||
+           (line.grant && line.grant->after_parent && time.latest <= line.grant->until);
+  };
+  state.after_parent = !state.exact && count(follows_parent) > panel->liars;
   return state;
 }
 

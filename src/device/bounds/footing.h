@@ -42,6 +42,7 @@ struct LeaseState {
   bool exact = false;           ///< No earlier lease is still running, and the margin is 0.
   bool admits_anchor = false;
   bool nobody_anchored = false;
+  bool after_parent = false;  ///< As in `Grant`.
 };
 
 /// Whether a line keeps to the limits on its slopes and its length.

@@ -41,6 +41,7 @@ Interval<MeshTime> cover(Interval<MeshTime> time_line, const std::optional<Inter
 
 std::optional<MineWide> mine_wide(const Grounds& grounds, Counter reading, const Ratings& ratings) {
   std::optional<Interval<MeshTime>> line;
+  std::optional<Interval<MeshTime>> between;
   MineWide mine;
   LeaseState any;
   for (const Footing* footing : {&grounds.group, &grounds.other}) {
@@ -52,6 +53,9 @@ std::optional<MineWide> mine_wide(const Grounds& grounds, Counter reading, const
     any.nobody_anchored = any.nobody_anchored || found->state.nobody_anchored;
     mine.leased = true;
     mine.uses_other = footing == &grounds.other;
+    const Footing& parent = footing == &grounds.group ? grounds.other : grounds.group;
+    if (!found->state.after_parent || !parent || parent.group() != footing->datum->charter.parent) continue;
+    if (const auto time = parent.time(reading)) between = time->hull(found->group_time);
   }
   if (grounds.mark && !any.exact) {
     const Interval<MeshTime> cone = grounds.mark->cone(reading, ratings);
@@ -59,6 +63,12 @@ std::optional<MineWide> mine_wide(const Grounds& grounds, Counter reading, const
     mine.uses_mark = true;
   }
   if (!line) return std::nullopt;
+  if (between && !any.exact) {
+    const Nanos by_margin = line->half_width();
+    line = both(*line, *between);
+    mine.spared = std::max<Nanos>(by_margin - line->half_width(), 0);
+    mine.uses_other = true;
+  }
   const auto truth = true_bounds(grounds.truth.get(), reading);
   mine.time_line = *line;
   mine.interval = any.nobody_anchored ? *line : cover(*line, truth);

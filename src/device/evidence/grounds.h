@@ -26,6 +26,7 @@ struct MineWide {
   bool anchored = false;
   bool uses_other = false;
   bool uses_mark = false;
+  Nanos spared = 0;  ///< What the half-width has gained by bounds on both an heir and its parent.
 };
 
 std::optional<Interval<TrueTime>> true_bounds(const Bearing* truth, Counter reading);

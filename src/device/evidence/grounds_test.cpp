@@ -102,6 +102,29 @@ TEST(Grounds, AMarginWidensTheMineWideIntervalAlone) {
   EXPECT_EQ(answer.interval, answer.group_interval.value_or(Interval<MeshTime>{}).widened(kSecond));
 }
 
+TEST(Grounds, AnHeirNeedsNoMarginBesideItsParentIfTwoMembersSayThatNoOtherLeaseBinds) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    Scene scene(seed);
+    const TestGroup last(2, {}, {kEpoch + either_way(kMillisecond, scene.random)}, scene.random);
+    const Footing parent = last.footing(scene.own, kNow);
+    const bool is_parent = seed / 5 % 2 == 0;
+    scene.group.blank.charter.parent = is_parent ? 2U : 3U;
+    std::uint64_t member = 0;
+    const Footing heir = scene.footing([&](Line& line) {
+      line.grant = {.until = MeshTime::never(), .margin = kSecond, .after_parent = member++ < seed % 5};
+    });
+    const Counter reading{scene.own.reading(kNow)};
+    const auto time_of = [&](const Footing& each) {
+      return each.time(reading).value_or(Interval<MeshTime>{});
+    };
+    const Interval<MeshTime> wanted =
+        is_parent && seed % 5 >= 2 ? time_of(heir).hull(time_of(parent)) : time_of(heir).widened(kSecond);
+    ASSERT_EQ(scene.answer({heir, parent}).interval, wanted) << seed;
+    ASSERT_EQ(scene.answer({parent, heir}).interval, wanted) << seed;
+    ASSERT_EQ(scene.answer({heir}).interval, time_of(heir).widened(kSecond)) << seed;
+  }
+}
+
 TEST(Grounds, BoundsThatDisagreeAreBothHeldAndSoIsTheClock) {
   Scene scene;
   Scene other(1, kSecond);

@@ -59,6 +59,13 @@ std::optional<Band> through_ageing(const std::shared_ptr<const Bearing>& bearing
   return band;
 }
 
+std::optional<Band> group_band(const Footing& footing, Interval<Counter> span) {
+  if (!footing) return std::nullopt;
+  return through_ageing(footing.bearing, span, [&](const auto& bearing, Interval<Counter> part) {
+    return Footing{footing.datum, bearing}.band(part);
+  });
+}
+
 // Both hold mesh time, as in `mine_wide`. Bounds are widest at the horizon, so that is where it chooses.
 Band inner_edges(Band band, const std::optional<Band>& other) {
   if (!other) return band;
@@ -158,21 +165,21 @@ Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClo
   bool nobody_anchored = false;
   bool nobody_later = false;
   for (const Footing* footing : {&grounds.group, &grounds.other}) {
-    if (!*footing) continue;
-    const auto band =
-        through_ageing(footing->bearing, span, [&](const auto& bearing, Interval<Counter> part) {
-          return Footing{footing->datum, bearing}.band(part);
-        });
+    const auto band = group_band(*footing, span);
     if (!band) continue;
     if (footing == &grounds.group) {
       outlook.group = footing->group();
       outlook.group_interval = corridor_of(band);
     }
     const Interval<MeshTime> times = band->first.hull(band->last);
-    const auto margin = footing->lease(times).margin;
-    if (margin) line = inner_edges(band->widened(*margin), line);
-    leased = leased || margin;
-    nobody_anchored = nobody_anchored || footing->lease(times).nobody_anchored;
+    const LeaseState lease = footing->lease(times);
+    if (lease.margin) line = inner_edges(band->widened(*lease.margin), line);
+    const Footing& parent = footing == &grounds.group ? grounds.other : grounds.group;
+    const bool is_heir = lease.after_parent && parent.group() == footing->datum->charter.parent;
+    if (const auto last = is_heir ? group_band(parent, span) : std::nullopt)
+      line = inner_edges({span, band->first.hull(last->first), band->last.hull(last->last)}, line);
+    leased = leased || lease.margin;
+    nobody_anchored = nobody_anchored || lease.nobody_anchored;
     nobody_later =
         nobody_later ||
         footing->lease({times.earliest, times.latest + kRefuseAfterHorizon + kSecond / 100}).nobody_anchored;

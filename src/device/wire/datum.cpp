@@ -24,7 +24,7 @@ enum OtherFlag : unsigned {
   kHasBridge = 8192,
   kHasLaterFields = 16384
 };
-enum GrantFlag : unsigned { kEnds = 1, kUnanchored = 2, kEnded = 4 };
+enum GrantFlag : unsigned { kEnds = 1, kUnanchored = 2, kEnded = 4, kAfterParent = 8 };
 
 void write_seconds(Writer& out, Nanos span) { out.zigzag(span / kSecond); }
 Nanos read_seconds(Reader& in) { return in.zigzag(kNearby / kSecond) * kSecond; }
@@ -110,18 +110,20 @@ Seam read_seam(Reader& in) {
 void write(Writer& out, const Grant& grant, MeshTime near) {
   const bool ended = grant.exact_from == MeshTime{};
   const bool ends = !ended && grant.exact_from != MeshTime::never();
-  out.varint(flag_if(ends, kEnds) | flag_if(ended, kEnded) | flag_if(grant.unanchored, kUnanchored));
+  out.varint(flag_if(ends, kEnds) | flag_if(ended, kEnded) | flag_if(grant.unanchored, kUnanchored) |
+             flag_if(grant.after_parent, kAfterParent));
   write_seconds(out, grant.until - near);
   out.natural(grant.margin / kMicrosecond);
   if (ends) out.zigzag((grant.exact_from - near) / kMillisecond);
 }
 
 Grant read_grant(Reader& in, MeshTime near) {
-  const std::uint64_t flags = in.varint(kEnded | kUnanchored);
+  const std::uint64_t flags = in.varint(kAfterParent | kEnded | kUnanchored);
   if ((flags & kEnded) != 0 && (flags & kEnds) != 0) in.fail();
   Grant grant{.until = near + read_seconds(in),
               .margin = in.natural(kNearby / kMicrosecond) * kMicrosecond,
-              .unanchored = (flags & kUnanchored) != 0};
+              .unanchored = (flags & kUnanchored) != 0,
+              .after_parent = (flags & kAfterParent) != 0};
   if ((flags & kEnded) != 0) grant.exact_from = {};
   if ((flags & kEnds) != 0) grant.exact_from = near + in.zigzag(kNearby / kMillisecond) * kMillisecond;
   return grant;

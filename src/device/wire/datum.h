@@ -64,6 +64,8 @@ struct Grant {
   /// ...and equal to it from this time on, when every earlier lease has ended. 0 if that is so already.
   MeshTime exact_from = MeshTime::never();
   bool unanchored = true;  ///< No earlier lease that is still running admits an anchor.
+  /// No earlier lease binds but the parent's, so mesh time is between that group's time and this one's.
+  bool after_parent = false;
   friend bool operator==(const Grant&, const Grant&) = default;
 };
 

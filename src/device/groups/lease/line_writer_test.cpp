@@ -263,7 +263,8 @@ TEST(LineWriter, AnHeirPutsItsOwnMeasureOfItsParentInPlaceOfTheVotersMargin) {
     members.datum.charter.parent = kParent;
     members.former = surveyed;
     members.run(30 * kSecond);
-    const Grant voted{members.time() + 62 * kSecond, 50 * kMillisecond};
+    const Grant voted{
+        .until = members.time() + 62 * kSecond, .margin = 50 * kMillisecond, .after_parent = true};
     const MeshTime parent_until = members.time() + 22 * kSecond;
     for (std::size_t seat = 0; seat < members.roster().quorum(); ++seat)
       members.vote(seat, voted, parent_until);

@@ -76,7 +76,7 @@ std::optional<Grant> terms_after(const Pledge& earlier, const Footing& group, Co
 
 Grant stricter(const Grant& a, const Grant& b) {
   return {std::min(a.until, b.until), std::max(a.margin, b.margin), std::max(a.exact_from, b.exact_from),
-          a.unanchored && b.unanchored};
+          a.unanchored && b.unanchored, a.after_parent && b.after_parent};
 }
 
 }  // namespace meshtime

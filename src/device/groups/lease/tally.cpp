@@ -1,4 +1,7 @@
 #include "device/groups/lease/tally.h"
+
+#include <utility>
+
 #include "common/base/sorting.h"
 
 namespace meshtime {
@@ -24,6 +27,8 @@ Count count_grants(std::vector<Grant> grants, std::size_t quorum, MeshTime time)
   });
   Grant all = grants[0];
   for (std::size_t g = 1; g < quorum; ++g) all = stricter(all, grants[g]);
+  // Any quorum will do for this, so a faulty voter among the best terms cannot take it away.
+  all.after_parent = std::cmp_greater_equal(std::ranges::count(grants, true, &Grant::after_parent), quorum);
   count.grant = all;
   return count;
 }
@@ -73,6 +78,7 @@ Count Tally::count(const Roster& roster, MeshTime time, const std::optional<Gran
           std::pair(heir->exact_from, heir->margin) < std::pair(grant.exact_from, grant.margin)) {
         grant = {grant.until, heir->margin, heir->exact_from, heir->unanchored || grant.unanchored};
       }
+      grant.after_parent = vote->parent_until || vote->grant->exact_from == MeshTime{};
       grants.push_back(grant);
     }
     Count count = count_grants(std::move(grants), seats->quorum(), time);

@@ -103,11 +103,22 @@ TEST_F(Tallies, AnHeirsOwnTermsReplaceOnlyAMarginThatIsAllForTheParentAndEndsWit
   const Grant heir{kNow + 40 * kSecond, kMillisecond, kNow + 41 * kSecond};
   add(0, quorum, {.grant = voters, .parent_until = heir.until});
   EXPECT_EQ(tally.parent_until(*roster), heir.until);
-  EXPECT_EQ(count(heir).grant, (Grant{voters.until, heir.margin, heir.exact_from}));
+  EXPECT_EQ(count(heir).grant, (Grant{voters.until, heir.margin, heir.exact_from, true, true}));
   for (const auto parent_until : {std::optional(heir.until + 1), std::optional<MeshTime>()}) {
     add(0, 1, {.grant = voters, .parent_until = parent_until});
-    EXPECT_EQ(count(heir).grant, voters);
+    Grant terms = voters;
+    terms.after_parent = parent_until.has_value();
+    EXPECT_EQ(count(heir).grant, terms);
   }
+}
+
+TEST_F(Tallies, ALeaseFollowsItsParentAloneOnlyIfAllOfItsQuorumDoes) {
+  const Grant bound{kExact.until, kSecond, kNow + 50 * kSecond, true, true};
+  add(0, quorum, {.grant = bound, .parent_until = kNow});
+  add(0, 1, {.grant = kExact});
+  EXPECT_EQ(count().grant, bound);
+  add(0, 1, {.grant = bound});
+  EXPECT_FALSE(count().grant.value_or(bound).after_parent);
 }
 
 TEST_F(Tallies, SeatingsAreNeverMixedAndOnlyTheLastTwoOfTheEraCount) {

@@ -35,10 +35,16 @@ Clique largest_clique(const Clique& candidates, std::size_t wanted) {
   return best;
 }
 
-std::optional<Nanos> uptime_of_leaver(const Situation& situation) {
+struct Leaver {
+  DeviceId device = 0;
+  Nanos ran_for = 0;
+};
+
+std::optional<Leaver> leaver_of(const Situation& situation) {
   for (std::size_t m = 0; situation.followed && m < kMaxMembers; ++m) {
     const auto& line = situation.followed->datum().lines[m];
-    if (line && line->leaving) return line->counter;
+    if (line && line->leaving)
+      return Leaver{situation.followed->datum().charter.members[m].device, line->counter};
   }
   return std::nullopt;
 }
@@ -53,7 +59,7 @@ bool fit_for_datum(const Neighbour& neighbour, const Situation& situation) {
 
 std::vector<Member> choose_datum(const Situation& situation, bool failed_before, Random& random) {
   std::vector<std::pair<double, const Neighbour*>> ranked;
-  const std::optional<Nanos> leaver_ran_for = uptime_of_leaver(situation);
+  const std::optional<Leaver> leaver = leaver_of(situation);
   for (const auto& neighbour : situation.neighbourhood->all()) {
     const Peer* peer = situation.peers->find(neighbour->member().device);
     if (peer == nullptr || !fit_for_datum(*neighbour, situation) ||
@@ -63,8 +69,12 @@ std::vector<Member> choose_datum(const Situation& situation, bool failed_before,
     // Members that stay have rulers whose rates everybody knows, and whose claims serve both groups.
     const bool stays = situation.followed && situation.followed->datum().charter.index_of(peer->member);
     // Where devices are restarted in turn, one that has been already will not ask to leave too.
-    const bool restarted = leaver_ran_for && neighbour->claim().at + kSegment < *leaver_ran_for;
-    const auto width = static_cast<double>(restarted ? 1 : neighbour->link_width.value_or(0) + 1);
+    const bool restarted = leaver && neighbour->claim().at + kSegment < leaver->ran_for;
+    // And with members that the leaver cannot rejoin, the datum would walk along its tunnel.
+    const bool astray = leaver && !neighbour->hears(leaver->device);
+    const auto width = static_cast<double>(astray      ? kSecond
+                                           : restarted ? 1
+                                                       : neighbour->link_width.value_or(0) + 1);
     // In a burst a gateway's radio is so busy that the others could take it for lost.
     const bool gateway = situation.roster->entry(peer->member.device).value_or(RosterEntry{}).gateway;
     ranked.emplace_back(stays                       ? 0
