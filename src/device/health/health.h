@@ -92,6 +92,7 @@ struct HeardDevice {
   Health health;
   std::vector<DeviceId> neighbours;  ///< Those that its latest reports have named.
   Nanos delay = 0;                   ///< The most that the report can have taken to arrive.
+  Nanos running_for = INT64_MAX;     ///< Since the first report of its present start arrived.
 
   [[nodiscard]] Nanos news_age() const { return age + delay; }
 };

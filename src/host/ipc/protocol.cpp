@@ -163,7 +163,10 @@ struct Fields<Health> {
 };
 template <>
 struct Fields<HeardDevice> {
-  static void list(auto& io, auto& v) { io(v.device, v.gateway, v.age, v.health, v.neighbours, v.delay); }
+  static void list(auto& io, auto& v) {
+    io(v.device, v.gateway, v.age, v.health, v.neighbours, v.delay);
+    io.since(3, v.running_for);
+  }
 };
 template <>
 struct Fields<MineReport> {

@@ -278,7 +278,8 @@ class Judge {
       due.erase(device);
       newcomers.devices.push_back(device);
     }
-    std::vector<Silence> silences = explain_silence(report_, due, !out_of_touch_.empty());
+    std::vector<Silence> silences =
+        explain_silence(report_, roster_, due, {out_of_touch_.begin(), out_of_touch_.end()});
     if (!newcomers.devices.empty()) silences.push_back(std::move(newcomers));
     another_may_run_ = std::ranges::any_of(out_of_touch_, [&](DeviceId gateway) {
       return std::ranges::none_of(silences, [&](const Silence& each) {

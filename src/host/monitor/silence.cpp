@@ -15,30 +15,46 @@ struct Overdue {
   std::optional<Nanos> age;      ///< Absent if it was never heard.
   std::vector<DeviceId> beside;  ///< Neighbours that are overdue too.
   std::vector<DeviceId> lost_by;
-  std::size_t kept_by = 0;         ///< Devices that report, have named it, and have not lost it.
-  bool neighbour_reports = false;  ///< And has done so in a later round than it did.
+  std::size_t kept_by = 0;  ///< Devices that report, have named it, and have not lost it.
+  // Its neighbours that have reported in a later round than it did:
+  std::set<DeviceId> mindful;    ///< Those that would say if they had lost it,
+  std::set<DeviceId> forgetful;  ///< and those that have restarted since, or have lost too many to name.
+  bool is_afar = false;          ///< It is, or last reported to, a gateway that is out of touch.
   bool placed = false;
 };
 
-std::map<DeviceId, Overdue> list_overdue(const MineReport& report, const std::set<DeviceId>& expected) {
+std::map<DeviceId, Overdue> list_overdue(const MineReport& report, const Roster& roster,
+                                         const std::set<DeviceId>& expected,
+                                         const std::set<DeviceId>& out_of_touch) {
   std::map<DeviceId, Overdue> overdue;
-  std::map<DeviceId, Nanos> fresh;
+  std::map<DeviceId, const HeardDevice*> fresh;
   for (const HeardDevice& heard : report.devices) {
     if (!expected.contains(heard.device)) continue;
-    if (heard.age <= kSilentAfter) fresh[heard.device] = heard.age;
-    if (heard.age > kSilentAfter) overdue[heard.device].age = heard.age;
+    if (heard.age <= kSilentAfter) fresh[heard.device] = &heard;
+    if (heard.age > kSilentAfter)
+      overdue[heard.device] = {.age = heard.age, .is_afar = out_of_touch.contains(heard.gateway)};
   }
   for (const DeviceId device : expected) {
-    if (!fresh.contains(device)) overdue.try_emplace(device);
+    if (!fresh.contains(device)) overdue[device].is_afar |= out_of_touch.contains(device);
   }
   const auto link = [&](DeviceId device, DeviceId neighbour) {
     const auto found = overdue.find(device);
     if (found == overdue.end()) return;
     Overdue& each = found->second;
     if (overdue.contains(neighbour)) each.beside.push_back(neighbour);
-    if (fresh.contains(neighbour) && each.age > fresh[neighbour] + kHealthPeriod)
-      each.neighbour_reports = true;
+    const HeardDevice* other = fresh.contains(neighbour) ? fresh[neighbour] : nullptr;
+    if (other == nullptr || each.age.value_or(report.listening_for) <= other->age + kHealthPeriod) return;
+    const bool would_say =
+        each.age && other->running_for >= *each.age && other->health.lost.size() < kMaxLostInHealth;
+    (would_say ? each.mindful : each.forgetful).insert(neighbour);
   };
+  // Only the survey places one that this gateway has never heard.
+  for (const auto& [device, each] : overdue) {
+    for (const DeviceId neighbour : each.age ? std::vector<DeviceId>() : roster.links(device)) {
+      link(device, neighbour);
+      link(neighbour, device);
+    }
+  }
   for (const HeardDevice& heard : report.devices) {
     for (const DeviceId neighbour : heard.neighbours) {
       link(heard.device, neighbour);
@@ -80,34 +96,58 @@ Cause cause_of(bool starting, bool blind, bool late) {
   return starting ? Cause::starting : blind ? Cause::unseen : late ? Cause::late : Cause::gone;
 }
 
+/// What speaks for and against a stretch of overdue devices that no neighbour says it has lost.
+struct Plea {
+  std::size_t mindful = 0;
+  std::size_t forgetful = 0;
+  bool is_kept = false;
+  bool is_afar = false;
+  bool is_recent = false;
+  bool ever_heard = false;
+
+  void add(const Overdue& each, Nanos listening_for) {
+    mindful += each.mindful.size();
+    forgetful += each.forgetful.size();
+    is_kept = is_kept || each.kept_by > 0;
+    is_afar = is_afar || (each.is_afar && each.forgetful.empty());
+    is_recent = is_recent || each.age.value_or(listening_for) < kLongestLate;
+    ever_heard = ever_heard || each.age;
+  }
+
+  /// Those around it report, hear none of it, and mostly could not say that they had lost it. Trouble
+  /// elsewhere in the mine is then no excuse.
+  [[nodiscard]] bool is_forgotten() const { return forgetful > mindful && !is_kept && !is_afar; }
+};
+
 }  // namespace
 
-std::vector<Silence> explain_silence(const MineReport& report, const std::set<DeviceId>& expected,
-                                     bool blind) {
-  std::map<DeviceId, Overdue> overdue = list_overdue(report, expected);
+std::vector<Silence> explain_silence(const MineReport& report, const Roster& roster,
+                                     const std::set<DeviceId>& expected,
+                                     const std::set<DeviceId>& out_of_touch) {
+  std::map<DeviceId, Overdue> overdue = list_overdue(report, roster, expected, out_of_touch);
   std::vector<Silence> silences;
   std::map<Cause, std::vector<DeviceId>> unexplained;
   const bool starting = report.listening_for <= kSilentAfter;
+  const bool blind = !out_of_touch.empty();
   const std::vector<DeviceId> in_touch = take_those_in_touch(overdue, report.listening_for);
   if (!in_touch.empty()) unexplained[cause_of(starting, blind, true)] = in_touch;
   for (auto& [first, start] : overdue) {
     if (std::exchange(start.placed, true)) continue;
     Silence stretch{.devices = {first}};
-    bool late = false;
-    bool ever_heard = false;
+    Plea plea;
     for (std::size_t i = 0; i < stretch.devices.size(); ++i) {
       const Overdue& each = overdue[stretch.devices[i]];
       stretch.witnesses.insert(each.lost_by.begin(), each.lost_by.end());
-      // While some reports are known to be lost on their way, silence alone shows nothing.
-      late = late || ((each.neighbour_reports || !in_touch.empty()) &&
-                      each.age.value_or(report.listening_for) < kLongestLate);
-      ever_heard = ever_heard || each.age;
+      plea.add(each, report.listening_for);
       for (const DeviceId next : each.beside) {
         if (!std::exchange(overdue[next].placed, true)) stretch.devices.push_back(next);
       }
     }
-    const Cause cause = cause_of(starting && !ever_heard, blind, late);
-    if (!stretch.witnesses.empty() || (cause == Cause::gone && ever_heard)) {
+    // While some reports are known to be lost on their way, silence alone shows nothing.
+    const bool late = (plea.mindful > 0 || !in_touch.empty()) && plea.is_recent;
+    const bool excused = !plea.is_forgotten();
+    const Cause cause = cause_of(starting && !plea.ever_heard, blind && excused, late && excused);
+    if (!stretch.witnesses.empty() || (cause == Cause::gone && plea.ever_heard)) {
       silences.push_back(std::move(stretch));
     } else {
       unexplained[cause].insert(unexplained[cause].end(), stretch.devices.begin(), stretch.devices.end());

@@ -25,8 +25,9 @@ struct Silence {
 /// After this, neighbours' word no longer excuses a device.
 inline constexpr Nanos kLongestLate = 600 * kSecond;
 
-/// Puts each of `expected` that has no fresh report in one silence. `blind` if any gateway is out of touch.
-std::vector<Silence> explain_silence(const MineReport& report, const std::set<DeviceId>& expected,
-                                     bool blind);
+/// Puts each of `expected` that has no fresh report in one silence. `out_of_touch` are gateways.
+std::vector<Silence> explain_silence(const MineReport& report, const Roster& roster,
+                                     const std::set<DeviceId>& expected,
+                                     const std::set<DeviceId>& out_of_touch);
 
 }  // namespace meshtime::monitor

@@ -19,6 +19,7 @@ void MineTable::add(DeviceId device, const Health& health, Uptime made) {
 
 void MineTable::take(DeviceId device, Known& known, DeviceId gateway, Uptime heard, Uptime made,
                      Health health) {
+  if (health.boot != known.health.boot || known.heard == Uptime{}) known.first_heard = heard;
   // One unit never goes back to an earlier boot. Once could be a report that was held up, or chance, unless
   // both reports are of one round. A gateway reports at once when it starts.
   if (health.boot != known.health.boot) {
@@ -113,8 +114,8 @@ std::vector<HeardDevice> MineTable::list(Uptime now) const {
   std::vector<HeardDevice> devices;
   devices.reserve(known_.size());
   for (const auto& [device, known] : known_)
-    devices.push_back(
-        {device, known.gateway, now - known.heard, known.health, known.neighbours, known.heard - known.made});
+    devices.push_back({device, known.gateway, now - known.heard, known.health, known.neighbours,
+                       known.heard - known.made, now - known.first_heard});
   return devices;
 }
 

@@ -35,6 +35,7 @@ class MineTable {
     DeviceId gateway = 0;
     Uptime heard;
     Uptime made;
+    Uptime first_heard;  ///< In its present start.
     Health health;
     int to_share = 0;                  ///< It is sent twice, as a cable may lose a message.
     std::vector<DeviceId> neighbours;  ///< The last to be named come last.
