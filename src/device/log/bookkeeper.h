@@ -35,7 +35,7 @@ class Bookkeeper {
   net::Net& network;
   LogStore store;
   Replicator replicator{context, store, network.forwarder};
-  Archives archives{context, store, replicator, network.routes};
+  Archives archives{context, store, replicator, network.routes, network.lifeline};
   ArchiveWatch archive_watch{context, store, archives, [this](const LogId& log) { mover.wake(log); }};
   Restorer restorer{context, store, replicator, [this](DeviceId neighbour) { watch.doubt(neighbour); }};
   CatchUp catch_up{context, store, restorer, network.surroundings};

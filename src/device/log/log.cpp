@@ -116,7 +116,8 @@ struct Log::Parts {
                     .on_opening = [this] { books.mover.on_opening(); },
                     .health = [this] { return health(reporter); },
                     .date = [this] { return date(); },
-                    .checkup = [this](bool in_detail) { return checkup(in_detail); }}};
+                    .checkup = [this](bool in_detail) { return checkup(in_detail); },
+                    .on_lifeline = [this] { books.mover.on_lifeline(); }}};
   Bookkeeper books;
   GatewayDesk desk{context, network, books.replicator, output.archive};
   HealthReporter reporter{context.boot()};

@@ -89,6 +89,6 @@ bool contains(const Range& range, const Value& value) {
 }
 
 /// The first byte of a message for every neighbour.
-enum class Notice : std::uint8_t { advert, neighbours, opening, knocks };
+enum class Notice : std::uint8_t { advert, neighbours, opening, knocks, call, answer };
 
 }  // namespace meshtime::net

@@ -28,7 +28,9 @@ void Net::on_message(DeviceId from, MessageKind kind, ByteView body) {
   if (body.empty() || from == context_.self()) return;
   // A later version may have other kinds.
   const auto notice = static_cast<Notice>(body[0]);
-  if (notice == Notice::advert) on_advert(from, body.subspan(1));
+  if (notice == Notice::advert || notice == Notice::answer)
+    on_advert(from, body.subspan(1), notice == Notice::answer);
+  if (notice == Notice::call && body.size() > 1) lifeline.on_call(from, static_cast<Lifeline::Wish>(body[1]));
   if (notice == Notice::knocks) joining.on_notice(from, body);
   if (notice == Notice::neighbours) surroundings.on_list(from, body.subspan(1));
   if (notice == Notice::opening && body.size() > 1) on_opening(std::min(body[1], kHopsOfAnOpening));
@@ -49,19 +51,27 @@ void Net::on_opening(std::uint8_t hops_left) {
                            .body = {static_cast<std::uint8_t>(Notice::opening), hops_left}});
 }
 
-void Net::on_advert(DeviceId from, ByteView body) {
+void Net::on_advert(DeviceId from, ByteView body, bool is_answer) {
   const std::optional<Advert> advert = decode_advert(body);
-  if (advert && gateway && advert->gateway == context_.self()) gateway->on_own_advert(*advert);
-  Route* begun = advert ? routes.hear(from, *advert) : nullptr;
-  if (begun == nullptr) return;
+  if (!advert) return;
+  if (gateway && advert->gateway == context_.self()) gateway->on_own_advert(*advert);
+  const bool is_sought = is_answer && lifeline.is_waiting() && advert->gateway != context_.self();
+  if (Route* begun = routes.hear(from, *advert, is_sought)) on_round(*begun);
+  const Route* route = is_sought ? routes.find(advert->gateway) : nullptr;
+  if (route == nullptr || !route->advert.archiving) return;
+  lifeline.on_answer(from, *route);
+  owner_.on_lifeline();
+}
+
+void Net::on_round(Route& begun) {
   // The advert's own speed varies too much to time the wave by, unless the device has no better clock.
-  const Nanos age =
-      owner_.date() -
-      static_cast<Nanos>(std::min<std::uint64_t>(advert->round, INT64_MAX / 2 / kRoundUnit)) * kRoundUnit;
-  const Nanos usual = std::min(begun->advert.hops * context_.air.beacon_period(), kHealthPeriod / 2);
-  begun->began = context_.now - (age > -2 * kSecond && age < kHealthPeriod / 2 + usual ? age : usual);
-  wave.on_round(*begun);
-  owner_.on_round(begun->advert);
+  const Nanos age = owner_.date() - static_cast<Nanos>(std::min<std::uint64_t>(begun.advert.round,
+                                                                               INT64_MAX / 2 / kRoundUnit)) *
+                                        kRoundUnit;
+  const Nanos usual = std::min(begun.advert.hops * context_.air.beacon_period(), kHealthPeriod / 2);
+  begun.began = context_.now - (age > -2 * kSecond && age < kHealthPeriod / 2 + usual ? age : usual);
+  wave.on_round(begun);
+  owner_.on_round(begun.advert);
 }
 
 void Net::deliver(Packet packet) {
@@ -93,14 +103,16 @@ void Net::run() {
   if (met == Surroundings::Meeting::stranger) on_opening(kHopsOfAnOpening);
   surroundings.run();
   routes.run();
+  lifeline.run();
   wave.run(own);
   questions.run();
   forwarder.run();
 }
 
 Deadline Net::next_timer() const {
-  return std::min({surroundings.next_timer(), routes.next_timer(), wave.next_timer(), questions.next_timer(),
-                   forwarder.next_timer(), gateway ? gateway->next_timer() : Deadline()});
+  return std::min({surroundings.next_timer(), routes.next_timer(), lifeline.next_timer(), wave.next_timer(),
+                   questions.next_timer(), forwarder.next_timer(),
+                   gateway ? gateway->next_timer() : Deadline()});
 }
 
 }  // namespace meshtime::net

@@ -4,6 +4,7 @@
 #include "device/net/gateway/errands.h"
 #include "device/net/gateway/gateway.h"
 #include "device/net/join_relay.h"
+#include "device/net/lifeline.h"
 
 namespace meshtime::net {
 
@@ -17,6 +18,7 @@ class Net {
     std::function<Health()> health;
     std::function<Nanos()> date;  ///< The device's best guess at the time.
     std::function<Checkup(bool in_detail)> checkup;
+    std::function<void()> on_lifeline;  ///< A call has been answered.
   };
 
   Net(Context& context, Owner owner) : context_(context), owner_(std::move(owner)) { follow_roster(); }
@@ -30,7 +32,8 @@ class Net {
 
  private:
   void deliver(Packet packet);
-  void on_advert(DeviceId from, ByteView body);
+  void on_advert(DeviceId from, ByteView body, bool is_answer);
+  void on_round(Route& begun);
   void on_opening(std::uint8_t hops_left);
   [[nodiscard]] Health completed(Health health) const;
   [[nodiscard]] Checkup checkup(bool in_detail) const;
@@ -42,6 +45,7 @@ class Net {
  public:
   Surroundings surroundings{context_};
   Routes routes{context_};
+  Lifeline lifeline{context_, routes, surroundings, [this] { return gateway && gateway->peers.archiving; }};
   Forwarder forwarder{context_, routes, surroundings, [this](Packet packet) { deliver(std::move(packet)); }};
   HealthWave wave{context_, routes, forwarder};
   QuestionRelay questions{context_, routes, [this](bool in_detail) { return checkup(in_detail); }};

@@ -23,7 +23,7 @@ bool Lane::avoids(DeviceId device) const {
   return number != 0 && (mix(device + 1) >> ((number - 1U) / 2)) % 2 == number % 2U;
 }
 
-Route* Routes::hear(DeviceId sender, const Advert& advert) {
+Route* Routes::hear(DeviceId sender, const Advert& advert, bool is_sought) {
   // Packets go only to peers, so no other's count of hops is a way. A vehicle chooses its first step afresh.
   if (context_.peer(sender) == nullptr && !context_.is_vehicle(context_.self())) return nullptr;
   std::erase_if(routes_, [&](const Route& route) { return context_.now - route.heard > kForgetAfter; });
@@ -32,10 +32,10 @@ Route* Routes::hear(DeviceId sender, const Advert& advert) {
     if (advert.round == route.advert.round) note_neighbour(route, sender, advert);
     return nullptr;
   }
-  return advert.gateway == context_.self() ? nullptr : begin_round(sender, advert);
+  return advert.gateway == context_.self() ? nullptr : begin_round(sender, advert, is_sought);
 }
 
-Route* Routes::begin_round(DeviceId sender, const Advert& advert) {
+Route* Routes::begin_round(DeviceId sender, const Advert& advert, bool is_sought) {
   if (!context_.is_gateway(advert.gateway) || context_.is_vehicle(sender)) return nullptr;
   Route fresh{.advert = advert, .heard = context_.now, .neighbours = {{sender, advert.hops, advert.parents}}};
   ++fresh.advert.hops;
@@ -45,9 +45,10 @@ Route* Routes::begin_round(DeviceId sender, const Advert& advert) {
   fresh.paid_at = std::max(context_.now, replaced != nullptr ? replaced->paid_at : Uptime{}) + kCostOfRound;
   if (fresh.paid_at - context_.now > kRoundCredit) return nullptr;
   if (replaced == nullptr && routes_.size() >= kMaxRoutes) {
-    replaced = &*std::max_element(routes_.begin(), routes_.end(),
-                                  [&](const Route& a, const Route& b) { return is_better(a, b); });
-    if (!is_better(fresh, *replaced)) return nullptr;
+    replaced = &*std::max_element(routes_.begin(), routes_.end(), [&](const Route& a, const Route& b) {
+      return b.advert.gateway != kept && (a.advert.gateway == kept || is_better(a, b));
+    });
+    if (!is_sought && !is_better(fresh, *replaced)) return nullptr;
   }
   const std::optional<PublicKey> key = signer_of(advert, context_);
   if (!key) return nullptr;

@@ -57,8 +57,9 @@ class Routes {
 
   explicit Routes(Context& context) : context_(context) {}
 
-  /// Takes an untrusted advert. Returns its route if it begins a new round.
-  Route* hear(DeviceId sender, const Advert& advert);
+  /// Takes an untrusted advert. Returns its route if it begins a new round. One that `is_sought` finds room,
+  /// however far off its gateway is.
+  Route* hear(DeviceId sender, const Advert& advert, bool is_sought = false);
   /// Takes this gateway's own advert, and sends it.
   void originate(const Advert& advert);
   /// A new neighbour may have missed the present rounds.
@@ -79,9 +80,11 @@ class Routes {
   /// The neighbour did not take a packet, so others go first until the next round.
   void note_failure(DeviceId neighbour);
 
+  std::optional<DeviceId> kept;  ///< No better way displaces the one to this gateway. See `Lifeline`.
+
  private:
   [[nodiscard]] bool is_better(const Route& a, const Route& b) const;
-  Route* begin_round(DeviceId sender, const Advert& advert);
+  Route* begin_round(DeviceId sender, const Advert& advert, bool is_sought);
   void pass_on(Route& route);
   void correct(Route& route);
   void note_neighbour(Route& route, DeviceId sender, const Advert& advert);

@@ -97,8 +97,13 @@ std::optional<DeviceId> Archives::first_relay() const {
   return step ? std::optional(step->to) : std::nullopt;
 }
 
-Nanos Archives::send_alarm(Replicator::Job job, unsigned turn, Done done) {
-  const std::vector<const net::Route*> routes = usable();
+const net::Route* Archives::lifeline() const {
+  const net::Route* route = lifeline_.found();
+  return route != nullptr && route->advert.archiving && !net::contains(usable(), route) ? route : nullptr;
+}
+
+Nanos Archives::send_alarm(Replicator::Job job, unsigned turn, bool by_lifeline, Done done) {
+  const std::vector<const net::Route*> routes = by_lifeline ? std::vector{lifeline()} : usable();
   const net::Route& route = *routes.at(turn % routes.size());
   const Nanos wait = kAlarmAnsweredIn + route.advert.hops * replicator_.calm_hop();
   job.heading.lane.number = static_cast<std::uint8_t>(turn / routes.size() % net::Lane::kCount);

@@ -3,6 +3,7 @@
 
 #include "device/log/copies/progress.h"
 #include "device/log/exchange/replicator.h"
+#include "device/net/lifeline.h"
 
 namespace meshtime {
 
@@ -27,8 +28,9 @@ class Archives {
   };
   using Done = std::function<void(Result result)>;
 
-  Archives(Context& context, LogStore& store, Replicator& replicator, const net::Routes& routes)
-      : context_(context), store_(store), replicator_(replicator), routes_(routes) {}
+  Archives(Context& context, LogStore& store, Replicator& replicator, const net::Routes& routes,
+           net::Lifeline& lifeline)
+      : context_(context), store_(store), replicator_(replicator), routes_(routes), lifeline_(lifeline) {}
 
   /// A gateway has begun a round.
   void on_round();
@@ -44,8 +46,12 @@ class Archives {
   /// Fills in the job's heading and patience. Neither of these calls `done` from within itself.
   void send(Replicator::Job job, const net::Route& route, Done done);
   /// The same for alarms, whose turns go to each gateway in reach, and by other relays. Returns how long its
-  /// answer is worth waiting for. There must be a `first` way.
-  Nanos send_alarm(Replicator::Job job, unsigned turn, Done done);
+  /// answer is worth waiting for. There must be a `first` way, or the `lifeline` if it goes by that.
+  Nanos send_alarm(Replicator::Job job, unsigned turn, bool by_lifeline, Done done);
+  /// Seeks a gateway beyond those in reach.
+  void call() { lifeline_.call(); }
+  /// The way that a call has found, unless it is one of the usual ways.
+  [[nodiscard]] const net::Route* lifeline() const;
   /// Asks every archive within reach, by cable or by radio, what it has of a log now. They read `span` again
   /// first. False if there is no gateway to ask.
   bool survey(const LogId& log, RangeSet::Range span, const RangeSet& compared, Done done);
@@ -73,6 +79,7 @@ class Archives {
   LogStore& store_;
   Replicator& replicator_;
   const net::Routes& routes_;
+  net::Lifeline& lifeline_;
   unsigned attempt_ = 0;  ///< Picks the lane and the gateway. It stays while it works.
   Uptime calm_at_;        ///< When it may go back to the shortest way.
   Uptime disturbed_at_;

@@ -102,6 +102,12 @@ void Mover::on_opening() {
 
 void Mover::on_convoy() { look_at_ = convoy_at_ = context_.now; }
 
+void Mover::on_lifeline() {
+  for (const auto& [log, gates] : indebted_) {
+    if (!store_.state(log).urgent.empty()) look_at_ = context_.now;
+  }
+}
+
 void Mover::run() {
   if (!look_at_.due(context_.now)) return;
   look_at_.clear();
@@ -135,8 +141,10 @@ void Mover::Alarms::review(const RangeSet& undelivered, Uptime now) {
 
 bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agenda& agenda) {
   const LogStanding stands = standing_of(log);
-  gates.alarms.review(stands.state.urgent, context_.now);
-  look_at_.no_later_than(gates.alarms.again_at);
+  for (Alarms* alarms : {&gates.alarms, &gates.by_lifeline}) {
+    alarms->review(stands.state.urgent, context_.now);
+    look_at_.no_later_than(alarms->again_at);
+  }
   bool any = !stands.hemmed_in.empty();
   if (any) {
     const bool pressing = !around.gateway_flows && !(stands.hemmed_in - stands.archived).empty();
@@ -165,7 +173,8 @@ RangeSet Mover::due(const LogId& log, std::size_t index, RangeSet places, Gates&
   const bool upload = rule.to != To::far_holder;
   if (!around.spare || !own) look_at_.no_later_than(context_.now + kLookForAWayEvery);
   places = places - (rule.priority == Priority::alarms
-                         ? gates.alarms.sent
+                         ? gates.alarms.sent &
+                               (archives_.lifeline() != nullptr ? gates.by_lifeline : gates.alarms).sent
                          : replicator_.in_flight(log, upload ? Way::inward : Way::away));
   places = ripe(log, places, own || !upload ? rule.gathering(around) : Gathering{}, gates.by_rule[index]);
   // An heir first learns whether the archives have its entries, as they mostly do.
@@ -253,17 +262,29 @@ void Mover::pay_far(const CopyRule& rule, const Debt& debt) {
   look_at_.no_later_than(context_.now + Replicator::kReadWithin);
 }
 
-void Mover::pay_alarm(const CopyRule& rule, const Debt& debt) {
-  const std::size_t bytes = archives_.first() == nullptr ? 0 : allowed(Uptime{}, Way::inward, rule.priority);
+void Mover::pay_alarm(const CopyRule& rule, const Debt& whole) {
+  Gates& gates = indebted_[whole.log];
+  const Nanos age = context_.now - birth_of(whole.log, whole.places.end() - 1);
+  const bool has_failed = archives_.lifeline() != nullptr
+                              ? gates.by_lifeline.turn > 0
+                              : gates.alarms.turn > 0 || archives_.first() == nullptr;
+  if (has_failed && age < net::Lifeline::kNeededFor) {
+    archives_.call();
+    look_at_.no_later_than(context_.now + kLookForAWayEvery);
+  }
+  const bool by_lifeline =
+      archives_.lifeline() != nullptr && !(whole.places - gates.by_lifeline.sent).empty();
+  const bool has_a_way = by_lifeline || archives_.first() != nullptr;
+  const std::size_t bytes = has_a_way ? allowed(Uptime{}, Way::inward, rule.priority) : 0;
   if (bytes == 0) return;
-  Gates& gates = indebted_[debt.log];
+  Alarms& alarms = by_lifeline ? gates.by_lifeline : gates.alarms;
+  const Debt debt{whole.log, whole.places - alarms.sent};
   const Nanos wait = archives_.send_alarm(
-      job_for(rule, debt, bytes), gates.alarms.turn,
+      job_for(rule, debt, bytes), alarms.turn, by_lifeline,
       [this, log = debt.log](const Archives::Result& result) { on_upload(log, result); });
-  const Nanos age = context_.now - birth_of(debt.log, debt.places.end() - 1);
-  gates.alarms.sent = gates.alarms.sent | debt.places;
-  gates.alarms.again_at.no_later_than(context_.now +
-                                      std::max(wait, std::min(age / kAgeForAnAlarmsRest, kGatewaysChance)));
+  alarms.sent = alarms.sent | debt.places;
+  alarms.again_at.no_later_than(context_.now +
+                                std::max(wait, std::min(age / kAgeForAnAlarmsRest, kGatewaysChance)));
   look_at_.no_later_than(context_.now + Replicator::kReadWithin);
 }
 

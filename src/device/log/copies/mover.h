@@ -42,6 +42,7 @@ class Mover {
   void on_opening();
   /// Others' records are passing on their way to a gateway, and one message costs less than two.
   void on_convoy();
+  void on_lifeline();
   void run();
   [[nodiscard]] Deadline next_timer() const { return look_at_; }
 
@@ -66,6 +67,7 @@ class Mover {
   struct Gates {
     std::array<Gate, kCopyRuleCount> by_rule;
     Alarms alarms;
+    Alarms by_lifeline;  ///< Apart, so that a false one delays nothing.
   };
   struct Debt {
     LogId log;
@@ -95,7 +97,7 @@ class Mover {
   [[nodiscard]] bool is_worth_a_ride(const net::Route& route) const;
   [[nodiscard]] Replicator::Job job_for(const CopyRule& rule, const Debt& debt, std::size_t bytes) const;
   void pay_far(const CopyRule& rule, const Debt& debt);
-  void pay_alarm(const CopyRule& rule, const Debt& debt);
+  void pay_alarm(const CopyRule& rule, const Debt& whole);
   void pay_archive(const CopyRule& rule, const Debt& whole);
   void on_upload(const LogId& log, const Archives::Result& result);
 
