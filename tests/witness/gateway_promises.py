@@ -23,9 +23,13 @@ def records_arrive(history: History) -> Iterator[Breach]:
 def health_is_true(history: History) -> Iterator[Breach]:
     for view in history.surveys:
         silent = {history.device_of.get(number) for number in view.silent}
+        # A gateway with no cable cannot tell the dead from those that report elsewhere, and must say so.
+        blind = any(view.device in cut.devices and cut.since <= view.until and view.since <= cut.until + REPORT_ROUND
+                    for cut in history.uncabled)
+        unwell = silent | {history.device_of.get(number) for number in view.unknown if blind}
         for fault in history.faults:
             if (fault.kind in STOPS and fault.since + SILENT_AFTER + REPORT_ROUND < view.since
-                    and view.until < fault.until and not fault.devices <= silent):
+                    and view.until < fault.until and not fault.devices <= unwell):
                 yield Breach(7, "dead_shown_well", f"{fault} and {view}")
         silent -= {device for device in silent if device is not None and history.lied(device, view.since, view.until)}
         if silent and all(view.until < fault.since or view.since >= fault.until + TIGHT_WITHIN

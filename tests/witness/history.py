@@ -74,6 +74,7 @@ class History:
         self.exact: list[Told] = []  # The lab's own answers, whose instants are known to a tick.
         self.in_range: dict[int, set[int]] = {}  # By the lab's layout, for each fixed device.
         self.vehicles: set[int] = set()
+        self.uncabled: list[Fault] = []  # Gateways that can see only the devices that report to them.
         self.mirrored = False  # The rest is known only then.
         self.ordered: list[Ordered] = []
         self.cables_cut: list[tuple[int, int]] = []

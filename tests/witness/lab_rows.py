@@ -39,6 +39,11 @@ def faults(folder: Path) -> Iterator[Fault]:
             yield Fault(KIND_OF[action], devices, since, since if action == "new_era" else until)
 
 
+def uncabled(folder: Path) -> list[Fault]:
+    return [Fault("uncabled", frozenset(event["devices"]), event["from_ns"], event["to_ns"] or NEVER)
+            for event in json.loads((folder / "run.json").read_text())["events"] if event["action"] == "gateway_down"]
+
+
 @cache
 def components(folder: Path) -> list[tuple[int, int, int]]:
     return [(int(row["true_ns"]), int(row["device"]), int(row["component"])) for row in table(folder / "answers.csv")]

@@ -58,7 +58,8 @@ def watch_health(host: Host, every_s: float, stopped: Callable[[], bool]) -> Non
             shown = host.meshtime("--device", host.folder(device), "mine", timeout_s=4 * PATIENCE_S)
             if "devices" in shown:
                 silent = [other["device"] for other in shown["devices"] if "silent" in other["problems"]]
-                out.add(Surveyed(device, since, host.true(), silent))
+                unknown = [other["device"] for other in shown["devices"] if other["status"] == "unknown"]
+                out.add(Surveyed(device, since, host.true(), silent, unknown))
             elif shown.get("exit_code") == 2 and "gateway" in shown["error"]:
                 candidates.remove(device)
         out.sync()

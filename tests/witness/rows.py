@@ -137,11 +137,12 @@ class Assured(NamedTuple):
 
 
 class Surveyed(NamedTuple):
-    """Whom a gateway's `mine` showed as silent, by their numbers in the roster."""
+    """Whom a gateway's `mine` showed as silent, and as unknown, by their numbers in the roster."""
     device: int
     since: int
     until: int
     silent: list[int]
+    unknown: list[int] = []
 
 
 class Watched(NamedTuple):

@@ -85,6 +85,7 @@ def check(options: argparse.Namespace) -> int:
     if options.lab:
         history.faults += lab_rows.lies(options.lab)
         history.in_range, history.vehicles = lab_rows.layout(options.lab)
+        history.uncabled = lab_rows.uncabled(options.lab)
         history.exact = list(lab_rows.exact_answers(options.lab))
         if any(any(folder.glob("stream-*")) for folder in options.records):
             lab_rows.add_surface(options.lab, history)
