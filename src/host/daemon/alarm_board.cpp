@@ -8,25 +8,42 @@
 namespace meshtime {
 namespace {
 
-enum Kind : std::uint8_t { kAlarms, kList };
+enum Kind : std::uint8_t { kPiece, kList };
 constexpr std::size_t kDatagramBytes = 1000;
-constexpr std::size_t kDatagramsForAList = 4;
+constexpr std::size_t kDatagramsForAList = 48;
+constexpr std::size_t kMostPieces = 128;
 constexpr Nanos kCostOfTelling = 2 * kSecond;
 
-/// Nearly all entries are ordinary, so only the others' signatures are checked.
-std::optional<Entry> urgent_entry(const Row& row, const ArchiveBatch& batch, const Roster& roster) {
+/// Empty unless the row is an urgent entry. Nearly all are ordinary, so no signature is checked yet.
+Bytes proof_in(const Row& row, const ArchiveBatch& batch) {
   const std::optional<RowPlace> place = parse_place(row.key);
   const auto head = place && place->kind != RowPlace::Kind::receipt ? peek_packed(row.value) : std::nullopt;
-  if (!head) return std::nullopt;
+  if (!head) return {};
   std::vector<Blob> blobs;
   for (const Tag& tag : head->tags) {
     const auto blob = std::ranges::find(batch.rows, blob_key(head->log, head->seq, tag), &Row::key);
-    if (blob == batch.rows.end()) return std::nullopt;
+    if (blob == batch.rows.end()) return {};
     blobs.push_back({tag, std::make_shared<const Bytes>(blob->value)});
   }
   const std::optional<Entry> entry = unpack_entry(row.value, blobs);
-  if (!entry || !entry->is_urgent()) return std::nullopt;
-  auto opened = open_entry(make_blob(row.value, roster.scheme()), std::move(blobs), roster);
+  if (!entry || !entry->is_urgent()) return {};
+  Writer out;
+  out.sized(row.value);
+  for (const Blob& blob : blobs) out.sized(*blob.bytes);
+  return out.take();
+}
+
+/// Takes untrusted bytes.
+std::optional<Entry> open_proof(ByteView proof, const Roster& roster) {
+  Reader in(proof);
+  const auto next = [&] {
+    const ByteView bytes = in.sized();
+    return make_blob(Bytes(bytes.begin(), bytes.end()), roster.scheme());
+  };
+  Blob packed = next();
+  std::vector<Blob> blobs;
+  while (!in.rest().empty() && blobs.size() <= kMaxParts) blobs.push_back(next());
+  auto opened = in.done() ? open_entry(std::move(packed), std::move(blobs), roster) : std::nullopt;
   return opened ? std::optional(std::move(opened->entry)) : std::nullopt;
 }
 
@@ -49,8 +66,7 @@ void AlarmBoard::write(Writer& out, const Posted& alarm, HostTime now) {
   out.natural(alarm.delay ? *alarm.delay / kMillisecond + 1 : 0);
 }
 
-std::size_t AlarmBoard::read_all(Reader in, HostTime written, HostTime now) {
-  std::size_t added = 0;
+void AlarmBoard::read_all(Reader in, HostTime written, HostTime now) {
   while (!in.rest().empty()) {
     const std::optional<StampId> id = parse_stamp_id(as_text(in.sized()));
     Posted alarm{id.value_or(StampId{}), std::string(as_text(in.sized()))};
@@ -60,18 +76,73 @@ std::size_t AlarmBoard::read_all(Reader in, HostTime written, HostTime now) {
     }
     alarm.arrived = written - in.natural(INT32_MAX) * kMillisecond;
     if (const Nanos delay = in.natural(INT32_MAX); delay > 0) alarm.delay = (delay - 1) * kMillisecond;
-    if (in.ok() && id && label_problem(alarm.label).empty() && post(alarm, now)) ++added;
+    if (in.ok() && id && label_problem(alarm.label).empty()) post(alarm, now);
   }
-  return added;
+}
+
+AlarmBoard::Key AlarmBoard::key_of(const Posted& alarm) {
+  Writer named;
+  write(named, {alarm.id, alarm.label, alarm.data}, {});
+  return Reader(sha256(named.view())).word<Key>();
+}
+
+std::vector<Bytes> AlarmBoard::pieces_of(const Posted& alarm, HostTime now) {
+  const ByteView proof = *alarm.proof;
+  std::vector<Bytes> pieces;
+  for (std::size_t first = 0; first < proof.size(); first += kDatagramBytes) {
+    Writer out;
+    out.byte(kPiece);
+    out.word(key_of(alarm));
+    out.varint(alarm.id.index);
+    out.natural((now - alarm.arrived) / kMillisecond);
+    out.varint((proof.size() - 1) / kDatagramBytes);
+    out.varint(pieces.size());
+    out.raw(proof.subspan(first, std::min(kDatagramBytes, proof.size() - first)));
+    pieces.push_back(out.take());
+  }
+  return pieces;
+}
+
+void AlarmBoard::take_piece(DeviceId from, Reader in, const Roster& roster,
+                            const std::function<Answer()>& present, HostTime now) {
+  const auto key = in.word<Key>();
+  const std::size_t index = in.varint();
+  Nanos age = in.natural(INT32_MAX) * kMillisecond;
+  const std::size_t count = in.varint(kMostPieces - 1) + 1;
+  const std::size_t place = in.varint(count - 1);
+  const auto known = alarms_.find(key);
+  if (!in.ok() || in.rest().size() > kDatagramBytes || (known != alarms_.end() && known->second.proof))
+    return;
+  Partial& partial = partial_[from];
+  if (partial.key != key || partial.pieces.size() != count) partial = {key, std::vector<Bytes>(count)};
+  partial.pieces[place].assign(in.rest().begin(), in.rest().end());
+  if (std::ranges::any_of(partial.pieces, [](const Bytes& piece) { return piece.empty(); })) return;
+  Writer proof;
+  for (const Bytes& piece : partial.pieces) proof.raw(piece);
+  partial_.erase(from);
+  const std::optional<Entry> entry = open_proof(proof.view(), roster);
+  if (!entry || index >= entry->stamps.size() || !entry->stamps[index].urgent) return;
+  const Stamp& stamp = entry->stamps[index];
+  // When it arrived is only the sender's word, but when it was raised is signed.
+  const std::optional<Nanos> since = time_between(stamp.answer, present());
+  age = std::min(age, since.value_or(age));
+  if (post({{entry->log, entry->seq, index},
+            stamp.label,
+            stamp.data,
+            now - age,
+            since ? std::optional(*since - age) : std::nullopt,
+            std::make_shared<const Bytes>(proof.take())},
+           now))
+    ++arrived_;
 }
 
 std::optional<AlarmBoard::Key> AlarmBoard::post(const Posted& alarm, HostTime now) {
   // Old ones come again whenever an archive is filled anew.
   if (now - alarm.arrived >= kKeptFor || alarm.delay >= kKeptFor) return std::nullopt;
-  Writer named;
-  write(named, {alarm.id, alarm.label, alarm.data}, {});
-  const auto key = Reader(sha256(named.view())).word<Key>();
-  if (!alarms_.try_emplace(key, alarm).second) return std::nullopt;
+  const Key key = key_of(alarm);
+  const auto [posted, is_new] = alarms_.try_emplace(key, alarm);
+  if (!posted->second.proof) posted->second.proof = alarm.proof;
+  if (!is_new) return std::nullopt;
   shed_excess();
   return alarms_.contains(key) ? std::optional(key) : std::nullopt;
 }
@@ -89,7 +160,10 @@ void AlarmBoard::take(const ArchiveBatch& batch, const Roster& roster, const std
                       HostTime now) {
   if (batch.log.stream != Stream::stamps) return;
   for (const Row& row : batch.rows) {
-    const std::optional<Entry> entry = urgent_entry(row, batch, roster);
+    Bytes found = proof_in(row, batch);
+    if (found.empty()) continue;
+    const SharedBytes proof = std::make_shared<const Bytes>(std::move(found));
+    const std::optional<Entry> entry = open_proof(*proof, roster);
     for (std::size_t index = 0; entry && index < entry->stamps.size(); ++index) {
       const Stamp& stamp = entry->stamps[index];
       if (!stamp.urgent) continue;
@@ -97,7 +171,8 @@ void AlarmBoard::take(const ArchiveBatch& batch, const Roster& roster, const std
                              stamp.label,
                              stamp.data,
                              now,
-                             time_between(stamp.answer, present())},
+                             time_between(stamp.answer, present()),
+                             proof},
                             now);
       if (!key) continue;
       ++arrived_;
@@ -109,10 +184,11 @@ void AlarmBoard::take(const ArchiveBatch& batch, const Roster& roster, const std
   }
 }
 
-void AlarmBoard::take(const Bulletin& bulletin, HostTime now) {
+void AlarmBoard::take(const Bulletin& bulletin, const Roster& roster, const std::function<Answer()>& present,
+                      HostTime now) {
   Reader in(bulletin.bytes);
   const std::uint8_t kind = in.byte();
-  if (kind == kAlarms) arrived_ += read_all(in, now, now);
+  if (kind == kPiece) take_piece(bulletin.gateway, in, roster, present, now);
   if (kind == kList) answer_list(bulletin.gateway, in, now);
 }
 
@@ -124,14 +200,14 @@ void AlarmBoard::answer_list(DeviceId to, Reader in, HostTime now) {
   std::vector<const Posted*> lacking;
   for (auto each = alarms_.lower_bound(first); in.ok() && each != alarms_.end() && each->first <= last;
        ++each) {
-    if (!held.contains(each->first)) lacking.push_back(&each->second);
+    if (each->second.proof && !held.contains(each->first)) lacking.push_back(&each->second);
   }
   std::ranges::sort(lacking, {}, &Posted::arrived);
-  for (std::size_t sent = 0; sent < kDatagramsForAList && !lacking.empty(); ++sent) {
-    Writer out;
-    for (out.byte(kAlarms); !lacking.empty() && out.view().size() < kDatagramBytes; lacking.pop_back())
-      write(out, *lacking.back(), now);
-    replies_.push_back({to, out.take()});
+  // One that the other cannot check, as its roster is behind, must not keep the rest from it.
+  if (!lacking.empty() && random_.below(4) == 0)
+    std::ranges::rotate(lacking, lacking.begin() + random_.below(std::ssize(lacking)));
+  for (; replies_.size() < kDatagramsForAList && !lacking.empty(); lacking.pop_back()) {
+    for (Bytes& piece : pieces_of(*lacking.back(), now)) replies_.push_back({to, std::move(piece)});
   }
 }
 
@@ -139,7 +215,9 @@ void AlarmBoard::add_lists(DeviceId to, std::vector<Bulletin>& bulletins) const 
   auto next = alarms_.begin();
   for (Key first = 0;; first = next->first) {
     Writer keys;
-    for (; next != alarms_.end() && keys.view().size() < kDatagramBytes; ++next) keys.word(next->first);
+    for (; next != alarms_.end() && keys.view().size() < kDatagramBytes; ++next) {
+      if (next->second.proof) keys.word(next->first);
+    }
     Writer out;
     out.byte(kList);
     out.word(first);
@@ -154,11 +232,9 @@ std::vector<Bulletin> AlarmBoard::run(const std::vector<DeviceId>& in_touch, Hos
   std::vector<Bulletin> bulletins = std::exchange(replies_, {});
   for (const Key key : std::exchange(untold_, {})) {
     if (!alarms_.contains(key)) continue;
-    Writer out;
-    out.byte(kAlarms);
-    write(out, alarms_.at(key), now);
-    const Bytes bytes = out.take();
-    for (const DeviceId gateway : in_touch) bulletins.push_back({gateway, bytes});
+    for (const Bytes& piece : pieces_of(alarms_.at(key), now)) {
+      for (const DeviceId gateway : in_touch) bulletins.push_back({gateway, piece});
+    }
   }
   if (now < list_at_) return bulletins;
   list_at_ = now + kListEvery;

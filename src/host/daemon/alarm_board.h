@@ -10,8 +10,9 @@
 
 namespace meshtime {
 
-/// The gateway that an alarm reaches checks its signature, and tells all the others at once. Each also lists
-/// what it has to one other every second, and is sent the rest, which mends any loss or outage. No I/O.
+/// The gateway that an alarm reaches tells all the others at once. Each also lists what it has to one other
+/// every second, and is sent the rest, which mends any loss or outage. An alarm travels with its whole entry,
+/// and each gateway checks the issuer's signature, so none can make one up. No I/O.
 class AlarmBoard {
  public:
   static constexpr Nanos kKeptFor = 86'400 * kSecond;
@@ -25,7 +26,8 @@ class AlarmBoard {
   /// `present` is this gateway's answer. These two take untrusted input.
   void take(const ArchiveBatch& batch, const Roster& roster, const std::function<Answer()>& present,
             HostTime now);
-  void take(const Bulletin& bulletin, HostTime now);
+  void take(const Bulletin& bulletin, const Roster& roster, const std::function<Answer()>& present,
+            HostTime now);
   [[nodiscard]] bool is_due(HostTime now) const {
     return !untold_.empty() || !replies_.empty() || now >= list_at_;
   }
@@ -45,13 +47,25 @@ class AlarmBoard {
     std::optional<Bytes> data;
     HostTime arrived;
     std::optional<Nanos> delay;
+    /// Its packed entry and the blobs, each `sized`. It is not saved, so after a restart it is fetched again.
+    SharedBytes proof;
   };
   /// A digest of the id, the label and the data, so a false copy hides no true one.
   using Key = std::uint64_t;
 
+  /// The proof that one gateway is sending.
+  struct Partial {
+    Key key = 0;
+    std::vector<Bytes> pieces;
+  };
+
+  static Key key_of(const Posted& alarm);
+  /// Some cables drop fragments, so each piece fits a datagram.
+  static std::vector<Bytes> pieces_of(const Posted& alarm, HostTime now);
+  void take_piece(DeviceId from, Reader in, const Roster& roster, const std::function<Answer()>& present,
+                  HostTime now);
   static void write(Writer& out, const Posted& alarm, HostTime now);
-  /// Returns how many were new.
-  std::size_t read_all(Reader in, HostTime written, HostTime now);
+  void read_all(Reader in, HostTime written, HostTime now);
   /// Absent unless it is new, and stays.
   std::optional<Key> post(const Posted& alarm, HostTime now);
   void shed_excess();
@@ -60,6 +74,7 @@ class AlarmBoard {
 
   Random random_;
   std::map<Key, Posted> alarms_;
+  std::map<DeviceId, Partial> partial_;
   std::vector<Key> untold_;
   std::map<DeviceId, HostTime> paid_at_;  ///< The alarms of a device that floods spread only by the lists.
   std::vector<Bulletin> replies_;

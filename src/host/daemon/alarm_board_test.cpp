@@ -22,7 +22,6 @@ class AlarmBoardTest : public testing::Test {
   void raise(std::size_t gateway, DeviceId device, std::size_t count = 1,
              std::optional<DeviceId> signer = {}) {
     Entry entry{.log = {device, 7}, .seq = seq++, .terms = terms_of(*roster)};
-    const Bytes data{0, '<', 255};
     entry.stamps.assign(count + 1, {.digest = sha256(data),
                                     .answer = {.boot = 7, .time = MeshTime{}},
                                     .label = "gas",
@@ -37,9 +36,7 @@ class AlarmBoardTest : public testing::Test {
     for (const Blob& blob : blobs)
       batch.rows.push_back({blob_key(entry.log, entry.seq, blob.tag), *blob.bytes});
     now = now + kMillisecond;
-    for (int time = 0; time < 2; ++time)
-      boards.at(gateway).take(
-          batch, *roster, [&] { return Answer{.era = roster->era().id(), .time = MeshTime{now.ns}}; }, now);
+    for (int time = 0; time < 2; ++time) boards.at(gateway).take(batch, *roster, present, now);
   }
 
   void talk(int seconds, int loss_percent) {
@@ -47,7 +44,7 @@ class AlarmBoardTest : public testing::Test {
       for (DeviceId from = 0; from < 3; ++from) {
         for (const auto& [to, bytes] : boards[from].run({(from + 1) % 3, (from + 2) % 3}, now)) {
           EXPECT_LT(bytes.size(), 1400);
-          if (random.below(100) >= loss_percent) boards[to].take({from, bytes}, now);
+          if (random.below(100) >= loss_percent) boards[to].take({from, bytes}, *roster, present, now);
         }
       }
     }
@@ -62,6 +59,10 @@ class AlarmBoardTest : public testing::Test {
   Random random{1};
   HostTime now;
   Seq seq = 0;
+  Bytes data{0, '<', 255};
+  std::function<Answer()> present = [this] {
+    return Answer{.era = roster->era().id(), .time = MeshTime{now.ns}};
+  };
 };
 
 TEST_F(AlarmBoardTest, OnlyASignedUrgentStampOfTheLastDayIsShownAndOnlyOnce) {
@@ -85,6 +86,40 @@ TEST_F(AlarmBoardTest, EveryGatewayComesToHaveAllThroughLossAndAnEmptyDisk) {
   talk(30, 40);
   for (std::size_t gateway = 0; gateway < 3; ++gateway) EXPECT_EQ(at(gateway).size(), 300);
   EXPECT_EQ(boards[2].arrived(), 300);
+}
+
+TEST_F(AlarmBoardTest, AGatewayCanNeitherMakeUpAnAlarmNorAlterOneNorPassAnOldOneOffAsNew) {
+  raise(0, 5);
+  const Bytes told = boards[0].run({1}, now).at(0).bytes;
+  for (std::size_t bit = 0; bit < 8 * told.size(); ++bit) {
+    Bytes altered = told;
+    altered[bit / 8] ^= static_cast<std::uint8_t>(1U << bit % 8);
+    boards[1] = AlarmBoard(1);
+    boards[1].take({0, altered}, *roster, present, now);
+    for (const ipc::Alarm& shown : at(1))
+      ASSERT_EQ(std::tie(shown.id, shown.label, shown.data), std::tuple(at(0)[0].id, "gas", at(0)[0].data))
+          << bit;
+  }
+  boards[1] = AlarmBoard(1);
+  now = HostTime{} + 3600 * kSecond;
+  boards[1].take({0, told}, *roster, present, now);
+  EXPECT_EQ(at(1).at(0).delay, 3600 * kSecond);
+  now = now + AlarmBoard::kKeptFor;
+  boards[2].take({0, told}, *roster, present, now);
+  EXPECT_THAT(at(2), testing::IsEmpty());
+}
+
+TEST_F(AlarmBoardTest, ALargeEntryArrivesInPiecesAndIsFetchedAgainAfterARestart) {
+  data.resize(kMaxDataBytes);
+  for (std::uint8_t& byte : data) byte = static_cast<std::uint8_t>(random.next());
+  raise(0, 5, AlarmBoard::kMaxOfOne);
+  ASSERT_GT(boards[0].run({1}, now).size(), 3 * AlarmBoard::kMaxOfOne);
+  boards[1].restore(boards[0].save(now, 0), now, 0);
+  talk(60, 10);
+  EXPECT_EQ(boards[1].arrived(), 0);
+  boards[0] = boards[2] = AlarmBoard(4);
+  talk(60, 10);
+  EXPECT_EQ(at(2).size(), AlarmBoard::kMaxOfOne);
 }
 
 TEST_F(AlarmBoardTest, StuckSensorsDisplaceOnlyThemselves) {

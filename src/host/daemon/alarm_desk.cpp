@@ -20,10 +20,10 @@ AlarmDesk::AlarmDesk(const std::filesystem::path& folder, Device& device, Platfo
 void AlarmDesk::run() {
   DeviceOutput& output = device_.output();
   const HostTime now = host_now();
-  for (const ArchiveBatch& batch : output.archive)
-    board_.take(
-        batch, *device_.roster(), [this] { return device_.answer(platform_.now()); }, now);
-  for (const Bulletin& bulletin : std::exchange(output.bulletins, {})) board_.take(bulletin, now);
+  const auto present = [this] { return device_.answer(platform_.now()); };
+  for (const ArchiveBatch& batch : output.archive) board_.take(batch, *device_.roster(), present, now);
+  for (const Bulletin& bulletin : std::exchange(output.bulletins, {}))
+    board_.take(bulletin, *device_.roster(), present, now);
   if (board_.arrived() != saved_ && now >= save_at_ && saving_.expired()) save(now);
   if (!board_.is_due(now)) return;
   const std::vector<Bulletin> bulletins = board_.run(device_.gateways_in_touch(), now);
