@@ -38,7 +38,7 @@ void relay_questions(ByteView input) {
 void post_alarms(ByteView input) {
   AlarmBoard board(1);
   board.restore(input, {}, 0);
-  board.take({0, {input.begin(), input.end()}}, {});
+  board.take({0, {input.begin(), input.end()}}, *sample_roster(), [] { return Answer{}; }, {});
   AlarmBoard again(1);
   again.restore(board.save({}, 0), {}, 0);
   ensure_same(again.save({}, 0), board.save({}, 0));
@@ -52,8 +52,14 @@ void post_alarms(ByteView input) {
 void questions(ByteView input) {
   relay_questions(input);
   post_alarms(input);
-  if (const auto checkup = open_checkup(input, 0, *sample_roster())) {
-    ensure(encode_checkup(*checkup).size() + sizeof(Signature) <=
+  Reader in(input);
+  const Bytes answers = net::read_answers(in);
+  const Bytes message = net::encode_answers({}, answers);
+  Reader again(ByteView(message).subspan(net::encode_answers({}, {}).size()));
+  ensure_same(net::read_answers(again), answers);
+  if (const auto checkup =
+          open_checkup(input, 0, sample_roster()->scheme().key_from_seed({}), *sample_roster())) {
+    ensure(encode_checkup(*checkup).size() + sizeof(std::uint64_t) <=
                2 * usual_answer_bytes(checkup->details.has_value()),
            "relays carry any answer");
   }

@@ -1,4 +1,4 @@
-// `meddle`: works against the questions that gateways ask, and their answers.
+// `meddle`: works against the questions that gateways ask, their answers, and alarms.
 #pragma once
 
 #include "lab/world/liar.h"

@@ -79,10 +79,8 @@ class Gateway {
       for (const Stop& stop : errand.tree) {
         const HeardDevice& heard = mine_.report.devices.at(stop.device);
         if (!stop.asked || heard.age > 0) continue;
-        const Bytes said = encode_checkup({stop.device, heard.health});
-        out.varint(said.size() + sizeof(Signature));
-        out.raw(said);
-        out.raw(ed25519().sign(test_key(stop.device), checkup_signed_bytes(errand.nonce, said)));
+        const SharedKey agreed = ed25519().agree(test_key(stop.device), errand.asker).value_or(SharedKey{});
+        out.sized(seal_checkup({stop.device, heard.health}, errand.nonce, agreed, ed25519()));
       }
       if (!out.view().empty()) gathered.answers.push_back({errand.nonce, out.take()});
     }

@@ -62,35 +62,53 @@ Checkup::Details read_details(Reader& in) {
   return details;
 }
 
+/// Anybody can name any key as the asker's, so this must pass for no other MAC between two devices.
+std::uint64_t mac_of(ByteView said, std::uint64_t nonce, SharedKey key, const Scheme& scheme) {
+  Writer seed;
+  seed.raw(bytes_of("meshtime checkup"));
+  seed.raw(key);
+  seed.word(nonce);
+  std::copy_n(scheme.digest(seed.view()).begin(), key.size(), key.begin());
+  return scheme.mac(key, said);
+}
+
 }  // namespace
 
 Bytes encode_checkup(const Checkup& checkup) {
   Writer out;
-  out.varint(checkup.device);
-  write_health(out, checkup.health);
+  // Answers of one length differ in few bytes, and relays send only those.
+  out.word<std::uint32_t>(checkup.device);
+  Health health = checkup.health;
+  health.beside = {};
+  if (!checkup.details) health.via.reset();
+  write_health(out, health);
   out.byte(checkup.details ? 1 : 0);
   if (checkup.details) write_details(out, *checkup.details);
   return out.take();
 }
 
-Bytes checkup_signed_bytes(std::uint64_t nonce, ByteView checkup) {
+Bytes seal_checkup(const Checkup& checkup, std::uint64_t nonce, const SharedKey& agreed,
+                   const Scheme& scheme) {
   Writer out;
-  out.raw(bytes_of("meshtime checkup"));
-  out.word(nonce);
-  out.raw(checkup);
+  out.raw(encode_checkup(checkup));
+  out.word(mac_of(out.view(), nonce, agreed, scheme));
   return out.take();
 }
 
-std::optional<Checkup> open_checkup(ByteView answer, std::uint64_t nonce, const Roster& roster) {
-  if (answer.size() < sizeof(Signature)) return std::nullopt;
-  const ByteView said = answer.first(answer.size() - sizeof(Signature));
+std::optional<Checkup> open_checkup(ByteView answer, std::uint64_t nonce, const KeyPair& asker,
+                                    const Roster& roster) {
+  if (answer.size() < sizeof(std::uint64_t)) return std::nullopt;
+  const ByteView said = answer.first(answer.size() - sizeof(std::uint64_t));
   Reader in(said);
-  Checkup checkup{static_cast<DeviceId>(in.varint(kMaxDevices)), read_health(in)};
+  Checkup checkup{in.word<std::uint32_t>(), read_health(in)};
   if (in.byte() % 2 != 0) checkup.details = read_details(in);
-  const Signature signature = Reader(answer.subspan(said.size())).array<sizeof(Signature)>();
-  if (!in.ok() || !roster.verify(checkup.device, checkup_signed_bytes(nonce, said), signature))
-    return std::nullopt;
-  return checkup;
+  if (!in.ok() || checkup.device >= roster.size()) return std::nullopt;
+  const auto claimed = Reader(answer.subspan(said.size())).word<std::uint64_t>();
+  for (const KeyTerm& term : roster.keys(checkup.device)) {
+    const auto agreed = term.ended ? std::nullopt : roster.scheme().agree(asker, term.key);
+    if (agreed && mac_of(said, nonce, *agreed, roster.scheme()) == claimed) return checkup;
+  }
+  return std::nullopt;
 }
 
 }  // namespace meshtime

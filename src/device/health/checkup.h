@@ -1,4 +1,4 @@
-// A gateway's question to far devices, and their signed answers. See docs/formats-gateways.md.
+// A gateway's question to far devices, and their answers. See docs/formats-questions.md.
 #pragma once
 
 #include "common/base/neighbour_report.h"
@@ -18,12 +18,13 @@ struct Stop {
 /// What the gateway at the root of `tree` should ask, and by which ways.
 struct Errand {
   static constexpr std::size_t kMaxStops = 2048;
-  static constexpr std::size_t kMaxAsked = 256;
+  static constexpr std::size_t kMaxAsked = 512;
 
-  std::uint64_t nonce = 0;  ///< Every answer signs it, and so is no older.
+  std::uint64_t nonce = 0;  ///< Every answer's MAC covers it, and so is no older.
   bool in_detail = false;
   std::vector<Stop> tree;
   std::vector<DeviceId> vehicles;  ///< These are asked too, by every stop that has them in reach.
+  PublicKey asker{};               ///< The client's own, so that no gateway can answer for a device.
 };
 
 /// What has come of a client's errands since it last looked.
@@ -52,12 +53,14 @@ struct Checkup {
 };
 
 /// What an answer usually takes. None takes more than twice that.
-constexpr std::size_t usual_answer_bytes(bool in_detail) { return in_detail ? 1024 : 128; }
+constexpr std::size_t usual_answer_bytes(bool in_detail) { return in_detail ? 1024 : 64; }
 
-/// An answer is these bytes, and then its device's signature on `checkup_signed_bytes`.
 Bytes encode_checkup(const Checkup& checkup);
-Bytes checkup_signed_bytes(std::uint64_t nonce, ByteView checkup);
-/// Takes an untrusted answer. Absent unless a device in good standing made it for this nonce.
-std::optional<Checkup> open_checkup(ByteView answer, std::uint64_t nonce, const Roster& roster);
+/// An answer: those bytes, and a MAC under the key that its device and the asker have `agreed`.
+Bytes seal_checkup(const Checkup& checkup, std::uint64_t nonce, const SharedKey& agreed,
+                   const Scheme& scheme);
+/// Takes an untrusted answer. Absent unless a device in good standing made it for this asker and nonce.
+std::optional<Checkup> open_checkup(ByteView answer, std::uint64_t nonce, const KeyPair& asker,
+                                    const Roster& roster);
 
 }  // namespace meshtime

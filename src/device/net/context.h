@@ -49,6 +49,9 @@ class Context {
   [[nodiscard]] bool is_gateway(DeviceId device) const;
   [[nodiscard]] bool is_vehicle(DeviceId device) const;
   [[nodiscard]] Signature sign(ByteView message) const { return scheme().sign(identity_.key, message); }
+  [[nodiscard]] std::optional<SharedKey> agree(const PublicKey& theirs) const {
+    return scheme().agree(identity_.key, theirs);
+  }
   [[nodiscard]] std::vector<PublicKey> live_keys(DeviceId device) const;
   /// The neighbours in reach, which stay the same for the whole of a call.
   [[nodiscard]] const std::vector<RadioPeer>& peers() const;

@@ -32,6 +32,12 @@ void Lifeline::send_answer(std::optional<DeviceId> to, const Route& route) {
   (void)context_.air.send({MessageKind::uplink, Priority::alarms, to, std::move(body)});
 }
 
+void Lifeline::call() {
+  // It could gain on the last call, and be taken for that one.
+  if (context_.now < next_call_ || context_.now >= next_call_ + kCallsApart / 4)
+    on_call(context_.self(), Wish::relay);
+}
+
 void Lifeline::on_call(DeviceId from, Wish wish) {
   const bool is_own = from == context_.self();
   if ((!is_own && context_.peer(from) == nullptr) || routes_.ranked().empty()) return;

@@ -14,7 +14,7 @@ namespace meshtime::net {
 /// none that is in use, and alarms take it as well as their usual ways.
 class Lifeline {
  public:
-  static constexpr Nanos kCallsApart = 10 * kSecond;
+  static constexpr Nanos kCallsApart = 8 * kSecond;
   /// By then adverts have shown the way, if there is one.
   static constexpr Nanos kNeededFor = 3 * kHealthPeriod;
   /// What a call wants of its receiver.
@@ -28,10 +28,10 @@ class Lifeline {
         is_archiving_(std::move(is_archiving)) {}
 
   /// An alarm of this device's has had no answer.
-  void call() { on_call(context_.self(), Wish::relay); }
+  void call();
   void on_call(DeviceId from, Wish wish);
   /// A call has lately been heard, and no answer to it.
-  [[nodiscard]] bool is_waiting() const { return !answered_ && context_.now < next_call_ + kCallsApart; }
+  [[nodiscard]] bool is_waiting() const { return !answered_ && context_.now < next_call_ + 2 * kCallsApart; }
   /// Takes the first answer to a call.
   void on_answer(DeviceId from, const Route& route);
   void run();

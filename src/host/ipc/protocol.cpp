@@ -127,7 +127,7 @@ struct Fields<Stop> {
 };
 template <>
 struct Fields<Errand> {
-  static void list(auto& io, auto& v) { io(v.nonce, v.in_detail, v.tree, v.vehicles); }
+  static void list(auto& io, auto& v) { io(v.nonce, v.in_detail, v.tree, v.vehicles, v.asker); }
 };
 template <>
 struct Fields<AskAfar> {

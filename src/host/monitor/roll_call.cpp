@@ -55,6 +55,9 @@ RollCall::RollCall(const MineReport& report, const Roster& roster, DeviceId aske
       nonces_(std::move(nonces)),
       wanted_since_(now),
       give_up_at_(now + kPatience) {
+  Writer seed;
+  while (seed.view().size() < key_.seed.size()) seed.word(nonces_());
+  key_ = roster.scheme().key_from_seed(Reader(seed.view()).array<sizeof(key_.seed)>());
   for (const DeviceId device : devices) {
     roll_.try_emplace(device);
     wanted_.try_emplace(device);
@@ -113,6 +116,7 @@ std::vector<Errand> RollCall::run(Nanos now) {
   }
   for (Errand& errand : plan.errands) {
     errand.nonce = nonces_();
+    errand.asker = key_.public_key;
     errand.in_detail = in_detail_;
     Sent& sent = sent_[errand.nonce] = {now, errand.vehicles};
     for (const Stop& stop : errand.tree) {
@@ -138,7 +142,7 @@ void RollCall::take(const Gathered& gathered, Nanos now) {
       rationed_ = true;
     }
     for (Reader in(bytes); !in.rest().empty();) {
-      std::optional<Checkup> answer = open_checkup(in.sized(), nonce, roster_);
+      std::optional<Checkup> answer = open_checkup(in.sized(), nonce, key_, roster_);
       if (!answer || !roll_.contains(answer->device) || answer->details.has_value() != in_detail_) continue;
       Response& response = roll_.at(answer->device);
       if (response.answer && response.asked_at >= asked_at) continue;

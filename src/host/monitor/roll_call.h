@@ -24,7 +24,7 @@ std::string_view describe(Response::Lack lack);
 /// Puts each answer in place of its device's last report.
 void take_answers(MineReport& report, const Roll& roll, Nanos now);
 
-/// It checks every signature itself, so it takes no gateway's word. `now` is on any clock that never stops.
+/// It checks every answer itself, so it takes no gateway's word. `now` is on any clock that never stops.
 class RollCall {
  public:
   static constexpr int kTries = 8;
@@ -56,6 +56,7 @@ class RollCall {
   Ways ways_;
   bool in_detail_;
   std::function<std::uint64_t()> nonces_;
+  KeyPair key_;  ///< Of this call alone.
   Roll roll_;
   std::map<DeviceId, int> wanted_;  ///< With the tries that each has missed.
   Nanos wanted_since_;              ///< An earlier question does not count for those.

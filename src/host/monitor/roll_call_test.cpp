@@ -32,10 +32,8 @@ class RollCallTest : public testing::Test {
       std::erase_if(way, [&](const auto& each) { return each.second < place; });
       const bool hears = !dead.contains(device) && (way.empty() || way.back().first + 3 - device <= 6);
       if (hears && asked) {
-        const Bytes said = encode_checkup({device});
-        out.varint(said.size() + sizeof(Signature));
-        out.raw(said);
-        out.raw(ed25519().sign(keys[device], checkup_signed_bytes(errand.nonce, said)));
+        const SharedKey agreed = ed25519().agree(keys[device], errand.asker).value_or(SharedKey{});
+        out.sized(seal_checkup({device}, errand.nonce, agreed, ed25519()));
       }
       way.emplace_back(device, place + below);
       if (!hears || liars.contains(device)) place += below;

@@ -102,15 +102,17 @@ struct Plea {
   std::size_t forgetful = 0;
   bool is_kept = false;
   bool is_afar = false;
-  bool is_recent = false;
+  bool is_late = false;
   bool ever_heard = false;
 
-  void add(const Overdue& each, Nanos listening_for) {
+  void add(const Overdue& each, Nanos listening_for, bool others_are_late) {
     mindful += each.mindful.size();
     forgetful += each.forgetful.size();
     is_kept = is_kept || each.kept_by > 0;
     is_afar = is_afar || (each.is_afar && each.forgetful.empty());
-    is_recent = is_recent || each.age.value_or(listening_for) < kLongestLate;
+    // While some reports are known to be lost on their way, silence alone shows nothing.
+    is_late = is_late ||
+              ((!each.mindful.empty() || others_are_late) && each.age.value_or(listening_for) < kLongestLate);
     ever_heard = ever_heard || each.age;
   }
 
@@ -138,15 +140,13 @@ std::vector<Silence> explain_silence(const MineReport& report, const Roster& ros
     for (std::size_t i = 0; i < stretch.devices.size(); ++i) {
       const Overdue& each = overdue[stretch.devices[i]];
       stretch.witnesses.insert(each.lost_by.begin(), each.lost_by.end());
-      plea.add(each, report.listening_for);
+      plea.add(each, report.listening_for, !in_touch.empty());
       for (const DeviceId next : each.beside) {
         if (!std::exchange(overdue[next].placed, true)) stretch.devices.push_back(next);
       }
     }
-    // While some reports are known to be lost on their way, silence alone shows nothing.
-    const bool late = (plea.mindful > 0 || !in_touch.empty()) && plea.is_recent;
     const bool excused = !plea.is_forgotten();
-    const Cause cause = cause_of(starting && !plea.ever_heard, blind && excused, late && excused);
+    const Cause cause = cause_of(starting && !plea.ever_heard, blind && excused, plea.is_late && excused);
     if (!stretch.witnesses.empty() || (cause == Cause::gone && plea.ever_heard)) {
       silences.push_back(std::move(stretch));
     } else {

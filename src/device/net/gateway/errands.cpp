@@ -16,6 +16,7 @@ void Errands::begin(std::uint64_t client, const Errand& errand) {
   out.byte(errand.in_detail ? 1 : 0);
   write_tree(out, errand.tree);
   write_devices(out, errand.vehicles);
+  out.raw(errand.asker);
   const DeviceId root = errand.tree[0].device;
   root == context_.self() ? run(root, Reader(out.view())) : peers_.send(root, Topic::errand, out.view());
 }
@@ -31,6 +32,7 @@ void Errands::run(DeviceId asker, Reader in) {
   question.in_detail = in.byte() % 2 != 0;
   const std::vector<Stop> tree = read_tree(in);
   question.vehicles = read_devices(in, Errand::kMaxAsked);
+  question.asker = in.array<sizeof(PublicKey)>();
   question.stops = tree.size();
   question.asked =
       question.vehicles.size() + static_cast<std::size_t>(std::ranges::count(tree, true, &Stop::asked));
@@ -71,7 +73,7 @@ void Errands::shed_excess() {
 }
 
 Gathered Errands::gather(std::uint64_t client) {
-  Gathered gathered{.hop_time = context_.air.hop_time(2 * usual_answer_bytes(false))};
+  Gathered gathered{.hop_time = context_.air.hop_time(4 * usual_answer_bytes(false))};
   const auto known = std::ranges::find(clients_, client, &Client::number);
   if (known != clients_.end()) {
     gathered.answers = std::move(known->answers);

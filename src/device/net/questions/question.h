@@ -21,6 +21,7 @@ struct Question {
   std::size_t stops = 0;
   std::size_t asked = 0;
   std::vector<DeviceId> vehicles;  ///< See `Errand`. They count as asked.
+  PublicKey asker{};
   Signature signature{};
 
   /// How long a ration takes to pay for it.
@@ -36,7 +37,9 @@ void write_tree(Writer& out, std::span<const Stop> tree);
 /// Fails unless it is one whole tree.
 std::vector<Stop> read_tree(Reader& in);
 
-/// The answers follow, each `sized`.
-Writer begin_answers(const Question& question);
+/// `answers` are each `sized`. The message leaves out of each the bytes that it shares with the one before.
+Bytes encode_answers(const Question& question, ByteView answers);
+/// Undoes that, from after the question's number to the end of untrusted bytes.
+Bytes read_answers(Reader& in);
 
 }  // namespace meshtime::net

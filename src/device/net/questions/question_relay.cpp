@@ -93,14 +93,10 @@ bool QuestionRelay::begin(Open open, std::span<const Stop> tree, Nanos credit) {
   for (const DeviceId vehicle : question.vehicles) {
     if (!context_.is_vehicle(context_.self())) add_branch(open, std::array{Stop{vehicle, true}});
   }
-  if (tree[0].asked) {
-    const Bytes said = encode_checkup(own_(question.in_detail));
-    Writer out;
-    out.varint(said.size() + sizeof(Signature));
-    out.raw(said);
-    out.raw(context_.sign(checkup_signed_bytes(question.nonce, said)));
-    open.answers = out.take();
-  }
+  // The question goes on first, or each hop would wait for a key agreement.
+  if (tree[0].asked)
+    open.answer_at = context_.now +
+                     (open.branches.empty() ? 0 : 2 * context_.air.hop_time(open.branches[0].unsent.size()));
   if (account.open.size() == kMaxOpenOfOne) account.close_oldest();
   account.open.push_back(std::move(open));
   return true;
@@ -116,7 +112,8 @@ void QuestionRelay::on_answers(DeviceId from, ByteView body) {
   for (Open& open : account->second.open) {
     const auto branch = std::ranges::find(open.branches, from, &Branch::device);
     if (static_cast<std::uint16_t>(open.question.number) != number || branch == open.branches.end()) continue;
-    const ByteView taken = first_answers(in.rest(), room);
+    const Bytes answers = read_answers(in);
+    const ByteView taken = first_answers(answers, room);
     if (taken.size() > branch->may_bring) return;
     branch->may_bring -= taken.size();
     open.answers.insert(open.answers.end(), taken.begin(), taken.end());
@@ -127,6 +124,16 @@ void QuestionRelay::on_delivery(const Delivery& delivery) {
   for (auto& [gateway, account] : accounts_) {
     for (Open& open : account.open) open.token = open.token == delivery.token ? 0 : open.token;
   }
+}
+
+void QuestionRelay::answer(Open& open) {
+  open.answer_at.clear();
+  const Question& question = open.question;
+  const std::optional<SharedKey> agreed = context_.agree(question.asker);
+  if (!agreed) return;
+  Writer out;
+  out.sized(seal_checkup(own_(question.in_detail), question.nonce, *agreed, context_.scheme()));
+  open.answers.insert(open.answers.end(), out.view().begin(), out.view().end());
 }
 
 bool QuestionRelay::send(Open& open) {
@@ -147,10 +154,9 @@ bool QuestionRelay::send(Open& open) {
     }
   }
   if (open.answers.empty() || open.token != 0) return sent_all;
-  const ByteView going = first_answers(open.answers, context_.usual_bytes() / 2);
-  Writer out = begin_answers(open.question);
-  out.raw(going);
-  if (!context_.air.send({MessageKind::record, kPriority, open.from, out.take(), last_token_ + 1}))
+  const ByteView going = first_answers(open.answers, context_.usual_bytes());
+  if (!context_.air.send(
+          {MessageKind::record, kPriority, open.from, encode_answers(open.question, going), last_token_ + 1}))
     return false;
   open.token = ++last_token_;
   open.answers = Bytes(open.answers.begin() + std::ssize(going), open.answers.end());
@@ -164,7 +170,9 @@ void QuestionRelay::run() {
   for (auto& [gateway, account] : accounts_) {
     while (!account.open.empty() && account.open.front().until <= context_.now) account.close_oldest();
     for (Open& open : account.open) {
-      if (!send(open)) retry_at_ = context_.now + context_.air.beacon_period() / 16;
+      if (open.answer_at.due(context_.now)) answer(open);
+      retry_at_.no_later_than(open.answer_at);
+      if (!send(open)) retry_at_.no_later_than(context_.now + context_.air.beacon_period() / 16);
     }
   }
 }

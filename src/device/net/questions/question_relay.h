@@ -47,6 +47,7 @@ class QuestionRelay {
     Taker take;  ///< Only at the root.
     Uptime until;
     std::vector<Branch> branches;
+    Deadline answer_at;  ///< This device's own.
     Bytes answers;
     std::uint64_t token = 0;  ///< Of the answers that the radio has. The next gather meanwhile.
   };
@@ -62,6 +63,7 @@ class QuestionRelay {
   /// False if its first device is out of reach, or has one already.
   bool add_branch(Open& open, std::span<const Stop> branch) const;
   bool begin(Open open, std::span<const Stop> tree, Nanos credit);
+  void answer(Open& open);
   /// False if the radio has no room for some of it.
   bool send(Open& open);
 

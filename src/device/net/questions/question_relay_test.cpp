@@ -40,7 +40,8 @@ class QuestionRelayTest : public testing::Test {
 
   std::vector<DeviceId> ask(std::uint64_t number, const std::vector<Stop>& tree = {{2, true}},
                             DeviceId signer = 0) {
-    Question question{.number = number, .nonce = number, .stops = 4, .asked = 2};
+    Question question{
+        .number = number, .nonce = number, .stops = 4, .asked = 2, .asker = test_key(9).public_key};
     question.signature = ed25519().sign(test_key(signer), signed_bytes(question));
     Writer out;
     write_question(out, question);
@@ -84,12 +85,13 @@ TEST_F(QuestionRelayTest, ABranchGoesPastADeviceThatIsOutOfReachButCannotGrow) {
 
 TEST_F(QuestionRelayTest, ABranchBringsBackOnlyWhatItsDevicesCouldHaveSaid) {
   ask(kFirst, {{2, false, 2}, {3, true}, {5, true}});
-  Writer out = begin_answers({.number = kFirst});
-  out.sized(Bytes(100));
+  Writer out;
+  out.sized(Bytes(50));
+  const Bytes message = encode_answers({.number = kFirst}, out.view());
   const auto carried = [&](DeviceId from) {
     std::size_t messages = 0;
     for (int time = 0; time < 50; ++time) {
-      relay.on_answers(from, out.view().subspan(1));
+      relay.on_answers(from, ByteView(message).subspan(1));
       messages += sent().size();
     }
     return messages;
@@ -97,6 +99,22 @@ TEST_F(QuestionRelayTest, ABranchBringsBackOnlyWhatItsDevicesCouldHaveSaid) {
   EXPECT_EQ(carried(1), 0);
   EXPECT_EQ(carried(3), 2);
   EXPECT_EQ(carried(5), 2);
+}
+
+TEST(Question, AnswersComeBackWholeFromTheirShortForm) {
+  Random random(1);
+  for (int run = 0; run < 200; ++run) {
+    Writer all;
+    for (int count = 0; count < 30; ++count) {
+      Bytes answer(static_cast<std::size_t>(40 + random.below(run % 2 == 0 ? 1 : 30)));
+      for (std::uint8_t& byte : std::span(answer).last(12)) byte = static_cast<std::uint8_t>(random.next());
+      all.sized(answer);
+    }
+    const Bytes message = encode_answers({}, all.view());
+    Reader in(ByteView(message).subspan(encode_answers({}, {}).size()));
+    EXPECT_THAT(read_answers(in), testing::ElementsAreArray(all.view().data(), all.view().size()));
+    EXPECT_TRUE(run % 2 != 0 || 2 * message.size() < all.view().size());
+  }
 }
 
 TEST(Question, NoPacketBeginsLikeOneOrItsAnswers) {
@@ -108,22 +126,30 @@ TEST(Question, NoPacketBeginsLikeOneOrItsAnswers) {
   }
 }
 
-TEST_F(QuestionRelayTest, AnAnswerOpensOnlyWholeAndForItsOwnNonce) {
+TEST_F(QuestionRelayTest, AnAnswerOpensOnlyWholeAndForItsOwnAskerAndNonce) {
   const NeighbourReport neighbour{3, 0, Verdict::agrees, kSecond, 0.5, 1, 2300, -700, -1.25};
-  Bytes answer = encode_checkup({2,
-                                 {.via = 1, .battery = {Battery::Supply::low, 7, 960}},
-                                 Checkup::Details{9 * kSecond, BoundTerms{.cover = 400}, {neighbour, {}}}});
-  const Bytes said = answer;
-  const Signature signature = context.sign(checkup_signed_bytes(77, said));
-  answer.insert(answer.end(), signature.begin(), signature.end());
-  const Checkup opened = open_checkup(answer, 77, context.roster()).value_or(Checkup{});
-  EXPECT_EQ(encode_checkup(opened), said);
+  const Checkup checkup({2,
+                         {.via = 1, .battery = {Battery::Supply::low, 7, 960}},
+                         Checkup::Details{9 * kSecond, BoundTerms{.cover = 400}, {neighbour, {}}}});
+  const KeyPair asker = test_key(9);
+  const auto sealed_by = [&](DeviceId device) {
+    return seal_checkup(checkup, 77,
+                        ed25519().agree(test_key(device), asker.public_key).value_or(SharedKey{}), ed25519());
+  };
+  Bytes answer = sealed_by(2);
+  const Checkup opened = open_checkup(answer, 77, asker, context.roster()).value_or(Checkup{});
+  EXPECT_EQ(encode_checkup(opened), encode_checkup(checkup));
+  EXPECT_FALSE(open_checkup(sealed_by(0), 77, asker, context.roster())) << "the gateway's forgery";
+  EXPECT_FALSE(open_checkup(answer, 77, test_key(8), context.roster()));
+  const RosterPtr without =
+      RosterAuthority(test_key(~0U), {}).revoke(context.roster(), std::vector<DeviceId>{2});
+  EXPECT_FALSE(open_checkup(answer, 77, asker, *without));
   EXPECT_EQ(opened.health.battery, (Battery{Battery::Supply::low, 7, 960}));
   EXPECT_EQ(opened.details.value_or(Checkup::Details{}).neighbours.at(0).drift_ppm, -1.25);
-  EXPECT_FALSE(open_checkup(answer, 78, context.roster()));
+  EXPECT_FALSE(open_checkup(answer, 78, asker, context.roster()));
   for (std::uint8_t& byte : answer) {
     byte ^= 1U;
-    EXPECT_FALSE(open_checkup(answer, 77, context.roster()));
+    EXPECT_FALSE(open_checkup(answer, 77, asker, context.roster()));
     byte ^= 1U;
   }
 }
