@@ -110,6 +110,23 @@ TEST(Questions, ASoundZoneOfSleepersAndVehiclesAnswersPromptlyThroughAnotherGate
   EXPECT_LT(took[took.size() * 9 / 10], 10 * kSecond);
 }
 
+/// Those that have no fresh answer when one gateway has called them all, in tunnels that branch off a main
+/// one.
+std::vector<DeviceNumber> lacking_behind_one_gateway(DeviceNumber tunnels, DeviceNumber in_each) {
+  std::string layout = fmt::format("tunnel,from,to,length_m\nmain,portal,,{}\n", 30 * in_each);
+  for (DeviceNumber side = 1; side < tunnels; ++side)
+    layout += fmt::format("side-{},main@{},,{}\n", side, 30 * (in_each * side / tunnels), 30 * in_each);
+  const Scenario scenario =
+      parse_scenario(fmt::format("{}duration_s = 220\ngateways.where = [\"portal\"]", kSleepers), layout);
+  std::vector<Call> calls{{170 * kSecond, stretch(0, tunnels * in_each)}};
+  Caller(scenario, calls).run();
+  return calls[0].lacking;
+}
+
+TEST(Questions, OneGatewayClearsThreeHundredSleepers) {
+  EXPECT_THAT(lacking_behind_one_gateway(5, 60), testing::IsEmpty());
+}
+
 TEST(Questions, NoLiarAnswersForTheDeadOrSilencesTheLiving) {
   for (int variant = 1; variant <= 3; ++variant) {
     const Scenario scenario = parse_scenario(fmt::format(R"(

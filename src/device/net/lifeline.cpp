@@ -33,9 +33,8 @@ void Lifeline::send_answer(std::optional<DeviceId> to, const Route& route) {
 }
 
 void Lifeline::call() {
-  // It could gain on the last call, and be taken for that one.
-  if (context_.now < next_call_ || context_.now >= next_call_ + kCallsApart / 4)
-    on_call(context_.self(), Wish::relay);
+  // A new call could gain on the last, and be taken for that one.
+  call_at_ = context_.now < next_call_ ? context_.now : std::max(context_.now, next_call_ + kCallsApart / 8);
 }
 
 void Lifeline::on_call(DeviceId from, Wish wish) {
@@ -113,6 +112,10 @@ void Lifeline::on_answer(DeviceId from, const Route& route) {
 }
 
 void Lifeline::run() {
+  if (call_at_.due(context_.now)) {
+    call_at_.clear();
+    on_call(context_.self(), Wish::relay);
+  }
   if (!spread_at_.due(context_.now)) return;
   spread_at_.clear();
   for (const DeviceId next : choose_relays()) send_call(links_.emplace_back(next), Wish::relay);

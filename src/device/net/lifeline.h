@@ -35,7 +35,7 @@ class Lifeline {
   /// Takes the first answer to a call.
   void on_answer(DeviceId from, const Route& route);
   void run();
-  [[nodiscard]] Deadline next_timer() const { return spread_at_; }
+  [[nodiscard]] Deadline next_timer() const { return std::min(call_at_, spread_at_); }
 
   /// The way that the last call found. Null if there is none.
   [[nodiscard]] const Route* found() const;
@@ -54,6 +54,7 @@ class Lifeline {
   Routes& routes_;
   const Surroundings& surroundings_;
   std::function<bool()> is_archiving_;
+  Deadline call_at_;  ///< Of its own.
   Uptime next_call_ = context_.now - kNeededFor;
   // Of the present call:
   std::optional<DeviceId> caller_;  ///< The first that wished it relayed.

@@ -99,14 +99,20 @@ std::optional<DeviceId> Archives::first_relay() const {
 
 const net::Route* Archives::lifeline() const {
   const net::Route* route = lifeline_.found();
-  return route != nullptr && route->advert.archiving && !net::contains(usable(), route) ? route : nullptr;
+  return route != nullptr && route->advert.archiving && route != first() ? route : nullptr;
 }
 
-Nanos Archives::send_alarm(Replicator::Job job, unsigned turn, bool by_lifeline, Done done) {
-  const std::vector<const net::Route*> routes = by_lifeline ? std::vector{lifeline()} : usable();
-  const net::Route& route = *routes.at(turn % routes.size());
+const net::Route* Archives::first_after(std::optional<DeviceId> tried) const {
+  const std::vector<const net::Route*> routes = usable();
+  return routes.empty()                                                      ? nullptr
+         : routes[0]->advert.gateway == tried && routes.back() != lifeline() ? routes.back()
+                                                                             : routes[0];
+}
+
+Nanos Archives::send_alarm(Replicator::Job job, const net::Route& route, unsigned turn, Done done) {
+  const std::size_t ways = &route == lifeline() ? 1 : usable().size();
   const Nanos wait = kAlarmAnsweredIn + route.advert.hops * replicator_.calm_hop();
-  job.heading.lane.number = static_cast<std::uint8_t>(turn / routes.size() % net::Lane::kCount);
+  job.heading.lane.number = static_cast<std::uint8_t>(turn / ways % net::Lane::kCount);
   job.patience = kLongQueues + 2 * wait;
   send(std::move(job), route, std::move(done));
   return wait;

@@ -45,12 +45,13 @@ class Archives {
   [[nodiscard]] const net::Route* second_for(const LogState& state, RangeSet& places) const;
   /// Fills in the job's heading and patience. Neither of these calls `done` from within itself.
   void send(Replicator::Job job, const net::Route& route, Done done);
-  /// The same for alarms, whose turns go to each gateway in reach, and by other relays. Returns how long its
-  /// answer is worth waiting for. There must be a `first` way, or the `lifeline` if it goes by that.
-  Nanos send_alarm(Replicator::Job job, unsigned turn, bool by_lifeline, Done done);
+  /// The same for alarms, whose turns go by other relays. Returns how long its answer is worth waiting for.
+  Nanos send_alarm(Replicator::Job job, const net::Route& route, unsigned turn, Done done);
+  /// The `first` way, or another if that leads to the gateway that was just `tried`. Never the `lifeline`.
+  [[nodiscard]] const net::Route* first_after(std::optional<DeviceId> tried) const;
   /// Seeks a gateway beyond those in reach.
   void call() { lifeline_.call(); }
-  /// The way that a call has found, unless it is one of the usual ways.
+  /// The way that a call has found, unless it is the `first`.
   [[nodiscard]] const net::Route* lifeline() const;
   /// Asks every archive within reach, by cable or by radio, what it has of a log now. They read `span` again
   /// first. False if there is no gateway to ask.

@@ -134,8 +134,11 @@ void Mover::run() {
 
 void Mover::Alarms::review(const RangeSet& undelivered, Uptime now) {
   sent = sent & undelivered;
-  if (undelivered.empty()) turn = 0;
-  if (again_at.due(now) && !std::exchange(sent, {}).empty()) ++turn;
+  if (undelivered.empty()) *this = {};
+  if (again_at.due(now) && !std::exchange(sent, {}).empty()) {
+    ++turn;
+    failed = sent_to;
+  }
   if (sent.empty()) again_at.clear();
 }
 
@@ -274,13 +277,14 @@ void Mover::pay_alarm(const CopyRule& rule, const Debt& whole) {
   }
   const bool by_lifeline =
       archives_.lifeline() != nullptr && !(whole.places - gates.by_lifeline.sent).empty();
-  const bool has_a_way = by_lifeline || archives_.first() != nullptr;
-  const std::size_t bytes = has_a_way ? allowed(Uptime{}, Way::inward, rule.priority) : 0;
-  if (bytes == 0) return;
   Alarms& alarms = by_lifeline ? gates.by_lifeline : gates.alarms;
+  const net::Route* route = by_lifeline ? archives_.lifeline() : archives_.first_after(alarms.failed);
+  const std::size_t bytes = route == nullptr ? 0 : allowed(Uptime{}, Way::inward, rule.priority);
+  if (bytes == 0) return;
+  alarms.sent_to = route->advert.gateway;
   const Debt debt{whole.log, whole.places - alarms.sent};
   const Nanos wait = archives_.send_alarm(
-      job_for(rule, debt, bytes), alarms.turn, by_lifeline,
+      job_for(rule, debt, bytes), *route, alarms.turn,
       [this, log = debt.log](const Archives::Result& result) { on_upload(log, result); });
   alarms.sent = alarms.sent | debt.places;
   alarms.again_at.no_later_than(context_.now +

@@ -61,6 +61,8 @@ class Mover {
     RangeSet sent;
     Deadline again_at;
     unsigned turn = 0;
+    std::optional<DeviceId> sent_to;
+    std::optional<DeviceId> failed;  ///< The gateway of the last turn.
 
     void review(const RangeSet& undelivered, Uptime now);
   };
