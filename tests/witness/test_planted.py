@@ -351,8 +351,8 @@ class Planted(unittest.TestCase):
 
     def test_only_a_gateway_with_no_cable_may_call_the_dead_unknown(self) -> None:
         dead, at = (fault("power", 1, until=200 * SECOND),), 156 * SECOND
-        for uncabled, unknown, expected in ((2, [11], ""), (2, [], "dead_shown_well"), (0, [11], "dead_shown_well")):
-            self.gives(expected, *NEIGHBOURS, Surveyed(2, at, at, [], unknown), faults=dead,
+        for uncabled, unknown, expected in ((2, 11, ""), (2, 12, "dead_shown_well"), (0, 11, "dead_shown_well")):
+            self.gives(expected, *NEIGHBOURS, Surveyed(2, at, at, [], [unknown]), faults=dead,
                        uncabled=[fault("uncabled", uncabled, until=200 * SECOND)])
 
     def test_a_record_reads_back_without_its_torn_line(self) -> None:

@@ -205,7 +205,7 @@ void AlarmBoard::answer_list(DeviceId to, Reader in, HostTime now) {
   std::ranges::sort(lacking, {}, &Posted::arrived);
   // One that the other cannot check, as its roster is behind, must not keep the rest from it.
   if (!lacking.empty() && random_.below(4) == 0)
-    std::ranges::rotate(lacking, lacking.begin() + random_.below(std::ssize(lacking)));
+    std::rotate(lacking.begin(), lacking.begin() + random_.below(std::ssize(lacking)), lacking.end());
   for (; replies_.size() < kDatagramsForAList && !lacking.empty(); lacking.pop_back()) {
     for (Bytes& piece : pieces_of(*lacking.back(), now)) replies_.push_back({to, std::move(piece)});
   }

@@ -21,36 +21,45 @@ struct Overdue {
   std::set<DeviceId> forgetful;  ///< and those that have restarted since, or have lost too many to name.
   bool is_afar = false;          ///< It is, or last reported to, a gateway that is out of touch.
   bool placed = false;
+
+  void note(const HeardDevice& neighbour, Nanos listening_for) {
+    if (age.value_or(listening_for) <= neighbour.age + kHealthPeriod) return;
+    const bool would_say =
+        age && neighbour.running_for >= *age && neighbour.health.lost.size() < kMaxLostInHealth;
+    (would_say ? mindful : forgetful).insert(neighbour.device);
+  }
 };
 
-std::map<DeviceId, Overdue> list_overdue(const MineReport& report, const Roster& roster,
-                                         const std::set<DeviceId>& expected,
+std::map<DeviceId, Overdue> list_overdue(const MineReport& report, const std::set<DeviceId>& expected,
                                          const std::set<DeviceId>& out_of_touch) {
   std::map<DeviceId, Overdue> overdue;
+  for (const DeviceId device : expected) overdue[device].is_afar = out_of_touch.contains(device);
+  for (const HeardDevice& heard : report.devices) {
+    if (heard.age <= kSilentAfter) overdue.erase(heard.device);
+    if (!overdue.contains(heard.device)) continue;
+    overdue[heard.device].age = heard.age;
+    overdue[heard.device].is_afar |= out_of_touch.contains(heard.gateway);
+  }
+  return overdue;
+}
+
+void hear_neighbours(std::map<DeviceId, Overdue>& overdue, const MineReport& report, const Roster& roster,
+                     const std::set<DeviceId>& expected) {
   std::map<DeviceId, const HeardDevice*> fresh;
   for (const HeardDevice& heard : report.devices) {
-    if (!expected.contains(heard.device)) continue;
-    if (heard.age <= kSilentAfter) fresh[heard.device] = &heard;
-    if (heard.age > kSilentAfter)
-      overdue[heard.device] = {.age = heard.age, .is_afar = out_of_touch.contains(heard.gateway)};
-  }
-  for (const DeviceId device : expected) {
-    if (!fresh.contains(device)) overdue[device].is_afar |= out_of_touch.contains(device);
+    if (expected.contains(heard.device) && heard.age <= kSilentAfter) fresh[heard.device] = &heard;
   }
   const auto link = [&](DeviceId device, DeviceId neighbour) {
     const auto found = overdue.find(device);
     if (found == overdue.end()) return;
     Overdue& each = found->second;
     if (overdue.contains(neighbour)) each.beside.push_back(neighbour);
-    const HeardDevice* other = fresh.contains(neighbour) ? fresh[neighbour] : nullptr;
-    if (other == nullptr || each.age.value_or(report.listening_for) <= other->age + kHealthPeriod) return;
-    const bool would_say =
-        each.age && other->running_for >= *each.age && other->health.lost.size() < kMaxLostInHealth;
-    (would_say ? each.mindful : each.forgetful).insert(neighbour);
+    if (fresh.contains(neighbour)) each.note(*fresh[neighbour], report.listening_for);
   };
   // Only the survey places one that this gateway has never heard.
   for (const auto& [device, each] : overdue) {
-    for (const DeviceId neighbour : each.age ? std::vector<DeviceId>() : roster.links(device)) {
+    if (each.age) continue;
+    for (const DeviceId neighbour : roster.links(device)) {
       link(device, neighbour);
       link(neighbour, device);
     }
@@ -69,7 +78,6 @@ std::map<DeviceId, Overdue> list_overdue(const MineReport& report, const Roster&
         overdue[lost].lost_by.push_back(heard.device);
     }
   }
-  return overdue;
 }
 
 /// Takes out those that are still heard, and those that could report through them. One dead device among them
@@ -126,7 +134,8 @@ struct Plea {
 std::vector<Silence> explain_silence(const MineReport& report, const Roster& roster,
                                      const std::set<DeviceId>& expected,
                                      const std::set<DeviceId>& out_of_touch) {
-  std::map<DeviceId, Overdue> overdue = list_overdue(report, roster, expected, out_of_touch);
+  std::map<DeviceId, Overdue> overdue = list_overdue(report, expected, out_of_touch);
+  hear_neighbours(overdue, report, roster, expected);
   std::vector<Silence> silences;
   std::map<Cause, std::vector<DeviceId>> unexplained;
   const bool starting = report.listening_for <= kSilentAfter;
