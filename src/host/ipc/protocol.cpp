@@ -127,7 +127,7 @@ struct Fields<Stop> {
 };
 template <>
 struct Fields<Errand> {
-  static void list(auto& io, auto& v) { io(v.nonce, v.in_detail, v.tree, v.vehicles); }
+  static void list(auto& io, auto& v) { io(v.nonce, v.in_detail, v.tree, v.vehicles, v.asker); }
 };
 template <>
 struct Fields<AskAfar> {
@@ -163,7 +163,10 @@ struct Fields<Health> {
 };
 template <>
 struct Fields<HeardDevice> {
-  static void list(auto& io, auto& v) { io(v.device, v.gateway, v.age, v.health, v.neighbours, v.delay); }
+  static void list(auto& io, auto& v) {
+    io(v.device, v.gateway, v.age, v.health, v.neighbours, v.delay);
+    io.since(3, v.running_for);
+  }
 };
 template <>
 struct Fields<MineReport> {
