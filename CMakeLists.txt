@@ -8,7 +8,7 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 # Without this, position-independent code may not inline one exported function into another.
 add_compile_options(-fno-semantic-interposition)
-if(NOT CMAKE_BUILD_TYPE)
+if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
 endif()
 
@@ -16,13 +16,21 @@ include(cmake/Dependencies.cmake)
 include(cmake/Embed.cmake)
 include(cmake/Targets.cmake)
 
+# Inside another project, only what that links is built, and its own package is left alone.
+if(NOT PROJECT_IS_TOP_LEVEL AND NOT MESHTIME_TESTS)
+  set_property(DIRECTORY PROPERTY EXCLUDE_FROM_ALL ON)
+endif()
+
 # Every folder with a CMakeLists.txt is one component.
 file(GLOB components CONFIGURE_DEPENDS
      src/*/CMakeLists.txt src/*/*/CMakeLists.txt apps/*/CMakeLists.txt lab/*/CMakeLists.txt
      examples/CMakeLists.txt tests/*/CMakeLists.txt experiments/*/CMakeLists.txt
-     firmware/*/CMakeLists.txt fuzz/CMakeLists.txt model/CMakeLists.txt bench/CMakeLists.txt packaging/CMakeLists.txt)
+     firmware/*/CMakeLists.txt fuzz/CMakeLists.txt model/CMakeLists.txt bench/CMakeLists.txt)
 foreach(component IN LISTS components)
   get_filename_component(folder ${component} DIRECTORY)
   add_subdirectory(${folder})
   meshtime_label_tests(${folder})
 endforeach()
+if(PROJECT_IS_TOP_LEVEL)
+  add_subdirectory(packaging)
+endif()

@@ -1,4 +1,4 @@
-option(MESHTIME_TESTS "Build the tests" ON)
+option(MESHTIME_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
 
 find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)

@@ -1,6 +1,6 @@
 add_library(meshtime_warnings INTERFACE)
 target_compile_options(meshtime_warnings INTERFACE
-  -Wall -Wextra -Wshadow -Wconversion -Wsign-conversion -Wno-missing-field-initializers -Werror)
+  -Wall -Wextra -Wshadow -Wconversion -Wsign-conversion -Wno-missing-field-initializers $<$<BOOL:${PROJECT_IS_TOP_LEVEL}>:-Werror>)
 
 # Product code is compiled with src/ as its only include root, so it cannot name a header of the lab.
 function(meshtime_configure target scope)

@@ -51,6 +51,18 @@ class InstallTest(FolderTest):
         must("cmake", "--build", self.folder / "build")
         self.assertIn("no daemon", run(self.folder / "build/triggers", self.folder).stderr)
 
+    def test_inside_another_project_only_the_library_is_built(self) -> None:
+        (self.folder / "outer").mkdir()
+        project = PROJECT.replace("find_package(meshtime 0.1 REQUIRED)", f'add_subdirectory("{SOURCE}" meshtime)')
+        self.write("outer/CMakeLists.txt", project.format(source=SOURCE / "examples/triggers.cpp"))
+        build = self.folder / "outer/build"
+        must("cmake", "-S", self.folder / "outer", "-B", build, "-G", "Ninja")
+        commands = must("ninja", "-C", build, "-t", "commands")
+        self.assertEqual([word for word in ("libmeshtime.so", "_test", "meshtimed") if word in commands],
+                         ["libmeshtime.so"])
+        self.assertIn("CMAKE_BUILD_TYPE:STRING=\n", (build / "CMakeCache.txt").read_text())
+        self.assertFalse((build / "CPackConfig.cmake").exists())
+
     def test_python_finds_the_library_beside_it(self) -> None:
         done = run("env", "-u", "MESHTIME_LIBRARY", f"PYTHONPATH={self.prefix}/lib/python3/dist-packages",
                    sys.executable, SOURCE / "examples/now.py", self.folder)
