@@ -21,6 +21,7 @@ namespace {
 using namespace stream;
 
 constexpr int kLookEveryMs = 20;
+constexpr Nanos kWaitForArchive = 30 * kSecond;
 /// The archive is judged for no more than one part in this many of the time.
 constexpr Nanos kJudgingShare = 5;
 
@@ -185,7 +186,18 @@ class Follower {
   std::future<Doubts> judging_;
 };
 
+/// A mirror that was started at the same time makes its archive only once a gateway has answered.
+void await_archive(const std::filesystem::path& path) {
+  const HostTime deadline = host_now() + kWaitForArchive;
+  for (bool told = false;
+       !is_regular_file(path) && !inquiry::Archive::exists(path) && host_now() < deadline;) {
+    if (!std::exchange(told, true)) warn(fmt::format("waiting for the archive {} to be made", path.string()));
+    poll(nullptr, 0, kLookEveryMs);
+  }
+}
+
 int run_events(const Arguments& arguments) try {
+  if (arguments.has("--follow")) await_archive(arguments.text("ARCHIVE"));
   Follower follower(arguments);
   return arguments.has("--follow") ? follower.follow() : follower.run_to_the_end();
 } catch (const archive::UnknownCursor& error) {

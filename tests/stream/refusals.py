@@ -2,11 +2,12 @@
 
 import shutil
 import socket
+import subprocess
 from pathlib import Path
 
 import meshtime
 from _surface import COMMAND, follow, labels_in, mirror_once, mirror_words
-from rig import Mine, ask, eventually, require, run, text
+from rig import Mine, archived, ask, eventually, require, run, text, until
 
 
 def refused(code: int, words: str, *command: object) -> None:
@@ -19,7 +20,13 @@ def case(folder: Path) -> None:
     mine.settle()
     archive = folder / "all"
     mine.stamp(1, "first")
+    until(lambda: any("first" in archived(each) for each in mine.archives.values()), "a gateway to have it")
+    with (folder / "early").open("wb") as out:
+        early = subprocess.Popen([COMMAND, "events", archive, "--follow"], stdout=out, stderr=out)
+    until((folder / "early").read_text, "a follower to look for the archive")
     eventually(120, lambda: mirror_once(mine, archive)[0] == 0 and labels_in(archive) == ["first"], "it is not whole")
+    eventually(30, lambda: '"first"' in (folder / "early").read_text(), "a follower does not wait for its archive")
+    early.kill()
     backup = shutil.copytree(archive, folder / "backup")
 
     idlers = [socket.create_connection(("127.0.2.1", 7624), source_address=("127.0.3.1", 0)) for _ in range(100)]
