@@ -1,9 +1,12 @@
 // `meshtime join`, which prepares a new device's folder. Its daemon then does the asking.
+#include "join_command.h"
+
 #include <fmt/core.h>
 #include <poll.h>
 #include <spawn.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <thread>
 
@@ -98,8 +101,7 @@ int run_join(const Arguments& arguments) {
   const fs::path folder = arguments.device();
   const bool to_the_end = arguments.has("--wait");
   const HostTime deadline = host_now() + arguments.seconds("--timeout-s");
-  if (std::error_code error; !exists(folder / kKeyFile, error) && error == std::errc::permission_denied)
-    throw BadInput(fmt::format("this user may not look into {}: use sudo", folder.string()));
+  require_access_to_key(folder);
   if (arguments.has("--authority")) {
     prepare(folder, parse_public_key(arguments.text("--authority")));
   } else if (!pinned_authority(folder) && !exists(folder / kRosterFile)) {
@@ -135,6 +137,13 @@ int run_join(const Arguments& arguments) {
 }
 
 }  // namespace
+
+void require_access_to_key(const fs::path& folder) {
+  if (eaccess((folder / kKeyFile).c_str(), R_OK) != 0 && errno == EACCES)
+    throw BadInput(fmt::format("this user may not read the key in {}: use sudo", folder.string()));
+}
+
+bool is_asking_to_join(const fs::path& folder) { return awaits_roster(folder) && ask_newcomer(folder); }
 
 void add_join_command(Commands& commands) {
   commands.push_back(

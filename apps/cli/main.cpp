@@ -75,6 +75,17 @@ Declared declare(CLI::App& root, Command command) {
   return {std::move(command), app, std::move(options)};
 }
 
+/// Says what the parameter is for, as advice to run a command seldom spells out all that it needs.
+[[noreturn]] void refuse_as_missing(const std::vector<Declared>& commands, const CLI::RequiredError& error) {
+  for (const Declared& declared : commands) {
+    for (const auto& [parameter, option] : declared.options) {
+      if (declared.app->parsed() && option->get_required() && option->empty())
+        throw BadInput(parameter.name + " is required. " + parameter.help + " (see --help)");
+    }
+  }
+  throw BadInput(error.what());
+}
+
 /// With the processor's own instructions, if it has any.
 Digest openssl_sha256(ByteView bytes) {
   SHA256_CTX state;
@@ -106,6 +117,8 @@ int run(int argc, char** argv) {
     root.parse(shielded_words(argc, argv));
   } catch (const CLI::Success& done) {
     return root.exit(done);
+  } catch (const CLI::RequiredError& error) {
+    refuse_as_missing(commands, error);
   } catch (const CLI::ParseError& error) {
     throw BadInput(std::string(error.what()) + " (see --help)");
   }

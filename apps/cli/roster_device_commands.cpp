@@ -6,6 +6,7 @@
 #include "host/os/files.h"
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
+#include "join_command.h"
 #include "output.h"
 #include "roster_commands.h"
 
@@ -17,6 +18,7 @@ namespace fs = std::filesystem;
 int run_keygen(const Arguments& arguments) {
   const fs::path folder = arguments.device();
   const bool next = arguments.has("--next");
+  require_access_to_key(folder);
   if (next) read_key(folder / kKeyFile);
   make_folder(folder);
   const fs::path file = folder / (next ? kNextKeyFile : kKeyFile);
@@ -52,11 +54,13 @@ int run_install(const Arguments& arguments) {
   if (arguments.has("--authority"))
     require_authority(*roster, parse_public_key(arguments.text("--authority")));
   if (const auto pinned = pinned_authority(folder)) require_authority(*roster, *pinned);
+  require_access_to_key(folder);
   const PublicKey key = read_key(folder / kKeyFile).public_key;
   const auto device = roster->holder(key);
   if (!device)
     throw BadInput(fmt::format("this device's key, {}, is not in that roster: enrol it first", to_hex(key)));
   require_no_old_daemon(folder);
+  const bool was_asking = is_asking_to_join(folder);
   update_folder(folder, *roster);
   const std::uint32_t saved = load_roster(folder / kRosterFile)->version();
   const auto daemon = RunningDevice::find(folder, *roster);
@@ -72,7 +76,7 @@ int run_install(const Arguments& arguments) {
   }
   fmt::print("This is {}. It holds roster version {} of the authority {}.\n",
              describe_device(*roster, *device), saved, to_hex(roster->authority()));
-  fmt::print("{}\n", daemon ? "Its daemon has it, and passes it on." : "Its daemon is not running.");
+  print_line(daemon || was_asking ? "Its daemon has it, and passes it on." : "Its daemon is not running.");
   return kYes;
 }
 

@@ -12,6 +12,7 @@ class UsageTest(FolderTest):
             self.assertIn(cause, ask(*words, "--device", self.folder, code=2)["error"])
 
     def test_bad_words(self) -> None:
+        self.refused("--mine is required. The folder with the authority", "roster", "calendar", "battery")
         self.refused("name a command")
         self.refused("frobnicate", "frobnicate")
         self.refused("--loud", "now", "--loud")

@@ -20,6 +20,7 @@ class JoiningTest(FolderTest):
 
     tunnel: Tunnel
     authority: str
+    told_of_install: str
 
     @classmethod
     def setUpClass(cls) -> None:
@@ -32,7 +33,8 @@ class JoiningTest(FolderTest):
             tunnel.sign("enrol", cls.visit(device)["key"], "--name", device.name,
                         "--role", "gateway" if number in (0, 4) else "fixed")
         tunnel.sign("seal")
-        text("roster", "install", tunnel.roster, "--device", tunnel.devices[0])
+        until((tunnel.devices[0] / "joining").exists, "the first daemon to ask")
+        cls.told_of_install = text("roster", "install", tunnel.roster, "--device", tunnel.devices[0])
         ask("join", "--wait", "--device", tunnel.devices[FOUNDERS - 1])
         tunnel.await_time(tunnel.devices[FOUNDERS - 1])
 
@@ -63,6 +65,9 @@ class JoiningTest(FolderTest):
         ask("stamp", self.write(name), "--out", record, "--device", device)
         text("verify", record, "--roster", self.tunnel.roster)
         return record
+
+    def test_0_a_waiting_daemon_is_not_called_stopped(self) -> None:
+        self.assertIn("Its daemon has it", self.told_of_install)
 
     def test_1_one_device_after_a_wrong_authority_and_a_kill(self) -> None:
         device = self.tunnel.devices[FOUNDERS]

@@ -109,6 +109,7 @@ use_mine() {
     echo "the record verified for another event" && exit 1
   fi
   if as crew cat /var/lib/meshtime/key; then echo "a client can read the private key" && exit 1; fi
+  [[ $(as crew meshtime join 2>&1) == *"use sudo" && $(as crew meshtime roster install mine/roster 2>&1) == *"use sudo" ]]
 
   read -ra flags < <(as crew pkg-config --cflags --libs meshtime)
   as crew cc "${unit%/lib/*}/share/doc/meshtime/examples/now.c" "${flags[@]}" -o now

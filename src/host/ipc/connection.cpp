@@ -27,7 +27,7 @@ Descriptor connect_to(const std::filesystem::path& folder) {
       throw BadInput("no device folder " + folder.string());
     if (exists(folder / kJoiningSocketFile, ignored) && !exists(folder / "roster", ignored))
       throw Unreachable("the device in " + folder.string() +
-                        " has not joined its mine yet: see `meshtime join`");
+                        " has not joined its mine yet: see `sudo meshtime join`");
     if (error.code() == std::errc::no_such_file_or_directory ||
         error.code() == std::errc::connection_refused) {
       throw Unreachable("no daemon is running in " + folder.string());
