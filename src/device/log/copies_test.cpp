@@ -230,6 +230,18 @@ TEST(Scrub, DamageIsRepairedBothWaysBeforeTheOtherDisksAreReplaced) {
   for (const StampResult& result : issued) EXPECT_EQ(mesh.disks_with(result), 3) << result.id;
 }
 
+TEST(Scrub, DevicesThatStartedTogetherTakeTurns) {
+  LogMesh mesh(6);
+  DeviceId done = 0;
+  for (int second = 0; second < 140; ++second) {
+    mesh.run(kSecond);
+    const DeviceId before = std::exchange(done, 0);
+    for (DeviceId device = 0; device < 6; ++device) done += mesh.report(device).scrub_passes > 1 ? 1U : 0U;
+    ASSERT_LE(done, before + 1) << "at " << second << " s";
+  }
+  EXPECT_EQ(done, 6U);
+}
+
 TEST(Scrub, WhatNobodyCanSupplyStaysReported) {
   LogMesh mesh(3);
   mesh.stamp_many(0, 3);

@@ -10,6 +10,8 @@ constexpr Nanos kRestPerPass = 100;
 constexpr Nanos kShortestRestOnMains = 120 * kSecond;
 constexpr Nanos kShortestRestOnBattery = 1800 * kSecond;
 constexpr Nanos kLongestRest = kSecond * 7 * 86'400;
+/// A pass on mains is a burst of work, so devices that started together take turns.
+constexpr Nanos kTurns = 64;
 
 }  // namespace
 
@@ -30,7 +32,8 @@ void Scrubber::run() {
     ++at;
   }
   if (at == store_.logs().end()) {
-    const Nanos shortest = context_.on_battery() ? kShortestRestOnBattery : kShortestRestOnMains;
+    const Nanos early = passes_ == 0 ? kShortestRestOnMains * (context_.self() % kTurns) / kTurns : 0;
+    const Nanos shortest = context_.on_battery() ? kShortestRestOnBattery : kShortestRestOnMains - early;
     due_ = context_.now + std::clamp(kRestPerPass * std::exchange(in_this_pass_, 0), shortest, kLongestRest);
     start_over_ = true;
     hurried_ = false;
