@@ -105,15 +105,22 @@ NoteBook::NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier,
   // An excerpt need not hold a landmark, so only its manifest has the findings about one.
   const Cut* cut = archive.cut();
   const bool listed = cut != nullptr && cut->manifest.shares.contains(device);
+  std::optional<std::map<LogId, Volume::Listed>> logs;
+  const auto is_retired = [&](const StampId& id) {
+    if (!logs) logs = archive.volume(device).listed();
+    return (*logs)[id.log].retired.contains(id.seq);
+  };
   std::erase_if(notes_, [&](const OpenNote& note) {
+    bool absent = false;
     bool foreign = false;
     for (const LandmarkEntry& origin : note.origins) {
       if (judge.custody().covers(origin.id, origin.item)) continue;
-      foreign = !archive.excerpt();
+      absent = !archive.excerpt();
+      foreign = foreign || (absent && !is_retired(origin.id));
       if (cut != nullptr) uncovered_.insert(origin.item);
     }
     if (foreign) problems_.emplace_back("a note's landmark is not in the archive");
-    return foreign || (wanted && wanted(note) == NoteUse::none);
+    return absent || (wanted && wanted(note) == NoteUse::none);
   });
   amend(notes_, judge, dossier.counters(), wanted);
   put_estimates_last();

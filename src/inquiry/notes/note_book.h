@@ -34,7 +34,7 @@ class NoteBook {
   /// estimate. One that does not verify is left out.
   NoteBook(const std::vector<Bytes>& notes, const RosterPtr& roster);
   /// The archive's notes on the device, and then `more`. It also leaves out those that are doubted, and those
-  /// whose landmarks the archive lacks.
+  /// whose landmarks the archive lacks, which is no fault while they are retired.
   /// Given `wanted`, it only checks the form of the rest, and leaves them out.
   NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier, const std::vector<Bytes>& more = {},
            const NoteFilter& wanted = {});
