@@ -14,6 +14,7 @@
 #include "host/store/recovery.h"
 #include "host/store/store.h"
 #include "inquiry/archive.h"
+#include "stream/first_tries.h"
 
 namespace meshtime::cli {
 namespace {
@@ -212,7 +213,8 @@ static bool is_the_archives(const fs::path& part) {
   const fs::path name = part.filename();
   // An archive has taken all that can be read of what it has set aside, but for format 1.
   if (name == "damaged") return fs::exists(folder / inquiry::kSegmentsFolder) && !is_device(folder);
-  return name == "logs" || name == inquiry::kSegmentsFolder || name == inquiry::kSealsFolder;
+  return name == "logs" || name == inquiry::kSegmentsFolder || name == inquiry::kSealsFolder ||
+         name == stream::kTriesFile;
 }
 
 /// Returns whether it found a source. In a folder that `holds_disks`, whatever gives none is passed over

@@ -8,7 +8,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kIndexFile = "tries.db";
 constexpr const char* kLockFile = "tries.lock";
 
 std::string text_at(Database& index, const Bytes& key) {
@@ -71,7 +70,7 @@ std::map<StampId, StampId> FirstTries::take(const Batch& batch, Database&& index
 }
 
 std::map<StampId, StampId> FirstTries::take(const Batch& batch, const fs::path& folder) {
-  const fs::path file = folder / kIndexFile;
+  const fs::path file = folder / kTriesFile;
   const auto alone = lock_file(folder / kLockFile);
   try {
     return take(batch, Database(file, Database::Access::device));

@@ -6,6 +6,9 @@
 
 namespace meshtime::stream {
 
+/// In the archive's folder.
+inline constexpr const char* kTriesFile = "tries.db";
+
 /// Its file is only an index, which all consumers share and any can make again. One that cannot write to the
 /// archive makes its own, each time that it starts.
 class FirstTries {
