@@ -71,7 +71,7 @@ TrueTime stated_date(const Arguments& arguments) {
 std::optional<TrueTime> past_time(const Arguments& arguments, const std::string& parameter) {
   if (!arguments.has(parameter)) return std::nullopt;
   const TrueTime time{parse_time(arguments.text(parameter), zone()).earliest};
-  if (time > calendar_now()) throw BadInput(parameter + " is in the future: an update cannot wait");
+  if (time > stated_date(arguments)) throw BadInput(parameter + " is in the future: an update cannot wait");
   return time;
 }
 
