@@ -145,9 +145,7 @@ bool Custody::bears_out(DeviceId device, const std::set<std::string>& roots) con
   Digests sought;
   for (const Seal& seal : seals()) {
     if (!roots.contains(seal.folder.filename())) continue;
-    const auto items = sealed_items(seal, device);
-    if (!items) return false;
-    for (const Summary& item : *items) sought.add(item.digest);
+    if (!sealed_items(seal, device, [&](const Summary& item) { sought.add(item.digest); })) return false;
   }
   sought.sort();
   std::vector<bool> found(sought.size());
@@ -182,7 +180,7 @@ std::set<std::string> Custody::check_device(DeviceId device, const Report& repor
   Volume volume = archive_.volume(device);
   const ListingRoom room(volume);
   Digests held;
-  for (const Summary& item : early_items_of(volume, device)) held.add(item.digest);
+  early_items_of(volume, device, [&](const Summary& item) { held.add(item.digest); });
   // The archive that was sealed may have got two signings of one checkpoint in the other order.
   volume.scan(device_key(Table::checkpoints, device), [&](const Row& row) {
     const auto checkpoint = decode_checkpoint(row.value);
@@ -198,31 +196,31 @@ std::set<std::string> Custody::check_device(DeviceId device, const Report& repor
       continue;
     }
     const std::string name = seal.folder.filename();
-    const auto items = sealed_items(seal, device);
     std::vector<Summary> gone;
-    for (const Summary& item : items ? std::span(*items) : std::span<const Summary>()) {
+    const bool is_whole = sealed_items(seal, device, [&](const Summary& item) {
       if (!held.find(item.digest) && !may_be_retired(item)) gone.push_back(item);
-    }
-    if ((items && gone.empty()) || !broken.insert(name).second || std::exchange(told, true)) continue;
-    if (items) report_unwitnessing(device, seal.log.all_items(device), gone, report);
-    report(left_out({device}, items ? fmt::format("{} items that root {} covers are gone", gone.size(), name)
-                                    : fmt::format("root {}: {}", name, kItemsAreDamaged)));
+    });
+    if ((is_whole && gone.empty()) || !broken.insert(name).second || std::exchange(told, true)) continue;
+    if (is_whole) report_unwitnessing(device, seal.log, gone, report);
+    report(left_out({device}, is_whole
+                                  ? fmt::format("{} items that root {} covers are gone", gone.size(), name)
+                                  : fmt::format("root {}: {}", name, kItemsAreDamaged)));
   }
   return broken;
 }
 
 /// A receipt has the times of its entry, which is all that a seal tells of one that is gone.
-void Custody::report_unwitnessing(DeviceId device, const std::vector<Summary>& sealed,
-                                  const std::vector<Summary>& gone, const Report& report) const {
+void Custody::report_unwitnessing(DeviceId device, const ItemLog& sealed, const std::vector<Summary>& gone,
+                                  const Report& report) const {
   std::set<std::pair<MeshTime, MeshTime>> reaches;
   for (const Summary& item : gone) {
     if (item.stamps && item.reach.earliest <= item.reach.latest)
       reaches.emplace(item.reach.earliest, item.reach.latest);
   }
   std::set<Digest> alike;
-  for (const Summary& item : sealed) {
+  sealed.all_items(device, [&](const Summary& item) {
     if (item.stamps && reaches.contains({item.reach.earliest, item.reach.latest})) alike.insert(item.digest);
-  }
+  });
   Runs runs(report);
   Volume volume = archive_.volume(device);
   const auto take = [&](const Entry& entry) {
@@ -237,7 +235,7 @@ void Custody::report_unwitnessing(DeviceId device, const std::vector<Summary>& s
 void Custody::check_proof(const Cut& cut, DeviceId device, const Report& report) const {
   Volume volume = archive_.volume(device);
   std::set<Digest> held;
-  for (const Summary& item : early_items_of(volume, device)) held.insert(item.digest);
+  early_items_of(volume, device, [&](const Summary& item) { held.insert(item.digest); });
   std::size_t gone = 0;
   if (cut.manifest.shares.contains(device) && cut.manifest.shares.at(device).items) {
     const auto proven = proven_items(cut, volume, device);
@@ -264,11 +262,11 @@ std::vector<LogSpan> Custody::own_disk(Rows& volume, DeviceId device) const {
   std::vector<Row> rows;
   volume.scan(device_key(kOwnDiskTable, device), [&](const Row& row) { rows.push_back(row); });
   for (const std::size_t each : rows.empty() || seals().empty() ? std::vector<std::size_t>() : current_) {
-    const auto items =
-        sealed_items(seals_[each], device) ? std::optional(seals_[each].log.all_items(device)) : std::nullopt;
-    std::erase_if(rows, [&](const Row& row) {
-      return items && std::ranges::count(*items, summary_of(row).digest, &Summary::digest) == 0;
-    });
+    if (!sealed_items(seals_[each], device)) continue;
+    std::set<Digest> uncovered;
+    for (const Row& row : rows) uncovered.insert(summary_of(row).digest);
+    seals_[each].log.all_items(device, [&](const Summary& item) { uncovered.erase(item.digest); });
+    std::erase_if(rows, [&](const Row& row) { return uncovered.contains(summary_of(row).digest); });
   }
   std::vector<LogSpan> spans;
   std::ranges::transform(rows, std::back_inserter(spans), own_disk_span);

@@ -37,8 +37,8 @@ class Custody {
   /// They are read when first wanted, and kept without their accounts.
   const std::vector<Seal>& seals() const;
   [[nodiscard]] bool may_be_retired(const Summary& item) const;
-  void report_unwitnessing(DeviceId device, const std::vector<Summary>& sealed,
-                           const std::vector<Summary>& gone, const Report& report) const;
+  void report_unwitnessing(DeviceId device, const ItemLog& sealed, const std::vector<Summary>& gone,
+                           const Report& report) const;
   void check_proof(const Cut& cut, DeviceId device, const Report& report) const;
 
   const Archive& archive_;

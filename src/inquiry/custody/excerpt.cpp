@@ -89,7 +89,7 @@ class Cutter {
   }
 
   /// Once it has copied.
-  [[nodiscard]] Row proof(const ItemLog& sealed, const std::vector<Summary>& unsealed) const {
+  [[nodiscard]] Row proof(const ItemLog& sealed, const NewItems& unsealed) const {
     return {device_key(kProofTable, device_),
             sealed.prove(device_, unsealed, {selection_, held_, held_reach_})};
   }

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <deque>
 
 #include "device/record/tries.h"
 #include "device/roster/signed_roster.h"
@@ -37,14 +38,14 @@ class Lister {
 
   [[nodiscard]] std::uint64_t undated() const { return undated_; }
 
-  std::vector<Summary> list_all() {
+  void list_all(const ItemVisitor& visit) {
     archive::Places places;
     for (const LogId& log : logs_named(volume_, device_)) places[log] = {0, kMaxSeq + 1};
-    return list(places);
+    list(places, visit);
   }
 
   /// With the earlier tries of their events, whose times they widen.
-  std::vector<Summary> list_new(const archive::Places& news) {
+  void list_new(const archive::Places& news, const ItemVisitor& visit) {
     archive::Places places = news;
     const auto take = [&](const Entry& entry) {
       for (const KeyedStamp& each : keyed_stamps(entry)) {
@@ -54,7 +55,7 @@ class Lister {
     };
     for (const auto& [log, its] : tries_.empty() ? archive::Places() : news)
       volume_.walk(log, its, {.on_entry = take});
-    return places.empty() ? std::vector<Summary>() : list(places);
+    if (!places.empty()) list(places, visit);
   }
 
   /// Each excerpt that reaches into this time must show the finding.
@@ -95,24 +96,25 @@ class Lister {
     return reach;
   }
 
-  void list_entries(const LogId& log, const RangeSet& places, std::vector<Summary>& items) {
+  void list_entries(const LogId& log, const RangeSet& places, const ItemVisitor& visit) {
     std::optional<Seq> place;
     Summary there;
     const auto take_entry = [&](const Entry& entry) {
-      items.push_back(widened(entry));
-      items.back().digest = summary_of(entry).digest;
-      if (std::exchange(place, entry.seq) != entry.seq) there = items.back();
+      Summary item = widened(entry);
+      item.digest = summary_of(entry).digest;
+      if (std::exchange(place, entry.seq) != entry.seq) there = item;
       undated_ += undated_in(entry);
-      listed_[log].emplace_back(entry.seq, undated_in(entry) > 0 ? kAllTime : items.back().reach);
+      listed_[log].emplace_back(entry.seq, undated_in(entry) > 0 ? kAllTime : item.reach);
+      visit(item);
     };
     const auto take_receipt = [&](const Receipt& receipt) {
-      items.push_back(summary_of(receipt, place == receipt.seq ? there : Summary{}));
+      visit(summary_of(receipt, place == receipt.seq ? there : Summary{}));
     };
     volume_.walk(log, places, {.on_entry = take_entry, .on_receipt = take_receipt});
   }
 
   /// A checkpoint goes with the entries that it is the first to cover.
-  void list_checkpoints(const LogId& log, const RangeSet& places, std::vector<Summary>& items) {
+  void list_checkpoints(const LogId& log, const RangeSet& places, const ItemVisitor& visit) {
     if (places.empty()) return;
     KeyRange range = keys_under(log_key(Table::checkpoints, log), 1);
     const Bytes first = checkpoint_keys({log, places.first()})[0];
@@ -123,20 +125,18 @@ class Lister {
       const auto checkpoint = decode_checkpoint(row.value);
       if (checkpoint && checkpoint->size != covered.end) covered = {log, covered.end, checkpoint->size};
       if (covered.first < covered.end && (places & RangeSet(covered.first, covered.end)).empty()) return;
-      Summary& summary = items.emplace_back(summary_of(row));
-      if (!checkpoint) return;
-      summary.reach = reach_of(covered, kNoTime);
-      summary.of_device = true;
+      Summary item = summary_of(row);
+      item.of_device = checkpoint.has_value();
+      if (checkpoint) item.reach = reach_of(covered, kNoTime);
+      visit(item);
     });
   }
 
-  std::vector<Summary> list(const archive::Places& places) {
-    std::vector<Summary> items;
-    for (const auto& [log, its] : places) list_entries(log, its, items);
-    for (const auto& [log, its] : places) list_checkpoints(log, its, items);
+  void list(const archive::Places& places, const ItemVisitor& visit) {
+    for (const auto& [log, its] : places) list_entries(log, its, visit);
+    for (const auto& [log, its] : places) list_checkpoints(log, its, visit);
     for (const Table table : {kDamageTable, kOwnDiskTable})
-      volume_.scan(device_key(table, device_), [&](const Row& row) { items.push_back(summary_of(row)); });
-    return items;
+      volume_.scan(device_key(table, device_), [&](const Row& row) { visit(summary_of(row)); });
   }
 
   DeviceId device_;
@@ -151,19 +151,22 @@ class Lister {
   std::uint64_t undated_ = 0;
 };
 
-/// Leaves those that no seal lists, or lists for too few excerpts.
-void drop_sealed(std::vector<Summary>& items, std::vector<Summary> sealed, bool has_retired) {
+/// Visits those that no seal lists, or lists for too few excerpts.
+void list_unsealed(Lister& lister, const ItemLog& log, DeviceId device, bool has_retired,
+                   const ItemVisitor& visit) {
+  std::deque<Summary> sealed;  // A vector would need half as much again, while it grows.
+  log.all_items(device, [&](const Summary& item) { sealed.push_back(item); });
   std::ranges::sort(sealed, {}, &Summary::digest);
-  std::erase_if(items, [&](const Summary& item) {
-    const auto first = std::ranges::lower_bound(sealed, item.digest, {}, &Summary::digest);
-    const auto end = std::ranges::upper_bound(sealed, item.digest, {}, &Summary::digest);
-    return std::any_of(first, end, [&](const Summary& each) {
+  lister.list_all([&](const Summary& item) {
+    for (auto each = std::ranges::lower_bound(sealed, item.digest, {}, &Summary::digest);
+         each != sealed.end() && each->digest == item.digest; ++each) {
       Summary as_wide = item;
-      as_wide.reach = item.reach.hull(each.reach);
+      as_wide.reach = item.reach.hull(each->reach);
       // A receipt's entry may be retired, and so may the checkpoint before this one.
-      as_wide.stamps = item.stamps || each.stamps;
-      return as_wide == each || (has_retired && item.of_device);
-    });
+      as_wide.stamps = item.stamps || each->stamps;
+      if (as_wide == *each || (has_retired && item.of_device)) return;
+    }
+    visit(item);
   });
 }
 
@@ -232,23 +235,22 @@ std::optional<SealHead> seal_to_extend(const Judge& judge, std::size_t threads) 
 
 }  // namespace
 
-std::vector<Summary> early_items_of(Rows& volume, DeviceId device) {
-  std::vector<Summary> items;
+void early_items_of(Rows& volume, DeviceId device, const ItemVisitor& visit) {
   for (const LogSpan& span : volume.logs(device)) {
     std::optional<Seq> place;
     Summary there;
     const auto take_entry = [&](const Entry& entry) {
-      items.push_back(summary_of(entry));
-      if (std::exchange(place, entry.seq) != entry.seq) there = items.back();
+      const Summary item = summary_of(entry);
+      if (std::exchange(place, entry.seq) != entry.seq) there = item;
+      visit(item);
     };
     const auto take_receipt = [&](const Receipt& receipt) {
-      items.push_back(summary_of(receipt, place == receipt.seq ? there : Summary{}));
+      visit(summary_of(receipt, place == receipt.seq ? there : Summary{}));
     };
     volume.walk(span.log, {.on_entry = take_entry, .on_receipt = take_receipt});
   }
   for (const Table table : {Table::checkpoints, kDamageTable, kOwnDiskTable})
-    volume.scan(device_key(table, device), [&](const Row& row) { items.push_back(summary_of(row)); });
-  return items;
+    volume.scan(device_key(table, device), [&](const Row& row) { visit(summary_of(row)); });
 }
 
 bool Stocktake::is_covered_by(const Manifest& sealed) const {
@@ -302,7 +304,8 @@ void note_moved(const Archive& archive, const Catalogue& catalogue, const Change
   file.remember("retired unsealed", unsealed - changes.attached_counts);
 }
 
-Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVisitor& visit) {
+Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVisitor& visit,
+                     const std::function<void(const Row&)>& put) {
   const Archive& archive = judge.archive();
   Stocktake stock{{archive.roster()->version(), sha256(roster_bytes(*archive.roster())), archive.sources()}};
   Manifest& manifest = stock.manifest;
@@ -328,25 +331,30 @@ Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVis
     std::optional<ListingRoom> room;
     if (!news) room.emplace(volume);
     Lister lister(judge, device, volume);
-    Inventory inventory{sealed};
     Manifest::Share& share = manifest.shares.at(device);
-    if (archive::Places its; news && judge.former_numbers().akin_to(device).size() == 1) {
-      add_places(its, *news, device);
-      inventory.unsealed = lister.list_new(its);
-    } else {
-      drop_sealed(inventory.unsealed = lister.list_all(), sealed.all_items(device),
-                  !archive.snapshot()->retired().empty());
+    const auto list = [&](const ItemVisitor& take) {
+      if (archive::Places its; news && judge.former_numbers().akin_to(device).size() == 1) {
+        add_places(its, *news, device);
+        return lister.list_new(its, take);
+      }
+      list_unsealed(lister, sealed, device, !archive.snapshot()->retired().empty(), take);
       share.timeless = lister.undated();
-    }
-    if (!inventory.unsealed.empty()) has_grown = true;
+    };
+    const NewItems::Put put_row = [&](std::size_t row, std::span<const Summary> items) {
+      put(ItemLog::row_for(device, row, items));
+    };
+    Inventory inventory{sealed, NewItems(list, put ? put_row : nullptr)};
+    if (!inventory.unsealed.roots().empty()) has_grown = true;
     const Dossier dossier = judge.dossier(device);
     share.items = sealed.root(device, inventory.unsealed);
     share.findings = discreetly(dossier.findings());
     share.stretches = dossier.counters().all();
     accounts.give(device, share, [&](const Finding& finding) { return lister.reach_of(finding); });
     if (!share.items) return;
-    if (wants_early)
-      stock.early_roots.at(device) = root_of(inventory.early_items.emplace(early_items_of(volume, device)));
+    if (wants_early) {
+      const auto list_early = [&](const ItemVisitor& take) { early_items_of(volume, device, take); };
+      stock.early_roots.at(device) = root_of(inventory.early_items.emplace(list_early).roots());
+    }
     visit(device, volume, inventory, dossier);
   });
   Manifest::Share general{.findings = discreetly(findings_on_sources(archive, judge.flags().stamping()))};

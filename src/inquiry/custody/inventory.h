@@ -8,14 +8,14 @@ namespace meshtime::inquiry {
 
 /// Every entry, receipt, checkpoint and note of damage that a volume has for a device, as manifests before
 /// version 3 summed them up. Their digests are the same in every version.
-std::vector<Summary> early_items_of(Rows& volume, DeviceId device);
+void early_items_of(Rows& volume, DeviceId device, const ItemVisitor& visit);
 
 /// One device's share of a manifest.
 struct Inventory {
   const ItemLog& sealed;
-  std::vector<Summary> unsealed;
+  NewItems unsealed;
   /// Only if the archive may still be as an earlier release sealed it.
-  std::optional<std::vector<Summary>> early_items;
+  std::optional<NewItems> early_items;
 };
 
 /// An archive as it is now.
@@ -30,8 +30,10 @@ struct Stocktake {
 /// Called from any thread, for each device that has any item.
 using InventoryVisitor = std::function<void(DeviceId, Rows&, const Inventory&, const Dossier&)>;
 /// The manifest extends the archive's longest line of seals that it still bears out. Of a large archive it
-/// reads only what is new since then.
-Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVisitor& visit);
+/// reads only what is new since then. If there is a `put`, the rows of unsealed items go there, from any
+/// thread, and are not kept.
+Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVisitor& visit,
+                     const std::function<void(const Row&)>& put = nullptr);
 /// Tells the catalogue that this seal, just made, covers all that the judge saw.
 void note_sealed(const Judge& judge, const std::filesystem::path& seal);
 

@@ -10,7 +10,7 @@ namespace {
 constexpr Table kIndexTable{'Q'};
 /// A power of two, so that each row is a branch of the tree.
 constexpr std::size_t kItemsInRow = 256;
-constexpr std::size_t kAllRows = ~std::size_t{0};
+constexpr std::size_t kRowsAtOnce = 16;
 
 std::optional<Summary> joined(const std::optional<Summary>& left, const std::optional<Summary>& right) {
   return left && right ? root_of(std::array{*left, *right}) : left ? left : right;
@@ -18,10 +18,6 @@ std::optional<Summary> joined(const std::optional<Summary>& left, const std::opt
 
 std::optional<Summary> root_if_any(std::span<const Summary> items) {
   return items.empty() ? std::nullopt : std::optional(root_of(items));
-}
-
-std::span<const Summary> row_of(std::span<const Summary> items, std::size_t row) {
-  return items.subspan(row * kItemsInRow, std::min(kItemsInRow, items.size() - row * kItemsInRow));
 }
 
 Bytes row_key(DeviceId device, std::size_t row) {
@@ -38,21 +34,44 @@ Bytes page_key(DeviceId device, const Page& page) {
   return key.take();
 }
 
-std::vector<Summary> items_in(const std::vector<Row>& rows) {
+std::vector<Summary> items_in(ByteView row) {
   std::vector<Summary> items;
-  items.reserve(rows.size() * kItemsInRow);
-  for (const Row& row : rows) {
-    for (Reader in(row.value); !in.rest().empty();) items.push_back(read_summary(in));
-  }
+  items.reserve(kItemsInRow);
+  for (Reader in(row); !in.rest().empty();) items.push_back(read_summary(in));
   return items;
+}
+
+Bytes compressed(std::span<const Summary> items) {
+  Writer row;
+  row.reserve(items.size_bytes());
+  for (const Summary& item : items) write_summary(row, item);
+  return archive::compress(row.view());
 }
 
 }  // namespace
 
+NewItems::NewItems(const std::function<void(const ItemVisitor&)>& list, const Put& put) {
+  std::vector<Summary> row;
+  const auto end_row = [&] {
+    put ? put(roots_.size(), row) : rows_.emplace_back(compressed(row)).shrink_to_fit();
+    roots_.push_back(root_of(row));
+    row.clear();
+  };
+  list([&](const Summary& item) {
+    row.push_back(item);
+    if (row.size() == kItemsInRow) end_row();
+  });
+  if (!row.empty()) end_row();
+}
+
+std::vector<Summary> NewItems::row(std::size_t number) const {
+  return items_in(archive::decompress(rows_.at(number)));
+}
+
 /// Opens only the branches that may have something to show.
 class ItemLog::Prover {
  public:
-  Prover(const ItemLog& log, DeviceId device, std::span<const Summary> next, const Showing& showing)
+  Prover(const ItemLog& log, DeviceId device, const NewItems& next, const Showing& showing)
       : log_(log), device_(device), next_(next), showing_(showing) {}
 
   /// Absent if those seals have no item of the device.
@@ -65,7 +84,7 @@ class ItemLog::Prover {
       const std::size_t middle = first + std::bit_floor(end - first - 1);
       return both(seals(first, middle), seals(middle, end));
     }
-    return first == log_.size() ? items(next_) : rows(first, log_.index(first, device_).rows, 0);
+    return rows(first, first == log_.size() ? next_.roots() : log_.index(first, device_).rows, 0);
   }
 
  private:
@@ -93,12 +112,14 @@ class ItemLog::Prover {
       return both(rows(seal, roots.first(left), first), rows(seal, roots.subspan(left), first + left));
     }
     if (!may_show(roots[0])) return cut_off(roots[0]);
-    return items(items_in(log_.read(seal, keys_under(row_key(device_, first), 1))));
+    if (seal == log_.size()) return items(next_.row(first));
+    const std::vector<Row> stored = log_.read(seal, keys_under(row_key(device_, first), 1));
+    return stored.empty() ? std::nullopt : items(items_in(archive::decompress(stored[0].value)));
   }
 
   const ItemLog& log_;
   DeviceId device_;
-  std::span<const Summary> next_;
+  const NewItems& next_;
   const Showing& showing_;
 };
 
@@ -114,10 +135,14 @@ std::vector<Row> ItemLog::read(std::size_t seal, const KeyRange& range) const {
   return (file.rows ? *file.rows : file.rows.emplace(file.path)).view()(range);
 }
 
+std::vector<Row> ItemLog::index_rows(std::size_t seal, DeviceId device) const {
+  return read(seal, keys_under(device_key(kIndexTable, device), 1));
+}
+
 ItemLog::Index ItemLog::index(std::size_t seal, DeviceId device) const {
   Index found;
   found.peaks.resize(static_cast<std::size_t>(std::countr_zero(seal + 1)) + 1);
-  for (const Row& row : read(seal, keys_under(device_key(kIndexTable, device), 1))) {
+  for (const Row& row : index_rows(seal, device)) {
     Reader in(row.value);
     for (std::optional<Summary>& peak : found.peaks) {
       if (in.byte() != 0) peak = read_summary(in);
@@ -127,10 +152,8 @@ ItemLog::Index ItemLog::index(std::size_t seal, DeviceId device) const {
   return found;
 }
 
-ItemLog::Index ItemLog::next_index(DeviceId device, std::span<const Summary> next) const {
-  Index made;
-  for (std::size_t row = 0; row * kItemsInRow < next.size(); ++row)
-    made.rows.push_back(root_of(row_of(next, row)));
+ItemLog::Index ItemLog::next_index(DeviceId device, const NewItems& next) const {
+  Index made{.rows = next.roots()};
   const std::size_t end = size() + 1;
   for (std::size_t seals = 1; end % seals == 0; seals *= 2)
     made.peaks.push_back(node(device, end - seals, end, root_if_any(made.rows)));
@@ -146,50 +169,61 @@ std::optional<Summary> ItemLog::node(DeviceId device, std::size_t first, std::si
   return joined(node(device, first, middle, next), node(device, middle, end, next));
 }
 
-std::optional<Summary> ItemLog::root(DeviceId device, std::span<const Summary> next) const {
-  return node(device, 0, size() + 1, root_if_any(next));
+std::optional<Summary> ItemLog::root(DeviceId device, const NewItems& next) const {
+  return node(device, 0, size() + 1, root_if_any(next.roots()));
 }
 
-std::vector<Row> ItemLog::rows(DeviceId device, std::span<const Summary> next) const {
+Row ItemLog::index_row(DeviceId device, const NewItems& next) const {
   const Index made = next_index(device, next);
-  std::vector<Row> all;
   Writer index;
   for (const std::optional<Summary>& peak : made.peaks) {
     index.byte(peak ? 1 : 0);
     if (peak) write_summary(index, *peak);
   }
-  for (const Summary& root : made.rows) {
-    write_summary(index, root);
-    Writer value;
-    for (const Summary& item : row_of(next, all.size())) write_summary(value, item);
-    all.push_back({row_key(device, all.size()), value.take()});
-  }
-  all.push_back({device_key(kIndexTable, device), index.take()});
-  return all;
+  for (const Summary& root : made.rows) write_summary(index, root);
+  return {device_key(kIndexTable, device), index.take()};
 }
 
-std::optional<std::vector<Summary>> ItemLog::last_items(DeviceId device,
-                                                        const std::optional<Summary>& root) const {
+bool ItemLog::items(std::size_t seal, DeviceId device, const ItemVisitor& visit) const {
+  const bool is_bare = index_rows(seal, device).empty();
+  bool is_in_place = true;
+  std::size_t count = 0;
+  KeyRange rest = keys_under(device_key(kProofTable, device), kRowsAtOnce);
+  for (std::vector<Row> rows = read(seal, rest); !rows.empty(); rows = read(seal, rest)) {
+    rest.from = key_after(rows.back().key);
+    for (const Row& row : rows) {
+      const std::vector<Summary> its = items_in(is_bare ? row.value : archive::decompress(row.value));
+      is_in_place = is_in_place && count % kItemsInRow == 0 &&
+                    row.key == row_key(device, count / kItemsInRow) && !its.empty() &&
+                    its.size() <= kItemsInRow;
+      count += its.size();
+      for (const Summary& item : its) visit(item);
+    }
+  }
+  return is_in_place;
+}
+
+bool ItemLog::last_items(DeviceId device, const std::optional<Summary>& root,
+                         const ItemVisitor& visit) const {
   ItemLog earlier = *this;
   earlier.files_.pop_back();
-  std::vector<Row> stored = read(size() - 1, keys_under(device_key(kProofTable, device), kAllRows));
-  std::vector<Summary> items = items_in(stored);
-  if (earlier.root(device, items) != root) return std::nullopt;
+  bool is_in_place = false;
+  const auto list = [&](const ItemVisitor& take) {
+    is_in_place = items(size() - 1, device, [&](const Summary& item) {
+      take(item);
+      visit(item);
+    });
+  };
+  const NewItems own(list, [](std::size_t, std::span<const Summary>) {});
+  if (earlier.root(device, own) != root) return false;
   // The seals of releases up to 0.4 have no index, and no seal extends one.
-  std::vector<Row> index = read(size() - 1, keys_under(device_key(kIndexTable, device), 1));
-  if (index.empty() && (size() == 1 || !root)) return items;
-  std::ranges::move(index, std::back_inserter(stored));
-  const auto is_same = [](const Row& a, const Row& b) { return a.key == b.key && a.value == b.value; };
-  return std::ranges::equal(stored, earlier.rows(device, items), is_same) ? std::optional(std::move(items))
-                                                                          : std::nullopt;
+  const std::vector<Row> index = index_rows(size() - 1, device);
+  if (index.empty()) return size() == 1 || !root;
+  return is_in_place && index[0].value == earlier.index_row(device, own).value;
 }
 
-std::vector<Summary> ItemLog::all_items(DeviceId device) const {
-  std::vector<Summary> all;
-  for (std::size_t seal = 0; seal < size(); ++seal)
-    std::ranges::move(items_in(read(seal, keys_under(device_key(kProofTable, device), kAllRows))),
-                      std::back_inserter(all));
-  return all;
+void ItemLog::all_items(DeviceId device, const ItemVisitor& visit) const {
+  for (std::size_t seal = 0; seal < size(); ++seal) items(seal, device, visit);
 }
 
 std::string ItemLog::text_of(DeviceId device, const Page& page) const {
@@ -203,21 +237,22 @@ Row ItemLog::row_for(DeviceId device, const Page& page) {
           archive::compress(bytes_of(inquiry::text_of(statements_of(device, *page.content))))};
 }
 
-std::set<Digest> ItemLog::needed(DeviceId device, std::span<const Summary> next,
-                                 const Selection& selection) const {
+Row ItemLog::row_for(DeviceId device, std::size_t row, std::span<const Summary> items) {
+  return {row_key(device, row), compressed(items)};
+}
+
+std::set<Digest> ItemLog::needed(DeviceId device, const NewItems& next, const Selection& selection) const {
   std::set<Digest> digests;
   const std::set<Digest> none;
   const auto proven =
-      open_proof(prove(device, {}, {selection, none, Summary{}.reach})).value_or(ProvenItems());
-  for (const std::span<const Summary> items : {std::span(proven.ends), next}) {
-    for (const Summary& item : items) {
-      if (item.needed(selection, device)) digests.insert(item.digest);
-    }
+      open_proof(prove(device, next, {selection, none, Summary{}.reach})).value_or(ProvenItems());
+  for (const Summary& item : proven.ends) {
+    if (item.needed(selection, device)) digests.insert(item.digest);
   }
   return digests;
 }
 
-Bytes ItemLog::prove(DeviceId device, std::span<const Summary> next, const Showing& showing) const {
+Bytes ItemLog::prove(DeviceId device, const NewItems& next, const Showing& showing) const {
   const auto prove_by = [&](const Showing& each) {
     return Prover(*this, device, next, each).seals(0, size() + 1).value_or(Branch()).proof;
   };

@@ -29,10 +29,11 @@ Digest item_digest(char kind, ByteView bytes) {
 Summary join(const Summary& left, const Summary& right) {
   Writer both;
   both.reserve(2 * sizeof(Summary));
+  both.byte('N');
   write_summary(both, left);
   write_summary(both, right);
   return {
-      item_digest('N', both.view()),
+      sha256(both.view()),
       {std::min(left.reach.earliest, right.reach.earliest), std::max(left.reach.latest, right.reach.latest)},
       left.stamps || right.stamps,
       left.of_device || right.of_device,

@@ -156,13 +156,15 @@ Seal make_seal(const Archive& archive, std::size_t threads) {
     Database items(draft.path() / kItemsFile, Database::Access::device);
     items.begin();
     std::mutex mutex;
-    stock = take_stock(
-        judge, threads,
-        [&](DeviceId device, Rows& /*volume*/, const Inventory& inventory, const Dossier& /*dossier*/) {
-          const std::vector<Row> rows = inventory.sealed.rows(device, inventory.unsealed);
-          const std::lock_guard lock(mutex);
-          for (const Row& row : rows) items.put(row);
-        });
+    const auto put = [&](const Row& row) {
+      const std::lock_guard lock(mutex);
+      items.put(row);
+    };
+    const auto put_index = [&](DeviceId device, Rows& /*volume*/, const Inventory& inventory,
+                               const Dossier& /*dossier*/) {
+      put(inventory.sealed.index_row(device, inventory.unsealed));
+    };
+    stock = take_stock(judge, threads, put_index, put);
     put_new_pages(archive, manifest, items);
     items.commit();
   }
@@ -224,14 +226,14 @@ bool has_its_pages(const Seal& seal, DeviceId device) {
                            std::ranges::all_of(seal.manifest->shares.at(device).pages, is_there));
 }
 
-std::optional<std::vector<Summary>> sealed_items(const Seal& seal, DeviceId device) {
-  if (!seal.manifest || seal.log.size() == 0) return std::nullopt;
+bool sealed_items(const Seal& seal, DeviceId device, const ItemVisitor& visit) {
+  if (!seal.manifest || seal.log.size() == 0) return false;
   const auto share = seal.manifest->shares.find(device);
   const auto root = share == seal.manifest->shares.end() ? std::nullopt : share->second.items;
   // The next seal will go by its index.
-  if (seal.manifest->version > 2 && seal.log.root(device, {}) != root) return std::nullopt;
-  if (!has_its_pages(seal, device)) return std::nullopt;
-  return seal.log.last_items(device, root);
+  if (seal.manifest->version > 2 && seal.log.root(device, {}) != root) return false;
+  if (!has_its_pages(seal, device)) return false;
+  return seal.log.last_items(device, root, visit);
 }
 
 }  // namespace meshtime::inquiry

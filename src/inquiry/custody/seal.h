@@ -59,7 +59,9 @@ void copy_seals(const Archive& from, const Archive& to, bool all);
 /// In hexadecimal: those of its seals, or the one that an excerpt was cut from.
 std::vector<std::string> roots_of(const Archive& archive);
 
-/// The items of a device that a seal adds to those of any that it extends. Absent if its list is damaged.
-std::optional<std::vector<Summary>> sealed_items(const Seal& seal, DeviceId device);
+/// Visits the items of a device that a seal adds to those of any that it extends. False if its list is
+/// damaged, so that they mean nothing.
+bool sealed_items(
+    const Seal& seal, DeviceId device, const ItemVisitor& visit = [](const Summary&) {});
 
 }  // namespace meshtime::inquiry
