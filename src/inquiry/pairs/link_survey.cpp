@@ -10,7 +10,7 @@ namespace meshtime::inquiry {
 namespace {
 
 constexpr std::size_t kDetour = 2;
-constexpr int kMostPasses = 8;
+constexpr std::size_t kMostPasses = 8;
 constexpr Nanos kUnknown = std::numeric_limits<Nanos>::max();
 
 /// The logger's counter when the other's was at its own trail, by the logger's link to it.
@@ -53,12 +53,15 @@ class LinkSurvey::Corridor {
   // Every edge is right at every moment, so stopping early only claims less.
   Nanos solve(Side side, std::size_t target) {
     known_.assign(places_.size(), {});
-    bool changed = true;
-    for (int pass = 0; pass < kMostPasses && std::exchange(changed, false); ++pass) {
-      for (std::size_t each = 0; each < places_.size(); ++each) {
-        const Known found = rule(places_[each], known_[each].edge, side);
-        changed = std::exchange(known_[each], found) != found || changed;
-      }
+    // The turn until which each place's last change is news to others.
+    const std::size_t count = places_.size();
+    std::vector<std::size_t> news(count, count);
+    for (std::size_t turn = 0, end = count; turn < std::min(end, kMostPasses * count); ++turn) {
+      const std::size_t each = turn % count;
+      const auto has_news = [&](const auto& step) { return news[step.first] > turn; };
+      if (turn >= count && std::ranges::none_of(places_[each].steps, has_news)) continue;
+      const Known found = rule(places_[each], known_[each].edge, side);
+      if (std::exchange(known_[each], found) != found) end = news[each] = turn + count + 1;
     }
     return known_[target].edge;
   }
@@ -198,6 +201,14 @@ std::optional<LinkSurvey::Found> LinkSurvey::tie(const End& ruler, const End& ta
   const std::size_t end = find(tag_of(target.start));
   const LoggedLinks* trail = nodes_[end].trail;
   if (trail == nullptr || trail->member != target.start) return std::nullopt;
+  const std::tuple ends(origin, ruler.moves, end, target.moves);
+  if (!ties_.contains(ends)) ties_.emplace(ends, survey(origin, ruler.moves, end, target.moves));
+  return ties_.at(ends);
+}
+
+std::optional<LinkSurvey::Found> LinkSurvey::survey(std::size_t origin, bool ruler_moves, std::size_t end,
+                                                    bool target_moves) {
+  const LoggedLinks* trail = nodes_[end].trail;
   const auto [nodes, hops] = between(origin, end);
   if (nodes.empty()) return std::nullopt;
 
@@ -207,9 +218,10 @@ std::optional<LinkSurvey::Found> LinkSurvey::tie(const End& ruler, const End& ta
   std::vector<Corridor::Place> places{{.direct = Interval<Nanos>{}}};
   Corridor::Steps by_others;
   for (const std::size_t each : nodes) {
-    const bool moves = each == end && target.moves;
+    const bool moves = each == end && target_moves;
     places.push_back(
-        {direct(nodes_[origin], ruler.moves, nodes_[each]), {}, moves ? 2 * liars_ : liars_, !moves});
+        {direct(nodes_[origin], ruler_moves, nodes_[each]), {}, moves ? 2 * liars_ : liars_, !moves});
+    places.back().steps.reserve(steps(each).size());
     for (const Step& step : steps(each)) {
       const auto used = each == end ? step.agreed.value_or(step.own) : step.agreed;
       const auto from = place_of.find(step.from);
@@ -222,7 +234,7 @@ std::optional<LinkSurvey::Found> LinkSurvey::tie(const End& ruler, const End& ta
   const auto edge = [&](Side side) {
     const Nanos own = corridor.solve(side, place_of.at(end));
     // If the target forged its trail then its neighbours did not, and the best of their accounts is right.
-    return target.moves || liars_ == 0 ? own : std::max(own, corridor.best(side, by_others));
+    return target_moves || liars_ == 0 ? own : std::max(own, corridor.best(side, by_others));
   };
   const Nanos lower = edge(Side::lower);
   const Nanos upper = edge(Side::upper);

@@ -63,6 +63,7 @@ class LinkSurvey {
   class Corridor;
 
   std::size_t find(StartTag start);
+  std::optional<Found> survey(std::size_t origin, bool ruler_moves, std::size_t end, bool target_moves);
   const std::vector<Step>& steps(std::size_t index);
   void grow(Ball& ball);
   /// Those on a way from the target that is at most two hops longer than the shortest, the nearest to the
@@ -77,6 +78,8 @@ class LinkSurvey {
   std::deque<Node> nodes_;
   std::map<StartTag, std::size_t> index_;
   std::map<std::size_t, Ball> balls_;
+  /// A timeline asks once to sort two rows and again to list them, and busy devices meet often.
+  std::map<std::tuple<std::size_t, bool, std::size_t, bool>, std::optional<Found>> ties_;
 };
 
 }  // namespace meshtime::inquiry
