@@ -4,6 +4,9 @@
 // last hundredth goes to LATER.
 #include <fmt/core.h>
 
+#include <future>
+
+#include "archive/segment_writer.h"
 #include "device/record/signed_head.h"
 #include "host/os/workers.h"
 #include "inquiry/archive.h"
@@ -15,6 +18,8 @@ namespace {
 constexpr Nanos kDays = 90;
 constexpr Nanos kDay = 86'400 * kSecond;
 constexpr std::size_t kDevicesInCommit = 50;
+/// About what a segment of the seed's rounds holds after two merges, and after one.
+constexpr std::array<Nanos, 2> kRoundsMerged{55, 7};
 
 /// The logs of one device that started once.
 class Grower {
@@ -118,6 +123,56 @@ class Grower {
   std::vector<Checkpoint> checkpoints_;
 };
 
+/// Writes what closing and merging would have made of each device's settled items, in a third of the time.
+void write_merged(const std::filesystem::path& folder, const archive::SegmentName& span,
+                  std::vector<archive::Items> devices) {
+  std::map<std::string, archive::Items> shelves;
+  for (archive::Items& items : devices) {
+    archive::Items* shelf = nullptr;
+    for (archive::Item& item : std::exchange(items, {})) {
+      if (shelf == nullptr || !archive::share_a_shelf(shelf->back().key, item.key))
+        shelf = &shelves[to_hex(item.key)];
+      shelf->push_back(std::move(item));
+    }
+  }
+  std::vector<archive::Arrival> arrivals;
+  const auto next_items = [&] {
+    archive::Items items =
+        shelves.empty() ? archive::Items() : std::move(shelves.extract(shelves.begin()).mapped());
+    for (const archive::Item& item : items)
+      arrivals.push_back(archive::arrival_of(item, {span.first + arrivals.size() + 1, ~span.first}));
+    return items;
+  };
+  archive::write_segment(folder, span, {.closed_s = std::time(nullptr)},
+                         {{next_items, [&](std::uint64_t) { return std::exchange(arrivals, {}); }}}, [] {});
+}
+
+/// Fills an empty archive with as many rounds as make whole merged segments, and returns that number.
+Nanos grow_merged(std::vector<Grower>& growers, archive::Store& store, Nanos rounds,
+                  const std::function<Nanos(Nanos)>& later) {
+  remove(store.snapshot()->opens.at(0).file->path());
+  std::vector<std::future<void>> writers;
+  Nanos done = 0;
+  archive::SegmentName span;
+  for (const Nanos step : kRoundsMerged) {
+    for (; done + step <= rounds; done += step) {
+      std::vector<archive::Items> devices(growers.size());
+      run_jobs(usable_cores(), growers.size(), [&](std::size_t job) {
+        for (Nanos round = done; round < done + step; ++round)
+          growers[job].repeat(later(round), devices[job]);
+        archive::settle(devices[job]);
+      });
+      span.first = span.end;
+      for (const archive::Items& items : devices) span.end += items.size();
+      writers.push_back(
+          std::async(std::launch::async, write_merged, store.folder(), span, std::move(devices)));
+    }
+  }
+  for (std::future<void>& each : writers) each.get();
+  archive::OpenFile::create(store.folder(), span.end);
+  return done;
+}
+
 }  // namespace
 }  // namespace meshtime
 
@@ -139,15 +194,18 @@ int main(int argc, char** argv) try {
     made.emplace_back(path);
   }
   const Nanos rounds = std::stol(words[2]);
-  for (Nanos round = 0; round < rounds; ++round) {
-    const Nanos later = round * 340 * kSecond + (round * kDays + rounds - 1) / rounds * kDay;
-    const inquiry::Archive& into = made[round >= rounds - (rounds + 98) / 100 ? 1 : 0];
+  const Nanos early = rounds - (rounds + 98) / 100;
+  const auto later = [&](Nanos round) {
+    return round * 340 * kSecond + (round * kDays + rounds - 1) / rounds * kDay;
+  };
+  for (Nanos round = grow_merged(growers, made[0].store(), early, later); round < rounds; ++round) {
+    const inquiry::Archive& into = made[round < early ? 0 : 1];
     run_jobs(usable_cores(), (growers.size() + kDevicesInCommit - 1) / kDevicesInCommit,
              [&](std::size_t job) {
                archive::Items items;
                for (std::size_t each = job * kDevicesInCommit;
                     each < std::min(growers.size(), (job + 1) * kDevicesInCommit); ++each)
-                 growers[each].repeat(later, items);
+                 growers[each].repeat(later(round), items);
                into.add(std::move(items));
                into.tidy();
              });

@@ -244,6 +244,7 @@ void local(ByteView input) {
   }
   for (const archive::Arrival& arrival : archive::decode_arrivals(input)) (void)arrival.place();
   (void)archive::decode_listing(input);
+  archive::thin_places({.thin = {input.begin(), input.end()}}, [](const archive::ThinPlace&) {});
   (void)archive::decode_cover(input);
   (void)archive::parse_cursor(as_text(input));
   read_directory(input);

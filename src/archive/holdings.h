@@ -6,8 +6,8 @@
 
 namespace meshtime::archive {
 
-/// It goes by the segments' lists, and reads only the entries that still want receipts, so the first answer
-/// costs little at any age. Not thread-safe.
+/// It goes by the segments' lists, and reads only what is new, so an answer costs little at any age. Not
+/// thread-safe.
 class Holdings {
  public:
   /// Moves on to a later snapshot, and returns where anything has arrived. Absent if the archive has done
@@ -18,16 +18,11 @@ class Holdings {
   [[nodiscard]] std::size_t logs_remembered() const { return logs_.size(); }
 
  private:
-  struct Known {
-    RangeSet settled;
-    RangeSet retired;
-    ArchiveTally rest;
-  };
-
   SnapshotPtr snapshot_;
   Cursor cursor_;
   std::string edition_;
-  std::map<LogId, Known> logs_;  ///< Only those of which it has an entry, as anybody may name a log.
+  /// Only those of which it has an entry, as anybody may name a log. Here `held` is apart from `retired`.
+  std::map<LogId, LogHolding> logs_;
 };
 
 }  // namespace meshtime::archive

@@ -2,6 +2,7 @@
 // that is damaged, lost or retired. It is only an index, and can be made again from the segment.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -16,11 +17,19 @@ struct Run {
   Bytes first_key;
   Bytes last_key;
   std::uint64_t bytes = 0;  ///< As stored.
-  RangeSet held;            ///< The places that have an entry,
-  RangeSet witnessed;       ///< and those of them that two holders' receipts date.
+  RangeSet held;            ///< The places that have an entry.
+  Bytes thin;               ///< See `thin_places`. Few readers want it.
 
   friend bool operator==(const Run&, const Run&) = default;
 };
+
+/// A place in a log of stamps of which a run has something, but not an entry that two holders' receipts date.
+struct ThinPlace {
+  Seq seq = 0;
+  std::map<DeviceId, bool> holders;  ///< Whose receipts it has, and whether any of them dates the entry.
+};
+void thin_places(const Run& run, const std::function<void(const ThinPlace&)>& visit);
+
 /// Of one device, in order.
 using Listing = std::vector<Run>;
 using Listings = std::map<DeviceId, Listing>;
@@ -47,11 +56,15 @@ class Lister {
  public:
   /// Takes a segment's packs in order.
   void take(std::span<const Item> pack, std::size_t stored_bytes);
-  Listings finish() { return std::move(listings_); }
+  Listings finish();
 
  private:
+  void end_place();
+
   Listings listings_;
-  std::set<DeviceId> daters_;  ///< Of the last entry.
+  Run* run_ = nullptr;
+  std::optional<ThinPlace> place_;  ///< The last of that run so far, which may yet turn out not to be thin.
+  Seq last_thin_ = 0;
 };
 
 }  // namespace meshtime::archive

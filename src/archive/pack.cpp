@@ -14,7 +14,7 @@ namespace meshtime::archive {
 namespace {
 
 /// Larger packs compress better. Smaller ones are quicker to read a record from, and a bad page costs less.
-constexpr std::size_t kPackBytes = 8 << 10;
+constexpr std::size_t kPackBytes = 16 << 10;
 constexpr std::size_t kMostPackBytes = 16 << 20;
 
 std::optional<Bytes> payload_of(const Item& item) {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
+
 #include "common/base/text.h"
 
 namespace meshtime::archive {
@@ -13,6 +15,8 @@ constexpr std::uint8_t kArrivalsTable = 0xFE;
 constexpr std::size_t kDigits = 12;
 constexpr std::size_t kHashDigits = 32;
 constexpr std::size_t kPageRows = 16;
+
+std::atomic<std::uint64_t> lists_corrected = 0;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
 }  // namespace
 
@@ -165,8 +169,12 @@ void Segment::check(const std::function<void()>& step) const {
     health_.damaged ? void(health_.harmed.insert(device)) : void(health_.bad_list = true);
   }
   if (health_.bad_list) health_.harmed.clear();
-  if (health_.bad_list || health_.damaged) found_ = std::move(found);
+  if (!health_.bad_list && !health_.damaged) return;
+  found_ = std::move(found);
+  ++lists_corrected;
 }
+
+std::uint64_t Segment::corrections() { return lists_corrected; }
 
 Segment::Health Segment::health() const {
   const std::lock_guard lock(mutex_);

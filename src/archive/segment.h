@@ -81,6 +81,8 @@ class Segment {
   /// where it differs. `step` is called often, and may throw.
   void check(const std::function<void()>& step = [] {}) const;
   [[nodiscard]] Health health() const;
+  /// Rises whenever this program stops believing any segment's list.
+  static std::uint64_t corrections();
   /// For one that has passed `check` before, in any program: finds rot since, at a fraction of the cost.
   void reread() const;
   /// By either of those.

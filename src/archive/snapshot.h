@@ -2,7 +2,7 @@
 #pragma once
 
 #include "archive/open_file.h"
-#include "archive/segment.h"
+#include "archive/outline.h"
 
 namespace meshtime::archive {
 
@@ -25,6 +25,8 @@ struct Snapshot {
   /// Segments that have no list yet, and nothing that other files lack.
   std::vector<std::filesystem::path> unfinished;
   bool exists = false;
+  std::shared_ptr<Outlines> outlines;
+  std::size_t outlined = 0;  ///< How many of the first segments those stand for.
 
   /// How many items have arrived.
   [[nodiscard]] std::uint64_t count() const;

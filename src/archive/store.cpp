@@ -14,15 +14,20 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Over all segments. Each takes about half a kilobyte.
+/// Over the recent segments, and again over the rest. Each takes about half a kilobyte.
 constexpr std::size_t kMostListings = 200'000;
 constexpr std::size_t kFewSegments = 100;
+/// Of more than those, one that is overwritten in place may go unnoticed for this long.
+constexpr std::chrono::seconds kLookEvery(1);
 
-std::set<std::string> names_in(const fs::path& folder) {
+/// Those that are `known` need not be parsed again.
+std::set<std::string> names_in(const fs::path& folder, const std::set<std::string>& known) {
   std::set<std::string> names;
   if (!fs::exists(folder)) return names;
   for (const fs::path& file : fs::directory_iterator(folder)) {
-    if (SegmentName::parse(file.stem()) || OpenFile::first_in(file.filename())) names.insert(file.filename());
+    std::string name = file.native().substr(file.native().rfind('/') + 1);
+    if (known.contains(name) || SegmentName::parse(file.stem()) || OpenFile::first_in(name))
+      names.insert(std::move(name));
   }
   return names;
 }
@@ -113,8 +118,21 @@ void Store::read_segments(const std::set<std::string>& names, Snapshot& now) {
 
 Snapshot Store::read(const std::set<std::string>& names, bool alone) {
   Snapshot now{.exists = fs::exists(folder_)};
-  read_segments(names, now);
-  for (const auto& segment : now.segments) segment->remember_at_most(1 + kMostListings / now.segments.size());
+  const auto time = std::chrono::steady_clock::now();
+  if (last_->segments.size() > kFewSegments && time < looked_ + kLookEvery && names == names_) {
+    now.segments = last_->segments;
+    now.replaced = last_->replaced;
+  } else {
+    names_.clear();
+    read_segments(names, now);
+    looked_ = time;
+  }
+  now.outlines = Outlines::follow(last_->outlines, now.segments);
+  now.outlined = now.outlines->size();
+  for (std::size_t each = 0; each < now.segments.size(); ++each) {
+    const std::size_t alike = each < now.outlined ? now.outlined : now.segments.size() - now.outlined;
+    now.segments[each]->remember_at_most(1 + kMostListings / alike);
+  }
   for (const std::string& name : names) {
     const fs::path path = folder_ / name;
     if (!OpenFile::first_in(name) || now.replaced.contains(path)) continue;
@@ -149,13 +167,15 @@ Snapshot Store::read_finished(const std::set<std::string>& names, bool alone) {
 
 SnapshotPtr Store::refresh(bool alone) {
   // Another program may close or merge files meanwhile.
-  for (std::set<std::string> names = names_in(folder_);;) {
+  for (std::set<std::string> names = names_in(folder_, names_);;) {
     try {
       last_ = std::make_shared<const Snapshot>(read_finished(names, alone));
+      if (last_->unfinished.empty() && names_ != names) names_ = names;
     } catch (const std::runtime_error&) {
-      if (names == names_in(folder_)) throw;
+      if (names == names_in(folder_, names)) throw;
     }
-    if (std::set<std::string> after = names_in(folder_); std::exchange(names, after) == after) return last_;
+    if (std::set<std::string> after = names_in(folder_, names); std::exchange(names, after) == after)
+      return last_;
   }
 }
 

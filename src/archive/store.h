@@ -68,6 +68,8 @@ class Store {
   std::chrono::nanoseconds opened_ = std::chrono::system_clock::now().time_since_epoch();
   std::mutex mutex_;
   SnapshotPtr last_ = std::make_shared<const Snapshot>();
+  std::set<std::string> names_;  ///< Empty, or the files from which the segments of that one were read,
+  std::chrono::steady_clock::time_point looked_;  ///< and when.
 };
 
 }  // namespace meshtime::archive

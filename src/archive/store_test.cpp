@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "archive/holdings.h"
 #include "archive/upkeep.h"
 #include "archive/volume.h"
 #include "common/base/memory_rows.h"
@@ -157,6 +158,61 @@ TEST_F(ArchiveStore, ADiskThatIsSparedHasEachItemMergedOnceAndFilesAreClosedMean
   Upkeep(store, {.spares_disk = true, .step = step}).merge();
   EXPECT_EQ(store.snapshot()->segments.size(), 2U);
   EXPECT_EQ(store.snapshot()->opens.size(), 1U);
+}
+
+TEST_F(ArchiveStore, NoneOfTheFilesThatPiledUpIsLeftBehindAMergedOne) {
+  for (Seq seq = 0; seq <= 20; ++seq) {
+    store.add({item_of(entry_at(0, seq))});
+    store.turn_over();
+    Upkeep(store, {}).close();
+  }
+  tidy(store);
+  EXPECT_EQ(store.snapshot()->segments.at(0)->name().end, 16U);
+}
+
+TEST_F(ArchiveStore, HoldingsAreExactInAnyOrderOfArrivalAndNeedNoOldPack) {
+  const LogId log{0, 7};
+  ArchiveTally model;
+  Holdings running;
+  Seq end = 0;
+  for (int step = 0; step < 100; ++step) {
+    Items items;
+    // Some entries and receipts come late, a few very late, and some never.
+    const auto place = [&] {
+      return end - std::min(end, static_cast<Seq>(random.below(random.below(9) == 0 ? 300 : 9)));
+    };
+    for (end += 3; items.size() < 4;) {
+      const Seq seq = place();
+      items.push_back(item_of(entry_at(0, seq)));
+      model.add_entry(seq);
+    }
+    while (items.size() < 14) {
+      Receipt receipt{.log = log, .seq = place(), .holder = static_cast<DeviceId>(random.below(3))};
+      if (random.below(4) > 0) receipt.reading.age = kSecond;
+      items.push_back(item_of(receipt));
+      model.add_receipt(receipt);
+    }
+    store.add(items);
+    if (step % 2 == 0) store.turn_over();
+    step == 80 ? tidy(store) : Upkeep(store, {}).close();
+    Holdings fresh;
+    for (Holdings* each : {&running, &fresh}) {
+      each->follow(store.snapshot());
+      ASSERT_EQ(each->holding(log).held, model.holding(log).held);
+      ASSERT_EQ(each->holding(log).thin, model.holding(log).thin);
+    }
+    if (step != 78) continue;
+    Store restarted(path, {});
+    fresh = {};
+    fresh.follow(restarted.snapshot());
+    ASSERT_GT(restarted.snapshot()->outlined, 0U);
+    const DiskHook watching([&](const DiskCall& call) {
+      EXPECT_NE(call.file().extension(), kDataEnding);
+      return call.run();
+    });
+    EXPECT_FALSE(fresh.holding(log).thin.any().empty());
+    EXPECT_EQ(Volume(restarted.snapshot(), 0).logs().at(0).first, 0U);
+  }
 }
 
 TEST_F(ArchiveStore, AFollowerBesideTwoWritersGetsEachItemOnce) {

@@ -197,7 +197,8 @@ void Upkeep::scrub(const Segment& segment) {
 }
 
 Segments Upkeep::next_merge(const Snapshot& now, std::size_t count, std::int64_t closed_by) const {
-  for (std::size_t end = now.segments.size(); end >= count; --end) {
+  // Oldest first. Otherwise some of those that piled up during a long merge would be left between large ones.
+  for (std::size_t end = count; end <= now.segments.size(); ++end) {
     const auto parts = std::span(now.segments).subspan(end - count, count);
     std::uint64_t total = 0;
     std::uint64_t largest = 0;

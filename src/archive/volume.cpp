@@ -31,8 +31,18 @@ Volume::Volume(std::vector<Items> packs, DeviceId device) : Volume(nullptr, devi
 
 std::vector<Volume::Layer>& Volume::layers() {
   if (layers_) return *layers_;
+  const auto old = std::span(snapshot_->segments).first(snapshot_->outlined);
+  const auto outline = old.empty() ? nullptr : snapshot_->outlines->of(device_, old);
+  if (!outline) return layers_.emplace(layers_from(0));
   std::vector<Layer> all;
-  for (const auto& segment : snapshot_->segments) {
+  for (const auto& [shelf, keys] : outline->keys) all.push_back({keys.first, keys.second, outline});
+  std::ranges::move(layers_from(old.size()), std::back_inserter(all));
+  return layers_.emplace(std::move(all));
+}
+
+std::vector<Volume::Layer> Volume::layers_from(std::size_t first_segment) const {
+  std::vector<Layer> all;
+  for (const auto& segment : std::span(snapshot_->segments).subspan(first_segment)) {
     if (segment->is_retired()) continue;
     const auto listing = segment->listing(device_);
     for (const Run& run : *listing) all.push_back({run.first_key, run.last_key, listing, segment.get()});
@@ -41,7 +51,7 @@ std::vector<Volume::Layer>& Volume::layers() {
     for (const auto& parcel : open.file->of(device_, open.condition.end))
       all.push_back({parcel->first_key, parcel->last_key, parcel, nullptr, parcel.get()});
   }
-  return layers_.emplace(std::move(all));
+  return all;
 }
 
 bool Volume::seek(Layer& layer, const Bytes& key) {
@@ -56,13 +66,14 @@ bool Volume::seek(Layer& layer, const Bytes& key) {
   return layer.pack != nullptr;
 }
 
-Items Volume::ascend(Layer& layer, const KeyRange& range) {
-  Items found;
-  for (Bytes from = range.from; from < range.to && found.size() < range.limit && seek(layer, from);
+std::vector<Volume::Slice> Volume::ascend(Layer& layer, const KeyRange& range) {
+  std::vector<Slice> found;
+  std::size_t left = range.limit;
+  for (Bytes from = range.from; from < range.to && left > 0 && seek(layer, from);
        from = key_after(layer.pack->back().key)) {
-    for (auto item = std::ranges::lower_bound(*layer.pack, from, {}, &Item::key);
-         item != layer.pack->end() && item->key < range.to && found.size() < range.limit; ++item)
-      found.push_back(*item);
+    const std::span all(std::ranges::lower_bound(*layer.pack, from, {}, &Item::key),
+                        std::ranges::lower_bound(*layer.pack, range.to, {}, &Item::key));
+    left -= found.emplace_back(layer.pack, all.first(std::min(left, all.size()))).second.size();
   }
   return found;
 }
@@ -82,14 +93,39 @@ Items Volume::descend(Layer& layer, const KeyRange& range) {
   return found;
 }
 
+bool Volume::Layer::reaches_into(const KeyRange& range) const {
+  return is_before(first_key, range.to) && !is_before(last_key, range.from);
+}
+
+std::vector<Volume::Layer*> Volume::layers_in(const KeyRange& range) {
+  std::vector<Layer*> found;
+  for (Layer& layer : layers()) {
+    if (!layer.reaches_into(range)) continue;
+    if (layer.segment == nullptr && layer.parcel == nullptr && !layer.pack) {
+      layers_ = layers_from(0);
+      return layers_in(range);
+    }
+    found.push_back(&layer);
+  }
+  return found;
+}
+
+std::vector<Volume::Slice> Volume::slices(const KeyRange& rising) {
+  if (const std::vector<Layer*> all = layers_in(rising); all.size() == 1) return ascend(*all[0], rising);
+  const auto pack = std::make_shared<const Items>(items(rising));
+  return {{pack, *pack}};
+}
+
 Items Volume::items(KeyRange range) {
-  std::vector<Layer>& all = layers();
+  const std::vector<Layer*> all = layers_in(range);
   Items found;
   for (std::size_t step = 0; step < all.size(); ++step) {
     // Later layers mostly have later keys, so in this order a short read passes over them.
-    Layer& layer = all[range.descending ? all.size() - 1 - step : step];
-    if (!is_before(layer.first_key, range.to) || is_before(layer.last_key, range.from)) continue;
-    Items more = range.descending ? descend(layer, range) : ascend(layer, range);
+    Layer& layer = *all[range.descending ? all.size() - 1 - step : step];
+    if (!layer.reaches_into(range)) continue;
+    Items more = range.descending ? descend(layer, range) : Items();
+    for (const auto& [pack, some] : range.descending ? std::vector<Slice>() : ascend(layer, range))
+      more.insert(more.end(), some.begin(), some.end());
     if (!more.empty() && more.size() == range.limit)
       (range.descending ? range.from : range.to) =
           range.descending ? more.front().key : key_after(more.back().key);
@@ -152,11 +188,11 @@ void Volume::walk(const LogSpan& span, const LogVisitor& visitor) {
   const auto complain = [&](Seq seq, const char* problem) {
     if (visitor.on_damage) visitor.on_damage(span.log, seq, problem);
   };
-  for (const Item& item : items(place_range(span.log, span.first, span.end, ~std::size_t{0}))) {
+  const auto visit = [&](const Item& item) {
     const auto place = parse_place(item.key);
-    if (!place) continue;
+    if (!place) return;
     if (place->kind == RowPlace::Kind::receipt) {
-      if (!visitor.on_receipt && !visitor.on_damage) continue;
+      if (!visitor.on_receipt && !visitor.on_damage) return;
       const auto receipt = decode_receipt(item.value);
       if (!receipt || receipt->log != place->log || receipt->seq != place->seq) {
         complain(place->seq, "a receipt for it is damaged");
@@ -169,7 +205,9 @@ void Volume::walk(const LogSpan& span, const LogVisitor& visitor) {
       name(*entry);
       visitor.on_entry(*entry);
     }
-  }
+  };
+  for (const auto& [pack, some] : slices(place_range(span.log, span.first, span.end, ~std::size_t{0})))
+    std::ranges::for_each(some, visit);
 }
 
 std::optional<Entry> Volume::entry_of(const Arrival& arrival) {
@@ -188,18 +226,21 @@ std::map<LogId, Volume::Listed> Volume::listed() const {
       Listed& log = logs[log_in(run.first_key)];
       for (const RangeSet::Range range : run.held.ranges())
         (segment->is_retired() ? log.retired : log.held).add(range);
-      if (segment->is_retired()) continue;
-      for (const RangeSet::Range range : run.witnessed.ranges()) log.settled.add(range);
     }
   }
+  return logs;
+}
+
+RangeSet Volume::in_open_files(const LogId& log) const {
+  RangeSet places;
   for (const Snapshot::Open& open : snapshot_->opens) {
     for (const auto& parcel : open.file->of(device_, open.condition.end)) {
       const auto first = parse_place(parcel->first_key);
       const auto last = parse_place(parcel->last_key);
-      if (first && last) logs[first->log].open.add({first->seq, last->seq + 1});
+      if (first && last && first->log == log) places.add({first->seq, last->seq + 1});
     }
   }
-  return logs;
+  return places;
 }
 
 std::uint64_t Volume::bytes() {

@@ -11,10 +11,8 @@ class Volume final : public Rows {
  public:
   /// What the lists say of one log, with no pack read.
   struct Listed {
-    RangeSet held;     ///< In segments, when they were closed.
-    RangeSet settled;  ///< Those of them for which no more receipts are wanted.
+    RangeSet held;  ///< In segments, when they were closed.
     RangeSet retired;
-    RangeSet open;  ///< Files that are not yet closed have nothing outside these.
   };
 
   /// Either source may be null. `file` is an excerpt, or a volume of format 1.
@@ -35,13 +33,15 @@ class Volume final : public Rows {
   std::optional<Entry> entry_of(const Arrival& arrival);
 
   [[nodiscard]] std::map<LogId, Listed> listed() const;
+  /// Files that are not yet closed have nothing of the log outside these places.
+  [[nodiscard]] RangeSet in_open_files(const LogId& log) const;
   /// About how much of the disk it takes.
   [[nodiscard]] std::uint64_t bytes();
   /// What was found wrong with its files; empty if nothing was.
   [[nodiscard]] std::string breakage() const;
 
  private:
-  /// A run of a segment, or a parcel of an open file.
+  /// A run of a segment, or a parcel of an open file. With neither, it is the outline of older runs.
   struct Layer {
     ByteView first_key;
     ByteView last_key;
@@ -49,12 +49,22 @@ class Volume final : public Rows {
     const Segment* segment = nullptr;
     const Parcel* parcel = nullptr;
     Segment::Pack pack;  ///< The last that was read.
+
+    [[nodiscard]] bool reaches_into(const KeyRange& range) const;
   };
 
+  /// Some items of a pack, which it keeps alive.
+  using Slice = std::pair<Segment::Pack, std::span<const Item>>;
+
   std::vector<Layer>& layers();
+  /// Those that reach into the range, none of which is an outline.
+  std::vector<Layer*> layers_in(const KeyRange& range);
+  /// As `items`, but it copies none if one layer has them all.
+  std::vector<Slice> slices(const KeyRange& rising);
+  [[nodiscard]] std::vector<Layer> layers_from(std::size_t first_segment) const;
   /// Makes `layer.pack` the first that ends at or after the key. False if there is none.
   static bool seek(Layer& layer, const Bytes& key);
-  static Items ascend(Layer& layer, const KeyRange& range);
+  static std::vector<Slice> ascend(Layer& layer, const KeyRange& range);
   static Items descend(Layer& layer, const KeyRange& range);
 
   SnapshotPtr snapshot_;

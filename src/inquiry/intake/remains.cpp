@@ -228,7 +228,7 @@ std::vector<Finding> findings_on_retired(const Archive& archive, Volume& volume,
   auto listed = volume.listed();
   for (const auto& [log, absence] : absences) {
     RangeSet away = absence.places - listed[log].held;
-    volume.walk(log, away & listed[log].open, {.on_entry = [&](const Entry& entry) {
+    volume.walk(log, away & volume.in_open_files(log), {.on_entry = [&](const Entry& entry) {
                   away.remove({entry.seq, entry.seq + 1});
                 }});
     const Interval<MeshTime> first = signed_time_of(log, absence.first, verifier);
