@@ -42,6 +42,7 @@ class Mover {
   void on_opening();
   /// Others' records are passing on their way to a gateway, and one message costs less than two.
   void on_convoy();
+  void on_lifeline();
   void run();
   [[nodiscard]] Deadline next_timer() const { return look_at_; }
 
@@ -60,12 +61,15 @@ class Mover {
     RangeSet sent;
     Deadline again_at;
     unsigned turn = 0;
+    std::optional<DeviceId> sent_to;
+    std::optional<DeviceId> failed;  ///< The gateway of the last turn.
 
     void review(const RangeSet& undelivered, Uptime now);
   };
   struct Gates {
     std::array<Gate, kCopyRuleCount> by_rule;
     Alarms alarms;
+    Alarms by_lifeline;  ///< Apart, so that a false one delays nothing.
   };
   struct Debt {
     LogId log;
@@ -95,7 +99,7 @@ class Mover {
   [[nodiscard]] bool is_worth_a_ride(const net::Route& route) const;
   [[nodiscard]] Replicator::Job job_for(const CopyRule& rule, const Debt& debt, std::size_t bytes) const;
   void pay_far(const CopyRule& rule, const Debt& debt);
-  void pay_alarm(const CopyRule& rule, const Debt& debt);
+  void pay_alarm(const CopyRule& rule, const Debt& whole);
   void pay_archive(const CopyRule& rule, const Debt& whole);
   void on_upload(const LogId& log, const Archives::Result& result);
 
