@@ -13,6 +13,8 @@ namespace {
 
 /// Long logs are committed in steps, which is all that an interruption can cost.
 constexpr std::size_t kItemsInCommit = 8192;
+/// Many threads can add faster than one closes files, and those that wait are in memory.
+constexpr std::size_t kMostOpenFiles = 8;
 
 const RangeSet& all_places() {
   static const RangeSet all(0, kMaxSeq + 1);
@@ -268,7 +270,13 @@ void Intake::commit() {
     if (parse_place(item.key)) ++(is_entry(item) ? counts_.entries : counts_.receipts);
     if (Table{item.key[0]} == Table::checkpoints) ++counts_.checkpoints;
   }
-  if (tidies && archive_.snapshot()->opens.size() > 1) archive_.tidy();
+  if (!tidies || archive_.snapshot()->opens.size() < 2) return;
+  try {
+    if (archive_.snapshot()->opens.size() > kMostOpenFiles)
+      archive_.upkeep().close(archive_.store().options().patience);
+  } catch (const archive::Busy&) {  // NOLINT(bugprone-empty-catch): a paused program must not stop this one.
+  }
+  archive_.tidy();
 }
 
 }  // namespace meshtime::inquiry
