@@ -110,21 +110,29 @@ TEST(Questions, ASoundZoneOfSleepersAndVehiclesAnswersPromptlyThroughAnotherGate
   EXPECT_LT(took[took.size() * 9 / 10], 10 * kSecond);
 }
 
-/// Those that have no fresh answer when one gateway has called them all, in tunnels that branch off a main
-/// one.
-std::vector<DeviceNumber> lacking_behind_one_gateway(DeviceNumber tunnels, DeviceNumber in_each) {
+/// How many have no fresh answer when one gateway has called them all. The tunnels branch off the first.
+std::size_t lacking_behind_one_gateway(DeviceNumber tunnels, DeviceNumber in_each, const char* radio) {
   std::string layout = fmt::format("tunnel,from,to,length_m\nmain,portal,,{}\n", 30 * in_each);
   for (DeviceNumber side = 1; side < tunnels; ++side)
     layout += fmt::format("side-{},main@{},,{}\n", side, 30 * (in_each * side / tunnels), 30 * in_each);
-  const Scenario scenario =
-      parse_scenario(fmt::format("{}duration_s = 220\ngateways.where = [\"portal\"]", kSleepers), layout);
-  std::vector<Call> calls{{170 * kSecond, stretch(0, tunnels * in_each)}};
+  const Scenario scenario = parse_scenario(fmt::format(R"({}
+      duration_s = 175
+      gateways.where = ["portal"])",
+                                                       radio),
+                                           layout);
+  std::vector<Call> calls{{130 * kSecond, stretch(0, tunnels * in_each)}};
   Caller(scenario, calls).run();
-  return calls[0].lacking;
+  return calls[0].lacking.size();
 }
 
-TEST(Questions, OneGatewayClearsThreeHundredSleepers) {
-  EXPECT_THAT(lacking_behind_one_gateway(5, 60), testing::IsEmpty());
+TEST(Questions, OneGatewayClears240Sleepers) { EXPECT_EQ(lacking_behind_one_gateway(4, 60, kSleepers), 0); }
+
+TEST(Questions, DISABLED_OneGatewayClearsALongTunnelOnOneChannel) {
+  EXPECT_EQ(lacking_behind_one_gateway(1, 200, R"(
+      radio = {bit_rate = 250_000, max_frame_bytes = 116, overhead_bytes = 17, timestamps = "mac", loss = 0.1}
+      power = {work_takes_time = true})"),
+            0)
+      << "sound devices get no GO";
 }
 
 TEST(Questions, NoLiarAnswersForTheDeadOrSilencesTheLiving) {
