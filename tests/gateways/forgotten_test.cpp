@@ -1,4 +1,4 @@
-// A device that restarts does not know whom it has lost.
+// Neighbours can forget whom they have lost.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
@@ -39,6 +39,26 @@ TEST(Forgotten, TheDeadShowAsSilentWhateverHasRestartedSince) {
     simulate(scenario, {.cores = make_device, .see_mine = see});
     EXPECT_THAT(views, testing::ElementsAre(dead)) << seed;
   }
+}
+
+TEST(Forgotten, PassingVehiclesDoNotMakeNeighboursForgetTheDead) {
+  const Scenario scenario = parse_scenario(R"(
+      duration_s = 400
+      mine = {vehicles = 16, vehicle_speed_m_s = 4}
+      gateways = {where = ["portal"]}
+      event = [{at_s = 100, do = "kill", devices = [15]}])",
+                                           "tunnel,from,to,length_m\nmain,portal,,900\n");
+  const Cast cast(scenario);
+  const RosterPtr roster = cast.roster(ed25519());
+  std::set<std::string_view> fates;
+  const auto see = [&](Nanos now, const MineReport& report) {
+    for (const monitor::DeviceView& view :
+         monitor::judge_mine(report, *roster, cast.id_of(0), monitor::kDefaultWithin).devices) {
+      if (now >= 220 * kSecond && view.device == cast.id_of(15)) fates.insert(view.fate);
+    }
+  };
+  simulate(scenario, {.cores = make_device, .see_mine = see});
+  EXPECT_THAT(fates, testing::ElementsAre("dead"));
 }
 
 }  // namespace

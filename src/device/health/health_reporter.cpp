@@ -42,7 +42,11 @@ void HealthReporter::follow(std::span<const NeighbourReport> neighbours) {
   if (std::ranges::none_of(heard_, is_heard) && lost_.size() > 1 && std::ranges::any_of(neighbours, speaks) &&
       !heard_.empty())
     lost_.clear();
-  lost_.resize(std::min(lost_.size(), kMaxLostInHealth));
+  // Every vehicle that passes is lost, and those must not displace a dead neighbour.
+  while (lost_.size() > kMaxLostInHealth) {
+    const auto vehicle = std::find_if(lost_.rbegin(), lost_.rend(), std::cref(is_vehicle_));
+    lost_.erase((vehicle == lost_.rend() ? lost_.end() : vehicle.base()) - 1);
+  }
   std::erase_if(heard_, std::not_fn(is_heard));
   for (const NeighbourReport& each : neighbours) {
     const bool sound = each.verdict == Verdict::vouches || each.verdict == Verdict::agrees;

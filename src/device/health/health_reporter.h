@@ -2,6 +2,7 @@
 // long its records have waited.
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "common/base/neighbour_report.h"
@@ -14,7 +15,9 @@ class HealthReporter {
   static constexpr std::size_t kMaxNeighbours = 16;
   static constexpr std::size_t kMaxMarks = 16;
 
-  explicit HealthReporter(BootId boot) : boot_(static_cast<std::uint8_t>(boot)) {}
+  explicit HealthReporter(
+      BootId boot, std::function<bool(DeviceId)> is_vehicle = [](DeviceId) { return false; })
+      : boot_(static_cast<std::uint8_t>(boot)), is_vehicle_(std::move(is_vehicle)) {}
 
   /// Call for each report. `archived` counts the device's own entries that an archive holds, so with the
   /// backlog it makes all of them. `now` is on any clock that does not go back.
@@ -31,6 +34,7 @@ class HealthReporter {
   void follow(std::span<const NeighbourReport> neighbours);
 
   std::uint8_t boot_;
+  std::function<bool(DeviceId)> is_vehicle_;
   std::vector<DeviceId> heard_;  ///< Those that are next to be named come first.
   std::vector<DeviceId> lost_;   ///< The latest first.
   std::vector<Mark> marks_;      ///< Those that the archives have not caught up with, oldest first.

@@ -120,7 +120,7 @@ struct Log::Parts {
                     .on_lifeline = [this] { books.mover.on_lifeline(); }}};
   Bookkeeper books;
   GatewayDesk desk{context, network, books.replicator, output.archive};
-  HealthReporter reporter{context.boot()};
+  HealthReporter reporter{context.boot(), [this](DeviceId device) { return context.is_vehicle(device); }};
   std::function<void(ByteView)> on_state;
   Deadline state_at;                         ///< When the timekeeper's state is read again.
   mutable std::optional<int> gateway_count;  ///< By the roster, once that has been searched.

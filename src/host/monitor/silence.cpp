@@ -11,6 +11,12 @@ using Cause = Silence::Cause;
 /// By then a gateway that has started has had one round of reports.
 constexpr Nanos kFirstRound = 30 * kSecond;
 
+/// Whether a list of lost neighbours would have room for this one. Vehicles give way to fixed devices.
+bool has_room(const std::vector<DeviceId>& lost, DeviceId device, const Roster& roster) {
+  const auto is_vehicle = [&](DeviceId one) { return roster.entry(one).value_or(RosterEntry{}).vehicle; };
+  return lost.size() < kMaxLostInHealth || (!is_vehicle(device) && std::ranges::any_of(lost, is_vehicle));
+}
+
 struct Overdue {
   std::optional<Nanos> age;      ///< Absent if it was never heard.
   std::vector<DeviceId> beside;  ///< Neighbours that are overdue too.
@@ -22,10 +28,9 @@ struct Overdue {
   bool is_afar = false;          ///< It is, or last reported to, a gateway that is out of touch.
   bool placed = false;
 
-  void note(const HeardDevice& neighbour, Nanos listening_for) {
+  void note(const HeardDevice& neighbour, bool could_name_it, Nanos listening_for) {
     if (age.value_or(listening_for) <= neighbour.age + kHealthPeriod) return;
-    const bool would_say =
-        age && neighbour.running_for >= *age && neighbour.health.lost.size() < kMaxLostInHealth;
+    const bool would_say = age && neighbour.running_for >= *age && could_name_it;
     (would_say ? mindful : forgetful).insert(neighbour.device);
   }
 };
@@ -54,7 +59,9 @@ void hear_neighbours(std::map<DeviceId, Overdue>& overdue, const MineReport& rep
     if (found == overdue.end()) return;
     Overdue& each = found->second;
     if (overdue.contains(neighbour)) each.beside.push_back(neighbour);
-    if (fresh.contains(neighbour)) each.note(*fresh[neighbour], report.listening_for);
+    if (fresh.contains(neighbour))
+      each.note(*fresh[neighbour], has_room(fresh[neighbour]->health.lost, device, roster),
+                report.listening_for);
   };
   // Only the survey places one that this gateway has never heard.
   for (const auto& [device, each] : overdue) {
@@ -69,7 +76,7 @@ void hear_neighbours(std::map<DeviceId, Overdue>& overdue, const MineReport& rep
       link(heard.device, neighbour);
       link(neighbour, heard.device);
       const std::vector<DeviceId>& lost = heard.health.lost;
-      if (fresh.contains(heard.device) && overdue.contains(neighbour) && lost.size() < kMaxLostInHealth &&
+      if (fresh.contains(heard.device) && overdue.contains(neighbour) && has_room(lost, neighbour, roster) &&
           std::ranges::count(lost, neighbour) == 0)
         ++overdue[neighbour].kept_by;
     }
