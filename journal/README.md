@@ -59,6 +59,7 @@ bugs. `scripts/documents.py` writes this index.
 
 ## Records
 
+- [A lifeline for alarms](records/a-lifeline-for-alarms.md)
 - [A long life for the log](records/a-long-life-for-the-log.md)
 - [A retry key names an event](records/a-retry-key-names-an-event.md)
 - [A small store that is full keeps its keys](records/a-small-full-store-keeps-its-keys.md)

@@ -15,7 +15,7 @@ Nothing in the mesh could go from a gateway to a chosen device: routes lead only
 | **one tree for each gateway, carried in the question** | chosen. Reports gain one field, the first relay, as two neighbours named in turn do not always join up, and vehicles name none |
 
 The ways, the retries and the checking are in the client, and not in the daemon. So a device's core only relays, and the timekeeping thread checks no signatures. An answer's age is on one clock, from before its nonce was made to the verdict.
-No gateway is trusted, not even the asker's own. That needs signed answers, of about 105 bytes. MACs on shortened reports would be a quarter of that, and were not built.
+No gateway is trusted, not even the asker's own. The first design had signed answers for that, of about 105 bytes. [MACs](#macs-for-signatures) replaced them.
 
 ## Measurements
 
@@ -32,6 +32,28 @@ So the last column is the limit of signed answers. As processes, 49 sleepers wit
 A round trip costs about 0.11 s a hop, so 10 s reach about 80 hops. Dating an answer by its own mesh time would double that, but would make freshness rest on the clock that is in question.
 
 In the class of health, no call of all 160 on 16 channels ended with every answer fresh, against three of four in the class of stamps. Single devices took as long in both. Both runs had the fault of the harness that is told below.
+
+## MACs for signatures
+
+One gateway's air carries about 1.7 kB of answers a second, so signed ones limited a GO to about 150 sleepers.
+
+| option | against it |
+| --- | --- |
+| a MAC under the key that device and gateway share, as in health | that gateway could answer for the dead |
+| relays count the good answers | so could any relay |
+| **a MAC under a key that the client makes for the call** | chosen. A question grows by 32 bytes, and a device spends 20 ms on a key agreement, not 8 on a signature |
+
+A device passes the question on before it does that work. Relays leave out of each answer the bytes that it shares with the one before, and need not understand them. These three changes were not measured apart. One seed each:
+
+| sleepers behind one gateway | signed | MACs |
+| --- | --- | --- |
+| 160 in a tunnel, on 16 channels | 7.9 to 19.7 s, on an earlier build | 6.1 to 8.6 |
+| 300 in five tunnels | not run | 6.3 and 6.7 |
+| 400 in five tunnels | not run | 8.2 to 8.6 |
+| 80 each way on one channel at 10% loss, eight calls | two NO GO, and two of 20 to 30 s | all GO, two of them after 21 s |
+| 100 or 140 of 240 around six close junctions, on one channel, with 2 stamps a second | all NO GO | the same |
+
+A tunnel gains little. We take its limit to be the question, which names each device in three bytes and is stored whole at each hop. Any design has some limit, as every answer must pass the last relay within 10 s.
 
 ## Vehicles
 

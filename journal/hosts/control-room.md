@@ -25,6 +25,25 @@ The lab shuffles numbers, so that is the dear case. The two names are sent as di
 With 81 sleeping devices and 12 stamps a second, 72 were overdue at some time, and used to show as dead. Now none does. But we had guessed that
 the one dead device would still be named. It is not: its neighbours' reports were lost too, from before it died. Only the radio can mend that.
 
+## Neighbours that forget
+
+An outside judge twice found gateways that listed nobody as silent, minutes after two devices had been destroyed. We guessed one cause for both, and there were two.
+
+In the run of 8,000, the five views that the judge kept were all from gateways in the sealed district, while their cables were down. Such a gateway cannot see the portal, and its code calls those devices `unknown`. The judge was wrong:
+it had recorded only who was silent. It now records the unknown too, and accepts that only from a gateway with no cable. The other six views were not kept.
+
+The run of 103 fits a real fault, which a simulation then showed. "Its neighbours report and have not lost it" was taken as a sign of life, though a neighbour can fail to say so in three ways:
+
+| what happened | the dead device read | now |
+| --- | --- | --- |
+| its neighbours restarted | `late`, for ten minutes | only a neighbour that has run since the device's last report counts for it |
+| the same, or the gateway too, while any gateway was out of touch | `unseen`, for as long as that lasted | trouble elsewhere excuses no stretch whose own neighbours report and name none of it. The survey places one that was never heard |
+| four vehicles drove by, and filled the lists of lost neighbours | `late` again | vehicles give way in those lists |
+
+It never read as well, and never got a GO, but it raised no alert. With the new rules switched off, three of the four restarts in `tests/gateways/forgotten_test.cpp` show nobody as silent.
+Saving the list on each device would not outlast an empty disk. Having a device call lost every surveyed link that it has not heard would put a fall on the map at each weak one. Neither was built.
+With no survey, a gateway that has itself restarted, and lacks another gateway, still cannot know, and says so.
+
 ## Smaller choices
 
 - **A hand-over** needed no timer. Only one side of a split has a quorum, so two groups that are both synchronized are one mine.

@@ -14,7 +14,20 @@ An alarm reached two archives and no screen. Nothing said which cells to change,
 | tell each gateway until it acknowledges | state for each pair, and some never hear if the teller dies |
 | **tell all at once, and each second list what one has to one other, at random** | chosen. One rule mends loss, outages and empty disks, for a datagram a second from each gateway |
 
-Only the last was built. It is all in the host, and the device lends it the cable's authentication. The first gateway checks the issuer's signature and the rest take its word, as they do for health: a record is kilobytes, and some cables drop fragments.
+Only the last was built. It is all in the host, and the device lends it the cable's authentication.
+
+At first, only the gateway that an alarm reached checked the issuer's signature, as a record is kilobytes, and some cables drop fragments. So one lying gateway could put a gas alarm on every page, or push a true one off with 16 false ones.
+
+| option | against it |
+| --- | --- |
+| show whose word it is | an operator must still act on it, and true alarms are still displaced |
+| believe two gateways | a lone gateway's true alarm is then not shown, and passing on hides who saw it |
+| the device signs each alarm again, by itself | 64 more bytes on the air, and a new field in the record |
+| **send the whole entry, in pieces of 1,000 bytes** | chosen. It costs only the cable |
+
+A list is now answered with up to 48 datagrams, not 4, to fill an empty board about as quickly. A receiver works out the delay from the signed time, so an old alarm cannot pass for new.
+Entries are not saved, as that would write megabytes each 2 s to the disk that stamps wait for. A gateway that restarts shows what it had, and passes on only what it has fetched again.
+The price is that a gateway whose roster lacks the issuer's key shows its alarm only once the roster has caught up.
 
 A plain queue would let a stuck sensor push a gas alarm off the board, so the device with most loses its oldest. An archive that is filled again brings old alarms as if they were new, so those raised over a day ago are left out.
 The page fetches alarms apart from the mine, which for 20,000 devices is megabytes.

@@ -37,8 +37,8 @@ On a calm way an alarm takes about 0.12 s a hop: 3.2 s at p99 through the distri
 They shared the uploads' rests, so one took 12 s beside a dead gateway, and one over 30 s old could wait a minute more. They now go again after 2 s, to each gateway in turn.
 
 A gateway that lost its cable ranked last, so relays kept its advert to themselves, and devices believed the one before for two minutes. Bad news is now always passed on.
-Alarms over 70 hops still take up to 85 s (it was 112) if they are made in the first 55 s after the loss, as the far gateway's advert moves at a beacon a hop.
-Having dark gateways pass alarms on would cure that in a line, but not in a mine whose levels each know only their own gateways. It was not built.
+Alarms over 70 hops still took up to 85 s (it was 112) if they were made in the first 55 s after the loss, as the far gateway's advert moves at a beacon a hop.
+Having dark gateways pass alarms on would cure that in a line, but not in a mine whose levels each know only their own gateways. It was not built. [A call for a gateway](a-lifeline-for-alarms.md) was.
 
 A liar that made up origins used up the ration of every relay after it. No ration by neighbour can stop that: the liar sends just under it, and honest alarms tip it over at the next relay.
 Sharing by branches of the path needs a reserve for each depth. So an alarm carries its origin's signature, at 70 bytes, which a relay checks only once the ration is spent.
