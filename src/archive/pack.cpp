@@ -13,8 +13,6 @@
 namespace meshtime::archive {
 namespace {
 
-/// Larger packs compress better. Smaller ones are quicker to read a record from, and a bad page costs less.
-constexpr std::size_t kPackBytes = 16 << 10;
 constexpr std::size_t kMostPackBytes = 16 << 20;
 
 std::optional<Bytes> payload_of(const Item& item) {
@@ -114,12 +112,14 @@ void settle(Items& items) {
   }
 }
 
-std::size_t pack_length(std::span<const Item> items) {
+std::size_t pack_length(std::span<const Item> items, PackSize most) {
   std::unordered_set<std::string_view> blobs;
   std::size_t length = 0;
+  std::size_t entries = 0;
   for (std::size_t bytes = 0;
-       length < items.size() && bytes < kPackBytes && share_a_shelf(items[0].key, items[length].key);
+       length < items.size() && bytes < most.bytes && share_a_shelf(items[0].key, items[length].key);
        ++length) {
+    if (!items[length].blobs.empty() && ++entries > most.entries) break;
     bytes += items[length].key.size() + items[length].value.size();
     for (const SharedBytes& blob : items[length].blobs)
       bytes += blobs.insert(as_text(*blob)).second ? blob->size() : 0;

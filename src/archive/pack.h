@@ -40,8 +40,13 @@ bool share_a_shelf(ByteView key, ByteView other);
 /// item under its key gets a key of its own, so no way of putting files together can hide a fork.
 void settle(Items& items);
 
+/// Smaller packs are quicker to read a record from, and a bad page costs less.
+struct PackSize {
+  std::size_t bytes = 8 << 10;
+  std::size_t entries = SIZE_MAX;
+};
 /// How many of these sorted items make the next pack.
-std::size_t pack_length(std::span<const Item> items);
+std::size_t pack_length(std::span<const Item> items, PackSize most = {});
 Bytes encode_pack(std::span<const Item> items);
 /// Takes untrusted bytes. Absent unless they are items of one shelf, in order.
 std::optional<Items> decode_pack(ByteView bytes);

@@ -14,6 +14,8 @@ namespace fs = std::filesystem;
 constexpr std::size_t kArrivalsInRow = 4096;
 /// Packs are cut from at least this many items, so that only a shelf's last is short.
 constexpr std::size_t kItemsInHand = 2048;
+/// Larger ones compress better. That is about a dozen witnessed stamps, and bare ones must not crowd in.
+constexpr PackSize kCompressedPack{16 << 10, 32};
 
 using Put = std::function<void(const Row&)>;
 
@@ -60,7 +62,7 @@ Listings write_packs(const std::vector<Source>& sources, const Put& put) {
     settle(items);
     std::span<const Item> rest = items;
     while (!rest.empty()) {
-      const auto pack = rest.first(pack_length(rest));
+      const auto pack = rest.first(pack_length(rest, kCompressedPack));
       if (more && (pack.size() == rest.size() || pack.back().key > bound)) break;
       const Row row{pack.back().key, compress(encode_pack(pack))};
       put(row);

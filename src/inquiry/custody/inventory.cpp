@@ -329,7 +329,7 @@ Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVis
     const DeviceId device = devices[job];
     Volume volume = archive.volume(device);
     std::optional<ListingRoom> room;
-    if (!news) room.emplace(volume);
+    if (!news && (base || wants_early || !put)) room.emplace(volume);
     Lister lister(judge, device, volume);
     Manifest::Share& share = manifest.shares.at(device);
     const auto list = [&](const ItemVisitor& take) {
