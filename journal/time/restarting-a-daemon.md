@@ -56,6 +56,7 @@ Forecasts take no credit for it, as the parent's lines could give out at any ins
 ## A datum that walked
 
 Restarts in order along a tunnel pushed the datum ahead of them, from devices 0 to 3 as far as 3 to 6. Device 0 was then a hop further off, and went from 37 µs to 59 (S182). A new member is now one that hears the leaver, if there is any.
+The case had also counted a daemon's own first seconds as a widening. It takes 5 to 7 s to pass 200 µs, and up to 10 s more to come down to the others.
 
 ## Not cured
 

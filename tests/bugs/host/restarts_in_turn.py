@@ -10,6 +10,7 @@ from statistics import median
 from rig import Mine, require
 
 SIZE = 7
+TIGHT_WITHIN_S = 15
 Widths = dict[int, list[float]]
 
 
@@ -18,9 +19,10 @@ def half_width(mine: Mine, number: int) -> float:
     return interval.half_width_ns if interval else math.inf
 
 
-def watch(mine: Mine, widths: Widths, done: Callable[[], bool], but: int | None = None) -> None:
+def watch(mine: Mine, widths: Widths, done: Callable[[], bool], tight_from: list[float]) -> None:
+    """A device that is still narrowing after its own start has not been widened."""
     while not done():
-        for number in set(range(SIZE)) - {but}:
+        for number in (each for each in range(SIZE) if time.monotonic() > tight_from[each]):
             widths.setdefault(number, []).append(half_width(mine, number))
         time.sleep(0.1)
 
@@ -37,14 +39,16 @@ def case(folder: Path) -> None:
     calm: Widths = {}
     restarting: Widths = {}
     end = time.monotonic() + 30
-    watch(mine, calm, lambda: time.monotonic() > end)
+    tight_from = [0.0] * SIZE
+    watch(mine, calm, lambda: time.monotonic() > end, tight_from)
     limit = 1.5 * max(map(widest, calm.values()))
     for number in range(SIZE):
+        tight_from[number] = math.inf
         mine.running[number].send_signal(signal.SIGTERM)
-        watch(mine, restarting, lambda: mine.running[number].poll() is not None, number)
-        end = time.monotonic() + 15
+        watch(mine, restarting, lambda: mine.running[number].poll() is not None, tight_from)
+        end = tight_from[number] = time.monotonic() + TIGHT_WITHIN_S
         mine.start(number)
-        watch(mine, restarting, lambda: time.monotonic() > end or half_width(mine, number) <= 200_000, number)
+        watch(mine, restarting, lambda: time.monotonic() > end or half_width(mine, number) <= 200_000, tight_from)
         require(time.monotonic() <= end, f"device {number} is not tight 15 s after its start")
     worst = max(map(widest, restarting.values()))
     require(worst <= 4 * limit, f"restarts keep a device at {worst} ns, over six times its calm width")
