@@ -52,6 +52,19 @@ These are seconds from a cold start until 99% of a branch of 40 hops is within 2
 Once a sweep is in order, a change crosses it in a round, and all move together. An old sweep's gaps are closed far more slowly, as each cost about a microsecond, and moves came with stalls of seconds.
 Moving a turn to a new group's time after 6 rounds, not 12, gained nothing.
 
+That hold cost a successor in an old mine (S163). Devices within six hops of it have no old order, and kept their lots for 11 s, with everybody else behind them. These are twenty seeds of a loop of 139 devices that loses two members, 13 to 23 s later. Calm has 50 µs.
+
+| devices with no old order, in a mine that has had one | the middle seed's p99, µs | seeds that are tight |
+| --- | --- | --- |
+| before lots were drawn | 63 | 15 |
+| draw lots and hold them | 73 | 12 |
+| hold their old slots, and leave gaps | 67 | 15 |
+| none holds, and orphans keep their depths | 66 | 16 |
+| **none holds within six hops (kept)** | 63 | 13 |
+| the same, and gaps are left | 66 | 14 |
+
+The counts differ by little more than chance. The two dead leave three links across their gap, and each is needed. One seed has a bad link among them, and stays at 110 µs. In two, each side founds a successor, and a third takes over where those meet, 3 s later.
+
 ## Round a loop
 
 After a fall beside a live datum, the stretch behind it kept its old distances, which could only count up. Votes sank there, and a district had 2 s of lease left.
