@@ -39,7 +39,8 @@ class Turnstile {
 
 Engine::Engine(const Surroundings& world, std::span<const std::unique_ptr<Station>> stations,
                std::size_t region_size)
-    : least_hop_(world.least_hop + world.least_reaction),
+    : least_hop_(
+          std::max(world.least_hop, world.roster->rules().ratings.fixed_delay_ns + world.least_reaction)),
       fixed_regions_(divide(world.scenario, region_size)),
       airwaves_(world.mine) {
   standings_.resize(*std::max_element(fixed_regions_.begin(), fixed_regions_.end()) + 1);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/base/error.h"
+
 namespace meshtime::lab {
 
 void Region::reseat() {
@@ -35,6 +37,7 @@ void Region::admit(std::vector<Crossing>& crossings) {
   crossings.clear();
   std::sort(inbox_.begin(), inbox_.end(),
             [](const Crossing& a, const Crossing& b) { return a.start > b.start; });
+  ensure(inbox_.back().start >= reached_, "no frame reaches a region that has run past its start");
 }
 
 Nanos Region::next() const { return std::min(turns_[1].at, inbox_.empty() ? kForever : inbox_.back().start); }
@@ -47,6 +50,7 @@ void Region::deliver(const std::shared_ptr<const Broadcast>& broadcast, const Li
 std::size_t Region::run(Nanos safe) {
   std::size_t steps = 0;
   for (Nanos now = next(); now <= safe; now = next(), ++steps) {
+    reached_ = now;
     if (!inbox_.empty() && inbox_.back().start == now) {
       deliver(inbox_.back().broadcast, inbox_.back().link);
       inbox_.pop_back();

@@ -49,6 +49,7 @@ class alignas(64) Region {
   void deliver(const std::shared_ptr<const Broadcast>& broadcast, const Link& link);
 
   std::uint32_t number_;
+  Nanos reached_ = 0;  ///< The instant of its last step.
   const Atlas& atlas_;
   const Airwaves& airwaves_;
   std::span<const std::unique_ptr<Station>> all_stations_;

@@ -402,8 +402,9 @@ std::shared_ptr<const Broadcast> Station::transmit() {
   const Nanos floor = world_.roster->rules().ratings.floor(frame.air_bytes());
   const Nanos least = frame.departure == Departure::queued ? world_.least_queued_hop : world_.least_hop;
   const Nanos effect = now_ + std::max(floor, least);
-  sending_ =
-      std::make_shared<Broadcast>(Broadcast{std::move(*departure), effect, effect + world_.least_reaction});
+  // An answer is timed from its question's arrival, though that may be handed over later.
+  const Nanos reply = std::max(effect, now_ + floor + world_.least_reaction);
+  sending_ = std::make_shared<Broadcast>(Broadcast{std::move(*departure), effect, reply});
   return sending_;
 }
 

@@ -34,7 +34,7 @@ struct Surroundings {
   Nanos least_hop = 0;
   /// The same for queued frames. It is no less.
   Nanos least_queued_hop = 0;
-  /// No radio starts a frame sooner than this after it is asked to.
+  /// No radio starts a frame sooner than this after the arrival that caused it.
   Nanos least_reaction = 0;
 };
 
