@@ -68,3 +68,10 @@ Huge pages were expected to help, as a device costs 2.5 times more in the large 
 (10.8 s either way on four threads). With the later device, they do: see above.
 
 Real signatures make the first 120 s of `one-tunnel.toml` cost 21.2 CPU seconds in place of 1.5, so a keyed hash is the default.
+
+## A lookahead that was too long
+
+Counting the radio's time to react as lookahead left every output file unchanged on three mines, and we took that for proof. Then the test that divides a mine in several ways failed once under load, and passed eight reruns.
+
+An answer is timed from its question's arrival. A short queued frame is handed over up to 1 ms after that, so its answer can start at the very instant of the hand-over. We had added the reaction to the hand-over.
+A region now asserts that no frame reaches it after it has run past that frame's start. That failed on the first run, where comparing outputs had failed once in some dozens. With the reaction counted from the arrival, twenty runs of twenty pass.
