@@ -322,6 +322,31 @@ TEST_P(Heals, SoDoesEveryStampAmongBypassesAndStubsThoughARelayIsDeadOrABypassIs
   }
 }
 
+TEST_P(Heals, SoDoesEveryStampWhereADriveForksIntoShorterTipsAtBothEnds) {
+  Random random(GetParam());
+  Workings mine;
+  mine.dig(0, kFall);
+  for (const bool at_the_mouth : {true, false}) {
+    const std::size_t from_the_end = draw(random, 2, 6);
+    mine.dig(at_the_mouth ? from_the_end : kFall - from_the_end, from_the_end - 1);
+  }
+  const auto distances = mine.distances();
+  const int reach = 2 + static_cast<int>(GetParam() % 5);
+  LogMesh mesh(static_cast<DeviceId>(distances.size()), GetParam(), {}, 0);
+  mesh.is_parted = [&](DeviceId a, DeviceId b) { return distances[a][b] > reach; };
+  mesh.range = kMaxDevices;
+  mesh.survey();
+  mesh.run(40 * kSecond);
+  std::vector<StampResult> issued;
+  for (const LogMesh::Node& node : mesh.nodes) issued.push_back(mesh.await(mesh.stamp(node.device)));
+  mesh.run(kClearWithin);
+  for (const StampResult& stamp : issued) {
+    const std::vector<DeviceId> holders = mesh.holders_of(stamp);
+    ASSERT_TRUE(net::contains(holders, 0U) && net::contains(holders, DeviceId{kFall}))
+        << stamp.id << " is on " << testing::PrintToString(holders);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Heals, testing::Range<std::uint64_t>(0, 32));
 
 /// The parameter is one of the mines with no gateway and with branches.

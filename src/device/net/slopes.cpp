@@ -53,6 +53,21 @@ int hops_between(const Roster& roster, DeviceId one, DeviceId other) {
   return search.found.find(search.found.contains(other) ? other : search.order.back())->second.hops;
 }
 
+// Hops round a distance up, but from each device of a neighbourhood they round it differently.
+DeviceId furthest_from(const Roster& roster, DeviceId other, std::span<const DeviceId> among) {
+  std::vector<DeviceId> starts = roster.links(other);
+  starts.push_back(other);
+  std::vector<int> sums(among.size());
+  for (const DeviceId start : starts) {
+    const Search search(roster, start);
+    for (std::size_t i = 0; i < among.size(); ++i) {
+      const auto one = search.found.find(among[i]);
+      sums[i] += one == search.found.end() ? kMaxSearchedHops + 1 : one->second.hops;
+    }
+  }
+  return among[static_cast<std::size_t>(std::ranges::max_element(sums) - sums.begin())];
+}
+
 std::vector<Slope> slopes(const Roster& roster, DeviceId start, DeviceId here) {
   if (start >= roster.size()) return {};
   auto [found, order, opened] = Search(roster, start);

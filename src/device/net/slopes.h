@@ -16,6 +16,8 @@ struct Slope {
 bool branches_near(const Roster& roster, DeviceId here);
 /// 0 if the survey does not say. It gives too few for devices that are far apart.
 int hops_between(const Roster& roster, DeviceId one, DeviceId other);
+/// The first of those that lie furthest from `other`. There must be some.
+DeviceId furthest_from(const Roster& roster, DeviceId other, std::span<const DeviceId> among);
 /// Empty if the survey does not join the two devices nearby.
 std::vector<Slope> slopes(const Roster& roster, DeviceId start, DeviceId here);
 

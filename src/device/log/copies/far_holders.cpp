@@ -31,7 +31,7 @@ RangeSet FarHolders::in_doubt(const LogState& state) const {
   RangeSet sure;
   for (const Copy& copy : state.copies) {
     if (copy.kind != Copy::Kind::far) continue;
-    if (watch_.is_silent(copy.device))
+    if (watch_.is_in_doubt(copy.device))
       doubted = doubted | copy.held;
     else if (!copy.stopped_short())
       sure = sure | copy.held;

@@ -25,7 +25,7 @@ class FarHolders {
 
   /// Those of the places whose far copies have gone as far as the mine allows.
   [[nodiscard]] RangeSet hemmed_in(const LogId& log, const RangeSet& places) const;
-  /// The places of an own log that rest on a far holder which has left a question unanswered.
+  /// The places of an own log that rest on a far holder which is silent, or has yet to prove itself.
   [[nodiscard]] RangeSet in_doubt(const LogState& state) const;
   /// Sends some of what the job owes, none of which may be hemmed in. Uploads begin at `inward`.
   void send(Replicator::Job job, std::optional<DeviceId> inward, std::function<void()> done);

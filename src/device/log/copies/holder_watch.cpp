@@ -128,9 +128,9 @@ bool HolderWatch::has_proven_within(DeviceId far_holder, Nanos span) const {
   return found != contacts_.end() && found->second.proven >= context_.now - span;
 }
 
-bool HolderWatch::is_silent(DeviceId far_holder) const {
+bool HolderWatch::is_in_doubt(DeviceId far_holder) const {
   const auto found = contacts_.find({Copy::Kind::far, far_holder});
-  return found != contacts_.end() && found->second.silences > 0;
+  return found != contacts_.end() && (found->second.silences > 0 || found->second.on_trial);
 }
 
 Nanos HolderWatch::known_for(DeviceId neighbour) const {
@@ -223,8 +223,10 @@ void HolderWatch::add_holder(const Copy& copy) {
   }
   const Nanos wait =
       notice_for(key) != nullptr ? kLongestWait : kAskEvery / 2 + context_.random.below(kAskEvery / 2);
-  if (Contact* contact = add(key, copy.way, now + wait))
+  if (Contact* contact = add(key, copy.way, now + wait)) {
     contact->check_at = listed_ ? now + kFirstCheckAfter : next_check();
+    contact->on_trial = listed_;
+  }
 }
 
 void HolderWatch::list_contacts() {
@@ -372,6 +374,7 @@ void HolderWatch::check(const Key& key, Contact& contact) {
   contact.checked = context_.now;
   const std::optional<Place> place =
       contact.to_prove ? std::exchange(contact.to_prove, std::nullopt) : any_that_depends_on(key.second);
+  contact.on_trial = contact.on_trial && place;
   if (!place) return;
   contact.asking = true;
   store_.load(place->log, {place->seq, place->seq + 1}, Check::signature,
@@ -397,6 +400,7 @@ void HolderWatch::ask_for_proof(const Key& key, const OpenedEntry& entry) {
                       const Statement* said = outcome.by(key.second);
                       if (said == nullptr) return on_silence(key);
                       contact.silences = 0;
+                      contact.on_trial = false;
                       // A neighbour sends the entry itself.
                       const bool proven = said->proof == proof || (!outcome.supplied.empty() &&
                                                                    outcome.supplied[0].parcel.seq == seq);

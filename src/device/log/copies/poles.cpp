@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "device/net/packet.h"
+#include "device/net/slopes.h"
 
 namespace meshtime {
 namespace {
@@ -12,6 +13,7 @@ using Stop = net::Tunnels::Stop;
 /// The way round a gap can be longer than the distance.
 constexpr std::size_t kLongestRoute = 2 * Poles::kDistance;
 constexpr std::size_t kMostCandidates = 48;
+constexpr std::size_t kMostPoles = 4;
 constexpr std::ptrdiff_t kProbedBeyondAGap = 8;
 constexpr int kFailuresOfAPole = 3;
 /// After about so many batches all is sought afresh, as a better way may have mended.
@@ -90,8 +92,23 @@ void Poles::choose() {
       poles_ = {{*one}, {other->device}};
     }
   }
-  std::erase_if(poles_,
-                [&](Pole pole) { return pole.device == context_.self() || span_ + doubt < kDistance; });
+  if (span_ + doubt < kDistance) return poles_.clear();
+  if (span_ < sure_span_) add_rivals(tunnels, stops);
+  std::erase_if(poles_, [&](Pole pole) { return pole.device == context_.self(); });
+}
+
+void Poles::add_rivals(net::Tunnels& tunnels, const std::vector<Stop>& stops) {
+  for (std::size_t i = 0; i < poles_.size() && poles_.size() < kMostPoles; ++i) {
+    net::Path among;
+    for (const Pole pole : poles_) among.push_back(pole.device);
+    for (const Stop other : tunnels.walk(poles_[i].device, sure_span_)) {
+      if (other.distance + sure_span_ >= 2 * kDistance &&
+          std::ranges::count(stops, other.device, &Stop::device) > 0)
+        among.push_back(other.device);
+    }
+    const DeviceId rival = net::furthest_from(context_.roster(), poles_[i].device, among);
+    if (std::ranges::count(poles_, rival, &Pole::device) == 0) poles_.push_back({rival});
+  }
 }
 
 std::optional<net::Path> Poles::path_to(DeviceId device) const {

@@ -33,7 +33,8 @@ class Poles {
   /// Any gap may have closed.
   void reopen();
 
-  /// None if nothing in reach lies about a fall apart, and one if this device is the other.
+  /// None if nothing in reach lies about a fall apart, one if this device is the other, and more
+  /// than two if the survey leaves a doubt which lie furthest apart.
   [[nodiscard]] std::span<const Pole> all() const { return poles_; }
   /// Whether they probably lie a fall apart, and whether they surely do.
   [[nodiscard]] bool seem_enough() const { return !poles_.empty() && span_ >= kDistance; }
@@ -65,6 +66,8 @@ class Poles {
   [[nodiscard]] bool can_begin(const net::Path& path) const;
   void note_gap(const net::Path& path, DeviceId last);
   void choose();
+  /// Where tunnels fork near their ends, another tip may be the furthest.
+  void add_rivals(net::Tunnels& tunnels, const std::vector<net::Tunnels::Stop>& stops);
 
   net::Context& context_;
   std::vector<Pole> poles_;
