@@ -84,16 +84,17 @@ void VoteRelay::review(const Datum* datum, std::int64_t round, bool member, cons
 }
 
 // A group that never gets a lease, as on the small side of a split, takes the dearer way every other round.
-void VoteRelay::note_lease(const Summary& lines, MeshTime time, MeshTime born, Counter now) {
-  const std::optional<MeshTime>& until = lines.leased_until;
+void VoteRelay::note_lease(std::optional<MeshTime> until, MeshTime time, MeshTime born, Nanos delay,
+                           Counter now) {
   const bool leased = until > time;
   const Nanos gap = vote_gap(rules_);
   const MeshTime round_began{time.ns / gap * gap};
-  const bool settled = time - born > 4 * gap && time - round_began > gap / 2;
+  // Word of a renewal takes as long as other news does. One that has not come must still be missed in time.
+  const Nanos due_after = std::clamp(gap / 2 + delay, gap / 2, std::max(gap / 2, gap - 3 * pace_.period));
+  const bool settled = time - born > 4 * gap && time - round_began > due_after;
   // The first leases of a group are often short, for reasons that are no liar's doing.
   leased_rounds_ = leased ? leased_rounds_ : 0;
-  // Lines that are late on their way out say nothing of the votes that came in after them.
-  if (settled && leased_rounds_ > 2 && lines.knee >= round_began && until < round_began + 2 * gap) {
+  if (settled && leased_rounds_ > 2 && until < round_began + 2 * gap) {
     // Each return to one carrier costs a lease while the liar lasts, so they come ever more seldom.
     if (rounds_in_trouble_ == 0)
       relapses_ = calm_rounds_ <= kRoundsToRelapse ? std::min(relapses_ + 1, kMostRelapses) : 0;

@@ -35,13 +35,12 @@ class Relaying : public testing::Test, protected TestScene {
     write(body, {short_name(datum.group), kFurther, {heard}}, datum.charter.born, 1'000);
     return relay.receive(body.view(), datum, roster(), now).size();
   }
-  void let_lease_run_low(Nanos lines_late_by = 0) {
+  void let_lease_run_low(Nanos delay = 0) {
     const Nanos gap = vote_gap({});
     const MeshTime later{time().ns / gap * gap + 23 * gap / 4};
     for (std::int64_t earlier = kRound - 8; earlier <= kRound; earlier += 2)
       relay.review(&datum, earlier, false, peers, now);
-    relay.note_lease({.knee = later - lines_late_by, .leased_until = later + kSecond}, later,
-                     datum.charter.born, now);
+    relay.note_lease(later + kSecond, later, datum.charter.born, delay, now);
   }
   /// Those to whom it sends votes.
   std::vector<DeviceId> sent_in(Nanos span) {
@@ -78,8 +77,8 @@ TEST_F(Relaying, OnceALeaseHasNotBeenRenewedItGoesToBothSoThatNeitherCanSwallowI
   EXPECT_THAT(sent_in(0), testing::UnorderedElementsAre(1U, 2U));
 }
 
-TEST_F(Relaying, LinesThatAreLateDoNotShowThatVotesWereLost) {
-  let_lease_run_low(kSegment);
+TEST_F(Relaying, ARenewalThatMayStillBeOnItsWayIsNotMissed) {
+  let_lease_run_low(8 * kSecond);
   hear(vote(3));
   EXPECT_THAT(sent_in(0), ElementsAre(1U));
 }
