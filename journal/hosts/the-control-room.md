@@ -26,7 +26,7 @@ At first, only the gateway that an alarm reached checked the issuer's signature,
 | **send the whole entry, in pieces of 1,000 bytes** | chosen. It costs only the cable |
 
 A list is now answered with up to 48 datagrams, not 4, to fill an empty board about as quickly. A receiver works out the delay from the signed time, so an old alarm cannot pass for new.
-Entries are not saved, as that would write megabytes each 2 s to the disk that stamps wait for. A gateway that restarts shows what it had, and passes on only what it has fetched again.
+At first the entries were not saved, to spare the disk that stamps wait for. A storm soon killed every gateway just after an alarm, and the one that had missed it could never be given it. They are now saved, at no more than 250 kB a second.
 The price is that a gateway whose roster lacks the issuer's key shows its alarm only once the roster has caught up.
 
 A plain queue would let a stuck sensor push a gas alarm off the board, so the device with most loses its oldest. An archive that is filled again brings old alarms as if they were new, so those raised over a day ago are left out.

@@ -76,6 +76,8 @@ void AlarmBoard::read_all(Reader in, HostTime written, HostTime now) {
     }
     alarm.arrived = written - in.natural(INT32_MAX) * kMillisecond;
     if (const Nanos delay = in.natural(INT32_MAX); delay > 0) alarm.delay = (delay - 1) * kMillisecond;
+    if (const ByteView proof = in.sized(); !proof.empty())
+      alarm.proof = std::make_shared<const Bytes>(proof.begin(), proof.end());
     if (in.ok() && id && label_problem(alarm.label).empty()) post(alarm, now);
   }
 }
@@ -264,7 +266,11 @@ ipc::Alarms AlarmBoard::list(const Roster& roster, HostTime now) const {
 Bytes AlarmBoard::save(HostTime now, Nanos date) const {
   Writer out;
   out.zigzag(date / kMillisecond);
-  for (const auto& [key, alarm] : alarms_) write(out, alarm, now);
+  for (const auto& [key, alarm] : alarms_) {
+    write(out, alarm, now);
+    const bool fits = alarm.proof && alarm.proof->size() + kDatagramBytes <= kMaxSavedBytes / alarms_.size();
+    out.sized(fits ? ByteView(*alarm.proof) : ByteView());
+  }
   return out.take();
 }
 

@@ -20,6 +20,7 @@ class AlarmBoard {
   /// Past either, the device that has most loses its oldest. So a stuck sensor displaces only itself.
   static constexpr std::size_t kMaxAlarms = 1024;
   static constexpr std::size_t kMaxOfOne = 16;
+  static constexpr std::size_t kMaxSavedBytes = 16U << 20U;
 
   explicit AlarmBoard(std::uint64_t seed) : random_(seed) {}
 
@@ -47,7 +48,7 @@ class AlarmBoard {
     std::optional<Bytes> data;
     HostTime arrived;
     std::optional<Nanos> delay;
-    /// Its packed entry and the blobs, each `sized`. It is not saved, so after a restart it is fetched again.
+    /// Its packed entry and the blobs, each `sized`. If there was no room to save it, it is fetched again.
     SharedBytes proof;
   };
   /// A digest of the id, the label and the data, so a false copy hides no true one.

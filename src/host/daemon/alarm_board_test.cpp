@@ -109,14 +109,12 @@ TEST_F(AlarmBoardTest, AGatewayCanNeitherMakeUpAnAlarmNorAlterOneNorPassAnOldOne
   EXPECT_THAT(at(2), testing::IsEmpty());
 }
 
-TEST_F(AlarmBoardTest, ALargeEntryArrivesInPiecesAndIsFetchedAgainAfterARestart) {
+TEST_F(AlarmBoardTest, ALargeEntryArrivesInPiecesThoughAllThatHadItHaveRestarted) {
   data.resize(kMaxDataBytes);
   for (std::uint8_t& byte : data) byte = static_cast<std::uint8_t>(random.next());
   raise(0, 5, AlarmBoard::kMaxOfOne);
   ASSERT_GT(boards[0].run({1}, now).size(), 3 * AlarmBoard::kMaxOfOne);
   boards[1].restore(boards[0].save(now, 0), now, 0);
-  talk(60, 10);
-  EXPECT_EQ(boards[1].arrived(), 0);
   boards[0] = boards[2] = AlarmBoard(4);
   talk(60, 10);
   EXPECT_EQ(at(2).size(), AlarmBoard::kMaxOfOne);

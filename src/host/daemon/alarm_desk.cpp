@@ -11,7 +11,8 @@ AlarmDesk::AlarmDesk(const std::filesystem::path& folder, Device& device, Platfo
     : file_(folder / "alarms"), device_(device), platform_(platform), disk_(disk), board_(device.boot()) {
   try {
     if (std::filesystem::exists(file_))
-      board_.restore(map_file(file_, 1U << 20U).bytes, host_now(), read_clock(CLOCK_REALTIME));
+      board_.restore(map_file(file_, AlarmBoard::kMaxSavedBytes).bytes, host_now(),
+                     read_clock(CLOCK_REALTIME));
   } catch (const std::runtime_error& error) {
     spdlog::warn("earlier alarms are shown only if another gateway has them: {}", error.what());
   }
@@ -32,9 +33,10 @@ void AlarmDesk::run() {
 
 void AlarmDesk::save(HostTime now) {
   saved_ = board_.arrived();
-  save_at_ = now + 2 * kSecond;  // Stamps wait for the same disk.
   auto bytes = std::make_shared<const Bytes>(board_.save(now, read_clock(CLOCK_REALTIME)));
   saving_ = bytes;
+  // Stamps wait for the same disk.
+  save_at_ = now + std::max(2 * kSecond, std::ssize(*bytes) * 4 * kMicrosecond);
   disk_.run([file = file_, bytes = std::move(bytes)] {
     try {
       publish_file(file, *bytes, Publish::replace);
