@@ -1,4 +1,4 @@
-"""Reads archives through the `meshtime` command, which must be on the PATH or named by $MESHTIME_COMMAND."""
+"""Reads archives through the `meshtime` command."""
 
 import base64
 import json
@@ -10,6 +10,7 @@ from collections.abc import Generator, Iterable
 from typing import IO, Any
 
 from ._client import BadInput, Error
+from ._verify import program
 
 Row = dict[str, Any]
 _COUNTS = {"row", "device", "era", "witnesses"}
@@ -39,12 +40,12 @@ def _unread(errors: IO[bytes], done: int) -> bytes:
 
 def lines_of(*words: str) -> Generator[Row, None, None]:
     """Each line of the command's JSON. What it says meanwhile becomes a warning. Closing this ends it."""
-    program = os.environ.get("MESHTIME_COMMAND", "meshtime")
+    command = program()
     with tempfile.TemporaryFile() as errors:
         try:
-            child = subprocess.Popen([program, "--json", *words], stdout=subprocess.PIPE, stderr=errors)
+            child = subprocess.Popen([command, "--json", *words], stdout=subprocess.PIPE, stderr=errors)
         except OSError as error:
-            raise BadInput(f"cannot run {program}: {error.strerror}") from error
+            raise BadInput(f"cannot run {command}: {error.strerror}") from error
         told = 0
         with child:
             try:
@@ -59,7 +60,7 @@ def lines_of(*words: str) -> Generator[Row, None, None]:
                 child.kill()
         if child.returncode != 0:
             said = _unread(errors, 0).decode(errors="replace").strip()
-            raise {1: Incomplete, 2: BadInput}.get(child.returncode, Error)(said or f"{program} was ended")
+            raise {1: Incomplete, 2: BadInput}.get(child.returncode, Error)(said or f"{command} was ended")
 
 
 def events(archive: str | os.PathLike[str], after: str | None = None, *, follow: bool = False,

@@ -23,6 +23,11 @@ class Comparison:
     hops: int | None
     """Between the two devices, if the basis is `links`."""
     in_doubt: bool
+    order_witnessed: bool | None
+    """Whether the order holds even if an issuer lied."""
+    without_trails_least_ns: int | None
+    without_trails_most_ns: int | None
+    """The wider gap that holds even if trails were forged."""
 
 
 def compare(first: Stamp | bytes | str, second: Stamp | bytes | str, *,

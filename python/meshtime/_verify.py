@@ -16,12 +16,14 @@ class NotVerified(Error):
     """The record does not prove what it says, or is not of that event."""
 
 
-def _program() -> str:
-    """The command that was built or installed with the library, or else the one on the PATH."""
+def program() -> str:
+    """$MESHTIME_COMMAND, or the command that was built or installed with the library, or the one on the PATH."""
+    if named := os.environ.get("MESHTIME_COMMAND"):
+        return named
     beside = [folder / "bin/meshtime" for folder in Path(lib._name).parents[1:3] if folder.is_absolute()]
     found = next((str(path) for path in beside if path.is_file()), None) or shutil.which("meshtime")
     if found is None:
-        raise Error("verifying needs the meshtime command, which is not on the PATH")
+        raise Error("this needs the meshtime command, which is not on the PATH")
     return found
 
 
@@ -32,7 +34,7 @@ def _with_integer_times(fields: dict[str, Any]) -> dict[str, Any]:
 
 def ask_command(words: list[str], answered_by: str = "") -> dict[str, Any]:
     """What it prints with `--json`. A failure raises, unless that has the field `answered_by`."""
-    done = subprocess.run([_program(), "--json", *words], capture_output=True, check=False)
+    done = subprocess.run([program(), "--json", *words], capture_output=True, check=False)
     found: dict[str, Any] = json.loads(done.stdout or "{}", object_hook=_with_integer_times)
     if done.returncode != 0 and answered_by not in found:
         cause = found.get("error") or done.stderr.decode(errors="replace")

@@ -29,6 +29,8 @@ class Pairs(Played):
             assert found.gap_least_ns is not None and found.gap_most_ns is not None, found
             gap = int(self.stamps[second]["true_ns"]) - int(self.stamps[first]["true_ns"])
             self.assertTrue(found.gap_least_ns <= gap <= found.gap_most_ns, (gap, found))
+            assert found.without_trails_least_ns is not None and found.without_trails_most_ns is not None, found
+            self.assertTrue(found.without_trails_least_ns <= gap <= found.without_trails_most_ns, (gap, found))
             self.assertEqual((found.basis, "links between" in found.rests_on), ("links", True))
             self.assertEqual(meshtime.compare(second, first, archive=self.archive).gap_most_ns, -found.gap_least_ns)
             widths.append((found.gap_most_ns - found.gap_least_ns) / 2000)

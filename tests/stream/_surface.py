@@ -1,7 +1,6 @@
 """A mine with gateways, and the programs at its surface."""
 
 import json
-import os
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -10,7 +9,6 @@ import meshtime
 from rig import BUILD, Mine, run
 
 COMMAND = BUILD / "bin/meshtime"
-os.environ["MESHTIME_COMMAND"] = str(COMMAND)
 
 
 def mirror_words(mine: Mine, archive: Path, key: Path | None = None) -> list[str]:
