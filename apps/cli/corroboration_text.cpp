@@ -17,12 +17,6 @@ Json to_json(const std::set<DeviceId>& devices) {
 }
 
 template <class T>
-void set_edges(Json& json, const std::string& prefix, const std::optional<Interval<T>>& bounds) {
-  json.set(prefix + "earliest_ns", bounds ? Json::nanos(bounds->earliest.ns) : Json());
-  json.set(prefix + "latest_ns", bounds ? Json::nanos(bounds->latest.ns) : Json());
-}
-
-template <class T>
 void print_bounds(std::string_view scale, const std::optional<Interval<T>>& stated,
                   const std::optional<Interval<T>>& vouched, bool proven) {
   if (vouched) {

@@ -13,12 +13,6 @@ namespace meshtime::cli {
 namespace {
 
 template <class T>
-void set_edges(Json& json, const std::string& prefix, const std::optional<Interval<T>>& interval) {
-  json.set(prefix + "earliest_ns", interval ? Json::nanos(interval->earliest.ns) : Json());
-  json.set(prefix + "latest_ns", interval ? Json::nanos(interval->latest.ns) : Json());
-}
-
-template <class T>
 std::string format_interval(const Interval<T>& interval, bool proven) {
   return format_bounds({interval.earliest.ns, interval.latest.ns}, proven);
 }

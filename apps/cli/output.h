@@ -31,6 +31,12 @@ std::string format_time(Nanos tai_ns, bool proven);
 /// The same, with `+-` and its half-width.
 std::string format_bounds(Interval<Nanos> bounds, bool proven);
 
+template <class T>
+void set_edges(Json& json, const std::string& prefix, const std::optional<Interval<T>>& interval) {
+  json.set(prefix + "earliest_ns", interval ? Json::nanos(interval->earliest.ns) : Json());
+  json.set(prefix + "latest_ns", interval ? Json::nanos(interval->latest.ns) : Json());
+}
+
 /// An object with every field of an answer.
 Json to_json(const Answer& answer);
 /// The same for people, as rows.
