@@ -45,9 +45,18 @@ Nanos Aim::guess_delay(const Station& station) const {
   }
 }
 
+// A first call, and one in every few, is at the start: the gateway's own roster may not yet say that it is
+// one.
+Nanos Aim::place_in_cell(const Station& station) const {
+  const int tries = station.failures + station.drops;
+  if (!station.gateway || station.sleeps || tries % kFailuresToDoubt == 0) return 0;
+  const auto lot = mix(static_cast<std::uint64_t>(station.failing_since.ns + tries) << 20U ^ context_.device);
+  return static_cast<Nanos>(lot % static_cast<std::uint64_t>(context_.width_of_gateways_cell() + 1));
+}
+
 Chance Aim::next_cell(const Station& station, Uptime from, Nanos length, double window) const {
   Trend clock = station.rhythm.uptime();
-  clock.x -= guess_delay(station);
+  clock.x += place_in_cell(station) - guess_delay(station);
   const Nanos gap = cell_gap(station, from);
   const Nanos phase = context_.hopping.cell_phase(station.device);
   const Uptime first{next_phase(clock, phase, gap, from.ns)};

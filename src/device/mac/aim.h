@@ -34,6 +34,8 @@ class Aim {
   [[nodiscard]] Chance next_cell_for_all(Uptime from, Nanos length, bool has_body) const;
 
  private:
+  /// How far into its cell the next call starts.
+  [[nodiscard]] Nanos place_in_cell(const Station& station) const;
   /// The first moment from `from` on that lies in a step which this device has drawn.
   [[nodiscard]] Uptime next_drawn(Uptime from, Nanos step, double one_in) const;
 

@@ -41,6 +41,8 @@ struct Parcel {
   /// reply, so that several repliers do not collide.
   bool expects_reply = false;
   bool is_reply = false;
+  /// It only asks after records of a lower class, or answers for them, so it yields where they do.
+  bool follows_records = false;
 };
 
 struct Delivery {

@@ -52,6 +52,7 @@ class Schedule {
 
   const MacContext& context_;
   Uptime horizon_;
+  Nanos cell_width_ = 0;  ///< See `MacContext::width_of_gateways_cell`.
   Nanos cell_waits_ = 0;  ///< How long a cell stays open for a frame that is late.
   std::vector<Appointment> appointments_;
   std::vector<Appointment> searches_;  ///< Wide spans round the turns that are in doubt.

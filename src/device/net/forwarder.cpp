@@ -411,13 +411,16 @@ void Forwarder::hand_over(Queue::iterator first) {
   const bool asks = first->packet.topic == Topic::request;
   const bool any_asks =
       std::ranges::any_of(going, [](const Waiting* one) { return one->packet.topic == Topic::request; });
+  const bool any_reports =
+      std::ranges::any_of(going, [](const Waiting* one) { return one->packet.topic == Topic::health; });
   if (!context_.air.send({.kind = MessageKind::record,
                           .priority = priority,
                           .to = to,
                           .body = out.take(),
                           .token = last_token_ + 1,
                           .expects_reply = any_asks && (alone || context_.air.can_call(to)),
-                          .is_reply = alone && !asks})) {
+                          .is_reply = alone && !asks,
+                          .follows_records = priority == Priority::health && !any_reports})) {
     lacks_room_ = true;
     if (context_.peer(to) != nullptr) return;
     retry_at_.no_later_than(context_.now + kNeighbourWait / 16);
