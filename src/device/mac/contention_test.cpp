@@ -79,6 +79,21 @@ TEST(Contention, RecordsLeaveTheAirToAMineThatSeeksItsTimeButDoNotStop) {
   EXPECT_GT(all, 0.05);
 }
 
+TEST(Contention, OnFewChannelsWholeTrainsOfRecordsLeaveACrowdsAirToItsStamps) {
+  constexpr Nanos kTrain = 12 * kExchange;
+  for (const std::int64_t channels : {4, 5, 6, 7}) {
+    for (const DeviceId neighbours : {14U, 24U, 30U}) {
+      Neighbourhood crowd(channels, neighbours, Demand::stamps);
+      crowd.context.crowd = neighbours;
+      crowd.contention.charge(Share::records, crowd.now, kTrain);
+      const Nanos rest = crowd.contention.earliest(Share::records) - crowd.now;
+      EXPECT_LT((neighbours + 1) * kTrain, rest / 10) << channels << " " << neighbours;
+      EXPECT_LT(rest, 30 * kSecond);
+      EXPECT_GT((neighbours + 1) * crowd.air_taken(Share::stamps), 0.6);
+    }
+  }
+}
+
 TEST(Contention, ACrowdsNoticesLeaveTheAirToItsStamps) {
   const Share notices = share_of(Priority::health, MessageKind::map);
   EXPECT_LT(48 * Neighbourhood(1, 47, Demand::stamps).air_taken(notices), 0.1);

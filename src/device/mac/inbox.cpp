@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "device/mac/contention.h"
+
 namespace meshtime {
 namespace {
 
@@ -135,7 +137,10 @@ Inbox::Taken Inbox::take(const PieceFrame& piece, Station& sender, NeighbourTabl
   }
   inbound.serial = piece.serial;
   // Its sender may have a long rest to take before it goes on.
-  inbound.expires = now + (inbound.whole ? 1 : 2) * context_.pace.silence;
+  inbound.expires = now + (inbound.whole            ? 1
+                           : is_low(piece.priority) ? Contention::kSilencesOfRest + 1
+                                                    : 2) *
+                              context_.pace.silence;
   if (piece.to)
     taken.answer = {.from = context_.device,
                     .to = piece.from,
