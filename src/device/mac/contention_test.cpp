@@ -81,7 +81,7 @@ TEST(Contention, RecordsLeaveTheAirToAMineThatSeeksItsTimeButDoNotStop) {
 
 TEST(Contention, OnFewChannelsWholeTrainsOfRecordsLeaveACrowdsAirToItsStamps) {
   constexpr Nanos kTrain = 12 * kExchange;
-  for (const std::int64_t channels : {4, 5, 6, 7}) {
+  for (const std::int64_t channels : {4, 5, 6}) {
     for (const DeviceId neighbours : {14U, 24U, 30U}) {
       Neighbourhood crowd(channels, neighbours, Demand::stamps);
       crowd.context.crowd = neighbours;

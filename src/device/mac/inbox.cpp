@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "device/mac/contention.h"
-
 namespace meshtime {
 namespace {
 
@@ -137,10 +135,7 @@ Inbox::Taken Inbox::take(const PieceFrame& piece, Station& sender, NeighbourTabl
   }
   inbound.serial = piece.serial;
   // Its sender may have a long rest to take before it goes on.
-  inbound.expires = now + (inbound.whole            ? 1
-                           : is_low(piece.priority) ? Contention::kSilencesOfRest + 1
-                                                    : 2) *
-                              context_.pace.silence;
+  inbound.expires = now + (inbound.whole ? 1 : 2) * context_.pace.silence;
   if (piece.to)
     taken.answer = {.from = context_.device,
                     .to = piece.from,
