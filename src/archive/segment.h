@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <mutex>
+#include <unordered_map>
 
 #include "archive/arrival.h"
 #include "archive/files.h"
@@ -121,7 +122,7 @@ class Segment {
   mutable std::optional<Database> data_;
   mutable std::optional<StoreReader> salvaged_;
   mutable std::optional<Database> list_;
-  mutable std::map<DeviceId, std::shared_ptr<const Listing>> listed_;
+  mutable std::unordered_map<DeviceId, std::shared_ptr<const Listing>> listed_;
   mutable std::size_t most_listed_ = 64;
   mutable std::optional<Listings> found_;  ///< If that is not what the list says.
   mutable bool checked_ = false;

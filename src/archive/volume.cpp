@@ -41,7 +41,9 @@ std::vector<Volume::Layer>& Volume::layers() {
 }
 
 std::vector<Volume::Layer> Volume::layers_from(std::size_t first_segment) const {
+  constexpr std::size_t kUsualRuns = 4;
   std::vector<Layer> all;
+  all.reserve(kUsualRuns * (snapshot_->segments.size() - first_segment));
   for (const auto& segment : std::span(snapshot_->segments).subspan(first_segment)) {
     if (segment->is_retired()) continue;
     const auto listing = segment->listing(device_);

@@ -26,8 +26,9 @@ constexpr int kPatienceMs = 60'000;
 constexpr std::chrono::seconds kCommitEvery(5);
 /// Commits take no more than one part in this many of the time.
 constexpr int kCommitShare = 20;
-constexpr const char* kSettings =
-    "PRAGMA synchronous=NORMAL; PRAGMA cache_size=-200000; PRAGMA temp_store=MEMORY";
+constexpr const char* kSettings = "PRAGMA synchronous=NORMAL; PRAGMA temp_store=MEMORY";
+/// It holds a generation. A question reads most pages once, and would only pay for the memory.
+constexpr const char* kCacheForUpdates = "PRAGMA cache_size=-200000";
 
 fs::path cache_folder() {
   // NOLINTBEGIN(concurrency-mt-unsafe): nothing sets them.
@@ -249,6 +250,7 @@ Changes MemoFile::changes() const {
 Changes MemoFile::begin_update(bool afresh) {
   const archive::SnapshotPtr shown = archive_.snapshot();
   if (!afresh && was_.terms == is_.terms && was_.count <= is_.count && shown->knows(was_.cursor)) {
+    run(kCacheForUpdates);
     run("BEGIN IMMEDIATE");
     return changes();
   }
@@ -260,6 +262,7 @@ Changes MemoFile::begin_update(bool afresh) {
   run("PRAGMA page_size=4096");
   int reserved = kPageSumBytes;
   check(sqlite3_file_control(connection_, "main", SQLITE_FCNTL_RESERVE_BYTES, &reserved));
+  run(kCacheForUpdates);
   run("BEGIN IMMEDIATE");
   run("CREATE TABLE memo(name BLOB PRIMARY KEY, value BLOB)");
   check(sqlite3_exec(connection_, tables_, nullptr, nullptr, nullptr));

@@ -15,7 +15,8 @@ Search::Search(const Judge& judge, const std::optional<Interval<MeshTime>>& duri
 }
 
 bool Search::concerns(DeviceId device) const {
-  return catalogue_ == nullptr || during_ || found_.lower_bound({device}) != found_.lower_bound({device + 1});
+  return catalogue_ == nullptr || found_.lower_bound({device}) != found_.lower_bound({device + 1}) ||
+         (during_ && (undated_.contains(device) || !judge_.archive().notes(device).empty()));
 }
 
 NoteBook Search::notes(DeviceId device, const Dossier& dossier, NoteUse distant) const {
