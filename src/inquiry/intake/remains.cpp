@@ -55,7 +55,11 @@ Times times_of(const Segment& retired) {
 /// Goes through a segment's items in order.
 class Sifter {
  public:
-  explicit Sifter(archive::SnapshotPtr files) : files_(std::move(files)) {}
+  Sifter(archive::SnapshotPtr files, const Segment& segment) : files_(std::move(files)) {
+    archive::Snapshot later{files_->segments, files_->opens};
+    std::erase_if(later.segments, [&](const auto& each) { return each->name().end <= segment.name().end; });
+    later_ = std::make_shared<const archive::Snapshot>(std::move(later));
+  }
 
   void take(const archive::Item& item) {
     const Table table{item.key[0]};
@@ -65,7 +69,7 @@ class Sifter {
     if (const auto entry = item.blobs.empty() ? std::nullopt : archive::entry_of(item)) {
       take(*entry, item);
     } else if (place && last_place_ != std::pair(place->log, place->seq)) {
-      if (const auto receipt = decode_receipt(item.value)) take_stray(*receipt);
+      if (const auto receipt = decode_receipt(item.value)) take_stray(*receipt, item);
     }
   }
 
@@ -101,19 +105,22 @@ class Sifter {
   }
 
   /// Its entry is in another segment, or has not come.
-  void take_stray(const Receipt& receipt) {
+  void take_stray(const Receipt& receipt, const archive::Item& item) {
     if (!volume_ || volume_->first != receipt.log.device)
       volume_.emplace(receipt.log.device, Volume(files_, receipt.log.device));
     const auto entry = volume_->second.entry(receipt.log, receipt.seq);
     times_.add(entry ? undigested_summary_of(*entry).reach
                      : receipt.reading.interval.value_or(receipt.interval.value_or(kNoTime)));
+    if (entry && Volume(later_, receipt.log.device).entry(receipt.log, receipt.seq)) staying_.push_back(item);
   }
 
   archive::SnapshotPtr files_;
+  archive::SnapshotPtr later_;
   std::optional<std::pair<DeviceId, Volume>> volume_;
   std::pair<LogId, Seq> last_place_;
   Times times_;
-  archive::Items staying_;                       ///< Accusations, and the archive's own notes.
+  archive::Items
+      staying_;  ///< Accusations, the archive's own notes, and the receipts of entries that came later.
   std::map<LogId, archive::Item> journal_ends_;  ///< Each dates its start.
   std::map<LogId, std::array<archive::Item, 4>> ends_;
 };
@@ -180,7 +187,7 @@ std::multimap<LogId, Absence> absences_of(DeviceId device, const archive::Snapsh
 
 void leave_remains(const Archive& archive, const std::shared_ptr<const Segment>& segment,
                    const std::function<void()>& step) {
-  Sifter sifter(archive.snapshot());
+  Sifter sifter(archive.snapshot(), *segment);
   const archive::Source source = archive::source_of(segment);
   for (archive::Items pack = source.next_items(); !pack.empty(); pack = source.next_items()) {
     for (const archive::Item& item : pack) sifter.take(item);
