@@ -295,9 +295,10 @@ std::vector<Finding> Judge::general_findings() const {
   const bool is_new = custody_.is_growing() && archive_.devices().empty();
   const auto has_no_log = [&](DeviceId device) { return archive_.volume(device).logs(device).empty(); };
   if (std::ranges::all_of(archive_.devices(), has_no_log))
-    findings.push_back({.log = kWholeArchive,
-                        .kind = is_new ? FindingKind::awaited : FindingKind::gap,
-                        .detail = "it holds no log at all"});
+    findings.push_back(
+        {.log = kWholeArchive,
+         .kind = is_new || !archive_.snapshot()->retired().empty() ? FindingKind::awaited : FindingKind::gap,
+         .detail = "it holds no log at all"});
   return findings;
 }
 
