@@ -1,6 +1,5 @@
 """The list of open bugs. Run it to write docs/known-issues.md, or with --check to compare them."""
 
-import re
 import sys
 import tomllib
 from dataclasses import dataclass
@@ -8,9 +7,13 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 PAGE = HERE.parents[1] / "docs" / "known-issues.md"
-TABLE = re.compile(r"^\| bug \| what is still wrong \|\n(?:\|.*\n)*", re.MULTILINE)
-# Lost records, wrong time and false verdicts come first.
-KINDS = "RTVLOCS"
+OPENING = """# Known issues
+
+These bugs are open, and the worst kinds come first. Each has a [test that shows it](../tests/bugs/README.md).
+"""
+HEADINGS = {"R": "Stamps that can be lost", "TVLO": "Wrong, doubtful or misleading answers",
+            "CS": "Time that is wide or missing, and other poor service"}
+KINDS = "".join(HEADINGS)
 
 
 @dataclass(frozen=True)
@@ -34,11 +37,14 @@ def row(bug: Bug) -> str:
     return f"| [{bug.name}](../tests/bugs/open/{bug.name}.toml) | {issue} |\n"
 
 
+def section(kinds: str) -> str:
+    rows = "".join(row(bug) for bug in read() if bug.name[0] in kinds)
+    return rows and f"\n## {HEADINGS[kinds]}\n\n| bug | what is still wrong |\n| --- | --- |\n{rows}"
+
+
 def main() -> str | None:
     before = PAGE.read_text()
-    table = "| bug | what is still wrong |\n| --- | --- |\n" + "".join(map(row, read()))
-    after, found = TABLE.subn(lambda _: table, before)
-    assert found == 1, "the page needs one table of known issues"
+    after = OPENING + "".join(map(section, HEADINGS))
     if "--check" in sys.argv:
         return None if after == before else "The known issues are out of date: run tests/bugs/open_bugs.py"
     PAGE.write_text(after)
