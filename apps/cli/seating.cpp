@@ -108,7 +108,7 @@ RunningDevice& Seating::device() {
 }
 
 std::string describe_era(const Roster& roster) {
-  return fmt::format("Era {} begins at {}, with {} voters. Each device restarts when it hears of it.",
+  return fmt::format("Era {} begins at {}, with {} voters. Each device restarts soon after it hears of it.",
                      roster.era().number, zone().format(roster.era().date.ns), roster.voters().size());
 }
 

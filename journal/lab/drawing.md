@@ -12,7 +12,7 @@ their crosscuts 780 m long. The report must also be one file that fetches nothin
 | --- | --- | --- |
 | Placing tunnels | Each branch leaves at a right angle, and its parent is stretched until branches clear each other. Tunnels that only close a loop are arcs | A force layout differs from run to run and hides the ramps and levels that a scenario names |
 | Drawing | One canvas | SVG needs an element for each device |
-| Plots | Our own, on the same canvas helpers | A plotting library would have to be copied into the repository to be embedded |
+| Plots | Our own, on the same canvas functions | A plotting library would have to be copied into the repository to be embedded |
 | Updates | The page asks twice a second and gets only what is new | A socket adds a protocol for 58 KB a second on loopback |
 | Serving | cpp-httplib, with 6 workers | Its threads rule it out for a device, but cost the lab nothing |
 

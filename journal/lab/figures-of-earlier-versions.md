@@ -254,7 +254,7 @@ No wrong interval or lost record was found in these runs. experiments/open-fault
 ## The outside check of 0.4
 
 On one machine, the drill is one of the tests. An independent tester (a model) also recorded clients with a recorder and checker of its own, at commit `9ee8414`, and held the record against 104 promises that were drawn
-from the brief and these manuals. Every device was a process on one 32-core machine: default daemons in 24 runs, and 40 of the lab's sleepers in two.
+from the project's goals and these manuals. Every device was a process on one 32-core machine: default daemons in 24 runs, and 40 of the lab's sleepers in two.
 
 | | |
 | --- | --- |
