@@ -80,3 +80,8 @@ Between 186 and 228 s, two machines lost power, one of them with the mirror. One
 
 So it now comes together again, but not tightly. No part had a quorum until the heal. Two things were said that were not true: 26 exposed stamps were not reported as exposed, and 11 views from gateways
 did not list two destroyed devices as silent. Neither has been traced.
+
+## The seventh question
+
+Every run so far brought the accident forward, to before the vehicles have gathered. What does the whole scenario give on the code of the release? And under the same faults of machines, are the two untrue statements gone?
+One machine cannot carry it: the median process took 0.48% of a core, which is 38 cores for 8,000. Two sets of twelve run at speed 0.5, one for each question.
