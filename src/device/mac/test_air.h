@@ -32,6 +32,7 @@ class TestAir {
     Mac mac;
     std::int64_t slot;
     bool placed = true;
+    bool gateway = false;  ///< As the roster says.
     Counter turn;
     std::vector<Listening> plan{{{{}, Counter::never()}}};
     Nanos listened = 0;
@@ -102,7 +103,8 @@ class TestAir {
                         .new_round = true,
                         .moved = moved,
                         .placed = node.placed,
-                        .packed = gateway_ ? pace.slots / 2 : 0});
+                        .packed = gateway_ ? pace.slots / 2 : 0,
+                        .gateway = node.gateway});
   }
 
   // A beacon is its sender, its slot, and the slot in which it came.
@@ -163,9 +165,10 @@ class TestAir {
       if (body[0] == gateway_) {
         node.mac.on_overheard(body[0]);
       } else if (to != gateway_) {
-        node.mac.on_heard({body[0],
-                           {.slot = body[1], .phase = body[2] * pace.slot},
-                           !is_authentic || is_authentic(body[0], to)});
+        node.mac.on_heard({.device = body[0],
+                           .timing = {.slot = body[1], .phase = body[2] * pace.slot},
+                           .authentic = !is_authentic || is_authentic(body[0], to),
+                           .gateway = body[0] < nodes.size() && nodes[body[0]].gateway});
       }
     } else if (message) {
       node.received.push_back(
