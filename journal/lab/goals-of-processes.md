@@ -8,7 +8,7 @@ The demo's tunnel, with two gateways, missed three goals: 22.6 MB of memory agai
 
 | goal | its ground | limit |
 | --- | --- | --- |
-| memory | Only gateways passed 8 MB, as they have an archive open. The median device has 1 MB | 8 MB, for all but gateways, whose figure is only shown |
+| memory | Only gateways passed 8 MB, as they have an archive open. The median device has 1 MB | 8 MB, and 100 MB for a gateway |
 | CPU | [The floor](late-hosts.md#the-floor) is 0.25% for 27 wake-ups a second, so 0.15% could not be met. A receiver that never sleeps wakes for each frame around it | 0.45%, with the floor as its aim. On the default radio both grow with the frames that the run sent |
 | stamp wait, on the default radio | A try needs four frames, so at 5% loss one stamp in a hundred needs three tries. Each takes what the run's quickest tenth do, which has the host's syncs in it, and may find one frame on the air | twice that, with that as its aim |
 
