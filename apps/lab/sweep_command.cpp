@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <csignal>
 #include <map>
 #include <memory>
@@ -65,7 +66,7 @@ void print_totals(const std::map<Excess, Totals>& all) {
         kTitles.at(static_cast<std::size_t>(excess)), totals.trials, totals.failed, totals.with_violations,
         totals.with_flags, totals.answers, totals.stamps);
     if (totals.with_late_stamps > 0) {
-      fmt::print("Not counted there: {} had stamps that were late in getting clear of a fall\n",
+      fmt::print("{} of them had stamps that took over a minute to get clear of a fall\n",
                  totals.with_late_stamps);
     }
   }
@@ -98,7 +99,8 @@ int run_sweep(const SweepArguments& arguments) {
     for (const std::string& failure : result.failures) fmt::print("seed {}: {}\n", seed, failure);
     if (!result.not_clear.empty()) {
       ++totals.with_late_stamps;
-      fmt::print("seed {}: {}\n", seed, result.not_clear);
+      if (std::ranges::count(result.failures, result.not_clear) == 0)
+        fmt::print("seed {}: {}\n", seed, result.not_clear);
     }
     if (!result.failures.empty()) {
       ++totals.failed;
