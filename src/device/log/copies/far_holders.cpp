@@ -13,6 +13,7 @@ constexpr Nanos kExploreEveryOnMains = 25 * kSecond;
 constexpr Nanos kExploreEveryOnBattery = 600 * kSecond;
 /// A battery rests so many times as long for the sake of entries that an archive has.
 constexpr Nanos kLeisure = 24;
+constexpr Nanos kAnswerLasts = kClearWithin / 4;
 constexpr Nanos kUsualHops = FarWays::kDistance / net::Surroundings::kLongestHop + 1;
 
 }  // namespace
@@ -199,11 +200,17 @@ std::optional<Copy> FarHolders::note(const LogId& log, const Replicator::Outcome
   const Copy* known = find_copy(store_.state(log).copies, end);
   const RangeSet held = said.logs[0].held | (known == nullptr ? RangeSet() : known->held - said.covers(log));
   store_.note_copy(log, end.with(held));
+  std::erase_if(answered_, [&](const auto& one) { return context_.now - one.second > kAnswerLasts; });
+  answered_[end.device] = context_.now;
   RangeSet clear = end.short_by == 0 ? kept : RangeSet();
   for (const Copy& other : store_.state(log).copies) {
     if (other.kind != Copy::Kind::far || ((held & other.held) - clear).empty()) continue;
-    if (poles_.are(end.device, other.device) || ways_.are_mates(end, ways_.at_best(other)))
-      clear = clear | (held & other.held);
+    if (!poles_.are(end.device, other.device) && !ways_.are_mates(end, ways_.at_best(other))) continue;
+    // It may have lost its disk while the way to this one was shut.
+    const RangeSet paired = (held & other.held) - store_.state(log).far;
+    if (!paired.empty() && !answered_.contains(other.device))
+      watch_.put_on_trial(other, {log, paired.first()});
+    clear = clear | (held & other.held);
   }
   if (clear.empty()) return end;
   store_.note_far(log, clear);

@@ -13,7 +13,7 @@ class FarHolders {
 
   /// `on_ended` is called after each request.
   FarHolders(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
-             const HolderWatch& watch, std::function<void()> on_ended)
+             HolderWatch& watch, std::function<void()> on_ended)
       : context_(context),
         store_(store),
         replicator_(replicator),
@@ -59,11 +59,12 @@ class FarHolders {
   LogStore& store_;
   Replicator& replicator_;
   const net::Surroundings& surroundings_;
-  const HolderWatch& watch_;
+  HolderWatch& watch_;
   std::function<void()> on_ended_;
   Poles poles_;
   FarWays ways_;
   Progress progress_;
+  std::map<DeviceId, Uptime> answered_;  ///< The holders that have lately taken a batch.
   int explored_ = 0;  ///< Ways tried since the last opening, or since entries last got clear.
   Uptime explored_at_;
 };

@@ -128,6 +128,12 @@ bool HolderWatch::has_proven_within(DeviceId far_holder, Nanos span) const {
   return found != contacts_.end() && found->second.proven >= context_.now - span;
 }
 
+void HolderWatch::put_on_trial(const Copy& far, const Place& place) {
+  ask_to_prove(far, place);
+  if (const auto found = contacts_.find({far.kind, far.device}); found != contacts_.end())
+    found->second.on_trial = found->second.to_check = true;
+}
+
 bool HolderWatch::is_in_doubt(DeviceId far_holder) const {
   const auto found = contacts_.find({Copy::Kind::far, far_holder});
   return found != contacts_.end() && (found->second.silences > 0 || found->second.on_trial);

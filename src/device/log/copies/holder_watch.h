@@ -53,7 +53,9 @@ class HolderWatch {
   /// Has a far holder prove this entry, unless it is being asked already. Returns since when it has been.
   Uptime ask_to_prove(const Copy& far, const Place& place);
   [[nodiscard]] bool has_proven_within(DeviceId far_holder, Nanos span) const;
-  /// It has left the last question unanswered, or is new and has yet to be asked for a proof.
+  /// It is asked to prove the entry, and is in doubt until it has answered.
+  void put_on_trial(const Copy& far, const Place& place);
+  /// It has left the last question unanswered, or is on trial, as each new one is.
   [[nodiscard]] bool is_in_doubt(DeviceId far_holder) const;
   /// It has claimed an entry that it could not prove.
   [[nodiscard]] bool is_distrusted(DeviceId far_holder) const {
@@ -81,7 +83,7 @@ class HolderWatch {
     bool from_disk = false;  ///< The disk named it at the start.
     Uptime check_at;         ///< When a far holder is next asked, if entries depend on it.
     bool to_check = false;
-    bool on_trial = false;  ///< Until its first check has ended.
+    bool on_trial = false;  ///< Until its next check has ended.
     Uptime checked;
     std::optional<Place> to_prove;  ///< In place of one by chance.
     std::optional<Uptime> proven;

@@ -22,8 +22,8 @@ class Mover {
   };
 
   Mover(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
-        Archives& archives, ArchiveWatch& archive_watch, const HolderWatch& holder_watch,
-        const LostIssuers& lost, std::function<Checkpoint()> sign_checkpoint)
+        Archives& archives, ArchiveWatch& archive_watch, HolderWatch& holder_watch, const LostIssuers& lost,
+        std::function<Checkpoint()> sign_checkpoint)
       : context_(context),
         store_(store),
         replicator_(replicator),
