@@ -225,11 +225,15 @@ std::optional<Step> Forwarder::next_step(const Waiting& waiting) const {
 }
 
 std::optional<Step> Forwarder::step_on_route(const Heading& heading, const Path& tried) const {
+  // A liar can repeat the beacons of devices that are out of range.
+  const Path links = context_.roster().links(context_.self());
   Path open;
   for (const DeviceId one : heading.ahead) {
+    if (!links.empty() && !contains(links, one)) continue;
     if (context_.peer(one) != nullptr && !contains(tried, one)) open.push_back(one);
   }
   if (open.empty() || tried.size() >= kMaxTries) return std::nullopt;
+  if (tried.size() + 1 == kMaxTries) return Step{open.front()};
   while (open.size() > 1 && !is_beaconing(open.back(), context_)) open.pop_back();
   const bool passes_by = heading.lane.number != 0 && mix(open.back() * 256ULL + heading.lane.number) % 2 == 0;
   if (passes_by && open.size() > 1 && open.back() != heading.ahead.back()) open.pop_back();
