@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "lab/check/capacity.h"
 #include "lab/check/promises.h"
@@ -22,6 +23,19 @@ bool changes_in(const Index& index, Nanos from, Nanos to) {
   };
   return to > index.end_ns() || std::ranges::any_of(index.outcome().events, has_an_edge) ||
          std::ranges::any_of(index.outcome().faults, has_an_edge);
+}
+
+/// More devices than one fall takes all hear just the same others, so no link shows which lie far apart.
+bool has_a_room(const Setup& setup) {
+  std::map<std::set<Device>, int> alike;
+  for (Device device = 0; device < setup.sites.size(); ++device) {
+    const std::vector<Device>& heard = setup.sites[device].neighbours;
+    if (std::ssize(heard) < kFallDevices) continue;
+    std::set circle(heard.begin(), heard.end());
+    circle.insert(device);
+    if (++alike[circle] > kFallDevices) return true;
+  }
+  return false;
 }
 
 void check_clear_within(Nanos allowed, const Index& index, Violations& found) {
@@ -47,7 +61,8 @@ void check_clear_within(Nanos allowed, const Index& index, Violations& found) {
 
 void check_deadlines(const Index& index, Violations& found) { check_clear_within(kClearAfter, index, found); }
 
-void check_deadlines_but_for_slow_air(const Index& index, Violations& found) {
+void check_deadlines_but_for_known(const Index& index, Violations& found) {
+  if (has_a_room(index.setup())) return;
   check_clear_within(index.setup().bit_rate >= kFastBitRate ? kClearAfter : kStuckAfter, index, found);
 }
 

@@ -16,8 +16,8 @@ void check_clocks(const Index& index, Violations& found);
 void check_records(const Index& index, Violations& found);
 /// Reports count all that this finds, and a working mine fails by it.
 void check_deadlines(const Index& index, Violations& found);
-/// Slow radios are known to miss the minute, so on those it finds only stamps that are stuck.
-void check_deadlines_but_for_slow_air(const Index& index, Violations& found);
+/// Those of them that are no known issue: none in a crowded room, and on slow radios only stuck stamps.
+void check_deadlines_but_for_known(const Index& index, Violations& found);
 /// Part of it only in the simulator, as a late host's reports are old. Reports always count it.
 void check_exposure_is_said(const Index& index, Violations& found);
 /// Promise 6's flags.
