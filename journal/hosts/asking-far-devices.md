@@ -48,6 +48,7 @@ A device passes the question on before it does that work. Relays leave out of ea
 | sleepers behind one gateway | signed | MACs |
 | --- | --- | --- |
 | 160 in a tunnel, on 16 channels | 7.9 to 19.7 s, on an earlier build | 6.1 to 8.6 |
+| 200 in a tunnel, five calls | not run | 9.0 to 9.6 in three, 18 in one, and one NO GO |
 | 300 in five tunnels | not run | 6.3 and 6.7 |
 | 400 in five tunnels | not run | 8.2 to 8.6 |
 | 80 each way on one channel at 10% loss, eight calls | two NO GO, and two of 20 to 30 s | all GO, two of them after 21 s |

@@ -36,6 +36,16 @@ Simulated sleepers on 16 channels, with 5 stamps a second. Alarms are raised for
 
 The slowest are those of the first four seconds, which wait for a first try to fail, and for the call.
 
+With the cures below, three new seeds took at most 22, 25 and 26 s with the gateways destroyed, and 19, 15 and 25 s with their cables cut. One of the branched mine took 28.5.
+The aim of 15 s holds at the median, of 8 to 10, but not for the first alarms.
+
+## What is left
+
+We had guessed that drawing relays afresh would soon get past a liar. It does not, if the liar also keeps making and answering calls of its own: a device takes only the first answer.
+In 20 hops, the slowest alarm then took 29 to 87 s with one such liar, and 90 to 119 with four. The cure is probably an answer that proves it is fresh, such as the gateway's signature on the time. It was not built.
+
+Ordinary stamps do not take the way that a call finds, so that a false call cannot divert them. At 70 hops, only a third to two thirds of them were archived within 120 s once the gateways were destroyed.
+
 ## A fault that this uncovered
 
 In a mine of only 20 hops, three runs of six had an alarm that took over 30 s, though a trace showed its call answered within a second. We had guessed at lost calls.
