@@ -73,6 +73,7 @@ bugs. `scripts/documents.py` writes this index.
 - [No record waits in line for nothing](records/no-waiting-in-line.md)
 - [One replicator, one forwarder](records/one-replicator.md)
 - [Stamping through each interface](records/stamping-through-each-interface.md)
+- [The poles of a mine](records/the-poles-of-a-mine.md)
 - [Trails across a power cut](records/trails-across-a-power-cut.md)
 - [Trusting the issuer less](records/trusting-the-issuer-less.md)
 - [What `clear` rests on](records/what-clear-rests-on.md)

@@ -44,4 +44,4 @@ Health counted a far holder until its fourth unanswered question. It now stops a
 ## The lab's check
 
 With late stamps counted as a broken promise, 5 of the sweep's 200 seeds on one channel failed on some build, as did 3 with channels, 2 old trials, and none of 80 on Linux hosts.
-Four were on fast radios on mains, and are cured. The rest are sleepers or slow radios: most wait 10 to 70 s for a hop, and two find a heal too slowly. Failing runs on the former was then tried, and other tests found more there: a mine with a loop in which 141 stamps never got clear, and 12 that took up to 72 s after a fall. So the check still only counts.
+Four were on fast radios on mains, and are cured. The rest are sleepers or slow radios: most wait 10 to 70 s for a hop, and two find a heal too slowly. Failing runs on the former was then tried, and other tests found more there: a mine with a loop in which 141 stamps never got clear, and 12 that took up to 72 s after a fall. So the check only counted, until [the poles](the-poles-of-a-mine.md) cured those.

@@ -16,4 +16,4 @@ def judge(mine: Simulation) -> None:
 
 
 def case(folder: Path) -> None:
-    require_rate(Path(__file__).with_name("_short_road.toml"), folder, range(1, 11), judge=judge)
+    require_rate(Path(__file__).with_name("_short_road.toml"), folder, range(1, 14), judge=judge)
