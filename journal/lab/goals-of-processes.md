@@ -19,4 +19,14 @@ A lighter load would also have ended the misses, and was rejected. The demo's fi
 
 ## What the demo gives
 
-On two cores of a machine with a load of 37 to 95, four runs met every goal but the stamp wait. That was 180, 208, 360 and 1,023 ms, against limits of 115, 135, 133 and 181. It has not been run on a quiet machine.
+On two cores of a machine with a load of 37 to 95, four runs met every goal but the stamp wait. That was 180, 208, 360 and 1,023 ms, against limits of 115, 135, 133 and 181.
+
+We blamed the busy host, and that was a wrong guess. Split into spans of 10 s, the worst waits of two more runs both began at about 135 s. A profile showed signatures and SQLite taking the rest of both cores for four seconds. It was the scrubber: each device makes a pass 15 s after its start, rests for 120 s, and then reads 100 entries a second. All 161 had started together. The simulator could not show that, as its devices share no processor.
+
+| tried, one run each, on two cores at a load of 40 to 120 | p99 wait in ms, from 130 to 140 s | of the whole run |
+| --- | --- | --- |
+| as it was | 906 | 760 |
+| with the disks in memory | 1,438 | 1,159 |
+| each device's first rest is shortened by its number | 66 | 85, and no goal missed |
+
+Only the first rest is shortened, so the work stays the same, and no pass comes later than before. Devices on batteries read too slowly to matter.
