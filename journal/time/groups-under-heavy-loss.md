@@ -32,10 +32,32 @@ Finding a carrier costs more frames than a vote does, so votes now travel in con
 Under loss a convoy makes the lease late, so none forms after a late round.
 
 Resting six voters was not built, as a fall that seals a quarter of the mine would then cost a round. Relaying votes unchecked was not either: a forged one must not displace the real one.
-One late round still has every vote handed to two carriers for ten minutes. At 25% loss that took time frames from 3.4 a second to 10.
+One late round has every vote handed to two carriers for ten minutes. At 25% loss that took time frames from 3.4 a second to 10.
+
+Mostly no round had been lost. A quorum took 15 to 23 s to come in, and word of it 8 s to go out again, so the far end missed the renewal by a second or two. The first guess was that those devices had no new lines at all.
+
+| on that branch, for 360 s | devices that double, on three seeds | time frames a second | p99, µs |
+| --- | --- | --- | --- |
+| a renewal is due half-way through the next round | 29, 29, 11% | 4.1, 4.1, 3.7 | 360, 353, 328 |
+| and only where that round's lines have come | 7, 40, 26% | 3.7, 4.5, 4.4 | 328, 337, 338 |
+| **later by as long as news takes to come (kept)** | none | 3.7, 3.7, 3.8 | 332, 337, 403 |
+
+So doubling is not what makes it wide. The oldest hundredth of the news is 9 to 17 s old, which at 10 ppm of shock and the rate's doubt is most of the rulers' 250 to 300 µs. Only more beacons would cut that, and they are already over their budget.
 
 ## A start with no feed
 
 Holding every founding back until the feeds' group can come saves crowded mines a second crossing. With dead feeds, a hold of 15 s gave a district 107 to over 122 s on six seeds, and 20 s gave 101 to 110 on three others.
 So only those wait that have heard of a feed, or are in a crowd. The six seeds then took 86 to 112 s, with one more change: a first group's heir keeps its quorum. Counting hops to landmarks takes until 67 to 80 s.
 With 60 landmarks in place of 160, counts seemed settled when they were half done, and the datum moved twice.
+
+A new seed then had a margin of 9 ms at 125 s. Its first datum was 62 hops from the far end, and the best place 56. Counts settle at both at once, so the members asked for pledges a second before their heir was founded.
+A datum that is over 48 hops from the far end now moves only to gain a sixth. That seed takes 90 s, and has 136 µs.
+
+What is left is the count. Each of 143 landmarks is passed on by every device, twenty to a signed frame, and a frame every 0.4 s. The first lease cannot come sooner, as a move under it is dear.
+
+| five seeds of the district | an heir is founded, or the first datum asks, s | 99% tight, s |
+| --- | --- | --- |
+| **a frame in every 100 frames' time (kept)** | 75, 82, 84, 78, 89 | 100, 90, 117, 103, 100 |
+| one in every 60 | 64, 67, 59, 64, 49 | 86, 77, over 118, 95, over 118 |
+
+The two that fail moved on counts that had paused half-way, and had to move again. So 110 s is within reach, but needs a better sign that a count is complete than that it has stopped changing. None was built.

@@ -71,12 +71,12 @@ class Timeline:
 
 
 def require_recovery(folder: Path, duration_s: int, events: list[Event], judge: Callable[[Simulation], None],
-                     layout: str = "_loop.csv") -> None:
-    """`judge` passes on three seeds of four, and no answer is wrong on any."""
+                     layout: str = "_loop.csv", seeds: range = SEEDS, misses: int = 1) -> None:
+    """`judge` passes on all but so many seeds, and no answer is wrong on any."""
     here = Path(__file__).parent
     shutil.copy(here / layout, folder / "_loop.csv")
     text = f"duration_s = {duration_s}\nsettle_s = {duration_s - 10}\n" + (here / "_loop.toml").read_text()
     for event in events:
         text += "[[event]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in event.items())
     (folder / "loop.toml").write_text(text)
-    require_rate(folder / "loop.toml", folder, SEEDS, misses=1, judge=judge)
+    require_rate(folder / "loop.toml", folder, seeds, misses=misses, judge=judge)

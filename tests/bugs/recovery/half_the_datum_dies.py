@@ -6,6 +6,8 @@ from rig import Simulation
 
 from _timeline import EVENTS_S, NO_FEED, Timeline, require_recovery
 
+EVENTS = [NO_FEED, {"at_s": EVENTS_S, "do": "kill", "role": "member", "count": 2}]
+
 
 def judge(mine: Simulation) -> None:
     timeline = Timeline(mine)
@@ -13,7 +15,4 @@ def judge(mine: Simulation) -> None:
 
 
 def case(folder: Path) -> None:
-    require_recovery(folder, EVENTS_S + 30, [
-        NO_FEED,
-        {"at_s": EVENTS_S, "do": "kill", "role": "member", "count": 2},
-    ], judge)
+    require_recovery(folder, EVENTS_S + 30, EVENTS, judge)
