@@ -5,14 +5,16 @@ import itertools
 import json
 import random
 import subprocess
+import tempfile
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 import meshtime
-from rig import BUILD, run
+from rig import BUILD, rows, run
 from rows import Answer, Told
 from seen import Event, Failure, Issue, Printed, Seen
 from sites import Site
@@ -22,6 +24,7 @@ BLAST_EVERY_S = 25
 ALARM_WITHIN_S = 20
 TRIES = 6
 TIMED_OUT = 124
+Reading = TypeVar("Reading")
 
 
 def command(*words: object, timeout_s: float = 600) -> Printed:
@@ -30,6 +33,21 @@ def command(*words: object, timeout_s: float = 600) -> Printed:
     except subprocess.TimeoutExpired:
         return {"exit_code": TIMED_OUT}
     return {**json.loads(done.stdout or json.dumps({"error": done.stderr})), "exit_code": done.returncode}
+
+
+def timeline(archive: Path, *options: object) -> list[Printed]:
+    with tempfile.TemporaryDirectory() as folder:
+        table = Path(folder, "timeline.csv")
+        command("timeline", archive, *options, "--csv", table)
+        return list(rows(table)) if table.exists() else []
+
+
+def tries_in(row: Printed) -> list[str]:
+    return [row["id"], *row["other_tries"].split()]
+
+
+def ids_in(archive: Path) -> set[str]:
+    return {each for row in timeline(archive) for each in tries_in(row)}
 
 
 def plain(answer: meshtime.Answer) -> Answer:
@@ -52,9 +70,9 @@ class Clients:
     @contextlib.contextmanager
     def at_work(self) -> Iterator[None]:
         for loop in (self._steady_load, self._blasts, self._ask_whether_clear):
-            self._spawn(loop)
+            self.spawn(loop)
         for device in self._plan.sound:
-            self._spawn(partial(self._ask_the_time, device))
+            self.spawn(partial(self._ask_the_time, device))
         try:
             yield
         finally:
@@ -65,40 +83,43 @@ class Clients:
     def answers_now(self) -> list[Answer]:
         return [plain(self.of[device].now()) for device in self._plan.sound]
 
-    def _spawn(self, job: Callable[[], None]) -> None:
+    def spawn(self, job: Callable[[], None]) -> None:
         self._jobs.append(self._pool.submit(job))
 
-    def _rest(self, mean_s: float) -> bool:
+    def rest(self, mean_s: float) -> bool:
         """False once the work is over."""
         return not self._over.wait(self._draw.expovariate(self._site.speed / mean_s))
 
+    def _bracketed(self, read: Callable[[], Reading]) -> tuple[int, Reading, int]:
+        """The first call after a sleep takes longer than an interval is wide. A daemon's page can be read again."""
+        tries = [(self._site.true(), read(), self._site.true()) for _ in range(1 if self._plan.sleeping else 3)]
+        return min(tries, key=lambda each: each[2] - each[0])
+
     def _ask_the_time(self, device: int) -> None:
-        while self._rest(self._plan.size / ANSWERS_PER_S):
+        while self.rest(self._plan.size / ANSWERS_PER_S):
             # A new client remembers no earlier time, so it cannot hide one that went back.
             client = self.of[device] if self._draw.random() < 0.8 else meshtime.Client(self._site.devices[device])
-            since = self._site.true()
-            answer = client.now()
-            self._seen.answers.append(Told(device, since, self._site.true(), plain(answer)))
+            since, answer, until = self._bracketed(client.now)
+            self._seen.answers.append(Told(device, since, until, plain(answer)))
 
     def _steady_load(self) -> None:
         by_rank = self._draw.sample(self._plan.sound, len(self._plan.sound))
         weights = [1 / rank for rank in range(3, len(by_rank) + 3)]
-        while self._rest(1 / self._plan.stamps_per_s):
-            self._spawn(partial(self._sense, self._draw.choices(by_rank, weights)[0], 1))
+        while self.rest(1 / self._plan.stamps_per_s):
+            self.spawn(partial(self._sense, self._draw.choices(by_rank, weights)[0], 1))
 
     def _blasts(self) -> None:
-        while self._rest(BLAST_EVERY_S):
+        while self.rest(BLAST_EVERY_S):
             for device in self._plan.around(self._draw.choice(self._plan.fixed), 6):
                 if device not in self._plan.liars:
-                    self._spawn(partial(self._sense, device, self._draw.choice((1, 3, 10))))
+                    self.spawn(partial(self._sense, device, self._draw.choice((1, 3, 10))))
 
     def _occur(self, device: int) -> tuple[Event, meshtime.Event]:
         draw, moment, captured = self._draw, None, None
         if draw.random() < 0.8:
             with contextlib.suppress(meshtime.Unreachable):
-                since = self._site.true()
-                moment = self.of[device].capture()
-                captured = (since, self._site.true())
+                since, moment, until = self._bracketed(self.of[device].capture)
+                captured = (since, until)
         event = Event(device, f"e{next(self._serial)}", draw.randbytes(draw.choice((0, 4, 4, 12, 32, 33, 256))),
                       draw.random() < 0.7, self._site.true(), captured,
                       carried=draw.random() < 0.4, urgent=draw.random() < 0.04)
@@ -116,12 +137,12 @@ class Clients:
                     event.issues.append(Issue(self._site.true(), outcome.id, outcome.copies, plain(outcome.answer),
                                               outcome.record, outcome.receipts, outcome.urgent))
                     if outcome.urgent and len(event.issues) == 1:
-                        self._spawn(partial(self._await_delivery, event))
+                        self.spawn(partial(self._await_delivery, event))
                 else:
                     event.failures.append(Failure(self._site.true(), type(outcome).__name__, str(outcome)))
             waiting = [(event, request) for event, request in waiting
                        if event.keyed and (not event.issues or self._draw.random() < 0.15)]
-            if not waiting or not self._rest(15):
+            if not waiting or not self.rest(15):
                 return
 
     def _await_delivery(self, event: Event) -> None:
@@ -130,11 +151,11 @@ class Clients:
                 event.delivered = self._site.true()
 
     def _ask_whether_clear(self) -> None:
-        while self._rest(0.4):
+        while self.rest(0.4):
             recent = [event for event in self._seen.events[-int(40 * self._plan.stamps_per_s):]
                       if event.issues and event.issues[0].id not in self._seen.called_clear]
             for event in self._draw.sample(recent, min(len(recent), 1)):
-                self._spawn(partial(self._get, event.device, event.issues[0].id))
+                self.spawn(partial(self._get, event.device, event.issues[0].id))
 
     def _get(self, device: int, stamp_id: str) -> None:
         said = command("--device", self._site.devices[device], "get", stamp_id, "--out", self._scratch / stamp_id)

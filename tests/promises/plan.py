@@ -10,7 +10,7 @@ LOST_DISKS = ("wipe", "old_disk", "bad_bit")
 RESTARTS = ("kill", "stop", "blackout", "old_archive", "era", *LOST_DISKS)
 OUTAGES = (*RESTARTS, "pause", "full")
 KINDS = (*OUTAGES, "cut", "unheard", "free")
-TWISTS = ("junction", "era", "vehicles", "liars")
+TWISTS = ("junction", "era", "vehicles", "liars", "control_room", "relief", "rotation")
 LAB_TWISTS = ("vehicles", "liars")  # Default daemons neither move nor lie.
 LIES = ("offset", "two_faced", "tight", "edge", "mute", "replay", "garbage", "usurp", "twin", "wormhole", "hush",
         "refound", "drag", "bend", "split", "backdate", "drain", "misquote", "tips", "names", "clone", "fuzz")
@@ -55,6 +55,8 @@ class Plan:
     fork: int = 0
     vehicles: int = 0
     liars: dict[int, Lie] = field(default_factory=dict)  # Each lies from the storm's start, for good.
+    relief: bool = False  # There are two mirrors, and daemons give up all that either has read back.
+    rotated: list[int] = field(default_factory=list)  # They get new keys at the start, and use them 300 s later.
 
     @property
     def devices(self) -> range:
@@ -163,5 +165,10 @@ def draw_plan(seed: int, sleeping: bool, storm_s: float, kinds: Collection[str] 
     if "liars" in twists:
         plan.liars = {device: Lie(twist.choice(LIES), twist.choice((-90, 400, 20_000)))
                       for device in one_in_each_neighbourhood(plan, twist) if device not in plan.struck_by(["era"])}
+    if "control_room" in twists:
+        plan.add(twist, "kill", (180,), twist.sample(plan.fixed, 4))
+    if "rotation" in twists:
+        plan.rotated = twist.sample(plan.sound, plan.size // 3)
+    plan.relief = "relief" in twists and bool(plan.gateways)
     plan.faults = sorted((fault for fault in plan.faults if fault.kind in kinds), key=lambda fault: fault.at_s)
     return plan

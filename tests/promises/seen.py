@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from plan import Plan
-from rows import Answer, Told
+from rows import SURFACE, Answer, Told
 
 Printed = dict[str, Any]  # A command's JSON, with its `exit_code`; or a row of a timeline.
 
@@ -65,28 +65,101 @@ class Fall(NamedTuple):
     at_surface: set[str]
 
 
+class Stock(NamedTuple):
+    """The ids on each disk and in each archive at an instant."""
+
+    at: int
+    disks: dict[int, set[str]]
+    archives: dict[str, set[str]]
+
+
+class Held(NamedTuple):
+    """The ids in one place: a device's disk, or an archive if `device` is `SURFACE`."""
+
+    at: int
+    device: int
+    ids: set[str]
+
+
+class Said(NamedTuple):
+    """What a command said on a device. `limit` is the half-width that it was given."""
+
+    command: str
+    device: int
+    since: int
+    until: int
+    printed: Printed
+    limit: int = 0
+
+
+class Woke(NamedTuple):
+    told: Told
+    target: int
+    late: tuple[int, int]
+
+
+class Run(NamedTuple):
+    """One run of `events`, after the event `after`, on an archive whose segments were being retired."""
+
+    after: str | None
+    ids: list[str]
+    warned: bool
+
+
+class Trial(NamedTuple):
+    """A question to the inquiry's commands whose right answer is known."""
+
+    kind: str
+    about: str
+    owed: object
+    given: object
+
+
 @dataclass
 class Seen:
     plan: Plan
     zero: int = 0
     end: int = 0
     struck: list[Struck] = field(default_factory=list)
+    down: list[Struck] = field(default_factory=list)  # When devices were surely dead or frozen.
+    destroyed: list[Held] = field(default_factory=list)  # By a fault, as they were just before it.
     mishaps: list[str] = field(default_factory=list)  # Crashes, hangs and commands that failed.
     answers: list[Told] = field(default_factory=list)
     events: list[Event] = field(default_factory=list)
     called_clear: dict[str, int] = field(default_factory=dict)
     falls: list[Fall] = field(default_factory=list)
+    stocks: list[Stock] = field(default_factory=list)
+    said: list[Said] = field(default_factory=list)
+    wakeups: list[Woke] = field(default_factory=list)
     last_answers: list[Answer] = field(default_factory=list)
     flagging: list[tuple[int, Printed]] = field(default_factory=list)
     fetched: dict[str, bytes] = field(default_factory=dict)  # From the issuers, at the end.
     archived: list[set[str]] = field(default_factory=list)  # By each gateway's archive, or by the collector.
     owed_to_stream: set[str] = field(default_factory=set)  # The labels that gateways had before the last mirroring.
     streamed: list[Printed] = field(default_factory=list)
+    at_gateways: list[Held] = field(default_factory=list)  # From `at` on, or sooner.
+    whole_mirrors: list[Held] = field(default_factory=list)  # A run that began at `at` said that it lacked nothing.
+    runs: list[Run] = field(default_factory=list)
+    arrivals: list[str] = field(default_factory=list)  # The stream of those runs' archive, with nothing retired.
     timeline: list[Printed] = field(default_factory=list)
     audit: Printed = field(default_factory=dict)
     exported: dict[str, bytes] = field(default_factory=dict)
     verified: list[tuple[str, Printed]] = field(default_factory=list)
     compared: list[tuple[str, str, Printed]] = field(default_factory=list)
+    traced: list[Printed] = field(default_factory=list)
+    trials: list[Trial] = field(default_factory=list)
+
+    def calm_from(self) -> int:
+        return max((fault.until for fault in self.struck), default=self.zero)
+
+    def lost_with(self, stamp_id: str, since: int, until: int) -> list[int]:
+        """The places that held it when a fault in the span destroyed them."""
+        return [held.device for held in self.destroyed if since <= held.at <= until and stamp_id in held.ids]
+
+    def archives_with(self, stamp_id: str, stock: Stock) -> list[str]:
+        """Also those that a fault had destroyed by then."""
+        return [name for name, ids in stock.archives.items() if stamp_id in ids] + [
+            "destroyed" for place in self.lost_with(stamp_id, 0, stock.at) if place == SURFACE]
 
     def under(self, kinds: Collection[str], devices: Collection[int], since: int, until: int) -> bool:
         """Whether such a fault lay on any of the devices at some time in the span."""

@@ -50,6 +50,7 @@ class Site(abc.ABC):
     zero: int
     speed = 1.0
     cable = ""  # The address of a gateway that a mirror can call.
+    moving_archives = threading.Lock()
 
     @abc.abstractmethod
     def running(self) -> contextlib.AbstractContextManager[None]:
@@ -70,6 +71,10 @@ class Site(abc.ABC):
     @abc.abstractmethod
     def hindered(self, fault: Fault) -> contextlib.AbstractContextManager[None]:
         """A cut, an unheard device or a full disk."""
+
+    def exit_code(self, device: int) -> int:
+        """Of one that has ended. Only the lab can see its own devices'."""
+        return 0
 
     def at(self, seconds: float) -> int:
         return self.zero + int(seconds * SECOND)
@@ -104,6 +109,8 @@ class Daemons(Site):
         for gateway in plan.gateways:
             self.cable = self.cable or f"127.0.2.{gateway + 1}"
             self._mine.settings[gateway]["gateway"] |= {"listen": f"127.0.2.{gateway + 1}", "peers": [self.cable]}
+            if plan.relief:
+                self._mine.settings[gateway]["gateway"]["keep_days"] = 0
         self._plan = plan
         self._cuts: list[Fault] = []
         self._cutting = threading.Lock()
@@ -129,6 +136,9 @@ class Daemons(Site):
 
     def start(self, device: int) -> None:
         self._mine.start(device)
+
+    def exit_code(self, device: int) -> int:
+        return self._mine.running[device].returncode
 
     def _toggle(self, cut: Fault) -> None:
         with self._cutting:
@@ -160,6 +170,9 @@ class Sleepers(Site):
         self.roster = self._mine / "roster"
         self.devices = [self._mine / "devices" / str(device) for device in plan.devices]
         self.archives = dict.fromkeys(plan.gateways, self._mine / "surface-archive")
+        self.collector = self._mine / "collector.key"
+        if plan.relief:
+            self.archives = {gateway: shared / str(gateway) for gateway, shared in self.archives.items()}
 
     def _place(self, device: int) -> str:
         main = self._plan.main
@@ -175,7 +188,8 @@ class Sleepers(Site):
         if plan.anchors:
             tables.append(f'[anchor]\nwhere = "portal"\ndevices = {len(plan.anchors)}')
         if plan.gateways:
-            tables.append(f"[gateways]\nwhere = {json.dumps([self._place(at) for at in plan.gateways])}")
+            tables.append(f"[gateways]\nwhere = {json.dumps([self._place(at) for at in plan.gateways])}\n"
+                          f"mirrored = {json.dumps(plan.relief)}")
         for fault in plan.faults:
             doings = {"cut": f'"cut"\nwhere = "{self._place(fault.devices[0])}"',
                       "unheard": f'"link"\nloss = 1\ndevices = {list(fault.devices)}',
@@ -192,12 +206,17 @@ class Sleepers(Site):
     @contextlib.contextmanager
     def running(self) -> Iterator[None]:
         words = [BUILD / "bin/meshtime-lab", "up", self._scenario(), "--dir", self._mine, "--speed", self.speed]
+        if self._plan.relief:
+            (self._folder / "hosts").write_text("127.0.0.2\n")
+            words += ["--hosts", self._folder / "hosts", "--host", 0]
         with subprocess.Popen([*map(str, words), "--quiet"], stdout=subprocess.DEVNULL) as lab:
             try:
                 until(lambda: lab.poll() is not None or all((folder / "socket").exists() for folder in self.devices),
                       "the lab")
                 clock = json.loads((self._mine / "clock").read_text())
                 self.zero, self._origin = int(clock["start_ns"]), int(clock["origin_ns"])
+                if self._plan.relief:
+                    self.cable = (self._mine / "gateway-addresses").read_text().split()[1]
                 yield
             finally:
                 lab.terminate()

@@ -13,9 +13,11 @@ from pathlib import Path
 import verdicts
 from aftermath import Aftermath
 from clients import Clients
+from control_room import ControlRoom
 from plan import KINDS, LAB_TWISTS, TWISTS, draw_plan
+from relief import Relief
 from rig import within
-from seen import Seen
+from seen import Held, Seen
 from sites import Daemons, Sleepers
 from surface import Surface
 from weather import Weather
@@ -39,13 +41,17 @@ def play(options: argparse.Namespace, folder: Path) -> Seen:
             seen.last_answers = clients.answers_now()
             return verdicts.is_mended(seen)
 
-        with Surface(site, seen, scratch).following(), clients.at_work():
+        surface = (Relief if seen.plan.relief else Surface)(site, seen, scratch)
+        with surface.following(), clients.at_work():
+            if "control_room" in options.twists:
+                ControlRoom(site, seen, clients).begin()
             weather.blow()
             site.sleep(options.calm_s)
             within((MENDED_WITHIN_S - options.calm_s) / site.speed, is_mended)
         aftermath.visit(clients)
         seen.end = site.true()
         weather.photograph()
+    seen.destroyed = [Held(at, device, aftermath.ids_in(place)) for at, device, place in weather.destroyed]
     for photograph in weather.photographs:
         aftermath.dig(*photograph)
     aftermath.inquire(weather.collected)

@@ -5,8 +5,8 @@ from hashlib import sha256
 
 import verdicts
 from plan import FALL, LOST_DISKS, TWISTS, draw_plan
-from rows import SECOND, SYNCHRONIZED, Answer, Told
-from seen import Event, Failure, Fall, Issue, Seen, Struck
+from rows import SECOND, SURFACE, SYNCHRONIZED, Answer, Told
+from seen import Event, Failure, Fall, Held, Issue, Printed, Run, Said, Seen, Stock, Struck, Trial, Woke
 
 FIRST, SECOND_EVENT, END = 100 * SECOND, 101 * SECOND, 400 * SECOND
 
@@ -124,6 +124,103 @@ class Planted(unittest.TestCase):
         self.seen.timeline[0]["in_doubt"] = "1"
         self.seen.audit["exit_code"] = 1
         self.expect("not_verified", "wrongly_doubted", "audit_faults")
+
+    def say(self, command: str, printed: Printed, limit: int = 0) -> None:
+        self.seen.said = [Said(command, 0, END - SECOND, END - SECOND, printed, limit)]
+
+    def view(self, **fields: object) -> None:
+        row = {"name": "post-0", "status": "synchronized", "problems": [], "last_heard_s": 5, **fields}
+        self.say("mine", {"healthy": not row["problems"], "alarms": [], "devices": [row]})
+
+    def test_a_lost_disk_excuses_only_what_it_held(self) -> None:
+        self.seen.falls[0].survivors.remove("a")
+        self.seen.destroyed = [Held(END - SECOND, FALL, {"b"}), Held(END - SECOND, 1, {"a"})]
+        self.expect("not_clear")
+        self.seen.destroyed[0].ids.add("a")
+        self.expect()
+
+    def test_exposure_must_be_admitted(self) -> None:
+        self.seen.falls[0].survivors.remove("a")
+        for age_s, hidden in ((70, ()), (5, ("exposure_hidden",))):
+            self.say("status", {"records": {"restoring": False, "exposed_for_s": age_s}})
+            self.expect("not_clear", *hidden)
+            self.view(oldest_exposed_s=age_s)
+            self.expect("not_clear", *hidden)
+
+    def test_copies_are_counted_on_the_disks(self) -> None:
+        stock = Stock(END, {device: {"a", "b"} for device in range(3)}, {"gateway0": {"a", "b"}, "gateway1": {"b"}})
+        self.seen.stocks = [stock]
+        self.expect("in_one_archive")
+        stock.disks[2].clear()
+        self.expect("false_count")
+        self.seen.destroyed = [Held(200 * SECOND, 2, {"a"})]
+        self.expect("in_one_archive", "not_made_up")
+
+    def test_relief_that_loses_a_record(self) -> None:
+        self.seen.at_gateways = [Held(200 * SECOND, SURFACE, {"a", "b"})]
+        self.seen.stocks = [Stock(END, dict.fromkeys(range(3), {"a", "b"}), {"gateway0": {"b"}, "mirror": {"a"}})]
+        self.expect()
+        self.seen.stocks[0].archives["mirror"].clear()
+        self.seen.whole_mirrors = [Held(END, SURFACE, {"b"})]
+        self.expect("dropped", "falsely_whole")
+
+    def test_the_stream_skips_only_with_a_warning_and_never_repeats(self) -> None:
+        self.seen.arrivals, self.seen.runs = ["a", "b"], [Run(None, ["a", "b"], False), Run(None, ["b"], True)]
+        self.expect()
+        for run in (Run(None, ["b"], False), Run("b", ["b"], True), Run("a", ["c"], True)):
+            self.seen.runs = [run]
+            self.expect("stream_skips")
+
+    def test_false_views_of_the_mine(self) -> None:
+        self.view(problems=["silent"])
+        self.expect("well_shown_ill")
+        self.view()
+        self.expect()
+        self.event.urgent, self.event.delivered = True, 102 * SECOND
+        self.seen.said[0].printed["alarms"] = [{"label": "b"}]
+        self.seen.down = [Struck("kill", [0], 200 * SECOND, END)]
+        self.expect("dead_shown_well", "dead_but_heard", "false_alarm", "alarm_not_shown")
+
+    def test_false_words_on_a_blast(self) -> None:
+        self.seen.answers = [Told(0, END, END, answer_at(END))]
+        for go, limit, kinds in ((False, 10**6, "false_no_go"), (True, 40_000, "false_blast_go"), (True, 10**6, "")):
+            self.say("go", {"devices": [{"name": "post-0", "go": go}]}, limit)
+            self.expect(*kinds.split())
+        self.seen.down = [Struck("kill", [0], END - 15 * SECOND, END)]
+        self.expect("false_blast_go")
+
+    def test_false_forecasts_terms_and_wakeups(self) -> None:
+        told = Told(0, END, END, answer_at(END))
+        self.seen.answers, self.seen.wakeups = [told], [Woke(told, END - 50, (40, 60))]
+        printed = {"go": True, "boot": "1", "counter_ns": END - 1, "assured_ns": SECOND, "earliest_ns": 1,
+                   "latest_ns": 200_001, "terms": {"age_ns": 99_000}}
+        self.say("wait", printed, 100_000)
+        self.expect()
+        self.say("wait", printed, 99_000)
+        self.expect("false_go", "assurance_broken")
+        self.say("status", printed)
+        for woke in (Woke(told, END + 1, (-5, 5)), Woke(told, END - 50, (0, 40))):
+            self.seen.wakeups = [woke]
+            self.expect("false_terms", "false_wakeup")
+
+    def test_an_inquiry_that_fails(self) -> None:
+        self.seen.traced = [{"id": "a", "traced": False}]
+        self.seen.trials = [Trial("not_found", "a", ["a"], [])]
+        self.seen.compared = [("a", "b", {"error": ""})]
+        self.expect("not_traced", "not_found", "not_compared")
+
+    def test_strays(self) -> None:
+        self.seen.mishaps, self.seen.flagging = ["a crash"], [(0, {})]
+        self.seen.timeline.append({**self.seen.timeline[0], "label": "c"})
+        self.seen.events[1].issues[0] = self.seen.events[1].issues[0]._replace(id="a")
+        self.expect("mishap", "false_flag", "invented", "id_twice")
+
+    def test_a_mine_that_stays_wide(self) -> None:
+        self.seen.plan.sleeping = True
+        self.seen.answers = [Told(5, END, END, answer_at(END)._replace(group_interval=(END, END + 500_000)))]
+        self.expect("not_tight")
+        self.seen.answers = [Told(5, END, END, answer_at(END)._replace(interval=(END, END + 500_000)))]
+        self.expect("not_tight_mine_wide")
 
     def test_a_mine_that_stays_split(self) -> None:
         self.seen.last_answers.append(answer_at(END)._replace(group=8))

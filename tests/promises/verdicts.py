@@ -5,17 +5,20 @@ from collections import Counter
 from collections.abc import Iterator
 from hashlib import sha256
 
+import control_room_verdicts
+import copy_verdicts
 import time_promises
-from aftermath import tries_in
+from clients import tries_in
+from copy_verdicts import ARCHIVED_WITHIN, BACK_WITHIN, CLEAR_WITHIN
 from history import Breach
 from host import edges_in
 from plan import KINDS, LOST_DISKS, OUTAGES, RESTARTS
 from rows import SECOND, SYNCHRONIZED, TICK, Told
 from seen import Event, Printed, Seen
+from service_promises import MENDED_WITHIN, TIGHT_WITHIN, half_width_us, percentile
 
-BACK_WITHIN = 35 * SECOND
-CLEAR_WITHIN = 60 * SECOND
-ARCHIVED_WITHIN = 120 * SECOND
+TRAILS_WITHIN = 60 * SECOND
+TIGHT_US = 200
 NOT_LOGGED = ("Refused", "Unreachable", "BadInput")
 
 
@@ -23,6 +26,24 @@ def the_time(seen: Seen) -> Iterator[Breach]:
     stamped = [Told(event.device, *(event.captured or (event.asked, issue.at)), issue.answer)
                for event, issue in seen.stamps()]
     yield from time_promises.breaches([row for row in (*seen.answers, *stamped) if row.answer.boot])
+    for told, target, late in seen.wakeups:
+        if (told.answer.time or 0) < target or told.answer.anchored and time_promises.misses_true_time(
+                told, (target + late[0], target + late[1])):
+            yield Breach(5, "false_wakeup", f"for {target}, late by {late}: {told}")
+
+
+def widths(seen: Seen) -> Iterator[Breach]:
+    """Daemons on a crowded host are as wide as it makes them, so only their mine-wide excess is judged."""
+    def p99_us(scale: str, calm: int) -> float:
+        since = seen.calm_from() + calm
+        return percentile([half_width_us(getattr(row.answer, scale)) for row in seen.answers if row.since > since],
+                          0.99) or 0
+
+    plan, group, mine_wide = seen.plan, p99_us("group_interval", TIGHT_WITHIN), p99_us("interval", MENDED_WITHIN)
+    if plan.sleeping and group > TIGHT_US:
+        yield Breach(7, "not_tight", f"{group} us")
+    if mine_wide > max(TIGHT_US, 2 * group) and (plan.anchors or not plan.struck_by(["blackout"])):
+        yield Breach(7, "not_tight_mine_wide", f"{mine_wide} us, beside {group} in the group")
 
 
 def is_mended(seen: Seen) -> bool:
@@ -53,7 +74,7 @@ def service(seen: Seen) -> Iterator[Breach]:
 
 def records(seen: Seen) -> Iterator[Breach]:
     listed = {each for row in seen.timeline for each in tries_in(row)}
-    calm_from = max((fault.until for fault in seen.struck), default=seen.zero)
+    calm_from = seen.calm_from()
     for event, issue in seen.stamps():
         about = f"{issue.id} with {issue.copies} copies: {event}"
         if issue.id not in listed:
@@ -69,22 +90,6 @@ def records(seen: Seen) -> Iterator[Breach]:
         if (max(issue.at, calm_from) + ARCHIVED_WITHIN < seen.end and seen.archived
                 and not any(issue.id in archive for archive in seen.archived)):
             yield Breach(4, "not_archived", about)
-
-
-def falls(seen: Seen) -> Iterator[Breach]:
-    """A copy may be lost with a disk or an archive after it was counted."""
-    everyone = seen.plan.devices
-    for fall in seen.falls:
-        for event, issue in seen.stamps():
-            if issue.id in fall.survivors or seen.under((*LOST_DISKS, "old_archive"), set(everyone) - set(
-                    fall.devices) | set(seen.plan.gateways), max(event.asked, fall.at - 3 * CLEAR_WITHIN), fall.at):
-                continue
-            about = f"{issue.id}, {(fall.at - issue.at) // SECOND} s old, in a fall of {fall.devices}: {event}"
-            if seen.called_clear.get(issue.id, fall.at) < fall.at:
-                yield Breach(4, "falsely_clear", about)
-            elif (max(issue.at, seen.zero + seen.plan.storm_from_s * SECOND) + CLEAR_WITHIN < fall.at
-                  and not seen.under(KINDS, everyone, fall.at - CLEAR_WITHIN - BACK_WITHIN, fall.at)):
-                yield Breach(4, "not_clear", about)
 
 
 def readings_and_alarms(seen: Seen) -> Iterator[Breach]:
@@ -117,6 +122,13 @@ def stream(seen: Seen) -> Iterator[Breach]:
                 b64encode(event.content).decode() if event.carried else None, issue.urgent, issue.answer.interval,
                 False):
             yield Breach(4, "streamed_wrongly", f"{event} with {issue.answer}: {line}")
+    yield from (Breach(4, "invented", label) for label in lines.keys() - {event.label for event in seen.events})
+    places = {stamp_id: place for place, stamp_id in enumerate([None, *seen.arrivals])}
+    for run in seen.runs:
+        for one, other in zip([run.after, *run.ids], run.ids):
+            step = places.get(other, -1) - places.get(one, -1)
+            if step < 1 or step > 1 and not run.warned:
+                yield Breach(4, "stream_skips", f"{other} came after {one}, which is a step of {step}")
 
 
 def one_row_for_each_event(seen: Seen) -> Iterator[Breach]:
@@ -150,6 +162,8 @@ def is_false_gap(first: Event, second: Event, order: str, said: Printed) -> bool
 def orders(seen: Seen) -> Iterator[Breach]:
     by_id = {issue.id: event for event, issue in seen.stamps()}
     for one, other, said in seen.compared:
+        if "error" in said:
+            yield Breach(1, "not_compared", f"{one} and {other}: {said}")
         if said.get("conflict") or is_false_gap(by_id[one], by_id[other], said.get("order", ""), said):
             yield Breach(1, "false_gap", f"{by_id[one]} and {by_id[other]}: {said}")
     by_label = {event.label: event for event in seen.events}
@@ -175,23 +189,40 @@ def verdicts(seen: Seen) -> Iterator[Breach]:
     for row in seen.timeline:
         if row["in_doubt"] == "1" and not (row["other_tries"] and row["label"] in restarted):
             yield Breach(6, "wrongly_doubted", f"{row['id']}: {row['caution']}")
+    instants = {issue.id: event.bracket() for event, issue in seen.stamps()}
+    for said in seen.traced:
+        since, until = instants[said["id"]][0] - TRAILS_WITHIN, instants[said["id"]][1] + TRAILS_WITHIN
+        is_owed = seen.zero < since and until < seen.end and not seen.plan.liars and not seen.under(
+            KINDS, seen.plan.devices, since, until)
+        if said.get("verdict") == "contradicted" or is_owed and not said.get("traced"):
+            yield Breach(4, "not_traced", str(said))
+    for trial in (trial for trial in seen.trials if trial.given != trial.owed):
+        yield Breach(4, trial.kind, f"{trial.about} gave {trial.given}, not {trial.owed}")
     if seen.audit["exit_code"]:
         yield Breach(4, "audit_faults", str(seen.audit))
 
 
 def breaches(seen: Seen) -> list[Breach]:
-    checks = (the_time, service, records, falls, readings_and_alarms, stream, one_row_for_each_event, orders, verdicts)
+    checks = (the_time, widths, service, records, readings_and_alarms, stream, one_row_for_each_event, orders, verdicts,
+              *copy_verdicts.CHECKS, *control_room_verdicts.CHECKS)
     return [breach for check in checks for breach in check(seen)]
 
 
 def counts(seen: Seen) -> dict[str, int]:
     """How much the checks had to judge."""
+    has_mirror = seen.plan.relief or seen.plan.gateways and not seen.plan.sleeping
     return {"faults": len(seen.struck), "intervals": sum(bool(row.answer.interval) for row in seen.answers),
             "stamps": len(seen.stamps()), "repeated": sum(len(event.issues) > 1 for event in seen.events),
             "failed_tries": sum(len(event.failures) for event in seen.events), "called_clear": len(seen.called_clear),
             "outlasted_a_fall": sum(len(fall.survivors) for fall in seen.falls), "verified": len(seen.verified),
             "readings": sum(bool(row["data"]) for row in seen.timeline),
             **({"delivered": sum(bool(event.delivered) for event in seen.events)} if seen.plan.gateways else {}),
-            **({"streamed": len(seen.streamed)} if seen.plan.gateways and not seen.plan.sleeping else {}),
+            **({"streamed": len(seen.streamed)} if has_mirror else {}),
+            **({"runs_beside_retirement": len(seen.runs), "whole_mirrors": len(seen.whole_mirrors)}
+               if seen.plan.relief else {}),
+            **({"given_up": copy_verdicts.given_up(seen)} if seen.plan.relief and not seen.plan.sleeping else {}),
+            **(control_room_verdicts.counts(seen) if seen.said else {}),
+            "traced": sum(bool(said.get("traced")) for said in seen.traced), "trials": len(seen.trials),
+            "gaps_by_links": sum(row["basis"] == "links" for row in seen.timeline),
             "gaps": sum(bool(row["gap_most_ns"]) for row in seen.timeline),
             "ordered_pairs": sum(said.get("order") == "before" for _, _, said in seen.compared)}

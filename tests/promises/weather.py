@@ -11,16 +11,27 @@ from pathlib import Path
 
 import meshtime
 from clients import command
-from plan import BACKUP_AGE_S, LONGEST_STOP_S, OUTAGES, RESTARTS, Fault
-from rig import within
+from plan import BACKUP_AGE_S, LONGEST_STOP_S, LOST_DISKS, OUTAGES, RESTARTS, Fault
+from rig import ask, text, within
+from rows import SURFACE
 from seen import Seen, Struck
 from sites import Site
+from surface import MIRRORS, SHELF
 
 ERA_WITHIN_S = 400  # Longer than any storm keeps a device apart.
 
 
 def stored(device: Path) -> list[Path]:
     return [*device.glob("store.db*"), *device.glob("newest-row")]
+
+
+def copy_archive(archive: Path, to: Path) -> None:
+    """Begins again if a file vanishes, as it was merged meanwhile."""
+    while archive.exists() and not to.exists():
+        try:
+            shutil.copytree(archive, to)
+        except shutil.Error:
+            shutil.rmtree(to)
 
 
 class Weather:
@@ -30,13 +41,14 @@ class Weather:
         self._turns = [threading.Lock() for _ in seen.plan.devices]
         self._freezing = threading.Lock()
         self._freezes = [0] * len(seen.plan.devices)
-        self._collecting = threading.Lock()
         self.collected = folder / "collected"
         self.photographs: list[tuple[int, Path]] = []
+        self.destroyed: list[tuple[int, int, Path]] = []
 
     def blow(self) -> None:
         """Returns once every fault is over."""
         plan = self._seen.plan
+        self._rotate(plan.rotated)
         with ThreadPoolExecutor(len(plan.faults) + 1) as pool:
             jobs = [pool.submit(self._inflict, fault) for fault in plan.faults]
             self._site.sleep_until(self._draw.uniform((plan.storm_from_s + plan.storm_to_s) / 2, plan.storm_to_s))
@@ -45,14 +57,24 @@ class Weather:
                 job.result()
 
     def photograph(self) -> None:
-        """Copies every disk and archive as of one instant."""
+        """Copies every disk and archive as of one instant. Mirrors run on, so they go in the order that records do."""
         folder = self._folder / f"photograph{len(self.photographs)}"
-        with self._collecting, self._frozen(self._seen.plan.devices):
+        with self._site.moving_archives, self._frozen(self._seen.plan.devices):
             self.photographs.append((self._site.true(), folder))
             for device in self._seen.plan.devices:
                 self._copy_disk(device, folder / str(device))
-            for number, archive in enumerate(filter(Path.exists, {*self._site.archives.values(), self.collected})):
-                shutil.copytree(archive, folder / f"archive{number}")
+            for number, archive in enumerate(sorted(set(self._site.archives.values()))):
+                copy_archive(archive, folder / f"archives/gateway{number}")
+            for name in (self.collected.name, *MIRRORS):
+                copy_archive(self._folder / name, folder / "archives" / name)
+            copy_archive(self._folder / SHELF, folder / SHELF)
+
+    def _rotate(self, devices: list[int]) -> None:
+        for folder in (self._site.devices[device] for device in devices):
+            key = ask("roster", "keygen", "--next", "--device", folder)["key"]
+            name = command("--device", folder, "status")["name"]
+            text("--device", folder, "roster", "rotate", "--mine", self._site.roster.parent, name, key)
+            text("--device", folder, "roster", "install", self._site.roster)
 
     def _copy_disk(self, device: int, to: Path) -> None:
         to.mkdir(parents=True)
@@ -69,16 +91,18 @@ class Weather:
                     self._site.send(device, signal.SIGSTOP if self._freezes[device] else signal.SIGCONT)
 
         count(1)
+        since = self._site.true()
         try:
             yield
         finally:
+            self._seen.down.append(Struck("pause", devices, since, self._site.true()))
             count(-1)
 
     def _inflict(self, fault: Fault) -> None:
         site, first = self._site, fault.devices[0]
         if fault.kind.startswith("old_"):
             site.sleep_until(fault.at_s - BACKUP_AGE_S)
-            with self._frozen(fault.devices):
+            with site.moving_archives, self._frozen(fault.devices):
                 if fault.kind == "old_disk":
                     self._copy_disk(first, self._backup(fault))
                 else:
@@ -144,17 +168,25 @@ class Weather:
                 self._seen.mishaps.append(f"device {device} had ended by itself before {fault}")
             if fault.kind == "stop" and not site.end(device, signal.SIGTERM, LONGEST_STOP_S + 5):
                 self._seen.mishaps.append(f"device {device} did not stop in {fault}")
+            elif fault.kind == "stop" and site.exit_code(device):
+                self._seen.mishaps.append(f"device {device} exited with {site.exit_code(device)} in {fault}")
             site.end(device, signal.SIGKILL, 60)
 
         with self._in_turn(fault), ThreadPoolExecutor(len(fault.devices)) as pool:
             list(pool.map(end, fault.devices))
-            with self._collecting:
+            since = site.true()
+            with site.moving_archives:
                 self._spoil(fault)
             yield
+            self._seen.down.append(Struck(fault.kind, fault.devices, since, site.true()))
             list(pool.map(site.start, fault.devices))
 
     def _spoil(self, fault: Fault) -> None:
         disk = self._site.devices[fault.devices[0]]
+        as_it_was = self._folder / f"destroyed{len(self.destroyed)}"
+        if fault.kind in LOST_DISKS:
+            self._copy_disk(fault.devices[0], as_it_was)
+            self.destroyed.append((self._site.true(), fault.devices[0], as_it_was))
         if fault.kind in ("wipe", "old_disk"):
             for file in stored(disk):
                 file.unlink()
@@ -167,11 +199,12 @@ class Weather:
             file.write_bytes(content)
         elif fault.kind == "old_archive":
             archive = self._site.archives[fault.devices[0]]
-            shutil.rmtree(archive)
+            archive.rename(as_it_was)
+            self.destroyed.append((self._site.true(), SURFACE, as_it_was))
             self._backup(fault).rename(archive)
 
     def _free(self, device: int) -> None:
-        with self._collecting:
+        with self._site.moving_archives:
             since = self._site.true()
             said = command("collect", self.collected, self._site.devices[device], "--key", self._site.collector,
                            "--free", timeout_s=20)

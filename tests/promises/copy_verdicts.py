@@ -1,0 +1,89 @@
+"""Holds where the copies really were against what is owed, and against what the mine said of them."""
+
+from collections.abc import Iterator
+
+from control_room import device_named
+from gateway_promises import REPORT_ROUND
+from history import Breach
+from plan import KINDS
+from rows import SECOND
+from seen import Seen
+
+BACK_WITHIN = 35 * SECOND
+CLEAR_WITHIN = 60 * SECOND
+ARCHIVED_WITHIN = 120 * SECOND
+
+
+def all_clears(seen: Seen) -> dict[int, list[tuple[int, int, str]]]:
+    """For each device: when it was said that nothing that it had issued by some instant was exposed, and by what."""
+    found: dict[int, list[tuple[int, int, str]]] = {device: [] for device in seen.plan.devices}
+    for said in seen.said:
+        ages = [(device_named(row["name"]), row["oldest_exposed_s"], row["last_heard_s"] * SECOND + REPORT_ROUND)
+                for row in said.printed.get("devices", []) if row.get("oldest_exposed_s") is not None]
+        if said.command == "status" and (records := said.printed.get("records")) and not records["restoring"]:
+            ages = [(said.device, records["exposed_for_s"], 0)]
+        for device, age_s, lag in ages:
+            if age_s * SECOND < CLEAR_WITHIN:  # One from before a restart is only said to be older than that.
+                found[device].append((said.until, said.since - lag - (age_s + 1) * SECOND, said.command))
+    return found
+
+
+def falls(seen: Seen) -> Iterator[Breach]:
+    """A copy may be lost with a disk or an archive after it was counted."""
+    clears = all_clears(seen)
+    for fall in seen.falls:
+        for event, issue in seen.stamps():
+            if issue.id in fall.survivors or set(
+                    seen.lost_with(issue.id, fall.at - 3 * CLEAR_WITHIN, fall.at)) - set(fall.devices):
+                continue
+            about = f"{issue.id}, {(fall.at - issue.at) // SECOND} s old, in a fall of {fall.devices}: {event}"
+            if hidden := [(by, (fall.at - at) // SECOND) for at, up_to, by in clears[event.device]
+                          if issue.at < up_to and at < fall.at]:
+                yield Breach(4, "exposure_hidden", f"by these, so many seconds before: {hidden}. {about}")
+            if seen.called_clear.get(issue.id, fall.at) < fall.at:
+                yield Breach(4, "falsely_clear", about)
+            elif (max(issue.at, seen.zero + seen.plan.storm_from_s * SECOND) + CLEAR_WITHIN < fall.at
+                  and not seen.under(KINDS, seen.plan.devices, fall.at - CLEAR_WITHIN - BACK_WITHIN, fall.at)):
+                yield Breach(4, "not_clear", about)
+
+
+def copies(seen: Seen) -> Iterator[Breach]:
+    """Copies on devices may be erased only once the collector or two archives have the record."""
+    calm_from = seen.calm_from()
+    for stock in seen.stocks:
+        has_second = sum(name.startswith("gateway") for name in stock.archives) > 1 and not seen.plan.relief
+        for event, issue in (stamp for stamp in seen.stamps() if stamp[1].at < stock.at):
+            disks = {device for device, ids in stock.disks.items() if issue.id in ids}
+            archives = [name for name in seen.archives_with(issue.id, stock) if seen.plan.relief or name != "mirror"]
+            if "collected" in archives or len(archives) > (0 if seen.plan.relief else 1):
+                continue
+            about = f"{issue.id}, issued with {issue.copies}, is on {disks} and in {archives}: {event}"
+            if len(disks.union(seen.lost_with(issue.id, 0, stock.at))) < issue.copies:
+                yield Breach(4, "false_count", about)
+            elif max(issue.at, calm_from) + ARCHIVED_WITHIN < stock.at:
+                if len(disks) < 3:
+                    yield Breach(4, "not_made_up", about)
+                if has_second:
+                    yield Breach(4, "in_one_archive", about)
+
+
+def retention(seen: Seen) -> Iterator[Breach]:
+    """What a gateway once had stays at the surface, and is in any mirror that says that it lacks nothing."""
+    def had_by(at: int) -> set[str]:
+        return {each for held in seen.at_gateways if held.at < at for each in held.ids}
+
+    for stock in seen.stocks:
+        yield from (Breach(4, "dropped", f"{each} by {stock.at}") for each in had_by(stock.at)
+                    if not seen.archives_with(each, stock))
+    for mirror in seen.whole_mirrors:
+        yield from (Breach(4, "falsely_whole", f"{each} at {mirror.at}") for each in had_by(mirror.at) - mirror.ids
+                    if mirror.device not in seen.lost_with(each, 0, mirror.at + BACK_WITHIN))
+
+
+def given_up(seen: Seen) -> int:
+    """How many records the gateways had left to the mirrors by the end."""
+    kept = {each for name, ids in seen.stocks[-1].archives.items() if name.startswith("gateway") for each in ids}
+    return len({each for held in seen.at_gateways for each in held.ids} - kept)
+
+
+CHECKS = (falls, copies, retention)
