@@ -5,10 +5,11 @@ from collections.abc import Iterator
 from control_room import device_named
 from gateway_promises import REPORT_ROUND
 from history import Breach
-from plan import KINDS
+from plan import KINDS, LOST_DISKS
 from rows import SECOND
 from seen import Seen
 
+ASKS_FOR_ITS_LOGS = 12 * SECOND
 BACK_WITHIN = 35 * SECOND
 CLEAR_WITHIN = 60 * SECOND
 ARCHIVED_WITHIN = 120 * SECOND
@@ -21,7 +22,8 @@ def all_clears(seen: Seen) -> dict[int, list[tuple[int, int, str]]]:
         ages = [(device_named(row["name"]), row["oldest_exposed_s"], row["last_heard_s"] * SECOND + REPORT_ROUND)
                 for row in said.printed.get("devices", []) if row.get("oldest_exposed_s") is not None]
         if said.command == "status" and (records := said.printed.get("records")) and not records["restoring"]:
-            ages = [(said.device, records["exposed_for_s"], 0)]
+            is_asking = seen.under(LOST_DISKS, [said.device], said.since - ASKS_FOR_ITS_LOGS, said.until)
+            ages = [] if is_asking else [(said.device, records["exposed_for_s"], 0)]
         for device, age_s, lag in ages:
             if age_s * SECOND < CLEAR_WITHIN:  # One from before a restart is only said to be older than that.
                 found[device].append((said.until, said.since - lag - (age_s + 1) * SECOND, said.command))
@@ -48,7 +50,7 @@ def falls(seen: Seen) -> Iterator[Breach]:
 
 
 def copies(seen: Seen) -> Iterator[Breach]:
-    """Copies on devices may be erased only once the collector or two archives have the record."""
+    """Copies on devices may be erased only once the collector or two archives have the record. A liar may keep none."""
     calm_from = seen.calm_from()
     for stock in seen.stocks:
         has_second = sum(name.startswith("gateway") for name in stock.archives) > 1 and not seen.plan.relief
@@ -58,7 +60,8 @@ def copies(seen: Seen) -> Iterator[Breach]:
             if "collected" in archives or len(archives) > (0 if seen.plan.relief else 1):
                 continue
             about = f"{issue.id}, issued with {issue.copies}, is on {disks} and in {archives}: {event}"
-            if len(disks.union(seen.lost_with(issue.id, 0, stock.at))) < issue.copies:
+            liars = seen.plan.liars.keys() & seen.plan.around(event.device, seen.plan.reach)
+            if len(disks.union(liars, seen.lost_with(issue.id, 0, stock.at))) < issue.copies:
                 yield Breach(4, "false_count", about)
             elif max(issue.at, calm_from) + ARCHIVED_WITHIN < stock.at:
                 if len(disks) < 3:

@@ -13,7 +13,7 @@ from copy_verdicts import ARCHIVED_WITHIN, BACK_WITHIN, CLEAR_WITHIN
 from history import Breach
 from host import edges_in
 from plan import KINDS, LOST_DISKS, OUTAGES, RESTARTS
-from rows import SECOND, SYNCHRONIZED, TICK, Told
+from rows import SECOND, SURFACE, SYNCHRONIZED, TICK, Told
 from seen import Event, Printed, Seen
 from service_promises import MENDED_WITHIN, TIGHT_WITHIN, half_width_us, percentile
 
@@ -87,7 +87,8 @@ def records(seen: Seen) -> Iterator[Breach]:
         again = [other.record for other in event.issues if other.id == issue.id]
         if {seen.fetched.get(issue.id), seen.exported.get(issue.id), *again} - {None, issue.record}:
             yield Breach(4, "changed", about)
-        if (max(issue.at, calm_from) + ARCHIVED_WITHIN < seen.end and seen.archived
+        is_past_refilling = issue.id not in seen.fetched and SURFACE in seen.lost_with(issue.id, 0, seen.end)
+        if (max(issue.at, calm_from) + ARCHIVED_WITHIN < seen.end and seen.archived and not is_past_refilling
                 and not any(issue.id in archive for archive in seen.archived)):
             yield Breach(4, "not_archived", about)
 
