@@ -16,6 +16,7 @@ from rig import SOURCE
 from seen import Event, Fall, Issue, Seen, Stock, Trial
 from sites import Site
 from surface import MIRRORS, SHELF, run_for
+from weather import stored
 
 SAMPLED_RECORDS = 12
 SAMPLED_PAIRS = 25
@@ -84,8 +85,9 @@ class Aftermath:
         between = self._draw.randrange(1, plan.size - FALL) + FALL // 2
         for centre in {0, between, plan.fork, plan.main[-1], plan.fixed[-1]}:
             buried, left = [*plan.fall_at(centre), *plan.devices[plan.size:]], photograph / f"left{centre}"
-            command("collect", left, *(photograph / str(device) for device in plan.devices if device not in buried),
-                    *archives, "--roster", self._site.roster)
+            disks = [photograph / str(device) for device in plan.devices if device not in buried]
+            command("collect", left, *filter(stored, disks), *archives, "--roster", self._site.roster)
+            assert left.exists()
             self._seen.falls.append(Fall(at, buried, ids_in(left), at_surface))
 
     def inquire(self, collected: Path) -> None:

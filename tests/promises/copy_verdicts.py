@@ -2,17 +2,24 @@
 
 from collections.abc import Iterator
 
+from clients import tries_in
 from control_room import device_named
 from gateway_promises import REPORT_ROUND
 from history import Breach
 from plan import KINDS, LOST_DISKS
 from rows import SECOND
-from seen import Seen
+from seen import Event, Issue, Seen
 
 ASKS_FOR_ITS_LOGS = 12 * SECOND
 BACK_WITHIN = 35 * SECOND
 CLEAR_WITHIN = 60 * SECOND
 ARCHIVED_WITHIN = 120 * SECOND
+
+
+def extant(seen: Seen) -> list[tuple[Event, Issue]]:
+    """All stamps but those that rightly went with their only disk."""
+    listed = {each for row in seen.timeline for each in tries_in(row)}
+    return [stamp for stamp in seen.stamps() if stamp[1].id in listed or not seen.may_be_lost(*stamp)]
 
 
 def all_clears(seen: Seen) -> dict[int, list[tuple[int, int, str]]]:
@@ -34,7 +41,7 @@ def falls(seen: Seen) -> Iterator[Breach]:
     """A copy may be lost with a disk or an archive after it was counted."""
     clears = all_clears(seen)
     for fall in seen.falls:
-        for event, issue in seen.stamps():
+        for event, issue in extant(seen):
             if issue.id in fall.survivors or set(
                     seen.lost_with(issue.id, fall.at - 3 * CLEAR_WITHIN, fall.at)) - set(fall.devices):
                 continue
@@ -54,7 +61,7 @@ def copies(seen: Seen) -> Iterator[Breach]:
     calm_from = seen.calm_from()
     for stock in seen.stocks:
         has_second = sum(name.startswith("gateway") for name in stock.archives) > 1 and not seen.plan.relief
-        for event, issue in (stamp for stamp in seen.stamps() if stamp[1].at < stock.at):
+        for event, issue in (stamp for stamp in extant(seen) if stamp[1].at < stock.at):
             disks = {device for device, ids in stock.disks.items() if issue.id in ids}
             archives = [name for name in seen.archives_with(issue.id, stock) if seen.plan.relief or name != "mirror"]
             if "collected" in archives or len(archives) > (0 if seen.plan.relief else 1):

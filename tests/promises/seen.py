@@ -4,7 +4,7 @@ from collections.abc import Collection
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-from plan import Plan
+from plan import LOST_DISKS, Plan
 from rows import SURFACE, Answer, Told
 
 Printed = dict[str, Any]  # A command's JSON, with its `exit_code`; or a row of a timeline.
@@ -165,6 +165,9 @@ class Seen:
         """Whether such a fault lay on any of the devices at some time in the span."""
         return any(fault.kind in kinds and fault.since <= until and since <= fault.until
                    and any(device in fault.devices for device in devices) for fault in self.struck)
+
+    def may_be_lost(self, event: Event, issue: Issue) -> bool:
+        return issue.copies == 1 and self.under(LOST_DISKS, [event.device], issue.at, self.end)
 
     def stamps(self) -> list[tuple[Event, Issue]]:
         """Each stamp once, as it was first issued."""

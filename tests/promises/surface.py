@@ -85,7 +85,7 @@ class Surface:
         ended = run_for(life_s, *words)
         if ended.exit_code or ended.exit_code == 0 and "--follow" in words:
             self._seen.mishaps.append(f"{words[:3]} ended with {ended.exit_code}: {ended.complaint!r}, "
-                                      f"after {ended.lines[-12:]}")
+                                      f"after {ended.lines[:12]}")
             self._over.wait(min(life_s, MEAN_LIFE_S))
         return ended.lines
 

@@ -78,7 +78,7 @@ def records(seen: Seen) -> Iterator[Breach]:
     for event, issue in seen.stamps():
         about = f"{issue.id} with {issue.copies} copies: {event}"
         if issue.id not in listed:
-            if issue.copies > 1 or not seen.under(LOST_DISKS, [event.device], issue.at, seen.end):
+            if not seen.may_be_lost(event, issue):
                 yield Breach(4, "lost", about)
             continue
         if issue.id not in seen.fetched and not seen.under(["free", "full"], seen.plan.around(
