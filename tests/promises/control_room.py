@@ -37,8 +37,10 @@ class ControlRoom:
             self._clients.spawn(partial(job, self._draw.choice(devices)))
 
     def _ask(self, name: str, device: int, *words: object, limit_us: int = 0) -> None:
-        limit, since = [f"--within-us={limit_us}"] if limit_us else [], self._site.true()
-        printed = command("--device", self._site.devices[device], *words, *limit)
+        if limit_us:
+            words = (*words, "--within-us", limit_us)
+        since = self._site.true()
+        printed = command("--device", self._site.devices[device], *words)
         self._seen.said.append(Said(name, device, since, self._site.true(), printed, limit_us * 1000))
 
     def _status(self, device: int) -> None:
