@@ -47,9 +47,8 @@ class ControlRoom:
         self._ask("status", device, "status")
 
     def _wait(self, device: int) -> None:
-        options = self._draw.choice(([], ["--group"]))
-        self._ask(" ".join(["wait", *options]), device, "wait", *options, "--timeout-s", 0,
-                  limit_us=self._draw.choice(LIMITS_US))
+        name = self._draw.choice(("wait", "wait --group"))
+        self._ask(name, device, *name.split(), "--timeout-s", 0, limit_us=self._draw.choice(LIMITS_US))
 
     def _view(self, gateway: int) -> None:
         self._ask("mine", gateway, "mine")
