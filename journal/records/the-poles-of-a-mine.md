@@ -37,7 +37,7 @@ Naming only the relays would fail on each dead one, and take ten tries to learn 
 | the short loop, five seeds | 86 to 243 | 0 |
 | vehicles among crosscuts, two seeds | 1 (12), 5 (24) | 0 (0) |
 | vehicles on a road of 24 sleepers, the one seed of 16 that failed | 2 | 0 |
-| beside a fall, on mains, the one seed of 4 that failed | 10 | 0 |
+| beside a fall, on mains, the one seed of 4 that failed | 10 | 0, and on 19 more |
 
 The two changes were not run apart, as a copy that the first refuses needs the second to be made good. Sweeps and older tests then found:
 
