@@ -79,7 +79,7 @@ Between 186 and 228 s, two machines lost power, one of them with the mirror. One
 | p99 half-width at the end, 135 s after it | 685 µs |
 
 So it now comes together again, but not tightly. No part had a quorum until the heal. Two things were said that were not true: 26 exposed stamps were not reported as exposed, and 11 views from gateways
-did not list two destroyed devices as silent. Neither has been traced.
+did not list two destroyed devices as silent. Neither had been traced then. The views that were kept [proved to be from gateways with no cable](../hosts/control-room.md#neighbours-that-forget).
 
 ## The seventh question
 
