@@ -1,4 +1,4 @@
-// The kinds of frame. Their bytes are in docs/radio.md.
+// The kinds of frame. Their bytes are in docs/formats-radio.md.
 #pragma once
 
 #include <variant>

@@ -1,4 +1,4 @@
-// The beacon: one broadcast that is a two-way exchange with every neighbour. Its bits are in docs/radio.md.
+// The beacon: one broadcast that is a two-way exchange with every neighbour. See docs/formats-radio.md.
 #pragma once
 
 #include <array>
