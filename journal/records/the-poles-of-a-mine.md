@@ -83,3 +83,5 @@ The check also found that in a room where all hear all, nothing shows who is far
 
 Two entries and two receipts take 9 to 12 ms, and repeating lost frames makes that 39 at p99 on nearly empty air. The stamps' own rivalry brings it to the limit, and the far copies that promise 4 demands add the rest.
 Gathering them for longer gained nothing. So 50 ms is not to be had by timing the copies: it needs quicker repeats, or another channel.
+
+That scenario's burst waits about 1.4 s at p99, where 0.4 had 0.8. Gathering is not the cause. On two short runs, limits of 1, 0.5 and 0.2 s gave 1.5 to 1.9 s, 1.5 to 2.0 and 2.0 to 2.7.
