@@ -56,7 +56,16 @@ std::vector<Trial> with_channels() {
 /// Mines whose air is too full for them to mend. The known issues describe them.
 std::vector<Trial> open_trials() {
   return {draw_trial(9'910'379, false), draw_trial(9'910'565, false), draw_trial(9'920'192, false),
-          draw_trial(9'921'174, false)};
+          draw_trial(9'921'174, false), draw_trial(4'101'524, false)};
+}
+
+/// It stops at the first that fails.
+void assert_stamps_get_clear(std::initializer_list<std::uint64_t> seeds) {
+  for (const std::uint64_t seed : seeds) {
+    ASSERT_THAT(run_trial(draw_trial(seed, false)).failures,
+                testing::Each(testing::Not(testing::StartsWith("not_clear"))))
+        << seed;
+  }
 }
 
 TEST(Sweep, FixedSeedsKeepEveryPromiseAndMend) { expect_to_pass(on_one_channel(kFixedSeeds, false)); }
@@ -82,6 +91,14 @@ TEST(Sweep, OpenSeedsFailOnlyInTheirService) {
                                                               StartsWith("not_issued"))))
         << name_of(result.trial);
   }
+}
+
+TEST(Sweep, DISABLED_NoStampStaysExposedForMinutesOnASlowRadio) {
+  assert_stamps_get_clear({5'500'725, 5'500'820, 5'500'906, 5'500'492, 5'500'514, 5'500'578});
+}
+
+TEST(Sweep, DISABLED_NoStampIsLateOnAFastRadio) {
+  assert_stamps_get_clear({5'500'773, 5'500'712, 4'102'259});
 }
 
 TEST(Sweep, TrialsThatOnceFailedPass) {
