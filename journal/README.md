@@ -84,6 +84,7 @@ bugs. `scripts/documents.py` writes this index.
 ## Archives and inquiries
 
 - [A question costs what its answer holds](archive/catalogue.md)
+- [The same cost at any age](archive/cost-at-any-age.md)
 - [A revocation has a date on each clock](archive/a-revocation-has-a-date-on-each-clock.md)
 - [All that a bundle shows is under its root](archive/all-under-the-root.md)
 - [An archive is complete only up to signed heads](archive/signed-heads.md)

@@ -22,6 +22,8 @@ On the two archives of the 0.4 sample, 1,010 stamps, the findings are those of t
 
 ## Measured
 
+These are the first figures. [The same cost at any age](cost-at-any-age.md) has what cured their misses.
+
 `bench/grow.cpp` repeats 320 s of a district of 700 devices over 90 days, signing it all again. One device has 14% of the stamps. To save time, the largest was signed with a pool of 65,536 nonces, and catalogued in steps as it grew.
 Times are CPU seconds on three cores of a shared machine, where one command's time varied by half. Questions show the least and most of three runs, on files that had lately been read.
 
@@ -72,6 +74,6 @@ At first `timeline` took 3.6 s and `bundle` 18.6 s with 2.2 million stamps. I gu
 
 ## What still grows with the archive
 
-- Every question opens each segment, and looks in its list for each device. That was measured only up to about 30 segments.
-- A question about a span loads every device's findings and stretches, and `reconcile` writes every note again.
-- A first seal holds all of one device's items in memory. A device whose number was merged is judged whole.
+- Every question opens each segment, and looks in its list for each device. [That has been measured.](cost-at-any-age.md#many-segments)
+- A question about a span loads every device's findings, and the stretches of those with events, and `reconcile` writes every note again.
+- Taking up another user's seals holds all of one device's items in memory. A device whose number was merged is judged whole.

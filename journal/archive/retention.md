@@ -39,6 +39,14 @@ It left a line of text with its span. Whoever edited that line could hide a time
 
 The unsigned times are still there, by the minute, for journals and late receipts. They only add warnings, and a seal excuses an item only at a time that is warned of, so narrowing them breaks the seal.
 
+Three rules still took what was retired for what had never been there.
+
+| retired | was | is |
+| --- | --- | --- |
+| a note's landmark | a fault | The note is left out. Applying it would let an unsigned list vouch for a landmark |
+| every log | a fault | awaited |
+| a receipt that had come before its entry | The entry was `unwitnessed`, but not to an older catalogue | The receipt is added again. Excusing the entry by the list would let an edit hide a caution |
+
 ## A paused writer
 
 Another program that is stopped while it adds to a gateway's archive holds up that gateway. After 10 s the gateway says so, and its devices use another.

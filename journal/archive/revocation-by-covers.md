@@ -50,3 +50,6 @@ no evidence. Only a sample made by the old programs showed it. The second verifi
 
 `tests/inquiry/test_revocation.py`, on real daemons with and without feeds: three clocks, and each record alone, in the archive and in a bundle, by both verifiers.
 `Tampering.AThiefsFork...`, `CoverProof.*`, and `tests/bugs/inquiry/revocation_by_dates_of_an_old_release.py`.
+
+`test_any_revocation.py` draws mines, restarts, dates, seals and covers, and knows from the lab's truth which records must stand. 42c1d7e fails its four seeds, given the authority's key that its lab did not save. In two, records with no cover
+stand. In two it refuses an `--effective` that is before `--date`, as it asked the computer's clock. That was still so, and was cured. Twelve seeds pass.

@@ -26,6 +26,6 @@ The order of arrival is kept through closing and merging, so a follower's cursor
 ## What it costs
 
 - A writer that is paused holds up every device, where it once held up one.
-- A bad page costs a whole pack. Packs of 16 kB take 5% less disk, but lose twice as much.
+- A bad page costs a whole pack. [They were later doubled in segments](cost-at-any-age.md#disk), for the disk that it saves.
 
 [catalogue.md](catalogue.md) has the figures.
