@@ -54,4 +54,4 @@ Its cost is in [radio-version-4.md](../../air/radio-version-4.md).
 
 ## Test
 
-In `tests/bugs/radio`: `stamps_on_two_channels.py`, `stamps_on_four_channels.toml` and `stamps_under_heavy_loss.toml`. The old code waits 11 s and 20 s in the first two, and leaves 138 stamps unissued in the third.
+In `tests/bugs/radio`: `stamps_on_two_channels.py`, `stamps_on_four_channels.toml` and `stamps_under_heavy_loss.py`. The old code waits 11 s and 20 s in the first two, and leaves 138 stamps unissued in the third.
