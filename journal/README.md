@@ -85,7 +85,6 @@ bugs. `scripts/documents.py` writes this index.
 ## Archives and inquiries
 
 - [A question costs what its answer holds](archive/catalogue.md)
-- [The same cost at any age](archive/cost-at-any-age.md)
 - [A revocation has a date on each clock](archive/a-revocation-has-a-date-on-each-clock.md)
 - [All that a bundle shows is under its root](archive/all-under-the-root.md)
 - [An archive is complete only up to signed heads](archive/signed-heads.md)
@@ -101,6 +100,7 @@ bugs. `scripts/documents.py` writes this index.
 - [Proving that an excerpt is whole](archive/proving-an-excerpt-whole.md)
 - [Revocation goes by covers](archive/revocation-by-covers.md)
 - [Segments](archive/segments.md)
+- [The same cost at any age](archive/cost-at-any-age.md)
 - [What clears an unread source](archive/decision-unread-parts.md)
 - [Where a counter carries time](archive/decision-unbroken-counters.md)
 - [Whose word an order is](archive/whose-word-an-order-is.md)
