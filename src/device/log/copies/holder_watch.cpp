@@ -406,14 +406,19 @@ void HolderWatch::ask_for_proof(const Key& key, const OpenedEntry& entry) {
                       const Statement* said = outcome.by(key.second);
                       if (said == nullptr) return on_silence(key);
                       contact.silences = 0;
-                      contact.on_trial = false;
                       // A neighbour sends the entry itself.
                       const bool proven = said->proof == proof || (!outcome.supplied.empty() &&
                                                                    outcome.supplied[0].parcel.seq == seq);
                       contact.proven = proven ? std::optional(context_.now) : std::nullopt;
+                      contact.on_trial = !proven;
+                      const bool failed_before = std::exchange(contact.failed, !proven);
                       // One that has lost anything is asked about all its logs.
                       if (note_holdings(key, *said, false)) contact.ask_at = context_.now;
-                      if (proven || said->logs.size() != 1 || !said->logs[0].held.contains(seq)) return;
+                      if (proven) return;
+                      // One that owns up to a loss gets the entry again, but must then keep it.
+                      contact.check_at = context_.now + kFirstCheckAfter;
+                      if (!failed_before && (said->logs.size() != 1 || !said->logs[0].held.contains(seq)))
+                        return;
                       if (distrusted_.size() == kMaxDistrusted) distrusted_.erase(distrusted_.begin());
                       distrusted_.push_back(key.second);
                       give_up(key);

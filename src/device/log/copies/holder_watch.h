@@ -84,6 +84,7 @@ class HolderWatch {
     Uptime check_at;         ///< When a far holder is next asked, if entries depend on it.
     bool to_check = false;
     bool on_trial = false;  ///< Until its next check has ended.
+    bool failed = false;    ///< Its last answer to a check was no proof.
     Uptime checked;
     std::optional<Place> to_prove;  ///< In place of one by chance.
     std::optional<Uptime> proven;
