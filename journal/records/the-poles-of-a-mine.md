@@ -46,6 +46,7 @@ The two changes were not run apart, as a copy that the first refuses needs the s
 | a drive forks within a link of its end, and 315 stamps went to the shorter tip | hops from each device of a neighbourhood round a distance differently, so their sum tells tips apart. Both get a copy |
 | a wormhole's victim tried four devices that it could only hear: 101 late | routes keep to surveyed links |
 | exploring took five times as many hops as records did | it waits 25 s on crowded air, and nearly stops once the poles are reached |
+| a device aborted in a run of 8,000: one batch found a gap beside it, which hemmed in the next, due at the same instant | that is no broken invariant, so it looks again |
 | one lucky probe left a device on a detour of twice the hops | detours lapse |
 | a new holder that kept nothing, or an old one that had lost its disk, hid an exposure | each is in doubt until it has proved an entry |
 

@@ -251,6 +251,30 @@ TEST(HemmedIn, AVehicleWhoseWaysToBothSidesMeetFallsQuiet) {
   }
 }
 
+TEST(HemmedIn, ADeviceThatIsCutOffWhileArchivedAndNewEntriesAreBothOwedGoesOnAfterTheHeal) {
+  for (std::uint64_t seed = 0; seed < 24; ++seed) {
+    LogMesh mesh(24, seed, {0}, 3);
+    mesh.survey();
+    mesh.run(50 * kSecond);
+    const auto issuer = static_cast<DeviceId>(10 + seed % 3);
+    mesh.stamp_many(issuer, 3);
+    mesh.run(20 * kSecond);
+    mesh.stamp_many(issuer, 20);
+    mesh.run(mesh.random.below(5 * kSecond));
+    const DeviceId cut = issuer + static_cast<DeviceId>(seed % 2);
+    mesh.nodes[0].log->set_cable(false, mesh.nodes[0].now());
+    mesh.is_parted = [cut](DeviceId a, DeviceId b) { return (a < cut) != (b < cut); };
+    const StampResult issued = mesh.await(mesh.stamp(issuer));
+    // All are frozen, so both debts then fall due at one instant.
+    mesh.now += 3 * kClearWithin;
+    mesh.run(kClearWithin);
+    mesh.is_parted = {};
+    mesh.run(kClearWithin);
+    const std::vector<DeviceId> holders = mesh.holders_of(issued);
+    EXPECT_GE(holders.back() - holders.front(), DeviceId{kFall}) << seed;
+  }
+}
+
 TEST_P(Heals, SoDoesEveryStampFromASideHeading) {
   Random random(GetParam());
   const int length = kFall + 2 + static_cast<int>(GetParam() % 8);

@@ -43,7 +43,9 @@ RangeSet FarHolders::in_doubt(const LogState& state) const {
 void FarHolders::send(Replicator::Job job, std::optional<DeviceId> inward, std::function<void()> done) {
   FarWays::Shares shares =
       ways_.share_out(store_.state(job.log), job.owed, progress_.failures() == 0 ? inward : std::nullopt);
-  ensure(!shares.legs.empty(), "an entry that is owed a far copy has a way");
+  if (shares.legs.empty()) shares = ways_.share_out(store_.state(job.log), job.owed);
+  // The job before it may have found a gap just now, which hems these entries in.
+  if (shares.legs.empty()) return review_poles(poles_.gaps(), false, done);
   const Way way = shares.legs[0].way;
   job.owed = std::move(shares.legs[0].places);
   if (way.pole) {

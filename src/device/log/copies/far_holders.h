@@ -27,7 +27,7 @@ class FarHolders {
   [[nodiscard]] RangeSet hemmed_in(const LogId& log, const RangeSet& places) const;
   /// The places of an own log that rest on a far holder which is silent, or has yet to prove itself.
   [[nodiscard]] RangeSet in_doubt(const LogState& state) const;
-  /// Sends some of what the job owes, none of which may be hemmed in. Uploads begin at `inward`.
+  /// Sends some of what the job owes, unless all is hemmed in by now. Uploads begin at `inward`.
   void send(Replicator::Job job, std::optional<DeviceId> inward, std::function<void()> done);
   /// Has an upload leave a copy with the relay that is far enough along.
   void ride_on(Replicator::Job& upload, DeviceId inward);
