@@ -40,6 +40,7 @@ bugs. `scripts/documents.py` writes this index.
 ## The air
 
 - [Calling sleepers before sending to them](air/calling-sleepers.md)
+- [Calls that meet, and rests that were forgiven](air/calls-that-meet.md)
 - [Changing slots and groups among sleepers](air/moving-among-sleepers.md)
 - [How a beacon is authenticated](air/beacon-authentication.md)
 - [How the radio sleeps](air/sleeping.md)
