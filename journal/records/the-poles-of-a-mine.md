@@ -67,6 +67,7 @@ Single seeds move by a factor of two, so only the second row is clearly worse.
 
 On 250 kbit/s, while a mine seeks its time, a hop of records takes 10 to 77 s where one of health takes 1. Letting records count a third as many rivals gained nothing: 342 late in the vein, against 312.
 So `sim` and `sweep` enforce the minute from 1 Mbit/s, and three minutes below that. Of the sweep's 200 fixed seeds on one channel, 1 or 2 have late stamps, all on slow radios.
+The working district has none on three seeds. On four channels it has 1,300 to 2,200, mostly from its start, and two of the seeds miss even three minutes.
 
 The check also found that in a room where all hear all, nothing shows who is far. Copies on 21 devices would do by counting, at ten times the air of a room that has none to spare. Coordinates in the roster would, but the lab's rosters have none. Neither was built, and the check leaves such rooms out.
 
