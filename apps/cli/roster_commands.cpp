@@ -68,10 +68,10 @@ TrueTime stated_date(const Arguments& arguments) {
                                  : calendar_now();
 }
 
-std::optional<TrueTime> past_time(const Arguments& arguments, const std::string& parameter) {
+std::optional<TrueTime> past_time(const Arguments& arguments, const std::string& parameter, TrueTime now) {
   if (!arguments.has(parameter)) return std::nullopt;
   const TrueTime time{parse_time(arguments.text(parameter), zone()).earliest};
-  if (time > stated_date(arguments)) throw BadInput(parameter + " is in the future: an update cannot wait");
+  if (time > now) throw BadInput(parameter + " is in the future: an update cannot wait");
   return time;
 }
 

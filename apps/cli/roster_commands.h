@@ -34,7 +34,7 @@ void require_not_behind(const Roster& own, const Roster& archived);
 /// `--date` if it is given, else this host's calendar.
 TrueTime stated_date(const Arguments& arguments);
 /// A time that has come, if the parameter is given.
-std::optional<TrueTime> past_time(const Arguments& arguments, const std::string& parameter);
+std::optional<TrueTime> past_time(const Arguments& arguments, const std::string& parameter, TrueTime now);
 std::string spare_advice(const std::string& file);
 Parameter date_parameter();
 Parameter alive_parameter();

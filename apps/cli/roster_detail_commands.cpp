@@ -155,7 +155,7 @@ int run_place(const Arguments& arguments) {
       warn(fmt::format("for a GO it is still in {}: see `meshtime roster move`",
                        zones_text(details.site.zones)));
   };
-  return amend(arguments, edit, past_time(arguments, "--since"));
+  return amend(arguments, edit, past_time(arguments, "--since", calendar_now()));
 }
 
 // What is not said of the new site is unknown, and is not kept from the old one.
@@ -166,7 +166,7 @@ int run_move(const Arguments& arguments) {
     details.site = site;
     details.entry.place = parse_place(text("--place"));
   };
-  return amend(arguments, edit, past_time(arguments, "--since"));
+  return amend(arguments, edit, past_time(arguments, "--since", calendar_now()));
 }
 
 int run_role(const Arguments& arguments) {

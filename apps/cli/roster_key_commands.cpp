@@ -168,7 +168,7 @@ int run_revoke(const Arguments& arguments) {
   const Roster& roster = seating.mine.roster();
   const std::vector<DeviceId> devices = named_devices_even_if_ended(arguments, roster);
   const Covering covering(arguments, roster, devices);
-  const std::optional<TrueTime> since = past_time(arguments, "--effective");
+  const std::optional<TrueTime> since = past_time(arguments, "--effective", stated_date(arguments));
   if (since)
     warn("--effective is only noted in the roster. It is --through that says which records stay trusted");
   const RosterAuthority authority = seating.mine.authority(seating.checked_now(), since);
