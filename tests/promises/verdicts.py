@@ -81,8 +81,8 @@ def records(seen: Seen) -> Iterator[Breach]:
             if not seen.may_be_lost(event, issue):
                 yield Breach(4, "lost", about)
             continue
-        if issue.id not in seen.fetched and not seen.under(["free", "full"], seen.plan.around(
-                event.device, seen.plan.reach), event.asked, seen.end):
+        if issue.id not in seen.fetched and not seen.may_be_lost(event, issue) and not seen.under(
+                ["free", "full"], seen.plan.around(event.device, seen.plan.reach), event.asked, seen.end):
             yield Breach(4, "forgotten", about)
         again = [other.record for other in event.issues if other.id == issue.id]
         if {seen.fetched.get(issue.id), seen.exported.get(issue.id), *again} - {None, issue.record}:
