@@ -40,6 +40,7 @@ bugs. `scripts/documents.py` writes this index.
 ## The air
 
 - [Calling sleepers before sending to them](air/calling-sleepers.md)
+- [Calls that meet, and rests that were forgiven](air/calls-that-meet.md)
 - [Changing slots and groups among sleepers](air/moving-among-sleepers.md)
 - [How a beacon is authenticated](air/beacon-authentication.md)
 - [How the radio sleeps](air/sleeping.md)
@@ -73,6 +74,7 @@ bugs. `scripts/documents.py` writes this index.
 - [No record waits in line for nothing](records/no-waiting-in-line.md)
 - [One replicator, one forwarder](records/one-replicator.md)
 - [Stamping through each interface](records/stamping-through-each-interface.md)
+- [The poles of a mine](records/the-poles-of-a-mine.md)
 - [Trails across a power cut](records/trails-across-a-power-cut.md)
 - [Trusting the issuer less](records/trusting-the-issuer-less.md)
 - [What `clear` rests on](records/what-clear-rests-on.md)
@@ -99,6 +101,7 @@ bugs. `scripts/documents.py` writes this index.
 - [Proving that an excerpt is whole](archive/proving-an-excerpt-whole.md)
 - [Revocation goes by covers](archive/revocation-by-covers.md)
 - [Segments](archive/segments.md)
+- [The same cost at any age](archive/cost-at-any-age.md)
 - [What clears an unread source](archive/decision-unread-parts.md)
 - [Where a counter carries time](archive/decision-unbroken-counters.md)
 - [Whose word an order is](archive/whose-word-an-order-is.md)
