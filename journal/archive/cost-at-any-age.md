@@ -72,6 +72,7 @@ The largest was written directly and not collected, and has 31 segments. Later b
 | bytes written for each * | 2,073 | | 2,033 | | 3,000 |
 
 A new gateway took 1.5 million entries at 3,260 a second, across a merge of 128 files. It wrote 2,525 bytes for each, and no commit took over 0.41 s. The catalogue is another 66 bytes a stamp. Making it, with a first seal, took 878 MB.
+Checking and taking up a seal that the catalogue did not know took 1,150 s and 1.67 GB. That grows with the busiest device, which has 3 million stamps here.
 
 ## Many segments
 
