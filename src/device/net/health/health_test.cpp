@@ -104,6 +104,21 @@ TEST(MineTable, TwoUnitsUnderOneKeyAreToldFromOneThatRestarts) {
   EXPECT_TRUE(cloned_after({}));
 }
 
+TEST(MineTable, DISABLED_ARestartWithinOneRoundIsNoClone) {
+  const TestMine mine(4);
+  WholeAir air;
+  Context context({.key = test_key(0), .roster = mine.roster}, air, {});
+  MineTable table(context);
+  context.now = context.now + kHealthPeriod;
+  table.add(1, {.boot = 7}, context.now);
+  const Uptime round = context.now + kHealthPeriod;
+  // The last report of the old start waits at a relay, and the first of the new one overtakes it.
+  context.now = round + 10 * kSecond;
+  table.add(1, {.boot = 8}, round + 2 * kSecond);
+  table.add(1, {.boot = 7}, round);
+  EXPECT_FALSE(table.list(context.now).at(0).health.cloned) << "one unit is taken for two";
+}
+
 TEST(MineTable, AGatewayWhoseBootComesRoundAgainIsNoClone) {
   const TestMine mine(4);
   WholeAir air;
