@@ -63,7 +63,7 @@ That hold cost a successor in an old mine (S163). Devices within six hops of it 
 | **none holds within six hops (kept)** | 63 | 13 |
 | the same, and gaps are left | 66 | 14 |
 
-The counts differ by little more than chance. The two dead leave three links across their gap, and each is needed. One seed has a bad link among them, and stays at 110 µs. In two, each side founds a successor, and a third takes over where those meet, 3 s later.
+The counts differ by little more than chance: on twenty new seeds, the rule that was kept gave 67 µs and 12. The two dead leave three links across their gap, and each is needed. One seed has a bad link among them, and stays at 110 µs. In two, each side founds a successor, and a third takes over where those meet, 3 s later.
 
 ## Round a loop
 
