@@ -164,7 +164,7 @@ class LabTest(Labs):
         out = self.folder / "out"
         self.expect(0, "merge", *shares, "--out", out)
         self.assertEqual(json.loads((out / "run.json").read_text())["events"], [])
-        self.assertRegex((out / "run.json").read_text(), "host 1 was too busy to keep in touch for ([3-9]|..) s")
+        self.assertRegex((out / "run.json").read_text(), r"host 1 was too busy to keep in touch for ([3-9]|\d\d+) s")
         rounds = sorted(int(row["round"]) for row in Report(out).rows("answers", 12))
         self.assertEqual(rounds, list(range(rounds[0], rounds[-1] + 1)), "a round that was not asked has no answer")
 
