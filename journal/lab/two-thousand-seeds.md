@@ -30,8 +30,8 @@ It took them in turn until the member's `LineRation` was overdrawn, within a sec
 
 **Full air.** The stated capacity takes no account of interference from beyond the range, or of other traffic, and leaves little for a backlog.
 - 5500514 spends about 250 frames on each stamp that it gets clear, and so clears little more than the one a second that comes. Without its events, two other seeds leave none stuck.
-- 5500492 has its time and clears its stamps if interference reaches no further than the range.
-- In 5500725, twenty devices on mains stay congested for five minutes. Frames for the time grow from 3.4 a second to 7.3, and a third of receptions collide.
+- 5500492 has its time, and leaves no stamp stuck, if interference reaches no further than the range.
+- In 5500725, twenty devices on mains stay congested for five minutes. Each sends 7.3 frames a second for the time, against 3.4 afterwards, and a third of receptions collide.
 
 ## Found on the way
 
