@@ -79,3 +79,30 @@ After a blackout, one vehicle knew one neighbour for 50 s. With no group it cann
 ## A stamp that seemed lost
 
 At 25% loss, one stamp of 812 was reported as not issued. It was asked for 0.4 s before the end, and the simulator runs on for only 2 s. Run longer, it is issued after 2.7 s. The new yields seemed to cure it, but only by chance: on a later build another last stamp took 4.9 s. The case now runs on, and judges the same stamps on four seeds.
+
+## Results on new seeds
+
+All are of c538c090.
+
+| row | result | required |
+| --- | --- | --- |
+| working mines 52000 to 52072, ended before the accident; 27 more were not run | **58 of 73 served**: 1 of 8 on four channels, 6 of 9 on six, 51 of 56 on more. 60 were tight, and 63 issued every stamp | 95% |
+| promises in those 73 | **27 broke promise 4** (`not_clear`), and **4 promise 7** (`no_time`). No interval was wrong | none |
+| time frames a second, in the 58 | **1.84 to 2.78**, median 2.16; 7 kept to two | 2 |
+| `dense-level.toml`, seeds 52101 to 52103 | 88, 93, 88 µs; **54**, 93, 96% witnessed | 120; 90% |
+| `gateway-tunnel.toml`, the same seeds; at twice the load | 25.2, **18.9**, 25.1 a second; 31.3, 26.5, 33.9 | 24 |
+| that tunnel as a thin vein, the same seeds | a time for **29, 0, 97%** | 99% |
+| sixty sleepers, 200 to 300 s after a burst, the same seeds | all have a time, but **19 to 30% are tight**, and 9 to 17% of stamps are not issued | keep it under any load |
+
+## What limits each row
+
+No miss is shown to be a limit of the radio.
+
+- **Mines on few channels** are ten of the 15 misses. In 2002 a stamp's call left 67% of the time, found its receiver listening 65%, was intact 73%, and its answer came 64%. So a message takes nine calls. Its 159 bytes are 5 ms, but it takes 18 ms of air before answers, and a stamp needs four. In full-size mines 3014 and 3018, votes alone took about as much air as stamps, at 4 s a hop. One frame for both holders, or appointments in place of calls, would be the next things to try.
+- **The other five** lose 10 to 19% of frames. Three issue every stamp, but are 216 to 391 µs wide.
+- **Late stamps.** In 12 of the 27, all were clear in time from 240 s on, so the late ones are from the cold start. The rest are mostly behind with their uploads too.
+- **A gateway's radio** could take about 13 kB/s, or twice what the level needs. On its bad seed, 112 devices were behind, which was not traced. On the tunnel's bad seed only three were: the busiest had 572 of the 733 late stamps. That points to its window, and not to the gateway. The build before took 20.4 a second there.
+- **The thin vein** is limited by fades. With none, five seeds of five keep their time, at 240 to 471 µs. With a tenth faded, three of six do, and one of six did before. A bad seed has no time with no stamps either. Whether each had two sound paths was not checked.
+- **Sixty sleepers** fill half of their channel with beacons. Why they stay wide at one stamp a second was not traced.
+- **Time frames.** Turns take about 1.7 a second, which leaves 0.3. In the dense level votes took 0.15, greetings 0.12 and news 0.11, and their answers most of another 0.2.
+- **Vehicle crowds** were not cured. Among 93, three times the air for the fixed relays' records witnessed 0.8 more a second, of 6.7, and cost 3 points of tight answers.
