@@ -73,6 +73,14 @@ These are of one seed that nothing was tuned on, with stamps, and with the narro
 | `rockburst-district` | 176, group | 52 / 68 |
 | `district-one-ramp`: tight mine-wide in two minutes | 27% of stamps | 86% of answers |
 
+At `c538c090`, three new seeds met the goal of every row but one, even if a single later round that is under 99% counts against it. The rockburst's group intervals took 72, 53 and 97 s, where 60 is wanted. They were first tight at 30, 50 and 64 s.
+Two things hold it back.
+
+- **There is no slack.** While the falls stand, the p99 is about 180 µs, so a stall of two seconds passes 200. On the first seed, five single rounds had 14 to 45 devices over that, with a p99 of 203 to 227 µs, and each began the count again.
+- **Successors merge slowly among the aftershocks' stamps.** On the third seed, two shared the main part of the mine until 44 s, with 240 devices behind a front that stood for 5 s or more. The winner's sweep then took 15 s. Why the front stood was not traced.
+
+After the heal, 99% were in one group within 25 s. Single vehicles go on being without one for a few rounds now and then.
+
 ## Rules that were tried without
 
 | rule | without it |
