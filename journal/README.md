@@ -165,6 +165,7 @@ bugs. `scripts/documents.py` writes this index.
 - [The baseline](lab/baseline.md)
 - [The goals of a mine of processes](lab/goals-of-processes.md)
 - [The obvious protocols, on the same world](lab/naive-protocols.md)
+- [The promises of 0.5, checked from outside](lab/the-promises-of-0.5.md)
 - [The target on real machines](lab/the-target-on-real-machines.md)
 - [Two thousand new seeds on 0.5](lab/two-thousand-seeds.md)
 - [What random mines found](lab/random-mines.md)
