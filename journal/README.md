@@ -156,6 +156,7 @@ bugs. `scripts/documents.py` writes this index.
 - [How the checker decides that intervals agree](lab/checker.md)
 - [Judging the air on mines that it was not tuned on](lab/working-mines.md)
 - [Linux hosts in the sweep](lab/linux-hosts-in-the-sweep.md)
+- [Measuring 0.5](lab/figures-of-0.5.md)
 - [Metering a battery in the lab](lab/metering-batteries.md)
 - [One logbook for each host, and the report made afterwards](lab/process-lab-logbook.md)
 - [Opponents that are heard](lab/liars.md)

@@ -84,4 +84,31 @@ did not list two destroyed devices as silent. Neither had been traced then. The 
 ## The seventh question
 
 Every run so far brought the accident forward, to before the vehicles have gathered. What does the whole scenario give on the code of the release? And under the same faults of machines, are the two untrue statements gone?
-One machine cannot carry it: the median process took 0.48% of a core, which is 38 cores for 8,000. Two sets of twelve run at speed 0.5, one for each question.
+One machine cannot carry it: the median process took 0.48% of a core, which is 38 cores for 8,000. Two sets of twelve run, one for each question.
+
+**Both fell behind at the accident, and never caught up**: the whole scenario by 183 s at speed 0.5, and the short one by 79 s at 0.4. Clients then had no answers, so the lab reported `no_time` for 6,998 devices in each. The whole one had 188 µs before its accident.
+The trunk roads' host was the slowest, with a quarter of its time idle and a third in the kernel. No function of the device stood out. The sixth run had borne speed 0.4, and we did not find what differed.
+
+The short run still found a bug: one device aborted, on the assertion that an entry which is owed a far copy has a way. `f8f18cb9` cures it.
+Its outside judge also called 23 records lost, which it could fetch neither from the late devices nor from the mirror. We looked for three on their issuer's disk, and found them.
+
+We ran the short one again at speed 0.28, for 480 s, with seed 91503 at `c538c090`, and the same four faults.
+
+| | |
+| --- | --- |
+| wrong intervals in 1,842,368 answers; issued stamps lost | none; none |
+| events lost, doubled or altered, of 264,953 | none |
+| exposed stamps that were not reported; dead devices shown as well | none; none, by a judge that now lets a gateway with no cable say `unknown` |
+| outside clients' stamps that were issued; verified | 5,798 of 5,861; all of those |
+| their wait at p99: no fault; a fault elsewhere; cut off | 0.57 s; 3.6 s; 28 of 1,136 never issued |
+| from an archive to the consumer, p50 and p99, with the mirror's power cut | 17 ms and 9.7 s of the mine's time |
+| p99 half-width, 137 s after the heal | 207 µs |
+
+The outside check still failed on service: 41 requests were not issued, 2 stamps had two copies, and 367 were not archived in time. Twelve views were judged to call a sound device silent. Those that we read list three, and two were dead. That is not traced.
+
+## The same target, simulated
+
+The whole scenario was simulated to its end only now, with seed 91501. It should have been first: bringing the accident forward had hidden the worst of it.
+
+The lease ran out after the falls, and **mine-wide time never came back**. At 706 s and at 859 s the groups met on the south trunk road, and widths rose in steps of 300 µs along it. At 859 s the two halves had 3,874 and 3,313 devices, and neither had a quorum.
+Vehicles gather on those roads, and in earlier runs even their fixed devices' uploads fell to nothing. So we take it that a new group cannot cross such a crowd while a backlog fills its air. No small mine shows that yet.

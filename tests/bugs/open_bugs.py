@@ -9,7 +9,7 @@ HERE = Path(__file__).resolve().parent
 PAGE = HERE.parents[1] / "docs" / "known-issues.md"
 OPENING = """# Known issues
 
-These bugs are open, and the worst kinds come first. Each has a [test that shows it](../tests/bugs/README.md).
+These bugs are open, and the worst kinds come first. Each in the tables has a [test that shows it](../tests/bugs/README.md).
 """
 HEADINGS = {"R": "Stamps that can be lost", "TVLO": "Wrong, doubtful or misleading answers",
             "CS": "Time that is wide or missing, and other poor service"}
@@ -44,7 +44,7 @@ def section(kinds: str) -> str:
 
 def main() -> str | None:
     before = PAGE.read_text()
-    after = OPENING + "".join(map(section, HEADINGS))
+    after = OPENING + "".join(map(section, HEADINGS)) + (HERE / "untested.md").read_text(encoding="utf-8")
     if "--check" in sys.argv:
         return None if after == before else "The known issues are out of date: run tests/bugs/open_bugs.py"
     PAGE.write_text(after)
