@@ -9,7 +9,8 @@ HERE = Path(__file__).resolve().parent
 PAGE = HERE.parents[1] / "docs" / "known-issues.md"
 OPENING = """# Known issues
 
-These bugs are open, and the worst kinds come first. Each in the tables has a [test that shows it](../tests/bugs/README.md).
+These bugs are open, and the worst kinds come first.
+Each in the tables has a [test that shows it](../tests/bugs/README.md).
 """
 HEADINGS = {"R": "Stamps that can be lost", "TVLO": "Wrong, doubtful or misleading answers",
             "CS": "Time that is wide or missing, and other poor service"}
