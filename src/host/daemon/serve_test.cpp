@@ -8,6 +8,7 @@
 #include <csignal>
 #include <deque>
 #include <future>
+#include <latch>
 
 #include "common/base/error.h"
 #include "host/daemon/client_server.h"
@@ -297,14 +298,23 @@ TEST_F(ServeTest, ARetryAfterARestartGetsTheFirstStamp) {
 TEST(DiskThread, RefusesWritesInOrderOnceTooMuchWaits) {
   const TestFolder folder;
   std::vector<DiskResult> results;
+  std::latch busy(1);
+  std::latch submitted(1);
   {
     DiskThread disk(folder.path, [&](std::vector<DiskResult> done) {
       std::move(done.begin(), done.end(), std::back_inserter(results));
     });
+    // A thread that woke late would take many writes as its first batch, and leave too few waiting.
+    disk.run([&] {
+      busy.count_down();
+      submitted.wait();
+    });
+    busy.wait();
     const Stall stall(folder.path);
     for (std::uint8_t i = 0; i < 20; ++i)
       disk.submit({{.token = i, .puts = {{{i}, Bytes(1U << 20U)}}}}, false);
     disk.submit({{.token = 20, .reads = {{{0}, {1}}}}}, false);
+    submitted.count_down();
   }
   ASSERT_EQ(results.size(), 21);
   for (std::size_t i = 0; i < results.size(); ++i) EXPECT_EQ(results[i].token, i);
