@@ -1,20 +1,23 @@
-"""The list of open bugs. Run it to write docs/known-issues.md, or with --check to compare them."""
+"""The list of open bugs. Run it to write the README's known issues, or with --check to compare them."""
 
+import re
 import sys
 import tomllib
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-PAGE = HERE.parents[1] / "docs" / "known-issues.md"
-OPENING = """# Known issues
-
-These bugs are open, and the worst kinds come first.
-Each in the tables has a [test that shows it](../tests/bugs/README.md).
+README = HERE.parents[1] / "README.md"
+TITLE = "## Known issues\n"
+OPENING = """
+These bugs are open, and the worst come first. Each one's name leads to a [test that shows it](tests/bugs/README.md).
 """
-HEADINGS = {"R": "Stamps that can be lost", "TVLO": "Wrong, doubtful or misleading answers",
-            "CS": "Time that is wide or missing, and other poor service"}
-KINDS = "".join(HEADINGS)
+HEADINGS = {"R": "Stamps and alarms that can be lost", "TV": "Wrong times and verdicts",
+            "H": "What a stranger or a liar can do", "LO": "Wrong or misleading answers to programs and operators",
+            "C": "Crashes, hangs and exhausted resources"}
+FOLDED = {"S": "Time that is wide or missing, and other poor service"}
+KINDS = "".join(HEADINGS | FOLDED)
 
 
 @dataclass(frozen=True)
@@ -24,31 +27,38 @@ class Bug:
     test: str
     fails_with: str
     sometimes: bool = False
+    breaks: Sequence[str] = ()
+    rank: int = 2
+
+    def names(self, breach: str) -> bool:
+        return breach in (*self.breaks, *re.findall(r"\w+", self.fails_with))
 
 
 def read() -> list[Bug]:
     bugs = [Bug(file.stem, **tomllib.loads(file.read_text())) for file in (HERE / "open").glob("*.toml")]
-    return sorted(bugs, key=lambda bug: (KINDS.index(bug.name[0]), len(bug.name), bug.name))
+    return sorted(bugs, key=lambda bug: (bug.rank, KINDS.index(bug.name[0]), len(bug.name), bug.name))
 
 
-def row(bug: Bug) -> str:
+def line(bug: Bug) -> str:
     assert " " in bug.test or (HERE / bug.test).is_file(), f"{bug.name} names a case that does not exist"
     assert bug.fails_with, f"{bug.name} does not say how it fails"
-    issue = " ".join(bug.issue.split()).replace("|", "\\|")
-    return f"| [{bug.name}](../tests/bugs/open/{bug.name}.toml) | {issue} |\n"
+    return f"- [{bug.name}](tests/bugs/open/{bug.name}.toml): {' '.join(bug.issue.split())}\n"
 
 
-def section(kinds: str) -> str:
-    rows = "".join(row(bug) for bug in read() if bug.name[0] in kinds)
-    return rows and f"\n## {HEADINGS[kinds]}\n\n| bug | what is still wrong |\n| --- | --- |\n{rows}"
+def sections(headings: dict[str, str], form: str) -> str:
+    lists = {heading: "".join(line(bug) for bug in read() if bug.name[0] in kinds)
+             for kinds, heading in headings.items()}
+    return "".join(form.format(heading, lines) for heading, lines in lists.items() if lines)
 
 
 def main() -> str | None:
-    before = PAGE.read_text()
-    after = OPENING + "".join(map(section, HEADINGS)) + (HERE / "untested.md").read_text(encoding="utf-8")
+    before = README.read_text()
+    after = (before.partition(TITLE)[0] + TITLE + OPENING + sections(HEADINGS, "\n### {}\n\n{}")
+             + (HERE / "untested.md").read_text(encoding="utf-8")
+             + sections(FOLDED, "\n<details><summary>{}</summary>\n\n{}\n</details>\n"))
     if "--check" in sys.argv:
         return None if after == before else "The known issues are out of date: run tests/bugs/open_bugs.py"
-    PAGE.write_text(after)
+    README.write_text(after)
     return None
 
 

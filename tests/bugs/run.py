@@ -53,15 +53,23 @@ def clear(folder: Path) -> None:
     run("rm", "-rf", folder)
 
 
+def breaches_in(failure: str) -> list[str]:
+    """The kinds of broken promise that the lab's checker gives in it, in any of the ways in which they are shown."""
+    lists = re.findall(r"(?:broken|breaks) promises: ([a-z_, ]+)", failure)
+    kinds = {kind.strip() for each in lists for kind in each.split(",")}
+    return sorted(kinds.union(re.findall(r"\b([a-z_]+): promise \d", failure)) - {""})
+
+
 def judge(case: str, failure: str | None, bugs: list[open_bugs.Bug]) -> str | None:
     """What is wrong with this outcome of the case, if anything."""
     named = [bug for bug in bugs if bug.test == case]
     if failure is None:
         mended = [bug.name for bug in named if not bug.sometimes]
         return f"It passes, so remove from open/: {', '.join(mended)}" if mended else None
-    if any(re.search(bug.fails_with, failure) for bug in named):
-        return None
-    return "It fails, but not as its open bug does" if named else "It fails"
+    if not any(re.search(bug.fails_with, failure) for bug in named):
+        return "It fails, but not as its open bug does" if named else "It fails"
+    unnamed = [kind for kind in breaches_in(failure) if not any(bug.names(kind) for bug in named)]
+    return f"It also breaks what no open bug names: {', '.join(unnamed)}" if unnamed else None
 
 
 def main(case: str) -> str | None:

@@ -19,6 +19,14 @@ class Judging(unittest.TestCase):
         self.assertIsNotNone(judge(BUG.test, "time ran backward", [BUG]))
         self.assertIsNotNone(judge(BUG.test, None, [BUG]))
 
+    def test_a_named_breach_does_not_excuse_another_beside_it(self) -> None:
+        slow = dataclasses.replace(BUG, fails_with="no_service|not_clear: promise 4", breaks=["no_time"])
+        self.assertIsNone(judge(BUG.test, "broken promises: no_time, no_service\nmore", [slow]))
+        self.assertIsNone(judge(BUG.test, "not_clear: promise 4, twice", [slow]))
+        for planted in ("broken promises: overlap, lost_record, no_service", "broken promises: no_service, service",
+                        "seed 2 breaks promises: lost_record, no_service", "not_clear: promise 4\noverlap: promise 1"):
+            self.assertIsNotNone(judge(BUG.test, planted, [slow]), planted)
+
     def test_a_race_may_pass_but_not_fail_in_another_way(self) -> None:
         race = dataclasses.replace(BUG, sometimes=True)
         self.assertIsNone(judge(BUG.test, None, [race]))

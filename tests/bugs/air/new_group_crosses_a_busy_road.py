@@ -1,0 +1,17 @@
+"""A road with five vehicles for each fixed device loses its datum.
+From two minutes later, the fixed devices have the time.
+
+With CONTROL=1 nobody stamps.
+"""
+
+import os
+from pathlib import Path
+
+from rig.fixed_devices import require_fixed_synchronized, without_event
+
+SCENARIO = Path(__file__).with_name("_new_group_crosses_a_busy_road.toml")
+
+
+def case(folder: Path) -> None:
+    scenario = without_event(SCENARIO, "burst", folder) if os.environ.get("CONTROL") else SCENARIO
+    require_fixed_synchronized(scenario, folder, (2, 3), 0.9)

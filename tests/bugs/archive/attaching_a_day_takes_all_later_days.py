@@ -1,0 +1,34 @@
+"""A device loses power on the first day. The devices are collected and freed each night, and old segments are retired.
+
+`segments attach` of a span of the first day must not bring back the third day's segment, which has nothing of it.
+The days are minutes here, and it takes six. With CONTROL=1 nothing is retired until the third night.
+"""
+
+import time
+from pathlib import Path
+
+from rig import Mine, require, text
+from rig.archives import CONTROL, own_cache, states
+
+
+def case(folder: Path) -> None:
+    own_cache(folder)
+    mine, archive, shelf = Mine(folder, 5), folder / "all", folder / "shelf"
+    nightly = ["collect", archive, *mine.devices, "--key", mine.collector, "--free"]
+    retire = ["segments", "retire", archive, shelf, "--keep-days", 0]
+    mine.settle()
+    began = int(time.time())
+    mine.stamp(2, "blast")
+    time.sleep(65)
+    mine.stop(2)
+    mine.start(2)
+    text(*nightly)
+    time.sleep(max(0.0, began + 330 - time.time()))
+    text(*nightly)
+    if not CONTROL:
+        text(*retire)
+    mine.stamp(1, "the third day")
+    text("collect", archive, mine.devices[1], "--key", mine.collector)
+    text(*retire)
+    text("segments", "attach", archive, shelf, "--from", f"@{began - 2}", "--to", f"@{began + 2}")
+    require(states(archive)[-1] == "retired", f"every later segment is attached too: {states(archive)}")

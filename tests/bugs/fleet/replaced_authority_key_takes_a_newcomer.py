@@ -1,0 +1,39 @@
+"""The authority's folder is lost, and `roster recover` says that its key "no longer counts".
+A new unit then asks to join.
+
+The old folder turns up, and is used with a gateway of its own, within earshot, to admit that unit. The unit must still
+join the mine when the real authority admits it. With CONTROL=1 the old folder is not used.
+"""
+
+import shutil
+import time
+from pathlib import Path
+
+from rig import Mine, eventually
+from rig.fleet import CONTROL, at, change, goes, new_unit, say, spread
+
+
+def case(folder: Path) -> None:
+    mine = Mine(folder, 7, reach=6, gateways=[0], voters=range(5))
+    change(mine, 0, "retire", "post-5", "post-6", "--for-good")
+    mine.start(*range(5))
+    mine.settle()
+    spare = (mine.authority / "spare.key").rename(folder / "spare.key")
+    lost = mine.authority.rename(folder / "lost")
+    mine.authority.mkdir()
+    shutil.copy(mine.devices[0] / "roster", mine.authority)
+    say(change(mine, 0, "recover", "--spare", spare))
+    spread(mine)
+
+    key = new_unit(mine, 5)
+    if not CONTROL:
+        change(mine, 6, "enrol", new_unit(mine, 6), "--name", "bench", "--role", "gateway", authority=lost)
+        change(mine, 6, "admit", key, "--name", "taken", authority=lost)
+    time.sleep(20)
+    say(at(mine, 5, "join", "--timeout-s", 1).stdout)
+    change(mine, 0, "admit", key, "--name", "gas-7")
+    try:
+        eventually(120, lambda: goes(mine, 0, "gas-7"),
+                   "the unit took the replaced key's roster, and cannot join the mine")
+    finally:
+        say(at(mine, 5, "roster", "install", mine.roster).stderr)

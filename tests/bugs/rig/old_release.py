@@ -1,0 +1,25 @@
+"""Lets the rig run a mine on the programs of an earlier release, which are built from this checkout's history."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import mine as programs
+from rig import BUILD, SOURCE, daemons
+
+COMMITS = {"0.4": "42c1d7e", "0.5": "45e6edaa"}
+SKIPPED = 77
+
+
+def released(version: str) -> Path:
+    """Its build. The case is skipped if the history does not reach it."""
+    folder = BUILD / f"released-{version}"
+    built = subprocess.run([SOURCE / "tests/client/build-released", folder, COMMITS[version]], check=False)
+    if built.returncode == SKIPPED:
+        sys.exit(SKIPPED)
+    built.check_returncode()
+    return folder / "build"
+
+
+def use(build: Path) -> None:
+    programs.BUILD = daemons.BUILD = build
