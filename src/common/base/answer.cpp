@@ -42,7 +42,7 @@ std::string_view describe(Reason reason) {
     case Reason::no_survey:
       return "no news comes from a datum, and a new group is being sought";
     case Reason::confirming_floor:
-      return "waiting until mesh time has passed any time given before the restart";
+      return "waiting until mesh time has passed any time given before the restart, and is saved";
     case Reason::lease_expired:
       return "the lease on mine-wide time has run out, and too few voters are in reach to renew it";
     case Reason::own_clock_fault:

@@ -2,8 +2,9 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
+#include <optional>
 
+#include "common/base/bytes.h"
 #include "common/base/time.h"
 
 namespace meshtime {
@@ -11,10 +12,23 @@ namespace meshtime {
 /// A host that says how far its calendar lags has seen that tick within this.
 inline constexpr Nanos kEdgeLasts = 6 * kSecond;
 
-/// Another clock, against which an earlier start may have saved its instants.
-struct CalendarAlias {
-  std::uint64_t name = 0;
-  Nanos shift = 0;  ///< The calendar less what that clock would read, had it run on.
+/// What a host's chips show of the clock against which an earlier start saved its instants.
+struct CalendarVerdict {
+  /// This start's clock, less what that one would read had it run on. Absent if nothing is known to have run.
+  std::optional<Interval<Nanos>> ahead;
+  bool pending = false;  ///< A chip that is missing may yet show it, to a later start.
+};
+
+/// For a host that has several chips, or cannot tell which has a battery. No call may wait.
+class CalendarWitness {
+ public:
+  virtual ~CalendarWitness() = default;
+  /// How the chips stand to the calendar's clock. It is saved in one row with the instants.
+  [[nodiscard]] virtual Bytes note() const = 0;
+  /// Changes whenever the last note has ceased to hold.
+  [[nodiscard]] virtual std::uint32_t edition() const = 0;
+  /// Of the clock with that name, and the note that was saved with it. The note may be empty or damaged.
+  virtual CalendarVerdict judge(std::uint64_t name, ByteView note) = 0;
 };
 
 /// The clock that the calendar is read from.
@@ -23,8 +37,7 @@ struct CalendarBase {
   Nanos shift = 0;              ///< The calendar less that clock.
   bool follows_unnamed = true;  ///< Instants that were saved with no name count as they stand.
   Nanos tick = 0;               ///< It counts for nothing while the roster rates calendars as any finer.
-  std::vector<CalendarAlias> aliases;
-  bool doubted = false;      ///< It may not have run on since the last start.
+  CalendarWitness* witness = nullptr;  ///< It outlives the device. With none, the clock is taken to have run on.
   bool one_crystal = false;  ///< It and the counter count the cycles of the same one.
 };
 

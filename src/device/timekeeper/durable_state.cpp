@@ -2,6 +2,8 @@
 
 #include <cstdlib>
 
+#include "common/base/error.h"
+
 namespace meshtime {
 namespace {
 
@@ -12,6 +14,8 @@ constexpr Nanos kTrimStep = 8 * kMillisecond;
 constexpr Nanos kEarlierRecallGap = 600 * kSecond;  // That of earlier releases,
 constexpr Nanos kEarlierWrite = 30 * kSecond;       // and how long their writes could take.
 constexpr int kReadingsToDoubt = 3;  // A host can be held up between reading its counter and its calendar.
+// Bounds that held both sides of a wider one would put the next era ahead of true time.
+constexpr Nanos kWidestParting = kRecallGap;
 constexpr Nanos kRetryAfter = 5 * kSecond;
 constexpr std::size_t kMostInDoubt = 8;
 constexpr Nanos kOffCourse = 5 * kMillisecond;
@@ -45,6 +49,7 @@ DurableState::DurableState(const MineRules& rules, EraId era, CalendarTime calen
       clocks_(clocks),
       calendar_zero_(calendar_zero),
       latest_zero_(calendar_zero),
+      compared_at_(now),
       edge_(rules.ratings, calendar_tick(), calendar_zero, now),
       wanted_{.era = era},
       on_disk_(wanted_) {}
@@ -83,28 +88,6 @@ Nanos DurableState::ceiling_doubt() const {
   return wanted_.ceiling_is_rough ? kEarlierRecallGap + kEarlierWrite : 0;
 }
 
-// An earlier release went by the host's own clock, which is as fine as any rating.
-bool DurableState::is_rated(const Saved& saved) const {
-  return saved.outdated ? rules_.calendar == CalendarKind::battery : has_battery();
-}
-
-// An earlier release's recall may be ten minutes old. A calendar that has run with no reboot shows how far
-// its time can have got.
-void DurableState::renew_old_recall(Saved& saved, Counter now) const {
-  auto& recall = saved.recall;
-  if (!saved.outdated || saved.of_version_1 || !recall) return;
-  const auto then = is_rated(saved) ? recall->at : std::nullopt;
-  if (then && *then <= now && now - *then < kEarlierRecallGap + kEarlierWrite) {
-    const Trend course{then->ns, recall->guess.ns, static_cast<double>(recall->ppb)};
-    recall = {now,
-              Mark{*then, recall->bounds}.cone(now, rules_.ratings),
-              {course.at(now.ns)},
-              recall->ppb,
-              recall->past_truth};
-    saved.recall_is_brisk = true;
-  }
-}
-
 bool DurableState::is_worth_waiting(ByteView bytes, Nanos uptime) const {
   if (!has_battery() || !edge_.searching() || uptime + calendar_tick() > kLongestSearch) return false;
   const Saved saved = decode_saved(bytes, edge_.zero().earliest, wanted_.era, clocks_);
@@ -124,9 +107,10 @@ Nanos DurableState::place_by_edge(Saved& saved, Counter now) const {
 
 void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   Saved saved = decode_saved(bytes, calendar_zero_.value_or(CalendarTime{}), era.id(), clocks_);
-  // Its instants name no calendar, so they are put under this one now, or never believed again.
-  dirty_ = dirty_ || saved.outdated;
-  renew_old_recall(saved, now);
+  // Its pledges in that era would be lost, and those in this one are.
+  of_later_era_ = saved.era.number > era.number;
+  if (of_later_era_) return;
+  dirty_ = dirty_ || saved.outdated || saved.calendar_failed;
   // Before 0.5 a device could hold only one history, and kept only its era's number.
   if (saved.era.name == 0 && saved.era.number == era.number) saved.era.name = era.name;
   if (saved.era.name == 0 && saved.era.number + 1 == era.number) saved.era.name = era.follows;
@@ -139,7 +123,9 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
     dirty_ = true;
   }
   if (saved.era != era.id()) {
+    // It may come back from a rival era, or have been in this one before, so that counts as a lost disk.
     saved = {.era = era.id(),
+             .history = saved.era.number == era.number && (saved.history || saved.undertaking),
              .ceiling = ceiling_is_latest_ ? saved.ceiling : last_time_given(saved),
              .ceiling_is_rough = saved.recall ? !saved.recall_is_brisk : saved.ceiling_is_rough};
     dirty_ = dirty_ || saved.ceiling;
@@ -150,11 +136,11 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   const Counter latest = now + rules_.calendar_tick + kMillisecond;
   const bool reset = (saved.recall && saved.recall->at > latest) ||
                      (saved.undertaking && saved.undertaking->at > latest + 2 * longest_lease(rules_));
-  if ((!saved.by_counter && (!is_rated(saved) || clocks_.calendar.doubted)) || !calendar_zero_ || reset) {
+  if ((!saved.by_counter && !has_battery()) || !calendar_zero_ || reset) {
     forget_instants(saved);
     dirty_ = dirty_ || placed;
   }
-  Nanos doubt = saved.by_counter ? 0 : place_by_edge(saved, now);
+  Nanos doubt = saved.by_counter ? 0 : place_by_edge(saved, now) + saved.chips_differ;
   doubt += doubt / 1000 + rules_.ratings.tick_ns;
   if (saved.recall) saved.recall->bounds = saved.recall->bounds.widened(doubt);
   // The last pledge ran on at the rate of a counter that has stopped since.
@@ -164,6 +150,8 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   misread_ = 2 * doubt;
   if (saved.recall && !saved.by_counter)
     dirty_ = (!std::exchange(saved.rebooted_since, true) && placed) || dirty_;
+  // Only a write of this start shows when the calendar has left what the disk says of it.
+  dirty_ = dirty_ || (has_battery() && has_instants(saved));
   saved.ceiling_is_older = !of_last_era;
   saved.history = saved.history || wanted_.history;
   saved.ceiling = std::max(saved.ceiling, wanted_.ceiling);
@@ -182,35 +170,59 @@ void DurableState::on_rules(const MineRules& rules) {
   if (!rerated || !restored_) return;
   // No calendar has watched the counter until now.
   if (calendar_zero_) calendar_zero_ = latest_zero_;
+  drifted_at_recall_ -= std::exchange(drifted_, 0);
   wanted_.by_counter = true;
   dirty_ = dirty_ || wanted_.recall || wanted_.undertaking;
 }
 
 void DurableState::on_clock_fault(Counter now) {
   wanted_.recall_in_doubt = wanted_.recall_in_doubt || remembered_;
-  on_parting(now);
+  on_parting(std::nullopt, now);
 }
 
-void DurableState::on_parting(Counter now) {
+void DurableState::on_parting(std::optional<Slip> slip, Counter now) {
   calendar_zero_.reset();
   edge_.start_afresh(now);
-  forget_instants(wanted_);
-  dirty_ = dirty_ || wanted_.recall;
-  forget_instants(on_disk_);
+  for (Saved* saved : {&wanted_, &on_disk_}) {
+    if (!slip) forget_instants(*saved);
+    if (slip && saved->recall) saved->recall->bounds = slip->widen(saved->recall->bounds);
+    if (slip && saved->undertaking) saved->undertaking->bounds = slip->widen(saved->undertaking->bounds);
+  }
+  if (slip) misread_ += slip->ahead + slip->behind;
+  dirty_ = dirty_ || wanted_.recall || wanted_.undertaking;
   if (writing_) forget_instants(*writing_);
   for (Saved& saved : perhaps_on_disk_) forget_instants(saved);
   if (failed_) failed_ = now;
+  asked_at_ = compared_at_ = now;
 }
 
-bool DurableState::on_calendar(CalendarTime zero, Counter now) {
-  const bool astray = calendar_zero_ && std::abs(zero - *calendar_zero_) > calendar_tick() + kMillisecond;
-  readings_astray_ = astray && has_battery() ? readings_astray_ + 1 : 0;
-  const bool parted = readings_astray_ >= kReadingsToDoubt;
-  if (parted) on_parting(now);
-  counter_strayed_ = counter_strayed_ || (astray && !has_battery());
-  if (!calendar_zero_ || (astray && !has_battery())) calendar_zero_ = zero;
+DurableState::Step DurableState::on_calendar(CalendarTime zero, Counter now) {
+  const Nanos tick = calendar_tick() + kMillisecond;
+  const Nanos gained = zero - calendar_zero_.value_or(zero);
+  const Nanos rated = drift(now - std::exchange(compared_at_, now),
+                            clocks_.calendar.one_crystal ? 0 : 2 * rules_.ratings.offset_ppb);
+  drifted_ += std::clamp(gained - drifted_, -rated, rated);
+  const Nanos unexplained = gained - drifted_;
+  const bool astray = calendar_zero_ && std::abs(unexplained) > tick;
+  // A chip needs no battery to show that.
+  const bool leapt = zero - latest_zero_ > tick && (has_battery() || clocks_.calendar.witness != nullptr);
+  const bool heeded = astray && (has_battery() || leapt);
+  readings_astray_ = heeded ? readings_astray_ + 1 : 0;
+  // A host that watches its chips gives no stray reading.
+  const bool parted = readings_astray_ >= (clocks_.calendar.witness != nullptr ? 1 : kReadingsToDoubt);
+  if (parted) {
+    const Nanos most = std::abs(unexplained) * 1001 / 1000 + tick;
+    const Slip slip = unexplained > 0 ? Slip{.behind = most} : Slip{.ahead = most};
+    on_parting(most <= kWidestParting ? std::optional(slip) : std::nullopt, now);
+  }
+  counter_strayed_ = counter_strayed_ || (astray && !heeded);
+  if (!calendar_zero_ || (astray && !heeded)) {
+    calendar_zero_ = zero;
+    drifted_at_recall_ -= std::exchange(drifted_, 0);
+  }
   if (readings_astray_ == 0 || parted) latest_zero_ = zero;
-  return parted;
+  if (!parted) return Step::kept;
+  return leapt ? Step::stood_still : Step::parted;
 }
 
 Nanos DurableState::strayed(const std::optional<Interval<CalendarTime>>& written) const {
@@ -222,7 +234,9 @@ void DurableState::time_edge(CalendarTime zero, std::optional<Nanos> lag, Counte
   lag ? edge_.take(zero, *lag, now) : edge_.read(zero, now);
   const bool finer =
       zero_written_ && !edge_.searching() && zero_written_->width() > 4 * zero_to_write(now).width();
-  if (finer || strayed(zero_written_) > 0) dirty_ = dirty_ || (has_battery() && has_instants(wanted_));
+  const CalendarWitness* witness = clocks_.calendar.witness;
+  const bool chips_moved = zero_written_ && witness != nullptr && witness->edition() != chips_written_;
+  if (finer || chips_moved || strayed(zero_written_) > 0) dirty_ = dirty_ || (has_battery() && has_instants(wanted_));
 }
 
 // With room for later readings, so that it need not be written again before the next recall.
@@ -251,6 +265,7 @@ void DurableState::remember(const Recall& recall) {
   wanted_.recall_is_brisk = true;
   wanted_.recall_in_doubt = wanted_.rebooted_since = wanted_.ceiling_is_rough = false;
   counter_strayed_ = false;
+  drifted_at_recall_ = drifted_;
   const auto& saved = (writing_ ? *writing_ : on_disk_).recall;
   if (!std::exchange(remembered_, true) || !saved || !saved->at) {
     dirty_ = true;
@@ -285,7 +300,7 @@ std::optional<Mark> DurableState::carried() const {
   if (!remembered_ || one_clock || rules_.tolerated_faults == 0) return Mark{*recall->at, recall->bounds};
   // What it measured in this start has since been carried by a counter that only its calendar watched.
   if (counter_strayed_) return std::nullopt;
-  return Mark{*recall->at, recall->bounds.widened(2 * calendar_tick() + kMillisecond)};
+  return Mark{*recall->at, recall->bounds.widened(2 * calendar_tick() + kMillisecond + std::abs(drifted_ - drifted_at_recall_))};
 }
 
 DurableState::Security DurableState::secure(const Offer& offer, const Bearing* truth, bool tracking) {
@@ -300,28 +315,38 @@ DurableState::Security DurableState::secure(const Offer& offer, const Bearing* t
            (fresh.unanchored || !undertaking->unanchored) &&
            undertaking->covers(exposure.widened(misread), truth);
   };
-  const auto covers = [&](const Saved& saved) { return covers_within(saved, 0); };
+  const auto holds = [&](const Saved& saved) { return covers_within(saved, 0); };
   const bool held = covers_within(on_disk_, misread_ + strayed(zero_on_disk_));
   // A fresh one leaves less of a margin, and can go with the next recall.
-  if (!covers(wanted_) || !failed_) {
-    dirty_ = dirty_ || !covers(wanted_) ||
+  if (!holds(wanted_) || !failed_) {
+    dirty_ = dirty_ || !holds(wanted_) ||
              is_outdated(writing_.value_or(on_disk_).undertaking.value_or(fresh), fresh);
     wanted_.undertaking = fresh;
     undertaking_written_ = false;
   }
   dirty_ = dirty_ || (!held && !writing_);
   // A write that is under way may or may not have replaced the last.
-  if (held && (!writing_ || covers(*writing_)) && perhaps_on_disk_.size() < kMostInDoubt &&
-      std::all_of(perhaps_on_disk_.begin(), perhaps_on_disk_.end(), covers)) {
+  if (held && (!writing_ || holds(*writing_)) && perhaps_on_disk_.size() < kMostInDoubt &&
+      std::all_of(perhaps_on_disk_.begin(), perhaps_on_disk_.end(), holds)) {
     return Security::secured;
   }
+  return failed_ ? Security::cannot_save : Security::saving;
+}
+
+DurableState::Security DurableState::secure_seating(std::uint32_t seating) {
+  if (on_disk_.seating >= seating) return Security::secured;
+  dirty_ = dirty_ || wanted_.seating < seating;
+  wanted_.seating = std::max(wanted_.seating, seating);
   return failed_ ? Security::cannot_save : Security::saving;
 }
 
 std::optional<Bytes> DurableState::poll(Counter now) {
   if (!restored_ || !dirty_ || writing_ || (failed_ && now - *failed_ < kRetryAfter)) return std::nullopt;
   dirty_ = false;
+  ensure(wanted_.era == on_disk_.era && wanted_.seating >= on_disk_.seating, "a saved seating never falls");
   writing_ = wanted_;
+  asked_at_ = now;
+  if (const CalendarWitness* witness = clocks_.calendar.witness) chips_written_ = witness->edition();
   if (!std::exchange(undertaking_written_, true) && perhaps_on_disk_.size() < kMostInDoubt)
     perhaps_on_disk_.push_back(wanted_);
   zero_written_ = has_battery() && calendar_zero_ ? std::optional(zero_to_write(now)) : std::nullopt;

@@ -301,12 +301,46 @@ TEST(DurableState, AnInstantCountsOnlyOnTheCalendarThatItWasSavedAgainst) {
   EXPECT_FALSE(instant_in(disk, later, {{8, 5 * kSecond}}));
 }
 
+struct Chips : CalendarWitness {
+  [[nodiscard]] Bytes note() const override { return {1, 2, 3}; }
+  [[nodiscard]] std::uint32_t edition() const override { return 0; }
+  CalendarVerdict judge(std::uint64_t name, ByteView saved) override {
+    EXPECT_EQ(std::pair(name, to_hex(saved)), std::pair(std::uint64_t{7}, to_hex(note())));
+    return verdict;
+  }
+  CalendarVerdict verdict;
+};
+
 TEST(DurableState, OrOnOneThatTheHostHasTiedToThatAndDoesNotDoubt) {
-  const Bytes disk =
-      encode_saved({.recall = recall_at({})}, CalendarTime{kCalendarEpoch}, {{7, 5 * kSecond}});
+  Chips chips;
+  const Bytes disk = encode_saved({.recall = recall_at({})}, CalendarTime{kCalendarEpoch},
+                                  {{.name = 7, .shift = 5 * kSecond, .witness = &chips}});
   const CalendarTime later{kCalendarEpoch + 60 * kSecond};
-  EXPECT_EQ(instant_in(disk, later, {{.name = 8, .aliases = {{7, 45 * kSecond}}}}), Counter{-20 * kSecond});
-  EXPECT_FALSE(instant_in(disk, later, {{.name = 7, .doubted = true}}));
+  EXPECT_FALSE(instant_in(disk, later, {{.name = 7, .witness = &chips}}));
+  chips.verdict.ahead = {45 * kSecond, 45 * kSecond};
+  EXPECT_EQ(instant_in(disk, later, {{.name = 8, .witness = &chips}}), Counter{-20 * kSecond});
+}
+
+TEST(DurableState, WhereCounterAndCalendarPartWhatIsCarriedHoldsBoth) {
+  Random random(1);
+  for (int trial = 0; trial < 300; ++trial) {
+    const MineRules rules = on_battery(kSecond);
+    DurableState durable(rules, {}, {kCalendarEpoch});
+    durable.restore({}, {}, {});
+    durable.remember(recall_at({}));
+    const std::int64_t ppb = random.below(2 * rules.ratings.offset_ppb) - rules.ratings.offset_ppb;
+    const Nanos step = trial % 3 == 0 ? 0 : random.below(50 * kSecond) - 25 * kSecond;
+    Counter now;
+    Nanos gained = 0;
+    for (int round = 0; round < 100; ++round) {
+      now = now + (step == 0 ? 3'600 : 1) * kSecond;
+      gained = scale_down(now.ns, ppb, kSecond) + (round > 50 ? step : 0);
+      const auto found = durable.on_calendar({kCalendarEpoch + gained}, now);
+      ASSERT_TRUE(step != 0 || found == DurableState::Step::kept) << "rated drift is no parting";
+    }
+    const Interval<MeshTime> bounds = durable.carried().value().cone(now, rules.ratings);
+    ASSERT_TRUE(bounds.contains(kGiven + now.ns) && bounds.contains(kGiven + now.ns + gained)) << trial;
+  }
 }
 
 TEST(DurableState, AStartWithNoChipLeavesTheInstantsOnTheDiskAndOneThatFindsItResetDoesNot) {
@@ -384,7 +418,7 @@ TEST(DurableState, AChipThatIsCoarserThanItsRatingCountsFromWhenItIsRatedAnew) {
   DurableState durable(on_battery(100 * kMillisecond), {0}, {kCalendarEpoch}, clocks);
   durable.restore({}, {}, {});
   for (int round = 0; round < 5; ++round)
-    EXPECT_FALSE(durable.on_calendar({kCalendarEpoch - 900 * kMillisecond}, {round * kSecond}));
+    EXPECT_EQ(durable.on_calendar({kCalendarEpoch - 900 * kMillisecond}, {round * kSecond}), DurableState::Step::kept);
   durable.remember(recall_at({100 * kSecond}));
   const CalendarTime later{kCalendarEpoch + 200 * kSecond};
   EXPECT_FALSE(instant_in(durable.poll({100 * kSecond}).value(), later, clocks));

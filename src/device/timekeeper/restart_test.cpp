@@ -332,7 +332,58 @@ TEST(Restart, VotersWhosePledgesAreFarApartGrantALeaseThatCoversThemAll) {
   EXPECT_TRUE(room.answer(5).interval.value().contains(given + (room.now - 60 * kSecond)));
 }
 
-/// As the last release would have saved it, by a calendar that had been set.
+// The disks fail from any instant on, and the next era is dated too early to hide a time that none has saved.
+TEST(Restart, NoFailedWritesAndNoBlackoutTurnTimeBack) {
+  int compared = 0;
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    TestRoom room(6, 0, seed);
+    start_all(room, 600 * kSecond);
+    std::array<Nanos, 6> fails_at{};
+    for (Nanos& at : fails_at) at = 15 * kSecond + room.random.below((seed % 3 == 0 ? 300 : 40) * kSecond);
+    std::array<std::optional<MeshTime>, 6> given;
+    for (const Nanos cut = 20 * kSecond + room.random.below(200 * kSecond); room.now < cut; room.run(kSecond)) {
+      for (DeviceId device = 0; device < given.size(); ++device) {
+        room.nodes[device].read_only = room.now > fails_at[device];
+        given[device] = std::max(given[device], room.answer(device).time);
+      }
+    }
+    for (TestRoom::Node& node : room.nodes) node.read_only = false;
+    sign_an_era(room);
+    start_all(room);
+    const auto device = static_cast<DeviceId>(seed % given.size());
+    EXPECT_GT(first_time(room, 150 * kSecond, device), given[device]) << seed;
+    compared += given[device] ? 1 : 0;
+  }
+  EXPECT_GT(compared, 9);
+}
+
+TEST(Restart, OneDiskThatWorksKeepsARoomInTime) {
+  TestRoom room(6, 0, 3);
+  room.run(100 * kSecond);
+  for (DeviceId device = 1; device < room.nodes.size(); ++device) room.nodes[device].read_only = true;
+  for (int second = 0; second < 100; ++second, room.run(kSecond)) ASSERT_TRUE(room.answer(5).time) << second;
+}
+
+TEST(Restart, ARosterThatWasNotSavedBringsNoEarlierEraBack) {
+  TestRoom room(6, 0, 3);
+  for (TestRoom::Node& node : room.nodes) node.counter_base.name = 1;
+  start_all(room);
+  ASSERT_TRUE(first_time(room, 60 * kSecond));
+  const RosterPtr saved = room.roster;
+  sign_an_era(room, 3'600 * kSecond);
+  for (DeviceId device = 0; device < room.nodes.size(); ++device) room.change_era(device);
+  const MeshTime given = first_time(room, 60 * kSecond).value();
+  room.run(10 * kSecond);
+  const RosterPtr lost = std::exchange(room.roster, saved);
+  start_all(room);
+  EXPECT_FALSE(first_time(room, 100 * kSecond));
+  EXPECT_TRUE(room.nodes[5].keeper->report(room.counter(5)).roster_lost);
+  room.roster = lost;
+  for (DeviceId device = 0; device < room.nodes.size(); ++device) room.change_era(device);
+  EXPECT_GT(first_time(room, 150 * kSecond), given + 100 * kSecond);
+}
+
+/// As 0.3 would have saved it, by a calendar that had been set.
 Bytes in_version_2(const Recall& recall) {
   Writer old;
   for (const unsigned field : {2U, 3U, 0U, 2U, 1U}) old.varint(field);
@@ -340,23 +391,6 @@ Bytes in_version_2(const Recall& recall) {
   write_interval(old, recall.bounds, recall.guess);
   old.zigzag(recall.ppb);
   return old.take();
-}
-
-TEST(Restart, AnEarlierReleasesFineCalendarCountsThoughTheChipIsCoarse) {
-  DurableState durable({.calendar = CalendarKind::battery, .calendar_tick = kMillisecond}, {0},
-                       {TestRoom::kEpoch + 50 * kSecond}, {.calendar = {.tick = kSecond}});
-  durable.restore(in_version_2({}), {}, {});
-  EXPECT_TRUE(durable.carried().value_or(Mark{}).cone(Counter{}, {}).contains({5 * kSecond}));
-}
-
-TEST(Restart, AnEraAtAnUpgradeOfRatedCalendarsIsNotMinutesAhead) {
-  constexpr MeshTime kSaved{TestRoom::kEpoch};
-  constexpr MeshTime kLastGiven = kSaved + 95 * kSecond;
-  const CalendarTime zero{TestRoom::kEpoch + 145 * kSecond};
-  DurableState next({.calendar = CalendarKind::battery}, {1}, zero);
-  next.restore(in_version_2({{}, {kSaved, kSaved}, kSaved}), {.number = 1}, {});
-  EXPECT_GT(next.known().ceiling, kLastGiven);
-  EXPECT_LT(next.known().ceiling, kLastGiven + 60 * kSecond);
 }
 
 void upgrade_all(TestRoom& room) {

@@ -1,5 +1,7 @@
 #include "device/timekeeper/saved.h"
 
+#include <cstdlib>
+
 #include "device/wire/fields.h"
 
 namespace meshtime {
@@ -20,7 +22,7 @@ enum Flag : unsigned {
   kHasExtras = 1024
 };
 /// A reader skips those that it does not know, so each must be safe to lose.
-enum Extra : unsigned { kCalendarLag = 1, kPlace };
+enum Extra : unsigned { kCalendarLag = 1, kPlace, kSeating, kChips };
 enum ClockFlag : unsigned { kByCalendar = 1, kByCounter = 2 };
 enum ItemFlag : unsigned { kHasInstant = 1, kHasTruth = 2, kSettled = 4, kUnanchored = 8, kWholeGroup = 16 };
 enum RecallFlag : unsigned { kHasGroup = 4, kHasPrediction = 8, kHasWholeGroup = 16, kHasSeam = 32 };
@@ -32,13 +34,13 @@ Carry carry_to(Nanos zero) {
   return zero >= -kMaxTime / 2 && zero <= kMaxTime / 2 ? Carry(-zero) : std::nullopt;
 }
 
-// Absent if the clock is now too far from what was saved to be believed.
-std::optional<Counter> read_instant(Reader& in, Carry carry) {
-  const Nanos then = in.zigzag(kMaxTime);
-  if (!carry) return std::nullopt;
-  const Nanos counter = then + *carry;
-  return counter >= -kMaxCounter / 2 && counter <= kMaxCounter / 2 ? std::optional(Counter{counter})
-                                                                   : std::nullopt;
+// On the counter of the start that saved it.
+Counter read_instant(Reader& in) { return {in.zigzag(kMaxTime)}; }
+
+// It is lost if the clock is now too far from what was saved to be believed.
+void carry_over(std::optional<Counter>& instant, Carry carry) {
+  const bool believed = instant && carry && std::abs(instant->ns + *carry) <= kMaxCounter / 2;
+  instant = believed ? std::optional(*instant + *carry) : std::nullopt;
 }
 
 // Each clock's name, and what it read when the counter read 0.
@@ -53,33 +55,41 @@ void write_clocks(Writer& out, std::optional<CalendarTime> calendar_zero, const 
   out.zigzag(clocks.counter.origin);
 }
 
-std::optional<Nanos> shift_of(std::uint64_t name, const CalendarBase& calendar) {
-  if (name == calendar.name) return calendar.shift;
-  const auto alias = std::ranges::find(calendar.aliases, name, &CalendarAlias::name);
-  return alias == calendar.aliases.end() ? std::nullopt : std::optional(alias->shift);
+/// The clocks that a state was saved against.
+struct SavedClocks {
+  struct Clock {
+    std::uint64_t name;
+    Nanos zero;
+  };
+  std::optional<Clock> calendar;
+  std::optional<Clock> counter;
+  ByteView chips;
+};
+
+SavedClocks read_clocks(Reader& in) {
+  const std::uint64_t flags = in.varint(kByCalendar | kByCounter);
+  SavedClocks clocks;
+  if ((flags & kByCalendar) != 0) clocks.calendar = {in.word<std::uint64_t>(), in.zigzag(kMaxTime)};
+  if ((flags & kByCounter) != 0) clocks.counter = {in.word<std::uint64_t>(), in.zigzag(kMaxTime)};
+  return clocks;
 }
 
-Carry read_clocks(Reader& in, CalendarTime calendar_zero, const HostClocks& clocks, Saved& saved,
-                  bool& same_calendar) {
-  const std::uint64_t flags = in.varint(kByCalendar | kByCounter);
-  const auto read_clock = [&](bool same, Nanos zero) -> Carry {
-    const Nanos then = in.zigzag(kMaxTime);
-    const Carry carry = same ? carry_to(zero) : std::nullopt;
-    return carry ? carry_to(-(then + *carry)) : std::nullopt;
+// Two readings are subtracted only on a clock that is known to have run between them.
+Carry carry_from(const SavedClocks& then, CalendarTime calendar_zero, const HostClocks& clocks, Saved& saved) {
+  const auto between = [](Nanos zero_then, Nanos zero_now) {
+    return carry_to(zero_now) ? carry_to(zero_now - zero_then) : std::nullopt;
   };
-  Carry by_calendar;
-  Carry by_counter;
-  if ((flags & kByCalendar) != 0) {
-    const auto name = in.word<std::uint64_t>();
-    const auto shift = shift_of(name, clocks.calendar);
-    same_calendar = name == clocks.calendar.name;
-    by_calendar = read_clock(shift.has_value(), calendar_zero.ns - shift.value_or(0));
-  }
-  if ((flags & kByCounter) != 0)
-    by_counter = read_clock(in.word<std::uint64_t>() == clocks.counter.name, clocks.counter.origin);
+  const CalendarBase& base = clocks.calendar;
+  CalendarVerdict verdict;
+  if (then.calendar && then.calendar->name == base.name) verdict.ahead.emplace();
+  if (then.calendar && base.witness != nullptr) verdict = base.witness->judge(then.calendar->name, then.chips);
   // A counter is far finer, and nobody can have set it.
-  saved.by_counter = by_counter.has_value();
-  return by_counter ? by_counter : by_calendar;
+  saved.by_counter = then.counter && then.counter->name == clocks.counter.name;
+  if (then.counter && saved.by_counter) return between(then.counter->zero, clocks.counter.origin);
+  saved.calendar_failed = then.calendar && !verdict.ahead && !verdict.pending && base.witness != nullptr;
+  if (!then.calendar || !verdict.ahead) return std::nullopt;
+  saved.chips_differ = verdict.ahead->half_width();
+  return between(then.calendar->zero, calendar_zero.ns - base.shift - verdict.ahead->middle());
 }
 
 MeshTime read_time(Reader& in) { return {in.zigzag(kMaxTime)}; }
@@ -99,10 +109,10 @@ void write_recall(Writer& out, const Recall& recall) {
   if (recall.seam != Seam{}) write(out, recall.seam);
 }
 
-void read_recall(Reader& in, Carry carry, Saved& saved) {
+void read_recall(Reader& in, Saved& saved) {
   const std::uint64_t flags = in.varint(2 * kHasSeam - 1);
   Recall& recall = saved.recall.emplace();
-  if ((flags & kHasInstant) != 0) recall.at = read_instant(in, carry);
+  if ((flags & kHasInstant) != 0) recall.at = read_instant(in);
   recall.guess = read_time(in);
   recall.bounds = read_interval(in, recall.guess);
   recall.ppb = in.zigzag(kMaxRatePpb);
@@ -131,10 +141,10 @@ void write_undertaking(Writer& out, const Undertaking& undertaking) {
   out.natural(truth->spread_ppb);
 }
 
-Undertaking read_undertaking(Reader& in, Carry carry) {
+Undertaking read_undertaking(Reader& in) {
   const std::uint64_t flags = in.varint(2 * kWholeGroup - 1);
   Undertaking undertaking{.settled = (flags & kSettled) != 0, .unanchored = (flags & kUnanchored) != 0};
-  if ((flags & kHasInstant) != 0) undertaking.at = read_instant(in, carry);
+  if ((flags & kHasInstant) != 0) undertaking.at = read_instant(in);
   undertaking.group = (flags & kWholeGroup) != 0 ? read_name(in) : in.word<std::uint64_t>();
   undertaking.bounds.earliest = read_time(in);
   undertaking.bounds.latest = undertaking.bounds.earliest + in.natural(kMaxCounter);
@@ -162,7 +172,7 @@ Tie read_tie(Reader& in) {
   return tie;
 }
 
-Bytes extras_of(const Saved& saved, std::optional<Nanos> lag) {
+Bytes extras_of(const Saved& saved, std::optional<Nanos> lag, const CalendarWitness* witness) {
   Writer out;
   const auto add = [&](Extra kind, std::initializer_list<std::int64_t> fields) {
     Writer extra;
@@ -173,30 +183,37 @@ Bytes extras_of(const Saved& saved, std::optional<Nanos> lag) {
   if (lag) add(kCalendarLag, {*lag});
   if (const auto place = saved.recall ? saved.recall->place : std::nullopt)
     add(kPlace, {place->distance, place->slot});
+  if (saved.seating != 0) add(kSeating, {saved.seating});
+  if (witness != nullptr) {
+    out.varint(kChips);
+    out.sized(witness->note());
+  }
   return out.take();
 }
 
-bool read_extras(Reader in, Saved& saved) {
+bool read_extras(Reader in, Saved& saved, SavedClocks& clocks) {
   while (!in.rest().empty()) {
     const std::uint64_t kind = in.varint();
     Reader extra(in.sized());
     if (kind == kCalendarLag) saved.calendar_lag = extra.natural(kMaxCounter / 8);
     if (kind == kPlace && saved.recall)
       saved.recall->place = {extra.natural(kUnknownDistance), extra.natural(kMaxSlots)};
+    if (kind == kSeating) saved.seating = static_cast<std::uint32_t>(extra.varint(UINT32_MAX));
+    if (kind == kChips) clocks.chips = extra.rest();
     if (!extra.ok()) in.fail();
   }
   return in.ok();
 }
 
 // The first release kept a guess of mesh time, and the end of a voter's last pledge.
-Saved read_version_1(Reader& in, Carry carry) {
+Saved read_version_1(Reader& in) {
   constexpr unsigned kHasPledge = 4;
   constexpr unsigned kHasEnds = 8;
   const std::uint64_t flags = in.varint(2 * kHasEnds - 1);
   Saved saved{
       .history = (flags & kHasHistory) != 0, .lead_s = in.natural(kMaxLeadSeconds), .of_version_1 = true};
   if ((flags & kHasRecall) != 0) {
-    Recall& recall = saved.recall.emplace(Recall{.at = read_instant(in, carry), .guess = read_time(in)});
+    Recall& recall = saved.recall.emplace(Recall{.at = read_instant(in), .guess = read_time(in)});
     recall.ppb = in.zigzag(kMaxRatePpb);
     // Neither its clock nor its group's time was further than its cap from mesh time.
     recall.bounds = Interval<MeshTime>{recall.guess, recall.guess}.widened(2 * saved.lead_s * kSecond);
@@ -208,7 +225,7 @@ Saved read_version_1(Reader& in, Carry carry) {
   in.zigzag(kMaxTime + kMaxCounter);
   saved.history = true;
   if ((flags & kHasEnds) == 0) return saved;
-  const auto ends = read_instant(in, carry);
+  const auto ends = read_instant(in);
   const Nanos width = in.natural(kMaxCounter / 2);
   saved.undertaking = {.at = ends, .bounds = {until - width - width / 1000 - 1, until}};
   return saved;
@@ -216,11 +233,9 @@ Saved read_version_1(Reader& in, Carry carry) {
 
 }  // namespace
 
-bool is_of_version_2(ByteView bytes) { return !bytes.empty() && bytes[0] == 2; }
-
 Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero, const HostClocks& clocks,
                    std::optional<Nanos> lag) {
-  const Bytes extras = extras_of(saved, lag);
+  const Bytes extras = extras_of(saved, lag, calendar_zero ? clocks.calendar.witness : nullptr);
   Writer out;
   out.byte(kVersion);
   out.varint(flag_if(saved.history, kHasHistory) | flag_if(saved.recall.has_value(), kHasRecall) |
@@ -246,10 +261,9 @@ Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, EraId era, const 
   Reader in(bytes);
   const std::uint8_t version = in.byte();
   Saved saved;
-  // Before version 3, an instant is a reading of a calendar that has no name.
-  Carry carry = clocks.calendar.follows_unnamed ? carry_to(calendar_zero.ns) : std::nullopt;
+  SavedClocks then;
   if (version == 1) {
-    saved = read_version_1(in, carry);
+    saved = read_version_1(in);
   } else {
     if (version != 2 && version != kVersion) in.fail();
     const std::uint64_t flags = in.varint(2 * kHasExtras - 1);
@@ -257,21 +271,26 @@ Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, EraId era, const 
              (flags & kHasHistory) != 0,
              in.natural(kMaxLeadSeconds)};
     if ((flags & kNamedEra) != 0) saved.era.name = read_name(in);
-    bool same_calendar = false;
-    if (version == kVersion) carry = read_clocks(in, calendar_zero, clocks, saved, same_calendar);
-    if ((flags & kHasRecall) != 0) read_recall(in, carry, saved);
-    if ((flags & kHasUndertaking) != 0) saved.undertaking = read_undertaking(in, carry);
+    if (version == kVersion) then = read_clocks(in);
+    if ((flags & kHasRecall) != 0) read_recall(in, saved);
+    if ((flags & kHasUndertaking) != 0) saved.undertaking = read_undertaking(in);
     if ((flags & kHasCeiling) != 0) saved.ceiling = read_time(in);
     if ((flags & kHasTie) != 0) saved.tie = read_tie(in);
-    if ((flags & kHasExtras) != 0 && !read_extras(Reader(in.sized()), saved)) in.fail();
-    if (!same_calendar) saved.calendar_lag.reset();
+    if ((flags & kHasExtras) != 0 && !read_extras(Reader(in.sized()), saved, then)) in.fail();
     saved.recall_is_brisk = (flags & kBrisk) != 0;
     saved.recall_in_doubt = (flags & kInDoubt) != 0;
     saved.rebooted_since = (flags & kRebooted) != 0;
     saved.ceiling_is_rough = (flags & kRoughCeiling) != 0;
   }
   saved.outdated = version != kVersion;
-  return in.done() ? saved : Saved{.era = era, .history = true};
+  if (!in.done()) return {.era = era, .history = true};
+  // In version 1, an instant is a reading of a calendar that has no name.
+  const Carry carry = version == 1 && clocks.calendar.follows_unnamed
+                          ? carry_to(calendar_zero.ns)
+                          : carry_from(then, calendar_zero, clocks, saved);
+  if (saved.recall) carry_over(saved.recall->at, carry);
+  if (saved.undertaking) carry_over(saved.undertaking->at, carry);
+  return saved;
 }
 
 }  // namespace meshtime

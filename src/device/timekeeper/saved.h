@@ -20,6 +20,7 @@ struct Saved {
   std::optional<Undertaking> undertaking;
   std::optional<MeshTime> ceiling;  ///< No time that the device gave in an earlier era was later.
   std::optional<Tie> tie;
+  std::uint32_t seating = 0;  ///< It has voted in no later one.
   bool recall_is_brisk = false;   ///< It was renewed every half minute. Earlier releases took ten.
   bool recall_in_doubt = false;   ///< The counter was found broken after it, so it may be far ahead.
   bool rebooted_since = false;    ///< A start that no counter led to has followed it, and gave no time.
@@ -30,13 +31,13 @@ struct Saved {
   bool outdated = false;          ///< Written by an earlier release.
   bool of_version_1 = false;      ///< Written for a roster that could not rate its calendars.
   bool ceiling_is_older = false;  ///< It may be from before the last era.
-  /// If they came on the very calendar that they were saved against: how far its reading lagged then.
+  /// How far the reading of the calendar that they were saved against lagged then.
   std::optional<Nanos> calendar_lag;
+  Nanos chips_differ = 0;  ///< How far the host's chips may put them from where that calendar has.
+  bool calendar_failed = false;  ///< It will never be known to have run since.
   bool by_counter = false;  ///< Its instants came on a counter that ran on, and on no calendar.
 };
 
-/// Such a state has instants against a calendar whatever its rating, and was watched only under `battery`.
-bool is_of_version_2(ByteView bytes);
 /// `calendar_zero` is the calendar's reading when this start's counter read 0, if it may be relied on. It is
 /// behind by up to `lag`, or else a tick.
 Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero,

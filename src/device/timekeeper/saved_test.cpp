@@ -90,15 +90,12 @@ TEST(Saved, ACalendarDecadesOffLosesTheInstantsButNotTheUndertaking) {
   EXPECT_FALSE(saved.undertaking.value_or(Undertaking{}).at);
 }
 
-TEST(Saved, Version2KeepsItsInstantsUnlessTheCalendarIsAnother) {
-  const Bytes bytes = from_hex(kVersion2).value();
-  const Saved saved = decode_saved(bytes, kZero, {}, {.calendar = {.name = 7}});
+TEST(Saved, Version2KeepsAllButItsInstantsWhichNameNoClock) {
   Saved expected = full();
   expected.tie.reset();
-  EXPECT_EQ(encode_saved(saved, kZero), encode_saved(expected, kZero));
-  const Saved rebooted = decode_saved(bytes, kZero, {}, {.calendar = {.name = 7, .follows_unnamed = false}});
-  EXPECT_FALSE(rebooted.recall.value().at);
-  EXPECT_EQ(rebooted.ceiling, expected.ceiling);
+  expected.recall.value().at.reset();
+  expected.undertaking.value().at.reset();
+  EXPECT_EQ(encode_saved(decode_saved(from_hex(kVersion2).value(), kZero, {}), kZero), encode_saved(expected, kZero));
 }
 
 }  // namespace

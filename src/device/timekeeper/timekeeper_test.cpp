@@ -467,23 +467,6 @@ TEST(Timekeeper, DISABLED_VotersThatCannotSaveVoteForAnHeir) {
   EXPECT_EQ(room.answer(0).reason, Reason::none) << "the voting has stopped";
 }
 
-TEST(Timekeeper, AnEarlierReleasesCalendarCountsOnlyIfItWasAlwaysRated) {
-  Writer old;
-  for (const unsigned field : {2U, 3U, 0U, 2U, 1U}) old.varint(field);  // Up to a recall that has an instant.
-  for (const Nanos field : {TestRoom::kEpoch, TestRoom::kEpoch, Nanos{0}, Nanos{0}, Nanos{0}})
-    old.zigzag(field);
-  for (const CalendarKind at_first : {CalendarKind::battery, CalendarKind::none}) {
-    const TestMine mine(4, {.calendar = at_first});
-    const RosterPtr rated = RosterAuthority(mine.authority, {TestRoom::kEpoch})
-                                .rate_calendar(*mine.roster, CalendarKind::battery, kSecond / 2);
-    Timekeeper keeper({0, 1, test_key(0), rated}, {}, {TestRoom::kEpoch + 60 * kSecond});
-    keeper.restore(old.view(), {});
-    keeper.on_timer(keeper.next_timer());
-    const Saved rewritten = decode_saved(keeper.output().save.value(), {TestRoom::kEpoch}, {});
-    EXPECT_EQ(rewritten.recall.value().at.has_value(), at_first == CalendarKind::battery);
-  }
-}
-
 TEST(Timekeeper, MeshTimeRunsWithCrystalsThatAreAllAlike) {
   for (std::uint64_t seed = 1; seed <= 6; ++seed) {
     TestRoom room(12, 0, seed, {.ratings = {.offset_ppb = 200 * kPpm, .shock_ppb = 5 * kPpm}});

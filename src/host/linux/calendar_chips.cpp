@@ -1,11 +1,18 @@
 #include "host/linux/calendar_chips.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+#include <charconv>
 #include <fstream>
 #include <mutex>
 #include <thread>
 #include <utility>
 
 #include "common/base/random.h"
+#include "host/os/descriptor.h"
+#include "host/os/host_clock.h"
 
 namespace meshtime {
 namespace {
@@ -17,9 +24,16 @@ constexpr Nanos kPollEvery = 10 * kMillisecond;
 /// A second that began within a longer span than this is not placed well enough.
 constexpr Nanos kVaguestEdge = 400 * kMillisecond;
 
+/// Sets `errno` if there is none.
 std::optional<std::uint32_t> number_in(const fs::path& file) {
+  const Descriptor in(open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 32> text{};
+  const ssize_t size = in ? read(in.get(), text.data(), text.size()) : -1;
+  if (size < 0) return std::nullopt;
   std::uint32_t number = 0;
-  return std::ifstream(file) >> number ? std::optional(number) : std::nullopt;
+  if (std::from_chars(text.data(), text.data() + size, number).ec == std::errc()) return number;
+  errno = ENODATA;
+  return std::nullopt;
 }
 
 /// By its driver and its place on its bus.
@@ -42,6 +56,13 @@ struct CalendarChips::Chip {
   fs::path path;
   std::mutex mutex;
   ChipReading reading;
+  bool read_zero = false;
+
+  /// A bus that is not ready reads as zero too. But then the chip's date does not come from the host's.
+  bool shows_a_reset(std::uint32_t seconds) {
+    const bool set = std::exchange(read_zero, seconds == 0) && std::abs(seconds * kSecond - read_clock(CLOCK_REALTIME)) < 2 * kSecond;
+    return set || (seconds != 0 && seconds * kSecond < kEarliestChipDate);
+  }
 
   /// A chip counts whole seconds, so it is read until it begins another. Returns how long to rest.
   Nanos find_edge() {
@@ -49,7 +70,14 @@ struct CalendarChips::Chip {
     for (const RawTime end = raw_now() + kSecond + kVaguestEdge; raw_now() < end; sleep_for(kPollEvery)) {
       const RawTime before = raw_now();
       const auto seconds = number_in(path / "since_epoch");
+      // Drivers give that error for a chip that says that it has lost its power.
+      const bool invalid = !seconds && errno == EINVAL;
       const RawTime after = raw_now();
+      if (invalid || (seconds && shows_a_reset(*seconds))) {
+        const bool same = name_of(path) == reading.name;
+        const std::lock_guard lock(mutex);
+        reading.was_reset = reading.was_reset || same;
+      }
       if (!seconds && !last) return kSecond / 2;
       if (!seconds) continue;
       // The kernel asks the chip at each read, at some instant between the call and its return.

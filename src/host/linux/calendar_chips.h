@@ -11,6 +11,9 @@
 
 namespace meshtime {
 
+/// A chip that loses its power counts again from a date in its maker's past, which is before this: 2025.
+inline constexpr Nanos kEarliestChipDate = 1'735'689'600 * kSecond;
+
 struct ChipReading {
   std::uint64_t name = 0;  ///< Of the chip itself. Its number changes with the order in which drivers load.
   std::string label;       ///< As in `rtc0`.
@@ -19,6 +22,7 @@ struct ChipReading {
   Nanos less_raw = 0;  ///< The chip less the raw clock: never more than that, and under a second less.
   std::optional<RawTime> ticked;  ///< When it was last seen to begin a second.
   Nanos lag = kSecond;            ///< By how much `less_raw` can have been too little then.
+  bool was_reset = false;  ///< It has been seen with no date in this run of the kernel, so it timed no blackout.
 };
 
 class CalendarChips {

@@ -94,31 +94,47 @@ TEST_F(CalendarTest, AChipThatComesLateEndsAStartThatHasNoSoundOne) {
       << "a chip that seldom answers would end one start after another";
 }
 
-// Each of up to three chips runs on through a blackout, loses its date, goes missing or stands still.
+// Each of up to three chips runs on through a blackout, loses its date, goes missing, stands still, or is loaded
+// from another in whole seconds. The one with the battery runs on, but it too may be missing.
 TEST(ChipChoice, ABlackoutIsMeasuredRightlyOrNotAtAllSoLongAsOneChipRanOn) {
   Random random(1);
   for (int trial = 0; trial < 5'000; ++trial) {
     const Nanos off = 5 * kSecond + random.below(3'000 * kSecond);
-    std::vector<ChipReading> chips;
-    for (std::uint64_t name = 1 + random.next() % 3; name > 0; --name)
-      chips.push_back({name, "", false, true, kToday * kSecond + random.below(100 * kSecond), RawTime{}});
-    const ChipTies then = ties_of(chips, {});
-    const std::uint64_t backed = 1 + random.next() % chips.size();
-    bool one_stood_still = false;
-    for (ChipReading& chip : chips) {
-      const std::int64_t fate = chip.name == backed ? 0 : random.below(4);
-      if (fate == 0) chip.less_raw += off;
-      if (fate == 1) chip.less_raw = kYear2000 * kSecond;
-      if (fate == 2) chip.answered = false;
-      one_stood_still = one_stood_still || fate == 3;
+    const Nanos ahead = random.below(100 * kSecond);
+    ChipNote then{1, kToday * kSecond};
+    ChipNote now{2, then.reading + off + ahead};
+    std::vector<std::uint64_t> failed;
+    const std::uint64_t count = 1 + random.next() % 3;
+    const std::uint64_t backed = 1 + random.next() % count;
+    std::set<std::int64_t> fates;
+    for (std::uint64_t name = 1; name <= count; ++name) {
+      const Nanos tie = random.below(100 * kSecond);
+      then.ties[name] = {tie, tie};
+      const std::int64_t fate = name == backed ? random.below(5) / 4 * 2 : random.below(5);
+      const Nanos lost = fate == 3 ? off : (fate == 4 ? random.below(kSecond) : 0);
+      if (fate != 2) now.ties[name] = {tie - ahead - lost, tie - ahead - lost};
+      if (fate == 1) failed.push_back(name);
+      fates.insert(fate);
     }
-    const ChipTies now = ties_of(chips, {});
-    const auto [followed, reading] = *std::next(now.begin(), random.below(std::ssize(now)));
-    const CalendarBase base = base_for(followed, then, now);
-    ASSERT_EQ(base.doubted, one_stood_still) << trial;
-    ASSERT_EQ(base.aliases.size(), base.doubted ? 0 : chips.size()) << trial;
-    for (const CalendarAlias& alias : base.aliases)
-      ASSERT_EQ(reading - alias.shift - then.at(alias.name), off) << trial;
+    const CalendarVerdict verdict = judge_chips(decode_chip_note(encode(then)).value(), now, failed);
+    ASSERT_EQ(verdict.ahead.has_value(), !fates.contains(2) && !fates.contains(3)) << trial;
+    ASSERT_TRUE(!verdict.ahead || (verdict.ahead->contains(ahead) && (fates.contains(4) || verdict.ahead->width() == 0))) << trial;
+    ASSERT_TRUE(fates.contains(3) || verdict.pending == fates.contains(2)) << trial;
+  }
+}
+
+TEST(ChipChoice, ADamagedNoteIsRefusedOrReadsAsItIsWritten) {
+  Random random(1);
+  const ChipNote sound{1, kToday * kSecond, {{7, {-5, 5}}, {8, kUntied}}};
+  for (int trial = 0; trial < 100'000; ++trial) {
+    Bytes bytes = encode(sound);
+    for (auto left = 1 + random.below(6); left > 0; --left)
+      bytes[random.next() % bytes.size()] = static_cast<std::uint8_t>(random.next());
+    if (random.below(4) == 0) bytes.resize(random.next() % bytes.size());
+    const auto note = decode_chip_note(bytes);
+    if (!note) continue;
+    ASSERT_EQ(decode_chip_note(encode(*note)).value().ties, note->ties);
+    ASSERT_GE(judge_chips(*note, sound, {}).ahead.value_or(kUntied).width(), 0);
   }
 }
 

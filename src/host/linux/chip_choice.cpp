@@ -1,23 +1,14 @@
 #include "host/linux/chip_choice.h"
 
+#include "common/base/codec.h"
+
 namespace meshtime {
 namespace {
 
+constexpr Nanos kLatestChipDate = (Nanos{1} << 32U) * kSecond;
 constexpr Nanos kLongestStill = 30 * kSecond;
-constexpr Nanos kTiesMove = 100 * kMillisecond;
 /// Two sound crystals part no faster.
 constexpr std::int64_t kChipsPartPpb = 400 * kPpm;
-
-/// The least and the most that the chips of both have counted between them.
-std::optional<Interval<Nanos>> counted(const ChipTies& then, const ChipTies& now) {
-  std::optional<Interval<Nanos>> spans;
-  for (const auto& [name, reading] : now) {
-    if (!then.contains(name)) continue;
-    const Interval<Nanos> span{reading - then.at(name), reading - then.at(name)};
-    spans = span.hull(spans.value_or(span));
-  }
-  return spans;
-}
 
 }  // namespace
 
@@ -27,32 +18,44 @@ std::string_view fault_of(const ChipReading& chip, RawTime now) {
   return !chip.ticked || now - *chip.ticked > kLongestStill ? "has stopped, or cannot be read" : "";
 }
 
-ChipTies ties_of(std::span<const ChipReading> chips, RawTime now) {
-  ChipTies ties;
-  for (const ChipReading& chip : chips) {
-    if (fault_of(chip, now).empty()) ties[chip.name] = now.ns + chip.less_raw;
+Bytes encode(const ChipNote& note) {
+  Writer out;
+  out.word(note.run);
+  out.zigzag(note.reading);
+  out.varint(note.ties.size());
+  for (const auto& [name, tie] : note.ties) {
+    out.word(name);
+    out.zigzag(tie.earliest);
+    out.natural(tie.width());
   }
-  return ties;
+  return out.take();
 }
 
-bool have_moved(const ChipTies& then, const ChipTies& now) {
-  const auto same_name = [](const auto& a, const auto& b) { return a.first == b.first; };
-  return !std::ranges::equal(then, now, same_name) ||
-         counted(then, now).value_or(Interval<Nanos>{}).width() > kTiesMove;
+std::optional<ChipNote> decode_chip_note(ByteView bytes) {
+  Reader in(bytes);
+  ChipNote note{in.word<std::uint64_t>(), in.zigzag(kLatestChipDate)};
+  for (std::uint64_t left = in.varint(bytes.size()); left > 0; --left) {
+    Interval<Nanos>& tie = note.ties[in.word<std::uint64_t>()];
+    tie.earliest = in.zigzag(kLatestChipDate);
+    tie.latest = tie.earliest + in.natural(kUntied.width());
+  }
+  return in.ok() ? std::optional(note) : std::nullopt;
 }
 
-CalendarBase base_for(std::uint64_t name, const ChipTies& then, const ChipTies& now) {
-  CalendarBase base{.name = name, .tick = kSecond};
-  const auto spans = counted(then, now);
-  // Of two that disagree on how long the host was off, either may have stood still, or been set.
-  base.doubted =
-      !now.contains(name) || (spans && spans->width() > kSecond + drift(spans->latest, kChipsPartPpb));
-  if (base.doubted) return base;
-  ChipTies all = now;
-  for (const auto& [lost, reading] : spans ? then : ChipTies())
-    all.try_emplace(lost, reading + spans->middle());
-  for (const auto& [other, reading] : all) base.aliases.push_back({other, now.at(name) - reading});
-  return base;
+CalendarVerdict judge_chips(const ChipNote& then, const ChipNote& now, std::span<const std::uint64_t> failed) {
+  std::optional<Interval<Nanos>> ahead;
+  for (const auto& [name, was] : then.ties) {
+    if (std::ranges::count(failed, name) > 0) continue;
+    const auto is = now.ties.find(name);
+    if (is == now.ties.end() || is->second == kUntied) return {.pending = true};
+    const Interval<Nanos> by_this{was.earliest - is->second.latest, was.latest - is->second.earliest};
+    // Of two that disagree on how long the host was off, either may have stood still, or been set.
+    if (was == kUntied ||
+        (ahead && !ahead->widened(kSecond + drift(now.reading - then.reading, kChipsPartPpb)).overlaps(by_this)))
+      return {};
+    ahead = by_this.hull(ahead.value_or(by_this));
+  }
+  return {ahead};
 }
 
 }  // namespace meshtime

@@ -1,4 +1,4 @@
-// Which of a host's calendar chips to go by. Nothing says which has a battery, until one has lost its count.
+// What a host's calendar chips prove together. Nothing says which has a battery, until one has lost its count.
 #pragma once
 
 #include <span>
@@ -8,19 +8,27 @@
 
 namespace meshtime {
 
-/// What each chip read at one instant, by name. With it, any chip that ran on stands in for one that did not.
-using ChipTies = std::map<std::uint64_t, Nanos>;
+/// Each chip less the calendar's clock, by name. With it, any chip that ran on stands in for that clock.
+using ChipTies = std::map<std::uint64_t, Interval<Nanos>>;
 
-/// A chip that loses its power counts again from a date in its maker's past, which is before this: 2025.
-inline constexpr Nanos kEarliestChipDate = 1'735'689'600 * kSecond;
+/// The tie of a chip that has gone missing. It may be the one with the battery, so it is not forgotten.
+inline constexpr Interval<Nanos> kUntied{0, 86'400 * kSecond};
+
+/// What is saved with the timekeeper's instants.
+struct ChipNote {
+  std::uint64_t run = 0;  ///< Of the kernel.
+  Nanos reading = 0;      ///< Of the calendar's clock.
+  ChipTies ties;
+};
+
+Bytes encode(const ChipNote& note);
+std::optional<ChipNote> decode_chip_note(ByteView bytes);
 
 /// Why no time can be measured by it; empty if one can.
 std::string_view fault_of(const ChipReading& chip, RawTime now);
-ChipTies ties_of(std::span<const ChipReading> chips, RawTime now);
-/// Whether the chips stand otherwise to each other than they did.
-bool have_moved(const ChipTies& then, const ChipTies& now);
 
-/// The calendar's base, with no shift, for going by the chip `name` from now on.
-CalendarBase base_for(std::uint64_t name, const ChipTies& then, const ChipTies& now);
+/// Any chip of `then` may be the only one that ran on, so the verdict allows for each that is not known to
+/// have failed. `now` ties those that are sound, and `failed` names those that have lost their date.
+CalendarVerdict judge_chips(const ChipNote& then, const ChipNote& now, std::span<const std::uint64_t> failed);
 
 }  // namespace meshtime

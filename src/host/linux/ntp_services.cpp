@@ -1,5 +1,9 @@
 #include "host/linux/ntp_services.h"
 
+#include <filesystem>
+#include <fstream>
+
+#include "common/base/random.h"
 #include "common/utc/utc.h"
 #include "host/ntp/exchange.h"
 #include "host/os/entropy.h"
@@ -10,13 +14,29 @@ namespace {
 constexpr int kSilentPolls = 5;
 constexpr Nanos kSlowestPoll = 32 * kSecond;
 
+/// Anchors that ask one server give it the same name. A loopback address is another one on each host.
+std::uint32_t source_of(const Address& server) {
+  std::string text = server.text();
+  if (text.starts_with("127.") || text.starts_with("[::1]")) {
+    std::string boot;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+    std::error_code none;
+    text += boot + std::filesystem::read_symlink("/proc/self/ns/net", none).string();
+    if (boot.empty()) return 0;
+  }
+  std::uint64_t name = 0;
+  for (const char letter : text) name = mix(name + static_cast<std::uint8_t>(letter));
+  return static_cast<std::uint32_t>(name) | 1U;
+}
+
 }  // namespace
 
 NtpAnchor::NtpAnchor(const NtpAnchorConfig& config, Oscillator& oscillator, ForeignClock& wall)
     : config_(config),
       oscillator_(oscillator),
       socket_(udp_socket(config.server), wall),
-      gate_("the NTP server " + config.server.text()) {}
+      gate_("the NTP server " + config.server.text()),
+      source_(source_of(config.server)) {}
 
 void NtpAnchor::start(Port& port) {
   port_ = &port;
@@ -62,7 +82,7 @@ void NtpAnchor::take(const Datagram& datagram) {
                                           posix_from_tai(latest_known_date(port_->roster()).ns));
   if (!sample.problem.empty()) return gate_.drop(sample.problem, next_poll_ == HostTime::never());
   oscillator_.now();  // Throws if the host slept during the exchange.
-  gate_.offer(*port_, {arrived, sample.time.middle(), sample.time.half_width()}, true);
+  gate_.offer(*port_, {arrived, sample.time.middle(), sample.time.half_width(), source_}, true);
 }
 
 NtpServer::NtpServer(const Address& listen, Oscillator& oscillator, ForeignClock& wall)

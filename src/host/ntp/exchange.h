@@ -25,6 +25,7 @@ class ReplyJudge {
   Sample judge(const Packet& reply, Interval<Counter> exchange, Nanos near_posix_ns);
 
  private:
+  bool may_be_smearing(const Packet& reply, Interval<Counter> exchange, Nanos near_posix_ns);
   /// True once a leap second that the list lacks has passed, after which UTC cannot be converted.
   bool past_unknown_leap(Leap warning, Nanos posix_ns, const Sample& sample, Counter at);
 
@@ -34,6 +35,7 @@ class ReplyJudge {
   Counter last_at_;
   std::uint32_t reference_id_ = 0;
   Counter reference_since_;
+  bool reference_crept_ = false;  ///< It last changed by as little as a smear does.
 };
 
 /// The gap between requests from this reply on, as RFC 5905 section 7.4 demands: longer after each kiss code

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
+#include <numbers>
+
 #include "common/base/random.h"
 #include "common/utc/utc.h"
 
@@ -176,6 +179,26 @@ TEST(NtpSample, TellsASmearFromTheDigestOfAnIpv6SourceByWhetherItMoves) {
         const Counter at{second * kSecond};
         ASSERT_EQ(judge.judge(reply, {at, at + kMillisecond}, kSomeDay).problem.empty(),
                   step == 0 && second > 5);
+      }
+    }
+  }
+}
+
+TEST(NtpSample, NoPartOfASmearIsBelievedThatIsTenMicrosecondsOut) {
+  constexpr int kDay = 86'400;
+  for (const int stratum : {1, 2}) {
+    for (const double sign : {-1, 1}) {
+      for (int began = 0; began < kDay; began += began < kDay - 1'000 ? 500 : 10) {
+        ReplyJudge judge(0);
+        for (int second = began; second < std::min(began + 30, kDay); ++second) {
+          const double offset = sign * (1 - std::cos(std::numbers::pi * second / kDay)) / 2;
+          Packet reply = reply_at(kSomeDay + second * kSecond);
+          reply.stratum = static_cast<std::uint8_t>(stratum);
+          reply.reference_id = 0xFE000000 | (static_cast<std::uint32_t>(std::lround(offset * 0x1p22)) & 0xFFFFFFU);
+          const Counter at{second * kSecond};
+          const bool believed = judge.judge(reply, {at, at + kMillisecond}, kSomeDay).problem.empty();
+          ASSERT_TRUE(!believed || (stratum > 1 && std::abs(offset) < 1e-5)) << second;
+        }
       }
     }
   }

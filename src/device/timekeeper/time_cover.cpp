@@ -1,0 +1,36 @@
+#include "device/timekeeper/time_cover.h"
+
+namespace meshtime {
+namespace {
+
+// Devices that go by each other's word count up to this, a hop a round, before the last ceiling has passed.
+constexpr std::uint8_t kMostHops = 4;
+
+std::uint8_t hops_of(const Neighbour& neighbour) {
+  for (const BeaconExtra& extra : neighbour.beacon.extras) {
+    if (extra.kind == BeaconExtra::unsaved) return Reader(extra.body).byte();
+  }
+  return 0;
+}
+
+}  // namespace
+
+void TimeCover::review(const DurableState& durable, const Neighbourhood& neighbourhood,
+                       std::optional<MeshTime> time, Counter now) {
+  std::uint8_t nearest = kMostHops;
+  for (const auto& neighbour : neighbourhood.all()) {
+    if (neighbourhood.live(*neighbour, now) && !neighbour->flag) nearest = std::min(nearest, hops_of(*neighbour));
+  }
+  const bool failing = durable.is_failing(now);
+  const bool covered = time && durable.covers(*time);
+  hops_ = failing ? static_cast<std::uint8_t>(nearest + 1) : 0;
+  tried_ = time && (tried_ || failing || covered);
+  // After a pause it has yet to hear anybody, and its own write is only now on its way.
+  by_others_ = tried_ && (nearest < kMostHops || (by_others_ && !failing && !covered));
+}
+
+std::optional<BeaconExtra> TimeCover::extra() const {
+  return hops_ == 0 ? std::nullopt : std::optional(BeaconExtra{BeaconExtra::unsaved, {hops_}});
+}
+
+}  // namespace meshtime
