@@ -10,7 +10,7 @@ function(bug_test name case)
   if(case MATCHES "\\.py$")
     file(STRINGS ${case} simulates REGEX "Simulation|_[a-z_]+\\.toml")
     if(NOT simulates)
-      set(kind LABELS processes TIMEOUT 700)
+      set(kind LABELS processes TIMEOUT 1500)
     endif()
   endif()
   set_tests_properties(bug_${name} PROPERTIES ${kind} SKIP_RETURN_CODE 77

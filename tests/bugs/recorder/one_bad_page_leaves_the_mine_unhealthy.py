@@ -31,8 +31,8 @@ def case(folder: Path) -> None:
     mine.stop(DEVICE)
 
     store = mine.devices[DEVICE] / "store.db"
-    whole, log = bytearray(store.read_bytes()), b"E" + DEVICE.to_bytes(4,
-                                                                       "big") + bytes.fromhex(stamps[0].id.split("-")[1])
+    whole = bytearray(store.read_bytes())
+    log = b"E" + DEVICE.to_bytes(4, "big") + bytes.fromhex(stamps[0].id.split("-")[1])
     pages = {at: whole[at:at + PAGE] for at in range(0, len(whole), PAGE) if whole[at] == LEAF}
     chosen = [at for at, page in pages.items() if log in page
               and (log + b"\1" in page) != bool(os.environ.get("CONTROL"))]
