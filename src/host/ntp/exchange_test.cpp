@@ -185,13 +185,13 @@ TEST(NtpSample, TellsASmearFromTheDigestOfAnIpv6SourceByWhetherItMoves) {
 }
 
 TEST(NtpSample, NoPartOfASmearIsBelievedThatIsTenMicrosecondsOut) {
-  constexpr int kDay = 86'400;
+  constexpr int kSmear = 86'400;
   for (const int stratum : {1, 2}) {
     for (const double sign : {-1, 1}) {
-      for (int began = 0; began < kDay; began += began < kDay - 1'000 ? 500 : 10) {
+      for (int began = 0; began < kSmear; began += began < kSmear - 1'000 ? 500 : 10) {
         ReplyJudge judge(0);
-        for (int second = began; second < std::min(began + 30, kDay); ++second) {
-          const double offset = sign * (1 - std::cos(std::numbers::pi * second / kDay)) / 2;
+        for (int second = began; second < std::min(began + 30, kSmear); ++second) {
+          const double offset = sign * (1 - std::cos(std::numbers::pi * second / kSmear)) / 2;
           Packet reply = reply_at(kSomeDay + second * kSecond);
           reply.stratum = static_cast<std::uint8_t>(stratum);
           reply.reference_id = 0xFE000000 | (static_cast<std::uint32_t>(std::lround(offset * 0x1p22)) & 0xFFFFFFU);
