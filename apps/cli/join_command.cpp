@@ -1,6 +1,7 @@
 // `meshtime join`, which prepares a new device's folder. Its daemon then does the asking.
 #include "join_command.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <poll.h>
 #include <spawn.h>
@@ -65,6 +66,11 @@ bool start_service(const fs::path& folder) {
   if (posix_spawnp(&child, argv[0], nullptr, nullptr, argv.data(), environ) == 0) waitpid(child, &status, 0);
   if (status != 0)
     throw NotProven("the service did not start: `sudo -u meshtime meshtimed --check` says why");
+  // systemctl syncs nothing, and the installer may switch the unit off as soon as this returns.
+  for (const fs::path& path : {fs::path("/etc/systemd/system"), fs::path("/etc/meshtime"), folder}) {
+    const Descriptor held(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (held && syncfs(held.get()) != 0) throw_errno("cannot save " + path.string());
+  }
   return true;
 }
 

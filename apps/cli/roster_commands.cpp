@@ -87,6 +87,20 @@ std::vector<DeviceId> named_devices(const Arguments& arguments, const std::strin
   return devices;
 }
 
+void require_keys_in_use(const Arguments& arguments, const Roster& roster) {
+  for (const std::string& text : arguments.list("DEVICE")) {
+    const Bytes bytes = from_hex(text).value_or(Bytes{});
+    if (bytes.size() != sizeof(PublicKey)) continue;
+    const auto key = Reader(bytes).array<sizeof(PublicKey)>();
+    const auto device = roster.holder(key);
+    if (!device || is_live(roster, *device, key) || roster.keys(*device).front().ended) continue;
+    throw BadInput(fmt::format(
+        "that key is retired, so no device listens to it, and {} has a newer one. This would end all of that "
+        "device's keys, and shut out the unit that is in service. If you mean that, name it by its number, {}",
+        describe_device(roster, *device), *device));
+  }
+}
+
 std::vector<DeviceId> named_devices_even_if_ended(const Arguments& arguments, const Roster& roster) {
   std::multimap<std::string, DeviceId> by_name;
   for (DeviceId device = 0; device < roster.size(); ++device)

@@ -43,6 +43,8 @@ std::vector<DeviceId> named_devices(const Arguments& arguments, const std::strin
                                     const Roster& roster);
 /// The same for DEVICE, where a name that no device in service has may be that of one which was shut out.
 std::vector<DeviceId> named_devices_even_if_ended(const Arguments& arguments, const Roster& roster);
+/// For a command that ends a device. Throws if `DEVICE` names one by a retired key, while it has a live one.
+void require_keys_in_use(const Arguments& arguments, const Roster& roster);
 CalendarKind parse_calendar(const std::string& word);
 Nanos calendar_tick_from(const Arguments& arguments, const std::string& parameter);
 

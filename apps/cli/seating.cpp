@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "common/base/error.h"
+#include "device/roster/rules.h"
 #include "newest_roster.h"
 #include "output.h"
 
@@ -14,6 +15,7 @@ constexpr Nanos kCensusLasts = 300 * kSecond;
 constexpr Nanos kRetirementInDoubt = 86'400 * kSecond;
 /// A clock that is further out than this is not corrected, but refused.
 constexpr Nanos kClockTolerance = 600 * kSecond;
+constexpr Nanos kHarmlessError = 60 * kSecond;
 
 /// The voters that can be counted on when nobody can be asked.
 std::vector<DeviceId> presumed_alive(const Roster& roster) {
@@ -24,6 +26,11 @@ std::vector<DeviceId> presumed_alive(const Roster& roster) {
     });
   });
   return voters;
+}
+
+std::vector<DeviceId> seated_among(const Roster& roster, std::vector<DeviceId> devices) {
+  std::erase_if(devices, [&](DeviceId device) { return !is_voter(roster, device); });
+  return devices;
 }
 
 }  // namespace
@@ -60,6 +67,11 @@ void Seating::take_census() {
   counted_ = host_now();
 }
 
+void Seating::require_one_history() {
+  if (!device_ || !device_->rival()) return;
+  throw NotProven("some devices hold another branch of the roster, and could never vote under this one: first run `meshtime roster merge`");
+}
+
 TrueTime Seating::checked_now() {
   const TrueTime stated =
       arguments_.has("--date") ? stated_date(arguments_) + (host_now() - began_) : calendar_now();
@@ -75,6 +87,7 @@ RosterPtr Seating::with_new_era(const Roster& roster, const Roster* branch) {
   const TrueTime checked = era_date(roster);
   const HostTime then = host_now();
   const std::vector<DeviceId> voters = draw_voters(roster, alive(roster));
+  if (branch == nullptr && !is_told()) require_one_history();
   if (voters.empty())
     throw NotProven("no fixed device in good standing is alive with a disk that works, so nobody could vote");
   const RosterAuthority signer = mine.authority(checked + (host_now() - then));
@@ -86,11 +99,24 @@ void Seating::tell(const std::string& progress) const {
   (void)std::fflush(stdout);
 }
 
+// After a blackout, a group's time is the middle of its devices' calendars.
+void Seating::require_no_leap(TrueTime date) {
+  const Answer now = device_ ? device_->now() : Answer{};
+  const auto& kept = now.interval ? now.interval : now.group_interval;
+  if (now.true_interval || !kept || date.ns - kept->latest.ns < kHarmlessError) return;
+  throw BadInput(fmt::format(
+      "nothing is signed, as this computer's clock says {}, which is {} s ahead of the devices' own, and no feed "
+      "shows which is right. An era that is dated too late can never be taken back. Set this clock, or if it is "
+      "right, repeat its time with --date",
+      zone().format(date.ns), (date.ns - kept->latest.ns) / kSecond));
+}
+
 /// The stated date, moved into what the mine can prove of true time.
 TrueTime Seating::era_date(const Roster& roster) {
   const TrueTime stated = stated_date(arguments_);
   const TrueTime date = std::max(roster.sealed(), device_ ? device_->correct(stated) : stated);
-  if (std::abs(date - stated) < 60 * kSecond) return date;
+  if (!arguments_.has("--date")) require_no_leap(date);
+  if (std::abs(date - stated) < kHarmlessError) return date;
   const std::string problem = fmt::format("it cannot be {} now: by {} it is {} {}", zone().format(stated.ns),
                                           date == roster.sealed() ? "the roster" : "the mine's anchor",
                                           date > stated ? "at least" : "at most", zone().format(date.ns));
@@ -117,7 +143,8 @@ void guard_quorum(Seating& seating, const Roster& next, std::span<const DeviceId
   const Roster& roster = seating.mine.roster();
   if (live_voters(roster, devices) == 0) return;
   const bool counted = seating.can_count();
-  const std::size_t left = live_voters(next, counted ? seating.alive(next) : presumed_alive(next));
+  // A parked voter still votes, but is about to be switched off.
+  const std::size_t left = draw_voters(next, seated_among(next, counted ? seating.alive(next) : presumed_alive(next))).size();
   if (left >= next.quorum() && !counted) {
     warn(
         fmt::format("that leaves {} voters to count on, and a quorum is {}. No running device could say how "
@@ -126,6 +153,10 @@ void guard_quorum(Seating& seating, const Roster& next, std::span<const DeviceId
                     left, next.quorum()));
   }
   if (left >= next.quorum()) return;
+  // To end only parked voters does no harm while a quorum still runs.
+  if (counted && draw_voters(roster, seated_among(roster, {devices.begin(), devices.end()})).empty() &&
+      live_voters(next, seating.alive(next)) >= next.quorum())
+    return;
   // A census shows only who is in reach. The rest may be keeping time beyond a cut.
   const std::size_t at_most =
       live_voters(roster, seating.is_told() ? seating.alive(roster) : all_devices(roster));

@@ -22,6 +22,8 @@ class Seating {
   /// census.
   std::vector<DeviceId> alive(const Roster& roster);
   void take_census();
+  /// Throws if the device knows of another branch, whose devices answer a census but take no update.
+  void require_one_history();
   /// Now, by this computer's clock or --date, within the device's bounds. Throws if that is plainly wrong.
   TrueTime checked_now();
   /// Gives the roster to the running device. False if there is none.
@@ -36,6 +38,7 @@ class Seating {
 
  private:
   TrueTime era_date(const Roster& roster);
+  void require_no_leap(TrueTime date);
 
   const Arguments& arguments_;
   std::unique_ptr<RunningDevice> device_;

@@ -12,6 +12,8 @@ namespace {
 
 /// Bounds the work of checking one signature against every key that a device has held.
 constexpr std::size_t kMaxKeysPerDevice = 256;
+/// The last signature vouches for all before it, but a stranger's updates must not fill the memory first.
+constexpr std::uint32_t kMostUnchecked = 1'024;
 
 ByteView consumed(ByteView whole, const Reader& in) { return whole.first(whole.size() - in.rest().size()); }
 
@@ -93,7 +95,8 @@ Problem RosterHistory::append(ByteView updates, Signatures check) {
     }
     const Settings& last = settings_.back();
     const auto key = update.change == Change::successor ? last.spare : last.signer;
-    if (((in.rest().empty() && check == Signatures::last) || names_a_key(update.change)) &&
+    const bool due = in.rest().empty() || update.version % kMostUnchecked == 0;
+    if (((due && check == Signatures::last) || names_a_key(update.change)) &&
         !(key && scheme_->verify(*key, body, signature))) {
       return Problem("roster update ", update.version, " is not signed by the mine's authority");
     }

@@ -60,12 +60,13 @@ bool RosterHistory::speaks_for(const RosterHistory& branch) const {
   const Settings& ours = settings_.back();
   const Settings& theirs = branch.settings_.back();
   if (ours.signer == theirs.signer) return true;
-  const std::uint32_t named = ours.signer_since;
-  if (named == 0 || settings(named).spare != theirs.spare) return false;
-  const Digest naming = head(named);
-  return !branch.holds(named, naming) && std::ranges::none_of(branch.branches_, [&](const Branch& inner) {
-    return inner.history->holds(named, naming);
-  });
+  for (std::uint32_t named = ours.signer_since; named != 0; named = settings(named - 1).signer_since) {
+    const Digest naming = head(named);
+    const auto holds_it = [&](const Branch& inner) { return inner.history->holds(named, naming); };
+    if (branch.holds(named, naming) || std::ranges::any_of(branch.branches_, holds_it)) return false;
+    if (settings(named).spare == theirs.spare) return true;
+  }
+  return false;
 }
 
 // A device is known across branches by the key with which it was enrolled.
@@ -89,8 +90,10 @@ Problem RosterHistory::inherit_keys(const RosterHistory& branch, DeviceId shared
           (term.revoked && !own_keys(*heir, update.version).front().revoked))
         return Problem("the merge leaves out the other branch's device ", device, ", or its revocation");
       if (std::ranges::count(keys(device, update.version), term.key, &KeyTerm::key) > 0) continue;
+      // A unit that replaced another there may have been enrolled by itself here.
+      const DeviceId owner = term.revoked ? *heir : holder(term.key, update.version).value_or(*heir);
       events_[device].push_back(
-          {update.version, Change::merge, term.ended.value_or(update.effective), term.key, *heir});
+          {update.version, Change::merge, term.ended.value_or(update.effective), term.key, owner});
     }
   }
   return {};

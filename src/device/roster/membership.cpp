@@ -155,9 +155,11 @@ void Membership::save() {
 
 void Membership::choose_key() {
   const Uptime now = clock_.now();
-  for (const KeyTerm& term : roster()->keys(device_)) {
-    if (term.key != in_use_.key.public_key || term.heir.value_or(device_) == device_) continue;
-    in_use_.renumbered = device_ = term.heir.value_or(device_);
+  // A merge may have given its key another number.
+  const PublicKey& key = in_use_.key.public_key;
+  const DeviceId holder = is_live(*roster(), device_, key) ? device_ : roster()->holder(key).value_or(device_);
+  if (holder != device_) {
+    in_use_.renumbered = device_ = holder;
     census_ = Census(device_, mix(device_));
   }
   const bool old_live = is_live(*roster(), device_, in_use_.key.public_key);

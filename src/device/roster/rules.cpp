@@ -47,6 +47,10 @@ bool is_voter(const Roster& roster, DeviceId device) {
   return std::find(roster.voters().begin(), roster.voters().end(), device) != roster.voters().end();
 }
 
+bool has_a_vote(const Roster& roster, DeviceId device) {
+  return is_voter(roster, device) && !roster.entry(device).value_or(RosterEntry{}).revoked;
+}
+
 Digest ticket_of(const PublicKey& authority, DeviceId device, const Scheme& scheme) {
   Writer out;
   out.raw(authority);

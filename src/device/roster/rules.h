@@ -10,8 +10,10 @@ namespace meshtime {
 /// Names the first rule that is out of range.
 Problem check_rules(const MineRules& rules);
 
-/// Fixed, and neither revoked nor parked.
+/// Whether it may be drawn: fixed, and neither revoked nor parked.
 bool can_vote(const Roster& roster, DeviceId device);
+/// Seated, and not revoked. A parked voter votes for as long as it runs.
+bool has_a_vote(const Roster& roster, DeviceId device);
 bool is_voter(const Roster& roster, DeviceId device);
 /// The lowest tickets get the seats. A ticket depends on nothing that a device chooses.
 Digest ticket_of(const PublicKey& authority, DeviceId device, const Scheme& scheme);

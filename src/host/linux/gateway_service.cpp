@@ -20,8 +20,12 @@ void GatewayService::start(Port& port) {
   follow_roster();
 }
 
+bool GatewayService::is_behind() const {
+  return port_->device().roster()->version() != roster_version_ || port_->device().number() != number_;
+}
+
 HostTime GatewayService::next_wake() const {
-  if (port_->device().roster()->version() != roster_version_) return {};
+  if (is_behind()) return {};
   return std::min({retry_at_, look_at_, cable_ ? cable_->next_wake() : HostTime::never()});
 }
 
@@ -31,7 +35,7 @@ void GatewayService::on_wake() {
     cable_.reset();
     retry_at_ = {};
   }
-  if (port_->device().roster()->version() != roster_version_ || retry_at_ <= host_now()) follow_roster();
+  if (is_behind() || retry_at_ <= host_now()) follow_roster();
   if (cable_) cable_->on_wake();
   if (!writer_) return;
   writer_->look_for_stall();
@@ -42,8 +46,13 @@ void GatewayService::follow_roster() {
   const Roster& roster = *port_->device().roster();
   roster_version_ = roster.version();
   retry_at_ = HostTime::never();
+  // The cable speaks for one number, and a merge may have given it another.
+  if (std::exchange(number_, port_->device().number()) != port_->device().number() && cable_) {
+    cable_->close();
+    cable_.reset();
+  }
   if (writer_) writer_->follow_roster();
-  if (!roster.entry(port_->report().device).value_or(RosterEntry{}).gateway) {
+  if (!roster.entry(number_).value_or(RosterEntry{}).gateway) {
     if (config_.stated)
       spdlog::warn("[gateway] has no effect until the roster lists this device as a gateway");
     return;

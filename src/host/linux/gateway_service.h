@@ -25,6 +25,7 @@ class GatewayService final : public Service {
   void send(const CableMessage& message);
 
  private:
+  [[nodiscard]] bool is_behind() const;
   void follow_roster();
   // These throw std::runtime_error.
   void open_cable();
@@ -36,6 +37,7 @@ class GatewayService final : public Service {
   std::optional<Cable> cable_;
   HostTime retry_at_ = HostTime::never();
   std::uint32_t roster_version_ = 0;  ///< The last that it has looked at.
+  DeviceId number_ = 0;
   HostTime look_at_ = HostTime::never();
   std::unique_ptr<ArchiveWriter> writer_;
   Trouble trouble_{"the cable to other gateways"};

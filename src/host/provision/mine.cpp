@@ -16,11 +16,12 @@ namespace meshtime {
 namespace {
 
 constexpr const char* kSeatsFile = "seats-checked";
+/// The first draft, until both of its keys are saved.
+constexpr const char* kUnfinishedFile = "roster.unfinished";
 
 std::string seats_note(const Roster& roster) {
-  const std::vector<DeviceId> all = all_devices(roster);
   return fmt::format("seating {}, {} devices, {} voters in good standing\n", roster.seating(), roster.size(),
-                     live_voters(roster, all));
+                     draw_voters(roster, roster.voters()).size());
 }
 
 KeyPair read_authority_key(const std::filesystem::path& folder) {
@@ -81,12 +82,26 @@ Mine Mine::create(const std::filesystem::path& folder, const MineRules& rules, T
   const RosterPtr draft = open_roster(
       build_roster(key, rules, {}, ed25519(), now, roster_format::kDraftVersion, {}, spare_key.public_key));
   make_folder(folder);
+  auto lock = lock_file(folder / kRosterLockFile);
+  const std::filesystem::path spare_file = spare.empty() ? folder / kSpareKeyFile : spare;
+  if (exists(folder / kUnfinishedFile) && !exists(folder / kRosterFile)) {
+    // Nobody was told of these keys.
+    const RosterPtr unfinished = load_roster_or_draft(folder / kUnfinishedFile);
+    for (const std::filesystem::path& file : {folder / kAuthorityKeyFile, folder / kSpareKeyFile, spare_file}) {
+      if (!exists(file)) continue;
+      const PublicKey held = read_key(file).public_key;
+      if (held == unfinished->authority() || held == unfinished->spare()) remove(file);
+      sync_folder_of(file);
+    }
+  }
   if (exists(folder / kAuthorityKeyFile) || exists(folder / kRosterFile)) {
     throw BadInput(fmt::format("{} already holds a mine", folder.string()));
   }
-  write_key(spare.empty() ? folder / kSpareKeyFile : spare, spare_key);
+  save_roster(folder / kUnfinishedFile, *draft);
+  write_key(spare_file, spare_key);
   write_key(folder / kAuthorityKeyFile, key);
-  save_roster(folder / kRosterFile, *draft);
+  rename_durably(folder / kUnfinishedFile, folder / kRosterFile);
+  lock.reset();
   return Mine(folder);
 }
 

@@ -6,27 +6,13 @@
 
 #include "common/base/error.h"
 #include "host/provision/details.h"
+#include "host/provision/settle_keys.h"
 #include "host/provision/zones.h"
 
 namespace meshtime {
 namespace {
 
-/// Oldest first. A device is known across branches by the first.
-std::vector<KeyTerm> own_keys(const Roster& roster, DeviceId device) {
-  std::vector<KeyTerm> held = roster.keys(device);
-  std::erase_if(held, [](const KeyTerm& term) { return term.heir.has_value(); });
-  std::ranges::reverse(held);
-  return held;
-}
-
-std::vector<PublicKey> live_keys(const Roster& roster, DeviceId device) {
-  std::vector<PublicKey> live;
-  for (const KeyTerm& term : own_keys(roster, device)) {
-    if (!term.ended) live.push_back(term.key);
-  }
-  return live;
-}
-
+/// A device is known across branches by its first key.
 std::map<PublicKey, DeviceId> by_first_key(const Roster& roster) {
   std::map<PublicKey, DeviceId> numbers;
   for (const DeviceId device : all_devices(roster)) numbers[own_keys(roster, device).front().key] = device;
@@ -47,6 +33,7 @@ class Union {
   Union(const Signer& signer, const RosterPtr& ours, const Roster& theirs)
       : signer_(signer),
         now_(signer({})),
+        ours_before_(ours),
         theirs_(theirs),
         base_(common_base(*ours, theirs)),
         united_{ours} {}
@@ -59,6 +46,7 @@ class Union {
     rotate();
     rotate();
     end_keys();
+    settle_keys(united_, now_, *ours_before_, theirs_);
     part_names();
     take_covers();
     take_settings();
@@ -95,7 +83,7 @@ class Union {
       }
       queue.pop_front();
     }
-    united_.roster = now_.enrol(ours(), entries);
+    united_.roster = now_.enrol(ours(), entries, true);
     note("enrols", fresh);
     const std::map<PublicKey, DeviceId> here = by_first_key(ours());
     const std::map<PublicKey, DeviceId> before = by_first_key(*base_);
@@ -166,7 +154,7 @@ class Union {
     for (const auto& [there, here, before] : numbers_) {
       const std::size_t live = live_keys(ours(), here).size();
       for (const PublicKey& key : live_keys(theirs_, there)) {
-        if (live == 0 || std::ranges::count(ours().keys(here), key, &KeyTerm::key) > 0) continue;
+        if (live == 0 || std::ranges::count(ours().keys(here), key, &KeyTerm::key) > 0 || ours().holder(key)) continue;
         if (live > 1) full.push_back(here);
         keys.push_back({here, key});
         rotated.push_back(here);
@@ -259,6 +247,7 @@ class Union {
 
   const Signer& signer_;
   RosterAuthority now_;
+  RosterPtr ours_before_;
   const Roster& theirs_;
   RosterPtr base_;
   United united_;

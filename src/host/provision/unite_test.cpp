@@ -40,13 +40,19 @@ class Authorities {
   }
 
   std::vector<RosterPtr> all_signed;
+  bool shares_keys = false;
 
  private:
   RosterPtr after_an_update(const Roster& roster) {
     const RosterAuthority signer(key_, kNoon + ++count_);
     const std::array one{static_cast<DeviceId>(random_.below(roster.size()))};
     const auto word = joined_text("word ", count_);
-    switch (random_.below(12)) {
+    switch (random_.below(shares_keys ? 18 : 12)) {
+      case 12:
+      case 13:
+      case 14:
+      case 15:  // A unit replaces another, and the other side may enrol it.
+        return signer.retire(*signer.rotate(roster, {{{one[0], test_key(100 + static_cast<std::uint32_t>(random_.below(12))).public_key}}}), one);
       case 0:
         return signer.rotate(roster, {{{one[0], test_key(1000 + count_).public_key}}});
       case 1:
@@ -133,6 +139,34 @@ TEST(Merge, OneHealsWhateverTwoAuthoritiesSignAcrossACut) {
     }
     for (const RosterPtr& then : authorities.all_signed) expect_all_kept(*roster, *then);
   }
+}
+
+TEST(Merge, RevivesNoKeyAndLeavesEachLiveOneItsUnitWhateverNumberItHad) {
+  const TestMine mine(4);
+  int shared = 0;
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(seed);
+    Authorities authorities(mine.authority, seed);
+    authorities.shares_keys = true;
+    std::array<RosterPtr, 2> sides{mine.roster, mine.roster};
+    for (int merges = 0; merges < 2; ++merges) {
+      for (RosterPtr& side : sides) side = authorities.after_some_updates(authorities.after_some_updates(side));
+      const RosterPtr both = merged(mine.authority, sides[0], sides[1]);
+      for (const RosterPtr& side : sides) {
+        for (const DeviceId device : all_devices(*side)) {
+          for (const KeyTerm& term : side->keys(device)) {
+            const auto holders = std::ranges::count_if(all_devices(*both), [&](DeviceId each) { return is_live(*both, each, term.key); });
+            ASSERT_LE(holders, is_live(*side, side->holder(term.key).value(), term.key) ? 1 : 0);
+            const DeviceId holder = both->holder(term.key).value();
+            ASSERT_EQ(is_live(*both, holder, term.key), holders == 1);
+            shared += holder != device && device < mine.roster->size() ? 1 : 0;
+          }
+        }
+      }
+      sides[seed % 2] = both;
+    }
+  }
+  EXPECT_GT(shared, 100);
 }
 
 TEST(Merge, LosesNothingWhenBranchesGoOnAndMergeEachOther) {

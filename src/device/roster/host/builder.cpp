@@ -86,7 +86,7 @@ Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<c
   Writer places;
   for (DeviceId device = 0; device < devices; ++device) {
     owners.add(entries[device].key, device);
-    if (!entries[device].vehicle && !entries[device].collector && (first.empty() || among(first, device)))
+    if (!entries[device].vehicle && !entries[device].collector && !entries[device].parked && (first.empty() || among(first, device)))
       fixed.push_back(device);
     if (!entries[device].place.empty()) roster_format::write_place(places, device, entries[device].place);
   }
@@ -114,7 +114,7 @@ std::vector<DeviceId> all_devices(const Roster& roster) {
 std::size_t live_voters(const Roster& roster, std::span<const DeviceId> alive) {
   return static_cast<std::size_t>(
       std::count_if(roster.voters().begin(), roster.voters().end(),
-                    [&](DeviceId voter) { return among(alive, voter) && can_vote(roster, voter); }));
+                    [&](DeviceId voter) { return among(alive, voter) && has_a_vote(roster, voter); }));
 }
 
 std::vector<DeviceId> draw_voters(const Roster& roster, std::span<const DeviceId> candidates) {
@@ -130,9 +130,11 @@ std::optional<std::vector<DeviceId>> next_voters(const Roster& roster, std::span
   const Seats& now = *roster.seats(roster.seating());
   std::vector<DeviceId> next = now.voters;
   const auto joining = std::find_if(drawn.begin(), drawn.end(), [&](DeviceId d) { return !among(next, d); });
-  // A dead or revoked voter leaves before one that has only lost the draw.
+  // A dead or revoked voter leaves before a parked one, and that before one that has only lost the draw.
   auto leaving = std::find_if(next.begin(), next.end(),
-                              [&](DeviceId d) { return !among(alive, d) || !can_vote(roster, d); });
+                              [&](DeviceId d) { return !among(alive, d) || !has_a_vote(roster, d); });
+  if (leaving == next.end())
+    leaving = std::find_if(next.begin(), next.end(), [&](DeviceId d) { return !can_vote(roster, d); });
   if (leaving == next.end()) {
     leaving = std::find_if(next.begin(), next.end(), [&](DeviceId d) { return !among(drawn, d); });
   }
@@ -150,8 +152,8 @@ std::optional<std::vector<DeviceId>> next_voters(const Roster& roster, std::span
   return next;
 }
 
-RosterPtr RosterAuthority::enrol(const Roster& roster, std::span<const RosterEntry> entries) const {
-  KeyOwners owners(roster);
+RosterPtr RosterAuthority::enrol(const Roster& roster, std::span<const RosterEntry> entries, bool even_if_held) const {
+  KeyOwners owners = even_if_held ? KeyOwners() : KeyOwners(roster);
   DeviceId device = roster.size();
   Writer items;
   std::vector<NewPlace> places;
