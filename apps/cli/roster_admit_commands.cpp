@@ -9,6 +9,7 @@
 #include "host/os/files.h"
 #include "host/os/host_clock.h"
 #include "output.h"
+#include "seating.h"
 
 namespace meshtime::cli {
 namespace {
@@ -106,6 +107,7 @@ Enrolment replace_unit(const Arguments& arguments, Mine& mine, KnownKeys known) 
     throw BadInput("that key is, or once was, that of " + describe_device(roster, *holder));
   }
   const RosterAuthority authority = mine.authority(checked_date(arguments, mine));
+  guard_seat(arguments, mine, device, true);
   mine.commit(authority.retire(*authority.rotate(roster, {&fresh, 1}), {&device, 1}));
   return {
       fmt::format("The new unit is {}. The old unit's key is retired, and its records stay trusted.", who),

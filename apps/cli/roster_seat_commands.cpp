@@ -65,6 +65,7 @@ int run_reseat(const Arguments& arguments) {
           "that record does not rest on the votes of the present voters: install the roster, wait a "
           "minute, and stamp again");
     }
+    seating.require_one_history();
     mine.commit(mine.authority(calendar_now()).reseat(mine.roster(), *voters));
     installed = seating.install();
     seating.tell(fmt::format("Changed seat {}; there are {} voters.", ++steps, voters->size()));

@@ -8,6 +8,7 @@
 #include "newest_roster.h"
 #include "output.h"
 #include "roster_commands.h"
+#include "seating.h"
 
 namespace meshtime::cli {
 namespace {
@@ -17,7 +18,9 @@ int run_rotate(const Arguments& arguments) {
   const NewKey next{resolve_device(mine.roster(), arguments.text("DEVICE")),
                     parse_public_key(arguments.text("KEY"))};
   require_device_key(mine.roster(), next.key);
-  mine.commit(mine.authority(checked_date(arguments, mine)).rotate(mine.roster(), {&next, 1}));
+  RosterPtr rotated = mine.authority(checked_date(arguments, mine)).rotate(mine.roster(), {&next, 1});
+  guard_seat(arguments, mine, next.device, false);
+  mine.commit(std::move(rotated));
   return report_change(
       arguments, mine,
       fmt::format("There are two live keys for {}. End the old one with `meshtime roster retire` "

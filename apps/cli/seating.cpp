@@ -28,6 +28,12 @@ std::vector<DeviceId> presumed_alive(const Roster& roster) {
   return voters;
 }
 
+bool was_rotated_while_seated(const Roster& roster, DeviceId voter) {
+  std::uint32_t version = roster.version();
+  while (version > 1 && roster.at_version(version - 1)->seating() == roster.seating()) --version;
+  return roster.at_version(version)->keys(voter).front().key != roster.keys(voter).front().key;
+}
+
 std::vector<DeviceId> seated_among(const Roster& roster, std::vector<DeviceId> devices) {
   std::erase_if(devices, [&](DeviceId device) { return !is_voter(roster, device); });
   return devices;
@@ -177,6 +183,30 @@ void guard_quorum(Seating& seating, const Roster& next, std::span<const DeviceId
   throw BadInput(fmt::format(
       "that would leave {} voters to count on, and a quorum is {}. {}{}", left, next.quorum(), remedy,
       counted ? "" : ". To have the live ones counted, give a running --device, or name them with --alive"));
+}
+
+void guard_seat(const Arguments& arguments, const Mine& mine, DeviceId device, bool is_new_unit) {
+  const Roster& roster = mine.roster();
+  if (mine.is_draft() || !is_voter(roster, device)) return;
+  const auto running = RunningDevice::find(arguments.device(), roster);
+  if (!running) {
+    // With nobody to ask, each unit that has left its seat counts as a faulty voter.
+    const auto has_changed = [&](DeviceId voter) { return voter == device || was_rotated_while_seated(roster, voter); };
+    if (!is_new_unit || std::cmp_less_equal(std::ranges::count_if(roster.voters(), has_changed), roster.faulty_voters())) return;
+    throw NotProven("that device is a voter, and its old unit may still vote beyond a cut. Run this on a running --device, which can count the voters");
+  }
+  if (!is_new_unit && running->now().status == Status::synchronized) return;
+  const CensusReport census = running->census(mine, calendar_now());
+  std::set<DeviceId> absent(roster.voters().begin(), roster.voters().end());
+  for (const Bytes& answer : census.answers) {
+    if (const auto voter = census_answerer(answer, census.number, roster); voter && voter != device) absent.erase(*voter);
+  }
+  if (absent.size() < roster.quorum()) return;
+  throw NotProven(fmt::format(
+      "nothing is signed, as that voter and those that do not answer are {}, and a quorum is {}. They may be running "
+      "beyond a cut, and a new unit in that seat would give the mine two times. If they are gone for good, first run "
+      "`meshtime roster new-era`",
+      absent.size(), roster.quorum()));
 }
 
 }  // namespace meshtime::cli

@@ -54,4 +54,8 @@ std::string describe_era(const Roster& roster);
 void guard_quorum(Seating& seating, const Roster& next, std::span<const DeviceId> devices,
                   std::string_view remedy);
 
+/// Before a voter's seat may pass to another unit. The old one may run on beyond a cut, so this throws if the
+/// seat could then count towards a quorum on each side.
+void guard_seat(const Arguments& arguments, const Mine& mine, DeviceId device, bool is_new_unit);
+
 }  // namespace meshtime::cli

@@ -225,7 +225,9 @@ class Daemon final : public Port {
     if (!owner) return;
     const bool same_mine = owner->authority.value_or(roster().authority()) == roster().authority();
     const auto was_its_number = [&](const KeyTerm& term) { return term.heir == status_.device; };
-    if (same_mine && (owner->device == status_.device ||
+    // Its roster may lack the merge that gave it the number in the store.
+    const bool has_its_key = owner->key && roster().holder(*owner->key) == status_.device;
+    if (same_mine && (owner->device == status_.device || has_its_key ||
                       std::ranges::any_of(roster().keys(owner->device), was_its_number)))
       return;
     throw BadInput(

@@ -18,9 +18,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::optional<KeyPair> read_next_key(const fs::path& folder) {
+/// One that is damaged counts as none, as the live key may be sound.
+std::optional<KeyPair> read_next_key(const fs::path& folder) try {
   if (!exists(folder / kNextKeyFile)) return std::nullopt;
   return read_key(folder / kNextKeyFile);
+} catch (const BadInput&) {
+  return std::nullopt;
 }
 
 /// Whether a roster's file, however damaged, still names an authority that is far from this one's.

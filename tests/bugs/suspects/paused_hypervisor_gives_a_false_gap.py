@@ -36,4 +36,4 @@ def case(folder: Path) -> None:
     least = fall["asked"] - shot["answered"]
     require(gap["gap_most_ns"] is None or int(gap["gap_most_ns"]) >= least,
             f"stamps {least / 1e9:.3f} s apart are proven at most {int(gap['gap_most_ns'] or 0) / 1e9:.3f} s apart. "
-            f"The second is {fall['status']}, +-{half_width_us(fall)} us")
+            f"The second is {fall['status']}, +-{fall['time_ns'] and half_width_us(fall)} us")

@@ -12,10 +12,12 @@ struct DiskOwner {
   std::optional<PublicKey> authority;  ///< The mine's. Earlier versions did not save it.
   std::uint64_t capacity = 0;          ///< The largest that the store has had room to be; 0 if not known.
   std::vector<DeviceId> neighbours;    ///< The fixed ones.
+  std::optional<PublicKey> key;  ///< One of the device's, which outlasts its number. Saved since 0.6.
 };
 
 /// In its flags: the row has a capacity, and a list after each neighbour.
 inline constexpr std::uint8_t kOwnerHasMore = 4;
+inline constexpr std::uint8_t kOwnerHasKey = 8;
 /// Only version 0.4 filled those lists. It added this to the size of one that was of no present neighbour.
 inline constexpr std::size_t kNeighbourIsGone = 17;
 
@@ -24,8 +26,9 @@ inline Row owner_row(const DiskOwner& owner) {
   out.reserve(64);
   out.word(owner.device);
   out.raw(owner.authority.value_or(PublicKey{}));
-  out.byte(kOwnerHasMore);
+  out.byte(owner.key ? kOwnerHasMore + kOwnerHasKey : kOwnerHasMore);
   out.word(owner.capacity);
+  if (owner.key) out.raw(*owner.key);
   for (const DeviceId neighbour : owner.neighbours) {
     out.varint(neighbour);
     out.varint(0);
@@ -39,8 +42,9 @@ inline std::optional<DiskOwner> decode_owner(ByteView value) {
   DiskOwner owner{in.word<DeviceId>()};
   if (in.done()) return owner;
   owner.authority = in.array<sizeof(PublicKey)>();
-  const std::uint64_t flags = in.varint(2 * kOwnerHasMore - 1);
+  const std::uint64_t flags = in.varint(2 * kOwnerHasKey - 1);
   if (flags >= kOwnerHasMore) owner.capacity = in.word<std::uint64_t>();
+  if (flags >= kOwnerHasKey) owner.key = in.array<sizeof(PublicKey)>();
   const auto read_device = [&] { return static_cast<DeviceId>(in.varint(kMaxDevices)); };
   while (!in.rest().empty() && owner.neighbours.size() < kMaxRememberedNeighbours) {
     const DeviceId neighbour = read_device();
