@@ -96,7 +96,8 @@ void require_keys_in_use(const Arguments& arguments, const Roster& roster) {
     if (!device || is_live(roster, *device, key) || roster.keys(*device).front().ended) continue;
     throw BadInput(fmt::format(
         "that key is retired, so no device listens to it, and {} has a newer one. This would end all of that "
-        "device's keys, and shut out the unit that is in service. If you mean that, name it by its number, {}",
+        "device's keys, and shut out the unit that is in service. If you mean that, name it by its number, "
+        "{}",
         describe_device(roster, *device), *device));
   }
 }

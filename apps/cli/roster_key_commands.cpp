@@ -164,13 +164,17 @@ int run_retire(const Arguments& arguments) {
   return report_change(arguments, mine, fmt::format("Retired the old key of {}.", names), devices);
 }
 
-/// A merge may have left a unit's key, ended, under another number, where a thief could still sign for the past.
+/// A merge may have left a unit's key, ended, under another number, where a thief could still sign for the
+/// past.
 std::vector<DeviceId> with_former_numbers(std::vector<DeviceId> devices, const Roster& roster) {
   const std::set<DeviceId> named(devices.begin(), devices.end());
   for (const DeviceId device : all_devices(roster)) {
     const std::vector<KeyTerm> held = roster.keys(device);
-    const auto has_moved = [&](const KeyTerm& term) { return !term.heir && named.contains(roster.holder(term.key).value_or(device)); };
-    if (held.front().ended && !held.front().revoked && !named.contains(device) && std::ranges::any_of(held, has_moved))
+    const auto has_moved = [&](const KeyTerm& term) {
+      return !term.heir && named.contains(roster.holder(term.key).value_or(device));
+    };
+    if (held.front().ended && !held.front().revoked && !named.contains(device) &&
+        std::ranges::any_of(held, has_moved))
       devices.push_back(device);
   }
   return devices;
@@ -179,7 +183,8 @@ std::vector<DeviceId> with_former_numbers(std::vector<DeviceId> devices, const R
 int run_revoke(const Arguments& arguments) {
   Seating seating(arguments, Seating::Purpose::revoke);
   const Roster& roster = seating.mine.roster();
-  const std::vector<DeviceId> devices = with_former_numbers(named_devices_even_if_ended(arguments, roster), roster);
+  const std::vector<DeviceId> devices =
+      with_former_numbers(named_devices_even_if_ended(arguments, roster), roster);
   const Covering covering(arguments, roster, devices);
   const std::optional<TrueTime> since = past_time(arguments, "--effective", stated_date(arguments));
   if (since)

@@ -75,7 +75,9 @@ void Seating::take_census() {
 
 void Seating::require_one_history() {
   if (!device_ || !device_->rival()) return;
-  throw NotProven("some devices hold another branch of the roster, and could never vote under this one: first run `meshtime roster merge`");
+  throw NotProven(
+      "some devices hold another branch of the roster, and could never vote under this one: first run "
+      "`meshtime roster merge`");
 }
 
 TrueTime Seating::checked_now() {
@@ -110,11 +112,13 @@ void Seating::require_no_leap(TrueTime date) {
   const Answer now = device_ ? device_->now() : Answer{};
   const auto& kept = now.interval ? now.interval : now.group_interval;
   if (now.true_interval || !kept || date.ns - kept->latest.ns < kHarmlessError) return;
-  throw BadInput(fmt::format(
-      "nothing is signed, as this computer's clock says {}, which is {} s ahead of the devices' own, and no feed "
-      "shows which is right. An era that is dated too late can never be taken back. Set this clock, or if it is "
-      "right, repeat its time with --date",
-      zone().format(date.ns), (date.ns - kept->latest.ns) / kSecond));
+  throw BadInput(
+      fmt::format("nothing is signed, as this computer's clock says {}, which is {} s ahead of the devices' "
+                  "own, and no feed "
+                  "shows which is right. An era that is dated too late can never be taken back. Set this "
+                  "clock, or if it is "
+                  "right, repeat its time with --date",
+                  zone().format(date.ns), (date.ns - kept->latest.ns) / kSecond));
 }
 
 /// The stated date, moved into what the mine can prove of true time.
@@ -150,7 +154,8 @@ void guard_quorum(Seating& seating, const Roster& next, std::span<const DeviceId
   if (live_voters(roster, devices) == 0) return;
   const bool counted = seating.can_count();
   // A parked voter still votes, but is about to be switched off.
-  const std::size_t left = draw_voters(next, seated_among(next, counted ? seating.alive(next) : presumed_alive(next))).size();
+  const std::size_t left =
+      draw_voters(next, seated_among(next, counted ? seating.alive(next) : presumed_alive(next))).size();
   if (left >= next.quorum() && !counted) {
     warn(
         fmt::format("that leaves {} voters to count on, and a quorum is {}. No running device could say how "
@@ -191,22 +196,31 @@ void guard_seat(const Arguments& arguments, const Mine& mine, DeviceId device, b
   const auto running = RunningDevice::find(arguments.device(), roster);
   if (!running) {
     // With nobody to ask, each unit that has left its seat counts as a faulty voter.
-    const auto has_changed = [&](DeviceId voter) { return voter == device || was_rotated_while_seated(roster, voter); };
-    if (!is_new_unit || std::cmp_less_equal(std::ranges::count_if(roster.voters(), has_changed), roster.faulty_voters())) return;
-    throw NotProven("that device is a voter, and its old unit may still vote beyond a cut. Run this on a running --device, which can count the voters");
+    const auto has_changed = [&](DeviceId voter) {
+      return voter == device || was_rotated_while_seated(roster, voter);
+    };
+    if (!is_new_unit ||
+        std::cmp_less_equal(std::ranges::count_if(roster.voters(), has_changed), roster.faulty_voters()))
+      return;
+    throw NotProven(
+        "that device is a voter, and its old unit may still vote beyond a cut. Run this on a running "
+        "--device, which can count the voters");
   }
   if (!is_new_unit && running->now().status == Status::synchronized) return;
   const CensusReport census = running->census(mine, calendar_now());
   std::set<DeviceId> absent(roster.voters().begin(), roster.voters().end());
   for (const Bytes& answer : census.answers) {
-    if (const auto voter = census_answerer(answer, census.number, roster); voter && voter != device) absent.erase(*voter);
+    if (const auto voter = census_answerer(answer, census.number, roster); voter && voter != device)
+      absent.erase(*voter);
   }
   if (absent.size() < roster.quorum()) return;
-  throw NotProven(fmt::format(
-      "nothing is signed, as that voter and those that do not answer are {}, and a quorum is {}. They may be running "
-      "beyond a cut, and a new unit in that seat would give the mine two times. If they are gone for good, first run "
-      "`meshtime roster new-era`",
-      absent.size(), roster.quorum()));
+  throw NotProven(
+      fmt::format("nothing is signed, as that voter and those that do not answer are {}, and a quorum is {}. "
+                  "They may be running "
+                  "beyond a cut, and a new unit in that seat would give the mine two times. If they are gone "
+                  "for good, first run "
+                  "`meshtime roster new-era`",
+                  absent.size(), roster.quorum()));
 }
 
 }  // namespace meshtime::cli

@@ -37,7 +37,8 @@ struct CalendarBase {
   Nanos shift = 0;              ///< The calendar less that clock.
   bool follows_unnamed = true;  ///< Instants that were saved with no name count as they stand.
   Nanos tick = 0;               ///< It counts for nothing while the roster rates calendars as any finer.
-  CalendarWitness* witness = nullptr;  ///< It outlives the device. With none, the clock is taken to have run on.
+  CalendarWitness* witness =
+      nullptr;               ///< It outlives the device. With none, the clock is taken to have run on.
   bool one_crystal = false;  ///< It and the counter count the cycles of the same one.
 };
 

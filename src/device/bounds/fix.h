@@ -23,7 +23,7 @@ struct Witness {
 struct Pulse {
   Nanos reading = 0;
   Interval<Nanos> time;
-  Nanos awaited = 0;  ///< The gap between the pulses of a slow feed, for which each stays news.
+  Nanos awaited = 0;         ///< The gap between the pulses of a slow feed, for which each stays news.
   std::uint32_t source = 0;  ///< As in `FeedPulse`.
 
   /// See `RulerClaim::origin`.

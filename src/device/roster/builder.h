@@ -51,7 +51,8 @@ class RosterAuthority {
       : key_(key), now_(now), effective_(effective.value_or(now)) {}
 
   /// `even_if_held` is for a merge, which must then end the key under its other number.
-  [[nodiscard]] RosterPtr enrol(const Roster& roster, std::span<const RosterEntry> entries, bool even_if_held = false) const;
+  [[nodiscard]] RosterPtr enrol(const Roster& roster, std::span<const RosterEntry> entries,
+                                bool even_if_held = false) const;
   /// Gives devices a second live key.
   [[nodiscard]] RosterPtr rotate(const Roster& roster, std::span<const NewKey> keys) const;
   /// Ends a rotation: the older key no longer counts.

@@ -86,7 +86,8 @@ Bytes census_call(const KeyPair& signer, std::uint64_t number, const Roster& ros
 
 std::optional<DeviceId> census_answerer(ByteView answer, std::uint64_t number, const Roster& roster) {
   const Parsed parsed = parse(answer, roster);
-  const bool good = parsed.kind == kAnswer && parsed.number == number && (can_vote(roster, parsed.device) || has_a_vote(roster, parsed.device)) &&
+  const bool good = parsed.kind == kAnswer && parsed.number == number &&
+                    (can_vote(roster, parsed.device) || has_a_vote(roster, parsed.device)) &&
                     roster.verify(parsed.device, parsed.signed_bytes, parsed.signature);
   return good ? std::optional(parsed.device) : std::nullopt;
 }
@@ -99,7 +100,8 @@ void Census::keep(DeviceId device, const Roster& roster, Uptime now, Make make) 
       std::find_if(items_.begin() + 1, items_.end(), [&](const Item& item) { return item.ticket >= ticket; });
   if (place != items_.end() && place->device == device) return;
   const auto beyond_draw = static_cast<std::ptrdiff_t>(1 + kMaxVoters) +
-      std::count_if(items_.begin() + 1, items_.end(), [&](const Item& item) { return !can_vote(roster, item.device); });
+                           std::count_if(items_.begin() + 1, items_.end(),
+                                         [&](const Item& item) { return !can_vote(roster, item.device); });
   if (!is_voter(roster, device) && place - items_.begin() >= beyond_draw) return;
   std::optional<Bytes> answer = make();
   if (!answer) return;

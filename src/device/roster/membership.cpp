@@ -157,7 +157,8 @@ void Membership::choose_key() {
   const Uptime now = clock_.now();
   // A merge may have given its key another number.
   const PublicKey& key = in_use_.key.public_key;
-  const DeviceId holder = is_live(*roster(), device_, key) ? device_ : roster()->holder(key).value_or(device_);
+  const DeviceId holder =
+      is_live(*roster(), device_, key) ? device_ : roster()->holder(key).value_or(device_);
   if (holder != device_) {
     in_use_.renumbered = device_ = holder;
     census_ = Census(device_, mix(device_));

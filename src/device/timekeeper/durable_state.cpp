@@ -236,7 +236,8 @@ void DurableState::time_edge(CalendarTime zero, std::optional<Nanos> lag, Counte
       zero_written_ && !edge_.searching() && zero_written_->width() > 4 * zero_to_write(now).width();
   const CalendarWitness* witness = clocks_.calendar.witness;
   const bool chips_moved = zero_written_ && witness != nullptr && witness->edition() != chips_written_;
-  if (finer || chips_moved || strayed(zero_written_) > 0) dirty_ = dirty_ || (has_battery() && has_instants(wanted_));
+  if (finer || chips_moved || strayed(zero_written_) > 0)
+    dirty_ = dirty_ || (has_battery() && has_instants(wanted_));
 }
 
 // With room for later readings, so that it need not be written again before the next recall.
@@ -300,7 +301,8 @@ std::optional<Mark> DurableState::carried() const {
   if (!remembered_ || one_clock || rules_.tolerated_faults == 0) return Mark{*recall->at, recall->bounds};
   // What it measured in this start has since been carried by a counter that only its calendar watched.
   if (counter_strayed_) return std::nullopt;
-  return Mark{*recall->at, recall->bounds.widened(2 * calendar_tick() + kMillisecond + std::abs(drifted_ - drifted_at_recall_))};
+  return Mark{*recall->at, recall->bounds.widened(2 * calendar_tick() + kMillisecond +
+                                                  std::abs(drifted_ - drifted_at_recall_))};
 }
 
 DurableState::Security DurableState::secure(const Offer& offer, const Bearing* truth, bool tracking) {

@@ -418,7 +418,8 @@ TEST(DurableState, AChipThatIsCoarserThanItsRatingCountsFromWhenItIsRatedAnew) {
   DurableState durable(on_battery(100 * kMillisecond), {0}, {kCalendarEpoch}, clocks);
   durable.restore({}, {}, {});
   for (int round = 0; round < 5; ++round)
-    EXPECT_EQ(durable.on_calendar({kCalendarEpoch - 900 * kMillisecond}, {round * kSecond}), DurableState::Step::kept);
+    EXPECT_EQ(durable.on_calendar({kCalendarEpoch - 900 * kMillisecond}, {round * kSecond}),
+              DurableState::Step::kept);
   durable.remember(recall_at({100 * kSecond}));
   const CalendarTime later{kCalendarEpoch + 200 * kSecond};
   EXPECT_FALSE(instant_in(durable.poll({100 * kSecond}).value(), later, clocks));

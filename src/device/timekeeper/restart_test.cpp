@@ -341,7 +341,8 @@ TEST(Restart, NoFailedWritesAndNoBlackoutTurnTimeBack) {
     std::array<Nanos, 6> fails_at{};
     for (Nanos& at : fails_at) at = 15 * kSecond + room.random.below((seed % 3 == 0 ? 300 : 40) * kSecond);
     std::array<std::optional<MeshTime>, 6> given;
-    for (const Nanos cut = 20 * kSecond + room.random.below(200 * kSecond); room.now < cut; room.run(kSecond)) {
+    for (const Nanos cut = 20 * kSecond + room.random.below(200 * kSecond); room.now < cut;
+         room.run(kSecond)) {
       for (DeviceId device = 0; device < given.size(); ++device) {
         room.nodes[device].read_only = room.now > fails_at[device];
         given[device] = std::max(given[device], room.answer(device).time);

@@ -75,14 +75,16 @@ SavedClocks read_clocks(Reader& in) {
 }
 
 // Two readings are subtracted only on a clock that is known to have run between them.
-Carry carry_from(const SavedClocks& then, CalendarTime calendar_zero, const HostClocks& clocks, Saved& saved) {
+Carry carry_from(const SavedClocks& then, CalendarTime calendar_zero, const HostClocks& clocks,
+                 Saved& saved) {
   const auto between = [](Nanos zero_then, Nanos zero_now) {
     return carry_to(zero_now) ? carry_to(zero_now - zero_then) : std::nullopt;
   };
   const CalendarBase& base = clocks.calendar;
   CalendarVerdict verdict;
   if (then.calendar && then.calendar->name == base.name) verdict.ahead.emplace();
-  if (then.calendar && base.witness != nullptr) verdict = base.witness->judge(then.calendar->name, then.chips);
+  if (then.calendar && base.witness != nullptr)
+    verdict = base.witness->judge(then.calendar->name, then.chips);
   // A counter is far finer, and nobody can have set it.
   saved.by_counter = then.counter && then.counter->name == clocks.counter.name;
   if (then.counter && saved.by_counter) return between(then.counter->zero, clocks.counter.origin);

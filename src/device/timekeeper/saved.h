@@ -20,7 +20,7 @@ struct Saved {
   std::optional<Undertaking> undertaking;
   std::optional<MeshTime> ceiling;  ///< No time that the device gave in an earlier era was later.
   std::optional<Tie> tie;
-  std::uint32_t seating = 0;  ///< It has voted in no later one.
+  std::uint32_t seating = 0;      ///< It has voted in no later one.
   bool recall_is_brisk = false;   ///< It was renewed every half minute. Earlier releases took ten.
   bool recall_in_doubt = false;   ///< The counter was found broken after it, so it may be far ahead.
   bool rebooted_since = false;    ///< A start that no counter led to has followed it, and gave no time.
@@ -33,9 +33,9 @@ struct Saved {
   bool ceiling_is_older = false;  ///< It may be from before the last era.
   /// How far the reading of the calendar that they were saved against lagged then.
   std::optional<Nanos> calendar_lag;
-  Nanos chips_differ = 0;  ///< How far the host's chips may put them from where that calendar has.
+  Nanos chips_differ = 0;        ///< How far the host's chips may put them from where that calendar has.
   bool calendar_failed = false;  ///< It will never be known to have run since.
-  bool by_counter = false;  ///< Its instants came on a counter that ran on, and on no calendar.
+  bool by_counter = false;       ///< Its instants came on a counter that ran on, and on no calendar.
 };
 
 /// `calendar_zero` is the calendar's reading when this start's counter read 0, if it may be relied on. It is

@@ -95,7 +95,8 @@ TEST(Saved, Version2KeepsAllButItsInstantsWhichNameNoClock) {
   expected.tie.reset();
   expected.recall.value().at.reset();
   expected.undertaking.value().at.reset();
-  EXPECT_EQ(encode_saved(decode_saved(from_hex(kVersion2).value(), kZero, {}), kZero), encode_saved(expected, kZero));
+  EXPECT_EQ(encode_saved(decode_saved(from_hex(kVersion2).value(), kZero, {}), kZero),
+            encode_saved(expected, kZero));
 }
 
 }  // namespace

@@ -19,7 +19,8 @@ void TimeCover::review(const DurableState& durable, const Neighbourhood& neighbo
                        std::optional<MeshTime> time, Counter now) {
   std::uint8_t nearest = kMostHops;
   for (const auto& neighbour : neighbourhood.all()) {
-    if (neighbourhood.live(*neighbour, now) && !neighbour->flag) nearest = std::min(nearest, hops_of(*neighbour));
+    if (neighbourhood.live(*neighbour, now) && !neighbour->flag)
+      nearest = std::min(nearest, hops_of(*neighbour));
   }
   const bool failing = durable.is_failing(now);
   const bool covered = time && durable.covers(*time);

@@ -49,7 +49,8 @@ void RosterSaver::check() {
       saving_ = false;
       in_doubt_ = in_doubt_ || !problem.empty();
       not_before_ = now + (problem.empty() ? kBetweenSaves : kAfterFailure);
-      if (!problem.empty()) return spdlog::error("roster version {} is not saved, or its key not read: {}", version, problem);
+      if (!problem.empty())
+        return spdlog::error("roster version {} is not saved, or its key not read: {}", version, problem);
       if (std::exchange(saved_, version) != version) spdlog::info("roster version {}", version);
     });
   });

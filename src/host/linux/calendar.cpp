@@ -134,8 +134,8 @@ Nanos Calendar::lag(RawTime now) const {
   return now - *ticked_ < kEdgeLasts ? lag_ : kSecond;
 }
 
-// A chip is set from the host's clock. That stands still with the counter, so a chip that leaps ahead of it may
-// have run on through a pause, and the device must see that.
+// A chip is set from the host's clock. That stands still with the counter, so a chip that leaps ahead of it
+// may have run on through a pause, and the device must see that.
 void Calendar::follow(const ChipReading& chip) {
   const Nanos leap = chip.less_raw - set_by_ - less_raw_;
   const Nanos past_host = raw_now().ns + chip.less_raw - read_clock(CLOCK_REALTIME);
@@ -153,13 +153,15 @@ void Calendar::tend(const MineRules& rules, RawTime now, const std::function<boo
   const bool own_is_sound = own != readings_.end() && fault_of(*own, now).empty();
   if (own_is_sound) follow(*own);
   keep_ties();
-  // What it saves from then on is tied to whatever chips there are, and a new start would break its forecasts.
+  // What it saves from then on is tied to whatever chips there are, and a new start would break its
+  // forecasts.
   had_time_ = had_time_ || (has_time && has_time());
   if (!relies_on_chips(rules) || had_time_) return;
   if (ticked_ && now - *ticked_ > kLongestUnread)
     throw CounterBroken("the calendar's chip cannot be read", oscillator_.at(now));
   const auto is_new = [&](const ChipReading& chip) {
-    return fault_of(chip, now).empty() && (!ticked_ || std::ranges::count(awaited_, chip.name) > 0) && !chip.was_reset;
+    return fault_of(chip, now).empty() && (!ticked_ || std::ranges::count(awaited_, chip.name) > 0) &&
+           !chip.was_reset;
   };
   if (std::ranges::any_of(readings_, is_new))
     throw CounterBroken("a sound calendar chip has been found", oscillator_.at(now));
@@ -182,7 +184,8 @@ void Calendar::keep_ties() {
   for (const auto& [name, tie] : ties()) {
     const Interval<Nanos> roomy = tie.widened(name == base_.name ? 0 : kTieRoom);
     const auto last = kept_ties_.find(name);
-    const bool holds = last != kept_ties_.end() && last->second.holds(tie) && last->second.width() <= 2 * roomy.width();
+    const bool holds =
+        last != kept_ties_.end() && last->second.holds(tie) && last->second.width() <= 2 * roomy.width();
     kept[name] = holds ? last->second : roomy;
   }
   if (std::exchange(kept_ties_, kept) != kept) ++edition_;
@@ -217,7 +220,8 @@ CalendarVerdict Calendar::judge(std::uint64_t name, ByteView note) {
     if (!note.empty() && (tie != kUntied || then->run == run_)) kept_ties_[chip] = kUntied;
   }
   // The device may have read the calendar before its chip was trimmed, or after.
-  if (verdict.ahead) verdict.ahead = verdict.ahead->widened(std::abs(less_raw_ - first_less_raw_) + std::abs(set_by_));
+  if (verdict.ahead)
+    verdict.ahead = verdict.ahead->widened(std::abs(less_raw_ - first_less_raw_) + std::abs(set_by_));
   return verdict;
 }
 

@@ -33,7 +33,9 @@ class Calendar final : public CalendarWitness {
   [[nodiscard]] const CalendarBase& base() const { return base_; }
   [[nodiscard]] const std::vector<ChipReading>& chips() const { return readings_; }
 
-  [[nodiscard]] Bytes note() const override { return encode(ChipNote{run_, read_at_.ns + less_raw_, kept_ties_}); }
+  [[nodiscard]] Bytes note() const override {
+    return encode(ChipNote{run_, read_at_.ns + less_raw_, kept_ties_});
+  }
   [[nodiscard]] std::uint32_t edition() const override { return edition_; }
   CalendarVerdict judge(std::uint64_t name, ByteView note) override;
 

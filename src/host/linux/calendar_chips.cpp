@@ -60,7 +60,8 @@ struct CalendarChips::Chip {
 
   /// A bus that is not ready reads as zero too. But then the chip's date does not come from the host's.
   bool shows_a_reset(std::uint32_t seconds) {
-    const bool set = std::exchange(read_zero, seconds == 0) && std::abs(seconds * kSecond - read_clock(CLOCK_REALTIME)) < 2 * kSecond;
+    const bool set = std::exchange(read_zero, seconds == 0) &&
+                     std::abs(seconds * kSecond - read_clock(CLOCK_REALTIME)) < 2 * kSecond;
     return set || (seconds != 0 && seconds * kSecond < kEarliestChipDate);
   }
 

@@ -22,7 +22,8 @@ struct ChipReading {
   Nanos less_raw = 0;  ///< The chip less the raw clock: never more than that, and under a second less.
   std::optional<RawTime> ticked;  ///< When it was last seen to begin a second.
   Nanos lag = kSecond;            ///< By how much `less_raw` can have been too little then.
-  bool was_reset = false;  ///< It has been seen with no date in this run of the kernel, so it timed no blackout.
+  bool was_reset =
+      false;  ///< It has been seen with no date in this run of the kernel, so it timed no blackout.
 };
 
 class CalendarChips {

@@ -94,8 +94,8 @@ TEST_F(CalendarTest, AChipThatComesLateEndsAStartThatHasNoSoundOne) {
       << "a chip that seldom answers would end one start after another";
 }
 
-// Each of up to three chips runs on through a blackout, loses its date, goes missing, stands still, or is loaded
-// from another in whole seconds. The one with the battery runs on, but it too may be missing.
+// Each of up to three chips runs on through a blackout, loses its date, goes missing, stands still, or is
+// loaded from another in whole seconds. The one with the battery runs on, but it too may be missing.
 TEST(ChipChoice, ABlackoutIsMeasuredRightlyOrNotAtAllSoLongAsOneChipRanOn) {
   Random random(1);
   for (int trial = 0; trial < 5'000; ++trial) {
@@ -118,7 +118,9 @@ TEST(ChipChoice, ABlackoutIsMeasuredRightlyOrNotAtAllSoLongAsOneChipRanOn) {
     }
     const CalendarVerdict verdict = judge_chips(decode_chip_note(encode(then)).value(), now, failed);
     ASSERT_EQ(verdict.ahead.has_value(), !fates.contains(2) && !fates.contains(3)) << trial;
-    ASSERT_TRUE(!verdict.ahead || (verdict.ahead->contains(ahead) && (fates.contains(4) || verdict.ahead->width() == 0))) << trial;
+    ASSERT_TRUE(!verdict.ahead ||
+                (verdict.ahead->contains(ahead) && (fates.contains(4) || verdict.ahead->width() == 0)))
+        << trial;
     ASSERT_TRUE(fates.contains(3) || verdict.pending == fates.contains(2)) << trial;
   }
 }

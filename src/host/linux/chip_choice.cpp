@@ -42,7 +42,8 @@ std::optional<ChipNote> decode_chip_note(ByteView bytes) {
   return in.ok() ? std::optional(note) : std::nullopt;
 }
 
-CalendarVerdict judge_chips(const ChipNote& then, const ChipNote& now, std::span<const std::uint64_t> failed) {
+CalendarVerdict judge_chips(const ChipNote& then, const ChipNote& now,
+                            std::span<const std::uint64_t> failed) {
   std::optional<Interval<Nanos>> ahead;
   for (const auto& [name, was] : then.ties) {
     if (std::ranges::count(failed, name) > 0) continue;
@@ -51,7 +52,8 @@ CalendarVerdict judge_chips(const ChipNote& then, const ChipNote& now, std::span
     const Interval<Nanos> by_this{was.earliest - is->second.latest, was.latest - is->second.earliest};
     // Of two that disagree on how long the host was off, either may have stood still, or been set.
     if (was == kUntied ||
-        (ahead && !ahead->widened(kSecond + drift(now.reading - then.reading, kChipsPartPpb)).overlaps(by_this)))
+        (ahead &&
+         !ahead->widened(kSecond + drift(now.reading - then.reading, kChipsPartPpb)).overlaps(by_this)))
       return {};
     ahead = by_this.hull(ahead.value_or(by_this));
   }

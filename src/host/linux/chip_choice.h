@@ -1,4 +1,5 @@
-// What a host's calendar chips prove together. Nothing says which has a battery, until one has lost its count.
+// What a host's calendar chips prove together. Nothing says which has a battery, until one has lost its
+// count.
 #pragma once
 
 #include <span>

@@ -35,7 +35,8 @@ bool DiskSpool::move_to_disk() {
   if (!file_ || unlink(name.c_str()) != 0 || !write(Spool::view())) return false;
   void* start = mmap(nullptr, kMaxFileBytes, PROT_READ, MAP_SHARED, file_.get(), 0);
   if (start == MAP_FAILED) return false;
-  mapped_.reset(static_cast<const std::uint8_t*>(start), [start](const std::uint8_t*) { munmap(start, kMaxFileBytes); });
+  mapped_.reset(static_cast<const std::uint8_t*>(start),
+                [start](const std::uint8_t*) { munmap(start, kMaxFileBytes); });
   Spool::clear();
   return true;
 }

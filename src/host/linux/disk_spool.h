@@ -15,7 +15,9 @@ class DiskSpool final : public join::Spool {
 
   bool append(ByteView bytes) override;
   void clear() override;
-  [[nodiscard]] ByteView view() const override { return mapped_ ? ByteView(mapped_.get(), size_) : Spool::view(); }
+  [[nodiscard]] ByteView view() const override {
+    return mapped_ ? ByteView(mapped_.get(), size_) : Spool::view();
+  }
 
  private:
   bool move_to_disk();

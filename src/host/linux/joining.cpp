@@ -49,7 +49,9 @@ class Joiner final : public RadioPort {
         loop_([] {}, [this] { signalled_ = true; }),
         wall_(config.host_slew_ppb),
         radio_(config.radio, oscillator_, wall_),
-        newcomer_({key_, authority, kNetwork, random_word(), &ed25519(), std::make_shared<DiskSpool>(folder_)}, now()),
+        newcomer_(
+            {key_, authority, kNetwork, random_word(), &ed25519(), std::make_shared<DiskSpool>(folder_)},
+            now()),
         socket_(bind_local(folder_ / ipc::kJoiningSocketFile, SOCK_STREAM, 0660)) {
     listen(socket_.get(), SOMAXCONN);
     watch(socket_.get(), [this] { tell_client(); });

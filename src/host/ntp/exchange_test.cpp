@@ -194,7 +194,8 @@ TEST(NtpSample, NoPartOfASmearIsBelievedThatIsTenMicrosecondsOut) {
           const double offset = sign * (1 - std::cos(std::numbers::pi * second / kSmear)) / 2;
           Packet reply = reply_at(kSomeDay + second * kSecond);
           reply.stratum = static_cast<std::uint8_t>(stratum);
-          reply.reference_id = 0xFE000000 | (static_cast<std::uint32_t>(std::lround(offset * 0x1p22)) & 0xFFFFFFU);
+          reply.reference_id =
+              0xFE000000 | (static_cast<std::uint32_t>(std::lround(offset * 0x1p22)) & 0xFFFFFFU);
           const Counter at{second * kSecond};
           const bool believed = judge.judge(reply, {at, at + kMillisecond}, kSomeDay).problem.empty();
           ASSERT_TRUE(!believed || (stratum > 1 && std::abs(offset) < 1e-5)) << second;

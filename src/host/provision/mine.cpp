@@ -87,7 +87,8 @@ Mine Mine::create(const std::filesystem::path& folder, const MineRules& rules, T
   if (exists(folder / kUnfinishedFile) && !exists(folder / kRosterFile)) {
     // Nobody was told of these keys.
     const RosterPtr unfinished = load_roster_or_draft(folder / kUnfinishedFile);
-    for (const std::filesystem::path& file : {folder / kAuthorityKeyFile, folder / kSpareKeyFile, spare_file}) {
+    for (const std::filesystem::path& file :
+         {folder / kAuthorityKeyFile, folder / kSpareKeyFile, spare_file}) {
       if (!exists(file)) continue;
       const PublicKey held = read_key(file).public_key;
       if (held == unfinished->authority() || held == unfinished->spare()) remove(file);

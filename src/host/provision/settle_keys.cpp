@@ -17,7 +17,8 @@ std::map<PublicKey, Fate> fates_in(const Roster& ours, const Roster& theirs) {
     for (const DeviceId device : all_devices(*branch)) {
       for (const KeyTerm& term : branch->keys(device)) {
         // A key that a merge has given another number has ended only under this one.
-        const bool ended = term.ended && !is_live(*branch, branch->holder(term.key).value_or(device), term.key);
+        const bool ended =
+            term.ended && !is_live(*branch, branch->holder(term.key).value_or(device), term.key);
         Fate& fate = fates[term.key];
         if (ended) fate = std::max(fate, Fate::retired);
         if (term.revoked) fate = Fate::revoked;
@@ -49,8 +50,12 @@ void settle_keys(United& united, const RosterAuthority& signer, const Roster& ou
   RosterPtr& roster = united.roster;
   std::set<PublicKey> in_service;
   for (const DeviceId device : all_devices(*roster)) {
-    const auto must_end = [&](const PublicKey& key) { return fates.at(key) != Fate::live || roster->holder(key) != device; };
-    const auto is_stolen = [&](const KeyTerm& term) { return !term.revoked && fates.at(term.key) == Fate::revoked; };
+    const auto must_end = [&](const PublicKey& key) {
+      return fates.at(key) != Fate::live || roster->holder(key) != device;
+    };
+    const auto is_stolen = [&](const KeyTerm& term) {
+      return !term.revoked && fates.at(term.key) == Fate::revoked;
+    };
     const std::vector<PublicKey> live = live_keys(*roster, device);
     const bool goes_on = !live.empty() && !must_end(live.back());
     const char* done = nullptr;
@@ -62,19 +67,22 @@ void settle_keys(United& united, const RosterAuthority& signer, const Roster& ou
       done = goes_on ? "loses its older key" : "is retired";
     }
     if (done != nullptr) {
-      united.disputed.push_back(fmt::format("{} {}, as one branch has ended that key, or given it another number",
-                                            describe_device(*roster, device), done));
+      united.disputed.push_back(
+          fmt::format("{} {}, as one branch has ended that key, or given it another number",
+                      describe_device(*roster, device), done));
     }
     for (const PublicKey& key : live_keys(*roster, device))
-      ensure(fates.at(key) == Fate::live && in_service.insert(key).second, "a merge revives and shares no key");
+      ensure(fates.at(key) == Fate::live && in_service.insert(key).second,
+             "a merge revives and shares no key");
   }
   for (const auto& [key, fate] : fates) {
     if (fate != Fate::live || in_service.contains(key)) continue;
     const Roster& branch = ours.holder(key) ? ours : theirs;
-    united.disputed.push_back(fmt::format(
-        "the key {} of {} has ended, as one branch has ended that device or given it other keys. If its unit is "
-        "in service, it must join again from an empty folder",
-        to_hex(key), describe_device(branch, branch.holder(key).value_or(0))));
+    united.disputed.push_back(
+        fmt::format("the key {} of {} has ended, as one branch has ended that device or given it other keys. "
+                    "If its unit is "
+                    "in service, it must join again from an empty folder",
+                    to_hex(key), describe_device(branch, branch.holder(key).value_or(0))));
   }
 }
 

@@ -1,4 +1,5 @@
-// A merge matches devices by their first keys. But what a branch has said of a key holds whoever has that key.
+// A merge matches devices by their first keys. But what a branch has said of a key holds whoever has that
+// key.
 #pragma once
 
 #include "host/provision/unite.h"

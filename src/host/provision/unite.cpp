@@ -154,7 +154,8 @@ class Union {
     for (const auto& [there, here, before] : numbers_) {
       const std::size_t live = live_keys(ours(), here).size();
       for (const PublicKey& key : live_keys(theirs_, there)) {
-        if (live == 0 || std::ranges::count(ours().keys(here), key, &KeyTerm::key) > 0 || ours().holder(key)) continue;
+        if (live == 0 || std::ranges::count(ours().keys(here), key, &KeyTerm::key) > 0 || ours().holder(key))
+          continue;
         if (live > 1) full.push_back(here);
         keys.push_back({here, key});
         rotated.push_back(here);

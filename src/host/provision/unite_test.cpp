@@ -52,7 +52,11 @@ class Authorities {
       case 13:
       case 14:
       case 15:  // A unit replaces another, and the other side may enrol it.
-        return signer.retire(*signer.rotate(roster, {{{one[0], test_key(100 + static_cast<std::uint32_t>(random_.below(12))).public_key}}}), one);
+        return signer.retire(
+            *signer.rotate(
+                roster,
+                {{{one[0], test_key(100 + static_cast<std::uint32_t>(random_.below(12))).public_key}}}),
+            one);
       case 0:
         return signer.rotate(roster, {{{one[0], test_key(1000 + count_).public_key}}});
       case 1:
@@ -150,12 +154,14 @@ TEST(Merge, RevivesNoKeyAndLeavesEachLiveOneItsUnitWhateverNumberItHad) {
     authorities.shares_keys = true;
     std::array<RosterPtr, 2> sides{mine.roster, mine.roster};
     for (int merges = 0; merges < 2; ++merges) {
-      for (RosterPtr& side : sides) side = authorities.after_some_updates(authorities.after_some_updates(side));
+      for (RosterPtr& side : sides)
+        side = authorities.after_some_updates(authorities.after_some_updates(side));
       const RosterPtr both = merged(mine.authority, sides[0], sides[1]);
       for (const RosterPtr& side : sides) {
         for (const DeviceId device : all_devices(*side)) {
           for (const KeyTerm& term : side->keys(device)) {
-            const auto holders = std::ranges::count_if(all_devices(*both), [&](DeviceId each) { return is_live(*both, each, term.key); });
+            const auto holders = std::ranges::count_if(
+                all_devices(*both), [&](DeviceId each) { return is_live(*both, each, term.key); });
             ASSERT_LE(holders, is_live(*side, side->holder(term.key).value(), term.key) ? 1 : 0);
             const DeviceId holder = both->holder(term.key).value();
             ASSERT_EQ(is_live(*both, holder, term.key), holders == 1);

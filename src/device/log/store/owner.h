@@ -12,7 +12,7 @@ struct DiskOwner {
   std::optional<PublicKey> authority;  ///< The mine's. Earlier versions did not save it.
   std::uint64_t capacity = 0;          ///< The largest that the store has had room to be; 0 if not known.
   std::vector<DeviceId> neighbours;    ///< The fixed ones.
-  std::optional<PublicKey> key;  ///< One of the device's, which outlasts its number. Saved since 0.6.
+  std::optional<PublicKey> key;        ///< One of the device's, which outlasts its number. Saved since 0.6.
 };
 
 /// In its flags: the row has a capacity, and a list after each neighbour.

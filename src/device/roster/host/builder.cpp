@@ -86,7 +86,8 @@ Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<c
   Writer places;
   for (DeviceId device = 0; device < devices; ++device) {
     owners.add(entries[device].key, device);
-    if (!entries[device].vehicle && !entries[device].collector && !entries[device].parked && (first.empty() || among(first, device)))
+    if (!entries[device].vehicle && !entries[device].collector && !entries[device].parked &&
+        (first.empty() || among(first, device)))
       fixed.push_back(device);
     if (!entries[device].place.empty()) roster_format::write_place(places, device, entries[device].place);
   }
@@ -152,7 +153,8 @@ std::optional<std::vector<DeviceId>> next_voters(const Roster& roster, std::span
   return next;
 }
 
-RosterPtr RosterAuthority::enrol(const Roster& roster, std::span<const RosterEntry> entries, bool even_if_held) const {
+RosterPtr RosterAuthority::enrol(const Roster& roster, std::span<const RosterEntry> entries,
+                                 bool even_if_held) const {
   KeyOwners owners = even_if_held ? KeyOwners() : KeyOwners(roster);
   DeviceId device = roster.size();
   Writer items;
