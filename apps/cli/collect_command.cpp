@@ -126,7 +126,7 @@ class Collection {
       throw BadInput("--keep-days needs an archive that is no gateway's");
     archive_.keep_roster(given_roster(arguments));
     archive_.prepare_to_add();
-    if (!archive_.is_large()) archive_.check_files(jobs_of(arguments));
+    if (!archive_.is_large() || std::ranges::any_of(sources_, [&](const auto& each) { return is_a_backup(each); })) archive_.check_files(jobs_of(arguments));
     archive_.upkeep().mend();
     archive_.add({});
     for (const fs::path& source : sources_) rosters_.try_emplace(source);
@@ -165,7 +165,7 @@ class Collection {
     std::erase(failures_, "");
     failures_.insert(failures_.end(), passed_over_.begin(), passed_over_.end());
     show();
-    return failures_.empty() && intake_.counts().damaged + intake_.counts().foreign == 0 ? kYes : kNo;
+    return failures_.empty() && intake_.counts().damaged + intake_.counts().foreign + unsent() == 0 ? kYes : kNo;
   }
 
  private:
@@ -174,6 +174,20 @@ class Collection {
     Digest head{};
     std::atomic<bool> has_changed = false;
   };
+
+  /// That is collected to mend this archive, so all damage must be known.
+  [[nodiscard]] bool is_a_backup(const fs::path& source) const {
+    return std::ranges::any_of(archive_.snapshot()->segments, [&](const auto& each) {
+      std::error_code unreadable;
+      return fs::exists(source / kSegmentsFolder / each->file(archive::kListEnding).filename(), unreadable);
+    });
+  }
+
+  [[nodiscard]] std::uint64_t unsent() const {
+    std::uint64_t stamps = 0;
+    for (const auto& [entry, count] : unsent_) stamps += count;
+    return stamps;
+  }
 
   void require_same_roster(const fs::path& source) {
     TakenRoster& taken = rosters_.at(source);
@@ -278,7 +292,7 @@ class Collection {
     if (!taken.back().problem.empty()) throw BadInput(taken.back().problem);
     if (!damage.empty()) throw BadInput(damage + ". All else in it was taken");
     if (other && other->is_a_gateways() && arguments_.has("--keep-days"))
-      retired_ += relieve(archive_, *other, days_to_keep(arguments_)).segments;
+      retired_ += relieve(intake_, *other, days_to_keep(arguments_)).segments;
   }
 
   void take_seals(const Archive& other, bool same_history) {
@@ -315,7 +329,8 @@ class Collection {
     const Freed freed = device.free(safe, archive_);
     acknowledged_ += freed.spans;
     kept_ += freed.kept;
-    unsent_ += freed.unsent;
+    const std::lock_guard lock(mutex_);
+    unsent_.insert(freed.unsent.begin(), freed.unsent.end());
   }
 
   void show() const {
@@ -341,7 +356,7 @@ class Collection {
                        .set("retired_segments", retired_)
                        .set("acknowledged_spans", acknowledged_.load())
                        .set("kept_for_gateways", kept_.load())
-                       .set("freed_unsent", unsent_.load())
+                       .set("freed_unsent", unsent())
                        .set("authority", authority));
     }
     for (const std::string& failure : failures_) warn(failure);
@@ -360,11 +375,11 @@ class Collection {
       print_row("Acknowledged", fmt::format("{} spans, which devices have freed", acknowledged_.load()));
     if (kept_ > 0)
       print_row("Not freed", fmt::format("{} stamps, which have yet to reach a gateway", kept_.load()));
-    if (unsent_ > 0)
+    if (unsent() > 0)
       warn(
           fmt::format("{} stamps were freed for room before they reached a gateway. Collect this archive "
                       "into any mirror's",
-                      unsent_.load()));
+                      unsent()));
     if (retired_ > 0)
       print_row("Retired", fmt::format("{} segments, which their gateways no longer keep", retired_));
     print_row("Authority", fmt::format("{}, roster version {}", authority, archive_.roster()->version()));
@@ -386,7 +401,8 @@ class Collection {
   std::atomic<std::size_t> done_ = 0;
   std::atomic<std::size_t> acknowledged_ = 0;
   std::atomic<std::uint64_t> kept_ = 0;
-  std::atomic<std::uint64_t> unsent_ = 0;
+  std::mutex mutex_;
+  decltype(Freed::unsent) unsent_;
 };
 
 int collect(const Arguments& arguments) {

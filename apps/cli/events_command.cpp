@@ -52,6 +52,10 @@ class Follower {
   bool tell_next() {
     const Batch batch = read_batch(archive_, position_.after, threads_);
     tell_of_damage();
+    // The next commit may be whole, and yet wait for a writer to take it up.
+    if (batch.end == position_.after && position_.within.count > 0 &&
+        archive_.snapshot()->knows({position_.after.count + 1, position_.within.salt}))
+      return false;
     require_same_entry(batch);
     if (batch.end == position_.after) return false;
     if (batch.skipped > 0) {
@@ -105,19 +109,22 @@ class Follower {
   }
 
   void tell_of_damage() {
-    for (const std::string& loss : archive_.snapshot()->losses()) {
+    std::vector<std::string> losses = archive_.snapshot()->losses();
+    if (archive_.snapshot()->is_mixed()) losses.emplace_back("it has the files of two archives. Run `meshtime segments mend`");
+    if (archive_.has_old_volumes()) losses.emplace_back("its migration has not ended. Run `meshtime segments mend`");
+    for (const std::string& loss : losses) {
       if (told_.insert(loss).second) warn("the archive is damaged, so events may be left out: " + loss);
       is_whole_ = false;
     }
     for (const auto& source : host_now() < look_at_sources_ ? std::vector<inquiry::Provenance>()
                                                             : inquiry::failed_readings(archive_.sources())) {
-      if (!source.problem.ends_with(inquiry::kLacksRetired)) continue;
+      if (!source.problem.ends_with(inquiry::kLacksRetired) && !source.name.starts_with(mirror::kGatewaySource)) continue;
       if (told_.insert(source.name).second)
         warn(fmt::format("events may be left out. {}: {}", source.name, source.problem));
       is_whole_ = false;
     }
     if (host_now() >= look_at_sources_) look_at_sources_ = host_now() + 10 * kSecond;
-    const std::uint64_t scars = mirror::scars_of(archive_);
+    const std::uint64_t scars = mirror::scars_of(*archive_.snapshot());
     if (std::exchange(scars_, scars) != scars && position_ != Position{})
       warn(
           "the archive has lost items. Any that it gets back come again, so pass over the ids that you have");

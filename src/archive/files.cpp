@@ -49,6 +49,12 @@ void sync_file(const fs::path& file) {
   if (!opened || fsync(opened.get()) != 0) throw_errno("cannot write " + file.string());
 }
 
+void sync_if_there(const fs::path& path) {
+  const Descriptor opened(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  if (opened ? fsync(opened.get()) != 0 && errno != EINVAL : errno != ENOENT)
+    throw_errno("cannot write " + path.string());
+}
+
 void copy_durably(const fs::path& from, const fs::path& to) {
   const Draft draft(to);
   publish_file(draft.path(), {}, Publish::new_secret);

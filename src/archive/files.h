@@ -33,6 +33,8 @@ Descriptor lock_within(const std::filesystem::path& file, std::chrono::milliseco
 /// Makes a new one, in one commit.
 void write_database(const std::filesystem::path& file, const std::function<void(Database&)>& fill);
 void sync_file(const std::filesystem::path& file);
+/// The same for a file or folder that another program wrote, and may have removed since.
+void sync_if_there(const std::filesystem::path& path);
 /// The copy appears whole or not at all.
 void copy_durably(const std::filesystem::path& from, const std::filesystem::path& to);
 /// So that the next read comes from the disk.

@@ -1,5 +1,6 @@
 #include "archive/listing.h"
 
+#include "archive/arrival.h"
 #include "common/base/text.h"
 #include "device/log/store/packed_entry.h"
 #include "device/log/store/thinness.h"
@@ -13,6 +14,13 @@ Bytes read_bytes(Reader& in) {
 }
 
 }  // namespace
+
+bool may_bear_on(const Bytes& first_key, const Bytes& last_key, const LogId& log, const RangeSet& places) {
+  if (log_in(first_key) != log) return false;
+  const auto first = Arrival{.key = first_key}.place();
+  const auto last = Arrival{.key = last_key}.place();
+  return first && last && *first < places.end() && *last >= places.first();
+}
 
 void write_ranges(Writer& out, const RangeSet& set) {
   out.varint(set.ranges().size());

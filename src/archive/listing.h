@@ -42,6 +42,9 @@ struct Cover {
   std::set<std::string> replaces;  ///< The names of files that it holds all of.
 };
 
+/// Whether some keys of one shelf, from the first to the last, may be about any of these places.
+bool may_bear_on(const Bytes& first_key, const Bytes& last_key, const LogId& log, const RangeSet& places);
+
 /// Of any number of ranges.
 void write_ranges(Writer& out, const RangeSet& set);
 RangeSet read_ranges(Reader& in);

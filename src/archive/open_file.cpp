@@ -23,6 +23,11 @@ constexpr std::size_t kPageRows = 64;
 constexpr std::size_t kNumberDigits = 12;
 /// SQLite's header counts its commits, and then its pages.
 constexpr std::size_t kPageCountAt = 28;
+constexpr std::size_t kJournalHeaderBytes = 28;
+constexpr unsigned kOpensCommit = 1;
+constexpr unsigned kCommitGoesOn = 2;
+/// A slow copy has later rows in its last page of rows, and in the one that its journal has.
+constexpr std::size_t kMostStrayBytes = 2 * kPageBytes;
 /// A commit that shows no progress for this long is read around, as one that will never end.
 constexpr std::chrono::milliseconds kCommitPatience(300);
 
@@ -35,7 +40,7 @@ Bytes key_of(std::uint64_t number) {
 Row row_of(const Parcel& parcel) {
   Writer value;
   value.word(parcel.salt);
-  value.byte(parcel.opens_commit ? 1 : 0);
+  value.byte((parcel.opens_commit ? kOpensCommit : 0) | (parcel.ends_commit ? 0 : kCommitGoesOn));
   value.raw(parcel.pack);
   return {key_of(parcel.first), value.take()};
 }
@@ -43,9 +48,12 @@ Row row_of(const Parcel& parcel) {
 /// Null if it is malformed.
 std::shared_ptr<const Parcel> parcel_in(const Row& row) {
   Reader in(row.value);
+  const auto salt = in.word<std::uint64_t>();
+  const unsigned flags = in.byte();
   Parcel parcel{.first = Reader(row.key).word<std::uint64_t>(),
-                .salt = in.word<std::uint64_t>(),
-                .opens_commit = in.byte() != 0,
+                .salt = salt,
+                .opens_commit = (flags & kOpensCommit) != 0,
+                .ends_commit = (flags & kCommitGoesOn) == 0,
                 .pack = {in.rest().begin(), in.rest().end()}};
   const Items items = parcel.items();
   if (items.empty() || parcel.first >> (4 * kNumberDigits) != 0) return nullptr;
@@ -62,18 +70,47 @@ Bytes start_of(const fs::path& file, std::size_t count) {
   return opened && read(opened.get(), bytes.data(), count) >= 0 ? bytes : Bytes(count);
 }
 
-/// A power cut may tear a page that earlier commits share. The journal has it as it was.
-void salvage_rolled_back(const fs::path& file, const fs::path& scratch,
-                         const std::function<bool(const Row&)>& take) {
-  const Draft copy(scratch / "draft");
-  copy_raw(file, copy.path());
-  copy_raw(journal_of(file), journal_of(copy.path()));
+/// Has SQLite undo the unfinished commit, in a copy. That also mends a page that earlier commits share.
+void copy_rolled_back(const fs::path& file, const fs::path& copy) {
+  for (const auto& [from, to] : {std::pair(file, copy), {journal_of(file), journal_of(copy)}}) {
+    if (!Descriptor(open(to.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)))
+      throw_errno("cannot create " + to.string());
+    copy_raw(from, to);
+  }
   try {
-    const Database rolling_back(copy.path(), Database::Access::device);
+    const Database rolling_back(copy, Database::Access::device);
   } catch (const DatabaseError& error) {
     if (!error.damage) throw;
   }
-  salvage(copy.path(), take);
+}
+
+using ParcelMap = std::map<std::uint64_t, std::shared_ptr<const Parcel>>;
+
+ParcelMap sound_parcels(const fs::path& file, std::uint64_t first) {
+  ParcelMap sound;
+  salvage(file, [&](const Row& row) {
+    const auto parcel = parcel_in(row);
+    return parcel && parcel->first >= first && sound.emplace(parcel->first, parcel).second;
+  });
+  return sound;
+}
+
+/// Those that follow `first` with no gap.
+Parcels whole_commits(const ParcelMap& parcels, std::uint64_t first) {
+  Parcels whole;
+  for (auto next = parcels.find(first); next != parcels.end(); next = parcels.find(next->second->end))
+    whole.push_back(next->second);
+  while (!whole.empty() && !whole.back()->ends_commit) whole.pop_back();
+  return whole;
+}
+
+/// Each is as it was written, though perhaps not all by the same commit.
+bool has_sound_pages(const fs::path& path, std::uint64_t pages) {
+  const RawFile file(path);
+  for (std::uint64_t page = 0; page < pages; ++page) {
+    if (!has_its_sum(file.read(page * kPageBytes, kPageBytes), page + 1)) return false;
+  }
+  return pages > 0;
 }
 
 void drop_last_commit(Parcels& parcels) {
@@ -107,12 +144,13 @@ OpenFile::OpenFile(fs::path path)
 
 OpenFile::Look OpenFile::look() const {
   // In this order, a commit that ends meanwhile shows in one or the other.
-  const bool committing = start_of(journal_of(path_), 1)[0] != 0;
-  return {FileMark::of(path_), start_of(path_, kPageCountAt + 4), committing};
+  Bytes journal = start_of(journal_of(path_), kJournalHeaderBytes);
+  if (journal[0] == 0) journal = {0};
+  return {FileMark::of(path_), start_of(path_, kPageCountAt + 4), std::move(journal)};
 }
 
-bool OpenFile::read_on(Parcels& found) const try {
-  Database database(path_, Database::Access::read);
+bool OpenFile::read_on(const fs::path& file, Parcels& found) const try {
+  Database database(file, Database::Access::read);
   std::vector<Bytes> damaged;
   KeyRange rest{key_of(parcels_.empty() ? 0 : parcels_.back()->first), key_of(~std::uint64_t{0}), kPageRows};
   for (auto rows = database.read(rest, damaged); !rows.empty(); rows = database.read(rest, damaged)) {
@@ -151,8 +189,8 @@ bool OpenFile::catch_up(bool alone) {
   if (!condition_.takes_more()) return false;
   for (auto since = std::chrono::steady_clock::now();;) {
     Parcels found;
-    const bool whole = !before.committing && read_on(found);
-    const Look after = look();
+    const bool whole = !before.committing() && read_on(path_, found);
+    Look after = look();
     if (after != before) {
       since = std::chrono::steady_clock::now();
       drop_last_commit(found);
@@ -160,10 +198,10 @@ bool OpenFile::catch_up(bool alone) {
     } else if (whole) {
       seen_ = after;
       return take(std::move(found));
-    } else if (!after.committing || alone || std::chrono::steady_clock::now() - since > kCommitPatience) {
+    } else if (!after.committing() || alone || std::chrono::steady_clock::now() - since > kCommitPatience) {
       if (!parcels_.empty()) return false;
-      recover(after, alone);
-      return true;
+      if (recover(after, alone)) return true;
+      after = look();
     } else {
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
     }
@@ -171,37 +209,61 @@ bool OpenFile::catch_up(bool alone) {
   }
 }
 
-/// Every row that is whole counts, even of a commit that never ended: a follower may have seen it.
-void OpenFile::recover(const Look& seen, bool alone) {
-  std::map<std::uint64_t, std::shared_ptr<const Parcel>> sound;
-  const auto keep = [&](const Row& row) {
-    const auto parcel = parcel_in(row);
-    return parcel && parcel->first >= first_ && sound.emplace(parcel->first, parcel).second;
-  };
-  salvage(path_, keep);
+/// A commit that never ended counts if all of it is there, as a follower may have seen it.
+bool OpenFile::recover(const Look& seen, bool alone) {
+  ParcelMap sound = sound_parcels(path_, first_);
+  std::optional<ParcelMap> ended;
+  bool is_broken = false;
   try {
-    if (seen.committing)
-      salvage_rolled_back(path_, alone ? path_.parent_path() : fs::temp_directory_path(), keep);
+    if (seen.committing()) {
+      const Draft copy((alone ? path_.parent_path() : fs::temp_directory_path()) / "draft");
+      copy_rolled_back(path_, copy.path());
+      Parcels unused;
+      is_broken = !read_on(copy.path(), unused);
+      ended = sound_parcels(copy.path(), first_);
+      for (const auto& [first, parcel] : *ended) sound[first] = parcel;
+    }
   } catch (const std::runtime_error&) {
     if (alone) throw;
   }
-  if (alone) sync_file(path_);
-  Parcels found;
-  for (auto& [first, parcel] : sound) found.push_back(std::move(parcel));
-  take(found);
   const std::uint64_t pages = Reader(ByteView(seen.header).subspan(kPageCountAt)).word<std::uint32_t>();
+  const bool is_intact = has_sound_pages(path_, pages);
+  if (look() != seen) return false;
+
+  Parcels all;
+  for (const auto& [first, parcel] : sound) all.push_back(parcel);
+  // Any but the last commit has ended, and that one if SQLite keeps it.
+  const auto those_ended = [&](Parcels some) {
+    if (!some.empty() && !(ended && ended->contains(some.back()->first))) drop_last_commit(some);
+    return some;
+  };
+  const auto end_of = [&](const Parcels& some) { return some.empty() ? first_ : some.back()->end; };
+  const Parcels whole = whole_commits(sound, first_);
+  std::size_t stray_bytes = 0;
+  for (const auto& parcel : those_ended(all)) stray_bytes += parcel->end > end_of(whole) ? parcel->pack.size() : 0;
+  const bool torn = seen.committing() || is_intact || (pages > 0 && pages * kPageBytes < seen.mark.size);
+  const bool damaged = !torn || (is_intact ? stray_bytes > kMostStrayBytes : is_broken || stray_bytes > 0);
+  take(damaged ? all : whole);
   const std::lock_guard lock(mutex_);
-  condition_.torn = seen.committing || (pages > 0 && pages * kPageBytes < seen.mark.size);
-  drop_last_commit(found);
-  if (!alone) condition_.durable_end = found.empty() ? first_ : found.back()->end;
-  condition_.damaged = !condition_.torn || (!found.empty() && found[0]->first != first_) ||
-                       std::ranges::adjacent_find(found, is_gap) != found.end();
+  condition_.torn = torn;
+  condition_.damaged = damaged;
+  if (!alone && ended) condition_.durable_end = end_of(those_ended(parcels_));
   seen_ = seen;
   recovered_alone_ = alone;
+  return true;
+}
+
+bool OpenFile::make_durable() {
+  if (synced_ == seen_) return false;
+  sync_if_there(path_);
+  synced_ = seen_;
+  return true;
 }
 
 void OpenFile::append(const Items& items, bool repeats) {
-  const std::uint64_t salt = repeats ? salt_ & kMostSaltOfRepeats : std::max(salt_, kMostSaltOfRepeats + 1);
+  // If this commit fails, its counts are given out again, and so need another salt.
+  const std::uint64_t drawn = std::exchange(salt_, random_word());
+  const std::uint64_t salt = repeats ? drawn & kMostSaltOfRepeats : std::max(drawn, kMostSaltOfRepeats + 1);
   Parcels added(parcels_.end() - (parcels_.empty() ? 0 : 1), parcels_.end());
   {
     Database database(path_, Database::Access::device);
@@ -212,7 +274,7 @@ void OpenFile::append(const Items& items, bool repeats) {
       const auto pack = rest.first(pack_length(rest));
       const std::uint64_t first = condition_.end + done;
       added.push_back(
-          std::make_shared<const Parcel>(Parcel{first, first + pack.size(), salt, done == 0, pack.front().key,
+          std::make_shared<const Parcel>(Parcel{first, first + pack.size(), salt, done == 0, pack.size() == rest.size(), pack.front().key,
                                                 pack.back().key, encode_pack(pack)}));
       database.put(row_of(*added.back()));
       done += pack.size();
@@ -220,11 +282,13 @@ void OpenFile::append(const Items& items, bool repeats) {
     database.commit();
   }
   take(std::move(added));
-  seen_ = look();
+  synced_ = seen_ = look();
+  salt_ = drawn;
 }
 
 bool OpenFile::has_on_disk(const Parcels& parcels) const try {
   if (parcels.empty()) return true;
+  drop_from_cache(path_);
   Database database(path_, Database::Access::read);
   std::vector<Bytes> damaged;
   return std::ranges::all_of(parcels, [&](const auto& parcel) {

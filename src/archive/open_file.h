@@ -16,6 +16,7 @@ struct Parcel {
   std::uint64_t end = 0;    ///< and up to its end.
   std::uint64_t salt = 0;
   bool opens_commit = false;
+  bool ends_commit = true;
   Bytes first_key;
   Bytes last_key;
   Bytes pack;
@@ -53,6 +54,8 @@ class OpenFile {
   [[nodiscard]] bool catch_up(bool alone);
   /// One commit, durable on return. The caller is alone, and has caught up.
   void append(const Items& items, bool repeats);
+  /// Another program may have copied it here. The caller is alone, and has caught up. True if it had to sync.
+  bool make_durable();
   /// Whether the disk still gives these back.
   [[nodiscard]] bool has_on_disk(const Parcels& parcels) const;
 
@@ -70,21 +73,24 @@ class OpenFile {
   struct Look {
     FileMark mark;
     Bytes header;
-    bool committing = false;
+    Bytes journal;  ///< Its header, which is drawn afresh for each commit.
 
+    [[nodiscard]] bool committing() const { return journal[0] != 0; }
     friend bool operator==(const Look&, const Look&) = default;
   };
 
   [[nodiscard]] Look look() const;
   /// From the last parcel that is known. False if it could not read them all.
-  bool read_on(Parcels& found) const;
+  bool read_on(const std::filesystem::path& file, Parcels& found) const;
   bool take(Parcels found);
-  void recover(const Look& seen, bool alone);
+  /// Reads a file that SQLite cannot. False, with nothing taken, if it has changed meanwhile.
+  bool recover(const Look& seen, bool alone);
 
   std::filesystem::path path_;
   std::uint64_t first_;
   std::uint64_t salt_;
   std::optional<Look> seen_;
+  std::optional<Look> synced_;
   bool recovered_alone_ = false;
   mutable std::mutex mutex_;
   Condition condition_;

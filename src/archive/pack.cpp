@@ -147,7 +147,7 @@ Bytes encode_pack(std::span<const Item> items) {
   return out.take();
 }
 
-std::optional<Items> decode_pack(ByteView bytes) {
+std::optional<Items> decode_pack(ByteView bytes, std::size_t most) {
   std::vector<SharedBytes> blobs;
   Items items;
   for (Reader in(bytes); !in.done();) {
@@ -167,7 +167,7 @@ std::optional<Items> decode_pack(ByteView bytes) {
       }
       blob = blobs[blobs.size() - std::max<std::size_t>(back, 1)];
     }
-    if (!in.ok() || item.key.size() > kMostKeyBytes ||
+    if (!in.ok() || items.size() == most || item.key.size() > kMostKeyBytes ||
         !share_a_shelf(item.key, items.empty() ? item.key : last) ||
         (!items.empty() && item.key <= items.back().key))
       return std::nullopt;

@@ -48,8 +48,8 @@ struct PackSize {
 /// How many of these sorted items make the next pack.
 std::size_t pack_length(std::span<const Item> items, PackSize most = {});
 Bytes encode_pack(std::span<const Item> items);
-/// Takes untrusted bytes. Absent unless they are items of one shelf, in order.
-std::optional<Items> decode_pack(ByteView bytes);
+/// Takes untrusted bytes. Absent unless they are items of one shelf, in order, and no more than `most`.
+std::optional<Items> decode_pack(ByteView bytes, std::size_t most = SIZE_MAX);
 
 Bytes compress(ByteView bytes);
 /// Takes untrusted bytes. Empty if they are malformed, or stand for more than any pack.

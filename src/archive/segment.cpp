@@ -12,6 +12,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::uint8_t kArrivalsTable = 0xFE;
+constexpr Table kOrderTable{'O'};
+constexpr Table kShelfTable{'F'};
 constexpr std::size_t kDigits = 12;
 constexpr std::size_t kHashDigits = 32;
 constexpr std::size_t kPageRows = 16;
@@ -55,16 +57,29 @@ Bytes listing_key(std::optional<DeviceId> device) {
   return key.take();
 }
 
+bool includes(const Places& all, const Places& some) {
+  return std::ranges::all_of(some, [&](const auto& each) {
+    const auto held = all.find(each.first);
+    return (held == all.end() ? each.second : each.second - held->second).empty();
+  });
+}
+
+fs::path Segment::file(std::string_view ending) const {
+  return fs::path(ending == kDataEnding ? data_stem_ : stem_) += ending;
+}
+
 Segment::Marks Segment::marks_of(const fs::path& folder, const std::string& stem) {
   return {FileMark::of(folder / (stem + kDataEnding)), FileMark::of(folder / (stem + kListEnding)),
           FileMark::of(folder / (stem + kRetiredEnding))};
 }
 
-Segment::Segment(const fs::path& folder, SegmentName name, OnDamage on_damage)
+Segment::Segment(const fs::path& folder, SegmentName name, OnDamage on_damage, const fs::path& shelf)
     : stem_(folder / name.text()),
+      data_stem_(shelf.empty() ? stem_ : shelf / name.text()),
       name_(std::move(name)),
       on_damage_(on_damage),
       marks_(marks_of(folder, name_.text())) {
+  if (!shelf.empty()) marks_[0] = FileMark::of(file(kDataEnding));
   const auto open = [&](std::optional<Database>& database, const char* ending) {
     try {
       if (fs::is_regular_file(file(ending))) database.emplace(file(ending), Database::Access::read);
@@ -76,7 +91,7 @@ Segment::Segment(const fs::path& folder, SegmentName name, OnDamage on_damage)
   open(list_, kListEnding);
   const auto cover = decode_cover(read_list(std::nullopt).value_or(Bytes()));
   cover_ = cover.value_or(Cover{std::max<std::int64_t>(0, marks_[0].changed_ns / kSecond)});
-  health_ = {.damaged = !data_ && (!is_retired() || !cover), .bad_list = !cover};
+  health_ = {.damaged = !data_ && !is_retired(), .bad_list = !cover};
   if (health_.bad_list || health_.damaged) check();
 }
 
@@ -142,14 +157,41 @@ bool Segment::was_read() const {
   return checked_ || reread_;
 }
 
+bool Segment::make_durable() const {
+  if (synced_) return false;
+  for (const char* ending : {kDataEnding, kListEnding, kRetiredEnding}) sync_if_there(file(ending));
+  return synced_ = true;
+}
+
+void Segment::forget_pages() const {
+  const std::lock_guard lock(mutex_);
+  drop_from_cache(file(kDataEnding));
+  // SQLite has pages of its own. If the file has just been merged away, they are all that it can have.
+  try {
+    if (data_ && FileMark::of(file(kDataEnding)) == marks_[0])
+      data_.emplace(Database(file(kDataEnding), Database::Access::read));
+  } catch (const DatabaseError& error) {
+    if (!error.damage) throw;
+    data_.reset();
+    meet_damage();
+  }
+}
+
 void Segment::check(const std::function<void()>& step) const {
   const std::lock_guard lock(mutex_);
   if (is_retired() || std::exchange(checked_, true)) return;
   Lister lister;
+  Places arrived;
   try {
     const bool is_as_named = each_row([&](const Row& row) {
       step();
-      if (row.key >= arrivals_key(0)) return;
+      if (row.key >= arrivals_key(0)) {
+        if (cover_.mendings == 0) return;
+        for (const Arrival& each : decode_arrivals(decompress(row.value))) {
+          if (const auto seq = each.place(); seq && each.is_entry()) arrived[each.log()].add({*seq, *seq + 1});
+        }
+        return;
+      }
       const auto items = decode_pack(decompress(row.value));
       items && items->back().key == row.key ? lister.take(*items, row.value.size()) : meet_damage();
     });
@@ -165,6 +207,9 @@ void Segment::check(const std::function<void()>& step) const {
     for (Seq device = first; device < end; ++device) found[static_cast<DeviceId>(device)];
   }
   for (const auto& [device, listing] : found) {
+    for (const Run& run : listing) {
+      if (cover_.mendings > 0 && !(run.held - arrived[log_in(run.first_key)]).empty()) health_.unordered = true;
+    }
     if (listing == *as_listed(device)) continue;
     health_.damaged ? void(health_.harmed.insert(device)) : void(health_.bad_list = true);
   }
@@ -172,6 +217,12 @@ void Segment::check(const std::function<void()>& step) const {
   if (!health_.bad_list && !health_.damaged) return;
   found_ = std::move(found);
   ++lists_corrected;
+}
+
+void Segment::condemn() const {
+  const std::lock_guard lock(mutex_);
+  health_.damaged = true;
+  checked_ = false;
 }
 
 std::uint64_t Segment::corrections() { return lists_corrected; }
@@ -222,6 +273,15 @@ void Segment::add_entries_to(Places& places) const {
   });
 }
 
+bool Segment::bears_on(const Places& places) const {
+  for (const auto& [log, seqs] : places) {
+    for (const auto listed = as_listed(log.device); const Run& run : *listed) {
+      if (may_bear_on(run.first_key, run.last_key, log, seqs)) return true;
+    }
+  }
+  return health().bad_list;
+}
+
 std::shared_ptr<const Listing> Segment::listing(DeviceId device) const {
   const std::lock_guard lock(mutex_);
   auto listed = as_listed(device);
@@ -253,6 +313,57 @@ std::vector<Arrival> Segment::arrivals_after(std::uint64_t count) const {
     return each.cursor.count <= count || each.cursor.count > name_.end;
   });
   return arrivals;
+}
+
+std::optional<std::uint64_t> Segment::salt_at(std::uint64_t count) const {
+  if (count <= name_.first || count > name_.end) return std::nullopt;
+  if (!is_retired()) {
+    const std::vector<Arrival> next = arrivals_after(count - 1);
+    return !next.empty() && next[0].cursor.count == count ? std::optional(next[0].cursor.salt) : std::nullopt;
+  }
+  const Bytes row = remains(table_key(kOrderTable));
+  Reader in(row);
+  for (in.varint(); !in.done();) {
+    const Cursor last{in.varint(), in.word<std::uint64_t>()};
+    if (in.ok() && count <= last.count) return last.salt;
+  }
+  return std::nullopt;
+}
+
+Bytes Segment::remains(const Bytes& key) const try {
+  std::vector<Bytes> damaged;
+  std::vector<Row> rows =
+      Database(file(kRetiredEnding), Database::Access::read).read({key, key_after(key)}, damaged);
+  return rows.empty() ? Bytes() : std::move(rows[0].value);
+} catch (const DatabaseError&) {
+  return {};
+}
+
+fs::path Segment::shelf() const { return as_text(remains(table_key(kShelfTable))); }
+
+std::uint64_t Segment::end_of_stamps() const {
+  const Bytes row = remains(table_key(kOrderTable));
+  return row.empty() ? name_.end : Reader(row).varint();
+}
+
+std::vector<Row> Segment::rows_to_leave(const fs::path& shelf) const {
+  std::vector<Cursor> runs;
+  // What a mended one has lost may have been stamps.
+  std::uint64_t stamps_end = cover_.mendings > 0 ? name_.end : name_.first;
+  for (auto some = arrivals_after(name_.first); !some.empty(); some = arrivals_after(runs.back().count)) {
+    for (const Arrival& each : some) {
+      (runs.empty() || runs.back().salt != each.cursor.salt ? runs.emplace_back() : runs.back()) = each.cursor;
+      if (each.is_entry() && each.log().stream == Stream::stamps) stamps_end = std::max(stamps_end, each.cursor.count);
+    }
+  }
+  Writer order;
+  order.varint(stamps_end);
+  for (const Cursor& last : runs) {
+    order.varint(last.count);
+    order.word(last.salt);
+  }
+  return {{table_key(kOrderTable), order.take()},
+          {table_key(kShelfTable), {shelf.native().begin(), shelf.native().end()}}};
 }
 
 }  // namespace meshtime::archive

@@ -2,6 +2,7 @@
 // for its contents.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <mutex>
 #include <unordered_map>
@@ -43,6 +44,7 @@ Bytes listing_key(std::optional<DeviceId> device);
 
 /// Places by log. A log may have none, if only something about it as a whole is meant.
 using Places = std::map<LogId, RangeSet>;
+bool includes(const Places& all, const Places& some);
 
 /// What a read does when it meets damage.
 enum class OnDamage : std::uint8_t {
@@ -65,14 +67,17 @@ class Segment {
   struct Health {
     bool damaged = false;
     bool bad_list = false;
+    bool unordered = false;  ///< An entry has no arrival, as after a mending by version 0.5.
     std::set<DeviceId> harmed;  ///< Whose items are missing, if the list tells.
   };
 
-  Segment(const std::filesystem::path& folder, SegmentName name, OnDamage on_damage);
+  /// With a `shelf`, its data is read from that folder.
+  Segment(const std::filesystem::path& folder, SegmentName name, OnDamage on_damage,
+          const std::filesystem::path& shelf = {});
   static Marks marks_of(const std::filesystem::path& folder, const std::string& stem);
 
   [[nodiscard]] const SegmentName& name() const { return name_; }
-  [[nodiscard]] std::filesystem::path file(const char* ending) const { return stem_.string() + ending; }
+  [[nodiscard]] std::filesystem::path file(std::string_view ending) const;
   [[nodiscard]] const Marks& marks() const { return marks_; }
   [[nodiscard]] std::uint64_t bytes() const { return marks_[0].size; }
   [[nodiscard]] const Cover& cover() const { return cover_; }
@@ -82,12 +87,18 @@ class Segment {
   /// where it differs. `step` is called often, and may throw.
   void check(const std::function<void()>& step = [] {}) const;
   [[nodiscard]] Health health() const;
+  /// Another reading of the same file has found it damaged.
+  void condemn() const;
   /// Rises whenever this program stops believing any segment's list.
   static std::uint64_t corrections();
   /// For one that has passed `check` before, in any program: finds rot since, at a fraction of the cost.
   void reread() const;
   /// By either of those.
   [[nodiscard]] bool was_read() const;
+  /// Another program may have copied it here. True if it had to sync.
+  bool make_durable() const;  // NOLINT(modernize-use-nodiscard)
+  /// Later reads come from the disk.
+  void forget_pages() const;
 
   [[nodiscard]] RangeSet devices() const;
   /// Where to find the device's items. Never null.
@@ -97,6 +108,8 @@ class Segment {
   void each_run(const std::function<void(const Run&)>& visit) const;
   /// The places of the entries that it had then.
   void add_entries_to(Places& places) const;
+  /// By its list.
+  [[nodiscard]] bool bears_on(const Places& places) const;
   /// How many devices' listings it may keep in memory.
   void remember_at_most(std::size_t listings) const;
 
@@ -104,6 +117,17 @@ class Segment {
   [[nodiscard]] Pack pack(const KeyRange& range) const;
   /// Some of the next arrivals after `count`. Empty if there are none.
   [[nodiscard]] std::vector<Arrival> arrivals_after(std::uint64_t count) const;
+  /// That of the arrival which has this count, even once it is retired. Absent if that is not known.
+  [[nodiscard]] std::optional<std::uint64_t> salt_at(std::uint64_t count) const;
+
+  /// A row of the file that it has left on retiring. Empty if it is damaged or missing.
+  [[nodiscard]] Bytes remains(const Bytes& key) const;
+  /// Where it was retired to. Empty if that is not known.
+  [[nodiscard]] std::filesystem::path shelf() const;
+  /// The count after which it has no entry of stamps, once it is retired.
+  [[nodiscard]] std::uint64_t end_of_stamps() const;
+  /// The rows from which a retired one answers those three.
+  [[nodiscard]] std::vector<Row> rows_to_leave(const std::filesystem::path& shelf) const;
 
  private:
   std::vector<Row> read(const KeyRange& range) const;
@@ -113,6 +137,7 @@ class Segment {
   bool each_row(const std::function<void(const Row&)>& visit) const;  // NOLINT(modernize-use-nodiscard)
 
   std::filesystem::path stem_;
+  std::filesystem::path data_stem_;
   SegmentName name_;
   OnDamage on_damage_;
   Marks marks_;
@@ -127,6 +152,7 @@ class Segment {
   mutable std::optional<Listings> found_;  ///< If that is not what the list says.
   mutable bool checked_ = false;
   mutable bool reread_ = false;
+  mutable std::atomic<bool> synced_ = false;
   mutable Health health_;
 };
 using Segments = std::vector<std::shared_ptr<const Segment>>;

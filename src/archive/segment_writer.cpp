@@ -51,8 +51,8 @@ class Merger {
   std::vector<Ahead> ahead_;
 };
 
-Listings write_packs(const std::vector<Source>& sources, const Put& put) {
-  Merger merger(sources);
+Listings write_packs(const Contents& contents, const Put& put) {
+  Merger merger(contents.sources);
   Lister lister;
   Items items;
   for (bool more = true; more;) {
@@ -62,31 +62,36 @@ Listings write_packs(const std::vector<Source>& sources, const Put& put) {
     settle(items);
     std::span<const Item> rest = items;
     while (!rest.empty()) {
-      const auto pack = rest.first(pack_length(rest, kCompressedPack));
+      auto pack = rest.first(pack_length(rest, kCompressedPack));
       if (more && (pack.size() == rest.size() || pack.back().key > bound)) break;
+      rest = rest.subspan(pack.size());
+      Items kept;
+      if (contents.sift) {
+        kept.assign(pack.begin(), pack.end());
+        contents.sift(kept);
+        pack = kept;
+      }
+      if (pack.empty()) continue;
       const Row row{pack.back().key, compress(encode_pack(pack))};
       put(row);
       lister.take(pack, row.value.size());
-      rest = rest.subspan(pack.size());
     }
     items.erase(items.begin(), items.end() - std::ssize(rest));
   }
   return lister.finish();
 }
 
-void write_arrivals(const std::vector<Source>& sources, std::uint64_t count, const Put& put) {
+void write_arrivals(const Order& order, std::uint64_t count, const Put& put) {
   std::vector<Arrival> run;
   const auto flush = [&] {
     if (!run.empty()) put({arrivals_key(count), compress(encode_arrivals(run))});
     run.clear();
   };
-  for (const Source& source : sources) {
-    for (auto some = source.arrivals_after(count); !some.empty(); some = source.arrivals_after(count)) {
-      for (Arrival& arrival : some) {
-        if (run.size() == kArrivalsInRow || arrival.cursor.count != count + 1) flush();
-        count = arrival.cursor.count;
-        run.push_back(std::move(arrival));
-      }
+  for (auto some = order(count); !some.empty(); some = order(count)) {
+    for (Arrival& arrival : some) {
+      if (run.size() == kArrivalsInRow || arrival.cursor.count != count + 1) flush();
+      count = arrival.cursor.count;
+      run.push_back(std::move(arrival));
     }
   }
   flush();
@@ -131,8 +136,8 @@ std::vector<Arrival> arrivals_in(const OpenFile& file, std::uint64_t count, std:
   return arrivals;
 }
 
-std::string write_segment(const fs::path& folder, SegmentName span, Cover cover,
-                          const std::vector<Source>& sources, const std::function<void()>& step) {
+void write_segment(const fs::path& folder, SegmentName span, Cover cover,
+                          const Contents& contents, const std::function<void()>& step) {
   const Draft data(folder / "draft");
   const Draft list(folder / "draft");
   SegmentHash hash;
@@ -143,8 +148,8 @@ std::string write_segment(const fs::path& folder, SegmentName span, Cover cover,
       hash.take(row);
       step();
     };
-    listings = write_packs(sources, put_and_hash);
-    write_arrivals(sources, span.first, put_and_hash);
+    listings = write_packs(contents, put_and_hash);
+    if (contents.order) write_arrivals(contents.order, span.first, put_and_hash);
   });
   cover.devices = {};
   for (const auto& [device, listing] : listings) cover.devices.add({device, Seq{device} + 1});
@@ -155,7 +160,6 @@ std::string write_segment(const fs::path& folder, SegmentName span, Cover cover,
   span.hash = hash.text();
   rename_durably(data.path(), folder / (span.text() + kDataEnding));
   rename_durably(list.path(), folder / (span.text() + kListEnding));
-  return span.text();
 }
 
 }  // namespace meshtime::archive

@@ -6,13 +6,13 @@
 
 namespace meshtime::archive {
 
+/// Gives some of the next arrivals after a count, and none at the end.
+using Order = std::function<std::vector<Arrival>(std::uint64_t)>;
+
 struct Source {
   /// Gives its items in order, some at a time, and then none.
   std::function<Items()> next_items;
-  /// Some of its next arrivals after that count.
-  std::function<std::vector<Arrival>(std::uint64_t)> arrivals_after = [](std::uint64_t) {
-    return std::vector<Arrival>();
-  };
+  Order arrivals_after = [](std::uint64_t) { return std::vector<Arrival>(); };
 };
 
 Source source_of(Items items);
@@ -22,9 +22,15 @@ Source source_of(const std::shared_ptr<const OpenFile>& file);
 std::vector<Arrival> arrivals_in(const OpenFile& file, std::uint64_t count, std::uint64_t end,
                                  std::size_t most);
 
-/// `sources` are oldest first. The segment appears whole or not at all, and its list after it. `step` is
-/// called often, and may throw. Returns its name.
-std::string write_segment(const std::filesystem::path& folder, SegmentName span, Cover cover,
-                          const std::vector<Source>& sources, const std::function<void()>& step);
+struct Contents {
+  std::vector<Source> sources;  ///< Oldest first. Only their items are read.
+  Order order;                  ///< It is read once, after those.
+  /// Sees each item once, and may take some out.
+  std::function<void(Items&)> sift;
+};
+
+/// The segment appears whole or not at all, and its list after it. `step` is called often, and may throw.
+void write_segment(const std::filesystem::path& folder, SegmentName span, Cover cover, const Contents& contents,
+                   const std::function<void()>& step);
 
 }  // namespace meshtime::archive

@@ -10,6 +10,22 @@ namespace {
 
 constexpr std::size_t kArrivalsAtOnce = 4096;
 
+/// By each file that has that arrival, the retired ones last.
+std::vector<std::uint64_t> salts_at(const Snapshot& snapshot, std::uint64_t count) {
+  std::vector<std::uint64_t> salts;
+  if (count == 0) return salts;
+  std::vector<std::uint64_t> retired;
+  for (const auto& segment : snapshot.segments) {
+    if (const auto salt = segment->salt_at(count)) (segment->is_retired() ? retired : salts).push_back(*salt);
+  }
+  for (const auto& [file, condition] : snapshot.opens) {
+    if (count > condition.end) continue;
+    for (const auto& parcel : file->between(count - 1, count)) salts.push_back(parcel->salt);
+  }
+  salts.insert(salts.end(), retired.begin(), retired.end());
+  return salts;
+}
+
 void require_known(const Snapshot& snapshot, const Cursor& cursor) {
   if (snapshot.knows(cursor)) return;
   throw UnknownCursor(fmt::format(
@@ -56,16 +72,30 @@ std::vector<Arrival> Snapshot::next_arrivals(std::uint64_t count, std::uint64_t 
   return next;
 }
 
+std::optional<std::uint64_t> Snapshot::salt_at(std::uint64_t count) const {
+  const std::vector<std::uint64_t> salts = salts_at(*this, count);
+  return salts.empty() ? std::nullopt : std::optional(salts[0]);
+}
+
 Cursor Snapshot::cursor() const {
   const std::uint64_t end = durable_count();
-  const std::vector<Arrival> last = end == 0 ? std::vector<Arrival>() : next_arrivals(end - 1, end, 1);
-  return last.empty() ? Cursor{end} : last[0].cursor;
+  return {end, salt_at(end).value_or(0)};
 }
 
 bool Snapshot::knows(const Cursor& cursor) const {
-  if (cursor.count == 0 || cursor.count > count()) return cursor.count == 0;
-  const std::vector<Arrival> there = next_arrivals(cursor.count - 1, count(), 1);
-  return there.empty() || there[0].cursor.count != cursor.count || there[0].cursor == cursor;
+  return cursor.count <= count() && salt_at(cursor.count).value_or(cursor.salt) == cursor.salt;
+}
+
+bool Snapshot::is_mixed() const {
+  RangeSet filed;
+  const auto differs = [&](RangeSet::Range span) {
+    const std::uint64_t last_shared = (filed & RangeSet(span)).end();
+    filed.add(span);
+    const std::vector<std::uint64_t> salts = salts_at(*this, last_shared);
+    return std::ranges::adjacent_find(salts, std::not_equal_to()) != salts.end();
+  };
+  return std::ranges::any_of(segments, [&](const auto& each) { return differs({each->name().first, each->name().end}); }) ||
+         std::ranges::any_of(opens, [&](const Open& each) { return differs({each.file->first(), each.condition.end}); });
 }
 
 std::vector<Arrival> Snapshot::arrivals_after(const Cursor& cursor) const {

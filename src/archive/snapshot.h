@@ -25,6 +25,8 @@ struct Snapshot {
   /// Segments that have no list yet, and nothing that other files lack.
   std::vector<std::filesystem::path> unfinished;
   bool exists = false;
+  /// How often its store has seen the folder lose its end, as when a backup is put in its place.
+  std::uint64_t setbacks = 0;
   std::shared_ptr<Outlines> outlines;
   std::size_t outlined = 0;  ///< How many of the first segments those stand for.
 
@@ -47,6 +49,9 @@ struct Snapshot {
   [[nodiscard]] std::vector<DeviceId> devices() const;
   /// The counts that no file has.
   [[nodiscard]] RangeSet holes() const;
+  /// Two files have different items under one count, as when a backup is copied into another archive. Until
+  /// that is mended, the order of arrival leaves some out.
+  [[nodiscard]] bool is_mixed() const;
   /// The file that takes commits. Null if it is gone, and with it all knowledge of how far the archive went.
   [[nodiscard]] const Open* newest() const;
   /// What is known to be lost, in words, but for that which `Volume::breakage` tells of.
@@ -55,6 +60,7 @@ struct Snapshot {
  private:
   [[nodiscard]] std::vector<Arrival> next_arrivals(std::uint64_t count, std::uint64_t end,
                                                    std::size_t most) const;
+  [[nodiscard]] std::optional<std::uint64_t> salt_at(std::uint64_t count) const;
   [[nodiscard]] std::uint64_t durable_count() const;
 };
 using SnapshotPtr = std::shared_ptr<const Snapshot>;

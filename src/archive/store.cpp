@@ -32,7 +32,7 @@ std::set<std::string> names_in(const fs::path& folder, const std::set<std::strin
   return names;
 }
 
-/// A snapshot keeps two files of each segment open.
+/// A snapshot keeps two files of each segment open, and a program may have many.
 void allow_many_files() {
   rlimit files{};
   if (getrlimit(RLIMIT_NOFILE, &files) != 0) return;
@@ -67,6 +67,25 @@ Items those_lacking(Items offered, const SnapshotPtr& snapshot) {
   return fresh;
 }
 
+/// Whether `now` still has the end of `before`.
+bool continues(const Snapshot& now, const Snapshot& before) try {
+  if (!before.opens.empty() && std::ranges::count(now.opens, before.opens.back().file, &Snapshot::Open::file) > 0)
+    return true;
+  return now.knows(before.cursor());
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+Parcels parcels_at(const Snapshot::Open& open, const Places& places) {
+  Parcels found;
+  for (const auto& [log, seqs] : places) {
+    for (const auto& parcel : open.file->of(log.device, open.condition.end)) {
+      if (may_bear_on(parcel->first_key, parcel->last_key, log, seqs)) found.push_back(parcel);
+    }
+  }
+  return found;
+}
+
 }  // namespace
 
 void Store::create(const fs::path& folder) {
@@ -81,7 +100,9 @@ void Store::create(const fs::path& folder) {
   }
 }
 
-Store::Store(fs::path folder, Options options) : folder_(std::move(folder)), options_(std::move(options)) {}
+Store::Store(fs::path folder, Options options) : folder_(std::move(folder)), options_(std::move(options)) {
+  allow_many_files();
+}
 
 void Store::read_segments(const std::set<std::string>& names, Snapshot& now) {
   std::map<std::string, std::shared_ptr<const Segment>> known;
@@ -91,7 +112,6 @@ void Store::read_segments(const std::set<std::string>& names, Snapshot& now) {
     const auto name = SegmentName::parse(fs::path(file).stem());
     if (name && (all.empty() || all.back().text() != name->text())) all.push_back(*name);
   }
-  if (all.size() > kFewSegments) allow_many_files();
   // The widest come first, so that those which they replace need not be opened.
   std::ranges::stable_sort(all, std::greater(),
                            [](const SegmentName& each) { return each.end - each.first; });
@@ -168,15 +188,27 @@ Snapshot Store::read_finished(const std::set<std::string>& names, bool alone) {
 SnapshotPtr Store::refresh(bool alone) {
   // Another program may close or merge files meanwhile.
   for (std::set<std::string> names = names_in(folder_, names_);;) {
+    std::shared_ptr<Snapshot> now;
     try {
-      last_ = std::make_shared<const Snapshot>(read_finished(names, alone));
+      last_ = now = std::make_shared<Snapshot>(read_finished(names, alone));
       if (last_->unfinished.empty() && names_ != names) names_ = names;
     } catch (const std::runtime_error&) {
       if (names == names_in(folder_, names)) throw;
     }
-    if (std::set<std::string> after = names_in(folder_, names); std::exchange(names, after) == after)
-      return last_;
+    if (std::set<std::string> after = names_in(folder_, names); std::exchange(names, after) == after && now) {
+      now->setbacks = settled_->setbacks + (continues(*now, *settled_) ? 0 : 1);
+      return settled_ = now;
+    }
   }
+}
+
+SnapshotPtr Store::durable() {
+  SnapshotPtr now = refresh(true);
+  for (const auto& segment : now->segments) has_new_names_ = segment->make_durable() || has_new_names_;
+  for (const Snapshot::Open& open : now->opens) has_new_names_ = open.file->make_durable() || has_new_names_;
+  if (has_new_names_) sync_if_there(folder_);
+  has_new_names_ = false;
+  return now;
 }
 
 SnapshotPtr Store::snapshot() {
@@ -192,11 +224,11 @@ Store::Alone Store::lock() {
 
 SnapshotPtr Store::begin_file(const Snapshot& now) {
   OpenFile::create(folder_, now.count());
-  return refresh(true);
+  return durable();
 }
 
 SnapshotPtr Store::writable() {
-  SnapshotPtr now = refresh(true);
+  SnapshotPtr now = durable();
   const Snapshot::Open* open = now->newest();
   if (open != nullptr && open->condition.takes_more() && open->condition.bytes < options_.open_bytes)
     return now;
@@ -216,7 +248,7 @@ Items Store::add(Items items, SnapshotPtr* after) {
     Snapshot::Open& open = now.opens.back();
     open.file->append(items, false);
     open.condition = open.file->condition();
-    last_ = std::make_shared<const Snapshot>(std::move(now));
+    settled_ = last_ = std::make_shared<const Snapshot>(std::move(now));
   }
   if (after != nullptr) *after = last_;
   return items;
@@ -228,26 +260,29 @@ void Store::repeat(Items items) {
   if (!items.empty()) writable()->opens.back().file->append(items, true);
 }
 
+void Store::move_out(Items items, const Segments& from) {
+  if (items.empty()) return;
+  const Alone alone = lock();
+  const SnapshotPtr now = writable();
+  Snapshot rest{now->segments, now->opens};
+  std::erase_if(rest.segments, [&](const auto& each) {
+    return each->health().damaged || std::ranges::count(from, each->marks(), &Segment::marks) > 0;
+  });
+  items = those_lacking(std::move(items), std::make_shared<const Snapshot>(std::move(rest)));
+  if (!items.empty()) now->opens.back().file->append(items, false);
+}
+
 void Store::turn_over() {
   const Alone alone = lock();
   if (const SnapshotPtr now = writable(); now->newest()->condition.bytes > 0) begin_file(*now);
 }
 
-bool Store::reread_open(const std::optional<LogSpan>& span) {
+bool Store::reread_open(const Places* places) {
   const Alone alone = lock();
-  const SnapshotPtr now = refresh(true);
+  const SnapshotPtr now = durable();
   const auto is_sound = [&](const Snapshot::Open& open) {
-    if (open.condition.torn) return true;  // SQLite cannot read it, and it is about to be closed.
-    if (!span) {
-      drop_from_cache(open.file->path());
-      return open.file->has_on_disk(open.file->between(0, open.condition.end));
-    }
-    const KeyRange range = place_range(span->log, span->first, span->end, 1);
-    Parcels parcels = open.file->of(span->log.device, open.condition.end);
-    std::erase_if(parcels, [&](const auto& each) {
-      return each->last_key < range.from || each->first_key >= range.to;
-    });
-    return open.file->has_on_disk(parcels);
+    const Parcels parcels = places != nullptr ? parcels_at(open, *places) : open.file->between(0, open.condition.end);
+    return parcels.empty() || (!open.condition.torn && open.file->has_on_disk(parcels));
   };
   if (std::ranges::all_of(now->opens, is_sound)) return true;
   if (now->opens.back().condition.bytes > 0) begin_file(*now);

@@ -35,12 +35,14 @@ class Store {
   Items add(Items items, SnapshotPtr* after = nullptr);
   /// Adds them though it has them, as their segment is about to be retired.
   void repeat(Items items);
+  /// Adds those that it has only in these segments, which are about to lose them.
+  void move_out(Items items, const Segments& from);
 
   /// Begins a new open file, unless the present one is empty. `Upkeep` then closes the old.
   void turn_over();
-  /// Reads again from the disk what open files have of a span, or all that they have. False if any has
-  /// rotted: that file then takes no more, and closing it saves it from memory.
-  bool reread_open(const std::optional<LogSpan>& span = std::nullopt);
+  /// Reads again from the disk what open files have of some places, or all that they have. False if any has
+  /// rotted or is torn: that file then takes no more, and closing it saves it from memory.
+  bool reread_open(const Places* places = nullptr);
 
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
   [[nodiscard]] const Options& options() const { return options_; }
@@ -59,7 +61,9 @@ class Store {
   Snapshot read(const std::set<std::string>& names, bool alone);
   Snapshot read_finished(const std::set<std::string>& names, bool alone);
   void read_segments(const std::set<std::string>& names, Snapshot& now);
-  /// Its newest file takes commits.
+  /// The caller is alone. All that it holds is durable, whoever put it there.
+  SnapshotPtr durable();
+  /// The same, and its newest file takes commits.
   SnapshotPtr writable();
   SnapshotPtr begin_file(const Snapshot& now);
 
@@ -68,7 +72,9 @@ class Store {
   std::chrono::nanoseconds opened_ = std::chrono::system_clock::now().time_since_epoch();
   std::mutex mutex_;
   SnapshotPtr last_ = std::make_shared<const Snapshot>();
-  std::set<std::string> names_;  ///< Empty, or the files from which the segments of that one were read,
+  SnapshotPtr settled_ = last_;  ///< The last that was read while no file came or went.
+  bool has_new_names_ = false;
+  std::set<std::string> names_;  ///< Empty, or the files from which the segments of `last_` were read,
   std::chrono::steady_clock::time_point looked_;  ///< and when.
 };
 

@@ -6,7 +6,8 @@
 #include <list>
 
 #include "archive/draft.h"
-#include "archive/segment_writer.h"
+#include "archive/order.h"
+#include "archive/reserve.h"
 #include "host/os/files.h"
 #include "host/os/folder.h"
 #include "host/store/salvage.h"
@@ -19,6 +20,7 @@ namespace fs = std::filesystem;
 constexpr const char* kClosingLock = "closing.lock";
 constexpr const char* kMergingLock = "merging.lock";
 constexpr const char* kDamagedFolder = "damaged";
+constexpr std::size_t kMovedAtOnce = 4096;
 constexpr std::size_t kMergedAtOnce = 16;
 constexpr std::size_t kMergedToSpareDisk = 128;
 /// A disk that gets fewer than those in this time needs no sparing.
@@ -33,7 +35,7 @@ std::int64_t now_s() { return std::chrono::system_clock::to_time_t(std::chrono::
 
 bool is_unwell(const std::shared_ptr<const Segment>& segment) {
   const Segment::Health health = segment->health();
-  return health.damaged || (health.bad_list && !segment->is_retired());
+  return health.damaged || health.unordered || (health.bad_list && !segment->is_retired());
 }
 
 /// Two segments with some of the same counts, as when files of a backup are copied among later ones.
@@ -57,6 +59,29 @@ std::shared_ptr<const Segment> salvaged(const Segment& segment, const fs::path& 
     copy.commit();
   }
   return std::make_shared<const Segment>(folder, segment.name(), OnDamage::salvage);
+}
+
+/// Read afresh from the disk, and held against its name.
+std::shared_ptr<const Segment> checked(const fs::path& folder, const SegmentName& name,
+                                       const std::function<void()>& step) {
+  drop_from_cache(folder / (name.text() + kDataEnding));
+  auto fresh = std::make_shared<const Segment>(folder, name, OnDamage::refuse);
+  fresh->check(step);
+  return fresh;
+}
+
+std::optional<SegmentName> segment_in(const fs::path& file) {
+  return file.extension() == kDataEnding ? SegmentName::parse(file.stem()) : std::nullopt;
+}
+
+/// What can be read of a file that a segment has replaced.
+Source source_in(const fs::path& file, std::list<Draft>& copies, const std::function<void()>& step) {
+  if (const auto name = segment_in(file)) {
+    const auto old = checked(file.parent_path(), *name, step);
+    return source_of(old->health().damaged ? salvaged(*old, copies.emplace_back(file.parent_path() / "salvage").path()) : old);
+  }
+  const auto open = std::make_shared<OpenFile>(file);
+  return file.extension() == OpenFile::kEnding && open->catch_up(true) ? source_of(open) : source_of(Items());
 }
 
 /// How far its list says that each log of stamps went, where less is left.
@@ -92,10 +117,11 @@ void Upkeep::close(const Snapshot::Open& open) {
     store_.options().on_loss(fmt::format("its file {} was damaged", path.filename().string()));
     set_aside(path);
   }
+  const Source source = source_of(open.file);
   write_segment(
       store_.folder(), {open.file->first(), open.condition.end},
       {.closed_s = now_s(), .mendings = open.condition.damaged ? 1U : 0U, .replaces = {path.stem()}},
-      {source_of(open.file)}, options_.step);
+      {{source}, source.arrivals_after}, options_.step);
 }
 
 void Upkeep::close(std::chrono::milliseconds patience) {
@@ -144,13 +170,93 @@ void Upkeep::rebuild(const Snapshot& now, const Segments& parts, bool mending,
     set_aside(part->file(kDataEnding));
     sources.push_back(source_of(left));
     sources.push_back(source_of(what_it_had(*part, *left)));
+    for (const auto& [file, since] : now.replaced) {
+      if (part->cover().replaces.contains(file.stem())) sources.push_back(source_in(file, copies, step));
+    }
   }
-  write_segment(store_.folder(), span, cover, sources, step);
+  Contents contents{sources, joint_order(sources)};
+  std::optional<OrderMender> mender;
+  if (mending || std::ranges::any_of(parts, is_unwell)) {
+    OrderMender* order = &mender.emplace(contents.order, RangeSet::Range{span.first, span.end});
+    contents.sift = [&, order](Items& items) { store_.move_out(order->place(items), parts); };
+    contents.order = [order](std::uint64_t count) { return order->arrivals_after(count); };
+  } else {
+    contents.order = without_repeats(contents.order, parts);
+  }
+  write_segment(store_.folder(), span, cover, contents, step);
+}
+
+void Upkeep::move_out(const std::shared_ptr<const Segment>& segment) {
+  const Source source = source_of(segment);
+  const std::function<void()> step = closing_step();
+  Items items;
+  for (Items pack = source.next_items(); !pack.empty(); pack = source.next_items()) {
+    std::ranges::move(pack, std::back_inserter(items));
+    if (items.size() >= kMovedAtOnce) store_.move_out(std::exchange(items, {}), {segment});
+    step();
+  }
+  store_.move_out(std::move(items), {segment});
+}
+
+void Upkeep::unite(const Snapshot& now, Segments both) {
+  for (const auto& each : both) {
+    each->check(options_.step);
+    if (each->health().damaged) return rebuild(now, {each}, true, options_.step);
+  }
+  const std::uint64_t shared = std::min(both[0]->name().end, both[1]->name().end);
+  if (shared == both[1]->name().first || both[0]->salt_at(shared) == both[1]->salt_at(shared))
+    return rebuild(now, both, true, options_.step);
+  // They are of two histories. Whoever has followed the one that goes on must still get the other's items.
+  const SegmentName span{both[0]->name().first, std::max(both[0]->name().end, both[1]->name().end)};
+  if (both[0]->name().end < span.end) std::swap(both[0], both[1]);
+  move_out(both[1]);
+  Cover cover{.closed_s = both[0]->cover().closed_s, .mendings = 1};
+  for (const auto& each : both) {
+    cover.mendings += each->cover().mendings;
+    cover.replaces.insert(each->name().text());
+    cover.replaces.insert(each->cover().replaces.begin(), each->cover().replaces.end());
+  }
+  const Source kept = source_of(both[0]);
+  const Source before{.arrivals_after = order_up_to(source_of(both[1]).arrivals_after, both[0]->name().first)};
+  write_segment(store_.folder(), span, cover, {{kept}, joint_order({before, kept})}, options_.step);
+}
+
+void Upkeep::take_back(const Snapshot& now, const Segment& mended) {
+  if (mended.cover().mendings == 0) return;
+  for (const auto& [file, since] : now.replaced) {
+    const auto name = segment_in(file);
+    if (!name || !mended.cover().replaces.contains(name->text())) continue;
+    const auto old = checked(store_.folder(), *name, options_.step);
+    if (old->health().damaged) {
+      set_aside(file);
+      continue;
+    }
+    Places kept;
+    Places had;
+    mended.add_entries_to(kept);
+    old->add_entries_to(had);
+    if (old->health().bad_list || !includes(kept, had)) move_out(old);
+  }
+}
+
+SnapshotPtr Upkeep::from_disk(const Places& places) {
+  if (!store_.reread_open(&places)) {
+    close(store_.options().patience);
+    if (!store_.reread_open(&places))
+      throw std::runtime_error(store_.folder().string() + " does not give back what is written to it");
+  }
+  SnapshotPtr now = store_.snapshot();
+  for (const auto& segment : now->segments) {
+    if (segment->is_retired() || !segment->bears_on(places)) continue;
+    segment->make_durable();
+    segment->forget_pages();
+  }
+  return now;
 }
 
 bool Upkeep::needs_mending(const Snapshot& now) {
   return !now.losses().empty() || std::ranges::any_of(now.segments, is_unwell) ||
-         !first_overlap(now.segments).empty();
+         !first_overlap(now.segments).empty() || now.is_mixed();
 }
 
 Descriptor Upkeep::lock_segments() const {
@@ -160,8 +266,16 @@ Descriptor Upkeep::lock_segments() const {
 }
 
 void Upkeep::mend() {
-  if (!needs_mending(*store_.snapshot())) return;
+  if (const SnapshotPtr found = store_.snapshot(); !needs_mending(*found)) {
+    for (const auto& segment : found->segments) take_back(*found, *segment);
+    return;
+  }
   store_.add({});
+  // Files with the same counts are put together as segments.
+  if (const SnapshotPtr found = store_.snapshot(); std::ranges::any_of(found->opens, [&](const Snapshot::Open& each) {
+        return &each != &found->opens.back() && each.condition.end > found->opens.back().file->first();
+      }))
+    store_.turn_over();
   close(store_.options().patience);
   const Descriptor lock = lock_segments();
   SnapshotPtr now = store_.snapshot();
@@ -173,20 +287,29 @@ void Upkeep::mend() {
     write_segment(store_.folder(), {first, end}, {.closed_s = now_s(), .mendings = 1}, {}, options_.step);
   }
   // A disk that spoils what is written must not keep this going for ever.
-  for (std::size_t left = now->segments.size(); left > 0; --left) {
+  for (std::size_t left = 2 * now->segments.size(); left > 0; --left) {
     now = store_.snapshot();
     const Segments both = first_overlap(now->segments);
     if (both.empty()) break;
-    for (const auto& each : both) each->check(options_.step);
-    rebuild(*now, both, true, options_.step);
+    unite(*now, both);
+  }
+  now = store_.snapshot();
+  // A retired segment cannot be rebuilt, so one of another history gives way to it.
+  for (const auto& stray : now->segments) {
+    const std::uint64_t shared = (now->retired() & RangeSet(stray->name().first, stray->name().end)).end();
+    if (stray->is_retired() || shared == 0 || !now->is_mixed()) continue;
+    move_out(stray);
+    Cover cover{.closed_s = now_s(), .mendings = stray->cover().mendings + 1, .replaces = stray->cover().replaces};
+    cover.replaces.insert(stray->name().text());
+    const std::uint64_t first = now->retired().run_from(shared - 1).end;
+    write_segment(store_.folder(), {first, std::max(first, stray->name().end)}, cover,
+                  {.order = source_of(stray).arrivals_after}, options_.step);
   }
   remove_replaced(true);
 }
 
 void Upkeep::scrub(const Segment& segment) {
-  drop_from_cache(segment.file(kDataEnding));
-  const auto fresh = std::make_shared<const Segment>(store_.folder(), segment.name(), OnDamage::refuse);
-  fresh->check(closing_step());
+  const auto fresh = checked(store_.folder(), segment.name(), closing_step());
   if (!is_unwell(fresh)) return;
   const Descriptor lock = lock_segments();
   const SnapshotPtr now = store_.snapshot();
@@ -226,6 +349,10 @@ void Upkeep::merge() {
                           std::ranges::count(unfinished, file) > 0;
     if (file.stem() == "salvage" ||
         (is_draft && now_s() - FileMark::of(file).changed_ns / kSecond > kDraftLifeS)) {
+      if (const auto name = segment_in(file)) {
+        const auto unlisted = checked(store_.folder(), *name, options_.step);
+        unlisted->health().damaged ? set_aside(file) : move_out(unlisted);
+      }
       fs::remove_all(file);
       fs::remove(journal_of(file));
     }
@@ -236,13 +363,10 @@ void Upkeep::merge() {
     Segments parts = options_.spares_disk ? next_merge(*now, kMergedToSpareDisk, INT64_MAX) : Segments();
     if (parts.empty())
       parts = next_merge(*now, kMergedAtOnce, options_.spares_disk ? now_s() - kSparedForS : INT64_MAX);
-    if (parts.empty()) return;
+    if (parts.empty()) return keep_reserve(store_.folder(), now->segments);
     const std::function<void()> step = closing_step();
     // Each is held against its name first, as the new name would hide any change.
-    for (auto& part : parts) {
-      part = std::make_shared<const Segment>(store_.folder(), part->name(), OnDamage::refuse);
-      part->check(step);
-    }
+    for (auto& part : parts) part = checked(store_.folder(), part->name(), step);
     rebuild(*now, parts, std::ranges::any_of(parts, [](const auto& each) { return each->health().damaged; }),
             step);
   }
@@ -267,11 +391,29 @@ void Upkeep::remove_replaced(bool at_once) {
                                 FileMark::of(file).changed_ns >= store_.opened_ns() - kCoarsestDate))
       bulk.insert(file.stem());
   }
+  // Nothing goes until the segment in its place has been read back.
+  std::map<const Segment*, bool> read_back;
+  const auto is_held = [&](const fs::path& file) {
+    for (const auto& heir : now->segments) {
+      if (!heir->cover().replaces.contains(file.stem())) continue;
+      const auto [known, is_new] = read_back.emplace(heir.get(), true);
+      if (is_new && !heir->is_retired()) {
+        if (heir->make_durable()) sync_if_there(store_.folder());
+        known->second = !checked(store_.folder(), heir->name(), options_.step)->health().damaged;
+      }
+      if (is_new && known->second) take_back(*now, *heir);
+      if (known->second) continue;
+      if (Segment::marks_of(store_.folder(), heir->name().text()) == heir->marks()) heir->condemn();
+      return false;
+    }
+    return true;
+  };
   // A segment's list goes first: without its data, that would tell of a loss.
   // NOLINTNEXTLINE(modernize-loop-convert): clang 14 cannot take views::reverse.
   for (auto each = now->replaced.rbegin(); each != now->replaced.rend(); ++each) {
     const auto grace = bulk.contains(each->first.stem()) ? options_.bulk_grace : options_.grace;
     if (!at_once && std::abs(now_s() - each->second) < grace.count()) continue;
+    if (!is_held(each->first)) continue;
     fs::remove(each->first);
     fs::remove(journal_of(each->first));
   }

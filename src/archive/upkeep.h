@@ -39,6 +39,9 @@ class Upkeep {
   void merge();
   /// For the last to add, unless it has no `bulk_grace`: nobody else would remove those files.
   void leave();
+  /// The archive as it is now. What it has of these places is synced, and is read from the disk and not from
+  /// memory. See archive/proof.h.
+  SnapshotPtr from_disk(const Places& places);
   /// Nobody else merges or mends while the result lives. Throws `Busy`.
   [[nodiscard]] Descriptor lock_segments() const;
 
@@ -48,6 +51,12 @@ class Upkeep {
   /// A step for long work, which closes files meanwhile. Every reader keeps those in memory.
   [[nodiscard]] std::function<void()> closing_step();
   void set_aside(const std::filesystem::path& file) const;
+  /// Two that have some of the same counts.
+  void unite(const Snapshot& now, Segments both);
+  /// Whatever only this segment has arrives again.
+  void move_out(const std::shared_ptr<const Segment>& segment);
+  /// A file that a mended segment replaces may have been put back sound.
+  void take_back(const Snapshot& now, const Segment& mended);
   void remove_replaced(bool at_once);
   [[nodiscard]] Segments next_merge(const Snapshot& now, std::size_t count, std::int64_t closed_by) const;
 

@@ -22,11 +22,12 @@ Volume::Volume(SnapshotPtr snapshot, DeviceId device, RosterPtr roster, std::sha
       file_(std::move(file)) {}
 
 Volume::Volume(std::vector<Items> packs, DeviceId device) : Volume(nullptr, device) {
-  std::vector<Layer>& all = layers_.emplace();
-  for (Items& items : packs) {
-    const auto pack = std::make_shared<const Items>(std::move(items));
-    all.push_back({.first_key = pack->front().key, .last_key = pack->back().key, .pack = pack});
-  }
+  for (Items& items : packs) include(std::move(items));
+}
+
+void Volume::include(Items items) {
+  const auto pack = std::make_shared<const Items>(std::move(items));
+  layers().push_back({.first_key = pack->front().key, .last_key = pack->back().key, .pack = pack});
 }
 
 std::vector<Volume::Layer>& Volume::layers() {

@@ -21,6 +21,9 @@ class Volume final : public Rows {
   /// Of packs in memory, none of which is empty.
   Volume(std::vector<Items> packs, DeviceId device);
 
+  /// It then reads as if it had this pack too.
+  void include(Items items);
+
   /// Of the table of blobs, it gives only those of the entries that were read last.
   std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged) override;
   std::vector<LogSpan> logs(std::optional<DeviceId> device) override;

@@ -171,10 +171,28 @@ Archive::Archive(const fs::path& path, const RosterPtr& other, archive::Store::O
     reached_ = as_text(bytes_if_readable(path / kReachedFile, kMostReachedBytes));
     listed_count_ = count_in_sources(path);
     old_devices_ = old_devices(path);
-    shown_->snapshot = store_->snapshot();
+    show([&] { return store_->snapshot(); });
     use_roster(roster_of_folder(path, other != nullptr));
   }
   use_roster(other);
+}
+
+void Archive::show(const std::function<archive::SnapshotPtr()>& take) const {
+  const std::lock_guard adding(shown_->adding);
+  std::shared_ptr<const SourceList> sources = shown_->sources;
+  if (SourceList now{archive::FileMark::of(path_ / kSourcesFile)};
+      !sources || sources->mark != now.mark || !sources->error.empty()) {
+    try {
+      now.lines = sources_in(path_);
+    } catch (const std::runtime_error& error) {
+      now.error = error.what();
+    }
+    sources = std::make_shared<const SourceList>(std::move(now));
+  }
+  archive::SnapshotPtr snapshot = take();
+  const std::lock_guard lock(shown_->mutex);
+  shown_->sources = std::move(sources);
+  shown_->snapshot = std::move(snapshot);
 }
 
 void Archive::open_excerpt() {
@@ -259,7 +277,8 @@ void Archive::use_roster(const RosterPtr& other) {
 
 void Archive::refresh() {
   reached_ = as_text(bytes_if_readable(folder() / kReachedFile, kMostReachedBytes));
-  shown_->snapshot = store_->snapshot();
+  if (has_old_volumes()) old_devices_ = old_devices(path_);
+  show([&] { return store_->snapshot(); });
   const auto mark = archive::FileMark::of(path_ / kRosterFile);
   if (mark != roster_mark_) use_roster(saved_roster(path_, true));
   roster_mark_ = mark;
@@ -303,11 +322,12 @@ archive::SnapshotPtr Archive::snapshot() const {
 }
 
 void Archive::move_on() const {
+  show([&] {
   archive::SnapshotPtr now = store().snapshot();
   if (const RosterPtr saved = saved_roster(path_, true); saved && saved->version() > roster_->version())
     throw BadInput(fmt::format("the roster of {} was updated while it was read: try again", path_.string()));
-  const std::lock_guard lock(shown_->mutex);
-  shown_->snapshot = std::move(now);
+  return now;
+  });
 }
 
 Volume Archive::volume(DeviceId device, StoreReader::Check check) const {
@@ -328,7 +348,10 @@ Volume Archive::volume(DeviceId device, StoreReader::Check check) const {
   auto old = old_devices_.contains(device) ? old_volume(path_, device, check) : nullptr;
   if (!old && old_devices_.contains(device) && !lost_volume(device))
     throw BadInput(fmt::format("{} was migrated while it was read: try again", path_.string()));
-  return {snapshot(), device, roster_, std::move(old)};
+  const archive::Items lost = old ? lost_ends(path_, device, *old) : archive::Items();
+  Volume volume(snapshot(), device, roster_, std::move(old));
+  for (const archive::Item& end : lost) volume.include({end});
+  return volume;
 }
 
 void Archive::check_files(std::size_t threads) const {
@@ -348,7 +371,10 @@ bool Archive::lost_volume(DeviceId device) const {
 }
 
 std::vector<Provenance> Archive::sources() const {
-  return cut_ ? cut_->manifest.sources : excerpt_ ? std::vector<Provenance>() : sources_in(path_);
+  if (excerpt_) return cut_ ? cut_->manifest.sources : std::vector<Provenance>();
+  const std::lock_guard lock(shown_->mutex);
+  if (!shown_->sources->error.empty()) throw BadInput(shown_->sources->error);
+  return shown_->sources->lines;
 }
 
 bool Archive::is_a_gateways() const try {
@@ -359,6 +385,7 @@ bool Archive::is_a_gateways() const try {
 
 void Archive::add_sources(const std::vector<Provenance>& taken) const {
   add_sources_to(folder(), taken, snapshot()->count());
+  show([&] { return store_->snapshot(); });
 }
 
 void Archive::note_loss(const std::string& what) const { store().options().on_loss(what); }
@@ -410,17 +437,27 @@ void Archive::prepare_to_add(const std::function<void()>& step) {
   archive::Store::create(path_ / kSegmentsFolder);
   if (as_text(bytes_if_readable(path_ / kMarkFile, 4096)) != kMark)
     publish_file(path_ / kMarkFile, bytes_of(kMark), Publish::replace);
+  for (const fs::path& part : files_in(path_)) {
+    // A draft of the folder of segments, which a power cut has left.
+    if (part.stem() == kSegmentsFolder && from_hex(part.extension().string().erase(0, 1)).value_or(Bytes()).size() == 8)
+      fs::remove_all(part);
+  }
+  // Whoever moved the folder here may not have synced it.
+  for (const char* part : {kMarkFile, kRosterFile, kSourcesFile, "."}) {
+    if (access((path_ / part).c_str(), R_OK) == 0) archive::sync_if_there(path_ / part);
+  }
+  if (access((path_ / "..").c_str(), R_OK | W_OK) == 0) archive::sync_if_there(path_ / "..");
   old_devices_.clear();
   migrate(*this, step);
   add({});
 }
 
 archive::Items Archive::add(archive::Items items) const {
-  const std::lock_guard adding(shown_->adding);
-  archive::SnapshotPtr after;
-  items = store().add(std::move(items), &after);
-  const std::lock_guard lock(shown_->mutex);
-  shown_->snapshot = std::move(after);
+  show([&] {
+    archive::SnapshotPtr after;
+    items = store().add(std::move(items), &after);
+    return after;
+  });
   return items;
 }
 

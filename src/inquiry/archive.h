@@ -55,9 +55,11 @@ class Archive {
   [[nodiscard]] bool is_large() const;
   /// The text of `kReachedFile`, from before the logs were read.
   [[nodiscard]] const std::string& reached() const { return reached_; }
+  /// Some of its logs are still in format 1, and so in no order of arrival.
+  [[nodiscard]] bool has_old_volumes() const { return !old_devices_.empty(); }
   /// It is of format 1, and has a folder for the device's logs, and no logs.
   [[nodiscard]] bool lost_volume(DeviceId device) const;
-  /// In the order that they were added.
+  /// In the order that they were added, from before the logs were read.
   [[nodiscard]] std::vector<Provenance> sources() const;
   /// It has fewer items than when those were last added to, as a copy may that was taken meanwhile.
   [[nodiscard]] bool is_behind_its_sources() const { return listed_count_ > snapshot()->count(); }
@@ -113,6 +115,8 @@ class Archive {
   void use_roster(const RosterPtr& other);
   void require_folder() const;
   void open_excerpt();
+  /// Shows what `take` gives, with the list of sources as that was just before.
+  void show(const std::function<archive::SnapshotPtr()>& take) const;
 
   std::filesystem::path path_;
   bool excerpt_;
@@ -123,9 +127,15 @@ class Archive {
   archive::FileMark roster_mark_;  ///< At the last `refresh`.
   std::set<DeviceId> old_devices_;
   std::shared_ptr<archive::Store> store_;
+  struct SourceList {
+    archive::FileMark mark;
+    std::vector<Provenance> lines;
+    std::string error;
+  };
   struct Shown {
     std::mutex mutex;
     archive::SnapshotPtr snapshot = std::make_shared<const archive::Snapshot>();
+    std::shared_ptr<const SourceList> sources;
     std::mutex adding;                              ///< So that it never goes back to an earlier one.
     std::vector<std::shared_ptr<StoredRows>> idle;  ///< Readers of an excerpt, which take long to open.
   };

@@ -1,14 +1,15 @@
 #include "mirror/cargo.h"
 
 #include "common/base/text.h"
+#include "inquiry/intake/intake.h"
 
 namespace meshtime::mirror {
 namespace {
 
 /// So that an alarm never waits long behind another gateway's backlog.
 constexpr std::size_t kMostArrivals = 1024;
-
-bool is_signed_kind(const Bytes& key) { return parse_place(key) || Table{key.at(0)} == Table::checkpoints; }
+/// An arrival names all the receipts of a place. This many of each are always sent.
+constexpr std::size_t kUsual = 32;
 
 void add_packs(archive::Items items, Haul& haul) {
   archive::settle(items);
@@ -19,11 +20,26 @@ void add_packs(archive::Items items, Haul& haul) {
   }
 }
 
+/// Why the order of arrival between these counts leaves out something that is here, or may come back.
+std::string flaw_in(const inquiry::Archive& archive, RangeSet::Range counts, bool skips) {
+  const archive::SnapshotPtr now = archive.snapshot();
+  if (archive.has_old_volumes()) return "it has yet to migrate the archive of an earlier release";
+  for (const auto& segment : now->segments) {
+    if (segment->name().end <= counts.first || segment->name().first >= counts.end) continue;
+    if (skips && segment->cover().mendings > 0) segment->check();
+    if (const auto health = segment->health(); health.damaged || health.unordered || (health.bad_list && segment->is_retired()))
+      return "its segment " + segment->name().text() + " is damaged or gone";
+  }
+  if (const std::vector<std::string> losses = now->losses(); !losses.empty()) return losses[0];
+  return now->is_mixed() ? "it has the files of two archives" : "";
+}
+
 }  // namespace
 
 Haul load(const inquiry::Archive& archive, archive::Cursor after) {
   const archive::SnapshotPtr now = archive.snapshot();
   Haul haul{.cursor = now->knows(after) ? after : archive::Cursor{}};
+  const std::uint64_t first = haul.cursor.count;
   std::vector<archive::Arrival> arrivals = now->arrivals_after(haul.cursor);
   arrivals.resize(std::min(arrivals.size(), kMostArrivals));
   std::map<DeviceId, std::set<std::string>> keys;
@@ -36,32 +52,22 @@ Haul load(const inquiry::Archive& archive, archive::Cursor after) {
     haul.skips = true;
     haul.cursor = end;
   }
+  std::size_t spare = kMostItems - kUsual * kMostArrivals;
   for (const auto& [device, prefixes] : keys) {
     archive::Volume volume = archive.volume(device);
     archive::Items items;
-    for (const std::string& prefix : prefixes)
-      std::ranges::move(volume.items(keys_under({prefix.begin(), prefix.end()}, SIZE_MAX)),
-                        std::back_inserter(items));
+    for (const std::string& prefix : prefixes) {
+      archive::Items more = volume.items(keys_under({prefix.begin(), prefix.end()}, spare + kUsual));
+      spare -= std::max(more.size(), kUsual) - kUsual;
+      if (spare == 0) haul.problem = "it has too many receipts for one entry to send";
+      std::ranges::move(more, std::back_inserter(items));
+    }
     std::erase_if(items, [](const archive::Item& item) { return !is_signed_kind(item.key); });
     add_packs(std::move(items), haul);
-    if (haul.problem.empty()) haul.problem = volume.breakage();
   }
+  if (haul.problem.empty()) haul.problem = flaw_in(archive, {first, haul.cursor.count}, haul.skips);
   haul.at_end = haul.cursor.count >= now->cursor().count;
   return haul;
-}
-
-void unload(std::vector<archive::Items> packs, const std::string& source, inquiry::Intake& intake) {
-  if (packs.empty()) return;
-  std::map<DeviceId, std::vector<archive::Items>> shares;
-  for (archive::Items& pack : packs) {
-    const Bytes key = pack.front().key;
-    if (is_signed_kind(key)) shares[archive::log_in(key).device].push_back(std::move(pack));
-  }
-  for (auto& [device, share] : shares) {
-    archive::Volume volume(std::move(share), device);
-    intake.merge(volume, device, source);
-  }
-  intake.commit();
 }
 
 }  // namespace meshtime::mirror

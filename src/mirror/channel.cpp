@@ -56,7 +56,7 @@ Channel::Channel(const Descriptor& socket, const KeyPair& key, Role role)
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   require_made(link_ && SSL_set_fd(link_.get(), socket.get()) == 1);
   ERR_clear_error();
-  require(role == Role::calls ? SSL_connect(link_.get()) : SSL_accept(link_.get()));
+  require([&] { return role == Role::calls ? SSL_connect(link_.get()) : SSL_accept(link_.get()); });
   const EVP_PKEY* theirs = X509_get0_pubkey(SSL_get0_peer_certificate(link_.get()));
   std::size_t size = peer_.size();
   if (theirs == nullptr || EVP_PKEY_get_id(theirs) != EVP_PKEY_ED25519 ||
@@ -64,7 +64,12 @@ Channel::Channel(const Descriptor& socket, const KeyPair& key, Role role)
     throw std::runtime_error("it has no key of a roster's kind");
 }
 
-void Channel::require(int result) const {
+void Channel::require(const std::function<int()>& call) const {
+  int result = 0;
+  do {
+    errno = 0;
+    result = call();
+  } while (result <= 0 && errno == EINTR);
   if (result > 0) return;
   const int error = SSL_get_error(link_.get(), result);
   const char* reason = ERR_reason_error_string(ERR_peek_error());
@@ -82,13 +87,13 @@ void Channel::send(ByteView message) {
   out.word(static_cast<std::uint32_t>(message.size()));
   out.raw(message);
   std::size_t sent = 0;
-  require(SSL_write_ex(link_.get(), out.view().data(), out.view().size(), &sent));
+  require([&] { return SSL_write_ex(link_.get(), out.view().data(), out.view().size(), &sent); });
 }
 
 Bytes Channel::read(std::size_t size) {
   Bytes bytes(size);
   for (std::size_t at = 0, more = 0; at < size; at += more)
-    require(SSL_read_ex(link_.get(), &bytes[at], size - at, &more));
+    require([&] { return SSL_read_ex(link_.get(), &bytes[at], size - at, &more); });
   return bytes;
 }
 

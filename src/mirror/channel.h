@@ -3,6 +3,7 @@
 
 #include <openssl/types.h>
 
+#include <functional>
 #include <memory>
 
 #include "common/crypto/crypto.h"
@@ -25,7 +26,8 @@ class Channel {
   Bytes receive(std::size_t most_bytes);
 
  private:
-  void require(int result) const;
+  /// A signal, even one that only stops the program for a while, interrupts a socket that has a timeout.
+  void require(const std::function<int()>& call) const;
   Bytes read(std::size_t size);
 
   std::shared_ptr<SSL> link_;

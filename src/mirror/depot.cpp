@@ -2,14 +2,17 @@
 
 #include <fmt/core.h>
 
+#include "archive/proof.h"
 #include "common/base/error.h"
 #include "device/roster/signed_roster.h"
 #include "inquiry/intake/readings.h"
 #include "inquiry/intake/retirement.h"
-#include "mirror/cargo.h"
 
 namespace meshtime::mirror {
 namespace {
+
+constexpr Nanos kShortestPause = 5 * kSecond;
+constexpr Nanos kLongestPause = 300 * kSecond;
 
 class Turns {
  public:
@@ -29,7 +32,7 @@ class Turns {
 
 struct GivenUp : std::exception {};
 
-std::string source_name(DeviceId gateway) { return fmt::format("the archive of gateway {}", gateway); }
+std::string source_name(DeviceId gateway) { return fmt::format("{}{}", kGatewaySource, gateway); }
 
 }  // namespace
 
@@ -45,7 +48,9 @@ Depot::Depot(const std::filesystem::path& path, std::size_t threads)
   archive_.prepare_to_add();
   archive_.upkeep().mend();
   archive_.add({});
-  scars_ = scars_of(archive_);
+  lock_mark_ = archive::FileMark::of(path / inquiry::kMirrorLock);
+  scars_ = scars_of(*archive_.snapshot());
+  setbacks_ = archive_.snapshot()->setbacks;
   progress_.bookmarks = read_bookmarks(archive_);
   for (const auto& [gateway, time] : inquiry::reach_of(archive_)) {
     const auto mark = progress_.bookmarks.find(gateway);
@@ -70,11 +75,16 @@ RosterPtr Depot::roster() const {
   return roster_;
 }
 
-void Depot::keep_roster(Bytes file) {
+void Depot::keep_roster(Bytes file, std::optional<DeviceId> gateway) {
   if (file.empty()) return;
   const RosterPtr offered = open_roster(std::move(file));
   if (offered->head() == roster()->head()) return;
   const Turns all(turns_, queue_, threads_);
+  if (gateway && archive_.is_of_another_history(*offered)) {
+    const std::lock_guard lock(mutex_);
+    parted_[source_name(*gateway)] = offered;
+    return;
+  }
   archive_.keep_roster(offered);
   follow_roster();
 }
@@ -112,54 +122,114 @@ Depot::Reading Depot::begin(DeviceId gateway, const Address& address) {
   const std::lock_guard lock(mutex_);
   Bookmark& bookmark = progress_.bookmarks[gateway];
   bookmark.address = address.text();
-  return {gateway, bookmark.address, bookmark.cursor, scars_};
+  return {.gateway = gateway, .address = bookmark.address, .cursor = bookmark.cursor, .due = bookmark.gaps, .roster = roster_->head()};
 }
 
-void Depot::keep(Haul& haul, const PublicKey& sender, DeviceId gateway) {
-  keep_roster(std::move(haul.roster));
-  if (!is_live(*roster(), gateway, sender)) throw std::runtime_error("its key has ended");
-  if (haul.packs.empty()) return;
-  const Turns one(turns_, queue_, 1);
-  unload(std::move(haul.packs), source_name(gateway), intake_);
+std::string Depot::Reading::trouble() const {
+  if (!problem.empty()) return problem;
+  if (!lacked.empty()) return inquiry::kLacksRetired;
+  return at_end && due.empty() && gaps.empty() ? "" : "it is still being read";
 }
 
-bool Depot::holds(const archive::Places& places) const {
-  archive_.add({});
-  if (const std::lock_guard lock(mutex_); scars_of(archive_) != scars_) return false;
-  return !archive::Upkeep::needs_mending(*archive_.snapshot()) && inquiry::holds_all(archive_, places);
+void Depot::require_same_history(const std::string& source) const {
+  const std::lock_guard lock(mutex_);
+  if (const auto theirs = parted_.find(source); theirs != parted_.end() && have_parted(*theirs->second, *roster_))
+    throw BadInput("its roster is of another history: run `meshtime roster merge`");
 }
 
-void Depot::take(Haul& haul, const PublicKey& sender, Reading& reading) {
-  keep(haul, sender, reading.gateway);
-  reading.cursor = haul.cursor;
-  reading.at_end = haul.at_end;
-  if (reading.problem.empty()) reading.problem = haul.problem;
-  if (!haul.retired.empty() || (!reading.lacked.empty() && host_now() >= reading.look_at)) {
-    if (!haul.retired.empty()) reading.lacked = std::move(haul.retired);
-    if (holds(reading.lacked)) reading.lacked.clear();
+void Depot::require_same(const archive::Snapshot& now) {
+  if (now.setbacks != setbacks_ || scars_of(now) != scars_ ||
+      archive::FileMark::of(archive_.path() / inquiry::kMirrorLock) != lock_mark_)
+    is_overtaken_ = true;
+  if (is_overtaken_) throw std::runtime_error("this archive has lost something, so it is read again");
+}
+
+bool Depot::secure(const Haul& haul, DeviceId gateway, const std::function<void()>& step) {
+  bool holds = haul.retired.empty() ||
+               archive::includes(archive::proven_among(archive_.upkeep(), haul.retired, step), haul.retired);
+  // Most often it has them, and then needs no turn, for which news would wait.
+  if (!haul.packs.empty() && !archive::proves_all(archive_.upkeep(), haul.packs)) {
+    const Turns one(turns_, queue_, 1);
+    holds = intake_.secure(haul.packs, source_name(gateway)) && holds;
+  }
+  const archive::SnapshotPtr now = archive_.store().snapshot();
+  require_same(*now);
+  // The next question vouches for earlier parts too.
+  return holds && !archive::Upkeep::needs_mending(*now);
+}
+
+std::optional<archive::Cursor> Depot::next_gap(Reading& reading) const {
+  if (!reading.at_end) return std::nullopt;
+  if (reading.due.empty() && !reading.gaps.empty() &&
+      (std::exchange(reading.roster, roster()->head()) != roster()->head() || host_now() >= reading.again_at)) {
+    reading.due = std::exchange(reading.gaps, {});
+    reading.is_spoilt = false;
+  }
+  return reading.due.empty() ? std::nullopt : std::optional(reading.due.front().after);
+}
+
+void Depot::take(Haul& haul, const PublicKey& sender, Reading& reading, bool is_for_a_gap) {
+  require_same(*archive_.snapshot());
+  keep_roster(std::move(haul.roster), reading.gateway);
+  if (!is_live(*roster(), reading.gateway, sender)) throw std::runtime_error("its key has ended");
+  if (!haul.packs.empty()) {
+    const Turns one(turns_, queue_, 1);
+    std::string refusal = intake_.take_packs(std::move(haul.packs), source_name(reading.gateway));
+    if (haul.problem.empty()) haul.problem = std::move(refusal);
+  }
+  if (!haul.retired.empty() || (!reading.lacked.empty() && (is_for_a_gap || host_now() >= reading.look_at))) {
+    for (const auto& [log, places] : haul.retired) reading.lacked[log] = reading.lacked[log] | places;
+    archive_.add({});
+    if (inquiry::holds_all(archive_, reading.lacked)) {
+      reading.lacked.clear();
+      reading.again_at = {};
+    }
     reading.look_at = host_now() + kSaveEvery;
   }
+  require_same(*archive_.snapshot());
+
+  archive::Cursor& cursor = is_for_a_gap ? reading.due.front().after : reading.cursor;
+  const archive::Cursor after = std::exchange(cursor, haul.cursor);
+  if (!haul.problem.empty() || (haul.skips && !reading.lacked.empty())) {
+    if (reading.gaps.empty()) {
+      reading.pause = std::clamp(reading.pause * 3 / 2, kShortestPause, kLongestPause);
+      reading.again_at = host_now() + reading.pause;
+    }
+    add_gap(reading.gaps, {after, haul.cursor.count});
+  }
+  if (!haul.problem.empty()) reading.problem = haul.problem;
+  reading.is_spoilt = reading.is_spoilt || !haul.problem.empty();
+  reading.has_skipped = reading.has_skipped || haul.skips;
+  if (!is_for_a_gap) {
+    reading.at_end = haul.at_end;
+  } else if (haul.at_end || haul.cursor.count >= reading.due.front().end) {
+    reading.due.erase(reading.due.begin());
+  }
+  if (reading.due.empty() && !reading.is_spoilt) reading.problem.clear();
+  note(reading, is_for_a_gap ? MeshTime{} : haul.reached);
+}
+
+void Depot::note(Reading& reading, MeshTime reached) {
+  Bookmark bookmark{reading.cursor, reading.address, reading.gaps};
+  for (const Gap& gap : reading.due) add_gap(bookmark.gaps, gap);
+  if (bookmark.gaps.empty()) reading.pause = 0;
+  if (reading.at_end) reading.reached = std::max(reading.reached, reached);
+  const std::string trouble = reading.trouble();
   const std::lock_guard lock(mutex_);
-  if (reading.scars != scars_)
-    throw std::runtime_error("this archive has lost something, so it is read again");
-  if (reading.at_end || !reading.problem.empty()) progress_.problems[reading.gateway] = reading.problem;
-  if (!reading.problem.empty()) return;
-  progress_.bookmarks[reading.gateway] = {reading.cursor, reading.address};
-  if (!reading.at_end) return;
-  MeshTime& reached = progress_.reached[reading.gateway];
-  reached = reading.lacked.empty() ? std::max(reached, haul.reached) : MeshTime{};
-  if (!reading.lacked.empty()) progress_.problems[reading.gateway] = inquiry::kLacksRetired;
+  progress_.bookmarks[reading.gateway] = std::move(bookmark);
+  if (!trouble.empty() && reading.problem.empty() && reading.lacked.empty()) return;
+  progress_.problems[reading.gateway] = trouble;
+  MeshTime& noted = progress_.reached[reading.gateway];
+  if (trouble.empty()) noted = std::max(noted, reading.reached);
+  if (!reading.lacked.empty()) noted = {};
 }
 
 void Depot::save() {
   std::unique_lock lock(mutex_);
-  const std::uint64_t scars = scars_of(archive_);
-  if (std::exchange(scars_, scars) != scars) {
-    for (auto& [gateway, bookmark] : progress_.bookmarks) bookmark.cursor = {};
-    for (auto& [gateway, time] : progress_.reached) time = {};
-  }
   Progress now = progress_;
   lock.unlock();
+  const archive::SnapshotPtr files = archive_.store().snapshot();
+  require_same(*files);
   // How far a gateway was read comes before the line that says that it was.
   if (now.reached != saved_.reached) inquiry::note_reached(archive_, now.reached);
   std::vector<inquiry::Provenance> lines;
@@ -169,7 +239,7 @@ void Depot::save() {
     lines.emplace_back(inquiry::taken_now("archive", source_name(gateway))).problem = problem;
   }
   if (!lines.empty()) archive_.add_sources(lines);
-  if (now.bookmarks != saved_.bookmarks) save_bookmarks(archive_, scars, now.bookmarks);
+  if (now.bookmarks != saved_.bookmarks) save_bookmarks(archive_, files->cursor(), scars_, now.bookmarks);
   saved_ = std::move(now);
 }
 
@@ -185,8 +255,10 @@ void Depot::keep_up(const std::function<bool()>& gives_up) {
     });
     if (archive::Upkeep::needs_mending(*archive_.store().snapshot())) {
       archive_.upkeep().mend();
-      archive_.add({});
     }
+    // That also lets go of the files that have been retired.
+    archive_.add({});
+    require_same(*archive_.snapshot());
   } catch (const GivenUp&) {
     return;
   } catch (const std::runtime_error& error) {

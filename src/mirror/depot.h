@@ -22,11 +22,21 @@ class Depot {
     DeviceId gateway = 0;
     std::string address;
     archive::Cursor cursor;
-    std::uint64_t scars = 0;  ///< The depot's, when it began.
     bool at_end = false;
-    std::string problem;     ///< The first, at which its bookmark stays.
+    std::vector<Gap> due;    ///< Those of this pass over its gaps,
+    std::vector<Gap> gaps;   ///< and those of the next,
+    HostTime again_at;       ///< which begins then, or once the roster is not
+    Digest roster{};         ///< this.
+    Nanos pause = 0;         ///< Between passes.
+    std::string problem;     ///< Why it was not read in full, unless that is only `lacked`.
+    bool is_spoilt = false;  ///< A problem has been met since this pass began.
     archive::Places lacked;  ///< What it has retired, unless this archive has all of that.
     HostTime look_at;        ///< For those again.
+    bool has_skipped = false;
+    MeshTime reached;
+
+    /// Empty if the archive has all that the gateway has had.
+    [[nodiscard]] std::string trouble() const;
   };
 
   /// Throws BadInput for an archive that a gateway or another mirror fills.
@@ -34,7 +44,7 @@ class Depot {
 
   [[nodiscard]] RosterPtr roster() const;
   /// Takes an untrusted file, if it is a later version of the mine's.
-  void keep_roster(Bytes file);
+  void keep_roster(Bytes file, std::optional<DeviceId> gateway = std::nullopt);
   /// Those in service.
   [[nodiscard]] std::vector<DeviceId> gateways() const;
   [[nodiscard]] std::optional<DeviceId> gateway_with(const PublicKey& key) const;
@@ -43,12 +53,16 @@ class Depot {
   [[nodiscard]] Standing standing() const;
 
   Reading begin(DeviceId gateway, const Address& address);
-  /// Takes the haul's roster and packs out of it. `sender` must still be a gateway's key.
-  void take(Haul& haul, const PublicKey& sender, Reading& reading);
-  /// The same, and no bookmark moves.
-  void keep(Haul& haul, const PublicKey& sender, DeviceId gateway);
-  /// By its files as they are now. False while any is damaged or gone.
-  [[nodiscard]] bool holds(const archive::Places& places) const;
+  /// Where to ask again, if it is time to.
+  std::optional<archive::Cursor> next_gap(Reading& reading) const;
+  /// Takes the haul's roster and packs out of it. `sender` must still be a gateway's key. It is the answer for
+  /// `next_gap`, or else the news.
+  void take(Haul& haul, const PublicKey& sender, Reading& reading, bool is_for_a_gap);
+  /// Whether its disk proves all of an answer in a relief, once it has taken any packs that it lacked.
+  bool secure(const Haul& haul, DeviceId gateway, const std::function<void()>& step);
+  /// The archive has lost something, or another is in its place. It then takes and saves nothing more, and a
+  /// new object must begin from what is there.
+  [[nodiscard]] bool is_overtaken() const { return is_overtaken_; }
   /// Saves how far it has got, and tidies the files until `gives_up`. One thread should call it now and then.
   /// It throws nothing, and leaves a remark instead.
   void keep_up(const std::function<bool()>& gives_up);
@@ -61,11 +75,19 @@ class Depot {
   };
 
   void follow_roster();
+  void note(Reading& reading, MeshTime reached);
   void save();
+  /// Throws unless it has only grown since the start.
+  void require_same(const archive::Snapshot& now);
+  void require_same_history(const std::string& source) const;
 
   inquiry::Archive archive_;
   Descriptor lock_;
-  inquiry::Intake intake_{archive_};
+  archive::FileMark lock_mark_;
+  std::uint64_t scars_ = 0;
+  std::uint64_t setbacks_ = 0;
+  std::atomic<bool> is_overtaken_ = false;
+  inquiry::Intake intake_{archive_, [this](const std::string& source) { require_same_history(source); }};
   std::ptrdiff_t threads_;
   /// One is held while the archive's roster is in use, and all while it is changed.
   std::counting_semaphore<> turns_{threads_};
@@ -74,7 +96,7 @@ class Depot {
   mutable std::mutex mutex_;
   RosterPtr roster_;
   std::vector<DeviceId> gateways_;
-  std::uint64_t scars_ = 0;
+  std::map<std::string, RosterPtr> parted_;  ///< By source, the last roster that was of another history.
   Progress progress_;
   std::string trouble_;
 

@@ -13,6 +13,7 @@ constexpr unsigned kSkips = 2;
 constexpr unsigned kWaits = 1;
 constexpr unsigned kRelieves = 2;
 constexpr unsigned kHoldsRetired = 4;
+constexpr unsigned kProves = 8;
 constexpr std::size_t kMostWordsBytes = 500;
 
 Writer start(const archive::Cursor& cursor, unsigned flags) {
@@ -41,9 +42,10 @@ void require_sound(const Reader& in) {
 
 Bytes encode(const Ask& ask) {
   Writer out = start(ask.after, (ask.waits ? kWaits : 0) | (ask.relieves ? kRelieves : 0) |
-                                    (ask.holds_retired ? kHoldsRetired : 0));
+                                    (ask.holds_retired ? kHoldsRetired : 0) | (ask.proves ? kProves : 0));
   out.varint(ask.roster_version);
   out.raw(ask.roster_head);
+  if (ask.proves) out.natural(ask.date_s);
   return out.take();
 }
 
@@ -56,6 +58,8 @@ Ask decode_ask(ByteView bytes) {
   ask.holds_retired = (flags & kHoldsRetired) != 0;
   ask.roster_version = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
   ask.roster_head = in.array<sizeof(Digest)>();
+  ask.proves = (flags & kProves) != 0;
+  if (ask.proves) ask.date_s = in.natural(INT64_MAX / kSecond);
   require_sound(in);
   return ask;
 }
@@ -88,8 +92,9 @@ Haul decode_haul(ByteView bytes) {
   haul.addresses = as_text(in.sized());
   const ByteView roster = in.sized();
   haul.roster.assign(roster.begin(), roster.end());
-  for (std::size_t left = in.varint(in.rest().size()); left > 0 && in.ok(); --left) {
-    auto pack = archive::decode_pack(in.sized());
+  for (std::size_t left = in.varint(in.rest().size()), room = kMostItems; left > 0 && in.ok(); --left) {
+    auto pack = archive::decode_pack(in.sized(), room);
+    room -= pack ? pack->size() : 0;
     pack && !pack->empty() ? haul.packs.push_back(std::move(*pack)) : in.fail();
   }
   for (std::size_t left = in.varint(in.rest().size()); left > 0 && in.ok(); --left) {

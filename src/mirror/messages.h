@@ -8,6 +8,7 @@ namespace meshtime::mirror {
 
 inline constexpr std::size_t kMostAskBytes = 1024;
 inline constexpr std::size_t kMostHaulBytes = 256U << 20U;
+inline constexpr std::size_t kMostItems = 100'000;
 
 struct Ask {
   archive::Cursor after;
@@ -16,7 +17,9 @@ struct Ask {
   bool waits = false;  ///< The answer may wait a few seconds for news.
   /// In place of news, it wants the next part of the old segments, and has read back all earlier parts.
   bool relieves = false;
-  bool holds_retired = false;  ///< With that: all that the last answer listed.
+  bool holds_retired = false;  ///< With that: it has read back all that the last answer listed.
+  bool proves = true;  ///< By archive/proof.h, as version 0.5 did not.
+  std::int64_t date_s = 0;  ///< Its host's, if it proves.
 };
 
 struct Haul {
@@ -29,7 +32,7 @@ struct Haul {
   bool skips = false;   ///< Some of what arrived is retired or lost.
   std::string problem;  ///< Some of it could not be read, and should be asked for again later.
   std::vector<archive::Items> packs;
-  archive::Places retired;  ///< At the end, if it is new or the old segments were asked for.
+  archive::Places retired;  ///< All, if that is new and it skips or ends. In a relief, those of one segment.
 };
 
 Bytes encode(const Ask& ask);

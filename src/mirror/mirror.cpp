@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <condition_variable>
+#include <future>
 #include <thread>
 
 #include "common/base/error.h"
@@ -10,6 +11,7 @@
 #include "host/os/address_list.h"
 #include "host/os/host_clock.h"
 #include "host/provision/folder.h"
+#include "host/provision/keys.h"
 #include "inquiry/intake/retirement.h"
 #include "mirror/channel.h"
 #include "mirror/depot.h"
@@ -21,12 +23,81 @@ constexpr std::chrono::milliseconds kTendEvery{50};
 constexpr std::chrono::seconds kCallAgainAfter{1};
 constexpr Nanos kRelieveEvery = 3600 * kSecond;
 
+constexpr Nanos kRelieveAgainAfter = 600 * kSecond;
+
+struct Refused : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 Haul exchange(Channel& channel, const Ask& ask) {
   channel.send(encode(ask));
   Haul haul = decode_haul(channel.receive(kMostHaulBytes));
-  if (!haul.refusal.empty()) throw std::runtime_error("it refuses: " + haul.refusal);
+  if (!haul.refusal.empty()) throw Refused("it refuses: " + haul.refusal);
   return haul;
 }
+
+/// The mirror's end of mirror/relief.h, for one connection. It reads back on another thread, so that news never
+/// waits for that.
+class Reliever {
+ public:
+  Reliever(Depot& depot, Channel& channel, DeviceId gateway, bool is_wanted)
+      : depot_(depot), channel_(channel), gateway_(gateway), due_(is_wanted ? host_now() : HostTime::never()) {}
+  ~Reliever() { is_ending_ = true; }
+  Reliever(const Reliever&) = delete;
+  Reliever& operator=(const Reliever&) = delete;
+
+  [[nodiscard]] bool is_at_work() const { return host_now() >= due_; }
+  [[nodiscard]] const std::string& problem() const { return problem_; }
+
+  void step() {
+    // Another question would vouch for the part that failed.
+    if (has_failed_) throw std::runtime_error("it is called again, to be relieved");
+    const RosterPtr roster = depot_.roster();
+    Ask ask{.roster_version = roster->version(), .roster_head = roster->head(), .relieves = true, .date_s = inquiry::date_now()};
+    if (proof_.valid()) {
+      if (proof_.wait_for(kTendEvery) != std::future_status::ready) return;
+      ask.holds_retired = proof_.get();
+      has_failed_ = !ask.holds_retired && is_for_packs_;
+      if (has_failed_)
+        return rest("is not relieved, as some of its records cannot be read back from this archive", kRelieveAgainAfter);
+      lacks_retired_ = lacks_retired_ || !ask.holds_retired;
+    }
+    Haul haul = exchange(channel_, ask);
+    depot_.keep_roster(std::move(haul.roster), gateway_);
+    if (haul.at_end) {
+      if (std::exchange(lacks_retired_, false) && haul.problem.empty())
+        haul.problem = "has retired records that this archive lacks or cannot read back, so devices keep them";
+      return rest(haul.problem, kRelieveEvery);
+    }
+    is_for_packs_ = haul.retired.empty() || !haul.packs.empty();
+    proof_ = std::async(std::launch::async, [this, part = std::move(haul)] {
+      try {
+        return depot_.secure(part, gateway_, [this] {
+          if (is_ending_) throw std::runtime_error("the connection has ended");
+        });
+      } catch (const std::runtime_error&) {
+        return false;
+      }
+    });
+  }
+
+ private:
+  void rest(std::string problem, Nanos span) {
+    problem_ = std::move(problem);
+    due_ = host_now() + span;
+  }
+
+  Depot& depot_;
+  Channel& channel_;
+  DeviceId gateway_;
+  HostTime due_;
+  std::string problem_;
+  bool is_for_packs_ = false;
+  bool has_failed_ = false;
+  bool lacks_retired_ = false;
+  std::atomic<bool> is_ending_ = false;
+  std::future<bool> proof_;
+};
 
 /// Reads whichever gateway is at one address, on a thread of its own, so that a dark one delays no other.
 class Line {
@@ -58,7 +129,7 @@ class Line {
     for (bool again = true; again;) {
       std::unique_lock lock(mutex_, std::defer_lock);
       try {
-        call(stop);
+        call_with_either_key(stop);
         lock.lock();
       } catch (const std::exception& error) {
         lock.lock();
@@ -71,53 +142,46 @@ class Line {
     }
   }
 
-  void call(const std::stop_token& stop) {
+  /// A gateway that refuses a retired key does not send the roster that says so.
+  void call_with_either_key(const std::stop_token& stop) try {
+    call(stop, read_live_key(plan_.key_file, *depot_.roster()).key);
+  } catch (const Refused&) {
+    const std::filesystem::path next = std::filesystem::path(plan_.key_file) += ".next";
+    if (!exists(next)) throw;
+    call(stop, read_key(next));
+  }
+
+  void call(const std::stop_token& stop, const KeyPair& key) {
     address_.follow_interface();
     const Descriptor socket = tcp_socket(address_);
     const std::stop_callback hang_up(stop, [&] { shutdown(socket.get(), SHUT_RDWR); });
     connect_to(socket, address_);
-    Channel channel(socket, read_live_key(plan_.key_file, *depot_.roster()).key, Channel::Role::calls);
+    Channel channel(socket, key, Channel::Role::calls);
     // The first answer may bring the roster that says who it is.
     if (!depot_.gateway_with(channel.peer())) depot_.keep_roster(exchange(channel, {}).roster);
     const auto gateway = depot_.gateway_with(channel.peer());
     if (!gateway) throw std::runtime_error("its key is no gateway's in the roster");
-    HostTime relieve_at = plan_.relieves ? host_now() : HostTime::never();
-    for (Depot::Reading reading = depot_.begin(*gateway, address_); !stop.stop_requested();) {
+    Depot::Reading reading = depot_.begin(*gateway, address_);
+    Reliever reliever(depot_, channel, *gateway, plan_.relieves);
+    std::string addresses;
+    const auto read = [&](archive::Cursor after, bool waits, bool is_for_a_gap) {
       const RosterPtr roster = depot_.roster();
-      Haul haul = exchange(channel, {reading.cursor, roster->version(), roster->head(),
-                                     reading.at_end && host_now() < relieve_at});
-      depot_.take(haul, channel.peer(), reading);
-      if (reading.at_end && host_now() >= relieve_at && !relieve_some(channel, *gateway))
-        relieve_at = host_now() + kRelieveEvery;
+      Haul haul = exchange(channel, {after, roster->version(), roster->head(), waits});
+      depot_.take(haul, channel.peer(), reading, is_for_a_gap);
+      if (!haul.addresses.empty()) addresses = std::move(haul.addresses);
+    };
+    for (bool is_idle = false; !stop.stop_requested() && (plan_.follows || !is_idle);) {
+      read(reading.cursor, is_idle, false);
+      if (const auto gap = depot_.next_gap(reading)) read(*gap, false, true);
+      if (reading.at_end && reliever.is_at_work()) reliever.step();
+      is_idle = reading.at_end && !reliever.is_at_work() && reading.due.empty();
       const std::lock_guard lock(mutex_);
       state_.gateway = gateway;
-      state_.trouble =
-          reading.at_end || !reading.problem.empty() ? reading.problem : "it is still being read";
-      if (state_.trouble.empty() && !reading.lacked.empty()) state_.trouble = inquiry::kLacksRetired;
-      state_.has_skipped = state_.has_skipped || haul.skips;
-      if (!haul.addresses.empty()) state_.others = parse_address_list(haul.addresses, address_);
-      if (reading.at_end && !plan_.follows && host_now() < relieve_at) return;
+      state_.trouble = reading.trouble();
+      state_.has_skipped = state_.has_skipped || reading.has_skipped;
+      if (!reliever.is_at_work()) state_.unrelieved = reliever.problem();
+      if (!addresses.empty()) state_.others = parse_address_list(std::exchange(addresses, {}), address_);
     }
-  }
-
-  /// Returns whether there is more.
-  bool relieve_some(Channel& channel, DeviceId gateway) {
-    const RosterPtr roster = depot_.roster();
-    Ask ask{.roster_version = roster->version(), .roster_head = roster->head(), .relieves = true};
-    // Asking vouches for the last part, which may have been read from a file that has since been removed.
-    Haul haul = depot_.holds({})
-                    ? exchange(channel, ask)
-                    : Haul{.at_end = true, .problem = "is not relieved while this archive is damaged"};
-    depot_.keep(haul, channel.peer(), gateway);
-    if (!haul.at_end) return true;
-    if (haul.problem.empty()) {
-      ask.holds_retired = depot_.holds(haul.retired);
-      haul.problem =
-          ask.holds_retired ? exchange(channel, ask).problem : "has retired records that this archive lacks";
-    }
-    const std::lock_guard lock(mutex_);
-    state_.unrelieved = haul.problem;
-    return false;
   }
 
   Address address_;
@@ -213,8 +277,7 @@ RosterPtr ask_for_roster(const std::vector<Address>& seeds, const KeyPair& key) 
 
 namespace {
 
-Standing run_once(const Plan& plan, const std::function<bool(const Standing&)>& go_on) {
-  Depot depot(plan.archive, plan.threads);
+Standing run_once(const Plan& plan, Depot& depot, const std::function<bool(const Standing&)>& go_on) {
   Standing standing;
   {
     Switchboard switchboard(plan, depot);
@@ -226,7 +289,7 @@ Standing run_once(const Plan& plan, const std::function<bool(const Standing&)>& 
         due = host_now() + kSaveEvery;
       }
     });
-    while (switchboard.tend(standing) && go_on(standing)) std::this_thread::sleep_for(kTendEvery);
+    while (switchboard.tend(standing) && go_on(standing) && !depot.is_overtaken()) std::this_thread::sleep_for(kTendEvery);
   }
   depot.keep_up([&] { return plan.follows; });
   standing.records = depot.standing().records;
@@ -237,14 +300,35 @@ Standing run_once(const Plan& plan, const std::function<bool(const Standing&)>& 
 }  // namespace
 
 Standing run(const Plan& plan, const std::function<bool(const Standing&)>& go_on) {
-  Standing first = run_once(plan, go_on);
+  constexpr int kMostRuns = 4;
   const auto has_retired = [](const auto& each) { return each.second == inquiry::kLacksRetired; };
-  if (plan.follows || first.records == 0 || std::ranges::none_of(first.lacking, has_retired)) return first;
-  // A gateway that was read later may have had those.
-  Standing second = run_once(plan, go_on);
-  second.records += first.records;
-  second.set_aside += first.set_aside;
-  return second;
+  Standing last;
+  const auto in_all = [&](Standing standing) {
+    standing.records += last.records;
+    standing.set_aside += last.set_aside;
+    return standing;
+  };
+  for (int runs = 1;; ++runs) {
+    std::optional<Depot> depot;
+    try {
+      depot.emplace(plan.archive, plan.threads);
+    } catch (const std::runtime_error& error) {
+      if (runs == 1 || !plan.follows) throw;
+      // A backup may still be on its way into the folder.
+      for (const DeviceId gateway : std::exchange(last.read, {})) last.lacking[gateway] = "this archive cannot be opened";
+      last.remarks = {error.what()};
+      if (!go_on(last)) return last;
+      std::this_thread::sleep_for(kCallAgainAfter);
+      continue;
+    }
+    last = in_all(run_once(plan, *depot, [&](const Standing& standing) { return go_on(in_all(standing)); }));
+    if (depot->is_overtaken()) {
+      for (const DeviceId gateway : std::exchange(last.read, {})) last.lacking[gateway] = "this archive has lost something";
+      if (go_on(last) && (plan.follows || runs < kMostRuns)) continue;
+    }
+    // A gateway that was read later may have had what another has retired.
+    if (plan.follows || runs > 1 || last.records == 0 || std::ranges::none_of(last.lacking, has_retired)) return last;
+  }
 }
 
 }  // namespace meshtime::mirror

@@ -23,6 +23,7 @@ namespace fs = std::filesystem;
 
 constexpr std::chrono::milliseconds kLookEvery{25};
 constexpr Nanos kLongestWait = 3 * kSecond;
+constexpr Nanos kNoteEvery = 60 * kSecond;
 
 /// One mirror's questions.
 class Session {
@@ -67,7 +68,10 @@ class Session {
 
   /// Its failure, as on a full disk, must not stop the news.
   Haul relieve(const Ask& ask) try {
-    return relief_.answer(*archive_, ask);
+    if (!senior_) senior_.emplace(slowest_senior(*archive_, *device_.roster, channel_.peer()));
+    Haul haul = relief_.answer(*archive_, ask, *senior_);
+    if (haul.at_end) senior_.reset();
+    return haul;
   } catch (const std::runtime_error& error) {
     relief_ = {};
     return {.at_end = true, .problem = std::string("cannot be relieved: ") + error.what()};
@@ -81,15 +85,22 @@ class Session {
       std::this_thread::sleep_for(kLookEvery);
     require_collector();
     Haul haul = ask.relieves ? relieve(ask) : load(*archive_, ask.after);
+    // A question with no roster is only for that.
     if (const archive::SnapshotPtr now = archive_->snapshot();
-        !ask.relieves && haul.at_end && std::exchange(retired_, now->retired()) != now->retired())
+        ask.roster_version > 0 && !ask.relieves && (haul.at_end || haul.skips) && std::exchange(retired_, now->retired()) != now->retired())
       haul.retired = inquiry::retired_places(*now);
     if (haul.cursor.count == archive_->snapshot()->count())
       haul.reached = inquiry::reach_of(*archive_)[device_.device];
+    if (!ask.relieves && haul.at_end && haul.problem.empty() && host_now() >= note_at_ &&
+        std::exchange(noted_, haul.cursor.count) != haul.cursor.count) {
+      note_mirror(*archive_, *device_.roster, channel_.peer(), haul.cursor.count);
+      note_at_ = host_now() + kNoteEvery;
+    }
+    // Even a shorter one, as only the mirror can tell whether that is of another history.
     if (const Roster& roster = *device_.roster;
-        roster.version() >= ask.roster_version && roster.head() != ask.roster_head)
+        roster.head() != ask.roster_head && (ask.roster_version == 0 || std::exchange(sent_head_, roster.head()) != roster.head()))
       haul.roster = roster_bytes(roster);
-    if (std::string list = read_address_list(folder_); list != addresses_)
+    if (std::string list = read_address_list(folder_); !ask.relieves && list != addresses_)
       haul.addresses = addresses_ = std::move(list);
     return haul;
   }
@@ -102,7 +113,11 @@ class Session {
   std::optional<DeviceId> collector_;
   std::unique_ptr<inquiry::Archive> archive_;
   RangeSet retired_;  ///< As last told.
+  Digest sent_head_{};
   Relief relief_;
+  std::optional<std::optional<Senior>> senior_;  ///< For this pass of that.
+  std::optional<std::uint64_t> noted_;
+  HostTime note_at_;
   std::string addresses_;  ///< As last sent.
 };
 

@@ -1,43 +1,73 @@
 #include "mirror/relief.h"
 
+#include <fmt/core.h>
+
+#include "inquiry/intake/retention.h"
 #include "inquiry/intake/retirement.h"
 
 namespace meshtime::mirror {
 namespace {
 
+using inquiry::Word;
+
 /// Alarms wait behind each answer.
 constexpr std::size_t kMostPacks = 32;
+/// After so long, what the mirror has read back of a segment no longer counts.
+constexpr Nanos kLongestReading = 3600 * kSecond;
+constexpr std::chrono::hours kConfirmAhead(25);
+constexpr std::chrono::days kWaitForSenior(30);
 
 }  // namespace
 
-Haul Relief::answer(const inquiry::Archive& archive, const Ask& ask) {
+Haul Relief::next_part() {
+  Haul haul;
+  while (next_key_ && haul.packs.size() < kMostPacks) {
+    const auto pack = segment_->pack({*next_key_, {0xFF}});
+    next_key_ = pack ? std::optional(key_after(haul.packs.emplace_back(*pack).back().key)) : std::nullopt;
+  }
+  if (segment_->health().damaged) throw std::runtime_error("it has a damaged segment, and must mend that first");
+  return haul;
+}
+
+std::optional<Haul> Relief::next_places(const inquiry::Archive& archive) {
+  const std::set<std::string> fresh = inquiry::standing_word(archive.path(), Word::confirmed, kConfirmAhead);
+  for (const archive::SnapshotPtr now = archive.snapshot(); const auto& each : now->segments) {
+    const std::string name = each->name().text();
+    if (!each->is_retired() || fresh.contains(name) || !listed_.insert(name).second) continue;
+    Haul haul;
+    (segment_ = each)->add_entries_to(haul.retired);
+    return haul;
+  }
+  return std::nullopt;
+}
+
+Haul Relief::answer(const inquiry::Archive& archive, const Ask& ask, const std::optional<Senior>& senior) {
   const auto age = inquiry::retention_of(archive);
   if (!age) return {.at_end = true, .problem = "keeps all its records, as it has no gateway.keep_days"};
-  if (std::exchange(has_listed_, false) && ask.holds_retired) {
-    inquiry::confirm_retired(archive);
-    return {.at_end = true};
+  if (!ask.proves) return {.at_end = true, .problem = "keeps all its records until this mirror is upgraded"};
+  if (segment_ && host_now() > lapses_at_) throw std::runtime_error("a segment took over an hour to read back");
+  if (next_key_) return next_part();
+  if (const auto done = std::exchange(segment_, nullptr)) {
+    if (!done->is_retired()) inquiry::give_word(archive, Word::released, inquiry::Speaker::outlet, *done);
+    if (!done->is_retired() || ask.holds_retired)
+      inquiry::give_word(archive, Word::confirmed, inquiry::Speaker::outlet, *done);
   }
-  for (const auto& old : segment_ ? archive::Segments() : inquiry::old_segments(*archive.snapshot(), *age)) {
-    if (!segment_ && !released_.contains(old->name().text())) segment_ = old;
+  lapses_at_ = host_now() + kLongestReading;
+  // Either host may have too late a date.
+  const std::int64_t date_s = std::min(inquiry::date_now(), ask.date_s);
+  for (const archive::SnapshotPtr now = archive.snapshot(); const auto& each : now->segments) {
+    if (!sent_.insert(each->name().text()).second || !inquiry::is_old(*each, *age, date_s)) continue;
+    if (senior && senior->count < each->name().end && !inquiry::is_old(*each, *age + kWaitForSenior, date_s)) {
+      problem_ = fmt::format("keeps some records for up to {} more days, as the mirror of {} has yet to take them",
+                             kWaitForSenior.count(), senior->name);
+      continue;
+    }
+    segment_ = each;
+    next_key_.emplace();
+    return next_part();
   }
-  if (!segment_) {
-    released_.clear();
-    has_listed_ = true;
-    return {.at_end = true, .retired = inquiry::retired_places(*archive.snapshot())};
-  }
-  Haul haul;
-  while (const auto pack = haul.packs.size() < kMostPacks ? segment_->pack({next_key_, {0xFF}}) : nullptr) {
-    next_key_ = key_after(pack->back().key);
-    haul.packs.push_back(*pack);
-  }
-  if (!haul.packs.empty()) return haul;
-  next_key_.clear();
-  const auto done = std::exchange(segment_, nullptr);
-  if (done->health().damaged)
-    return {.at_end = true, .problem = "has a damaged segment, and must mend that first"};
-  released_.insert(done->name().text());
-  inquiry::release(archive, released_);
-  return haul;
+  if (auto haul = next_places(archive)) return std::move(*haul);
+  return {.at_end = true, .problem = std::exchange(*this, {}).problem_};
 }
 
 }  // namespace meshtime::mirror

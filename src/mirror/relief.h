@@ -2,21 +2,30 @@
 // disk or adds it, and only then does the gateway retire it. See journal/archive/retention.md.
 #pragma once
 
+#include "host/os/host_clock.h"
 #include "inquiry/archive.h"
 #include "mirror/messages.h"
+#include "mirror/seniority.h"
 
 namespace meshtime::mirror {
 
 /// The gateway's end, for one connection.
 class Relief {
  public:
-  Haul answer(const inquiry::Archive& archive, const Ask& ask);
+  /// `senior` has yet to take what came after its count. See mirror/seniority.h.
+  Haul answer(const inquiry::Archive& archive, const Ask& ask, const std::optional<Senior>& senior);
 
  private:
-  std::shared_ptr<const archive::Segment> segment_;
-  Bytes next_key_;
-  std::set<std::string> released_;
-  bool has_listed_ = false;
+  Haul next_part();
+  /// Of a retired segment whose confirmation is due.
+  std::optional<Haul> next_places(const inquiry::Archive& archive);
+
+  std::shared_ptr<const archive::Segment> segment_;  ///< That of the last answer.
+  std::optional<Bytes> next_key_;                    ///< Absent once all of it is sent.
+  std::set<std::string> sent_;                       ///< In this pass, as are those
+  std::set<std::string> listed_;                     ///< whose places were.
+  std::string problem_;
+  HostTime lapses_at_;
 };
 
 }  // namespace meshtime::mirror

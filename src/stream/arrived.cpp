@@ -32,16 +32,38 @@ std::vector<Arrived> stamps_of(const Entry& entry, Verifier& verifier, const Ros
   return stamps;
 }
 
-/// An entry whose segment is retired may arrive again, as from a second gateway.
-archive::Places arrived_before(const archive::Snapshot& files, std::uint64_t count, DeviceId device) {
-  archive::Places places;
-  for (const auto& segment : files.segments) {
-    if (segment->name().end >= count || segment->health().damaged) continue;
-    for (const auto listing = segment->listing(device); const archive::Run& run : *listing) {
-      for (const RangeSet::Range range : run.held.ranges()) places[archive::log_in(run.first_key)].add(range);
+/// An entry may arrive again, once its segment is retired or has lost it. It counts in the first file that has it.
+class FirstFiles {
+ public:
+  /// For the arrivals of the file that has `count`.
+  FirstFiles(const archive::Snapshot& files, std::uint64_t count, DeviceId device) {
+    for (const auto& segment : files.segments) {
+      if (segment->name().first >= count || segment->health().damaged) continue;
+      const bool is_own = segment->name().end >= count;
+      if (is_own && (segment->is_retired() || segment->cover().mendings == 0)) continue;
+      archive::Places& places = !is_own ? earlier_ : mended_ ? *mended_ : mended_.emplace();
+      for (const auto listing = segment->listing(device); const archive::Run& run : *listing) {
+        for (const RangeSet::Range range : run.held.ranges()) places[archive::log_in(run.first_key)].add(range);
+      }
     }
   }
-  return places;
+
+  bool counts_elsewhere(const Entry& entry) {
+    return earlier_[entry.log].contains(entry.seq) || (mended_ && !(*mended_)[entry.log].contains(entry.seq));
+  }
+
+ private:
+  archive::Places earlier_;
+  std::optional<archive::Places> mended_;  ///< What that file has, if it may have lost any.
+};
+
+/// How many of these counts, which have no arrival, may have been of events.
+std::uint64_t left_out(const archive::Snapshot& files, RangeSet counts) {
+  for (const auto& segment : files.segments) {
+    if (segment->is_retired() && segment->name().end > counts.first() && segment->name().first < counts.end())
+      counts.remove({segment->end_of_stamps(), segment->name().end});
+  }
+  return counts.count();
 }
 
 }  // namespace
@@ -59,10 +81,10 @@ Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::si
   run_jobs(threads, shares.size(), [&](std::size_t job) {
     archive::Volume volume = archive.volume(shares[job].first);
     Verifier verifier(archive.roster());
-    archive::Places told = arrived_before(*archive.snapshot(), arrivals[0].cursor.count, shares[job].first);
+    FirstFiles files(*archive.snapshot(), arrivals[0].cursor.count, shares[job].first);
     for (const std::size_t each : shares[job].second) {
       const auto entry = volume.entry_of(arrivals[each]);
-      if (entry && told[entry->log].contains(entry->seq) &&
+      if (entry && files.counts_elsewhere(*entry) &&
           arrivals[each].key == entry_key(entry->log, entry->seq))
         continue;
       entry ? void(entries[each] = stamps_of(*entry, verifier, *archive.roster())) : void(++unreadable);
@@ -70,6 +92,7 @@ Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::si
   });
 
   Batch batch{.end = after, .skipped = unreadable};
+  RangeSet passed;
   for (std::size_t each = 0; each < arrivals.size(); ++each) {
     const auto& [cursor, key] = arrivals[each];
     for (Arrived& stamp : entries[each]) {
@@ -79,8 +102,11 @@ Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::si
       stamp.is_fork = key != entry_key(stamp.id.log, stamp.id.seq);
       batch.stamps.push_back(std::move(stamp));
     }
-    batch.skipped += cursor.count - std::exchange(batch.end, cursor).count - 1;
+    passed.add({std::exchange(batch.end, cursor).count, cursor.count - 1});
   }
+  if (const archive::Cursor end = arrivals.empty() ? archive.snapshot()->cursor() : after; end.count > after.count)
+    passed.add({after.count, (batch.end = end).count});
+  batch.skipped += left_out(*archive.snapshot(), std::move(passed));
   return batch;
 }
 

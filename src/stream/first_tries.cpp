@@ -9,6 +9,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kLockFile = "tries.lock";
+/// Whoever keeps the lock for longer may be paused.
+constexpr std::chrono::seconds kPatience(1);
+/// So that a keyed alarm never waits for more items than these to be read again.
+constexpr std::uint64_t kMostUnnoted = 10'000;
 
 std::string text_at(Database& index, const Bytes& key) {
   std::vector<Bytes> damaged;
@@ -19,6 +23,10 @@ std::string text_at(Database& index, const Bytes& key) {
 
 void put_text(Database& index, Bytes key, const std::string& text) {
   index.put({std::move(key), {text.begin(), text.end()}});
+}
+
+bool has_keys(const Batch& batch) {
+  return !std::ranges::all_of(batch.stamps, [](const Arrived& each) { return each.names.empty(); });
 }
 
 /// A stamp with two keys joins the tries of both.
@@ -62,6 +70,7 @@ std::map<StampId, StampId> FirstTries::take(const Batch& batch, Database&& index
     return firsts;
   };
   while (done.count < unkeyed_from_.count) {
+    if (!has_keys(batch)) throw std::runtime_error("nothing needs the index yet");
     const Batch missed = read_batch(archive_, done, threads_);
     if (missed.end == done) break;
     advance(missed);
@@ -71,7 +80,8 @@ std::map<StampId, StampId> FirstTries::take(const Batch& batch, Database&& index
 
 std::map<StampId, StampId> FirstTries::take(const Batch& batch, const fs::path& folder) {
   const fs::path file = folder / kTriesFile;
-  const auto alone = lock_file(folder / kLockFile);
+  const Descriptor alone = archive::lock_within(folder / kLockFile, kPatience);
+  if (!alone) throw archive::Busy("another consumer keeps the index of tries locked");
   try {
     return take(batch, Database(file, Database::Access::device));
   } catch (const DatabaseError& error) {
@@ -82,13 +92,16 @@ std::map<StampId, StampId> FirstTries::take(const Batch& batch, const fs::path& 
 }
 
 std::map<StampId, StampId> FirstTries::take(const Batch& batch) {
-  if (std::ranges::all_of(batch.stamps, [](const Arrived& each) { return each.names.empty(); })) return {};
+  if (!has_keys(batch) && batch.end.count < std::max(unkeyed_from_.count, failed_at_) + kMostUnnoted) return {};
   std::map<StampId, StampId> firsts;
   try {
     firsts = take(batch, own_folder_.empty() ? archive_.path() : own_folder_);
   } catch (const std::runtime_error&) {
+    failed_at_ = batch.end.count;
+    if (!has_keys(batch)) return {};
+    // A cleaner may have removed the last.
     std::string name = fs::temp_directory_path() / "meshtime-events-XXXXXX";
-    if (!own_folder_.empty() || mkdtemp(name.data()) == nullptr) throw;
+    if (fs::exists(own_folder_) || mkdtemp(name.data()) == nullptr) throw;
     own_folder_ = name;
     firsts = take(batch, own_folder_);
   }

@@ -10,7 +10,7 @@ namespace meshtime::stream {
 inline constexpr const char* kTriesFile = "tries.db";
 
 /// Its file is only an index, which all consumers share and any can make again. One that cannot write to the
-/// archive makes its own, each time that it starts.
+/// archive, or finds the index locked for long, makes its own.
 class FirstTries {
  public:
   /// The archive must outlive it.
@@ -30,6 +30,7 @@ class FirstTries {
   const inquiry::Archive& archive_;
   std::size_t threads_;
   archive::Cursor unkeyed_from_;  ///< No stamp that it has taken since then has a key.
+  std::uint64_t failed_at_ = 0;
   std::filesystem::path own_folder_;
 };
 

@@ -44,6 +44,22 @@ bool is_within(const std::filesystem::path& inner, const std::filesystem::path& 
   return std::mismatch(outer.begin(), outer.end(), inner.begin(), inner.end()).first == outer.end();
 }
 
+Seq places_read_for(const ArchiveBatch& batch) {
+  return RangeSet(batch.recheck).count() + std::min(RangeSet(batch.fetch).count(), kBlockPlaces);
+}
+
+/// New records wait for no more reading than one turn's.
+void take_turn(std::vector<ArchiveBatch>& waiting, std::vector<ArchiveBatch>& turn) {
+  constexpr Seq kPlacesInATurn = 2048;
+  Seq places = 0;
+  for (const ArchiveBatch& batch : turn) places += places_read_for(batch);
+  for (ArchiveBatch& batch : std::exchange(waiting, {})) {
+    const Seq more = places_read_for(batch);
+    (more == 0 || places < kPlacesInATurn ? turn : waiting).push_back(std::move(batch));
+    places += more;
+  }
+}
+
 }  // namespace
 
 ArchiveWriter::ArchiveWriter(std::filesystem::path archive, std::filesystem::path mount_note, Port& port,
@@ -84,13 +100,19 @@ void ArchiveWriter::keep_up() {
   while (!ending_.wait_for(lock, kKeepUpEvery, [this] { return stopping_; })) {
     const std::shared_ptr<KeptArchive> archive = to_keep_up_;
     lock.unlock();
-    try {
-      if (archive) archive->keep_up([this] { require_running(); }, keep_);
-      told.clear();
-    } catch (const std::runtime_error& error) {
-      if (std::exchange(told, error.what()).empty())
-        spdlog::warn("the archive's upkeep is put off: {}", told);
+    const KeptArchive::Step step = [this] { require_running(); };
+    std::string problem;
+    // Either may be the cure for what stops the other.
+    for (const bool retires : {true, false}) {
+      try {
+        if (retires && keep_) KeptArchive::retire_released(path_, *keep_, step);
+        if (!retires && archive) archive->keep_up(step, keep_);
+      } catch (const std::runtime_error& error) {
+        problem = error.what();
+      }
     }
+    if (std::exchange(told, problem).empty() && !problem.empty())
+      spdlog::warn("the archive's upkeep is put off: {}", told);
     lock.lock();
   }
   --running_;
@@ -114,7 +136,7 @@ void ArchiveWriter::show_state() {
 
 void ArchiveWriter::add(ArchiveBatch batch) {
   std::unique_lock lock(mutex_);
-  if (waiting_.size() >= kMaxWaiting) return answer({std::move(batch)}, {});
+  if (waiting_.size() >= (places_read_for(batch) > 0 ? kMaxWaiting / 2 : kMaxWaiting)) return answer({std::move(batch)}, {});
   roster_ = port_.device().roster();
   waiting_.push_back(std::move(batch));
   lock.unlock();
@@ -200,8 +222,7 @@ void ArchiveWriter::work(DeviceId self) {
   while (!stopping_) {
     progress_ = host_now();
     // While the archive fails, the batches in hand are tried again by themselves, to learn when it is back.
-    if (batches.empty() || (!failed_ && batches.size() < kMaxWaiting))
-      std::ranges::move(std::exchange(waiting_, {}), std::back_inserter(batches));
+    if (batches.empty() || (!failed_ && batches.size() < kMaxWaiting)) take_turn(waiting_, batches);
     const RosterPtr roster = roster_;
     lock.unlock();
     std::string problem;

@@ -11,6 +11,7 @@
 #include "host/os/workers.h"
 #include "host/provision/folder.h"
 #include "inquiry/intake/kept_heads.h"
+#include "inquiry/intake/retention.h"
 #include "inquiry/intake/retirement.h"
 
 namespace meshtime {
@@ -55,6 +56,18 @@ std::string claim_on(const fs::path& archive) {
   return fs::exists(file) && !fs::is_empty(file) ? std::string(as_text(map_file(file, 256).bytes)) : "";
 }
 
+/// A merge of rosters may have given it another number. Version 0.5 wrote no key.
+std::optional<DeviceId> claimant_in(const std::string& claim, DeviceId self, const Roster& roster) {
+  const std::vector<std::string> lines = inquiry::split_text(claim + '\n', '\n');
+  const auto number = parse_number<DeviceId>(lines[0]);
+  if (!number || !roster.entry(*number)) return std::nullopt;
+  for (const KeyTerm& term : roster.keys(*number)) {
+    if (lines[1].empty() ? term.heir == self : lines[1] == to_hex(term.key)) return term.heir.value_or(*number);
+  }
+  const Bytes key = from_hex(lines[1]).value_or(Bytes());
+  return key.size() == sizeof(PublicKey) ? roster.holder(Reader(key).array<sizeof(PublicKey)>()).value_or(*number) : number;
+}
+
 const fs::path& prepared(const fs::path& path, const Roster& roster) {
   inquiry::Archive::create(path, roster);
   return path;
@@ -67,7 +80,7 @@ KeptArchive::KeptArchive(const fs::path& path, const RosterPtr& roster, std::opt
     : archive_(prepared(path, *roster), roster, {archive::OnDamage::refuse, kLockPatience}),
       step_(std::move(step)) {
   archive_.save_own_files(roster);
-  if (owner) claim(*owner);
+  if (owner) claim(*owner, *roster);
   archive_.prepare_to_add(step_);
   identity_ = FileMark::of(path / kMarkFile);
   archive_.add_sources({source});
@@ -75,14 +88,15 @@ KeptArchive::KeptArchive(const fs::path& path, const RosterPtr& roster, std::opt
 }
 
 /// Devices erase what two gateways have, so two must never speak for one archive.
-void KeptArchive::claim(DeviceId self) {
-  claim_ = fmt::format("{}\n", self);
+void KeptArchive::claim(DeviceId self, const Roster& roster) {
+  const std::vector<KeyTerm> keys = roster.keys(self);
+  claim_ = fmt::format("{}\n{}\n", self, keys.empty() ? "" : to_hex(keys.front().key));
   const auto alone = archive_.lock();
   const fs::path file = archive_.path() / inquiry::kGatewayFile;
   const std::string held = claim_on(archive_.path());
   if (held == claim_) return;
-  const auto owner = parse_number<DeviceId>(held.substr(0, held.find('\n')));
-  const auto entry = owner && owner != self ? archive_.roster()->entry(*owner) : std::nullopt;
+  const auto owner = claimant_in(held, self, roster);
+  const auto entry = owner && owner != self ? roster.entry(*owner) : std::nullopt;
   if (entry && entry->gateway && !entry->revoked) {
     throw std::runtime_error(
         fmt::format("{} is the archive of gateway {}, and each gateway needs its own. If it is a separate "
@@ -148,13 +162,25 @@ LogHolding KeptArchive::read_for_another(const ArchiveBatch& batch) {
   return {next == devices.end() ? batch.log : LogId{*next}};
 }
 
+bool KeptArchive::is_confirmed(const LogId& log, RangeSet retired, const std::set<std::string>& confirmed) const {
+  for (const archive::SnapshotPtr now = archive_.snapshot(); const auto& segment : now->segments) {
+    if (!segment->is_retired()) continue;
+    for (const auto listed = segment->as_listed(log.device); const archive::Run& run : *listed) {
+      if (archive::log_in(run.first_key) == log && !(retired & run.held).empty() && confirmed.contains(segment->name().text()))
+        retired = retired - run.held;
+    }
+  }
+  return retired.empty();
+}
+
 std::vector<LogHolding> KeptArchive::add(const archive::Items& items,
                                          const std::vector<ArchiveBatch>& batches) {
   archive::Upkeep upkeep = archive_.upkeep(step_);
+  archive::Places reread;
   for (const ArchiveBatch& batch : batches) {
-    const LogSpan reread{batch.log, batch.recheck.first, batch.recheck.end};
-    if (reread.first < reread.end && !archive_.store().reread_open(reread)) upkeep.close(kLockPatience);
+    if (batch.recheck.first < batch.recheck.end) reread[batch.log].add(batch.recheck);
   }
+  if (!reread.empty()) upkeep.from_disk(reread);
   const std::uint64_t before = archive_.snapshot()->count();
   const std::uint64_t added = archive_.add(items).size();
   if (archive::Upkeep::needs_mending(*archive_.snapshot())) {
@@ -168,12 +194,13 @@ std::vector<LogHolding> KeptArchive::add(const archive::Items& items,
     for (const auto& [log, places] : *touched) touched_.insert(log.device);
   }
   std::vector<LogHolding> answers;
+  const std::set<std::string> confirmed = inquiry::standing_word(archive_.path(), inquiry::Word::confirmed);
   answers.reserve(batches.size());
   for (const ArchiveBatch& batch : batches) {
     answers.push_back(batch.is_for_another() ? read_for_another(batch)
                                              : holdings_.holding(batch.log, batch.recheck));
-    answers.back().retired_confirmed =
-        !answers.back().retired.empty() && inquiry::is_retired_confirmed(archive_);
+    const RangeSet asked = answers.back().retired & RangeSet(batch.recheck);
+    answers.back().retired_confirmed = !asked.empty() && is_confirmed(batch.log, asked, confirmed);
     step_();
   }
   return answers;
@@ -225,9 +252,23 @@ void KeptArchive::keep_up(const Step& step, std::optional<std::chrono::days> kee
   inquiry::set_retention(archive_, keep);
   archive_.tidy(step);
   scrub(step);
-  if (const std::set<std::string> names = inquiry::lately_released(archive_); keep && !names.empty())
-    inquiry::retire(
-        archive_, *keep, [](const archive::Segment&) {}, &names, step);
+}
+
+void KeptArchive::retire_released(const fs::path& path, std::chrono::days keep, const Step& step) {
+  const std::set<std::string> names = inquiry::standing_word(path, inquiry::Word::released);
+  if (std::ranges::none_of(names, [&](const std::string& name) {
+        return fs::exists(path / inquiry::kSegmentsFolder / (name + archive::kDataEnding));
+      }))
+    return;
+  const auto require_standing = [&](const archive::Segment& segment) {
+    if (!inquiry::standing_word(path, inquiry::Word::released).contains(segment.name().text()))
+      throw std::runtime_error("a mirror's word has lapsed meanwhile");
+  };
+  inquiry::retire(inquiry::Archive(path, nullptr, {archive::OnDamage::refuse, kLockPatience}),
+                  {.age = keep,
+                   .secure = require_standing,
+                   .is_meant = [&](const archive::Segment& each) { return names.contains(each.name().text()); },
+                   .step = step});
 }
 
 void KeptArchive::scrub(const Step& step) {

@@ -230,6 +230,8 @@ Changes MemoFile::changes() const {
         found.retired.push_back(segment);
     } else if (!(found.attached_counts & RangeSet(segment->name().first, segment->name().end)).empty()) {
       found.has_attached_unseen = found.has_attached_unseen || !was_.seen.contains(name);
+      // Version 0.5 left entries with no arrival in those that it mended.
+      if (segment->cover().mendings > 0) segment->add_entries_to(found.attached);
     }
   }
   if (found.is_all_new) return found;

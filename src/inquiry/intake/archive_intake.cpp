@@ -3,12 +3,15 @@
 #include <fmt/format.h>
 
 #include "archive/holdings.h"
+#include "archive/proof.h"
 #include "common/base/error.h"
 #include "common/base/text.h"
 #include "host/os/files.h"
 #include "host/os/workers.h"
 #include "inquiry/custody/inventory.h"
 #include "inquiry/intake/kept_heads.h"
+#include "inquiry/intake/readings.h"
+#include "inquiry/intake/retention.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -85,32 +88,38 @@ std::string take_volume(Intake& intake, const Archive& other, DeviceId device,
     const LogId log = archive::log_in(row.key);
     const Seq end = std::clamp<Seq>(archive::number_in(row.key), 1, kMaxSeq);
     intake.put({archive::had_item(log, end, false)});
-    if (row.value == Bytes{1} && !volume.entry(log, end - 1)) problem = "it has lost stamps that it once had";
+    if (row.value == Bytes{1} && !volume.entry(log, end - 1) && !volume.listed()[log].retired.contains(end - 1)) problem = "it has lost stamps that it once had";
   });
   return problem;
 } catch (const std::exception& error) {
   return error.what();
 }
 
-/// Reads each of its entries and receipts back from our own files. Throws NotProven if one is not there.
-void require_held(const Archive& ours, const archive::Segment& segment) {
-  KeyRange rest = keys_under(table_key(Table::entries), 1);
-  for (auto pack = segment.pack(rest); pack; pack = segment.pack(rest)) {
-    rest.from = key_after(pack->back().key);
-    const RowPlace first = parse_place(pack->front().key).value_or(RowPlace{});
-    const Seq last = parse_place(pack->back().key).value_or(RowPlace{}).seq;
-    archive::Items both =
-        ours.volume(first.log.device).items(place_range(first.log, first.seq, last + 1, ~std::size_t{0}));
-    const std::size_t held = both.size();
-    for (const archive::Item& item : *pack) {
-      const auto entry = archive::entry_of(item);  // Of two for one place, either may have come first.
-      both.push_back(entry ? archive::item_of(*entry) : item);
-    }
-    archive::settle(both);
-    if (both.size() != held)
+/// Throws NotProven unless our own disk has all of it by the end.
+void secure(Intake& intake, const Archive& other, const archive::Segment& segment) {
+  constexpr std::size_t kPacksAtOnce = 1024;
+  std::vector<archive::Items> packs;
+  for (auto pack = segment.pack({.to = {0xFF}}); pack;) {
+    packs.push_back(*pack);
+    pack = segment.pack({key_after(pack->back().key), {0xFF}});
+    if ((!pack || packs.size() == kPacksAtOnce) && !intake.secure(std::exchange(packs, {}), other.path()))
       throw NotProven(
           fmt::format("nothing more was retired, as some of {} is not here", segment.name().text()));
   }
+}
+
+/// A backup's lines are ours already, from before a loss made them void. So those that hold are said anew.
+void say_reach_again(const Archive& ours, std::vector<Provenance>& lines) {
+  const std::vector<Provenance> listed = ours.sources();
+  if (std::ranges::count(listed, "lost", &Provenance::kind) == 0) return;
+  std::map<std::string, std::string> furthest;
+  for (const Provenance& line : lines) {
+    if (line.kind == "lost") furthest.erase(line.name);
+    if (!tells_of_reach(line)) continue;
+    if (std::string& kind = furthest[line.name]; std::pair(kind.size(), kind) < std::pair(line.kind.size(), line.kind))
+      kind = line.kind;
+  }
+  for (const auto& [name, kind] : furthest) lines.push_back(taken_now(kind, name));
 }
 
 /// What its seals cover and it lacks was not read either.
@@ -160,15 +169,22 @@ std::vector<Provenance> take_archive(Intake& intake, const Archive& other, std::
     problems.push_back(hold_against_seals(other, threads, itself.digest));
   std::erase(problems, "");
   if (!problems.empty()) itself.problem = problems[0];
+  if (problems.empty()) say_reach_again(intake.archive(), lines);
   if (problems.empty() && other.is_large()) progress.save();
   lines.push_back(std::move(itself));
   return lines;
 }
 
-Retired relieve(const Archive& ours, const Archive& other, std::chrono::seconds age) {
+Retired relieve(Intake& intake, const Archive& other, std::chrono::seconds age) {
   const Retired done =
-      retire(other, age, [&](const archive::Segment& segment) { require_held(ours, segment); });
-  if (holds_all(ours, retired_places(*other.store().snapshot()))) confirm_retired(other);
+      retire(other, {age, [&](const archive::Segment& segment) { secure(intake, other, segment); }});
+  for (const archive::SnapshotPtr now = other.store().snapshot(); const auto& segment : now->segments) {
+    if (!segment->is_retired()) continue;
+    archive::Places places;
+    segment->add_entries_to(places);
+    if (archive::includes(archive::proven_among(intake.archive().upkeep(), places), places))
+      give_word(other, Word::confirmed, Speaker::collector, *segment);
+  }
   return done;
 }
 

@@ -12,6 +12,6 @@ namespace meshtime::inquiry {
 std::vector<Provenance> take_archive(Intake& intake, const Archive& other, std::size_t threads);
 /// Once `take_archive` has found no problem, has the other archive retire its segments of that age, as ours
 /// holds them.
-Retired relieve(const Archive& ours, const Archive& other, std::chrono::seconds age);
+Retired relieve(Intake& intake, const Archive& other, std::chrono::seconds age);
 
 }  // namespace meshtime::inquiry

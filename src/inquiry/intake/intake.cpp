@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "archive/proof.h"
 #include "common/base/error.h"
 #include "inquiry/trace/trail_book.h"
 #include "verify/verify.h"
@@ -98,6 +99,8 @@ class Intake::Merge {
     return std::move(safe_);
   }
 
+  [[nodiscard]] bool has_refused() const { return has_refused_; }
+
  private:
   void take(const LogId& log, const RangeSet& places) {
     volume_ = std::make_unique<Volume>(intake_.archive_.snapshot(), log.device);
@@ -143,7 +146,11 @@ class Intake::Merge {
     return safe;
   }
 
-  void check_roster() const { intake_.check_roster_(name_); }
+  /// Before anything is refused.
+  void check_roster() {
+    has_refused_ = true;
+    intake_.check_roster_(name_);
+  }
 
   void note_held(const Receipt& receipt) {
     receipts_.insert(to_hex(encode_receipt(receipt)));
@@ -200,6 +207,7 @@ class Intake::Merge {
   archive::Items items_;
   std::vector<LogSpan> taken_;
   std::vector<LogSpan> safe_;
+  bool has_refused_ = false;
   std::optional<DeviceId> stranger_;
   std::uint32_t wanted_version_ = 0;  ///< Of the roster that some entry needs before it can be judged.
   // Of the block in hand.
@@ -248,6 +256,36 @@ void Intake::merge(Rows& volume, DeviceId device, const std::string& name, const
   put(std::move(items));
 }
 
+std::string Intake::take_packs(std::vector<archive::Items> packs, const std::string& name) {
+  std::map<DeviceId, std::vector<archive::Items>> shares;
+  for (archive::Items& pack : packs) {
+    const Bytes key = pack.front().key;
+    if (is_signed_kind(key)) shares[archive::log_in(key).device].push_back(std::move(pack));
+  }
+  std::string problem;
+  for (auto& [device, share] : shares) {
+    Volume volume(std::move(share), device);
+    try {
+      Merge merge(*this, volume, name);
+      merge.take(everything_in(volume));
+      merge.finish();
+      if (merge.has_refused()) problem = "it has records that do not verify under this archive's roster";
+    } catch (const BadInput& error) {
+      problem = error.what();
+    }
+  }
+  if (!shares.empty()) commit();
+  return problem;
+}
+
+bool Intake::secure(const std::vector<archive::Items>& packs, const std::string& name) {
+  if (archive::proves_all(archive_.upkeep(), packs)) return true;
+  archive_.upkeep().mend();
+  archive_.add({});
+  take_packs(packs, name);
+  return archive::proves_all(archive_.upkeep(), packs);
+}
+
 void Intake::put(archive::Items items) {
   if (items.empty()) return;
   std::unique_lock lock(mutex_);
@@ -261,7 +299,13 @@ void Intake::commit() {
   std::unique_lock lock(mutex_);
   const auto is_entry = [](const archive::Item& item) { return !item.blobs.empty(); };
   // They stay pending if this fails, as other threads count on theirs.
-  const archive::Items added = archive_.add(pending_);
+  archive::Items added;
+  try {
+    added = archive_.add(pending_);
+  } catch (const std::runtime_error&) {
+    archive::settle(pending_);  // Their sources will offer the same again.
+    throw;
+  }
   counts_.known += static_cast<std::uint64_t>(std::ranges::count_if(std::exchange(pending_, {}), is_entry) -
                                               std::ranges::count_if(added, is_entry));
   lock.unlock();

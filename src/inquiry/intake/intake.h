@@ -8,6 +8,8 @@
 
 namespace meshtime::inquiry {
 
+inline bool is_signed_kind(const Bytes& key) { return parse_place(key) || Table{key.at(0)} == Table::checkpoints; }
+
 struct IntakeCounts {
   std::atomic<std::uint64_t> entries;  ///< New to the archive, as are the next three.
   std::atomic<std::uint64_t> records;
@@ -41,6 +43,11 @@ class Intake {
   /// The same as `take` for a volume of another archive, or `only` some of it, with what that knows of damage
   /// and of whose disks were read. It is durable only after `commit`.
   void merge(Rows& volume, DeviceId device, const std::string& name, const archive::Places* only = nullptr);
+  /// Takes the signed items of another archive's packs, and is durable on return. Returns why some were not
+  /// taken, if any were not.
+  std::string take_packs(std::vector<archive::Items> packs, const std::string& name);
+  /// The same for any that it lacks, and true once it has proved that it has them all.
+  bool secure(const std::vector<archive::Items>& packs, const std::string& name);
   /// Adds rows that nobody signs, with the next commit.
   void put(archive::Items items);
   void commit();

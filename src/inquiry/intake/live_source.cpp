@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "archive/proof.h"
 #include "device/log/requests.h"
 #include "device/log/store/log_state.h"
 #include "device/record/layout.h"
@@ -32,16 +33,21 @@ bool has_a_gateway(const Roster& roster) {
   return false;
 }
 
-/// Whether the device could take as much again as it has.
-bool has_room(const std::map<LogId, LogState>& index, const std::filesystem::path& folder) {
+/// Whether the device could take as much again as it has, once it is rid of what it has `delivered`.
+bool has_room(const std::map<LogId, LogState>& index, const archive::Places& held, archive::Places& delivered,
+              const std::filesystem::path& folder) {
   const CopyLimits limits;
   std::uint64_t total = 0;
+  std::uint64_t going = 0;
   std::map<DeviceId, std::uint64_t> shares;
   for (const auto& [log, state] : index) {
-    total += state.bytes;
-    if (2 * (shares[log.device] += state.bytes) > limits.bytes_per_issuer) return false;
+    const RangeSet places = held.contains(log) ? held.at(log) : RangeSet();
+    const std::uint64_t sent = places.empty() ? 0 : state.bytes / places.count() * (places & delivered[log]).count();
+    going += sent;
+    total += state.bytes - sent;
+    if (2 * (shares[log.device] += state.bytes - sent) > limits.bytes_per_issuer) return false;
   }
-  return 2 * total <= limits.bytes && total <= room_in(folder).value_or(DiskRoom{total}).bytes;
+  return 2 * total <= limits.bytes && total <= room_in(folder).value_or(DiskRoom{total}).bytes + going;
 }
 
 }  // namespace
@@ -109,17 +115,20 @@ Freed LiveSource::free(const std::vector<LogSpan>& spans, const Archive& archive
       if (auto state = decode_log_state(row.value)) index[log] = std::move(*state);
     });
   }
-  const bool can_keep = has_room(index, folder_);
+  archive::Places taken;
+  for (const LogSpan& span : spans) taken[span.log].add({span.first, span.end});
+  const archive::Places proven = archive::proven_among(archive.upkeep(), taken);
   std::map<LogId, RangeSet> delivered;
   for (const auto& [log, state] : index) delivered[log] = state.archived() | state.collected | state.erased;
+  const bool can_keep = has_room(index, proven, delivered, folder_);
   Freed freed;
   // Holders erase what the last entry of a run links to, so each run is one chain in the archive.
   std::vector<Acknowledgement> runs;
   const auto take = [&](const Entry& entry) {
     if (!index.empty() && !delivered[entry.log].contains(entry.seq) &&
         (!entry.stamps.empty() || undigested_summary_of(entry).always)) {
-      (can_keep ? freed.kept : freed.unsent) += entry.log.device == device_ ? entry.stamps.size() : 0;
-      if (can_keep) return;
+      if (can_keep || entry.is_urgent()) return void(freed.kept += entry.log.device == device_ ? entry.stamps.size() : 0);
+      freed.unsent[{entry.log, entry.seq}] = entry.stamps.size();
     }
     const bool same_log = !runs.empty() && runs.back().log == entry.log;
     if (same_log && runs.back().end > entry.seq) return;
@@ -128,10 +137,12 @@ Freed LiveSource::free(const std::vector<LogSpan>& spans, const Archive& archive
     runs.back().end = entry.seq + 1;
     runs.back().last = entry_hash(encode_payload(entry), archive.roster()->scheme());
   };
-  for (const LogSpan& span : spans) archive.volume(span.log.device).walk(span, {.on_entry = take});
+  for (const auto& [log, places] : proven) archive.volume(log.device).walk(log, places, {.on_entry = take});
   for (const Acknowledgement& run : runs) acknowledge(run);
   // It erases in order, is busy for a span that it is still erasing, and then refuses if any erase failed.
   if (!runs.empty()) acknowledge(runs.back());
+  if (!archive::includes(proven, taken))
+    throw SourceLost("some of it was not freed, as the archive's disk does not give it back: run `meshtime segments mend`");
   freed.spans = runs.size();
   return freed;
 }

@@ -4,7 +4,9 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 
-#include "archive/upkeep.h"
+#include <fstream>
+
+#include "archive/proof.h"
 #include "common/base/error.h"
 #include "common/base/text.h"
 #include "host/os/entropy.h"
@@ -103,6 +105,25 @@ std::unique_ptr<StoredRows> old_volume(const fs::path& archive, DeviceId device,
              : nullptr;
 }
 
+archive::Items lost_ends(const fs::path& archive, DeviceId device, Rows& volume) {
+  archive::Items lost;
+  for (const fs::path& list : {contents_of(archive, device), folder_of(archive, device) / "store.list"}) {
+    std::ifstream file(list);
+    std::array<std::string, 3> lines;
+    for (std::string& line : lines) std::getline(file, line);
+    if (lines[2] != to_hex(sha256(bytes_of(lines[0] + '\n' + lines[1]))).substr(0, 2 * sizeof(Tag))) continue;
+    for (const std::string& word : split_text(lines[0], ' ')) {
+      // DEVICE:BOOT:STREAM:KIND, and the first and the end of each run of places.
+      const std::vector<std::string> fields = split_text(word, ':');
+      if (fields.size() < 6 || fields[0] != std::to_string(device) || fields[2] != "0" || fields[3] != "e") continue;
+      const LogId log{device, parse_number<BootId>(fields[1], 16).value_or(0)};
+      const Seq end = parse_number<Seq>(fields.back()).value_or(0);
+      if (end > 0 && end <= kMaxSeq && !volume.entry(log, end - 1)) lost.push_back(archive::had_item(log, end, true));
+    }
+  }
+  return lost;
+}
+
 bool has_lost_old_volume(const fs::path& archive, DeviceId device) {
   const fs::path file = folder_of(archive, device) / kStoreFile;
   // A writer made the folder, then locked it, and only then made the file.
@@ -126,7 +147,17 @@ void migrate(const Archive& archive, const std::function<void()>& step) {
     const fs::path folder = folder_of(path, device);
     std::string damage = has_lost_old_volume(path, device) ? "it is gone or empty" : "";
     StoredRows old(folder / kStoreFile, lock_volume(folder, LOCK_EX | LOCK_NB), StoreReader::Check::whole);
-    move_volume(old, device, add);
+    archive::Places moved;
+    move_volume(old, device, [&](archive::Items items) {
+      for (const archive::Item& item : items) {
+        if (const auto place = parse_place(item.key); place && !item.blobs.empty())
+          moved[place->log].add({place->seq, place->seq + 1});
+      }
+      add(std::move(items));
+    });
+    archive.add(lost_ends(path, device, old));
+    if (!archive::includes(archive::proven_among(archive.upkeep(step), moved), moved))
+      throw std::runtime_error(fmt::format("{} does not give back what was migrated into it", path.string()));
     damage += old.breakage();
     fs::path away = folder.string() + ".moved-" + to_hex(random_word());
     if (!damage.empty()) {

@@ -15,6 +15,8 @@ std::set<DeviceId> old_devices(const std::filesystem::path& archive);
 /// Null if there is none. It waits for any writer of the same device, and keeps those out while it lives.
 std::unique_ptr<StoredRows> old_volume(const std::filesystem::path& archive, DeviceId device,
                                        StoreReader::Check check);
+/// Rows of `kHadTable` for the logs of stamps that end before version 0.4's list of the volume says.
+archive::Items lost_ends(const std::filesystem::path& archive, DeviceId device, Rows& volume);
 bool has_lost_old_volume(const std::filesystem::path& archive, DeviceId device);
 
 /// Each volume is removed only once all of it is durable in the new form, and readers see both, so this may

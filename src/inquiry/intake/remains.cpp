@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "archive/draft.h"
+#include "archive/reserve.h"
 #include "archive/segment_writer.h"
 #include "common/base/wide.h"
 #include "host/os/files.h"
@@ -35,21 +36,11 @@ Interval<MeshTime> span_of(RangeSet::Range minutes) {
           minutes.end < kMinutes ? MeshTime{static_cast<Nanos>(minutes.end) * kMinute} : kAllTime.latest};
 }
 
-/// Empty if it is damaged or missing.
-Bytes read_row(const Segment& retired, const Bytes& key) try {
-  std::vector<Bytes> damaged;
-  std::vector<Row> rows =
-      Database(retired.file(kRetiredEnding), Database::Access::read).read({key, key_after(key)}, damaged);
-  return rows.empty() ? Bytes() : std::move(rows[0].value);
-} catch (const DatabaseError&) {
-  return {};
-}
-
 Times times_of(const Segment& retired) {
-  const Bytes row = read_row(retired, table_key(kTimesTable));
+  const Bytes row = retired.remains(table_key(kTimesTable));
   Reader in(row);
   Times times{archive::read_ranges(in) & RangeSet(0, kMinutes), in.varint()};
-  return in.ok() ? times : Times{{0, kMinutes}};
+  return in.ok() && !retired.health().bad_list ? times : Times{{0, kMinutes}};
 }
 
 /// Goes through a segment's items in order.
@@ -133,7 +124,7 @@ struct End {
 /// All time unless the remains have that entry, soundly signed. No time if none of theirs has any.
 Interval<MeshTime> signed_time_of(const LogId& log, const End& end, const Verifier& verifier) {
   std::vector<Entry> entries;
-  for (const auto pack = archive::decode_pack(read_row(*end.segment, log_key(Table::entries, log)));
+  for (const auto pack = archive::decode_pack(end.segment->remains(log_key(Table::entries, log)));
        const archive::Item& item : pack.value_or(archive::Items())) {
     if (auto entry = archive::entry_of(item); entry && entry->log == log && !entry->stamps.empty())
       entries.push_back(std::move(*entry));
@@ -186,22 +177,33 @@ std::multimap<LogId, Absence> absences_of(DeviceId device, const archive::Snapsh
 }  // namespace
 
 void leave_remains(const Archive& archive, const std::shared_ptr<const Segment>& segment,
-                   const std::function<void()>& step) {
+                   const std::filesystem::path& shelf, const std::function<void()>& step) {
   Sifter sifter(archive.snapshot(), *segment);
   const archive::Source source = archive::source_of(segment);
   for (archive::Items pack = source.next_items(); !pack.empty(); pack = source.next_items()) {
     for (const archive::Item& item : pack) sifter.take(item);
     step();
   }
-  archive.store().repeat(sifter.staying());
-  const Draft draft(archive.store().folder() / "draft");
-  archive::write_database(draft.path(), [&](Database& file) { sifter.write(file); });
-  rename_durably(draft.path(), segment->file(kRetiredEnding));
+  const archive::Items staying = sifter.staying();
+  const std::vector<Row> rows = segment->rows_to_leave(shelf);
+  bool has_repeated = false;
+  archive::with_reserve(archive.store().folder(), UINT64_MAX, [&] {
+    if (!has_repeated) archive.store().repeat(staying);
+    has_repeated = true;
+    const Draft draft(archive.store().folder() / "draft");
+    archive::write_database(draft.path(), [&](Database& file) {
+      sifter.write(file);
+      for (const Row& row : rows) file.put(row);
+    });
+    rename_durably(draft.path(), segment->file(kRetiredEnding));
+  });
 }
 
-Interval<MeshTime> time_of(const Segment& retired) {
+std::vector<Interval<MeshTime>> spans_of(const Segment& retired) {
   const RangeSet minutes = times_of(retired).minutes;
-  return minutes.empty() ? kAllTime : span_of({minutes.first(), minutes.end()});
+  std::vector<Interval<MeshTime>> spans(minutes.empty() ? 1 : 0, kAllTime);
+  std::ranges::transform(minutes.ranges(), std::back_inserter(spans), span_of);
+  return spans;
 }
 
 std::vector<Finding> findings_on_retired(const Archive& archive) {

@@ -8,10 +8,10 @@ namespace meshtime::inquiry {
 
 /// Writes the file, and adds to the archive again whatever bears on other times than the segment's own.
 void leave_remains(const Archive& archive, const std::shared_ptr<const archive::Segment>& segment,
-                   const std::function<void()>& step);
+                   const std::filesystem::path& shelf, const std::function<void()>& step);
 
-/// From the first to the last time that its items bear on.
-Interval<MeshTime> time_of(const archive::Segment& retired);
+/// The times that its items bear on.
+std::vector<Interval<MeshTime>> spans_of(const archive::Segment& retired);
 
 /// By the files' own word. A sealed item is excused only at the times that these name.
 std::vector<Finding> findings_on_retired(const Archive& archive);

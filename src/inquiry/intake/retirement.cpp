@@ -2,14 +2,14 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
-
 #include "archive/draft.h"
 #include "archive/holdings.h"
 #include "common/base/error.h"
 #include "common/base/text.h"
+#include "common/utc/utc.h"
 #include "host/os/files.h"
 #include "host/os/folder.h"
+#include "inquiry/custody/item_tree.h"
 #include "inquiry/intake/remains.h"
 
 namespace meshtime::inquiry {
@@ -22,14 +22,8 @@ using archive::Segment;
 
 /// The length of what a `Draft` adds to a name.
 constexpr std::size_t kDraftEnding = 17;
-constexpr const char* kRetentionFile = "keep-days";
-constexpr const char* kReleasedFile = "released";
-constexpr std::int64_t kReleasedForS = 3600;
-constexpr const char* kConfirmedFile = "confirmed";
-/// Enough for a daily `collect` that is a little late.
-constexpr std::int64_t kConfirmedForS = std::int64_t{30} * 3600;
-
-std::int64_t now_s() { return std::chrono::system_clock::to_time_t(std::chrono::system_clock::now()); }
+/// A stamp from further in the future than this says nothing of a segment's age.
+constexpr std::int64_t kDatesAgreeS = 3600;
 
 /// Throws unless the copy reads back from its disk as the segment of that name.
 void copy_segment(const archive::SegmentName& name, const fs::path& from, const fs::path& to,
@@ -50,34 +44,48 @@ void copy_segment(const archive::SegmentName& name, const fs::path& from, const 
 
 }  // namespace
 
-archive::Segments old_segments(const archive::Snapshot& files, std::chrono::seconds age) {
-  archive::Segments old = files.segments;
-  std::erase_if(old, [&](const auto& each) {
-    return each->is_retired() || now_s() - each->cover().closed_s < age.count();
+std::int64_t date_now() { return std::chrono::system_clock::to_time_t(std::chrono::system_clock::now()); }
+
+bool is_old(const Segment& segment, std::chrono::seconds age, std::int64_t now_s) {
+  if (segment.is_retired() || age.count() == 0) return !segment.is_retired();
+  bool old = now_s - segment.cover().closed_s >= age.count();
+  if (!old) return false;
+  // The host that closed it may have had too early a date.
+  segment.each_run([&](const archive::Run& run) {
+    const LogId log = archive::log_in(run.first_key);
+    if (!old || run.held.empty() || log.stream != Stream::stamps) return;
+    const Bytes key = entry_key(log, run.held.end() - 1);
+    const Segment::Pack pack = segment.pack({key, key_after(run.last_key)});
+    for (const archive::Item& item : pack ? std::span(*pack) : std::span<const archive::Item>()) {
+      const auto entry = item.key == key ? archive::entry_of(item) : std::nullopt;
+      const auto span = entry ? dated_span(*entry, false) : std::nullopt;
+      const std::int64_t ago = span ? now_s - posix_from_tai(span->earliest.ns) / kSecond : INT64_MAX;
+      old = old && (ago >= age.count() || ago < -kDatesAgreeS);
+    }
   });
   return old;
 }
 
-Retired retire(const Archive& archive, std::chrono::seconds age,
-               const std::function<void(const Segment&)>& secure, const std::set<std::string>* only,
-               const std::function<void()>& step) {
+Retired retire(const Archive& archive, const Retiring& how) {
   archive::Store& store = archive.store();
   const Descriptor no_merging = archive.upkeep().lock_segments();
   Retired done;
-  for (const auto& old : old_segments(*store.snapshot(), age)) {
+  std::vector<archive::SegmentName> names;
+  for (const archive::SnapshotPtr now = store.snapshot(); const auto& each : now->segments) {
     // The caller knows nothing of what came after it looked.
-    if (old->name().end > archive.snapshot()->count() ||
-        (only != nullptr && !only->contains(old->name().text())))
-      continue;
+    if (each->name().end <= archive.snapshot()->count() && how.is_meant(*each) && is_old(*each, how.age))
+      names.push_back(each->name());
+  }
+  for (const archive::SegmentName& name : names) {
     // Other threads would wait while theirs was checked.
     const auto segment =
-        std::make_shared<const Segment>(store.folder(), old->name(), archive::OnDamage::refuse);
-    segment->check(step);
+        std::make_shared<const Segment>(store.folder(), name, archive::OnDamage::refuse);
+    segment->check(how.step);
     if (segment->health().damaged || segment->health().bad_list)
       throw BadInput(fmt::format("{} is damaged: run `meshtime segments mend` first",
                                  segment->file(kDataEnding).string()));
-    secure(*segment);
-    leave_remains(archive, segment, step);
+    how.secure(*segment);
+    leave_remains(archive, segment, how.shelf, how.step);
     fs::remove(segment->file(kDataEnding));
     ++done.segments;
     done.bytes += segment->bytes();
@@ -87,9 +95,8 @@ Retired retire(const Archive& archive, std::chrono::seconds age,
 
 Retired retire_to(const Archive& archive, std::chrono::seconds age, const fs::path& folder) {
   make_folder(folder);
-  return retire(archive, age, [&](const Segment& segment) {
-    copy_segment(segment.name(), archive.store().folder(), folder);
-  });
+  const auto copy = [&](const Segment& segment) { copy_segment(segment.name(), archive.store().folder(), folder); };
+  return retire(archive, {.age = age, .secure = copy, .shelf = folder});
 }
 
 Retired attach(const Archive& archive, const fs::path& from, Interval<MeshTime> span) {
@@ -99,7 +106,7 @@ Retired attach(const Archive& archive, const fs::path& from, Interval<MeshTime> 
   for (const archive::SnapshotPtr now = archive.store().snapshot(); const auto& segment : now->segments) {
     const fs::path file = segment->file(kDataEnding).filename();
     if (!fs::exists(segment->file(kRetiredEnding)) || !fs::exists(from / file) ||
-        !hidden_by({.when = time_of(*segment)}).overlaps(span))
+        std::ranges::none_of(spans_of(*segment), [&](auto each) { return hidden_by({.when = each}).overlaps(span); }))
       continue;
     // Readers must never see one that has not been checked.
     const Draft arriving(folder / "salvage");
@@ -113,43 +120,6 @@ Retired attach(const Archive& archive, const fs::path& from, Interval<MeshTime> 
     done.bytes += fs::file_size(folder / file);
   }
   return done;
-}
-
-void set_retention(const Archive& archive, std::optional<std::chrono::days> age) {
-  const fs::path file = archive.store().folder() / kRetentionFile;
-  if (retention_of(archive) == age) return;
-  age ? publish_file(file, bytes_of(fmt::format("{}\n", age->count())), Publish::replace)
-      : void(fs::remove(file));
-}
-
-std::optional<std::chrono::days> retention_of(const Archive& archive) {
-  int days = 0;
-  return std::ifstream(archive.store().folder() / kRetentionFile) >> days
-             ? std::optional(std::chrono::days(days))
-             : std::nullopt;
-}
-
-void release(const Archive& archive, const std::set<std::string>& names) {
-  publish_file(archive.store().folder() / kReleasedFile,
-               bytes_of(fmt::format("{}\n{}\n", now_s(), fmt::join(names, "\n"))), Publish::replace);
-}
-
-std::set<std::string> lately_released(const Archive& archive) {
-  std::ifstream file(archive.store().folder() / kReleasedFile);
-  if (std::int64_t since = 0; !(file >> since) || since < 0 || std::abs(now_s() - since) > kReleasedForS)
-    return {};
-  return {std::istream_iterator<std::string>(file), {}};
-}
-
-void confirm_retired(const Archive& archive) {
-  publish_file(archive.store().folder() / kConfirmedFile, bytes_of(fmt::format("{}\n", now_s())),
-               Publish::replace);
-}
-
-bool is_retired_confirmed(const Archive& archive) {
-  std::int64_t since = 0;
-  return std::ifstream(archive.store().folder() / kConfirmedFile) >> since && since > 0 &&
-         std::abs(now_s() - since) < kConfirmedForS;
 }
 
 archive::Places retired_places(const archive::Snapshot& files) {

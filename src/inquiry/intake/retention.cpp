@@ -1,0 +1,81 @@
+#include "inquiry/intake/retention.h"
+
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "archive/reserve.h"
+#include "common/base/text.h"
+#include "host/os/files.h"
+#include "host/os/host_clock.h"
+#include "inquiry/intake/retirement.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kRetentionFile = "keep-days";
+constexpr std::uint64_t kSpareBytes = 8 << 10;
+
+struct Moment {
+  std::int64_t date_s = 0;
+  std::uint64_t host = 0;  ///< See `host_id`. Zero if only the date counts.
+  std::int64_t running_s = 0;
+
+  static Moment now() { return {date_now(), host_id(), host_now().ns / kSecond}; }
+};
+
+fs::path file_of(const fs::path& archive, Word word) {
+  return archive / kSegmentsFolder / (word == Word::released ? "released" : "confirmed");
+}
+
+std::map<std::string, Moment> read_word(const fs::path& archive, Word word, std::chrono::seconds longer) {
+  // The second is enough for a daily `collect` that is a little late.
+  const std::int64_t life_s = (std::chrono::hours(word == Word::released ? 1 : 30) - longer).count();
+  const Moment now = Moment::now();
+  std::map<std::string, Moment> standing;
+  std::ifstream file(file_of(archive, word));
+  std::string name;
+  for (Moment given; file >> name >> given.date_s >> given.host >> given.running_s;) {
+    if (given.date_s > now.date_s - life_s && given.date_s < now.date_s + life_s &&
+        (given.host == 0 || (given.host == now.host && given.running_s > now.running_s - life_s)))
+      standing[name] = given;
+  }
+  return standing;
+}
+
+}  // namespace
+
+void set_retention(const Archive& archive, std::optional<std::chrono::days> age) {
+  const fs::path file = archive.store().folder() / kRetentionFile;
+  if (retention_of(archive) == age) return;
+  if (!age) return void(fs::remove(file));
+  const std::string text = fmt::format("{}\n", age->count());
+  archive::with_reserve(file.parent_path(), kSpareBytes, [&] { publish_file(file, bytes_of(text), Publish::replace); });
+}
+
+std::optional<std::chrono::days> retention_of(const Archive& archive) {
+  int days = 0;
+  return std::ifstream(archive.store().folder() / kRetentionFile) >> days
+             ? std::optional(std::chrono::days(days))
+             : std::nullopt;
+}
+
+void give_word(const Archive& archive, Word word, Speaker speaker, const archive::Segment& segment) {
+  std::map<std::string, Moment> standing = read_word(archive.path(), word, {});
+  standing[segment.name().text()] = speaker == Speaker::outlet ? Moment::now() : Moment{date_now()};
+  std::string text;
+  for (const auto& [name, given] : standing)
+    text += fmt::format("{} {} {} {}\n", name, given.date_s, given.host, given.running_s);
+  archive::with_reserve(archive.store().folder(), text.size() + kSpareBytes,
+                        [&] { publish_file(file_of(archive.path(), word), bytes_of(text), Publish::replace); });
+}
+
+std::set<std::string> standing_word(const fs::path& archive, Word word, std::chrono::seconds longer) {
+  std::set<std::string> names;
+  for (const auto& [name, given] : read_word(archive, word, longer)) names.insert(name);
+  return names;
+}
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,25 @@
+// The small files through which a gateway, its outlet and `collect` agree on what may be given up.
+#pragma once
+
+#include "inquiry/archive.h"
+
+namespace meshtime::inquiry {
+
+void set_retention(const Archive& archive, std::optional<std::chrono::days> age);
+std::optional<std::chrono::days> retention_of(const Archive& archive);
+
+/// Another archive has read a segment back from its own disk.
+enum class Word : std::uint8_t {
+  released,   ///< So it may be retired, for an hour.
+  confirmed,  ///< It is retired, and devices may erase its records, for 30 hours.
+};
+enum class Speaker : std::uint8_t {
+  outlet,     ///< It is on the gateway's host, so its word also lapses when that is off or asleep.
+  collector,  ///< It may be on another, so only dates can be compared.
+};
+
+void give_word(const Archive& archive, Word word, Speaker speaker, const archive::Segment& segment);
+/// The segments for which it holds, and will for that much longer. `archive` is its folder.
+std::set<std::string> standing_word(const std::filesystem::path& archive, Word word, std::chrono::seconds longer = {});
+
+}  // namespace meshtime::inquiry
