@@ -296,9 +296,13 @@ class Collection {
   }
 
   void take_seals(const Archive& other, bool same_history) {
-    if (same_history) copy_seals(other, archive_, is_new_);
+    // A backup has some of its source's seals, and no other.
+    const std::vector<std::string> theirs = roots_of(other);
+    const std::vector<std::string> ours = roots_of(archive_);
+    const auto is_theirs = [&](const std::string& root) { return std::ranges::count(theirs, root) > 0; };
+    if (same_history) copy_seals(other, archive_, is_new_ || (!ours.empty() && std::ranges::all_of(ours, is_theirs)));
     const std::vector<std::string> kept = roots_of(archive_);
-    for (const std::string& root : roots_of(other)) {
+    for (const std::string& root : theirs) {
       if (std::ranges::count(kept, root) == 0) seals_left_.insert(root);
     }
   }
@@ -370,7 +374,7 @@ class Collection {
     if (counts.foreign > 0)
       print_row("Left out", fmt::format("{} logs of another mine", counts.foreign.load()));
     for (const std::string& root : seals_left_)
-      print_row("Seal not copied", root + "; only a new archive takes over the seals of its sources");
+      print_row("Seal not copied", root + "; only a new archive, or a backup, takes over the seals of its sources");
     if (acknowledged_ > 0)
       print_row("Acknowledged", fmt::format("{} spans, which devices have freed", acknowledged_.load()));
     if (kept_ > 0)

@@ -385,7 +385,14 @@ bool Archive::is_a_gateways() const try {
 
 void Archive::add_sources(const std::vector<Provenance>& taken) const {
   add_sources_to(folder(), taken, snapshot()->count());
-  show([&] { return store_->snapshot(); });
+  // Other programs' lines may speak of logs that are not shown.
+  const std::scoped_lock lock(shown_->adding, shown_->mutex);
+  SourceList longer = *shown_->sources;
+  std::set<Provenance> listed(longer.lines.begin(), longer.lines.end());
+  for (const Provenance& source : taken) {
+    if (const auto [line, fresh] = listed.insert(parse_source(to_line(source))); fresh) longer.lines.push_back(*line);
+  }
+  shown_->sources = std::make_shared<const SourceList>(std::move(longer));
 }
 
 void Archive::note_loss(const std::string& what) const { store().options().on_loss(what); }

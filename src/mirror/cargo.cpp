@@ -62,7 +62,7 @@ Haul load(const inquiry::Archive& archive, archive::Cursor after) {
       if (spare == 0) haul.problem = "it has too many receipts for one entry to send";
       std::ranges::move(more, std::back_inserter(items));
     }
-    std::erase_if(items, [](const archive::Item& item) { return !is_signed_kind(item.key); });
+    std::erase_if(items, [](const archive::Item& item) { return !inquiry::is_signed_kind(item.key); });
     add_packs(std::move(items), haul);
   }
   if (haul.problem.empty()) haul.problem = flaw_in(archive, {first, haul.cursor.count}, haul.skips);

@@ -1,0 +1,23 @@
+# Alarms waited for others' reading
+
+Found by an independent tester of the clients (a model).
+
+## How it showed
+
+A paused consumer held another's alarm for good, and a keyed alarm waited 5 s while old events were read again. Another tester (a model) held alarms for over two minutes with one burst of requests for proofs.
+
+## Cause
+
+Each shared a lock or a turn that had no limit.
+
+## Fix
+
+A consumer waits a second for the index of tries, and then makes its own. That index is moved on every 10,000 items. A gateway reads about 2,048 places in a turn, and keeps half of its queue from readers. A mirror reads back on another thread than its news.
+
+## Test
+
+`tests/bugs/clients/paused_consumer_holds_up_alarms.py`, `tests/bugs/clients/keyed_alarm_waits_for_the_whole_archive.py`, `tests/bugs/guards/one_burst_of_questions_stops_all_alarms.py`.
+
+## Cost
+
+A consumer that makes its own index reads the archive through.
