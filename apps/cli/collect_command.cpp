@@ -126,7 +126,9 @@ class Collection {
       throw BadInput("--keep-days needs an archive that is no gateway's");
     archive_.keep_roster(given_roster(arguments));
     archive_.prepare_to_add();
-    if (!archive_.is_large() || std::ranges::any_of(sources_, [&](const auto& each) { return is_a_backup(each); })) archive_.check_files(jobs_of(arguments));
+    if (!archive_.is_large() ||
+        std::ranges::any_of(sources_, [&](const auto& each) { return is_a_backup(each); }))
+      archive_.check_files(jobs_of(arguments));
     archive_.upkeep().mend();
     archive_.add({});
     for (const fs::path& source : sources_) rosters_.try_emplace(source);
@@ -165,7 +167,8 @@ class Collection {
     std::erase(failures_, "");
     failures_.insert(failures_.end(), passed_over_.begin(), passed_over_.end());
     show();
-    return failures_.empty() && intake_.counts().damaged + intake_.counts().foreign + unsent() == 0 ? kYes : kNo;
+    return failures_.empty() && intake_.counts().damaged + intake_.counts().foreign + unsent() == 0 ? kYes
+                                                                                                    : kNo;
   }
 
  private:
@@ -300,7 +303,8 @@ class Collection {
     const std::vector<std::string> theirs = roots_of(other);
     const std::vector<std::string> ours = roots_of(archive_);
     const auto is_theirs = [&](const std::string& root) { return std::ranges::count(theirs, root) > 0; };
-    if (same_history) copy_seals(other, archive_, is_new_ || (!ours.empty() && std::ranges::all_of(ours, is_theirs)));
+    if (same_history)
+      copy_seals(other, archive_, is_new_ || (!ours.empty() && std::ranges::all_of(ours, is_theirs)));
     const std::vector<std::string> kept = roots_of(archive_);
     for (const std::string& root : theirs) {
       if (std::ranges::count(kept, root) == 0) seals_left_.insert(root);
@@ -374,7 +378,8 @@ class Collection {
     if (counts.foreign > 0)
       print_row("Left out", fmt::format("{} logs of another mine", counts.foreign.load()));
     for (const std::string& root : seals_left_)
-      print_row("Seal not copied", root + "; only a new archive, or a backup, takes over the seals of its sources");
+      print_row("Seal not copied",
+                root + "; only a new archive, or a backup, takes over the seals of its sources");
     if (acknowledged_ > 0)
       print_row("Acknowledged", fmt::format("{} spans, which devices have freed", acknowledged_.load()));
     if (kept_ > 0)

@@ -110,15 +110,19 @@ class Follower {
 
   void tell_of_damage() {
     std::vector<std::string> losses = archive_.snapshot()->losses();
-    if (archive_.snapshot()->is_mixed()) losses.emplace_back("it has the files of two archives. Run `meshtime segments mend`");
-    if (archive_.has_old_volumes()) losses.emplace_back("its migration has not ended. Run `meshtime segments mend`");
+    if (archive_.snapshot()->is_mixed())
+      losses.emplace_back("it has the files of two archives. Run `meshtime segments mend`");
+    if (archive_.has_old_volumes())
+      losses.emplace_back("its migration has not ended. Run `meshtime segments mend`");
     for (const std::string& loss : losses) {
       if (told_.insert(loss).second) warn("the archive is damaged, so events may be left out: " + loss);
       is_whole_ = false;
     }
     for (const auto& source : host_now() < look_at_sources_ ? std::vector<inquiry::Provenance>()
                                                             : inquiry::failed_readings(archive_.sources())) {
-      if (!source.problem.ends_with(inquiry::kLacksRetired) && !source.name.starts_with(mirror::kGatewaySource)) continue;
+      if (!source.problem.ends_with(inquiry::kLacksRetired) &&
+          !source.name.starts_with(mirror::kGatewaySource))
+        continue;
       if (told_.insert(source.name).second)
         warn(fmt::format("events may be left out. {}: {}", source.name, source.problem));
       is_whole_ = false;

@@ -240,7 +240,8 @@ bool OpenFile::recover(const Look& seen, bool alone) {
   const auto end_of = [&](const Parcels& some) { return some.empty() ? first_ : some.back()->end; };
   const Parcels whole = whole_commits(sound, first_);
   std::size_t stray_bytes = 0;
-  for (const auto& parcel : those_ended(all)) stray_bytes += parcel->end > end_of(whole) ? parcel->pack.size() : 0;
+  for (const auto& parcel : those_ended(all))
+    stray_bytes += parcel->end > end_of(whole) ? parcel->pack.size() : 0;
   const bool torn = seen.committing() || is_intact || (pages > 0 && pages * kPageBytes < seen.mark.size);
   const bool damaged = !torn || (is_intact ? stray_bytes > kMostStrayBytes : is_broken || stray_bytes > 0);
   take(damaged ? all : whole);
@@ -273,9 +274,9 @@ void OpenFile::append(const Items& items, bool repeats) {
       const auto rest = std::span(items).subspan(done);
       const auto pack = rest.first(pack_length(rest));
       const std::uint64_t first = condition_.end + done;
-      added.push_back(
-          std::make_shared<const Parcel>(Parcel{first, first + pack.size(), salt, done == 0, pack.size() == rest.size(), pack.front().key,
-                                                pack.back().key, encode_pack(pack)}));
+      added.push_back(std::make_shared<const Parcel>(Parcel{first, first + pack.size(), salt, done == 0,
+                                                            pack.size() == rest.size(), pack.front().key,
+                                                            pack.back().key, encode_pack(pack)}));
       database.put(row_of(*added.back()));
       done += pack.size();
     }

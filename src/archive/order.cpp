@@ -17,7 +17,8 @@ Order joint_order(const std::vector<Source>& sources) {
     std::vector<Arrival> next;
     for (const Source& source : sources) {
       std::vector<Arrival> some = source.arrivals_after(count);
-      if (!some.empty() && (next.empty() || some[0].cursor.count < next[0].cursor.count)) next = std::move(some);
+      if (!some.empty() && (next.empty() || some[0].cursor.count < next[0].cursor.count))
+        next = std::move(some);
       if (!next.empty() && next[0].cursor.count == count + 1) break;
     }
     return next;
@@ -43,7 +44,8 @@ Order without_repeats(Order order, const Segments& parts) {
       for (const RangeSet::Range range : places.ranges()) all[log].add(range);
     }
   }
-  return [order = std::move(order), all = std::move(all), firsts = std::move(firsts)](std::uint64_t count) mutable {
+  return [order = std::move(order), all = std::move(all),
+          firsts = std::move(firsts)](std::uint64_t count) mutable {
     std::vector<Arrival> some = order(count);
     for (Arrival& each : some) {
       const LogId log = each.log();
@@ -72,7 +74,7 @@ OrderMender::OrderMender(Order order, RangeSet::Range counts)
 }
 
 bool OrderMender::use_arrival(const Bytes& key) {
-  const auto [first, end] = std::ranges::equal_range(keys_, hash_of_key(key));
+  const auto [first, end] = std::equal_range(keys_.begin(), keys_.end(), hash_of_key(key));
   const auto stop = used_.begin() + (end - keys_.begin());
   const auto unused = std::find(used_.begin() + (first - keys_.begin()), stop, false);
   if (unused != stop) *unused = true;

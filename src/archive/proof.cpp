@@ -30,7 +30,8 @@ auto from_sound_files(SnapshotPtr files, const Read& read) {
   while (true) {
     auto found = read(files);
     Snapshot sound = *files;
-    if (std::erase_if(sound.segments, [](const auto& each) { return each->health().damaged; }) == 0) return found;
+    if (std::erase_if(sound.segments, [](const auto& each) { return each->health().damaged; }) == 0)
+      return found;
     files = std::make_shared<const Snapshot>(std::move(sound));
   }
 }
@@ -42,8 +43,9 @@ bool has_pack(const SnapshotPtr& files, const Items& pack) {
   if (Table{pack.front().key[0]} == Table::checkpoints) {
     return std::ranges::all_of(pack, [&](const Item& item) {
       const auto checkpoint = decode_checkpoint(item.value);
-      return !checkpoint || std::ranges::count(volume.items(keys_under(checkpoint_keys(*checkpoint)[0], SIZE_MAX)),
-                                               item.value, &Item::value) > 0;
+      return !checkpoint ||
+             std::ranges::count(volume.items(keys_under(checkpoint_keys(*checkpoint)[0], SIZE_MAX)),
+                                item.value, &Item::value) > 0;
     });
   }
   if (!first || !last) return true;

@@ -22,9 +22,11 @@ void keep_reserve(const fs::path& folder, const Segments& segments) try {
   std::uint64_t wanted = 0;
   for (const auto& segment : segments) {
     if (segment->is_retired()) continue;
-    wanted = std::max(wanted, kLeastBytes + std::min(2 * segment->bytes(), kBytesForADevice * segment->cover().devices.count()));
+    wanted = std::max(wanted, kLeastBytes + std::min(2 * segment->bytes(),
+                                                     kBytesForADevice * segment->cover().devices.count()));
   }
-  if (FileMark::of(folder / kReserveFile).size >= wanted || room_in(folder).value_or(DiskRoom{}).bytes < 2 * wanted)
+  if (FileMark::of(folder / kReserveFile).size >= wanted ||
+      room_in(folder).value_or(DiskRoom{}).bytes < 2 * wanted)
     return;
   Bytes noise(wanted);  // Zeros take no room on a disk that compresses.
   randombytes_buf(noise.data(), noise.size());

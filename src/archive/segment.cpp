@@ -20,6 +20,12 @@ constexpr std::size_t kPageRows = 16;
 
 std::atomic<std::uint64_t> lists_corrected = 0;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
+void add_entries_in(const Row& arrivals, Places& places) {
+  for (const Arrival& each : decode_arrivals(decompress(arrivals.value))) {
+    if (const auto seq = each.place(); seq && each.is_entry()) places[each.log()].add({*seq, *seq + 1});
+  }
+}
+
 }  // namespace
 
 std::optional<SegmentName> SegmentName::parse(const std::string& stem) {
@@ -185,13 +191,7 @@ void Segment::check(const std::function<void()>& step) const {
   try {
     const bool is_as_named = each_row([&](const Row& row) {
       step();
-      if (row.key >= arrivals_key(0)) {
-        if (cover_.mendings == 0) return;
-        for (const Arrival& each : decode_arrivals(decompress(row.value))) {
-          if (const auto seq = each.place(); seq && each.is_entry()) arrived[each.log()].add({*seq, *seq + 1});
-        }
-        return;
-      }
+      if (row.key >= arrivals_key(0)) return cover_.mendings > 0 ? add_entries_in(row, arrived) : void();
       const auto items = decode_pack(decompress(row.value));
       items && items->back().key == row.key ? lister.take(*items, row.value.size()) : meet_damage();
     });
@@ -208,7 +208,8 @@ void Segment::check(const std::function<void()>& step) const {
   }
   for (const auto& [device, listing] : found) {
     for (const Run& run : listing) {
-      if (cover_.mendings > 0 && !(run.held - arrived[log_in(run.first_key)]).empty()) health_.unordered = true;
+      if (cover_.mendings > 0 && !(run.held - arrived[log_in(run.first_key)]).empty())
+        health_.unordered = true;
     }
     if (listing == *as_listed(device)) continue;
     health_.damaged ? void(health_.harmed.insert(device)) : void(health_.bad_list = true);
@@ -352,8 +353,10 @@ std::vector<Row> Segment::rows_to_leave(const fs::path& shelf) const {
   std::uint64_t stamps_end = cover_.mendings > 0 ? name_.end : name_.first;
   for (auto some = arrivals_after(name_.first); !some.empty(); some = arrivals_after(runs.back().count)) {
     for (const Arrival& each : some) {
-      (runs.empty() || runs.back().salt != each.cursor.salt ? runs.emplace_back() : runs.back()) = each.cursor;
-      if (each.is_entry() && each.log().stream == Stream::stamps) stamps_end = std::max(stamps_end, each.cursor.count);
+      (runs.empty() || runs.back().salt != each.cursor.salt ? runs.emplace_back() : runs.back()) =
+          each.cursor;
+      if (each.is_entry() && each.log().stream == Stream::stamps)
+        stamps_end = std::max(stamps_end, each.cursor.count);
     }
   }
   Writer order;

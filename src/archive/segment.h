@@ -67,7 +67,7 @@ class Segment {
   struct Health {
     bool damaged = false;
     bool bad_list = false;
-    bool unordered = false;  ///< An entry has no arrival, as after a mending by version 0.5.
+    bool unordered = false;     ///< An entry has no arrival, as after a mending by version 0.5.
     std::set<DeviceId> harmed;  ///< Whose items are missing, if the list tells.
   };
 

@@ -136,8 +136,8 @@ std::vector<Arrival> arrivals_in(const OpenFile& file, std::uint64_t count, std:
   return arrivals;
 }
 
-void write_segment(const fs::path& folder, SegmentName span, Cover cover,
-                          const Contents& contents, const std::function<void()>& step) {
+void write_segment(const fs::path& folder, SegmentName span, Cover cover, const Contents& contents,
+                   const std::function<void()>& step) {
   const Draft data(folder / "draft");
   const Draft list(folder / "draft");
   SegmentHash hash;

@@ -30,7 +30,7 @@ struct Contents {
 };
 
 /// The segment appears whole or not at all, and its list after it. `step` is called often, and may throw.
-void write_segment(const std::filesystem::path& folder, SegmentName span, Cover cover, const Contents& contents,
-                   const std::function<void()>& step);
+void write_segment(const std::filesystem::path& folder, SegmentName span, Cover cover,
+                   const Contents& contents, const std::function<void()>& step);
 
 }  // namespace meshtime::archive

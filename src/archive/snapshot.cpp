@@ -94,8 +94,13 @@ bool Snapshot::is_mixed() const {
     const std::vector<std::uint64_t> salts = salts_at(*this, last_shared);
     return std::ranges::adjacent_find(salts, std::not_equal_to()) != salts.end();
   };
-  return std::ranges::any_of(segments, [&](const auto& each) { return differs({each->name().first, each->name().end}); }) ||
-         std::ranges::any_of(opens, [&](const Open& each) { return differs({each.file->first(), each.condition.end}); });
+  return std::ranges::any_of(segments,
+                             [&](const auto& each) {
+                               return differs({each->name().first, each->name().end});
+                             }) ||
+         std::ranges::any_of(opens, [&](const Open& each) {
+           return differs({each.file->first(), each.condition.end});
+         });
 }
 
 std::vector<Arrival> Snapshot::arrivals_after(const Cursor& cursor) const {

@@ -69,7 +69,8 @@ Items those_lacking(Items offered, const SnapshotPtr& snapshot) {
 
 /// Whether `now` still has the end of `before`.
 bool continues(const Snapshot& now, const Snapshot& before) try {
-  if (!before.opens.empty() && std::ranges::count(now.opens, before.opens.back().file, &Snapshot::Open::file) > 0)
+  if (!before.opens.empty() &&
+      std::ranges::count(now.opens, before.opens.back().file, &Snapshot::Open::file) > 0)
     return true;
   return now.knows(before.cursor());
 } catch (const std::runtime_error&) {
@@ -281,7 +282,8 @@ bool Store::reread_open(const Places* places) {
   const Alone alone = lock();
   const SnapshotPtr now = durable();
   const auto is_sound = [&](const Snapshot::Open& open) {
-    const Parcels parcels = places != nullptr ? parcels_at(open, *places) : open.file->between(0, open.condition.end);
+    const Parcels parcels =
+        places != nullptr ? parcels_at(open, *places) : open.file->between(0, open.condition.end);
     return parcels.empty() || (!open.condition.torn && open.file->has_on_disk(parcels));
   };
   if (std::ranges::all_of(now->opens, is_sound)) return true;

@@ -78,7 +78,9 @@ std::optional<SegmentName> segment_in(const fs::path& file) {
 Source source_in(const fs::path& file, std::list<Draft>& copies, const std::function<void()>& step) {
   if (const auto name = segment_in(file)) {
     const auto old = checked(file.parent_path(), *name, step);
-    return source_of(old->health().damaged ? salvaged(*old, copies.emplace_back(file.parent_path() / "salvage").path()) : old);
+    return source_of(old->health().damaged
+                         ? salvaged(*old, copies.emplace_back(file.parent_path() / "salvage").path())
+                         : old);
   }
   const auto open = std::make_shared<OpenFile>(file);
   return file.extension() == OpenFile::kEnding && open->catch_up(true) ? source_of(open) : source_of(Items());
@@ -217,7 +219,8 @@ void Upkeep::unite(const Snapshot& now, Segments both) {
     cover.replaces.insert(each->cover().replaces.begin(), each->cover().replaces.end());
   }
   const Source kept = source_of(both[0]);
-  const Source before{.arrivals_after = order_up_to(source_of(both[1]).arrivals_after, both[0]->name().first)};
+  const Source before{.arrivals_after =
+                          order_up_to(source_of(both[1]).arrivals_after, both[0]->name().first)};
   write_segment(store_.folder(), span, cover, {{kept}, joint_order({before, kept})}, options_.step);
 }
 
@@ -272,7 +275,8 @@ void Upkeep::mend() {
   }
   store_.add({});
   // Files with the same counts are put together as segments.
-  if (const SnapshotPtr found = store_.snapshot(); std::ranges::any_of(found->opens, [&](const Snapshot::Open& each) {
+  if (const SnapshotPtr found = store_.snapshot();
+      std::ranges::any_of(found->opens, [&](const Snapshot::Open& each) {
         return &each != &found->opens.back() && each.condition.end > found->opens.back().file->first();
       }))
     store_.turn_over();
@@ -299,7 +303,8 @@ void Upkeep::mend() {
     const std::uint64_t shared = (now->retired() & RangeSet(stray->name().first, stray->name().end)).end();
     if (stray->is_retired() || shared == 0 || !now->is_mixed()) continue;
     move_out(stray);
-    Cover cover{.closed_s = now_s(), .mendings = stray->cover().mendings + 1, .replaces = stray->cover().replaces};
+    Cover cover{
+        .closed_s = now_s(), .mendings = stray->cover().mendings + 1, .replaces = stray->cover().replaces};
     cover.replaces.insert(stray->name().text());
     const std::uint64_t first = now->retired().run_from(shared - 1).end;
     write_segment(store_.folder(), {first, std::max(first, stray->name().end)}, cover,
@@ -377,6 +382,17 @@ void Upkeep::leave() {
   remove_replaced(false);
 }
 
+bool Upkeep::may_replace(const Snapshot& now, const Segment& heir) {
+  if (heir.make_durable()) sync_if_there(store_.folder());
+  if (checked(store_.folder(), heir.name(), options_.step)->health().damaged) {
+    // Unless it has itself been merged away meanwhile.
+    if (Segment::marks_of(store_.folder(), heir.name().text()) == heir.marks()) heir.condemn();
+    return false;
+  }
+  take_back(now, heir);
+  return true;
+}
+
 void Upkeep::remove_replaced(bool at_once) {
   const SnapshotPtr now = store_.snapshot();
   std::uint64_t bytes = 0;
@@ -391,22 +407,13 @@ void Upkeep::remove_replaced(bool at_once) {
                                 FileMark::of(file).changed_ns >= store_.opened_ns() - kCoarsestDate))
       bulk.insert(file.stem());
   }
-  // Nothing goes until the segment in its place has been read back.
-  std::map<const Segment*, bool> read_back;
+  std::map<const Segment*, bool> checks;
   const auto is_held = [&](const fs::path& file) {
-    for (const auto& heir : now->segments) {
-      if (!heir->cover().replaces.contains(file.stem())) continue;
-      const auto [known, is_new] = read_back.emplace(heir.get(), true);
-      if (is_new && !heir->is_retired()) {
-        if (heir->make_durable()) sync_if_there(store_.folder());
-        known->second = !checked(store_.folder(), heir->name(), options_.step)->health().damaged;
-      }
-      if (is_new && known->second) take_back(*now, *heir);
-      if (known->second) continue;
-      if (Segment::marks_of(store_.folder(), heir->name().text()) == heir->marks()) heir->condemn();
-      return false;
-    }
-    return true;
+    return std::ranges::all_of(now->segments, [&](const auto& heir) {
+      if (!heir->cover().replaces.contains(file.stem())) return true;
+      if (!checks.contains(heir.get())) checks[heir.get()] = may_replace(*now, *heir);
+      return checks[heir.get()];
+    });
   };
   // A segment's list goes first: without its data, that would tell of a loss.
   // NOLINTNEXTLINE(modernize-loop-convert): clang 14 cannot take views::reverse.

@@ -57,6 +57,8 @@ class Upkeep {
   void move_out(const std::shared_ptr<const Segment>& segment);
   /// A file that a mended segment replaces may have been put back sound.
   void take_back(const Snapshot& now, const Segment& mended);
+  /// No file goes until the segment in its place has been read back from the disk.
+  bool may_replace(const Snapshot& now, const Segment& heir);
   void remove_replaced(bool at_once);
   [[nodiscard]] Segments next_merge(const Snapshot& now, std::size_t count, std::int64_t closed_by) const;
 

@@ -280,8 +280,12 @@ void Archive::refresh() {
   if (has_old_volumes()) old_devices_ = old_devices(path_);
   show([&] { return store_->snapshot(); });
   const auto mark = archive::FileMark::of(path_ / kRosterFile);
-  if (mark != roster_mark_) use_roster(saved_roster(path_, true));
-  roster_mark_ = mark;
+  if (mark == roster_mark_) return;
+  // New entries may need it, so one failed reading is not enough to go on without it.
+  RosterPtr saved = saved_roster(path_, true);
+  if (!saved) saved = saved_roster(path_, true);
+  use_roster(saved);
+  if (saved) roster_mark_ = mark;
 }
 
 void Archive::keep_roster(const RosterPtr& other) {
@@ -323,10 +327,11 @@ archive::SnapshotPtr Archive::snapshot() const {
 
 void Archive::move_on() const {
   show([&] {
-  archive::SnapshotPtr now = store().snapshot();
-  if (const RosterPtr saved = saved_roster(path_, true); saved && saved->version() > roster_->version())
-    throw BadInput(fmt::format("the roster of {} was updated while it was read: try again", path_.string()));
-  return now;
+    archive::SnapshotPtr now = store().snapshot();
+    if (const RosterPtr saved = saved_roster(path_, true); saved && saved->version() > roster_->version())
+      throw BadInput(
+          fmt::format("the roster of {} was updated while it was read: try again", path_.string()));
+    return now;
   });
 }
 
@@ -390,7 +395,8 @@ void Archive::add_sources(const std::vector<Provenance>& taken) const {
   SourceList longer = *shown_->sources;
   std::set<Provenance> listed(longer.lines.begin(), longer.lines.end());
   for (const Provenance& source : taken) {
-    if (const auto [line, fresh] = listed.insert(parse_source(to_line(source))); fresh) longer.lines.push_back(*line);
+    if (const auto [line, fresh] = listed.insert(parse_source(to_line(source))); fresh)
+      longer.lines.push_back(*line);
   }
   shown_->sources = std::make_shared<const SourceList>(std::move(longer));
 }
@@ -446,7 +452,8 @@ void Archive::prepare_to_add(const std::function<void()>& step) {
     publish_file(path_ / kMarkFile, bytes_of(kMark), Publish::replace);
   for (const fs::path& part : files_in(path_)) {
     // A draft of the folder of segments, which a power cut has left.
-    if (part.stem() == kSegmentsFolder && from_hex(part.extension().string().erase(0, 1)).value_or(Bytes()).size() == 8)
+    if (part.stem() == kSegmentsFolder &&
+        from_hex(part.extension().string().erase(0, 1)).value_or(Bytes()).size() == 8)
       fs::remove_all(part);
   }
   // Whoever moved the folder here may not have synced it.

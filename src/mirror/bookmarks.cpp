@@ -22,7 +22,8 @@ std::filesystem::path file_in(const inquiry::Archive& archive) {
 }  // namespace
 
 void add_gap(std::vector<Gap>& gaps, const Gap& gap) {
-  if (gaps.empty() || (gaps.size() < kMostGaps && (gap.after.count > gaps.back().end || gap.end < gaps.back().after.count)))
+  if (gaps.empty() ||
+      (gaps.size() < kMostGaps && (gap.after.count > gaps.back().end || gap.end < gaps.back().after.count)))
     return gaps.push_back(gap);
   Gap& last = gaps.back();
   last = {last.after.count <= gap.after.count ? last.after : gap.after, std::max(last.end, gap.end)};
@@ -41,7 +42,8 @@ Bookmarks read_bookmarks(const inquiry::Archive& archive) {
   std::string line;
   std::getline(file >> cursor >> scars, line);
   const auto own = archive::parse_cursor(cursor);
-  const bool has_only_grown = own && line == kWithGaps && archive.snapshot()->knows(*own) && scars == scars_of(*archive.snapshot());
+  const bool has_only_grown =
+      own && line == kWithGaps && archive.snapshot()->knows(*own) && scars == scars_of(*archive.snapshot());
   Bookmarks bookmarks;
   while (std::getline(file, line)) {
     std::istringstream words(line);
@@ -56,7 +58,8 @@ Bookmarks read_bookmarks(const inquiry::Archive& archive) {
   return bookmarks;
 }
 
-void save_bookmarks(const inquiry::Archive& archive, archive::Cursor own, std::uint64_t scars, const Bookmarks& bookmarks) {
+void save_bookmarks(const inquiry::Archive& archive, archive::Cursor own, std::uint64_t scars,
+                    const Bookmarks& bookmarks) {
   std::string text = fmt::format("{} {}{}\n", to_string(own), scars, kWithGaps);
   for (const auto& [gateway, each] : bookmarks) {
     text += fmt::format("{} {} {}", gateway, to_string(each.cursor), each.address);

@@ -37,6 +37,7 @@ std::uint64_t scars_of(const archive::Snapshot& files);
 /// Their cursors go back to the beginning if the archive has since lost something, or been restored.
 Bookmarks read_bookmarks(const inquiry::Archive& archive);
 /// All that they have passed must be durable in it before `own`, and have come since it had those `scars`.
-void save_bookmarks(const inquiry::Archive& archive, archive::Cursor own, std::uint64_t scars, const Bookmarks& bookmarks);
+void save_bookmarks(const inquiry::Archive& archive, archive::Cursor own, std::uint64_t scars,
+                    const Bookmarks& bookmarks);
 
 }  // namespace meshtime::mirror

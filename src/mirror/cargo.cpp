@@ -27,7 +27,8 @@ std::string flaw_in(const inquiry::Archive& archive, RangeSet::Range counts, boo
   for (const auto& segment : now->segments) {
     if (segment->name().end <= counts.first || segment->name().first >= counts.end) continue;
     if (skips && segment->cover().mendings > 0) segment->check();
-    if (const auto health = segment->health(); health.damaged || health.unordered || (health.bad_list && segment->is_retired()))
+    if (const auto health = segment->health();
+        health.damaged || health.unordered || (health.bad_list && segment->is_retired()))
       return "its segment " + segment->name().text() + " is damaged or gone";
   }
   if (const std::vector<std::string> losses = now->losses(); !losses.empty()) return losses[0];

@@ -122,7 +122,11 @@ Depot::Reading Depot::begin(DeviceId gateway, const Address& address) {
   const std::lock_guard lock(mutex_);
   Bookmark& bookmark = progress_.bookmarks[gateway];
   bookmark.address = address.text();
-  return {.gateway = gateway, .address = bookmark.address, .cursor = bookmark.cursor, .due = bookmark.gaps, .roster = roster_->head()};
+  return {.gateway = gateway,
+          .address = bookmark.address,
+          .cursor = bookmark.cursor,
+          .due = bookmark.gaps,
+          .roster = roster_->head()};
 }
 
 std::string Depot::Reading::trouble() const {
@@ -133,7 +137,8 @@ std::string Depot::Reading::trouble() const {
 
 void Depot::require_same_history(const std::string& source) const {
   const std::lock_guard lock(mutex_);
-  if (const auto theirs = parted_.find(source); theirs != parted_.end() && have_parted(*theirs->second, *roster_))
+  if (const auto theirs = parted_.find(source);
+      theirs != parted_.end() && have_parted(*theirs->second, *roster_))
     throw BadInput("its roster is of another history: run `meshtime roster merge`");
 }
 
@@ -161,7 +166,8 @@ bool Depot::secure(const Haul& haul, DeviceId gateway, const std::function<void(
 std::optional<archive::Cursor> Depot::next_gap(Reading& reading) const {
   if (!reading.at_end) return std::nullopt;
   if (reading.due.empty() && !reading.gaps.empty() &&
-      (std::exchange(reading.roster, roster()->head()) != roster()->head() || host_now() >= reading.again_at)) {
+      (std::exchange(reading.roster, roster()->head()) != roster()->head() ||
+       host_now() >= reading.again_at)) {
     reading.due = std::exchange(reading.gaps, {});
     reading.is_spoilt = false;
   }

@@ -55,8 +55,8 @@ class Depot {
   Reading begin(DeviceId gateway, const Address& address);
   /// Where to ask again, if it is time to.
   std::optional<archive::Cursor> next_gap(Reading& reading) const;
-  /// Takes the haul's roster and packs out of it. `sender` must still be a gateway's key. It is the answer for
-  /// `next_gap`, or else the news.
+  /// Takes the haul's roster and packs out of it. `sender` must still be a gateway's key. It is the answer
+  /// for `next_gap`, or else the news.
   void take(Haul& haul, const PublicKey& sender, Reading& reading, bool is_for_a_gap);
   /// Whether its disk proves all of an answer in a relief, once it has taken any packs that it lacked.
   bool secure(const Haul& haul, DeviceId gateway, const std::function<void()>& step);

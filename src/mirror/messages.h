@@ -18,8 +18,8 @@ struct Ask {
   /// In place of news, it wants the next part of the old segments, and has read back all earlier parts.
   bool relieves = false;
   bool holds_retired = false;  ///< With that: it has read back all that the last answer listed.
-  bool proves = true;  ///< By archive/proof.h, as version 0.5 did not.
-  std::int64_t date_s = 0;  ///< Its host's, if it proves.
+  bool proves = true;          ///< By archive/proof.h, as version 0.5 did not.
+  std::int64_t date_s = 0;     ///< Its host's, if it proves.
 };
 
 struct Haul {

@@ -36,12 +36,15 @@ Haul exchange(Channel& channel, const Ask& ask) {
   return haul;
 }
 
-/// The mirror's end of mirror/relief.h, for one connection. It reads back on another thread, so that news never
-/// waits for that.
+/// The mirror's end of mirror/relief.h, for one connection. It reads back on another thread, so that news
+/// never waits for that.
 class Reliever {
  public:
   Reliever(Depot& depot, Channel& channel, DeviceId gateway, bool is_wanted)
-      : depot_(depot), channel_(channel), gateway_(gateway), due_(is_wanted ? host_now() : HostTime::never()) {}
+      : depot_(depot),
+        channel_(channel),
+        gateway_(gateway),
+        due_(is_wanted ? host_now() : HostTime::never()) {}
   ~Reliever() { is_ending_ = true; }
   Reliever(const Reliever&) = delete;
   Reliever& operator=(const Reliever&) = delete;
@@ -53,20 +56,25 @@ class Reliever {
     // Another question would vouch for the part that failed.
     if (has_failed_) throw std::runtime_error("it is called again, to be relieved");
     const RosterPtr roster = depot_.roster();
-    Ask ask{.roster_version = roster->version(), .roster_head = roster->head(), .relieves = true, .date_s = inquiry::date_now()};
+    Ask ask{.roster_version = roster->version(),
+            .roster_head = roster->head(),
+            .relieves = true,
+            .date_s = inquiry::date_now()};
     if (proof_.valid()) {
       if (proof_.wait_for(kTendEvery) != std::future_status::ready) return;
       ask.holds_retired = proof_.get();
       has_failed_ = !ask.holds_retired && is_for_packs_;
       if (has_failed_)
-        return rest("is not relieved, as some of its records cannot be read back from this archive", kRelieveAgainAfter);
+        return rest("is not relieved, as some of its records cannot be read back from this archive",
+                    kRelieveAgainAfter);
       lacks_retired_ = lacks_retired_ || !ask.holds_retired;
     }
     Haul haul = exchange(channel_, ask);
     depot_.keep_roster(std::move(haul.roster), gateway_);
     if (haul.at_end) {
       if (std::exchange(lacks_retired_, false) && haul.problem.empty())
-        haul.problem = "has retired records that this archive lacks or cannot read back, so devices keep them";
+        haul.problem =
+            "has retired records that this archive lacks or cannot read back, so devices keep them";
       return rest(haul.problem, kRelieveEvery);
     }
     is_for_packs_ = haul.retired.empty() || !haul.packs.empty();
@@ -289,7 +297,8 @@ Standing run_once(const Plan& plan, Depot& depot, const std::function<bool(const
         due = host_now() + kSaveEvery;
       }
     });
-    while (switchboard.tend(standing) && go_on(standing) && !depot.is_overtaken()) std::this_thread::sleep_for(kTendEvery);
+    while (switchboard.tend(standing) && go_on(standing) && !depot.is_overtaken())
+      std::this_thread::sleep_for(kTendEvery);
   }
   depot.keep_up([&] { return plan.follows; });
   standing.records = depot.standing().records;
@@ -315,7 +324,8 @@ Standing run(const Plan& plan, const std::function<bool(const Standing&)>& go_on
     } catch (const std::runtime_error& error) {
       if (runs == 1 || !plan.follows) throw;
       // A backup may still be on its way into the folder.
-      for (const DeviceId gateway : std::exchange(last.read, {})) last.lacking[gateway] = "this archive cannot be opened";
+      for (const DeviceId gateway : std::exchange(last.read, {}))
+        last.lacking[gateway] = "this archive cannot be opened";
       last.remarks = {error.what()};
       if (!go_on(last)) return last;
       std::this_thread::sleep_for(kCallAgainAfter);
@@ -323,11 +333,13 @@ Standing run(const Plan& plan, const std::function<bool(const Standing&)>& go_on
     }
     last = in_all(run_once(plan, *depot, [&](const Standing& standing) { return go_on(in_all(standing)); }));
     if (depot->is_overtaken()) {
-      for (const DeviceId gateway : std::exchange(last.read, {})) last.lacking[gateway] = "this archive has lost something";
+      for (const DeviceId gateway : std::exchange(last.read, {}))
+        last.lacking[gateway] = "this archive has lost something";
       if (go_on(last) && (plan.follows || runs < kMostRuns)) continue;
     }
     // A gateway that was read later may have had what another has retired.
-    if (plan.follows || runs > 1 || last.records == 0 || std::ranges::none_of(last.lacking, has_retired)) return last;
+    if (plan.follows || runs > 1 || last.records == 0 || std::ranges::none_of(last.lacking, has_retired))
+      return last;
   }
 }
 

@@ -87,7 +87,8 @@ class Session {
     Haul haul = ask.relieves ? relieve(ask) : load(*archive_, ask.after);
     // A question with no roster is only for that.
     if (const archive::SnapshotPtr now = archive_->snapshot();
-        ask.roster_version > 0 && !ask.relieves && (haul.at_end || haul.skips) && std::exchange(retired_, now->retired()) != now->retired())
+        ask.roster_version > 0 && !ask.relieves && (haul.at_end || haul.skips) &&
+        std::exchange(retired_, now->retired()) != now->retired())
       haul.retired = inquiry::retired_places(*now);
     if (haul.cursor.count == archive_->snapshot()->count())
       haul.reached = inquiry::reach_of(*archive_)[device_.device];
@@ -98,7 +99,8 @@ class Session {
     }
     // Even a shorter one, as only the mirror can tell whether that is of another history.
     if (const Roster& roster = *device_.roster;
-        roster.head() != ask.roster_head && (ask.roster_version == 0 || std::exchange(sent_head_, roster.head()) != roster.head()))
+        roster.head() != ask.roster_head &&
+        (ask.roster_version == 0 || std::exchange(sent_head_, roster.head()) != roster.head()))
       haul.roster = roster_bytes(roster);
     if (std::string list = read_address_list(folder_); !ask.relieves && list != addresses_)
       haul.addresses = addresses_ = std::move(list);

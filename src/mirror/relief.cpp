@@ -25,7 +25,8 @@ Haul Relief::next_part() {
     const auto pack = segment_->pack({*next_key_, {0xFF}});
     next_key_ = pack ? std::optional(key_after(haul.packs.emplace_back(*pack).back().key)) : std::nullopt;
   }
-  if (segment_->health().damaged) throw std::runtime_error("it has a damaged segment, and must mend that first");
+  if (segment_->health().damaged)
+    throw std::runtime_error("it has a damaged segment, and must mend that first");
   return haul;
 }
 
@@ -45,7 +46,8 @@ Haul Relief::answer(const inquiry::Archive& archive, const Ask& ask, const std::
   const auto age = inquiry::retention_of(archive);
   if (!age) return {.at_end = true, .problem = "keeps all its records, as it has no gateway.keep_days"};
   if (!ask.proves) return {.at_end = true, .problem = "keeps all its records until this mirror is upgraded"};
-  if (segment_ && host_now() > lapses_at_) throw std::runtime_error("a segment took over an hour to read back");
+  if (segment_ && host_now() > lapses_at_)
+    throw std::runtime_error("a segment took over an hour to read back");
   if (next_key_) return next_part();
   if (const auto done = std::exchange(segment_, nullptr)) {
     if (!done->is_retired()) inquiry::give_word(archive, Word::released, inquiry::Speaker::outlet, *done);
@@ -57,9 +59,11 @@ Haul Relief::answer(const inquiry::Archive& archive, const Ask& ask, const std::
   const std::int64_t date_s = std::min(inquiry::date_now(), ask.date_s);
   for (const archive::SnapshotPtr now = archive.snapshot(); const auto& each : now->segments) {
     if (!sent_.insert(each->name().text()).second || !inquiry::is_old(*each, *age, date_s)) continue;
-    if (senior && senior->count < each->name().end && !inquiry::is_old(*each, *age + kWaitForSenior, date_s)) {
-      problem_ = fmt::format("keeps some records for up to {} more days, as the mirror of {} has yet to take them",
-                             kWaitForSenior.count(), senior->name);
+    if (senior && senior->count < each->name().end &&
+        !inquiry::is_old(*each, *age + kWaitForSenior, date_s)) {
+      problem_ =
+          fmt::format("keeps some records for up to {} more days, as the mirror of {} has yet to take them",
+                      kWaitForSenior.count(), senior->name);
       continue;
     }
     segment_ = each;

@@ -16,7 +16,9 @@ struct Known {
   std::uint64_t count = 0;
 };
 
-std::filesystem::path file_in(const inquiry::Archive& archive) { return archive.store().folder() / "mirrors"; }
+std::filesystem::path file_in(const inquiry::Archive& archive) {
+  return archive.store().folder() / "mirrors";
+}
 
 std::vector<Known> mirrors_of(const inquiry::Archive& archive, const Roster& roster) {
   std::vector<Known> all;
@@ -32,7 +34,8 @@ std::vector<Known> mirrors_of(const inquiry::Archive& archive, const Roster& ros
 
 }  // namespace
 
-void note_mirror(const inquiry::Archive& archive, const Roster& roster, const PublicKey& key, std::uint64_t count) try {
+void note_mirror(const inquiry::Archive& archive, const Roster& roster, const PublicKey& key,
+                 std::uint64_t count) try {
   const Descriptor alone = archive::lock_within(file_in(archive) += ".lock", std::chrono::seconds(1));
   if (!alone) return;
   std::vector<Known> all = mirrors_of(archive, roster);
@@ -44,7 +47,8 @@ void note_mirror(const inquiry::Archive& archive, const Roster& roster, const Pu
 } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): it is noted again later.
 }
 
-std::optional<Senior> slowest_senior(const inquiry::Archive& archive, const Roster& roster, const PublicKey& key) {
+std::optional<Senior> slowest_senior(const inquiry::Archive& archive, const Roster& roster,
+                                     const PublicKey& key) {
   std::optional<Senior> slowest;
   const auto own = roster.holder(key);
   for (const Known& each : mirrors_of(archive, roster)) {

@@ -12,8 +12,10 @@ struct Senior {
 };
 
 /// It throws nothing, as the news must go on when the disk is full.
-void note_mirror(const inquiry::Archive& archive, const Roster& roster, const PublicKey& key, std::uint64_t count);
+void note_mirror(const inquiry::Archive& archive, const Roster& roster, const PublicKey& key,
+                 std::uint64_t count);
 /// Of the collectors in service that began before this one, that which is furthest behind.
-std::optional<Senior> slowest_senior(const inquiry::Archive& archive, const Roster& roster, const PublicKey& key);
+std::optional<Senior> slowest_senior(const inquiry::Archive& archive, const Roster& roster,
+                                     const PublicKey& key);
 
 }  // namespace meshtime::mirror

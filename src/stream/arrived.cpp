@@ -32,7 +32,8 @@ std::vector<Arrived> stamps_of(const Entry& entry, Verifier& verifier, const Ros
   return stamps;
 }
 
-/// An entry may arrive again, once its segment is retired or has lost it. It counts in the first file that has it.
+/// An entry may arrive again, once its segment is retired or has lost it. It counts in the first file that
+/// has it.
 class FirstFiles {
  public:
   /// For the arrivals of the file that has `count`.
@@ -43,7 +44,8 @@ class FirstFiles {
       if (is_own && (segment->is_retired() || segment->cover().mendings == 0)) continue;
       archive::Places& places = !is_own ? earlier_ : mended_ ? *mended_ : mended_.emplace();
       for (const auto listing = segment->listing(device); const archive::Run& run : *listing) {
-        for (const RangeSet::Range range : run.held.ranges()) places[archive::log_in(run.first_key)].add(range);
+        for (const RangeSet::Range range : run.held.ranges())
+          places[archive::log_in(run.first_key)].add(range);
       }
     }
   }
@@ -84,8 +86,7 @@ Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::si
     FirstFiles files(*archive.snapshot(), arrivals[0].cursor.count, shares[job].first);
     for (const std::size_t each : shares[job].second) {
       const auto entry = volume.entry_of(arrivals[each]);
-      if (entry && files.counts_elsewhere(*entry) &&
-          arrivals[each].key == entry_key(entry->log, entry->seq))
+      if (entry && files.counts_elsewhere(*entry) && arrivals[each].key == entry_key(entry->log, entry->seq))
         continue;
       entry ? void(entries[each] = stamps_of(*entry, verifier, *archive.roster())) : void(++unreadable);
     }
@@ -104,7 +105,8 @@ Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::si
     }
     passed.add({std::exchange(batch.end, cursor).count, cursor.count - 1});
   }
-  if (const archive::Cursor end = arrivals.empty() ? archive.snapshot()->cursor() : after; end.count > after.count)
+  if (const archive::Cursor end = arrivals.empty() ? archive.snapshot()->cursor() : after;
+      end.count > after.count)
     passed.add({after.count, (batch.end = end).count});
   batch.skipped += left_out(*archive.snapshot(), std::move(passed));
   return batch;

@@ -92,7 +92,8 @@ std::map<StampId, StampId> FirstTries::take(const Batch& batch, const fs::path& 
 }
 
 std::map<StampId, StampId> FirstTries::take(const Batch& batch) {
-  if (!has_keys(batch) && batch.end.count < std::max(unkeyed_from_.count, failed_at_) + kMostUnnoted) return {};
+  if (!has_keys(batch) && batch.end.count < std::max(unkeyed_from_.count, failed_at_) + kMostUnnoted)
+    return {};
   std::map<StampId, StampId> firsts;
   try {
     firsts = take(batch, own_folder_.empty() ? archive_.path() : own_folder_);

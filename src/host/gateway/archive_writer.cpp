@@ -136,7 +136,8 @@ void ArchiveWriter::show_state() {
 
 void ArchiveWriter::add(ArchiveBatch batch) {
   std::unique_lock lock(mutex_);
-  if (waiting_.size() >= (places_read_for(batch) > 0 ? kMaxWaiting / 2 : kMaxWaiting)) return answer({std::move(batch)}, {});
+  if (waiting_.size() >= (places_read_for(batch) > 0 ? kMaxWaiting / 2 : kMaxWaiting))
+    return answer({std::move(batch)}, {});
   roster_ = port_.device().roster();
   waiting_.push_back(std::move(batch));
   lock.unlock();

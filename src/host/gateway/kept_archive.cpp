@@ -62,10 +62,13 @@ std::optional<DeviceId> claimant_in(const std::string& claim, DeviceId self, con
   const auto number = parse_number<DeviceId>(lines[0]);
   if (!number || !roster.entry(*number)) return std::nullopt;
   for (const KeyTerm& term : roster.keys(*number)) {
-    if (lines[1].empty() ? term.heir == self : lines[1] == to_hex(term.key)) return term.heir.value_or(*number);
+    if (lines[1].empty() ? term.heir == self : lines[1] == to_hex(term.key))
+      return term.heir.value_or(*number);
   }
   const Bytes key = from_hex(lines[1]).value_or(Bytes());
-  return key.size() == sizeof(PublicKey) ? roster.holder(Reader(key).array<sizeof(PublicKey)>()).value_or(*number) : number;
+  return key.size() == sizeof(PublicKey)
+             ? roster.holder(Reader(key).array<sizeof(PublicKey)>()).value_or(*number)
+             : number;
 }
 
 const fs::path& prepared(const fs::path& path, const Roster& roster) {
@@ -162,11 +165,13 @@ LogHolding KeptArchive::read_for_another(const ArchiveBatch& batch) {
   return {next == devices.end() ? batch.log : LogId{*next}};
 }
 
-bool KeptArchive::is_confirmed(const LogId& log, RangeSet retired, const std::set<std::string>& confirmed) const {
+bool KeptArchive::is_confirmed(const LogId& log, RangeSet retired,
+                               const std::set<std::string>& confirmed) const {
   for (const archive::SnapshotPtr now = archive_.snapshot(); const auto& segment : now->segments) {
     if (!segment->is_retired()) continue;
     for (const auto listed = segment->as_listed(log.device); const archive::Run& run : *listed) {
-      if (archive::log_in(run.first_key) == log && !(retired & run.held).empty() && confirmed.contains(segment->name().text()))
+      if (archive::log_in(run.first_key) == log && !(retired & run.held).empty() &&
+          confirmed.contains(segment->name().text()))
         retired = retired - run.held;
     }
   }
@@ -264,11 +269,12 @@ void KeptArchive::retire_released(const fs::path& path, std::chrono::days keep, 
     if (!inquiry::standing_word(path, inquiry::Word::released).contains(segment.name().text()))
       throw std::runtime_error("a mirror's word has lapsed meanwhile");
   };
-  inquiry::retire(inquiry::Archive(path, nullptr, {archive::OnDamage::refuse, kLockPatience}),
-                  {.age = keep,
-                   .secure = require_standing,
-                   .is_meant = [&](const archive::Segment& each) { return names.contains(each.name().text()); },
-                   .step = step});
+  inquiry::retire(
+      inquiry::Archive(path, nullptr, {archive::OnDamage::refuse, kLockPatience}),
+      {.age = keep,
+       .secure = require_standing,
+       .is_meant = [&](const archive::Segment& each) { return names.contains(each.name().text()); },
+       .step = step});
 }
 
 void KeptArchive::scrub(const Step& step) {

@@ -25,8 +25,8 @@ class KeptArchive {
 
   /// Adds the batches in one commit, and answers each. Damage that it meets is mended first.
   std::vector<LogHolding> take(const std::vector<ArchiveBatch>& batches, const RosterPtr& roster);
-  /// Closes and merges files, and now and then reads one through from the disk. Mirrors may release older ones
-  /// than `keep`.
+  /// Closes and merges files, and now and then reads one through from the disk. Mirrors may release older
+  /// ones than `keep`.
   void keep_up(const Step& step, std::optional<std::chrono::days> keep = std::nullopt);
   /// Retires those. It needs no object, as none can be had while the disk is full.
   static void retire_released(const std::filesystem::path& path, std::chrono::days keep, const Step& step);
@@ -44,7 +44,8 @@ class KeptArchive {
   void scrub(const Step& step);
   void claim(DeviceId self, const Roster& roster);
   /// Whether another archive has lately read back those of these places that are retired.
-  [[nodiscard]] bool is_confirmed(const LogId& log, RangeSet retired, const std::set<std::string>& confirmed) const;
+  [[nodiscard]] bool is_confirmed(const LogId& log, RangeSet retired,
+                                  const std::set<std::string>& confirmed) const;
   /// Throws if the folder is no longer the archive that was opened.
   void require_same() const;
   /// Saves the roster, if it is later than the one in the archive's folder.

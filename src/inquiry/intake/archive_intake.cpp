@@ -88,7 +88,9 @@ std::string take_volume(Intake& intake, const Archive& other, DeviceId device,
     const LogId log = archive::log_in(row.key);
     const Seq end = std::clamp<Seq>(archive::number_in(row.key), 1, kMaxSeq);
     intake.put({archive::had_item(log, end, false)});
-    if (row.value == Bytes{1} && !volume.entry(log, end - 1) && !volume.listed()[log].retired.contains(end - 1)) problem = "it has lost stamps that it once had";
+    if (row.value == Bytes{1} && !volume.entry(log, end - 1) &&
+        !volume.listed()[log].retired.contains(end - 1))
+      problem = "it has lost stamps that it once had";
   });
   return problem;
 } catch (const std::exception& error) {
@@ -116,7 +118,8 @@ void say_reach_again(const Archive& ours, std::vector<Provenance>& lines) {
   for (const Provenance& line : lines) {
     if (line.kind == "lost") furthest.erase(line.name);
     if (!tells_of_reach(line)) continue;
-    if (std::string& kind = furthest[line.name]; std::pair(kind.size(), kind) < std::pair(line.kind.size(), line.kind))
+    if (std::string& kind = furthest[line.name];
+        std::pair(kind.size(), kind) < std::pair(line.kind.size(), line.kind))
       kind = line.kind;
   }
   for (const auto& [name, kind] : furthest) lines.push_back(taken_now(kind, name));

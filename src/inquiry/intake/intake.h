@@ -8,7 +8,9 @@
 
 namespace meshtime::inquiry {
 
-inline bool is_signed_kind(const Bytes& key) { return parse_place(key) || Table{key.at(0)} == Table::checkpoints; }
+inline bool is_signed_kind(const Bytes& key) {
+  return parse_place(key) || Table{key.at(0)} == Table::checkpoints;
+}
 
 struct IntakeCounts {
   std::atomic<std::uint64_t> entries;  ///< New to the archive, as are the next three.

@@ -42,7 +42,8 @@ bool has_room(const std::map<LogId, LogState>& index, const archive::Places& hel
   std::map<DeviceId, std::uint64_t> shares;
   for (const auto& [log, state] : index) {
     const RangeSet places = held.contains(log) ? held.at(log) : RangeSet();
-    const std::uint64_t sent = places.empty() ? 0 : state.bytes / places.count() * (places & delivered[log]).count();
+    const std::uint64_t sent =
+        places.empty() ? 0 : state.bytes / places.count() * (places & delivered[log]).count();
     going += sent;
     total += state.bytes - sent;
     if (2 * (shares[log.device] += state.bytes - sent) > limits.bytes_per_issuer) return false;
@@ -127,7 +128,8 @@ Freed LiveSource::free(const std::vector<LogSpan>& spans, const Archive& archive
   const auto take = [&](const Entry& entry) {
     if (!index.empty() && !delivered[entry.log].contains(entry.seq) &&
         (!entry.stamps.empty() || undigested_summary_of(entry).always)) {
-      if (can_keep || entry.is_urgent()) return void(freed.kept += entry.log.device == device_ ? entry.stamps.size() : 0);
+      if (can_keep || entry.is_urgent())
+        return void(freed.kept += entry.log.device == device_ ? entry.stamps.size() : 0);
       freed.unsent[{entry.log, entry.seq}] = entry.stamps.size();
     }
     const bool same_log = !runs.empty() && runs.back().log == entry.log;
@@ -142,7 +144,9 @@ Freed LiveSource::free(const std::vector<LogSpan>& spans, const Archive& archive
   // It erases in order, is busy for a span that it is still erasing, and then refuses if any erase failed.
   if (!runs.empty()) acknowledge(runs.back());
   if (!archive::includes(proven, taken))
-    throw SourceLost("some of it was not freed, as the archive's disk does not give it back: run `meshtime segments mend`");
+    throw SourceLost(
+        "some of it was not freed, as the archive's disk does not give it back: run `meshtime segments "
+        "mend`");
   freed.spans = runs.size();
   return freed;
 }

@@ -115,10 +115,12 @@ archive::Items lost_ends(const fs::path& archive, DeviceId device, Rows& volume)
     for (const std::string& word : split_text(lines[0], ' ')) {
       // DEVICE:BOOT:STREAM:KIND, and the first and the end of each run of places.
       const std::vector<std::string> fields = split_text(word, ':');
-      if (fields.size() < 6 || fields[0] != std::to_string(device) || fields[2] != "0" || fields[3] != "e") continue;
+      if (fields.size() < 6 || fields[0] != std::to_string(device) || fields[2] != "0" || fields[3] != "e")
+        continue;
       const LogId log{device, parse_number<BootId>(fields[1], 16).value_or(0)};
       const Seq end = parse_number<Seq>(fields.back()).value_or(0);
-      if (end > 0 && end <= kMaxSeq && !volume.entry(log, end - 1)) lost.push_back(archive::had_item(log, end, true));
+      if (end > 0 && end <= kMaxSeq && !volume.entry(log, end - 1))
+        lost.push_back(archive::had_item(log, end, true));
     }
   }
   return lost;

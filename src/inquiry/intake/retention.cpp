@@ -52,7 +52,8 @@ void set_retention(const Archive& archive, std::optional<std::chrono::days> age)
   if (retention_of(archive) == age) return;
   if (!age) return void(fs::remove(file));
   const std::string text = fmt::format("{}\n", age->count());
-  archive::with_reserve(file.parent_path(), kSpareBytes, [&] { publish_file(file, bytes_of(text), Publish::replace); });
+  archive::with_reserve(file.parent_path(), kSpareBytes,
+                        [&] { publish_file(file, bytes_of(text), Publish::replace); });
 }
 
 std::optional<std::chrono::days> retention_of(const Archive& archive) {
@@ -68,8 +69,9 @@ void give_word(const Archive& archive, Word word, Speaker speaker, const archive
   std::string text;
   for (const auto& [name, given] : standing)
     text += fmt::format("{} {} {} {}\n", name, given.date_s, given.host, given.running_s);
-  archive::with_reserve(archive.store().folder(), text.size() + kSpareBytes,
-                        [&] { publish_file(file_of(archive.path(), word), bytes_of(text), Publish::replace); });
+  archive::with_reserve(archive.store().folder(), text.size() + kSpareBytes, [&] {
+    publish_file(file_of(archive.path(), word), bytes_of(text), Publish::replace);
+  });
 }
 
 std::set<std::string> standing_word(const fs::path& archive, Word word, std::chrono::seconds longer) {

@@ -20,6 +20,7 @@ enum class Speaker : std::uint8_t {
 
 void give_word(const Archive& archive, Word word, Speaker speaker, const archive::Segment& segment);
 /// The segments for which it holds, and will for that much longer. `archive` is its folder.
-std::set<std::string> standing_word(const std::filesystem::path& archive, Word word, std::chrono::seconds longer = {});
+std::set<std::string> standing_word(const std::filesystem::path& archive, Word word,
+                                    std::chrono::seconds longer = {});
 
 }  // namespace meshtime::inquiry

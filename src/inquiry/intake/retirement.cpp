@@ -47,9 +47,8 @@ void copy_segment(const archive::SegmentName& name, const fs::path& from, const 
 std::int64_t date_now() { return std::chrono::system_clock::to_time_t(std::chrono::system_clock::now()); }
 
 bool is_old(const Segment& segment, std::chrono::seconds age, std::int64_t now_s) {
-  if (segment.is_retired() || age.count() == 0) return !segment.is_retired();
-  bool old = now_s - segment.cover().closed_s >= age.count();
-  if (!old) return false;
+  bool old = !segment.is_retired() && now_s - segment.cover().closed_s >= age.count();
+  if (!old || age.count() == 0) return old;
   // The host that closed it may have had too early a date.
   segment.each_run([&](const archive::Run& run) {
     const LogId log = archive::log_in(run.first_key);
@@ -78,8 +77,7 @@ Retired retire(const Archive& archive, const Retiring& how) {
   }
   for (const archive::SegmentName& name : names) {
     // Other threads would wait while theirs was checked.
-    const auto segment =
-        std::make_shared<const Segment>(store.folder(), name, archive::OnDamage::refuse);
+    const auto segment = std::make_shared<const Segment>(store.folder(), name, archive::OnDamage::refuse);
     segment->check(how.step);
     if (segment->health().damaged || segment->health().bad_list)
       throw BadInput(fmt::format("{} is damaged: run `meshtime segments mend` first",
@@ -95,7 +93,9 @@ Retired retire(const Archive& archive, const Retiring& how) {
 
 Retired retire_to(const Archive& archive, std::chrono::seconds age, const fs::path& folder) {
   make_folder(folder);
-  const auto copy = [&](const Segment& segment) { copy_segment(segment.name(), archive.store().folder(), folder); };
+  const auto copy = [&](const Segment& segment) {
+    copy_segment(segment.name(), archive.store().folder(), folder);
+  };
   return retire(archive, {.age = age, .secure = copy, .shelf = folder});
 }
 
@@ -106,7 +106,8 @@ Retired attach(const Archive& archive, const fs::path& from, Interval<MeshTime> 
   for (const archive::SnapshotPtr now = archive.store().snapshot(); const auto& segment : now->segments) {
     const fs::path file = segment->file(kDataEnding).filename();
     if (!fs::exists(segment->file(kRetiredEnding)) || !fs::exists(from / file) ||
-        std::ranges::none_of(spans_of(*segment), [&](auto each) { return hidden_by({.when = each}).overlaps(span); }))
+        std::ranges::none_of(spans_of(*segment),
+                             [&](auto each) { return hidden_by({.when = each}).overlaps(span); }))
       continue;
     // Readers must never see one that has not been checked.
     const Draft arriving(folder / "salvage");
