@@ -82,7 +82,7 @@ Mine Mine::create(const std::filesystem::path& folder, const MineRules& rules, T
   const RosterPtr draft = open_roster(
       build_roster(key, rules, {}, ed25519(), now, roster_format::kDraftVersion, {}, spare_key.public_key));
   make_folder(folder);
-  auto lock = lock_file(folder / kRosterLockFile);
+  auto lock = exists(folder / kRosterFile) ? nullptr : lock_file(folder / kRosterLockFile);
   const std::filesystem::path spare_file = spare.empty() ? folder / kSpareKeyFile : spare;
   if (exists(folder / kUnfinishedFile) && !exists(folder / kRosterFile)) {
     // Nobody was told of these keys.
