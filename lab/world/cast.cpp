@@ -78,9 +78,11 @@ RosterPtr Cast::roster(const Scheme& scheme) const {
       open_roster(build_roster(authority(scheme), rules(), entries(scheme), scheme, kSealed), scheme);
   const Mine mine(*scenario_);
   std::map<DeviceId, std::set<DeviceId>> links;
-  for (DeviceNumber device = 0; device < scenario_->layout.fixed_devices(); ++device) {
+  const auto surveyed =
+      static_cast<DeviceNumber>(scenario_->surveyed * static_cast<double>(scenario_->layout.fixed_devices()));
+  for (DeviceNumber device = 0; device < surveyed; ++device) {
     for (const Nearby& other : mine.neighbourhood(device)) {
-      if (other.device != device && links[id_of(device)].size() < kMaxLinks)
+      if (other.device != device && other.device < surveyed && links[id_of(device)].size() < kMaxLinks)
         links[id_of(device)].insert(id_of(other.device));
     }
   }

@@ -242,6 +242,7 @@ struct Scenario {
   OscillatorSettings oscillator;
   int tolerated_faults = 1;
   double frames_per_s = 2;
+  double surveyed = 1;  ///< The share of the fixed devices that the roster's survey has, from the first on.
   Nanos disk_sync = 2 * kMillisecond;
   RadioSettings radio;
   std::optional<AnchorSettings> anchor;

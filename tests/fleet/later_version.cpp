@@ -36,7 +36,7 @@ bool add_to_packets(Parcel& parcel) {
   Writer out;
   for (Reader in(parcel.body); !in.rest().empty();) {
     net::Packet packet = net::read_packet(in);
-    packet.later = {kValue};
+    packet.later.push_back(kValue);
     net::write_packet(out, packet, in.rest().empty());
   }
   parcel.body = out.take();
@@ -45,7 +45,7 @@ bool add_to_packets(Parcel& parcel) {
 
 bool look_at_packets(DeviceId from, MessageKind kind, ByteView body) {
   for (Reader in(body); kind == MessageKind::record && !in.rest().empty();) {
-    if (net::read_packet(in).later == Bytes{kValue})
+    if (const Bytes later = net::read_packet(in).later; later.size() % 8 == 1 && later.back() == kValue)
       note(fmt::format("a packet's field from device {}.", from));
   }
   return true;

@@ -11,7 +11,8 @@ Bookkeeper::Bookkeeper(Context& shared, net::Net& carrier, CopyLimits limits)
              .on_damage = [this](const LogId& log) { on_damage(log); },
              .on_erased = [this](const LogId& log) { watch.tell(log.device); },
              .on_copy_lost = [this] { on_copy_lost(); },
-             .on_copy_found = [this] { near.wake(); }}) {}
+             .on_copy_found = [this] { near.wake(); },
+             .on_died_or_revived = [this] { watch.tell_all(); }}) {}
 
 void Bookkeeper::on_loaded() {
   keys.open();
@@ -19,6 +20,7 @@ void Bookkeeper::on_loaded() {
   store.has_lost_rows() ? scrubber.hurry() : scrubber.start();
   near.wake();
   mover.wake();
+  mover.on_roster();
   archive_watch.on_roster();
 }
 

@@ -4,6 +4,7 @@
 //   `near` has two neighbours' `holder`s sign for that, and the client is answered;
 //   `mover` sends it on, through `archives` or to a far holder, as copies/debts.cpp says;
 //   `watch` and `archive_watch` learn when a copy is lost, which makes it owed again;
+//   `safety` says from all that whether it is exposed;
 //   `pruner` erases it, once archives prove that they have it.
 //
 // All of them move entries through `replicator`.
@@ -12,6 +13,8 @@
 #include "device/log/copies/clearance.h"
 #include "device/log/copies/left_behind.h"
 #include "device/log/copies/overdue_copies.h"
+#include "device/log/copies/mover.h"
+#include "device/log/copies/safety.h"
 #include "device/log/exchange/scrubber.h"
 #include "device/log/stamps/journal.h"
 #include "device/log/stamps/stamp_issuer.h"
@@ -47,17 +50,19 @@ class Bookkeeper {
                 pruner,
                 network.forwarder,
                 {.on_shrunk = [this](DeviceId neighbour) { on_shrunk(neighbour); },
-                 .known_for = [this](DeviceId neighbour) { return watch.known_for(neighbour); }}};
-  NearCopies near{context, store, replicator, network.surroundings, holder};
+                 .known_for = [this](DeviceId neighbour) { return watch.known_for(neighbour); },
+                 .on_disk_state = [this](DeviceId asker, bool dead) { lost_issuers.note_disk(asker, dead); }}};
+  Safety safety{context, store, archive_watch, [this](DeviceId far) { return watch.is_in_doubt(far); }};
+  NearCopies near{context, store, replicator, network.surroundings, holder, safety};
   OverdueCopies overdue{context, store};
   LeftBehind left_behind{context, store};
-  HolderWatch watch{context, store, replicator, restorer, catch_up, network.surroundings};
+  HolderWatch watch{context, store, replicator, restorer, catch_up, network.surroundings, safety};
   LostIssuers lost_issuers{context, store, network.surroundings, [this](const LogId& log) { inherit(log); }};
   Mover mover{
-      context, store, replicator, network.surroundings, archives, archive_watch, watch, lost_issuers, [this] {
+      context, store, replicator, network.surroundings, archives, archive_watch, watch, lost_issuers, safety, [this] {
         return issuer.sign_checkpoint();
       }};
-  Clearance clearance{context, store, watch, mover};
+  Clearance clearance{context, watch, safety};
   Scrubber scrubber{context, store, restorer};
   Journal journal{context, store};
   StampIssuer issuer{context, store, near, watch, holder, finder, [this](const Checkpoint& checkpoint) {

@@ -18,7 +18,20 @@ Context::Context(Identity identity, const TimeSource& source, Air& radio, Uptime
 
 void Context::set_credentials(RosterPtr roster, const KeyPair& key) {
   terms_ = make_blob(pack_terms(terms_of(*roster)), roster->scheme());
+  census_.reset();
   net::Context::set_credentials(std::move(roster), key);
+}
+
+Context::Census Context::census() const {
+  if (census_) return *census_;
+  Census found;
+  for (DeviceId device = 0; !found.has_gateways || found.fixed <= kDevicesInAFall; ++device) {
+    const std::optional<RosterEntry> entry = roster().entry(device);
+    if (!entry) break;
+    found.has_gateways = found.has_gateways || (entry->gateway && !entry->revoked);
+    found.fixed += entry->revoked || entry->vehicle ? 0U : 1U;
+  }
+  return census_.emplace(found);
 }
 
 bool Context::is_revoked(DeviceId device) const {

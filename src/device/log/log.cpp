@@ -32,26 +32,12 @@ struct Log::Parts {
     desk.on_request(std::move(packet));
   }
 
-  void follow_roster() {
-    gateway_count.reset();
-    desk.follow_roster();
-  }
-
-  /// It counts no further than two.
-  [[nodiscard]] int gateways() const {
-    if (gateway_count) return *gateway_count;
-    int count = 0;
-    for (DeviceId device = 0; count < 2 && device < context.roster().size(); ++device)
-      count += context.is_gateway(device) ? 1 : 0;
-    return gateway_count.emplace(count);
-  }
-
   [[nodiscard]] UplinkReport uplink_report() const {
     UplinkReport report;
     if (const std::vector<const net::Route*> routes = network.routes.ranked(); !routes.empty())
       report = {routes[0]->advert.gateway, routes[0]->advert.hops};
     for (const auto& [log, state] : books.store.own_logs()) {
-      if (log.stream != Stream::stamps || gateways() == 0) continue;
+      if (log.stream != Stream::stamps || !context.has_gateways()) continue;
       report.backlog += (state.stored - state.archived()).count();
       report.archived += state.archived().count();
       const RangeSet gone = books.archive_watch.has_heard_a_gateway() ? state.unrefillable() : RangeSet();
@@ -68,9 +54,7 @@ struct Log::Parts {
     Health health = owner.health();
     const UplinkReport uplink = uplink_report();
     health.backlog = uplink.backlog;
-    const Mover::Exposure exposure = books.mover.exposure(context.now);
-    // Whoever reads this from a mine's only gateway takes that gateway's word already.
-    health.exposed_for = gateways() == 1 ? exposure.oldest_unarchived : exposure.oldest;
+    health.exposed_for = books.mover.exposure(context.now).oldest;
     health.unrefillable = uplink.unrefillable;
     health.roster_version = context.roster().version();
     health.archive_failing = desk.is_failing();
@@ -123,12 +107,11 @@ struct Log::Parts {
   HealthReporter reporter{context.boot(), [this](DeviceId device) { return context.is_vehicle(device); }};
   std::function<void(ByteView)> on_state;
   Deadline state_at;                         ///< When the timekeeper's state is read again.
-  mutable std::optional<int> gateway_count;  ///< By the roster, once that has been searched.
 };
 
 Log::Log(Identity identity, Owner owner, Uptime now, CopyLimits limits)
     : parts_(std::make_unique<Parts>(std::move(identity), std::move(owner), now, limits, output_)) {
-  parts_->follow_roster();
+  parts_->desk.follow_roster();
   parts_->books.store.open();
   parts_->context.disk.pump(now, output_.disk);
   next_timer_ = now;
@@ -150,8 +133,10 @@ void Log::finish() {
   if (context.disk.has_open_write()) parts.books.journal.write_trails(Journal::kTrailsPerWrite / 2);
   context.disk.pump(context.now, output_.disk);
   for (StampResult& result : std::exchange(context.results, {})) {
-    if (const auto id = parse_stamp_id(result.id); id && id->log.device == context.self())
+    if (const auto id = parse_stamp_id(result.id); id && id->log.device == context.self()) {
       result.clear = parts.books.clearance.verdict({id->log, id->seq});
+      result.delivered = parts.books.mover.is_delivered(id->log, id->seq);
+    }
     output_.stamps.push_back(std::move(result));
   }
   for (CableMessage& message : std::exchange(context.cable, {})) output_.cable.push_back(std::move(message));
@@ -189,9 +174,10 @@ Checked<bool> Log::acknowledge(const Acknowledgement& acknowledgement, Uptime no
 
 void Log::set_credentials(RosterPtr roster, const KeyPair& key, Uptime now) {
   begin(now).context.set_credentials(std::move(roster), key);
-  parts_->follow_roster();
+  parts_->desk.follow_roster();
   parts_->books.store.drop_unqualified();
   parts_->books.archive_watch.on_roster();
+  parts_->books.mover.on_roster();
   next_timer_ = now;
 }
 
@@ -302,7 +288,7 @@ const net::Net& Log::network() const { return parts_->network; }
 
 bool Log::head_confirmed() const { return parts_->context.head_confirmed; }
 
-bool Log::is_clear(const LogId& log, Seq seq) const { return parts_->books.mover.is_clear(log, seq); }
+bool Log::is_clear(const LogId& log, Seq seq) const { return parts_->books.safety.is_clear({log, seq}); }
 
 UplinkReport Log::uplink_report() const { return parts_->uplink_report(); }
 

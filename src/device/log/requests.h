@@ -40,7 +40,7 @@ struct StampRequest {
   /// Another key that finds the same stamp. A new one is issued only if neither has been used.
   std::optional<RetryKey> second_key;
   std::optional<Bytes> data;  ///< The event itself, for the stamp to carry. `digest` is then ignored.
-  bool urgent = false;        ///< Past the device's ration, the stamp is an ordinary one.
+  bool urgent = false;        ///< Past the device's ration it is still an alarm, but overtakes nothing.
   /// For an `at` from before this start, which is below zero: what the host has kept of the last one.
   std::shared_ptr<const std::pair<Answer, Evidence>> recalled;
 };

@@ -55,19 +55,25 @@ void Net::on_advert(DeviceId from, ByteView body, bool is_answer) {
   const std::optional<Advert> advert = decode_advert(body);
   if (!advert) return;
   if (gateway && advert->gateway == context_.self()) gateway->on_own_advert(*advert);
-  const bool is_sought = is_answer && lifeline.is_waiting() && advert->gateway != context_.self();
-  if (Route* begun = routes.hear(from, *advert, is_sought)) on_round(*begun);
+  // A clock may be wrong, so a round that seems old is not refused. It goes behind all that are fresh.
+  const bool is_stale = age_of(*advert) > kHealthPeriod + Routes::kOverdueAfter;
+  const bool is_sought = is_answer && lifeline.is_waiting() && advert->gateway != context_.self() &&
+                         !(is_stale && has_heard_a_fresh_round_);
+  if (Route* begun = routes.hear(from, *advert, is_sought, is_stale)) on_round(*begun);
   const Route* route = is_sought ? routes.find(advert->gateway) : nullptr;
   if (route == nullptr || !route->advert.archiving) return;
   lifeline.on_answer(from, *route);
   owner_.on_lifeline();
 }
 
+Nanos Net::age_of(const Advert& advert) const {
+  return owner_.date() - static_cast<Nanos>(std::min<std::uint64_t>(advert.round, INT64_MAX / 2 / kRoundUnit)) * kRoundUnit;
+}
+
 void Net::on_round(Route& begun) {
+  has_heard_a_fresh_round_ = has_heard_a_fresh_round_ || !begun.stale;
   // The advert's own speed varies too much to time the wave by, unless the device has no better clock.
-  const Nanos age = owner_.date() - static_cast<Nanos>(std::min<std::uint64_t>(begun.advert.round,
-                                                                               INT64_MAX / 2 / kRoundUnit)) *
-                                        kRoundUnit;
+  const Nanos age = age_of(begun.advert);
   const Nanos usual = std::min(begun.advert.hops * context_.air.beacon_period(), kHealthPeriod / 2);
   begun.began = context_.now - (age > -2 * kSecond && age < kHealthPeriod / 2 + usual ? age : usual);
   wave.on_round(begun);

@@ -33,6 +33,7 @@ class Net {
  private:
   void deliver(Packet packet);
   void on_advert(DeviceId from, ByteView body, bool is_answer);
+  [[nodiscard]] Nanos age_of(const Advert& advert) const;
   void on_round(Route& begun);
   void on_opening(std::uint8_t hops_left);
   [[nodiscard]] Health completed(Health health) const;
@@ -40,6 +41,7 @@ class Net {
 
   Context& context_;
   Owner owner_;
+  bool has_heard_a_fresh_round_ = false;
   Uptime next_opening_;
 
  public:

@@ -23,7 +23,7 @@ bool Lane::avoids(DeviceId device) const {
   return number != 0 && (mix(device + 1) >> ((number - 1U) / 2)) % 2 == number % 2U;
 }
 
-Route* Routes::hear(DeviceId sender, const Advert& advert, bool is_sought) {
+Route* Routes::hear(DeviceId sender, const Advert& advert, bool is_sought, bool is_stale) {
   // Packets go only to peers, so no other's count of hops is a way. A vehicle chooses its first step afresh.
   if (context_.peer(sender) == nullptr && !context_.is_vehicle(context_.self())) return nullptr;
   std::erase_if(routes_, [&](const Route& route) { return context_.now - route.heard > kForgetAfter; });
@@ -32,13 +32,14 @@ Route* Routes::hear(DeviceId sender, const Advert& advert, bool is_sought) {
     if (advert.round == route.advert.round) note_neighbour(route, sender, advert);
     return nullptr;
   }
-  return advert.gateway == context_.self() ? nullptr : begin_round(sender, advert, is_sought);
+  return advert.gateway == context_.self() ? nullptr : begin_round(sender, advert, is_sought, is_stale);
 }
 
-Route* Routes::begin_round(DeviceId sender, const Advert& advert, bool is_sought) {
+Route* Routes::begin_round(DeviceId sender, const Advert& advert, bool is_sought, bool is_stale) {
   if (!context_.is_gateway(advert.gateway) || context_.is_vehicle(sender)) return nullptr;
   Route fresh{.advert = advert, .heard = context_.now, .neighbours = {{sender, advert.hops, advert.parents}}};
   ++fresh.advert.hops;
+  fresh.stale = is_stale;
   const Route* replaced = find(advert.gateway);
   fresh.retracts =
       replaced != nullptr && !replaced->withheld && replaced->advert.archiving && !advert.archiving;
@@ -140,7 +141,7 @@ Deadline Routes::next_timer() const {
 
 bool Routes::is_better(const Route& a, const Route& b) const {
   const auto rank = [&](const Route& route) {
-    return std::tuple(context_.now - route.heard >= kOverdueAfter, !route.advert.archiving, route.advert.hops,
+    return std::tuple(route.stale || context_.now - route.heard >= kOverdueAfter, !route.advert.archiving, route.advert.hops,
                       route.advert.gateway);
   };
   return rank(a) < rank(b);

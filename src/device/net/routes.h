@@ -37,6 +37,7 @@ struct Route {
   std::vector<Neighbour> neighbours;  ///< Those no further from the gateway.
   int corrections = 0;                ///< Tellings for the sake of a count of hops that was too high.
   bool retracts = false;  ///< The last round said that the gateway takes records, and this one does not.
+  bool stale = false;  ///< Its round was old when it came, so it may be a recording.
   bool withheld = false;  ///< Its last telling was left out, as others were better.
 };
 
@@ -59,7 +60,7 @@ class Routes {
 
   /// Takes an untrusted advert. Returns its route if it begins a new round. One that `is_sought` finds room,
   /// however far off its gateway is.
-  Route* hear(DeviceId sender, const Advert& advert, bool is_sought = false);
+  Route* hear(DeviceId sender, const Advert& advert, bool is_sought = false, bool is_stale = false);
   /// Takes this gateway's own advert, and sends it.
   void originate(const Advert& advert);
   /// A new neighbour may have missed the present rounds.
@@ -84,7 +85,7 @@ class Routes {
 
  private:
   [[nodiscard]] bool is_better(const Route& a, const Route& b) const;
-  Route* begin_round(DeviceId sender, const Advert& advert, bool is_sought);
+  Route* begin_round(DeviceId sender, const Advert& advert, bool is_sought, bool is_stale);
   void pass_on(Route& route);
   void correct(Route& route);
   void note_neighbour(Route& route, DeviceId sender, const Advert& advert);

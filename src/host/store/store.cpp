@@ -61,7 +61,9 @@ bool keep_reserve(const fs::path& file, const Descriptor& database, std::uint64_
     return static_cast<off_t>((bytes / kSpareBytes + 2) * kSpareBytes);
   };
   const off_t reserve = steps(std::min((size + growth) * 9 / 8, kMaxReserveBytes));
-  if (posix_fallocate(open_journal(file).get(), 0, reserve) != 0) return false;
+  while (posix_fallocate(open_journal(file).get(), 0, reserve) != 0) {
+    if (!free_old_reserve(file)) return false;
+  }
   const off_t end = steps(size + growth);
   return fallocate(database.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(size),
                    end - static_cast<off_t>(size)) == 0 ||
@@ -187,6 +189,7 @@ void Store::transact(std::span<const DiskRequest> requests, std::vector<DiskResu
   std::vector<DiskResult> done;
   std::vector<Bytes> damaged;
   std::optional<Bytes> added;
+  std::vector<Bytes> all_added;
   bool unnamed = false;
   if (writing) database_->begin();
   for (const DiskRequest& request : requests) {
@@ -196,16 +199,20 @@ void Store::transact(std::span<const DiskRequest> requests, std::vector<DiskResu
       database_->erase(key);
     }
     for (const Row& row : request.puts) {
-      if (database_->put(row)) added = row.key;
+      if (database_->put(row)) added = all_added.emplace_back(row.key);
     }
     DiskResult& result = done.emplace_back(DiskResult{.token = request.token});
     const std::size_t damaged_before = damaged.size();
-    for (const KeyRange& range : request.reads)
+    for (const KeyRange& range : request.reads) {
       result.rows.push_back(database_ ? database_->read(range, damaged) : std::vector<Row>());
+      std::erase_if(result.rows.back(), [&](const Row& row) { return std::ranges::count(unsettled_, row.key) > 0; });
+    }
     result.skipped_rows = damaged.size() > damaged_before;
   }
   if (writing) {
+    unsettled_ = std::move(all_added);
     database_->commit();
+    unsettled_.clear();
     if (unnamed && !added) added = database_->last_added();
     open(writing);  // The files may have been deleted meanwhile.
     if (added) newest_.name(*added);
@@ -248,6 +255,7 @@ void Store::open(bool writing) {
     }
     if (has_gone()) throw std::runtime_error(file_.string() + " was deleted or replaced as it was opened");
     settle_last_commit(file_);
+    unsettled_.clear();
   } catch (const std::runtime_error& error) {
     // A disk that takes no writes can still be read, even with commits in the write-ahead log of version 0.1.
     const bool logged = fs::exists(file_) && fs::exists(log_of(file_)) && !fs::exists(commit_log_of(file_));

@@ -47,6 +47,9 @@ bool ArchiveWatch::note_edition(const net::Advert& advert) {
       std::ranges::any_of(editions_, [&](const auto& one) { return one.second.edition == advert.edition; });
   const auto [found, first] = editions_.try_emplace(advert.gateway, Heard{advert.edition});
   Heard& heard = found->second;
+  heard.archiving = advert.archiving;
+  // An archive that has failed is as good as silent.
+  if (!first && !advert.archiving) return false;
   const bool back = !first && !heard.gone_at.is_set();
   heard.gone_at = context_.now + kGoneAfter;
   if (first || back) return back || !is_familiar;
@@ -113,10 +116,12 @@ void ArchiveWatch::on_round(const net::Advert& advert) {
     }
   }
   adopt_damaged();
+  if (changed) left_behind_at_ = context_.now;
   // After an outage all around are missed until their reports are in, and the gateway asks again for the
   // rest.
   if (!context_.on_battery() || archives_.steady_for() > 5 * kHealthPeriod / 2) {
     for (const net::Missing& missing : advert.missing) adopt_missing(missing);
+    if (advert.archiving && context_.now >= left_behind_at_ && !archives_.is_crowded()) adopt_left_behind();
   }
   look_at_ = context_.now;
 }
@@ -129,6 +134,15 @@ void ArchiveWatch::adopt_damaged() {
     if (log.device == context_.self() || state.lost.empty() || state.damaged().empty()) continue;
     damaged_.insert(log);
     if (before.contains(log)) adopt(log);
+  }
+}
+
+void ArchiveWatch::adopt_left_behind() {
+  left_behind_at_ = context_.now + kGoneAfter;
+  for (const auto& [log, state] : store_.logs()) {
+    if (log.device != context_.self() && context_.peer(log.device) == nullptr &&
+        !unarchived(state).empty() && context_.is_vehicle(log.device))
+      adopt(log);
   }
 }
 
@@ -149,8 +163,10 @@ void ArchiveWatch::adopt_missing(const net::Missing& missing) {
 }
 
 void ArchiveWatch::adopt(const LogId& log) {
-  if (watched_.contains(log)) return;
-  to_adopt_.insert(log);
+  if (const auto found = watched_.find(log); found == watched_.end())
+    to_adopt_.insert(log);
+  else if (found->second.survey == Watched::Survey::done && unarchived(store_.state(log)).empty())
+    found->second.survey = Watched::Survey::wanted;
   if (!editions_.empty()) look_at_.no_later_than(context_.now + context_.random.below(kStartSpread));
 }
 
@@ -170,6 +186,22 @@ void ArchiveWatch::on_restored(const LogId& log) {
 void ArchiveWatch::on_checkpoint(const Checkpoint& checkpoint) {
   checkpoint_ = checkpoint;
   if (!editions_.empty()) look_at_ = context_.now;
+}
+
+std::vector<Copy> ArchiveWatch::undoubted(const LogId& log) const {
+  const auto unheard = unheard_.find(log);
+  // One answer may only have been lost.
+  const bool some_are_silent =
+      unheard != unheard_.end() && context_.now - unheard->second.since > 3 * kHealthPeriod;
+  std::vector<Copy> copies;
+  for (const Copy& copy : store_.state(log).copies) {
+    if (copy.kind < Copy::Kind::archive) continue;
+    const auto heard = editions_.find(copy.way.empty() ? copy.device : copy.way[0]);
+    if ((heard == editions_.end() || heard->second.archiving) &&
+        !(some_are_silent && net::contains(unheard->second.devices, copy.device)))
+      copies.push_back(copy);
+  }
+  return copies;
 }
 
 Deadline ArchiveWatch::takes_at(const LogId& log, bool unsurveyed) const {
@@ -244,8 +276,10 @@ void ArchiveWatch::note_unheard(const LogId& log, const std::vector<Copy>& fresh
   });
   // A holder asks only once.
   if (!silent.empty() && log.device == context_.self()) {
-    const Unheard& unheard =
+    Unheard& unheard =
         unheard_.try_emplace(log, Unheard{context_.now, context_.now + kHealthPeriod}).first->second;
+    unheard.devices.clear();
+    for (const Copy& copy : silent) unheard.devices.push_back(copy.device);
     if (context_.now - unheard.since < kGoneAfter) return;
   }
   unheard_.erase(log);

@@ -32,6 +32,9 @@ class ArchiveWatch {
   [[nodiscard]] Deadline next_timer() const;
 
   [[nodiscard]] bool has_heard_a_gateway() const { return !editions_.empty(); }
+  /// The archives' copies of a log, but for those whose gateways say that they have failed, or stay silent
+  /// when they are asked.
+  [[nodiscard]] std::vector<Copy> undoubted(const LogId& log) const;
   /// From when a log may be sent. Not set while it waits for a survey, unless it may go `unsurveyed`.
   [[nodiscard]] Deadline takes_at(const LogId& log, bool unsurveyed) const;
 
@@ -54,11 +57,13 @@ class ArchiveWatch {
     std::uint16_t edition = 0;
     Uptime paid_at;  ///< Reviews for it are rationed. From then on, the whole ration is there.
     Deadline gone_at;
+    bool archiving = true;
   };
   /// An archive that is counted for a log, and did not answer the last survey of it.
   struct Unheard {
     Uptime since;
     Uptime ask_at;
+    net::Path devices;
   };
 
   void review(const LogId& log);
@@ -69,6 +74,8 @@ class ArchiveWatch {
   bool has_lost_a_gateway();
   /// Where nobody has supplied a damaged copy, the archives may show that it is not needed.
   void adopt_damaged();
+  /// A vehicle may have lost its disk since it drove on, and would then know nothing of these.
+  void adopt_left_behind();
   void adopt_missing(const net::Missing& missing);
   void send_checkpoint(const net::Route& route);
   void survey_next();
@@ -86,6 +93,7 @@ class ArchiveWatch {
   std::map<LogId, Unheard> unheard_;
   std::set<LogId> damaged_;  ///< At the last look.
   Uptime damaged_at_;
+  Uptime left_behind_at_;
   std::map<DeviceId, std::size_t> ended_keys_;  ///< Of each issuer, when its logs were last adopted for that.
   std::set<DeviceId> spared_;  ///< Neighbours that have been called missing, though heard here.
   Deadline look_at_;

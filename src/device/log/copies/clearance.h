@@ -1,7 +1,7 @@
 // What a client is told of whether its stamp is beyond a fall.
 #pragma once
 
-#include "device/log/copies/mover.h"
+#include "device/log/copies/holder_watch.h"
 
 namespace meshtime {
 
@@ -13,12 +13,12 @@ class Clearance {
   static constexpr Nanos kLongestWait = 5 * kSecond;
   static constexpr std::size_t kMaxWaiting = 256;
 
-  Clearance(Context& context, const LogStore& store, HolderWatch& watch, const Mover& mover)
-      : context_(context), store_(store), watch_(watch), mover_(mover) {}
+  Clearance(Context& context, HolderWatch& watch, const Safety& safety)
+      : context_(context), watch_(watch), safety_(safety) {}
 
   /// Calls `then`, perhaps from within this, once the verdict is as good as it will soon be.
   void confirm(const Place& place, std::function<void()> then);
-  /// Absent if this device cannot tell: a far holder has not answered, or no survey shows that it is far.
+  /// Absent if this device cannot tell: a far holder has not answered, or there is only one gateway's word.
   [[nodiscard]] std::optional<bool> verdict(const Place& place) const;
   void run();
   [[nodiscard]] Deadline next_timer() const;
@@ -30,16 +30,12 @@ class Clearance {
     Uptime until;
   };
 
-  /// The far copies that an entry has, if it has nothing better.
-  [[nodiscard]] std::vector<const Copy*> relied_on(const Place& place) const;
-  [[nodiscard]] bool is_surveyed(const Copy& copy) const;
-  /// Whether fresh proofs would make the entry clear.
-  [[nodiscard]] bool awaits_proof(const Place& place) const;
+  /// Asks for the proofs that the entry lacks. Returns since when they have been sought; absent if it lacks none.
+  std::optional<Uptime> seek_proofs(const Place& place);
 
   Context& context_;
-  const LogStore& store_;
   HolderWatch& watch_;
-  const Mover& mover_;
+  const Safety& safety_;
   std::list<Waiting> waiting_;
 };
 

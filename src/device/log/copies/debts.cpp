@@ -7,9 +7,10 @@ using To = CopyRule::To;
 
 RangeSet unarchived(const LogStanding& log) { return log.state.stored - log.archived; }
 
-RangeSet alarms(const LogStanding& log) {
-  return log.state.urgent & (log.own ? unarchived(log) : log.exposed);
-}
+RangeSet alarms(const LogStanding& log) { return log.alarms - log.state.past_ration; }
+
+RangeSet alarms_past_ration(const LogStanding& log) { return log.alarms & log.state.past_ration; }
+
 /// An accusation takes along the trails before it.
 RangeSet exposed_and_unarchived(const LogStanding& log) {
   return unarchived(log) & (log.stream == Stream::journal ? RangeSet(0, log.exposed.end()) : log.exposed);
@@ -53,8 +54,9 @@ Gathering on_spare_air(const Terrain& terrain) {
 }  // namespace
 
 const std::array<CopyRule, kCopyRuleCount> kCopyRules{{
-    {To::first_archive, Priority::alarms, alarms, at_once},
-    {To::first_archive, Priority::alarms, alarms, in_a_moment, 0, false},
+    {To::each_gateway, Priority::alarms, alarms, at_once},
+    {To::each_gateway, Priority::alarms, alarms, in_a_moment, 0, false},
+    {To::each_gateway, Priority::exposed, alarms_past_ration, in_a_moment},
     {To::first_archive, Priority::exposed, exposed_and_unarchived, briefly},
     {To::far_holder, Priority::exposed, only_on_neighbours, after_a_gateways_chance},
     {To::far_holder, Priority::bulk, on_one_gateways_word, on_spare_air<at_leisure, 10>, 48},
@@ -68,8 +70,10 @@ LogStanding standing(const LogState& state, Stream stream, Duty duty, const Rang
                      const std::function<RangeSet(const RangeSet&)>& hemmed_in) {
   LogStanding log{state, duty == Duty::issuer, stream, state.archived()};
   if (duty == Duty::holder) return log;
-  const RangeSet within_a_fall = (log.own ? state.stored : (state.stored & state.entrusted) - log.archived) -
-                                 far - state.unwritten - state.collected - safely_archived(state.copies);
+  const RangeSet answered_for = log.own ? state.stored : state.stored & state.entrusted;
+  log.alarms = answered_for & state.urgent;
+  const RangeSet within_a_fall = answered_for - far - state.unwritten - (state.collected - state.withdrawn) -
+                                 safely_archived(state.copies);
   if (within_a_fall.empty()) return log;
   log.hemmed_in = hemmed_in(within_a_fall);
   log.exposed = within_a_fall - (log.hemmed_in & log.archived);

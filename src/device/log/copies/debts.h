@@ -33,12 +33,13 @@ struct LogStanding {
   Stream stream = Stream::stamps;
   RangeSet archived;
   // A mere holder cannot tell these.
-  /// One fall could take every copy. A gateway may lie, so one archive counts only for what is hemmed in.
+  /// One fall could take every copy, and more can be done about it. See `Safety` for what is reported.
   RangeSet exposed;
   RangeSet hemmed_in;  ///< They want a far copy, for which no way is long enough.
+  RangeSet alarms;
 };
 
-/// `far` are the places whose far copies count. `hemmed_in` picks those out of others.
+/// `far` are the places that want no far copy. `hemmed_in` picks those out of others.
 LogStanding standing(const LogState& state, Stream stream, Duty duty, const RangeSet& far,
                      const std::function<RangeSet(const RangeSet&)>& hemmed_in);
 
@@ -51,7 +52,7 @@ struct Gathering {
 };
 
 struct CopyRule {
-  enum class To : std::uint8_t { far_holder, first_archive, second_archive };
+  enum class To : std::uint8_t { far_holder, first_archive, second_archive, each_gateway };
 
   To to = To::far_holder;
   Priority priority = Priority::bulk;
@@ -63,7 +64,7 @@ struct CopyRule {
   bool awaits_receipts = true;
 };
 
-inline constexpr std::size_t kCopyRuleCount = 9;
+inline constexpr std::size_t kCopyRuleCount = 10;
 /// The most pressing first.
 extern const std::array<CopyRule, kCopyRuleCount> kCopyRules;
 

@@ -27,17 +27,22 @@ RangeSet FarHolders::hemmed_in(const LogId& log, const RangeSet& places) const {
   return surroundings_.knows_places() ? spared | ways_.share_out(state, places).hemmed_in : spared;
 }
 
-RangeSet FarHolders::in_doubt(const LogState& state) const {
-  RangeSet doubted;
-  RangeSet sure;
-  for (const Copy& copy : state.copies) {
-    if (copy.kind != Copy::Kind::far) continue;
-    if (watch_.is_in_doubt(copy.device))
-      doubted = doubted | copy.held;
-    else if (!copy.stopped_short())
-      sure = sure | copy.held;
+RangeSet FarHolders::refuted(const LogState& state) const {
+  RangeSet places = state.far & state.stored & held_once(state.copies, Copy::Kind::far);
+  for (const Copy& one : state.copies) {
+    for (const Copy& other : state.copies) {
+      if (one.kind != Copy::Kind::far || other.kind != Copy::Kind::far) continue;
+      const RangeSet shared = places & one.held & other.held;
+      if (!shared.empty() && !poles_.too_near(one.device, &one == &other ? start_of(one.way) : other.device))
+        places = places - shared;
+    }
   }
-  return doubted - sure;
+  return places;
+}
+
+DeviceId FarHolders::start_of(const net::Path& way) const {
+  const DeviceId self = context_.self();
+  return !way.empty() && (moves() || context_.roster().links(self).empty()) ? way[0] : self;
 }
 
 void FarHolders::send(Replicator::Job job, std::optional<DeviceId> inward, std::function<void()> done) {
@@ -184,7 +189,7 @@ std::size_t FarHolders::short_by(const Statement& said, std::size_t onward) cons
   if (onward == 0) return poles_.are(said.signer, said.signer) ? 0 : whole;
   if (said.short_by > 0) return said.short_by + std::max(whole, onward) - onward;
   // Relays reckon the length of their way, which a loop makes longer than the distance.
-  return whole - poles_.too_near(moves() ? said.way[0] : context_.self(), said.signer).value_or(whole);
+  return whole - poles_.too_near(start_of(said.way), said.signer).value_or(whole);
 }
 
 std::optional<Copy> FarHolders::note(const LogId& log, const Replicator::Outcome& outcome,

@@ -25,8 +25,8 @@ class FarHolders {
 
   /// Those of the places whose far copies have gone as far as the mine allows.
   [[nodiscard]] RangeSet hemmed_in(const LogId& log, const RangeSet& places) const;
-  /// The places of an own log that rest on a far holder which is silent, or has yet to prove itself.
-  [[nodiscard]] RangeSet in_doubt(const LogState& state) const;
+  /// The places that went far by an earlier reckoning, and whose copies today's survey puts within one fall.
+  [[nodiscard]] RangeSet refuted(const LogState& state) const;
   /// Sends some of what the job owes, unless all is hemmed in by now. Uploads begin at `inward`.
   void send(Replicator::Job job, std::optional<DeviceId> inward, std::function<void()> done);
   /// Has an upload leave a copy with the relay that is far enough along.
@@ -43,6 +43,8 @@ class FarHolders {
 
  private:
   [[nodiscard]] bool moves() const { return context_.is_vehicle(context_.self()); }
+  /// Where the survey measures a way from: this device, or its first relay if the survey does not place it.
+  [[nodiscard]] DeviceId start_of(const net::Path& way) const;
   void send_along(Replicator::Job job, Way way, std::function<void()> done);
   /// With no pole, it is a probe.
   void send_on_route(Replicator::Job job, const Poles::Route& route, std::optional<DeviceId> pole,

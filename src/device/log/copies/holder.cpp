@@ -22,6 +22,16 @@ std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& pack
   std::optional<Request> request = decode_request(packet.body);
   const DeviceId sender = packet.behind.empty() ? context_.self() : packet.behind.front();
   if (!request) return std::nullopt;
+  const bool is_costly = request->span.first < request->span.end || request->everywhere || request->disk_dead ||
+                         !request->acknowledgement.empty();
+  const bool proven = packet.behind.empty() || seals_.is_proven(sender, packet, is_costly);
+  if (!proven) {
+    request->span.end = request->span.first;
+    request->compared = {};
+    request->acknowledgement.clear();
+    request->clear_before = 0;
+    request->everywhere = request->disk_dead = false;
+  }
   const bool continued = !request->entries.empty() && packet.heading.rule != net::Heading::Rule::away;
   if (continued && threads_.size() >= most_senders_ && !threads_.contains(sender)) threads_.clear();
   Thread fresh;
@@ -36,7 +46,7 @@ std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& pack
   const Seq from = entries->empty() ? request->span.first : entries->front().parcel.seq;
   return Opened{std::move(*request), Challenge::of(sender, thread.log, packet.body, context_.scheme()),
                 std::move(*entries), from,
-                thread.chain && thread.chain->is_shared ? thread.chain->end : Digest{}};
+                thread.chain && thread.chain->is_shared ? thread.chain->end : Digest{}, proven ? sender : kUnproven};
 }
 
 void RequestReader::chain(Receipt& receipt, const Entry& entry) {
@@ -57,10 +67,14 @@ int Holder::rivals() const {
 
 void Holder::on_request(net::Packet packet) {
   if (!store_.loaded() || packet.behind.empty() || context_.is_revoked(packet.behind.front()) ||
-      in_hand_.size() >= kMaxInHand || in_hand_.count(packet.behind.front()) >= kMaxInHandOfOne)
+      in_hand_.size() >= kMaxInHand)
     return forwarder_.send(packet.reply(Topic::failure));
   auto opened = reader_.open(packet);
   if (!opened) return;
+  // Far copies are among the unproven, as their sender cannot know who will take them.
+  const bool proven = opened->payer != RequestReader::kUnproven;
+  if (in_hand_.count(opened->payer) >= (proven ? kMaxInHandOfOne : kMaxInHand / 2))
+    return forwarder_.send(packet.reply(Topic::failure));
   const auto task = std::make_shared<Task>(Task{std::move(*opened), std::move(packet)});
   Request& request = task->request;
   const DeviceId asker = task->challenge.asker;
@@ -69,7 +83,7 @@ void Holder::on_request(net::Packet packet) {
   drop_forged_receipts(task->entries, context_.roster());
   // Only its issuer or a witness has an entry kept, and only an issuer in reach gets a receipt.
   std::erase_if(task->entries, [&](const StoredEntry& entry) {
-    return log.device != asker && (!is_signed_for(entry, asker) || context_.is_revoked(log.device));
+    return log.device != asker && !is_signed_for(entry, asker);
   });
   request.wants_receipt = request.wants_receipt && direct && log.device == asker &&
                           task->entries.size() == 1 && log.stream == Stream::stamps;
@@ -79,8 +93,9 @@ void Holder::on_request(net::Packet packet) {
     askers_.emplace_back(asker, context_.now);
   }
   if (request.shrunk && direct) events_.on_shrunk(asker);
+  if (direct && proven) events_.on_disk_state(asker, request.disk_dead);
   task->busy = request.inventory && !store_.lists_all();
-  in_hand_.insert(asker);
+  in_hand_.insert(task->payer);
   if (log.device == asker) store_.relieve(log, request.clear_before);
   for (const StoredEntry& entry : task->entries) keep_unless_held(task, entry);
   const auto checkpoint = decode_checkpoint(request.checkpoint);
@@ -188,11 +203,15 @@ void Holder::prove(const TaskPtr& task) {
               });
 }
 
+LogHolding Holder::holding(const LogId& log) const {
+  return {log, store_.is_dead() ? RangeSet() : store_.state(log).held()};
+}
+
 Statement Holder::inventory(const Place& from) const {
   Statement statement{.signer = context_.self(), .from = from};
   for (auto next = store_.logs().lower_bound(from.log);
        next != store_.logs().end() && next->first.device == from.log.device && !statement.until; ++next)
-    statement.list({next->first, next->second.held()}, next->first == from.log ? from.seq : 0);
+    statement.list(holding(next->first), next->first == from.log ? from.seq : 0);
   return statement;
 }
 
@@ -200,7 +219,7 @@ Statement Holder::state(const Task& task) const {
   const LogId& asked = task.challenge.log;
   Statement statement = task.request.inventory
                             ? inventory({asked, task.from})
-                            : statement_of(context_.self(), {asked, store_.state(asked).held()}, task.from);
+                            : statement_of(context_.self(), holding(asked), task.from);
   statement.no_room = task.no_room;
   statement.proof = task.proof;
   statement.made_room = pruner_.has_lately_made_room();
@@ -215,7 +234,7 @@ Statement Holder::state(const Task& task) const {
 
 void Holder::release(const TaskPtr& task) {
   if (--task->holds > 0) return;
-  in_hand_.erase(in_hand_.find(task->challenge.asker));
+  in_hand_.erase(in_hand_.find(task->payer));
   if (task->busy) return forwarder_.send(task->packet.reply(Topic::failure));
   const std::optional<Receipt> receipt =
       task->request.wants_receipt && !task->no_room ? task->receipt : std::nullopt;

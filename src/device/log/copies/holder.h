@@ -3,21 +3,26 @@
 #pragma once
 
 #include "device/log/copies/pruner.h"
+#include "device/log/exchange/seal.h"
 #include "device/log/exchange/batch.h"
 #include "device/log/exchange/messages.h"
 #include "device/net/forwarder.h"
 
 namespace meshtime {
 
-/// Reads the requests of each sender in the light of its earlier ones.
+/// Reads the requests of each sender in the light of its earlier ones. Of one whose sender is not proven,
+/// only what bears its own signature is kept.
 class RequestReader {
  public:
+  static constexpr DeviceId kUnproven = kMaxDevices + 1;
+
   struct Opened {
     Request request;
     Challenge challenge;
     std::vector<StoredEntry> entries;
     Seq from = 0;        ///< Where a statement that is cut short begins.
     Digest chain_end{};  ///< Of this device's last receipt to the sender, if that knows it too.
+    DeviceId payer = kUnproven;  ///< Whose share of the receiver's room it takes: its sender's, if that is proven.
   };
 
   RequestReader(Context& context, net::Forwarder& forwarder, std::size_t most_senders)
@@ -32,6 +37,7 @@ class RequestReader {
   Context& context_;
   net::Forwarder& forwarder_;
   std::size_t most_senders_;
+  SealChecker seals_{context_, 4 * most_senders_};
   std::map<DeviceId, Thread> threads_;
 };
 
@@ -45,6 +51,7 @@ class Holder {
     /// A neighbour may have fewer copies than it had.
     std::function<void(DeviceId)> on_shrunk;
     std::function<Nanos(DeviceId)> known_for;
+    std::function<void(DeviceId, bool dead)> on_disk_state;
   };
 
   Holder(Context& context, LogStore& store, Pruner& pruner, net::Forwarder& forwarder, Events events)
@@ -84,6 +91,7 @@ class Holder {
   void supply(const TaskPtr& task);
   void prove(const TaskPtr& task);
   void release(const TaskPtr& task);
+  [[nodiscard]] LogHolding holding(const LogId& log) const;
   [[nodiscard]] Statement inventory(const Place& from) const;
   [[nodiscard]] Statement state(const Task& task) const;
 
@@ -93,7 +101,7 @@ class Holder {
   net::Forwarder& forwarder_;
   Events events_;
   RequestReader reader_{context_, forwarder_, 64};
-  std::multiset<DeviceId> in_hand_;  ///< By asker.
+  std::multiset<DeviceId> in_hand_;  ///< By payer.
   std::vector<std::pair<LogId, Seq>> looking_up_;
   std::vector<std::pair<DeviceId, Uptime>> askers_;  ///< For receipts, most recent last.
   std::uint64_t declined_ = 0;

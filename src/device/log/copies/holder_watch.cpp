@@ -33,17 +33,6 @@ constexpr std::size_t kMaxDistrusted = 8;
 constexpr int kMostTellings = 3;
 constexpr std::size_t kMaxUnheeded = 96;
 
-/// A holder frees only what this disk has freed, and does not want back. No more ranges than a request can
-/// list.
-RangeSet spared_of(const LogState& state, const Acknowledgement& notice,
-                   const std::pair<Copy::Kind, DeviceId>& holder) {
-  const RangeSet freed = state.collected - state.lost - state.spared_at(holder.second, holder.first);
-  RangeSet spared = RangeSet(notice.first, notice.end) - freed;
-  if (spared.ranges().size() > kMaxStatedRanges)
-    spared.add({spared.ranges()[kMaxStatedRanges - 1].first, spared.end()});
-  return spared;
-}
-
 }  // namespace
 
 void HolderWatch::doubt(DeviceId neighbour) {
@@ -60,10 +49,15 @@ void HolderWatch::on_shrunk(DeviceId neighbour) {
 }
 
 void HolderWatch::tell(DeviceId issuer) {
+  if (context_.peer(issuer) != nullptr) add({kNear, issuer}, {issuer}, context_.now);
   const auto contact = contacts_.find({kNear, issuer});
   if (contact == contacts_.end()) return;
   contact->second.to_tell = true;
   contact->second.ask_at = context_.now;
+}
+
+void HolderWatch::tell_all() {
+  for (const RadioPeer& peer : context_.peers()) tell(peer.device);
 }
 
 void HolderWatch::on_collected() {
@@ -73,6 +67,10 @@ void HolderWatch::on_collected() {
 
 void HolderWatch::on_round(const net::Advert& advert) {
   watched_until_ = context_.now + 4 * kHealthPeriod;
+  // A notice may have waited for the archives' word.
+  for (auto& [key, contact] : contacts_) {
+    if (notice_for(key) != nullptr) contact.ask_at.no_later_than(context_.now + kGoneAfter / 10);
+  }
   // A gateway that misses this device too knows nothing of those around it.
   if (std::ranges::any_of(advert.missing, [&](const net::Missing& run) { return run.has(context_.self()); }))
     return;
@@ -91,7 +89,7 @@ void HolderWatch::share(const Checkpoint& checkpoint) {
     replicator_.start({.heading = net::Heading::to(copy.device),
                        .log = checkpoint.log,
                        .request = {.checkpoint = encode_checkpoint(checkpoint),
-                                   .clear_before = store_.state(checkpoint.log).first_exposed()},
+                                   .clear_before = safety_.first_owed(checkpoint.log)},
                        .patience = 20 * kSecond},
                       [](const Replicator::Outcome&) {});
   }
@@ -123,9 +121,9 @@ Uptime HolderWatch::ask_to_prove(const Copy& far, const Place& place) {
   return look_at_ = context_.now;
 }
 
-bool HolderWatch::has_proven_within(DeviceId far_holder, Nanos span) const {
+bool HolderWatch::has_proven_within(DeviceId far_holder, const LogId& log, Nanos span) const {
   const auto found = contacts_.find({Copy::Kind::far, far_holder});
-  return found != contacts_.end() && found->second.proven >= context_.now - span;
+  return found != contacts_.end() && found->second.proven_log == log && found->second.proven >= context_.now - span;
 }
 
 void HolderWatch::put_on_trial(const Copy& far, const Place& place) {
@@ -153,7 +151,9 @@ std::optional<Place> HolderWatch::any_that_depends_on(DeviceId far_holder) {
   Seq count = 0;
   for (const auto& [log, state] : store_.own_logs()) {
     const Copy* copy = state.copy_at(far_holder, Copy::Kind::far);
-    const RangeSet places = copy == nullptr ? RangeSet() : (copy->held & state.held()) - state.archived();
+    const RangeSet places = copy == nullptr ? RangeSet() : (copy->held & state.held()) - safely_archived(state.copies);
+    // A proof speaks for one log, so the holder lists the others.
+    if (chosen && !places.empty()) contacts_.at({Copy::Kind::far, far_holder}).ask_at = context_.now;
     for (const RangeSet::Range run : places.ranges()) {
       count += run.end - run.first;
       if (const Seq lot = context_.random.next() % count; lot < run.end - run.first)
@@ -175,6 +175,16 @@ bool HolderWatch::holds_any(const Key& key) const {
   });
 }
 
+RangeSet HolderWatch::spared_of(const Acknowledgement& notice, const Key& holder) const {
+  const LogState& state = store_.state(notice.log);
+  const RangeSet freed =
+      safety_.still_collected(notice.log) - state.lost - state.spared_at(holder.second, holder.first);
+  RangeSet spared = RangeSet(notice.first, notice.end) - freed;
+  if (spared.ranges().size() > kMaxStatedRanges)
+    spared.add({spared.ranges()[kMaxStatedRanges - 1].first, spared.end()});
+  return spared;
+}
+
 const Acknowledgement* HolderWatch::notice_for(const Key& key) const {
   const auto known = contacts_.find(key);
   const auto has_given_up = [&](const Acknowledgement& notice) {
@@ -185,7 +195,7 @@ const Acknowledgement* HolderWatch::notice_for(const Key& key) const {
     const Copy* copy = state.copy_at(key.second, key.first);
     for (const Acknowledgement& notice : state.notices) {
       if (copy != nullptr && !has_given_up(notice) &&
-          !((copy->held & RangeSet(notice.first, notice.end)) - spared_of(state, notice, key)).empty())
+          !((copy->held & RangeSet(notice.first, notice.end)) - spared_of(notice, key)).empty())
         return &notice;
     }
   }
@@ -348,11 +358,12 @@ void HolderWatch::ask(const Key& key, Contact& contact) {
                       .request = {.inventory = notice == nullptr,
                                   .shrunk = contact.to_tell,
                                   .lacking = lacking,
+.disk_dead = store_.is_dead(),
                                   .span = {from.seq, from.seq}},
                       .patience = is_prompt ? prompt << std::min(contact.silences, 2) : kFarPatience};
   if (notice != nullptr) {
     job.request.acknowledgement = encode_acknowledgement(*notice);
-    job.request.spared = spared_of(store_.state(notice->log), *notice, key);
+    job.request.spared = spared_of(*notice, key);
   }
   contact.asking = true;
   const bool tells = std::exchange(contact.to_tell, false);
@@ -398,7 +409,7 @@ void HolderWatch::ask_for_proof(const Key& key, const OpenedEntry& entry) {
                      .log = entry.parcel.log,
                      .request = {.nonce = nonce, .span = {seq, seq + 1}},
                      .patience = kFarPatience},
-                    [this, key, seq,
+                    [this, key, seq, log = entry.parcel.log,
                      proof = proof_of(entry, nonce, context_.scheme())](const Replicator::Outcome& outcome) {
                       Contact& contact = contacts_.at(key);
                       contact.asking = false;
@@ -410,6 +421,7 @@ void HolderWatch::ask_for_proof(const Key& key, const OpenedEntry& entry) {
                       const bool proven = said->proof == proof || (!outcome.supplied.empty() &&
                                                                    outcome.supplied[0].parcel.seq == seq);
                       contact.proven = proven ? std::optional(context_.now) : std::nullopt;
+contact.proven_log = log;
                       contact.on_trial = !proven;
                       const bool failed_before = std::exchange(contact.failed, !proven);
                       // One that has lost anything is asked about all its logs.

@@ -2,6 +2,7 @@
 // a receipt only shows that a copy existed once.
 #pragma once
 
+#include "device/log/copies/safety.h"
 #include "device/log/keys/catch_up.h"
 #include "device/net/routes.h"
 
@@ -22,13 +23,14 @@ class HolderWatch {
   static constexpr std::size_t kMaxContacts = 256;
 
   HolderWatch(Context& context, LogStore& store, Replicator& replicator, Restorer& restorer,
-              CatchUp& catch_up, net::Surroundings& surroundings)
+              CatchUp& catch_up, net::Surroundings& surroundings, const Safety& safety)
       : context_(context),
         store_(store),
         replicator_(replicator),
         restorer_(restorer),
         catch_up_(catch_up),
-        surroundings_(surroundings) {}
+        surroundings_(surroundings),
+ safety_(safety) {}
 
   /// The neighbour may have lost copies, or has failed to supply what it said that it has.
   void doubt(DeviceId neighbour);
@@ -36,6 +38,8 @@ class HolderWatch {
   void on_shrunk(DeviceId neighbour);
   /// This disk has less of that device's than it had, so that one should ask again.
   void tell(DeviceId issuer);
+  /// The disk has died, or come back.
+  void tell_all();
   /// A collector has freed entries, of which any neighbour may have a copy whose receipt was lost.
   void on_collected();
   /// A gateway names the devices that it misses, which spares a battery most questions to far holders.
@@ -52,7 +56,8 @@ class HolderWatch {
   [[nodiscard]] int copies_of(const LogId& log, Seq seq) const;
   /// Has a far holder prove this entry, unless it is being asked already. Returns since when it has been.
   Uptime ask_to_prove(const Copy& far, const Place& place);
-  [[nodiscard]] bool has_proven_within(DeviceId far_holder, Nanos span) const;
+  /// With a proof it says what it has of that log, and of no other.
+  [[nodiscard]] bool has_proven_within(DeviceId far_holder, const LogId& log, Nanos span) const;
   /// It is asked to prove the entry, and is in doubt until it has answered.
   void put_on_trial(const Copy& far, const Place& place);
   /// It has left the last question unanswered, or is on trial, as each new one is.
@@ -88,6 +93,7 @@ class HolderWatch {
     Uptime checked;
     std::optional<Place> to_prove;  ///< In place of one by chance.
     std::optional<Uptime> proven;
+    LogId proven_log;
     std::optional<Place> page;  ///< Where the inventory that is under way goes on.
     std::size_t pages = 0;
     /// Once for each notice that it was told of in vain. It keeps copies that it cannot link to a
@@ -106,6 +112,9 @@ class HolderWatch {
   /// Notes whether it is in reach. True if it is no longer worth asking.
   bool is_gone(const Key& key, Contact& contact);
   [[nodiscard]] bool holds_any(const Key& key) const;
+  /// A holder frees only what this disk has freed, and does not want back. No more ranges than a request can
+  /// list.
+  [[nodiscard]] RangeSet spared_of(const Acknowledgement& notice, const Key& holder) const;
   [[nodiscard]] const Acknowledgement* notice_for(const Key& key) const;
   void ask(const Key& key, Contact& contact);
   /// Asks a far holder about one of the entries that depend on it, by chance.
@@ -134,6 +143,7 @@ class HolderWatch {
   Restorer& restorer_;
   CatchUp& catch_up_;
   net::Surroundings& surroundings_;
+  const Safety& safety_;
   std::map<Key, Contact> contacts_;
   Uptime look_at_;
   Uptime looked_at_;

@@ -35,14 +35,20 @@ void LostIssuers::run() {
   look_at_ = context_.now + kLookEvery;
   const std::map<DeviceId, Absence> before = std::exchange(absent_, {});
   for (const auto& [log, state] : store_.logs()) {
-    if (state.entrusted.empty() || context_.peer(log.device) != nullptr || context_.is_revoked(log.device))
-      continue;
+    const bool diskless = diskless_.contains(log.device);
+    if (state.entrusted.empty() || (context_.peer(log.device) != nullptr && !diskless)) continue;
     const auto known = before.find(log.device);
     const Absence last =
         known == before.end() ? Absence{context_.now - kListedFor - kLookEvery} : known->second;
-    const bool lost = last.lost || is_gone(log.device, context_.now - last.since);
-    absent_[log.device] = {last.since, lost};
-    if (lost && !last.lost) on_lost_(log);
+    Absence& absence = absent_.try_emplace(log.device, last).first->second;
+    // An alarm cannot wait until that is sure.
+    const bool has_alarm = context_.has_gateways() && surroundings_.listened() >= kListedFor &&
+                           !(state.urgent & state.entrusted).empty();
+    if (absence.lost || !(diskless || has_alarm || is_gone(log.device, context_.now - last.since))) continue;
+    absence.lost = true;
+    for (const auto& [each, its] : store_.logs_of(log.device)) {
+      if (!its.entrusted.empty()) on_lost_(each);
+    }
   }
 }
 

@@ -34,12 +34,12 @@ Terrain Mover::terrain() const {
   return {context_.on_battery(), archives_.flows(), replicator_.is_crowded(), context_.now > busy_until_};
 }
 
-LogStanding Mover::standing_of(const LogId& log, const RangeSet& in_doubt) const {
+LogStanding Mover::standing_of(const LogId& log) const {
   const LogState& state = store_.state(log);
   const Duty duty = log.device == context_.self() ? Duty::issuer
                     : lost_.since(log.device)     ? Duty::heir
                                                   : Duty::holder;
-  return standing(state, log.stream, duty, state.far - in_doubt,
+  return standing(state, log.stream, duty, context_.is_small_mine() ? state.far | state.archived() : state.far,
                   [&](const RangeSet& places) { return far_.hemmed_in(log, places); });
 }
 
@@ -52,26 +52,38 @@ Uptime Mover::birth_of(const LogId& log, Seq seq) const {
 Mover::Exposure Mover::exposure(Uptime now) const {
   Exposure all;
   for (const auto& [log, state] : store_.logs()) {
-    if (log.stream != Stream::stamps || (log.device != context_.self() && state.entrusted.empty())) continue;
-    const LogStanding stands = standing_of(log, far_.in_doubt(state));
-    const RangeSet& places = stands.exposed;
+    if (log.stream != Stream::stamps || (log.device != context_.self() && !lost_.since(log.device))) continue;
+    const RangeSet places = safety_.exposed(log);
     if (places.empty()) continue;
     all.entries += places.count();
-    all.oldest = std::max(all.oldest, now - birth_of(log, places.first()));
-    if (const RangeSet below = places - stands.archived; !below.empty())
-      all.oldest_unarchived = std::max(all.oldest_unarchived, now - birth_of(log, below.first()));
-    all.owed_afar += surroundings_.knows_places() ? (places - stands.hemmed_in).count() : 0;
+    // An heir cannot tell how long an entry was exposed before its issuer was lost.
+    const Nanos before = log.device == context_.self() ? 0 : kClearWithin;
+    all.oldest = std::max(all.oldest, now - birth_of(log, places.first()) + before);
+    if (!surroundings_.knows_places()) continue;
+    const LogStanding stands = standing_of(log);
+    all.owed_afar += (stands.exposed - stands.hemmed_in).count();
   }
   return all;
 }
 
-bool Mover::is_clear(const LogId& log, Seq seq) const {
+// A visiting collector may be underground for hours yet.
+bool Mover::is_delivered(const LogId& log, Seq seq) const {
   const LogState& state = store_.state(log);
-  if (log.device != context_.self()) return false;
-  if (!state.stored.contains(seq)) return state.erased.contains(seq) && !state.unrefillable().contains(seq);
-  const bool has_left =
-      state.far.contains(seq) || state.collected.contains(seq) || state.archived().contains(seq);
-  return has_left && !standing_of(log).exposed.contains(seq);
+  const auto gates = indebted_.find(log);
+  const auto has_failed = [&](const net::Route* route) {
+    return gates != indebted_.end() && net::contains(gates->second.alarms.failed, route->advert.gateway);
+  };
+  return state.archived().contains(seq) &&
+         std::ranges::all_of(archives_.lacking(state, state.urgent & RangeSet(seq, seq + 1)), has_failed);
+}
+
+void Mover::on_roster() {
+  for (const auto& [log, state] : store_.logs()) {
+    const RangeSet refuted = far_.refuted(state);
+    if (refuted.empty()) continue;
+    store_.note_far(log, refuted, false);
+    wake(log);
+  }
 }
 
 void Mover::wake(const LogId& log) {
@@ -126,26 +138,31 @@ void Mover::run() {
   for (std::size_t i = 0; i < kCopyRuleCount; ++i) {
     const CopyRule& rule = kCopyRules[i];
     const auto pay = rule.to == To::far_holder           ? &Mover::pay_far
-                     : rule.priority == Priority::alarms ? &Mover::pay_alarm
+                     : rule.to == To::each_gateway ? &Mover::pay_alarm
                                                          : &Mover::pay_archive;
     if (agenda[i]) (this->*pay)(rule, *agenda[i]);
   }
 }
 
-void Mover::Alarms::review(const RangeSet& undelivered, Uptime now) {
-  sent = sent & undelivered;
-  if (undelivered.empty()) *this = {};
+void Mover::Alarms::review(const LogState& state, Uptime now) {
+  sent = state.not_at(sent_to, sent & state.urgent);
+  if (state.urgent.empty()) *this = {};
   if (again_at.due(now) && !std::exchange(sent, {}).empty()) {
     ++turn;
-    failed = sent_to;
+    std::erase(failed, sent_to);
+    failed.push_back(sent_to);
   }
   if (sent.empty()) again_at.clear();
 }
 
 bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agenda& agenda) {
+  if (const LogState& state = store_.state(log); !state.urgent.empty() && archives_.first() != nullptr) {
+    const RangeSet taken = state.urgent & state.archived();
+    if (archives_.lacking(state, taken).empty()) store_.end_urgency(log, taken);
+  }
   const LogStanding stands = standing_of(log);
   for (Alarms* alarms : {&gates.alarms, &gates.by_lifeline}) {
-    alarms->review(stands.state.urgent, context_.now);
+    alarms->review(stands.state, context_.now);
     look_at_.no_later_than(alarms->again_at);
   }
   bool any = !stands.hemmed_in.empty();
@@ -175,11 +192,12 @@ RangeSet Mover::due(const LogId& log, std::size_t index, RangeSet places, Gates&
   const bool own = log.device == context_.self();
   const bool upload = rule.to != To::far_holder;
   if (!around.spare || !own) look_at_.no_later_than(context_.now + kLookForAWayEvery);
-  places = places - (rule.priority == Priority::alarms
-                         ? gates.alarms.sent &
-                               (archives_.lifeline() != nullptr ? gates.by_lifeline : gates.alarms).sent
-                         : replicator_.in_flight(log, upload ? Way::inward : Way::away));
+  if (rule.to == To::each_gateway)
+    places = places - (gates.alarms.sent & (archives_.lifeline() != nullptr ? gates.by_lifeline : gates.alarms).sent);
+  if (rule.priority != Priority::alarms)
+    places = places - replicator_.in_flight(log, upload ? Way::inward : Way::away);
   places = ripe(log, places, own || !upload ? rule.gathering(around) : Gathering{}, gates.by_rule[index]);
+  if (rule.to == To::each_gateway) return places;
   // An heir first learns whether the archives have its entries, as they mostly do.
   if (!upload)
     return own || !around.gateway_flows || watch_.takes_at(log, false).is_set() ? places : RangeSet();
@@ -271,18 +289,28 @@ void Mover::pay_alarm(const CopyRule& rule, const Debt& whole) {
   const bool has_failed = archives_.lifeline() != nullptr
                               ? gates.by_lifeline.turn > 0
                               : gates.alarms.turn > 0 || archives_.first() == nullptr;
-  if (has_failed && age < net::Lifeline::kNeededFor) {
+  const LogState& state = store_.state(whole.log);
+  if (has_failed && age < net::Lifeline::kNeededFor && !(whole.places - state.archived()).empty()) {
     archives_.call();
     look_at_.no_later_than(context_.now + kLookForAWayEvery);
   }
+  const net::Route* route = archives_.lifeline();
   const bool by_lifeline =
-      archives_.lifeline() != nullptr && !(whole.places - gates.by_lifeline.sent).empty();
+      route != nullptr && !state.not_at(route->advert.gateway, whole.places - gates.by_lifeline.sent).empty();
   Alarms& alarms = by_lifeline ? gates.by_lifeline : gates.alarms;
-  const net::Route* route = by_lifeline ? archives_.lifeline() : archives_.first_after(alarms.failed);
-  const std::size_t bytes = route == nullptr ? 0 : allowed(Uptime{}, Way::inward, rule.priority);
+  Debt debt{whole.log, whole.places - alarms.sent};
+  // Those that no gateway has must not wait for one that is slow to take the rest.
+  if (const RangeSet unheard = debt.places - state.archived(); !unheard.empty()) debt.places = unheard;
+  if (!by_lifeline) {
+    const std::vector<const net::Route*> routes = archives_.lacking(state, debt.places);
+    if (routes.empty()) return;
+    const bool has_just_failed = !alarms.failed.empty() && routes[0]->advert.gateway == alarms.failed.back();
+    route = has_just_failed && routes.back() != route ? routes.back() : routes[0];
+  }
+  const std::size_t bytes = allowed(Uptime{}, Way::inward, rule.priority);
   if (bytes == 0) return;
   alarms.sent_to = route->advert.gateway;
-  const Debt debt{whole.log, whole.places - alarms.sent};
+  debt.places = state.not_at(alarms.sent_to, debt.places);
   const Nanos wait = archives_.send_alarm(
       job_for(rule, debt, bytes), *route, alarms.turn,
       [this, log = debt.log](const Archives::Result& result) { on_upload(log, result); });
@@ -319,7 +347,7 @@ void Mover::on_upload(const LogId& log, const Archives::Result& result) {
   // A second copy that is refused must hold up nothing else.
   ensure(kCopyRules.back().to == To::second_archive, "the last rule is for a second archive");
   indebted_[log].by_rule.back() = {0, context_.now + kCopyRules.back().gathering(terrain()).every};
-  if (log.device == context_.self()) return;
+  if (log.device == context_.self() || lost_.since(log.device)) return;
   watch_.release(log);
   indebted_.erase(log);
 }

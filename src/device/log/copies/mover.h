@@ -17,12 +17,11 @@ class Mover {
   struct Exposure {
     std::uint64_t entries = 0;
     Nanos oldest = 0;
-    Nanos oldest_unarchived = 0;
     std::uint64_t owed_afar = 0;  ///< Those of them that a far copy could yet help.
   };
 
   Mover(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
-        Archives& archives, ArchiveWatch& archive_watch, HolderWatch& holder_watch, const LostIssuers& lost,
+        Archives& archives, ArchiveWatch& archive_watch, HolderWatch& holder_watch, const LostIssuers& lost, const Safety& safety,
         std::function<Checkpoint()> sign_checkpoint)
       : context_(context),
         store_(store),
@@ -31,6 +30,7 @@ class Mover {
         archives_(archives),
         watch_(archive_watch),
         lost_(lost),
+safety_(safety),
         sign_checkpoint_(std::move(sign_checkpoint)),
         far_(context, store, replicator, surroundings, holder_watch, [this] { look_at_ = context_.now; }) {}
 
@@ -38,6 +38,8 @@ class Mover {
   void wake(const LogId& log);
   /// Any of the device's own may.
   void wake();
+  /// The roster has changed, or the store has opened. Far copies are judged again by the survey.
+  void on_roster();
   /// Ways that failed or ended short may now lead on.
   void on_opening();
   /// Others' records are passing on their way to a gateway, and one message costs less than two.
@@ -47,8 +49,9 @@ class Mover {
   [[nodiscard]] Deadline next_timer() const { return look_at_; }
 
   [[nodiscard]] Exposure exposure(Uptime now) const;
-  /// Whether an entry is the device's own, and is known to be beyond a fall.
-  [[nodiscard]] bool is_clear(const LogId& log, Seq seq) const;
+  /// Whether an archive has an entry. One gateway may be cut off from the surface, so an alarm must also have
+  /// reached a second, unless that does not answer or is out of reach.
+  [[nodiscard]] bool is_delivered(const LogId& log, Seq seq) const;
 
  private:
   /// Lets the debts of one rule and log through, a batch at a time.
@@ -61,10 +64,10 @@ class Mover {
     RangeSet sent;
     Deadline again_at;
     unsigned turn = 0;
-    std::optional<DeviceId> sent_to;
-    std::optional<DeviceId> failed;  ///< The gateway of the last turn.
+    DeviceId sent_to = 0;
+    net::Path failed;  ///< The gateways that have let a turn pass, the latest last.
 
-    void review(const RangeSet& undelivered, Uptime now);
+    void review(const LogState& state, Uptime now);
   };
   struct Gates {
     std::array<Gate, kCopyRuleCount> by_rule;
@@ -79,8 +82,7 @@ class Mover {
   using Agenda = std::array<std::optional<Debt>, kCopyRuleCount>;
 
   [[nodiscard]] Terrain terrain() const;
-  /// The far copies of the places `in_doubt` do not count.
-  [[nodiscard]] LogStanding standing_of(const LogId& log, const RangeSet& in_doubt = {}) const;
+  [[nodiscard]] LogStanding standing_of(const LogId& log) const;
   [[nodiscard]] bool is_current(const LogId& log) const {
     return log.device == context_.self() && log.boot == context_.boot();
   }
@@ -110,6 +112,7 @@ class Mover {
   Archives& archives_;
   ArchiveWatch& watch_;
   const LostIssuers& lost_;
+  const Safety& safety_;
   std::function<Checkpoint()> sign_checkpoint_;
   std::array<Births, 2> births_;  ///< Of this start's logs, by stream.
   FarHolders far_;

@@ -74,12 +74,16 @@ std::vector<DeviceId> NearCopies::full_neighbours() const {
   return full;
 }
 
+bool NearCopies::goes_first(const Entry& entry) const {
+  return entry.is_urgent() && !store_.state(entry.log).past_ration.contains(entry.seq);
+}
+
 void NearCopies::start(const StoredEntry& open, std::vector<Receipt> receipts, Priority priority,
                        Settled done) {
   store_.await_receipts(open.parcel.log, open.parcel.seq);
   const auto place = std::ranges::find_if(flights_, [&](const Flight& other) {
     return other.priority == Priority::bulk ||
-           (priority == Priority::stamps && open.entry.is_urgent() && !other.open.entry.is_urgent());
+           (priority == Priority::stamps && goes_first(open.entry) && !goes_first(other.open.entry));
   });
   auto flight = std::ranges::find_if(
       flights_, [&](const Flight& out) { return out.open.parcel.hash == open.parcel.hash; });
@@ -198,12 +202,12 @@ void NearCopies::ask(Flights::iterator flight, DeviceId holder) {
   asked->at = context_.now;
   asked->ticket = replicator_.start(
       {.heading = net::Heading::to(holder),
-       .priority = flight->priority == Priority::stamps && flight->open.entry.is_urgent() ? Priority::alarms
+       .priority = flight->priority == Priority::stamps && goes_first(flight->open.entry) ? Priority::alarms
                                                                                           : flight->priority,
        .log = flight->open.parcel.log,
        .request = {.wants_receipt = true,
                    .archived = flight->archived,
-                   .clear_before = store_.state(flight->open.parcel.log).first_exposed()},
+                   .clear_before = safety_.first_owed(flight->open.parcel.log)},
        .patience = std::max(kAskLasts, 3 * patience(*flight))},
       [this, flight, holder](const Replicator::Outcome& outcome) { on_outcome(*flight, holder, outcome); },
       &flight->open);

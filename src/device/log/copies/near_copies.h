@@ -2,6 +2,7 @@
 #pragma once
 
 #include "device/log/copies/holder.h"
+#include "device/log/copies/safety.h"
 #include "device/log/exchange/replicator.h"
 
 namespace meshtime {
@@ -28,12 +29,13 @@ class NearCopies {
   using Settled = std::function<void(const OpenedEntry& open, const Copied& copied)>;
 
   NearCopies(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
-             const Holder& holder)
+             const Holder& holder, const Safety& safety)
       : context_(context),
         store_(store),
         replicator_(replicator),
         surroundings_(surroundings),
-        holder_(holder) {}
+        holder_(holder),
+safety_(safety) {}
 
   /// For an entry that a client waits for. All who wait for one entry share one attempt. `done` is called
   /// once, and never from within this.
@@ -82,6 +84,8 @@ class NearCopies {
   using Flights = std::list<Flight>;
 
   void start(const StoredEntry& open, std::vector<Receipt> receipts, Priority priority, Settled done);
+  /// Whether it is an alarm within the ration.
+  [[nodiscard]] bool goes_first(const Entry& entry) const;
   [[nodiscard]] std::vector<const RadioPeer*> willing(bool archived) const;
   /// How long a neighbour is waited for before another is asked too.
   [[nodiscard]] Nanos patience(const Flight& flight) const;
@@ -116,6 +120,7 @@ class NearCopies {
   Replicator& replicator_;
   const net::Surroundings& surroundings_;
   const Holder& holder_;
+  const Safety& safety_;
   std::map<DeviceId, Record> records_;
   Flights flights_;  ///< Alarms first, then the oldest, and last one in the background.
   Deadline look_at_;

@@ -30,6 +30,8 @@ struct Request {
   bool shrunk = false;
   /// The sender's disk was empty, so a neighbour says how long it may have known the sender.
   bool lacking = false;
+  /// The sender can read nothing, so its holders answer for its entries.
+  bool disk_dead = false;
   /// Two archives have the entries, so they are worth only room that is to spare.
   bool archived = false;
   std::optional<std::uint64_t> nonce;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "device/record/record.h"
+
 namespace meshtime {
 namespace {
 
@@ -10,6 +12,24 @@ using CableTopic = net::CablePeers::Topic;
 
 /// What one partner may add to an answer.
 constexpr std::size_t kMaxPartnerBytes = 1500;
+
+/// A thief can sign anything with a key that has ended, so only a proven sender may bring what one has signed.
+void drop_ended_keys(RequestReader::Opened& opened, const Context& context) {
+  const Roster& roster = context.roster();
+  const auto has_ended_keys = [&](DeviceId device) {
+    return device >= roster.size() || context.live_keys(device).size() < roster.keys(device).size();
+  };
+  if (const DeviceId issuer = opened.challenge.log.device; has_ended_keys(issuer)) {
+    opened.request.checkpoint.clear();
+    std::erase_if(opened.entries, [&](const StoredEntry& one) {
+      return !roster.verify(issuer, signed_bytes(issuer, one.payload), one.entry.signature);
+    });
+  }
+  for (StoredEntry& entry : opened.entries) {
+    std::erase_if(entry.receipts,
+                  [&](const Receipt& one) { return has_ended_keys(one.holder) && !is_by_a_live_key(one, roster); });
+  }
+}
 
 std::vector<Row> rows_of(const RequestReader::Opened& opened) {
   std::vector<Row> rows;
@@ -37,8 +57,9 @@ bool Archiver::is_collector() const {
          net::contains(context_.live_keys(collector_->first), collector_key_);
 }
 
-bool Archiver::has_place_for(DeviceId asker) const {
-  return pending_.size() < kMaxPending && askers_.count(asker) < kMaxPendingOfOne;
+bool Archiver::has_place_for(DeviceId payer, bool is_alarm) const {
+  const std::size_t share = is_alarm ? 2 : 1;
+  return pending_.size() < share * kMaxPending && askers_.count(payer) < share * kMaxPendingOfOne;
 }
 
 bool Archiver::may_be_counted_on(DeviceId peer, DeviceId issuer) const {
@@ -49,10 +70,14 @@ void Archiver::on_request(net::Packet packet) {
   // The holders of a revoked device's earlier records may still send those.
   const DeviceId sender = packet.behind.empty() ? context_.self() : packet.behind.front();
   packet.crowded = packet.crowded && peers_.archiving;
-  if (!peers_.archiving || !has_place_for(sender) || context_.is_revoked(sender))
+  if (!peers_.archiving || !has_place_for(sender, true) || context_.is_revoked(sender))
     return forwarder_.send(packet.reply(Topic::failure));
-  const auto opened = reader_.open(packet);
+  auto opened = reader_.open(packet);
   if (!opened || opened->challenge.log.device >= context_.roster().size()) return;
+  if (opened->payer == RequestReader::kUnproven) drop_ended_keys(*opened, context_);
+  const bool is_alarm =
+      std::ranges::any_of(opened->entries, [](const StoredEntry& one) { return one.entry.is_urgent(); });
+  if (!has_place_for(opened->payer, is_alarm)) return forwarder_.send(packet.reply(Topic::failure));
   for (const StoredEntry& entry : opened->entries) {
     for (const Blob& blob : std::span(entry.parcel.blobs).subspan(entry.parcel.blobs.empty() ? 0 : 1)) {
       if (context_.time.is_common(*blob.bytes)) context_.remember_common(blob);
@@ -61,7 +86,7 @@ void Archiver::on_request(net::Packet packet) {
   const Challenge& challenge = opened->challenge;
   packet.body = {};
   Pending& pending = pending_[++last_token_] = {challenge, std::move(packet), std::nullopt, opened->from};
-  askers_.insert(challenge.asker);
+  askers_.insert(pending.payer = opened->payer);
   const ArchiveBatch& batch =
       output_.emplace_back(ArchiveBatch{last_token_, challenge.log, rows_of(*opened), opened->request.span});
   pending.compared = opened->request.compared;
@@ -183,7 +208,7 @@ void Archiver::finish_if_done(std::uint64_t token) {
         pending.packet.reply(pending.statements.view().empty() ? Topic::failure : Topic::answer, out.take()),
         is_paced(pending.packet.priority) ? linger : 0);
   }
-  askers_.erase(askers_.find(pending.challenge.asker));
+  askers_.erase(askers_.find(pending.payer));
   pending_.erase(token);
 }
 

@@ -58,10 +58,12 @@ class Archiver {
     Deadline awaited_until;
     Writer statements;
     RangeSet compared;  ///< See `Request::compared`.
+    DeviceId payer = challenge.asker;
   };
 
   [[nodiscard]] bool is_collector() const;
-  [[nodiscard]] bool has_place_for(DeviceId asker) const;
+  /// Alarms have places of their own.
+  [[nodiscard]] bool has_place_for(DeviceId payer, bool is_alarm = false) const;
   /// Whether a device may count on that archive, and so must hear even that it has nothing.
   [[nodiscard]] bool may_be_counted_on(DeviceId peer, DeviceId issuer) const;
   /// It has not taken what it was sent.
@@ -76,7 +78,7 @@ class Archiver {
   std::optional<std::pair<DeviceId, net::Macs>> collector_;
   PublicKey collector_key_{};
   std::map<std::uint64_t, Pending> pending_;
-  std::multiset<DeviceId> askers_;  ///< Of those.
+  std::multiset<DeviceId> askers_;  ///< The payers of those.
   std::map<LogId, Seq> counts_;
   std::uint64_t last_token_ = context_.boot() / 2;
   SecondArchive second_;

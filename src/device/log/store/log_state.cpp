@@ -88,6 +88,11 @@ const Copy* find_copy(std::span<const Copy> copies, const Copy& like) {
   return found == copies.end() ? nullptr : &*found;
 }
 
+RangeSet LogState::not_at(DeviceId gateway, const RangeSet& places) const {
+  const Copy* copy = copy_at(gateway, Copy::Kind::archive);
+  return copy == nullptr ? places : places - copy->held;
+}
+
 RangeSet LogState::spared_at(DeviceId device, Copy::Kind kind) const {
   const Copy* copy = copy_at(device, kind);
   return copy == nullptr ? spared : spared - copy->shown;

@@ -54,8 +54,8 @@ struct LogState {
   RangeSet withdrawn;       ///< Those again that a gateway had, and then said that it lacks.
   Thinness thin;            ///< What an archive still lacked once it had been sent all their receipts.
   std::vector<Copy> copies;
-  RangeSet far;        ///< Their copies span more than a fall, or need not.
-  RangeSet urgent;     ///< Alarms that no archive is known to have had.
+  RangeSet far;        ///< They have gone as far as they need, unless `Safety` doubts it.
+  RangeSet urgent;     ///< Alarms that are still pressed on.
   RangeSet entrusted;  ///< This device signed for these, and their issuer has not said that they have left.
 
   // These are kept for the device's own logs.
@@ -76,6 +76,7 @@ struct LogState {
   RangeSet unflushed;          ///< The disk would not take their receipts for that collector.
   RangeSet rewitnessed;        ///< They have gained receipts since they were last read for an archive.
   RangeSet bettered;           ///< Those of them that an archive is owed even if it has two receipts.
+  RangeSet past_ration;  ///< Alarms that go ahead of nothing on the air.
   RangeSet oversize;           ///< Too long for any message.
   bool keys_in_doubt = false;  ///< Its row was made afresh, so `keys` may be too small.
   bool may_be_cut = false;     ///< Its row is of version 3, which forgot ranges, and `stored` has many.
@@ -99,16 +100,13 @@ struct LogState {
   [[nodiscard]] RangeSet archived() const {
     return held_once(copies, Copy::Kind::archive) | held_once(copies, Copy::Kind::collector);
   }
-  /// All before it have gone far, or to an archive.
-  [[nodiscard]] Seq first_exposed() const {
-    const RangeSet near = stored - far - collected - archived();
-    return near.empty() ? end : near.first();
-  }
   /// Gone from this disk, and missing from an archive that was relied on.
   [[nodiscard]] RangeSet unrefillable() const {
     return (((erased - safely_archived(copies)) | (lost - archived())) - collected) |
            ((withdrawn & erased) - archived());
   }
+  /// Those of the places that a gateway's archive is not known to have.
+  [[nodiscard]] RangeSet not_at(DeviceId gateway, const RangeSet& places) const;
   /// The places that a holder keeps though a collector has them from this disk.
   [[nodiscard]] RangeSet spared_at(DeviceId device, Copy::Kind kind) const;
   /// Those of them that are here, and that a neighbour has its receipt for.

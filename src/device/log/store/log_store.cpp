@@ -180,7 +180,16 @@ void LogStore::write_losses() {
   });
 }
 
+void LogStore::probe() {
+  probe_at_.clear();
+  context_.disk.read({keys_under(table_key(Table::owner), 1)}, [this](DiskResult& result) {
+    const bool dead = !result.error.empty() && !result.skipped_rows;
+    if (std::exchange(dead_, dead) != dead) events_.on_died_or_revived();
+  });
+}
+
 void LogStore::run() {
+  if (probe_at_.due(context_.now)) probe();
   if (note_at_.due(context_.now)) write_losses();
   if (reread_at_.due(context_.now)) read_again();
   if (!retry_at_.due(context_.now)) return;
@@ -209,6 +218,7 @@ void LogStore::note_room(std::uint64_t free) {
 }
 
 bool LogStore::note_losses(const DiskResult& result) {
+  if (loaded_ && !result.error.empty()) probe_at_.no_later_than(context_.now + DiskQueue::kRetryAfter);
   if (loaded_ && result.free_bytes >= kSomeRoom) note_room(*result.free_bytes);
   if (result.losses <= losses_) return false;
   losses_ = result.losses;
@@ -586,7 +596,7 @@ void LogStore::note_copy(const LogId& log, Copy copy) {
     if (copy.kind == Copy::Kind::near)
       changed.copied = vehicle ? changed.copied - (gone - twice) : changed.copied & twice;
     if (copy.kind == Copy::Kind::far) changed.far = changed.far - gone;
-    if (copy.kind >= Copy::Kind::archive) changed.urgent = changed.urgent - copy.held;
+    changed.urgent = changed.urgent - held_twice(changed.copies, Copy::Kind::archive);
   });
   if (!gone.empty()) events_.on_copy_lost();
   if (copy.kind == Copy::Kind::near && !state(log).unshown_at(copy.device).empty()) events_.on_copy_found();
@@ -651,8 +661,16 @@ void LogStore::owe_archives(const LogId& log, const RangeSet& places) {
   });
 }
 
-void LogStore::note_far(const LogId& log, const RangeSet& places) {
-  update(log, [&](LogState& changed) { changed.far = changed.far | places; });
+void LogStore::note_far(const LogId& log, const RangeSet& places, bool are_far) {
+  update(log, [&](LogState& changed) { changed.far = are_far ? changed.far | places : changed.far - places; });
+}
+
+void LogStore::end_urgency(const LogId& log, const RangeSet& places) {
+  if (!places.empty()) update(log, [&](LogState& changed) { changed.urgent = changed.urgent - places; });
+}
+
+void LogStore::note_past_ration(const LogId& log, Seq seq) {
+  if (logs_.contains(log)) logs_[log].past_ration.add({seq, seq + 1});
 }
 
 void LogStore::relieve(const LogId& log, Seq end) {
@@ -670,6 +688,7 @@ void LogStore::note_collected(const Acknowledgement& acknowledgement, const Rang
     changed.collected = changed.collected | (places & RangeSet(0, changed.end));
     changed.erased = changed.erased | (changed.collected - changed.stored);
     changed.lost = changed.lost - places;
+    changed.withdrawn = changed.withdrawn - places;
     if (acknowledgement.log.device != context_.self()) return;
     std::erase_if(changed.notices, [&](const Acknowledgement& old) {
       return acknowledgement.first <= old.first && old.end <= acknowledgement.end;
@@ -719,10 +738,11 @@ LogStore::Usage LogStore::usage_of(DeviceId device) const {
   return found == usage_.end() ? Usage{} : found->second;
 }
 
-bool LogStore::crowds_own_stamps(std::uint64_t margin) const {
-  const std::optional<std::uint64_t> free = context_.disk.free_bytes();
-  return free && *free < std::min(kRoomForOwnStamps, lent_.bytes) + margin;
+bool LogStore::has_less_free_than(std::uint64_t bytes) const {
+  return context_.disk.free_bytes().value_or(bytes) < bytes;
 }
+
+std::uint64_t LogStore::reserve() const { return std::min(kRoomForOwnStamps, own_bytes() + lent_.bytes); }
 
 bool LogStore::has_room(const PackedEntry& entry, bool archived) const {
   std::uint64_t bytes = entry.packed.bytes->size();
@@ -735,12 +755,12 @@ bool LogStore::has_room(const PackedEntry& entry, bool archived) const {
                           (fits(usage.logs + 1, kMaxLogsPerIssuer) && fits(lent_.logs + 1, kMaxLogs));
   return fits_index && fits(usage.bytes + bytes, limits_.bytes_per_issuer) &&
          fits(lent_.bytes + bytes, limits_.bytes) &&
-         !crowds_own_stamps(archived ? std::min(kRoomForOwnStamps, lent_.bytes) / 2 + kSomeRoom : 0);
+         !has_less_free_than(archived ? reserve() * 3 / 2 + kSomeRoom : std::min(kRoomForOwnStamps, lent_.bytes));
 }
 
 bool LogStore::is_nearly_full(const LogId& log) const {
   const Usage usage = usage_of(log.device);
-  if (crowds_own_stamps(std::min(kRoomForOwnStamps, lent_.bytes) / 4)) return true;
+  if (has_less_free_than(reserve() * 5 / 4)) return true;
   if (log.device == context_.self()) return is_near(usage.bytes, limits_.own_bytes);
   return is_near(usage.bytes, limits_.bytes_per_issuer) || is_near(usage.logs, kMaxLogsPerIssuer) ||
          is_near(lent_.bytes, limits_.bytes) || is_near(lent_.logs, kMaxLogs);

@@ -26,6 +26,7 @@ class LogStore {
     std::function<void()> on_copy_lost;
     /// A neighbour turns out to have receipts that this disk may lack.
     std::function<void()> on_copy_found;
+    std::function<void()> on_died_or_revived;
   };
 
   struct Logs {
@@ -53,9 +54,11 @@ class LogStore {
   [[nodiscard]] bool is_rereading() const { return rereading_; }
   /// Why the index, or some entry, cannot be read; empty if all can.
   [[nodiscard]] std::string_view read_trouble() const;
+  /// Nothing at all can be read, so the device vouches for no copy, and can send none.
+  [[nodiscard]] bool is_dead() const { return dead_; }
   /// Reads again what could not be read.
   void run();
-  [[nodiscard]] Deadline next_timer() const { return std::min({retry_at_, note_at_, reread_at_}); }
+  [[nodiscard]] Deadline next_timer() const { return std::min({retry_at_, note_at_, reread_at_, probe_at_}); }
   /// Takes every result before the disk's queue does. True if the disk has just lost rows.
   bool note_losses(const DiskResult& result);
   [[nodiscard]] bool has_lost_rows() const { return losses_ > 0; }
@@ -107,7 +110,10 @@ class LogStore {
   void doubt_copies(const LogId& log, const RangeSet& places);
   /// These are owed to an archive again, whatever it says that it has.
   void owe_archives(const LogId& log, const RangeSet& places);
-  void note_far(const LogId& log, const RangeSet& places);
+  void note_far(const LogId& log, const RangeSet& places, bool are_far = true);
+  /// No gateway in reach lacks these alarms.
+  void end_urgency(const LogId& log, const RangeSet& places);
+  void note_past_ration(const LogId& log, Seq seq);
   /// Its issuer says that the places before `end` are clear. That is saved with the log's next change.
   void relieve(const LogId& log, Seq end);
   /// An archive has had all the receipts of these places, and says this of them.
@@ -174,6 +180,7 @@ class LogStore {
   void on_index(DiskIndex index);
   void take_logs(LogIndex& logs);
   void read_again();
+  void probe();
   /// Lets the owner's row share the next write, if it has changed.
   void save_owner();
   void write_losses();
@@ -192,8 +199,9 @@ class LogStore {
   void save_all();
   void count_in(const LogId& log, const LogState& state, bool in);
   [[nodiscard]] Usage usage_of(DeviceId device) const;
-  /// Whether copies take as much of the disk as is left for the device's own stamps.
-  [[nodiscard]] bool crowds_own_stamps(std::uint64_t margin) const;
+  [[nodiscard]] bool has_less_free_than(std::uint64_t bytes) const;
+  /// What is kept free for an outage, by erasing what is safely archived.
+  [[nodiscard]] std::uint64_t reserve() const;
   [[nodiscard]] bool is_own_stamps(const LogId& log) const {
     return log.device == context_.self() && log.stream == Stream::stamps;
   }
@@ -211,6 +219,8 @@ class LogStore {
   Deadline retry_at_;
   Deadline reread_at_;  ///< When an index that was passed over in part is tried again.
   bool rereading_ = false;
+  Deadline probe_at_;  ///< After any failure, a read shows whether the whole disk is dead.
+  bool dead_ = false;
   Deadline note_at_;  ///< When the disk is next told what follows from its losses.
   std::set<LogId> with_unread_;
   std::uint32_t losses_ = 0;

@@ -41,9 +41,9 @@ std::vector<Missing> fit(std::span<const RankedRun> ranked, std::size_t usual_by
 
 }  // namespace
 
-std::vector<DeviceId> MissingList::take_due() {
+std::vector<DeviceId> MissingList::take_due(bool anew) {
   const auto is_back = [&](const auto& each) { return each.second.silent && !table_.is_missing(each.first); };
-  if (std::ranges::any_of(missing_, is_back)) {
+  if (anew || std::ranges::any_of(missing_, is_back)) {
     for (auto& [device, turn] : missing_) turn = {.named_in = turn.named_in};
   }
   std::vector<DeviceId> due;
@@ -84,9 +84,9 @@ std::map<DeviceId, int> MissingList::distances() const {
   return hops;
 }
 
-std::vector<Missing> MissingList::next_round() {
+std::vector<Missing> MissingList::next_round(std::uint16_t edition) {
   ++rounds_;
-  const std::vector<DeviceId> due = take_due();
+  const std::vector<DeviceId> due = take_due(std::exchange(edition_, edition) != edition);
   if (due.empty()) return {};
   const std::map<DeviceId, int> hops = distances();
   std::vector<RankedRun> ranked;

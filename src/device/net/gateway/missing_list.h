@@ -7,7 +7,8 @@
 namespace meshtime::net {
 
 /// A device is named in the first round after it falls silent, and then ever more rarely while it stays so.
-/// When a silent device reports again, holders may be back too, so all are named anew.
+/// When a silent device reports again, holders may be back too, so all are named anew. So they are when the
+/// archives' edition changes, as those may have lost what was sent.
 class MissingList {
  public:
   static constexpr int kMostRoundsBetween = 64;
@@ -17,7 +18,7 @@ class MissingList {
   /// Called once a round. Those named longest ago go first, and among them the nearest. Devices
   /// that were revoked before this gateway heard them go last. An advert outgrows a frame only for devices
   /// that have never been named.
-  std::vector<Missing> next_round();
+  std::vector<Missing> next_round(std::uint16_t edition);
 
  private:
   struct Turn {
@@ -28,7 +29,7 @@ class MissingList {
   };
 
   /// Counts a round for each missing device, and gives those whose turn it is, in order.
-  std::vector<DeviceId> take_due();
+  std::vector<DeviceId> take_due(bool anew);
   /// The hops from each missing device to any that last reported here, for those within reach of a far copy.
   [[nodiscard]] std::map<DeviceId, int> distances() const;
 
@@ -36,6 +37,7 @@ class MissingList {
   const MineTable& table_;
   std::map<DeviceId, Turn> missing_;
   std::uint64_t rounds_ = 0;
+  std::uint16_t edition_ = 0;
 };
 
 }  // namespace meshtime::net

@@ -1,0 +1,70 @@
+#include "device/log/copies/safety.h"
+
+namespace meshtime {
+
+// No list of neighbours shows that a way has gone round a loop.
+bool Safety::is_surveyed(const Copy& far) const {
+  return std::ranges::none_of(far.way, [&](DeviceId one) {
+    return one >= context_.roster().size() || context_.roster().links(one).empty();
+  });
+}
+
+RangeSet Safety::exposed(const LogId& log) const {
+  const LogState& state = store_.state(log);
+  const std::vector<Copy> archives = archives_.undoubted(log);
+  RangeSet places = (log.device == context_.self() ? state.stored : state.stored & state.entrusted) -
+                    state.unwritten - (state.collected - state.withdrawn) - safely_archived(archives);
+  // Nothing could be done for these, and no client is told that they are clear.
+  if (context_.is_small_mine()) places = places - held_once(archives, Copy::Kind::archive);
+  RangeSet doubted;
+  RangeSet sure;
+  for (const Copy& copy : state.copies) {
+    if (copy.kind != Copy::Kind::far || (copy.held & places).empty()) continue;
+    if (is_in_doubt_(copy.device) || !is_surveyed(copy))
+      doubted = doubted | copy.held;
+    else if (!copy.stopped_short())
+      sure = sure | copy.held;
+  }
+  return places - (state.far - (doubted - sure));
+}
+
+bool Safety::is_clear(const Place& place) const {
+  const LogState& state = store_.state(place.log);
+  const RangeSet clear =
+      (state.stored - state.unwritten - exposed(place.log)) | (state.erased - state.unrefillable());
+  return place.log.device == context_.self() && clear.contains(place.seq);
+}
+
+bool Safety::is_at_the_surface(const Place& place) const {
+  const LogState& state = store_.state(place.log);
+  return ((state.collected - state.withdrawn) | safely_archived(archives_.undoubted(place.log)))
+      .contains(place.seq);
+}
+
+std::vector<const Copy*> Safety::far_copies(const Place& place) const {
+  const LogState& state = store_.state(place.log);
+  std::vector<const Copy*> copies;
+  if (!has_gone_far(place) || !state.held().contains(place.seq)) return copies;
+  for (const Copy& copy : state.copies) {
+    if (copy.kind == Copy::Kind::far && copy.held.contains(place.seq) && is_surveyed(copy))
+      copies.push_back(&copy);
+  }
+  return copies;
+}
+
+Seq Safety::first_owed(const LogId& log) const {
+  const LogState& state = store_.state(log);
+  const RangeSet owed = exposed(log) | state.unwritten | (context_.has_gateways() ? state.urgent : RangeSet());
+  return owed.empty() ? state.end : owed.first();
+}
+
+// A collector may have put them in a gateway's archive, and nowhere else.
+RangeSet Safety::still_collected(const LogId& log) const {
+  const LogState& state = store_.state(log);
+  const RangeSet confirmed = archives_.takes_at(log, false).is_set()
+                                 ? held_once(archives_.undoubted(log), Copy::Kind::archive)
+                                 : RangeSet();
+  return state.collected - state.withdrawn - (state.archived() - confirmed);
+}
+
+}  // namespace meshtime
