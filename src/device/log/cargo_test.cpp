@@ -63,13 +63,13 @@ TEST(UrgentStamp, MakesNoStampThatWaitedForTheDiskSeemBackdated) {
   }
 }
 
-TEST(UrgentStamp, PastItsRationIsOrdinaryAndSaysSo) {
+TEST(UrgentStamp, PastItsRationKeepsItsMarkButOvertakesNothing) {
   LogMesh mesh(4);
   Nanos urgent = 0;
   for (const Nanos began = mesh.now; mesh.now - began < 100 * kSecond + kSecond; mesh.run(kSecond / 4)) {
-    const StampResult result = mesh.await(ask(mesh, {.urgent = true}));
-    ASSERT_EQ(decode_record(result.record).stamp().urgent, result.urgent);
-    urgent += result.urgent ? 1 : 0;
+    const auto [result, went_first] = mesh.alarm(0);
+    ASSERT_TRUE(result.urgent && decode_record(result.record).stamp().urgent);
+    urgent += went_first ? 1 : 0;
   }
   EXPECT_EQ(urgent, kUrgentAtOnce + 100 * kSecond / kUrgentEvery);
 }

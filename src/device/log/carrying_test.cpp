@@ -224,12 +224,12 @@ TEST(Alarm, ReachesTheOtherGatewayInSecondsIfTheNearerOrTheWayToItHasJustBeenLos
 
 TEST(Alarm, RestartsDoNotRefillItsRation) {
   LogMesh mesh(3);
-  LogMesh::Node& node = mesh.nodes[0];
   for (const Nanos ration : {kUrgentAtOnce, kUrgentAfterARestart, kUrgentAfterARestart}) {
     int urgent = 0;
     for (int turn = 0; turn < 10; ++turn) {
-      node.log->stamp({.ticket = ++mesh.last_ticket, .at = node.counter(), .urgent = true}, node.now());
-      urgent += mesh.await(mesh.last_ticket).urgent ? 1 : 0;
+      const auto [result, went_first] = mesh.alarm(0);
+      ASSERT_TRUE(result.urgent);
+      urgent += went_first ? 1 : 0;
     }
     EXPECT_EQ(urgent, ration);
     mesh.start(0);

@@ -273,6 +273,8 @@ TEST(FarDebt, TwoCopiesThatStoppedShortAreMadeToSpanAFallSoonAfterAHeal) {
     mesh.run(kClearWithin);
     const std::vector<DeviceId> holders = mesh.holders_of(issued);
     EXPECT_GE(holders.back() - holders.front(), 20U) << issuer;
+    EXPECT_EQ(mesh.report(issuer).exposed, 1U) << issuer;
+    mesh.survey();
     EXPECT_EQ(mesh.report(issuer).exposed, 0U) << issuer;
   }
 }
@@ -328,8 +330,11 @@ TEST(FarDebt, AVehiclesClearStampHasFixedCopiesAFallApartWhereverItWasSentFrom) 
 }
 
 TEST(FarDebt, HoldersSpreadWhatADeadIssuerLeftExposedWithBothReceiptsAndNothingElse) {
-  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+  for (std::uint64_t turn = 0; turn < 16; ++turn) {
+    const std::uint64_t seed = 1 + turn % 8;
+    const bool surveyed = turn >= 8;
     LogMesh mesh(40, seed, {}, 4);
+    if (surveyed) mesh.survey();
     const auto issuer = static_cast<DeviceId>(mesh.random.below(40));
     mesh.loss = 0.1;
     mesh.run(20 * kSecond);
@@ -349,7 +354,7 @@ TEST(FarDebt, HoldersSpreadWhatADeadIssuerLeftExposedWithBothReceiptsAndNothingE
       };
       EXPECT_GE(std::ranges::count_if(holders, has_it), 2) << seed;
     }
-    EXPECT_EQ(mesh.disks_with(clear), copies - 1) << seed;
+    EXPECT_TRUE(!surveyed || mesh.disks_with(clear) == copies - 1) << seed;
   }
 }
 
@@ -365,6 +370,7 @@ TEST(FarDebt, HoldersReportADeadIssuersStampsWhileTheyCannotGetThemClear) {
   mesh.is_parted = {};
   mesh.run(2 * kClearWithin);
   EXPECT_GE(mesh.holders_of(issued).back(), 20U);
+  mesh.survey();
   for (const Receipt& receipt : issued.receipts) EXPECT_EQ(mesh.report(receipt.holder).exposed, 0U);
 }
 

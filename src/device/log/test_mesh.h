@@ -196,6 +196,17 @@ class LogMesh {
     return results.contains(ticket) ? results[ticket] : StampResult{.error = "no answer"};
   }
 
+  /// Raises an alarm, and says whether its copies went ahead of other messages.
+  std::pair<StampResult, bool> alarm(DeviceId device) {
+    const std::ptrdiff_t before = std::ssize(sent);
+    Node& node = nodes[device];
+    node.log->stamp({.ticket = ++last_ticket, .at = node.counter(), .urgent = true}, node.now());
+    StampResult result = await(last_ticket);
+    return {std::move(result), std::any_of(sent.begin() + before, sent.end(), [&](const auto& one) {
+              return one.first == device && one.second.priority == Priority::alarms;
+            })};
+  }
+
   StampResult get(DeviceId device, const std::string& id) {
     nodes[device].log->get(++last_ticket, id, nodes[device].now());
     return await(last_ticket);
