@@ -62,10 +62,10 @@ class Readings(FolderTest):
         self.assertIn("at most 256", text("--device", self.mine.devices[1], "stamp", "/dev/zero", "--carry", "--out",
                                           self.folder / "none", code=2))
 
-    def test_3_a_stuck_sensor_is_told_that_its_stamps_are_ordinary(self) -> None:
+    def test_3_alarms_past_the_ration_are_still_alarms(self) -> None:
         client = Client(self.mine.devices[2])
         stamps = client.stamp_all([Event.of(b"2.1% CH4", carry=True, urgent=True)] * 20)
-        self.assertEqual([getattr(stamp, "urgent", stamp) for stamp in stamps], [True] * 8 + [False] * 12)
+        self.assertEqual([getattr(stamp, "urgent", stamp) for stamp in stamps], [True] * 20)
 
     def test_4_delivery_waits_for_a_gateway(self) -> None:
         client = Client(self.mine.devices[3])

@@ -12,8 +12,8 @@
 
 #include "device/log/copies/clearance.h"
 #include "device/log/copies/left_behind.h"
-#include "device/log/copies/overdue_copies.h"
 #include "device/log/copies/mover.h"
+#include "device/log/copies/overdue_copies.h"
 #include "device/log/copies/safety.h"
 #include "device/log/exchange/scrubber.h"
 #include "device/log/stamps/journal.h"
@@ -45,23 +45,26 @@ class Bookkeeper {
   KeyBook keys{context, store};
   TryFinder finder{context, store, keys, catch_up};
   Pruner pruner{context, store, archives, archive_watch, keys};
-  Holder holder{context,
-                store,
-                pruner,
-                network.forwarder,
-                {.on_shrunk = [this](DeviceId neighbour) { on_shrunk(neighbour); },
-                 .known_for = [this](DeviceId neighbour) { return watch.known_for(neighbour); },
-                 .on_disk_state = [this](DeviceId asker, bool dead) { lost_issuers.note_disk(asker, dead); }}};
+  Holder holder{
+      context,
+      store,
+      pruner,
+      network.forwarder,
+      {.on_shrunk = [this](DeviceId neighbour) { on_shrunk(neighbour); },
+       .known_for = [this](DeviceId neighbour) { return watch.known_for(neighbour); },
+       .on_disk_state = [this](DeviceId asker, bool dead) { lost_issuers.note_disk(asker, dead); }}};
   Safety safety{context, store, archive_watch, [this](DeviceId far) { return watch.is_in_doubt(far); }};
   NearCopies near{context, store, replicator, network.surroundings, holder, safety};
   OverdueCopies overdue{context, store};
   LeftBehind left_behind{context, store};
   HolderWatch watch{context, store, replicator, restorer, catch_up, network.surroundings, safety};
   LostIssuers lost_issuers{context, store, network.surroundings, [this](const LogId& log) { inherit(log); }};
-  Mover mover{
-      context, store, replicator, network.surroundings, archives, archive_watch, watch, lost_issuers, safety, [this] {
-        return issuer.sign_checkpoint();
-      }};
+  Mover mover{context,    store,
+              replicator, network.surroundings,
+              archives,   archive_watch,
+              watch,      lost_issuers,
+              safety,     [this] {
+        return issuer.sign_checkpoint(); }};
   Clearance clearance{context, watch, safety};
   Scrubber scrubber{context, store, restorer};
   Journal journal{context, store};

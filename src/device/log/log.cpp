@@ -106,7 +106,7 @@ struct Log::Parts {
   GatewayDesk desk{context, network, books.replicator, output.archive};
   HealthReporter reporter{context.boot(), [this](DeviceId device) { return context.is_vehicle(device); }};
   std::function<void(ByteView)> on_state;
-  Deadline state_at;                         ///< When the timekeeper's state is read again.
+  Deadline state_at;  ///< When the timekeeper's state is read again.
 };
 
 Log::Log(Identity identity, Owner owner, Uptime now, CopyLimits limits)

@@ -67,7 +67,8 @@ void Net::on_advert(DeviceId from, ByteView body, bool is_answer) {
 }
 
 Nanos Net::age_of(const Advert& advert) const {
-  return owner_.date() - static_cast<Nanos>(std::min<std::uint64_t>(advert.round, INT64_MAX / 2 / kRoundUnit)) * kRoundUnit;
+  return owner_.date() -
+         static_cast<Nanos>(std::min<std::uint64_t>(advert.round, INT64_MAX / 2 / kRoundUnit)) * kRoundUnit;
 }
 
 void Net::on_round(Route& begun) {

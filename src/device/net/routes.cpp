@@ -141,8 +141,8 @@ Deadline Routes::next_timer() const {
 
 bool Routes::is_better(const Route& a, const Route& b) const {
   const auto rank = [&](const Route& route) {
-    return std::tuple(route.stale || context_.now - route.heard >= kOverdueAfter, !route.advert.archiving, route.advert.hops,
-                      route.advert.gateway);
+    return std::tuple(route.stale || context_.now - route.heard >= kOverdueAfter, !route.advert.archiving,
+                      route.advert.hops, route.advert.gateway);
   };
   return rank(a) < rank(b);
 }

@@ -37,7 +37,7 @@ struct Route {
   std::vector<Neighbour> neighbours;  ///< Those no further from the gateway.
   int corrections = 0;                ///< Tellings for the sake of a count of hops that was too high.
   bool retracts = false;  ///< The last round said that the gateway takes records, and this one does not.
-  bool stale = false;  ///< Its round was old when it came, so it may be a recording.
+  bool stale = false;     ///< Its round was old when it came, so it may be a recording.
   bool withheld = false;  ///< Its last telling was left out, as others were better.
 };
 

@@ -39,8 +39,8 @@ std::filesystem::path replace_store(const std::filesystem::path& file, bool keep
 /// that has taken the name is set aside.
 void put_store_back(const std::filesystem::path& file, Descriptor& held);
 
-/// Deletes one journal that was set aside with a damaged store and has no commit to undo. It holds the room that
-/// erasing needs. False if there is none.
+/// Deletes one journal that was set aside with a damaged store and has no commit to undo. It holds the room
+/// that erasing needs. False if there is none.
 bool free_old_reserve(const std::filesystem::path& file);
 
 }  // namespace meshtime

@@ -205,7 +205,8 @@ void Store::transact(std::span<const DiskRequest> requests, std::vector<DiskResu
     const std::size_t damaged_before = damaged.size();
     for (const KeyRange& range : request.reads) {
       result.rows.push_back(database_ ? database_->read(range, damaged) : std::vector<Row>());
-      std::erase_if(result.rows.back(), [&](const Row& row) { return std::ranges::count(unsettled_, row.key) > 0; });
+      std::erase_if(result.rows.back(),
+                    [&](const Row& row) { return std::ranges::count(unsettled_, row.key) > 0; });
     }
     result.skipped_rows = damaged.size() > damaged_before;
   }

@@ -60,7 +60,8 @@ class Store {
   /// The room that the disk lacked when a salvage last failed. Absent if none has, since one succeeded.
   std::optional<std::uint64_t> lacked_;
   bool met_damage_ = false;  ///< The last attempt failed on damage that could not be salvaged.
-  /// The keys that a failed commit added. Until that is settled a power cut may undo it, so no read sees them.
+  /// The keys that a failed commit added. Until that is settled a power cut may undo it, so no read sees
+  /// them.
   std::vector<Bytes> unsettled_;
   bool read_only_ = false;
   bool checked_ = false;

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from rig import Mine, require, status, text, until, within
+from rig import Mine, ask, require, text, until, within
 
 DEVICES = 24
 
@@ -10,8 +10,9 @@ DEVICES = 24
 def case(folder: Path) -> None:
     mine = Mine(folder, DEVICES, reach=4)
     mine.settle()
-    mine.stamp(0, "copied afar")
-    until(lambda: status(mine.devices[0])["records"]["exposed"] == 0, "a far copy")
+    stamp, = mine.stamp(0, "copied afar")
+    until(lambda: ask("--device", mine.devices[0], "get", stamp.id, "--out", folder / "got")["clear"] is not False,
+          "a far copy")
     mine.cut(range(10), range(10, DEVICES))
     text("collect", folder / "archive", mine.devices[0], "--key", mine.collector, "--free")
     mine.stop(0)

@@ -140,8 +140,8 @@ void ArchiveWatch::adopt_damaged() {
 void ArchiveWatch::adopt_left_behind() {
   left_behind_at_ = context_.now + kGoneAfter;
   for (const auto& [log, state] : store_.logs()) {
-    if (log.device != context_.self() && context_.peer(log.device) == nullptr &&
-        !unarchived(state).empty() && context_.is_vehicle(log.device))
+    if (log.device != context_.self() && context_.peer(log.device) == nullptr && !unarchived(state).empty() &&
+        context_.is_vehicle(log.device))
       adopt(log);
   }
 }

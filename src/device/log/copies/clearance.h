@@ -30,7 +30,8 @@ class Clearance {
     Uptime until;
   };
 
-  /// Asks for the proofs that the entry lacks. Returns since when they have been sought; absent if it lacks none.
+  /// Asks for the proofs that the entry lacks. Returns since when they have been sought; absent if it lacks
+  /// none.
   std::optional<Uptime> seek_proofs(const Place& place);
 
   Context& context_;

@@ -22,8 +22,8 @@ std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& pack
   std::optional<Request> request = decode_request(packet.body);
   const DeviceId sender = packet.behind.empty() ? context_.self() : packet.behind.front();
   if (!request) return std::nullopt;
-  const bool is_costly = request->span.first < request->span.end || request->everywhere || request->disk_dead ||
-                         !request->acknowledgement.empty();
+  const bool is_costly = request->span.first < request->span.end || request->everywhere ||
+                         request->disk_dead || !request->acknowledgement.empty();
   const bool proven = packet.behind.empty() || seals_.is_proven(sender, packet, is_costly);
   if (!proven) {
     request->span.end = request->span.first;
@@ -44,9 +44,12 @@ std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& pack
     return std::nullopt;
   }
   const Seq from = entries->empty() ? request->span.first : entries->front().parcel.seq;
-  return Opened{std::move(*request), Challenge::of(sender, thread.log, packet.body, context_.scheme()),
-                std::move(*entries), from,
-                thread.chain && thread.chain->is_shared ? thread.chain->end : Digest{}, proven ? sender : kUnproven};
+  return Opened{std::move(*request),
+                Challenge::of(sender, thread.log, packet.body, context_.scheme()),
+                std::move(*entries),
+                from,
+                thread.chain && thread.chain->is_shared ? thread.chain->end : Digest{},
+                proven ? sender : kUnproven};
 }
 
 void RequestReader::chain(Receipt& receipt, const Entry& entry) {
@@ -217,9 +220,8 @@ Statement Holder::inventory(const Place& from) const {
 
 Statement Holder::state(const Task& task) const {
   const LogId& asked = task.challenge.log;
-  Statement statement = task.request.inventory
-                            ? inventory({asked, task.from})
-                            : statement_of(context_.self(), holding(asked), task.from);
+  Statement statement = task.request.inventory ? inventory({asked, task.from})
+                                               : statement_of(context_.self(), holding(asked), task.from);
   statement.no_room = task.no_room;
   statement.proof = task.proof;
   statement.made_room = pruner_.has_lately_made_room();

@@ -3,9 +3,9 @@
 #pragma once
 
 #include "device/log/copies/pruner.h"
-#include "device/log/exchange/seal.h"
 #include "device/log/exchange/batch.h"
 #include "device/log/exchange/messages.h"
+#include "device/log/exchange/seal.h"
 #include "device/net/forwarder.h"
 
 namespace meshtime {
@@ -22,7 +22,8 @@ class RequestReader {
     std::vector<StoredEntry> entries;
     Seq from = 0;        ///< Where a statement that is cut short begins.
     Digest chain_end{};  ///< Of this device's last receipt to the sender, if that knows it too.
-    DeviceId payer = kUnproven;  ///< Whose share of the receiver's room it takes: its sender's, if that is proven.
+    DeviceId payer =
+        kUnproven;  ///< Whose share of the receiver's room it takes: its sender's, if that is proven.
   };
 
   RequestReader(Context& context, net::Forwarder& forwarder, std::size_t most_senders)

@@ -123,7 +123,8 @@ Uptime HolderWatch::ask_to_prove(const Copy& far, const Place& place) {
 
 bool HolderWatch::has_proven_within(DeviceId far_holder, const LogId& log, Nanos span) const {
   const auto found = contacts_.find({Copy::Kind::far, far_holder});
-  return found != contacts_.end() && found->second.proven_log == log && found->second.proven >= context_.now - span;
+  return found != contacts_.end() && found->second.proven_log == log &&
+         found->second.proven >= context_.now - span;
 }
 
 void HolderWatch::put_on_trial(const Copy& far, const Place& place) {
@@ -151,7 +152,8 @@ std::optional<Place> HolderWatch::any_that_depends_on(DeviceId far_holder) {
   Seq count = 0;
   for (const auto& [log, state] : store_.own_logs()) {
     const Copy* copy = state.copy_at(far_holder, Copy::Kind::far);
-    const RangeSet places = copy == nullptr ? RangeSet() : (copy->held & state.held()) - safely_archived(state.copies);
+    const RangeSet places =
+        copy == nullptr ? RangeSet() : (copy->held & state.held()) - safely_archived(state.copies);
     // A proof speaks for one log, so the holder lists the others.
     if (chosen && !places.empty()) contacts_.at({Copy::Kind::far, far_holder}).ask_at = context_.now;
     for (const RangeSet::Range run : places.ranges()) {
@@ -358,7 +360,7 @@ void HolderWatch::ask(const Key& key, Contact& contact) {
                       .request = {.inventory = notice == nullptr,
                                   .shrunk = contact.to_tell,
                                   .lacking = lacking,
-.disk_dead = store_.is_dead(),
+                                  .disk_dead = store_.is_dead(),
                                   .span = {from.seq, from.seq}},
                       .patience = is_prompt ? prompt << std::min(contact.silences, 2) : kFarPatience};
   if (notice != nullptr) {
@@ -421,7 +423,7 @@ void HolderWatch::ask_for_proof(const Key& key, const OpenedEntry& entry) {
                       const bool proven = said->proof == proof || (!outcome.supplied.empty() &&
                                                                    outcome.supplied[0].parcel.seq == seq);
                       contact.proven = proven ? std::optional(context_.now) : std::nullopt;
-contact.proven_log = log;
+                      contact.proven_log = log;
                       contact.on_trial = !proven;
                       const bool failed_before = std::exchange(contact.failed, !proven);
                       // One that has lost anything is asked about all its logs.

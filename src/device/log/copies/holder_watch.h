@@ -30,7 +30,7 @@ class HolderWatch {
         restorer_(restorer),
         catch_up_(catch_up),
         surroundings_(surroundings),
- safety_(safety) {}
+        safety_(safety) {}
 
   /// The neighbour may have lost copies, or has failed to supply what it said that it has.
   void doubt(DeviceId neighbour);

@@ -17,7 +17,9 @@ class LostIssuers {
   /// Called at least once for each beacon.
   void run();
   /// An issuer says whether its disk is dead. It is as good as lost while that is so.
-  void note_disk(DeviceId issuer, bool dead) { dead ? void(diskless_.insert(issuer)) : void(diskless_.erase(issuer)); }
+  void note_disk(DeviceId issuer, bool dead) {
+    dead ? void(diskless_.insert(issuer)) : void(diskless_.erase(issuer));
+  }
   /// When a lost issuer was last heard. Absent if it is not lost.
   [[nodiscard]] std::optional<Uptime> since(DeviceId issuer) const;
 

@@ -39,7 +39,8 @@ LogStanding Mover::standing_of(const LogId& log) const {
   const Duty duty = log.device == context_.self() ? Duty::issuer
                     : lost_.since(log.device)     ? Duty::heir
                                                   : Duty::holder;
-  return standing(state, log.stream, duty, context_.is_small_mine() ? state.far | state.archived() : state.far,
+  return standing(state, log.stream, duty,
+                  context_.is_small_mine() ? state.far | state.archived() : state.far,
                   [&](const RangeSet& places) { return far_.hemmed_in(log, places); });
 }
 
@@ -137,9 +138,9 @@ void Mover::run() {
   }
   for (std::size_t i = 0; i < kCopyRuleCount; ++i) {
     const CopyRule& rule = kCopyRules[i];
-    const auto pay = rule.to == To::far_holder           ? &Mover::pay_far
+    const auto pay = rule.to == To::far_holder     ? &Mover::pay_far
                      : rule.to == To::each_gateway ? &Mover::pay_alarm
-                                                         : &Mover::pay_archive;
+                                                   : &Mover::pay_archive;
     if (agenda[i]) (this->*pay)(rule, *agenda[i]);
   }
 }
@@ -193,7 +194,8 @@ RangeSet Mover::due(const LogId& log, std::size_t index, RangeSet places, Gates&
   const bool upload = rule.to != To::far_holder;
   if (!around.spare || !own) look_at_.no_later_than(context_.now + kLookForAWayEvery);
   if (rule.to == To::each_gateway)
-    places = places - (gates.alarms.sent & (archives_.lifeline() != nullptr ? gates.by_lifeline : gates.alarms).sent);
+    places = places -
+             (gates.alarms.sent & (archives_.lifeline() != nullptr ? gates.by_lifeline : gates.alarms).sent);
   if (rule.priority != Priority::alarms)
     places = places - replicator_.in_flight(log, upload ? Way::inward : Way::away);
   places = ripe(log, places, own || !upload ? rule.gathering(around) : Gathering{}, gates.by_rule[index]);

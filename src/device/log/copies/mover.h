@@ -21,8 +21,8 @@ class Mover {
   };
 
   Mover(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
-        Archives& archives, ArchiveWatch& archive_watch, HolderWatch& holder_watch, const LostIssuers& lost, const Safety& safety,
-        std::function<Checkpoint()> sign_checkpoint)
+        Archives& archives, ArchiveWatch& archive_watch, HolderWatch& holder_watch, const LostIssuers& lost,
+        const Safety& safety, std::function<Checkpoint()> sign_checkpoint)
       : context_(context),
         store_(store),
         replicator_(replicator),
@@ -30,7 +30,7 @@ class Mover {
         archives_(archives),
         watch_(archive_watch),
         lost_(lost),
-safety_(safety),
+        safety_(safety),
         sign_checkpoint_(std::move(sign_checkpoint)),
         far_(context, store, replicator, surroundings, holder_watch, [this] { look_at_ = context_.now; }) {}
 

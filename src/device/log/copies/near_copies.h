@@ -35,7 +35,7 @@ class NearCopies {
         replicator_(replicator),
         surroundings_(surroundings),
         holder_(holder),
-safety_(safety) {}
+        safety_(safety) {}
 
   /// For an entry that a client waits for. All who wait for one entry share one attempt. `done` is called
   /// once, and never from within this.

@@ -82,11 +82,11 @@ Statement statement_of(DeviceId signer, const LogHolding& holding, Seq first) {
 Bytes encode_request(const Request& request) {
   Writer out;
   out.varint((request.clear_before > 0 ? kHasClear : 0) | (request.compared.empty() ? 0 : kCompares) |
-             (request.disk_dead ? kDiskDead : 0) | (request.archived ? kArchived : 0) | (request.lacking ? kLacking : 0) |
-             (request.log ? kHasLog : 0) | (request.inventory ? kInventory : 0) |
-             (request.wants_receipt ? kWantsReceipt : 0) | (request.everywhere ? kEverywhere : 0) |
-             (request.shrunk ? kShrunk : 0) | (request.nonce ? kHasNonce : 0) |
-             (request.checkpoint.empty() ? 0 : kHasCheckpoint) |
+             (request.disk_dead ? kDiskDead : 0) | (request.archived ? kArchived : 0) |
+             (request.lacking ? kLacking : 0) | (request.log ? kHasLog : 0) |
+             (request.inventory ? kInventory : 0) | (request.wants_receipt ? kWantsReceipt : 0) |
+             (request.everywhere ? kEverywhere : 0) | (request.shrunk ? kShrunk : 0) |
+             (request.nonce ? kHasNonce : 0) | (request.checkpoint.empty() ? 0 : kHasCheckpoint) |
              (request.acknowledgement.empty() ? 0 : kHasAcknowledgement));
   if (request.log) write_short_log(out, *request.log);
   if (request.nonce) {
@@ -113,7 +113,7 @@ std::optional<Request> decode_request(ByteView bytes) {
                   .everywhere = (flags & kEverywhere) != 0,
                   .shrunk = (flags & kShrunk) != 0,
                   .lacking = (flags & kLacking) != 0,
-.disk_dead = (flags & kDiskDead) != 0,
+                  .disk_dead = (flags & kDiskDead) != 0,
                   .archived = (flags & kArchived) != 0};
   if ((flags & kHasLog) != 0) request.log = read_short_log(in);
   if ((flags & kHasNonce) != 0) {

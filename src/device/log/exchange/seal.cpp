@@ -30,7 +30,8 @@ bool SealChecker::is_proven(DeviceId sender, const net::Packet& packet, bool onc
     if (!once) return true;
     if (net::contains(used_, mac)) return false;
     // By chance, so that no order of replays gets them all through.
-    if (used_.size() == most_remembered_) used_.erase(used_.begin() + context_.random.below(std::ssize(used_)));
+    if (used_.size() == most_remembered_)
+      used_.erase(used_.begin() + context_.random.below(std::ssize(used_)));
     used_.push_back(mac);
     return true;
   }

@@ -13,8 +13,8 @@ class SealChecker {
   SealChecker(net::Context& context, std::size_t most_remembered)
       : context_(context), most_remembered_(most_remembered) {}
 
-  /// Whether a live key of `sender`'s has sealed the packet for this device. With `once`, a seal that is still
-  /// remembered does not count again.
+  /// Whether a live key of `sender`'s has sealed the packet for this device. With `once`, a seal that is
+  /// still remembered does not count again.
   bool is_proven(DeviceId sender, const net::Packet& packet, bool once);
 
  private:

@@ -13,7 +13,8 @@ using CableTopic = net::CablePeers::Topic;
 /// What one partner may add to an answer.
 constexpr std::size_t kMaxPartnerBytes = 1500;
 
-/// A thief can sign anything with a key that has ended, so only a proven sender may bring what one has signed.
+/// A thief can sign anything with a key that has ended, so only a proven sender may bring what one has
+/// signed.
 void drop_ended_keys(RequestReader::Opened& opened, const Context& context) {
   const Roster& roster = context.roster();
   const auto has_ended_keys = [&](DeviceId device) {
@@ -26,8 +27,9 @@ void drop_ended_keys(RequestReader::Opened& opened, const Context& context) {
     });
   }
   for (StoredEntry& entry : opened.entries) {
-    std::erase_if(entry.receipts,
-                  [&](const Receipt& one) { return has_ended_keys(one.holder) && !is_by_a_live_key(one, roster); });
+    std::erase_if(entry.receipts, [&](const Receipt& one) {
+      return has_ended_keys(one.holder) && !is_by_a_live_key(one, roster);
+    });
   }
 }
 

@@ -76,7 +76,7 @@ struct LogState {
   RangeSet unflushed;          ///< The disk would not take their receipts for that collector.
   RangeSet rewitnessed;        ///< They have gained receipts since they were last read for an archive.
   RangeSet bettered;           ///< Those of them that an archive is owed even if it has two receipts.
-  RangeSet past_ration;  ///< Alarms that go ahead of nothing on the air.
+  RangeSet past_ration;        ///< Alarms that go ahead of nothing on the air.
   RangeSet oversize;           ///< Too long for any message.
   bool keys_in_doubt = false;  ///< Its row was made afresh, so `keys` may be too small.
   bool may_be_cut = false;     ///< Its row is of version 3, which forgot ranges, and `stored` has many.

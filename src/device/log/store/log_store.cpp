@@ -662,7 +662,8 @@ void LogStore::owe_archives(const LogId& log, const RangeSet& places) {
 }
 
 void LogStore::note_far(const LogId& log, const RangeSet& places, bool are_far) {
-  update(log, [&](LogState& changed) { changed.far = are_far ? changed.far | places : changed.far - places; });
+  update(log,
+         [&](LogState& changed) { changed.far = are_far ? changed.far | places : changed.far - places; });
 }
 
 void LogStore::end_urgency(const LogId& log, const RangeSet& places) {
@@ -755,7 +756,8 @@ bool LogStore::has_room(const PackedEntry& entry, bool archived) const {
                           (fits(usage.logs + 1, kMaxLogsPerIssuer) && fits(lent_.logs + 1, kMaxLogs));
   return fits_index && fits(usage.bytes + bytes, limits_.bytes_per_issuer) &&
          fits(lent_.bytes + bytes, limits_.bytes) &&
-         !has_less_free_than(archived ? reserve() * 3 / 2 + kSomeRoom : std::min(kRoomForOwnStamps, lent_.bytes));
+         !has_less_free_than(archived ? reserve() * 3 / 2 + kSomeRoom
+                                      : std::min(kRoomForOwnStamps, lent_.bytes));
 }
 
 bool LogStore::is_nearly_full(const LogId& log) const {
