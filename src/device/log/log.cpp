@@ -300,7 +300,7 @@ LogReport Log::report(Uptime now) const {
                    .copy_bytes = parts.books.store.copy_bytes(),
                    .restored = parts.books.restorer.restored(),
                    .head_confirmed = head_confirmed(),
-                   .restoring = parts.books.restorer.busy(),
+                   .restoring = parts.books.restorer.busy() || (!head_confirmed() && now.ns < HolderWatch::kLongestWait),
                    .disk_error = std::string(trouble.empty() ? parts.books.store.read_trouble() : trouble),
                    .own_bytes = parts.books.store.own_bytes(),
                    .short_of_far_copy = exposure.owed_afar,
@@ -315,7 +315,8 @@ LogReport Log::report(Uptime now) const {
                    .exposed = exposure.entries,
                    .exposed_for = exposure.oldest};
   for (const auto& [log, state] : parts.books.store.logs()) {
-    report.damaged += state.damaged().count();
+    // No neighbour can give a journal back, and a warning that never ends would hide the next.
+    if (log.stream == Stream::stamps || now < state.fresh_damage_until) report.damaged += state.damaged().count();
     if (log.device == parts.context.self() && log.stream == Stream::stamps)
       report.short_of_copies += (state.short_of_copies() | state.erased_by_holders()).count();
   }

@@ -30,6 +30,8 @@ class Lifeline {
   /// An alarm of this device's has had no answer.
   void call();
   void on_call(DeviceId from, Wish wish);
+  /// This gateway's archive has refused an alarm, so for a while calls pass it by.
+  void stand_aside() { aside_until_ = context_.now + kNeededFor; }
   /// A call has lately been heard, and no answer to it.
   [[nodiscard]] bool is_waiting() const { return !answered_ && context_.now < next_call_ + 2 * kCallsApart; }
   /// Takes the first answer to a call.
@@ -56,6 +58,7 @@ class Lifeline {
   std::function<bool()> is_archiving_;
   Deadline call_at_;  ///< Of its own.
   Uptime next_call_ = context_.now - kNeededFor;
+  Uptime aside_until_;
   // Of the present call:
   std::optional<DeviceId> caller_;  ///< The first that wished it relayed.
   std::optional<DeviceId> asked_;   ///< A gateway in reach, which may make that needless.

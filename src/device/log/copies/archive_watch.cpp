@@ -47,9 +47,9 @@ bool ArchiveWatch::note_edition(const net::Advert& advert) {
       std::ranges::any_of(editions_, [&](const auto& one) { return one.second.edition == advert.edition; });
   const auto [found, first] = editions_.try_emplace(advert.gateway, Heard{advert.edition});
   Heard& heard = found->second;
-  heard.archiving = advert.archiving;
+  heard.failed = advert.archive_failed();
   // An archive that has failed is as good as silent.
-  if (!first && !advert.archiving) return false;
+  if (!first && heard.failed) return false;
   const bool back = !first && !heard.gone_at.is_set();
   heard.gone_at = context_.now + kGoneAfter;
   if (first || back) return back || !is_familiar;
@@ -197,7 +197,7 @@ std::vector<Copy> ArchiveWatch::undoubted(const LogId& log) const {
   for (const Copy& copy : store_.state(log).copies) {
     if (copy.kind < Copy::Kind::archive) continue;
     const auto heard = editions_.find(copy.way.empty() ? copy.device : copy.way[0]);
-    if ((heard == editions_.end() || heard->second.archiving) &&
+    if ((heard == editions_.end() || !heard->second.failed) &&
         !(some_are_silent && net::contains(unheard->second.devices, copy.device)))
       copies.push_back(copy);
   }

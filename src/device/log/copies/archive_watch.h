@@ -57,7 +57,7 @@ class ArchiveWatch {
     std::uint16_t edition = 0;
     Uptime paid_at;  ///< Reviews for it are rationed. From then on, the whole ration is there.
     Deadline gone_at;
-    bool archiving = true;
+    bool failed = false;
   };
   /// An archive that is counted for a log, and did not answer the last survey of it.
   struct Unheard {

@@ -24,7 +24,7 @@ bool LostIssuers::is_gone(DeviceId issuer, Nanos silence) const {
   const auto hears_it = [&](const RadioPeer& peer) {
     return net::contains(surroundings_.heard_by(peer.device), issuer);
   };
-  return silence >= kGoneAfter ||
+  return silence >= (context_.is_vehicle(issuer) ? kClearWithin : kGoneAfter) ||
          (silence >= kLeastSilence && !context_.is_vehicle(issuer) && surroundings_.knows_all() &&
           surroundings_.knows_places() && !context_.peers().empty() &&
           std::ranges::none_of(context_.peers(), hears_it));

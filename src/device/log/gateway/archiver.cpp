@@ -12,6 +12,9 @@ using CableTopic = net::CablePeers::Topic;
 
 /// What one partner may add to an answer.
 constexpr std::size_t kMaxPartnerBytes = 1500;
+/// Entries may name evidence that came before, so their rows can be far larger than their message. Past this,
+/// the rest must be sent again.
+constexpr std::size_t kMaxEvidenceBytes = 8 * kMaxMessageBytes;
 
 /// A thief can sign anything with a key that has ended, so only a proven sender may bring what one has
 /// signed.
@@ -38,12 +41,16 @@ std::vector<Row> rows_of(const RequestReader::Opened& opened) {
   const auto checkpoint = decode_checkpoint(opened.request.checkpoint);
   if (checkpoint && checkpoint->log == opened.challenge.log)
     rows.push_back({log_key(Table::checkpoints, checkpoint->log), opened.request.checkpoint});
+  std::size_t evidence = 0;
   for (const StoredEntry& stored : opened.entries) {
+    if (evidence > kMaxEvidenceBytes) break;
     const PackedEntry& entry = stored.parcel;
     rows.push_back({entry_key(entry.log, entry.seq), *entry.packed.bytes});
     for (const Blob& blob : entry.blobs) {
       Bytes key = blob_key(entry.log, entry.seq, blob.tag);
-      if (std::ranges::count(rows, key, &Row::key) == 0) rows.push_back({std::move(key), *blob.bytes});
+      if (std::ranges::count(rows, key, &Row::key) > 0) continue;
+      evidence += blob.bytes->size();
+      rows.push_back({std::move(key), *blob.bytes});
     }
     for (const Receipt& receipt : stored.receipts)
       rows.push_back({receipt_key(receipt), encode_receipt(receipt)});
@@ -77,8 +84,8 @@ void Archiver::on_request(net::Packet packet) {
   auto opened = reader_.open(packet);
   if (!opened || opened->challenge.log.device >= context_.roster().size()) return;
   if (opened->payer == RequestReader::kUnproven) drop_ended_keys(*opened, context_);
-  const bool is_alarm =
-      std::ranges::any_of(opened->entries, [](const StoredEntry& one) { return one.entry.is_urgent(); });
+  const auto alarm = std::ranges::find_if(opened->entries, [](const StoredEntry& one) { return one.entry.is_urgent(); });
+  const bool is_alarm = alarm != opened->entries.end();
   if (!has_place_for(opened->payer, is_alarm)) return forwarder_.send(packet.reply(Topic::failure));
   for (const StoredEntry& entry : opened->entries) {
     for (const Blob& blob : std::span(entry.parcel.blobs).subspan(entry.parcel.blobs.empty() ? 0 : 1)) {
@@ -92,6 +99,7 @@ void Archiver::on_request(net::Packet packet) {
   const ArchiveBatch& batch =
       output_.emplace_back(ArchiveBatch{last_token_, challenge.log, rows_of(*opened), opened->request.span});
   pending.compared = opened->request.compared;
+  if (is_alarm) pending.alarm = alarm->entry.seq;
   pending.has_rows = !batch.rows.empty();
   if (opened->request.everywhere && batch.rows.empty()) {
     pending.awaited = peers_.in_touch();
@@ -162,6 +170,7 @@ void Archiver::on_archived(std::uint64_t token, const std::optional<LogHolding>&
   if (found == pending_.end()) return;
   Pending& pending = found->second;
   pending.archived = true;
+  if (pending.alarm && !(holding && holding->held.contains(*pending.alarm))) lifeline_.stand_aside();
   pending.has_any = holding && !holding->held.empty();
   // This gateway's own statement goes first, where no partner's bytes can spoil it.
   Writer own;

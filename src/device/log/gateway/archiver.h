@@ -16,11 +16,12 @@ class Archiver {
   static constexpr std::size_t kMaxLogs = 32'768;
   static constexpr Nanos kPartnerPatience = 4 * kSecond;
 
-  Archiver(Context& context, net::CablePeers& peers, net::Forwarder& forwarder,
+  Archiver(Context& context, net::CablePeers& peers, net::Forwarder& forwarder, net::Lifeline& lifeline,
            std::vector<ArchiveBatch>& output, RadioPartners by_radio)
       : context_(context),
         peers_(peers),
         forwarder_(forwarder),
+lifeline_(lifeline),
         output_(output),
         second_(context, peers, std::move(by_radio), output, last_token_) {}
 
@@ -59,6 +60,7 @@ class Archiver {
     Writer statements;
     RangeSet compared;  ///< See `Request::compared`.
     DeviceId payer = challenge.asker;
+    std::optional<Seq> alarm;  ///< The first among the entries.
   };
 
   [[nodiscard]] bool is_collector() const;
@@ -73,6 +75,7 @@ class Archiver {
   Context& context_;
   net::CablePeers& peers_;
   net::Forwarder& forwarder_;
+  net::Lifeline& lifeline_;
   std::vector<ArchiveBatch>& output_;
   RequestReader reader_{context_, forwarder_, 8192};
   std::optional<std::pair<DeviceId, net::Macs>> collector_;

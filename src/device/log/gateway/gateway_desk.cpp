@@ -7,7 +7,7 @@ void GatewayDesk::follow_roster() {
   network_.follow_roster();
   if (!network_.gateway) return;
   if (!archiver_)
-    archiver_.emplace(context_, network_.gateway->peers, network_.forwarder, output_,
+    archiver_.emplace(context_, network_.gateway->peers, network_.forwarder, network_.lifeline, output_,
                       RadioPartners(context_, replicator_, network_.routes));
   network_.gateway->set_archiving(cable_up_);
   if (collector_) archiver_->set_collector(collector_->first, collector_->second);
@@ -59,6 +59,7 @@ void GatewayDesk::on_archive_changed() {
 }
 
 void GatewayDesk::run() {
+  if (network_.gateway) network_.gateway->archive_faulty = faulty_;
   if (archiver_) archiver_->run();
 }
 

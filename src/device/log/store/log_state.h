@@ -80,6 +80,7 @@ struct LogState {
   RangeSet oversize;           ///< Too long for any message.
   bool keys_in_doubt = false;  ///< Its row was made afresh, so `keys` may be too small.
   bool may_be_cut = false;     ///< Its row is of version 3, which forgot ranges, and `stored` has many.
+  Uptime fresh_damage_until;
   std::uint64_t last_put = 0;  ///< Changes whenever an entry is put.
   std::size_t unsaved = 0;     ///< Changes since its row was last given to the disk.
 

@@ -501,6 +501,7 @@ void LogStore::note_read(const LogId& log, const RangeSet& absent, const OpenedE
   update(log, [&](LogState& changed) {
     changed.stored = changed.stored - lost;
     changed.lost = changed.lost | lost;
+    changed.fresh_damage_until = context_.now + kGoneAfter;
   });
   forget_blobs(log);
   events_.on_damage(log);
@@ -743,7 +744,7 @@ bool LogStore::has_less_free_than(std::uint64_t bytes) const {
   return context_.disk.free_bytes().value_or(bytes) < bytes;
 }
 
-std::uint64_t LogStore::reserve() const { return std::min(kRoomForOwnStamps, own_bytes() + lent_.bytes); }
+std::uint64_t LogStore::reserve() const { return std::min(kRoomForOwnStamps, own_bytes() / 2 + lent_.bytes); }
 
 bool LogStore::has_room(const PackedEntry& entry, bool archived) const {
   std::uint64_t bytes = entry.packed.bytes->size();

@@ -130,6 +130,7 @@ Advert Gateway::begin_round(Nanos date, const Health& own) {
                                       : static_cast<std::uint8_t>(std::min<int>(deepest + 4, kUsualDepth)),
                 .edition = peers.joint_edition()};
   if (peers.archiving) advert.missing = missing_.next_round(advert.edition);
+  if (!peers.archiving && archive_faulty) advert.later = {1};
   // The chain's start comes from a signature that is never shown, so nobody else can work it out.
   Writer secret;
   secret.raw(bytes_of("meshtime hop chain"));

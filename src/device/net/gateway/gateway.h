@@ -26,6 +26,7 @@ class Gateway {
 
   CablePeers peers;
   MineTable table;
+  bool archive_faulty = false;
 
  private:
   struct Round {
