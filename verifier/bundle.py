@@ -180,9 +180,15 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[li
         print("Not checked, as an early release cut it: doubts that it did not look for, which only its archive shows")
     print("Not checked: " + ("in this old bundle, the wording of cautions, the audit's totals, and which orders "
                              "rest on an issuer's word" if old else "what README.html lists under 'It does not check'"))
+    outdated: list[str] = []
     faults = [*mistakes, *evidence.faults, *(audit.line(each) for each in audit.findings if each.kind in audit.faults),
               *(f"audit.txt says this, but the evidence here does not show it: {line}" for line in unfounded)]
-    cautions = [*_unproven(events, timeline, excerpt.roster, page),
+    if page.version == 4:
+        today = Evidence(excerpt, 5)
+        rows_today = Timeline(today.events, excerpt.roster, page.zone, today.journals()).rows
+        outdated = ["version 0.5 misjudged a retry in it, or did not mark a later name or place"] * (
+            rows_today != timeline.rows)
+    cautions = [*outdated, *_unproven(events, timeline, excerpt.roster, page),
                 *(f"only its maker's word is behind this: {audit.line(each)}" for each in excerpt.on_its_word)]
     return faults, cautions, page.facts["Audit"].startswith("INCOMPLETE")
 

@@ -1,4 +1,4 @@
-"""What the releases before 0.5 made of keys and witnesses. It only serves to word their bundles again.
+"""What the releases before 0.5 made of keys and witnesses, and 0.5 of tries. It only words their bundles again.
 
 They went by the dates of keys, and took any two holders for neighbours. What that leaves unproven gets a caution.
 """
@@ -8,12 +8,13 @@ from collections.abc import Iterable
 
 from .answer import Scales
 from .civil import show_time
-from .entry import Entry
+from .entry import Entry, Stamp
 from .neighbours import Neighbours
 from .receipts import Place, Receipt, signing_key
 from .record import retired_before, too_early
 from .roster import NEVER, Change, Key, Roster
 from .survey import Survey
+from .tries import Group, Scale, Tries
 from .wire import Bounds
 
 
@@ -82,3 +83,19 @@ def span(neighbours: Neighbours) -> Scales:
     mesh, group, truth = (Bounds(said.earliest, stated.latest + within).unless_reversed() if stated and said else None
                           for stated, said in zip(neighbours.stated, neighbours.bounds()))
     return mesh, group, truth
+
+
+def choose_try(tries: Group, nearest: Callable[[int, int, int, Scale], Stamp | None]) -> Tries:
+    """As in version 4 of a bundle, which held one start's mesh time against another's true time."""
+    captured = {name: each.captured for name, each in tries.items() if each.captured and each.stamp.earlier_capture}
+    starts = {each: captured.get(each, each.boot) for each in tries}
+    stamps = {each: nearest(each.device, starts[each], 0, _any_date) for each in tries}
+    dates = {each: sum(_any_date(stamp) or ()) // 2 for each, stamp in stamps.items() if stamp}
+    first = min(tries, key=lambda each: (each not in dates, dates.get(each, 0), each in captured, each))
+    others = sorted(tries.keys() - {first})
+    unplaced = [each for each in others if starts[each] != starts[first] and each not in dates]
+    return Tries(first, others, f"its try {unplaced[-1]!s} has no time, and may have come first" if unplaced else "")
+
+
+def _any_date(stamp: Stamp) -> Bounds | None:
+    return stamp.answer.interval or stamp.answer.true_interval

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Container
-from functools import cache
+from functools import cache, partial
 from typing import NamedTuple
 
 from . import early
@@ -20,7 +20,7 @@ from .record import (check_entry, check_stamp, disowned, history_of, issuer_of, 
                      require_unrefuted, survey_for)
 from .survey import Survey
 from .trails import Moment
-from .tries import StampId, Tries, fold, keys_in
+from .tries import Scale, StampId, Tries, choose, fold, keys_in
 from .wire import Bounds, Refused, Start, require
 
 BLOCK_PLACES = 32
@@ -110,7 +110,7 @@ class Evidence:
         self._tries = fold(((issuer_of(entry, excerpt.roster).keys[0].public, entry, index, key)
                             for entries in self._entries.values() for entry in entries[:1]
                             for index, key in keys_in(entry) if version > 3 and self._is_sound(entry, index)),
-                           cache(self._date_of))
+                           partial(choose if version > 4 else early.choose_try, nearest=cache(self._nearest)))
         for place, entries in self._entries.items():
             for entry in entries:
                 self._take_stamps(place, entry)
@@ -120,13 +120,14 @@ class Evidence:
         return [entry for place, entries in self._entries.items() for entry in entries
                 if place.stream and not self._disowned[entry.hash]]
 
-    def _date_of(self, number: int, boot: int) -> int | None:
-        """By its first sound stamp with a mine-wide or true time."""
+    def _nearest(self, number: int, boot: int, near: int, scale: Scale) -> Stamp | None:
+        """The start's sound stamp on that scale. One with a negative counter was captured before that start."""
         holders = self._excerpt.roster.holders
-        places = sorted(each for each in self._entries if each.boot == boot and holders(each.device) & holders(number))
-        return next((sum(when) // 2 for place in places for entry in self._entries[place]
+        places = sorted((abs(each.seq - near), each) for each in self._entries
+                        if each.boot == boot and holders(each.device) & holders(number))
+        return next((stamp for _, place in places for entry in self._entries[place]
                      for index, stamp in enumerate(entry.stamps)
-                     if (when := stamp.answer.interval or stamp.answer.true_interval) and self._is_sound(entry, index)),
+                     if (stamp.counter >= 0 or self._version < 5) and scale(stamp) and self._is_sound(entry, index)),
                     None)
 
     def _is_sound(self, entry: Entry, index: int) -> bool:
@@ -262,7 +263,7 @@ class Evidence:
             issuer = issuer_of(entry, roster)
             likely = answer._replace(interval=guess or answer.interval)
             if self._version > 2:
-                cautions.append(issuer.place_caution(entry.roster_version, likely))
+                cautions.append(issuer.place_caution(entry.roster_version, likely, self._version))
             date = likely.date if self._version > 2 else stamp.answer.date
             selected = any(map(self._excerpt.in_span, (answer.rough, answer.true_interval, guess)))
             if self._is_timeless(stamp.answer) and (selected or not self._is_timeless(answer)):
@@ -273,8 +274,9 @@ class Evidence:
                 self.events.append(Event(
                     entry.issuer, place.seq, index, stamp, answer, moment, notes, doubt or bool(tries.caution),
                     "; ".join(filter(None, [*cautions, tries.caution])),
-                    issuer.place(entry.roster_version, date and date.earliest, self._version == 1),
+                    issuer.place(entry.roster_version, date and date.earliest, self._version),
                     len(neighbours.vouching), neighbours.vouched, neighbours.most_backdated(),
                     moment._replace(scales=span if neighbours.vouched else (None, None, None)),
                     manifest.stretch(entry.issuer, stamp.counter) if self._version > 2 else ANY_READING,
-                    manifest.is_rewound(entry.issuer, stamp.counter), guess, issuer.name, now, tries.others))
+                    manifest.is_rewound(entry.issuer, stamp.counter), guess,
+                    issuer.name_since(entry.roster_version) if self._version > 4 else issuer.name, now, tries.others))

@@ -47,9 +47,9 @@ def number_now(entry: Entry, roster: Roster) -> int:
 
 
 def issuer_of(entry: Entry, roster: Roster) -> Device:
-    """It has the places that the entry's own branch gave it."""
+    """It has the names and places that the entry's own branch gave it."""
     then = history_of(entry, roster).devices[entry.issuer.device]
-    return replace(roster.devices[number_now(entry, roster)], places=then.places)
+    return replace(roster.devices[number_now(entry, roster)], names=then.names, places=then.places)
 
 
 def survey_for(entry: Entry, roster: Roster) -> Survey:

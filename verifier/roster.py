@@ -78,14 +78,19 @@ class Site(NamedTuple):
     """Empty, or x, y and z in millimetres."""
 
 
+def _marked(text: str, bound: str) -> str:
+    return bound if text == bound else f"{text} (entered later{bound and ', in place of ' + bound})"
+
+
 @dataclass
 class Device:
     flags: int
     keys: list[Key]
     revoked: Change | None = None
     name: str = ""
+    names: dict[int, str] = field(default_factory=lambda: {0: ""})
     places: dict[int, str] = field(default_factory=lambda: {0: ""})
-    """By the version that set each."""
+    """Both by the version that set each."""
     moves: list[tuple[Change, str]] = field(default_factory=list)
     """Each update that gave it a place."""
     withdrawn: Change | None = None
@@ -100,26 +105,35 @@ class Device:
     def is_anchor(self, version: int) -> bool:
         return bool([self.flags, *(flags for since, flags in self.roles.items() if since <= version)][-1] & ANCHOR)
 
-    def place(self, version: int, made: int | None, old: bool = False) -> str:
+    def name_since(self, version: int) -> str:
+        """Marked if it is not the one that it had by that version."""
+        bound = self.names[max(since for since in self.names if since <= version)]
+        return _marked(self.name, bound) if bound else self.name
+
+    def place(self, version: int, made: int | None, bundle: int = 5) -> str:
         """Where it was by that version, or by a later one that was in effect at that time.
 
-        `old`: as version 0.2 had it, which filled in only a missing place, and with the newest.
+        Version 1 of a `bundle` filled in only a missing place, and with the newest. Those before 5 filled one in even
+        from a move to another site.
         """
+        old = bundle == 1
         place = bound = self.places[max(since for since in self.places if since <= version)]
         later = [(change, moved) for change, moved in self.moves if change.version > version]
         for change, moved in later[-1:] if old else later[:1]:
-            if not bound and (change.signed is None or change.signed <= change.effective):
+            if (not bound and (change.signed is None or change.signed <= change.effective)
+                    and (bundle < 5 or change.version - 1 not in self.sites.keys() - {1})):
                 place = moved
         for change, moved in later:
             if not old and made is not None and change.effective <= made:
                 place = moved
-        return bound if place == bound else f"{place} (entered later{bound and ', in place of ' + bound})"
+        return _marked(place, bound)
 
-    def place_caution(self, version: int, answer: Answer) -> str:
+    def place_caution(self, version: int, answer: Answer, bundle: int = 5) -> str:
         """Not empty if the place turns on the date of a move, and there is no true time to hold against that."""
         moved = any(change.version > version and change.signed is not None and change.effective < change.signed
                     for change, _ in self.moves)
-        by_mesh = any(self.place(version, edge) != self.place(version, None) for edge in answer.interval or [2**62])
+        by_mesh = any(self.place(version, edge, bundle) != self.place(version, None, bundle)
+                      for edge in answer.interval or [2**62])
         unsure = not answer.true_interval and (moved or by_mesh)
         return "its device was moved, and with no true time it may have been at either place" * unsure
 
@@ -255,7 +269,7 @@ def _enrol(roster: Roster, reader: Reader, began: int | None = None) -> None:
     key, flags, name = reader.take(32), reader.u(8), _text(reader.take(31))
     require(flags < 32, "a device has unknown flags")
     require(len(roster.devices) < MAX_DEVICES, "the roster has too many devices")
-    roster.devices.append(Device(flags, [Key(key, roster.version, began=began)], name=name))
+    roster.devices.append(Device(flags, [Key(key, roster.version, began=began)], name=name, names={0: name}))
 
 
 def _seat(roster: Roster, voters: list[int]) -> None:
@@ -331,7 +345,7 @@ def _amend(roster: Roster, kind: int, items: Reader) -> None:
             device.covers.append(Cover(value.u(64), value.u(8), value.v(), value.v(), value.take(32), value.take(32)))
             require(device.covers[-1].first < device.covers[-1].end, "a cover is empty")
         elif kind == RENAME:
-            device.name = _text(value.take(min(value.left(), 31)))
+            device.name = device.names[roster.version] = _text(value.take(min(value.left(), 31)))
         else:
             device.roles[roster.version] = flags = value.v(31)
             require(not (flags ^ device.flags) & (COLLECTOR if flags & COLLECTOR else VEHICLE | COLLECTOR),

@@ -2,10 +2,10 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable
-from functools import partial
 from typing import NamedTuple
 
-from .entry import Entry
+from .entry import Entry, Stamp
+from .wire import Bounds
 
 RETRY_KEYS = 2
 KEY_BYTES = 16
@@ -38,37 +38,69 @@ def keys_in(entry: Entry) -> list[tuple[int, bytes]]:
     return [(index, key) for index, key in _rows_in(entry) if index < len(entry.stamps)]
 
 
+class Try(NamedTuple):
+    captured: int | None
+    """The boot of the earlier start whose capture it signs."""
+    stamp: Stamp
+
+
+Group = dict[StampId, Try]
+Scale = Callable[[Stamp], Bounds | None]
+SCALES: tuple[Scale, Scale] = (lambda stamp: stamp.answer.interval, lambda stamp: stamp.answer.true_interval)
+
+
 def _captured_in(entry: Entry, index: int) -> int | None:
-    """The boot of the earlier start whose capture the stamp was given."""
-    return next((int.from_bytes(row[:8], "big") for head, row in _rows_in(entry)
-                 if head == CAPTURE_ROW + index and entry.stamps[index].earlier_capture), None)
+    return next((int.from_bytes(row[:8], "big") for head, row in _rows_in(entry) if head == CAPTURE_ROW + index), None)
 
 
-def _choose(tries: dict[StampId, int | None], date_of: Callable[[int], int | None]) -> Tries:
-    starts = {each: each.boot if captured is None else captured for each, captured in tries.items()}
+def choose(tries: Group, nearest: Callable[[int, int, int, Scale], Stamp | None]) -> Tries:
+    """`nearest` takes a device, a boot and a place, and gives that start's nearest sound stamp on a scale."""
+    starts: dict[int, list[StampId]] = defaultdict(list)
+    for each in sorted(tries):
+        captured = tries[each].captured
+        starts[each.boot if captured is None else captured].append(each)
+    own = {boot: [each for each in its if each.boot == boot][:1] for boot, its in starts.items()}
 
-    def rank(each: StampId) -> tuple[bool, int, bool, StampId]:
-        date = date_of(starts[each])
-        return date is None, date or 0, tries[each] is not None, each
+    def best(boot: int) -> StampId:
+        return min((*own[boot], *(each for each in starts[boot] if each.boot != boot)),
+                   key=lambda each: (not tries[each].stamp.answer.rough, each.boot != boot, each))
 
-    first = min(tries, key=rank)
-    others = sorted(tries.keys() - {first})
-    unplaced = [each for each in others if starts[each] != starts[first] and date_of(starts[each]) is None]
-    return Tries(first, others, f"its try {unplaced[-1]!s} has no time, and may have come first" if unplaced else "")
+    def instant(boot: int, scale: Scale) -> Stamp | None:
+        return (next((tries[each].stamp for each in starts[boot] if scale(tries[each].stamp)), None)
+                or nearest(starts[boot][0].device, boot, own[boot][0].seq if own[boot] else 0, scale))
+
+    def is_dated(boot: int) -> bool:
+        return any(instant(boot, scale) for scale in SCALES)
+
+    def is_before(one: int, other: int) -> bool:
+        a, b = instant(one, SCALES[0]), instant(other, SCALES[0])
+        if a and b and a.era != b.era:
+            return a.era < b.era
+        if a and b and a.era_name == b.era_name and a.answer.time is not None and b.answer.time is not None:
+            return a.answer.time < b.answer.time
+        early, late = (each and each.answer.true_interval for each in (instant(one, SCALES[1]),
+                                                                       instant(other, SCALES[1])))
+        return bool(early and late and early.latest < late.earliest)
+
+    first = min(starts, key=lambda boot: (any(is_before(each, boot) for each in starts), not is_dated(boot),
+                                          best(boot)))
+    rivals = sorted((its[-1], boot) for boot, its in starts.items() if boot != first and not is_before(first, boot))
+    caution = "".join(f"its try {name!s} {'cannot be ordered against it' if is_dated(boot) else 'has no time'}, "
+                      "and may have come first" for name, boot in rivals[-1:])
+    return Tries(best(first), sorted(tries.keys() - {best(first)}), caution)
 
 
 def fold(sound: Iterable[tuple[bytes, Entry, int, bytes]],
-         date_of: Callable[[int, int], int | None]) -> dict[StampId, Tries]:
+         chooser: Callable[[Group], Tries]) -> dict[StampId, Tries]:
     """Gives the event of each stamp that is not its event's only try.
 
     Takes each sound stamp's issuer, entry, index and key. An issuer is its first public key, as two may share a number.
-    `date_of` takes any number that the issuer has had, and a boot.
     """
-    named: dict[tuple[bytes, bytes, bytes, str], dict[StampId, int | None]] = defaultdict(dict)
+    named: dict[tuple[bytes, bytes, bytes, str], Group] = defaultdict(dict)
     for issuer, entry, index, key in sound:
         stamp, own = entry.stamps[index], StampId(*entry.issuer, entry.seq, index)
-        named[issuer, key, stamp.digest, stamp.label][own] = _captured_in(entry, index)
-    groups: dict[StampId, dict[StampId, int | None]] = {}
+        named[issuer, key, stamp.digest, stamp.label][own] = Try(_captured_in(entry, index), stamp)
+    groups: dict[StampId, Group] = {}
     for group in (each for each in named.values() if len(each) > 1):
         for joined in {id(groups[each]): groups[each] for each in group if each in groups}.values():
             group.update(joined)
@@ -76,5 +108,5 @@ def fold(sound: Iterable[tuple[bytes, Entry, int, bytes]],
     events: dict[StampId, Tries] = {}
     for stamp_id, group in groups.items():
         if stamp_id not in events:
-            events.update(dict.fromkeys(group, _choose(group, partial(date_of, stamp_id.device))))
+            events.update(dict.fromkeys(group, chooser(group)))
     return events

@@ -69,6 +69,8 @@ int export_record(const Archive& archive, const Arguments& arguments, const Dest
   NoteBook notes(judge, id.log.device, judge.dossier(id.log.device), {}, covering(record.stamp().answer));
   notes.sign_amendments();
   Judgement judgement = judge.on(record);
+  if (const TryBook book(judge, id.log.device); const Tries* tries = book.of(id))
+    tries->add_to(judgement, id);
   Timing timing = timing_of(record.entry, record.index);
   for (const OpenNote* note : notes.apply(timing, &judgement))
     files.emplace_back(Destination(fmt::format("{}.{}.note", out.path().string(), files.size())),

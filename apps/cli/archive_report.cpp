@@ -8,6 +8,7 @@
 #include "inquiry/custody/countersignature.h"
 #include "inquiry/intake/readings.h"
 #include "inquiry/issuers.h"
+#include "inquiry/names.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -106,26 +107,26 @@ Json to_json(const std::vector<Finding>& findings, const Roster& roster) {
   return list;
 }
 
-int warn_of_missing(const std::vector<Finding>& missing, const Roster& roster, bool json) {
+int warn_of_missing(const std::vector<Finding>& missing, const Roster& roster, bool quietly) {
   std::set<DeviceId> unseen;
   int code = kYes;
   for (const Finding& finding : missing) {
     if (is_open_tail(finding.kind)) {
       unseen.insert(finding.log.device);
     } else {
-      if (!json) warn(finding_line(finding, roster));
+      if (!quietly) warn(finding_line(finding, roster));
       if (finding.kind != FindingKind::missing_gateway) code = kNo;
     }
   }
-  if (!unseen.empty() && !json) warn(describe_unseen(unseen.size()));
+  if (!unseen.empty() && !quietly) warn(describe_unseen(unseen.size()));
   return code;
 }
 
-std::string describe_event(const Event& event, const Roster& roster) {
+std::string describe_event(const Event& event) {
   const auto shown = shown_time(event.timing);
   return fmt::format(
       "{}{}, by {}{}, {}", to_string(event.id), event.label.empty() ? "" : " \"" + event.label + '"',
-      describe_device(roster, event.issuer), event.place.empty() ? "" : " at " + printable(event.place),
+      describe_issuer(event.issuer, event.name), event.place.empty() ? "" : " at " + printable(event.place),
       !shown ? "with no time"
              : format_bounds(shown->bounds, shown->utc) + (shown->utc ? "" : " (not proven UTC)"));
 }

@@ -12,13 +12,13 @@ using Facts = std::vector<std::pair<std::string, std::string>>;
 
 std::string finding_line(const inquiry::Finding& finding, const Roster& roster);
 Json to_json(const inquiry::Finding& finding, const Roster& roster);
-/// Warns of each loss, and sums up the blind spots. JSON has them in its `missing` instead. Returns the exit
-/// code: no, if there is a loss.
-int warn_of_missing(const std::vector<inquiry::Finding>& missing, const Roster& roster, bool json);
+/// Warns of each loss, and sums up the blind spots. `quietly` is for JSON that has them in its `missing`.
+/// Returns the exit code: no, if there is a loss.
+int warn_of_missing(const std::vector<inquiry::Finding>& missing, const Roster& roster, bool quietly);
 Json to_json(const std::vector<inquiry::Finding>& findings, const Roster& roster);
 
 /// Its id, label, device, place and time.
-std::string describe_event(const inquiry::Event& event, const Roster& roster);
+std::string describe_event(const inquiry::Event& event);
 std::string describe_witnessing(const inquiry::Witnessing& witnessing);
 /// Sets `witnesses` and `witnessed_within_ns`.
 Json with_witnessing(Json json, const inquiry::Witnessing& witnessing);

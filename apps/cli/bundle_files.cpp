@@ -30,9 +30,15 @@ using namespace inquiry;
 
 constexpr const char* kAuditFile = "audit.txt";
 constexpr const char* kPageFile = "timeline.html";
+constexpr const char* kTableFile = "timeline.csv";
 constexpr const char* kCoverFile = "README.html";
 constexpr const char* kOtherVerifier =
     "check it with `python3 -m verifier.bundle`, or audit its excerpt alone";
+
+constexpr std::string_view kBeforeData = R"(<script id="data" type="application/json">)";
+
+/// How the data of a page ends.
+std::string version_words(int version) { return fmt::format(R"("version":{},"zone":)", version); }
 
 /// As both pages have it.
 std::string leap_list_words(std::int64_t ends) { return fmt::format("\"leap_list_ends\":{}", ends); }
@@ -78,13 +84,36 @@ std::string text_of(const fs::path& file) {
 
 /// Takes up the page's zone, and returns the end of its writer's list of leap seconds.
 std::int64_t follow_settings(const std::string& page) try {
-  constexpr std::string_view kBeforeData = R"(<script id="data" type="application/json">)";
   const std::size_t start = std::min(page.find(kBeforeData), page.size()) + kBeforeData.size();
   const auto data = nlohmann::json::parse(page.substr(start, page.find('<', start) - start));
   use_zone(data.at("zone"));
   return data.at("leap_list_ends");
 } catch (const std::exception&) {
   throw NotProven(fmt::format("{} was altered, or names a zone that this host lacks", kPageFile));
+}
+
+/// Takes out of either page all that its excerpt and settings decide, and leaves what its release does.
+std::string take_data(std::string& page) {
+  using Marks = std::pair<std::string_view, std::string_view>;
+  const bool has_rows = page.find(kBeforeData) != std::string::npos;
+  std::string data;
+  for (const auto& [from, to] :
+       has_rows ? std::vector<Marks>{{kBeforeData, R"("version":)"}, {R"(,"zone":)", "</script>"}}
+                : std::vector<Marks>{{"<!-- ", " -->"}, {"<dl>", "</ul>"}, {"-attime ", " "}}) {
+    const std::size_t start = std::min(page.find(from), page.size()) + from.size();
+    const std::size_t end = page.find(to, start);
+    if (end == std::string::npos) break;
+    (data += page.substr(start, end - start)) += '\0';
+    page.erase(start, end - start);
+  }
+  return data;
+}
+
+bool is_as_0_5_wrote(std::string stated, std::string wanted) {
+  const char* frame = wanted.find(kBeforeData) != std::string::npos
+                          ? "6327ff60e1449b83f6224b7f5584908c7745af9088e3a7c69aa96a7a719bc26d"
+                          : "ed0b1ce9b3985695c17c6033f163575646ccfffaf2faf7805a77a416317f308b";
+  return take_data(stated) == take_data(wanted) && to_hex(sha256(bytes_of(stated))) == frame;
 }
 
 /// A long audit is sorted only in batches.
@@ -141,8 +170,8 @@ Bundled describe_excerpt(const Archive& excerpt, std::size_t threads) {
   const std::vector<TimelineRow> rows = arrange(std::move(events.verified), &pairs);
   const std::string name = "an excerpt, whose SHA-256 is " + to_hex(digest_file(excerpt.path()));
   const Heading heading = heading_of(excerpt, name, query, events, made.verdict);
-  made.files["timeline.csv"] = timeline_csv(rows, roster, zone());
-  made.files[kPageFile] = timeline_page(rows, roster, zone(), heading);
+  made.files[kTableFile] = timeline_csv(rows, zone());
+  made.files[kPageFile] = timeline_page(rows, zone(), heading);
   made.files[kCoverFile] = cover_page(heading, rows, cut.countersignature);
   made.events = rows.size();
   made.missing = std::move(events.missing);
@@ -150,17 +179,23 @@ Bundled describe_excerpt(const Archive& excerpt, std::size_t threads) {
 }
 
 bool is_bundle(const fs::path& folder) {
-  return fs::exists(folder / kExcerptFile) && !Archive::exists(folder);
+  // Its pages would otherwise pass unchecked, for the sake of an archive that was copied in beside them.
+  return Archive::exists(folder) ? fs::exists(folder / kCoverFile) || fs::exists(folder / kPageFile) ||
+                                       fs::exists(folder / kTableFile)
+                                 : fs::exists(folder / kExcerptFile);
 }
 
 std::set<std::string> check_bundle(const fs::path& folder, std::size_t threads) {
+  if (Archive::exists(folder))
+    throw NotProven("it has the files of both a bundle and an archive, which must be kept apart");
   const Archive excerpt(folder / kExcerptFile);
   if (excerpt.cut() == nullptr) throw NotProven("its excerpt names no root");
   if (const std::string problem = problem_with_rows(excerpt); !problem.empty())
     throw NotProven("its excerpt was altered: " + problem);
   const std::string page = text_of(folder / kPageFile);
-  if (excerpt.cut()->manifest.version < 3 &&
-      page.find(fmt::format("\"version\":{},", kPageVersion)) == std::string::npos)
+  const bool is_of_0_5 = page.find(version_words(4)) != std::string::npos;
+  if (excerpt.cut()->manifest.version < 3 && !is_of_0_5 &&
+      page.find(version_words(kPageVersion)) == std::string::npos)
     throw BadInput(fmt::format("the pages of this bundle are an earlier release's: {}", kOtherVerifier));
   const std::string theirs = leap_list_words(follow_settings(page));
   const std::string ours = leap_list_words(leap_list().expires / kSecond);
@@ -169,10 +204,13 @@ std::set<std::string> check_bundle(const fs::path& folder, std::size_t threads) 
   for (auto& [name, text] : wanted.files) {
     if (name == kPageFile || name == kCoverFile) text.replace(text.find(ours), ours.size(), theirs);
     const std::string stated = text_of(folder / name);
+    if (is_of_0_5 && (name == kPageFile || name == kCoverFile) && is_as_0_5_wrote(stated, text)) continue;
     if (name == kAuditFile ? lines_in(stated) == lines_in(text) : stated == text) continue;
     throw NotProven(fmt::format(
         "{} is not what its excerpt gives{}", name,
-        theirs == ours
+        is_of_0_5 ? fmt::format(". Version 0.5 had other rules for retries, names and places, so {}",
+                                kOtherVerifier)
+        : theirs == ours
             ? ""
             : fmt::format(". Its writer had another list of leap seconds, so {}", kOtherVerifier)));
   }

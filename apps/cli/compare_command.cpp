@@ -36,8 +36,6 @@ Party party_of(const Exhibits& exhibits, const Arguments& arguments, const std::
   if (!timed.problems.empty()) throw NotProven(timed.problems[0]);
   party.judgement = exhibits.judge(party.record);
   party.judgement.add(timed.of_notes.caution, false);
-  const std::optional<Tries> tries = exhibits.tries_of(party.record.id());
-  if (tries && !tries->caution.empty()) party.judgement.in_doubt = true;
   party.signers = std::move(timed.signers);
   party.timing = std::move(timed.timing);
   party.timing.witnessing = witnessing_of(party.record.stamp().answer, party.record.corroboration);
@@ -52,7 +50,7 @@ Json to_json(const Party& party, const Exhibits& exhibits) {
   return with_witnessing(json, party.timing.witnessing)
       .set("id", to_string(party.record.id()))
       .set("device", party.timing.device)
-      .set("name", exhibits.roster()->entry(party.issuer).value_or(RosterEntry{}).name)
+      .set("name", issuer_name(party.record.entry, *exhibits.roster()))
       .set("label", party.record.stamp().label)
       .set("place", place_of(party.record.entry, party.timing.likely(), *exhibits.roster()))
       .set("note_signers", signers);
@@ -78,8 +76,9 @@ void print_party(std::string_view label, const Party& party, Basis basis, const 
                     .timing = party.timing,
                     .label = party.record.stamp().label,
                     .place = place_of(party.record.entry, party.timing.likely(), *exhibits.roster()),
-                    .issuer = party.issuer};
-  print_row(label, describe_event(event, *exhibits.roster()));
+                    .issuer = party.issuer,
+                    .name = issuer_name(party.record.entry, *exhibits.roster())};
+  print_row(label, describe_event(event));
   print_range_used(party.timing, basis);
   print_row("", describe_witnessing(party.timing.witnessing));
   for (const std::string& signer : party.signers) print_row("", "with notes signed by " + signer);

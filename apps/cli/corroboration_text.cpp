@@ -77,10 +77,7 @@ Json with_neighbours(const Json& json, const VerifiedRecord& record, const Exhib
       .set("most_backdated_ns", Json::nanos(said.most_backdated));
   return with_cargo(json, record.stamp().data, record.stamp().urgent)
       .set("label", record.stamp().label)
-      .set("device_name", exhibits.roster()
-                              ->entry(inquiry::issuer_now(record.entry, *exhibits.roster()))
-                              .value_or(RosterEntry{})
-                              .name)
+      .set("device_name", inquiry::issuer_name(record.entry, *exhibits.roster()))
       .set("place", exhibits.place(record))
       .set("issuers_word", !said.vouched)
       .set("neighbours", neighbours);

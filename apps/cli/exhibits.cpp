@@ -24,16 +24,23 @@ std::optional<DayHint> days_of(const inquiry::Archive& archive) {
 
 constexpr Nanos kAround = 10 * kSecond;
 
-/// By its time as any notes narrow it.
-Interval<MeshTime> span_around(const VerifiedRecord& record, Nanos within, const inquiry::Archive& archive) {
+/// The try that stands for the stamp's event.
+VerifiedRecord event_of(const StampId& id, const inquiry::Judge& judge) {
+  const inquiry::TryBook book(judge, id.log.device);
+  const inquiry::Tries* tries = book.of(id);
+  return verify_record(judge.archive().record(tries != nullptr ? tries->first : id),
+                       judge.archive().roster());
+}
+
+/// By its mesh time and its true time, as any notes narrow them.
+Interval<MeshTime> span_around(const VerifiedRecord& record, Nanos within, const inquiry::Judge& judge) {
   const DeviceId device = record.entry.log.device;
   inquiry::Timing timing = inquiry::timing_of(record.entry, record.index);
-  if (!archive.notes(device).empty()) {
-    const inquiry::Judge judge(archive, usable_cores());
+  if (!judge.archive().notes(device).empty()) {
     inquiry::NoteBook(judge, device, judge.dossier(device), {}, inquiry::covering(timing.answer))
         .apply(timing);
   }
-  const auto when = timing.estimate ? timing.estimate : inquiry::rough_interval(timing.answer);
+  const auto when = timing.estimate ? timing.estimate : inquiry::reach_of(timing.answer);
   if (!when) throw BadInput("that stamp has no time: run `meshtime reconcile`, or give --from and --to");
   return {std::max(when->earliest - within, MeshTime{}), std::min(when->latest + within, MeshTime{kMaxTime})};
 }
@@ -91,21 +98,23 @@ inquiry::Selection selection_of(const Arguments& arguments, const inquiry::Archi
   };
   if (arguments.has("--devices"))
     selection.devices = inquiry::parse_devices(arguments.text("--devices"), roster);
-  if (arguments.has("--place")) keep_only(inquiry::devices_in(arguments.text("--place"), roster));
+  const auto from = [&] { return selection.during.value_or(inquiry::kAllTime).earliest; };
   if (arguments.has("--around")) {
     if (selection.during) throw BadInput("give either --around, or --from and --to");
     const auto id = parse_stamp_id(arguments.text("--around"));
     if (!id)
       throw BadInput(
           fmt::format("--around needs a stamp's id, which '{}' is not", arguments.text("--around")));
-    const VerifiedRecord record = verify_record(archive.record(*id), archive.roster());
+    const inquiry::Judge judge(archive, usable_cores());
+    const VerifiedRecord record = event_of(*id, judge);
     selection.during =
-        span_around(record, arguments.has("--within-s") ? arguments.seconds("--within-s") : kAround, archive);
+        span_around(record, arguments.has("--within-s") ? arguments.seconds("--within-s") : kAround, judge);
     if (arguments.has("--within-m"))
-      keep_only(inquiry::devices_near(record.entry, arguments.number("--within-m", 0, 1e7), roster));
+      keep_only(inquiry::devices_near(record.entry, arguments.number("--within-m", 0, 1e7), from(), roster));
   } else if (arguments.has("--within-s") || arguments.has("--within-m")) {
     throw BadInput("--within-s and --within-m need --around");
   }
+  if (arguments.has("--place")) keep_only(inquiry::devices_in(arguments.text("--place"), from(), roster));
   selection.former = inquiry::FormerNumbers(roster).of(selection.devices);
   return selection;
 }
@@ -215,10 +224,7 @@ inquiry::Judgement Exhibits::judge(const VerifiedRecord& record) const {
   }
   const inquiry::Whereabouts whereabouts(*roster_, record.entry.log.device);
   judgement.add(whereabouts.caution(record.entry, best_answer(record)), false);
-  if (const auto tries = tries_of(record.id())) {
-    const std::string retry = "it is another try of the event that was stamped as " + to_string(tries->first);
-    judgement.add(tries->first == record.id() ? tries->caution : retry, false);
-  }
+  if (const auto tries = tries_of(record.id())) tries->add_to(judgement, record.id());
   return judgement;
 }
 
@@ -257,6 +263,11 @@ Json Exhibits::with_judgement(Json json, const inquiry::Judgement& judgement) co
   return json.set("caution", judgement.caution.empty() ? Json() : Json(judgement.caution))
       .set("in_doubt", judgement.in_doubt)
       .set("flags_checked", checks_flags());
+}
+
+std::string Exhibits::describe_issuer(const VerifiedRecord& record) const {
+  return inquiry::describe_issuer(inquiry::issuer_now(record.entry, *roster_),
+                                  inquiry::issuer_name(record.entry, *roster_));
 }
 
 std::string Exhibits::describe(DeviceId device) const { return describe_device(*roster_, device); }

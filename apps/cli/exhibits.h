@@ -78,6 +78,7 @@ class Exhibits {
   [[nodiscard]] const RosterPtr& roster() const { return roster_; }
   /// Null with no archive.
   [[nodiscard]] const inquiry::Judge* archive_judge() const { return judge_.get(); }
+  [[nodiscard]] std::string describe_issuer(const VerifiedRecord& record) const;
   /// `device 17`, with its name if it has one.
   [[nodiscard]] std::string describe(DeviceId device) const;
 

@@ -68,7 +68,7 @@ int explain(const Arguments& arguments) {
     print(with_neighbours(exhibits.with_judgement(json, judgement), record, exhibits));
     return code;
   }
-  print_row("Stamp", fmt::format("{}, by {}; {}", id, exhibits.describe(record.entry.log.device),
+  print_row("Stamp", fmt::format("{}, by {}; {}", id, exhibits.describe_issuer(record),
                                  judgement.refuted    ? "the archive refutes it"
                                  : judgement.in_doubt ? "it is in doubt"
                                                       : "it verifies"));

@@ -3,9 +3,12 @@
 
 #include "common/base/error.h"
 #include "host/os/files.h"
+#include "host/os/workers.h"
 #include "inquiry/archive.h"
 #include "inquiry/issuers.h"
 #include "inquiry/judge/chain.h"
+#include "inquiry/judge/judge.h"
+#include "inquiry/judge/starts.h"
 #include "inquiry/names.h"
 #include "output.h"
 #include "seating.h"
@@ -47,6 +50,7 @@ class Covering {
         chains_.emplace(Signer{device, number}, inquiry::Chains(volume, number, own, device));
       }
     }
+    if (all) require_one_history(archive);
     std::map<Signer, std::vector<Head>> trusted;
     for (const std::string& name : arguments.list("--through")) {
       const auto [signer, head] = head_of(name, archive, own);
@@ -67,6 +71,20 @@ class Covering {
   }
 
  private:
+  void require_one_history(const inquiry::Archive& archive) const {
+    const inquiry::Judge judge(archive, usable_cores());
+    for (const auto& [signer, chains] : chains_) {
+      for (const inquiry::Dossier dossier = judge.dossier(signer.second);
+           const auto& each : dossier.findings()) {
+        if (!each.detail.starts_with(inquiry::kRanBeside)) continue;
+        throw NotProven(
+            fmt::format("two units have run at once under the key, at {}, so somebody else has used it: name "
+                        "the last trusted record with --through",
+                        each.subject()));
+      }
+    }
+  }
+
   /// A device, and a number that it signed under. A merge may have given it a second.
   using Signer = std::pair<DeviceId, DeviceId>;
 

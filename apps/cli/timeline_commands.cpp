@@ -39,10 +39,10 @@ void print_summary(const std::vector<TimelineRow>& rows, const Events& events, c
             .set("flags_checked", events.flags_checked));
 }
 
-void warn_of_reservations(const Archive& archive, const EventQuery& query, const Events& events,
-                          const Arguments& arguments) {
-  if (arguments.json()) return;
-  for (const std::string& line : reservations(archive, query, events)) warn(line);
+/// Says all that the rows may lack, unless a summary in JSON has. Returns the exit code.
+int warn_of_omissions(const Archive& archive, const EventQuery& query, const Events& events, bool in_json) {
+  if (!in_json) std::ranges::for_each(reservations(archive, query, events), warn);
+  return warn_of_missing(events.missing, *archive.roster(), in_json);
 }
 
 std::pair<std::vector<TimelineRow>, Events> arranged_events(const Archive& archive, const EventQuery& query) {
@@ -71,23 +71,22 @@ int run_timeline(const Arguments& arguments) {
                          .most = kMaxEvents,
                          .threads = jobs_of(arguments)};
   const auto [rows, events] = arranged_events(archive, query);
-  if (csv) csv->write(bytes_of(timeline_csv(rows, roster, zone())));
+  if (csv) csv->write(bytes_of(timeline_csv(rows, zone())));
   if (page) {
     const AuditVerdict verdict =
         write_audit(archive, {.threads = query.threads, .reread_bytes = 0}, false, [](const std::string&) {});
     const Heading heading = heading_of(archive, arguments.text("ARCHIVE"), query, events, verdict);
-    page->write(bytes_of(timeline_page(rows, roster, zone(), heading)));
+    page->write(bytes_of(timeline_page(rows, zone(), heading)));
   }
   if (csv || page) {
     print_summary(rows, events, roster, reservations(archive, query, events), arguments.json());
   } else if (arguments.json()) {
     for (std::size_t index = 0; index < rows.size(); ++index)
-      print(line_of(cells_of(rows[index], index, roster, zone())));
+      print(line_of(cells_of(rows[index], index, zone())));
   } else {
-    fmt::print("{}", timeline_csv(rows, roster, zone()));
+    fmt::print("{}", timeline_csv(rows, zone()));
   }
-  warn_of_reservations(archive, query, events, arguments);
-  return warn_of_missing(events.missing, roster, arguments.json());
+  return warn_of_omissions(archive, query, events, arguments.json() && (csv || page));
 }
 
 int run_find(const Arguments& arguments) {
@@ -105,14 +104,14 @@ int run_find(const Arguments& arguments) {
                                 event.timing.witnessing)
                     .set("id", to_string(event.id))
                     .set("device", event.id.log.device)
-                    .set("name", roster.entry(event.issuer).value_or(RosterEntry{}).name)
+                    .set("name", event.name)
                     .set("place", event.place)
                     .set("label", event.label)
                     .set("other_tries", others)
                     .set("caution", event.caution.empty() ? Json() : Json(event.caution))
                     .set("in_doubt", event.timing.in_doubt));
     if (arguments.json()) continue;
-    print_row("Stamp", describe_event(event, roster));
+    print_row("Stamp", describe_event(event));
     print_row("", describe_witnessing(event.timing.witnessing));
     print_cargo(event.data, event.urgent);
     for (const StampId& id : event.other_tries) print_row("Also tried as", to_string(id));
@@ -126,10 +125,7 @@ int run_find(const Arguments& arguments) {
   } else if (rows.empty()) {
     print_line("The archive holds no sound stamp of that file");
   }
-  warn_of_reservations(archive, query, events, arguments);
-  if (!rows.empty()) return kYes;
-  warn_of_missing(events.missing, roster, arguments.json());
-  return kNo;
+  return std::max(warn_of_omissions(archive, query, events, arguments.json()), rows.empty() ? kNo : kYes);
 }
 
 }  // namespace

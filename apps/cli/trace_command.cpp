@@ -100,7 +100,7 @@ int run_trace(const Arguments& arguments) {
                                   judgement));
   } else {
     print_line(fmt::format(fmt::runtime(headline(verdict, !strands.empty())), id));
-    print_row("Issuer", exhibits.describe(record.entry.log.device));
+    print_row("Issuer", exhibits.describe_issuer(record));
     print_label_and_place(record, exhibits);
     exhibits.print_judgement(judgement);
     for (const Strand& strand : strands) print_strand(strand, exhibits);

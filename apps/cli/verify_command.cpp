@@ -62,8 +62,7 @@ int show(const VerifiedRecord& record, const Exhibits& exhibits, const Arguments
     print_row(
         "Cover",
         "if the authority has signed one, give --archive, or `meshtime export` the record with its proof");
-  print_row("Stamp", fmt::format("{}, by {}", to_string(record.id()),
-                                 exhibits.describe(inquiry::issuer_now(record.entry, *exhibits.roster()))));
+  print_row("Stamp", fmt::format("{}, by {}", to_string(record.id()), exhibits.describe_issuer(record)));
   print_label_and_place(record, exhibits);
   print_row("Event", fmt::format("SHA-256 {} ({})", to_hex(stamp.digest),
                                  arguments.has("--event") ? "matches the file" : "no file was checked"));

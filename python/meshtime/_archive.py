@@ -46,21 +46,27 @@ def lines_of(*words: str) -> Generator[Row, None, None]:
             child = subprocess.Popen([command, "--json", *words], stdout=subprocess.PIPE, stderr=errors)
         except OSError as error:
             raise BadInput(f"cannot run {command}: {error.strerror}") from error
-        told = 0
+        told, failure = 0, ""
         with child:
             try:
                 for line in child.stdout or ():
                     if more := _unread(errors, told):
                         told += len(more)
                         warnings.warn(more.decode(errors="replace").strip(), stacklevel=3)
-                    if line.endswith(b"\n"):
-                        yield json.loads(line)
+                    if not line.endswith(b"\n"):
+                        break
+                    if "exit_code" in (row := json.loads(line)):
+                        failure = row["error"]
+                    else:
+                        yield row
                 child.wait()
             finally:
                 child.kill()
         if child.returncode != 0:
-            said = _unread(errors, 0).decode(errors="replace").strip()
+            said = failure or _unread(errors, 0).decode(errors="replace").strip()
             raise {1: Incomplete, 2: BadInput}.get(child.returncode, Error)(said or f"{command} was ended")
+        if more := _unread(errors, told):
+            warnings.warn(more.decode(errors="replace").strip(), stacklevel=3)
 
 
 def events(archive: str | os.PathLike[str], after: str | None = None, *, follow: bool = False,

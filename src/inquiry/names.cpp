@@ -12,25 +12,63 @@
 namespace meshtime::inquiry {
 namespace {
 
-/// A device that was replaced may have passed its name on, and one's name may be another's number.
-std::vector<DeviceId> named(std::string_view name, const Roster& roster) {
+using Names = std::multimap<std::string, DeviceId, std::less<>>;
+
+/// Every name that a device has had, and its number. A name may have passed on, or be another's number.
+Names names_in(const Roster& newest) {
+  std::set<std::pair<std::string, DeviceId>> names;
+  for_each_version(newest, roster_format::Change::rename, [&](const Roster& version, const auto&) {
+    for (DeviceId device = 0; device < version.size(); ++device)
+      names.insert(
+          {{std::to_string(device), device}, {version.entry(device).value_or(RosterEntry{}).name, device}});
+  });
+  std::erase_if(names, [](const auto& each) { return each.first.empty(); });
+  return {names.begin(), names.end()};
+}
+
+std::vector<DeviceId> named(std::string_view name, const Names& names) {
   std::vector<DeviceId> devices;
-  for (DeviceId device = 0; device < roster.size() && !name.empty(); ++device) {
-    if (name == std::to_string(device) || name == roster.entry(device).value_or(RosterEntry{}).name)
-      devices.push_back(device);
-  }
+  for (auto [each, end] = names.equal_range(name); each != end; ++each) devices.push_back(each->second);
   return devices;
+}
+
+std::string marked(const std::string& text, const std::string& bound) {
+  if (text == bound) return bound;
+  return fmt::format("{} (entered later{})", text, bound.empty() ? "" : ", in place of " + bound);
+}
+
+roster_format::Update update_of(const Roster& newest, std::uint32_t version) {
+  Reader section(newest.section(version));
+  return roster_format::read_update(section).or_throw<BadInput>();
+}
+
+/// `roster move` enters a site, and then a place.
+bool changes_site(const Roster& newest, std::uint32_t version, DeviceId device) {
+  if (version <= roster_format::kFirstVersion ||
+      update_of(newest, version).change != roster_format::Change::site)
+    return false;
+  return newest.at_version(version)->site(device) != newest.at_version(version - 1)->site(device);
 }
 
 }  // namespace
 
+void for_each_version(const Roster& newest, roster_format::Change change, const VersionVisitor& visit) {
+  for (std::uint32_t version = roster_format::kFirstVersion + 1; version <= newest.version(); ++version) {
+    const roster_format::Update update = update_of(newest, version);
+    if (const RosterPtr before = update.change == change ? newest.at_version(version - 1) : nullptr)
+      visit(*before, update);
+  }
+  visit(newest, std::nullopt);
+}
+
 std::vector<DeviceId> parse_devices(std::string_view text, const Roster& roster) {
-  std::vector<DeviceId> devices = named(text, roster);  // A name may hold a comma.
+  const Names names = names_in(roster);
+  std::vector<DeviceId> devices = named(text, names);  // A name may hold a comma.
   if (!devices.empty()) return devices;
   for (std::string name : split_text(text, ',')) {
     name.erase(0, name.find_first_not_of(' '));
     name.erase(name.find_last_not_of(' ') + 1);
-    const std::vector<DeviceId> found = named(name, roster);
+    const std::vector<DeviceId> found = named(name, names);
     if (found.empty())
       throw BadInput(fmt::format("no device in the roster has the name or number '{}'", name));
     devices.insert(devices.end(), found.begin(), found.end());
@@ -48,6 +86,17 @@ DeviceId issuer_now(const Entry& entry, const Roster& newest) {
   return number;
 }
 
+std::string issuer_name(const Entry& entry, const Roster& newest) {
+  const RosterPtr then = named_roster(entry, newest);
+  const std::string bound = then ? then->entry(entry.log.device).value_or(RosterEntry{}).name : "";
+  const std::string name = newest.entry(issuer_now(entry, newest)).value_or(RosterEntry{}).name;
+  return bound.empty() ? name : marked(name, bound);
+}
+
+std::string describe_issuer(DeviceId issuer, const std::string& name) {
+  return fmt::format("device {}{}", issuer, name.empty() ? "" : " (" + printable(name) + ")");
+}
+
 Whereabouts::Whereabouts(const Roster& newest, DeviceId device) : newest_(newest) {
   using namespace roster_format;
   const std::set<DeviceId> holders = holders_of(device, newest);
@@ -57,8 +106,8 @@ Whereabouts::Whereabouts(const Roster& newest, DeviceId device) : newest_(newest
     for (Reader in(update.items); update.change == Change::place && !in.rest().empty();) {
       const ByteView item = in.raw(kPlaceItemBytes);
       if (const auto placed = Reader(item).word<DeviceId>(); holders.contains(placed))
-        placings_.push_back(
-            {placed, version, update.effective, update.effective < update.signed_at, read_place(item)});
+        placings_.push_back({placed, version, update.effective, update.effective < update.signed_at,
+                             changes_site(newest, version - 1, placed), read_place(item)});
     }
   }
 }
@@ -73,18 +122,18 @@ std::vector<Whereabouts::Placing> Whereabouts::placings_after(const Entry& entry
 
 std::string Whereabouts::of(const Entry& entry, const Answer& answer) const {
   const RosterPtr then = named_roster(entry, newest_);
-  std::string bound = then ? then->entry(entry.log.device).value_or(RosterEntry{}).place : "";
+  const std::string bound = then ? then->entry(entry.log.device).value_or(RosterEntry{}).place : "";
   std::string place = bound;
   std::optional<TrueTime> made =
       answer.true_interval ? std::optional(answer.true_interval->earliest) : std::nullopt;
   if (!made && answer.interval) made = TrueTime{answer.interval->earliest.ns};
   const std::vector<Placing> later = placings_after(entry);
-  if (bound.empty() && !later.empty() && !later.front().moved) place = later.front().place;
+  if (bound.empty() && !later.empty() && !later.front().moved && !later.front().with_a_site)
+    place = later.front().place;
   for (const Placing& each : later) {
     if (each.since <= made) place = each.place;
   }
-  if (place == bound) return bound;
-  return fmt::format("{} (entered later{})", place, bound.empty() ? "" : ", in place of " + bound);
+  return marked(place, bound);
 }
 
 std::string Whereabouts::caution(const Entry& entry, const Answer& answer) const {

@@ -52,9 +52,10 @@ bool bears_on_all_devices(const Finding& finding) {
 }
 
 Interval<MeshTime> hidden_by(const Finding& finding) {
-  if (finding.kind == FindingKind::past_head) return finding.when;
+  // A capture from before a head may be stamped after it, but none is stamped before it is taken.
+  const Nanos after = finding.kind == FindingKind::past_head ? 0 : kDisorder;
   return {std::max(finding.when.earliest, MeshTime{kDisorder}) - kDisorder,
-          std::min(finding.when.latest, kAllTime.latest - kDisorder) + kDisorder};
+          std::min(finding.when.latest, kAllTime.latest - after) + after};
 }
 
 std::optional<Interval<MeshTime>> reach_of(const Answer& answer) {

@@ -19,7 +19,8 @@ class Guide(FolderTest):
         blocks = re.findall(r"```console\n(.*?)```", (SOURCE / "docs/auditing.md").read_text(), re.S)
         steps = [step.splitlines() for step in re.split(r"^\$ ", "".join(blocks), flags=re.M)[1:]]
         self.assertGreater(len(steps), 10)
-        (self.folder / "examples").symlink_to(SOURCE / "examples")
+        for name in ("examples", "verifier"):
+            (self.folder / name).symlink_to(SOURCE / name)
         script = "".join(f"{command}\necho {MARK}$?\n" for command, *_ in steps)
         done = subprocess.run(["bash", "-c", script], cwd=self.folder, text=True, check=True, stdout=subprocess.PIPE,
                               stderr=subprocess.STDOUT, env={**os.environ, "PATH": f"{BUILD}/bin:/usr/bin:/bin"})

@@ -12,6 +12,7 @@ class Surroundings(FolderTest):
     def test_a_device_with_no_site_counts_as_everywhere(self) -> None:
         mine, archive, table = HostMine(self.folder / "mine", 4), self.folder / "archive", self.folder / "rows.csv"
         self.addCleanup(mine.close)
+        since = f"@{int(time.time()) - 700}"
         mine.settle()
 
         def stamp(device: int, label: str) -> str:
@@ -24,7 +25,8 @@ class Surroundings(FolderTest):
         for each in mine.devices:
             mine.stop(each)
         for device, (zone, x) in enumerate(SITES):
-            text("roster", "move", "--mine", mine.roster.parent, device, zone, "--x", x, "--y", 0, "--z", 0)
+            text("roster", "move", "--mine", mine.roster.parent, device, zone, "--x", x, "--y", 0, "--z", 0,
+                 "--since", since)
         text("collect", archive, *mine.devices, "--roster", mine.roster)
 
         def labels(*words: object) -> str:

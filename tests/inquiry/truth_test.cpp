@@ -168,8 +168,8 @@ TEST_F(Inquest, TheTimelineClaimsOnlyTrueOrder) {
     ASSERT_LT(truth[rows[*row.surely_after].event.id], truth[row.event.id]);
   }
   EXPECT_GT(proven, rows.size() * 9 / 10);
-  EXPECT_THAT(timeline_csv(rows, *accident.roster, {}), HasSubstr(R"(,"'=<b>""x""",)"));
-  EXPECT_THAT(timeline_page(rows, *accident.roster, {}, {}), HasSubstr(R"("=\u003cb>\"x\"")"));
+  EXPECT_THAT(timeline_csv(rows, {}), HasSubstr(R"(,"'=<b>""x""",)"));
+  EXPECT_THAT(timeline_page(rows, {}, {}), HasSubstr(R"("=\u003cb>\"x\"")"));
 }
 
 TEST_F(Inquest, TheTimelineClaimsEveryOrderThatCompareProvesAndNoFalseOne) {

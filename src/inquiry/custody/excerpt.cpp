@@ -9,6 +9,7 @@
 #include "inquiry/custody/beside_root.h"
 #include "inquiry/custody/inventory.h"
 #include "inquiry/custody/seal.h"
+#include "inquiry/timeline/try_book.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -26,7 +27,7 @@ class Cutter {
   [[nodiscard]] std::uint64_t overlooked() const { return overlooked_; }
 
   /// Only reads, so that many devices can be gone through at once.
-  const std::vector<LogSpan>& choose(const Inventory& inventory, const Search& search) {
+  const std::vector<LogSpan>& choose(const Judge& judge, const Inventory& inventory, const Search& search) {
     held_ = inventory.sealed.needed(device_, inventory.unsealed, selection_);
     // The trees say what is needed. The catalogue only says where to look first.
     if (inventory.early_items ||
@@ -35,6 +36,8 @@ class Cutter {
       for (const LogId& log : logs_named(volume_, device_)) all[log] = {0, kMaxSeq + 1};
       choose_among(all, all);
     }
+    if (std::ranges::any_of(spans_, [](const LogSpan& each) { return each.log.stream == Stream::stamps; }))
+      add_tries(TryBook(judge, device_));
     return spans_;
   }
 
@@ -95,6 +98,25 @@ class Cutter {
   }
 
  private:
+  /// So that each event in the excerpt is judged as it is in the archive.
+  void add_tries(const TryBook& book) {
+    for (std::vector<LogSpan> unread = spans_; !unread.empty();) {
+      const std::set<StampId> needed = book.read_for(unread.back());
+      unread.pop_back();
+      for (const StampId& id : needed) {
+        if (id.log.device != device_) continue;
+        const auto span = std::ranges::find(spans_, id.log, &LogSpan::log);
+        if (span == spans_.end()) {
+          unread.push_back(spans_.emplace_back(LogSpan{id.log, id.seq, id.seq + 1}));
+        } else if (id.seq < span->first) {
+          unread.push_back({id.log, id.seq, std::exchange(span->first, id.seq)});
+        } else if (id.seq >= span->end) {
+          unread.push_back({id.log, std::exchange(span->end, id.seq + 1), id.seq + 1});
+        }
+      }
+    }
+  }
+
   /// Returns whether it found all that is needed.
   bool choose_among(const archive::Places& places, const archive::Places& checkpointed) {
     spans_.clear();
@@ -374,7 +396,7 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
                        throw NotProven(fmt::format("device {}: {}. Run `meshtime reconcile` again", device,
                                                    notes.problems()[0]));
                      Cutter cutter(notes, selection, device, volume, judge.flags().is_astray());
-                     const std::vector<LogSpan>& chosen = cutter.choose(inventory, search);
+                     const std::vector<LogSpan>& chosen = cutter.choose(judge, inventory, search);
                      const std::lock_guard lock(mutex);
                      spans[device] = chosen;
                      made.cut.overlooked += cutter.overlooked();

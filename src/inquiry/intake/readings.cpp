@@ -29,18 +29,40 @@ bool reads_again(const Provenance& later, const Provenance& failed) {
          (later.kind == "settled" || (later.kind + ' ').starts_with(failed.kind + ' '));
 }
 
-/// An archive of disks alone needs no gateway's archive, as whatever they have erased shows as a gap.
-std::vector<DeviceId> unread_gateways(const std::vector<Provenance>& sources, const Roster& roster) {
+/// An archive of every disk needs no gateway's archive, as whatever they have erased shows as a gap. Early
+/// roots let a gateway's own disk stand for its archive even where other disks were missing.
+std::vector<DeviceId> unread_gateways(const std::vector<Provenance>& sources, const Roster& roster,
+                                      bool is_early = false) {
   const bool has_archives = std::ranges::any_of(sources, is_a_gateway);
   std::set<std::string> read;
   for (const Provenance& source : sources) {
     if (is_a_gateway(source) == has_archives) read.insert(has_archives ? source.name : source.kind);
   }
-  std::vector<DeviceId> gateways = gateways_of(roster);
-  std::erase_if(gateways, [&](DeviceId each) {
+  const auto was_read = [&](DeviceId each) {
     return read.contains(kind_of_source("device", each)) || read.contains(kind_of_source("disk", each));
-  });
+  };
+  std::vector<DeviceId> gateways = gateways_of(roster);
+  for (DeviceId device = 0; device < roster.size() && !has_archives && !is_early; ++device) {
+    if (!was_read(device) && !roster.entry(device).value_or(RosterEntry{}).collector) return gateways;
+  }
+  std::erase_if(gateways, was_read);
   return gateways;
+}
+
+/// When the authority signed that it is a gateway no longer. It may have taken records until then.
+MeshTime end_of_service(DeviceId gateway, const Roster& roster) {
+  const auto serves = [&](const Roster& version) {
+    const RosterEntry entry = version.entry(gateway).value_or(RosterEntry{});
+    return entry.gateway && !entry.revoked;
+  };
+  for (std::uint32_t version = roster.version(); !serves(roster) && version > roster_format::kFirstVersion;
+       --version) {
+    if (const RosterPtr before = roster.at_version(version - 1); !before || !serves(*before)) continue;
+    Reader in(roster.section(version));
+    const roster_format::Update update = roster_format::read_update(in).value;
+    return {update.signed_at.value_or(update.effective).ns};
+  }
+  return kAllTime.latest;
 }
 
 void find_stale_gateways(const Archive& archive, std::vector<Provenance> sources,
@@ -57,17 +79,18 @@ void find_stale_gateways(const Archive& archive, std::vector<Provenance> sources
   }
   const std::vector<DeviceId> unread = unread_gateways(sources, *archive.roster());
   for (const DeviceId gateway : gateways_of(*archive.roster())) {
-    const RosterEntry now = archive.roster()->entry(gateway).value_or(RosterEntry{});
-    if (!now.gateway || now.revoked) continue;
     const auto until = reached.find(kind_of_source("device", gateway));
     if (until == reached.end() || std::ranges::count(unread, gateway) > 0) continue;
     const Nanos time = until->second;
-    if (time >= owed[until->first] && (!stamping || time >= stamping->latest.ns - kOldestNote)) continue;
+    const MeshTime left = end_of_service(gateway, *archive.roster());
+    if (time >= owed[until->first] &&
+        (!stamping || time >= std::min(stamping->latest, left).ns - kOldestNote))
+      continue;
     findings.push_back({.log = kWholeArchive,
                         .kind = FindingKind::missing_gateway,
                         .detail = fmt::format("the archive of a gateway, {}, ends before the rest",
                                               describe_device(*archive.roster(), gateway)),
-                        .when = {{time}, kAllTime.latest}});
+                        .when = {{time}, std::max(left, MeshTime{time})}});
   }
 }
 
@@ -220,7 +243,7 @@ std::vector<Finding> findings_on_sources(const Archive& archive,
   std::vector<Finding> findings;
   for (const DeviceId gateway : archive.excerpt() && archive.cut() == nullptr
                                     ? std::vector<DeviceId>()
-                                    : unread_gateways(sources, *archive.roster())) {
+                                    : unread_gateways(sources, *archive.roster(), archive.excerpt())) {
     findings.push_back({.log = kWholeArchive,
                         .kind = FindingKind::missing_gateway,
                         .detail = fmt::format("the archive of a gateway, {}, was not read",

@@ -96,7 +96,7 @@ std::vector<LogSpan> plan(const Archive& archive, std::size_t threads) {
     for (const LogSpan& span : spans) {
       const Seq length = (span.end - span.first) / (4 * threads * kPlacesInJob) * kPlacesInJob + kPlacesInJob;
       for (Seq first = span.first - span.first % kBlockPlaces; first < span.end; first += length)
-        jobs.push_back({span.log, first, first + length});
+        jobs.push_back({span.log, first, std::min(first + length, kMaxSeq + 1)});
     }
   }
   return jobs;

@@ -30,6 +30,8 @@ Dating::Dating(const Roster& roster, const LogId& log, const Stretches& counter,
 /// A sound device signs such a stamp after its counter has gone back, or when it was paused with the request
 /// in hand.
 bool Dating::is_backdated(const Answer& answer, const Answer& newest) const {
+  // It says itself that its capture was too old to be given a time.
+  if (answer.reason == Reason::before_history && !rough_interval(answer)) return false;
   if (Wide{newest.counter.ns} - answer.counter.ns <= allowed_ ||
       !counter_.is_unbroken({answer.counter, newest.counter}))
     return false;

@@ -207,8 +207,7 @@ Dossier Judge::dossier(DeviceId device, bool needs_counters) const {
   findings.insert(findings.end(), known.begin(), known.end());
   const Report take = [&](Finding finding) {
     // A thief can sign a second history. Only the one that the authority covers stands anyway.
-    const bool second_history = finding.kind == FindingKind::fork || finding.kind == FindingKind::rewritten ||
-                                finding.kind == FindingKind::overlap;
+    const bool second_history = finding.kind == FindingKind::fork || finding.kind == FindingKind::rewritten;
     if (second_history && std::ranges::any_of(issuers.of(finding.log.boot), revoked))
       finding.kind = FindingKind::key;
     // An excerpt may join runs that the archive tells apart. With no notes of damage, it also takes a damaged

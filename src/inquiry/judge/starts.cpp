@@ -4,6 +4,7 @@
 
 #include "inquiry/names.h"
 #include "inquiry/order.h"
+#include "verify/standing.h"
 
 namespace meshtime::inquiry {
 
@@ -61,20 +62,29 @@ void Starts::report_overlaps(Rows& volume, const Report& report) const {
     return start.running_by && start.running_until && genuine(*start.running_by) &&
            genuine(*start.running_until);
   };
+  // A thief can sign a second history, which is no fault unless the authority answers for both.
+  const Roster& roster = *archive_.roster();
+  const std::vector<LogCover> covers = roster.covers(device_);
+  const auto stands = [&](BootId boot) {
+    return !is_revoked(roster, roster, starts_.at(boot).running_by.value().issuer) ||
+           std::ranges::count(covers, boot, &LogCover::boot) > 0;
+  };
   for (const auto& [boot, start] : starts_) {
+    std::optional<BootId> rival;
     for (const auto& [other_boot, other] : starts_) {
       if (boot == other_boot || start.era != other.era || !began_before_end(start, other) ||
           !began_before_end(other, start) || !sound(start) || !sound(other))
         continue;
-      report({{device_, boot},
-              0,
-              std::max<Seq>(start.entries, 1) - 1,
-              std::nullopt,
-              FindingKind::overlap,
-              fmt::format("by its issuer's own signatures, this start ran at the same time as start {}",
-                          to_hex(other_boot))});
-      break;
+      if (!rival || stands(other_boot)) rival = other_boot;
+      if (!stands(boot) || stands(other_boot)) break;
     }
+    if (!rival) continue;
+    report({{device_, boot},
+            0,
+            std::max<Seq>(start.entries, 1) - 1,
+            std::nullopt,
+            stands(boot) && stands(*rival) ? FindingKind::overlap : FindingKind::key,
+            fmt::format("{} {}", kRanBeside, to_hex(*rival))});
   }
 }
 

@@ -7,6 +7,10 @@
 
 namespace meshtime::inquiry {
 
+/// How the finding of an overlap begins, whether it is a fault or a thief's doing.
+inline constexpr std::string_view kRanBeside =
+    "by its issuer's own signatures, this start ran at the same time as start";
+
 class Starts {
  public:
   Starts(const Archive& archive, DeviceId device, const CounterBook& counters)

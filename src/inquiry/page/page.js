@@ -73,7 +73,8 @@ function filter(start = 0) {
                           (only !== 'doubt' || row.doubt) && (only !== 'caution' || row.cell('caution')));
   const sound = new SoundRows(view.rows);
   byId('first').textContent = `This page lists ${eventsWords()}. ${firstWords(sound)}`;
-  byId('unordered').textContent = sound.rows.length > 1 ? unorderedWords(sound) : '';
+  byId('unordered').textContent =
+      [sound.rows.length > 1 ? unorderedWords(sound) : '', hiddenWords(sound)].join(' ').trim();
   show(start);
 }
 
@@ -139,10 +140,13 @@ function drawHeading() {
   }
   const doubted = allRows.filter((row) => row.doubt).length;
   const timeless = allRows.filter((row) => !row.time).length;
-  const weak = allRows.filter((row) => row.time && !row.doubt && isWeaklyWitnessed(row)).length;
+  const weakRows = allRows.filter((row) => row.time && !row.doubt && isWeaklyWitnessed(row));
+  const unsurveyed = weakRows.filter(isWitnessedInTime).length;
+  const weak = weakRows.length - unsurveyed;
   const items = [
     doubted ? `Events whose time is in doubt: ${count(doubted)}. Each row says why.` : '',
     weak ? `Events that two neighbours did not witness within five seconds: ${count(weak)}.` : '',
+    unsurveyed ? `Events whose witnesses no survey shows to have been neighbours: ${count(unsurveyed)}.` : '',
     timeless ? `Events with no time: ${count(timeless)}. They are listed last.` : '', ...data.missing
   ].filter(Boolean).map((text) => element('li', '', text));
   const rest = items.splice(MOST_MISSING);

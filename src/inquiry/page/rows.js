@@ -142,8 +142,9 @@ function orderWords(row) {
 function trustWords(row) {
   const held = Number(row.cell('witnessed_before_row'));
   if (row.doubt || !row.time || row.number === allRows.length) return '';
-  if (!held) return 'That it came before the rows below is its device\'s word.';
-  const word = held > row.number + 1 ? ' That it came before nearer rows is its device\'s word.' : '';
+  if (!held) return 'Any order that the rows below give against it is its device\'s word.';
+  const word =
+      held > row.number + 1 ? ' Any order that nearer rows give against it is its device\'s word.' : '';
   return `Witnesses held its record before row ${count(held)}.${word}`;
 }
 
@@ -153,6 +154,12 @@ function witnessWords(row) {
   const who =
       witnesses ? `${witnesses} ${witnesses > 1 ? 'witnesses' : 'witness only'}` : 'Its own device\'s word';
   return within ? `${who}; seen within ${duration(Number(within), Math.ceil)}` : who;
+}
+
+/** @param {Row} row */
+function isWitnessedInTime(row) {
+  return Number(row.cell('witnesses')) > 1 &&
+      Number(row.cell('witnessed_within_ns') || Infinity) <= USUAL_DELAY_NS;
 }
 
 /** @param {Row} row */

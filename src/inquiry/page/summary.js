@@ -61,7 +61,7 @@ function firstWords(sound) {
     firsts.length === 1 ? `the first was ${named}.` :
                           `the first was one of these ${count(firsts.length)}, ${tie}: ${named}.`,
     firsts.some((row) => isWeaklyWitnessed(row) || onItsWord(row)) ?
-        'That rests partly on one device\'s word, as two witnesses did not hold its record in time.' :
+        'That rests partly on one device\'s word, as no two surveyed neighbours held its record in time.' :
         '',
     sound.unplaced ?
         `Any event that is in doubt or has no time may have been earlier (${count(sound.unplaced)} here).` :
@@ -91,5 +91,18 @@ function unorderedWords(sound) {
       `${count(pairs)} ${pairs > 1 ? 'pairs' : 'pair'} cannot be ordered: rows ${named.join('; ')}${more}.` :
       '';
   if (rough) return `${words} Some rows were not compared with all above them, and say so.`;
-  return words || 'Every event here with a time that can be relied on is ordered against every other.';
+  return words || 'Every event here with a time that can be relied on is ordered against every other here.';
+}
+
+/**
+ * What a filter hides of the order.
+ * @param {SoundRows} sound
+ */
+function hiddenWords(sound) {
+  const shown = new Set(sound.rows);
+  const hidden = new SoundRows(allRows.filter((row) => !shown.has(row)));
+  const pairs = [[sound, hidden], [hidden, sound]]
+                    .flatMap(([below, above]) => below.rows.map((row) => above.countIn(row.unordered)))
+                    .reduce((sum, each) => sum + each, 0);
+  return pairs ? `Pairs with an event that is not shown, and no proven order: ${count(pairs)}.` : '';
 }

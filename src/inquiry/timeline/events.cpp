@@ -113,6 +113,7 @@ class DeviceEvents {
         event.timing.witnessing =
             witnessing_of(stamp.answer, corroborate(entry, index, signature->hash, receipts, roster));
         event.issuer = issuer;
+        event.name = issuer_name(entry, roster);
         event.place = whereabouts_.value().of(entry, event.timing.likely());
         of_notes.add(whereabouts_.value().caution(entry, event.timing.likely()), false);
         add(std::move(event), *signature, of_notes, tries);
@@ -135,7 +136,7 @@ class DeviceEvents {
     Judgement judgement = dossier_.on(event.id, signature);
     judgement.add(of_notes.caution, false);
     if (tries != nullptr) {
-      judgement.add(tries->caution, !tries->caution.empty());
+      tries->add_to(judgement, event.id);
       event.other_tries = tries->others;
     }
     event.timing.in_doubt = judgement.in_doubt;

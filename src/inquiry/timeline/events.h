@@ -16,6 +16,7 @@ struct Event {
   std::string caution;              ///< From its judgement, as is `timing.in_doubt`.
   std::string place;                ///< See `Whereabouts`.
   DeviceId issuer = id.log.device;  ///< See `issuer_now`.
+  std::string name;                 ///< See `issuer_name`.
   std::vector<StampId> other_tries;
   std::optional<Bytes> data;
   bool urgent = false;

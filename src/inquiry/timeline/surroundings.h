@@ -5,10 +5,10 @@
 
 namespace meshtime::inquiry {
 
-/// Those that are in the zone, or ever were. Throws BadInput if the roster has zones, but not that one.
-std::vector<DeviceId> devices_in(std::string_view zone, const Roster& newest);
-/// Those within that many metres of the entry's issuer, by the roster that it names, or else by the newest.
-/// Throws BadInput if neither says where the issuer is.
-std::vector<DeviceId> devices_near(const Entry& entry, double metres, const Roster& newest);
+/// Those that are in the zone, ever were, or had none since `from`. Throws BadInput if the roster has zones, but not that one.
+std::vector<DeviceId> devices_in(std::string_view zone, MeshTime from, const Roster& newest);
+/// Those within that many metres of the entry's issuer, by any positions that both may have had since `from`.
+/// Throws BadInput if the issuer has had none.
+std::vector<DeviceId> devices_near(const Entry& entry, double metres, MeshTime from, const Roster& newest);
 
 }  // namespace meshtime::inquiry

@@ -8,7 +8,7 @@
 namespace meshtime::inquiry {
 
 /// Of the data in a page, and so of a bundle.
-inline constexpr int kPageVersion = 4;
+inline constexpr int kPageVersion = 5;
 
 /// Rows `first` to `last`, counted from 0, less any that are in doubt.
 struct RowRun {
@@ -51,9 +51,9 @@ std::optional<ShownTime> shown_time(const Timing& timing);
 
 /// A row's cells, each with the name of its column. docs/formats-inquiry.md lists them.
 using Cells = std::vector<std::pair<std::string_view, std::string>>;
-Cells cells_of(const TimelineRow& row, std::size_t index, const Roster& roster, const Zone& zone);
+Cells cells_of(const TimelineRow& row, std::size_t index, const Zone& zone);
 
-std::string timeline_csv(const std::vector<TimelineRow>& rows, const Roster& roster, const Zone& zone);
+std::string timeline_csv(const std::vector<TimelineRow>& rows, const Zone& zone);
 
 /// What a page says before its rows.
 struct Heading {
@@ -62,7 +62,6 @@ struct Heading {
 };
 
 /// A page that needs no other file.
-std::string timeline_page(const std::vector<TimelineRow>& rows, const Roster& roster, const Zone& zone,
-                          const Heading& heading);
+std::string timeline_page(const std::vector<TimelineRow>& rows, const Zone& zone, const Heading& heading);
 
 }  // namespace meshtime::inquiry

@@ -46,7 +46,7 @@ std::string_view relation(const TimelineRow& row) {
 
 }  // namespace
 
-Cells cells_of(const TimelineRow& row, std::size_t index, const Roster& roster, const Zone& zone) {
+Cells cells_of(const TimelineRow& row, std::size_t index, const Zone& zone) {
   const Event& event = row.event;
   const Answer& answer = event.timing.answer;
   const Witnessing& witnessing = event.timing.witnessing;
@@ -54,7 +54,7 @@ Cells cells_of(const TimelineRow& row, std::size_t index, const Roster& roster, 
   return {{"row", row_number(index)},
           {"id", to_string(event.id)},
           {"device", std::to_string(event.id.log.device)},
-          {"name", roster.entry(event.issuer).value_or(RosterEntry{}).name},
+          {"name", event.name},
           {"utc", shown && shown->utc ? shown->middle({}) : ""},
           {"half_width_ns", shown ? std::to_string(shown->bounds.half_width()) : ""},
           {"against_previous", std::string(index == 0 ? "" : relation(row))},
@@ -98,12 +98,12 @@ Cells cells_of(const TimelineRow& row, std::size_t index, const Roster& roster, 
           {"data_text", event.data ? data_text(*event.data) : ""}};
 }
 
-std::string timeline_csv(const std::vector<TimelineRow>& rows, const Roster& roster, const Zone& zone) {
+std::string timeline_csv(const std::vector<TimelineRow>& rows, const Zone& zone) {
   std::string text;
-  for (const auto& [column, cell] : cells_of({}, 0, roster, zone)) text += fmt::format("{},", column);
+  for (const auto& [column, cell] : cells_of({}, 0, zone)) text += fmt::format("{},", column);
   text.back() = '\n';
   for (std::size_t index = 0; index < rows.size(); ++index) {
-    for (const auto& [column, cell] : cells_of(rows[index], index, roster, zone)) {
+    for (const auto& [column, cell] : cells_of(rows[index], index, zone)) {
       const bool free_text = column == "name" || column == "label" || column == "place" ||
                              column == "caution" || column == "data" || column == "data_text";
       (text += free_text ? csv_text(cell) : cell) += ',';

@@ -6,12 +6,16 @@
 #include "device/record/tries.h"
 #include "inquiry/names.h"
 #include "inquiry/order.h"
+#include "inquiry/timeline/start_order.h"
 
 namespace meshtime::inquiry {
 namespace {
 
-/// With each try, the earlier start whose capture it was given, if any.
-using Captures = std::map<StampId, std::optional<BootId>>;
+struct Try {
+  BootId start = 0;  ///< That in which it was made, or that whose capture it signs.
+  Answer answer;
+};
+using Group = std::map<StampId, Try>;
 
 /// The logs under a number, and under any other that their issuers have had.
 class Volumes {
@@ -20,12 +24,12 @@ class Volumes {
     for (const DeviceId each : judge.former_numbers().akin_to(number)) {
       for (const LogSpan& span :
            volumes_.try_emplace(each, judge.archive(), each).first->second.rows.logs(each)) {
-        if (span.log.stream == Stream::stamps) logs_.push_back(span.log);
+        if (span.log.stream == Stream::stamps) logs_[span.log] = &of(span.log);
       }
     }
   }
 
-  [[nodiscard]] const std::vector<LogId>& logs() const { return logs_; }
+  [[nodiscard]] const std::map<LogId, Rows*>& logs() const { return logs_; }
   Rows& of(const LogId& log) { return volumes_.at(log.device).rows; }
 
  private:
@@ -35,7 +39,7 @@ class Volumes {
   };
 
   std::map<DeviceId, Opened> volumes_;
-  std::vector<LogId> logs_;
+  std::map<LogId, Rows*> logs_;
 };
 
 /// The stamps under each name that has several.
@@ -67,63 +71,71 @@ bool signs(const Entry& entry, const KeyedStamp& stamp) {
   });
 }
 
-/// When each start was, going by its first sound stamp with a time. A device's starts do not overlap, and its
-/// time does not fall from one to the next, even across eras.
-class StartDates {
- public:
-  StartDates(const Judge& judge, Verifier& verifier, Volumes& volumes)
-      : judge_(judge), verifier_(verifier), volumes_(volumes) {}
-
-  std::optional<MeshTime> of(BootId boot) {
-    const auto [known, is_new] = dates_.try_emplace(boot);
-    std::optional<MeshTime>& date = known->second;
-    if (!is_new) return date;
-    for (const LogId& log : volumes_.logs()) {
-      // It is nearly always among the first.
-      for (Seq first = 0; log.boot == boot && !date && first <= kMaxSeq; first = 2 * first + kBlockPlaces) {
-        volumes_.of(log).walk({log, first, 2 * first + kBlockPlaces},
-                              {.on_entry = [&](const Entry& entry) { date = date ? date : date_of(entry); }});
-      }
-    }
-    return date;
-  }
-
- private:
-  std::optional<MeshTime> date_of(const Entry& entry) {
-    for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
-      const Answer& answer = entry.stamps[index].answer;
-      if (answer.counter < Counter{}) continue;  // It was captured before this start.
-      const auto when = rough_interval(answer);
-      if (when && is_dated(answer, false) && is_sound(judge_, verifier_, entry, index)) return when->middle();
-    }
-    return std::nullopt;
-  }
-
-  const Judge& judge_;
-  Verifier& verifier_;
-  Volumes& volumes_;
-  std::map<BootId, std::optional<MeshTime>> dates_;
+/// The tries of one event that tell of one start.
+struct Share {
+  StartOrder::Start start;
+  StampId best;
+  StampId last;
 };
 
-/// A try with the capture of an earlier start counts as the last of that start, as the event was then.
-Tries choose(const Captures& tries, StartDates& dates) {
-  const auto start_of = [&](const StampId& id) { return tries.at(id).value_or(id.log.boot); };
-  const auto rank = [&](const auto& each) {
-    const auto& [id, captured] = each;
-    const std::optional<MeshTime> date = dates.of(start_of(id));
-    return std::tuple(!date, date.value_or(MeshTime{}), captured.has_value());
+/// A later try of the start's own may have the time of the retry. One with a capture never has.
+std::vector<Share> by_start(const Group& tries) {
+  std::map<BootId, Share> shares;
+  std::set<BootId> with_their_own;
+  const auto rank = [&](const StampId& id) {
+    return std::tuple(!rough_interval(tries.at(id).answer), tries.at(id).start != id.log.boot, id);
   };
-  Tries chosen{std::ranges::min_element(tries, {}, rank)->first};
-  for (const auto& [id, captured] : tries) {
-    if (id == chosen.first) continue;
-    chosen.others.push_back(id);
-    if (start_of(id) != start_of(chosen.first) && !dates.of(start_of(id)))
-      chosen.caution = fmt::format("its try {} has no time, and may have come first", to_string(id));
+  for (const auto& [id, each] : tries) {
+    Share& share = shares.try_emplace(each.start, Share{{each.start}, id}).first->second;
+    share.start.answers.push_back(each.answer);
+    share.last = id;
+    if (each.start == id.log.boot) {
+      if (!with_their_own.insert(each.start).second) continue;
+      share.start.near = id.seq;
+    }
+    if (rank(id) < rank(share.best)) share.best = id;
+  }
+  std::vector<Share> all;
+  all.reserve(shares.size());
+  for (auto& [boot, share] : shares) all.push_back(std::move(share));
+  return all;
+}
+
+Tries choose(const Group& tries, StartOrder& order) {
+  Tries chosen;
+  const std::vector<Share> shares = by_start(tries);
+  const auto is_before = [&](const Share& first, const Share& second) {
+    return &first != &second && order.is_before(first.start, second.start, chosen.read);
+  };
+  const auto rank = [&](const Share& share) {
+    const bool follows =
+        std::ranges::any_of(shares, [&](const Share& each) { return is_before(each, share); });
+    return std::tuple(follows, !order.is_dated(share.start, chosen.read), share.best);
+  };
+  const Share& first = *std::ranges::min_element(shares, {}, rank);
+  chosen.first = first.best;
+  std::optional<StampId> rival;
+  for (const Share& share : shares) {
+    if (&share == &first || is_before(first, share) || share.last < rival) continue;
+    rival = share.last;
+    chosen.caution = fmt::format(
+        "its try {} {}, and may have come first", to_string(share.last),
+        order.is_dated(share.start, chosen.read) ? "cannot be ordered against it" : "has no time");
+  }
+  for (const auto& [id, each] : tries) {
+    chosen.read.insert(id);
+    if (id != chosen.first) chosen.others.push_back(id);
   }
   return chosen;
 }
 
 }  // namespace
+
+void Tries::add_to(Judgement& judgement, const StampId& stamp) const {
+  judgement.add(
+      stamp == first ? caution : "it is another try of the event that was stamped as " + to_string(first),
+      !caution.empty());
+}
 
 TryBook::TryBook(const Judge& judge, DeviceId device) {
   const auto repeats = repeats_in(judge, device);
@@ -131,17 +143,17 @@ TryBook::TryBook(const Judge& judge, DeviceId device) {
   Volumes volumes(judge, device);
   Verifier verifier(judge.archive().roster());
   // A stamp with two keys joins the tries of both.
-  std::map<StampId, std::shared_ptr<Captures>> groups;
+  std::map<StampId, std::shared_ptr<Group>> groups;
   for (const auto& [event, ids] : repeats) {
-    std::map<DeviceId, std::shared_ptr<Captures>> by_issuer;
+    std::map<DeviceId, std::shared_ptr<Group>> by_issuer;
     for (const StampId& id : ids) {
       const std::optional<Entry> entry = volumes.of(id.log).entry(id.log, id.seq);
       if (!entry || !signs(*entry, {event, id}) || !is_sound(judge, verifier, *entry, id.index)) continue;
       auto& group = by_issuer[issuer_now(*entry, *judge.archive().roster())];
-      if (!group) group = std::make_shared<Captures>();
+      if (!group) group = std::make_shared<Group>();
       const auto capture = capture_of(*entry, id.index);
-      const bool is_late = capture && entry->stamps[id.index].answer.reason == Reason::earlier_capture;
-      if (!group->emplace(id, is_late ? std::optional(capture->boot) : std::nullopt).second) continue;
+      const Try made{capture ? capture->boot : id.log.boot, entry->stamps[id.index].answer};
+      if (!group->emplace(id, made).second) continue;
       if (const auto joined = groups.find(id); joined != groups.end())
         group->insert(joined->second->begin(), joined->second->end());
     }
@@ -149,12 +161,22 @@ TryBook::TryBook(const Judge& judge, DeviceId device) {
       for (const auto& [id, answer] : *group) groups[id] = group;
     }
   }
-  StartDates dates(judge, verifier, volumes);
+  StartOrder order(volumes.logs(), [&](const Entry& entry, std::size_t index) {
+    return is_sound(judge, verifier, entry, index);
+  });
   for (const auto& [id, group] : groups) {
     if (group->size() < 2 || events_.contains(id)) continue;
-    const auto tries = std::make_shared<const Tries>(choose(*group, dates));
+    const auto tries = std::make_shared<const Tries>(choose(*group, order));
     for (const auto& [each, answer] : *group) events_[each] = tries;
   }
+}
+
+std::set<StampId> TryBook::read_for(const LogSpan& span) const {
+  std::set<StampId> read;
+  const auto end = events_.lower_bound({span.log, span.end});
+  for (auto each = events_.lower_bound({span.log, span.first}); each != end; ++each)
+    read.insert(each->second->read.begin(), each->second->read.end());
+  return read;
 }
 
 const Tries* TryBook::of(const StampId& stamp) const {

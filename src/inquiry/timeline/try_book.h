@@ -10,6 +10,10 @@ struct Tries {
   StampId first;                ///< The earliest that is known, which stands for the event.
   std::vector<StampId> others;  ///< In order of id.
   std::string caution;          ///< Why the event's time is in doubt, if one of those may have come first.
+  std::set<StampId> read;       ///< All that this rests on: the tries, and any stamps that date their starts.
+
+  /// What that means for one of the tries.
+  void add_to(Judgement& judgement, const StampId& stamp) const;
 };
 
 /// Of one device. A stamp whose signature fails, or that a revocation disowns, is a try of nothing: it could
@@ -20,6 +24,8 @@ class TryBook {
 
   /// Null unless the stamp's event has another try.
   [[nodiscard]] const Tries* of(const StampId& stamp) const;
+  /// All that the events with a try in that span rest on.
+  [[nodiscard]] std::set<StampId> read_for(const LogSpan& span) const;
 
  private:
   std::map<StampId, std::shared_ptr<const Tries>> events_;

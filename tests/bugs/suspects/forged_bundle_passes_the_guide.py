@@ -22,9 +22,12 @@ def case(folder: Path) -> None:
     ask("bundle", archive, "--out", bundle)
     guide, = re.findall(r"^\$ (.*verifier\.bundle.*)$", (SOURCE / "docs/auditing.md").read_text(), re.MULTILINE)
     cover = re.findall(r"^(.*verifier\.bundle.*?)</pre>", (bundle / "README.html").read_text(), re.MULTILINE)[0]
+    (folder / "verifier").symlink_to(SOURCE / "verifier")  # The guide is followed in a copy of the source.
+    guide = f"key={key} root={root}; {guide}"
+    cover = cover.replace("VERIFIER", str(SOURCE)).replace("FOLDER", str(bundle))
     checks = guide, "cd bundle && " + cover.replace("KEY", key).replace("ROOT", root)
     honest = run("env", "-C", folder, "sh", "-c", guide)
-    assert honest.returncode == 0, honest
+    assert honest.returncode == 0 and run("env", "-C", folder, "sh", "-c", checks[1]).returncode == 0, honest
     for page in (bundle / "timeline.html", bundle / "timeline.csv"):
         page.write_text(page.read_text().replace("gas alarm", "\0").replace("shot fired", "gas alarm")
                         .replace("\0", "shot fired"))

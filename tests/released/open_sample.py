@@ -1,4 +1,5 @@
-"""Version 0.4's archives, seals, excerpts, bundles and records say the same, and daemons go on from its folders."""
+"""What $VERSION stored, as archives, seals, excerpts, bundles and records, says the same, and
+daemons go on from its folders."""
 
 import json
 import os
@@ -7,6 +8,7 @@ from pathlib import Path
 
 from rig import BUILD, SOURCE, Mine, archived, ask, eventually, must, require, rows, run
 
+VERSION = os.environ["VERSION"]
 SAME = ("id", "digest", "label", "status", "group_earliest_ns", "group_latest_ns")
 
 
@@ -27,6 +29,16 @@ def check_evidence() -> None:
     checked = run("env", f"PYTHONPATH={SOURCE}", "/usr/bin/python3", "-m", "verifier.bundle", "bundle",
                   "--root", seal.name)
     require(checked.stdout.splitlines()[-1].startswith("VERIFIED"), checked.stdout)
+    if VERSION == "0.5":
+        require(checked.stdout.splitlines()[-1] == "VERIFIED", checked.stdout)
+        audit = (BUILD / "bin/meshtime", "audit", "bundle", "--root", seal.name)
+        require(run(*audit).returncode == 0, run(*audit).stderr)
+        for page in (Path("bundle/README.html"), Path("bundle/timeline.html")):
+            for true, false in (("<h1>", "<h1>No "), ("an excerpt, whose", "an archive, whose")):
+                page.write_text((whole := page.read_text()).replace(true, false))
+                require(run(*audit).returncode == 1, f"{page} passes with {false!r}")
+                page.write_text(whole)
+        require(ask("bundle", "archive", "--out", "new-bundle")["root"] == seal.name, "its seal is not used")
 
 
 def go_on(old: Path, folder: Path) -> None:
@@ -50,7 +62,7 @@ def go_on(old: Path, folder: Path) -> None:
 
 
 def case(folder: Path) -> None:
-    must("tar", "-xf", Path(__file__).with_name("version-0.4.tar.xz"), "-C", folder)
+    must("tar", "-xf", Path(__file__).with_name(f"version-{VERSION}.tar.xz"), "-C", folder)
     for sample in ("accident", "daemons"):
         os.chdir(folder / sample)
         check_evidence()
