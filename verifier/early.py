@@ -4,7 +4,7 @@ They went by the dates of keys, and took any two holders for neighbours. What th
 """
 
 import re
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from .answer import Scales
 from .civil import show_time

@@ -234,7 +234,7 @@ class Roster:
 
 
 def _described(number: int, name: str) -> str:
-    name = re.sub(r"[\0-\x1f\x7f]", "?", name)
+    name = re.sub(r"[\0-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]", "?", name)
     return f"device {number} ({name})" if name else f"device {number}"
 
 

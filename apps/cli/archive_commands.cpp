@@ -84,6 +84,7 @@ int export_record(const Archive& archive, const Arguments& arguments, const Dest
   archive.volume(id.log.device).walk({id.log, id.seq, id.seq + 1}, {.on_receipt = [&](const Receipt& each) {
                                        receipts.push_back(each);
                                      }});
+  if (record_at(out.path())) make_way(out, to_string(id), true);
   save_with_receipts(out.path(), bytes, encode_receipts(receipts));
   sync_folder_of(out.path());
   Json names = Json::array();

@@ -170,8 +170,11 @@ Facts custody_facts(const Archive& archive) {
                                         archive.roster()->version())}};
   if (const Cut* cut = archive.cut())
     facts.emplace_back("Cut from root", describe_root(to_hex(root_of(cut->manifest)), cut->countersignature));
+  const std::vector<Provenance> sources = archive.sources();
   for (const Seal& seal : seals_of(archive)) {
-    const bool grown = seal.manifest && seal.manifest->sources != archive.sources();
+    // A gateway or a mirror adds records with no new source.
+    const bool grown =
+        std::ranges::any_of(sources, is_a_gateway) || (seal.manifest && seal.manifest->sources != sources);
     facts.emplace_back("Sealed as root", describe_root(seal.folder.filename(), seal.countersignature) +
                                              (grown ? "; it does not cover what was collected later" : ""));
   }

@@ -11,6 +11,8 @@ namespace meshtime::cli {
 
 namespace fs = std::filesystem;
 
+namespace fs = std::filesystem;
+
 fs::path receipts_beside(const fs::path& record) { return fs::path(record).concat(".receipts"); }
 
 std::vector<Receipt> read_receipts(const fs::path& file) {
@@ -39,6 +41,38 @@ static std::vector<Receipt> receipts_to_keep(const fs::path& record) {
     warn(fmt::format("{}, and is kept as {}", error.what(), aside.string()));
     return {};
   }
+}
+
+std::optional<Record> record_at(const fs::path& file) {
+  if (!fs::exists(file) || fs::is_empty(file) || fs::file_size(file) > kMaxRecordBytes) return std::nullopt;
+  const MappedFile held = map_file(file, kMaxRecordBytes);
+  try {
+    return decode_record(held.bytes);
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
+void make_way(const Destination& place, const std::string& id, bool say_so) {
+  if (!fs::exists(place.path()) || fs::is_empty(place.path())) return;
+  const std::optional<Record> older = record_at(place.path());
+  if (older && to_string(older->id()) == id) return;
+  constexpr std::size_t kLongestStem = 150;
+  const std::string stem = place.path().stem();
+  const auto named = [&](std::string_view mark) {
+    return place.path().parent_path() /
+           fmt::format("{}{}.record", stem.size() > kLongestStem ? "" : stem + ".", mark);
+  };
+  // A damaged one may yet be mended.
+  fs::path name = named(older ? to_string(older->id()) : "damaged");
+  for (int count = 2; !older && fs::exists(name); ++count) name = named(fmt::format("damaged-{}", count));
+  const Destination aside(name);
+  if (fs::exists(receipts_beside(place.path())))
+    rename_durably(receipts_beside(place.path()), receipts_beside(aside.path()));
+  rename_durably(place.path(), aside.path());
+  if (!say_so) return;
+  warn(fmt::format("{} held {} record, which is now {}", place.path().string(),
+                   older ? "another event's" : "a damaged", aside.path().string()));
 }
 
 void save_with_receipts(const fs::path& record_file, ByteView record, ByteView fetched) {

@@ -73,16 +73,6 @@ std::vector<Destination> destinations(const Arguments& arguments) {
   return places;
 }
 
-std::optional<Record> record_at(const fs::path& file) {
-  if (!fs::exists(file) || fs::is_empty(file) || fs::file_size(file) > kMaxRecordBytes) return std::nullopt;
-  const MappedFile held = map_file(file, kMaxRecordBytes);
-  try {
-    return decode_record(held.bytes);
-  } catch (const std::runtime_error&) {
-    return std::nullopt;
-  }
-}
-
 /// The files of a batch share a key, so their names tell those of equal content apart.
 std::string key_of(const Arguments& arguments, const fs::path& file) {
   const std::string key = arguments.text("--retry-key");
@@ -121,29 +111,6 @@ std::optional<std::string> in_the_way(const Destination& place, const ipc::Stamp
   return older && to_string(older->id()) != stamp.id ? std::optional(to_string(older->id())) : std::nullopt;
 }
 
-/// Keeps what lies there under another name.
-void make_way(const Destination& place, const ipc::Stamped& stamp, bool say_so) {
-  if (!fs::exists(place.path()) || fs::is_empty(place.path())) return;
-  const std::optional<Record> older = record_at(place.path());
-  if (older && to_string(older->id()) == stamp.id) return;
-  constexpr std::size_t kLongestStem = 150;
-  const std::string stem = place.path().stem();
-  const auto named = [&](std::string_view mark) {
-    return place.path().parent_path() /
-           fmt::format("{}{}.record", stem.size() > kLongestStem ? "" : stem + ".", mark);
-  };
-  // A damaged one may yet be mended.
-  fs::path name = named(older ? to_string(older->id()) : "damaged");
-  for (int count = 2; !older && fs::exists(name); ++count) name = named(fmt::format("damaged-{}", count));
-  const Destination aside(name);
-  if (fs::exists(receipts_beside(place.path())))
-    rename_durably(receipts_beside(place.path()), receipts_beside(aside.path()));
-  rename_durably(place.path(), aside.path());
-  if (!say_so) return;
-  warn(fmt::format("{} held {} record, which is now {}", place.path().string(),
-                   older ? "another event's" : "a damaged", aside.path().string()));
-}
-
 /// Writes the record and its receipts. Throws if there is none, or if that fails. Returns the id of any other
 /// record that has made way.
 std::optional<std::string> save(const client::Outcome& outcome, const Destination& place, bool in_a_batch,
@@ -151,7 +118,7 @@ std::optional<std::string> save(const client::Outcome& outcome, const Destinatio
   if (outcome.fate != client::Fate::issued) throw std::runtime_error(outcome.stamp.error);
   try {
     std::optional<std::string> replaced = in_the_way(place, outcome.stamp);
-    if (in_a_batch || replaced) make_way(place, outcome.stamp, in_a_batch || !json);
+    if (in_a_batch || replaced) make_way(place, outcome.stamp.id, in_a_batch || !json);
     save_with_receipts(place.path(), outcome.stamp.record, outcome.stamp.receipts);
     if (!in_a_batch) sync_folder_of(place.path());
     return replaced;

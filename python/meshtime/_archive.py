@@ -3,6 +3,7 @@
 import base64
 import json
 import os
+import select
 import subprocess
 import tempfile
 import warnings
@@ -38,6 +39,21 @@ def _unread(errors: IO[bytes], done: int) -> bytes:
     return os.pread(errors.fileno(), 1 << 20, done)
 
 
+def _lines(pipe: IO[bytes] | None) -> Generator[bytes, None, None]:
+    """Each whole line, and an empty one in each second that has none."""
+    assert pipe
+    rest, ready = b"", select.poll()
+    ready.register(pipe, select.POLLIN)
+    while True:
+        if not ready.poll(1000):
+            yield b""
+        elif more := os.read(pipe.fileno(), 1 << 16):
+            *whole, rest = (rest + more).split(b"\n")
+            yield from whole
+        else:
+            return
+
+
 def lines_of(*words: str) -> Generator[Row, None, None]:
     """Each line of the command's JSON. What it says meanwhile becomes a warning. Closing this ends it."""
     command = program()
@@ -49,12 +65,12 @@ def lines_of(*words: str) -> Generator[Row, None, None]:
         told, failure = 0, ""
         with child:
             try:
-                for line in child.stdout or ():
+                for line in _lines(child.stdout):
                     if more := _unread(errors, told):
                         told += len(more)
                         warnings.warn(more.decode(errors="replace").strip(), stacklevel=3)
-                    if not line.endswith(b"\n"):
-                        break
+                    if not line:
+                        continue
                     if "exit_code" in (row := json.loads(line)):
                         failure = row["error"]
                     else:

@@ -122,14 +122,14 @@ class ChangeTest(Switched):
                f"ip address add 198.51.100.{host + 1}/24 dev office; ip link set office up; ip link set desk up", host)
         self.start()
         self.await_links()
-        self.assertTrue(warned(self.odd, "reverse-path"))
+        until(lambda: warned(self.odd, "reverse-path"), "the warning")  # Links may be up before it is due.
 
     def test_some_hosts_have_the_same_address_on_a_container_bridge(self) -> None:
         for host in (0, 1):
             sh("ip link add docker0 up type bridge; ip address add 172.17.0.1/16 dev docker0", host)
         self.start()
         self.await_links()
-        self.assertTrue(warned(self.odd, "172.17.0.1"))
+        until(lambda: warned(self.odd, "172.17.0.1"), "the warning")
         self.assertEqual(status(self.mine.devices[2])["warnings"], [])
 
     def test_ntp_replies_come_from_the_address_that_was_asked(self) -> None:

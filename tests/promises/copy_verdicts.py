@@ -6,11 +6,10 @@ from clients import tries_in
 from control_room import device_named
 from gateway_promises import REPORT_ROUND
 from history import Breach
-from plan import KINDS, LOST_DISKS
+from plan import KINDS
 from rows import SECOND
-from seen import Event, Issue, Seen
+from seen import Event, Issue, Seen, Stock
 
-ASKS_FOR_ITS_LOGS = 12 * SECOND
 BACK_WITHIN = 35 * SECOND
 CLEAR_WITHIN = 60 * SECOND
 ARCHIVED_WITHIN = 120 * SECOND
@@ -29,8 +28,7 @@ def all_clears(seen: Seen) -> dict[int, list[tuple[int, int, str]]]:
         ages = [(device_named(row["name"]), row["oldest_exposed_s"], row["last_heard_s"] * SECOND + REPORT_ROUND)
                 for row in said.printed.get("devices", []) if row.get("oldest_exposed_s") is not None]
         if said.command == "status" and (records := said.printed.get("records")) and not records["restoring"]:
-            is_asking = seen.under(LOST_DISKS, [said.device], said.since - ASKS_FOR_ITS_LOGS, said.until)
-            ages = [] if is_asking else [(said.device, records["exposed_for_s"], 0)]
+            ages = [(said.device, records["exposed_for_s"], 0)]
         for device, age_s, lag in ages:
             if age_s * SECOND < CLEAR_WITHIN:  # One from before a restart is only said to be older than that.
                 found[device].append((said.until, said.since - lag - (age_s + 1) * SECOND, said.command))
@@ -42,35 +40,47 @@ def falls(seen: Seen) -> Iterator[Breach]:
     clears = all_clears(seen)
     for fall in seen.falls:
         for event, issue in extant(seen):
-            if issue.id in fall.survivors or set(
-                    seen.lost_with(issue.id, fall.at - 3 * CLEAR_WITHIN, fall.at)) - set(fall.devices):
+            if set(seen.lost_with(issue.id, fall.at - 3 * CLEAR_WITHIN, fall.at)) - set(fall.devices):
+                continue
+            hidden = [(by, (fall.at - at) // SECOND) for at, up_to, by in clears[event.device]
+                      if issue.at < up_to and at < fall.at]
+            is_due = (max(issue.at, seen.zero + seen.plan.storm_from_s * SECOND) + CLEAR_WITHIN < fall.at
+                      and not seen.under(KINDS, seen.plan.devices, fall.at - CLEAR_WITHIN - BACK_WITHIN, fall.at))
+            seen.judged.update(exposure_hidden=bool(hidden), not_clear=is_due)
+            if issue.id in fall.survivors:
                 continue
             about = f"{issue.id}, {(fall.at - issue.at) // SECOND} s old, in a fall of {fall.devices}: {event}"
-            if hidden := [(by, (fall.at - at) // SECOND) for at, up_to, by in clears[event.device]
-                          if issue.at < up_to and at < fall.at]:
+            if hidden:
                 yield Breach(4, "exposure_hidden", f"by these, so many seconds before: {hidden}. {about}")
             if seen.called_clear.get(issue.id, fall.at) < fall.at:
                 yield Breach(4, "falsely_clear", about)
-            elif (max(issue.at, seen.zero + seen.plan.storm_from_s * SECOND) + CLEAR_WITHIN < fall.at
-                  and not seen.under(KINDS, seen.plan.devices, fall.at - CLEAR_WITHIN - BACK_WITHIN, fall.at)):
+            elif is_due:
                 yield Breach(4, "not_clear", about)
+
+
+def has_a_second_archive(seen: Seen, stock: Stock) -> bool:
+    return sum(name.startswith("gateway") for name in stock.archives) > 1 and not seen.plan.relief
 
 
 def copies(seen: Seen) -> Iterator[Breach]:
     """Copies on devices may be erased only once the collector or two archives have the record. A liar may keep none."""
     calm_from = seen.calm_from()
     for stock in seen.stocks:
-        has_second = sum(name.startswith("gateway") for name in stock.archives) > 1 and not seen.plan.relief
+        has_second = has_a_second_archive(seen, stock)
         for event, issue in (stamp for stamp in extant(seen) if stamp[1].at < stock.at):
             disks = {device for device, ids in stock.disks.items() if issue.id in ids}
             archives = [name for name in seen.archives_with(issue.id, stock) if seen.plan.relief or name != "mirror"]
+            is_due = max(issue.at, calm_from) + ARCHIVED_WITHIN < stock.at
+            seen.judged.update(in_one_archive=is_due and has_second)
             if "collected" in archives or len(archives) > (0 if seen.plan.relief else 1):
                 continue
             about = f"{issue.id}, issued with {issue.copies}, is on {disks} and in {archives}: {event}"
-            liars = seen.plan.liars.keys() & seen.plan.around(event.device, seen.plan.reach)
+            has_begun = stock.at > seen.zero + seen.plan.storm_from_s * SECOND
+            liars = seen.plan.liars.keys() & seen.signers.get(issue.id, set()) if has_begun else set()
+            seen.judged.update(false_count=1, not_made_up=is_due)
             if len(disks.union(liars, seen.lost_with(issue.id, 0, stock.at))) < issue.copies:
                 yield Breach(4, "false_count", about)
-            elif max(issue.at, calm_from) + ARCHIVED_WITHIN < stock.at:
+            elif is_due:
                 if len(disks) < 3:
                     yield Breach(4, "not_made_up", about)
                 if has_second:

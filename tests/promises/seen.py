@@ -1,5 +1,6 @@
 """All that clients and an inquiry saw in one storm. Every instant is true time in nanoseconds."""
 
+from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
@@ -148,6 +149,8 @@ class Seen:
     compared: list[tuple[str, str, Printed]] = field(default_factory=list)
     traced: list[Printed] = field(default_factory=list)
     trials: list[Trial] = field(default_factory=list)
+    signers: dict[str, set[int]] = field(default_factory=dict)  # Of the receipts that each stamp was issued with.
+    judged: Counter[str] = field(default_factory=Counter)  # How often each check with excuses found none.
 
     def calm_from(self) -> int:
         return max((fault.until for fault in self.struck), default=self.zero)
@@ -167,7 +170,19 @@ class Seen:
                    and any(device in fault.devices for device in devices) for fault in self.struck)
 
     def may_be_lost(self, event: Event, issue: Issue) -> bool:
-        return issue.copies == 1 and self.under(LOST_DISKS, [event.device], issue.at, self.end)
+        """Only if no copy was made before its one disk went."""
+        if issue.copies > 1 or not self.under(LOST_DISKS, [event.device], issue.at, self.end):
+            return False
+        unsafe = {event.device, *self.plan.liars, *self.lost_with(issue.id, 0, self.end)}
+        return all(place in unsafe for stock in self.stocks for place, ids in (
+            *stock.disks.items(), *((SURFACE, ids) for ids in stock.archives.values())) if issue.id in ids)
+
+    def on_a_disk_at_the_end(self, stamp_id: str) -> bool:
+        return any(stamp_id in ids for stock in self.stocks[-1:] for ids in stock.disks.values())
+
+    def owes(self, kind: str, is_owed: object) -> bool:
+        self.judged[kind] += bool(is_owed)
+        return bool(is_owed)
 
     def stamps(self) -> list[tuple[Event, Issue]]:
         """Each stamp once, as it was first issued."""

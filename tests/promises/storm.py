@@ -13,13 +13,14 @@ from pathlib import Path
 import verdicts
 from aftermath import Aftermath
 from clients import Clients
-from control_room import ControlRoom
+from control_room import ControlRoom, device_named
 from plan import KINDS, LAB_TWISTS, TWISTS, draw_plan
 from relief import Relief
-from rig import within
+from rig import ask, within
 from seen import Held, Seen
 from sites import Daemons, Sleepers
 from surface import Surface
+from verifier.receipts import read_receipts
 from weather import Weather
 
 SHOWN = 3
@@ -55,6 +56,9 @@ def play(options: argparse.Namespace, folder: Path) -> Seen:
     for photograph in weather.photographs:
         aftermath.dig(*photograph)
     aftermath.inquire(weather.collected)
+    names = [each["name"] for each in ask("roster", "show", site.roster)["devices"]]
+    seen.signers = {issue.id: {device_named(names[each.said.holder]) for each in read_receipts(issue.receipts)}
+                    for _, issue in seen.stamps() if issue.receipts}
     (folder / "seen.pickle").write_bytes(pickle.dumps(seen))
     return seen
 

@@ -4,7 +4,7 @@ import unittest
 from hashlib import sha256
 
 import verdicts
-from plan import FALL, LOST_DISKS, TWISTS, draw_plan
+from plan import FALL, LOST_DISKS, TWISTS, Lie, draw_plan
 from rows import SECOND, SURFACE, SYNCHRONIZED, Answer, Told
 from seen import Event, Failure, Fall, Held, Issue, Printed, Run, Said, Seen, Stock, Struck, Trial, Woke
 
@@ -41,7 +41,7 @@ class Planted(unittest.TestCase):
             seen.fetched[name] = b"record"
             seen.timeline.append({"row": str(device + 1), "id": name, "label": name, "other_tries": "", "caution": "",
                                   "in_doubt": "0", "surely_after_row": str(device), "gap_most_ns": str(SECOND),
-                                  "data": "", "urgent": "0", "digest": sha256().hexdigest()})
+                                  "basis": "", "data": "", "urgent": "0", "digest": sha256().hexdigest()})
         seen.archived, seen.audit = [{"a", "b"}], {"exit_code": 0}
         seen.falls = [Fall(END, range(FALL), {"a", "b"}, {"a", "b"})]
         self.event, self.issue = seen.events[0], seen.events[0].issues[0]
@@ -67,6 +67,46 @@ class Planted(unittest.TestCase):
         del self.seen.fetched["a"]
         self.seen.archived[0].remove("a")
         self.expect("forgotten", "not_archived")
+
+    def test_only_erasing_what_is_archived_excuses_forgetting(self) -> None:
+        del self.seen.fetched["a"]
+        self.seen.stocks = [Stock(END, dict.fromkeys(range(1, 4), {"a", "b"}), {"gateway0": {"a", "b"}})]
+        for kind, device, kinds in (("full", 0, ()), ("full", 1, ("forgotten",)), ("free", 0, ("forgotten",))):
+            self.seen.struck = [Struck(kind, [device], 200 * SECOND, 201 * SECOND)]
+            self.expect(*kinds)
+        self.seen.struck, self.seen.stocks[0].archives["gateway0"] = [Struck("full", [0], END, END)], {"b"}
+        self.expect("forgotten")
+
+    def test_a_restored_archive_is_owed_what_any_disk_has(self) -> None:
+        del self.seen.fetched["a"]
+        self.seen.archived, self.seen.destroyed = [{"b"}], [Held(200 * SECOND, SURFACE, {"a"})]
+        self.seen.struck = [Struck("full", [0], 150 * SECOND, 151 * SECOND)]
+        self.expect()
+        self.seen.stocks = [Stock(END, dict.fromkeys(range(1, 4), {"a", "b"}), {})]
+        self.expect("not_archived")
+
+    def test_a_lone_copy_is_not_excused_once_it_was_copied(self) -> None:
+        del self.seen.timeline[0]
+        self.seen.struck = [Struck("cut", [0], 0, FIRST), Struck("wipe", [0], 200 * SECOND, 201 * SECOND)]
+        self.event.issues[0] = self.issue._replace(copies=1)
+        self.expect()
+        self.seen.stocks = [Stock(150 * SECOND, dict.fromkeys(range(3), {"a", "b"}), {})]
+        self.expect("lost")
+
+    def test_only_a_liar_that_signed_counts_as_a_copy(self) -> None:
+        self.seen.plan.liars = {2: Lie("edge", 0)}
+        self.seen.struck = [Struck("cut", [9], END, END)]
+        self.seen.stocks = [Stock(END, {0: {"a", "b"}, 1: {"a", "b"}, 3: {"b"}}, {})]
+        self.expect("false_count")
+        self.seen.signers = {"a": {1, 2}}
+        self.expect()
+
+    def test_a_check_that_had_no_calm_has_judged_nothing(self) -> None:
+        self.seen.stocks = [Stock(END, dict.fromkeys(range(3), {"a", "b"}), {})]
+        for faults, judged in (([], 2), ([Struck("cut", [9], END - 20 * SECOND, END - 20 * SECOND)], 0)):
+            self.seen.struck = faults
+            self.expect()
+            self.assertEqual([verdicts.counts(self.seen)[kind] for kind in ("not_archived", "not_clear")], [judged] * 2)
 
     def test_a_cut_excuses_a_late_copy_but_no_false_word(self) -> None:
         self.seen.falls[0].survivors.remove("a")

@@ -14,7 +14,7 @@ from history import Breach
 from host import edges_in
 from plan import KINDS, LOST_DISKS, OUTAGES, RESTARTS
 from rows import SECOND, SURFACE, SYNCHRONIZED, TICK, Told
-from seen import Event, Printed, Seen
+from seen import Event, Issue, Printed, Seen
 from service_promises import MENDED_WITHIN, TIGHT_WITHIN, half_width_us, percentile
 
 TRAILS_WITHIN = 60 * SECOND
@@ -72,6 +72,16 @@ def service(seen: Seen) -> Iterator[Breach]:
                 yield Breach(4, "few_copies", f"{issue.id} has {issue.copies}: {event}")
 
 
+def may_be_forgotten(seen: Seen, event: Event, issue: Issue) -> bool:
+    """Only what an archive has had is erased. A neighbour's erasing matters only to an issuer that lost its disk."""
+    lost_its_disk = seen.under(LOST_DISKS, [event.device], issue.at, seen.end)
+    keepers = seen.plan.around(event.device, seen.plan.reach) if lost_its_disk else [event.device]
+    archives = {name for stock in seen.stocks for name in seen.archives_with(issue.id, stock)}
+    was_archived = bool(archives) or SURFACE in seen.lost_with(issue.id, 0, seen.end)
+    return (was_archived and seen.under(["full"], keepers, event.asked, seen.end)
+            or "collected" in archives and seen.under(["free"], keepers, event.asked, seen.end))
+
+
 def records(seen: Seen) -> Iterator[Breach]:
     listed = {each for row in seen.timeline for each in tries_in(row)}
     calm_from = seen.calm_from()
@@ -81,15 +91,15 @@ def records(seen: Seen) -> Iterator[Breach]:
             if not seen.may_be_lost(event, issue):
                 yield Breach(4, "lost", about)
             continue
-        if issue.id not in seen.fetched and not seen.may_be_lost(event, issue) and not seen.under(
-                ["free", "full"], seen.plan.around(event.device, seen.plan.reach), event.asked, seen.end):
+        if seen.owes("forgotten", not may_be_forgotten(seen, event, issue)) and issue.id not in seen.fetched:
             yield Breach(4, "forgotten", about)
         again = [other.record for other in event.issues if other.id == issue.id]
         if {seen.fetched.get(issue.id), seen.exported.get(issue.id), *again} - {None, issue.record}:
             yield Breach(4, "changed", about)
-        is_past_refilling = issue.id not in seen.fetched and SURFACE in seen.lost_with(issue.id, 0, seen.end)
-        if (max(issue.at, calm_from) + ARCHIVED_WITHIN < seen.end and seen.archived and not is_past_refilling
-                and not any(issue.id in archive for archive in seen.archived)):
+        is_past_refilling = (issue.id not in seen.fetched and SURFACE in seen.lost_with(issue.id, 0, seen.end)
+                             and not seen.on_a_disk_at_the_end(issue.id))
+        is_due = max(issue.at, calm_from) + ARCHIVED_WITHIN < seen.end and seen.archived and not is_past_refilling
+        if seen.owes("not_archived", is_due) and not any(issue.id in archive for archive in seen.archived):
             yield Breach(4, "not_archived", about)
 
 
@@ -206,13 +216,20 @@ def verdicts(seen: Seen) -> Iterator[Breach]:
 def breaches(seen: Seen) -> list[Breach]:
     checks = (the_time, widths, service, records, readings_and_alarms, stream, one_row_for_each_event, orders, verdicts,
               *copy_verdicts.CHECKS, *control_room_verdicts.CHECKS)
+    seen.judged.clear()
     return [breach for check in checks for breach in check(seen)]
 
 
 def counts(seen: Seen) -> dict[str, int]:
-    """How much the checks had to judge."""
+    """How much the checks had to judge. Call `breaches` first."""
     has_mirror = seen.plan.relief or seen.plan.gateways and not seen.plan.sleeping
-    return {"faults": len(seen.struck), "intervals": sum(bool(row.answer.interval) for row in seen.answers),
+    plan = seen.plan
+    # Once two archives have a record, devices owe no copies of it.
+    owed = ["forgotten", "not_clear", *["not_archived"] * bool(seen.archived), *["exposure_hidden"] * bool(seen.said),
+            *["false_count", "not_made_up"] * (not plan.relief and len(plan.gateways) < 2),
+            *["in_one_archive"] * copy_verdicts.has_a_second_archive(seen, seen.stocks[-1])]
+    return {**{kind: seen.judged[kind] for kind in owed},
+            "faults": len(seen.struck), "intervals": sum(bool(row.answer.interval) for row in seen.answers),
             "stamps": len(seen.stamps()), "repeated": sum(len(event.issues) > 1 for event in seen.events),
             "failed_tries": sum(len(event.failures) for event in seen.events), "called_clear": len(seen.called_clear),
             "outlasted_a_fall": sum(len(fall.survivors) for fall in seen.falls), "verified": len(seen.verified),

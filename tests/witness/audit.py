@@ -115,5 +115,5 @@ def list_events(host: Host) -> None:
             with open(table, newline="") as lines:
                 for event in csv.DictReader(lines):
                     out.add(Listed(archive != collected, event["id"], event["label"], event["in_doubt"] == "1",
-                                   event.get("other_tries", "")))
+                                   event.get("other_tries", ""), f"{host.name} {archive}"))
     out.close()

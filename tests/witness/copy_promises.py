@@ -3,18 +3,8 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from history import BACK_WITHIN, CUTS, LIES, LOST_DISKS, NEVER, OUTAGES, Breach, History
-from record_promises import FULL_COPIES, covered, holders_may_be_away, may_lack
+from record_promises import FULL_COPIES, covered, ever_heard, holders_may_be_away, may_lack
 from rows import UNANSWERED, Issued
-
-
-def ever_heard(history: History) -> dict[int, set[int]]:
-    """Without the lab's layout, two devices are in range if either has ever listed the other."""
-    found: dict[int, set[int]] = defaultdict(set)
-    for row in history.watches:
-        for other in (history.device_of[number] for number in row.heard if number in history.device_of):
-            found[row.device].add(other)
-            found[other].add(row.device)
-    return found
 
 
 def sound_in_reach(history: History, stamp: Issued, neighbours: set[int]) -> int:
@@ -60,10 +50,11 @@ def the_disks_agree(history: History) -> Iterator[Breach]:
     ids: dict[str, set[str]] = defaultdict(set)
     for row in history.listed:
         ids[row.label].update(row.tries)
-    events = Counter((row.label, row.at_surface) for row in history.listed)
+    events = Counter((row.label, row.at_surface, row.timeline) for row in history.listed)
+    twice = {label for (label, *_), rows in events.items() if rows > 1}
     named = {stamp.id for stamp in history.stamps} | {doubt.id for doubt in history.doubts}
     for key, ask in history.asks.items():
-        if max(events[key, False], events[key, True]) > len({start.host for start in history.starts}):
+        if key in twice:
             yield Breach(4, "listed_twice", f"{ask} has rows for {sorted(ids[key])}")
         if len(ids[key]) > 1 and ids[key] - named and not holders_may_be_away(history, ask, NEVER):
             yield Breach(4, "stamped_twice", f"{ask} is listed as {sorted(ids[key])}")

@@ -1,9 +1,10 @@
 """Promise 4, retry keys, and promise 7's rule that stamping never stops."""
+from collections import defaultdict
 from collections.abc import Iterator
 from typing import Union
 
 from audit import VERIFIED
-from history import BACK_WITHIN, LOST_DISKS, NEVER, OUTAGES, STOPS, Breach, History
+from history import BACK_WITHIN, LOST_DISKS, NEVER, OUTAGES, STOPS, Breach, Fault, History
 from rows import SECOND, UNANSWERED, Asked, Doubted, Issued
 
 FULL_COPIES = 3
@@ -39,9 +40,24 @@ def kept(history: History) -> Iterator[Breach]:
                 yield Breach(4, "forgotten", f"{stamp} then {row}")
 
 
+def ever_heard(history: History) -> dict[int, set[int]]:
+    """Without the lab's layout, two devices are in range if either has ever listed the other."""
+    found: dict[int, set[int]] = defaultdict(set)
+    for row in history.watches:
+        for other in (history.device_of[number] for number in row.heard if number in history.device_of):
+            found[row.device].add(other)
+            found[other].add(row.device)
+    return found
+
+
 def holders_may_be_away(history: History, ask: Asked, by: int) -> bool:
-    """Whether the device lost its disk, and another fault came before it could have fetched its stamps back."""
+    """Whether the device lost its disk, and a fault nearby came before it could have fetched its stamps back."""
+    def is_near(fault: Fault) -> bool:
+        in_range = history.in_range or ever_heard(history)
+        return ask.device in history.vehicles or bool(fault.devices & {ask.device, *in_range.get(ask.device, ())})
+
     return any(other is not loss and other.since <= min(by, loss.until + RESTORED_WITHIN) and loss.since <= other.until
+               and is_near(other)
                for loss in history.faults
                if loss.kind in LOST_DISKS and ask.device in loss.devices and ask.at <= loss.until and loss.since <= by
                for other in history.faults)

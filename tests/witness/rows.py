@@ -118,6 +118,7 @@ class Listed(NamedTuple):
     label: str
     in_doubt: bool
     other_tries: str = ""
+    timeline: str = ""
 
     @property
     def tries(self) -> list[str]:

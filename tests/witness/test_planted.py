@@ -157,6 +157,10 @@ class Planted(unittest.TestCase):
         self.gives("stamped_twice", *twice, faults=away[1:])
         self.gives("", *twice, Listed(False, "a", "k", False, "b"), faults=away)
         self.gives("listed_twice", *twice, Listed(False, "a", "k", False), Listed(False, "b", "k", False), faults=away)
+        self.gives("listed_twice", START._replace(host="second"), *twice, Listed(False, "a", "k", False),
+                   Listed(False, "b", "k", False), faults=away)
+        self.gives("", *twice, Listed(False, "a", "k", False), Listed(False, "b", "k", False, "", "other"), faults=away)
+        self.gives("stamped_twice", *twice, faults=(fault("empty"), fault("pause", 4000, until=45 * SECOND)))
         self.gives("not_listed", *twice, Listed(False, "a", "k", False), faults=away)
 
     def test_a_capture_of_an_earlier_start_gets_no_time(self) -> None:

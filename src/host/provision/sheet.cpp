@@ -9,6 +9,7 @@
 
 #include "common/base/error.h"
 #include "common/words/words.h"
+#include "device/roster/signed_roster.h"
 
 namespace meshtime {
 namespace {
@@ -92,8 +93,7 @@ std::string as_keyword(std::string_view text) {
 }
 
 std::string checked_text(const char* what, std::string_view text, std::size_t most) {
-  const auto is_control = [](char letter) { return std::iscntrl(static_cast<unsigned char>(letter)) != 0; };
-  if (!is_utf8(text) || std::any_of(text.begin(), text.end(), is_control))
+  if (!is_utf8(text) || printable(std::string(text)) != text)
     throw BadInput(fmt::format("a {} must be one line of UTF-8 text", what));
   std::string letters = composed(text);
   if (letters.size() > most)

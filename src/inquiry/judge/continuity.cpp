@@ -24,10 +24,11 @@ struct Ending {
   Seq held = 0;
   Seq attested = 0;
   std::string witness;
-  MeshTime last_time;                ///< Of the last entry so far that had one.
-  std::map<Seq, Damage> unreadable;  ///< Places with no sound entry so far.
+  MeshTime last_time;                 ///< Of the last entry so far that had one.
+  std::map<Seq, Damage> unreadable;   ///< Places with no sound entry so far.
+  std::map<DeviceId, Seq> receipted;  ///< By holder: the end of its receipts for entries that are not here.
 
-  auto kept() { return std::tie(held, attested, witness, last_time, unreadable); }
+  auto kept() { return std::tie(held, attested, witness, last_time, unreadable, receipted); }
   void attest(Seq size, std::string_view who) {
     if (size <= attested) return;
     attested = size;
@@ -231,7 +232,7 @@ class LogCheck {
       if (!held.entries.empty()) take_place(seq, held);
       for (const Receipt& receipt : held.receipts) {
         if (held.entries.empty() && verify_receipt(receipt, roster_))
-          ending_.attest(seq + 1, "the receipt of " + describe_device(roster_, receipt.holder));
+          ending_.receipted[receipt.holder] = seq + 1;
       }
     }
   }
@@ -391,8 +392,26 @@ void check_heads(Shared& shared, Rows& volume, DeviceId device) {
   }
 }
 
+/// The issuer signs no part of a receipt, so it takes more holders than may lie to prove that an entry
+/// existed.
+void hear_holders(Shared& shared, const LogId& log, Ending& ending) {
+  const Roster& roster = *shared.archive.roster();
+  std::multimap<Seq, DeviceId, std::greater<>> ends;
+  for (const auto& [holder, end] : ending.receipted) ends.emplace(end, holder);
+  if (const int liars = roster.rules().tolerated_faults; std::ssize(ends) > liars) {
+    const Seq end = std::next(ends.begin(), liars)->first;
+    ending.attest(end, "the receipt of " + describe_device(roster, ends.lower_bound(end)->second));
+  }
+  const Seq proven = std::max(ending.held, ending.attested);
+  if (ends.empty() || ends.begin()->first <= proven || shared.archive.excerpt()) return;
+  shared.find(log, proven, ends.begin()->first - 1, FindingKind::torn_tail,
+              fmt::format("only the receipt of {} says that these entries existed",
+                          describe_device(roster, ends.begin()->second)));
+}
+
 void check_endings(Shared& shared) {
   for (auto& [log, ending] : shared.endings) {
+    hear_holders(shared, log, ending);
     if (log.stream == Stream::stamps) {
       shared.starts.attest(log.boot, std::max(ending.held, ending.attested));
       shared.tails_of(log.boot).attest(log.boot, std::max(ending.held, ending.attested));

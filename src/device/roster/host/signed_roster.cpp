@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/base/characters.h"
 #include "common/base/error.h"
 
 namespace meshtime {
@@ -29,8 +30,11 @@ std::string describe_device(const Roster& roster, DeviceId device) {
 }
 
 std::string printable(std::string text) {
-  std::replace_if(
-      text.begin(), text.end(), [](unsigned char letter) { return std::iscntrl(letter) != 0; }, '?');
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    std::string_view rest = std::string_view(text).substr(at);
+    if (const auto character = take_character(rest); character && disturbs_a_line(*character))
+      text.replace(at, text.size() - at - rest.size(), 1, '?');
+  }
   return text;
 }
 
