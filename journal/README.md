@@ -98,6 +98,7 @@ bugs. `scripts/documents.py` writes this index.
 - [Nearness goes by surveyed links](archive/surveyed-neighbourhoods.md)
 - [One archive, and one stream](archive/one-stream.md)
 - [One judgement of a stamp](archive/judging-a-stamp.md)
+- [Ordering the tries of an event](archive/ordering-tries.md)
 - [Proving that an excerpt is whole](archive/proving-an-excerpt-whole.md)
 - [Revocation goes by covers](archive/revocation-by-covers.md)
 - [Segments](archive/segments.md)

@@ -7,6 +7,10 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.."
 jobs=${MESHTIME_JOBS:-$(awk -v cores="$(nproc)" '/^MemAvailable/ {
   fit = int($2 / 1500000); print (fit < 1 ? 1 : fit < cores ? fit : cores) }' /proc/meminfo)}
 
+# These hold real processes to widths and waits, so they run once the machine is quiet.
+# shellcheck disable=SC2034
+timed_tests="^($(paste -sd '|' tests/timed.txt))\$"
+
 # install_packages LIST...: installs those Debian packages of the lists that are missing.
 install_packages() {
   local package missing=() as_root=()

@@ -5,6 +5,7 @@
 #include "common/base/error.h"
 #include "exhibits.h"
 #include "files.h"
+#include "host/store/database.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -45,12 +46,19 @@ int warn_of_omissions(const Archive& archive, const EventQuery& query, const Eve
   return warn_of_missing(events.missing, *archive.roster(), in_json);
 }
 
-std::pair<std::vector<TimelineRow>, Events> arranged_events(const Archive& archive, const EventQuery& query) {
+std::pair<std::vector<TimelineRow>, Events> arranged_once(const Archive& archive, const EventQuery& query) {
   const Judge judge(archive, query.threads);
   Events events = select_events(judge, query);
   PairBook pairs(archive, judge.catalogue());
   std::vector<TimelineRow> rows = arrange(std::exchange(events.verified, {}), &pairs);
   return {std::move(rows), std::move(events)};
+}
+
+/// A damaged catalogue is thrown away when that is found, and the second reading makes it again.
+std::pair<std::vector<TimelineRow>, Events> arranged_events(const Archive& archive, const EventQuery& query) try {
+  return arranged_once(archive, query);
+} catch (const DatabaseError&) {
+  return arranged_once(archive, query);
 }
 
 Json line_of(const Cells& cells) {

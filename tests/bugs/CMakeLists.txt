@@ -6,7 +6,7 @@ endif()
 function(bug_test name case)
   add_test(NAME bug_${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run-case ${case})
   # How long a simulation takes depends only on the machine.
-  set(kind LABELS simulated TIMEOUT 5000)
+  set(kind LABELS simulated TIMEOUT 5000 PROCESSORS 2)
   if(case MATCHES "\\.py$")
     file(STRINGS ${case} simulates REGEX "Simulation|_[a-z_]+\\.toml")
     if(NOT simulates)
@@ -29,6 +29,13 @@ set_tests_properties(bug_sixty_on_sixteen_seeds bug_fifty_on_four_seeds bug_stam
   bug_rivals_at_a_start bug_thin_district_starts bug_power_cut_in_a_room bug_first_rate_with_no_second_datum
   bug_liars_on_channels bug_clock_faults_on_channels bug_loss_in_a_hand_over bug_squatter_in_a_datum_of_three
   PROPERTIES COST 400)
+# Each waits for over five minutes.
+set_tests_properties(bug_alarm_behind_a_fall_never_alerts bug_attaching_a_day_takes_all_later_days
+  bug_blackout_of_an_hour_stays_wide bug_cut_off_pair_loses_its_group bug_dead_devices_stamps_are_not_refilled
+  bug_fast_laptop_unanchors_the_mine_for_good bug_feeds_that_fail_first_leave_seconds
+  bug_late_links_leave_seconds_for_hours bug_old_catalogue_hides_events bug_seals_use_up_the_open_files
+  bug_sleepers_stay_split_after_a_heal bug_unsaved_time_runs_backward bug_unseated_voters_vote_again PROPERTIES COST
+  500)
 
 file(GLOB open CONFIGURE_DEPENDS open/*.toml)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${open})

@@ -51,6 +51,16 @@ class Page(Case):
         self.assertIn("In doubt (flagged): its device was accused of a faulty clock", self.browser.text("tr.caution"))
         self.assertRegex(self.browser.text("tr.axis .plot"), r"^.*0 \+[\d.]+ .?s")
 
+    def test_prompt_witnesses_with_no_survey_are_not_called_late(self) -> None:
+        def unsurveyed(data: Any) -> None:
+            for row in data["rows"]:
+                for column, cell in (("issuers_word", "1"), ("witnesses", "2"), ("witnessed_within_ns", "1000")):
+                    row[data["columns"].index(column)] = cell
+
+        self.show(*BLAST, change=unsurveyed)
+        self.assertIn("no survey shows", self.browser.text("#missing"))
+        self.assertNotIn("five seconds", self.browser.text("#missing"))
+
     def test_it_names_the_first_of_each_device(self) -> None:
         rows = [row for row in self.show() if row["time"] and row["in_doubt"] == "0"]
         for device in {row["device"] for row in rows}:
@@ -73,6 +83,8 @@ class Page(Case):
         wanted = {number for number in self.numbers() if rows[number - 1]["device"] == device}
         self.choose(rows, device)
         self.assertEqual(self.numbers(), wanted, "its rows are held against those of every device")
+        self.assertIn("an event that is not shown, and no proven order", self.browser.text("#unordered"))
+        self.assertNotIn("came before", " ".join(self.browser.run(ROWS)))
         self.browser.click("#device option[value='']")
         self.browser.click("#only option[value=doubt]")
         self.assertEqual(self.numbers(), {int(row["row"]) for row in rows if row["in_doubt"] == "1"})

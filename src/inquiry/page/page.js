@@ -139,6 +139,8 @@ function drawHeading() {
     byId('facts').append(element('dt', '', name), element('dd', '', value, gloss));
   }
   const doubted = allRows.filter((row) => row.doubt).length;
+  // Every device has one, so they come last.
+  const isOpenTail = (/** @type {string} */ line) => line.includes('it may have recorded more than was read');
   const timeless = allRows.filter((row) => !row.time).length;
   const weakRows = allRows.filter((row) => row.time && !row.doubt && isWeaklyWitnessed(row));
   const unsurveyed = weakRows.filter(isWitnessedInTime).length;
@@ -147,7 +149,8 @@ function drawHeading() {
     doubted ? `Events whose time is in doubt: ${count(doubted)}. Each row says why.` : '',
     weak ? `Events that two neighbours did not witness within five seconds: ${count(weak)}.` : '',
     unsurveyed ? `Events whose witnesses no survey shows to have been neighbours: ${count(unsurveyed)}.` : '',
-    timeless ? `Events with no time: ${count(timeless)}. They are listed last.` : '', ...data.missing
+    timeless ? `Events with no time: ${count(timeless)}. They are listed last.` : '',
+    ...data.missing.filter((line) => !isOpenTail(line)), ...data.missing.filter(isOpenTail)
   ].filter(Boolean).map((text) => element('li', '', text));
   const rest = items.splice(MOST_MISSING);
   if (rest.length) {

@@ -13,6 +13,14 @@
 namespace meshtime::inquiry {
 namespace {
 
+/// `roster move --since` gives its date to a place, which it enters just before the site.
+TrueTime in_effect_from(const roster_format::Update& of_sites, DeviceId device, const Roster& newest) {
+  for (const Move& move : newest.moves(device)) {
+    if (move.version + 1 == of_sites.version) return move.since;
+  }
+  return of_sites.effective;
+}
+
 /// Visits each site that a device may have had at `from` or later, as a move may be entered long after it was
 /// made. A site that was unknown is filled in only by a later one that says since when.
 void for_each_site(const Roster& newest, MeshTime from,
@@ -22,7 +30,7 @@ void for_each_site(const Roster& newest, MeshTime from,
   for_each_version(newest, roster_format::Change::site, [&](const Roster& version, const auto& next) {
     for (const auto& [device, site] : sites) {
       const bool is_unknown = site == Site();
-      const TrueTime ended = is_unknown ? last.effective : last.signed_at.value_or(last.effective);
+      const TrueTime ended = is_unknown ? in_effect_from(last, device, newest) : last.signed_at.value_or(last.effective);
       // A device is enrolled first, and given its site under the same date.
       if (site != version.site(device) && ended.ns >= from.ns &&
           (!is_unknown || ended > newest.keys(device).at(0).began))
