@@ -11,8 +11,6 @@ namespace meshtime::cli {
 
 namespace fs = std::filesystem;
 
-namespace fs = std::filesystem;
-
 fs::path receipts_beside(const fs::path& record) { return fs::path(record).concat(".receipts"); }
 
 std::vector<Receipt> read_receipts(const fs::path& file) {

@@ -55,7 +55,8 @@ std::pair<std::vector<TimelineRow>, Events> arranged_once(const Archive& archive
 }
 
 /// A damaged catalogue is thrown away when that is found, and the second reading makes it again.
-std::pair<std::vector<TimelineRow>, Events> arranged_events(const Archive& archive, const EventQuery& query) try {
+std::pair<std::vector<TimelineRow>, Events> arranged_events(const Archive& archive,
+                                                            const EventQuery& query) try {
   return arranged_once(archive, query);
 } catch (const DatabaseError&) {
   return arranged_once(archive, query);

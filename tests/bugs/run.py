@@ -1,5 +1,6 @@
 """run.py CASE runs one case. If an open bug names it, it must fail for that bug's reason; otherwise it must pass."""
 
+import contextlib
 import os
 import re
 import runpy
@@ -44,8 +45,9 @@ def run_case(case: str) -> None:
 def clear(folder: Path) -> None:
     """Ends the daemons that the case left, and removes its disks."""
     for children in Path("/proc/self/task").glob("*/children"):
-        if pids := children.read_text().split():
-            run("sh", "-c", 'kill -KILL "$@"', "-", *pids)
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # That thread has just ended.
+            if pids := children.read_text().split():
+                run("sh", "-c", 'kill -KILL "$@"', "-", *pids)
     mounts = [line.split()[1] for line in Path("/proc/self/mounts").read_text().splitlines()]
     for mount in reversed(mounts):
         if Path(mount).is_relative_to(folder):

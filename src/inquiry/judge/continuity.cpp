@@ -404,8 +404,8 @@ void hear_holders(Shared& shared, const LogId& log, Ending& ending) {
   }
   const Seq proven = std::max(ending.held, ending.attested);
   if (ends.empty() || ends.begin()->first <= proven || shared.archive.excerpt()) return;
-  shared.find(log, proven, ends.begin()->first - 1, FindingKind::torn_tail,
-              fmt::format("only the receipt of {} says that these entries existed",
+  shared.find(log, proven, proven, FindingKind::torn_tail,
+              fmt::format("only the receipt of {} says that the log went on",
                           describe_device(roster, ends.begin()->second)));
 }
 

@@ -30,9 +30,10 @@ void for_each_site(const Roster& newest, MeshTime from,
   for_each_version(newest, roster_format::Change::site, [&](const Roster& version, const auto& next) {
     for (const auto& [device, site] : sites) {
       const bool is_unknown = site == Site();
-      const TrueTime ended = is_unknown ? in_effect_from(last, device, newest) : last.signed_at.value_or(last.effective);
+      const TrueTime ended =
+          is_unknown ? in_effect_from(last, device, newest) : last.signed_at.value_or(last.effective);
       // A device is enrolled first, and given its site under the same date.
-      if (site != version.site(device) && ended.ns >= from.ns &&
+      if (site != version.site(device) && ended.ns >= std::max(from.ns, newest.sealed().ns) &&
           (!is_unknown || ended > newest.keys(device).at(0).began))
         visit(device, site);
     }

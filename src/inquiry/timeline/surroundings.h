@@ -5,7 +5,8 @@
 
 namespace meshtime::inquiry {
 
-/// Those that are in the zone, ever were, or had none since `from`. Throws BadInput if the roster has zones, but not that one.
+/// Those that are in the zone, ever were, or had none since `from`. Throws BadInput if the roster has zones,
+/// but not that one.
 std::vector<DeviceId> devices_in(std::string_view zone, MeshTime from, const Roster& newest);
 /// Those within that many metres of the entry's issuer, by any positions that both may have had since `from`.
 /// Throws BadInput if the issuer has had none.
