@@ -97,7 +97,9 @@ bugs. `scripts/documents.py` writes this index.
 - [Narrowing stamps after a split](archive/narrowing-by-notes.md)
 - [Nearness goes by surveyed links](archive/surveyed-neighbourhoods.md)
 - [One archive, and one stream](archive/one-stream.md)
+- [One arrival for each item](archive/one-arrival-each.md)
 - [One judgement of a stamp](archive/judging-a-stamp.md)
+- [One proof for every deletion](archive/one-proof.md)
 - [Ordering the tries of an event](archive/ordering-tries.md)
 - [Proving that an excerpt is whole](archive/proving-an-excerpt-whole.md)
 - [Revocation goes by covers](archive/revocation-by-covers.md)
@@ -105,6 +107,7 @@ bugs. `scripts/documents.py` writes this index.
 - [The same cost at any age](archive/cost-at-any-age.md)
 - [What clears an unread source](archive/decision-unread-parts.md)
 - [Where a counter carries time](archive/decision-unbroken-counters.md)
+- [Whole commits in the open file](archive/whole-commits.md)
 - [Whose word an order is](archive/whose-word-an-order-is.md)
 
 ## Hosts and fleets
