@@ -20,4 +20,4 @@ Requests are sealed: see [the decision](../../records/sealed-requests.md).
 
 ## Cost
 
-10 bytes on each request but a far copy.
+10 bytes on each upload, and on each request that needs a seal.

@@ -296,27 +296,29 @@ LogReport Log::report(Uptime now) const {
   const Parts& parts = *parts_;
   const std::string_view trouble = parts.context.disk.trouble(now);
   const Mover::Exposure exposure = parts.books.mover.exposure(now);
-  LogReport report{.entries = parts.books.issuer.entries(),
-                   .copy_bytes = parts.books.store.copy_bytes(),
-                   .restored = parts.books.restorer.restored(),
-                   .head_confirmed = head_confirmed(),
-                   .restoring = parts.books.restorer.busy() || (!head_confirmed() && now.ns < HolderWatch::kLongestWait),
-                   .disk_error = std::string(trouble.empty() ? parts.books.store.read_trouble() : trouble),
-                   .own_bytes = parts.books.store.own_bytes(),
-                   .short_of_far_copy = exposure.owed_afar,
-                   .issued_short = parts.books.issuer.issued_short(),
-                   .in_doubt = parts.books.issuer.in_doubt(),
-                   .full_neighbours = parts.books.near.full_neighbours(),
-                   .declined = parts.books.holder.declined(),
-                   .declining = parts.books.holder.is_declining(),
-                   .scrub_passes = parts.books.scrubber.passes(),
-                   .repaired = parts.books.store.repaired(),
-                   .overdue_copies = parts.books.overdue.count(),
-                   .exposed = exposure.entries,
-                   .exposed_for = exposure.oldest};
+  LogReport report{
+      .entries = parts.books.issuer.entries(),
+      .copy_bytes = parts.books.store.copy_bytes(),
+      .restored = parts.books.restorer.restored(),
+      .head_confirmed = head_confirmed(),
+      .restoring = parts.books.restorer.busy() || (!head_confirmed() && now.ns < HolderWatch::kLongestWait),
+      .disk_error = std::string(trouble.empty() ? parts.books.store.read_trouble() : trouble),
+      .own_bytes = parts.books.store.own_bytes(),
+      .short_of_far_copy = exposure.owed_afar,
+      .issued_short = parts.books.issuer.issued_short(),
+      .in_doubt = parts.books.issuer.in_doubt(),
+      .full_neighbours = parts.books.near.full_neighbours(),
+      .declined = parts.books.holder.declined(),
+      .declining = parts.books.holder.is_declining(),
+      .scrub_passes = parts.books.scrubber.passes(),
+      .repaired = parts.books.store.repaired(),
+      .overdue_copies = parts.books.overdue.count(),
+      .exposed = exposure.entries,
+      .exposed_for = exposure.oldest};
   for (const auto& [log, state] : parts.books.store.logs()) {
     // No neighbour can give a journal back, and a warning that never ends would hide the next.
-    if (log.stream == Stream::stamps || now < state.fresh_damage_until) report.damaged += state.damaged().count();
+    if (log.stream == Stream::stamps || now < state.fresh_damage_until)
+      report.damaged += state.damaged().count();
     if (log.device == parts.context.self() && log.stream == Stream::stamps)
       report.short_of_copies += (state.short_of_copies() | state.erased_by_holders()).count();
   }

@@ -51,7 +51,9 @@ void Lifeline::on_call(DeviceId from, Wish wish) {
     return;
   links_.push_back(from);
   const Route* own = routes_.find(context_.self());
-  if (const Route* way = is_archiving_() && context_.now >= aside_until_ ? own : answered_ ? found() : nullptr) {
+  if (const Route* way = is_archiving_() && context_.now >= aside_until_ ? own
+                         : answered_                                     ? found()
+                                                                         : nullptr) {
     if (!is_own) send_answer(from, *way);
   } else if (wish == Wish::answer) {
     send_call(from, Wish::listen);

@@ -135,7 +135,8 @@ void HolderWatch::put_on_trial(const Copy& far, const Place& place) {
 
 bool HolderWatch::is_in_doubt(DeviceId far_holder) const {
   const auto found = contacts_.find({Copy::Kind::far, far_holder});
-  return found != contacts_.end() && (found->second.silences > 0 || found->second.on_trial);
+  if (found == contacts_.end()) return listed_ && !context_.is_vehicle(context_.self());
+  return found->second.silences > 0 || found->second.on_trial || found->second.failed;
 }
 
 Nanos HolderWatch::known_for(DeviceId neighbour) const {
@@ -153,7 +154,9 @@ std::optional<Place> HolderWatch::any_that_depends_on(DeviceId far_holder) {
   for (const auto& [log, state] : store_.own_logs()) {
     const Copy* copy = state.copy_at(far_holder, Copy::Kind::far);
     const RangeSet places =
-        copy == nullptr ? RangeSet() : (copy->held & state.held()) - safely_archived(state.copies);
+        copy == nullptr ? RangeSet()
+                        : (copy->held & state.held()) -
+                              (replicator_.is_crowded() ? state.archived() : safely_archived(state.copies));
     // A proof speaks for one log, so the holder lists the others.
     if (chosen && !places.empty()) contacts_.at({Copy::Kind::far, far_holder}).ask_at = context_.now;
     for (const RangeSet::Range run : places.ranges()) {
@@ -393,7 +396,8 @@ void HolderWatch::check(const Key& key, Contact& contact) {
   contact.checked = context_.now;
   const std::optional<Place> place =
       contact.to_prove ? std::exchange(contact.to_prove, std::nullopt) : any_that_depends_on(key.second);
-  contact.on_trial = contact.on_trial && place;
+  // On crowded air, the trial waits if one archive has all that it holds.
+  contact.on_trial = contact.on_trial && (place || replicator_.is_crowded());
   if (!place) return;
   contact.asking = true;
   store_.load(place->log, {place->seq, place->seq + 1}, Check::signature,

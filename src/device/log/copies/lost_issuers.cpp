@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "device/health/health.h"
+
 namespace meshtime {
 namespace {
 

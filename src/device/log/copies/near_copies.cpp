@@ -200,6 +200,9 @@ void NearCopies::ask(Flights::iterator flight, DeviceId holder) {
   if (asked == flight->asks.end()) asked = flight->asks.insert(asked, {holder});
   if (!flight->first_ask) flight->first_ask = context_.now;
   asked->at = context_.now;
+  const LogId& log = flight->open.parcel.log;
+  const bool is_current = log.boot == context_.boot();
+  const Seq clear = safety_.first_owed(log);
   asked->ticket = replicator_.start(
       {.heading = net::Heading::to(holder),
        .priority = flight->priority == Priority::stamps && goes_first(flight->open.entry) ? Priority::alarms
@@ -207,9 +210,12 @@ void NearCopies::ask(Flights::iterator flight, DeviceId holder) {
        .log = flight->open.parcel.log,
        .request = {.wants_receipt = true,
                    .archived = flight->archived,
-                   .clear_before = safety_.first_owed(flight->open.parcel.log)},
+                   .clear_before = is_current && clear <= record_of(holder).told ? 0 : clear},
        .patience = std::max(kAskLasts, 3 * patience(*flight))},
-      [this, flight, holder](const Replicator::Outcome& outcome) { on_outcome(*flight, holder, outcome); },
+      [this, flight, holder, told = is_current ? clear : 0](const Replicator::Outcome& outcome) {
+        on_outcome(*flight, holder, outcome);
+        if (outcome.receipt) record_of(holder).told = told;
+      },
       &flight->open);
 }
 

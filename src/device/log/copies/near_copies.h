@@ -62,6 +62,7 @@ class NearCopies {
     Uptime no_witness_until;  ///< It has failed to bear out an entry that another did.
     Uptime tight_until;       ///< It has no room to spare for archived entries.
     Nanos tight_for = 0;
+    Seq told = 0;  ///< It has heard that this start's entries before this are clear.
   };
   struct Ask {
     DeviceId holder = 0;

@@ -20,7 +20,7 @@ RangeSet Safety::exposed(const LogId& log) const {
   RangeSet sure;
   for (const Copy& copy : state.copies) {
     if (copy.kind != Copy::Kind::far || (copy.held & places).empty()) continue;
-    if (is_in_doubt_(copy.device) || !is_surveyed(copy))
+    if ((log.device == context_.self() && is_in_doubt_(copy.device)) || !is_surveyed(copy))
       doubted = doubted | copy.held;
     else if (!copy.stopped_short())
       sure = sure | copy.held;

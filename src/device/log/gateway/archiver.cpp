@@ -84,7 +84,8 @@ void Archiver::on_request(net::Packet packet) {
   auto opened = reader_.open(packet);
   if (!opened || opened->challenge.log.device >= context_.roster().size()) return;
   if (opened->payer == RequestReader::kUnproven) drop_ended_keys(*opened, context_);
-  const auto alarm = std::ranges::find_if(opened->entries, [](const StoredEntry& one) { return one.entry.is_urgent(); });
+  const auto alarm =
+      std::ranges::find_if(opened->entries, [](const StoredEntry& one) { return one.entry.is_urgent(); });
   const bool is_alarm = alarm != opened->entries.end();
   if (!has_place_for(opened->payer, is_alarm)) return forwarder_.send(packet.reply(Topic::failure));
   for (const StoredEntry& entry : opened->entries) {

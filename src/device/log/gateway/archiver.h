@@ -21,7 +21,7 @@ class Archiver {
       : context_(context),
         peers_(peers),
         forwarder_(forwarder),
-lifeline_(lifeline),
+        lifeline_(lifeline),
         output_(output),
         second_(context, peers, std::move(by_radio), output, last_token_) {}
 

@@ -72,8 +72,11 @@ void TryFinder::on_rows(Search search, const std::vector<KeyRange>& reads, const
 void TryFinder::load(Search search, const StampId& id, bool is_exact) {
   store_.load(id.log, {id.seq, id.seq + 1}, Check::signature,
               [this, id, is_exact, search = std::move(search)](Seq, std::optional<StoredEntry> stored) {
-                const bool erased = store_.state(id.log).erased.contains(id.seq);
-                if (!stored && erased && is_exact)
+                const LogState& state = store_.state(id.log);
+                const bool erased = state.erased.contains(id.seq);
+                const bool is_kept =
+                    (state.archived() | (state.collected - state.withdrawn)).contains(id.seq);
+                if (!stored && erased && is_kept && is_exact)
                   return search.found(EarlierTry{.id = id, .archived = true});
                 if (!stored || id.index >= stored->entry.stamps.size()) return on_miss(search, !erased);
                 const Stamp& stamp = stored->entry.stamps[id.index];
