@@ -3,6 +3,7 @@
 import base64
 import json
 import os
+import select
 import subprocess
 import tempfile
 import warnings
@@ -38,6 +39,21 @@ def _unread(errors: IO[bytes], done: int) -> bytes:
     return os.pread(errors.fileno(), 1 << 20, done)
 
 
+def _lines(pipe: IO[bytes] | None) -> Generator[bytes, None, None]:
+    """Each whole line, and an empty one in each second that has none."""
+    assert pipe
+    rest, ready = b"", select.poll()
+    ready.register(pipe, select.POLLIN)
+    while True:
+        if not ready.poll(1000):
+            yield b""
+        elif more := os.read(pipe.fileno(), 1 << 16):
+            *whole, rest = (rest + more).split(b"\n")
+            yield from whole
+        else:
+            return
+
+
 def lines_of(*words: str) -> Generator[Row, None, None]:
     """Each line of the command's JSON. What it says meanwhile becomes a warning. Closing this ends it."""
     command = program()
@@ -46,21 +62,27 @@ def lines_of(*words: str) -> Generator[Row, None, None]:
             child = subprocess.Popen([command, "--json", *words], stdout=subprocess.PIPE, stderr=errors)
         except OSError as error:
             raise BadInput(f"cannot run {command}: {error.strerror}") from error
-        told = 0
+        told, failure = 0, ""
         with child:
             try:
-                for line in child.stdout or ():
+                for line in _lines(child.stdout):
                     if more := _unread(errors, told):
                         told += len(more)
                         warnings.warn(more.decode(errors="replace").strip(), stacklevel=3)
-                    if line.endswith(b"\n"):
-                        yield json.loads(line)
+                    if not line:
+                        continue
+                    if "exit_code" in (row := json.loads(line)):
+                        failure = row["error"]
+                    else:
+                        yield row
                 child.wait()
             finally:
                 child.kill()
         if child.returncode != 0:
-            said = _unread(errors, 0).decode(errors="replace").strip()
+            said = failure or _unread(errors, 0).decode(errors="replace").strip()
             raise {1: Incomplete, 2: BadInput}.get(child.returncode, Error)(said or f"{command} was ended")
+        if more := _unread(errors, told):
+            warnings.warn(more.decode(errors="replace").strip(), stacklevel=3)
 
 
 def events(archive: str | os.PathLike[str], after: str | None = None, *, follow: bool = False,

@@ -73,7 +73,8 @@ function filter(start = 0) {
                           (only !== 'doubt' || row.doubt) && (only !== 'caution' || row.cell('caution')));
   const sound = new SoundRows(view.rows);
   byId('first').textContent = `This page lists ${eventsWords()}. ${firstWords(sound)}`;
-  byId('unordered').textContent = sound.rows.length > 1 ? unorderedWords(sound) : '';
+  byId('unordered').textContent =
+      [sound.rows.length > 1 ? unorderedWords(sound) : '', hiddenWords(sound)].join(' ').trim();
   show(start);
 }
 
@@ -138,12 +139,18 @@ function drawHeading() {
     byId('facts').append(element('dt', '', name), element('dd', '', value, gloss));
   }
   const doubted = allRows.filter((row) => row.doubt).length;
+  // Every device has one, so they come last.
+  const isOpenTail = (/** @type {string} */ line) => line.includes('it may have recorded more than was read');
   const timeless = allRows.filter((row) => !row.time).length;
-  const weak = allRows.filter((row) => row.time && !row.doubt && isWeaklyWitnessed(row)).length;
+  const weakRows = allRows.filter((row) => row.time && !row.doubt && isWeaklyWitnessed(row));
+  const unsurveyed = weakRows.filter(isWitnessedInTime).length;
+  const weak = weakRows.length - unsurveyed;
   const items = [
     doubted ? `Events whose time is in doubt: ${count(doubted)}. Each row says why.` : '',
     weak ? `Events that two neighbours did not witness within five seconds: ${count(weak)}.` : '',
-    timeless ? `Events with no time: ${count(timeless)}. They are listed last.` : '', ...data.missing
+    unsurveyed ? `Events whose witnesses no survey shows to have been neighbours: ${count(unsurveyed)}.` : '',
+    timeless ? `Events with no time: ${count(timeless)}. They are listed last.` : '',
+    ...data.missing.filter((line) => !isOpenTail(line)), ...data.missing.filter(isOpenTail)
   ].filter(Boolean).map((text) => element('li', '', text));
   const rest = items.splice(MOST_MISSING);
   if (rest.length) {

@@ -74,12 +74,16 @@ std::vector<DeviceId> NearCopies::full_neighbours() const {
   return full;
 }
 
+bool NearCopies::goes_first(const Entry& entry) const {
+  return entry.is_urgent() && !store_.state(entry.log).past_ration.contains(entry.seq);
+}
+
 void NearCopies::start(const StoredEntry& open, std::vector<Receipt> receipts, Priority priority,
                        Settled done) {
   store_.await_receipts(open.parcel.log, open.parcel.seq);
   const auto place = std::ranges::find_if(flights_, [&](const Flight& other) {
     return other.priority == Priority::bulk ||
-           (priority == Priority::stamps && open.entry.is_urgent() && !other.open.entry.is_urgent());
+           (priority == Priority::stamps && goes_first(open.entry) && !goes_first(other.open.entry));
   });
   auto flight = std::ranges::find_if(
       flights_, [&](const Flight& out) { return out.open.parcel.hash == open.parcel.hash; });
@@ -196,16 +200,22 @@ void NearCopies::ask(Flights::iterator flight, DeviceId holder) {
   if (asked == flight->asks.end()) asked = flight->asks.insert(asked, {holder});
   if (!flight->first_ask) flight->first_ask = context_.now;
   asked->at = context_.now;
+  const LogId& log = flight->open.parcel.log;
+  const bool is_current = log.boot == context_.boot();
+  const Seq clear = safety_.first_owed(log);
   asked->ticket = replicator_.start(
       {.heading = net::Heading::to(holder),
-       .priority = flight->priority == Priority::stamps && flight->open.entry.is_urgent() ? Priority::alarms
+       .priority = flight->priority == Priority::stamps && goes_first(flight->open.entry) ? Priority::alarms
                                                                                           : flight->priority,
        .log = flight->open.parcel.log,
        .request = {.wants_receipt = true,
                    .archived = flight->archived,
-                   .clear_before = store_.state(flight->open.parcel.log).first_exposed()},
+                   .clear_before = is_current && clear <= record_of(holder).told ? 0 : clear},
        .patience = std::max(kAskLasts, 3 * patience(*flight))},
-      [this, flight, holder](const Replicator::Outcome& outcome) { on_outcome(*flight, holder, outcome); },
+      [this, flight, holder, told = is_current ? clear : 0](const Replicator::Outcome& outcome) {
+        on_outcome(*flight, holder, outcome);
+        if (outcome.receipt) record_of(holder).told = told;
+      },
       &flight->open);
 }
 
