@@ -226,6 +226,9 @@ DeviceList parse_device_list(std::string_view text, const KnownKeys& known) {
   for (const SheetRow& row : std::span(rows).subspan(1)) {
     if (row.cells == rows.front().cells) continue;
     try {
+      // A stray comma moves every later cell into the next column.
+      if (row.width > rows.front().width)
+        throw BadInput("the row has more cells than the header: look for a comma too many");
       list.devices.push_back(read_row(row, columns, known, decimal_commas));
     } catch (const BadInput& error) {
       throw BadInput(on_line(row.line, error.what()));

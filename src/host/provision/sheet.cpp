@@ -30,6 +30,7 @@ void on_cell(void* text, std::size_t size, void* context) {
 
 void on_row(int /*terminator*/, void* context) {
   auto& [rows, row, cells] = *static_cast<Progress*>(context);
+  row.width = row.cells.size();
   while (!row.cells.empty() && row.cells.back().empty()) row.cells.pop_back();
   cells += row.cells.size();
   if (!row.cells.empty()) rows.push_back(row);

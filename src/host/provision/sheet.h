@@ -8,8 +8,9 @@
 namespace meshtime {
 
 struct SheetRow {
-  std::size_t line = 0;  ///< Where the row ends in the file, from 1.
-  std::vector<std::string> cells;
+  std::size_t line = 0;            ///< Where the row ends in the file, from 1.
+  std::vector<std::string> cells;  ///< Less any empty ones at its end,
+  std::size_t width = 0;           ///< which this counts.
 };
 
 /// The rows of CSV text that are not empty, with cells trimmed. Throws BadInput, naming the line.

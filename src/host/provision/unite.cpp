@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "common/base/error.h"
+#include "device/roster/signed_roster.h"
 #include "host/provision/details.h"
 #include "host/provision/settle_keys.h"
 #include "host/provision/zones.h"
@@ -102,9 +103,13 @@ class Union {
       Details next = held;
       for (const Detail detail : kDetails) {
         const std::string said = text_of(detail, theirs);
-        if (said == text_of(detail, base) || said == text_of(detail, held)) continue;
+        if (said == text_of(detail, held)) continue;
+        // A device that was moved and brought back is no less there than one that was only moved.
+        const bool both_moved = detail == Detail::zones && was_moved(theirs_, there, base) &&
+                                was_moved(*ours_before_, here, base);
+        if (said == text_of(detail, base) && !both_moved) continue;
         const bool possible = detail != Detail::role || (!held.entry.vehicle && !theirs.entry.vehicle);
-        if (possible && text_of(detail, held) == text_of(detail, base)) {
+        if (possible && !both_moved && text_of(detail, held) == text_of(detail, base)) {
           copy_detail(detail, theirs, next);
           continue;
         }
@@ -113,6 +118,11 @@ class Union {
             printable(fmt::format("{} has the {} '{}' here and '{}' there, and now '{}'", who(here),
                                   name_of(detail), text_of(detail, held), said, text_of(detail, next))));
       }
+      // A parked device with no zone is in none, and one of the branches has it at work.
+      if (held.site.zones != theirs.site.zones && next.site.zones.empty() && next.entry.parked &&
+          (held.entry.parked ? !theirs.entry.parked && was_moved(theirs_, there, base)
+                             : was_moved(*ours_before_, here, base)))
+        next.entry.parked = false;
       const std::string changes = describe_changes(held, next);
       if (changes.empty()) continue;
       united_.taken.push_back(fmt::format("gives {} the {}", who(here), changes));
@@ -122,6 +132,15 @@ class Union {
         united_.roster = signer_(moves.back().since).place(ours(), {{{here, next.entry.place}}});
     }
     united_.roster = with_details(now_, ours(), wanted);
+  }
+
+  [[nodiscard]] bool was_moved(const Roster& branch, DeviceId device, const Details& base) const {
+    for (std::uint32_t version = base_->version() + 1; version <= branch.version(); ++version) {
+      const RosterPtr then = branch.at_version(version);
+      if (device < then->size() && then->site(device).zones != base.site.zones && includes(*then, *base_))
+        return true;
+    }
+    return false;
   }
 
   /// No zone at all means everywhere.

@@ -254,7 +254,8 @@ void LogStore::save_state(Row row, std::function<void(bool durable)> saved) {
 }
 
 Row LogStore::owner() const {
-  return owner_row({context_.self(), context_.roster().authority(), capacity_, neighbours_});
+  return owner_row({context_.self(), context_.roster().authority(), capacity_, neighbours_,
+                    context_.roster().entry(context_.self()).value_or(RosterEntry{}).key});
 }
 
 // It keeps pace with the times of the device's own stamps, so those can place a log that comes back.
