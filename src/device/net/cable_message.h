@@ -12,6 +12,7 @@ inline constexpr std::size_t kMaxCableBytes = 64'000;
 struct CableMessage {
   DeviceId to = 0;
   Bytes bytes;
+  bool is_greeting = false;  ///< It tells nothing of the mine, so it may go to an unproven address.
 };
 
 /// What the hosts of two gateways tell each other. The devices only see that it is authentic and fresh.

@@ -17,6 +17,8 @@ constexpr std::uint8_t kQuestion = 0;
 constexpr std::uint8_t kAnswer = 1;
 constexpr std::size_t kDatagramBytes = 1200;
 constexpr std::size_t kHints = 2;
+/// By then a known address has been tried, and has answered if it can.
+constexpr int kRoundsToAnswer = 2;
 
 DeviceId read_gateway(Reader& in) { return static_cast<DeviceId>(in.varint(kMaxDevices)); }
 
@@ -35,11 +37,20 @@ std::string CableBook::text() const {
   return lines;
 }
 
+bool CableBook::believes(Entry& entry, const Address& from, HostTime now) const {
+  if (entry.last == from || std::ranges::count(entry.hints, from) > 0 || std::ranges::count(seeds_, from) > 0)
+    return true;
+  if (!entry.last && entry.hints.empty() && (seeds_.empty() || entry.rounds_sought == kRoundsToAnswer))
+    return true;
+  if (!entry.elsewhere_since || now - *entry.elsewhere_since > kProofLasts) entry.elsewhere_since = now;
+  return now - *entry.elsewhere_since >= kRoundsToAnswer * kRound;
+}
+
 void CableBook::on_proof(const Address& from, DeviceId gateway, HostTime now) {
   Entry& entry = gateways_[gateway];
   // Whoever can see the cable can repeat a fresh message from elsewhere.
   if (now < entry.proven_until && entry.last != from) return;
-  entry = {from, now + kProofLasts};
+  if (believes(entry, from, now)) entry = {from, now + kProofLasts};
 }
 
 bool CableBook::is_proven(const Address& address, HostTime now) const {
@@ -57,14 +68,16 @@ void CableBook::suggest(DeviceId gateway, const Address& address) {
   if (hints.size() > kHints) hints.pop_front();
 }
 
-std::vector<Address> CableBook::route(DeviceId gateway, std::size_t probes, HostTime now) {
+std::vector<Address> CableBook::route(DeviceId gateway, std::size_t probes, HostTime now, bool is_greeting) {
   Entry& entry = gateways_[gateway];
   if (entry.last && now < entry.proven_until) return {*entry.last};
-  if (const auto caller = std::exchange(entry.caller, std::nullopt)) return {*caller};
   std::vector<Address> tries(entry.hints.begin(), entry.hints.end());
   if (entry.last) tries.push_back(*entry.last);
-  if (tries.empty() || tries.size() > probes || now < entry.probe_from) return {};
-  entry.probe_from = now + kRound;
+  const std::optional<Address> caller = std::exchange(entry.caller, std::nullopt);
+  const bool may_reply = caller && (is_greeting || std::ranges::count(tries, *caller) > 0);
+  if (tries.size() > probes || now < entry.probe_from) tries.clear();
+  if (!tries.empty()) entry.probe_from = now + kRound;
+  if (may_reply && std::ranges::count(tries, *caller) == 0) tries.push_back(*caller);
   return tries;
 }
 
@@ -82,11 +95,12 @@ std::vector<CableBook::Datagram> CableBook::ask(std::uint64_t nonce, std::size_t
   std::vector<Datagram> questions;
   std::vector<Address> known;
   Writer wanted = start(kQuestion, nonce);
-  for (const auto& [gateway, entry] : gateways_) {
+  for (auto& [gateway, entry] : gateways_) {
     if (entry.last && now < entry.proven_until) {
       known.push_back(*entry.last);
     } else {
       wanted.varint(gateway);
+      entry.rounds_sought = std::min(entry.rounds_sought + 1, kRoundsToAnswer);
     }
   }
   const bool lacks_any = known.size() < gateways_.size();

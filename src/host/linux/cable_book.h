@@ -14,7 +14,8 @@
 namespace meshtime {
 
 /// Nothing that it is told is trusted: that only suggests where to try. An address is proven by a fresh
-/// message under its gateway's key.
+/// message under its gateway's key. Anybody can pass one of those on, so a host that has merely called gets
+/// only greetings, and is believed only once the addresses that were set, saved or told have had their turn.
 ///
 /// A datagram for a dark host waits seconds for ARP, in the same buffer as all others. So each call is told
 /// how many `probes` there is room for, and an unproven address gets only one a round.
@@ -33,7 +34,7 @@ class CableBook {
   CableBook(DeviceId self, const Address& own, std::vector<Address> seeds, std::string_view saved = {});
 
   /// Where to send a message for that gateway now.
-  std::vector<Address> route(DeviceId gateway, std::size_t probes, HostTime now);
+  std::vector<Address> route(DeviceId gateway, std::size_t probes, HostTime now, bool is_greeting = false);
   /// Call once a round, with a number that nobody can guess. Asks who is at each seed that is nobody's, and
   /// one known gateway where the others are.
   std::vector<Datagram> ask(std::uint64_t nonce, std::size_t probes, HostTime now);
@@ -52,9 +53,13 @@ class CableBook {
     std::deque<Address> hints;      ///< Two, so that a liar's does not push out the last sound one.
     std::optional<Address> caller;  ///< Whence a message in its name has just come. That earns one reply.
     HostTime probe_from;
+    int rounds_sought = 0;                   ///< In which the seeds have been asked for it.
+    std::optional<HostTime> elsewhere_since;  ///< Its fresh messages have come only from strange addresses.
   };
 
   [[nodiscard]] bool is_proven(const Address& address, HostTime now) const;
+  /// Whether a fresh message from there shows where the gateway is.
+  bool believes(Entry& entry, const Address& from, HostTime now) const;
   [[nodiscard]] Writer start(std::uint8_t kind, std::uint64_t nonce) const;
   [[nodiscard]] std::vector<Datagram> answer(const Address& asker, std::uint64_t nonce, Reader wanted,
                                              HostTime now) const;

@@ -117,6 +117,19 @@ TEST(CableBook, AStrangerLearnsNoAddressAndMovesNone) {
   EXPECT_EQ(book.route(2, 10, cable.now), std::vector{address_of(2)});
 }
 
+TEST(CableBook, ACallerGetsOnlyGreetingsAndIsBelievedOnlyIfTheKnownAddressStaysSilent) {
+  for (const bool has_moved : {false, true}) {
+    CableBook book(0, address_of(0), {}, "1 " + address_of(1).text() + "\n");
+    for (HostTime now{kSecond}; now < HostTime{6 * kSecond}; now = now + 2 * kSecond) {
+      book.take(address_of(99), Bytes{4, 1}, now);
+      EXPECT_EQ(book.route(1, 10, now), std::vector{address_of(1)});
+      book.on_proof(address_of(99), 1, now);
+      if (!has_moved) book.on_proof(address_of(1), 1, now);
+    }
+    EXPECT_EQ(book.route(1, 10, HostTime{6 * kSecond}), std::vector{address_of(has_moved ? 99 : 1)});
+  }
+}
+
 TEST(CableBook, OnlyAnAnswerToItsOwnQuestionSuggestsAnAddressAndOnlyThatOfAnotherHost) {
   const auto is_tried = [](std::string_view address, std::uint64_t nonce, DeviceId teller) {
     CableBook book(5, address_of(5), {address_of(0)});

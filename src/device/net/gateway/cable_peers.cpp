@@ -43,7 +43,7 @@ void CablePeers::send(DeviceId to, Topic topic, ByteView body) {
   out.byte(static_cast<std::uint8_t>(topic));
   out.raw(body);
   out.word(context_.mac(peer.key, out.view()));
-  context_.cable.push_back({to, out.take()});
+  context_.cable.push_back({to, out.take(), body.empty()});
 }
 
 void CablePeers::tell_all(const std::vector<Bytes>& news) {
