@@ -10,6 +10,7 @@
 #include "host/monitor/batteries.h"
 #include "host/monitor/mine_page.h"
 #include "host/monitor/readiness.h"
+#include "host/monitor/witnesses.h"
 #include "host/provision/zones.h"
 #include "output.h"
 
@@ -103,6 +104,19 @@ void print_mine(const monitor::MineView& mine, const ipc::Alarms& alarms, bool o
   print_table(all);
 }
 
+/// The roster may be wrong about where they are, and only the reader can tell.
+void print_left_out(const std::vector<const monitor::DeviceView*>& left_out) {
+  if (left_out.empty()) return;
+  print_line("These are not ready, and are left out as the roster has them elsewhere. Check that they are:");
+  std::vector<Cells> rows;
+  for (const monitor::DeviceView* view : std::span(left_out).first(std::min(left_out.size(), kMostTroubled)))
+    rows.push_back({"  " + view->name, zones_text(view->zones), view->place,
+                    view->problems.empty() ? std::string(view->status()) : view->troubles()});
+  print_table(rows);
+  if (rows.size() < left_out.size())
+    print_line(fmt::format("  and {} more, which --json lists", left_out.size() - rows.size()));
+}
+
 int print_go(const monitor::Readiness& ready, Nanos within, bool json) {
   std::vector<Cells> rows;
   Json devices = Json::array();
@@ -140,15 +154,17 @@ int print_go(const monitor::Readiness& ready, Nanos within, bool json) {
                       "roster enrol --csv` or `roster move`.",
                       ready.without_zone));
     }
+    print_left_out(ready.left_out);
   }
   return ready.go ? kYes : kNo;
 }
 
 int clear_blast(ipc::Connection& daemon, monitor::Sighting seen, const monitor::Demand& demand,
                 const Arguments& arguments) {
-  const std::vector<DeviceId> devices = monitor::devices_to_ask(seen.judge(demand.within), demand);
+  const monitor::MineView before = seen.judge(demand.within);
+  const std::vector<DeviceId> devices = monitor::devices_to_ask(before, demand);
   const Nanos began = monitor::roll_clock();
-  const monitor::Roll roll = monitor::call_roll(daemon, seen, devices, false, kGatewayPatience);
+  const monitor::Roll roll = monitor::call_roll(daemon, seen, devices, false, kGatewayPatience, monitor::Witnesses(before).choose(devices));
   // Flags and the roster count too, and may have changed meanwhile.
   if (monitor::roll_clock() - began > kSecond) seen = sight_mine(daemon, arguments, seen.roster);
   monitor::take_answers(seen.report, roll, monitor::roll_clock());
@@ -184,7 +200,7 @@ void add_mine_command(Commands& commands) {
       {"mine",
        "On a gateway: show the health of every device, or say GO or NO GO for some",
        {{"NAME", Parameter::any_number, "Devices that must all be ready"},
-        {"--place", Parameter::optional, "So must all in this zone, and all that have no zone"},
+        {"--place", Parameter::optional, "So must all in these zones (with ; between), and all that have no zone"},
         {"--group", Parameter::flag, "They need only be tight within one group"},
         {"--within-us", Parameter::optional, "The widest half-width that needs no attention",
          std::to_string(monitor::kDefaultWithin / kMicrosecond)},

@@ -19,6 +19,7 @@ constexpr unsigned kOverdueCopies = 32;
 constexpr unsigned kHearsFork = 64;
 constexpr unsigned kHearsTwins = 128;
 constexpr unsigned kHasLater = 256;
+constexpr unsigned kOverloaded = 512;
 constexpr std::uint8_t kAbsent = 255;
 constexpr unsigned kFirstLevel = 4;
 
@@ -100,7 +101,7 @@ void write_health(Writer& out, const Health& health) {
   out.varint((health.no_spare_voter ? kNoSpareVoter : 0) | (health.archive_failing ? kArchiveFailing : 0) |
              (health.cloned ? kCloned : 0) | (health.lost.empty() ? 0 : kHasLost) | (behind ? kBehind : 0) |
              (health.overdue_copies ? kOverdueCopies : 0) | (health.hears_fork ? kHearsFork : 0) |
-             (health.twins.empty() ? 0 : kHearsTwins));
+             (health.twins.empty() ? 0 : kHearsTwins) | (health.overloaded ? kOverloaded : 0));
   if (health.reason != Reason::none) out.byte(static_cast<std::uint8_t>(health.reason));
   if (!health.accuses.empty()) write_devices(out, health.accuses, kMaxAccusedInHealth);
   if (!health.lost.empty()) write_devices(out, health.lost, kMaxLostInHealth);
@@ -144,6 +145,7 @@ Health read_health(Reader& in) {
   health.hears_fork = (more & kHearsFork) != 0;
   health.no_spare_voter = (more & kNoSpareVoter) != 0;
   health.archive_failing = (more & kArchiveFailing) != 0;
+  health.overloaded = (more & kOverloaded) != 0;
   health.cloned = (more & kCloned) != 0;
   health.reason = (flags & kHasReason) != 0 ? static_cast<Reason>(in.byte()) : Reason::none;
   if (describe(health.reason).empty()) health.reason = Reason::none;  // A later version may know more.

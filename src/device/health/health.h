@@ -48,6 +48,7 @@ struct Health {
   bool no_spare_voter = false;   ///< Its group hears a quorum, and no more.
   bool archive_failing = false;  ///< Only on a gateway.
   bool cloned = false;           ///< Two units report under its key. A gateway finds that out.
+  bool overloaded = false;       ///< It would refuse a stamp as one too many, or has just done so.
   std::optional<Nanos> half_width;
   std::optional<Nanos> group_half_width;
   GroupId group = 0;               ///< Meaningful only with `group_half_width`.

@@ -31,6 +31,6 @@ ipc::Alarms ask_alarms(ipc::Connection& daemon, Nanos patience);
 Nanos roll_clock();
 /// Returns once the `RollCall` has finished.
 Roll call_roll(ipc::Connection& daemon, const Sighting& seen, std::span<const DeviceId> devices,
-               bool in_detail, Nanos patience);
+               bool in_detail, Nanos patience, std::vector<Panel> panels = {});
 
 }  // namespace meshtime::monitor

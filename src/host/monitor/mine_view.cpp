@@ -47,6 +47,8 @@ class Judge {
 
   MineView run() {
     list_devices();
+    list_neighbours();
+    mine_.tolerated_faults = roster_.rules().tolerated_faults;
     mine_.gateway = name_of(gateway_);
     mine_.archiving = report_.archiving;
     mine_.archived = report_.archived;
@@ -79,7 +81,19 @@ class Judge {
     return name.empty() ? std::to_string(device) : name;
   }
 
+  /// By their own fresh reports, or by those of devices that hear two of them.
+  [[nodiscard]] std::set<DeviceId> running() const {
+    std::set<DeviceId> devices;
+    for (const HeardDevice& heard : report_.devices) {
+      if (heard.age > kSilentAfter) continue;
+      devices.insert(heard.device);
+      devices.insert(heard.health.twins.begin(), heard.health.twins.end());
+    }
+    return devices;
+  }
+
   void list_devices() {
+    const std::set<DeviceId> runs = running();
     for (DeviceId device = 0; device < roster_.size(); ++device) {
       const RosterEntry entry = roster_.entry(device).value_or(RosterEntry{});
       expects_feed_ = expects_feed_ || (entry.anchor && !entry.parked && !entry.withdrawn);
@@ -95,7 +109,8 @@ class Judge {
                                                 : "fixed",
                         .position = site.position};
       if (entry.parked) {
-        parked_.push_back(std::move(views_.extract(device).mapped()));
+        // Parking excuses only its silence.
+        if (!runs.contains(device)) parked_.push_back(std::move(views_.extract(device).mapped()));
         continue;
       }
       expected_.insert(device);
@@ -118,6 +133,35 @@ class Judge {
       }
     }
     never_heard_ = std::ranges::count_if(views_, [](const auto& each) { return !each.second.heard; });
+  }
+
+  void list_neighbours() {
+    const auto add = [&](DeviceId device, DeviceId neighbour) {
+      const auto view = views_.find(device);
+      const auto other = views_.find(neighbour);
+      if (view != views_.end() && other != views_.end() && view != other && other->second.role != "vehicle" &&
+          std::ranges::count(view->second.neighbours, neighbour) == 0)
+        view->second.neighbours.push_back(neighbour);
+    };
+    // Others' word comes first, so that a liar does not choose who is asked about it.
+    for (const HeardDevice& heard : report_.devices) {
+      for (const DeviceId neighbour : heard.neighbours) add(neighbour, heard.device);
+    }
+    for (const HeardDevice& heard : report_.devices) {
+      if (heard.health.via) add(heard.device, *heard.health.via);
+      for (const DeviceId neighbour : heard.neighbours) add(heard.device, neighbour);
+    }
+    for (const auto& [device, view] : views_) {
+      for (const DeviceId surveyed : roster_.links(device)) add(device, surveyed);
+    }
+    // A vehicle has left most of those that have named it behind.
+    for (auto& [device, view] : views_) {
+      const DeviceId via = view.heard ? view.heard->health.via.value_or(device) : device;
+      if (view.role != "vehicle" || via == device || !views_.contains(via)) continue;
+      view.neighbours.clear();
+      add(device, via);
+      for (const DeviceId neighbour : views_.at(via).neighbours) add(device, neighbour);
+    }
   }
 
   /// By the word of others, as the accuser may lie. A vehicle could be anywhere.
@@ -150,8 +194,9 @@ class Judge {
       find_for_mine("forked_roster", hearing,
                     "the roster has two histories, and these devices have been shown both",
                     std::string(kForkRemedy));
-    mine_.roster_in_doubt = std::ssize(reporting([&](const Health& health) { return !is_known(health); })) >
-                            roster_.rules().tolerated_faults;
+    const auto telling = reporting([&](const Health& health) { return health.hears_fork || !is_known(health); });
+    mine_.roster_in_doubt =
+        std::ssize(telling) > mine_.tolerated_faults || std::ranges::count(hearing, gateway_) > 0;
   }
 
   /// The devices whose fresh report meets the test.
@@ -467,7 +512,7 @@ class Judge {
   TrueTime date_;
   MineView mine_;
   std::map<DeviceId, DeviceView> views_;
-  std::vector<DeviceView> parked_;  ///< They are only listed.
+  std::vector<DeviceView> parked_;  ///< Those that do not run are only listed.
   std::set<DeviceId> expected_;
   bool expects_feed_ = false;
   std::set<DeviceId> twins_;  ///< By their neighbours' word.

@@ -56,6 +56,7 @@ struct DeviceView {
   std::string_view role;  ///< `gateway`, `vehicle` or `fixed`.
   std::optional<Coordinates> position;
   std::optional<HeardDevice> heard;
+  std::vector<DeviceId> neighbours;  ///< Fixed devices that should hear it, the likeliest first.
   bool silent = false;
   std::string_view fate;  ///< If so: `dead`, `cut off`, or `dead or cut off`.
   std::vector<std::string> flagged_by;
@@ -100,8 +101,9 @@ struct MineView {
   bool healthy = false;
   bool archiving = false;
   std::vector<std::string> gateways_out_of_touch;
-  /// More devices than may be faulty tell of roster updates that this gateway lacks.
+  /// This gateway, or more devices than may be faulty, know of roster updates that it does not go by.
   bool roster_in_doubt = false;
+  int tolerated_faults = 0;
   std::size_t groups = 0;
   std::uint64_t archived = 0;
   std::uint64_t backlog = 0;  ///< Of the devices that report. That of the others is unknown.

@@ -303,6 +303,44 @@ TEST_F(MineViewTest, AnAnswerReplacesTheLastReportButClearsNoClone) {
   EXPECT_FALSE(go({.names = {"far"}}));
 }
 
+TEST_F(MineViewTest, WithholdingTheNeighboursAnswersNeverGivesAGo) {
+  report.devices[1].neighbours = {0, 2, 3, 4};
+  const MineReport before = report;
+  for (const bool flagged : {false, true}) {
+    for (unsigned answering = 0; answering < 32; ++answering) {
+      report = before;
+      Roll roll;
+      for (DeviceId device = 0; device < 5; ++device) {
+        Health health = report.devices[device].health;
+        if (flagged && device > 1) health.accuses = {1};  // The first neighbour lies for it.
+        if ((answering >> device) % 2 != 0) roll[device] = {Checkup{device, health}};
+      }
+      take_answers(report, roll, 0);
+      EXPECT_EQ(judge_readiness(view(), {.names = {"post-10"}, .within = kSecond}, roll, 0).go,
+                !flagged && roll.contains(1) && roll.size() > 2)
+          << answering;
+    }
+  }
+}
+
+TEST_F(MineViewTest, ACloneStaysOneWhileItsReportsGoToAGatewayThatIsOutOfTouch) {
+  const Health well = report.devices[1].health;
+  report.gateways_in_touch.clear();
+  report.devices[1].health.cloned = true;
+  report.devices[1].age = 200 * kSecond;
+  take_answers(report, {{1, {Checkup{1, well}}}}, 0);
+  EXPECT_FALSE(go({.names = {"post-10"}}));
+}
+
+TEST_F(MineViewTest, AForkStopsEveryGoOnTheWordOfThisGatewayOrOfTwoDevices) {
+  report.devices[2].health.hears_fork = true;
+  EXPECT_TRUE(go({.names = {"post-10"}}));
+  report.devices[3].health.hears_fork = true;
+  EXPECT_FALSE(go({.names = {"post-10"}}));
+  for (HeardDevice& heard : report.devices) heard.health.hears_fork = heard.device == 0;
+  EXPECT_FALSE(go({.names = {"post-10"}}));
+}
+
 TEST_F(MineViewTest, TheCellThatRunsOutFirstIsChangedFirstAndAnUnknownOneSaysSo) {
   using enum Battery::Supply;
   report.devices[0].health.battery = {mains};

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/base/error.h"
+#include "host/monitor/witnesses.h"
 #include "host/provision/zones.h"
 
 namespace meshtime::monitor {
@@ -25,6 +26,7 @@ std::string obstacle_of(const DeviceView& view, const MineView& mine, const Dema
            "`meshtime mine --attention`";
   }
   const Health& health = view.heard->health;
+  if (health.overloaded) return "it is refusing stamps, as they are asked for faster than they can be copied";
   const std::optional<Nanos>& half_width = demand.group ? health.group_half_width : health.half_width;
   if (!half_width || (!demand.group && health.status != Status::synchronized))
     return fmt::format("{}: {}", name(health.status), describe(health.reason));
@@ -36,7 +38,6 @@ std::string obstacle_of(const DeviceView& view, const MineView& mine, const Dema
 /// Throws unless a device is in the zone, as a slip must not narrow the question.
 ZonePath known_zone(const MineView& mine, const std::string& place) {
   ZonePath asked = zone_path(place);
-  if (asked.empty()) throw BadInput("the place is empty: name a zone");
   std::set<std::string_view> seen;
   for (const DeviceView& view : mine.devices) {
     for (const std::string& zone : view.zones) {
@@ -46,9 +47,19 @@ ZonePath known_zone(const MineView& mine, const std::string& place) {
       }
     }
   }
-  if (seen.empty()) return asked;
   throw BadInput(fmt::format(
       "no device in service is in the zone '{}': `meshtime roster show --zones` lists them", place));
+}
+
+std::vector<ZonePath> known_zones(const MineView& mine, const std::string& place) {
+  // With no zones, any words mean the whole mine.
+  if (!zone_path(place).empty() &&
+      std::ranges::all_of(mine.devices, [](const DeviceView& view) { return view.zones.empty(); }))
+    return {zone_path(place)};
+  std::vector<ZonePath> zones;
+  for (const std::string& zone : parse_zones(place)) zones.push_back(known_zone(mine, zone));
+  if (zones.empty()) throw BadInput("the place is empty: name a zone");
+  return zones;
 }
 
 /// A device that is only known to be on a level may be in any part of it.
@@ -62,7 +73,7 @@ bool may_be_in(const DeviceView& view, const ZonePath& asked) {
 
 /// It is in the view's order. Each has whether it was named.
 std::vector<std::pair<const DeviceView*, bool>> select(const MineView& mine, const Demand& demand) {
-  const ZonePath zone = demand.place ? known_zone(mine, *demand.place) : ZonePath();
+  const auto zones = demand.place ? known_zones(mine, *demand.place) : std::vector<ZonePath>();
   const std::set<std::string_view> names(demand.names.begin(), demand.names.end());
   std::set<std::string_view> unknown = names;
   std::map<std::pair<std::vector<std::string>, bool>, bool> is_there;  // Many devices share their zones.
@@ -73,7 +84,7 @@ std::vector<std::pair<const DeviceView*, bool>> select(const MineView& mine, con
       taken.emplace_back(&view, true);
     } else if (demand.place) {
       const auto [there, added] = is_there.try_emplace({view.zones, view.parked});
-      if (added) there->second = may_be_in(view, zone);
+      if (added) there->second = std::ranges::any_of(zones, [&](const auto& each) { return may_be_in(view, each); });
       if (there->second) taken.emplace_back(&view, false);
     }
   }
@@ -109,10 +120,14 @@ Readiness judge_readiness(const MineView& mine, const Demand& demand, const Roll
   Readiness ready;
   const DeviceView* first = nullptr;
   const Response unasked;
+  const Witnesses witnesses(mine);
   for (const auto& [view, is_named] : select(mine, demand)) {
     const Response& response = roll.contains(view->device) ? roll.at(view->device) : unasked;
     std::string obstacle = fresh_obstacle_of(*view, response, now);
     if (obstacle.empty()) obstacle = obstacle_of(*view, mine, demand);
+    const bool unplaced = view->neighbours.empty() && mine.has("starting");
+    if (obstacle.empty() && (unplaced || !witnesses.of(*view).is_met(roll, now - kAnswerLasts)))
+      obstacle = "too few of its neighbours answered, and only they know whether it is flagged or cloned";
     if (demand.group && obstacle.empty()) {
       if (first == nullptr) first = view;
       if (view->health()->group != first->health()->group)

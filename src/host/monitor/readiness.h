@@ -8,7 +8,7 @@ namespace meshtime::monitor {
 
 struct Demand {
   std::vector<std::string> names;
-  std::optional<std::string> place;  ///< A zone. It takes every device that may be there.
+  std::optional<std::string> place;  ///< Zones, with `;` between. It takes every device that may be there.
   Nanos within = kDefaultWithin;
   bool group = false;  ///< Their group intervals are judged, and must be of one group.
 };

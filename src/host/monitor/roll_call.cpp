@@ -1,6 +1,7 @@
 #include "host/monitor/roll_call.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace meshtime::monitor {
 namespace {
@@ -13,8 +14,19 @@ Nanos time_to_judge(const Roster& roster) { return 200 * kMillisecond + roster.s
 constexpr Nanos kShortestLull = 700 * kMillisecond;
 /// There and back, and a call often fails.
 constexpr Nanos kHopTimesForAHop = 4;
+/// One that a panel can do without may be dead, and the others' answers must not grow old for it.
+constexpr int kTriesForASpare = 2;
+constexpr Nanos kWaitForASpare = kAnswerLasts / 3;
 
 }  // namespace
+
+bool Panel::is_met(const Roll& roll, Nanos since) const {
+  const auto has_answered = [&](DeviceId device) {
+    const auto found = roll.find(device);
+    return found != roll.end() && found->second.answer && found->second.asked_at >= since;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(devices, has_answered), needed);
+}
 
 std::string_view describe(Lack lack) {
   switch (lack) {
@@ -37,10 +49,12 @@ void take_answers(MineReport& report, const Roll& roll, Nanos now) {
     if (!response.answer) continue;
     HeardDevice& heard = places.contains(device) ? report.devices[places[device]]
                                                  : report.devices.emplace_back(HeardDevice{device});
-    // Neither of two units knows that it is one.
-    const bool cloned = heard.health.cloned && heard.age <= kSilentAfter;
+    // Neither of two units knows that it is one, so only a later report clears it.
+    const bool cloned = heard.health.cloned;
+    const std::optional<DeviceId> via = heard.health.via;
     heard.health = response.answer->health;
     heard.health.cloned = cloned;
+    if (!heard.health.via) heard.health.via = via;
     heard.age = now - response.asked_at;
     heard.delay = 0;
   }
@@ -48,17 +62,21 @@ void take_answers(MineReport& report, const Roll& roll, Nanos now) {
 
 RollCall::RollCall(const MineReport& report, const Roster& roster, DeviceId asker,
                    std::span<const DeviceId> devices, bool in_detail, std::function<std::uint64_t()> nonces,
-                   Nanos now)
+                   Nanos now, std::vector<Panel> panels)
     : roster_(roster),
       ways_(report, roster, asker),
       in_detail_(in_detail),
       nonces_(std::move(nonces)),
+      required_(devices.begin(), devices.end()),
+      panels_(std::move(panels)),
       wanted_since_(now),
       give_up_at_(now + kPatience) {
   Writer seed;
   while (seed.view().size() < key_.seed.size()) seed.word(nonces_());
   key_ = roster.scheme().key_from_seed(Reader(seed.view()).array<sizeof(key_.seed)>());
-  for (const DeviceId device : devices) {
+  std::set<DeviceId> all = required_;
+  for (const Panel& panel : panels_) all.insert(panel.devices.begin(), panel.devices.end());
+  for (const DeviceId device : all) {
     roll_.try_emplace(device);
     wanted_.try_emplace(device);
   }
@@ -83,13 +101,22 @@ void RollCall::end_try(Nanos now) {
   if (now >= give_up_at_) wanted_.clear();
 }
 
+void RollCall::excuse() {
+  std::set<DeviceId> needed = required_;
+  for (const Panel& panel : panels_) {
+    if (!panel.is_met(roll_, wanted_since_)) needed.insert(panel.devices.begin(), panel.devices.end());
+  }
+  std::erase_if(wanted_, [&](const auto& each) { return !needed.contains(each.first); });
+  std::erase_if(awaited_, [&](DeviceId each) { return !needed.contains(each); });
+}
+
 void RollCall::refresh(Nanos now) {
-  const auto is_older = [&](const Response& response, Nanos age) {
-    return response.answer && now - response.asked_at > age;
+  const Nanos since = now - kAnswerLasts + time_to_judge(roster_);
+  const auto is_old = [&](DeviceId each) { return roll_.at(each).answer && roll_.at(each).asked_at < since; };
+  const auto has_lapsed = [&](const Panel& each) {
+    return each.is_met(roll_, INT64_MIN) && !each.is_met(roll_, since);
   };
-  if (in_detail_ || std::ranges::none_of(roll_, [&](const auto& each) {
-        return is_older(each.second, kAnswerLasts - time_to_judge(roster_));
-      }))
+  if (in_detail_ || (std::ranges::none_of(required_, is_old) && std::ranges::none_of(panels_, has_lapsed)))
     refreshes_left_ = 0;
   if (refreshes_left_ == 0) return;
   --refreshes_left_;
@@ -101,8 +128,10 @@ void RollCall::refresh(Nanos now) {
 }
 
 std::vector<Errand> RollCall::run(Nanos now) {
+  if (now - wanted_since_ >= kWaitForASpare) excuse();
   if ((rationed_ || !awaited_.empty()) && now < std::min(news_at_ + longest_lull(), give_up_at_)) return {};
   end_try(now);
+  if (tries_++ >= kTriesForASpare) excuse();
   if (wanted_.empty()) refresh(now);
   if (wanted_.empty()) return {};
   std::vector<Ways::Sought> sought;

@@ -20,6 +20,15 @@ struct Response {
 };
 using Roll = std::map<DeviceId, Response>;
 
+/// Devices that are all asked, though only some need answer.
+struct Panel {
+  std::vector<DeviceId> devices;
+  std::size_t needed = 0;
+
+  /// Whether enough have answered a question that was made at `since` or later.
+  [[nodiscard]] bool is_met(const Roll& roll, Nanos since) const;
+};
+
 std::string_view describe(Response::Lack lack);
 /// Puts each answer in place of its device's last report.
 void take_answers(MineReport& report, const Roll& roll, Nanos now);
@@ -32,7 +41,7 @@ class RollCall {
 
   /// Nobody else may be able to foretell `nonces`. The roster must outlive this.
   RollCall(const MineReport& report, const Roster& roster, DeviceId asker, std::span<const DeviceId> devices,
-           bool in_detail, std::function<std::uint64_t()> nonces, Nanos now);
+           bool in_detail, std::function<std::uint64_t()> nonces, Nanos now, std::vector<Panel> panels = {});
 
   /// Returns the errands that should begin now.
   std::vector<Errand> run(Nanos now);
@@ -49,6 +58,8 @@ class RollCall {
   /// How long a try may go with no news.
   [[nodiscard]] Nanos longest_lull() const;
   void end_try(Nanos now);
+  /// Gives up those that are only on panels which can do without them.
+  void excuse();
   /// Early answers can grow old while the last is sought.
   void refresh(Nanos now);
 
@@ -58,6 +69,9 @@ class RollCall {
   std::function<std::uint64_t()> nonces_;
   KeyPair key_;  ///< Of this call alone.
   Roll roll_;
+  std::set<DeviceId> required_;
+  std::vector<Panel> panels_;
+  int tries_ = 0;
   std::map<DeviceId, int> wanted_;  ///< With the tries that each has missed.
   Nanos wanted_since_;              ///< An earlier question does not count for those.
   Nanos give_up_at_;

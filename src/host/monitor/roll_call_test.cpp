@@ -42,11 +42,11 @@ class RollCallTest : public testing::Test {
   }
 
   /// Returns those with a fresh answer at the end.
-  std::set<DeviceId> call(const std::set<DeviceId>& devices) {
+  std::set<DeviceId> call(const std::set<DeviceId>& devices, const std::vector<Panel>& panels = {}) {
     std::uint64_t nonce = 0;
     now = 0;
     RollCall call(
-        report, *roster, 0, std::vector(devices.begin(), devices.end()), false, [&] { return ++nonce; }, now);
+        report, *roster, 0, std::vector(devices.begin(), devices.end()), false, [&] { return ++nonce; }, now, panels);
     for (; !call.finished() && now < 60 * kSecond; now += 100 * kMillisecond) {
       Gathered gathered{.hop_time = hop_time};
       for (const Errand& errand : call.run(now)) {
@@ -117,6 +117,13 @@ TEST_F(RollCallTest, AnswersThatGrowOldWhileOneIsSoughtAreAskedForAgain) {
   dead = {50};
   EXPECT_THAT(call({49, 50}), testing::ElementsAre(49));
   EXPECT_GT(now, kAnswerLasts);
+}
+
+TEST_F(RollCallTest, ADeadWitnessThatItsPanelCanSpareLetsNoAnswerGrowOld) {
+  hop_time = 40 * kMillisecond;
+  dead = {50};
+  EXPECT_THAT(call({49}, {{{47, 48, 50}, 2}}), testing::ElementsAre(47, 48, 49));
+  EXPECT_LT(now, kAnswerLasts / 2);
 }
 
 TEST_F(RollCallTest, ItWaitsForARationAndDoesNotBlameTheDevice) {

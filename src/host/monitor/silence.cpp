@@ -28,10 +28,12 @@ struct Overdue {
   bool is_afar = false;          ///< It is, or last reported to, a gateway that is out of touch.
   bool placed = false;
 
-  void note(const HeardDevice& neighbour, bool could_name_it, Nanos listening_for) {
+  void note(DeviceId device, const HeardDevice& neighbour, bool could_name_it, Nanos listening_for) {
     if (age.value_or(listening_for) <= neighbour.age + kHealthPeriod) return;
     const bool would_say = age && neighbour.running_for >= *age && could_name_it;
-    (would_say ? mindful : forgetful).insert(neighbour.device);
+    if (!would_say) forgetful.insert(neighbour.device);
+    // In a crowd, each watches only some of those that it hears.
+    if (would_say && std::ranges::count(neighbour.neighbours, device) > 0) mindful.insert(neighbour.device);
   }
 };
 
@@ -60,7 +62,7 @@ void hear_neighbours(std::map<DeviceId, Overdue>& overdue, const MineReport& rep
     Overdue& each = found->second;
     if (overdue.contains(neighbour)) each.beside.push_back(neighbour);
     if (fresh.contains(neighbour))
-      each.note(*fresh[neighbour], has_room(fresh[neighbour]->health.lost, device, roster),
+      each.note(device, *fresh[neighbour], has_room(fresh[neighbour]->health.lost, device, roster),
                 report.listening_for);
   };
   // Only the survey places one that this gateway has never heard.
