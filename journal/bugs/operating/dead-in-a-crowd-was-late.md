@@ -12,7 +12,7 @@ Each device watches 16 neighbours. The gateway took any neighbour's failure to r
 
 ## Fix
 
-Only a neighbour that has named the device speaks for it.
+A neighbour that has named only others does not speak for the device. Leaving out those that have named nobody too was tried, and called late devices dead.
 
 ## Test
 

@@ -73,6 +73,7 @@ struct Log::Parts {
     health.exposed_for = gateways() == 1 ? exposure.oldest_unarchived : exposure.oldest;
     health.unrefillable = uplink.unrefillable;
     health.roster_version = context.roster().version();
+    health.overloaded = books.issuer.is_refusing();
     health.archive_failing = desk.is_failing();
     // A vehicle's neighbours say nothing of where the mine is cut.
     const bool moves = context.is_vehicle(context.self());

@@ -51,11 +51,12 @@ ZonePath known_zone(const MineView& mine, const std::string& place) {
       "no device in service is in the zone '{}': `meshtime roster show --zones` lists them", place));
 }
 
-std::vector<ZonePath> known_zones(const MineView& mine, const std::string& place) {
+std::vector<ZonePath> known_zones(const MineView& mine, std::string place) {
   // With no zones, any words mean the whole mine.
   if (!zone_path(place).empty() &&
       std::ranges::all_of(mine.devices, [](const DeviceView& view) { return view.zones.empty(); }))
     return {zone_path(place)};
+  std::ranges::replace(place, '\\', '/');
   std::vector<ZonePath> zones;
   for (const std::string& zone : parse_zones(place)) zones.push_back(known_zone(mine, zone));
   if (zones.empty()) throw BadInput("the place is empty: name a zone");

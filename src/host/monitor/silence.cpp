@@ -32,8 +32,10 @@ struct Overdue {
     if (age.value_or(listening_for) <= neighbour.age + kHealthPeriod) return;
     const bool would_say = age && neighbour.running_for >= *age && could_name_it;
     if (!would_say) forgetful.insert(neighbour.device);
-    // In a crowd, each watches only some of those that it hears.
-    if (would_say && std::ranges::count(neighbour.neighbours, device) > 0) mindful.insert(neighbour.device);
+    // In a crowd, each watches only some of those that it hears, and names only those.
+    const bool watches_others =
+        !neighbour.neighbours.empty() && std::ranges::count(neighbour.neighbours, device) == 0;
+    if (would_say && !watches_others) mindful.insert(neighbour.device);
   }
 };
 
