@@ -164,7 +164,8 @@ int clear_blast(ipc::Connection& daemon, monitor::Sighting seen, const monitor::
   const monitor::MineView before = seen.judge(demand.within);
   const std::vector<DeviceId> devices = monitor::devices_to_ask(before, demand);
   const Nanos began = monitor::roll_clock();
-  const monitor::Roll roll = monitor::call_roll(daemon, seen, devices, false, kGatewayPatience, monitor::Witnesses(before).choose(devices));
+  const monitor::Roll roll = monitor::call_roll(daemon, seen, devices, false, kGatewayPatience,
+                                                monitor::Witnesses(before).choose(devices));
   // Flags and the roster count too, and may have changed meanwhile.
   if (monitor::roll_clock() - began > kSecond) seen = sight_mine(daemon, arguments, seen.roster);
   monitor::take_answers(seen.report, roll, monitor::roll_clock());
@@ -196,16 +197,16 @@ int mine(const Arguments& arguments) {
 }  // namespace
 
 void add_mine_command(Commands& commands) {
-  commands.push_back(
-      {"mine",
-       "On a gateway: show the health of every device, or say GO or NO GO for some",
-       {{"NAME", Parameter::any_number, "Devices that must all be ready"},
-        {"--place", Parameter::optional, "So must all in these zones (with ; between), and all that have no zone"},
-        {"--group", Parameter::flag, "They need only be tight within one group"},
-        {"--within-us", Parameter::optional, "The widest half-width that needs no attention",
-         std::to_string(monitor::kDefaultWithin / kMicrosecond)},
-        {"--attention", Parameter::flag, "List only the devices that need attention"}},
-       mine});
+  commands.push_back({"mine",
+                      "On a gateway: show the health of every device, or say GO or NO GO for some",
+                      {{"NAME", Parameter::any_number, "Devices that must all be ready"},
+                       {"--place", Parameter::optional,
+                        "So must all in these zones (with ; between), and all that have no zone"},
+                       {"--group", Parameter::flag, "They need only be tight within one group"},
+                       {"--within-us", Parameter::optional, "The widest half-width that needs no attention",
+                        std::to_string(monitor::kDefaultWithin / kMicrosecond)},
+                       {"--attention", Parameter::flag, "List only the devices that need attention"}},
+                      mine});
 }
 
 }  // namespace meshtime::cli

@@ -44,7 +44,8 @@ Cable::Cable(const Address& listen, std::vector<Address> seeds, const std::files
 }
 
 void Cable::send(const CableMessage& message) {
-  for (const Address& address : book_.route(message.to, room_for_probes(socket_), host_now(), message.is_greeting))
+  for (const Address& address :
+       book_.route(message.to, room_for_probes(socket_), host_now(), message.is_greeting))
     send_to(address, message.bytes);
 }
 

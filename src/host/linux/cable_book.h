@@ -53,7 +53,7 @@ class CableBook {
     std::deque<Address> hints;      ///< Two, so that a liar's does not push out the last sound one.
     std::optional<Address> caller;  ///< Whence a message in its name has just come. That earns one reply.
     HostTime probe_from;
-    int rounds_sought = 0;                   ///< In which the seeds have been asked for it.
+    int rounds_sought = 0;                    ///< In which the seeds have been asked for it.
     std::optional<HostTime> elsewhere_since;  ///< Its fresh messages have come only from strange addresses.
   };
 

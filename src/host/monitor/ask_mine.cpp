@@ -64,7 +64,8 @@ Nanos roll_clock() { return read_clock(CLOCK_BOOTTIME); }
 
 Roll call_roll(ipc::Connection& daemon, const Sighting& seen, std::span<const DeviceId> devices,
                bool in_detail, Nanos patience, std::vector<Panel> panels) {
-  RollCall call(seen.report, *seen.roster, seen.gateway, devices, in_detail, random_word, roll_clock(), std::move(panels));
+  RollCall call(seen.report, *seen.roster, seen.gateway, devices, in_detail, random_word, roll_clock(),
+                std::move(panels));
   const std::uint64_t client = random_word();
   for (std::vector<Errand> due; !call.finished();) {
     if (due.empty()) due = call.run(roll_clock());

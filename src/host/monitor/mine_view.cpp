@@ -194,7 +194,8 @@ class Judge {
       find_for_mine("forked_roster", hearing,
                     "the roster has two histories, and these devices have been shown both",
                     std::string(kForkRemedy));
-    const auto telling = reporting([&](const Health& health) { return health.hears_fork || !is_known(health); });
+    const auto telling =
+        reporting([&](const Health& health) { return health.hears_fork || !is_known(health); });
     mine_.roster_in_doubt =
         std::ssize(telling) > mine_.tolerated_faults || std::ranges::count(hearing, gateway_) > 0;
   }

@@ -85,7 +85,8 @@ std::vector<std::pair<const DeviceView*, bool>> select(const MineView& mine, con
       taken.emplace_back(&view, true);
     } else if (demand.place) {
       const auto [there, added] = is_there.try_emplace({view.zones, view.parked});
-      if (added) there->second = std::ranges::any_of(zones, [&](const auto& each) { return may_be_in(view, each); });
+      if (added)
+        there->second = std::ranges::any_of(zones, [&](const auto& each) { return may_be_in(view, each); });
       if (there->second) taken.emplace_back(&view, false);
     }
   }

@@ -46,7 +46,8 @@ class RollCallTest : public testing::Test {
     std::uint64_t nonce = 0;
     now = 0;
     RollCall call(
-        report, *roster, 0, std::vector(devices.begin(), devices.end()), false, [&] { return ++nonce; }, now, panels);
+        report, *roster, 0, std::vector(devices.begin(), devices.end()), false, [&] { return ++nonce; }, now,
+        panels);
     for (; !call.finished() && now < 60 * kSecond; now += 100 * kMillisecond) {
       Gathered gathered{.hop_time = hop_time};
       for (const Errand& errand : call.run(now)) {

@@ -22,9 +22,8 @@ Witnesses::Witnesses(const MineView& mine) : faults_(mine.tolerated_faults) {
 Panel Witnesses::of(const DeviceView& view) const {
   Panel panel{view.neighbours};
   // If it has been silent itself, they may all have been cut off together.
-  std::erase_if(panel.devices, [&](DeviceId each) {
-    return view.health() != nullptr && views_.at(each)->silent;
-  });
+  std::erase_if(panel.devices,
+                [&](DeviceId each) { return view.health() != nullptr && views_.at(each)->silent; });
   const auto is_heard = [&](DeviceId each) {
     return view.health() == nullptr || std::ranges::count(view.health()->lost, each) == 0;
   };
