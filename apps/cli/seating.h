@@ -22,6 +22,8 @@ class Seating {
   /// census.
   std::vector<DeviceId> alive(const Roster& roster);
   void take_census();
+  /// Throws if the device knows of another branch, whose devices answer a census but take no update.
+  void require_one_history();
   /// Now, by this computer's clock or --date, within the device's bounds. Throws if that is plainly wrong.
   TrueTime checked_now();
   /// Gives the roster to the running device. False if there is none.
@@ -36,6 +38,7 @@ class Seating {
 
  private:
   TrueTime era_date(const Roster& roster);
+  void require_no_leap(TrueTime date);
 
   const Arguments& arguments_;
   std::unique_ptr<RunningDevice> device_;
@@ -50,5 +53,9 @@ std::string describe_era(const Roster& roster);
 /// that it lacks or may lack.
 void guard_quorum(Seating& seating, const Roster& next, std::span<const DeviceId> devices,
                   std::string_view remedy);
+
+/// Before a voter's seat may pass to another unit. The old one may run on beyond a cut, so this throws if the
+/// seat could then count towards a quorum on each side.
+void guard_seat(const Arguments& arguments, const Mine& mine, DeviceId device, bool is_new_unit);
 
 }  // namespace meshtime::cli

@@ -16,11 +16,12 @@ class Archiver {
   static constexpr std::size_t kMaxLogs = 32'768;
   static constexpr Nanos kPartnerPatience = 4 * kSecond;
 
-  Archiver(Context& context, net::CablePeers& peers, net::Forwarder& forwarder,
+  Archiver(Context& context, net::CablePeers& peers, net::Forwarder& forwarder, net::Lifeline& lifeline,
            std::vector<ArchiveBatch>& output, RadioPartners by_radio)
       : context_(context),
         peers_(peers),
         forwarder_(forwarder),
+        lifeline_(lifeline),
         output_(output),
         second_(context, peers, std::move(by_radio), output, last_token_) {}
 
@@ -58,10 +59,13 @@ class Archiver {
     Deadline awaited_until;
     Writer statements;
     RangeSet compared;  ///< See `Request::compared`.
+    DeviceId payer = challenge.asker;
+    std::optional<Seq> alarm;  ///< The first among the entries.
   };
 
   [[nodiscard]] bool is_collector() const;
-  [[nodiscard]] bool has_place_for(DeviceId asker) const;
+  /// Alarms have places of their own.
+  [[nodiscard]] bool has_place_for(DeviceId payer, bool is_alarm = false) const;
   /// Whether a device may count on that archive, and so must hear even that it has nothing.
   [[nodiscard]] bool may_be_counted_on(DeviceId peer, DeviceId issuer) const;
   /// It has not taken what it was sent.
@@ -71,12 +75,13 @@ class Archiver {
   Context& context_;
   net::CablePeers& peers_;
   net::Forwarder& forwarder_;
+  net::Lifeline& lifeline_;
   std::vector<ArchiveBatch>& output_;
   RequestReader reader_{context_, forwarder_, 8192};
   std::optional<std::pair<DeviceId, net::Macs>> collector_;
   PublicKey collector_key_{};
   std::map<std::uint64_t, Pending> pending_;
-  std::multiset<DeviceId> askers_;  ///< Of those.
+  std::multiset<DeviceId> askers_;  ///< The payers of those.
   std::map<LogId, Seq> counts_;
   std::uint64_t last_token_ = context_.boot() / 2;
   SecondArchive second_;
