@@ -57,6 +57,7 @@ struct Log::Parts {
     health.exposed_for = books.mover.exposure(context.now).oldest;
     health.unrefillable = uplink.unrefillable;
     health.roster_version = context.roster().version();
+    health.overloaded = books.issuer.is_refusing();
     health.archive_failing = desk.is_failing();
     // A vehicle's neighbours say nothing of where the mine is cut.
     const bool moves = context.is_vehicle(context.self());
