@@ -58,6 +58,11 @@ class Covering {
     }
     for (const auto& [signer, chains] : chains_)
       add(signer, all ? chains.covers_of_all() : chains.covers_through(trusted[signer]), roster);
+    if (!archive.snapshot()->retired().empty()) {
+      account_ +=
+          "\nIn doubt: any of its records in the archive's retired segments. Attach those, and cover them "
+          "too.";
+    }
   }
 
   /// Those that the roster lacks.

@@ -7,6 +7,13 @@
 #include "verify/standing.h"
 
 namespace meshtime::inquiry {
+namespace {
+
+bool is_signed_by(const PublicKey& key, const Entry& entry, const Roster& roster) {
+  return roster.scheme().verify(key, signed_bytes(entry.log.device, encode_payload(entry)), entry.signature);
+}
+
+}  // namespace
 
 /// A device may give a false time for a moment after a fault, and be restarted before it can mend.
 bool Starts::is_settled(BootId boot, Counter reading) const {
@@ -69,22 +76,42 @@ void Starts::report_overlaps(Rows& volume, const Report& report) const {
     return !is_revoked(roster, roster, starts_.at(boot).running_by.value().issuer) ||
            std::ranges::count(covers, boot, &LogCover::boot) > 0;
   };
+  // A unit that was replaced while it was cut off runs on under its own key.
+  const auto share_a_key = [&](const Start& one, const Start& other) {
+    const auto has_signed = [&](const KeyTerm& term, const Start& start) {
+      return std::ranges::any_of(
+          std::array{start.running_by.value(), start.running_until.value()}, [&](const Mark& mark) {
+            return is_signed_by(term.key, volume.entry(mark.log, mark.seq).value(), roster);
+          });
+    };
+    return std::ranges::any_of(roster.keys(device_), [&](const KeyTerm& term) {
+      return has_signed(term, one) && has_signed(term, other);
+    });
+  };
   for (const auto& [boot, start] : starts_) {
     std::optional<BootId> rival;
+    const auto gravity = [&](BootId other) {
+      return std::pair(share_a_key(start, starts_.at(other)), stands(boot) && stands(other));
+    };
     for (const auto& [other_boot, other] : starts_) {
       if (boot == other_boot || start.era != other.era || !began_before_end(start, other) ||
           !began_before_end(other, start) || !sound(start) || !sound(other))
         continue;
-      if (!rival || stands(other_boot)) rival = other_boot;
-      if (!stands(boot) || stands(other_boot)) break;
+      if (!rival || gravity(other_boot) > gravity(*rival)) rival = other_boot;
+      if (gravity(*rival) == std::pair(true, stands(boot))) break;
     }
     if (!rival) continue;
+    const auto [is_clone, both_stand] = gravity(*rival);
     report({{device_, boot},
             0,
             std::max<Seq>(start.entries, 1) - 1,
             std::nullopt,
-            stands(boot) && stands(*rival) ? FindingKind::overlap : FindingKind::key,
-            fmt::format("{} {}", kRanBeside, to_hex(*rival))});
+            is_clone && both_stand ? FindingKind::overlap : FindingKind::key,
+            fmt::format(
+                "{} {}",
+                is_clone ? kRanBeside
+                         : "another unit, with another of the device's keys, ran at the same time as start",
+                to_hex(*rival))});
   }
 }
 

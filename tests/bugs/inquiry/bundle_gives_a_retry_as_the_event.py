@@ -7,45 +7,15 @@ Right: the bundle agrees with the archive, in which the shot came about 20 s bef
 CONTROL=1 leaves out `reconcile`.
 """
 
-import contextlib
-import time
 from pathlib import Path
 
-from rig import Bridge, Mine, ask, require, rows, text, until
-from rig.inquiry import CONTROL, collected, meshtime_run, second_verifier, timeline
-
-OTHERS, HOLDERS, ISSUER = range(5), (5, 6), 7
+from _timeless_retry import play
+from rig import ask, require, rows, text
+from rig.inquiry import CONTROL, meshtime_run, second_verifier, timeline
 
 
 def case(folder: Path) -> None:
-    mine = Mine(folder, 8, reach=7, anchors=range(3), voters=range(4))
-    with contextlib.ExitStack() as feeds:
-        for anchor in range(3):
-            feeds.enter_context(Bridge(mine.devices[anchor]))
-        mine.start(*OTHERS)
-        mine.settle()
-        mine.start()
-        until(lambda: all(mine.client(each).now().anchored for each in range(8)), "an anchored mine")
-        mine.cut([ISSUER], OTHERS)  # So that HOLDERS get its copies.
-        time.sleep(3)
-        shot, = mine.stamp(ISSUER, "shot", keyed=True)
-        mine.stop(*HOLDERS, ISSUER)
-        mine.wipe(ISSUER)
-        mine.heal()
-        mine.cut([ISSUER], [0, 1, 2, 4])
-        time.sleep(15)
-        mine.start(ISSUER)
-        for reading in range(4):
-            time.sleep(0.5)
-            mine.stamp(ISSUER, f"reading {reading}")
-        alarm, = mine.stamp(4, "gas alarm")
-        retry, = mine.stamp(ISSUER, "shot", keyed=True)
-        assert retry.id != shot.id and not (retry.answer.interval or retry.answer.group_interval), (shot, retry)
-        mine.heal()
-        mine.settle()
-        mine.stamp(ISSUER, "reading with a time")
-        time.sleep(25)
-    archive, bundle = collected(mine), folder / "bundle"
+    (archive, retry, alarm), bundle = play(folder), folder / "bundle"
     text("seal", archive)
     if not CONTROL:
         text("reconcile", archive)
