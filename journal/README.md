@@ -6,6 +6,7 @@ bugs. `scripts/documents.py` writes this index.
 
 ## Time
 
+- [A ceiling before the time](time/a-ceiling-before-the-time.md)
 - [A claim with two instants](time/two-instants-in-a-claim.md)
 - [A fault that no link shows](time/a-fault-that-no-link-shows.md)
 - [A fresh look at the bound](time/a-fresh-look-at-the-bound.md)
@@ -73,6 +74,7 @@ bugs. `scripts/documents.py` writes this index.
 - [Moving records away from a fall](records/far-copies.md)
 - [No record waits in line for nothing](records/no-waiting-in-line.md)
 - [One replicator, one forwarder](records/one-replicator.md)
+- [Sealed requests](records/sealed-requests.md)
 - [Stamping through each interface](records/stamping-through-each-interface.md)
 - [The poles of a mine](records/the-poles-of-a-mine.md)
 - [Trails across a power cut](records/trails-across-a-power-cut.md)
@@ -117,6 +119,7 @@ bugs. `scripts/documents.py` writes this index.
 - [Alarms, cells and a map in the control room](hosts/the-control-room.md)
 - [Asking far devices](hosts/asking-far-devices.md)
 - [Changing the voters](hosts/roster-seats.md)
+- [Chips are judged together](hosts/chips-judged-together.md)
 - [Dark gateways, replugged adapters and IPv6 sources](hosts/networks-that-change.md)
 - [Fitting a small chip](hosts/fitting-a-small-chip.md)
 - [From kernel timestamps to the counter](hosts/timestamp-conversion.md)

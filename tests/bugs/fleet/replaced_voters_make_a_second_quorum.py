@@ -8,7 +8,7 @@ With CONTROL=1, only one voter is replaced.
 import time
 from pathlib import Path
 
-from _units import CONTROL, add_spare, ask_to_join
+from rig.units import CONTROL, add_spare, ask_to_join
 from rig import BUILD, Bridge, Mine, require, run
 
 
