@@ -144,7 +144,7 @@ void write_merged(const std::filesystem::path& folder, const archive::SegmentNam
     return items;
   };
   archive::write_segment(folder, span, {.closed_s = std::time(nullptr)},
-                         {{next_items, [&](std::uint64_t) { return std::exchange(arrivals, {}); }}}, [] {});
+                         {{{next_items}}, [&](std::uint64_t) { return std::exchange(arrivals, {}); }}, [] {});
 }
 
 /// Fills an empty archive with as many rounds as make whole merged segments, and returns that number.
