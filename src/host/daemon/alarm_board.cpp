@@ -4,6 +4,8 @@
 
 #include "common/base/text.h"
 #include "device/record/bit_coder.h"
+#include "host/daemon/alarm_proof.h"
+#include "verify/standing.h"
 
 namespace meshtime {
 namespace {
@@ -13,39 +15,8 @@ constexpr std::size_t kDatagramBytes = 1000;
 constexpr std::size_t kDatagramsForAList = 48;
 constexpr std::size_t kMostPieces = 128;
 constexpr Nanos kCostOfTelling = 2 * kSecond;
-
-/// Empty unless the row is an urgent entry. Nearly all are ordinary, so no signature is checked yet.
-Bytes proof_in(const Row& row, const ArchiveBatch& batch) {
-  const std::optional<RowPlace> place = parse_place(row.key);
-  const auto head = place && place->kind != RowPlace::Kind::receipt ? peek_packed(row.value) : std::nullopt;
-  if (!head) return {};
-  std::vector<Blob> blobs;
-  for (const Tag& tag : head->tags) {
-    const auto blob = std::ranges::find(batch.rows, blob_key(head->log, head->seq, tag), &Row::key);
-    if (blob == batch.rows.end()) return {};
-    blobs.push_back({tag, std::make_shared<const Bytes>(blob->value)});
-  }
-  const std::optional<Entry> entry = unpack_entry(row.value, blobs);
-  if (!entry || !entry->is_urgent()) return {};
-  Writer out;
-  out.sized(row.value);
-  for (const Blob& blob : blobs) out.sized(*blob.bytes);
-  return out.take();
-}
-
-/// Takes untrusted bytes.
-std::optional<Entry> open_proof(ByteView proof, const Roster& roster) {
-  Reader in(proof);
-  const auto next = [&] {
-    const ByteView bytes = in.sized();
-    return make_blob(Bytes(bytes.begin(), bytes.end()), roster.scheme());
-  };
-  Blob packed = next();
-  std::vector<Blob> blobs;
-  while (!in.rest().empty() && blobs.size() <= kMaxParts) blobs.push_back(next());
-  auto opened = in.done() ? open_entry(std::move(packed), std::move(blobs), roster) : std::nullopt;
-  return opened ? std::optional(std::move(opened->entry)) : std::nullopt;
-}
+constexpr Nanos kToldAtOnce = 16;
+constexpr Nanos kSaveAgesEvery = 3600 * kSecond;
 
 std::optional<Nanos> time_between(const Answer& then, const Answer& now) {
   if (then.time && now.time && then.era == now.era)
@@ -64,22 +35,6 @@ void AlarmBoard::write(Writer& out, const Posted& alarm, HostTime now) {
   if (alarm.data) out.raw(*alarm.data);
   out.natural((now - alarm.arrived) / kMillisecond);
   out.natural(alarm.delay ? *alarm.delay / kMillisecond + 1 : 0);
-}
-
-void AlarmBoard::read_all(Reader in, HostTime written, HostTime now) {
-  while (!in.rest().empty()) {
-    const std::optional<StampId> id = parse_stamp_id(as_text(in.sized()));
-    Posted alarm{id.value_or(StampId{}), std::string(as_text(in.sized()))};
-    if (const std::size_t size = in.varint(kMaxDataBytes + 1); size > 0) {
-      const ByteView data = in.raw(size - 1);
-      alarm.data.emplace(data.begin(), data.end());
-    }
-    alarm.arrived = written - in.natural(INT32_MAX) * kMillisecond;
-    if (const Nanos delay = in.natural(INT32_MAX); delay > 0) alarm.delay = (delay - 1) * kMillisecond;
-    if (const ByteView proof = in.sized(); !proof.empty())
-      alarm.proof = std::make_shared<const Bytes>(proof.begin(), proof.end());
-    if (in.ok() && id && label_problem(alarm.label).empty()) post(alarm, now);
-  }
 }
 
 AlarmBoard::Key AlarmBoard::key_of(const Posted& alarm) {
@@ -109,11 +64,11 @@ void AlarmBoard::take_piece(DeviceId from, Reader in, const Roster& roster,
                             const std::function<Answer()>& present, HostTime now) {
   const auto key = in.word<Key>();
   const std::size_t index = in.varint();
-  Nanos age = in.natural(INT32_MAX) * kMillisecond;
+  in.natural(INT32_MAX);  // However long the sender has had it, it is news here.
   const std::size_t count = in.varint(kMostPieces - 1) + 1;
   const std::size_t place = in.varint(count - 1);
   const auto known = alarms_.find(key);
-  if (!in.ok() || in.rest().size() > kDatagramBytes || (known != alarms_.end() && known->second.proof))
+  if (!in.ok() || in.rest().size() > kDatagramBytes || gone_.contains(key) || (known != alarms_.end() && known->second.proof))
     return;
   Partial& partial = partial_[from];
   if (partial.key != key || partial.pieces.size() != count) partial = {key, std::vector<Bytes>(count)};
@@ -122,67 +77,127 @@ void AlarmBoard::take_piece(DeviceId from, Reader in, const Roster& roster,
   Writer proof;
   for (const Bytes& piece : partial.pieces) proof.raw(piece);
   partial_.erase(from);
-  const std::optional<Entry> entry = open_proof(proof.view(), roster);
+  const auto entry = open_alarm_proof(proof.view(), roster);
   if (!entry || index >= entry->stamps.size() || !entry->stamps[index].urgent) return;
-  const Stamp& stamp = entry->stamps[index];
-  // When it arrived is only the sender's word, but when it was raised is signed.
-  const std::optional<Nanos> since = time_between(stamp.answer, present());
-  age = std::min(age, since.value_or(age));
-  if (post({{entry->log, entry->seq, index},
-            stamp.label,
-            stamp.data,
-            now - age,
-            since ? std::optional(*since - age) : std::nullopt,
-            std::make_shared<const Bytes>(proof.take())},
-           now))
-    ++arrived_;
+  post(posted(entry, index, std::make_shared<const Bytes>(proof.take()), present(), now), roster);
 }
 
-std::optional<AlarmBoard::Key> AlarmBoard::post(const Posted& alarm, HostTime now) {
-  // Old ones come again whenever an archive is filled anew.
-  if (now - alarm.arrived >= kKeptFor || alarm.delay >= kKeptFor) return std::nullopt;
+AlarmBoard::Posted AlarmBoard::posted(std::shared_ptr<const Entry> entry, std::size_t index,
+                                      SharedBytes proof, const Answer& present, HostTime now) {
+  const Stamp& stamp = entry->stamps[index];
+  return {{entry->log, entry->seq, index}, stamp.label, stamp.data, now, time_between(stamp.answer, present),
+          std::move(proof), std::move(entry)};
+}
+
+void AlarmBoard::name(Posted& alarm, const Roster& roster, const inquiry::Whereabouts& whereabouts) {
+  // Its number may be another device's by now, so only the entry says whose it is.
+  alarm.issuer = alarm.id.log.device;
+  alarm.name = std::to_string(alarm.issuer);
+  if (!alarm.entry) return;
+  const Entry& entry = *alarm.entry;
+  const RosterPtr then = named_roster(entry, roster);
+  const RosterEntry listed = (then ? *then : roster).entry(alarm.issuer).value_or(RosterEntry{});
+  alarm.issuer = inquiry::issuer_now(entry, roster);
+  alarm.name = listed.name.empty() ? std::to_string(alarm.issuer) : listed.name;
+  if (is_revoked(roster, entry)) alarm.name += " [revoked]";
+  alarm.place = then ? whereabouts.of(entry, entry.stamps[alarm.id.index].answer) : listed.place;
+}
+
+std::optional<AlarmBoard::Key> AlarmBoard::post(Posted alarm, const Roster& roster) {
   const Key key = key_of(alarm);
-  const auto [posted, is_new] = alarms_.try_emplace(key, alarm);
-  if (!posted->second.proof) posted->second.proof = alarm.proof;
-  if (!is_new) return std::nullopt;
+  const auto known = alarms_.find(key);
+  // Old ones come again whenever an archive is filled anew.
+  if (known == alarms_.end() ? gone_.contains(key) || alarm.delay >= kKeptFor : known->second.entry != nullptr)
+    return std::nullopt;
+  Posted& kept = alarms_.try_emplace(key, alarm).first->second;
+  kept.proof = std::move(alarm.proof);
+  kept.entry = std::move(alarm.entry);
+  name(kept, roster, {roster, kept.id.log.device});
+  if (known != alarms_.end()) return std::nullopt;
+  kept.save_at_age = ipc::Alarm::kNewsFor;
+  ++arrived_;
+  ++changes_;
   shed_excess();
   return alarms_.contains(key) ? std::optional(key) : std::nullopt;
 }
 
 void AlarmBoard::shed_excess() {
-  std::unordered_map<DeviceId, std::size_t> counts;
-  for (const auto& [key, alarm] : alarms_) ++counts[alarm.id.log.device];
-  const auto first = std::ranges::min_element(alarms_, {}, [&](const auto& each) {
-    return std::tuple(kMaxAlarms - counts[each.second.id.log.device], each.second.arrived, each.second.id);
-  });
-  if (alarms_.size() > kMaxAlarms || counts[first->second.id.log.device] > kMaxOfOne) alarms_.erase(first);
+  if (alarms_.size() <= kMaxAlarms) return;
+  std::unordered_map<DeviceId, int> of_device;
+  std::map<std::pair<DeviceId, std::string_view>, int> of_label;
+  for (const auto& [key, alarm] : alarms_) {
+    ++of_device[alarm.issuer];
+    ++of_label[{alarm.issuer, alarm.label}];
+  }
+  const auto rank = [&](const auto& each) {
+    const Posted& alarm = each.second;
+    return std::tuple(-of_device[alarm.issuer], -of_label[{alarm.issuer, alarm.label}],
+                      alarm.arrived - alarm.delay.value_or(0), alarm.id);
+  };
+  note_gone(std::ranges::min_element(alarms_, {}, rank)->first);
+}
+
+void AlarmBoard::note_gone(Key key) {
+  alarms_.erase(key);
+  if (gone_.insert(key).second) gone_in_order_.push_back(key);
+  if (gone_.size() <= kMaxGone) return;
+  gone_.erase(gone_in_order_.front());
+  gone_in_order_.pop_front();
 }
 
 void AlarmBoard::take(const ArchiveBatch& batch, const Roster& roster, const std::function<Answer()>& present,
                       HostTime now) {
-  if (batch.log.stream != Stream::stamps) return;
-  for (const Row& row : batch.rows) {
-    Bytes found = proof_in(row, batch);
-    if (found.empty()) continue;
+  for (Bytes& found : alarm_proofs_in(batch)) {
     const SharedBytes proof = std::make_shared<const Bytes>(std::move(found));
-    const std::optional<Entry> entry = open_proof(*proof, roster);
+    const auto entry = open_alarm_proof(*proof, roster);
     for (std::size_t index = 0; entry && index < entry->stamps.size(); ++index) {
-      const Stamp& stamp = entry->stamps[index];
-      if (!stamp.urgent) continue;
-      const auto key = post({{entry->log, entry->seq, index},
-                             stamp.label,
-                             stamp.data,
-                             now,
-                             time_between(stamp.answer, present()),
-                             proof},
-                            now);
+      if (!entry->stamps[index].urgent) continue;
+      const auto key = post(posted(entry, index, proof, present(), now), roster);
       if (!key) continue;
-      ++arrived_;
       HostTime& paid_at = paid_at_[entry->log.device];
-      if (paid_at - now >= kCostOfTelling * Nanos{kMaxOfOne}) continue;
+      if (paid_at - now >= kCostOfTelling * kToldAtOnce) continue;
       paid_at = std::max(paid_at, now) + kCostOfTelling;
       untold_.push_back(*key);
     }
+  }
+}
+
+void AlarmBoard::recall(Bytes proof, const Roster& roster, const Answer& present, HostTime now) {
+  const SharedBytes shared = std::make_shared<const Bytes>(std::move(proof));
+  const auto entry = open_alarm_proof(*shared, roster);
+  for (std::size_t index = 0; entry && index < entry->stamps.size(); ++index) {
+    Posted alarm = posted(entry, index, shared, present, now);
+    if (!entry->stamps[index].urgent || alarm.delay >= kKeptFor) continue;
+    if (!was_restored_ && alarm.delay) alarm.arrived = now - std::exchange(*alarm.delay, 0);
+    post(std::move(alarm), roster);
+  }
+}
+
+void AlarmBoard::review(const Roster& roster, const Answer& present, HostTime now) {
+  const bool is_new_roster = std::exchange(reviewed_head_, roster.head()) != roster.head();
+  std::map<DeviceId, inquiry::Whereabouts> whereabouts;
+  std::map<SharedBytes, std::shared_ptr<const Entry>> opened;
+  for (auto& [key, alarm] : alarms_) {
+    if (is_new_roster) {
+      // An entry's era has no name until the roster holds the version that it was signed under.
+      if (alarm.proof && (!alarm.entry || !alarm.delay)) {
+        auto& entry = opened[alarm.proof];
+        if (!entry) entry = open_alarm_proof(*alarm.proof, roster);
+        if (entry && alarm.id.index < entry->stamps.size()) alarm.entry = entry;
+      }
+      const DeviceId number = alarm.id.log.device;
+      name(alarm, roster, whereabouts.try_emplace(number, roster, number).first->second);
+    }
+    if (!alarm.entry || (alarm.delay && !alarm.restored)) continue;
+    const std::optional<Nanos> since = time_between(alarm.entry->stamps[alarm.id.index].answer, present);
+    if (!since) continue;
+    const Nanos raised_ago = std::min(*since, 2 * kKeptFor);
+    if (!alarm.delay) {
+      alarm.delay = std::max<Nanos>(raised_ago - (now - alarm.arrived), 0);
+      ++changes_;
+    }
+    alarm.arrived = std::min(alarm.arrived, now - (raised_ago - *alarm.delay));
+    alarm.restored = false;
   }
 }
 
@@ -240,13 +255,22 @@ std::vector<Bulletin> AlarmBoard::run(const std::vector<DeviceId>& in_touch, Hos
   }
   if (now < list_at_) return bulletins;
   list_at_ = now + kListEvery;
-  std::erase_if(alarms_, [&](const auto& each) { return now - each.second.arrived >= kKeptFor; });
+  for (auto next = alarms_.begin(); next != alarms_.end();) {
+    auto& [key, alarm] = *next++;
+    const Nanos age = now - alarm.arrived;
+    if (age < std::min(alarm.save_at_age, kKeptFor)) continue;
+    // So that a start with no time does not take it for news, or keep it much too long.
+    alarm.save_at_age = age < ipc::Alarm::kNewsFor ? ipc::Alarm::kNewsFor
+                                                   : age + kSaveAgesEvery - now.ns % kSaveAgesEvery;
+    ++changes_;
+    if (age >= kKeptFor) note_gone(key);
+  }
   std::erase_if(paid_at_, [&](const auto& each) { return each.second <= now; });
   if (!in_touch.empty()) add_lists(in_touch[random_.next() % in_touch.size()], bulletins);
   return bulletins;
 }
 
-ipc::Alarms AlarmBoard::list(const Roster& roster, HostTime now) const {
+ipc::Alarms AlarmBoard::list(HostTime now) const {
   ipc::Alarms all{.arrived = arrived_};
   std::vector<const Posted*> newest_first;
   newest_first.reserve(alarms_.size());
@@ -254,30 +278,55 @@ ipc::Alarms AlarmBoard::list(const Roster& roster, HostTime now) const {
   std::ranges::sort(newest_first, std::greater(),
                     [](const Posted* each) { return std::tie(each->arrived, each->id); });
   for (const Posted* alarm : newest_first) {
-    const DeviceId device = alarm->id.log.device;
-    const RosterEntry entry = roster.entry(device).value_or(RosterEntry{});
-    all.alarms.push_back({to_string(alarm->id), device,
-                          entry.name.empty() ? std::to_string(device) : entry.name, entry.place, alarm->label,
+    all.alarms.push_back({to_string(alarm->id), alarm->issuer, alarm->name, alarm->place, alarm->label,
                           alarm->data, now - alarm->arrived, alarm->delay});
   }
   return all;
 }
 
-Bytes AlarmBoard::save(HostTime now, Nanos date) const {
+Bytes AlarmBoard::save(HostTime now) const {
   Writer out;
-  out.zigzag(date / kMillisecond);
-  for (const auto& [key, alarm] : alarms_) {
-    write(out, alarm, now);
-    const bool fits = alarm.proof && alarm.proof->size() + kDatagramBytes <= kMaxSavedBytes / alarms_.size();
-    out.sized(fits ? ByteView(*alarm.proof) : ByteView());
+  out.zigzag(0);
+  Writer gone;
+  for (const Key key : gone_in_order_) gone.word(key);
+  out.sized(gone.view());
+  std::map<SharedBytes, std::vector<const Posted*>> by_proof;
+  for (const auto& [key, alarm] : alarms_) by_proof[alarm.proof].push_back(&alarm);
+  for (const auto& [proof, sharing] : by_proof) {
+    for (const Posted* alarm : sharing) {
+      write(out, *alarm, now);
+      const bool fits = proof && out.view().size() + proof->size() + kMaxAlarms * kDatagramBytes <= kMaxSavedBytes;
+      out.sized(fits && alarm == sharing.front() ? ByteView(*proof) : ByteView());
+    }
   }
   return out.take();
 }
 
-void AlarmBoard::restore(ByteView saved, HostTime now, Nanos date) {
+void AlarmBoard::restore(ByteView saved, HostTime now) {
   Reader in(saved);
-  const std::int64_t since_ms = date / kMillisecond - in.zigzag(INT64_MAX / kMillisecond);
-  read_all(in, now - std::clamp<Nanos>(since_ms, 0, kKeptFor / kMillisecond) * kMillisecond, now);
+  // Up to 0.5, the file began with the host's date instead.
+  if (in.zigzag(INT64_MAX / kMillisecond) == 0) {
+    for (Reader gone(in.sized()); gone.rest().size() >= sizeof(Key);) note_gone(gone.word<Key>());
+  }
+  for (Posted last; !in.rest().empty() && alarms_.size() < kMaxAlarms;) {
+    const std::optional<StampId> id = parse_stamp_id(as_text(in.sized()));
+    Posted alarm{.id = id.value_or(StampId{}), .label = std::string(as_text(in.sized())), .restored = true};
+    if (const std::size_t size = in.varint(kMaxDataBytes + 1); size > 0) {
+      const ByteView data = in.raw(size - 1);
+      alarm.data.emplace(data.begin(), data.end());
+    }
+    alarm.arrived = now - in.natural(INT32_MAX) * kMillisecond;
+    if (const Nanos delay = in.natural(INT32_MAX); delay > 0) alarm.delay = (delay - 1) * kMillisecond;
+    if (const ByteView proof = in.sized(); !proof.empty()) {
+      alarm.proof = std::make_shared<const Bytes>(proof.begin(), proof.end());
+    } else if (alarm.id.log == last.id.log && alarm.id.seq == last.id.seq) {
+      alarm.proof = last.proof;
+    }
+    if (in.ok() && id && label_problem(alarm.label).empty()) alarms_.try_emplace(key_of(alarm), alarm);
+    last = std::move(alarm);
+  }
+  was_restored_ = in.ok();
+  reviewed_head_ = {};
 }
 
 }  // namespace meshtime

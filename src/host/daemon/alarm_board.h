@@ -1,12 +1,15 @@
 // The last day's urgent stamps, as every gateway shows them. Archives are the record, and this only a view.
 #pragma once
 
+#include <deque>
 #include <map>
+#include <set>
 
 #include "common/base/random.h"
 #include "device/log/cable.h"
 #include "host/ipc/protocol.h"
 #include "host/os/host_clock.h"
+#include "inquiry/names.h"
 
 namespace meshtime {
 
@@ -17,9 +20,11 @@ class AlarmBoard {
  public:
   static constexpr Nanos kKeptFor = 86'400 * kSecond;
   static constexpr Nanos kListEvery = kSecond;
-  /// Past either, the device that has most loses its oldest. So a stuck sensor displaces only itself.
+  /// Past this, the device that has most loses the earliest under its commonest label. So a stuck sensor
+  /// displaces only itself, and tremors no gas alarm.
   static constexpr std::size_t kMaxAlarms = 1024;
-  static constexpr std::size_t kMaxOfOne = 16;
+  /// So many that have left the board are remembered, lest they ring again.
+  static constexpr std::size_t kMaxGone = 65'536;
   static constexpr std::size_t kMaxSavedBytes = 16U << 20U;
 
   explicit AlarmBoard(std::uint64_t seed) : random_(seed) {}
@@ -29,27 +34,40 @@ class AlarmBoard {
             HostTime now);
   void take(const Bulletin& bulletin, const Roster& roster, const std::function<Answer()>& present,
             HostTime now);
+  /// Takes one that was in the archive at the start. If the saved board lacked it, it came just before the
+  /// stop, and may not have rung. With no saved board, it counts as having arrived when it was raised.
+  void recall(Bytes proof, const Roster& roster, const Answer& present, HostTime now);
+  /// Call now and then. It names the alarms by a new roster, and dates them once the gateway has a time.
+  void review(const Roster& roster, const Answer& present, HostTime now);
   [[nodiscard]] bool is_due(HostTime now) const {
     return !untold_.empty() || !replies_.empty() || now >= list_at_;
   }
   /// Returns what to send.
   std::vector<Bulletin> run(const std::vector<DeviceId>& in_touch, HostTime now);
-  [[nodiscard]] ipc::Alarms list(const Roster& roster, HostTime now) const;
+  [[nodiscard]] ipc::Alarms list(HostTime now) const;
   [[nodiscard]] std::uint64_t arrived() const { return arrived_; }
 
-  /// `date` is on a clock that runs through a restart.
-  [[nodiscard]] Bytes save(HostTime now, Nanos date) const;
-  void restore(ByteView saved, HostTime now, Nanos date);
+  /// Grows whenever the board should be saved again.
+  [[nodiscard]] std::uint64_t changes() const { return changes_; }
+  [[nodiscard]] Bytes save(HostTime now) const;
+  /// No host's clock is trusted to say how long the gateway was off, so ages are too low until `review`.
+  void restore(ByteView saved, HostTime now);
 
  private:
   struct Posted {
     StampId id;
     std::string label;
     std::optional<Bytes> data;
-    HostTime arrived;
+    HostTime arrived;  ///< At this gateway.
     std::optional<Nanos> delay;
-    /// Its packed entry and the blobs, each `sized`. If there was no room to save it, it is fetched again.
-    SharedBytes proof;
+    SharedBytes proof;                   ///< If there was no room to save it, it is fetched again.
+    std::shared_ptr<const Entry> entry;  ///< From that, once the roster bears it out.
+    bool restored = false;               ///< It may have arrived earlier.
+    Nanos save_at_age = 0;
+    // By the roster of the last review:
+    DeviceId issuer = 0;
+    std::string name;
+    std::string place;
   };
   /// A digest of the id, the label and the data, so a false copy hides no true one.
   using Key = std::uint64_t;
@@ -66,15 +84,23 @@ class AlarmBoard {
   void take_piece(DeviceId from, Reader in, const Roster& roster, const std::function<Answer()>& present,
                   HostTime now);
   static void write(Writer& out, const Posted& alarm, HostTime now);
-  void read_all(Reader in, HostTime written, HostTime now);
+  static Posted posted(std::shared_ptr<const Entry> entry, std::size_t index, SharedBytes proof,
+                       const Answer& present, HostTime now);
+  static void name(Posted& alarm, const Roster& roster, const inquiry::Whereabouts& whereabouts);
   /// Absent unless it is new, and stays.
-  std::optional<Key> post(const Posted& alarm, HostTime now);
+  std::optional<Key> post(Posted alarm, const Roster& roster);
   void shed_excess();
+  void note_gone(Key key);
   void answer_list(DeviceId to, Reader in, HostTime now);
   void add_lists(DeviceId to, std::vector<Bulletin>& bulletins) const;
 
   Random random_;
   std::map<Key, Posted> alarms_;
+  std::set<Key> gone_;
+  std::deque<Key> gone_in_order_;
+  bool was_restored_ = false;
+  Digest reviewed_head_{};
+  std::uint64_t changes_ = 0;
   std::map<DeviceId, Partial> partial_;
   std::vector<Key> untold_;
   std::map<DeviceId, HostTime> paid_at_;  ///< The alarms of a device that floods spread only by the lists.

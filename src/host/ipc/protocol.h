@@ -193,14 +193,17 @@ struct Mine {
 
 /// An urgent stamp that has reached a gateway.
 struct Alarm {
+  /// It is shown first, and alerted on, for this long after it arrives.
+  static constexpr Nanos kNewsFor = 600 * kSecond;
+
   std::string id;
   DeviceId device = 0;
-  std::string name;  ///< The roster's, or else the device's number.
+  std::string name;  ///< As it was then, or else the device's number. A revoked one is marked.
   std::string place;
   std::string label;
   std::optional<Bytes> data;
-  Nanos age = 0;               ///< Since it first reached one.
-  std::optional<Nanos> delay;  ///< Until then, if its time and that gateway's could be compared.
+  Nanos age = 0;               ///< Since it reached this one.
+  std::optional<Nanos> delay;  ///< Until then, if its time and this gateway's could be compared.
 };
 
 struct Alarms {
