@@ -1,5 +1,6 @@
 #include "client/cpp/client.h"
 
+#include <algorithm>
 #include <cstdlib>
 #include <thread>
 
@@ -120,13 +121,17 @@ bool Client::wait_delivered(const std::string& id, Nanos timeout) {
   const HostTime began = host_now();
   for (;;) {
     try {
-      const auto found = ask<ipc::Stamped>(ipc::Get{id}, kPatience);
+      ipc::Connection connection = connections_.take();
+      const ipc::ReplyBody reply = connection.call(ipc::Get{id}, std::max(kPatience, timeout - (host_now() - began)));
+      if (const auto* refusal = std::get_if<ipc::Refusal>(&reply)) throw ipc::Unreachable(refusal->reason);
+      connections_.give_back(std::move(connection));
+      const auto& found = std::get<ipc::Stamped>(reply);
       if (found.delivered.value_or(false)) return true;
       if (!found.delivered && !found.in_doubt)
         throw std::runtime_error(
             found.error.empty() ? "only its issuer can say whether " + id + " is delivered" : found.error);
     } catch (const ipc::Unreachable&) {
-      // Its next start goes on with the upload.
+      // It is too busy to say, or its next start goes on with the upload.
     }
     const Nanos waited = host_now() - began;
     if (waited >= timeout) return false;
@@ -147,6 +152,8 @@ std::vector<Outcome> Client::stamp(std::vector<ipc::Event> events, Nanos timeout
     event.at = moment;
     event.at_call = true;
   }
+  // An alarm waits for no other thread's stamps.
+  if (std::ranges::any_of(events, &ipc::Event::urgent)) return stamp_all(connections_, events, deadline);
   const Turnstile::Place place = stamping_.enter(deadline - host_now());
   if (!place) throw ipc::Unreachable("other threads' stamps held this client up; the event was not stamped");
   return stamp_all(connections_, events, deadline);

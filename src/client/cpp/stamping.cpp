@@ -39,6 +39,9 @@ class Batch {
         to_send_.push_back(place);
       }
     }
+    // No alarm waits for the window to move on.
+    if (to_send_.size() > kWindow)
+      std::ranges::stable_partition(to_send_, [&](std::size_t place) { return events[place].urgent; });
   }
 
   /// True once every event has had its reply; false at the deadline.

@@ -1,5 +1,6 @@
 #include "host/daemon/client_server.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -16,6 +17,12 @@ namespace {
 constexpr Nanos kSlice = 5 * kMillisecond;
 constexpr Nanos kRestWithoutDescriptors = 100 * kMillisecond;
 
+int events_of(const ipc::Channel& channel) {
+  pollfd asked{.fd = channel.fd(), .events = POLLIN};
+  poll(&asked, 1, 0);
+  return asked.revents;
+}
+
 /// Sets `path` to where it listens.
 Descriptor listen_for(const std::filesystem::path& folder, std::filesystem::path& path) {
   unlink(spare_socket(folder).c_str());
@@ -26,7 +33,7 @@ Descriptor listen_for(const std::filesystem::path& folder, std::filesystem::path
     listener = bind_local(path = spare_socket(folder), SOCK_STREAM, 0660);
     spdlog::warn("{}, so clients are served at {}", error.what(), path.string());
   }
-  if (listen(listener.get(), ClientServer::kMaxClients) != 0)
+  if (listen(listener.get(), SOMAXCONN) != 0)
     throw_errno("cannot listen on " + path.string());
   return listener;
 }
@@ -62,7 +69,9 @@ void ClientServer::accept() {
     accept_from_ = host_now() + kRestWithoutDescriptors;
   }
   if (!socket) return;
-  if (clients_.size() >= kMaxClients && !drop_idlest()) {
+  // One that has only just connected, or had its reply, may be sending a request even now.
+  if (clients_.size() >= kMaxClients && !drop_idlest(kSecond) &&
+      clients_.size() >= kMaxClients + kMaxSpareClients && !drop_idlest(0)) {
     ipc::Channel channel(std::move(socket));
     refuse(channel, "the daemon already has its limit of " + std::to_string(kMaxClients) + " clients");
     channel.flush();
@@ -70,17 +79,27 @@ void ClientServer::accept() {
   }
   const std::uint64_t id = ++last_id_;
   Client& client = clients_.try_emplace(id, std::move(socket)).first->second;
-  client.last_active = ++activity_;
+  client.last_active = host_now();
   client.watch.emplace(loop_, client.channel.fd(), [this, id, &client] { read(id, client); });
 }
 
-bool ClientServer::drop_idlest() {
-  const auto idlest = std::ranges::min_element(clients_, {}, [](const auto& each) {
-    return std::pair(each.second.owed > 0, each.second.last_active);
-  });
-  if (idlest->second.owed > 0) return false;
+bool ClientServer::is_crowded() const {
+  const auto waits = [](const auto& each) { return each.second.owed > 0 && !each.second.finished; };
+  return clients_.size() > kMaxClients && std::cmp_greater(std::ranges::count_if(clients_, waits), kMaxClients);
+}
+
+bool ClientServer::drop_idlest(Nanos idle_for) {
+  std::multimap<HostTime, std::uint64_t> idle;
+  const HostTime now = host_now();
+  for (const auto& [id, client] : clients_) {
+    if (client.owed == 0 && !client.touched && now - client.last_active >= idle_for)
+      idle.emplace(client.last_active, id);
+  }
+  const auto idlest = std::ranges::find_if(
+      idle, [&](const auto& each) { return events_of(clients_.at(each.second).channel) != POLLIN; });
+  if (idlest == idle.end()) return false;
   ++dropped_;
-  close(idlest->first);
+  close(idlest->second);
   return true;
 }
 
@@ -100,7 +119,7 @@ void ClientServer::read(std::uint64_t id, Client& client) {
   client.owed += requests.size();
   touch(id, client);
   if (requests.empty()) return;
-  client.last_active = ++activity_;
+  client.last_active = host_now();
   client.version = requests.back().version;
   std::ranges::reverse(requests);
   turns_.push_back(id);
@@ -135,7 +154,7 @@ void ClientServer::reply(const ReplyTo& to, ipc::ReplyBody body) {
   const auto found = clients_.find(to.client);
   if (found == clients_.end()) return;
   Client& client = found->second;
-  --client.owed;
+  if (--client.owed == 0) client.last_active = host_now();
   // One that is past the limit by itself is dropped at the next flush.
   if (client.channel.unsent() <= kMaxBufferedBytes)
     client.channel.queue(encode(ipc::Reply{to.tag, std::move(body), client.version}));
@@ -161,7 +180,9 @@ void ClientServer::flush() {
     const bool alive = !overflowed && client.channel.flush();
     const std::size_t buffered = client.channel.held() + client.waiting.capacity() * sizeof(ipc::Request);
     buffered_ = buffered_ - std::exchange(client.buffered, buffered) + buffered;
-    if (!alive || (client.finished && client.owed == 0 && client.channel.unsent() == 0)) {
+    // One that has hung up, as at its timeout, can read no reply. Its requests stand.
+    const bool is_gone = client.finished && client.waiting.empty() && (events_of(client.channel) & POLLHUP) != 0;
+    if (!alive || is_gone || (client.finished && client.owed == 0 && client.channel.unsent() == 0)) {
       dropped_ += overflowed ? 1 : 0;
       close(id);
     } else if (client.channel.unsent() > 0) {

@@ -25,6 +25,9 @@ class ClientServer {
  public:
   /// Past this, a newcomer displaces the client that has been idle longest.
   static constexpr std::size_t kMaxClients = 256;
+  /// If none is idle, so many more are let in. Their ordinary stamps are refused, which keeps room for alarms
+  /// and for questions.
+  static constexpr std::size_t kMaxSpareClients = 256;
   /// Past this in all buffers together, the client that holds most is dropped.
   static constexpr std::size_t kMaxBufferedBytes = 32U << 20U;
 
@@ -50,6 +53,8 @@ class ClientServer {
   /// Makes the socket again if it has been deleted, but never under the mount point of a disk that has gone.
   void keep_listening();
 
+  /// More than `kMaxClients` are waiting for replies.
+  [[nodiscard]] bool is_crowded() const;
   /// Connections that were closed for breaking the protocol or a limit.
   [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
 
@@ -66,12 +71,12 @@ class ClientServer {
     bool finished = false;     ///< It will send no more.
     bool touched = false;
     std::uint8_t version = ipc::kVersion;  ///< That of its latest request.
-    std::uint64_t last_active = 0;         ///< The value of `activity_` at its latest whole request.
+    HostTime last_active;
   };
 
   void accept();
-  /// False if every client is waiting for a reply.
-  bool drop_idlest();
+  /// False if every client is waiting for a reply, or has been active too lately.
+  bool drop_idlest(Nanos idle_for);
   void read(std::uint64_t id, Client& client);
   /// Serves clients in turn, one request each, and gives the loop back before long.
   void serve();
@@ -94,7 +99,6 @@ class ClientServer {
   std::vector<std::uint64_t> touched_;
   std::size_t buffered_ = 0;
   std::uint64_t last_id_ = 0;
-  std::uint64_t activity_ = 0;
   std::uint64_t dropped_ = 0;
 };
 

@@ -222,11 +222,19 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::OfferRoster& request) {
 
 std::optional<std::uint64_t> FrontDesk::admit(const Pending& pending) {
   // A flood of ordinary stamps must not shut an alarm out.
-  if (pending_.size() >= ipc::kMaxPending + (pending.urgent ? ipc::kMaxBatch : 0)) {
+  // Nor must it shut out the question whether an alarm is delivered, which in turn leaves room for alarms.
+  const std::size_t reserve = pending.urgent ? 2 * ipc::kMaxBatch : pending.is_stamp || pending.keyed ? 0 : ipc::kMaxBatch;
+  if (reserve == 0 && clients_.is_crowded()) {
+    conclude(pending, {.error = fmt::format("the daemon already has its limit of {} clients: try again",
+                                            ClientServer::kMaxClients),
+                       .in_doubt = pending.keyed});
+    return std::nullopt;
+  }
+  if (pending_.size() >= ipc::kMaxPending + reserve) {
     // A retry key that has not been looked up may have a stamp already.
     conclude(pending,
              {.error = fmt::format("the device is busy with {} requests: try again", ipc::kMaxPending),
-              .in_doubt = pending.keyed});
+              .in_doubt = pending.keyed || !pending.is_stamp});
     return std::nullopt;
   }
   pending_.emplace(++last_ticket_, pending);
