@@ -37,12 +37,14 @@ void relay_questions(ByteView input) {
 
 void post_alarms(ByteView input) {
   AlarmBoard board(1);
-  board.restore(input, {}, 0);
+  board.restore(input, {});
+  board.recall({input.begin(), input.end()}, *sample_roster(), {}, {});
   board.take({0, {input.begin(), input.end()}}, *sample_roster(), [] { return Answer{}; }, {});
   AlarmBoard again(1);
-  again.restore(board.save({}, 0), {}, 0);
-  ensure_same(again.save({}, 0), board.save({}, 0));
-  for (const ipc::Alarm& alarm : board.list(*sample_roster(), {}).alarms)
+  again.restore(board.save({}), {});
+  ensure_same(again.save({}), board.save({}));
+  board.review(*sample_roster(), {}, {});
+  for (const ipc::Alarm& alarm : board.list({}).alarms)
     ensure(label_problem(alarm.label).empty() && alarm.age >= 0, "an alarm is safe to show");
   board.run({0}, {});
 }

@@ -61,7 +61,7 @@ void print_alarms(const std::vector<ipc::Alarm>& alarms, bool all) {
   print_line("\nAlarms:");
   std::size_t shown = 0;
   for (const ipc::Alarm& each : alarms) {
-    if (!all && shown >= kMostTroubled && each.age > ipc::Alarm::kNewsFor) break;
+    if (!all && shown >= kMostTroubled && each.age > monitor::kAlarmIsNews) break;
     ++shown;
     print_line(fmt::format("  {} ago, from {}{}: {}{}{}", monitor::age_text(each.age), each.name,
                            each.place.empty() ? "" : " (" + each.place + ")",

@@ -290,14 +290,17 @@ Bytes AlarmBoard::save(HostTime now) const {
   Writer gone;
   for (const Key key : gone_in_order_) gone.word(key);
   out.sized(gone.view());
-  std::map<SharedBytes, std::vector<const Posted*>> by_proof;
-  for (const auto& [key, alarm] : alarms_) by_proof[alarm.proof].push_back(&alarm);
-  for (const auto& [proof, sharing] : by_proof) {
-    for (const Posted* alarm : sharing) {
-      write(out, *alarm, now);
-      const bool fits = proof && out.view().size() + proof->size() + kMaxAlarms * kDatagramBytes <= kMaxSavedBytes;
-      out.sized(fits && alarm == sharing.front() ? ByteView(*proof) : ByteView());
-    }
+  std::multimap<StampId, const Posted*> by_id;
+  for (const auto& [key, alarm] : alarms_) by_id.emplace(alarm.id, &alarm);
+  const Posted* last = nullptr;
+  for (const auto& [id, alarm] : by_id) {
+    write(out, *alarm, now);
+    const SharedBytes& proof = alarm->proof;
+    const bool is_shared = last != nullptr && last->id.log == id.log && last->id.seq == id.seq &&
+                           last->proof && proof && *last->proof == *proof;
+    const bool fits = proof && out.view().size() + proof->size() + kMaxAlarms * kDatagramBytes <= kMaxSavedBytes;
+    out.sized(fits && !is_shared ? ByteView(*proof) : ByteView());
+    last = alarm;
   }
   return out.take();
 }

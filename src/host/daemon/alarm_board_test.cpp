@@ -24,7 +24,7 @@ class AlarmBoardTest : public testing::Test {
     Entry entry{.log = {device, 7}, .seq = seq++, .terms = terms_of(*roster)};
     entry.stamps.assign(count + 1, {.digest = sha256(data),
                                     .answer = {.boot = 7, .time = MeshTime{}},
-                                    .label = "gas",
+                                    .label = label,
                                     .data = data,
                                     .urgent = true});
     entry.stamps[0].urgent = false;
@@ -35,6 +35,7 @@ class AlarmBoardTest : public testing::Test {
                        .rows = {{entry_key(entry.log, entry.seq), pack_entry(entry, blobs)}}};
     for (const Blob& blob : blobs)
       batch.rows.push_back({blob_key(entry.log, entry.seq, blob.tag), *blob.bytes});
+    batches.push_back(batch);
     now = now + kMillisecond;
     for (int time = 0; time < 2; ++time) boards.at(gateway).take(batch, *roster, present, now);
   }
@@ -50,8 +51,9 @@ class AlarmBoardTest : public testing::Test {
     }
   }
 
-  [[nodiscard]] std::vector<ipc::Alarm> at(std::size_t gateway) const {
-    return boards[gateway].list(*roster, now).alarms;
+  std::vector<ipc::Alarm> at(std::size_t gateway) {
+    boards[gateway].review(*roster, present(), now);
+    return boards[gateway].list(now).alarms;
   }
 
   RosterPtr roster;
@@ -59,6 +61,8 @@ class AlarmBoardTest : public testing::Test {
   Random random{1};
   HostTime now;
   Seq seq = 0;
+  std::string label = "gas";
+  std::vector<ArchiveBatch> batches;
   Bytes data{0, '<', 255};
   std::function<Answer()> present = [this] {
     return Answer{.era = roster->era().id(), .time = MeshTime{now.ns}};
@@ -112,12 +116,12 @@ TEST_F(AlarmBoardTest, AGatewayCanNeitherMakeUpAnAlarmNorAlterOneNorPassAnOldOne
 TEST_F(AlarmBoardTest, ALargeEntryArrivesInPiecesThoughAllThatHadItHaveRestarted) {
   data.resize(kMaxDataBytes);
   for (std::uint8_t& byte : data) byte = static_cast<std::uint8_t>(random.next());
-  raise(0, 5, AlarmBoard::kMaxOfOne);
-  ASSERT_GT(boards[0].run({1}, now).size(), 3 * AlarmBoard::kMaxOfOne);
-  boards[1].restore(boards[0].save(now, 0), now, 0);
+  raise(0, 5, 16);
+  ASSERT_GT(boards[0].run({1}, now).size(), 3 * 16);
+  boards[1].restore(boards[0].save(now), now);
   boards[0] = boards[2] = AlarmBoard(4);
   talk(60, 10);
-  EXPECT_EQ(at(2).size(), AlarmBoard::kMaxOfOne);
+  EXPECT_EQ(at(2).size(), 16);
 }
 
 TEST_F(AlarmBoardTest, StuckSensorsDisplaceOnlyThemselves) {
@@ -138,10 +142,31 @@ TEST_F(AlarmBoardTest, AFloodIsNotToldToEveryGatewayAndHoldsUpNoOtherAlarm) {
   EXPECT_EQ(boards[0].run({1}, now).size(), 1);
 }
 
-TEST_F(AlarmBoardTest, AlarmsAgeThroughARestart) {
+TEST_F(AlarmBoardTest, AlarmsAgeThroughARestartByMeshTime) {
   raise(0, 3);
-  boards[1].restore(boards[0].save(now + 5 * kSecond, 100 * kSecond), now, 160 * kSecond);
+  boards[1].restore(boards[0].save(now + 5 * kSecond), now + 65 * kSecond);
+  now = now + 65 * kSecond;
+  EXPECT_EQ(boards[1].list(now).alarms.at(0).age, 5 * kSecond);
   EXPECT_EQ(at(1).at(0).age, 65 * kSecond);
+}
+
+TEST_F(AlarmBoardTest, AnAlarmIsNewsOnEachGatewayWhenThatFirstHasIt) {
+  raise(0, 3);
+  now = now + 2 * ipc::Alarm::kNewsFor;
+  talk(1, 0);
+  EXPECT_LE(at(1).at(0).age, kSecond);
+  EXPECT_GE(at(1).at(0).delay, 2 * ipc::Alarm::kNewsFor);
+}
+
+TEST_F(AlarmBoardTest, TremorsDisplaceNoGasAlarmAndNoneRingsAgainAfterARestartAndARefill) {
+  raise(0, 3);
+  label = "tremor";
+  for (int time = 0; time < 70; ++time) raise(0, 3, 16);
+  EXPECT_EQ(at(0).back().label, "gas");
+  boards[1].restore(boards[0].save(now), now);
+  for (const ArchiveBatch& batch : batches) boards[1].take(batch, *roster, present, now);
+  EXPECT_EQ(boards[1].arrived(), 0);
+  EXPECT_EQ(at(1).size(), AlarmBoard::kMaxAlarms);
 }
 
 }  // namespace

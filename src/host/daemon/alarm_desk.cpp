@@ -11,11 +11,32 @@ AlarmDesk::AlarmDesk(const std::filesystem::path& folder, Device& device, Platfo
     : file_(folder / "alarms"), device_(device), platform_(platform), disk_(disk), board_(device.boot()) {
   try {
     if (std::filesystem::exists(file_))
-      board_.restore(map_file(file_, AlarmBoard::kMaxSavedBytes).bytes, host_now(),
-                     read_clock(CLOCK_REALTIME));
+      board_.restore(map_file(file_, AlarmBoard::kMaxSavedBytes).bytes, host_now());
   } catch (const std::runtime_error& error) {
     spdlog::warn("earlier alarms are shown only if another gateway has them: {}", error.what());
   }
+}
+
+AlarmDesk::~AlarmDesk() {
+  if (recall_) save(host_now());
+}
+
+bool AlarmDesk::is_gateway() const {
+  return device_.roster()->entry(device_.number()).value_or(RosterEntry{}).gateway;
+}
+
+void AlarmDesk::review(HostTime now) {
+  // With no time, an alarm from the archive cannot be told from one of last week.
+  constexpr Nanos kWaitForTime = 30 * kSecond;
+  if (!recall_ && !is_gateway()) return;
+  if (!recall_) {
+    recall_.emplace(platform_.archive_folder(), device_.roster());
+    recall_by_ = now + kWaitForTime;
+  }
+  const Answer present = device_.answer(platform_.now());
+  board_.review(*device_.roster(), present, now);
+  if (!present.time && now < recall_by_) return;
+  for (Bytes& proof : recall_->take()) board_.recall(std::move(proof), *device_.roster(), present, now);
 }
 
 void AlarmDesk::run() {
@@ -25,30 +46,34 @@ void AlarmDesk::run() {
   for (const ArchiveBatch& batch : output.archive) board_.take(batch, *device_.roster(), present, now);
   for (const Bulletin& bulletin : std::exchange(output.bulletins, {}))
     board_.take(bulletin, *device_.roster(), present, now);
-  if (board_.arrived() != saved_ && now >= save_at_ && saving_.expired()) save(now);
+  if (recall_ && board_.changes() != *saved_ && now >= save_at_ && saving_.expired()) save(now);
   if (!board_.is_due(now)) return;
+  review(now);
   const std::vector<Bulletin> bulletins = board_.run(device_.gateways_in_touch(), now);
   if (!bulletins.empty()) device_.send_bulletins(bulletins, platform_.now());
 }
 
 void AlarmDesk::save(HostTime now) {
-  saved_ = board_.arrived();
-  auto bytes = std::make_shared<const Bytes>(board_.save(now, read_clock(CLOCK_REALTIME)));
+  auto bytes = std::make_shared<const Bytes>(board_.save(now));
   saving_ = bytes;
   // Stamps wait for the same disk.
   save_at_ = now + std::max(2 * kSecond, std::ssize(*bytes) * 4 * kMicrosecond);
-  disk_.run([file = file_, bytes = std::move(bytes)] {
+  disk_.run([file = file_, bytes = std::move(bytes), saved = saved_, changes = board_.changes()] {
     try {
       publish_file(file, *bytes, Publish::replace);
+      *saved = changes;
     } catch (const std::runtime_error& error) {
-      spdlog::warn("a restart may take the latest alarms off this gateway's page: {}", error.what());
+      constexpr std::uint64_t kFailed = UINT64_MAX - 1;
+      if (saved->exchange(kFailed) != kFailed)
+        spdlog::warn("a restart may ring this gateway's latest alarms again: {}", error.what());
     }
   });
 }
 
-ipc::Alarms AlarmDesk::list() const {
-  ipc::Alarms all = board_.list(*device_.roster(), host_now());
-  all.is_gateway = device_.roster()->entry(device_.number()).value_or(RosterEntry{}).gateway;
+ipc::Alarms AlarmDesk::list() {
+  review(host_now());
+  ipc::Alarms all = board_.list(host_now());
+  all.is_gateway = is_gateway();
   return all;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "host/daemon/alarm_board.h"
+#include "host/daemon/alarm_recall.h"
 #include "host/daemon/disk_thread.h"
 #include "host/daemon/platform.h"
 
@@ -10,12 +11,18 @@ namespace meshtime {
 class AlarmDesk {
  public:
   AlarmDesk(const std::filesystem::path& folder, Device& device, Platform& platform, DiskThread& disk);
+  /// Saves the board, so `disk` must outlive it.
+  ~AlarmDesk();
+  AlarmDesk(const AlarmDesk&) = delete;
+  AlarmDesk& operator=(const AlarmDesk&) = delete;
 
   /// Call before the device's batches and messages for the cable are taken.
   void run();
-  [[nodiscard]] ipc::Alarms list() const;
+  ipc::Alarms list();
 
  private:
+  [[nodiscard]] bool is_gateway() const;
+  void review(HostTime now);
   void save(HostTime now);
 
   std::filesystem::path file_;
@@ -23,7 +30,10 @@ class AlarmDesk {
   Platform& platform_;
   DiskThread& disk_;
   AlarmBoard board_;
-  std::uint64_t saved_ = 0;  ///< How many had arrived by the last save.
+  std::optional<AlarmRecall> recall_;  ///< Present once the device has been a gateway.
+  HostTime recall_by_;
+  /// The board's `changes` at the last save that succeeded.
+  std::shared_ptr<std::atomic<std::uint64_t>> saved_ = std::make_shared<std::atomic<std::uint64_t>>(UINT64_MAX);
   HostTime save_at_;
   std::weak_ptr<const Bytes> saving_;  ///< Alive until that is done.
 };

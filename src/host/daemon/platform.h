@@ -1,6 +1,7 @@
 // What the daemon's loop needs from the world: an oscillator, a calendar, a radio and perhaps a feed.
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <optional>
 #include <stdexcept>
@@ -105,6 +106,8 @@ class Platform {
   virtual void on_restart(BootId /*boot*/) {}
   /// A gateway's: see `DeviceOutput`.
   virtual void archive(ArchiveBatch&& /*batch*/) {}
+  /// Where a gateway keeps its archive. Empty if that is not known.
+  [[nodiscard]] virtual std::filesystem::path archive_folder() const { return {}; }
   virtual void send_cable(const CableMessage& /*message*/) {}
 
   /// Adds what it knows to a report: warnings, and counts.

@@ -14,6 +14,9 @@ inline constexpr Nanos kDefaultWithin = 200 * kMicrosecond;
 /// A record that has waited this long for an archive is failing to reach one.
 inline constexpr Nanos kLongWait = 60 * kSecond;
 
+/// An alarm is shown first, and alerted on, for this long after it arrives.
+inline constexpr Nanos kAlarmIsNews = 600 * kSecond;
+
 /// After this, a device has missed a report.
 inline constexpr Nanos kReportDue = kHealthPeriod + 15 * kSecond;
 
