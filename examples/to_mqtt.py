@@ -31,10 +31,10 @@ def save(cursor: str) -> None:
 
 
 for event in meshtime.events(archive, cursor_file.read_text() if cursor_file.exists() else None, follow=True):
-    if event["data"] is None:
+    if event["data"] is None and not event["urgent"]:
         continue
     message = {name: event[name] for name in ("id", "name", "label", "caution")}
-    message["reading"] = event["data"].decode(errors="backslashreplace")
+    message["reading"] = (event["data"] or b"").decode(errors="backslashreplace")
     for name in ("earliest_ns", "latest_ns"):  # As text, since they pass 2**53.
         message[name] = None if event[name] is None else str(event[name])
     # By number, as a name could hold a topic's wildcards.

@@ -18,7 +18,6 @@ namespace meshtime::cli {
 namespace {
 
 constexpr std::size_t kMostTold = 20;
-constexpr const char* kListedFile = "listed";
 constexpr const char* kZonesHelp = "Such as 'level-3/east; ramp'. With none, it counts as everywhere";
 constexpr std::array kOptionsOfOne{"KEY", "--name", "--role", "--place", "--zones", "--x", "--y", "--z"};
 

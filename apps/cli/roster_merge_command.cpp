@@ -5,6 +5,7 @@
 
 #include "common/base/error.h"
 #include "host/provision/folder.h"
+#include "host/provision/list_changes.h"
 #include "host/provision/unite.h"
 #include "output.h"
 #include "seating.h"
@@ -48,6 +49,12 @@ void require_choice_of_time(const Arguments& arguments, const Roster& ours, cons
                   ours.era().date > other.era().date ? "this" : "the other", lead / (60 * kSecond)));
 }
 
+/// Lists were loaded on the other branch too, so this folder no longer knows what they said last.
+void commit_merged(Mine& mine, const RosterPtr& merged) {
+  std::filesystem::remove(mine.folder() / kListedFile);
+  mine.commit(merged);
+}
+
 int run_merge(const Arguments& arguments) {
   Seating seating(arguments, Seating::Purpose::merge);
   Mine& mine = seating.mine;
@@ -60,7 +67,7 @@ int run_merge(const Arguments& arguments) {
   if (includes(*other, *ours)) {
     if (other->signer() != ours->signer())
       throw BadInput("that roster has all of this one, and has replaced this folder's key");
-    mine.commit(other);
+    commit_merged(mine, other);
     return report_change(arguments, mine, "That roster has all of this one, so it takes its place.", {},
                          seating.install());
   }
@@ -77,7 +84,7 @@ int run_merge(const Arguments& arguments) {
         as_list(taken)));
   }
   require_choice_of_time(arguments, *ours, *other, now);
-  mine.commit(seating.with_new_era(*united, other.get()));
+  commit_merged(mine, seating.with_new_era(*united, other.get()));
   for (const std::string& line : disputed) warn(line);
   if (ours->era().id() != other->era().id())
     warn(

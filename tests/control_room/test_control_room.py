@@ -7,6 +7,7 @@ import os
 import re
 import socket
 import subprocess
+import time
 import urllib.request
 from pathlib import Path
 
@@ -220,12 +221,25 @@ class MapTest(BrowserTest):
         self.photograph(page, "near")
         self.assertRegex(page.text("#picked"), r"^post-1850 \(level 5/east.*synchronized")
         self.assertEqual(page.run(COLOUR_AT, 1850), RED)
+        time.sleep(1.1)  # To read them.
         page.click("#seen")
         self.assertEqual(page.run(COLOUR_AT, 1850), GREEN)
         page.open(f"http://127.0.0.1:{self.port}/")
         self.assertEqual((page.text("#alarm-count"), page.errors()), ("Alarms in the last day: 2", []))
         self.server.kill()
         page.wait_for("#alarm-count", "no news")
+
+    def test_no_alarm_is_out_of_sight_or_marked_unread_or_dropped_unseen(self) -> None:
+        self.raise_alarms(b"1850\tmethane\tCH4 2.1%", *[b"1850\ttremor\t3"] * 7)
+        page = self.open(1280)
+        page.run("scrollTo(0, document.body.scrollHeight)")
+        until(lambda: page.run("return !document.querySelector('#pinned').hidden"), "the pinned alarms")
+        self.assertRegex(page.text("#pinned"), r"methane from post-1850 \(level 5/east.* CH4 2.1%")
+        page.run("const seen = document.querySelector('#seen'); performance.now = () => 1e9; seen.click(); seen.click()")
+        self.assertEqual(page.text("#alarm-count"), "4 new alarms")
+        self.raise_alarms()
+        until(lambda: page.run("return alarms.length < 8"), "an empty list")
+        self.assertEqual((page.text("#alarm-count"), page.errors()), ("4 new alarms", []))
 
     def test_a_phone_and_a_print_have_the_map_and_every_new_alarm(self) -> None:
         self.raise_alarms(b"5\t%s\t%s" % (b"x" * 64, b"y" * 256),

@@ -26,6 +26,9 @@ const opened = new Set();
 let mine = /** @type {Mine} */ (pageData());
 let alarms = mine.alarms;
 let alarmsAreLive = true;
+const READING_MS = 1000;
+/** When each new alarm on the screen came there. Nobody was reaching for the button as the page loaded. */
+let shownSince = new Map(alarms.map((each) => [each.id, -Infinity]));
 const seenAlarms = new SeenAlarms();
 const map = new MineMap(describeDevice);
 let printing = false;
@@ -185,7 +188,9 @@ function showLists() {
 
 function showAlarms() {
   const isSeen = (/** @type {Alarm} */ each) => seenAlarms.ids.has(each.id);
-  const fresh = alarms.filter((each) => !isSeen(each));
+  const fresh = repeatsLast(alarms.filter((each) => !isSeen(each)));
+  shownSince = new Map(
+      fresh.slice(0, rowsShown.alarms).map(({id}) => [id, shownSince.get(id) ?? performance.now()]));
   const count = fresh.length ? `${fresh.length} new alarm${fresh.length > 1 ? 's' : ''}` :
                                `Alarms in the last day: ${alarms.length || 'none'}`;
   say('alarm-count', alarmsAreLive ? count : `${count}, but there is no news of alarms now`);
@@ -197,6 +202,13 @@ function showAlarms() {
     for (const each of first) addAlarm(parent, each, isSeen(each), () => map.goTo(each.device));
   };
   const rest = showList('alarms', [...fresh, ...alarms.filter(isSeen)], fill, fresh.length);
+  const pinned = document.createElement('div');
+  add(pinned, 'p', count);
+  for (const {label, name, place, data_text: data} of fresh.slice(0, FIRST_ROWS.alarms))
+    add(pinned, 'p', `${label || 'Alarm'} from ${name}${place && ` (${place})`} ${(data ?? '').slice(0, 60)}`);
+  const pin = byId('pinned', HTMLElement);
+  morph(pin, pinned);
+  pin.hidden = !fresh.length || byId('alarms', HTMLElement).getBoundingClientRect().top >= 0;
   say('unlisted-alarms', rest ? `And ${show(rest)} that were marked as seen.` : '');
   if (String(fresh.map((each) => each.id)) === String(map.alarms.map((each) => each.id))) return;
   map.alarms = fresh;
@@ -257,13 +269,16 @@ function showMine() {
 
 showMine();
 byId('seen', HTMLButtonElement).onclick = () => {
-  // Only those on the screen have been seen.
-  const shown = map.alarms.slice(0, rowsShown.alarms).map((each) => each.id);
+  // Only those that could be read have been seen.
+  const shown = [...shownSince].filter(([, at]) => performance.now() - at >= READING_MS).map(([id]) => id);
   seenAlarms.mark(alarms.filter((each) => seenAlarms.ids.has(each.id) || shown.includes(each.id)));
   showAlarms();
 };
 followAlarms((latest) => {
-  [alarms, alarmsAreLive] = [latest ?? alarms, latest !== null];
+  alarmsAreLive = latest !== null;
+  // One that the gateway no longer lists stays here until it has been seen.
+  const listed = new Set(latest?.map(({id}) => id));
+  if (latest) alarms = [...latest, ...alarms.filter(({id}) => !listed.has(id) && !seenAlarms.ids.has(id))];
   showAlarms();
 });
 byId('find', HTMLInputElement).addEventListener('input', () => {

@@ -14,6 +14,16 @@ function ageText(seconds) {
   return seconds < 10800 ? `${Math.floor(seconds / 60)} min` : `${Math.floor(seconds / 3600)} h`;
 }
 
+/**
+ * Puts first the newest of each device and label, so that a run of tremors hides no other alarm.
+ * @param {Alarm[]} newestFirst
+ */
+function repeatsLast(newestFirst) {
+  const kinds = new Set();
+  const leading = newestFirst.filter((each) => kinds.size < kinds.add(`${each.device} ${each.label}`).size);
+  return [...new Set([...leading, ...newestFirst])];
+}
+
 /** The page changes nothing on the gateway, so only this browser knows which alarms its reader has seen. */
 class SeenAlarms {
   constructor() {

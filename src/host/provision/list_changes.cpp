@@ -64,6 +64,11 @@ class Comparison {
     const std::string cell = text_of(detail, listed);
     if (const auto found = last_->find({listed.entry.key, detail}); found != last_->end())
       return found->second == cell;
+    // The row has been given the key of a new unit, so it was last listed under an earlier one.
+    for (const KeyTerm& term : roster_.keys(device)) {
+      if (const auto found = last_->find({term.key, detail}); !term.heir && found != last_->end())
+        return found->second == cell;
+    }
     if (!earlier_) earlier_ = earlier_details(roster_);
     const auto [first, end] = earlier_->equal_range(device);
     return std::any_of(first, end, [&](const auto& then) { return text_of(detail, then.second) == cell; });

@@ -7,6 +7,8 @@
 
 namespace meshtime {
 
+/// In the authority's folder.
+inline constexpr const char* kListedFile = "listed";
 /// What lists have last said of each key's device.
 using LastListed = std::map<std::pair<PublicKey, Detail>, std::string>;
 /// Empty if there is no such file.
