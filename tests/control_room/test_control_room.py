@@ -235,7 +235,8 @@ class MapTest(BrowserTest):
         page.run("scrollTo(0, document.body.scrollHeight)")
         until(lambda: page.run("return !document.querySelector('#pinned').hidden"), "the pinned alarms")
         self.assertRegex(page.text("#pinned"), r"methane from post-1850 \(level 5/east.* CH4 2.1%")
-        page.run("const seen = document.querySelector('#seen'); performance.now = () => 1e9; seen.click(); seen.click()")
+        page.run("const seen = document.querySelector('#seen'); performance.now = () => 1e9; "
+                 "seen.click(); seen.click()")
         self.assertEqual(page.text("#alarm-count"), "4 new alarms")
         self.raise_alarms()
         until(lambda: page.run("return alarms.length < 8"), "an empty list")

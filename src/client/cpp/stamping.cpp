@@ -41,7 +41,8 @@ class Batch {
     }
     // No alarm waits for the window to move on.
     if (to_send_.size() > kWindow)
-      std::ranges::stable_partition(to_send_, [&](std::size_t place) { return events[place].urgent; });
+      std::stable_partition(to_send_.begin(), to_send_.end(),
+                            [&](std::size_t place) { return events[place].urgent; });
   }
 
   /// True once every event has had its reply; false at the deadline.

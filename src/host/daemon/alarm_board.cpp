@@ -68,7 +68,8 @@ void AlarmBoard::take_piece(DeviceId from, Reader in, const Roster& roster,
   const std::size_t count = in.varint(kMostPieces - 1) + 1;
   const std::size_t place = in.varint(count - 1);
   const auto known = alarms_.find(key);
-  if (!in.ok() || in.rest().size() > kDatagramBytes || gone_.contains(key) || (known != alarms_.end() && known->second.proof))
+  if (!in.ok() || in.rest().size() > kDatagramBytes || gone_.contains(key) ||
+      (known != alarms_.end() && known->second.proof))
     return;
   Partial& partial = partial_[from];
   if (partial.key != key || partial.pieces.size() != count) partial = {key, std::vector<Bytes>(count)};
@@ -85,8 +86,8 @@ void AlarmBoard::take_piece(DeviceId from, Reader in, const Roster& roster,
 AlarmBoard::Posted AlarmBoard::posted(std::shared_ptr<const Entry> entry, std::size_t index,
                                       SharedBytes proof, const Answer& present, HostTime now) {
   const Stamp& stamp = entry->stamps[index];
-  return {{entry->log, entry->seq, index}, stamp.label, stamp.data, now, time_between(stamp.answer, present),
-          std::move(proof), std::move(entry)};
+  return {{entry->log, entry->seq, index},     stamp.label,      stamp.data,      now,
+          time_between(stamp.answer, present), std::move(proof), std::move(entry)};
 }
 
 void AlarmBoard::name(Posted& alarm, const Roster& roster, const inquiry::Whereabouts& whereabouts) {
@@ -107,7 +108,8 @@ std::optional<AlarmBoard::Key> AlarmBoard::post(Posted alarm, const Roster& rost
   const Key key = key_of(alarm);
   const auto known = alarms_.find(key);
   // Old ones come again whenever an archive is filled anew.
-  if (known == alarms_.end() ? gone_.contains(key) || alarm.delay >= kKeptFor : known->second.entry != nullptr)
+  if (known == alarms_.end() ? gone_.contains(key) || alarm.delay >= kKeptFor
+                             : known->second.entry != nullptr)
     return std::nullopt;
   Posted& kept = alarms_.try_emplace(key, alarm).first->second;
   kept.proof = std::move(alarm.proof);
@@ -260,8 +262,8 @@ std::vector<Bulletin> AlarmBoard::run(const std::vector<DeviceId>& in_touch, Hos
     const Nanos age = now - alarm.arrived;
     if (age < std::min(alarm.save_at_age, kKeptFor)) continue;
     // So that a start with no time does not take it for news, or keep it much too long.
-    alarm.save_at_age = age < ipc::Alarm::kNewsFor ? ipc::Alarm::kNewsFor
-                                                   : age + kSaveAgesEvery - now.ns % kSaveAgesEvery;
+    alarm.save_at_age =
+        age < ipc::Alarm::kNewsFor ? ipc::Alarm::kNewsFor : age + kSaveAgesEvery - now.ns % kSaveAgesEvery;
     ++changes_;
     if (age >= kKeptFor) note_gone(key);
   }
@@ -298,7 +300,8 @@ Bytes AlarmBoard::save(HostTime now) const {
     const SharedBytes& proof = alarm->proof;
     const bool is_shared = last != nullptr && last->id.log == id.log && last->id.seq == id.seq &&
                            last->proof && proof && *last->proof == *proof;
-    const bool fits = proof && out.view().size() + proof->size() + kMaxAlarms * kDatagramBytes <= kMaxSavedBytes;
+    const bool fits =
+        proof && out.view().size() + proof->size() + kMaxAlarms * kDatagramBytes <= kMaxSavedBytes;
     out.sized(fits && !is_shared ? ByteView(*proof) : ByteView());
     last = alarm;
   }

@@ -33,7 +33,8 @@ class AlarmDesk {
   std::optional<AlarmRecall> recall_;  ///< Present once the device has been a gateway.
   HostTime recall_by_;
   /// The board's `changes` at the last save that succeeded.
-  std::shared_ptr<std::atomic<std::uint64_t>> saved_ = std::make_shared<std::atomic<std::uint64_t>>(UINT64_MAX);
+  std::shared_ptr<std::atomic<std::uint64_t>> saved_ =
+      std::make_shared<std::atomic<std::uint64_t>>(UINT64_MAX);
   HostTime save_at_;
   std::weak_ptr<const Bytes> saving_;  ///< Alive until that is done.
 };

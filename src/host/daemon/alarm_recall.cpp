@@ -13,13 +13,14 @@
 namespace meshtime {
 
 AlarmRecall::AlarmRecall(std::filesystem::path archive, RosterPtr roster) {
-  std::packaged_task<void()> task([folder = std::move(archive), roster = std::move(roster), shared = shared_] {
-    try {
-      if (!folder.empty() && inquiry::Archive::exists(folder)) search(folder, roster, *shared);
-    } catch (const std::exception& error) {
-      spdlog::warn("alarms from just before this start may be missing from the page: {}", error.what());
-    }
-  });
+  std::packaged_task<void()> task(
+      [folder = std::move(archive), roster = std::move(roster), shared = shared_] {
+        try {
+          if (!folder.empty() && inquiry::Archive::exists(folder)) search(folder, roster, *shared);
+        } catch (const std::exception& error) {
+          spdlog::warn("alarms from just before this start may be missing from the page: {}", error.what());
+        }
+      });
   ended_ = task.get_future();
   std::thread(std::move(task)).detach();
 }
@@ -59,7 +60,8 @@ void AlarmRecall::search(const std::filesystem::path& folder, const RosterPtr& r
     };
     for (const auto& [log, places] : files->touched_by({first, std::exchange(end, first)})) {
       if (shared.stopping) return;
-      if (log.stream == Stream::stamps) archive.volume(log.device).walk(log, places, {look_at, ignore, ignore});
+      if (log.stream == Stream::stamps)
+        archive.volume(log.device).walk(log, places, {look_at, ignore, ignore});
     }
     if (!newest) newest = latest;
     if (found >= AlarmBoard::kMaxAlarms ||

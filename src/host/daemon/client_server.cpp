@@ -33,8 +33,7 @@ Descriptor listen_for(const std::filesystem::path& folder, std::filesystem::path
     listener = bind_local(path = spare_socket(folder), SOCK_STREAM, 0660);
     spdlog::warn("{}, so clients are served at {}", error.what(), path.string());
   }
-  if (listen(listener.get(), SOMAXCONN) != 0)
-    throw_errno("cannot listen on " + path.string());
+  if (listen(listener.get(), SOMAXCONN) != 0) throw_errno("cannot listen on " + path.string());
   return listener;
 }
 
@@ -85,7 +84,8 @@ void ClientServer::accept() {
 
 bool ClientServer::is_crowded() const {
   const auto waits = [](const auto& each) { return each.second.owed > 0 && !each.second.finished; };
-  return clients_.size() > kMaxClients && std::cmp_greater(std::ranges::count_if(clients_, waits), kMaxClients);
+  return clients_.size() > kMaxClients &&
+         std::cmp_greater(std::ranges::count_if(clients_, waits), kMaxClients);
 }
 
 bool ClientServer::drop_idlest(Nanos idle_for) {
@@ -181,7 +181,8 @@ void ClientServer::flush() {
     const std::size_t buffered = client.channel.held() + client.waiting.capacity() * sizeof(ipc::Request);
     buffered_ = buffered_ - std::exchange(client.buffered, buffered) + buffered;
     // One that has hung up, as at its timeout, can read no reply. Its requests stand.
-    const bool is_gone = client.finished && client.waiting.empty() && (events_of(client.channel) & POLLHUP) != 0;
+    const bool is_gone =
+        client.finished && client.waiting.empty() && (events_of(client.channel) & POLLHUP) != 0;
     if (!alive || is_gone || (client.finished && client.owed == 0 && client.channel.unsent() == 0)) {
       dropped_ += overflowed ? 1 : 0;
       close(id);

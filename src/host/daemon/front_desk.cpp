@@ -223,7 +223,9 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::OfferRoster& request) {
 std::optional<std::uint64_t> FrontDesk::admit(const Pending& pending) {
   // A flood of ordinary stamps must not shut an alarm out.
   // Nor must it shut out the question whether an alarm is delivered, which in turn leaves room for alarms.
-  const std::size_t reserve = pending.urgent ? 2 * ipc::kMaxBatch : pending.is_stamp || pending.keyed ? 0 : ipc::kMaxBatch;
+  const std::size_t reserve = pending.urgent                      ? 2 * ipc::kMaxBatch
+                              : pending.is_stamp || pending.keyed ? 0
+                                                                  : ipc::kMaxBatch;
   if (reserve == 0 && clients_.is_crowded()) {
     conclude(pending, {.error = fmt::format("the daemon already has its limit of {} clients: try again",
                                             ClientServer::kMaxClients),

@@ -189,8 +189,8 @@ function showLists() {
 function showAlarms() {
   const isSeen = (/** @type {Alarm} */ each) => seenAlarms.ids.has(each.id);
   const fresh = repeatsLast(alarms.filter((each) => !isSeen(each)));
-  shownSince = new Map(
-      fresh.slice(0, rowsShown.alarms).map(({id}) => [id, shownSince.get(id) ?? performance.now()]));
+  shownSince =
+      new Map(fresh.slice(0, rowsShown.alarms).map(({id}) => [id, shownSince.get(id) ?? performance.now()]));
   const count = fresh.length ? `${fresh.length} new alarm${fresh.length > 1 ? 's' : ''}` :
                                `Alarms in the last day: ${alarms.length || 'none'}`;
   say('alarm-count', alarmsAreLive ? count : `${count}, but there is no news of alarms now`);
@@ -205,7 +205,8 @@ function showAlarms() {
   const pinned = document.createElement('div');
   add(pinned, 'p', count);
   for (const {label, name, place, data_text: data} of fresh.slice(0, FIRST_ROWS.alarms))
-    add(pinned, 'p', `${label || 'Alarm'} from ${name}${place && ` (${place})`} ${(data ?? '').slice(0, 60)}`);
+    add(pinned, 'p',
+        `${label || 'Alarm'} from ${name}${place && ` (${place})`} ${(data ?? '').slice(0, 60)}`);
   const pin = byId('pinned', HTMLElement);
   morph(pin, pinned);
   pin.hidden = !fresh.length || byId('alarms', HTMLElement).getBoundingClientRect().top >= 0;
