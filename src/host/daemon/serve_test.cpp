@@ -195,6 +195,7 @@ TEST_F(ServeTest, IdleConnectionsGiveWayButNotOnesThatAwaitAReply) {
   const auto hold = [&] { return held.emplace_back(first().folder.path).call(ipc::Now{}, kTestPatience); };
   for (std::size_t i = 0; i < ClientServer::kMaxClients; ++i)
     ASSERT_TRUE(std::holds_alternative<Answer>(hold()));
+  std::this_thread::sleep_for(std::chrono::seconds(1));  // Until then, they may be about to send.
   EXPECT_EQ(first().stamp().error, "");
   EXPECT_THROW(held.front().call(ipc::Now{}, kTestPatience), ipc::Unreachable);
 
@@ -208,7 +209,9 @@ TEST_F(ServeTest, IdleConnectionsGiveWayButNotOnesThatAwaitAReply) {
     held.back().send(ipc::Stamp{{{}}});
     held.back().call(ipc::Now{}, kTestPatience);
   }
-  EXPECT_THAT(first().ask<ipc::Refusal>(ipc::Now{}).reason, HasSubstr("limit"));
+  EXPECT_THAT(first().stamp().error, HasSubstr("limit"));
+  EXPECT_TRUE(std::holds_alternative<Answer>(hold()));
+  EXPECT_NO_THROW(held.front().call(ipc::Now{}, kTestPatience));
 }
 
 TEST_F(ServeTest, HalfSentMessagesStayWithinTheLimitOnMemory) {
