@@ -41,7 +41,8 @@ void FrontDesk::keep_reading(Counter now) {
       (kept_->time || !device_.answer(now).time))
     return;
   const auto is_dated = [](const Answer& answer) { return answer.interval || answer.group_interval; };
-  if (kept_ && is_dated(*kept_) && !is_dated(device_.answer(kept_->counter))) past_->forget();
+  if (kept_ && kept_->boot == device_.boot() && is_dated(*kept_) && !is_dated(device_.answer(kept_->counter)))
+    past_->forget();
   const Counter later = now + PastReadings::kServes;
   if (is_dated(kept_.emplace(device_.answer(now))))
     past_->keep(*kept_, device_.answer(later), device_.evidence(later));

@@ -73,6 +73,12 @@ std::optional<Bytes> shifted(const Bytes& bytes, Nanos shift, const Roster& rost
   return encode_part(held->role, bearing);
 }
 
+bool bounds_true_time(const Bytes& bytes, const Roster& roster) {
+  const PartPtr part = read_part(bytes, roster).value;
+  const auto* held = part ? std::get_if<BearingPart>(&part->content) : nullptr;
+  return held != nullptr && held->role == Role::truth;
+}
+
 // Joining each moment's time to the next one's keeps times in the order of their readings.
 std::optional<MeshTime> time_at(Counter reading, const Moment& moment, const Moment* next) {
   if (!moment.times) return std::nullopt;
@@ -112,6 +118,11 @@ void PastReadings::keep(const Answer& now, const Answer& later, const Evidence& 
   // A moment that is not kept leaves its readings to the ones before, or refused.
   if (slot.size() <= kSlotBytes)
     std::ignore = pwrite(file_.get(), slot.data(), slot.size(), static_cast<off_t>(place * kSlotBytes));
+  // A new era is a new start in this same process.
+  std::erase_if(earlier_, [&](const Moment& old) {
+    return moment.at + clock_.origin > old.at + old.clock.origin + kHistory + kServes;
+  });
+  earlier_.insert(std::ranges::upper_bound(earlier_, order_of(moment), {}, order_of), moment);
 }
 
 void PastReadings::forget() {
@@ -124,23 +135,29 @@ std::optional<std::pair<Answer, Evidence>> PastReadings::recall(BootId boot, Cou
   const auto next = std::ranges::upper_bound(earlier_, std::pair(boot, reading), {}, order_of);
   if (next == earlier_.begin()) return std::nullopt;
   const auto moment = std::prev(next);
-  if (moment->boot != boot || reading > moment->at + kServes || moment->era != roster.era().number)
-    return std::nullopt;
+  if (moment->boot != boot || reading > moment->at + kServes) return std::nullopt;
+  const bool same_era = moment->era == roster.era().number;
+  // It has the next era's roster, but still signs under the last one's.
+  const auto winds_up = [&](const Moment& each) {
+    return each.boot == self.boot && each.era != roster.era().number;
+  };
+  if (std::ranges::any_of(earlier_, winds_up)) return std::nullopt;
   const Nanos shift = moment->clock.origin - clock_.origin;
   const Counter at = reading + shift;
-  if (at >= Counter{} || now - at > kHistory) return std::nullopt;
+  if (at >= (shift == 0 ? now : Counter{}) || now - at > kHistory) return std::nullopt;
   Evidence evidence;
   std::vector<PartPtr> parts;
   for (const Bytes& kept : moment->parts) {
+    if (!same_era && !bounds_true_time(kept, roster)) continue;
     auto bytes = shifted(kept, shift, roster);
     if (!bytes || !parts.emplace_back(read_part(*bytes, roster).value)) return std::nullopt;
     evidence.push_back(std::make_shared<const Bytes>(std::move(*bytes)));
   }
-  const auto [answer, problem] = answer_from(
-      parts,
-      {self.device, self.boot, at, time_at(reading, *moment, next == earlier_.end() ? nullptr : &*next)},
-      roster);
-  if (problem) return std::nullopt;
+  const auto time =
+      same_era ? time_at(reading, *moment, next == earlier_.end() ? nullptr : &*next) : std::nullopt;
+  auto [answer, problem] = answer_from(parts, {self.device, self.boot, at, time}, roster);
+  if (problem || (!same_era && !answer.true_interval)) return std::nullopt;
+  if (!same_era) answer.reason = Reason::starting;
   return std::pair(answer, std::move(evidence));
 }
 

@@ -36,13 +36,14 @@ class PastReadings {
   /// For a device that has taken its answers back.
   void forget();
   /// The answer for a reading of an earlier start, as one of the start `self`, whose counter reads `now`.
+  /// Of another era's, only the bounds on true time are left.
   [[nodiscard]] std::optional<std::pair<Answer, Evidence>> recall(BootId boot, Counter reading, Member self,
                                                                   const Roster& roster, Counter now) const;
 
  private:
   Descriptor file_;
   CounterBase clock_;
-  std::vector<Moment> earlier_;  ///< Those of earlier starts, in order of boot and reading.
+  std::vector<Moment> earlier_;  ///< In order of boot and reading.
 };
 
 /// Where a device's are kept. It also removes those of this user's that no daemon has lately written to.

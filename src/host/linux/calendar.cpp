@@ -139,7 +139,8 @@ Nanos Calendar::lag(RawTime now) const {
 void Calendar::follow(const ChipReading& chip) {
   const Nanos leap = chip.less_raw - set_by_ - less_raw_;
   const Nanos past_host = raw_now().ns + chip.less_raw - read_clock(CLOCK_REALTIME);
-  if (std::abs(leap) > kSecond && std::abs(past_host) < kSecond) set_by_ += leap;
+  // Some tools round down to the second.
+  if (std::abs(leap) > kSecond && past_host > -2 * kSecond && past_host < kSecond) set_by_ += leap;
   less_raw_ = chip.less_raw - set_by_;
   lag_ = chip.lag;
   ticked_ = chip.ticked;
