@@ -168,6 +168,7 @@ bugs. `scripts/documents.py` writes this index.
 - [One logbook for each host, and the report made afterwards](lab/process-lab-logbook.md)
 - [Opponents that are heard](lab/liars.md)
 - [Running one mine on many threads](lab/simulator-threads.md)
+- [Storms that judge something](lab/strict-storms.md)
 - [Storms: judging a fall without having one](lab/storms.md)
 - [Testing a bound that the emulated mine never strains](lab/testing-the-bound.md)
 - [The baseline](lab/baseline.md)

@@ -105,15 +105,19 @@ Nanos DurableState::place_by_edge(Saved& saved, Counter now) const {
   return *saved.calendar_lag / 2 + zero.half_width() + (clocks_.calendar.one_crystal ? 0 : 2 * unseen);
 }
 
+static void name_era(Saved& saved, const Era& era) {
+  // Before 0.5 a device could hold only one history, and kept only its era's number.
+  if (saved.era.name == 0 && saved.era.number == era.number) saved.era.name = era.name;
+  if (saved.era.name == 0 && saved.era.number + 1 == era.number) saved.era.name = era.follows;
+}
+
 void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   Saved saved = decode_saved(bytes, calendar_zero_.value_or(CalendarTime{}), era.id(), clocks_);
   // Its pledges in that era would be lost, and those in this one are.
   of_later_era_ = saved.era.number > era.number;
   if (of_later_era_) return;
   dirty_ = dirty_ || saved.outdated || saved.calendar_failed;
-  // Before 0.5 a device could hold only one history, and kept only its era's number.
-  if (saved.era.name == 0 && saved.era.number == era.number) saved.era.name = era.name;
-  if (saved.era.name == 0 && saved.era.number + 1 == era.number) saved.era.name = era.follows;
+  name_era(saved, era);
   const bool of_last_era = saved.recall && saved.era.name == era.follows;
   if (saved.of_version_1 && saved.recall &&
       (saved.era != era.id() || rules_.calendar == CalendarKind::none)) {

@@ -16,8 +16,10 @@ class TimeCover {
               Counter now);
 
   [[nodiscard]] bool allows(MeshTime time, const DurableState& durable) const {
-    return by_others_ || durable.covers(time);
+    return by_others_ || time <= assured_until_ || durable.covers(time);
   }
+  /// An assurance that was given while the ceilings kept up is kept.
+  void assure(MeshTime until) { assured_until_ = until; }
   /// Whether some ceiling can be expected to keep ahead of the time.
   [[nodiscard]] bool keeps_up() const { return hops_ == 0 || by_others_; }
   /// What to tell neighbours, if its own disk is failing.
@@ -27,6 +29,7 @@ class TimeCover {
   std::uint8_t hops_ = 0;  ///< To the nearest disk that works.
   bool tried_ = false;     ///< Since its clock was set, its own disk has covered the time or has failed to.
   bool by_others_ = false;
+  MeshTime assured_until_;
 };
 
 }  // namespace meshtime

@@ -88,7 +88,9 @@ void Starts::report_overlaps(Rows& volume, const Report& report) const {
       return has_signed(term, one) && has_signed(term, other);
     });
   };
-  for (const auto& [boot, start] : starts_) {
+  for (const auto& each : starts_) {
+    const BootId boot = each.first;
+    const Start& start = each.second;
     std::optional<BootId> rival;
     const auto gravity = [&](BootId other) {
       return std::pair(share_a_key(start, starts_.at(other)), stands(boot) && stands(other));

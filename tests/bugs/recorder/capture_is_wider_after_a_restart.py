@@ -23,6 +23,8 @@ def case(folder: Path) -> None:
         mine.stop(DEVICE)
         mine.start(DEVICE)
     pairs = list(zip(then, client.answers_at([answer.moment for answer in then])))
+    pairs = [(first, later) for first, later in pairs if first.interval]
+    require(all(later.interval for _, later in pairs), "some readings have lost their time")
     ratios = sorted(later.interval.half_width_ns / first.interval.half_width_ns for first, later in pairs)
     moved = max(abs(later.time_ns - first.time_ns) for first, later in pairs)
     require(ratios[-1] <= 1.02,

@@ -1,4 +1,5 @@
-// Preloaded, it delays each sync by as many milliseconds as the file SLOW_WHILE is long, or until that is deleted.
+// Preloaded, it delays each sync by as many milliseconds as the file SLOW_WHILE is long, or until that is
+// deleted.
 #define _GNU_SOURCE
 #include <stdlib.h>
 #include <sys/stat.h>

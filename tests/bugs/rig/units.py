@@ -2,7 +2,7 @@
 
 import os
 
-from rig import Mine, ask
+from rig import Mine, ask, text, until
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -26,3 +26,10 @@ def ask_to_join(mine: Mine, unit: int) -> str:
     key = ask("--device", mine.devices[unit], "join", "--authority", authority)["key"]
     mine.launch(unit)
     return str(key)
+
+
+def replace(mine: Mine, old: int, unit: int, gateway: int) -> None:
+    """Has the spare replace a device, and waits until it has the time."""
+    text("--device", mine.devices[gateway], "roster", "admit", "--mine", mine.authority, ask_to_join(mine, unit),
+         "--replaces", f"post-{old}")
+    until(lambda: mine.answers(unit) and mine.synchronized(unit), "the new unit")
