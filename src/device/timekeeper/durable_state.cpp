@@ -226,7 +226,8 @@ DurableState::Step DurableState::on_calendar(CalendarTime zero, Counter now) {
   }
   if (readings_astray_ == 0 || parted) latest_zero_ = zero;
   if (!parted) return Step::kept;
-  return leapt ? Step::stood_still : Step::parted;
+  // Only a host that watches its chips tells one that was set from one that ran on through a pause.
+  return leapt && clocks_.calendar.witness != nullptr ? Step::stood_still : Step::parted;
 }
 
 Nanos DurableState::strayed(const std::optional<Interval<CalendarTime>>& written) const {

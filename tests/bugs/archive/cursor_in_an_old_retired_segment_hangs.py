@@ -3,7 +3,6 @@
 `events --after` must say that events are retired, and exit 1. With CONTROL=1 this version retires it.
 """
 
-import os
 from pathlib import Path
 
 import meshtime
