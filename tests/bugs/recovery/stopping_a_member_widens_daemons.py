@@ -1,9 +1,11 @@
-"""Among daemons with the default ratings, restarting a member of the datum widens the others by half at most."""
+"""A daemon in the datum that is told to stop hands over first, and the others keep their time throughout.
+
+How wide they get depends on the host's load, so stopping_a_member_widens_nobody.py judges that, in the simulator.
+"""
 
 import signal
 import time
 from pathlib import Path
-from statistics import median
 
 from rig import Mine, require, status, until
 
@@ -14,21 +16,19 @@ def case(folder: Path) -> None:
     time.sleep(60)
     until(lambda: status(mine.devices[0])["datum"], "a datum")
     member = status(mine.devices[0])["datum"][0]
-    others = [mine.client(device) for device in mine.running if device != member]
+    others = [device for device in mine.running if device != member]
 
-    def widest_us(seconds: int) -> float:
-        """The middle device's half-width, at its worst."""
-        widths = []
+    def watch(seconds: int) -> None:
         for _ in range(seconds):
-            intervals = [client.now().interval or (0, 10**12) for client in others]
-            widths.append(median(latest - earliest for earliest, latest in intervals) // 2000)
+            without = [device for device in others if not mine.synchronized(device)]
+            require(not without, f"devices {without} are not synchronized")
             time.sleep(1)
-        return max(widths)
 
-    before, during = widest_us(15), 0.0
     mine.running[member].send_signal(signal.SIGTERM)
     while mine.running[member].poll() is None:
-        during = max(during, widest_us(1))
+        watch(1)
+    require(mine.running[member].returncode == 0, f"the member exits {mine.running[member].returncode}")
+    left_behind = [device for device in others if member in status(mine.devices[device])["datum"]]
+    require(not left_behind, f"devices {left_behind} still rely on the member that has stopped")
     mine.start(member)
-    during = max(during, widest_us(15))
-    require(during <= 1.5 * before, f"the others are widened from {before} to {during} us")
+    watch(15)

@@ -1,0 +1,9 @@
+# A limit on width, held by real daemons on a shared host, failed by chance
+
+**Found by** an independent reviewer of the tests (a model), and then by a whole run of CI.
+
+**How it showed.** `stopping_a_member_widens_daemons` saw the others go from 70 to 114 us, where 105 were allowed, while ten other tests of real daemons ran beside it. It had passed on the commit before.
+
+**Cause.** A daemon's width follows the delays of its frames, which follow the host's scheduler. The case compared the worst of 15 seconds with the worst of the next 77, on a host whose load changed meanwhile. That this was the cause of the one failure is inferred, not shown: the same mine in the simulator, on 20 seeds, is widened by 0.88 to 1.44 times.
+
+**Fix.** The limit moved, unchanged, to `stopping_a_member_widens_nobody`, which plays the same twelve hosts on ten seeds and allows no miss. The case on daemons now checks what the simulator cannot: that SIGTERM makes a daemon wait for the hand-over, that it exits 0, and that all the others stay synchronized. `restarts_in_turn` still holds daemons to 1.5 times, over medians of ten seconds.
