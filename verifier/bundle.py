@@ -20,6 +20,7 @@ from .events import Event, Evidence
 from .excerpt import Excerpt
 from .excerpt_rows import check_rows
 from .pages import Page
+from .parted_tries import parted_tries
 from .roster import Roster
 from .store import Store
 from .timeline import Timeline, read_csv, write_csv
@@ -137,6 +138,9 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[li
     evidence = Evidence(excerpt, page.version, voided_places(text("audit.txt")))
     audit = Audit(excerpt, evidence, page.zone, page.facts["Span"], page.version)
     check_rows(excerpt)
+    # Version 0.5 left tries out in good faith.
+    parted = [f"another try of the event of {each} is not here" for each in parted_tries(excerpt)]
+    require(page.version < 5 or not parted, min(parted, default=""))
     if unchecked := sorted({str(name) for name in _unchecked_files(folder, folder)}):
         print(f"Not checked, and no part of the evidence: {', '.join(map(repr, unchecked))}")
     _check_heading(page, audit)
@@ -188,7 +192,7 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[li
         rows_today = Timeline(today.events, excerpt.roster, page.zone, today.journals()).rows
         outdated = ["version 0.5 misjudged a retry in it, or did not mark a later name or place"] * (
             rows_today != timeline.rows)
-    cautions = [*outdated, *_unproven(events, timeline, excerpt.roster, page),
+    cautions = [*parted, *outdated, *_unproven(events, timeline, excerpt.roster, page),
                 *(f"only its maker's word is behind this: {audit.line(each)}" for each in excerpt.on_its_word)]
     return faults, cautions, page.facts["Audit"].startswith("INCOMPLETE")
 

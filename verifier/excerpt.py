@@ -54,6 +54,8 @@ class Excerpt:
                 "the manifest names another roster")
         self.proven: dict[int, set[bytes]] = defaultdict(set)
         """The items of each device that `check_complete` has found under the root."""
+        self.timed_leaves: set[bytes] = set()
+        """Those of them that the root gives a time."""
         self._held: dict[int, set[bytes]] = defaultdict(set)
         for kind, items in ((b"E", self.store.records), (b"R", self.store.receipts)):
             for place, item in items:
@@ -118,6 +120,7 @@ class Excerpt:
             require(all(end.digest in self._held[device] for end in ends if self._needs(end, device)),
                     f"records of device {device} were left out")
             self.proven[device] = {end.digest for end in ends}
+            self.timed_leaves.update(end.digest for end in ends if end.earliest <= end.latest)
             require(self._held[device] <= self.proven[device],
                     f"it holds something of device {device} that was not in the archive")
         places = [place for place, _ in self.store.records if not place.stream]

@@ -94,6 +94,8 @@ class Manifest:
         self.rewound: dict[Start, list[Bounds]] = defaultdict(list)
         self.unheeded: set[tuple[int, int]] = set()
         """Each is a device, and one whose accusations of it, or whose receipts, were set aside."""
+        self.tries: list[set[str]] = []
+        """The ids of the tries of each event that has one with no date."""
         first, roster, *lines = (line.split("\t") for line in text.decode(errors="replace").split("\n"))
         require(first in ([f"meshtime manifest {version}"] for version in (1, 2, 3)) and len(roster) == 3,
                 "the manifest is of an unknown version")
@@ -129,6 +131,8 @@ class Manifest:
                 self.accounts[int(device)] = Summary.read(Reader(bytes.fromhex(summary)))
             case ["extends", root, _] if self.version > 2:
                 self.extends = root
+            case ["tries", _, ids] if self.version > 2:
+                self.tries.append(set(ids.split(" ")))
             case ["astray"] if self.version > 1:
                 self.astray = True
             case ["unheeded", device, witness] if self.version > 1:

@@ -7,6 +7,7 @@
 #include "common/base/error.h"
 #include "inquiry/custody/countersignature.h"
 #include "inquiry/custody/inventory.h"
+#include "inquiry/custody/parted_tries.h"
 #include "inquiry/intake/remains.h"
 
 namespace meshtime::inquiry {
@@ -247,6 +248,8 @@ void Custody::check_proof(const Cut& cut, DeviceId device, const Report& report)
       if (end.needed(cut.selection, device) && !held.contains(end.digest)) ++gone;
     }
     held = std::move(uncovered);
+    for (const StampId& id : parted_tries(volume, device, cut.manifest.shares.at(device), proven->ends))
+      report(left_out({device}, "another try of the event of " + to_string(id) + " is not here"));
   }
   if (gone > 0) {
     report(left_out(

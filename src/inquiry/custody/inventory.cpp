@@ -9,6 +9,7 @@
 #include "host/os/workers.h"
 #include "inquiry/intake/readings.h"
 #include "inquiry/order.h"
+#include "inquiry/timeline/try_book.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -349,6 +350,7 @@ Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVis
     share.items = sealed.root(device, inventory.unsealed);
     share.findings = discreetly(dossier.findings());
     share.stretches = dossier.counters().all();
+    share.tries = TryBook(judge, device).with_undated(device);
     accounts.give(device, share, [&](const Finding& finding) { return lister.reach_of(finding); });
     if (!share.items) return;
     if (wants_early) {

@@ -58,6 +58,10 @@ bool take_remark(const Fields& fields, Manifest::Share& share) {
         .push_back({{number<Nanos>(fields[3])}, {number<Nanos>(fields[4])}});
   } else if (fields[0] == "unheeded" && fields.size() == 3) {
     share.unheeded.insert(number<DeviceId>(fields[2]));
+  } else if (fields[0] == "tries" && fields.size() == 3) {
+    std::set<StampId>& tries = share.tries.emplace_back();
+    for (const std::string& id : split_text(fields[2], ' '))
+      tries.insert(parse_stamp_id(id).value_or(StampId{}));
   } else {
     return false;
   }
@@ -142,7 +146,7 @@ Summary root_over(const std::vector<Statement>& statements, const std::vector<Pa
 std::vector<Page::Content> cut_into_pages(const Manifest::Share& share) {
   constexpr auto kFull = static_cast<std::ptrdiff_t>(Page::kStatements);
   std::vector<Page::Content> pages;
-  Page::Content rest;
+  Page::Content rest{.tries = share.tries};
   for (auto next = share.findings.begin(); next != share.findings.end();) {
     if (share.findings.end() - next >= kFull && next[kFull - 1].kind == next->kind &&
         next[kFull - 1].log == next->log) {
@@ -221,6 +225,11 @@ std::vector<Statement> statements_of(DeviceId device, const Page::Content& conte
   // To leave out an unbroken stretch only claims less.
   for (const std::string& line : stretch_lines(device, content.stretches))
     state(false, line.starts_with("unbroken") ? Summary{}.reach : kAllTime, line);
+  for (const std::set<StampId>& tries : content.tries) {
+    std::string ids;
+    for (const StampId& id : tries) ids += ' ' + to_string(id);
+    state(false, kAllTime, fmt::format("tries\t{}\t{}", device, ids.substr(1)));
+  }
   return std::move(share.statements);
 }
 

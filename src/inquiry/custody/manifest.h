@@ -27,6 +27,7 @@ struct Page {
     std::vector<Finding> findings;
     std::vector<Interval<MeshTime>> reaches;  ///< Of each of those.
     StretchesByStart stretches;
+    std::vector<std::set<StampId>> tries;
   };
 
   Summary root;
@@ -45,7 +46,9 @@ struct Manifest {
     // Version 1 has neither of these.
     StretchesByStart stretches;
     std::set<DeviceId> unheeded;  ///< Their accusations of it, or their receipts, were set aside.
-    // From version 3, those three are in a tree of statements. An excerpt has only some of them.
+    /// Of each event with a try that has no date, which no span would bring in with the others.
+    std::vector<std::set<StampId>> tries;
+    // From version 3, all those are in a tree of statements. An excerpt has only some of them.
     std::optional<Summary> account;
     std::vector<Statement> statements;  ///< Those on no page.
     std::vector<Page> pages;

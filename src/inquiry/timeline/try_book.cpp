@@ -101,7 +101,7 @@ std::vector<Share> by_start(const Group& tries) {
   return all;
 }
 
-Tries choose(const Group& tries, StartOrder& order) {
+Tries choose(const Group& tries, StartOrder& order, bool astray) {
   Tries chosen;
   const std::vector<Share> shares = by_start(tries);
   const auto is_before = [&](const Share& first, const Share& second) {
@@ -124,6 +124,7 @@ Tries choose(const Group& tries, StartOrder& order) {
   }
   for (const auto& [id, each] : tries) {
     chosen.read.insert(id);
+    chosen.has_undated |= !is_dated(each.answer, astray);
     if (id != chosen.first) chosen.others.push_back(id);
   }
   return chosen;
@@ -166,7 +167,7 @@ TryBook::TryBook(const Judge& judge, DeviceId device) {
   });
   for (const auto& [id, group] : groups) {
     if (group->size() < 2 || events_.contains(id)) continue;
-    const auto tries = std::make_shared<const Tries>(choose(*group, order));
+    const auto tries = std::make_shared<const Tries>(choose(*group, order, judge.flags().is_astray()));
     for (const auto& [each, answer] : *group) events_[each] = tries;
   }
 }
@@ -177,6 +178,18 @@ std::set<StampId> TryBook::read_for(const LogSpan& span) const {
   for (auto each = events_.lower_bound({span.log, span.first}); each != end; ++each)
     read.insert(each->second->read.begin(), each->second->read.end());
   return read;
+}
+
+std::vector<std::set<StampId>> TryBook::with_undated(DeviceId number) const {
+  std::vector<std::set<StampId>> all;
+  for (const auto& [id, event] : events_) {
+    if (id != event->first || !event->has_undated) continue;
+    std::set<StampId> tries(event->others.begin(), event->others.end());
+    tries.insert(id);
+    std::erase_if(tries, [&](const StampId& each) { return each.log.device != number; });
+    if (tries.size() > 1) all.push_back(std::move(tries));
+  }
+  return all;
 }
 
 const Tries* TryBook::of(const StampId& stamp) const {

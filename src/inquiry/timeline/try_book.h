@@ -10,6 +10,7 @@ struct Tries {
   StampId first;                ///< The earliest that is known, which stands for the event.
   std::vector<StampId> others;  ///< In order of id.
   std::string caution;          ///< Why the event's time is in doubt, if one of those may have come first.
+  bool has_undated = false;     ///< Some try has no date of its own.
   std::set<StampId> read;       ///< All that this rests on: the tries, and any stamps that date their starts.
 
   /// What that means for one of the tries.
@@ -26,6 +27,8 @@ class TryBook {
   [[nodiscard]] const Tries* of(const StampId& stamp) const;
   /// All that the events with a try in that span rest on.
   [[nodiscard]] std::set<StampId> read_for(const LogSpan& span) const;
+  /// The tries under this number of each event that has several there, and any with no date.
+  [[nodiscard]] std::vector<std::set<StampId>> with_undated(DeviceId number) const;
 
  private:
   std::map<StampId, std::shared_ptr<const Tries>> events_;

@@ -1,0 +1,28 @@
+"""An excerpt that holds one try of an event must hold them all: docs/formats-archive.md."""
+
+from collections import Counter
+from hashlib import sha256
+
+from .entry import read_entry, read_envelope
+from .excerpt import Excerpt
+from .tries import StampId, keys_in
+
+
+def parted_tries(excerpt: Excerpt) -> list[str]:
+    """The stamps of which the root shows another try that is not there. It needs `check_complete` to have run."""
+    held: set[str] = set()
+    tries: Counter[tuple[int, bytes, bytes, str]] = Counter()
+    widened = []
+    for place, record in excerpt.store.records:
+        entry = read_entry(read_envelope(record)[2])
+        keyed = [(str(StampId(*entry.issuer, entry.seq, index)),
+                  (place.device, key, entry.stamps[index].digest, entry.stamps[index].label))
+                 for index, key in keys_in(entry)]
+        held.update(name for name, _ in keyed)
+        tries.update(event for _, event in keyed)
+        # A root of 0.5 lists no tries. But an entry with no time has a leaf with one only through another try.
+        if (keyed and not any(each.answer.rough for each in entry.stamps)
+                and sha256(b"E" + record).digest() in excerpt.timed_leaves):
+            widened.append(keyed)
+    return sorted({*(keyed[0][0] for keyed in widened if all(tries[event] == 1 for _, event in keyed)),
+                   *(each for event in excerpt.manifest.tries if not event <= held for each in event & held)})
