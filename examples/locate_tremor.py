@@ -33,10 +33,10 @@ def clues_from(sensors: dict[str, Place], archive: str, roster: str, speed: floa
     clues = []
     for first, second in itertools.combinations(sensors, 2):
         gap = meshtime.compare(first, second, archive=archive, roster=roster)
-        if gap.gap_least_ns is None or gap.gap_most_ns is None:
-            print(f"{first} and {second} are left out. Their gap rests on {gap.rests_on}", file=sys.stderr)
+        if gap.with_trails_least_ns is None or gap.with_trails_most_ns is None:
+            print(f"{first} and {second} are left out, as no trails tie them", file=sys.stderr)
         else:
-            least, most = (ns * speed / 1e9 for ns in (gap.gap_least_ns, gap.gap_most_ns))
+            least, most = (ns * speed / 1e9 for ns in (gap.with_trails_least_ns, gap.with_trails_most_ns))
             clues.append((sensors[first], sensors[second], least, most))
     return clues
 

@@ -54,7 +54,8 @@ target_compile_options(core PUBLIC -fno-exceptions -fno-rtti -fno-threadsafe-sta
                        -ffp-contract=off -fno-strict-aliasing -fno-ipa-modref)
 # Each of these makes the image smaller than -Os alone does.
 target_compile_options(core PUBLIC -fno-sized-deallocation -fno-tree-loop-optimize -fno-ivopts -fno-move-loop-invariants
-                       --param=sra-max-scalarization-size-Osize=64 --param=uninlined-function-insns=0)
+                       --param=sra-max-scalarization-size-Osize=64 --param=uninlined-function-insns=0
+                       -fno-schedule-insns2 -fno-caller-saves -fno-jump-tables -fno-tree-pre -fno-forward-propagate)
 target_precompile_headers(core PRIVATE <algorithm> <deque> <functional> <list> <map> <memory> <optional> <set> <span>
                           <string> <variant> <vector>)
 target_include_directories(core PUBLIC ${root}/src)

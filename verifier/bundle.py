@@ -119,7 +119,7 @@ def _unproven(events: list[Event], timeline: Timeline, roster: Roster, page: Pag
         yield (f"the times and orders of {narrowed} rows are not proven, as notes of an early release narrow them, "
                "and allow for no step of a counter")
     if page.version < 3 and timeline.rows != Timeline([each._replace(unbroken=None) for each in events], roster,
-                                                      page.zone).rows:
+                                                      page.zone, page.version).rows:
         yield "some gaps or orders are not proven, as they go by a counter for over 54 s, and that may have stepped"
 
 
@@ -160,7 +160,8 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[li
             f"the audit hides a fault: {min(evidence.faults, default='')}")
     rows = read_csv(text("timeline.csv"))
     events = evidence.events
-    timeline = Timeline(events, excerpt.roster, page.zone, evidence.journals() if page.version > 3 else ())
+    timeline = Timeline(events, excerpt.roster, page.zone, page.version,
+                        evidence.journals() if page.version > 3 else ())
     mistakes = timeline.check_csv(rows, page.version)
     page.check_rows(rows)
     doubted = sum(event.doubt for event in events)
@@ -180,6 +181,8 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[li
     if excerpt.manifest.version == 1:
         print("Not checked, as its root is of an early release: whether counters were watched where a row is narrowed "
               "later, how many stamps with only a group's time may belong in the span, and which disks were read early")
+    if page.version == 4 and (tied := sum(row["basis"] in ("links", "trails") for row in rows)):
+        print(f"Not checked: that nobody forged the trails on which the gaps of {tied} rows rest")
     if page.version < 3:
         print("Not checked, as an early release cut it: doubts that it did not look for, which only its archive shows")
     print("Not checked: " + ("in this old bundle, the wording of cautions, the audit's totals, and which orders "
@@ -189,8 +192,8 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[li
               *(f"audit.txt says this, but the evidence here does not show it: {line}" for line in unfounded)]
     if page.version == 4:
         today = Evidence(excerpt, 5)
-        rows_today = Timeline(today.events, excerpt.roster, page.zone, today.journals()).rows
-        outdated = ["version 0.5 misjudged a retry in it, or did not mark a later name or place"] * (
+        rows_today = Timeline(today.events, excerpt.roster, page.zone, 4, today.journals()).rows
+        outdated = ["version 0.5 misjudged a retry in it, or did not mark a later name or place, or a blackout"] * (
             rows_today != timeline.rows)
     cautions = [*parted, *outdated, *_unproven(events, timeline, excerpt.roster, page),
                 *(f"only its maker's word is behind this: {audit.line(each)}" for each in excerpt.on_its_word)]

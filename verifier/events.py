@@ -15,6 +15,7 @@ from .excerpt import Excerpt
 from .manifest import ALL_TIME, DOUBTS, Finding
 from .names import named
 from .notes import Note, apply_note, estimate, moment_of, open_note, spans_relied_on
+from .parts import SEAM
 from .receipts import Place, Receipt, read_receipt
 from .record import (check_entry, check_stamp, disowned, history_of, issuer_of, key_caution, number_now,
                      require_unrefuted, survey_for)
@@ -24,6 +25,7 @@ from .tries import Scale, StampId, Tries, choose, fold, keys_in
 from .wire import Bounds, Refused, Start, require
 
 BLOCK_PLACES = 32
+BATTERY = 2
 ANY_READING = Bounds(-2**63, 2**63)
 
 
@@ -53,6 +55,8 @@ class Event(NamedTuple):
     issuer_now: int
     """The number that its issuer has now."""
     other_tries: list[StampId]
+    seam: list[bytes] | None
+    """Names the last blackout that calendars bridged before it. None if its device had yet to learn of any."""
 
     @property
     def landmarks(self) -> list[Moment]:
@@ -214,6 +218,11 @@ class Evidence:
         return len(accusers) > self._excerpt.roster.terms.tolerated_faults and (
             len(accusers) == 1 or not survey.links(device) or survey.has_pair(accusers))
 
+    def _seam_of(self, entry: Entry, stamp: Stamp) -> list[bytes] | None:
+        seam = [part for part in stamp.parts if part[:1] == bytes([SEAM])]
+        bridged = self._version > 4 and entry.binding and entry.binding.calendar == BATTERY
+        return None if bridged and not (seam or stamp.answer.interval) else seam
+
     def _heeded(self, place: Place, entry: Entry) -> list[Receipt]:
         if not self._early:
             return self._receipts[place]
@@ -279,4 +288,5 @@ class Evidence:
                     moment._replace(scales=span if neighbours.vouched else (None, None, None)),
                     manifest.stretch(entry.issuer, stamp.counter) if self._version > 2 else ANY_READING,
                     manifest.is_rewound(entry.issuer, stamp.counter), guess,
-                    issuer.name_since(entry.roster_version) if self._version > 4 else issuer.name, now, tries.others))
+                    issuer.name_since(entry.roster_version) if self._version > 4 else issuer.name, now, tries.others,
+                    self._seam_of(entry, stamp)))

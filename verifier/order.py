@@ -6,7 +6,6 @@ from typing import NamedTuple
 from .carry import freedom, stretched
 from .events import Event
 from .notes import TIMELINE_PPB
-from .parts import SEAM
 from .roster import Terms
 from .trails import Moment
 from .wire import SECOND, Bounds
@@ -61,8 +60,8 @@ def _overlap(gaps: Gaps) -> Comparison:
 
 def _rests_on_calendars(first: Event, second: Event, gap: Bounds) -> bool:
     """No counter or group outlasts a blackout, and true time owes nothing to calendars."""
-    seams = [[part for part in each.stamp.parts if part[:1] == bytes([SEAM])] for each in (first, second)]
-    if seams[0] == seams[1] or first.moment.era != second.moment.era or first.issuer.boot == second.issuer.boot:
+    if (first.seam is not None and first.seam == second.seam or first.moment.era != second.moment.era
+            or first.issuer.boot == second.issuer.boot):
         return False
     groups = [{moment.group for moment in (each.moment, *each.landmarks)} - {0} for each in (first, second)]
     return (gap, "true time") not in _by_scales(first.moment, second.moment) and groups[0].isdisjoint(groups[1])

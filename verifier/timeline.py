@@ -73,9 +73,12 @@ def _against(above: Event | None, event: Event, pairs: Pairs) -> dict[str, objec
 
 
 class Timeline:
-    def __init__(self, events: list[Event], roster: Roster, zone: str, journals: Iterable[Entry] = ()) -> None:
-        self._terms, pairs = roster.terms, Pairs(roster, journals)
-        self._events = in_order(events, pairs)
+    def __init__(self, events: list[Event], roster: Roster, zone: str, version: int,
+                 journals: Iterable[Entry] = ()) -> None:
+        """By the rules of that version of a bundle. Only in version 4 do its claims rest on the journals' trails."""
+        self._terms, with_trails = roster.terms, Pairs(roster, journals)
+        pairs = with_trails if version == 4 else Pairs(roster, ())
+        self._events = in_order(events, with_trails)
         self._numbers = [number for number, event in enumerate(self._events, 1) if not event.doubt]
         self._places = {number: at for at, number in enumerate(self._numbers)}
         self._claims = Claims([event for event in self._events if not event.doubt], pairs)
@@ -84,6 +87,10 @@ class Timeline:
             cells: dict[str, object] = {"row": number}
             cells |= _own_cells(event, roster, zone) | _against(above, event, pairs)
             cells |= dict(zip(ORDER_COLUMNS, self._order_cells(self._places.get(number))))
+            if version > 4:
+                _, gap, basis = with_trails.compare(above, event) if above else ("", None, "")
+                cells |= _edges("with_trails_least_ns", "with_trails_most_ns",
+                                gap if basis in ("links", "trails") else None)
             self.rows.append({column: "" if cell is None else str(cell) for column, cell in cells.items()})
 
     def _order_cells(self, at: int | None) -> tuple[object, ...]:

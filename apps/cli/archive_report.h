@@ -34,6 +34,7 @@ struct AuditVerdict {
   std::uint64_t cautions = 0;
   std::uint64_t missing_gateways = 0;
   std::uint64_t awaited = 0;       ///< Entries.
+  std::uint64_t overdue = 0;       ///< See `count_overdue`.
   bool doubts = false;             ///< The time of some stamp is in doubt.
   std::uint64_t unread_bytes = 0;  ///< Taken on the word of earlier audits.
 

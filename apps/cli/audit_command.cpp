@@ -7,6 +7,7 @@
 #include "device/roster/signed_roster.h"
 #include "exhibits.h"
 #include "inquiry/issuers.h"
+#include "inquiry/judge/overdue.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -43,6 +44,8 @@ class AuditReport {
     verdict_.unread_bytes = scrubbed.unread_bytes;
     flush();
     std::sort(uncovered_.begin(), uncovered_.end());
+    if (!archive_.excerpt())
+      verdict_.overdue = count_overdue(uncovered_, archive_.sources(), heard_until(), host_date());
     json_ ? finish_json(counts) : finish_text(counts);
     return verdict_;
   }
@@ -58,6 +61,14 @@ class AuditReport {
       if (json_ && std::exchange(begun_, true)) write_(",");
       write_(json_ ? to_json(each, roster_).dump() : finding_line(each, roster_) + '\n');
     }
+  }
+
+  /// By the middle device, so that no wrong clock moves it.
+  [[nodiscard]] std::optional<MeshTime> heard_until() const {
+    std::vector<MeshTime> heads;
+    for (const auto& [device, time] : complete_to_) heads.push_back(time);
+    std::ranges::sort(heads);
+    return heads.empty() ? std::nullopt : std::optional(heads[heads.size() / 2]);
   }
 
   /// The devices without a disk of which the archive holds no copy either.
@@ -103,6 +114,7 @@ class AuditReport {
         .set("uncovered", to_json(uncovered_, roster_))
         .set("missing_gateways", verdict_.missing_gateways)
         .set("awaited", verdict_.awaited)
+        .set("overdue", verdict_.overdue)
         .set("unread_bytes", scrubbed_.unread_bytes)
         .set("unread_since", scrubbed_.unread_since ? Json(unread_since()) : Json())
         .set("heads", heads)
@@ -146,6 +158,9 @@ class AuditReport {
         {"Logs of", fmt::format("{} devices{}", counts.devices.load(),
                                 archive_.excerpt() ? ", each cut to this excerpt's span" : "")}};
     facts.emplace_back("Read", describe_reading(archive_, verdict_));
+    if (verdict_.overdue > 0)
+      facts.emplace_back(
+          "Overdue", fmt::format("gateways or gaps that it has lacked for over a day: {}", verdict_.overdue));
     if (scrubbed_.unread_since) {
       facts.emplace_back(
           "Not read now",
@@ -206,7 +221,8 @@ int run_audit(const Arguments& arguments) {
       throw NotProven("it was neither sealed as that root, nor cut from it");
   }
   const auto write = [](const std::string& text) { (void)std::fputs(text.c_str(), stdout); };
-  return write_audit(archive, options, arguments.json(), write).faults == 0 ? kYes : kNo;
+  const AuditVerdict verdict = write_audit(archive, options, arguments.json(), write);
+  return verdict.faults + verdict.overdue == 0 ? kYes : kNo;
 }
 
 }  // namespace

@@ -146,7 +146,11 @@ bool are_tries_of_one_event(const VerifiedRecord& first, const VerifiedRecord& s
 Comparison tightest(const Timing& first, const Timing& second, const Exhibits& exhibits) {
   const Judge* judge = exhibits.archive_judge();
   return judge != nullptr ? PairBook(judge->archive(), judge->catalogue()).compare(first, second)
-                          : compare(first, second);
+                          : Comparison{};
+}
+
+Json edge(const std::optional<Interval<Nanos>>& gap, bool most) {
+  return gap ? Json::nanos(most ? gap->latest : gap->earliest) : Json();
 }
 
 int run_compare(const Arguments& arguments) {
@@ -154,11 +158,14 @@ int run_compare(const Arguments& arguments) {
   const Party first = party_of(exhibits, arguments, arguments.text("FIRST"));
   const Party second = party_of(exhibits, arguments, arguments.text("SECOND"));
   const bool one_event = first.issuer == second.issuer && are_tries_of_one_event(first.record, second.record);
-  const Comparison found = one_event ? Comparison{} : tightest(first.timing, second.timing, exhibits);
+  const Comparison found = one_event ? Comparison{} : compare(first.timing, second.timing);
   const auto& gap = found.gap;
-  const auto untied = found.tied ? compare(first.timing, second.timing).gap : gap;
+  // Trails can be signed anew until an archive has them, so their gap only stands beside the other.
+  const Comparison by_trails = one_event ? Comparison{} : tightest(first.timing, second.timing, exhibits);
+  const auto& tied = by_trails.tied;
+  const auto narrowed = tied ? by_trails.gap : std::nullopt;
   const bool in_doubt = first.timing.in_doubt || second.timing.in_doubt;
-  std::string rests_on = found.tied ? describe(*found.tied) : std::string(describe(found.basis));
+  std::string rests_on(describe(found.basis));
   if (found.conflict) rests_on = "nothing: their scales contradict each other, so an issuer was faulty";
   if (in_doubt) rests_on = "nothing: the time of a stamp is in doubt";
   if (one_event) rests_on = "nothing: they are tries of one event";
@@ -167,12 +174,15 @@ int run_compare(const Arguments& arguments) {
     print(Json::object()
               .set("order", name(found.order))
               .set("order_witnessed", found.order == Order::cannot_tell ? Json() : Json(found.witnessed))
-              .set("gap_least_ns", gap ? Json::nanos(gap->earliest) : Json())
-              .set("gap_most_ns", gap ? Json::nanos(gap->latest) : Json())
-              .set("without_trails_least_ns", untied ? Json::nanos(untied->earliest) : Json())
-              .set("without_trails_most_ns", untied ? Json::nanos(untied->latest) : Json())
+              .set("gap_least_ns", edge(gap, false))
+              .set("gap_most_ns", edge(gap, true))
+              .set("without_trails_least_ns", edge(gap, false))
+              .set("without_trails_most_ns", edge(gap, true))
+              .set("with_trails_least_ns", edge(narrowed, false))
+              .set("with_trails_most_ns", edge(narrowed, true))
+              .set("with_trails_rests_on", tied ? Json(describe(*tied)) : Json())
               .set("basis", gap ? Json(name(found.basis)) : Json())
-              .set("hops", found.basis == Basis::links ? Json(found.tied.value_or(TiedGap{}).hops) : Json())
+              .set("hops", tied && tied->hops > 0 ? Json(tied->hops) : Json())
               .set("rests_on", rests_on)
               .set("conflict", found.conflict)
               .set("in_doubt", in_doubt)
@@ -184,7 +194,8 @@ int run_compare(const Arguments& arguments) {
   print_order(found, found.order == Order::after ? second : first, exhibits);
   if (gap) print_row("Gap", fmt::format("second minus first is {} of true time", format_gap(*gap)));
   print_row("Rests on", rests_on);
-  if (found.tied) print_row("Otherwise", untied ? format_gap(*untied) : "the gap is unknown");
+  if (tied && narrowed)
+    print_row("With trails", fmt::format("{}, by {}", format_gap(*narrowed), describe(*tied)));
   print_party("First", first, found.basis, exhibits);
   print_party("Second", second, found.basis, exhibits);
   return code;

@@ -110,7 +110,8 @@ inquiry::Selection selection_of(const Arguments& arguments, const inquiry::Archi
     selection.during =
         span_around(record, arguments.has("--within-s") ? arguments.seconds("--within-s") : kAround, judge);
     if (arguments.has("--within-m"))
-      keep_only(inquiry::devices_near(record.entry, arguments.number("--within-m", 0, 1e7), from(), roster));
+      keep_only(inquiry::devices_near(record.entry, arguments.number("--within-m", 0, 1e7), *selection.during,
+                                      judge));
   } else if (arguments.has("--within-s") || arguments.has("--within-m")) {
     throw BadInput("--within-s and --within-m need --around");
   }

@@ -12,6 +12,6 @@ Mesh time is compared by `time`, which never falls across starts, and not by the
 Every order is then proven, so leaving out a stamp that dates a start can only add doubt.
 
 Leaving out a whole try is not so harmless. Widening the leaves of all tries to all time, once one has no time, would oblige every excerpt to hold them, and all that lies between.
-The better way is a statement in the device's account for each retried event. That needs a new manifest, and is still to do.
+The better way is a statement in the device's account for each retried event. [That was done](../bugs/verdicts/maker-leaves-out-a-first-try.md), and needed no new manifest.
 
 The rows of a bundle follow from these rules, so its version rose to 5. The second verifier words version 4 by the old rule, and gives a caution where today's differs.

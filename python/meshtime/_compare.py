@@ -21,20 +21,24 @@ class Comparison:
     rests_on: str
     """The basis and what it assumes, for people. With no gap, it says why."""
     hops: int | None
-    """Between the two devices, if the basis is `links`."""
+    """Between the two devices, if the gap with trails goes by the links between them."""
     in_doubt: bool
     order_witnessed: bool | None
     """Whether the order holds even if an issuer lied."""
     without_trails_least_ns: int | None
     without_trails_most_ns: int | None
-    """The wider gap that holds even if trails were forged."""
+    """The same as the gap."""
+    with_trails_least_ns: int | None
+    with_trails_most_ns: int | None
+    with_trails_rests_on: str | None
+    """A narrower gap, if an archive's trails give one, and what it assumes. Trails can be forged after the event."""
 
 
 def compare(first: Stamp | bytes | str, second: Stamp | bytes | str, *,
             archive: str | os.PathLike[str] | None = None, roster: str | os.PathLike[str] | None = None) -> Comparison:
     """Each event is a Stamp, a record, or the id of one in the archive. Give the archive, the roster or both.
 
-    With an archive, the gap is as tight as its trails prove: tens of microseconds between nearby devices.
+    With an archive, the gap with trails is as tight as they make it: tens of microseconds between nearby devices.
     """
     with tempfile.TemporaryDirectory(prefix="meshtime-") as folder:
         events = [each if isinstance(each, str) else write_record(Path(folder, name), each)

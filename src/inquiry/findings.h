@@ -57,6 +57,8 @@ constexpr bool is_outstanding(FindingKind kind) {
   return is_blind_spot(kind) && kind <= FindingKind::awaited;
 }
 std::string_view name(FindingKind kind);
+/// Ends the detail of entries that are `awaited` from the mine, and not from a retired segment.
+inline constexpr std::string_view kStillInTheMine = "; they may still be in the mine";
 
 /// In place of a log, for a finding about no one device.
 inline constexpr LogId kWholeArchive{~DeviceId{0}};

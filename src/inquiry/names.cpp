@@ -76,14 +76,19 @@ std::vector<DeviceId> parse_devices(std::string_view text, const Roster& roster)
   return devices;
 }
 
-DeviceId issuer_now(const Entry& entry, const Roster& newest) {
-  const DeviceId number = entry.log.device;
+DeviceId number_now(DeviceId number, const Roster& then, const Roster& newest) {
   for (const KeyTerm& term : newest.keys(number)) {
-    const RosterPtr then = term.heir ? named_roster(entry, newest) : nullptr;
-    if (then && then->entry(number).value_or(RosterEntry{}).key == term.key)
-      return term.heir.value_or(number);
+    if (term.heir && then.entry(number).value_or(RosterEntry{}).key == term.key) return *term.heir;
   }
   return number;
+}
+
+DeviceId issuer_now(const Entry& entry, const Roster& newest) {
+  const DeviceId number = entry.log.device;
+  const bool was_shared =
+      std::ranges::any_of(newest.keys(number), [](const KeyTerm& each) { return each.heir.has_value(); });
+  const RosterPtr then = was_shared ? named_roster(entry, newest) : nullptr;
+  return then ? number_now(number, *then, newest) : number;
 }
 
 std::string issuer_name(const Entry& entry, const Roster& newest) {

@@ -21,6 +21,8 @@ std::vector<DeviceId> parse_devices(std::string_view text, const Roster& roster)
 
 /// The number that the entry's issuer has now. A merge of two branches may have given it another.
 DeviceId issuer_now(const Entry& entry, const Roster& newest);
+/// Likewise for the device that has this number in an earlier version, or on a merged branch.
+DeviceId number_now(DeviceId number, const Roster& then, const Roster& newest);
 
 /// Its name now, marked if the entry was signed under another.
 std::string issuer_name(const Entry& entry, const Roster& newest);

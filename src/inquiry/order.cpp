@@ -97,7 +97,8 @@ std::set<GroupId> groups_of(const Timing& timing) {
 
 /// No counter or group outlasts a blackout, and true time owes nothing to calendars.
 bool rests_on_calendars(const Timing& first, const Timing& second, const Comparison& found) {
-  if (first.seam == second.seam || !found.gap || first.answer.era != second.answer.era ||
+  const bool same_seam = first.seam == second.seam && first.knows_its_seam && second.knows_its_seam;
+  if (same_seam || !found.gap || first.answer.era != second.answer.era ||
       first.answer.boot == second.answer.boot)
     return false;
   Tally by_truth;
@@ -139,12 +140,15 @@ Timing timing_of(const Entry& entry, std::size_t index, const Stretches& counter
   Seam seam{};
   for (const std::uint8_t part : entry.stamps[index].parts)
     seam = std::max(seam, seam_in(*entry.parts.at(part)));
+  const bool is_known = seam != Seam{} || answer.interval ||
+                        entry.terms.binding.value_or(RosterBinding{}).calendar != CalendarKind::battery;
   return {.device = entry.log.device,
           .answer = answer,
           .ratings = entry.terms.ratings,
           .unbroken = counter.around(answer.counter),
           .rewound = counter.is_rewound(answer.counter) || answer.reason == Reason::earlier_capture,
-          .seam = seam};
+          .seam = seam,
+          .knows_its_seam = is_known};
 }
 
 std::optional<Interval<MeshTime>> rough_interval(const Answer& answer) {

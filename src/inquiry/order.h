@@ -38,6 +38,7 @@ struct Timing {
   /// It proves nothing.
   std::optional<Interval<MeshTime>> estimate;
   Seam seam{};
+  bool knows_its_seam = true;  ///< Not if it was made before its device could learn of a blackout.
 
   /// With any estimate as its interval: for saying where its device was, and not for proving.
   [[nodiscard]] Answer likely() const;

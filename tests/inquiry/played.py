@@ -67,8 +67,9 @@ class Played(FolderTest):
                 continue
             if row["true_earliest_ns"]:
                 self.assertTrue(int(row["true_earliest_ns"]) <= time <= int(row["true_latest_ns"]), (time, row))
-            if row["gap_least_ns"] and (above := times[number - 1]):
-                self.assertTrue(int(row["gap_least_ns"]) <= time - above <= int(row["gap_most_ns"]), row)
+            for gap in ("gap", "with_trails"):
+                if row[f"{gap}_least_ns"] and (above := times[number - 1]):
+                    self.assertTrue(int(row[f"{gap}_least_ns"]) <= time - above <= int(row[f"{gap}_most_ns"]), row)
             for column in ("surely_after_row", "after_own_row", "after_all_to_row"):
                 self.assertLess(row[column] and times[int(row[column]) - 1] or 0, time, row)
         return listed

@@ -22,10 +22,7 @@ def is_only_wider(then: dict[str, str], now: dict[str, str]) -> bool:
 
 
 def unwidened(old: list[dict[str, str]], new: list[dict[str, str]]) -> list[dict[str, str]]:
-    """The new rows, with the old figures wherever they rest on a note and have only been widened, by under 500 us.
-
-    Likewise for a gap that trails now narrow.
-    """
+    """The new rows, with the old figures wherever they rest on a note and have only been widened, by under 500 us."""
     rows = [dict(row) for row in new]
     for above, then, now in zip([old[0], *old], old, rows):
         edges = [("gap_least_ns", "gap_most_ns")] * ("1" in (above["reconciled"], then["reconciled"]))
@@ -33,10 +30,6 @@ def unwidened(old: list[dict[str, str]], new: list[dict[str, str]]) -> list[dict
             edges += [("earliest_ns", "latest_ns"), ("true_earliest_ns", "true_latest_ns")]
             if is_only_wider(then, now):
                 now.update({key: then[key] for key in ("utc", "time", "half_width_ns") if then.get(key) and now[key]})
-        gap = {key: then[key] for key in ("gap_least_ns", "gap_most_ns", "basis")}
-        if now["basis"] in ("links", "trails") and (int(then["gap_least_ns"]) <= int(now["gap_least_ns"])
-                                                    <= int(now["gap_most_ns"]) <= int(then["gap_most_ns"])):
-            now.update(gap)
         for low, high in edges:
             if not (then[low] and now[low]):
                 continue

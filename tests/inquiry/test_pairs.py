@@ -26,14 +26,16 @@ class Pairs(Played):
         widths = []
         for second in others:
             found = meshtime.compare(first, second, archive=self.archive)
-            assert found.gap_least_ns is not None and found.gap_most_ns is not None, found
+            least, most = found.with_trails_least_ns, found.with_trails_most_ns
+            assert least is not None and most is not None and found.with_trails_rests_on, found
             gap = int(self.stamps[second]["true_ns"]) - int(self.stamps[first]["true_ns"])
-            self.assertTrue(found.gap_least_ns <= gap <= found.gap_most_ns, (gap, found))
-            assert found.without_trails_least_ns is not None and found.without_trails_most_ns is not None, found
-            self.assertTrue(found.without_trails_least_ns <= gap <= found.without_trails_most_ns, (gap, found))
-            self.assertEqual((found.basis, "links between" in found.rests_on), ("links", True))
-            self.assertEqual(meshtime.compare(second, first, archive=self.archive).gap_most_ns, -found.gap_least_ns)
-            widths.append((found.gap_most_ns - found.gap_least_ns) / 2000)
+            assert found.gap_least_ns is not None and found.gap_most_ns is not None, found
+            self.assertTrue(found.gap_least_ns <= least <= gap <= most <= found.gap_most_ns, (gap, found))
+            self.assertEqual((found.without_trails_least_ns, found.without_trails_most_ns),
+                             (found.gap_least_ns, found.gap_most_ns))
+            self.assertTrue(found.hops and "links between" in found.with_trails_rests_on, found)
+            self.assertEqual(meshtime.compare(second, first, archive=self.archive).with_trails_most_ns, -least)
+            widths.append((most - least) / 2000)
         return widths
 
     def assert_within(self, widths: list[float], limits: list[float]) -> None:
@@ -51,16 +53,16 @@ class Pairs(Played):
         self.assert_within(self.half_widths(210, [0, 4, 9]), [20, 30])
         whole = self.assert_claims_are_true(self.archive)
         bundled = self.assert_bundles(*span(189, 191))
-        gaps = [[(row["gap_least_ns"], row["gap_most_ns"]) for row in map(rows.__getitem__, list(bundled)[1:])]
-                for rows in (whole, bundled)]
+        gaps = [[[row[f"{gap}_{edge}_ns"] for gap in ("gap", "with_trails") for edge in ("least", "most")]
+                 for row in map(rows.__getitem__, list(bundled)[1:])] for rows in (whole, bundled)]
         self.assertEqual(gaps[0], gaps[1], "an excerpt proves as much as its archive")
 
         bundle = next(self.home.glob("bundle*"))
         rows = rows_of(bundle / "timeline.csv")
-        linked = next(row for row in rows if row["basis"] == "links")
-        linked["gap_most_ns"] = str(int(linked["gap_most_ns"]) - 1)
+        linked = next(row for row in rows if row["with_trails_most_ns"])
+        linked["with_trails_most_ns"] = str(int(linked["with_trails_most_ns"]) - 1)
         write_rows(bundle / "timeline.csv", rows)
-        self.assertRegex(check_bundle(bundle)[1], "^NOT VERIFIED.*gap_most_ns")
+        self.assertRegex(check_bundle(bundle)[1], "^NOT VERIFIED.*with_trails_most_ns")
 
     def test_a_buried_sensor_and_a_crystal_that_breaks_after_its_stamp(self) -> None:
         self.play(f"""duration_s = 240\n{ANCHORS}{SLEEPERS}event = [{blast(150.3)},
@@ -84,9 +86,9 @@ class Pairs(Played):
             {{at_s = 141, do = "cut", where = "drive@1215"}}]""", devices=80, stamps_per_s=0)
         stamps = [self.made(175, 176, device)[0] for device in (6, 78)]
         found = meshtime.compare(stamps[0], stamps[1], archive=self.archive)
-        self.assertEqual(found.basis, "trails")
+        self.assertEqual((found.hops, "the times in the trails" in str(found.with_trails_rests_on)), (None, True))
         self.assert_claims_are_true(self.archive)
-        self.assertIn("trails", {row["basis"] for row in self.assert_bundles().values()})
+        self.assertTrue(any(row["with_trails_most_ns"] for row in self.assert_bundles().values()))
 
     def test_the_example_locates_a_tremor(self) -> None:
         ramp = {device: (100 * math.cos(0.3 * device), 100 * math.sin(0.3 * device), -5.0 * device)

@@ -152,7 +152,8 @@ class Planted(unittest.TestCase):
         self.expect("listed_twice")
 
     def test_false_gaps_and_dates(self) -> None:
-        for said in ({"order": "after"}, {"gap_most_ns": str(SECOND - 3000)}, {"gap_least_ns": str(SECOND + 3000)}):
+        for said in ({"order": "after"}, {"gap_most_ns": str(SECOND - 3000)}, {"gap_least_ns": str(SECOND + 3000)},
+                     {"with_trails_most_ns": str(SECOND - 3000)}):
             self.seen.compared = [("a", "b", said)]
             self.expect("false_gap")
         self.seen.compared = [("a", "b", {"order": "before", "gap_most_ns": str(SECOND - 2000)})]

@@ -167,7 +167,8 @@ def is_false_gap(first: Event, second: Event, order: str, said: Printed) -> bool
     least = second.bracket()[0] - first.bracket()[1] - TICK
     most = second.bracket()[1] - first.bracket()[0] + TICK
     return (order == "before" and most < 0 or order == "after" and least > 0
-            or int(said.get("gap_least_ns") or most) > most or int(said.get("gap_most_ns") or least) < least)
+            or any(int(said.get(f"{gap}_least_ns") or most) > most or int(said.get(f"{gap}_most_ns") or least) < least
+                   for gap in ("gap", "with_trails")))
 
 
 def orders(seen: Seen) -> Iterator[Breach]:
@@ -241,6 +242,6 @@ def counts(seen: Seen) -> dict[str, int]:
             **({"given_up": copy_verdicts.given_up(seen)} if seen.plan.relief and not seen.plan.sleeping else {}),
             **(control_room_verdicts.counts(seen) if seen.said else {}),
             "traced": sum(bool(said.get("traced")) for said in seen.traced), "trials": len(seen.trials),
-            "gaps_by_links": sum(row["basis"] == "links" for row in seen.timeline),
+            "gaps_with_trails": sum(bool(row["with_trails_most_ns"]) for row in seen.timeline),
             "gaps": sum(bool(row["gap_most_ns"]) for row in seen.timeline),
             "ordered_pairs": sum(said.get("order") == "before" for _, _, said in seen.compared)}

@@ -21,9 +21,13 @@ bool is_fed_by_a_gateway(const std::vector<Provenance>& sources) {
   return fed;
 }
 
+Nanos host_date() {
+  return tai_from_posix(
+      std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count());
+}
+
 Provenance taken_now(std::string kind, std::string name, std::optional<Digest> digest) {
-  const std::chrono::nanoseconds posix = std::chrono::system_clock::now().time_since_epoch();
-  return {format_utc(tai_from_posix(posix.count())), std::move(kind), digest, std::move(name)};
+  return {format_utc(host_date()), std::move(kind), digest, std::move(name)};
 }
 
 std::string join_fields(const std::vector<std::string>& fields) {

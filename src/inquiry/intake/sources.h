@@ -27,6 +27,8 @@ std::string kind_of_source(std::string_view kind, std::optional<DeviceId> owner)
 inline bool is_a_gateway(const Provenance& source) { return source.kind == "gateway"; }
 /// Whether a gateway adds to the archive that lists these, which it does without listing a source each time.
 bool is_fed_by_a_gateway(const std::vector<Provenance>& sources);
+/// This host's date, in TAI. It proves nothing.
+Nanos host_date();
 Provenance taken_now(std::string kind, std::string name, std::optional<Digest> digest = std::nullopt);
 
 /// Fields with tabs between them, and no newline. Control characters in a field become spaces.

@@ -90,7 +90,7 @@ struct Shared {
           std::clamp(custody.is_growing() ? tails_of(log.boot).end_on_own_disk(log) : next, first, next);
       if (due > first) find(log, first, due - 1, kind, detail, when);
       if (next > due)
-        find(log, due, next - 1, FindingKind::awaited, detail + "; they may still be in the mine", when);
+        find(log, due, next - 1, FindingKind::awaited, detail + std::string(kStillInTheMine), when);
       if (next == end) return;
       find(log, bad->second, FindingKind::damaged, "", when);
       first = next + 1;

@@ -25,13 +25,17 @@ Interval<Nanos> carried(const Points::value_type& point, Counter reading) {
 }
 
 /// If the points on either side disagree, the counter jumped between them, and either may be the right one.
+/// But however far it leapt ahead, the reading came between the two.
 Interval<Nanos> at(const Points& points, Counter reading) {
   const auto next = points.lower_bound(reading);
   if (next == points.end()) return carried(*points.rbegin(), reading);
   const Interval<Nanos> back = carried(*next, reading);
   if (next == points.begin() || next->first == reading) return back;
   std::optional<Interval<Nanos>> on = carried(*std::prev(next), reading);
-  return narrow(on, back) ? on.value_or(back) : back.hull(on.value_or(back));
+  if (narrow(on, back)) return on.value_or(back);
+  on = back.hull(on.value_or(back));
+  narrow(on, {std::prev(next)->second.earliest, next->second.latest});
+  return on.value_or(back);
 }
 
 }  // namespace

@@ -93,22 +93,30 @@ function duration(ns, round) {
 const BASIS_WORDS = new Map([
   ['counter', 'their device\'s counter'], ['group', 'their group\'s clock'], ['mine-wide', 'the mine clock'],
   ['true time', 'true time'], ['notes', 'their devices\' counters and later answers'],
-  ['calendars', 'calendars that ran through a blackout, unless they were set'],
-  ['links', 'the radio links between their devices'],
-  ['trails', 'their devices\' counters and times before and after']
+  ['calendars', 'calendars that ran through a blackout, unless they were set']
 ]);
+
+/**
+ * @param {Row} row
+ * @param {string} prefix Of the two columns.
+ */
+function spanWords(row, prefix) {
+  const [least, most] = [Number(row.cell(`${prefix}_least_ns`)), Number(row.cell(`${prefix}_most_ns`))];
+  const above = `row ${count(row.number - 1)}`;
+  if (least > 0) return `${duration(least, Math.floor)} to ${duration(most, Math.ceil)} after ${above}`;
+  if (most < 0) return `${duration(-most, Math.floor)} to ${duration(-least, Math.ceil)} before ${above}`;
+  return `From ${duration(-least, Math.ceil)} before ${above} to ${duration(most, Math.ceil)} after it`;
+}
 
 /** @param {Row} row */
 function gapWords(row) {
-  if (!row.cell('basis')) return '';
-  const [least, most] = [Number(row.cell('gap_least_ns')), Number(row.cell('gap_most_ns'))];
-  const above = `row ${count(row.number - 1)}`;
-  const by = `, by ${BASIS_WORDS.get(row.cell('basis'))}` +
-      (row.cell('order_witnessed') === '1' ? '. Witnesses bear out that order.' : '.');
-  if (least > 0) return `${duration(least, Math.floor)} to ${duration(most, Math.ceil)} after ${above}${by}`;
-  if (most < 0)
-    return `${duration(-most, Math.floor)} to ${duration(-least, Math.ceil)} before ${above}${by}`;
-  return `From ${duration(-least, Math.ceil)} before ${above} to ${duration(most, Math.ceil)} after it${by}`;
+  const sentences = [];
+  if (row.cell('basis'))
+    sentences.push(`${spanWords(row, 'gap')}, by ${BASIS_WORDS.get(row.cell('basis'))}.`);
+  if (row.cell('order_witnessed') === '1') sentences.push('Witnesses bear out that order.');
+  if (row.cell('with_trails_most_ns'))
+    sentences.push(`${spanWords(row, 'with_trails')}, if nobody has forged the devices' trails.`);
+  return sentences.join(' ');
 }
 
 /** @param {Run[]} runs */

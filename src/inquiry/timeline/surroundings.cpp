@@ -8,7 +8,9 @@
 #include "common/base/error.h"
 #include "device/roster/format.h"
 #include "host/provision/zones.h"
+#include "inquiry/catalogue/search.h"
 #include "inquiry/names.h"
+#include "verify/standing.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -21,10 +23,11 @@ TrueTime in_effect_from(const roster_format::Update& of_sites, DeviceId device, 
   return of_sites.effective;
 }
 
-/// Visits each site that a device may have had at `from` or later, as a move may be entered long after it was
-/// made. A site that was unknown is filled in only by a later one that says since when.
-void for_each_site(const Roster& newest, MeshTime from,
-                   const std::function<void(DeviceId, const Site&)>& visit) {
+using SiteVisitor = std::function<void(DeviceId, const Site&)>;
+
+/// Visits each site that one history gives a device at `from` or later, as a move may be entered long after
+/// it was made. A site that was unknown is filled in only by a later one that says since when.
+void for_sites_since(const Roster& newest, MeshTime from, const SiteVisitor& visit) {
   std::map<DeviceId, Site> sites;
   roster_format::Update last;
   for_each_version(newest, roster_format::Change::site, [&](const Roster& version, const auto& next) {
@@ -43,28 +46,63 @@ void for_each_site(const Roster& newest, MeshTime from,
   for (const auto& [device, site] : sites) visit(device, site);
 }
 
+/// Likewise on each branch that it has merged.
+void for_entered_sites(const Roster& newest, MeshTime from, const SiteVisitor& visit) {
+  for_sites_since(newest, from, visit);
+  for (const RosterPtr& branch : newest.branches()) {
+    for_sites_since(*branch, from, [&](DeviceId number, const Site& site) {
+      if (site != Site()) visit(number_now(number, *branch, newest), site);
+    });
+  }
+}
+
+/// A move may be signed long before it is made. So a device may still be where its own stamps' roster says.
+void for_each_site(const Judge& judge, Interval<MeshTime> during, const SiteVisitor& visit) {
+  const Roster& newest = *judge.archive().roster();
+  for_entered_sites(newest, during.earliest, visit);
+  const Search search(judge, during);
+  for (const DeviceId device : judge.archive().devices()) {
+    if (!search.concerns(device)) continue;
+    Volume volume = judge.archive().volume(device);
+    const NoteBook notes = search.notes(device, judge.dossier(device), NoteUse::counting);
+    std::set<Digest> seen;
+    const auto take = [&](const Entry& entry) {
+      const auto span = dated_span(entry, judge.flags().is_astray());
+      if ((span && !span->overlaps(during)) ||
+          !seen.insert(entry.terms.binding.value_or(RosterBinding{}).digest).second)
+        return;
+      const RosterPtr then = named_roster(entry, newest);
+      if (then && then->site(device) != Site()) visit(issuer_now(entry, newest), then->site(device));
+    };
+    for (const auto& [log, places] : search.stamps(volume, device, notes))
+      volume.walk(log, places, {.on_entry = take});
+  }
+}
+
 }  // namespace
 
 std::vector<DeviceId> devices_in(std::string_view zone, MeshTime from, const Roster& newest) {
   const ZonePath wanted = zone_path(zone);
   std::set<DeviceId> there;
   bool has_zones = false;
-  for_each_site(newest, {}, [&](DeviceId device, const Site& site) {
+  for_entered_sites(newest, {}, [&](DeviceId device, const Site& site) {
     for (const std::string& each : site.zones) {
       has_zones = true;
       if (lies_in(zone_path(each), wanted) || lies_in(wanted, zone_path(each))) there.insert(device);
     }
   });
   if (has_zones && there.empty()) throw BadInput(fmt::format("the roster has no zone '{}'", zone));
-  for_each_site(newest, from, [&](DeviceId device, const Site& site) {
+  for_entered_sites(newest, from, [&](DeviceId device, const Site& site) {
     if (site.zones.empty()) there.insert(device);
   });
   return {there.begin(), there.end()};
 }
 
-std::vector<DeviceId> devices_near(const Entry& entry, double metres, MeshTime from, const Roster& newest) {
+std::vector<DeviceId> devices_near(const Entry& entry, double metres, Interval<MeshTime> during,
+                                   const Judge& judge) {
+  const Roster& newest = *judge.archive().roster();
   std::map<DeviceId, std::set<std::optional<Coordinates>>> positions;
-  for_each_site(newest, from,
+  for_each_site(judge, during,
                 [&](DeviceId device, const Site& site) { positions[device].insert(site.position); });
   const DeviceId issuer = issuer_now(entry, newest);
   if (!*positions.at(issuer).rbegin())

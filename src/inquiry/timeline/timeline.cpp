@@ -61,13 +61,10 @@ bool is_same_instant(const Timing& first, const Timing& second) {
 /// verifier/arrange.py must find the same.
 class Orderer {
  public:
-  Orderer(std::vector<TimelineRow>& rows, PairBook* pairs) : rows_(rows), pairs_(pairs) {
+  explicit Orderer(std::vector<TimelineRow>& rows) : rows_(rows) {
     for (std::size_t index = 0; index < rows.size(); ++index) {
       const Timing& timing = rows[index].event.timing;
-      if (index > 0) {
-        const Timing& above = rows[index - 1].event.timing;
-        rows[index].previous = pairs != nullptr ? pairs->compare(above, timing) : compare(above, timing);
-      }
+      if (index > 0) rows[index].previous = compare(rows[index - 1].event.timing, timing);
       if (timing.in_doubt) continue;
       const bool same = !trusted_.empty() && is_same_instant(rows[trusted_.back()].event.timing, timing);
       if (!same) instants_.push_back({trusted_.size()});
@@ -98,7 +95,7 @@ class Orderer {
     return rough_interval(row(at).event.timing.answer).has_value();
   }
   [[nodiscard]] Order between(std::size_t first, std::size_t second) const {
-    return order_of(row(first).event, row(second).event, pairs_);
+    return compare(row(first).event.timing, row(second).event.timing).order;
   }
   [[nodiscard]] bool before(std::size_t first, std::size_t second) const {
     return between(first, second) == Order::before;
@@ -190,7 +187,6 @@ class Orderer {
   }
 
   std::vector<TimelineRow>& rows_;
-  PairBook* pairs_;
   std::vector<std::size_t> trusted_;  ///< The rows that are not in doubt.
   std::vector<RowRun> instants_;      ///< Runs of those that are stamps of one reading, and so compare alike.
   std::vector<MeshTime> reached_;     ///< For each of those, the greatest likeliest time up to it.
@@ -203,7 +199,11 @@ std::vector<TimelineRow> arrange(std::vector<Event> events, PairBook* pairs) {
   std::vector<TimelineRow> rows;
   rows.reserve(events.size());
   for (Event& event : events) rows.push_back({std::move(event)});
-  Orderer(rows, pairs).run();
+  Orderer(rows).run();
+  for (std::size_t index = 1; pairs != nullptr && index < rows.size(); ++index) {
+    const Comparison tightest = pairs->compare(rows[index - 1].event.timing, rows[index].event.timing);
+    if (tightest.tied) rows[index].with_trails = tightest.gap;
+  }
   return rows;
 }
 

@@ -20,6 +20,8 @@ struct RowRun {
 struct TimelineRow {
   Event event;
   Comparison previous;  ///< Of the row above, against this one.
+  /// That gap where trails narrow it. They may have been forged since, so nothing else rests on them.
+  std::optional<Interval<Nanos>> with_trails;
   /// The rows above that are not shown to have come first, in order. All others did, unless they are in
   /// doubt.
   std::vector<RowRun> unordered;
@@ -37,7 +39,7 @@ struct TimelineRow {
 };
 
 /// Lists events in their likeliest order, with those that have no mine-wide or true time last. A place in the
-/// list proves nothing: only the fields of its row do. With no `pairs`, they rest on the stamps alone.
+/// list proves nothing: only the fields of its row do.
 std::vector<TimelineRow> arrange(std::vector<Event> events, PairBook* pairs = nullptr);
 
 /// The time to tell people.

@@ -95,7 +95,9 @@ Cells cells_of(const TimelineRow& row, std::size_t index, const Zone& zone) {
           {"other_tries", listed(event.other_tries)},
           {"urgent", flag(event.urgent)},
           {"data", event.data ? to_base64(*event.data) : ""},
-          {"data_text", event.data ? data_text(*event.data) : ""}};
+          {"data_text", event.data ? data_text(*event.data) : ""},
+          {"with_trails_least_ns", edge(row.with_trails, false)},
+          {"with_trails_most_ns", edge(row.with_trails, true)}};
 }
 
 std::string timeline_csv(const std::vector<TimelineRow>& rows, const Zone& zone) {

@@ -23,7 +23,8 @@ event = [{{at_s = 71, do = "burst", stamps_each = 6, within_s = 0.1}}]
 """
 
 
-def judge(folder: Path, *chosen: str) -> None:
+def judge(folder: Path, *chosen: str, with_trails: bool) -> None:
+    """The gap must hold the true one, and so must that with trails if it is asked for."""
     (folder / "drive.csv").write_text(f"tunnel,from,to,length_m\ndrive,portal,,{30 * LAST}\n")
     (folder / "mine.toml").write_text(SCENARIO)
     Simulation(folder / "mine.toml", folder / "mine", "--keep-disks")
@@ -43,8 +44,11 @@ def judge(folder: Path, *chosen: str) -> None:
                  mine, SEED, forger, *((near, -LIE_NS - 8000) if forger == far else (far, LIE_NS)))
         text("collect", archive := mine / "archive", mine / "devices", "--roster", mine / "roster")
         found = meshtime.compare(stamps[far]["id"], stamps[near]["id"], archive=archive)
-        least, most = found.gap_least_ns, found.gap_most_ns
-        assert forgers or (least is not None and not found.in_doubt), found
-        if least is not None and most is not None and not found.in_doubt and not least <= gap <= most:
-            wrong.append(f"with trails forged by {who} it is {least} to {most} ns, by {found.basis}")
+        assert forgers or (found.with_trails_least_ns is not None and not found.in_doubt), found
+        gaps = {found.basis: (found.gap_least_ns, found.gap_most_ns)}
+        if with_trails:
+            gaps["trails"] = found.with_trails_least_ns, found.with_trails_most_ns
+        wrong += [f"with trails forged by {who} it is {least} to {most} ns, by {basis}"
+                  for basis, (least, most) in gaps.items()
+                  if least is not None and most is not None and not found.in_doubt and not least <= gap <= most]
     require(not wrong, f"the true gap of {gap} ns is missed, with no doubt raised: {'; '.join(wrong)}")

@@ -6,4 +6,4 @@ from _forged_trails import judge
 
 
 def case(folder: Path) -> None:
-    judge(folder, "one neighbour", "two neighbours", "the near issuer", "the far issuer")
+    judge(folder, "one neighbour", "two neighbours", "the near issuer", "the far issuer", with_trails=True)

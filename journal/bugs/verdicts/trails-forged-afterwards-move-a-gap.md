@@ -1,0 +1,13 @@
+# V190: Trails that were forged afterwards gave a tight, wrong gap
+
+Found by a reviewer of the inquiry (a model).
+
+**How it showed.** Two sound devices stamp a blast. Later both rewrite their journals, each to name a link to the other. `compare` missed the true gap by about 25 us, with no doubt raised.
+
+**Cause.** The gap by trails was the answer, wherever it was the narrowest. It assumes that journals are honest until they are archived. The design assumes only that few devices are faulty at a time, and nothing in the journals can show two that bear each other out.
+
+**Fix.** The gap, the order and every claim of a timeline now rest on stamps and notes alone. The gap by trails stands beside them, with what it assumes. Trails still choose the order of the rows, which proves nothing.
+
+**Cost.** Nearby stamps that are under about 200 us apart are `cannot tell` again, as in 0.4, and a program that wants the tight gap must read `with_trails_*`. That gap can still be forged, and says so.
+
+**Test.** `tests/bugs/inquiry/a_link_forged_at_both_ends.py`. `trails_forged_in_turn.py` and `test_pairs.py` hold the gap with trails to their old limits.
