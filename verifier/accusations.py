@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Container, Iterable
 
 from .entry import Entry
+from .survey import Survey
 from .wire import SECOND, Bounds, Reader, Start
 
 ACCUSATION = 1
@@ -53,6 +54,12 @@ class Accusations:
 
     def accusers(self, device: int, stated: Bounds | None) -> set[int]:
         return {accuser for accuser, span in self._spans[device] if stated and _overlap(span, stated)}
+
+    def convict(self, device: int, stated: Bounds | None, survey: Survey, tolerated_faults: int) -> bool:
+        """Whether one of those that accused it then was sound."""
+        accusers = self.accusers(device, stated)
+        return len(accusers) > tolerated_faults and (
+            len(accusers) == 1 or not survey.links(device) or survey.has_pair(accusers))
 
     def doubt_counter(self, device: int, when: Bounds) -> bool:
         return any(_overlap(Bounds(min(edges), max(edges)), when) for edges in self._of_counters[device] if edges)

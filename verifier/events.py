@@ -213,11 +213,6 @@ class Evidence:
                 applied.append(note)
         return answer, applied
 
-    def _is_convicted(self, device: int, stated: Bounds | None, survey: Survey) -> bool:
-        accusers = self._flags.accusers(device, stated)
-        return len(accusers) > self._excerpt.roster.terms.tolerated_faults and (
-            len(accusers) == 1 or not survey.links(device) or survey.has_pair(accusers))
-
     def _seam_of(self, entry: Entry, stamp: Stamp) -> list[bytes] | None:
         seam = [part for part in stamp.parts if part[:1] == bytes([SEAM])]
         bridged = self._version > 4 and entry.binding and entry.binding.calendar == BATTERY
@@ -261,7 +256,7 @@ class Evidence:
             named = self._judgement(place, index)
             doubt = (forked or denied or not named.keys().isdisjoint(DOUBTS)
                      or bool(self._disowned[entry.hash])
-                     or self._is_convicted(place.device, stamp.answer.interval, survey))
+                     or self._flags.convict(place.device, stamp.answer.interval, survey, roster.terms.tolerated_faults))
             cautions = [*(f"{kind}: {detail}" for kind, detail in named.items()), self._disowned[entry.hash],
                         self._key_cautions[entry.hash]]
             answer, notes = self._narrow(entry.issuer, stamp)
