@@ -41,7 +41,7 @@ class Planted(unittest.TestCase):
             seen.fetched[name] = b"record"
             seen.timeline.append({"row": str(device + 1), "id": name, "label": name, "other_tries": "", "caution": "",
                                   "in_doubt": "0", "surely_after_row": str(device), "gap_most_ns": str(SECOND),
-                                  "basis": "", "data": "", "urgent": "0", "digest": sha256().hexdigest()})
+                                  "with_trails_most_ns": "", "data": "", "urgent": "0", "digest": sha256().hexdigest()})
         seen.archived, seen.audit = [{"a", "b"}], {"exit_code": 0}
         seen.falls = [Fall(END, range(FALL), {"a", "b"}, {"a", "b"})]
         self.event, self.issue = seen.events[0], seen.events[0].issues[0]
