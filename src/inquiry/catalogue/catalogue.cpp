@@ -2,9 +2,9 @@
 
 #include <bit>
 
-#include "device/record/tries.h"
 #include "host/os/workers.h"
 #include "inquiry/catalogue/bookmarks.h"
+#include "inquiry/intake/remains.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -89,21 +89,26 @@ void Catalogue::index(const Entry& entry, const MemoFile::Value& log) const {
   for (const Stamp& stamp : entry.stamps)
     file_->run("INSERT OR IGNORE INTO digests VALUES(?, ?, ?, ?)",
                {generation, tag_in(stamp.digest, 4), log, seq});
-  for (const auto& [event, id] : keyed_stamps(entry)) {
-    const MemoFile::Value tag = tag_in(event, 8);
-    file_->run("INSERT OR IGNORE INTO names VALUES(?, ?, ?, ?)", {tag, log, seq, sql_number(id.index)});
-    std::vector<MemoFile::Values> tries =
-        file_->run("SELECT log, seq FROM names WHERE tag = ? LIMIT 2", {tag});
-    if (tries.size() < 2) continue;
-    tries.push_back({log, seq});
-    for (const MemoFile::Values& place : tries)
-      file_->run("INSERT OR IGNORE INTO repeats VALUES(?, ?)", place);
-  }
+  for (const KeyedStamp& each : keyed_stamps(entry)) index(each, log);
+}
+
+void Catalogue::index(const KeyedStamp& stamp, const MemoFile::Value& log) const {
+  const MemoFile::Value tag = tag_in(stamp.event, 8);
+  const MemoFile::Value seq = sql_number(stamp.id.seq);
+  file_->run("INSERT OR IGNORE INTO names VALUES(?, ?, ?, ?)", {tag, log, seq, sql_number(stamp.id.index)});
+  std::vector<MemoFile::Values> tries = file_->run("SELECT log, seq FROM names WHERE tag = ? LIMIT 2", {tag});
+  if (tries.size() < 2) return;
+  tries.push_back({log, seq});
+  for (const MemoFile::Values& place : tries) file_->run("INSERT OR IGNORE INTO repeats VALUES(?, ?)", place);
+}
+
+MemoFile::Value Catalogue::id_of(const LogId& log) const {
+  file_->run("INSERT OR IGNORE INTO logs(key) VALUES(?)", {key_of(log)});
+  return file_->run("SELECT id FROM logs WHERE key = ?", {key_of(log)}).at(0).at(0);
 }
 
 void Catalogue::take(Rows& volume, const LogId& log, const RangeSet& places) const {
-  file_->run("INSERT OR IGNORE INTO logs(key) VALUES(?)", {key_of(log)});
-  const MemoFile::Value id = file_->run("SELECT id FROM logs WHERE key = ?", {key_of(log)}).at(0).at(0);
+  const MemoFile::Value id = id_of(log);
   const auto take_block = [&](const LogSpan& span) {
     Block block{.readings = {Counter::never(), {-Counter::never().ns}}, .reach = Summary{}.reach};
     std::uint64_t without_true_time = 0;
@@ -148,6 +153,8 @@ void Catalogue::expect_retired(const archive::Segments& segments) const {
   archive::Places spans;
   for (const auto& segment : segments) {
     segment->add_entries_to(entries);
+    each_retired_try(*segment,
+                     [&](DeviceId /*issuer*/, const KeyedStamp& each) { index(each, id_of(each.id.log)); });
     segment->each_run([&](const archive::Run& run) {
       const auto first = archive::Arrival{.key = run.first_key}.place();
       const auto last = archive::Arrival{.key = run.last_key}.place();

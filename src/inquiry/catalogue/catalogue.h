@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include "device/record/tries.h"
 
 #include "inquiry/catalogue/memo_file.h"
 
@@ -61,7 +62,9 @@ class Catalogue {
 
  private:
   void take(Rows& volume, const LogId& log, const RangeSet& places) const;
+  [[nodiscard]] MemoFile::Value id_of(const LogId& log) const;
   void index(const Entry& entry, const MemoFile::Value& log) const;
+  void index(const KeyedStamp& stamp, const MemoFile::Value& log) const;
   void expect(const LogId& log, const RangeSet& places) const;
   void expect_retired(const archive::Segments& segments) const;
   [[nodiscard]] std::uint64_t generations() const;

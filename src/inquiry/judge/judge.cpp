@@ -1,5 +1,7 @@
 #include "inquiry/judge/judge.h"
 
+#include "inquiry/judge/unseen_tries.h"
+
 #include <fmt/core.h>
 
 #include "host/os/workers.h"
@@ -226,6 +228,9 @@ Dossier Judge::dossier(DeviceId device, bool needs_counters) const {
   };
   for (Finding& finding : found.logs.findings) take(std::move(finding));
   report_tails(archive_, flags_, device, found.logs, take);
+  if (!archive_.excerpt())
+    std::call_once(sought_unseen_tries_, [&] { unseen_tries_ = doubts_from_unseen_tries(*this); });
+  for (auto [each, end] = unseen_tries_.equal_range(device); each != end; ++each) take(each->second);
   return Dossier(std::move(findings), std::move(found.logs.counters));
 }
 

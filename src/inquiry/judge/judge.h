@@ -99,6 +99,8 @@ class Judge {
   CoverBook covers_;
   FlagBook flags_;
   Nanos allowed_delay_;
+  mutable std::once_flag sought_unseen_tries_;
+  mutable std::multimap<DeviceId, Finding> unseen_tries_;
 };
 
 /// Visits at least those entries of the device's, under any number that it has had, whose events have several
