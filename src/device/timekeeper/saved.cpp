@@ -184,7 +184,7 @@ Bytes extras_of(const Saved& saved, std::optional<Nanos> lag, const CalendarWitn
   };
   if (lag) add(kCalendarLag, {*lag});
   if (const auto place = saved.recall ? saved.recall->place : std::nullopt)
-    add(kPlace, {place->distance, place->slot});
+    add(kPlace, {place->distance, place->slot, place->neighbours});
   if (saved.seating != 0) add(kSeating, {saved.seating});
   if (witness != nullptr) {
     out.varint(kChips);
@@ -199,7 +199,8 @@ bool read_extras(Reader in, Saved& saved, SavedClocks& clocks) {
     Reader extra(in.sized());
     if (kind == kCalendarLag) saved.calendar_lag = extra.natural(kMaxCounter / 8);
     if (kind == kPlace && saved.recall)
-      saved.recall->place = {extra.natural(kUnknownDistance), extra.natural(kMaxSlots)};
+      saved.recall->place = {extra.natural(kUnknownDistance), extra.natural(kMaxSlots),
+                             extra.rest().empty() ? 0 : extra.natural(UINT8_MAX)};
     if (kind == kSeating) saved.seating = static_cast<std::uint32_t>(extra.varint(UINT32_MAX));
     if (kind == kChips) clocks.chips = extra.rest();
     if (!extra.ok()) in.fail();

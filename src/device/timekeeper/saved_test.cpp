@@ -65,7 +65,7 @@ TEST(Saved, SoDoARecallsGroupAndPredictionAndARoughCeiling) {
 
 TEST(Saved, ExtrasComeBackAndThoseOfALaterReleaseAreSkipped) {
   Saved placed = full();
-  placed.recall.value().place = {130, 17};
+  placed.recall.value().place = {130, 17, 8};
   Bytes bytes = encode_saved(placed, kZero, {}, kMillisecond);
   bytes.at(encode_saved(full(), kZero).size()) += 4;
   bytes.insert(bytes.end(), {99, 2, 0xFF, 0xFF});

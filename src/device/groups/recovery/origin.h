@@ -18,6 +18,7 @@ struct Recall {
   struct Place {
     std::int64_t distance = kUnknownDistance;
     std::int64_t slot = 0;
+    std::int64_t neighbours = 0;  ///< `AirState::most_neighbours`.
   };
 
   /// Its guess, if that is still good to a few milliseconds.
