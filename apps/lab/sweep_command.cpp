@@ -97,16 +97,10 @@ int run_sweep(const SweepArguments& arguments) {
     totals.with_violations += result.violations > 0 ? 1 : 0;
     totals.with_flags += result.flagged ? 1 : 0;
     for (const std::string& failure : result.failures) fmt::print("seed {}: {}\n", seed, failure);
-    if (!result.not_clear.empty()) {
-      ++totals.with_late_stamps;
-      if (std::ranges::count(result.failures, result.not_clear) == 0)
-        fmt::print("seed {}: {}\n", seed, result.not_clear);
-    }
+    totals.with_late_stamps += result.late_stamps > 0 ? 1 : 0;
     if (!result.failures.empty()) {
       ++totals.failed;
       ++failed;
-    }
-    if (!result.failures.empty() || !result.not_clear.empty()) {
       if (!arguments.out.empty()) save_trial(result.trial, result.calm_s, arguments.out, seed);
       (void)std::fflush(stdout);
     }

@@ -13,7 +13,6 @@ namespace {
 /// What a device's crystal and its rounding may take from an age.
 constexpr Nanos kAgeTolerance = kSecond;
 
-constexpr std::int64_t kFastBitRate = 1'000'000;
 /// No queue explains a wait as long as this, if nothing happens meanwhile.
 constexpr Nanos kStuckAfter = 3 * kClearAfter;
 
@@ -26,44 +25,51 @@ bool changes_in(const Index& index, Nanos from, Nanos to) {
 }
 
 /// More devices than one fall takes all hear just the same others, so no link shows which lie far apart.
-bool has_a_room(const Setup& setup) {
+std::set<Device> in_rooms(const Setup& setup) {
+  std::set<Device> found;
   std::map<std::set<Device>, int> alike;
   for (Device device = 0; device < setup.sites.size(); ++device) {
     const std::vector<Device>& heard = setup.sites[device].neighbours;
     if (std::ssize(heard) < kFallDevices) continue;
     std::set circle(heard.begin(), heard.end());
     circle.insert(device);
-    if (++alike[circle] > kFallDevices) return true;
+    if (++alike[circle] > kFallDevices) found.merge(circle);
   }
-  return false;
-}
-
-void check_clear_within(Nanos allowed, const Index& index, Violations& found) {
-  std::optional<Load> load;
-  for (const StampRow& stamp : index.outcome().stamps) {
-    if (stamp.seen.faulty || !stamp.way_out_ns) continue;
-    const Nanos due = *stamp.way_out_ns + allowed;
-    if (stamp.clear_ns && *stamp.clear_ns <= due) continue;
-    // The way is known to have lasted only for the first minute.
-    if (allowed > kClearAfter && changes_in(index, *stamp.way_out_ns + kClearAfter - 1, due)) continue;
-    if (!load) load.emplace(index);
-    if (!load->within_capacity(stamp.seen.device, *stamp.way_out_ns, due)) continue;
-    const std::string when =
-        stamp.clear_ns ? fmt::format("only at {:.1f} s", index.seconds(*stamp.clear_ns)) : "never";
-    found.add(kNotClear,
-              {due, stamp.seen.device,
-               fmt::format("{} of {:.1f} s had a way out from {:.1f} s, and got clear {}", stamp.id,
-                           index.seconds(stamp.seen.true_ns), index.seconds(*stamp.way_out_ns), when)});
-  }
+  return found;
 }
 
 }  // namespace
 
-void check_deadlines(const Index& index, Violations& found) { check_clear_within(kClearAfter, index, found); }
-
-void check_deadlines_but_for_known(const Index& index, Violations& found) {
-  if (has_a_room(index.setup())) return;
-  check_clear_within(index.setup().bit_rate >= kFastBitRate ? kClearAfter : kStuckAfter, index, found);
+std::uint64_t check_deadlines(const Index& index, Violations& found) {
+  std::uint64_t excused = 0;
+  std::optional<Load> load;
+  const std::set<Device> rooms = in_rooms(index.setup());
+  for (const StampRow& stamp : index.outcome().stamps) {
+    if (stamp.seen.faulty || !stamp.way_out_ns) continue;
+    const Device device = stamp.seen.device;
+    const Nanos from = *stamp.way_out_ns;
+    const auto takes_over = [&](Nanos allowed) {
+      return !stamp.clear_ns || *stamp.clear_ns > from + allowed;
+    };
+    if (!takes_over(kClearAfter)) continue;
+    if (!load) load.emplace(index);
+    if (!load->within_capacity(device, from, from + kClearAfter)) {
+      ++excused;
+      continue;
+    }
+    const std::string when =
+        stamp.clear_ns ? fmt::format("only at {:.1f} s", index.seconds(*stamp.clear_ns)) : "never";
+    const std::string detail =
+        fmt::format("{} of {:.1f} s had a way out from {:.1f} s, and got clear {}", stamp.id,
+                    index.seconds(stamp.seen.true_ns), index.seconds(from), when);
+    found.add(kNotClear, {from + kClearAfter, device, detail});
+    // The way is known to have lasted only for the first minute.
+    if (takes_over(kStuckAfter) && !rooms.contains(device) &&
+        !changes_in(index, from + kClearAfter - 1, from + kStuckAfter) &&
+        load->within_capacity(device, from, from + kStuckAfter))
+      found.add(kStuck, {from + kStuckAfter, device, detail});
+  }
+  return excused;
 }
 
 void check_exposure_is_said(const Index& index, Violations& found) {

@@ -80,7 +80,7 @@ void add_witnesses(const Index& index, Figures& figures) {
 
 void add_exposure(const Index& index, Figures& figures) {
   Violations found;
-  check_deadlines(index, found);
+  figures["late_over_capacity"] = static_cast<double>(check_deadlines(index, found));
   check_exposure_is_said(index, found);
   for (const Breach& breach : {kNotClear, kExposureUnsaid}) {
     const auto tally = found.by_kind().find(breach);

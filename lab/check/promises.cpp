@@ -12,7 +12,7 @@ Violations check_promises(const Index& index) {
   check_service(index, found);
   check_losses(index, found);
   if (index.setup().mode == "sim") {
-    check_deadlines_but_for_known(index, found);
+    check_deadlines(index, found);
     check_exposure_is_said(index, found);
   }
   check_calm(index, found);

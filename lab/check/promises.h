@@ -14,10 +14,8 @@ void check_forecasts(const Index& index, Violations& found);
 void check_clocks(const Index& index, Violations& found);
 /// Promise 4.
 void check_records(const Index& index, Violations& found);
-/// Reports count all that this finds, and a working mine fails by it.
-void check_deadlines(const Index& index, Violations& found);
-/// Those of them that are no known issue: none in a crowded room, and on slow radios only stuck stamps.
-void check_deadlines_but_for_known(const Index& index, Violations& found);
+/// Returns how many late stamps it excused, as the load was over the stated capacity.
+std::uint64_t check_deadlines(const Index& index, Violations& found);
 /// Part of it only in the simulator, as a late host's reports are old. Reports always count it.
 void check_exposure_is_said(const Index& index, Violations& found);
 /// Promise 6's flags.

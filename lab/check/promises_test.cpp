@@ -242,18 +242,19 @@ TEST(Promise4, AStampHasAMinuteFromWhenItHasAWayOut) {
   EXPECT_THAT(broken(run), ElementsAre("not_clear"));
 }
 
-TEST(Promise4, ASimulationFailsByALateStampOnAFastRadioAndByAStuckOneOnAny) {
-  for (const auto& [bit_rate, wait, fails] : {std::tuple{1'000'000, 60, false},
-                                              {1'000'000, 61, true},
-                                              {250'000, 180, false},
-                                              {250'000, 181, true}}) {
-    Outcome run = calm_run();
-    run.setup.mode = "sim";
-    run.setup.bit_rate = bit_rate;
-    StampRow& stamp = add_stamp(run, 2, 5);
-    stamp.way_out_ns = at(10);
-    stamp.clear_ns = at(10 + wait);
-    EXPECT_EQ(check_promises(Index(run)).by_kind().contains(kNotClear), fails) << bit_rate << ", " << wait;
+TEST(Promise4, ASimulationFailsByALateStampOnAnyRadio) {
+  for (const int bit_rate : {250'000, 1'000'000}) {
+    for (const int wait : {60, 61, 180, 181}) {
+      Outcome run = calm_run();
+      run.setup.mode = "sim";
+      run.setup.bit_rate = bit_rate;
+      StampRow& stamp = add_stamp(run, 2, 5);
+      stamp.way_out_ns = at(10);
+      stamp.clear_ns = at(10 + wait);
+      const Violations found = check_promises(Index(run));
+      EXPECT_EQ(found.by_kind().contains(kNotClear), wait > 60) << bit_rate << ", " << wait;
+      EXPECT_EQ(found.by_kind().contains(kStuck), wait > 180) << bit_rate << ", " << wait;
+    }
   }
 }
 
@@ -292,6 +293,8 @@ TEST(Promise4, ACountOfCopiesIsTrueButForLiars) {
   stamp.disks = 3;
   EXPECT_THAT(broken(run), IsEmpty());
   stamp.disks = 2;
+  EXPECT_THAT(broken(run), ElementsAre("false_count"));
+  add_lie(run, 9, "mute", 0, 40, 60);
   EXPECT_THAT(broken(run), ElementsAre("false_count"));
   add_lie(run, 3, "mute", 0, 40, 60);
   EXPECT_THAT(broken(run), IsEmpty());

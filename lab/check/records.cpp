@@ -100,13 +100,19 @@ class Fates {
   std::optional<Load> load_;
 };
 
-/// Each liar may add one to a count.
+/// Each liar in the issuer's reach may add one to a count. A vehicle may be anywhere.
 bool count_is_false(const Index& index, const StampRow& stamp) {
   if (!stamp.disks || stamp.copies <= *stamp.disks) return false;
-  const auto liars = std::ranges::count_if(index.outcome().faults, [&](const FaultRow& fault) {
-    return fault.from_ns <= stamp.issued_ns && (!fault.to_ns || *fault.to_ns >= stamp.seen.true_ns);
-  });
-  return stamp.copies - *stamp.disks > liars;
+  const std::vector<Site>& sites = index.setup().sites;
+  const Site& issuer = sites[stamp.seen.device];
+  std::set<Device> liars;
+  for (const FaultRow& fault : index.outcome().faults) {
+    const bool in_reach = issuer.vehicle || sites[fault.device].vehicle ||
+                          std::ranges::count(issuer.neighbours, fault.device) > 0;
+    if (in_reach && fault.from_ns <= stamp.issued_ns && (!fault.to_ns || *fault.to_ns >= stamp.seen.true_ns))
+      liars.insert(fault.device);
+  }
+  return stamp.copies - *stamp.disks > liars.size();
 }
 
 }  // namespace

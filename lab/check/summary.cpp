@@ -120,6 +120,9 @@ std::string violation_lines(const Analysis& analysis) {
         fmt::format("  NOT CHECKED: whether {} records survived, as disks that may hold them were not read\n",
                     show(unread));
   }
+  if (const double excused = analysis.figures.at("late_over_capacity"); excused > 0)
+    text += fmt::format("  excused: {} stamps got clear late where the load was over the capacity\n",
+                        show(excused));
   for (const auto& [breach, tally] : analysis.violations.by_kind()) {
     text += fmt::format("  promise {}, {} times until {:.1f} s: {} [{}]\n", breach.promise, tally.count,
                         analysis.index.seconds(tally.last_ns), breach.meaning, breach.name);

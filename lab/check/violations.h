@@ -32,6 +32,8 @@ inline constexpr Breach kRateCounter{3, "rate_counter", "a clock stepped, or lef
 inline constexpr Breach kTimeOutside{3, "time_outside", "a time lies outside its own interval"};
 inline constexpr Breach kLostRecord{4, "lost_record", "an issued stamp could not be recovered"};
 inline constexpr Breach kNotClear{4, "not_clear", "a stamp with a way out was not beyond a fall in 60 s"};
+inline constexpr Breach kStuck{4, "stuck",
+                               "such a stamp was still not beyond it after two calm minutes more"};
 inline constexpr Breach kExposureUnsaid{4, "exposure_unsaid",
                                         "a device did not say that a stamp was exposed"};
 inline constexpr Breach kFalseCount{4, "false_count", "a stamp was issued with more copies than there were"};

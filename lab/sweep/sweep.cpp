@@ -91,12 +91,6 @@ std::string line_for(const check::Breach& breach, const check::Violations::Tally
                      breach.promise, tally.count, first.device, index.seconds(first.true_ns), first.detail);
 }
 
-std::string late_stamps(const check::Index& index) {
-  check::Violations late;
-  check::check_deadlines(index, late);
-  return late.total() == 0 ? "" : line_for(check::kNotClear, late.by_kind().at(check::kNotClear), index);
-}
-
 TrialResult run_until_mended(const Trial& trial, const CoreFactory& cores) {
   TrialResult result;
   for (const double calm_s : kCalmSeconds) {
@@ -116,17 +110,20 @@ TrialResult run_until_mended(const Trial& trial, const CoreFactory& cores) {
               run.outcome.stamps.size(),
               run.judgement.violations,
               check::time_was_lost(index),
-              !run.outcome.flags.empty(),
-              late_stamps(index)};
+              !run.outcome.flags.empty()};
+    const bool mended = result.failures.empty();
     if (result.violations > 0) {
       const check::Violations violations = check::check_promises(index);
       for (const auto& [breach, tally] : violations.by_kind()) {
+        if (breach.name == check::kNotClear.name) result.late_stamps = tally.count;
         if (trial.excess != Excess::none && tally.last_ns < from_ns) continue;
         result.failures.push_back(line_for(breach, tally, index));
       }
     }
-    // A longer calm may mend a mine, but takes back no broken promise.
-    if (result.failures.empty() || (result.violations > 0 && trial.excess == Excess::none)) break;
+    // A longer calm may mend a mine, but takes back no broken promise. Late stamps must hide no other fault.
+    if (trial.excess == Excess::none ? mended || result.violations > result.late_stamps
+                                     : result.failures.empty())
+      break;
   }
   return result;
 }
@@ -135,7 +132,12 @@ TrialResult run_until_mended(const Trial& trial, const CoreFactory& cores) {
 
 TrialResult run_trial(const Trial& trial, const CoreFactory& cores) {
   TrialResult result = run_until_mended(trial, cores);
-  if (result.failures.empty() || !result.time_lost || result.violations > 0) return result;
+  const auto is_lateness = [](const std::string& failure) {
+    return failure.starts_with(check::kNotClear.name);
+  };
+  if (std::ranges::all_of(result.failures, is_lateness) || !result.time_lost ||
+      result.violations > result.late_stamps)
+    return result;
   result.trial.add_new_era(kSecondsToNewEra);
   return run_until_mended(result.trial, cores);
 }

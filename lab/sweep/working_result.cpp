@@ -38,8 +38,7 @@ WorkingResult judge_working_mine(check::Outcome outcome, Nanos calm_until) {
   {
     const check::Index index(outcome);
     result.whole = figures_in(index);
-    check::Violations violations = check::check_promises(index);
-    check::check_deadlines(index, violations);
+    const check::Violations violations = check::check_promises(index);
     for (const auto& [breach, tally] : violations.by_kind()) result.broken.emplace_back(breach.name);
   }
   std::vector<double> neighbours;
