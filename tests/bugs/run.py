@@ -80,6 +80,8 @@ def main(case: str) -> str | None:
         run_case(case)
     except Broken as broken:
         failure = str(broken)
+    if Simulation.breaches:
+        failure = "\n".join(filter(None, (failure, f"broken promises: {', '.join(sorted(Simulation.breaches))}")))
     print("It passes" if failure is None else f"The product is wrong: {failure}")
     return judge(case, failure, open_bugs.read())
 

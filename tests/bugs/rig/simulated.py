@@ -5,11 +5,11 @@ import json
 import operator
 import re
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import chain
 from pathlib import Path
-from typing import Any
+from typing import Any, ClassVar
 
 from mine import BUILD, run
 
@@ -27,15 +27,22 @@ def rows(file: Path) -> list[dict[str, str]]:
 
 
 class Simulation:
-    """Runs the scenario into `out`. `more` goes to `meshtime-lab sim`."""
+    """Runs the scenario into `out`. `more` goes to `meshtime-lab sim`.
 
-    def __init__(self, scenario: Path, out: Path, *more: object) -> None:
+    Whatever else the case asks, it fails if the run breaks a promise of a kind that is not in `may_break`.
+    """
+
+    breaches: ClassVar[set[str]] = set()  # Those of all the case's runs.
+
+    def __init__(self, scenario: Path, out: Path, *more: object, may_break: Collection[str] = ()) -> None:
         self.scenario, self.out = scenario, out
         done = run(BUILD / "bin/meshtime-lab", "sim", scenario, "--out", out, "--quiet", "--threads", 1, *more,
                    timeout_s=None)
         assert done.returncode in (0, 1), done.stdout + done.stderr
         self._kept, self._said = done.returncode == 0, done.stdout
         self.report: dict[str, Any] = json.loads((out / "report.json").read_text())
+        self.broken = {breach["kind"] for breach in self.report["broken"]}
+        Simulation.breaches.update(self.broken.difference(may_break))
 
     def require_promises(self) -> None:
         kinds = re.findall(r"\[(\w+)\]$", self._said, re.MULTILINE)
@@ -72,13 +79,13 @@ def require_rate(scenario: Path, folder: Path, seeds: Sequence[int], *more: obje
                  judge: Callable[[Simulation], None] = Simulation.require_what_it_expects) -> None:
     """`judge` may fail on so many seeds, and none may give a wrong answer. It stops once the rate is missed."""
     def simulate(seed: int) -> Simulation:
-        return Simulation(scenario, folder / str(seed), "--seed", seed, *more)
+        return Simulation(scenario, folder / str(seed), "--seed", seed, *more, may_break=OF_SERVICE)
 
     missed = []
     with ThreadPoolExecutor(2) as pool:
         pairs = (pool.map(simulate, seeds[first:first + 2]) for first in range(0, len(seeds), 2))
         for seed, mine in zip(seeds, chain.from_iterable(pairs)):
-            wrong = {breach["kind"] for breach in mine.report["broken"]} - OF_SERVICE
+            wrong = mine.broken - OF_SERVICE
             require(not wrong, f"seed {seed} breaks promises: {', '.join(sorted(wrong))}")
             try:
                 judge(mine)
