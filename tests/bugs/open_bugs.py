@@ -29,6 +29,7 @@ class Bug:
     sometimes: bool = False
     breaks: Sequence[str] = ()
     rank: int = 2
+    also: Sequence[str] = ()
 
     def names(self, breach: str) -> bool:
         return breach in (*self.breaks, *re.findall(r"\w+", self.fails_with))
@@ -40,7 +41,8 @@ def read() -> list[Bug]:
 
 
 def line(bug: Bug) -> str:
-    assert " " in bug.test or (HERE / bug.test).is_file(), f"{bug.name} names a case that does not exist"
+    for case in (bug.test, *bug.also):
+        assert " " in case or (HERE / case).is_file(), f"{bug.name} names a case that does not exist"
     assert bug.fails_with, f"{bug.name} does not say how it fails"
     return f"- [{bug.name}](tests/bugs/open/{bug.name}.toml): {' '.join(bug.issue.split())}\n"
 

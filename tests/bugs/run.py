@@ -68,9 +68,11 @@ def judge(case: str, failure: str | None, bugs: list[open_bugs.Bug]) -> str | No
     if failure is None:
         mended = [bug.name for bug in named if not bug.sometimes]
         return f"It passes, so remove from open/: {', '.join(mended)}" if mended else None
-    if not any(re.search(bug.fails_with, failure) for bug in named):
+    beside = [bug for bug in bugs if case in bug.also]
+    only_breaches = re.fullmatch(r"broken promises: [a-z_, ]+", failure)
+    if not (beside and only_breaches) and not any(re.search(bug.fails_with, failure) for bug in named):
         return "It fails, but not as its open bug does" if named else "It fails"
-    unnamed = [kind for kind in breaches_in(failure) if not any(bug.names(kind) for bug in named)]
+    unnamed = [kind for kind in breaches_in(failure) if not any(bug.names(kind) for bug in named + beside)]
     return f"It also breaks what no open bug names: {', '.join(unnamed)}" if unnamed else None
 
 

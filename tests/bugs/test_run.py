@@ -27,6 +27,13 @@ class Judging(unittest.TestCase):
                         "seed 2 breaks promises: lost_record, no_service", "not_clear: promise 4\noverlap: promise 1"):
             self.assertIsNotNone(judge(BUG.test, planted, [slow]), planted)
 
+    def test_a_case_beside_a_bug_may_show_its_breach_and_nothing_else(self) -> None:
+        late = dataclasses.replace(BUG, breaks=["not_clear"], also=["time/other.py"])
+        for outcome in (None, "broken promises: not_clear"):
+            self.assertIsNone(judge("time/other.py", outcome, [late]))
+        for planted in ("broken promises: not_clear, stuck", "3 stamps are lost\nbroken promises: not_clear"):
+            self.assertIsNotNone(judge("time/other.py", planted, [late]), planted)
+
     def test_a_race_may_pass_but_not_fail_in_another_way(self) -> None:
         race = dataclasses.replace(BUG, sometimes=True)
         self.assertIsNone(judge(BUG.test, None, [race]))

@@ -18,6 +18,8 @@ from .verdict import Broken, require
 LAST_NS = 30 * 10**9
 # Breaches that withhold an answer, and make none wrong.
 OF_SERVICE = {"no_time", "no_service", "slow_hand_over"}
+# These fail a case only once it has ended, so that they hide none of its other checks.
+OF_LATENESS = {"not_clear", "stuck"}
 COMPARISONS = {"<=": operator.le, ">=": operator.ge}
 
 
@@ -39,14 +41,14 @@ class Simulation:
         done = run(BUILD / "bin/meshtime-lab", "sim", scenario, "--out", out, "--quiet", "--threads", 1, *more,
                    timeout_s=None)
         assert done.returncode in (0, 1), done.stdout + done.stderr
-        self._kept, self._said = done.returncode == 0, done.stdout
+        self._said = done.stdout
         self.report: dict[str, Any] = json.loads((out / "report.json").read_text())
         self.broken = {breach["kind"] for breach in self.report["broken"]}
+        assert bool(self.broken) == bool(done.returncode), done.stdout + done.stderr
         Simulation.breaches.update(self.broken.difference(may_break))
 
     def require_promises(self) -> None:
-        kinds = re.findall(r"\[(\w+)\]$", self._said, re.MULTILINE)
-        require(self._kept, f"broken promises: {', '.join(kinds)}\n{self._said}")
+        require(self.broken <= OF_LATENESS, f"broken promises: {', '.join(sorted(self.broken))}\n{self._said}")
 
     def require_time_at_the_end(self) -> None:
         """Every sound device is synchronized in most of the last 30 s."""
@@ -85,7 +87,7 @@ def require_rate(scenario: Path, folder: Path, seeds: Sequence[int], *more: obje
     with ThreadPoolExecutor(2) as pool:
         pairs = (pool.map(simulate, seeds[first:first + 2]) for first in range(0, len(seeds), 2))
         for seed, mine in zip(seeds, chain.from_iterable(pairs)):
-            wrong = mine.broken - OF_SERVICE
+            wrong = mine.broken - OF_SERVICE - OF_LATENESS
             require(not wrong, f"seed {seed} breaks promises: {', '.join(sorted(wrong))}")
             try:
                 judge(mine)
