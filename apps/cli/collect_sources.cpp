@@ -126,6 +126,22 @@ bool may_hold_a_disk(const fs::path& file) {
   return !documents.contains(ending_of(file));
 }
 
+/// As many as can be listed.
+std::vector<fs::directory_entry> entries_in(const fs::path& folder, std::set<std::string>& problems) {
+  std::vector<fs::directory_entry> entries;
+  std::error_code error;
+  for (fs::directory_iterator next(folder, error); !error && next != fs::directory_iterator();
+       next.increment(error))
+    entries.push_back(*next);
+  // ext4 leaves a bad block of names out in silence, but then fails to look one up.
+  if (!error && access((folder / kStoreFile).c_str(), F_OK) != 0 &&
+      (errno == EIO || errno == EBADMSG || errno == EUCLEAN))
+    error.assign(errno, std::generic_category());
+  if (error && error != std::errc::no_such_file_or_directory)
+    problems.insert(fmt::format("{}: it cannot be listed in full: {}", folder.string(), error.message()));
+  return entries;
+}
+
 /// For something that is no folder. Empty unless it may hold logs.
 std::string advice_on(const fs::directory_entry& file, bool among_disks, bool must_list,
                       const fs::path& disk) {
@@ -236,7 +252,7 @@ bool SourceSearch::search(const fs::path& given, bool holds_disks, fs::path disk
 
   std::set<std::string> barren;
   std::set<std::string>& named = holds_disks ? barren : passed_over;
-  for (const fs::directory_entry& inner : fs::directory_iterator(folder, error)) {
+  for (const fs::directory_entry& inner : entries_in(folder, passed_over)) {
     const fs::path& path = inner.path();
     if (store.contains(path) || (archive && is_the_archives(path))) continue;
     if (inquiry::is_litter(path)) {

@@ -1,7 +1,9 @@
 // The command that follows an archive as lines of JSON.
 #include <fmt/core.h>
 #include <poll.h>
+#include <unistd.h>
 
+#include <climits>
 #include <future>
 
 #include "common/base/error.h"
@@ -21,6 +23,7 @@ namespace {
 using namespace stream;
 
 constexpr int kLookEveryMs = 20;
+constexpr int kStalledMs = 1000;
 constexpr Nanos kWaitForArchive = 30 * kSecond;
 /// The archive is judged for no more than one part in this many of the time.
 constexpr Nanos kJudgingShare = 5;
@@ -50,7 +53,7 @@ class Follower {
 
   /// False at the end.
   bool tell_next() {
-    const Batch batch = read_batch(archive_, position_.after, threads_);
+    const Batch batch = read_batch(archive_, position_.after, threads_, *covers_);
     tell_of_damage();
     // The next commit may be whole, and yet wait for a writer to take it up.
     if (batch.end == position_.after && position_.within.count > 0 &&
@@ -89,13 +92,14 @@ class Follower {
   int run_to_the_end() {
     while (tell_next()) flush();
     if (arguments_.has("--news")) tell_doubts(find_doubts(archive_, threads_));
+    flush();
     return is_whole_ ? kYes : kNo;
   }
 
   /// Until its reader has gone.
   int follow() {
     for (pollfd reader{.fd = STDOUT_FILENO}; reader.revents == 0; poll(&reader, 1, kLookEveryMs)) {
-      archive_.refresh();
+      refresh();
       while (tell_next()) flush();
       if (arguments_.has("--news")) keep_judging();
       flush();
@@ -104,8 +108,26 @@ class Follower {
   }
 
  private:
-  static void flush() {
-    if (std::fflush(stdout) != 0) throw_errno("cannot write the events");
+  void refresh() {
+    archive_.refresh();
+    covers_ = std::make_unique<inquiry::CoverBook>(archive_);
+  }
+
+  void print(const Json& line) { lines_ += line.dump() + '\n'; }
+
+  /// A reader that has stalled must not keep retired files on the disk.
+  void flush() {
+    for (std::string_view rest = lines_; !rest.empty();) {
+      if (pollfd reader{.fd = STDOUT_FILENO, .events = POLLOUT}; poll(&reader, 1, kStalledMs) <= 0) {
+        if (arguments_.has("--follow")) refresh();
+        continue;
+      }
+      const ssize_t written =
+          ::write(STDOUT_FILENO, rest.data(), std::min<std::size_t>(rest.size(), PIPE_BUF));
+      if (written < 0 && errno != EINTR && errno != EAGAIN) throw_errno("cannot write the events");
+      rest.remove_prefix(static_cast<std::size_t>(std::max<ssize_t>(written, 0)));
+    }
+    lines_.clear();
   }
 
   void tell_of_damage() {
@@ -148,7 +170,7 @@ class Follower {
   void keep_judging() {
     if (judging_.valid() && judging_.wait_for(std::chrono::seconds(0)) == std::future_status::ready) {
       Doubts doubts = judging_.get();
-      archive_.refresh();
+      refresh();
       while (tell_next()) flush();
       tell_doubts(std::move(doubts));
       judge_at_ = host_now() + kSecond + (host_now() - judge_at_) * (kJudgingShare - 1);
@@ -177,13 +199,15 @@ class Follower {
     return line;
   }
 
-  void tell_news(const Json& line) const {
+  void tell_news(const Json& line) {
     if (arguments_.has("--news")) print(line);
   }
 
   const Arguments& arguments_;
   std::size_t threads_;
   inquiry::Archive archive_;
+  std::unique_ptr<inquiry::CoverBook> covers_ = std::make_unique<inquiry::CoverBook>(archive_);
+  std::string lines_;
   Position position_;
   FirstTries tries_{archive_, position_.after, threads_};
   bool is_whole_ = true;

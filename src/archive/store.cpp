@@ -240,17 +240,30 @@ SnapshotPtr Store::writable() {
   return now;
 }
 
+void Store::append(const Items& items, bool repeats) {
+  if (items.empty()) return;
+  try {
+    last_->opens.back().file->append(items, repeats);
+  } catch (const DatabaseError& error) {
+    // Only a write meets some pages, so no reading would ever take this file out of use.
+    if (!error.damage) throw;
+    const Snapshot::Open bad = last_->opens.back();
+    OpenFile::create(folder_, last_->count());
+    if (bad.condition.bytes == 0) {
+      for (const fs::path& file : {bad.file->path(), journal_of(bad.file->path())}) fs::remove(file);
+    }
+    writable()->opens.back().file->append(items, repeats);
+  }
+  Snapshot now = *last_;
+  now.opens.back().condition = now.opens.back().file->condition();
+  settled_ = last_ = std::make_shared<const Snapshot>(std::move(now));
+}
+
 Items Store::add(Items items, SnapshotPtr* after) {
   const Alone alone = lock();
   const SnapshotPtr before = writable();
   items = those_lacking(std::move(items), before);
-  if (!items.empty()) {
-    Snapshot now = *before;
-    Snapshot::Open& open = now.opens.back();
-    open.file->append(items, false);
-    open.condition = open.file->condition();
-    settled_ = last_ = std::make_shared<const Snapshot>(std::move(now));
-  }
+  append(items, false);
   if (after != nullptr) *after = last_;
   return items;
 }
@@ -258,7 +271,8 @@ Items Store::add(Items items, SnapshotPtr* after) {
 void Store::repeat(Items items) {
   settle(items);
   const Alone alone = lock();
-  if (!items.empty()) writable()->opens.back().file->append(items, true);
+  writable();
+  append(items, true);
 }
 
 void Store::move_out(Items items, const Segments& from) {
@@ -270,7 +284,7 @@ void Store::move_out(Items items, const Segments& from) {
     return each->health().damaged || std::ranges::count(from, each->marks(), &Segment::marks) > 0;
   });
   items = those_lacking(std::move(items), std::make_shared<const Snapshot>(std::move(rest)));
-  if (!items.empty()) now->opens.back().file->append(items, false);
+  append(items, false);
 }
 
 void Store::turn_over() {

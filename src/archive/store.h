@@ -65,6 +65,8 @@ class Store {
   SnapshotPtr durable();
   /// The same, and its newest file takes commits.
   SnapshotPtr writable();
+  /// After `writable`.
+  void append(const Items& items, bool repeats);
   SnapshotPtr begin_file(const Snapshot& now);
 
   std::filesystem::path folder_;

@@ -189,8 +189,15 @@ void Archive::show(const std::function<archive::SnapshotPtr()>& take) const {
     }
     sources = std::make_shared<const SourceList>(std::move(now));
   }
+  const auto seals_mark = archive::FileMark::of(path_ / kSealsFolder);
+  std::set<fs::path> seals;
+  std::error_code unlisted;
+  if (seals_mark != shown_->seals_mark) seals = {fs::directory_iterator(path_ / kSealsFolder, unlisted), {}};
   archive::SnapshotPtr snapshot = take();
   const std::lock_guard lock(shown_->mutex);
+  shown_->seals.merge(seals);
+  shown_->seals_mark = seals_mark;
+  shown_->knows_seals = shown_->knows_seals && !unlisted;
   shown_->sources = std::move(sources);
   shown_->snapshot = std::move(snapshot);
 }
@@ -380,6 +387,11 @@ std::vector<Provenance> Archive::sources() const {
   const std::lock_guard lock(shown_->mutex);
   if (!shown_->sources->error.empty()) throw BadInput(shown_->sources->error);
   return shown_->sources->lines;
+}
+
+bool Archive::shows_seal(const fs::path& folder) const {
+  const std::lock_guard lock(shown_->mutex);
+  return !shown_->knows_seals || shown_->seals.contains(folder);
 }
 
 bool Archive::is_a_gateways() const try {

@@ -61,6 +61,8 @@ class Archive {
   [[nodiscard]] bool lost_volume(DeviceId device) const;
   /// In the order that they were added, from before the logs were read.
   [[nodiscard]] std::vector<Provenance> sources() const;
+  /// Whether that seal was made before the logs were read. A later one may cover more than they show.
+  [[nodiscard]] bool shows_seal(const std::filesystem::path& folder) const;
   /// It has fewer items than when those were last added to, as a copy may that was taken meanwhile.
   [[nodiscard]] bool is_behind_its_sources() const { return listed_count_ > snapshot()->count(); }
   /// Whether a gateway may add to it, which it does without listing a source each time.
@@ -115,7 +117,7 @@ class Archive {
   void use_roster(const RosterPtr& other);
   void require_folder() const;
   void open_excerpt();
-  /// Shows what `take` gives, with the list of sources as that was just before.
+  /// Shows what `take` gives, with the sources and seals as they were just before.
   void show(const std::function<archive::SnapshotPtr()>& take) const;
 
   std::filesystem::path path_;
@@ -136,6 +138,9 @@ class Archive {
     std::mutex mutex;
     archive::SnapshotPtr snapshot = std::make_shared<const archive::Snapshot>();
     std::shared_ptr<const SourceList> sources;
+    std::set<std::filesystem::path> seals;
+    archive::FileMark seals_mark;
+    bool knows_seals = true;
     std::mutex adding;                              ///< So that it never goes back to an earlier one.
     std::vector<std::shared_ptr<StoredRows>> idle;  ///< Readers of an excerpt, which take long to open.
   };

@@ -110,10 +110,17 @@ std::optional<Address> Depot::last_address(DeviceId gateway) const try {
   return std::nullopt;
 }
 
+void Depot::remark(std::string text) {
+  const std::lock_guard lock(mutex_);
+  remarks_.push_back(std::move(text));
+}
+
 Standing Depot::standing() const {
   const std::lock_guard lock(mutex_);
+  std::vector<std::string> remarks = remarks_;
+  if (!trouble_.empty()) remarks.push_back(trouble_);
   return {.roster = roster_,
-          .remarks = std::vector(trouble_.empty() ? 0U : 1U, trouble_),
+          .remarks = std::move(remarks),
           .records = intake_.counts().records,
           .set_aside = intake_.counts().damaged};
 }

@@ -49,6 +49,8 @@ class Depot {
   [[nodiscard]] std::vector<DeviceId> gateways() const;
   [[nodiscard]] std::optional<DeviceId> gateway_with(const PublicKey& key) const;
   [[nodiscard]] std::optional<Address> last_address(DeviceId gateway) const;
+  /// It stands from now on.
+  void remark(std::string text);
   /// With nothing of any one gateway.
   [[nodiscard]] Standing standing() const;
 
@@ -99,6 +101,7 @@ class Depot {
   std::map<std::string, RosterPtr> parted_;  ///< By source, the last roster that was of another history.
   Progress progress_;
   std::string trouble_;
+  std::vector<std::string> remarks_;
 
   Progress saved_;  ///< Only `keep_up` uses it.
 };

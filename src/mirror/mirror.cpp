@@ -6,7 +6,9 @@
 #include <future>
 #include <thread>
 
+#include "archive/mount_note.h"
 #include "common/base/error.h"
+#include "common/base/text.h"
 #include "device/roster/signed_roster.h"
 #include "host/os/address_list.h"
 #include "host/os/host_clock.h"
@@ -285,7 +287,25 @@ RosterPtr ask_for_roster(const std::vector<Address>& seeds, const KeyPair& key) 
 
 namespace {
 
-Standing run_once(const Plan& plan, Depot& depot, const std::function<bool(const Standing&)>& go_on) {
+/// Why the archive may be one that a disk will hide. Empty if nothing shows that.
+std::string doubt_of_mount(const Plan& plan) {
+  const std::filesystem::path path = (absolute(plan.archive).lexically_normal() / "").parent_path();
+  const auto note = std::filesystem::path(plan.key_file) +=
+      ".mount-" + to_hex(sha256(bytes_of(path.string()))).substr(0, 8);
+  try {
+    if (archive::is_unmounted(path, true, note))
+      return fmt::format(
+          "no gateway is relieved, as the disk of {} is not mounted. To do without it, delete {}",
+          path.string(), note.string());
+    archive::note_mount(path, note);
+  } catch (const BadInput&) {  // NOLINT(bugprone-empty-catch): the key's folder may be read-only.
+  }
+  return {};
+}
+
+Standing run_once(Plan plan, Depot& depot, const std::function<bool(const Standing&)>& go_on) {
+  const std::string doubt = doubt_of_mount(plan);
+  if (!doubt.empty() && std::exchange(plan.relieves, false)) depot.remark(doubt);
   Standing standing;
   {
     Switchboard switchboard(plan, depot);

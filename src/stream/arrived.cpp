@@ -9,7 +9,8 @@
 namespace meshtime::stream {
 namespace {
 
-std::vector<Arrived> stamps_of(const Entry& entry, Verifier& verifier, const Roster& roster) {
+std::vector<Arrived> stamps_of(const Entry& entry, Verifier& verifier, const Roster& roster,
+                               const inquiry::CoverBook& covers) {
   std::vector<Arrived> stamps;
   std::optional<SignatureCheck> signature;
   for (const Stamp& stamp : entry.stamps) {
@@ -17,7 +18,7 @@ std::vector<Arrived> stamps_of(const Entry& entry, Verifier& verifier, const Ros
                                                 .issuer = inquiry::issuer_now(entry, roster),
                                                 .stamp = stamp});
     try {
-      if (!signature) signature = verifier.check_signature(entry);
+      if (!signature) signature = covers.check_entry(verifier, entry);
       verifier.check_stamp(entry, each.id.index);
       each.in_doubt = signature->disowned;
       each.caution = signature->disowned ? describe_disowned(entry.log.device) : signature->caution;
@@ -70,7 +71,8 @@ std::uint64_t left_out(const archive::Snapshot& files, RangeSet counts) {
 
 }  // namespace
 
-Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::size_t threads) {
+Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::size_t threads,
+                 const inquiry::CoverBook& covers) {
   const std::vector<archive::Arrival> arrivals = archive.snapshot()->arrivals_after(after);
   std::map<DeviceId, std::vector<std::size_t>> by_device;
   for (std::size_t each = 0; each < arrivals.size(); ++each) {
@@ -88,7 +90,8 @@ Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::si
       const auto entry = volume.entry_of(arrivals[each]);
       if (entry && files.counts_elsewhere(*entry) && arrivals[each].key == entry_key(entry->log, entry->seq))
         continue;
-      entry ? void(entries[each] = stamps_of(*entry, verifier, *archive.roster())) : void(++unreadable);
+      entry ? void(entries[each] = stamps_of(*entry, verifier, *archive.roster(), covers))
+            : void(++unreadable);
     }
   });
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "device/record/tries.h"
-#include "inquiry/archive.h"
+#include "inquiry/judge/covers.h"
 #include "stream/position.h"
 
 namespace meshtime::stream {
@@ -25,6 +25,7 @@ struct Batch {
 };
 
 /// Some thousands at most. Throws archive::UnknownCursor.
-Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::size_t threads);
+Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::size_t threads,
+                 const inquiry::CoverBook& covers);
 
 }  // namespace meshtime::stream

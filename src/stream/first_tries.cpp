@@ -1,7 +1,10 @@
 #include "stream/first_tries.h"
 
+#include <unistd.h>
+
 #include "common/base/text.h"
 #include "host/os/files.h"
+#include "host/store/raw_file.h"
 
 namespace meshtime::stream {
 namespace {
@@ -50,6 +53,22 @@ std::map<StampId, StampId> enter(const Batch& batch, Database& index) {
   return firsts;
 }
 
+/// Only the shared one knows of the tries that are retired. It leaves no copy unless that stood still
+/// meanwhile.
+void copy_index(const fs::path& from, const fs::path& to) {
+  constexpr int kTries = 5;
+  const auto marks = [&] {
+    return std::pair(archive::FileMark::of(from), archive::FileMark::of(journal_of(from)));
+  };
+  for (int left = access(from.c_str(), R_OK) == 0 ? kTries : 0; left > 0; --left) {
+    const auto before = marks();
+    copy_raw(from, to);
+    copy_raw(journal_of(from), journal_of(to));
+    if (marks() == before) return;
+  }
+  for (const fs::path& each : {journal_of(to), to}) fs::remove(each);
+}
+
 }  // namespace
 
 FirstTries::~FirstTries() {
@@ -69,9 +88,10 @@ std::map<StampId, StampId> FirstTries::take(const Batch& batch, Database&& index
     index.commit();
     return firsts;
   };
+  const inquiry::CoverBook covers(archive_);
   while (done.count < unkeyed_from_.count) {
     if (!has_keys(batch)) throw std::runtime_error("nothing needs the index yet");
-    const Batch missed = read_batch(archive_, done, threads_);
+    const Batch missed = read_batch(archive_, done, threads_, covers);
     if (missed.end == done) break;
     advance(missed);
   }
@@ -104,6 +124,7 @@ std::map<StampId, StampId> FirstTries::take(const Batch& batch) {
     std::string name = fs::temp_directory_path() / "meshtime-events-XXXXXX";
     if (fs::exists(own_folder_) || mkdtemp(name.data()) == nullptr) throw;
     own_folder_ = name;
+    copy_index(archive_.path() / kTriesFile, own_folder_ / kTriesFile);
     firsts = take(batch, own_folder_);
   }
   unkeyed_from_ = batch.end;

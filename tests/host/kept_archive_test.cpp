@@ -253,6 +253,17 @@ TEST_F(KeptArchiveTest, QuestionsAboutLogsThatNeverWereLeaveNothingInMemory) {
   EXPECT_EQ(kept.value().logs_remembered(), 1);
 }
 
+TEST_F(KeptArchiveTest, AGatewayThatIsRenumberedKnowsItsArchiveByItsKey) {
+  const fs::path claim = path / inquiry::kGatewayFile;
+  const std::string own = folder.read(claim);
+  folder.write(claim, "1" + own.substr(1));
+  EXPECT_THAT([&] { open(1); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("archive of gateway 0")));
+  open();
+  EXPECT_EQ(held(question), kStamps);
+  EXPECT_EQ(folder.read(claim), own);
+}
+
 TEST_F(KeptArchiveTest, TwoGatewaysNeverSpeakForOneArchive) {
   const auto other = [&] { return KeptArchive(path, roster(), 1, inquiry::taken_now("gateway", "other")); };
   EXPECT_THAT(other, testing::ThrowsMessage<std::runtime_error>(HasSubstr("archive of gateway 0")));

@@ -16,7 +16,7 @@ The backup is made by `collect`, which only adds, and now goes on taking over th
 
 ## Test
 
-`tests/bugs/suspects/daily_backup_deletes_itself.py`.
+`tests/bugs/suspects/daily_backup_deletes_itself.py`, `tests/bugs/archive/manual_restores_a_lost_archive.py`.
 
 ## Cost
 

@@ -1,15 +1,13 @@
 #include "host/gateway/archive_writer.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <chrono>
 #include <set>
 
-#include "common/base/text.h"
+#include "archive/mount_note.h"
 #include "device/log/gateway/second_archive.h"
-#include "host/os/files.h"
 #include "inquiry/intake/readings.h"
 
 namespace meshtime {
@@ -23,26 +21,6 @@ constexpr auto kKeepUpEvery = std::chrono::seconds(1);
 constexpr auto kBeginAgainAfter = std::chrono::seconds(30);
 constexpr Nanos kLongestStep = 30 * kSecond;
 constexpr auto kStopPatience = std::chrono::seconds(5);
-
-/// 0 if there is no such path.
-std::uint64_t file_system_of(const std::filesystem::path& path) {
-  struct stat found {};
-  return stat(path.c_str(), &found) == 0 ? found.st_dev : 0;
-}
-
-/// Of the path, or else of the nearest folder above it.
-std::filesystem::path mount_point_of(const std::filesystem::path& given) {
-  std::filesystem::path path = std::filesystem::weakly_canonical(std::filesystem::absolute(given));
-  while (path.has_relative_path() &&
-         (file_system_of(path) == 0 || file_system_of(path) == file_system_of(path.parent_path())))
-    path = path.parent_path();
-  return path;
-}
-
-/// Whether `inner` is `outer`, or lies under it.
-bool is_within(const std::filesystem::path& inner, const std::filesystem::path& outer) {
-  return std::mismatch(outer.begin(), outer.end(), inner.begin(), inner.end()).first == outer.end();
-}
 
 Seq places_read_for(const ArchiveBatch& batch) {
   return RangeSet(batch.recheck).count() + std::min(RangeSet(batch.fetch).count(), kBlockPlaces);
@@ -160,19 +138,11 @@ void ArchiveWriter::answer(std::vector<ArchiveBatch> batches, std::vector<LogHol
 }
 
 void ArchiveWriter::open(const RosterPtr& roster, DeviceId self, const inquiry::Provenance& source) {
-  const std::filesystem::path point = mount_point_of(path_);
-  const std::string mount = path_.string() + "\n" + point.string() + "\n";
-  const std::string noted =
-      std::filesystem::exists(mount_note_) ? std::string(as_text(map_file(mount_note_, 65'536).bytes)) : "";
   const bool exists = inquiry::Archive::exists(path_);
-  if (noted != mount && noted.starts_with(path_.string() + "\n")) {
-    // Whatever is added under the disk's mount point would be hidden once the disk is back.
-    const std::filesystem::path was = inquiry::split_text(noted, '\n').at(1);
-    if (!exists || (was != point && is_within(was, point))) {
-      throw std::runtime_error(
-          fmt::format("the disk of {} is not mounted. To begin a new archive without it, delete {}",
-                      path_.string(), mount_note_.string()));
-    }
+  if (archive::is_unmounted(path_, exists, mount_note_)) {
+    throw std::runtime_error(
+        fmt::format("the disk of {} is not mounted. To begin a new archive without it, delete {}",
+                    path_.string(), mount_note_.string()));
   }
   if (!exists && opened_ && std::chrono::steady_clock::now() - last_seen_ < kBeginAgainAfter)
     throw std::runtime_error(path_.string() + " has gone, and will soon be begun again");
@@ -181,7 +151,7 @@ void ArchiveWriter::open(const RosterPtr& roster, DeviceId self, const inquiry::
     progress_ = host_now();
     require_running();
   });
-  if (!mount_note_.empty() && noted != mount) publish_file(mount_note_, bytes_of(mount), Publish::replace);
+  if (!mount_note_.empty()) archive::note_mount(path_, mount_note_);
   opened_ = true;
 }
 

@@ -10,7 +10,6 @@
 #include "host/os/folder.h"
 #include "host/os/workers.h"
 #include "host/provision/folder.h"
-#include "inquiry/intake/kept_heads.h"
 #include "inquiry/intake/retention.h"
 #include "inquiry/intake/retirement.h"
 
@@ -222,11 +221,9 @@ std::vector<LogHolding> KeptArchive::take(const std::vector<ArchiveBatch>& batch
   for (const auto& open : now->opens) all_bytes += open.condition.bytes;
   std::vector<const ArchiveBatch*> admitted;
   for (const ArchiveBatch& batch : batches) {
-    // An answer that lacks the batch shows its sender, as no failure could, that it must go to another
-    // gateway.
-    if (!batch.rows.empty() &&
-        (all_bytes / kQuotaOverFree <= free_bytes || has_room(batch.log.device, free_bytes)))
-      admitted.push_back(&batch);
+    if (batch.rows.empty()) continue;
+    if (all_bytes / kQuotaOverFree > free_bytes) has_room(batch.log.device, free_bytes);
+    admitted.push_back(&batch);
     step_();
   }
   std::vector<archive::Items> shares(admitted.size());
@@ -237,12 +234,18 @@ std::vector<LogHolding> KeptArchive::take(const std::vector<ArchiveBatch>& batch
     step_();
   });
   archive::Items items;
-  for (archive::Items& share : shares) std::ranges::move(share, std::back_inserter(items));
+  for (std::size_t each = 0; each < shares.size(); ++each) {
+    // An answer that lacks the batch shows its sender, as no failure could, that it must go to another
+    // gateway.
+    if (over_quota_.contains(admitted[each]->log.device)) alarms_.sift(shares[each], host_now());
+    std::ranges::move(shares[each], std::back_inserter(items));
+  }
   for (std::size_t mendable = archive_.snapshot()->segments.size() + 1;; --mendable) {
     try {
+      drop_spare_receipts(items, archive_.store().snapshot());
       std::vector<LogHolding> answers = add(items, batches);
       require_same();
-      if (!claim_.empty()) inquiry::keep_heads(archive_, items);
+      if (!claim_.empty()) heads_.keep(archive_, items);
       return answers;
     } catch (const archive::Damaged& damage) {
       spdlog::error("{}, and will be mended", damage.what());

@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "archive/holdings.h"
-#include "host/os/host_clock.h"
-#include "inquiry/archive.h"
+#include "host/gateway/rations.h"
+#include "inquiry/intake/kept_heads.h"
 
 namespace meshtime {
 
@@ -60,6 +60,8 @@ class KeptArchive {
   archive::FileMark identity_;
   archive::FileMark roster_mark_;  ///< When that file was last looked at.
   archive::Holdings holdings_;
+  inquiry::HeadKeeper heads_;
+  AlarmAllowance alarms_;
   std::set<DeviceId> touched_;
   std::map<DeviceId, std::string> over_quota_;
   std::string claim_;  ///< Empty if the archive is shared.

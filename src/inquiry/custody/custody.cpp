@@ -76,6 +76,7 @@ const std::vector<Seal>& Custody::seals() const {
     const std::vector<Provenance> sources = archive_.sources();
     retired_ = findings_on_retired(archive_);
     for (const SealHead& head : heads_of_seals(archive_)) {
+      if (!archive_.shows_seal(head.folder)) continue;
       const std::string memo = "whole account of " + memo_of_seal(head.folder);
       const bool is_known = catalogue_ != nullptr && catalogue_->file().recall(memo);
       auto& manifest = seals_.emplace_back(read_seal(head, !is_known)).manifest;

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "archive/holdings.h"
+#include "common/base/text.h"
 #include "host/os/files.h"
 #include "inquiry/intake/intake.h"
 
@@ -14,6 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kLargestHead = 1 << 20;
+constexpr std::size_t kMostHeads = 32;
 
 std::optional<Entry> head_in(const fs::path& file) try {
   if (!fs::is_regular_file(file) || fs::file_size(file) > kLargestHead) return std::nullopt;
@@ -26,7 +28,17 @@ std::optional<Entry> head_in(const fs::path& file) try {
 
 }  // namespace
 
-void keep_heads(const Archive& archive, const archive::Items& items) try {
+void HeadKeeper::read_folder(const fs::path& folder) {
+  std::multimap<std::int64_t, std::string> by_date;
+  for (const fs::path& file : files_in(folder))
+    by_date.emplace(archive::FileMark::of(file).changed_ns, file.filename());
+  for (const auto& [date, name] : by_date) {
+    if (const auto device = parse_number<DeviceId>(name.substr(0, name.find('-'))))
+      names_[*device].push_back(name);
+  }
+}
+
+void HeadKeeper::keep(const Archive& archive, const archive::Items& items) try {
   std::map<LogId, const archive::Item*> last;
   for (const archive::Item& item : items) {
     const LogId log = archive::log_in(item.key);
@@ -35,8 +47,13 @@ void keep_heads(const Archive& archive, const archive::Items& items) try {
   }
   const fs::path folder = archive.path() / kHeadsFolder;
   if (!last.empty() && !fs::exists(folder)) make_folder(folder, Owner::of_parent);
+  if (!last.empty() && names_.empty()) read_folder(folder);
   for (const auto& [log, item] : last) {
     const fs::path file = folder / fmt::format("{}-{:016x}", log.device, log.boot);
+    std::deque<std::string>& names = names_[log.device];
+    std::erase(names, file.filename());
+    for (; names.size() >= kMostHeads; names.pop_front()) fs::remove(folder / names.front());
+    names.push_back(file.filename());
     if (const auto kept = head_in(file); !kept || kept->seq < parse_place(item->key).value().seq)
       overwrite_file(file, archive::encode_pack({item, 1}));
   }

@@ -2,14 +2,26 @@
 // those nor an older copy of them hides how far the log went.
 #pragma once
 
+#include <deque>
+
 #include "inquiry/archive.h"
 
 namespace meshtime::inquiry {
 
 inline constexpr const char* kHeadsFolder = "heads";
 
-/// For items that have just been added. It syncs only a log's first, and never throws.
-void keep_heads(const Archive& archive, const archive::Items& items);
+/// It keeps those of each device's latest logs only, as a faulty one may make up any number.
+class HeadKeeper {
+ public:
+  /// For items that have just been added. It syncs only a log's first, and never throws.
+  void keep(const Archive& archive, const archive::Items& items);
+
+ private:
+  void read_folder(const std::filesystem::path& folder);
+
+  std::map<DeviceId, std::deque<std::string>> names_;  ///< Oldest first.
+};
+
 /// The soundly signed ones that its segments lack by now.
 archive::Items lost_heads(const Archive& archive, const RosterPtr& roster);
 

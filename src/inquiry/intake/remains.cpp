@@ -50,12 +50,19 @@ class Sifter {
     archive::Snapshot later{files_->segments, files_->opens};
     std::erase_if(later.segments, [&](const auto& each) { return each->name().end <= segment.name().end; });
     later_ = std::make_shared<const archive::Snapshot>(std::move(later));
+    for (auto some = segment.arrivals_after(0); !some.empty();
+         some = segment.arrivals_after(some.back().cursor.count)) {
+      for (const archive::Arrival& each : some) {
+        if (each.is_repeat()) repeats_.insert(to_hex(each.key));
+      }
+    }
   }
 
   void take(const archive::Item& item) {
     const Table table{item.key[0]};
     if (table == kDamageTable || table == kOwnDiskTable || table == archive::kHadTable)
       staying_.push_back(item);
+    if (table == Table::checkpoints && is_repeat(item)) staying_.push_back(item);
     const auto place = parse_place(item.key);
     if (const auto entry = item.blobs.empty() ? std::nullopt : archive::entry_of(item)) {
       take(*entry, item);
@@ -66,6 +73,17 @@ class Sifter {
 
   archive::Items staying() {
     for (const auto& [log, item] : journal_ends_) add_entry(staying_, archive::entry_of(item).value(), false);
+    // The first checkpoint over an undated stamp bears on all time.
+    for (const auto& [log, places] : undated_) {
+      Seq covered = 0;
+      Seq size = 0;
+      for (archive::Item& item :
+           Volume(files_, log.device).items(keys_under(log_key(Table::checkpoints, log), SIZE_MAX))) {
+        if (const Seq next = std::min(archive::number_in(item.key), kMaxSeq); next != size)
+          covered = std::exchange(size, next);
+        if (!(places & RangeSet(covered, size)).empty()) staying_.push_back(std::move(item));
+      }
+    }
     return std::move(staying_);
   }
 
@@ -83,10 +101,17 @@ class Sifter {
   }
 
  private:
+  /// It is here only so as to outlast an earlier segment.
+  [[nodiscard]] bool is_repeat(const archive::Item& item) const {
+    return repeats_.contains(to_hex(archive::arrival_of(item, {}).key));
+  }
+
   void take(const Entry& entry, const archive::Item& item) {
     last_place_ = {entry.log, entry.seq};
     const Summary summary = undigested_summary_of(entry);
-    times_.add(summary.reach);
+    if (!is_repeat(item)) times_.add(summary.reach);
+    if (!std::ranges::all_of(entry.stamps, [](const Stamp& each) { return is_dated(each.answer, false); }))
+      undated_[entry.log].add({entry.seq, entry.seq + 1});
     for (const Stamp& stamp : entry.stamps) times_.undated += is_dated(stamp.answer, false) ? 0U : 1U;
     if (summary.always) add_entry(staying_, entry, false);
     if (summary.of_mine) return void(journal_ends_[entry.log] = item);
@@ -110,6 +135,8 @@ class Sifter {
   std::optional<std::pair<DeviceId, Volume>> volume_;
   std::pair<LogId, Seq> last_place_;
   Times times_;
+  std::set<std::string> repeats_;
+  archive::Places undated_;
   archive::Items
       staying_;  ///< Accusations, the archive's own notes, and the receipts of entries that came later.
   std::map<LogId, archive::Item> journal_ends_;  ///< Each dates its start.

@@ -11,6 +11,7 @@
 #include "host/os/folder.h"
 #include "inquiry/custody/item_tree.h"
 #include "inquiry/intake/remains.h"
+#include "verify/cover.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -40,6 +41,32 @@ void copy_segment(const archive::SegmentName& name, const fs::path& from, const 
   if (!copy.health().damaged) return;
   fs::remove(to / file);
   throw BadInput(fmt::format("{} is damaged, or was not copied soundly{}", (from / file).string(), advice));
+}
+
+/// The retired ones that a span needs. A cover is followed back from its last entry, so a record under one
+/// needs the rest of that run too.
+archive::Segments needed_for(const Archive& archive, Interval<MeshTime> span) {
+  archive::Segments needed;
+  archive::Segments others;
+  archive::Places covered;
+  for (const archive::SnapshotPtr now = archive.store().snapshot(); const auto& segment : now->segments) {
+    if (!fs::exists(segment->file(kRetiredEnding))) continue;
+    const bool is_in_span = std::ranges::any_of(
+        spans_of(*segment), [&](auto each) { return hidden_by({.when = each}).overlaps(span); });
+    (is_in_span ? needed : others).push_back(segment);
+    if (!is_in_span) continue;
+    segment->each_run([&](const archive::Run& run) {
+      const LogId log = archive::log_in(run.first_key);
+      if (run.held.empty() || log.device >= archive.roster()->size()) return;
+      for (const LogCover& cover : archive.roster()->covers(log.device)) {
+        if (log_of(cover) == log && !(run.held & RangeSet(cover.first, cover.end)).empty())
+          covered[log].add({cover.first, cover.end});
+      }
+    });
+  }
+  std::ranges::copy_if(others, std::back_inserter(needed),
+                       [&](const auto& each) { return each->bears_on(covered); });
+  return needed;
 }
 
 }  // namespace
@@ -103,12 +130,9 @@ Retired attach(const Archive& archive, const fs::path& from, Interval<MeshTime> 
   const fs::path& folder = archive.store().folder();
   const Descriptor no_merging = archive.upkeep().lock_segments();
   Retired done;
-  for (const archive::SnapshotPtr now = archive.store().snapshot(); const auto& segment : now->segments) {
+  for (const auto& segment : needed_for(archive, span)) {
     const fs::path file = segment->file(kDataEnding).filename();
-    if (!fs::exists(segment->file(kRetiredEnding)) || !fs::exists(from / file) ||
-        std::ranges::none_of(spans_of(*segment),
-                             [&](auto each) { return hidden_by({.when = each}).overlaps(span); }))
-      continue;
+    if (!fs::exists(from / file)) continue;
     // Readers must never see one that has not been checked.
     const Draft arriving(folder / "salvage");
     make_folder(arriving.path(), Owner::of_parent);
