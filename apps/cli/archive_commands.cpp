@@ -69,6 +69,8 @@ int export_record(const Archive& archive, const Arguments& arguments, const Dest
   NoteBook notes(judge, id.log.device, judge.dossier(id.log.device), {}, covering(record.stamp().answer));
   notes.sign_amendments();
   Judgement judgement = judge.on(record);
+  if (const TryBook book(judge, id.log.device); const Tries* tries = book.of(id))
+    tries->add_to(judgement, id);
   Timing timing = timing_of(record.entry, record.index);
   for (const OpenNote* note : notes.apply(timing, &judgement))
     files.emplace_back(Destination(fmt::format("{}.{}.note", out.path().string(), files.size())),
@@ -82,6 +84,7 @@ int export_record(const Archive& archive, const Arguments& arguments, const Dest
   archive.volume(id.log.device).walk({id.log, id.seq, id.seq + 1}, {.on_receipt = [&](const Receipt& each) {
                                        receipts.push_back(each);
                                      }});
+  if (record_at(out.path())) make_way(out, to_string(id), true);
   save_with_receipts(out.path(), bytes, encode_receipts(receipts));
   sync_folder_of(out.path());
   Json names = Json::array();
