@@ -299,12 +299,14 @@ class Collection {
   }
 
   void take_seals(const Archive& other, bool same_history) {
-    // A backup has some of its source's seals, and no other.
+    // A backup, or an archive that is restored from one, has no seal that its source lacks.
     const std::vector<std::string> theirs = roots_of(other);
     const std::vector<std::string> ours = roots_of(archive_);
     const auto is_theirs = [&](const std::string& root) { return std::ranges::count(theirs, root) > 0; };
     if (same_history)
-      copy_seals(other, archive_, is_new_ || (!ours.empty() && std::ranges::all_of(ours, is_theirs)));
+      copy_seals(
+          other, archive_,
+          is_new_ || ((!ours.empty() || !other.is_a_gateways()) && std::ranges::all_of(ours, is_theirs)));
     const std::vector<std::string> kept = roots_of(archive_);
     for (const std::string& root : theirs) {
       if (std::ranges::count(kept, root) == 0) seals_left_.insert(root);

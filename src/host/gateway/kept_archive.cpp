@@ -10,6 +10,7 @@
 #include "host/os/folder.h"
 #include "host/os/workers.h"
 #include "host/provision/folder.h"
+#include "inquiry/intake/readings.h"
 #include "inquiry/intake/retention.h"
 #include "inquiry/intake/retirement.h"
 
@@ -85,7 +86,10 @@ KeptArchive::KeptArchive(const fs::path& path, const RosterPtr& roster, std::opt
   if (owner) claim(*owner, *roster);
   archive_.prepare_to_add(step_);
   identity_ = FileMark::of(path / kMarkFile);
-  archive_.add_sources({source});
+  std::vector<inquiry::Provenance> lines;
+  if (owner) lines = inquiry::lines_of_donors(archive_, *owner);
+  lines.push_back(source);
+  archive_.add_sources(lines);
   holdings_.follow(archive_.snapshot());
 }
 

@@ -25,8 +25,44 @@ constexpr Nanos kOldestNote = 30 * kSecond;
 
 /// Version 0.4 wrote a line of its own for that.
 bool reads_again(const Provenance& later, const Provenance& failed) {
+  // A device that died while it was read is read again as a disk.
+  const auto as_a_disk = [](std::string kind) {
+    constexpr std::string_view kRunning = "device ";
+    return (kind.starts_with(kRunning) ? kind.replace(0, kRunning.size(), "disk ") : kind) + ' ';
+  };
   return later.name == failed.name &&
-         (later.kind == "settled" || (later.kind + ' ').starts_with(failed.kind + ' '));
+         (later.kind == "settled" || as_a_disk(later.kind).starts_with(as_a_disk(failed.kind)));
+}
+
+/// When each of a gateway's units was replaced by the next, the latest first. Each had an archive of its own.
+std::vector<MeshTime> replacements_of(DeviceId gateway, const Roster& roster) {
+  std::vector<MeshTime> times;
+  const std::vector<KeyTerm> keys = gateway < roster.size() ? roster.keys(gateway) : std::vector<KeyTerm>();
+  for (std::size_t each = 1; each < keys.size(); ++each) {
+    if (const auto began = keys[each - 1].began;
+        began && keys[each].revoked && !keys[each].heir && keys[each].ended != keys[each - 1].ended)
+      times.push_back({began->ns});
+  }
+  return times;
+}
+
+Provenance line_of_reach(DeviceId gateway, MeshTime time) {
+  return taken_now(fmt::format("{} {}", kReached, time.ns), kind_of_source("device", gateway));
+}
+
+void find_replaced_units(DeviceId gateway, const std::set<Nanos>& reaches, const Roster& roster,
+                         std::vector<Finding>& findings) {
+  for (const MeshTime replaced : replacements_of(gateway, roster)) {
+    const auto later = reaches.upper_bound(replaced.ns);
+    const Nanos time = later == reaches.begin() ? 0 : *std::prev(later);
+    if (time >= replaced.ns - kOldestNote && time > 0) continue;
+    findings.push_back(
+        {.log = kWholeArchive,
+         .kind = FindingKind::missing_gateway,
+         .detail = fmt::format("the archive of a gateway, {}, was not read up to when its unit was replaced",
+                               describe_device(roster, gateway)),
+         .when = {{time}, replaced}});
+  }
 }
 
 /// An archive of every disk needs no gateway's archive, as whatever they have erased shows as a gap. Early
@@ -70,12 +106,14 @@ void find_stale_gateways(const Archive& archive, std::vector<Provenance> sources
   std::ranges::move(lines_of_reach(archive), std::back_inserter(sources));
   std::map<std::string, Nanos> reached;
   std::map<std::string, Nanos> owed;
+  std::map<std::string, std::set<Nanos>> reaches;
   for (const Provenance& source : sources) {
     const std::vector<std::string> words = split_text(source.kind, ' ');
     if (words[0] == kLost) reached[source.name] = 0;
     if (words[0] != kReached && words[0] != kShort) continue;
     Nanos& known = (words[0] == kReached ? reached : owed)[source.name];
     known = std::max(known, parse_number<Nanos>(words.back()).value_or(0));
+    if (words[0] == kReached) reaches[source.name].insert(parse_number<Nanos>(words.back()).value_or(0));
   }
   const std::vector<DeviceId> unread = unread_gateways(sources, *archive.roster());
   for (const DeviceId gateway : gateways_of(*archive.roster())) {
@@ -84,8 +122,10 @@ void find_stale_gateways(const Archive& archive, std::vector<Provenance> sources
     const Nanos time = until->second;
     const MeshTime left = end_of_service(gateway, *archive.roster());
     if (time >= owed[until->first] &&
-        (!stamping || time >= std::min(stamping->latest, left).ns - kOldestNote))
+        (!stamping || time >= std::min(stamping->latest, left).ns - kOldestNote)) {
+      find_replaced_units(gateway, reaches[until->first], *archive.roster(), findings);
       continue;
+    }
     findings.push_back({.log = kWholeArchive,
                         .kind = FindingKind::missing_gateway,
                         .detail = fmt::format("the archive of a gateway, {}, ends before the rest",
@@ -117,6 +157,18 @@ std::map<DeviceId, std::vector<ReachNote>> read_notes(std::istream&& text) {
   return notes;
 }
 
+/// A new unit's notes say nothing of the old one's archive, so how far that was read goes into the list. If a
+/// gateway's `own` archive goes on under the new unit, none of it is missing.
+void list_replaced_units(const Archive& archive, const std::map<DeviceId, MeshTime>& times, bool own) {
+  for (const auto& [gateway, notes] : read_notes(std::ifstream(archive.path() / kReachedFile))) {
+    for (const MeshTime replaced : replacements_of(gateway, *archive.roster())) {
+      if (const MeshTime was = notes.front().time;
+          was.ns > 0 && was <= replaced && times.contains(gateway) && times.at(gateway) > replaced)
+        archive.add_sources({line_of_reach(gateway, own ? replaced : was)});
+    }
+  }
+}
+
 std::string notes_with(const Archive& archive, const std::map<DeviceId, MeshTime>& times) {
   auto earlier = read_notes(std::ifstream(archive.path() / kReachedFile));
   const std::uint64_t count = archive.snapshot()->count();
@@ -134,11 +186,14 @@ std::string notes_with(const Archive& archive, const std::map<DeviceId, MeshTime
 }  // namespace
 
 void note_reached(const Archive& archive, DeviceId gateway, MeshTime now) try {
+  list_replaced_units(archive, {{gateway, now}}, true);
   overwrite_file(archive.path() / kReachedFile, bytes_of(notes_with(archive, {{gateway, now}})));
+  archive::sync_if_there(archive.path() / kReachedFile);
 } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): it then seems older than it is.
 }
 
 void note_reached(const Archive& archive, const std::map<DeviceId, MeshTime>& times) {
+  list_replaced_units(archive, times, false);
   publish_file(archive.path() / kReachedFile, bytes_of(notes_with(archive, times)), Publish::replace);
 }
 
@@ -175,6 +230,25 @@ std::vector<Provenance> lines_of_gateway(DeviceId gateway) {
   return {taken_now(fmt::format("{} 0", kReached), name), taken_now("gateway", name)};
 }
 
+std::vector<Provenance> lines_of_donors(const Archive& archive, DeviceId self) {
+  std::set<std::string> unbounded;
+  const std::vector<Provenance> sources = archive.sources();
+  for (const Provenance& source : sources) {
+    if (is_a_gateway(source)) unbounded.insert(source.name);
+  }
+  for (const Provenance& source : sources) {
+    if (tells_of_reach(source)) unbounded.erase(source.name);
+  }
+  std::map<DeviceId, MeshTime> times = reach_of(archive);
+  for (const std::string& name : unbounded)
+    times.try_emplace(parse_number<DeviceId>(name.substr(name.rfind(' ') + 1)).value_or(self));
+  std::vector<Provenance> lines;
+  for (const auto& [gateway, time] : times) {
+    if (gateway != self) lines.push_back(line_of_reach(gateway, time));
+  }
+  return lines;
+}
+
 std::vector<Provenance> lines_of_reach(const Archive& archive) {
   std::vector<Provenance> lines;
   if (archive.is_behind_its_sources()) lines = lines_of_lost_gateways(archive.sources());
@@ -183,7 +257,7 @@ std::vector<Provenance> lines_of_reach(const Archive& archive) {
     const std::string name = kind_of_source("device", gateway);
     if (const ReachNote& newest = notes[gateway].front(); newest.count > archive.snapshot()->count())
       lines.push_back(taken_now(fmt::format("{} {}", kShort, newest.time.ns), name));
-    lines.push_back(taken_now(fmt::format("{} {}", kReached, time.ns), name));
+    lines.push_back(line_of_reach(gateway, time));
   }
   return lines;
 }

@@ -21,6 +21,8 @@ void note_reached(const Archive& archive, const std::map<DeviceId, MeshTime>& ti
 std::map<DeviceId, MeshTime> reach_of(const Archive& archive);
 /// Lines that say that a gateway was read, though no further than a note shows.
 std::vector<Provenance> lines_of_gateway(DeviceId gateway);
+/// For a gateway that may have begun with a copy of another's archive: how far that copy goes.
+std::vector<Provenance> lines_of_donors(const Archive& archive, DeviceId self);
 /// What `reach_of` gives, and any more that the notes say, as lines for a list of
 /// sources.
 std::vector<Provenance> lines_of_reach(const Archive& archive);
