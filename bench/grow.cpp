@@ -143,8 +143,9 @@ void write_merged(const std::filesystem::path& folder, const archive::SegmentNam
       arrivals.push_back(archive::arrival_of(item, {span.first + arrivals.size() + 1, ~span.first}));
     return items;
   };
-  archive::write_segment(folder, span, {.closed_s = std::time(nullptr)},
-                         {{next_items, [&](std::uint64_t) { return std::exchange(arrivals, {}); }}}, [] {});
+  const archive::Contents contents{.sources = {archive::Source{next_items}},
+                                   .order = [&](std::uint64_t) { return std::exchange(arrivals, {}); }};
+  archive::write_segment(folder, span, {.closed_s = std::time(nullptr)}, contents, [] {});
 }
 
 /// Fills an empty archive with as many rounds as make whole merged segments, and returns that number.
