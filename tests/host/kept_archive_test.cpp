@@ -256,7 +256,9 @@ TEST_F(KeptArchiveTest, QuestionsAboutLogsThatNeverWereLeaveNothingInMemory) {
 TEST_F(KeptArchiveTest, AGatewayThatIsRenumberedKnowsItsArchiveByItsKey) {
   const fs::path claim = path / inquiry::kGatewayFile;
   const std::string own = folder.read(claim);
-  folder.write(claim, "1" + own.substr(1));
+  std::string renumbered = own;
+  renumbered[0] = '1';
+  folder.write(claim, renumbered);
   EXPECT_THAT([&] { open(1); },
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("archive of gateway 0")));
   open();
