@@ -19,6 +19,7 @@
 #include "inquiry/custody/seal.h"
 #include "inquiry/intake/archive_intake.h"
 #include "inquiry/intake/live_source.h"
+#include "mirror/bookmarks.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -104,6 +105,25 @@ std::vector<fs::path> in_order(const std::set<fs::path>& sources) {
   std::vector<fs::path> ordered(sources.begin(), sources.end());
   std::stable_partition(ordered.begin(), ordered.end(), is_archive);
   return ordered;
+}
+
+/// Whether `other` was filled from where `ours` is, or `ours` has read no disk, device or archive but through
+/// `other`. A mirror may have begun to fill it again.
+bool is_backup_or_restored(const Archive& ours, const Archive& other) try {
+  const auto names = [](const Provenance& line, const Archive& archive) {
+    return line.kind == "archive" && line.name == fs::canonical(archive.path());
+  };
+  const std::vector<Provenance> lines = other.sources();
+  const std::set<Provenance> theirs(lines.begin(), lines.end());
+  const auto is_through_other = [&](const Provenance& line) {
+    const std::string kind = line.kind.substr(0, line.kind.find(' '));
+    return (kind != "archive" && kind != "disk" && kind != "device") || theirs.contains(line) ||
+           names(line, other) || (line.name.starts_with(mirror::kGatewaySource) && !other.is_a_gateways());
+  };
+  return std::ranges::any_of(lines, [&](const Provenance& line) { return names(line, ours); }) ||
+         (!ours.is_a_gateways() && std::ranges::all_of(ours.sources(), is_through_other));
+} catch (const BadInput&) {
+  return false;
 }
 
 /// The lines that one source adds to the archive's list.
@@ -299,14 +319,14 @@ class Collection {
   }
 
   void take_seals(const Archive& other, bool same_history) {
-    // A backup, or an archive that is restored from one, has no seal that its source lacks.
     const std::vector<std::string> theirs = roots_of(other);
     const std::vector<std::string> ours = roots_of(archive_);
     const auto is_theirs = [&](const std::string& root) { return std::ranges::count(theirs, root) > 0; };
-    if (same_history)
-      copy_seals(
-          other, archive_,
-          is_new_ || ((!ours.empty() || !other.is_a_gateways()) && std::ranges::all_of(ours, is_theirs)));
+    if (same_history) {
+      copy_seals(other, archive_,
+                 is_new_ || (!ours.empty() && std::ranges::all_of(ours, is_theirs)) ||
+                     is_backup_or_restored(archive_, other));
+    }
     const std::vector<std::string> kept = roots_of(archive_);
     for (const std::string& root : theirs) {
       if (std::ranges::count(kept, root) == 0) seals_left_.insert(root);

@@ -324,7 +324,7 @@ std::optional<std::uint64_t> Segment::salt_at(std::uint64_t count) const {
   }
   const Bytes row = remains(table_key(kOrderTable));
   Reader in(row);
-  for (in.varint(); !in.done();) {
+  for (in.varint(); !in.rest().empty() && in.ok();) {
     const Cursor last{in.varint(), in.word<std::uint64_t>()};
     if (in.ok() && count <= last.count) return last.salt;
   }
@@ -338,6 +338,24 @@ Bytes Segment::remains(const Bytes& key) const try {
   return rows.empty() ? Bytes() : std::move(rows[0].value);
 } catch (const DatabaseError&) {
   return {};
+}
+
+void Segment::each_remaining(Table table, const std::function<void(const Row&)>& visit) const {
+  KeyRange rest = keys_under(table_key(table), kPageRows);
+  std::optional<Database> left;
+  const auto next_rows = [&] {
+    try {
+      std::vector<Bytes> damaged;
+      return (left ? *left : left.emplace(file(kRetiredEnding), Database::Access::read)).read(rest, damaged);
+    } catch (const DatabaseError& error) {
+      if (!error.damage) throw;
+      return std::vector<Row>();
+    }
+  };
+  for (std::vector<Row> rows = next_rows(); !rows.empty(); rows = next_rows()) {
+    rest.from = key_after(rows.back().key);
+    std::ranges::for_each(rows, visit);
+  }
 }
 
 fs::path Segment::shelf() const { return as_text(remains(table_key(kShelfTable))); }

@@ -122,6 +122,8 @@ class Segment {
 
   /// A row of the file that it has left on retiring. Empty if it is damaged or missing.
   [[nodiscard]] Bytes remains(const Bytes& key) const;
+  /// Those of one table, as far as they are sound.
+  void each_remaining(Table table, const std::function<void(const Row&)>& visit) const;
   /// Where it was retired to. Empty if that is not known.
   [[nodiscard]] std::filesystem::path shelf() const;
   /// The count after which it has no entry of stamps, once it is retired.

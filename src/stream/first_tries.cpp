@@ -5,6 +5,7 @@
 #include "common/base/text.h"
 #include "host/os/files.h"
 #include "host/store/raw_file.h"
+#include "inquiry/intake/remains.h"
 
 namespace meshtime::stream {
 namespace {
@@ -32,6 +33,25 @@ bool has_keys(const Batch& batch) {
   return !std::ranges::all_of(batch.stamps, [](const Arrived& each) { return each.names.empty(); });
 }
 
+Bytes key_of(DeviceId issuer, const EventName& name) {
+  Writer key;
+  key.word(issuer);
+  key.raw(name);
+  return key.take();
+}
+
+/// Those of the retired segments that have any of these counts.
+void enter_retired(const archive::Snapshot& files, RangeSet::Range counts, Database& index) {
+  for (const auto& segment : files.segments) {
+    if (!segment->is_retired() || segment->name().end <= counts.first || segment->name().first >= counts.end)
+      continue;
+    inquiry::each_retired_try(*segment, [&](DeviceId issuer, const KeyedStamp& stamp) {
+      if (Bytes key = key_of(issuer, stamp.event); text_at(index, key).empty())
+        put_text(index, std::move(key), to_string(stamp.id));
+    });
+  }
+}
+
 /// A stamp with two keys joins the tries of both.
 std::map<StampId, StampId> enter(const Batch& batch, Database& index) {
   std::map<StampId, StampId> firsts;
@@ -39,10 +59,7 @@ std::map<StampId, StampId> enter(const Batch& batch, Database& index) {
     std::optional<StampId> first;
     std::vector<Bytes> new_keys;
     for (const EventName& name : stamp.is_fork ? std::vector<EventName>() : stamp.names) {
-      Writer key;
-      key.word(stamp.issuer);
-      key.raw(name);
-      const Bytes& asked = new_keys.emplace_back(key.take());
+      const Bytes& asked = new_keys.emplace_back(key_of(stamp.issuer, name));
       const auto known = parse_stamp_id(text_at(index, asked));
       if (known) new_keys.pop_back();
       if (!first) first = known;
@@ -53,7 +70,7 @@ std::map<StampId, StampId> enter(const Batch& batch, Database& index) {
   return firsts;
 }
 
-/// Only the shared one knows of the tries that are retired. It leaves no copy unless that stood still
+/// Only the shared one knows of the tries that version 0.5 has retired. It leaves no copy unless that stood still
 /// meanwhile.
 void copy_index(const fs::path& from, const fs::path& to) {
   constexpr int kTries = 5;
@@ -83,6 +100,7 @@ std::map<StampId, StampId> FirstTries::take(const Batch& batch, Database&& index
   if (!archive_.store().snapshot()->knows(done)) throw DatabaseError("it is of another archive", true);
   const auto advance = [&](const Batch& next) {
     index.begin();
+    enter_retired(*archive_.snapshot(), {done.count, next.end.count}, index);
     auto firsts = enter(next, index);
     if (next.end.count > done.count) put_text(index, cursor_key, to_string(done = next.end));
     index.commit();

@@ -12,9 +12,9 @@ The stream never asked the covers. A roster counted as read though that had fail
 
 ## Fix
 
-It asks the covers, reads the roster again, begins its own index from a copy of the shared one, and refreshes the snapshot while its reader stalls.
+It asks the covers, reads the roster again, and refreshes the snapshot while its reader stalls. A retired segment leaves its retry keys behind, so any consumer can make the index again.
 
-**Still open:** with no shared index, a try whose first is retired comes as a new event.
+Copying the shared index was tried first, and failed: there is none until a consumer that may write has run. The copy stays for what 0.5 has retired.
 
 ## Test
 
@@ -22,4 +22,4 @@ It asks the covers, reads the roster again, begins its own index from a copy of 
 
 ## Cost
 
-None.
+About 30 bytes stay for each keyed stamp that is retired.

@@ -14,6 +14,8 @@ How far a gateway was read went by its number alone, and with no such line it co
 
 Each replaced unit must be read up to its replacement. A gateway lists how far any copy that it began with goes. The note is synced, and either kind of reading clears the other.
 
+Two first tries failed. One took a replaced unit's key for a revoked one, but it is retired, at the instant that the next begins. The other compared the sources' names, but a disk is named by its file and a running device by its folder.
+
 ## Test
 
 `tests/bugs/fleet/replaced_gateway_counts_as_read.py`, `tests/bugs/archive/seeded_gateway_stands_for_its_donor.py`, `tests/bugs/power/blackout_makes_a_whole_archive_incomplete.py`, `tests/bugs/earlier/unread_stays_after_a_full_reading.py`.

@@ -9,6 +9,7 @@
 #include "device/roster/format.h"
 #include "device/roster/signed_roster.h"
 #include "host/os/files.h"
+#include "host/store/store.h"
 #include "inquiry/intake/remains.h"
 
 namespace meshtime::inquiry {
@@ -30,7 +31,7 @@ bool reads_again(const Provenance& later, const Provenance& failed) {
     constexpr std::string_view kRunning = "device ";
     return (kind.starts_with(kRunning) ? kind.replace(0, kRunning.size(), "disk ") : kind) + ' ';
   };
-  return later.name == failed.name &&
+  return (later.name == failed.name || later.name == std::filesystem::path(failed.name) / kStoreFile) &&
          (later.kind == "settled" || as_a_disk(later.kind).starts_with(as_a_disk(failed.kind)));
 }
 
@@ -39,8 +40,8 @@ std::vector<MeshTime> replacements_of(DeviceId gateway, const Roster& roster) {
   std::vector<MeshTime> times;
   const std::vector<KeyTerm> keys = gateway < roster.size() ? roster.keys(gateway) : std::vector<KeyTerm>();
   for (std::size_t each = 1; each < keys.size(); ++each) {
-    if (const auto began = keys[each - 1].began;
-        began && keys[each].revoked && !keys[each].heir && keys[each].ended != keys[each - 1].ended)
+    // In a rotation, the old key ends only once the unit has taken up the new.
+    if (const auto began = keys[each - 1].began; began && !keys[each].heir && keys[each].ended == began)
       times.push_back({began->ns});
   }
   return times;

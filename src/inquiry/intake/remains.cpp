@@ -5,9 +5,11 @@
 #include "archive/draft.h"
 #include "archive/reserve.h"
 #include "archive/segment_writer.h"
+#include "common/base/text.h"
 #include "common/base/wide.h"
 #include "host/os/files.h"
 #include "inquiry/custody/item_tree.h"
+#include "inquiry/names.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -19,6 +21,7 @@ constexpr Nanos kMinute = 60 * kSecond;
 constexpr Seq kMinutes = kAllTime.latest.ns / kMinute;
 constexpr Interval<MeshTime> kNoTime = Summary{}.reach;
 constexpr Table kTimesTable{'S'};
+constexpr Table kTriesTable{'K'};
 
 struct Times {
   RangeSet minutes;
@@ -46,7 +49,8 @@ Times times_of(const Segment& retired) {
 /// Goes through a segment's items in order.
 class Sifter {
  public:
-  Sifter(archive::SnapshotPtr files, const Segment& segment) : files_(std::move(files)) {
+  Sifter(const Archive& archive, const Segment& segment)
+      : files_(archive.snapshot()), roster_(archive.roster()), segment_(segment) {
     archive::Snapshot later{files_->segments, files_->opens};
     std::erase_if(later.segments, [&](const auto& each) { return each->name().end <= segment.name().end; });
     later_ = std::make_shared<const archive::Snapshot>(std::move(later));
@@ -98,9 +102,39 @@ class Sifter {
       archive::settle(items);
       file.put({log_key(Table::entries, log), archive::encode_pack(items)});
     }
+    write_tries(file);
   }
 
  private:
+  /// So that a later try of one of its events is still known for that.
+  void write_tries(Database& file) const {
+    for (auto some = segment_.arrivals_after(0); !some.empty() && !tries_.empty();
+         some = segment_.arrivals_after(some.back().cursor.count)) {
+      Writer key;
+      key.raw(table_key(kTriesTable));
+      key.word(some.back().cursor.count);
+      Bytes tries;
+      for (const archive::Arrival& each : some) {
+        if (const auto found = tries_.find(std::string(as_text(each.key))); found != tries_.end())
+          tries.insert(tries.end(), found->second.begin(), found->second.end());
+      }
+      if (!tries.empty()) file.put({key.take(), std::move(tries)});
+    }
+  }
+
+  void take_tries(const Entry& entry, const archive::Item& item) {
+    Writer out;
+    for (const auto& [name, id] : keyed_stamps(entry)) {
+      out.varint(issuer_now(entry, *roster_));
+      out.raw(name);
+      out.varint(id.log.device);
+      out.word(id.log.boot);
+      out.varint(id.seq);
+      out.varint(id.index);
+    }
+    if (!out.view().empty()) tries_[std::string(as_text(item.key))] = out.take();
+  }
+
   /// It is here only so as to outlast an earlier segment.
   [[nodiscard]] bool is_repeat(const archive::Item& item) const {
     return repeats_.contains(to_hex(archive::arrival_of(item, {}).key));
@@ -110,6 +144,7 @@ class Sifter {
     last_place_ = {entry.log, entry.seq};
     const Summary summary = undigested_summary_of(entry);
     if (!is_repeat(item)) times_.add(summary.reach);
+    if (item.key == entry_key(entry.log, entry.seq)) take_tries(entry, item);
     if (!std::ranges::all_of(entry.stamps, [](const Stamp& each) { return is_dated(each.answer, false); }))
       undated_[entry.log].add({entry.seq, entry.seq + 1});
     for (const Stamp& stamp : entry.stamps) times_.undated += is_dated(stamp.answer, false) ? 0U : 1U;
@@ -131,7 +166,10 @@ class Sifter {
   }
 
   archive::SnapshotPtr files_;
+  RosterPtr roster_;
+  const Segment& segment_;
   archive::SnapshotPtr later_;
+  std::map<std::string, Bytes> tries_;  ///< By the key of their entry.
   std::optional<std::pair<DeviceId, Volume>> volume_;
   std::pair<LogId, Seq> last_place_;
   Times times_;
@@ -205,7 +243,7 @@ std::multimap<LogId, Absence> absences_of(DeviceId device, const archive::Snapsh
 
 void leave_remains(const Archive& archive, const std::shared_ptr<const Segment>& segment,
                    const std::filesystem::path& shelf, const std::function<void()>& step) {
-  Sifter sifter(archive.snapshot(), *segment);
+  Sifter sifter(archive, *segment);
   const archive::Source source = archive::source_of(segment);
   for (archive::Items pack = source.next_items(); !pack.empty(); pack = source.next_items()) {
     for (const archive::Item& item : pack) sifter.take(item);
@@ -231,6 +269,19 @@ std::vector<Interval<MeshTime>> spans_of(const Segment& retired) {
   std::vector<Interval<MeshTime>> spans(minutes.empty() ? 1 : 0, kAllTime);
   std::ranges::transform(minutes.ranges(), std::back_inserter(spans), span_of);
   return spans;
+}
+
+void each_retired_try(const Segment& retired, const std::function<void(DeviceId, const KeyedStamp&)>& visit) {
+  retired.each_remaining(kTriesTable, [&](const Row& row) {
+    for (Reader in(row.value); in.ok() && !in.rest().empty();) {
+      const auto issuer = static_cast<DeviceId>(in.varint(kMaxDevices));
+      const KeyedStamp stamp{in.array<sizeof(EventName)>(),
+                             {{static_cast<DeviceId>(in.varint(kMaxDevices)), in.word<BootId>()},
+                              in.varint(kMaxSeq),
+                              static_cast<std::size_t>(in.varint())}};
+      if (in.ok()) visit(issuer, stamp);
+    }
+  });
 }
 
 std::vector<Finding> findings_on_retired(const Archive& archive) {

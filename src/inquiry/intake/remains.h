@@ -2,6 +2,7 @@
 // Nobody signs the file, so a log's retired stamps are dated as a gap is: by signed entries at both ends.
 #pragma once
 
+#include "device/record/tries.h"
 #include "inquiry/archive.h"
 
 namespace meshtime::inquiry {
@@ -12,6 +13,10 @@ void leave_remains(const Archive& archive, const std::shared_ptr<const archive::
 
 /// The times that its items bear on.
 std::vector<Interval<MeshTime>> spans_of(const archive::Segment& retired);
+
+/// Its stamps that have retry keys, in their order of arrival, each with its `issuer_now` when it was retired.
+void each_retired_try(const archive::Segment& retired,
+                      const std::function<void(DeviceId issuer, const KeyedStamp&)>& visit);
 
 /// By the files' own word. A sealed item is excused only at the times that these name.
 std::vector<Finding> findings_on_retired(const Archive& archive);

@@ -6,8 +6,8 @@ With CONTROL=1, the gateway is not replaced.
 
 from pathlib import Path
 
-from _units import CONTROL, add_spare, replace
 from rig import Mine, archived, ask, must, require, text, until
+from rig.units import CONTROL, add_spare, replace
 
 
 def case(folder: Path) -> None:
