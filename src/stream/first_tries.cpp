@@ -70,8 +70,8 @@ std::map<StampId, StampId> enter(const Batch& batch, Database& index) {
   return firsts;
 }
 
-/// Only the shared one knows of the tries that version 0.5 has retired. It leaves no copy unless that stood still
-/// meanwhile.
+/// Only the shared one knows of the tries that version 0.5 has retired. It leaves no copy unless that stood
+/// still meanwhile.
 void copy_index(const fs::path& from, const fs::path& to) {
   constexpr int kTries = 5;
   const auto marks = [&] {

@@ -14,7 +14,8 @@ void leave_remains(const Archive& archive, const std::shared_ptr<const archive::
 /// The times that its items bear on.
 std::vector<Interval<MeshTime>> spans_of(const archive::Segment& retired);
 
-/// Its stamps that have retry keys, in their order of arrival, each with its `issuer_now` when it was retired.
+/// Its stamps that have retry keys, in their order of arrival, each with its `issuer_now` when it was
+/// retired.
 void each_retired_try(const archive::Segment& retired,
                       const std::function<void(DeviceId issuer, const KeyedStamp&)>& visit);
 
