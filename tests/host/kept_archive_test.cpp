@@ -253,6 +253,19 @@ TEST_F(KeptArchiveTest, QuestionsAboutLogsThatNeverWereLeaveNothingInMemory) {
   EXPECT_EQ(kept.value().logs_remembered(), 1);
 }
 
+TEST_F(KeptArchiveTest, AGatewayThatIsRenumberedKnowsItsArchiveByItsKey) {
+  const fs::path claim = path / inquiry::kGatewayFile;
+  const std::string own = folder.read(claim);
+  std::string renumbered = own;
+  renumbered[0] = '1';
+  folder.write(claim, renumbered);
+  EXPECT_THAT([&] { open(1); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("archive of gateway 0")));
+  open();
+  EXPECT_EQ(held(question), kStamps);
+  EXPECT_EQ(folder.read(claim), own);
+}
+
 TEST_F(KeptArchiveTest, TwoGatewaysNeverSpeakForOneArchive) {
   const auto other = [&] { return KeptArchive(path, roster(), 1, inquiry::taken_now("gateway", "other")); };
   EXPECT_THAT(other, testing::ThrowsMessage<std::runtime_error>(HasSubstr("archive of gateway 0")));

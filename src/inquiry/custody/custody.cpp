@@ -7,6 +7,7 @@
 #include "common/base/error.h"
 #include "inquiry/custody/countersignature.h"
 #include "inquiry/custody/inventory.h"
+#include "inquiry/custody/parted_tries.h"
 #include "inquiry/intake/remains.h"
 
 namespace meshtime::inquiry {
@@ -76,6 +77,7 @@ const std::vector<Seal>& Custody::seals() const {
     const std::vector<Provenance> sources = archive_.sources();
     retired_ = findings_on_retired(archive_);
     for (const SealHead& head : heads_of_seals(archive_)) {
+      if (!archive_.shows_seal(head.folder)) continue;
       const std::string memo = "whole account of " + memo_of_seal(head.folder);
       const bool is_known = catalogue_ != nullptr && catalogue_->file().recall(memo);
       auto& manifest = seals_.emplace_back(read_seal(head, !is_known)).manifest;
@@ -247,6 +249,8 @@ void Custody::check_proof(const Cut& cut, DeviceId device, const Report& report)
       if (end.needed(cut.selection, device) && !held.contains(end.digest)) ++gone;
     }
     held = std::move(uncovered);
+    for (const StampId& id : parted_tries(volume, device, cut.manifest.shares.at(device), proven->ends))
+      report(left_out({device}, "another try of the event of " + to_string(id) + " is not here"));
   }
   if (gone > 0) {
     report(left_out(
