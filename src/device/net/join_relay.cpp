@@ -86,17 +86,17 @@ void JoinRelay::on_notice(DeviceId from, ByteView message) {
 
 void JoinRelay::list(ByteView heard) {
   if (!gateway_) return;
-  on_cable(heard);
+  on_cable(context_.self(), heard);
   for (const DeviceId peer : gateway_->peers.in_touch())
     gateway_->peers.send(peer, CablePeers::Topic::knocks, heard);
 }
 
-void JoinRelay::on_cable(ByteView heard) {
+void JoinRelay::on_cable(DeviceId gateway, ByteView heard) {
   Reader in(heard.first(std::min(heard.size(), kMaxHeardBytes)));
   const DeviceId origin = read_device(in);
   while (origin < context_.roster().size() && in.rest().size() >= sizeof(PublicKey) &&
          requests_.size() < kMaxUntaken)
-    requests_.push_back({in.array<sizeof(PublicKey)>(), origin});
+    requests_.push_back({in.array<sizeof(PublicKey)>(), origin, gateway});
 }
 
 }  // namespace meshtime::net

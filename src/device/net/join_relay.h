@@ -17,7 +17,7 @@ class JoinRelay {
   /// False if there is no way to a gateway.
   bool pass_on(std::span<const PublicKey> keys);
   void on_notice(DeviceId from, ByteView message);
-  void on_cable(ByteView heard);
+  void on_cable(DeviceId gateway, ByteView heard);
   /// Those that have reached this gateway since the last call.
   std::vector<JoinRequest> take_requests() { return std::exchange(requests_, {}); }
 

@@ -9,6 +9,7 @@ namespace meshtime {
 struct JoinRequest {
   PublicKey key{};  ///< Nothing proves that anybody holds it.
   DeviceId heard_by = 0;
+  DeviceId gateway = 0;  ///< On whose word that is.
 };
 
 }  // namespace meshtime

@@ -10,6 +10,7 @@
 namespace meshtime {
 
 /// Each device that hears newcomers has a part of its own, so a flood displaces only what is heard beside it.
+/// Each gateway that tells of them has its own parts, so a liar displaces only its own word.
 class JoinList {
  public:
   static constexpr Nanos kListedFor = 1'800 * kSecond;
@@ -26,7 +27,12 @@ class JoinList {
     Counter at;
   };
 
-  std::map<DeviceId, std::deque<Heard>> heard_;  ///< The oldest first.
+  struct Told {
+    std::map<DeviceId, std::deque<Heard>> parts;  ///< The oldest first.
+    std::size_t size = 0;
+  };
+
+  std::map<DeviceId, Told> told_;  ///< By gateway.
   std::size_t size_ = 0;
 };
 

@@ -9,6 +9,7 @@
 
 #include "device/roster/rules.h"
 #include "host/monitor/batteries.h"
+#include "host/monitor/falls.h"
 #include "host/monitor/silence.h"
 
 namespace meshtime::monitor {
@@ -47,6 +48,7 @@ class Judge {
 
   MineView run() {
     list_devices();
+    discount_faulty_accusers();
     list_neighbours();
     mine_.tolerated_faults = roster_.rules().tolerated_faults;
     mine_.gateway = name_of(gateway_);
@@ -62,6 +64,7 @@ class Judge {
       find(kProblemNames.at(static_cast<std::size_t>(problem)), devices, what, remedy);
     }
     for (auto& [device, view] : views_) count(std::move(view));
+    judge_falls();
     std::ranges::stable_sort(mine_.findings, std::greater(), &Finding::alarm);
     std::ranges::sort(mine_.devices, [](const DeviceView& a, const DeviceView& b) {
       const auto gravest = [](const DeviceView& view) {
@@ -122,17 +125,30 @@ class Judge {
       if (view == views_.end()) continue;
       view->second.heard = heard;
       if (view->second.health() == nullptr) continue;
-      for (const DeviceId accused : heard.health.accuses) {
+      for (const DeviceId accused : std::set(heard.health.accuses.begin(), heard.health.accuses.end())) {
         if (!views_.contains(accused)) continue;
         DeviceView& flagged = views_[accused];
         flagged.flagged_by.push_back(view->second.name);
-        flagged.flagged_from_afar = flagged.flagged_by.size() == 1 && is_far(heard.device, accused);
+        flagged.accuser_at_fault = flagged.flagged_by.size() == 1 && is_far(heard.device, accused);
       }
       for (const DeviceId twin : heard.health.twins) {
         if (!is_far(heard.device, twin)) twins_.insert(twin);
       }
     }
     never_heard_ = std::ranges::count_if(views_, [](const auto& each) { return !each.second.heard; });
+  }
+
+  void discount_faulty_accusers() {
+    for (const HeardDevice& heard : report_.devices) {
+      const auto accuser = views_.find(heard.device);
+      if (accuser == views_.end() ||
+          std::ssize(accuser->second.flagged_by) <= std::max<int>(roster_.rules().tolerated_faults, 1))
+        continue;
+      for (const DeviceId accused : heard.health.accuses) {
+        if (views_.contains(accused) && views_[accused].flagged_by == std::vector{accuser->second.name})
+          views_[accused].accuser_at_fault = true;
+      }
+    }
   }
 
   void list_neighbours() {
@@ -484,6 +500,21 @@ class Judge {
       ++mine_.unheard;
     }
     mine_.devices.push_back(std::move(view));
+  }
+
+  /// The map shows a fall once those beyond it have missed one report. They are silent only after two.
+  void judge_falls() {
+    if (!mine_.findings.empty() || mine_.unheard == 0 || find_falls(mine_).empty()) return;
+    clauses_.push_back(
+        fmt::format("links have broken as in a fall, and {} of {} devices have missed a report",
+                    mine_.unheard, mine_.devices.size()));
+    Finding& finding = find("late", {}, "these have missed a report, and links have broken as in a fall",
+                            "see the map; within a minute they report or are called silent");
+    finding.alarm = false;
+    for (const DeviceView& view : mine_.devices) {
+      if (view.current() == nullptr) finding.devices.push_back(view.name);
+    }
+    std::ranges::sort(finding.devices, by_name);
   }
 
   void summarise() {

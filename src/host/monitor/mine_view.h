@@ -60,8 +60,8 @@ struct DeviceView {
   bool silent = false;
   std::string_view fate;  ///< If so: `dead`, `cut off`, or `dead or cut off`.
   std::vector<std::string> flagged_by;
-  /// Its one accuser is no neighbour of its, and so is itself at fault.
-  bool flagged_from_afar = false;
+  /// Its one accuser is no neighbour of its, or is itself flagged by more devices than may lie.
+  bool accuser_at_fault = false;
   std::vector<Problem> problems;
   std::string advice;  ///< The problems in words, and what to do.
 

@@ -341,6 +341,23 @@ TEST_F(MineViewTest, AForkStopsEveryGoOnTheWordOfThisGatewayOrOfTwoDevices) {
   EXPECT_FALSE(go({.names = {"post-10"}}));
 }
 
+TEST_F(MineViewTest, TheLoneWordOfADeviceThatTwoHaveFlaggedStopsNoBlast) {
+  report.devices[2].health.accuses = {1};
+  report.devices[1].health.accuses = {2, 2};
+  EXPECT_FALSE(go({.names = {"post-10"}})) << "either may be the faulty one";
+  report.devices[3].health.accuses = {2};
+  EXPECT_TRUE(go({.names = {"post-10"}}));
+  report.devices[4].health.accuses = {1};
+  EXPECT_FALSE(go({.names = {"post-10"}}));
+}
+
+TEST_F(MineViewTest, AMineIsNotHealthyWhileThoseBeyondAFallAreYetToBeCalledSilent) {
+  report.devices[2].age = report.devices[3].age = 60 * kSecond;
+  EXPECT_EQ(view().verdict(), "Healthy");
+  report.devices[1].health.lost = {2, 3};
+  EXPECT_EQ(view().verdict(), "Unknown");
+}
+
 TEST_F(MineViewTest, TheCellThatRunsOutFirstIsChangedFirstAndAnUnknownOneSaysSo) {
   using enum Battery::Supply;
   report.devices[0].health.battery = {mains};

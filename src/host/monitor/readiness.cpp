@@ -15,7 +15,7 @@ std::string obstacle_of(const DeviceView& view, const MineView& mine, const Dema
   if (view.parked) return "it is parked";
   if (view.silent) return "it is silent";
   if (!view.heard || view.heard->news_age() > kReportDue) return "there is no fresh news of it";
-  if (view.has(Problem::flagged) && !view.flagged_from_afar) return view.advice;
+  if (view.has(Problem::flagged) && !view.accuser_at_fault) return view.advice;
   // Any roster but the gateway's may be of another era, whose times compare with no others.
   for (const Problem problem : {Problem::cloned, Problem::disk_failing, Problem::forked_roster,
                                 Problem::old_roster, Problem::newer_roster}) {

@@ -39,7 +39,7 @@ std::optional<DeviceId> GatewayDesk::on_cable(ByteView bytes, std::vector<Bullet
   if (!network_.gateway || !archiver_) return std::nullopt;
   const std::optional<net::CablePeers::Heard> heard = network_.gateway->peers.hear(bytes);
   if (!heard) return std::nullopt;
-  if (heard->topic == Topic::knocks) network_.joining.on_cable(heard->body);
+  if (heard->topic == Topic::knocks) network_.joining.on_cable(heard->from, heard->body);
   if (heard->topic == Topic::health) network_.gateway->table.merge(heard->from, heard->body, heard->delay);
   if (heard->topic == Topic::request) archiver_->on_partner_request(heard->from, heard->body);
   if (heard->topic == Topic::answer) archiver_->on_partner_answer(heard->from, heard->body);

@@ -5,13 +5,20 @@ namespace {
 
 constexpr std::size_t kNewsBytes = 1200;
 constexpr Nanos kLongestDelay = 86'400 * kSecond;  // As when the gateway was suspended.
+/// Until its next report is overdue, no other gateway's word replaces a device's own.
+constexpr Nanos kOwnWordLasts = kSilentAfter - kHealthPeriod;
 
 }  // namespace
 
 void MineTable::add(DeviceId device, const Health& health, Uptime made) {
   Known& known = known_[device];
   // A relay has held it up, or repeats it.
-  if (health.boot == known.health.boot && made < known.made) return;
+  const auto is_behind = [&](const auto& last) {
+    return health.boot == last.health.boot && made < last.made;
+  };
+  if (known.checked && is_behind(*known.checked)) return;
+  known.checked = {context_.now, made, health};
+  if (is_behind(known)) return;
   if (known.to_share == 0) news_.push_back(device);
   known.to_share = 2;
   take(device, known, context_.self(), context_.now, made, health);
@@ -113,9 +120,18 @@ std::vector<DeviceId> MineTable::neighbours_of(DeviceId device) const {
 std::vector<HeardDevice> MineTable::list(Uptime now) const {
   std::vector<HeardDevice> devices;
   devices.reserve(known_.size());
-  for (const auto& [device, known] : known_)
+  for (const auto& [device, known] : known_) {
     devices.push_back({device, known.gateway, now - known.heard, known.health, known.neighbours,
                        known.heard - known.made, now - known.first_heard});
+    if (known.gateway == context_.self() || !known.checked || now - known.checked->heard > kOwnWordLasts)
+      continue;
+    HeardDevice& own = devices.back();
+    own.gateway = context_.self();
+    own.age = now - known.checked->heard;
+    own.delay = known.checked->heard - known.checked->made;
+    own.health = known.checked->health;
+    own.health.cloned = known.health.cloned;  // Its twin may report elsewhere.
+  }
   return devices;
 }
 

@@ -31,6 +31,11 @@ class MineTable {
   [[nodiscard]] std::vector<DeviceId> neighbours_of(DeviceId device) const;
 
  private:
+  struct Report {
+    Uptime heard;
+    Uptime made;
+    Health health;
+  };
   struct Known {
     DeviceId gateway = 0;
     Uptime heard;
@@ -42,6 +47,7 @@ class MineTable {
     std::optional<std::uint8_t> former_boot;
     int swaps = 0;  ///< How many times running it has gone back to its former boot.
     Uptime swapped;
+    std::optional<Report> checked;  ///< The last that came to this gateway itself.
   };
 
   static void take(DeviceId device, Known& known, DeviceId gateway, Uptime heard, Uptime made, Health health);

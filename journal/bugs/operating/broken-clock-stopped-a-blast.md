@@ -1,0 +1,23 @@
+# A broken clock stopped its neighbours' blast
+
+Found by an independent tester of suspected bugs (a model).
+
+## How it showed
+
+Up to 19 of 60 questions got no GO, on the word of a device whose counter leapt.
+
+## Cause
+
+Any one neighbour's flag counted.
+
+## Fix
+
+A lone accuser does not stop a GO if more devices than may lie have flagged it. A liar that keeps good time can still stop a blast beside it. Ignoring every lone flag would instead clear a faulty device that only one neighbour can check.
+
+## Test
+
+`MineViewTest.TheLoneWordOfADeviceThatTwoHaveFlaggedStopsNoBlast`, and `tests/bugs/suspects/broken_clock_stops_its_neighbours_blast.py`.
+
+## Cost
+
+None.
