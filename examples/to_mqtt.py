@@ -14,8 +14,20 @@ from paho.mqtt import client as mqtt  # type: ignore[import]
 
 archive, cursor_file, host = sys.argv[1], Path(sys.argv[2]), sys.argv[3]
 taken = threading.Semaphore(0)
+troubles = [""]
+
+
+def report(trouble: str) -> None:
+    """Says when the broker's state changes. The client keeps trying, and nothing is lost meanwhile."""
+    if trouble != troubles[0]:
+        print(f"{host}: {trouble or 'connected'}", file=sys.stderr, flush=True)
+    troubles[0] = trouble
+
+
 broker = mqtt.Client()
 broker.on_publish = lambda *_: taken.release()
+broker.on_connect = lambda _client, _data, _flags, code: report(mqtt.connack_string(code) if code else "")
+broker.on_connect_fail = lambda *_: report("it cannot be reached")
 broker.reconnect_delay_set(max_delay=2)
 broker.connect_async(host, int(sys.argv[4]) if sys.argv[4:] else 1883)
 broker.loop_start()

@@ -115,33 +115,51 @@ Enrolment replace_unit(const Arguments& arguments, Mine& mine, KnownKeys known) 
       true};
 }
 
-int run_admit(const Arguments& arguments) {
-  const HostTime deadline = host_now() + arguments.seconds("--timeout-s");
+/// How far a command that waits has come.
+struct Admission {
+  HostTime deadline;
   std::vector<DeviceId> admitted;
+  bool found_gateway = false;
+
+  [[nodiscard]] bool may_wait() const { return found_gateway && host_now() < deadline; }
+};
+
+/// Absent if there is more to wait for.
+std::optional<int> admit_those_heard(const Arguments& arguments, Admission& admission) {
+  Mine mine(arguments.text("--mine"));
+  if (mine.is_draft())
+    throw BadInput("the roster is a draft: `meshtime roster enrol` the first devices, and seal it");
+  const auto running = RunningDevice::find(arguments.device(), mine.roster());
+  const std::optional<KnownKeys> asking = keys_asking(arguments, running.get());
+  if (!asking && admission.may_wait()) return std::nullopt;  // The gateway is restarting.
+  admission.found_gateway = asking.has_value();
+  const Enrolment done =
+      (arguments.has("--replaces") ? replace_unit : enrol)(arguments, mine, asking.value_or(KnownKeys()));
+  admission.admitted.insert(admission.admitted.end(), done.fresh.begin(), done.fresh.end());
+  if (running) running->offer(mine.roster());
+  if (done.unheard > 0 && admission.may_wait()) {
+    if (done.changed && !arguments.json()) print_line(done.what);
+    (void)std::fflush(stdout);
+    return std::nullopt;
+  }
+  const std::string advice = asking ? "See `meshtime roster pending`, or wait with --timeout-s"
+                                    : "No gateway of this mine runs here, so give --pending FILE, or the key";
+  if (done.unheard > 0 && arguments.has("KEY")) throw NotProven(done.warnings.front() + ". " + advice);
+  for (const std::string& line : done.warnings) warn(line);
+  if (done.unheard > 0) warn(fmt::format("{} of the list are not admitted yet. {}", done.unheard, advice));
+  report_change(arguments, mine, done.what, admission.admitted, running != nullptr);
+  return done.unheard > 0 ? kNo : kYes;
+}
+
+int run_admit(const Arguments& arguments) {
+  Admission admission{host_now() + arguments.seconds("--timeout-s")};
   // Those in a new heading are heard only once the ones before them have joined.
   for (;; std::this_thread::sleep_for(std::chrono::seconds(1))) {
-    Mine mine(arguments.text("--mine"));
-    if (mine.is_draft())
-      throw BadInput("the roster is a draft: `meshtime roster enrol` the first devices, and seal it");
-    const auto running = RunningDevice::find(arguments.device(), mine.roster());
-    const std::optional<KnownKeys> asking = keys_asking(arguments, running.get());
-    const Enrolment done =
-        (arguments.has("--replaces") ? replace_unit : enrol)(arguments, mine, asking.value_or(KnownKeys()));
-    if (running) running->offer(mine.roster());
-    admitted.insert(admitted.end(), done.fresh.begin(), done.fresh.end());
-    if (done.unheard > 0 && asking && host_now() < deadline) {
-      if (done.changed && !arguments.json()) print_line(done.what);
-      (void)std::fflush(stdout);
-      continue;
+    try {
+      if (const std::optional<int> result = admit_those_heard(arguments, admission)) return *result;
+    } catch (const ipc::Unreachable&) {
+      if (!admission.may_wait()) throw;
     }
-    const std::string advice = asking
-                                   ? "See `meshtime roster pending`, or wait with --timeout-s"
-                                   : "No gateway of this mine runs here, so give --pending FILE, or the key";
-    if (done.unheard > 0 && arguments.has("KEY")) throw NotProven(done.warnings.front() + ". " + advice);
-    for (const std::string& line : done.warnings) warn(line);
-    if (done.unheard > 0) warn(fmt::format("{} of the list are not admitted yet. {}", done.unheard, advice));
-    report_change(arguments, mine, done.what, admitted, running != nullptr);
-    return done.unheard > 0 ? kNo : kYes;
   }
 }
 

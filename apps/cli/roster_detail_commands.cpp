@@ -9,6 +9,7 @@
 #include "enrolment.h"
 #include "host/os/files.h"
 #include "host/provision/list_changes.h"
+#include "host/provision/new_zones.h"
 #include "host/provision/sheet.h"
 #include "host/provision/zones.h"
 #include "output.h"
@@ -38,6 +39,21 @@ std::string describe_amendments(const Roster& roster, const std::map<DeviceId, D
                         : fmt::format("Changed {}: {}.", describe_device(roster, device), changes));
   }
   return fmt::to_string(fmt::join(lines, "\n"));
+}
+
+Parameter new_zone_parameter() {
+  return {"--new-zone", Parameter::any_number, "A zone that no device is in yet, and that is no slip"};
+}
+
+/// Returns a warning, or nothing.
+std::string judge_zones(const Arguments& arguments, const Roster& roster,
+                        const std::map<DeviceId, Details>& amended, std::vector<Details> changed = {}, bool from_list = false) {
+  for (const auto& [device, details] : amended) changed.push_back(details);
+  const std::vector<std::string> fresh =
+      check_new_zones(roster, changed, {arguments.list("--new-zone"), from_list});
+  if (fresh.empty() || from_list) return "";
+  return fmt::format("no other device is in '{}': if that is misspelt, a GO will leave this one out",
+                     zones_text(fresh));
 }
 
 ListChanges changes_for_one(const Arguments& arguments, const Roster& roster, const KnownKeys& known,
@@ -138,6 +154,10 @@ int amend(const Arguments& arguments, const std::function<void(Details&)>& edit,
   const std::vector<DeviceId> devices = named_devices(arguments, "DEVICE", *before);
   std::map<DeviceId, Details> wanted;
   for (const DeviceId device : devices) edit(wanted[device] = details_of(*before, device));
+  const auto is_moved = [&](const auto& each) { return each.second.site.zones != before->site(each.first).zones; };
+  if (std::ranges::any_of(wanted, is_moved)) {
+    if (const std::string doubt = judge_zones(arguments, *before, wanted); !doubt.empty()) warn(doubt);
+  }
   mine.change(wanted, {}, checked_date(arguments, mine), since);
   warn_of_parked_voters(*before, mine.roster());
   return report_change(arguments, mine, describe_amendments(*before, wanted), devices);
@@ -208,6 +228,8 @@ Enrolment enrol(const Arguments& arguments, Mine& mine, KnownKeys asking) {
                                            ? changes_for_one(arguments, *before, asking, done)
                                            : changes_in_list(arguments, mine, asking, done, rows);
   for (const std::string& line : stale) done.warnings.push_back("the list is out of date: " + line);
+  if (std::string doubt = judge_zones(arguments, *before, amended, fresh, arguments.has("--csv")); !doubt.empty())
+    done.warnings.push_back(std::move(doubt));
   done.changed = done.changed || !fresh.empty() || !amended.empty();
   if (done.changed) mine.change(amended, fresh, checked_date(arguments, mine));
   warn_of_parked_voters(*before, mine.roster());
@@ -238,6 +260,7 @@ std::vector<Parameter> enrolment_parameters(const std::string& key_help) {
       {"--csv", Parameter::optional,
        "A file with the columns key or fingerprint, name, role, place, zones, x, y, z, parked and retired"},
       {"--overwrite", Parameter::flag, "Let the file undo changes that were made without it"},
+      new_zone_parameter(),
       alive_parameter()};
 }
 
@@ -257,7 +280,8 @@ void add_roster_detail_commands(Commands& commands) {
   commands.push_back(
       {"roster move",
        "Replace a device's zones, position and place",
-       {mine_parameter(), one, {"ZONES", Parameter::required, kZonesHelp}, place, x, y, z, since},
+       {mine_parameter(), one, {"ZONES", Parameter::required, kZonesHelp}, place, x, y, z, since,
+ new_zone_parameter()},
        run_move});
   commands.push_back({"roster place",
                       "Say in words where a device is",

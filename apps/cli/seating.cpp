@@ -213,14 +213,18 @@ void guard_seat(const Arguments& arguments, const Mine& mine, DeviceId device, b
     if (const auto voter = census_answerer(answer, census.number, roster); voter && voter != device)
       absent.erase(*voter);
   }
-  if (absent.size() < roster.quorum()) return;
+  // So many may have been replaced with nobody to ask, and their old units are as silent as the rest.
+  const auto replaced = static_cast<std::size_t>(std::ranges::count_if(roster.voters(), [&](DeviceId voter) {
+    return !absent.contains(voter) && was_rotated_while_seated(roster, voter);
+  }));
+  const std::size_t elsewhere = absent.size() + std::min(replaced, roster.faulty_voters());
+  if (elsewhere < roster.quorum()) return;
   throw NotProven(
-      fmt::format("nothing is signed, as that voter and those that do not answer are {}, and a quorum is {}. "
-                  "They may be running "
+      fmt::format("nothing is signed, as that voter, those that do not answer and units that were replaced are {}, and a quorum is {}. They may be running "
                   "beyond a cut, and a new unit in that seat would give the mine two times. If they are gone "
                   "for good, first run "
                   "`meshtime roster new-era`",
-                  absent.size(), roster.quorum()));
+                  elsewhere, roster.quorum()));
 }
 
 }  // namespace meshtime::cli

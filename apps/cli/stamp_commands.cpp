@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <map>
 #include <set>
 #include <thread>
 
@@ -111,6 +112,10 @@ std::optional<std::string> in_the_way(const Destination& place, const ipc::Stamp
   return older && to_string(older->id()) != stamp.id ? std::optional(to_string(older->id())) : std::nullopt;
 }
 
+std::string unsaved(const std::runtime_error& error, const ipc::Stamped& stamp) {
+  return fmt::format("{}; the device keeps the stamp: fetch it with `meshtime get {}`", error.what(), stamp.id);
+}
+
 /// Writes the record and its receipts. Throws if there is none, or if that fails. Returns the id of any other
 /// record that has made way.
 std::optional<std::string> save(const client::Outcome& outcome, const Destination& place, bool in_a_batch,
@@ -123,8 +128,7 @@ std::optional<std::string> save(const client::Outcome& outcome, const Destinatio
     if (!in_a_batch) sync_folder_of(place.path());
     return replaced;
   } catch (const std::runtime_error& error) {
-    throw BadInput(fmt::format("{}; the device keeps the stamp: fetch it with `meshtime get {}`",
-                               error.what(), outcome.stamp.id));
+    throw BadInput(unsaved(error, outcome.stamp));
   }
 }
 
@@ -206,9 +210,16 @@ std::vector<std::string> save_all(const std::vector<client::Outcome>& outcomes,
       errors[i] = error.what();
     }
   });
-  std::set<fs::path> synced;
-  for (const Destination& place : places) {
-    if (synced.insert(place.path().parent_path()).second) sync_folder_of(place.path());
+  std::map<fs::path, std::vector<std::size_t>> by_folder;
+  for (std::size_t i = 0; i < places.size(); ++i) {
+    if (errors[i].empty()) by_folder[places[i].path().parent_path()].push_back(i);
+  }
+  for (const auto& [folder, written] : by_folder) {
+    try {
+      sync_folder_of(places[written.front()].path());
+    } catch (const std::runtime_error& error) {
+      for (const std::size_t i : written) errors[i] = unsaved(error, outcomes[i].stamp);
+    }
   }
   return errors;
 }
@@ -288,10 +299,8 @@ void warn_of_shortfalls(const std::vector<client::Outcome>& outcomes, const Argu
     if (fate != client::Fate::issued) continue;
     if (arguments.has("--carry") && !stamp.data)
       warn(stamp.id + " carries no data, as its retry key was first stamped without --carry");
-    if (arguments.has("--urgent") && !stamp.urgent) {
-      warn(stamp.id + " is an ordinary stamp: the device was past its ration of urgent ones" +
-           (arguments.has("--retry-key") ? ", or the retry key was first stamped without --urgent" : ""));
-    }
+    if (arguments.has("--urgent") && !stamp.urgent)
+      warn(stamp.id + " is no alarm: its retry key was first stamped without --urgent, or the daemon is old");
   }
 }
 

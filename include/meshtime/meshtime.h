@@ -182,8 +182,8 @@ MESHTIME_MUST_CHECK meshtime_result meshtime_tick_in(meshtime_client* client, me
 typedef struct meshtime_event {
   uint8_t digest[MESHTIME_DIGEST_SIZE]; /* SHA-256 of whatever describes the event. */
   const meshtime_moment* at;            /* When it happened, at most two minutes ago. NULL: this call. */
-  /* The same key and digest get the first stamp again, even after a restart. NULL for none; not "".
-   * With another label they may be another event, which is in doubt. */
+  /* The same key, digest and label get the first stamp again, even after a restart. With another label they
+   * are another event. NULL for none; not "". */
   const char* retry_key;
 } meshtime_event;
 
@@ -224,7 +224,7 @@ typedef struct meshtime_details {
   /* The event itself, for the stamp to carry to the archive, or NULL. The digest may then be zeros. */
   const void* data;
   size_t data_size; /* More than MESHTIME_MAX_DATA fails the whole call, with MESHTIME_BAD_INPUT. */
-  bool urgent;      /* An alarm, which goes first. Past the device's ration it is an ordinary stamp. */
+  bool urgent;      /* An alarm. It always rings, and within the device's ration it travels first. */
 } meshtime_details;
 
 /* The same, with details for each event. */
@@ -235,7 +235,7 @@ MESHTIME_MUST_CHECK meshtime_result meshtime_stamp_detailed(meshtime_client* cli
 
 /* What the stamp carries, or NULL. The bytes last until the stamp is released. */
 const uint8_t* meshtime_data(const meshtime_stamp* stamp, size_t* size);
-/* False also for an alarm that was past the device's ration. */
+/* As it was signed, which for a retry is as it was first asked. */
 bool meshtime_is_urgent(const meshtime_stamp* stamp);
 
 /* Waits until a gateway has said that its archive has a stamp of this device's, or gives MESHTIME_TIMED_OUT.

@@ -127,7 +127,7 @@ struct Stamp {
   std::vector<std::uint8_t> record;
   std::vector<std::uint8_t> receipts;  ///< To save beside the record, as RECORD.receipts.
   std::optional<std::string> data = std::nullopt;
-  bool urgent = false;  ///< False also for an alarm that was past the device's ration.
+  bool urgent = false;  ///< As it was signed, which for a retry is as it was first asked.
 };
 
 /// The stamp of one event in a batch, or why there is none.

@@ -132,6 +132,15 @@ class BrowserTest(GatewayTest):
 
 
 class PageTest(BrowserTest):
+    def test_a_page_that_is_opened_with_no_daemon_claims_nothing(self) -> None:
+        page = self.open(1280)
+        (self.folder / "socket").rename(self.folder / "away")
+        self.addCleanup((self.folder / "away").rename, self.folder / "socket")
+        page.open(f"http://127.0.0.1:{self.port}/")
+        page.wait_for("#link", "^Not live")
+        self.assertRegex(page.text("#alarm-count"), "^Alarms in the last day: unknown")
+        self.assertNotRegex(page.text("body"), "none|0 of 0|how things stood")
+
     def test_it_leads_with_the_worst_and_finds_the_rest(self) -> None:
         page = self.open(1280)
         self.assertRegex(page.text("#verdict"), r"^Not healthy\. 500 of 4100")

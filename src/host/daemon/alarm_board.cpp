@@ -78,7 +78,7 @@ void AlarmBoard::take_piece(DeviceId from, Reader in, const Roster& roster,
   Writer proof;
   for (const Bytes& piece : partial.pieces) proof.raw(piece);
   partial_.erase(from);
-  const auto entry = open_alarm_proof(proof.view(), roster);
+  const auto entry = open(proof.view(), roster);
   if (!entry || index >= entry->stamps.size() || !entry->stamps[index].urgent) return;
   post(posted(entry, index, std::make_shared<const Bytes>(proof.take()), present(), now), roster);
 }
@@ -90,13 +90,25 @@ AlarmBoard::Posted AlarmBoard::posted(std::shared_ptr<const Entry> entry, std::s
           time_between(stamp.answer, present), std::move(proof), std::move(entry)};
 }
 
-void AlarmBoard::name(Posted& alarm, const Roster& roster, const inquiry::Whereabouts& whereabouts) {
+std::shared_ptr<const Entry> AlarmBoard::open(ByteView proof, const Roster& roster) const {
+  std::shared_ptr<const Entry> entry = open_alarm_proof(proof, roster);
+  for (const RosterPtr& rival : rivals_) entry = entry ? entry : open_alarm_proof(proof, *rival);
+  return entry;
+}
+
+void AlarmBoard::name(Posted& alarm, const Roster& roster, const inquiry::Whereabouts& whereabouts) const {
   // Its number may be another device's by now, so only the entry says whose it is.
   alarm.issuer = alarm.id.log.device;
   alarm.name = std::to_string(alarm.issuer);
   if (!alarm.entry) return;
   const Entry& entry = *alarm.entry;
   const RosterPtr then = named_roster(entry, roster);
+  for (const RosterPtr& rival : rivals_) {
+    if (then || !named_roster(entry, *rival)) continue;
+    name(alarm, *rival, {*rival, alarm.issuer});
+    if (is_revoked(roster, entry) && !is_revoked(*rival, entry)) alarm.name += " [revoked]";
+    return;
+  }
   const RosterEntry listed = (then ? *then : roster).entry(alarm.issuer).value_or(RosterEntry{});
   alarm.issuer = inquiry::issuer_now(entry, roster);
   alarm.name = listed.name.empty() ? std::to_string(alarm.issuer) : listed.name;
@@ -184,7 +196,7 @@ void AlarmBoard::review(const Roster& roster, const Answer& present, HostTime no
       // An entry's era has no name until the roster holds the version that it was signed under.
       if (alarm.proof && (!alarm.entry || !alarm.delay)) {
         auto& entry = opened[alarm.proof];
-        if (!entry) entry = open_alarm_proof(*alarm.proof, roster);
+        if (!entry) entry = open(*alarm.proof, roster);
         if (entry && alarm.id.index < entry->stamps.size()) alarm.entry = entry;
       }
       const DeviceId number = alarm.id.log.device;

@@ -37,6 +37,8 @@ class AlarmBoard {
   /// Takes one that was in the archive at the start. If the saved board lacked it, it came just before the
   /// stop, and may not have rung. With no saved board, it counts as having arrived when it was raised.
   void recall(Bytes proof, const Roster& roster, const Answer& present, HostTime now);
+  /// Other branches of the roster. A device that only one of those has can raise an alarm too.
+  void set_rivals(std::vector<RosterPtr> rivals) { rivals_ = std::move(rivals); }
   /// Call now and then. It names the alarms by a new roster, and dates them once the gateway has a time.
   void review(const Roster& roster, const Answer& present, HostTime now);
   [[nodiscard]] bool is_due(HostTime now) const {
@@ -86,7 +88,8 @@ class AlarmBoard {
   static void write(Writer& out, const Posted& alarm, HostTime now);
   static Posted posted(std::shared_ptr<const Entry> entry, std::size_t index, SharedBytes proof,
                        const Answer& present, HostTime now);
-  static void name(Posted& alarm, const Roster& roster, const inquiry::Whereabouts& whereabouts);
+  [[nodiscard]] std::shared_ptr<const Entry> open(ByteView proof, const Roster& roster) const;
+  void name(Posted& alarm, const Roster& roster, const inquiry::Whereabouts& whereabouts) const;
   /// Absent unless it is new, and stays.
   std::optional<Key> post(Posted alarm, const Roster& roster);
   void shed_excess();
@@ -95,6 +98,7 @@ class AlarmBoard {
   void add_lists(DeviceId to, std::vector<Bulletin>& bulletins) const;
 
   Random random_;
+  std::vector<RosterPtr> rivals_;
   std::map<Key, Posted> alarms_;
   std::set<Key> gone_;
   std::deque<Key> gone_in_order_;

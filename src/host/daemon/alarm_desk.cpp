@@ -31,6 +31,7 @@ void AlarmDesk::review(HostTime now) {
   if (!recall_ && !is_gateway()) return;
   if (!recall_) {
     recall_.emplace(platform_.archive_folder(), device_.roster());
+    courier_.emplace(device_.roster(), device_.boot(), Uptime{now.ns});
     recall_by_ = now + kWaitForTime;
   }
   const Answer present = device_.answer(platform_.now());
@@ -39,13 +40,25 @@ void AlarmDesk::review(HostTime now) {
   for (Bytes& proof : recall_->take()) board_.recall(std::move(proof), *device_.roster(), present, now);
 }
 
+void AlarmDesk::carry_roster(std::span<const Bulletin> heard, HostTime now) {
+  const Uptime at{now.ns};
+  if (!courier_ || (heard.empty() && !courier_->is_due(at) && !board_.is_due(now))) return;
+  for (const Bulletin& bulletin : heard) courier_->take(bulletin, at);
+  // One of another branch is refused, but the device then knows of the fork.
+  for (const Bytes& updates : courier_->take_news(*device_.roster(), at))
+    (void)device_.offer_roster(updates, platform_.now());
+  const std::vector<Bulletin> bulletins = courier_->run(*device_.roster(), device_.gateways_in_touch(), at);
+  if (!bulletins.empty()) device_.send_bulletins(bulletins, platform_.now());
+  board_.set_rivals(courier_->rivals());
+}
+
 void AlarmDesk::run() {
-  DeviceOutput& output = device_.output();
   const HostTime now = host_now();
   const auto present = [this] { return device_.answer(platform_.now()); };
-  for (const ArchiveBatch& batch : output.archive) board_.take(batch, *device_.roster(), present, now);
-  for (const Bulletin& bulletin : std::exchange(output.bulletins, {}))
-    board_.take(bulletin, *device_.roster(), present, now);
+  const std::vector<Bulletin> heard = std::exchange(device_.output().bulletins, {});
+  carry_roster(heard, now);
+  for (const Bulletin& bulletin : heard) board_.take(bulletin, *device_.roster(), present, now);
+  for (const ArchiveBatch& batch : device_.output().archive) board_.take(batch, *device_.roster(), present, now);
   if (recall_ && board_.changes() != *saved_ && now >= save_at_ && saving_.expired()) save(now);
   if (!board_.is_due(now)) return;
   review(now);

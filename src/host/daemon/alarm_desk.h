@@ -5,6 +5,7 @@
 #include "host/daemon/alarm_recall.h"
 #include "host/daemon/disk_thread.h"
 #include "host/daemon/platform.h"
+#include "host/daemon/roster_courier.h"
 
 namespace meshtime {
 
@@ -23,6 +24,7 @@ class AlarmDesk {
  private:
   [[nodiscard]] bool is_gateway() const;
   void review(HostTime now);
+  void carry_roster(std::span<const Bulletin> heard, HostTime now);
   void save(HostTime now);
 
   std::filesystem::path file_;
@@ -31,6 +33,7 @@ class AlarmDesk {
   DiskThread& disk_;
   AlarmBoard board_;
   std::optional<AlarmRecall> recall_;  ///< Present once the device has been a gateway.
+  std::optional<RosterCourier> courier_;  ///< The same.
   HostTime recall_by_;
   /// The board's `changes` at the last save that succeeded.
   std::shared_ptr<std::atomic<std::uint64_t>> saved_ =

@@ -14,6 +14,8 @@ namespace meshtime {
 namespace {
 
 constexpr std::size_t kMaxIdBytes = 256;
+/// A gateway's timer runs every few seconds. One that has stood still for this long may have missed a round.
+constexpr Nanos kLongPause = 15 * kSecond;
 
 }  // namespace
 
@@ -33,6 +35,10 @@ FrontDesk::FrontDesk(EventLoop& loop, const std::filesystem::path& folder, Devic
   } catch (const std::system_error& error) {
     spdlog::warn("{}, so captures will not outlast a restart", error.what());
   }
+}
+
+void FrontDesk::note_awake(Counter now) {
+  if (now - std::exchange(last_awake_, now) > kLongPause) resumed_ = now;
 }
 
 void FrontDesk::keep_reading(Counter now) {
@@ -131,8 +137,15 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Get& request) {
 void FrontDesk::handle(const ReplyTo& to, const ipc::AskReport& /*request*/) { clients_.reply(to, report()); }
 
 void FrontDesk::handle(const ReplyTo& to, const ipc::AskMine& /*request*/) {
-  clients_.reply(to,
-                 ipc::Mine{status_.device, device_.mine_report(platform_.now()), device_.roster()->head()});
+  const Counter now = platform_.now();
+  std::optional<MineReport> report = device_.mine_report(now);
+  note_awake(now);
+  // Its own deafness says nothing of the devices, so it is as if it had just started.
+  if (report && resumed_ && now - *resumed_ < std::min(report->listening_for, kSilentAfter)) {
+    report->listening_for = now - *resumed_;
+    std::erase_if(report->devices, [](const HeardDevice& heard) { return heard.age > kSilentAfter; });
+  }
+  clients_.reply(to, ipc::Mine{status_.device, std::move(report), device_.roster()->head()});
 }
 
 void FrontDesk::handle(const ReplyTo& to, const ipc::AskAfar& request) {

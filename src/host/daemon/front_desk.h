@@ -29,6 +29,8 @@ class FrontDesk {
   void post_alarms() { alarms_.run(); }
   /// Call on each of the device's timers.
   void keep_reading(Counter now);
+  /// The same.
+  void note_awake(Counter now);
   void keep_listening() { clients_.keep_listening(); }
   void resume() { clients_.resume(); }
   void flush() { clients_.flush(); }
@@ -78,6 +80,8 @@ class FrontDesk {
   std::uint64_t last_ticket_ = 0;
   std::optional<PastReadings> past_;
   std::optional<Answer> kept_;  ///< The last that went there.
+  Counter last_awake_;
+  std::optional<Counter> resumed_;  ///< After the last long pause.
   Counter arrived_;             ///< When the request in hand was read.
 };
 

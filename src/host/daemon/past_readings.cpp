@@ -120,7 +120,7 @@ void PastReadings::keep(const Answer& now, const Answer& later, const Evidence& 
     std::ignore = pwrite(file_.get(), slot.data(), slot.size(), static_cast<off_t>(place * kSlotBytes));
   // A new era is a new start in this same process.
   std::erase_if(earlier_, [&](const Moment& old) {
-    return moment.at + clock_.origin > old.at + old.clock.origin + kHistory + kServes;
+    return moment.at + clock_.origin > old.at + old.clock.origin + 2 * kHistory;
   });
   earlier_.insert(std::ranges::upper_bound(earlier_, order_of(moment), {}, order_of), moment);
 }
@@ -135,7 +135,8 @@ std::optional<std::pair<Answer, Evidence>> PastReadings::recall(BootId boot, Cou
   const auto next = std::ranges::upper_bound(earlier_, std::pair(boot, reading), {}, order_of);
   if (next == earlier_.begin()) return std::nullopt;
   const auto moment = std::prev(next);
-  if (moment->boot != boot || reading > moment->at + kServes) return std::nullopt;
+  // Its page gives captures for as long as a daemon hangs, and evidence holds for any later reading, ever wider.
+  if (moment->boot != boot || reading > moment->at + kHistory) return std::nullopt;
   const bool same_era = moment->era == roster.era().number;
   // It has the next era's roster, but still signs under the last one's.
   const auto winds_up = [&](const Moment& each) {

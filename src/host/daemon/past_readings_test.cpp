@@ -50,6 +50,13 @@ TEST_F(Recalling, EachReadingOfTheLastTwoMinutesGetsItsTime) {
   }
 }
 
+TEST_F(Recalling, SoDoesOneThatWasTakenWhileTheDaemonHung) {
+  const PastReadings past(file, {kNextClock.name, kNextClock.origin + 30 * kSecond});
+  const Answer answer = recall(past, 229 * kSecond).value_or(Answer{});
+  EXPECT_EQ(answer.time, kZero + 229 * kSecond);
+  EXPECT_GT(answer.interval.value().half_width(), recall(past, 200 * kSecond).value().interval.value().half_width());
+}
+
 TEST_F(Recalling, NoOtherDoes) {
   const PastReadings past(file, kNextClock);
   for (const Nanos reading : {INT64_MIN, 55 * kSecond, 202 * kSecond, 300 * kSecond, INT64_MAX})

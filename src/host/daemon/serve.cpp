@@ -172,6 +172,7 @@ class Daemon final : public Port {
       status_.disk_error = disk_state_;
     note_status(now);
     desk_.keep_reading(now);
+    desk_.note_awake(now);
     open_page();
     look_at_disk(now);
   }

@@ -195,7 +195,8 @@ TEST_F(ServeTest, IdleConnectionsGiveWayButNotOnesThatAwaitAReply) {
   const auto hold = [&] { return held.emplace_back(first().folder.path).call(ipc::Now{}, kTestPatience); };
   for (std::size_t i = 0; i < ClientServer::kMaxClients; ++i)
     ASSERT_TRUE(std::holds_alternative<Answer>(hold()));
-  std::this_thread::sleep_for(std::chrono::seconds(1));  // Until then, they may be about to send.
+  // One that has only just had its reply may be about to send, and is left alone.
+  await("an idle connection gives way", [&] { return first().report().counters.clients_dropped > 0; });
   EXPECT_EQ(first().stamp().error, "");
   EXPECT_THROW(held.front().call(ipc::Now{}, kTestPatience), ipc::Unreachable);
 
@@ -212,6 +213,32 @@ TEST_F(ServeTest, IdleConnectionsGiveWayButNotOnesThatAwaitAReply) {
   EXPECT_THAT(first().stamp().error, HasSubstr("limit"));
   EXPECT_TRUE(std::holds_alternative<Answer>(hold()));
   EXPECT_NO_THROW(held.front().call(ipc::Now{}, kTestPatience));
+}
+
+TEST_F(ServeTest, AFloodOfStampsShutsOutNeitherAnAlarmNorTheQuestionWhetherItIsDelivered) {
+  synchronize();
+  const std::string alarm = first().stamp({.urgent = true}).id;
+  mine[0].halt();
+  mine[0].launch(1);
+  std::optional<Stall> stall(std::in_place, first().folder.path);
+  ipc::Connection flood(first().folder.path);
+  for (std::size_t sent = 0; sent < ipc::kMaxPending; sent += ipc::kMaxBatch)
+    flood.send(ipc::Stamp{std::vector<ipc::Event>(ipc::kMaxBatch)});
+  flood.call(ipc::Now{}, kTestPatience);
+  ASSERT_THAT(first().stamp().error, HasSubstr("busy"));
+  ipc::Connection asking(first().folder.path);
+  asking.send(ipc::Get{alarm});
+  asking.send(ipc::Stamp{{{.urgent = true}}});
+  asking.send(ipc::Now{});
+  // Requests are served in order, so the two before have been admitted or refused once the time comes.
+  for (int replies = 0; replies < 3; ++replies) {
+    const ipc::ReplyBody reply = asking.receive(kTestPatience).value().body;
+    if (const auto* stamped = std::get_if<ipc::Stamped>(&reply)) {
+      EXPECT_THAT(stamped->error, testing::Not(HasSubstr("busy")));
+    } else {
+      stall.reset();
+    }
+  }
 }
 
 TEST_F(ServeTest, HalfSentMessagesStayWithinTheLimitOnMemory) {

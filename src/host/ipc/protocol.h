@@ -133,7 +133,7 @@ struct Stamped {
   std::optional<bool> clear;  ///< It is beyond any one fall. Only its issuer can say.
   std::optional<bool> delivered;  ///< A gateway has said that its archive has it. The same.
   std::optional<Bytes> data;
-  bool urgent = false;  ///< False for one that was asked for past the device's ration.
+  bool urgent = false;  ///< As it was signed, which for a retry is as it was first asked.
 };
 
 struct Answers {

@@ -82,10 +82,7 @@ void GatewayService::open_cable() {
 }
 
 void GatewayService::renew_collector() {
-  const Roster& roster = port_->roster();
-  const auto [device, key] = read_live_key(config_.collector_key.value(), roster);
-  if (!roster.entry(device).value_or(RosterEntry{}).collector)
-    throw BadInput(fmt::format("{} is not the key of a collector", config_.collector_key.value().string()));
+  const auto [device, key] = read_collector_key(config_.collector_key.value(), port_->roster());
   port_->device().set_collector(device, key, platform_.now());
 }
 

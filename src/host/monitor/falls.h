@@ -9,4 +9,8 @@ namespace meshtime::monitor {
 /// a gateway of their own. One dead device, or one link that has faded, is no fall.
 std::vector<std::vector<DeviceId>> find_falls(const MineView& mine);
 
+/// The last device before a fall that still reports, and the first beyond it.
+using Edge = std::array<DeviceId, 2>;
+std::vector<Edge> edges_of_falls(const MineView& mine);
+
 }  // namespace meshtime::monitor

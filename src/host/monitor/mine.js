@@ -25,6 +25,9 @@ const SETTLING_MS = 120000;
 const opened = new Set();
 let mine = /** @type {Mine} */ (pageData());
 let alarms = mine.alarms;
+/** A page that was served while the daemon gave no answer has no devices, and knows nothing. */
+const knowsMine = () => mine.devices.length > 0;
+let knowsAlarms = knowsMine();
 let alarmsAreLive = true;
 const READING_MS = 1000;
 /** When each new alarm on the screen came there. Nobody was reaching for the button as the page loaded. */
@@ -58,7 +61,7 @@ function describeDevice(each) {
 
 /** @param {string} text */
 function searchable(text) {
-  return text.normalize('NFKC').toLowerCase().replace(/[\s_]+/g, ' ').trim();
+  return text.normalize('NFKC').toLowerCase().replace(/[\s_-]+/g, ' ').trim();
 }
 
 /**
@@ -192,7 +195,7 @@ function showAlarms() {
   shownSince =
       new Map(fresh.slice(0, rowsShown.alarms).map(({id}) => [id, shownSince.get(id) ?? performance.now()]));
   const count = fresh.length ? `${fresh.length} new alarm${fresh.length > 1 ? 's' : ''}` :
-                               `Alarms in the last day: ${alarms.length || 'none'}`;
+                               `Alarms in the last day: ${alarms.length || (knowsAlarms ? 'none' : 'unknown')}`;
   say('alarm-count', alarmsAreLive ? count : `${count}, but there is no news of alarms now`);
   document.title = `${fresh.length ? `${count}! ` : ''}The mine, from ${mine.gateway}`;
   byId('alarm-box', HTMLElement).className = fresh.length ? 'ringing' : '';
@@ -247,6 +250,7 @@ function showMine() {
   byId('date', HTMLElement).textContent =
       `As of ${new Date().toLocaleString('sv', {timeZoneName: 'longOffset'})}, by this computer's clock`;
   showBanner();
+  if (!knowsMine()) return showAlarms();
   say('records', mine.records);
   const synchronized = mine.devices.filter((each) => each.status === 'synchronized');
   const widest = synchronized.reduce((most, each) => Math.max(most, halfWidthUs(each) ?? 0), 0);
@@ -277,6 +281,7 @@ byId('seen', HTMLButtonElement).onclick = () => {
 };
 followAlarms((latest) => {
   alarmsAreLive = latest !== null;
+  knowsAlarms ||= alarmsAreLive;
   // One that the gateway no longer lists stays here until it has been seen.
   const listed = new Set(latest?.map(({id}) => id));
   if (latest) alarms = [...latest, ...alarms.filter(({id}) => !listed.has(id) && !seenAlarms.ids.has(id))];
@@ -297,4 +302,4 @@ poll(() => 'mine.json', (/** @type {Mine} */ latest) => {
   mine = latest;
   showMine();
   return 'Live';
-}, 2000);
+}, 2000, knowsMine());

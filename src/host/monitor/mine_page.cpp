@@ -154,7 +154,7 @@ std::string mine_json(const MineView& mine, const ipc::Alarms& alarms) {
                            {"batteries", batteries_summary(mine)},
                            {"change_next", std::move(cells)},
                            {"alarms", to_json(alarms)},
-                           {"falls", find_falls(mine)},
+                           {"falls", edges_of_falls(mine)},
                            {"findings", std::move(findings)}});
   text.back() = ',';
   text += R"("devices":[)";

@@ -51,6 +51,7 @@ class Judge {
     discount_faulty_accusers();
     list_neighbours();
     mine_.tolerated_faults = roster_.rules().tolerated_faults;
+    mine_.knows_links = report_.listening_for >= kNeighboursNamed;
     mine_.gateway = name_of(gateway_);
     mine_.archiving = report_.archiving;
     mine_.archived = report_.archived;
@@ -480,7 +481,7 @@ class Judge {
     check(health->roster_version < roster_.version() && is_known(*health), Problem::old_roster,
           fmt::format("it has version {} of the roster, not {}", health->roster_version, roster_.version()),
           "wait five minutes; then run `sudo meshtime roster install` there");
-    // The cable carries no roster, so such a device may be in an era that this gateway knows nothing of.
+    // Such a device may be in an era that this gateway knows nothing of.
     check(
         health->roster_version > roster_.version(), Problem::newer_roster,
         fmt::format("it has version {} of the roster, and this gateway only {}, so it may keep another time",

@@ -104,6 +104,7 @@ struct MineView {
   /// This gateway, or more devices than may be faulty, know of roster updates that it does not go by.
   bool roster_in_doubt = false;
   int tolerated_faults = 0;
+  bool knows_links = false;  ///< It has listened for long enough that devices have named their neighbours.
   std::size_t groups = 0;
   std::uint64_t archived = 0;
   std::uint64_t backlog = 0;  ///< Of the devices that report. That of the others is unknown.

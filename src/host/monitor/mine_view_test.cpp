@@ -486,5 +486,64 @@ TEST_F(MineViewTest, ItTellsOfTheLastVoterAndOfALostFeed) {
       << "no report says whether a feed is at fault";
 }
 
+/// Twenty devices, 30 m apart, of which each hears three on each side.
+class TunnelTest : public MineViewTest {
+ protected:
+  static constexpr DeviceId kDevices = 20;
+
+  TunnelTest() {
+    std::vector<RosterEntry> entries;
+    Sites sites;
+    for (DeviceId device = 0; device < kDevices; ++device) {
+      entries.push_back({.key = test_key(device).public_key, .name = std::to_string(device), .gateway = device == 0});
+      sites[device].position = {{30'000 * std::int64_t{device}, 0, 0}};
+    }
+    roster = open_roster(build_roster(test_key(~0U), {}, entries, ed25519(), {}, 1, {}, {}, sites));
+    Health well = report.devices[0].health;
+    well.roster_head = head_tag(*roster);
+    report.devices.clear();
+    for (DeviceId device = 0; device < kDevices; ++device) {
+      HeardDevice& heard = report.devices.emplace_back(HeardDevice{device, 0, kSecond, well, around(device)});
+      heard.health.beside = {heard.neighbours[0], heard.neighbours[1]};
+    }
+  }
+  static std::vector<DeviceId> around(DeviceId device) {
+    std::vector<DeviceId> all;
+    for (DeviceId other = std::max(device, 3U) - 3; other < std::min(device + 4, kDevices); ++other) {
+      if (other != device) all.push_back(other);
+    }
+    return all;
+  }
+  void lose(DeviceId device) {
+    report.devices[device].age = 100 * kSecond;
+    for (const DeviceId other : around(device)) {
+      if (report.devices[other].age == kSecond) report.devices[other].health.lost.push_back(device);
+    }
+  }
+};
+
+TEST_F(TunnelTest, AFallLiesBetweenTheLastThatReportsAndTheFirstThatDoesNot) {
+  for (DeviceId device = 7; device < kDevices; ++device) report.devices[device].age = 100 * kSecond;
+  for (const DeviceId device : {7U, 8U, 9U}) lose(device);
+  EXPECT_THAT(edges_of_falls(view()), ElementsAre(Edge{6, 7}));
+  lose(2);
+  EXPECT_THAT(edges_of_falls(view()), ElementsAre(Edge{6, 7})) << "a dead device further back";
+  lose(5);
+  EXPECT_THAT(edges_of_falls(view()), ElementsAre(Edge{6, 7})) << "and one just before it";
+}
+
+TEST_F(TunnelTest, ACopyThatSharesNoNeighbourGetsNoGoFromItsFirstReportOn) {
+  const Demand demand{.names = {"4"}};
+  HeardDevice& heard = report.devices[4];
+  heard.running_for = 5 * kSecond;
+  heard.neighbours = {1, 2};
+  EXPECT_TRUE(go(demand)) << "it has only restarted";
+  heard.neighbours = {15, 16};
+  heard.health.beside = {15, 16};
+  EXPECT_FALSE(go(demand));
+  for (const DeviceId other : around(4)) report.devices[other].health.lost = {4};
+  EXPECT_TRUE(go(demand)) << "it has been moved";
+}
+
 }  // namespace
 }  // namespace meshtime::monitor

@@ -130,6 +130,8 @@ Readiness judge_readiness(const MineView& mine, const Demand& demand, const Roll
     const bool unplaced = view->neighbours.empty() && mine.has("starting");
     if (obstacle.empty() && (unplaced || !witnesses.of(*view).is_met(roll, now - kAnswerLasts)))
       obstacle = "too few of its neighbours answered, and only they know whether it is flagged or cloned";
+    if (obstacle.empty() && witnesses.is_heard_in_two_places(*view))
+      obstacle = "it has started in a new place, and is still heard in the old one: it may be running twice";
     if (demand.group && obstacle.empty()) {
       if (first == nullptr) first = view;
       if (view->health()->group != first->health()->group)

@@ -8,6 +8,8 @@ namespace {
 /// Three on each side, as in a tunnel.
 constexpr std::size_t kUsualPanel = 6;
 
+bool contains(const std::vector<DeviceId>& devices, DeviceId device) { return std::ranges::count(devices, device) > 0; }
+
 bool has_spoken_against(const DeviceView& witness, DeviceId device) {
   return witness.heard && (std::ranges::count(witness.heard->health.accuses, device) > 0 ||
                            std::ranges::count(witness.heard->health.twins, device) > 0);
@@ -15,7 +17,7 @@ bool has_spoken_against(const DeviceView& witness, DeviceId device) {
 
 }  // namespace
 
-Witnesses::Witnesses(const MineView& mine) : faults_(mine.tolerated_faults) {
+Witnesses::Witnesses(const MineView& mine) : knows_links_(mine.knows_links), faults_(mine.tolerated_faults) {
   for (const DeviceView& view : mine.devices) views_[view.device] = &view;
 }
 
@@ -31,6 +33,27 @@ Panel Witnesses::of(const DeviceView& view) const {
   if (const auto heard = std::ranges::count_if(panel.devices, is_heard); heard > 0)
     panel.needed = static_cast<std::size_t>(std::clamp<std::ptrdiff_t>(heard - faults_, 1, faults_ + 1));
   return panel;
+}
+
+bool Witnesses::is_heard_in_two_places(const DeviceView& view) const {
+  if (!knows_links_ || !view.heard || view.heard->running_for > kSilentAfter || view.role == "vehicle") return false;
+  const Health& health = view.heard->health;
+  std::vector<DeviceId> near;
+  for (const std::optional<DeviceId>& named : {health.beside[0], health.beside[1], health.via}) {
+    if (named && *named != view.device && views_.contains(*named)) near.push_back(*named);
+  }
+  if (near.empty()) return false;
+  for (std::size_t next = 0; next < near.size(); ++next) {  // NOLINT(modernize-loop-convert): it grows.
+    for (const DeviceId each : views_.at(near[next])->neighbours) {
+      if (contains(view.neighbours, each) && !contains(near, each)) near.push_back(each);
+    }
+  }
+  const auto hears_it_afar = [&](DeviceId each) {
+    const Health* said = views_.at(each)->current();
+    return !contains(near, each) && said != nullptr && !contains(said->lost, view.device) &&
+           contains(views_.at(each)->heard->neighbours, view.device);
+  };
+  return std::ranges::count_if(view.neighbours, hears_it_afar) > std::max<std::ptrdiff_t>(faults_, 1);
 }
 
 std::vector<Panel> Witnesses::choose(std::span<const DeviceId> devices) const {

@@ -153,6 +153,13 @@ DeviceFiles load_device(const fs::path& folder, const Scheme& scheme) {
   return {device, key, roster, read_next_key(folder)};
 }
 
+LiveKey read_collector_key(const std::filesystem::path& file, const Roster& roster) {
+  const LiveKey live = read_live_key(file, roster);
+  if (!roster.entry(live.device).value_or(RosterEntry{}).collector)
+    throw BadInput(fmt::format("{} is not the key of a collector", file.string()));
+  return live;
+}
+
 KeyPair newest_key(const fs::path& folder) {
   const auto lock = lock_file(folder / kRosterLockFile);
   return read_key(folder / (exists(folder / kNextKeyFile) ? kNextKeyFile : kKeyFile));

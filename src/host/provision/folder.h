@@ -49,6 +49,8 @@ struct LiveKey {
 
 /// The key in `file`, or once that is retired the one beside it in FILE.next. Throws if neither is live.
 LiveKey read_live_key(const std::filesystem::path& file, const Roster& roster);
+/// The same, and throws unless it is a collector's.
+LiveKey read_collector_key(const std::filesystem::path& file, const Roster& roster);
 
 /// `key.next` if there is one, else `key`.
 KeyPair newest_key(const std::filesystem::path& folder);

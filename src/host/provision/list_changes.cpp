@@ -11,6 +11,7 @@
 #include "device/roster/signed_roster.h"
 #include "host/os/files.h"
 #include "host/provision/sheet.h"
+#include "host/provision/zones.h"
 
 namespace meshtime {
 namespace {
@@ -53,6 +54,7 @@ class Comparison {
             fmt::format(" has since been given the {} '{}', and keeps it. To go by the list, add --overwrite",
                         detail == Detail::parked ? "setting parked" : name_of(detail), printable(now)));
       } else {
+        if (detail == Detail::zones) refuse_return(device, held, row);
         copy_detail(detail, row.details, changes.amended.try_emplace(device, held).first->second);
       }
     }
@@ -69,6 +71,22 @@ class Comparison {
       if (const auto found = last_->find({term.key, detail}); !term.heir && found != last_->end())
         return found->second == cell;
     }
+    return once_had(device, detail, cell);
+  }
+
+  /// An old copy of the list reads just like an edit that moves the device back.
+  void refuse_return(DeviceId device, const Details& held, const ListedDevice& row) {
+    const std::string cell = text_of(Detail::zones, row.details);
+    if (!last_ || covers(row.details.site.zones, held.site.zones) || !once_had(device, Detail::zones, cell))
+      return;
+    throw BadInput(on_line(
+        row.line, fmt::format("this may be an old copy of the list, as it takes {} out of '{}' and back to '{}'. "
+                              "If it has gone back, use `meshtime roster move`, or add --overwrite",
+                              describe_device(roster_, device), printable(text_of(Detail::zones, held)),
+                              printable(cell))));
+  }
+
+  bool once_had(DeviceId device, Detail detail, const std::string& cell) {
     if (!earlier_) earlier_ = earlier_details(roster_);
     const auto [first, end] = earlier_->equal_range(device);
     return std::any_of(first, end, [&](const auto& then) { return text_of(detail, then.second) == cell; });

@@ -9,6 +9,7 @@
 #include "host/provision/keys.h"
 #include "host/provision/list_changes.h"
 #include "host/provision/mine.h"
+#include "host/provision/new_zones.h"
 
 namespace {
 std::vector<std::filesystem::path> synced;
@@ -172,6 +173,8 @@ TEST_F(Folder, AnEditedCellChangesADeviceAndAnUneditedOneUndoesNothing) {
   load("a,east,");
   mine.seal({});
   EXPECT_EQ(load("b,west,yes", "a,ramp,"), "name 'b', zones 'west', parked 'yes'");
+  EXPECT_THAT([&] { load("a,east,"); }, refusal("an old copy of the list"));
+  mine.commit(mine.authority({}).set_sites(mine.roster(), {{0, {{"east"}}}}));
   EXPECT_EQ(load("a,east,"), "name 'a', zones 'east'");
   mine.commit(mine.authority({}).set_sites(mine.roster(), {{0, {{"Level 3"}}}}));
   mine.commit(mine.authority({}).withdraw(mine.roster(), {{1}}));
@@ -190,6 +193,28 @@ TEST(DeviceList, ANameThatIsAlsoANumberIsNotGuessedAt) {
   const RosterPtr revoked = RosterAuthority(mine.authority, {}).revoke(*roster, {{2}});
   EXPECT_THAT([&] { resolve_device(*revoked, "1"); }, refusal("could be"));
   EXPECT_THAT([&] { resolve_device(*roster, ""); }, refusal("no device"));
+}
+
+TEST(Zones, ASlipIsRefusedAndAListsNewZoneNeedsConfirming) {
+  const TestMine mine(4);
+  const RosterPtr roster =
+      RosterAuthority(mine.authority, {}).set_sites(*mine.roster, {{0, {{"level-3/east"}}}, {1, {{"ramp-a"}}}});
+  const auto check = [&](const char* zone, const ZoneCheck& how) {
+    return check_new_zones(*roster, std::array{Details{.site = {{zone}}}}, how);
+  };
+  for (const char* slip : {"levle-3", "lvl 3", "L3", "levels-3/east", "leval-4", "level-3/esat", "rmp-a"}) {
+    EXPECT_THAT([&] { check(slip, {}); }, refusal("looks like a slip")) << slip;
+    EXPECT_THAT(check(slip, {{slip}}), testing::IsEmpty());
+  }
+  EXPECT_THAT([&] { check("level-3/esat", {{"level-3"}}); }, refusal("level-3/east"));
+  for (const char* fresh : {"level-4", "level-3/west", "ramp-b", "workshop"}) {
+    EXPECT_THAT(check(fresh, {}), testing::ElementsAre(fresh));
+    EXPECT_THAT([&] { check(fresh, {.from_list = true}); }, refusal("--new-zone"));
+  }
+  EXPECT_THAT(check("level-4/east", {{"Level 04"}, true}), testing::IsEmpty());
+  EXPECT_THAT(check("Level 03", {.from_list = true}), testing::IsEmpty());
+  const std::array first{Details{.site = {{"level-3"}}}, Details{.site = {{"level-3"}}}, Details{.site = {{"levle-3"}}}};
+  EXPECT_THAT([&] { check_new_zones(*mine.roster, first, {}); }, refusal("the zone 'levle-3' is new"));
 }
 
 }  // namespace

@@ -75,6 +75,13 @@ bool lies_in(const ZonePath& inner, const ZonePath& outer) {
   return words(inner).starts_with(words(outer));
 }
 
+bool covers(const std::vector<std::string>& outer, const std::vector<std::string>& inner) {
+  const auto is_covered = [&](const std::string& zone) {
+    return std::ranges::any_of(outer, [&](const auto& each) { return lies_in(zone_path(zone), zone_path(each)); });
+  };
+  return outer.empty() || (!inner.empty() && std::ranges::all_of(inner, is_covered));
+}
+
 std::vector<std::string> parse_zones(std::string_view text) {
   const std::string line = checked_text("list of zones", text, kMaxZonesBytes);
   // Read as one zone, several would leave the device out of each.

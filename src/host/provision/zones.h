@@ -15,6 +15,8 @@ using ZonePath = std::vector<std::string>;
 ZonePath zone_path(std::string_view zone);
 /// True if `inner` is `outer`, or a part of it.
 bool lies_in(const ZonePath& inner, const ZonePath& outer);
+/// True if a device in the zones `outer` counts wherever one in `inner` does. One with none is everywhere.
+bool covers(const std::vector<std::string>& outer, const std::vector<std::string>& inner);
 
 /// Paths with `;` between them. They come back sorted, each once.
 std::vector<std::string> parse_zones(std::string_view text);

@@ -102,10 +102,10 @@ function showVerdict(healthy, sentences) {
  * @param {() => string} url
  * @param {(state: State) => string | null} take Returns what `link` should say, or null if nothing is new.
  */
-async function poll(url, take, pauseMs = 500) {
+async function poll(url, take, pauseMs = 500, hasNews = true) {
   const patienceMs = 5000;
   const link = byId('link', HTMLElement);
-  for (let newsAt = performance.now();; await new Promise((resolve) => setTimeout(resolve, pauseMs))) {
+  for (let newsAt = hasNews ? performance.now() : -Infinity;; await new Promise((resolve) => setTimeout(resolve, pauseMs))) {
     const request = new AbortController();
     const timer = setTimeout(() => request.abort(), patienceMs);
     const state =
@@ -121,7 +121,7 @@ async function poll(url, take, pauseMs = 500) {
     if (stale) {
       showVerdict('Unknown.', 'There is no news from the server, so what is shown below is old.');
       link.textContent = `Not live: the server ${state ? 'has no news' : 'does not answer'}. ` +
-          `This is how things stood ${Math.round(silentMs / 1000)} s ago.`;
+          (silentMs < Infinity ? `This is how things stood ${Math.round(silentMs / 1000)} s ago.` : '');
     }
   }
 }

@@ -26,6 +26,8 @@ void MineTable::add(DeviceId device, const Health& health, Uptime made) {
 
 void MineTable::take(DeviceId device, Known& known, DeviceId gateway, Uptime heard, Uptime made,
                      Health health) {
+  // The last report of one start can be overtaken by the first of the next.
+  if (health.boot == known.former_boot && made < known.first_heard) return;
   if (health.boot != known.health.boot || known.heard == Uptime{}) known.first_heard = heard;
   // One unit never goes back to an earlier boot. Once could be a report that was held up, or chance, unless
   // both reports are of one round. A gateway reports at once when it starts.

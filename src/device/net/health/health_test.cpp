@@ -104,7 +104,7 @@ TEST(MineTable, TwoUnitsUnderOneKeyAreToldFromOneThatRestarts) {
   EXPECT_TRUE(cloned_after({}));
 }
 
-TEST(MineTable, DISABLED_ARestartWithinOneRoundIsNoClone) {
+TEST(MineTable, ARestartWithinOneRoundIsNoClone) {
   const TestMine mine(4);
   WholeAir air;
   Context context({.key = test_key(0), .roster = mine.roster}, air, {});

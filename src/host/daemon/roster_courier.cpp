@@ -1,0 +1,69 @@
+#include "host/daemon/roster_courier.h"
+
+#include "device/roster/signed_roster.h"
+
+namespace meshtime {
+namespace {
+
+/// The board of alarms has the kinds below.
+constexpr std::uint8_t kRosterKind = 2;
+/// A device may be too busy for an update, and forgets a rival that it is not shown.
+constexpr Nanos kOfferAgainAfter = 30 * kSecond;
+
+Bytes updates_beyond(const Roster& held, const Roster& other) {
+  Writer updates;
+  for (std::uint32_t version = last_shared_version(held, other) + 1; version <= other.version(); ++version)
+    updates.raw(other.section(version));
+  return updates.take();
+}
+
+}  // namespace
+
+void RosterCourier::take(const Bulletin& bulletin, Uptime now) {
+  Reader in(bulletin.bytes);
+  if (in.byte() == kRosterKind) spreader_.on_message(in.rest(), now);
+}
+
+std::vector<Bulletin> RosterCourier::run(const Roster& held, const std::vector<DeviceId>& in_touch, Uptime now) {
+  if (!includes(*spreader_.roster(), held)) (void)spreader_.take(updates_beyond(*spreader_.roster(), held), now);
+  // The device's roster is the one to go by. And a gateway that has just come in touch is told at once.
+  const bool has_met = !std::ranges::includes(std::exchange(in_touch_, in_touch), in_touch);
+  if (const bool has_parted = have_parted(*spreader_.roster(), held); has_met || has_parted) {
+    spreader_ = Spreader(has_parted ? held.at_version(held.version()) : spreader_.roster(),
+                         mix(static_cast<std::uint64_t>(now.ns)), now);
+  }
+  std::vector<Message> messages;
+  spreader_.on_timer(now, messages);
+  std::vector<Bulletin> bulletins;
+  for (const Message& message : messages) {
+    Writer out;
+    out.byte(kRosterKind);
+    out.raw(message.body);
+    for (const DeviceId gateway : in_touch) bulletins.push_back({gateway, {out.view().begin(), out.view().end()}});
+  }
+  return bulletins;
+}
+
+std::vector<Bytes> RosterCourier::take_news(const Roster& held, Uptime now) {
+  if (now >= offer_again_at_) {
+    offer_again_at_ = now + kOfferAgainAfter;
+    offered_.clear();
+  }
+  std::vector<Bytes> news;
+  for (const Histories::Held& each : spreader_.histories().all()) {
+    if (includes(held, *each.roster) || std::ranges::count(offered_, each.roster->head()) > 0) continue;
+    offered_.push_back(each.roster->head());
+    news.push_back(updates_beyond(held, *each.roster));
+  }
+  return news;
+}
+
+std::vector<RosterPtr> RosterCourier::rivals() const {
+  std::vector<RosterPtr> found;
+  for (const Histories::Held& rival : spreader_.histories().rivals()) {
+    if (rival.roster->signer() == spreader_.roster()->signer()) found.push_back(rival.roster);
+  }
+  return found;
+}
+
+}  // namespace meshtime
