@@ -12,7 +12,9 @@ Rosters spread only by radio, and the board drops an alarm under a key that it d
 
 ## Fix
 
-Each gateway's daemon runs a second `Spreader` over the cable, so forks and merges are handled as on the air. The board also checks alarms against a rival branch of the same signer.
+Each gateway's daemon runs a second `Spreader` over the cable, so forks and merges are handled as on the air. The board checks alarms against the newest that it has, or a rival branch of the same signer.
+
+The first version also gave that roster to the device. Three fault tests of forks then lost their set-up, and showed why that is more than a fix: an era or a seating signed on one side of a fall would reach the other, whose devices cannot hear its voters.
 
 ## Test
 

@@ -153,9 +153,8 @@ std::vector<Outcome> Client::stamp(std::vector<ipc::Event> events, Nanos timeout
     event.at = moment;
     event.at_call = true;
   }
-  // An alarm waits for no other thread's stamps.
-  if (std::ranges::any_of(events, &ipc::Event::urgent)) return stamp_all(connections_, events, deadline);
-  const Turnstile::Place place = stamping_.enter(deadline - host_now());
+  Turnstile& turnstile = std::ranges::any_of(events, &ipc::Event::urgent) ? raising_ : stamping_;
+  const Turnstile::Place place = turnstile.enter(deadline - host_now());
   if (!place) throw ipc::Unreachable("other threads' stamps held this client up; the event was not stamped");
   return stamp_all(connections_, events, deadline);
 }

@@ -135,20 +135,29 @@ std::optional<AlarmBoard::Key> AlarmBoard::post(Posted alarm, const Roster& rost
   return alarms_.contains(key) ? std::optional(key) : std::nullopt;
 }
 
+/// Orders alarms by how little they tell: first those of the device that has most, under its commonest label.
+class AlarmBoard::Worth {
+ public:
+  explicit Worth(const std::map<Key, Posted>& alarms) {
+    for (const auto& [key, alarm] : alarms) {
+      ++of_device_[alarm.issuer];
+      ++of_label_[{alarm.issuer, alarm.label}];
+    }
+  }
+  [[nodiscard]] auto of(const Posted& alarm) const {
+    return std::tuple(-of_device_.at(alarm.issuer), -of_label_.at({alarm.issuer, alarm.label}),
+                      alarm.arrived - alarm.delay.value_or(0), alarm.id);
+  }
+
+ private:
+  std::unordered_map<DeviceId, int> of_device_;
+  std::map<std::pair<DeviceId, std::string_view>, int> of_label_;
+};
+
 void AlarmBoard::shed_excess() {
   if (alarms_.size() <= kMaxAlarms) return;
-  std::unordered_map<DeviceId, int> of_device;
-  std::map<std::pair<DeviceId, std::string_view>, int> of_label;
-  for (const auto& [key, alarm] : alarms_) {
-    ++of_device[alarm.issuer];
-    ++of_label[{alarm.issuer, alarm.label}];
-  }
-  const auto rank = [&](const auto& each) {
-    const Posted& alarm = each.second;
-    return std::tuple(-of_device[alarm.issuer], -of_label[{alarm.issuer, alarm.label}],
-                      alarm.arrived - alarm.delay.value_or(0), alarm.id);
-  };
-  note_gone(std::ranges::min_element(alarms_, {}, rank)->first);
+  const Worth worth(alarms_);
+  note_gone(std::ranges::min_element(alarms_, {}, [&](const auto& each) { return worth.of(each.second); })->first);
 }
 
 void AlarmBoard::note_gone(Key key) {
@@ -176,13 +185,13 @@ void AlarmBoard::take(const ArchiveBatch& batch, const Roster& roster, const std
   }
 }
 
-void AlarmBoard::recall(Bytes proof, const Roster& roster, const Answer& present, HostTime now) {
+void AlarmBoard::recall(Bytes proof, const Roster& roster, const Answer& present, HostTime now, bool was_there) {
   const SharedBytes shared = std::make_shared<const Bytes>(std::move(proof));
   const auto entry = open_alarm_proof(*shared, roster);
   for (std::size_t index = 0; entry && index < entry->stamps.size(); ++index) {
     Posted alarm = posted(entry, index, shared, present, now);
     if (!entry->stamps[index].urgent || alarm.delay >= kKeptFor) continue;
-    if (!was_restored_ && alarm.delay) alarm.arrived = now - std::exchange(*alarm.delay, 0);
+    if (was_there && !was_restored_ && alarm.delay) alarm.arrived = now - std::exchange(*alarm.delay, 0);
     post(std::move(alarm), roster);
   }
 }
@@ -233,11 +242,15 @@ void AlarmBoard::answer_list(DeviceId to, Reader in, HostTime now) {
        ++each) {
     if (each->second.proof && !held.contains(each->first)) lacking.push_back(&each->second);
   }
-  std::ranges::sort(lacking, {}, &Posted::arrived);
+  if (lacking.empty()) return;
+  const Worth worth(alarms_);
+  std::ranges::sort(lacking, {}, [&](const Posted* each) { return worth.of(*each); });
   // One that the other cannot check, as its roster is behind, must not keep the rest from it.
-  if (!lacking.empty() && random_.below(4) == 0)
+  if (random_.below(4) == 0)
     std::rotate(lacking.begin(), lacking.begin() + random_.below(std::ssize(lacking)), lacking.end());
-  for (; replies_.size() < kDatagramsForAList && !lacking.empty(); lacking.pop_back()) {
+  // A long list comes in parts, and a flood in the first must leave room for the best of each other.
+  for (const std::size_t before = replies_.size();
+       !lacking.empty() && replies_.size() < (replies_.size() == before ? 2 : 1) * kDatagramsForAList; lacking.pop_back()) {
     for (Bytes& piece : pieces_of(*lacking.back(), now)) replies_.push_back({to, std::move(piece)});
   }
 }
@@ -323,7 +336,8 @@ Bytes AlarmBoard::save(HostTime now) const {
 void AlarmBoard::restore(ByteView saved, HostTime now) {
   Reader in(saved);
   // Up to 0.5, the file began with the host's date instead.
-  if (in.zigzag(INT64_MAX / kMillisecond) == 0) {
+  const bool lists_the_gone = in.zigzag(INT64_MAX / kMillisecond) == 0;
+  if (lists_the_gone) {
     for (Reader gone(in.sized()); gone.rest().size() >= sizeof(Key);) note_gone(gone.word<Key>());
   }
   for (Posted last; !in.rest().empty() && alarms_.size() < kMaxAlarms;) {
@@ -343,7 +357,7 @@ void AlarmBoard::restore(ByteView saved, HostTime now) {
     if (in.ok() && id && label_problem(alarm.label).empty()) alarms_.try_emplace(key_of(alarm), alarm);
     last = std::move(alarm);
   }
-  was_restored_ = in.ok();
+  was_restored_ = in.ok() && lists_the_gone;
   reviewed_head_ = {};
 }
 

@@ -34,9 +34,9 @@ class AlarmBoard {
             HostTime now);
   void take(const Bulletin& bulletin, const Roster& roster, const std::function<Answer()>& present,
             HostTime now);
-  /// Takes one that was in the archive at the start. If the saved board lacked it, it came just before the
-  /// stop, and may not have rung. With no saved board, it counts as having arrived when it was raised.
-  void recall(Bytes proof, const Roster& roster, const Answer& present, HostTime now);
+  /// Takes one from the archive. If it `was_there` at the start and the saved board lacked it, it came just
+  /// before the stop, and may not have rung. With no saved board, it counts as having arrived when it was raised.
+  void recall(Bytes proof, const Roster& roster, const Answer& present, HostTime now, bool was_there = true);
   /// Other branches of the roster. A device that only one of those has can raise an alarm too.
   void set_rivals(std::vector<RosterPtr> rivals) { rivals_ = std::move(rivals); }
   /// Call now and then. It names the alarms by a new roster, and dates them once the gateway has a time.
@@ -79,6 +79,8 @@ class AlarmBoard {
     Key key = 0;
     std::vector<Bytes> pieces;
   };
+
+  class Worth;
 
   static Key key_of(const Posted& alarm);
   /// Some cables drop fragments, so each piece fits a datagram.

@@ -25,6 +25,8 @@ bool AlarmDesk::is_gateway() const {
   return device_.roster()->entry(device_.number()).value_or(RosterEntry{}).gateway;
 }
 
+const Roster& AlarmDesk::roster() const { return courier_ ? *courier_->newest(device_.roster()) : *device_.roster(); }
+
 void AlarmDesk::review(HostTime now) {
   // With no time, an alarm from the archive cannot be told from one of last week.
   constexpr Nanos kWaitForTime = 30 * kSecond;
@@ -35,18 +37,16 @@ void AlarmDesk::review(HostTime now) {
     recall_by_ = now + kWaitForTime;
   }
   const Answer present = device_.answer(platform_.now());
-  board_.review(*device_.roster(), present, now);
+  board_.review(roster(), present, now);
   if (!present.time && now < recall_by_) return;
-  for (Bytes& proof : recall_->take()) board_.recall(std::move(proof), *device_.roster(), present, now);
+  for (auto& [proof, was_there] : recall_->take(device_.roster()))
+    board_.recall(std::move(proof), roster(), present, now, was_there);
 }
 
 void AlarmDesk::carry_roster(std::span<const Bulletin> heard, HostTime now) {
   const Uptime at{now.ns};
   if (!courier_ || (heard.empty() && !courier_->is_due(at) && !board_.is_due(now))) return;
   for (const Bulletin& bulletin : heard) courier_->take(bulletin, at);
-  // One of another branch is refused, but the device then knows of the fork.
-  for (const Bytes& updates : courier_->take_news(*device_.roster(), at))
-    (void)device_.offer_roster(updates, platform_.now());
   const std::vector<Bulletin> bulletins = courier_->run(*device_.roster(), device_.gateways_in_touch(), at);
   if (!bulletins.empty()) device_.send_bulletins(bulletins, platform_.now());
   board_.set_rivals(courier_->rivals());
@@ -57,8 +57,8 @@ void AlarmDesk::run() {
   const auto present = [this] { return device_.answer(platform_.now()); };
   const std::vector<Bulletin> heard = std::exchange(device_.output().bulletins, {});
   carry_roster(heard, now);
-  for (const Bulletin& bulletin : heard) board_.take(bulletin, *device_.roster(), present, now);
-  for (const ArchiveBatch& batch : device_.output().archive) board_.take(batch, *device_.roster(), present, now);
+  for (const Bulletin& bulletin : heard) board_.take(bulletin, roster(), present, now);
+  for (const ArchiveBatch& batch : device_.output().archive) board_.take(batch, roster(), present, now);
   if (recall_ && board_.changes() != *saved_ && now >= save_at_ && saving_.expired()) save(now);
   if (!board_.is_due(now)) return;
   review(now);

@@ -23,6 +23,8 @@ class AlarmDesk {
 
  private:
   [[nodiscard]] bool is_gateway() const;
+  /// The newest that any gateway on the cable has.
+  [[nodiscard]] const Roster& roster() const;
   void review(HostTime now);
   void carry_roster(std::span<const Bulletin> heard, HostTime now);
   void save(HostTime now);

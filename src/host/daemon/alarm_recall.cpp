@@ -12,62 +12,101 @@
 
 namespace meshtime {
 
-AlarmRecall::AlarmRecall(std::filesystem::path archive, RosterPtr roster) {
-  std::packaged_task<void()> task(
-      [folder = std::move(archive), roster = std::move(roster), shared = shared_] {
-        try {
-          if (!folder.empty() && inquiry::Archive::exists(folder)) search(folder, roster, *shared);
-        } catch (const std::exception& error) {
-          spdlog::warn("alarms from just before this start may be missing from the page: {}", error.what());
-        }
-      });
-  ended_ = task.get_future();
-  std::thread(std::move(task)).detach();
-}
+class AlarmRecall::Follower {
+ public:
+  Follower(std::filesystem::path folder, std::shared_ptr<Shared> shared)
+      : folder_(std::move(folder)), shared_(std::move(shared)) {}
 
-AlarmRecall::~AlarmRecall() {
-  shared_->stopping = true;
-  ended_.wait_for(std::chrono::seconds(2));
-}
+  void run() {
+    constexpr std::chrono::seconds kLookEvery{5};
+    std::unique_lock lock(shared_->mutex);
+    for (std::string told; !shared_->stopping;
+         shared_->changed.wait_for(lock, kLookEvery, [&] { return shared_->stopping; })) {
+      if (shared_->found.size() >= AlarmBoard::kMaxAlarms) continue;
+      const RosterPtr roster = shared_->roster;
+      lock.unlock();
+      try {
+        // Opened each time, so that it pins neither a disk nor retired files.
+        if (inquiry::Archive::exists(folder_)) look(inquiry::Archive(folder_, roster));
+      } catch (const std::exception& error) {
+        if (std::exchange(told, error.what()) != error.what())
+          spdlog::warn("alarms that are only in the archive may be missing from the page: {}", told);
+      }
+      lock.lock();
+    }
+  }
 
-std::vector<Bytes> AlarmRecall::take() {
-  constexpr std::ptrdiff_t kAtOnce = 8;
-  const std::lock_guard lock(shared_->mutex);
-  std::vector<Bytes>& all = shared_->proofs;
-  const auto end = all.begin() + std::min(std::ssize(all), kAtOnce);
-  std::vector<Bytes> some(std::move_iterator(all.begin()), std::move_iterator{end});
-  all.erase(all.begin(), end);
-  return some;
-}
+ private:
+  void look(const inquiry::Archive& archive) {
+    constexpr std::uint64_t kStep = 4096;
+    const archive::SnapshotPtr files = archive.snapshot();
+    const bool goes_on = seen_ && files->knows(*seen_);
+    const std::uint64_t from = goes_on ? seen_->count : 0;
+    const archive::Cursor cursor = files->cursor();
+    std::size_t found = 0;
+    std::optional<MeshTime> newest;
+    for (std::uint64_t end = files->count(); end > from && files->count() - end < kMostItems;) {
+      const std::uint64_t first = end - std::min(end - from, kStep);
+      const std::optional<MeshTime> latest = read(archive, {first, std::exchange(end, first)}, found);
+      if (!newest) newest = latest;
+      // What is collected comes in the order of its logs, and not of its times.
+      if (found >= AlarmBoard::kMaxAlarms ||
+          (!goes_on && newest && latest && wrapped_difference(newest->ns, latest->ns) > AlarmBoard::kKeptFor))
+        break;
+    }
+    seen_ = cursor;
+  }
 
-void AlarmRecall::search(const std::filesystem::path& folder, const RosterPtr& roster, Shared& shared) {
-  constexpr std::uint64_t kStep = 4096;
-  const inquiry::Archive archive(folder, roster);
-  const archive::SnapshotPtr files = archive.snapshot();
-  const auto ignore = [](const auto&...) {};
-  std::size_t found = 0;
-  std::optional<MeshTime> newest;
-  for (std::uint64_t end = files->count(); end > 0 && files->count() - end < kMostItems;) {
-    const std::uint64_t first = end - std::min(end, kStep);
+  /// Returns the time of the latest stamp among those items.
+  std::optional<MeshTime> read(const inquiry::Archive& archive, RangeSet::Range items, std::size_t& found) {
+    const auto ignore = [](const auto&...) {};
     std::optional<MeshTime> latest;
     const auto look_at = [&](const Entry& entry) {
       if (!entry.stamps.empty()) latest = std::max(latest, entry.stamps[0].answer.time);
       if (!entry.is_urgent()) return;
       ++found;
-      Bytes proof = alarm_proof(entry, roster->scheme());
-      const std::lock_guard lock(shared.mutex);
-      shared.proofs.push_back(std::move(proof));
+      Bytes proof = alarm_proof(entry, archive.roster()->scheme());
+      const std::lock_guard lock(shared_->mutex);
+      shared_->found.push_back({std::move(proof), !seen_});
     };
-    for (const auto& [log, places] : files->touched_by({first, std::exchange(end, first)})) {
-      if (shared.stopping) return;
-      if (log.stream == Stream::stamps)
-        archive.volume(log.device).walk(log, places, {look_at, ignore, ignore});
+    for (const auto& [log, places] : archive.snapshot()->touched_by(items)) {
+      if (const std::lock_guard lock(shared_->mutex); shared_->stopping) break;
+      if (log.stream == Stream::stamps) archive.volume(log.device).walk(log, places, {look_at, ignore, ignore});
     }
-    if (!newest) newest = latest;
-    if (found >= AlarmBoard::kMaxAlarms ||
-        (newest && latest && wrapped_difference(newest->ns, latest->ns) > AlarmBoard::kKeptFor))
-      return;
+    return latest;
   }
+
+  std::filesystem::path folder_;
+  std::shared_ptr<Shared> shared_;
+  std::optional<archive::Cursor> seen_;
+};
+
+AlarmRecall::AlarmRecall(std::filesystem::path archive, RosterPtr roster) {
+  shared_->roster = std::move(roster);
+  if (archive.empty()) return;
+  std::packaged_task<void()> task([follower = Follower(std::move(archive), shared_)]() mutable { follower.run(); });
+  ended_ = task.get_future();
+  std::thread(std::move(task)).detach();
+}
+
+AlarmRecall::~AlarmRecall() {
+  {
+    const std::lock_guard lock(shared_->mutex);
+    shared_->stopping = true;
+  }
+  shared_->changed.notify_all();
+  if (ended_.valid()) ended_.wait_for(std::chrono::seconds(2));
+}
+
+std::vector<AlarmRecall::Found> AlarmRecall::take(RosterPtr roster) {
+  constexpr std::ptrdiff_t kAtOnce = 8;
+  const std::lock_guard lock(shared_->mutex);
+  shared_->roster = std::move(roster);
+  std::vector<Found>& all = shared_->found;
+  const auto end = all.begin() + std::min(std::ssize(all), kAtOnce);
+  std::vector<Found> some(std::move_iterator(all.begin()), std::move_iterator{end});
+  all.erase(all.begin(), end);
+  return some;
 }
 
 }  // namespace meshtime

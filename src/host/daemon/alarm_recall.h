@@ -1,7 +1,7 @@
-// Finds the alarms that a gateway's archive took last, for a board whose own file is behind or lost.
+// Finds the alarms in a gateway's archive, however they got there: before a crash, or by `collect`.
 #pragma once
 
-#include <atomic>
+#include <condition_variable>
 #include <filesystem>
 #include <future>
 #include <mutex>
@@ -10,10 +10,15 @@
 
 namespace meshtime {
 
-/// A thread reads back from the archive's end, through a day of stamps or `kMostItems`.
+/// A thread reads back from the archive's end, through a day of stamps or `kMostItems`, and then follows it.
 class AlarmRecall {
  public:
   static constexpr std::uint64_t kMostItems = 1'000'000;
+
+  struct Found {
+    Bytes proof;             ///< Unchecked.
+    bool was_there = false;  ///< When the archive was first seen.
+  };
 
   AlarmRecall(std::filesystem::path archive, RosterPtr roster);
   /// It does not wait long for a disk that has stalled.
@@ -21,17 +26,18 @@ class AlarmRecall {
   AlarmRecall(const AlarmRecall&) = delete;
   AlarmRecall& operator=(const AlarmRecall&) = delete;
 
-  /// A few of the proofs found so far, unchecked.
-  std::vector<Bytes> take();
+  /// A few of those found so far. `roster` is the gateway's now.
+  std::vector<Found> take(RosterPtr roster);
 
  private:
   struct Shared {
     std::mutex mutex;
-    std::vector<Bytes> proofs;
-    std::atomic<bool> stopping = false;
+    std::condition_variable changed;
+    RosterPtr roster;
+    std::vector<Found> found;
+    bool stopping = false;
   };
-
-  static void search(const std::filesystem::path& folder, const RosterPtr& roster, Shared& shared);
+  class Follower;
 
   std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
   std::future<void> ended_;

@@ -7,8 +7,6 @@ namespace {
 
 /// The board of alarms has the kinds below.
 constexpr std::uint8_t kRosterKind = 2;
-/// A device may be too busy for an update, and forgets a rival that it is not shown.
-constexpr Nanos kOfferAgainAfter = 30 * kSecond;
 
 Bytes updates_beyond(const Roster& held, const Roster& other) {
   Writer updates;
@@ -26,7 +24,7 @@ void RosterCourier::take(const Bulletin& bulletin, Uptime now) {
 
 std::vector<Bulletin> RosterCourier::run(const Roster& held, const std::vector<DeviceId>& in_touch, Uptime now) {
   if (!includes(*spreader_.roster(), held)) (void)spreader_.take(updates_beyond(*spreader_.roster(), held), now);
-  // The device's roster is the one to go by. And a gateway that has just come in touch is told at once.
+  // At a fork it takes the device's side. And a gateway that has just come in touch is told at once.
   const bool has_met = !std::ranges::includes(std::exchange(in_touch_, in_touch), in_touch);
   if (const bool has_parted = have_parted(*spreader_.roster(), held); has_met || has_parted) {
     spreader_ = Spreader(has_parted ? held.at_version(held.version()) : spreader_.roster(),
@@ -44,18 +42,8 @@ std::vector<Bulletin> RosterCourier::run(const Roster& held, const std::vector<D
   return bulletins;
 }
 
-std::vector<Bytes> RosterCourier::take_news(const Roster& held, Uptime now) {
-  if (now >= offer_again_at_) {
-    offer_again_at_ = now + kOfferAgainAfter;
-    offered_.clear();
-  }
-  std::vector<Bytes> news;
-  for (const Histories::Held& each : spreader_.histories().all()) {
-    if (includes(held, *each.roster) || std::ranges::count(offered_, each.roster->head()) > 0) continue;
-    offered_.push_back(each.roster->head());
-    news.push_back(updates_beyond(held, *each.roster));
-  }
-  return news;
+const RosterPtr& RosterCourier::newest(const RosterPtr& held) const {
+  return includes(*spreader_.roster(), *held) ? spreader_.roster() : held;
 }
 
 std::vector<RosterPtr> RosterCourier::rivals() const {

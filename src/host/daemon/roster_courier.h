@@ -1,5 +1,5 @@
-// Spreads the roster over the gateways' cable. That carries alarms and reports past a fall, and the roster
-// that explains them must get there too. No I/O.
+// Spreads rosters over the gateways' cable. That carries alarms past a fall, and the roster that checks them
+// must get there too. The device does not go by it: each side of a fall keeps its own voters and era. No I/O.
 #pragma once
 
 #include "device/log/cable.h"
@@ -17,16 +17,14 @@ class RosterCourier {
   [[nodiscard]] bool is_due(Uptime now) const { return now >= spreader_.next_timer(); }
   /// `held` is the device's. Returns what to send.
   std::vector<Bulletin> run(const Roster& held, const std::vector<DeviceId>& in_touch, Uptime now);
-  /// The updates that the device should be offered, for each branch that it lacks.
-  std::vector<Bytes> take_news(const Roster& held, Uptime now);
+  /// `held`, or the newest that follows from it.
+  [[nodiscard]] const RosterPtr& newest(const RosterPtr& held) const;
   /// Other branches that the mine's present key has signed.
   [[nodiscard]] std::vector<RosterPtr> rivals() const;
 
  private:
   Spreader spreader_;
   std::vector<DeviceId> in_touch_;
-  std::vector<Digest> offered_;
-  Uptime offer_again_at_;
 };
 
 }  // namespace meshtime

@@ -16,18 +16,34 @@
 namespace meshtime {
 namespace {
 
-/// Each device's details before each update that amended them.
+std::map<PublicKey, DeviceId> holders_of_keys(const Roster& roster) {
+  std::map<PublicKey, DeviceId> holders;
+  for (DeviceId device = 0; device < roster.size(); ++device) {
+    for (const KeyTerm& term : roster.keys(device)) holders[term.key] = term.heir.value_or(device);
+  }
+  return holders;
+}
+
+/// Each device's details before each update that amended them, on any branch that the roster has merged.
 std::multimap<DeviceId, Details> earlier_details(const Roster& roster) {
   using enum roster_format::Change;
+  const std::map<PublicKey, DeviceId> holders = holders_of_keys(roster);
   std::multimap<DeviceId, Details> earlier;
-  for (std::uint32_t version = roster_format::kFirstVersion; version < roster.version(); ++version) {
-    Reader section(roster.section(version + 1));
-    const roster_format::Update update = roster_format::read_update(section).value;
-    if (std::ranges::count(std::array{place, gateway, site, rename, role}, update.change) == 0) continue;
-    const RosterPtr before = roster.at_version(version);
-    for (roster_format::Items items(update.change, update.items); items.next();)
-      earlier.emplace(items.device(), details_of(*before, items.device()));
-  }
+  const auto walk = [&](const Roster& line, std::uint32_t from) {
+    for (std::uint32_t version = from; version < line.version(); ++version) {
+      Reader section(line.section(version + 1));
+      const roster_format::Update update = roster_format::read_update(section).value;
+      if (std::ranges::count(std::array{place, gateway, site, rename, role}, update.change) == 0) continue;
+      const RosterPtr before = line.at_version(version);
+      for (roster_format::Items items(update.change, update.items); items.next();) {
+        const Details then = details_of(*before, items.device());
+        if (holders.contains(then.entry.key))
+          earlier.emplace(&line == &roster ? items.device() : holders.at(then.entry.key), then);
+      }
+    }
+  };
+  walk(roster, roster_format::kFirstVersion);
+  for (const RosterPtr& branch : roster.branches()) walk(*branch, last_shared_version(roster, *branch));
   return earlier;
 }
 
@@ -170,10 +186,7 @@ std::vector<DeviceId> retired_by(const Roster& roster, std::span<const ListedDev
 
 ListChanges list_changes(const Roster& roster, std::span<const ListedDevice> listed,
                          const std::optional<LastListed>& last) {
-  std::map<PublicKey, DeviceId> holders;
-  for (DeviceId device = 0; device < roster.size(); ++device) {
-    for (const KeyTerm& term : roster.keys(device)) holders[term.key] = term.heir.value_or(device);
-  }
+  std::map<PublicKey, DeviceId> holders = holders_of_keys(roster);
   ListChanges changes;
   Comparison comparison(roster, last);
   std::map<DeviceId, std::size_t> lines;

@@ -1,14 +1,15 @@
 """A fall cuts the radio between two gateways, and their cable is down too. A copy of the authority's folder replaces a
-gas sensor beyond it, while the true one renames a device on this side. The cable returns, and the sensor raises an alarm.
+gas sensor beyond it, while the true one renames a device on this side. The cable returns, and the sensor raises an
+alarm.
 
-Right: the control room's gateway shows it, and says that the roster has forked.
+Right: the control room's gateway shows it.
 """
 
 import shutil
 from pathlib import Path
 
 from rig import Mine, eventually, until
-from rig.fleet import change, cut_cable, kinds, mend_cable, new_unit, raise_alarm, shows
+from rig.fleet import change, cut_cable, mend_cable, new_unit, raise_alarm, shows
 
 
 def case(folder: Path) -> None:
@@ -25,4 +26,3 @@ def case(folder: Path) -> None:
     mend_cable()
     alarm = raise_alarm(mine, 7, "methane")
     eventually(120, lambda: shows(mine, 0, alarm), "the control room's gateway does not show a delivered alarm")
-    eventually(120, lambda: "forked_roster" in kinds(mine, 0), "the control room's gateway knows of no fork")
