@@ -47,7 +47,8 @@ Parameter new_zone_parameter() {
 
 /// Returns a warning, or nothing.
 std::string judge_zones(const Arguments& arguments, const Roster& roster,
-                        const std::map<DeviceId, Details>& amended, std::vector<Details> changed = {}, bool from_list = false) {
+                        const std::map<DeviceId, Details>& amended, std::vector<Details> changed = {},
+                        bool from_list = false) {
   for (const auto& [device, details] : amended) changed.push_back(details);
   const std::vector<std::string> fresh =
       check_new_zones(roster, changed, {arguments.list("--new-zone"), from_list});
@@ -154,7 +155,9 @@ int amend(const Arguments& arguments, const std::function<void(Details&)>& edit,
   const std::vector<DeviceId> devices = named_devices(arguments, "DEVICE", *before);
   std::map<DeviceId, Details> wanted;
   for (const DeviceId device : devices) edit(wanted[device] = details_of(*before, device));
-  const auto is_moved = [&](const auto& each) { return each.second.site.zones != before->site(each.first).zones; };
+  const auto is_moved = [&](const auto& each) {
+    return each.second.site.zones != before->site(each.first).zones;
+  };
   if (std::ranges::any_of(wanted, is_moved)) {
     if (const std::string doubt = judge_zones(arguments, *before, wanted); !doubt.empty()) warn(doubt);
   }
@@ -228,7 +231,8 @@ Enrolment enrol(const Arguments& arguments, Mine& mine, KnownKeys asking) {
                                            ? changes_for_one(arguments, *before, asking, done)
                                            : changes_in_list(arguments, mine, asking, done, rows);
   for (const std::string& line : stale) done.warnings.push_back("the list is out of date: " + line);
-  if (std::string doubt = judge_zones(arguments, *before, amended, fresh, arguments.has("--csv")); !doubt.empty())
+  if (std::string doubt = judge_zones(arguments, *before, amended, fresh, arguments.has("--csv"));
+      !doubt.empty())
     done.warnings.push_back(std::move(doubt));
   done.changed = done.changed || !fresh.empty() || !amended.empty();
   if (done.changed) mine.change(amended, fresh, checked_date(arguments, mine));
@@ -277,12 +281,18 @@ void add_roster_detail_commands(Commands& commands) {
                       "Give a device another name",
                       {mine_parameter(), one, {"NAME", Parameter::required, "Up to 31 bytes"}},
                       run_rename});
-  commands.push_back(
-      {"roster move",
-       "Replace a device's zones, position and place",
-       {mine_parameter(), one, {"ZONES", Parameter::required, kZonesHelp}, place, x, y, z, since,
- new_zone_parameter()},
-       run_move});
+  commands.push_back({"roster move",
+                      "Replace a device's zones, position and place",
+                      {mine_parameter(),
+                       one,
+                       {"ZONES", Parameter::required, kZonesHelp},
+                       place,
+                       x,
+                       y,
+                       z,
+                       since,
+                       new_zone_parameter()},
+                      run_move});
   commands.push_back({"roster place",
                       "Say in words where a device is",
                       {mine_parameter(), one, {"PLACE", Parameter::required, "Up to 60 bytes"}, since},

@@ -220,7 +220,8 @@ void guard_seat(const Arguments& arguments, const Mine& mine, DeviceId device, b
   const std::size_t elsewhere = absent.size() + std::min(replaced, roster.faulty_voters());
   if (elsewhere < roster.quorum()) return;
   throw NotProven(
-      fmt::format("nothing is signed, as that voter, those that do not answer and units that were replaced are {}, and a quorum is {}. They may be running "
+      fmt::format("nothing is signed, as that voter, those that do not answer and units that were replaced "
+                  "are {}, and a quorum is {}. They may be running "
                   "beyond a cut, and a new unit in that seat would give the mine two times. If they are gone "
                   "for good, first run "
                   "`meshtime roster new-era`",

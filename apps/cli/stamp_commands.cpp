@@ -113,7 +113,8 @@ std::optional<std::string> in_the_way(const Destination& place, const ipc::Stamp
 }
 
 std::string unsaved(const std::runtime_error& error, const ipc::Stamped& stamp) {
-  return fmt::format("{}; the device keeps the stamp: fetch it with `meshtime get {}`", error.what(), stamp.id);
+  return fmt::format("{}; the device keeps the stamp: fetch it with `meshtime get {}`", error.what(),
+                     stamp.id);
 }
 
 /// Writes the record and its receipts. Throws if there is none, or if that fails. Returns the id of any other

@@ -12,7 +12,7 @@ Gateways sent what another lacked newest first, 48 datagrams a second.
 
 ## Fix
 
-They send in the reverse of the order in which the board sheds, and each part of a list gets its best one.
+They send in the reverse of the order in which the board sheds, and each part of a list gets its best.
 
 ## Test
 

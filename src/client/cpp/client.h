@@ -59,7 +59,8 @@ class Client {
   Connections connections_;
   /// Each call that stamps has a connection, and a daemon serves only so many.
   Turnstile stamping_{128};
-  Turnstile raising_{64};  ///< Alarms wait only for each other, and leave the daemon room for other programs'.
+  Turnstile raising_{
+      64};  ///< Alarms wait only for each other, and leave the daemon room for other programs'.
 };
 
 }  // namespace meshtime::client

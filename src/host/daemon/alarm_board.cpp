@@ -157,7 +157,8 @@ class AlarmBoard::Worth {
 void AlarmBoard::shed_excess() {
   if (alarms_.size() <= kMaxAlarms) return;
   const Worth worth(alarms_);
-  note_gone(std::ranges::min_element(alarms_, {}, [&](const auto& each) { return worth.of(each.second); })->first);
+  note_gone(
+      std::ranges::min_element(alarms_, {}, [&](const auto& each) { return worth.of(each.second); })->first);
 }
 
 void AlarmBoard::note_gone(Key key) {
@@ -185,7 +186,8 @@ void AlarmBoard::take(const ArchiveBatch& batch, const Roster& roster, const std
   }
 }
 
-void AlarmBoard::recall(Bytes proof, const Roster& roster, const Answer& present, HostTime now, bool was_there) {
+void AlarmBoard::recall(Bytes proof, const Roster& roster, const Answer& present, HostTime now,
+                        bool was_there) {
   const SharedBytes shared = std::make_shared<const Bytes>(std::move(proof));
   const auto entry = open_alarm_proof(*shared, roster);
   for (std::size_t index = 0; entry && index < entry->stamps.size(); ++index) {
@@ -249,8 +251,8 @@ void AlarmBoard::answer_list(DeviceId to, Reader in, HostTime now) {
   if (random_.below(4) == 0)
     std::rotate(lacking.begin(), lacking.begin() + random_.below(std::ssize(lacking)), lacking.end());
   // A long list comes in parts, and a flood in the first must leave room for the best of each other.
-  for (const std::size_t before = replies_.size();
-       !lacking.empty() && replies_.size() < (replies_.size() == before ? 2 : 1) * kDatagramsForAList; lacking.pop_back()) {
+  const std::size_t most = std::clamp(replies_.size() + kDatagramsForAList / 3, kDatagramsForAList, 4 * kDatagramsForAList);
+  for (; replies_.size() < most && !lacking.empty(); lacking.pop_back()) {
     for (Bytes& piece : pieces_of(*lacking.back(), now)) replies_.push_back({to, std::move(piece)});
   }
 }

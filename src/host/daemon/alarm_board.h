@@ -35,7 +35,8 @@ class AlarmBoard {
   void take(const Bulletin& bulletin, const Roster& roster, const std::function<Answer()>& present,
             HostTime now);
   /// Takes one from the archive. If it `was_there` at the start and the saved board lacked it, it came just
-  /// before the stop, and may not have rung. With no saved board, it counts as having arrived when it was raised.
+  /// before the stop, and may not have rung. With no saved board, it counts as having arrived when it was
+  /// raised.
   void recall(Bytes proof, const Roster& roster, const Answer& present, HostTime now, bool was_there = true);
   /// Other branches of the roster. A device that only one of those has can raise an alarm too.
   void set_rivals(std::vector<RosterPtr> rivals) { rivals_ = std::move(rivals); }

@@ -25,7 +25,9 @@ bool AlarmDesk::is_gateway() const {
   return device_.roster()->entry(device_.number()).value_or(RosterEntry{}).gateway;
 }
 
-const Roster& AlarmDesk::roster() const { return courier_ ? *courier_->newest(device_.roster()) : *device_.roster(); }
+const Roster& AlarmDesk::roster() const {
+  return courier_ ? *courier_->newest(device_.roster()) : *device_.roster();
+}
 
 void AlarmDesk::review(HostTime now) {
   // With no time, an alarm from the archive cannot be told from one of last week.

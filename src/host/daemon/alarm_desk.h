@@ -34,7 +34,7 @@ class AlarmDesk {
   Platform& platform_;
   DiskThread& disk_;
   AlarmBoard board_;
-  std::optional<AlarmRecall> recall_;  ///< Present once the device has been a gateway.
+  std::optional<AlarmRecall> recall_;     ///< Present once the device has been a gateway.
   std::optional<RosterCourier> courier_;  ///< The same.
   HostTime recall_by_;
   /// The board's `changes` at the last save that succeeded.

@@ -71,7 +71,8 @@ class AlarmRecall::Follower {
     };
     for (const auto& [log, places] : archive.snapshot()->touched_by(items)) {
       if (const std::lock_guard lock(shared_->mutex); shared_->stopping) break;
-      if (log.stream == Stream::stamps) archive.volume(log.device).walk(log, places, {look_at, ignore, ignore});
+      if (log.stream == Stream::stamps)
+        archive.volume(log.device).walk(log, places, {look_at, ignore, ignore});
     }
     return latest;
   }
@@ -84,7 +85,8 @@ class AlarmRecall::Follower {
 AlarmRecall::AlarmRecall(std::filesystem::path archive, RosterPtr roster) {
   shared_->roster = std::move(roster);
   if (archive.empty()) return;
-  std::packaged_task<void()> task([follower = Follower(std::move(archive), shared_)]() mutable { follower.run(); });
+  std::packaged_task<void()> task(
+      [follower = Follower(std::move(archive), shared_)]() mutable { follower.run(); });
   ended_ = task.get_future();
   std::thread(std::move(task)).detach();
 }

@@ -82,7 +82,7 @@ class FrontDesk {
   std::optional<Answer> kept_;  ///< The last that went there.
   Counter last_awake_;
   std::optional<Counter> resumed_;  ///< After the last long pause.
-  Counter arrived_;             ///< When the request in hand was read.
+  Counter arrived_;                 ///< When the request in hand was read.
 };
 
 }  // namespace meshtime

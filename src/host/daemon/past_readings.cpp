@@ -135,7 +135,8 @@ std::optional<std::pair<Answer, Evidence>> PastReadings::recall(BootId boot, Cou
   const auto next = std::ranges::upper_bound(earlier_, std::pair(boot, reading), {}, order_of);
   if (next == earlier_.begin()) return std::nullopt;
   const auto moment = std::prev(next);
-  // Its page gives captures for as long as a daemon hangs, and evidence holds for any later reading, ever wider.
+  // Its page gives captures for as long as a daemon hangs, and evidence holds for any later reading, ever
+  // wider.
   if (moment->boot != boot || reading > moment->at + kHistory) return std::nullopt;
   const bool same_era = moment->era == roster.era().number;
   // It has the next era's roster, but still signs under the last one's.

@@ -15,7 +15,8 @@ namespace meshtime {
 /// Both starts count the same clock, so the next one only has to move that evidence below its own zero.
 class PastReadings {
  public:
-  /// A moment's evidence is chosen for this much later, as a page gives captures for some seconds after a kill.
+  /// A moment's evidence is chosen for this much later, as a page gives captures for some seconds after a
+  /// kill.
   static constexpr Nanos kServes = 4 * kSecond;
   static constexpr Nanos kGap = kSecond;
 

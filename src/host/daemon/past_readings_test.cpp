@@ -54,7 +54,8 @@ TEST_F(Recalling, SoDoesOneThatWasTakenWhileTheDaemonHung) {
   const PastReadings past(file, {kNextClock.name, kNextClock.origin + 30 * kSecond});
   const Answer answer = recall(past, 229 * kSecond).value_or(Answer{});
   EXPECT_EQ(answer.time, kZero + 229 * kSecond);
-  EXPECT_GT(answer.interval.value().half_width(), recall(past, 200 * kSecond).value().interval.value().half_width());
+  EXPECT_GT(answer.interval.value().half_width(),
+            recall(past, 200 * kSecond).value().interval.value().half_width());
 }
 
 TEST_F(Recalling, NoOtherDoes) {

@@ -22,8 +22,10 @@ void RosterCourier::take(const Bulletin& bulletin, Uptime now) {
   if (in.byte() == kRosterKind) spreader_.on_message(in.rest(), now);
 }
 
-std::vector<Bulletin> RosterCourier::run(const Roster& held, const std::vector<DeviceId>& in_touch, Uptime now) {
-  if (!includes(*spreader_.roster(), held)) (void)spreader_.take(updates_beyond(*spreader_.roster(), held), now);
+std::vector<Bulletin> RosterCourier::run(const Roster& held, const std::vector<DeviceId>& in_touch,
+                                         Uptime now) {
+  if (!includes(*spreader_.roster(), held))
+    (void)spreader_.take(updates_beyond(*spreader_.roster(), held), now);
   // At a fork it takes the device's side. And a gateway that has just come in touch is told at once.
   const bool has_met = !std::ranges::includes(std::exchange(in_touch_, in_touch), in_touch);
   if (const bool has_parted = have_parted(*spreader_.roster(), held); has_met || has_parted) {
@@ -37,7 +39,8 @@ std::vector<Bulletin> RosterCourier::run(const Roster& held, const std::vector<D
     Writer out;
     out.byte(kRosterKind);
     out.raw(message.body);
-    for (const DeviceId gateway : in_touch) bulletins.push_back({gateway, {out.view().begin(), out.view().end()}});
+    for (const DeviceId gateway : in_touch)
+      bulletins.push_back({gateway, {out.view().begin(), out.view().end()}});
   }
   return bulletins;
 }

@@ -14,13 +14,17 @@ using Views = std::unordered_map<DeviceId, const DeviceView*>;
 
 double distance_between(const DeviceView& a, const DeviceView& b) {
   if (!a.position || !b.position) return HUGE_VAL;
-  const auto along = [&](std::size_t axis) { return static_cast<double>(a.position->at(axis) - b.position->at(axis)); };
+  const auto along = [&](std::size_t axis) {
+    return static_cast<double>(a.position->at(axis) - b.position->at(axis));
+  };
   return std::hypot(along(0), along(1), along(2));
 }
 
 /// Witnesses some way back have lost links too, and one of those may be to a device that has died by itself.
 Edge shortest_link(const std::vector<DeviceId>& witnesses, const Views& views) {
-  const auto is_gone = [&](DeviceId each) { return views.contains(each) && views.at(each)->current() == nullptr; };
+  const auto is_gone = [&](DeviceId each) {
+    return views.contains(each) && views.at(each)->current() == nullptr;
+  };
   std::map<DeviceId, std::ptrdiff_t> lost_by;
   std::vector<Edge> links;
   for (const DeviceId witness : witnesses) {

@@ -194,8 +194,9 @@ function showAlarms() {
   const fresh = repeatsLast(alarms.filter((each) => !isSeen(each)));
   shownSince =
       new Map(fresh.slice(0, rowsShown.alarms).map(({id}) => [id, shownSince.get(id) ?? performance.now()]));
-  const count = fresh.length ? `${fresh.length} new alarm${fresh.length > 1 ? 's' : ''}` :
-                               `Alarms in the last day: ${alarms.length || (knowsAlarms ? 'none' : 'unknown')}`;
+  const count = fresh.length ?
+      `${fresh.length} new alarm${fresh.length > 1 ? 's' : ''}` :
+      `Alarms in the last day: ${alarms.length || (knowsAlarms ? 'none' : 'unknown')}`;
   say('alarm-count', alarmsAreLive ? count : `${count}, but there is no news of alarms now`);
   document.title = `${fresh.length ? `${count}! ` : ''}The mine, from ${mine.gateway}`;
   byId('alarm-box', HTMLElement).className = fresh.length ? 'ringing' : '';
@@ -281,7 +282,7 @@ byId('seen', HTMLButtonElement).onclick = () => {
 };
 followAlarms((latest) => {
   alarmsAreLive = latest !== null;
-  knowsAlarms ||= alarmsAreLive;
+  knowsAlarms = knowsAlarms || alarmsAreLive;
   // One that the gateway no longer lists stays here until it has been seen.
   const listed = new Set(latest?.map(({id}) => id));
   if (latest) alarms = [...latest, ...alarms.filter(({id}) => !listed.has(id) && !seenAlarms.ids.has(id))];

@@ -481,7 +481,8 @@ class Judge {
     check(health->roster_version < roster_.version() && is_known(*health), Problem::old_roster,
           fmt::format("it has version {} of the roster, not {}", health->roster_version, roster_.version()),
           "wait five minutes; then run `sudo meshtime roster install` there");
-    // A gateway takes no roster from the cable, so such a device may be in an era that this gateway knows nothing of.
+    // A gateway takes no roster from the cable, so such a device may be in an era that this gateway knows
+    // nothing of.
     check(
         health->roster_version > roster_.version(), Problem::newer_roster,
         fmt::format("it has version {} of the roster, and this gateway only {}, so it may keep another time",

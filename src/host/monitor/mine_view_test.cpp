@@ -495,7 +495,8 @@ class TunnelTest : public MineViewTest {
     std::vector<RosterEntry> entries;
     Sites sites;
     for (DeviceId device = 0; device < kDevices; ++device) {
-      entries.push_back({.key = test_key(device).public_key, .name = std::to_string(device), .gateway = device == 0});
+      entries.push_back(
+          {.key = test_key(device).public_key, .name = std::to_string(device), .gateway = device == 0});
       sites[device].position = {{30'000 * std::int64_t{device}, 0, 0}};
     }
     roster = open_roster(build_roster(test_key(~0U), {}, entries, ed25519(), {}, 1, {}, {}, sites));

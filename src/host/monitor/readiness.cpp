@@ -108,6 +108,16 @@ std::string fresh_obstacle_of(const DeviceView& view, const Response& response, 
              : std::string(describe(response.lack));
 }
 
+/// What its neighbours leave open.
+std::string doubt_about(const DeviceView& view, const MineView& mine, const Witnesses& witnesses, const Roll& roll, Nanos now) {
+  const bool unplaced = view.neighbours.empty() && mine.has("starting");
+  if (unplaced || !witnesses.of(view).is_met(roll, now - kAnswerLasts))
+    return "too few of its neighbours answered, and only they know whether it is flagged or cloned";
+  if (witnesses.is_heard_in_two_places(view))
+    return "it has started in a new place, and is still heard in the old one: it may be running twice";
+  return "";
+}
+
 }  // namespace
 
 std::vector<DeviceId> devices_to_ask(const MineView& mine, const Demand& demand) {
@@ -127,11 +137,7 @@ Readiness judge_readiness(const MineView& mine, const Demand& demand, const Roll
     const Response& response = roll.contains(view->device) ? roll.at(view->device) : unasked;
     std::string obstacle = fresh_obstacle_of(*view, response, now);
     if (obstacle.empty()) obstacle = obstacle_of(*view, mine, demand);
-    const bool unplaced = view->neighbours.empty() && mine.has("starting");
-    if (obstacle.empty() && (unplaced || !witnesses.of(*view).is_met(roll, now - kAnswerLasts)))
-      obstacle = "too few of its neighbours answered, and only they know whether it is flagged or cloned";
-    if (obstacle.empty() && witnesses.is_heard_in_two_places(*view))
-      obstacle = "it has started in a new place, and is still heard in the old one: it may be running twice";
+    if (obstacle.empty()) obstacle = doubt_about(*view, mine, witnesses, roll, now);
     if (demand.group && obstacle.empty()) {
       if (first == nullptr) first = view;
       if (view->health()->group != first->health()->group)

@@ -8,7 +8,9 @@ namespace {
 /// Three on each side, as in a tunnel.
 constexpr std::size_t kUsualPanel = 6;
 
-bool contains(const std::vector<DeviceId>& devices, DeviceId device) { return std::ranges::count(devices, device) > 0; }
+bool contains(const std::vector<DeviceId>& devices, DeviceId device) {
+  return std::ranges::count(devices, device) > 0;
+}
 
 bool has_spoken_against(const DeviceView& witness, DeviceId device) {
   return witness.heard && (std::ranges::count(witness.heard->health.accuses, device) > 0 ||
@@ -36,7 +38,8 @@ Panel Witnesses::of(const DeviceView& view) const {
 }
 
 bool Witnesses::is_heard_in_two_places(const DeviceView& view) const {
-  if (!knows_links_ || !view.heard || view.heard->running_for > kSilentAfter || view.role == "vehicle") return false;
+  if (!knows_links_ || !view.heard || view.heard->running_for > kSilentAfter || view.role == "vehicle")
+    return false;
   const Health& health = view.heard->health;
   std::vector<DeviceId> near;
   for (const std::optional<DeviceId>& named : {health.beside[0], health.beside[1], health.via}) {

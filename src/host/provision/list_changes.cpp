@@ -96,10 +96,11 @@ class Comparison {
     if (!last_ || covers(row.details.site.zones, held.site.zones) || !once_had(device, Detail::zones, cell))
       return;
     throw BadInput(on_line(
-        row.line, fmt::format("this may be an old copy of the list, as it takes {} out of '{}' and back to '{}'. "
-                              "If it has gone back, use `meshtime roster move`, or add --overwrite",
-                              describe_device(roster_, device), printable(text_of(Detail::zones, held)),
-                              printable(cell))));
+        row.line,
+        fmt::format("this may be an old copy of the list, as it takes {} out of '{}' and back to '{}'. "
+                    "If it has gone back, use `meshtime roster move`, or add --overwrite",
+                    describe_device(roster_, device), printable(text_of(Detail::zones, held)),
+                    printable(cell))));
   }
 
   bool once_had(DeviceId device, Detail detail, const std::string& cell) {

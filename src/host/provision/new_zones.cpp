@@ -86,7 +86,8 @@ std::vector<std::string> check_new_zones(const Roster& roster, std::span<const D
   if (counts.empty()) return {};
   ZoneTree known;
   for (const auto& [zone, devices] : count_zones(roster)) known.add(zone);
-  const bool needs_word = check.from_list && !known.empty() && roster.version() != roster_format::kDraftVersion;
+  const bool needs_word =
+      check.from_list && !known.empty() && roster.version() != roster_format::kDraftVersion;
   // Of two new spellings, the rarer is the likelier slip.
   std::multimap<std::size_t, std::string, std::greater<>> commonest_first;
   for (const auto& [zone, devices] : counts) {
@@ -113,10 +114,10 @@ std::vector<std::string> check_new_zones(const Roster& roster, std::span<const D
   }
   if (fresh.empty() || !needs_word) return fresh;
   constexpr std::size_t kMostNamed = 20;
-  throw BadInput(
-      fmt::format("the list has zones that no device is in yet, and a misspelt one would leave its devices out "
-                  "of a GO. If they are right, add --new-zone '{}'",
-                  fmt::join(std::span(fresh).first(std::min(fresh.size(), kMostNamed)), "' --new-zone '")));
+  throw BadInput(fmt::format(
+      "the list has zones that no device is in yet, and a misspelt one would leave its devices out "
+      "of a GO. If they are right, add --new-zone '{}'",
+      fmt::join(std::span(fresh).first(std::min(fresh.size(), kMostNamed)), "' --new-zone '")));
 }
 
 }  // namespace meshtime

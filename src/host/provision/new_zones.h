@@ -10,8 +10,9 @@ struct ZoneCheck {
   bool from_list = false;              ///< Nobody reads every cell of a list.
 };
 
-/// Returns the zones of `changed` that no device in service has yet, unless they are confirmed. Throws BadInput
-/// for one that looks like a slip for another, and for any that a list adds to a sealed roster with zones.
+/// Returns the zones of `changed` that no device in service has yet, unless they are confirmed. Throws
+/// BadInput for one that looks like a slip for another, and for any that a list adds to a sealed roster with
+/// zones.
 std::vector<std::string> check_new_zones(const Roster& roster, std::span<const Details> changed,
                                          const ZoneCheck& check);
 

@@ -77,7 +77,8 @@ bool lies_in(const ZonePath& inner, const ZonePath& outer) {
 
 bool covers(const std::vector<std::string>& outer, const std::vector<std::string>& inner) {
   const auto is_covered = [&](const std::string& zone) {
-    return std::ranges::any_of(outer, [&](const auto& each) { return lies_in(zone_path(zone), zone_path(each)); });
+    return std::ranges::any_of(outer,
+                               [&](const auto& each) { return lies_in(zone_path(zone), zone_path(each)); });
   };
   return outer.empty() || (!inner.empty() && std::ranges::all_of(inner, is_covered));
 }

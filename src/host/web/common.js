@@ -105,7 +105,8 @@ function showVerdict(healthy, sentences) {
 async function poll(url, take, pauseMs = 500, hasNews = true) {
   const patienceMs = 5000;
   const link = byId('link', HTMLElement);
-  for (let newsAt = hasNews ? performance.now() : -Infinity;; await new Promise((resolve) => setTimeout(resolve, pauseMs))) {
+  for (let newsAt = hasNews ? performance.now() : -Infinity;;
+       await new Promise((resolve) => setTimeout(resolve, pauseMs))) {
     const request = new AbortController();
     const timer = setTimeout(() => request.abort(), patienceMs);
     const state =

@@ -19,4 +19,4 @@ def case(folder: Path) -> None:
     time.sleep(100)
     mine.running[0].send_signal(signal.SIGCONT)
     said = set().union(*(kinds(mine, 0) for _ in range(20)))
-    require(not said & {"silent", "cut_off", "archive_failing"}, f"after its own pause the gateway finds {sorted(said)}")
+    require(not said & {"silent", "cut_off", "archive_failing"}, f"after its pause the gateway finds {sorted(said)}")
