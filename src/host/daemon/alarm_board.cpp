@@ -251,7 +251,8 @@ void AlarmBoard::answer_list(DeviceId to, Reader in, HostTime now) {
   if (random_.below(4) == 0)
     std::rotate(lacking.begin(), lacking.begin() + random_.below(std::ssize(lacking)), lacking.end());
   // A long list comes in parts, and a flood in the first must leave room for the best of each other.
-  const std::size_t most = std::clamp(replies_.size() + kDatagramsForAList / 3, kDatagramsForAList, 4 * kDatagramsForAList);
+  const std::size_t most =
+      std::clamp(replies_.size() + kDatagramsForAList / 3, kDatagramsForAList, 4 * kDatagramsForAList);
   for (; replies_.size() < most && !lacking.empty(); lacking.pop_back()) {
     for (Bytes& piece : pieces_of(*lacking.back(), now)) replies_.push_back({to, std::move(piece)});
   }

@@ -109,7 +109,8 @@ std::string fresh_obstacle_of(const DeviceView& view, const Response& response, 
 }
 
 /// What its neighbours leave open.
-std::string doubt_about(const DeviceView& view, const MineView& mine, const Witnesses& witnesses, const Roll& roll, Nanos now) {
+std::string doubt_about(const DeviceView& view, const MineView& mine, const Witnesses& witnesses,
+                        const Roll& roll, Nanos now) {
   const bool unplaced = view.neighbours.empty() && mine.has("starting");
   if (unplaced || !witnesses.of(view).is_met(roll, now - kAnswerLasts))
     return "too few of its neighbours answered, and only they know whether it is flagged or cloned";

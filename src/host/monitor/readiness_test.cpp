@@ -9,7 +9,18 @@
 namespace meshtime::monitor {
 namespace {
 
-enum class Fault : std::uint8_t { none, dead, flagged, cloned, refusing, disk, wide, no_time, other_roster, count };
+enum class Fault : std::uint8_t {
+  none,
+  dead,
+  flagged,
+  cloned,
+  refusing,
+  disk,
+  wide,
+  no_time,
+  other_roster,
+  count
+};
 
 /// A tunnel with a gateway at each end, a zone in the middle, and one device there that may be unfit.
 class DrawnMine {
@@ -78,13 +89,16 @@ class DrawnMine {
     return judge_readiness(judge(report), demand, roll, kSecond).go;
   }
 
-  [[nodiscard]] MineView judge(const MineReport& report) const { return judge_mine(report, *roster_, 0, kDefaultWithin); }
+  [[nodiscard]] MineView judge(const MineReport& report) const {
+    return judge_mine(report, *roster_, 0, kDefaultWithin);
+  }
   DeviceId draw(DeviceId below) { return static_cast<DeviceId>(random_.below(below)); }
 
  private:
   [[nodiscard]] std::vector<DeviceId> around(DeviceId device) const {
     std::vector<DeviceId> all;
-    for (DeviceId other = std::max(device, reach_) - reach_; other <= std::min(device + reach_, kDevices - 1); ++other) {
+    for (DeviceId other = std::max(device, reach_) - reach_; other <= std::min(device + reach_, kDevices - 1);
+         ++other) {
       if (other != device) all.push_back(other);
     }
     return all;
@@ -93,7 +107,9 @@ class DrawnMine {
   [[nodiscard]] Health health_of(DeviceId device, Fault fault) const {
     const Fault own = device == unfit_ ? fault : Fault::none;
     const Fault seen = std::ranges::count(around(device), unfit_) > 0 ? fault : Fault::none;
-    const auto named_if = [&](Fault one) { return seen == one ? std::vector{unfit_} : std::vector<DeviceId>(); };
+    const auto named_if = [&](Fault one) {
+      return seen == one ? std::vector{unfit_} : std::vector<DeviceId>();
+    };
     return {.status = own == Fault::no_time ? Status::holdover : Status::synchronized,
             .reason = Reason::none,
             .disk_failing = own == Fault::disk,
@@ -140,7 +156,8 @@ TEST(Readiness, AMineIsNeverHealthyWithoutFreshWordOfEveryDevice) {
     MineReport report = mine.report(false);
     ASSERT_TRUE(mine.judge(report).healthy) << "seed " << seed;
     mine.withhold(report);
-    const auto fresh = std::ranges::count_if(report.devices, [](const auto& each) { return each.age <= kSilentAfter; });
+    const auto fresh =
+        std::ranges::count_if(report.devices, [](const auto& each) { return each.age <= kSilentAfter; });
     if (fresh == DrawnMine::kDevices && !report.gateways_in_touch.empty()) continue;
     ASSERT_FALSE(mine.judge(report).healthy) << "seed " << seed;
     ++lacking;

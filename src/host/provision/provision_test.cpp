@@ -197,8 +197,8 @@ TEST(DeviceList, ANameThatIsAlsoANumberIsNotGuessedAt) {
 
 TEST(Zones, ASlipIsRefusedAndAListsNewZoneNeedsConfirming) {
   const TestMine mine(4);
-  const RosterPtr roster =
-      RosterAuthority(mine.authority, {}).set_sites(*mine.roster, {{0, {{"level-3/east"}}}, {1, {{"ramp-a"}}}});
+  const RosterPtr roster = RosterAuthority(mine.authority, {})
+                               .set_sites(*mine.roster, {{0, {{"level-3/east"}}}, {1, {{"ramp-a"}}}});
   const auto check = [&](const char* zone, const ZoneCheck& how) {
     return check_new_zones(*roster, std::array{Details{.site = {{zone}}}}, how);
   };
@@ -213,7 +213,8 @@ TEST(Zones, ASlipIsRefusedAndAListsNewZoneNeedsConfirming) {
   }
   EXPECT_THAT(check("level-4/east", {{"Level 04"}, true}), testing::IsEmpty());
   EXPECT_THAT(check("Level 03", {.from_list = true}), testing::IsEmpty());
-  const std::array first{Details{.site = {{"level-3"}}}, Details{.site = {{"level-3"}}}, Details{.site = {{"levle-3"}}}};
+  const std::array first{Details{.site = {{"level-3"}}}, Details{.site = {{"level-3"}}},
+                         Details{.site = {{"levle-3"}}}};
   EXPECT_THAT([&] { check_new_zones(*mine.roster, first, {}); }, refusal("the zone 'levle-3' is new"));
 }
 
