@@ -34,6 +34,8 @@ struct DiskRequest {
   /// The disk's rows already say what follows from so many of its `losses`. Until then it tells of them at
   /// every start.
   std::uint32_t losses_noted = 0;
+  /// Its reads leave out the rows of a bad page that cannot be mended yet, where they would otherwise fail.
+  bool reads_round_damage = false;
 };
 
 inline bool writes(const DiskRequest& request) { return !request.puts.empty() || !request.erases.empty(); }

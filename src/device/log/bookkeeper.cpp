@@ -62,6 +62,11 @@ void Bookkeeper::on_round(const net::Advert& advert) {
   watch.on_round(advert);
 }
 
+void Bookkeeper::on_opening() {
+  far_places.forget();
+  mover.on_opening();
+}
+
 void Bookkeeper::on_shrunk(DeviceId neighbour) {
   watch.on_shrunk(neighbour);
   near.on_shrunk(neighbour);
@@ -81,6 +86,7 @@ void Bookkeeper::run_copies() {
   near.run();
   restorer.run();
   watch.run();
+  far_places.run();
   clearance.run();
   archive_watch.run();
   lost_issuers.run();

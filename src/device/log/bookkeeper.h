@@ -30,6 +30,7 @@ class Bookkeeper {
 
   void on_disk(DiskResult& result);
   void on_round(const net::Advert& advert);
+  void on_opening();
   void run_disk();
   void run_copies();
   [[nodiscard]] Deadline next_timer() const;
@@ -53,7 +54,8 @@ class Bookkeeper {
       {.on_shrunk = [this](DeviceId neighbour) { on_shrunk(neighbour); },
        .known_for = [this](DeviceId neighbour) { return watch.known_for(neighbour); },
        .on_disk_state = [this](DeviceId asker, bool dead) { lost_issuers.note_disk(asker, dead); }}};
-  Safety safety{context, store, archive_watch, [this](DeviceId far) { return watch.is_in_doubt(far); }};
+  FarPlaces far_places{context, store, replicator, network.surroundings};
+  Safety safety{context, store, archive_watch, far_places, [this](DeviceId far) { return watch.is_in_doubt(far); }};
   NearCopies near{context, store, replicator, network.surroundings, holder, safety};
   OverdueCopies overdue{context, store};
   LeftBehind left_behind{context, store};

@@ -25,11 +25,11 @@ void Context::set_credentials(RosterPtr roster, const KeyPair& key) {
 Context::Census Context::census() const {
   if (census_) return *census_;
   Census found;
-  for (DeviceId device = 0; !found.has_gateways || found.fixed <= kDevicesInAFall; ++device) {
+  for (DeviceId device = 0; found.gateways < 2 || found.fixed <= kDevicesInAFall; ++device) {
     const std::optional<RosterEntry> entry = roster().entry(device);
     if (!entry) break;
-    found.has_gateways = found.has_gateways || (entry->gateway && !entry->revoked);
-    found.fixed += entry->revoked || entry->vehicle ? 0U : 1U;
+    found.gateways += entry->gateway && !entry->revoked ? 1U : 0U;
+    found.fixed += entry->revoked || entry->vehicle || entry->parked ? 0U : 1U;
   }
   return census_.emplace(found);
 }
@@ -37,6 +37,14 @@ Context::Census Context::census() const {
 bool Context::is_revoked(DeviceId device) const {
   const std::optional<RosterEntry> entry = roster().entry(device);
   return entry && entry->revoked;
+}
+
+bool Context::is_anothers(const Entry& entry) const {
+  return std::ranges::any_of(roster().keys(self()), [&](const KeyTerm& term) {
+    const auto& binding = entry.terms.binding;
+    const RosterPtr then = term.heir && binding ? roster().find(entry.terms.roster_version, binding->digest) : nullptr;
+    return then && then->entry(self()).value_or(RosterEntry{}).key == term.key;
+  });
 }
 
 Blob Context::tagged(const SharedBytes& part) {

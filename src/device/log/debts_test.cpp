@@ -273,8 +273,6 @@ TEST(FarDebt, TwoCopiesThatStoppedShortAreMadeToSpanAFallSoonAfterAHeal) {
     mesh.run(kClearWithin);
     const std::vector<DeviceId> holders = mesh.holders_of(issued);
     EXPECT_GE(holders.back() - holders.front(), 20U) << issuer;
-    EXPECT_EQ(mesh.report(issuer).exposed, 1U) << issuer;
-    mesh.survey();
     EXPECT_EQ(mesh.report(issuer).exposed, 0U) << issuer;
   }
 }
@@ -330,11 +328,8 @@ TEST(FarDebt, AVehiclesClearStampHasFixedCopiesAFallApartWhereverItWasSentFrom) 
 }
 
 TEST(FarDebt, HoldersSpreadWhatADeadIssuerLeftExposedWithBothReceiptsAndNothingElse) {
-  for (std::uint64_t turn = 0; turn < 16; ++turn) {
-    const std::uint64_t seed = 1 + turn % 8;
-    const bool surveyed = turn >= 8;
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
     LogMesh mesh(40, seed, {}, 4);
-    if (surveyed) mesh.survey();
     const auto issuer = static_cast<DeviceId>(mesh.random.below(40));
     mesh.loss = 0.1;
     mesh.run(20 * kSecond);
@@ -354,7 +349,7 @@ TEST(FarDebt, HoldersSpreadWhatADeadIssuerLeftExposedWithBothReceiptsAndNothingE
       };
       EXPECT_GE(std::ranges::count_if(holders, has_it), 2) << seed;
     }
-    EXPECT_TRUE(!surveyed || mesh.disks_with(clear) == copies - 1) << seed;
+    EXPECT_EQ(mesh.disks_with(clear), copies - 1) << seed;
   }
 }
 
@@ -370,7 +365,6 @@ TEST(FarDebt, HoldersReportADeadIssuersStampsWhileTheyCannotGetThemClear) {
   mesh.is_parted = {};
   mesh.run(2 * kClearWithin);
   EXPECT_GE(mesh.holders_of(issued).back(), 20U);
-  mesh.survey();
   for (const Receipt& receipt : issued.receipts) EXPECT_EQ(mesh.report(receipt.holder).exposed, 0U);
 }
 

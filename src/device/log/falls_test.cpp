@@ -141,7 +141,6 @@ TEST_P(Falls, EveryStampIsClearInAMinuteAndNoneIsCalledSoTooSoon) {
     }
   }
   mesh.run(kClearWithin);
-  if (mesh.roster->links(0).empty()) mesh.survey();  // Nothing else shows that the drive is no loop.
   for (const LogMesh::Node& node : mesh.nodes)
     EXPECT_EQ(mesh.report(node.device).exposed, 0U) << "a false alarm from " << node.device;
 }

@@ -98,7 +98,7 @@ struct Log::Parts {
   net::Net network{context,
                    {.on_packet = [this](net::Packet packet) { on_packet(std::move(packet)); },
                     .on_round = [this](const net::Advert& advert) { books.on_round(advert); },
-                    .on_opening = [this] { books.mover.on_opening(); },
+                    .on_opening = [this] { books.on_opening(); },
                     .health = [this] { return health(reporter); },
                     .date = [this] { return date(); },
                     .checkup = [this](bool in_detail) { return checkup(in_detail); },

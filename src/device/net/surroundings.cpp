@@ -13,6 +13,10 @@ constexpr Nanos kMayBeBackWithin = 4 * kSecond;
 constexpr Nanos kTellWithin = 3 * kSecond;
 constexpr int kTellings = 4;
 constexpr std::size_t kMaxSlopes = 64;
+/// In devices: a fall, and the way from an issuer to the further of two holders.
+constexpr std::size_t kReachOfADoubt = 26;
+/// A link at the edge of range passes over a few surveyed ones.
+constexpr int kMostHopsOfALink = 3;
 
 // In the units of `overlap`.
 constexpr double kCostOfPoor = 8;
@@ -38,7 +42,9 @@ Bytes signed_list(BootId boot, ByteView list) {
 void Surroundings::on_awake() {
   const Nanos gap = context_.now - std::exchange(awake_at_, context_.now);
   if (gap > std::max(2 * kSecond, 4 * context_.air.beacon_period())) listening_since_ = context_.now;
-  if (context_.now >= refresh_at_) refresh();
+  if (context_.now < refresh_at_) return;
+  refresh();
+  review_doubt();
 }
 
 bool Surroundings::knows_all() const {
@@ -94,11 +100,44 @@ void Surroundings::refresh() {
       changed = true;
     }
   }
+  most_known_ = std::max(most_known_, known_.size());
   const Nanos keep = vehicle_ ? 0 : kForgetAfter;
   if (std::erase_if(known_, [&](const Known& known) { return now - known.in_reach > keep; }) == 0 && !changed)
     return;
   ++edition_;
   locate_all();
+  tell_soon();
+}
+
+// One new device beside the surveyed ones opens no way, but a run of them may.
+bool Surroundings::is_off_the_survey() const {
+  const auto is_placed = [&](DeviceId device) {
+    return !context_.is_vehicle(device) && !context_.roster().links(device).empty();
+  };
+  const auto placed = std::ranges::find_if(known_, is_placed, &Known::device);
+  if (placed == known_.end()) return false;
+  const DeviceId self = context_.self();
+  const DeviceId anchor = is_placed(self) ? self : placed->device;
+  const Path links = context_.roster().links(anchor);
+  return std::ranges::any_of(known_, [&](const Known& one) {
+    // A liar can repeat the beacons of devices that are out of range.
+    if (one.device == anchor || contains(links, one.device) || !contains(heard_by(one.device), self)) return false;
+    if (!is_placed(one.device)) return anchor != self;
+    const int hops = surveyed_hops(anchor, one.device);
+    return hops == 0 || hops > kMostHopsOfALink;
+  });
+}
+
+// It falls with each device that it passes, so it dies out once its cause is gone.
+void Surroundings::review_doubt() {
+  if (std::exchange(doubt_version_, context_.roster().version()) == context_.roster().version()) return;
+  std::size_t doubt = !vehicle_ && is_off_the_survey() ? kReachOfADoubt : 0;
+  for (const Known& one : known_) {
+    if (one.doubt > doubt)
+      doubt = std::max(doubt, one.doubt - std::clamp<std::size_t>(distance(one), 1, std::min(one.doubt, kLongestHop)));
+  }
+  if (std::exchange(doubt_, doubt) == doubt) return;
+  ++edition_;
   tell_soon();
 }
 
@@ -108,6 +147,7 @@ void Surroundings::tell_soon() {
 }
 
 void Surroundings::locate_all() {
+  doubt_version_.reset();
   const auto hears = [](const Known& one, const Known& other) {
     return one.hears && contains(*one.hears, other.device);
   };
@@ -139,6 +179,7 @@ void Surroundings::on_list(DeviceId from, ByteView list) {
     trickle_.reset(kTellWithin / 2, 1, context_.now, context_.random);
   }
   const std::uint64_t edition = in.varint();
+  const std::size_t doubt = in.rest().size() > sizeof(Signature) ? in.byte() : 0;
   // A later version may say more before its signature.
   in.raw(in.rest().size() - std::min(in.rest().size(), sizeof(Signature)));
   const ByteView said = list.first(list.size() - in.rest().size());
@@ -148,6 +189,8 @@ void Surroundings::on_list(DeviceId from, ByteView list) {
   if (!in.done() || !is_news || !context_.roster().verify(from, signed_list(peer->boot, said), signature))
     return;
   known->edition = edition;
+  known->doubt = std::min(doubt, kReachOfADoubt);
+  doubt_version_.reset();
   if (std::exchange(known->hears, hears) != hears) locate_all();
 }
 
@@ -168,6 +211,7 @@ void Surroundings::tell() {
   if (vehicle_ && lacked == 0) return;
   if (!vehicle_) {
     out.varint(edition_);
+    if (doubt_ > 0) out.byte(static_cast<std::uint8_t>(doubt_));
     out.raw(context_.sign(signed_list(context_.boot(), out.view().subspan(1))));
   }
   if (!context_.air.send({.kind = MessageKind::uplink, .priority = Priority::health, .body = out.take()}))
@@ -201,6 +245,33 @@ bool Surroundings::are_opposite(DeviceId one, DeviceId other) const {
     return known != nullptr && known->hears && !contains(*known->hears, speaker);
   };
   return one != other && misses(one, other) && misses(other, one);
+}
+
+std::optional<DeviceId> Surroundings::behind(DeviceId neighbour) const {
+  std::optional<DeviceId> last;
+  for (const RadioPeer& peer : context_.peers()) {
+    if (are_opposite(neighbour, peer.device) &&
+        (!last || overlap(peer.device, peer.device) < overlap(*last, *last)))
+      last = peer.device;
+  }
+  return last;
+}
+
+// On one side, a neighbour hears all beyond this device's reach that a nearer one does.
+bool Surroundings::is_plain(std::size_t sides) const {
+  const auto covers = [&](const Known& one, const Known& other) {
+    return std::ranges::all_of(heard_by(other.device), [&](DeviceId device) {
+      return device == context_.self() || find(device) != nullptr || contains(heard_by(one.device), device);
+    });
+  };
+  if (vehicle_ || !knows_places() || known_.size() + sides <= most_known_ || most_known_ == kMaxKnown) return false;
+  for (const Known& one : known_) {
+    const auto outreaches = [&](const Known& other) {
+      return covers(other, one) && (&other < &one || !covers(one, other));
+    };
+    if (!one.hears || (one.beyond > 0 && std::ranges::none_of(known_, outreaches) && sides-- == 0)) return false;
+  }
+  return true;
 }
 
 // Each step towards it leaves behind more of this device's neighbours, or reaches more of those beyond.

@@ -44,6 +44,8 @@ class Surroundings {
   [[nodiscard]] double overlap(DeviceId one, DeviceId other) const;
   /// That, and more for a neighbour that is unlikely to answer or to stay.
   [[nodiscard]] double cost(const RadioPeer& peer, DeviceId other) const;
+  /// Within the reach of a far copy, devices hear each other by a way that the survey lacks.
+  [[nodiscard]] bool doubts_survey() const { return doubt_ > 0; }
   /// See device/net/slopes.h.
   [[nodiscard]] bool branches() const;
   [[nodiscard]] int surveyed_hops(DeviceId one, DeviceId other) const;
@@ -51,6 +53,11 @@ class Surroundings {
   [[nodiscard]] int rise(DeviceId neighbour, DeviceId from) const { return slope_from(from, neighbour).rise; }
   /// Whether the two lie on different sides, as neither hears the other.
   [[nodiscard]] bool are_opposite(DeviceId one, DeviceId other) const;
+  /// The furthest of those that lie opposite to this neighbour.
+  [[nodiscard]] std::optional<DeviceId> behind(DeviceId neighbour) const;
+  /// Whether the lists show that a tunnel leads out of reach on at most so many sides: 2 where it is plain,
+  /// and 1 where it ends. Neighbours that have been lost could hide another.
+  [[nodiscard]] bool is_plain(std::size_t sides) const;
   /// About how many devices further from its start a hop to this neighbour takes a packet that has left those
   /// `behind`. A hop counts for at most `kLongestHop`, which limits what a liar can add.
   [[nodiscard]] std::size_t gain(DeviceId device, const Path& behind) const;
@@ -70,6 +77,7 @@ class Surroundings {
     BootId boot = 0;
     std::uint64_t edition = 0;  ///< Of its list, if that is from this boot.
     mutable std::optional<std::size_t> distance;
+    std::size_t doubt = 0;
   };
 
   [[nodiscard]] const Known* find(DeviceId device) const;
@@ -80,12 +88,17 @@ class Surroundings {
   [[nodiscard]] Slope slope_from(DeviceId start, DeviceId device) const;
   void follow_survey() const;
   void refresh();
+  [[nodiscard]] bool is_off_the_survey() const;
+  void review_doubt();
   void locate_all();
   void tell();
   void tell_soon();
 
   Context& context_;
   std::vector<Known> known_;   ///< The fixed neighbours.
+  std::size_t most_known_ = 0;
+  std::size_t doubt_ = 0;  ///< How many devices further the doubt of the survey reaches.
+  std::optional<std::uint32_t> doubt_version_;  ///< Of the roster, unless a list has changed since.
   std::uint64_t edition_ = 1;  ///< Grows as `known_` changes.
   // What has been worked out from this version of the roster's survey:
   mutable std::uint32_t survey_version_ = 0;

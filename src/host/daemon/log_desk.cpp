@@ -50,7 +50,7 @@ std::string LogDesk::objection(const ReplyTo& to, const ipc::ReadLogs& request) 
 void LogDesk::handle(const ReplyTo& to, const ipc::ReadLogs& request, Counter /*now*/) {
   if (std::string reason = objection(to, request); !reason.empty())
     return clients_.reply(to, ipc::Refusal{std::move(reason)});
-  DiskRequest read{.token = ++last_token_, .reads = {request.range}};
+  DiskRequest read{.token = ++last_token_, .reads = {request.range}, .reads_round_damage = true};
   read.reads[0].limit = std::min(request.range.limit, kMaxRows);
   reading_.emplace(read.token, to);
   disk_.submit({std::move(read)}, false);

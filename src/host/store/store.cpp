@@ -25,6 +25,8 @@ constexpr std::uint64_t kSpareBytes = 64 << 10;
 constexpr std::uint64_t kMaxReserveBytes = 8 << 20;
 /// A store of up to this size is checked throughout at the start. A larger one would hold up the time.
 constexpr std::uint64_t kMaxCheckedBytes = 32 << 20;
+/// Less than the rest between two passes of the background check, so that each reads the disk itself.
+constexpr std::chrono::seconds kCachesLast{100};
 
 /// A request fails, but the open store is sound.
 struct Refusal : std::runtime_error {
@@ -70,6 +72,12 @@ bool keep_reserve(const fs::path& file, const Descriptor& database, std::uint64_
          errno == EOPNOTSUPP;
 }
 
+std::pair<time_t, long> modified_at(const Descriptor& file) {
+  struct stat status {};
+  fstat(file.get(), &status);
+  return {status.st_mtim.tv_sec, status.st_mtim.tv_nsec};
+}
+
 std::pair<dev_t, ino_t> inode_of(const Descriptor& file) {
   struct stat status {};
   fstat(file.get(), &status);
@@ -91,7 +99,7 @@ std::vector<DiskResult> Store::apply(std::span<const DiskRequest> requests) {
   // One at a time, so that a write that does not fit fails no other request.
   for (const DiskRequest& request : together ? requests.first(0) : requests) {
     std::string error = attempt([&] { transact({&request, 1}, results); });
-    if (error.empty()) continue;
+    if (error.empty() || (met_damage_ && read_round_damage(request, results))) continue;
     results.push_back(
         {.token = request.token, .error = std::move(error), .losses = losses_, .skipped_rows = met_damage_});
   }
@@ -102,7 +110,43 @@ std::vector<DiskResult> Store::apply(std::span<const DiskRequest> requests) {
   return results;
 }
 
+bool Store::read_round_damage(const DiskRequest& request, std::vector<DiskResult>& results) try {
+  if (!request.reads_round_damage || writes(request)) return false;
+  open(false);
+  if (!database_) return false;
+  DiskResult result{.token = request.token, .losses = losses_, .skipped_rows = true};
+  std::vector<Bytes> damaged;
+  for (const KeyRange& range : request.reads)
+    result.rows.push_back(database_->read_round_damage(range, damaged));
+  results.push_back(std::move(result));
+  database_.reset();
+  return true;
+} catch (const std::runtime_error&) {
+  database_.reset();
+  return false;
+}
+
+// Commits that mixed cached pages with another file's would be lost too.
+void Store::check_untouched() {
+  const auto left = std::exchange(modified_, std::nullopt);
+  if (!database_ || !left || left == modified_at(held_) || has_gone()) return;
+  checked_ = false;
+  report_loss(fmt::format("another program wrote to {} while it was in use", file_.string()));
+  try {
+    replace_store(
+        file_, true, [&](Database& to) { database_->copy_to(to); }, &held_);
+  } catch (const std::runtime_error& error) {
+    report_(fmt::format("it cannot be written again from memory: {}", error.what()));
+  }
+  database_.reset();
+}
+
 void Store::tidy() {
+  if (const auto now = std::chrono::steady_clock::now(); database_ && now - cached_since_ > kCachesLast) {
+    cached_since_ = now;
+    database_->drop_cache();
+    posix_fadvise(held_.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
   if (!database_ || read_only_ || !may_rewrite_) return;
   const bool flipped = database_->has_flipped_bit();
   if (!flipped && database_->version() == kSummedVersion) return;
@@ -176,6 +220,7 @@ void Store::try_to_salvage(const std::string& damage) {
 /// Appends a result for every request, or for none.
 void Store::transact(std::span<const DiskRequest> requests, std::vector<DiskResult>& results) {
   const bool writing = std::ranges::any_of(requests, writes);
+  check_untouched();
   open(writing);
   if (std::ranges::any_of(requests, [&](const DiskRequest& one) { return one.losses_noted == losses_; }))
     newest_.forget_loss();
@@ -218,6 +263,7 @@ void Store::transact(std::span<const DiskRequest> requests, std::vector<DiskResu
     open(writing);  // The files may have been deleted meanwhile.
     if (added) newest_.name(*added);
   }
+  modified_ = modified_at(held_);
   for (const Bytes& key : damaged) report_(fmt::format("the stored row {} fails its checksum", to_hex(key)));
   for (DiskResult& result : done) {
     result.losses = losses_;

@@ -1,6 +1,7 @@
 // A device's disk: an ordered map of byte strings in an SQLite file.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -46,6 +47,10 @@ class Store {
   void check_once();
   void hold(int access);
   [[nodiscard]] bool has_gone() const;
+  /// Notices that another program has written into the file.
+  void check_untouched();
+  /// Appends a result if the request can do without the rows of a bad page.
+  bool read_round_damage(const DiskRequest& request, std::vector<DiskResult>& results);
   void bring_back();
   void rewrite();
   bool adds_rows(const DiskRequest& request);
@@ -63,6 +68,8 @@ class Store {
   /// The keys that a failed commit added. Until that is settled a power cut may undo it, so no read sees
   /// them.
   std::vector<Bytes> unsettled_;
+  std::optional<std::pair<time_t, long>> modified_;  ///< As the last transaction left the file.
+  std::chrono::steady_clock::time_point cached_since_ = std::chrono::steady_clock::now();
   bool read_only_ = false;
   bool checked_ = false;
   bool may_rewrite_ = true;  ///< Until the disk has had no room for a second copy.

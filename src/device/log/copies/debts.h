@@ -65,7 +65,7 @@ struct CopyRule {
 };
 
 inline constexpr std::size_t kCopyRuleCount = 10;
-/// The most pressing first.
+/// The most pressing first. The last is the one for a second archive.
 extern const std::array<CopyRule, kCopyRuleCount> kCopyRules;
 
 /// For each rule, the places that are owed and can be sent.

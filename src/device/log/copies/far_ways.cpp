@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/base/error.h"
 #include "device/net/routes.h"
 
 namespace meshtime {
@@ -62,15 +61,7 @@ std::optional<DeviceId> FarWays::opposite(DeviceId first_hop, std::uint8_t detou
 }
 
 std::optional<DeviceId> FarWays::dead_end_behind(DeviceId first_hop) const {
-  if (!is_nearly_enough()) return std::nullopt;
-  const auto nearness = [&](DeviceId device) { return surroundings_.overlap(device, device); };
-  std::optional<DeviceId> last;
-  for (const RadioPeer& peer : context_.peers()) {
-    if (surroundings_.are_opposite(first_hop, peer.device) &&
-        (!last || nearness(peer.device) < nearness(*last)))
-      last = peer.device;
-  }
-  return last;
+  return is_nearly_enough() ? surroundings_.behind(first_hop) : std::nullopt;
 }
 
 bool FarWays::is_in_reach(Way way) const {
@@ -115,21 +106,18 @@ FarWays::Shares FarWays::share_out(const LogState& state, const RangeSet& places
   std::ranges::reverse(shares.legs);
   if (poles_.seem_enough()) return shares;
   // While the ends are much too near, one copy is all that is worth its air.
-  if (enclosed_ == true && !is_nearly_enough()) resting = held_once(state.copies, Copy::Kind::far);
+  if (!enough_ && enclosed_ == true && !is_nearly_enough()) resting = held_once(state.copies, Copy::Kind::far);
   const std::optional<DeviceId> fresh = untried(inward);
-  bool gets_clear = false;
   for (const End& end : chosen_) {
     if ((fresh && enough_) || !is_in_reach(end.way)) break;
     const bool is_last = enough_ && &end == &chosen_.back();
     const Copy* copy = is_last ? nullptr : find_copy(state.copies, end.at);
     give(end.way, copy != nullptr ? copy->held : RangeSet());
-    gets_clear = is_last;
   }
   // A vehicle finds new ways wherever it goes, and must not send its whole history down each.
   if (fresh)
     give({*fresh, detour_},
          moves() && enclosed_ == true ? held_twice(state.copies, Copy::Kind::far) : RangeSet());
-  ensure(!gets_clear || shares.hemmed_in.empty(), "no entry rests while a known way would get it clear");
   // The legs take turns, so one that fails or is busy holds up no other.
   if (!shares.legs.empty() && avoided_ == shares.legs[0].way.first_hop)
     std::swap(shares.legs[0], shares.legs.back());

@@ -10,6 +10,7 @@ namespace {
 using Topic = net::Packet::Topic;
 
 constexpr std::size_t kMaxRivals = 8;
+constexpr std::size_t kMaxSealing = 256;
 constexpr std::size_t kRoomForAStatement = 64 + 12 * kMaxStatedRanges;
 
 bool is_signed_for(const StoredEntry& entry, DeviceId holder) {
@@ -18,15 +19,34 @@ bool is_signed_for(const StoredEntry& entry, DeviceId holder) {
 
 }  // namespace
 
-std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& packet) {
+bool RequestReader::is_old_neighbour(const net::Packet& packet, bool proven) {
+  const RadioPeer* peer = packet.behind.size() == 1 ? context_.peer(packet.behind[0]) : nullptr;
+  if (peer == nullptr || packet.heading.rule != net::Heading::Rule::along) return false;
+  if (net::contains(sealing_, peer->boot)) return false;
+  if (!proven) return true;
+  if (sealing_.size() == kMaxSealing) sealing_.erase(sealing_.begin());
+  sealing_.push_back(peer->boot);
+  return false;
+}
+
+std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& packet, std::uint64_t base) {
   std::optional<Request> request = decode_request(packet.body);
   const DeviceId sender = packet.behind.empty() ? context_.self() : packet.behind.front();
   if (!request) return std::nullopt;
-  const bool is_costly = request->span.first < request->span.end || request->everywhere ||
-                         request->disk_dead || !request->acknowledgement.empty();
-  const bool proven = packet.behind.empty() || seals_.is_proven(sender, packet, is_costly);
+  const bool along = packet.heading.rule == net::Heading::Rule::along;
+  const bool once = must_be_fresh(*request, along && packet.behind.size() > 1);
+  const bool proven =
+      packet.behind.empty() || seals_.is_proven(sender, packet, once ? std::optional(base) : std::nullopt);
+  if (once && !proven && !packet.later.empty()) {
+    Writer out = start_reply(Reply::stale);
+    out.word(seals_.epoch(base));
+    forwarder_.send(packet.reply(Topic::answer, out.take()));
+    return std::nullopt;
+  }
+  const bool is_old = is_old_neighbour(packet, proven);
   if (!proven) {
-    request->span.end = request->span.first;
+    // Otherwise it would stamp its retries again after a lost disk.
+    if (!is_old || !request->log || request->log->device != sender) request->span.end = request->span.first;
     request->compared = {};
     request->acknowledgement.clear();
     request->clear_before = 0;
@@ -72,7 +92,7 @@ void Holder::on_request(net::Packet packet) {
   if (!store_.loaded() || packet.behind.empty() || context_.is_revoked(packet.behind.front()) ||
       in_hand_.size() >= kMaxInHand)
     return forwarder_.send(packet.reply(Topic::failure));
-  auto opened = reader_.open(packet);
+  auto opened = reader_.open(packet, context_.boot());
   if (!opened) return;
   // Far copies are among the unproven, as their sender cannot know who will take them.
   const bool proven = opened->payer != RequestReader::kUnproven;
@@ -230,6 +250,7 @@ Statement Holder::state(const Task& task) const {
     statement.way.assign(task.packet.behind.begin() + 1, task.packet.behind.end());
     statement.way.push_back(context_.self());
     statement.short_by = task.packet.heading.onward;
+    statement.later = task.packet.later;
   }
   return statement;
 }

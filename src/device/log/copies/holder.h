@@ -29,16 +29,21 @@ class RequestReader {
   RequestReader(Context& context, net::Forwarder& forwarder, std::size_t most_senders)
       : context_(context), forwarder_(forwarder), most_senders_(most_senders) {}
 
-  /// Absent if the request is malformed, or lacks something. The sender is then told so.
-  std::optional<Opened> open(const net::Packet& packet);
+  /// Absent if the request is malformed or stale, or lacks something. The sender is then told so. See
+  /// `SealChecker::epoch` for the base.
+  std::optional<Opened> open(const net::Packet& packet, std::uint64_t base);
   /// Makes an unsigned receipt extend the last one for its issuer, if that has asked for it.
   void chain(Receipt& receipt, const Entry& entry);
 
  private:
+  /// Whether the sender is in reach and has sealed nothing since its start, as is so of version 0.5.
+  bool is_old_neighbour(const net::Packet& packet, bool proven);
+
   Context& context_;
   net::Forwarder& forwarder_;
   std::size_t most_senders_;
   SealChecker seals_{context_, 4 * most_senders_};
+  std::vector<BootId> sealing_;  ///< The latest last.
   std::map<DeviceId, Thread> threads_;
 };
 

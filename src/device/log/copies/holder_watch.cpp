@@ -26,6 +26,8 @@ constexpr Nanos kSeekFor = 40 * kSecond;
 /// A new far holder that keeps nothing is found out in time for another to be found.
 constexpr Nanos kFirstCheckAfter = 5 * kSecond;
 constexpr Nanos kCheckFarEvery = 120 * kSecond;
+/// Where the air allows, a loss is known within the time that a stamp has to get clear.
+constexpr Nanos kCheckFarOnMainsEvery = kClearWithin * 3 / 4;
 constexpr Nanos kCheckWatchedOnBattery = 900 * kSecond;
 constexpr Nanos kHopsOfAStart = 400;
 constexpr Nanos kFarPatience = 30 * kSecond;
@@ -208,7 +210,8 @@ const Acknowledgement* HolderWatch::notice_for(const Key& key) const {
 }
 
 Uptime HolderWatch::next_check() {
-  return context_.now + kCheckFarEvery * 3 / 4 + context_.random.below(kCheckFarEvery / 2);
+  const Nanos every = context_.on_battery() || replicator_.is_crowded() ? kCheckFarEvery : kCheckFarOnMainsEvery;
+  return context_.now + every * 3 / 4 + context_.random.below(every / 2);
 }
 
 HolderWatch::Contact* HolderWatch::add(const Key& key, const net::Path& way, Uptime ask_at) {

@@ -12,7 +12,11 @@ using Way = net::Heading::Rule;
 constexpr Seq kLongBacklog = 64;
 /// How often a device with no way to a far holder looks for one. It costs no air.
 constexpr Nanos kLookForAWayEvery = 3 * kSecond;
+/// Neighbours repeat their adverts for a device that has started.
+constexpr Nanos kGatewaysAreHeardIn = 12 * kSecond;
 constexpr Nanos kLongestRest = 600 * kSecond;
+/// A liar can make up any number of logs, so a turn looks at only about this many of one issuer's.
+constexpr std::ptrdiff_t kLogsOfAnIssuerPerTurn = 16;
 /// An alarm goes again after this part of its age, and at each round of a gateway.
 constexpr Nanos kAgeForAnAlarmsRest = 3;
 
@@ -67,6 +71,10 @@ Mover::Exposure Mover::exposure(Uptime now) const {
   return all;
 }
 
+RangeSet Mover::at_one_gateway(const LogState& state) const {
+  return context_.has_two_gateways() ? state.urgent - held_twice(state.copies, Copy::Kind::archive) : RangeSet();
+}
+
 // A visiting collector may be underground for hours yet.
 bool Mover::is_delivered(const LogId& log, Seq seq) const {
   const LogState& state = store_.state(log);
@@ -74,7 +82,8 @@ bool Mover::is_delivered(const LogId& log, Seq seq) const {
   const auto has_failed = [&](const net::Route* route) {
     return gates != indebted_.end() && net::contains(gates->second.alarms.failed, route->advert.gateway);
   };
-  return state.archived().contains(seq) &&
+  const bool may_hear_another = surroundings_.listened() < kGatewaysAreHeardIn && at_one_gateway(state).contains(seq);
+  return state.archived().contains(seq) && !may_hear_another &&
          std::ranges::all_of(archives_.lacking(state, state.urgent & RangeSet(seq, seq + 1)), has_failed);
 }
 
@@ -130,8 +139,16 @@ void Mover::run() {
     busy_until_ = context_.now + (context_.on_battery() ? kGatewaysChance : 0);
   const Terrain around = terrain();
   Agenda agenda;
+  DeviceId issuer = context_.self();
+  std::ptrdiff_t its_logs = 0;
   for (auto next = indebted_.begin(); next != indebted_.end();) {
     const auto one = next++;
+    if (std::exchange(issuer, one->first.device) != one->first.device)
+      its_logs = issuer == context_.self() ? 0 : std::distance(one, indebted_.lower_bound({issuer + 1}));
+    if (its_logs > kLogsOfAnIssuerPerTurn && context_.random.below(its_logs) >= kLogsOfAnIssuerPerTurn) {
+      look_at_.no_later_than(context_.now + kLookForAWayEvery);
+      continue;
+    }
     if (consider(one->first, one->second, around, agenda) || is_current(one->first)) continue;
     watch_.release(one->first);
     indebted_.erase(one);
@@ -158,7 +175,10 @@ void Mover::Alarms::review(const LogState& state, Uptime now) {
 
 bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agenda& agenda) {
   if (const LogState& state = store_.state(log); !state.urgent.empty() && archives_.first() != nullptr) {
-    const RangeSet taken = state.urgent & state.archived();
+    // A second gateway may be out of reach only for now.
+    RangeSet taken = state.urgent & state.archived();
+    if (!taken.empty() && context_.now - birth_of(log, taken.end() - 1) < kGoneAfter)
+      taken = taken - at_one_gateway(state);
     if (archives_.lacking(state, taken).empty()) store_.end_urgency(log, taken);
   }
   const LogStanding stands = standing_of(log);
@@ -347,7 +367,6 @@ void Mover::on_upload(const LogId& log, const Archives::Result& result) {
   watch_.on_upload(log, result);
   if (!indebted_.contains(log) || !result.refused || !result.is_spare) return;
   // A second copy that is refused must hold up nothing else.
-  ensure(kCopyRules.back().to == To::second_archive, "the last rule is for a second archive");
   indebted_[log].by_rule.back() = {0, context_.now + kCopyRules.back().gathering(terrain()).every};
   if (log.device == context_.self() || lost_.since(log.device)) return;
   watch_.release(log);

@@ -87,6 +87,8 @@ class Mover {
     return log.device == context_.self() && log.boot == context_.boot();
   }
   [[nodiscard]] Uptime birth_of(const LogId& log, Seq seq) const;
+  /// The alarms that have yet to reach a second gateway, if the roster has one.
+  [[nodiscard]] RangeSet at_one_gateway(const LogState& state) const;
   /// Adds what is due of a log. False if nothing is owed, now or later.
   bool consider(const LogId& log, Gates& gates, const Terrain& around, Agenda& agenda);
   /// Those of the places that a rule may send now.

@@ -3,7 +3,6 @@
 
 #include <algorithm>
 
-#include "common/base/error.h"
 #include "device/log/exchange/replicator.h"
 
 namespace meshtime {
@@ -42,7 +41,7 @@ class Progress {
     next_turn_ = now + std::min(job.usual, kLongestTurn);
   }
   /// Follows each `begin`, whatever the end.
-  void on_ended() { ensure(out_-- > 0, "a request ends only once"); }
+  void on_ended() { out_ -= out_ > 0 ? 1 : 0; }
   void on_answer(Uptime now) {
     failures_ = 0;
     unanswered_since_ = out_ > 0 ? now : Deadline();

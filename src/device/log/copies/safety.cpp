@@ -2,13 +2,6 @@
 
 namespace meshtime {
 
-// No list of neighbours shows that a way has gone round a loop.
-bool Safety::is_surveyed(const Copy& far) const {
-  return std::ranges::none_of(far.way, [&](DeviceId one) {
-    return one >= context_.roster().size() || context_.roster().links(one).empty();
-  });
-}
-
 RangeSet Safety::exposed(const LogId& log) const {
   const LogState& state = store_.state(log);
   const std::vector<Copy> archives = archives_.undoubted(log);
@@ -20,7 +13,7 @@ RangeSet Safety::exposed(const LogId& log) const {
   RangeSet sure;
   for (const Copy& copy : state.copies) {
     if (copy.kind != Copy::Kind::far || (copy.held & places).empty()) continue;
-    if ((log.device == context_.self() && is_in_doubt_(copy.device)) || !is_surveyed(copy))
+    if ((log.device == context_.self() && is_in_doubt_(copy.device)) || !places_.is_proven(copy))
       doubted = doubted | copy.held;
     else if (!copy.stopped_short())
       sure = sure | copy.held;
@@ -46,7 +39,7 @@ std::vector<const Copy*> Safety::far_copies(const Place& place) const {
   std::vector<const Copy*> copies;
   if (!has_gone_far(place) || !state.held().contains(place.seq)) return copies;
   for (const Copy& copy : state.copies) {
-    if (copy.kind == Copy::Kind::far && copy.held.contains(place.seq) && is_surveyed(copy))
+    if (copy.kind == Copy::Kind::far && copy.held.contains(place.seq) && places_.is_proven(copy))
       copies.push_back(&copy);
   }
   return copies;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "device/log/copies/archive_watch.h"
+#include "device/log/copies/far_places.h"
 
 namespace meshtime {
 
@@ -9,9 +10,9 @@ namespace meshtime {
 class Safety {
  public:
   /// `is_in_doubt` says whether a far holder is silent, or has yet to prove itself.
-  Safety(const Context& context, const LogStore& store, const ArchiveWatch& archives,
+  Safety(const Context& context, const LogStore& store, const ArchiveWatch& archives, const FarPlaces& places,
          std::function<bool(DeviceId)> is_in_doubt)
-      : context_(context), store_(store), archives_(archives), is_in_doubt_(std::move(is_in_doubt)) {}
+      : context_(context), store_(store), archives_(archives), places_(places), is_in_doubt_(std::move(is_in_doubt)) {}
 
   /// Of an own log, or of what this device has signed for and has not heard to be clear.
   [[nodiscard]] RangeSet exposed(const LogId& log) const;
@@ -23,7 +24,7 @@ class Safety {
   [[nodiscard]] bool has_gone_far(const Place& place) const {
     return place.log.device == context_.self() && store_.state(place.log).far.contains(place.seq);
   }
-  /// The far copies of such an entry whose ways are surveyed.
+  /// The far copies of such an entry whose places are proven.
   [[nodiscard]] std::vector<const Copy*> far_copies(const Place& place) const;
   /// The holders of an own log answer for it from here on, should this device be lost.
   [[nodiscard]] Seq first_owed(const LogId& log) const;
@@ -31,11 +32,10 @@ class Safety {
   [[nodiscard]] RangeSet still_collected(const LogId& log) const;
 
  private:
-  [[nodiscard]] bool is_surveyed(const Copy& far) const;
-
   const Context& context_;
   const LogStore& store_;
   const ArchiveWatch& archives_;
+  const FarPlaces& places_;
   std::function<bool(DeviceId)> is_in_doubt_;
 };
 

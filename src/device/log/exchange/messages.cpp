@@ -170,7 +170,8 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
               (statement.no_room ? kNoRoom : 0) | (statement.way.empty() ? 0 : kHasWay) |
               (lists ? kListsLogs : 0) | keys.size() << kMacCountShift |
               (statement.made_room ? kMadeRoom : 0) | (cut ? kIsCut : 0) |
-              (statement.known_for ? kHasAcquaintance : 0) | (statement.proof ? kHasProof : 0));
+              (statement.known_for ? kHasAcquaintance : 0) | (statement.proof ? kHasProof : 0) |
+ (statement.later.empty() ? 0 : kSaysMore));
   if (cut) {
     said.varint(statement.from.seq);
     said.varint(statement.until ? statement.until->seq + 1 : 0);
@@ -189,6 +190,7 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
     holding.thin.write(said);
   }
   if (retired) statement.logs[0].retired.write(said);
+  if (!statement.later.empty()) said.sized(statement.later);
   out.raw(said.view());
   for (const PublicKey& key : keys) out.word(macs.make(key, covered(challenge, said.view())).value_or(0));
 }
@@ -223,7 +225,7 @@ std::optional<Statement> read_statement(Reader& in, const Challenge& challenge, 
     statement.logs[0].retired = RangeSet::read(in) & statement.logs[0].held;
     statement.logs[0].retired_confirmed = (flags & kRetiredConfirmed) != 0;
   }
-  if ((flags & kSaysMore) != 0) in.sized();
+  if ((flags & kSaysMore) != 0) statement.later = copy_of(in.sized());
   const Bytes text = covered(challenge, start.first(start.size() - in.rest().size()));
   bool sound = false;
   for (std::uint64_t left = flags >> kMacCountShift & kMaxMacs; left > 0; --left) {

@@ -73,6 +73,7 @@ struct Statement {
   /// It says nothing of places before the first, which is in the request's log, nor from the second on.
   Place from;
   std::optional<Place> until;
+  Bytes later;  ///< The walk that has ended with it, if any. See device/net/walk.h.
 
   /// Adds what there is room for of a log from `first` on, and sets `until` if that is not all. Logs are
   /// added in order.
@@ -116,6 +117,7 @@ enum class Reply : std::uint8_t {
   receipt,     ///< Then a short receipt, and a statement too if its key has been retired.
   statements,  ///< Then statements, to the end.
   supply,      ///< Then one statement, and entries.
+  stale,       ///< Then the epoch that the seal must cover. Anybody can forge this too.
 };
 
 inline Writer start_reply(Reply kind) {

@@ -7,6 +7,7 @@ namespace meshtime {
 namespace {
 
 constexpr std::size_t kMaxSources = 256;
+constexpr Seq kFetchedInOrder = 64;
 
 }  // namespace
 
@@ -102,6 +103,17 @@ bool Restorer::is_fetching_stamps() const {
   });
 }
 
+bool Restorer::will_end_by(Uptime then) const {
+  if (restored_ == 0 || !is_fetching_stamps()) return false;
+  Seq left = 0;
+  for (const Task& task : tasks_) {
+    if (brings_stamps(task) && &task == &*std::ranges::find(tasks_, task.log, &Task::log))
+      left += wanted(task).count();
+  }
+  const Nanos each = (context_.now - first_restored_at_) / static_cast<Nanos>(restored_) + 1;
+  return static_cast<Nanos>(left) < (then - context_.now) / each;
+}
+
 bool Restorer::needs(DeviceId holder) const {
   return source_of(holder).strikes == 0 && std::ranges::count(tasks_, holder, &Task::holder) > 0;
 }
@@ -137,8 +149,12 @@ void Restorer::run() {
     return;
   }
   const RangeSet places = wanted(*task);
-  RangeSet::Range span =
-      wants_head(*task) ? RangeSet::Range{places.end() - 1, places.end()} : places.run_from(0);
+  // The newest come first, as those are the ones that clients retry.
+  RangeSet::Range span = task->repair ? places.run_from(0) : places.ranges().back();
+  if (wants_head(*task))
+    span = {places.end() - 1, places.end()};
+  else if (!task->repair)
+    span.first = std::max(span.first, (span.end - 1) / kFetchedInOrder * kFetchedInOrder);
   span.end = std::min(span.end, span.first + kMaxSpan);
   fetching_ = 1;
   replicator_.start({.heading = net::Heading::to(task->holder),
@@ -155,7 +171,8 @@ void Restorer::on_outcome(Tasks::iterator task, const Replicator::Outcome& outco
   const RangeSet before = wanted(*task);
   for (const StoredEntry& entry : outcome.supplied) {
     if (!wanted(*task).contains(entry.parcel.seq)) continue;
-    if (!store_.state(entry.parcel.log).lost.contains(entry.parcel.seq)) ++restored_;
+    if (!store_.state(entry.parcel.log).lost.contains(entry.parcel.seq) && restored_++ == 0)
+      first_restored_at_ = context_.now;
     ++fetching_;
     store_.put(entry, entry.receipts, false, [this](DiskResult&) { --fetching_; });
   }

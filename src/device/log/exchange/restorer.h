@@ -33,6 +33,8 @@ class Restorer {
   [[nodiscard]] bool lacks_stamps() const;
   /// Whether some are coming now, from a holder that is in reach and has not been given up.
   [[nodiscard]] bool is_fetching_stamps() const;
+  /// Whether they are, and at their pace so far all will be back by then.
+  [[nodiscard]] bool will_end_by(Uptime then) const;
   [[nodiscard]] bool needs(DeviceId holder) const;
   [[nodiscard]] std::uint64_t restored() const { return restored_; }
 
@@ -72,6 +74,7 @@ class Restorer {
   std::size_t fetching_ = 0;  ///< A request that is out, and then the writes of its entries.
   Uptime due_;
   std::uint64_t restored_ = 0;
+  Uptime first_restored_at_;
 };
 
 }  // namespace meshtime

@@ -5,34 +5,41 @@ namespace {
 
 constexpr std::size_t kMaxSealBytes = 3 * sizeof(std::uint64_t);
 
-Bytes sealed(DeviceId sender, ByteView body) {
+Bytes sealed(DeviceId sender, std::uint64_t epoch, ByteView body) {
   Writer out;
   out.raw(bytes_of("meshtime request"));
   out.varint(sender);
+  out.word(epoch);
   out.raw(body);
   return out.take();
 }
 
 }  // namespace
 
-Bytes seal_for(DeviceId receiver, ByteView body, net::Context& context) {
+bool must_be_fresh(const Request& request, bool relayed) {
+  return (request.span.first < request.span.end && !relayed) || request.everywhere || request.disk_dead ||
+         !request.acknowledgement.empty();
+}
+
+Bytes seal_for(DeviceId receiver, std::uint64_t epoch, ByteView body, net::Context& context) {
   Writer out;
   for (const PublicKey& key : context.live_keys(receiver)) {
-    if (out.view().size() < kMaxSealBytes) out.word(context.mac(key, sealed(context.self(), body)));
+    if (out.view().size() < kMaxSealBytes) out.word(context.mac(key, sealed(context.self(), epoch, body)));
   }
   return out.take();
 }
 
-bool SealChecker::is_proven(DeviceId sender, const net::Packet& packet, bool once) {
+bool SealChecker::is_proven(DeviceId sender, const net::Packet& packet, std::optional<std::uint64_t> base) {
   for (Reader in(packet.later); in.rest().size() >= sizeof(std::uint64_t);) {
     const auto mac = in.word<std::uint64_t>();
-    if (!context_.check_mac(sender, sealed(sender, packet.body), mac)) continue;
-    if (!once) return true;
+    if (!context_.check_mac(sender, sealed(sender, base ? epoch(*base) : 0, packet.body), mac)) continue;
+    if (!base) return true;
     if (net::contains(used_, mac)) return false;
-    // By chance, so that no order of replays gets them all through.
-    if (used_.size() == most_remembered_)
-      used_.erase(used_.begin() + context_.random.below(std::ssize(used_)));
     used_.push_back(mac);
+    if (used_.size() == most_remembered_) {
+      used_.clear();
+      salt_ = context_.random.next();
+    }
     return true;
   }
   return false;

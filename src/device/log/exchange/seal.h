@@ -1,25 +1,34 @@
-// What proves who sent a request. See docs/formats-records.md.
+// What proves who sent a request, and that it is no replay. See docs/formats-records.md.
 #pragma once
 
+#include "device/log/exchange/messages.h"
 #include "device/net/packet.h"
 
 namespace meshtime {
 
-/// A MAC of the body for each live key of the receiver.
-Bytes seal_for(DeviceId receiver, ByteView body, net::Context& context);
+/// Whether a request would cost or change anything if it were played again. Its seal then covers the
+/// receiver's *epoch*. A far holder, which is `relayed`, proves only one entry of a span.
+bool must_be_fresh(const Request& request, bool relayed);
 
+/// A MAC of the body for each live key of the receiver. The epoch is 0 if the request need not be fresh.
+Bytes seal_for(DeviceId receiver, std::uint64_t epoch, ByteView body, net::Context& context);
+
+/// It remembers each fresh seal of its present epoch, so it begins another at each start, and when it is full.
 class SealChecker {
  public:
   SealChecker(net::Context& context, std::size_t most_remembered)
       : context_(context), most_remembered_(most_remembered) {}
 
-  /// Whether a live key of `sender`'s has sealed the packet for this device. With `once`, a seal that is
-  /// still remembered does not count again.
-  bool is_proven(DeviceId sender, const net::Packet& packet, bool once);
+  /// `base` is what senders take for the epoch until they are told: a boot, or a gateway's edition.
+  [[nodiscard]] std::uint64_t epoch(std::uint64_t base) const { return base ^ salt_; }
+  /// Whether a live key of `sender`'s has sealed the packet for this device. With a base, the seal must be of
+  /// the present epoch, and counts once.
+  bool is_proven(DeviceId sender, const net::Packet& packet, std::optional<std::uint64_t> base);
 
  private:
   net::Context& context_;
   std::size_t most_remembered_;
+  std::uint64_t salt_ = 0;
   std::vector<std::uint64_t> used_;
 };
 

@@ -81,7 +81,7 @@ void Archiver::on_request(net::Packet packet) {
   packet.crowded = packet.crowded && peers_.archiving;
   if (!peers_.archiving || !has_place_for(sender, true) || context_.is_revoked(sender))
     return forwarder_.send(packet.reply(Topic::failure));
-  auto opened = reader_.open(packet);
+  auto opened = reader_.open(packet, peers_.joint_edition());
   if (!opened || opened->challenge.log.device >= context_.roster().size()) return;
   if (opened->payer == RequestReader::kUnproven) drop_ended_keys(*opened, context_);
   const auto alarm =

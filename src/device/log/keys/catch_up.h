@@ -9,7 +9,7 @@ namespace meshtime {
 /// No disk can tell that it is old, so this follows every start. Nothing waits for a device out of reach.
 class CatchUp {
  public:
-  /// Nothing is held up for longer than this: not the time, and no stamp.
+  /// The time is held up for no longer than this, nor is a stamp unless its retry key may be on its way.
   static constexpr Nanos kLongestWait = 12 * kSecond;
 
   CatchUp(const Context& context, const LogStore& store, const Restorer& restorer,
@@ -26,6 +26,7 @@ class CatchUp {
   /// At most one known neighbour has not answered, and all that the others listed is back. Each stamp has two
   /// holders, so only one that was left with strangers can be missing.
   [[nodiscard]] bool is_complete() const { return roll_called_ && !restorer_.lacks_stamps(); }
+  [[nodiscard]] bool will_end_by(Uptime then) const { return restorer_.will_end_by(then); }
   [[nodiscard]] bool has_lost_some() const { return remembered_ || restorer_.restored() > 0; }
   /// In a crowd the radio has partners, who need not be the old holders. So a disk that has lost entries asks
   /// for all those that its neighbours hear, a few at a time.

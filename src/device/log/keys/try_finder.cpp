@@ -7,6 +7,7 @@ namespace {
 
 constexpr Nanos kPollEvery = kSecond / 20;
 constexpr Nanos kLookAgainAfter = 2 * kSecond;
+constexpr Nanos kLongestForALog = 55 * kSecond;
 
 }  // namespace
 
@@ -36,7 +37,7 @@ bool TryFinder::knows_all() const {
 }
 
 void TryFinder::find(const StampRequest& request, Found found) {
-  look({request, std::move(found), context_.now + CatchUp::kLongestWait});
+  look({request, std::move(found), context_.now, context_.now + CatchUp::kLongestWait});
 }
 
 void TryFinder::look(Search search) {
@@ -80,7 +81,8 @@ void TryFinder::load(Search search, const StampId& id, bool is_exact) {
                   return search.found(EarlierTry{.id = id, .archived = true});
                 if (!stored || id.index >= stored->entry.stamps.size()) return on_miss(search, !erased);
                 const Stamp& stamp = stored->entry.stamps[id.index];
-                if (stamp.digest != search.request.digest || stamp.label != search.request.label)
+                if (stamp.digest != search.request.digest || stamp.label != search.request.label ||
+ context_.is_anothers(stored->entry))
                   return on_miss(search, false);
                 search.found(EarlierTry{id, std::move(stored)});
               });
@@ -88,6 +90,8 @@ void TryFinder::load(Search search, const StampId& id, bool is_exact) {
 
 void TryFinder::on_miss(Search search, bool met_damage) {
   const bool may_mend = met_damage && !std::exchange(search.rechecked, true);
+  const bool is_worth_more = !search.request.urgent && catch_up_.will_end_by(search.began + kLongestForALog);
+  if (is_worth_more) search.give_up_at = std::max(search.give_up_at, context_.now + kLookAgainAfter);
   if (context_.now >= search.give_up_at || (search.settled && is_settled() && !may_mend))
     return search.found(std::nullopt);
   waiting_.push_back(std::move(search));

@@ -20,7 +20,8 @@ std::vector<RetryKey> keys_of(const StampRequest& request);
 std::vector<EventName> names_of(const StampRequest& request);
 
 /// A try that is missed costs only a second stamp, which every inquiry folds into the first. So a miss is
-/// looked up again only while entries are coming back, and for at most `CatchUp::kLongestWait`.
+/// looked up again only while entries are coming back, and for at most `CatchUp::kLongestWait`, unless the
+/// whole log will soon be back and the event is no alarm.
 class TryFinder {
  public:
   using Found = std::function<void(const std::optional<EarlierTry>&)>;
@@ -40,6 +41,7 @@ class TryFinder {
   struct Search {
     StampRequest request;
     Found found;
+    Uptime began;
     Uptime give_up_at;
     Uptime looked_at;
     bool settled = false;    ///< Nothing was coming back when this look began.

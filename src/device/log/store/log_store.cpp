@@ -304,7 +304,7 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
           .losses = losses_,
           .had = state.stored.contains(entry.seq),
           .repair = !fork && state.lost.contains(entry.seq)};
-  std::vector<Row> rows = own && !fork ? retry_rows(open.entry) : std::vector<Row>();
+  std::vector<Row> rows = own && !fork && !context_.is_anothers(open.entry) ? retry_rows(open.entry) : std::vector<Row>();
   state.keys += put.had || put.repair ? 0 : rows.size();
   for (Row& row : receipt_rows(receipts)) rows.push_back(std::move(row));
   rows.push_back(
@@ -486,7 +486,8 @@ void LogStore::note_read(const LogId& log, const RangeSet& absent, const OpenedE
   const PackedEntry* sound = whole != nullptr ? &whole->parcel : nullptr;
   const LogState& known = state(log);
   // Another entry may have brought back the evidence that this one had lost, but not its retry keys.
-  if (whole != nullptr && log.device == context_.self() && known.lost.contains(whole->entry.seq))
+  if (whole != nullptr && log.device == context_.self() && known.lost.contains(whole->entry.seq) &&
+ !context_.is_anothers(whole->entry))
     context_.disk.write(retry_rows(whole->entry), DiskQueue::OnFailure::keep, {});
   const bool is_head = sound != nullptr && sound->seq + 1 == known.end;
   if (sound != nullptr && !known.erased.contains(sound->seq) &&
