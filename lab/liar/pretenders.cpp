@@ -93,7 +93,7 @@ class Stranger final : public Forger {
     if (request && request->log && request->log->device == piece.from) logs_[piece.from] = *request->log;
     if (!logs_.contains(piece.from)) return;
     Writer out;
-    write_packet(out,
+    net::write_packet(out,
                  {.priority = Priority::health,
                   .body = encode_request({.log = logs_[piece.from],
                                           .disk_dead = random().below(4) == 0,

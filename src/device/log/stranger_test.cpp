@@ -17,22 +17,71 @@ void give(LogMesh& mesh, DeviceId to, DeviceId name, const net::Packet& packet) 
   mesh.run(kSecond);
 }
 
-TEST(Stranger, FetchesNothingWithNoSealAnothersSealOrAReplay) {
-  LogMesh mesh(4);
-  const StampId id = parse_stamp_id(mesh.await(mesh.stamp(0)).id).value();
-  mesh.run(30 * kSecond);
-  const auto is_supplied = [&](std::optional<DeviceId> key) {
-    net::Packet packet{.body = encode_request({.log = id.log, .nonce = 7, .span = {0, 1}})};
+/// Device 0 has a stamp, and requests for it come in the name of device 1.
+class Fetching : public testing::Test {
+ protected:
+  Fetching() { mesh.run(30 * kSecond); }
+
+  net::Packet request(std::optional<DeviceId> key) {
+    net::Packet packet{.body = encode_request({.log = log, .nonce = mesh.random.next(), .span = {0, 1}})};
     net::Context sealer({1, 1, test_key(key.value_or(0)), mesh.roster}, mesh.nodes[1].air, {});
     if (key) packet.later = seal_for(0, mesh.nodes[0].boot, packet.body, sealer);
+    return packet;
+  }
+  bool is_supplied(const net::Packet& packet) {
     const std::size_t before = mesh.nodes[0].sent_bytes;
     give(mesh, 0, 1, packet);
     return mesh.nodes[0].sent_bytes > before + 1000;
-  };
-  EXPECT_FALSE(is_supplied(std::nullopt));
-  EXPECT_FALSE(is_supplied(2));
-  EXPECT_TRUE(is_supplied(1));
-  EXPECT_FALSE(is_supplied(1));
+  }
+
+  LogMesh mesh{3};
+  StampResult stamp = mesh.await(mesh.stamp(1));
+  LogId log = parse_stamp_id(stamp.id).value_or(StampId{}).log;
+};
+
+TEST_F(Fetching, NeedsItsSendersSealWhichCountsOnce) {
+  EXPECT_FALSE(is_supplied(request(std::nullopt)));
+  EXPECT_FALSE(is_supplied(request(2)));
+  const net::Packet sealed = request(1);
+  EXPECT_TRUE(is_supplied(sealed));
+  EXPECT_FALSE(is_supplied(sealed));
+}
+
+TEST_F(Fetching, IsNotPlayedAgainAfterItsReceiverRestarts) {
+  const net::Packet sealed = request(1);
+  EXPECT_TRUE(is_supplied(sealed));
+  mesh.start(0);
+  mesh.run(30 * kSecond);
+  EXPECT_FALSE(is_supplied(sealed));
+  EXPECT_TRUE(is_supplied(request(1)));
+}
+
+TEST_F(Fetching, IsNotPlayedAgainOnceItIsForgottenAndItsSenderLearnsTheNewEpoch) {
+  std::vector<net::Packet> tape;
+  for (int i = 0; i < 300; ++i) give(mesh, 0, 1, tape.emplace_back(request(1)));
+  for (const net::Packet& packet : tape) ASSERT_FALSE(is_supplied(packet));
+  mesh.stop(2);
+  mesh.wipe(1);
+  mesh.run(15 * kSecond);
+  EXPECT_EQ(mesh.on_disk(1, {stamp}), 1U);
+}
+
+TEST(Liar, CannotHaveOneMessageFillAGatewaysMemoryWithCopiesOfItsEvidence) {
+  LogMesh mesh(3, 1, {0});
+  Context liar({1, 9, test_key(1), mesh.roster}, mesh.nodes[1], mesh.nodes[1].air, {});
+  LogWriter writer(liar, Stream::stamps);
+  const Blob part = make_blob(Bytes(9000, 7), mesh.roster->scheme());
+  BatchWriter batch;
+  Thread thread;
+  // Each block has its own row of the evidence.
+  for (int block = 0; block < 40; ++block) {
+    batch.add({writer.seal({.stamps = {Stamp{}}}, {part})}, Form::packed, thread, {}, *mesh.roster);
+    while (writer.size() % kBlockEntries != 0) writer.seal({}, {});
+  }
+  ASSERT_LT(batch.size(), kMaxMessageBytes + 3000);
+  give(mesh, 0, 1, {.heading = {net::Heading::Rule::inward}, .body = encode_request({.log = writer.log(), .entries = batch.bytes()})});
+  EXPECT_GT(mesh.nodes[0].entries_taken, 0U);
+  EXPECT_LT(mesh.nodes[0].archive.bytes(), 10 * kMaxMessageBytes);
 }
 
 TEST(Stranger, BringsAGatewayNothingThatARevokedKeyHasSigned) {

@@ -100,10 +100,13 @@ void Surroundings::refresh() {
       changed = true;
     }
   }
+  if (known_.size() >= most_known_) sides_before_a_loss_ = 0;
   most_known_ = std::max(most_known_, known_.size());
   const Nanos keep = vehicle_ ? 0 : kForgetAfter;
-  if (std::erase_if(known_, [&](const Known& known) { return now - known.in_reach > keep; }) == 0 && !changed)
-    return;
+  const auto is_lost = [&](const Known& known) { return now - known.in_reach > keep; };
+  if (!vehicle_ && std::ranges::any_of(known_, is_lost))
+    sides_before_a_loss_ = std::max(sides_before_a_loss_, count_sides());
+  if (std::erase_if(known_, is_lost) == 0 && !changed) return;
   ++edition_;
   locate_all();
   tell_soon();
@@ -205,8 +208,9 @@ void Surroundings::tell() {
   std::uint64_t lacked = 0;
   for (std::size_t i = 0; i < known_.size(); ++i) {
     out.varint(known_[i].device);
-    lacked |= known_[i].hears ? 0 : std::uint64_t{1} << i;
+    lacked |= known_[i].hears && !asks_all_ ? 0 : std::uint64_t{1} << i;
   }
+  asks_all_ = false;
   out.varint(lacked);
   if (vehicle_ && lacked == 0) return;
   if (!vehicle_) {
@@ -258,20 +262,33 @@ std::optional<DeviceId> Surroundings::behind(DeviceId neighbour) const {
 }
 
 // On one side, a neighbour hears all beyond this device's reach that a nearer one does.
-bool Surroundings::is_plain(std::size_t sides) const {
+std::size_t Surroundings::count_sides() const {
   const auto covers = [&](const Known& one, const Known& other) {
     return std::ranges::all_of(heard_by(other.device), [&](DeviceId device) {
       return device == context_.self() || find(device) != nullptr || contains(heard_by(one.device), device);
     });
   };
-  if (vehicle_ || !knows_places() || known_.size() + sides <= most_known_ || most_known_ == kMaxKnown) return false;
+  std::size_t sides = 0;
   for (const Known& one : known_) {
     const auto outreaches = [&](const Known& other) {
       return covers(other, one) && (&other < &one || !covers(one, other));
     };
-    if (!one.hears || (one.beyond > 0 && std::ranges::none_of(known_, outreaches) && sides-- == 0)) return false;
+    sides += one.beyond > 0 && std::ranges::none_of(known_, outreaches) ? 1U : 0U;
   }
-  return true;
+  return sides;
+}
+
+bool Surroundings::is_plain(std::size_t sides) {
+  if (vehicle_ || !knows_places() || known_.size() == kMaxKnown || sides_before_a_loss_ > sides) return false;
+  if (std::ranges::all_of(known_, [](const Known& one) { return one.hears.has_value(); }) && count_sides() <= sides)
+    return true;
+  // Each telling of a newer list may have been lost.
+  if (context_.now >= ask_all_at_) {
+    ask_all_at_ = context_.now + kForgetAfter;
+    asks_all_ = true;
+    trickle_.reset(kTellWithin / 2, 1, context_.now, context_.random);
+  }
+  return false;
 }
 
 // Each step towards it leaves behind more of this device's neighbours, or reaches more of those beyond.

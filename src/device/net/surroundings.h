@@ -56,8 +56,8 @@ class Surroundings {
   /// The furthest of those that lie opposite to this neighbour.
   [[nodiscard]] std::optional<DeviceId> behind(DeviceId neighbour) const;
   /// Whether the lists show that a tunnel leads out of reach on at most so many sides: 2 where it is plain,
-  /// and 1 where it ends. Neighbours that have been lost could hide another.
-  [[nodiscard]] bool is_plain(std::size_t sides) const;
+  /// and 1 where it ends. A side whose neighbours are lost still counts. If not, it asks for the lists again.
+  bool is_plain(std::size_t sides);
   /// About how many devices further from its start a hop to this neighbour takes a packet that has left those
   /// `behind`. A hop counts for at most `kLongestHop`, which limits what a liar can add.
   [[nodiscard]] std::size_t gain(DeviceId device, const Path& behind) const;
@@ -87,6 +87,7 @@ class Surroundings {
   [[nodiscard]] Slope slope(DeviceId device, const Path& behind) const;
   [[nodiscard]] Slope slope_from(DeviceId start, DeviceId device) const;
   void follow_survey() const;
+  [[nodiscard]] std::size_t count_sides() const;
   void refresh();
   [[nodiscard]] bool is_off_the_survey() const;
   void review_doubt();
@@ -97,6 +98,9 @@ class Surroundings {
   Context& context_;
   std::vector<Known> known_;   ///< The fixed neighbours.
   std::size_t most_known_ = 0;
+  std::size_t sides_before_a_loss_ = 0;  ///< Until it has had that many neighbours again.
+  bool asks_all_ = false;
+  Uptime ask_all_at_;
   std::size_t doubt_ = 0;  ///< How many devices further the doubt of the survey reaches.
   std::optional<std::uint32_t> doubt_version_;  ///< Of the roster, unless a list has changed since.
   std::uint64_t edition_ = 1;  ///< Grows as `known_` changes.

@@ -31,7 +31,7 @@ Bytes Walk::bytes() const {
   return out.take();
 }
 
-bool Walk::vouch(const Path& behind, const Surroundings& surroundings, Context& context) {
+bool Walk::vouch(const Path& behind, Surroundings& surroundings, Context& context) {
   const auto shunned = static_cast<DeviceId>(question);
   const std::size_t length = surroundings.gain(behind.back(), {});
   if (length == 0 || shunned == context.self() || context.peer(shunned) != nullptr || !surroundings.is_plain(2))

@@ -17,7 +17,7 @@ struct Walk {
   [[nodiscard]] Bytes bytes() const;
 
   /// Adds this device's word for the hop that brought it. False if it cannot give that.
-  bool vouch(const Path& behind, const Surroundings& surroundings, Context& context);
+  bool vouch(const Path& behind, Surroundings& surroundings, Context& context);
   /// For its sender: how many devices long the way is, or 0 unless each device on it has vouched.
   [[nodiscard]] std::size_t proven_length(const Path& way, Context& context) const;
 };

@@ -86,6 +86,19 @@ TEST_F(FullDisk, ABadPageCountsAsOneLossUntilThereIsRoomToSalvage) {
   EXPECT_EQ(salvaged.losses, 2);
 }
 
+TEST_F(FullDisk, ACollectorReadsRoundABadPageThatThereIsNoRoomToSalvage) {
+  restart();
+  for (std::uint32_t held = 0; held < 500; ++held) ASSERT_EQ(apply({.puts = {row(held)}}).error, "");
+  store.reset();
+  folder.write(kStoreFile, folder.read(kStoreFile).replace(40 * 4096, 4096, 4096, 'x'));
+  fill_the_rest();
+  restart();
+  const DiskResult read = apply({.reads = {everything}, .reads_round_damage = true});
+  ASSERT_EQ(read.error, "");
+  EXPECT_TRUE(read.skipped_rows);
+  EXPECT_THAT(read.rows.at(0), testing::SizeIs(testing::AllOf(testing::Gt(490), testing::Lt(500))));
+}
+
 TEST_F(FullDisk, AnOldStoreIsReadAndFreedWhereItLies) {
   for (const std::string sample : {"killed-0.1", "killed-0.2", "stopped-0.2"}) {
     SCOPED_TRACE(sample);

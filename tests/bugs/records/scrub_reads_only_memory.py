@@ -15,13 +15,14 @@ PAGE = 4096
 
 
 def spoil(store: Path, mark: bytes) -> None:
-    """Zeroes the pages that hold these bytes."""
-    whole = store.read_bytes()
+    """Zeroes the pages that hold these bytes. A bad sector leaves the file's date as it was."""
+    whole, dates = store.read_bytes(), store.stat()
     with store.open("r+b") as file:
         for start in range(0, len(whole), PAGE):
             if mark in whole[start:start + PAGE]:
                 file.seek(start)
                 file.write(bytes(PAGE))
+    os.utime(store, ns=(dates.st_atime_ns, dates.st_mtime_ns))
 
 
 def case(folder: Path) -> None:

@@ -50,8 +50,8 @@ void FarPlaces::run() {
       if (copy.kind != Copy::Kind::far || is_surveyed(copy) || context_.now < walked(copy.device).again_at ||
           ((copy.held & state.far & state.stored) - safely_archived(state.copies)).empty())
         continue;
-      if (surroundings_.is_plain(2)) walk({Rule::away, copy.way}, copy.device, 0);
-      return;
+      return surroundings_.is_plain(2) ? walk({Rule::away, copy.way}, copy.device, 0)
+                                       : on_walked(nullptr, 0, copy.device, 0);
     }
   }
 }

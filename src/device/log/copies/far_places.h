@@ -10,7 +10,7 @@ namespace meshtime {
 class FarPlaces {
  public:
   FarPlaces(Context& context, const LogStore& store, Replicator& replicator,
-            const net::Surroundings& surroundings)
+            net::Surroundings& surroundings)
       : context_(context), store_(store), replicator_(replicator), surroundings_(surroundings) {}
 
   [[nodiscard]] bool is_proven(const Copy& far) const;
@@ -37,7 +37,7 @@ class FarPlaces {
   Context& context_;
   const LogStore& store_;
   Replicator& replicator_;
-  const net::Surroundings& surroundings_;
+  net::Surroundings& surroundings_;
   std::vector<Walked> walked_;
   Deadline look_at_ = Uptime{};  ///< Not set during a walk.
 };

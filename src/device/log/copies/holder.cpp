@@ -116,7 +116,8 @@ void Holder::on_request(net::Packet packet) {
     askers_.emplace_back(asker, context_.now);
   }
   if (request.shrunk && direct) events_.on_shrunk(asker);
-  if (direct && proven) events_.on_disk_state(asker, request.disk_dead);
+  // Only those of the issuer's watch say how its disk is.
+  if (direct && proven && (request.inventory || request.disk_dead)) events_.on_disk_state(asker, request.disk_dead);
   task->busy = request.inventory && !store_.lists_all();
   in_hand_.insert(task->payer);
   if (log.device == asker) store_.relieve(log, request.clear_before);

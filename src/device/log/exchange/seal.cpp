@@ -17,7 +17,7 @@ Bytes sealed(DeviceId sender, std::uint64_t epoch, ByteView body) {
 }  // namespace
 
 bool must_be_fresh(const Request& request, bool relayed) {
-  return (request.span.first < request.span.end && !relayed) || request.everywhere || request.disk_dead ||
+  return ((request.span.first < request.span.end || request.inventory) && !relayed) || request.everywhere || request.disk_dead ||
          !request.acknowledgement.empty();
 }
 

@@ -7,7 +7,8 @@
 namespace meshtime {
 
 /// Whether a request would cost or change anything if it were played again. Its seal then covers the
-/// receiver's *epoch*. A far holder, which is `relayed`, proves only one entry of a span.
+/// receiver's *epoch*. A far holder, which is `relayed`, proves only one entry of a span, and does not
+/// take an inventory to mean that its sender's disk is sound.
 bool must_be_fresh(const Request& request, bool relayed);
 
 /// A MAC of the body for each live key of the receiver. The epoch is 0 if the request need not be fresh.

@@ -166,7 +166,7 @@ bool DiskQueue::is_full(Uptime now) const {
 }
 
 std::string_view DiskQueue::trouble(Uptime now) const {
-  if (!running_.empty() && now - running_.front().started > kStalledAfter) return "the disk has stalled";
+  if (has_stalled(now)) return "the disk has stalled";
   if (!failure(now).empty() || (lazy_failed_ && !lazy_.empty())) return error_;
   return read_error_;
 }

@@ -183,12 +183,15 @@ void LogStore::write_losses() {
 void LogStore::probe() {
   probe_at_.clear();
   context_.disk.read({keys_under(table_key(Table::owner), 1)}, [this](DiskResult& result) {
-    const bool dead = !result.error.empty() && !result.skipped_rows;
-    if (std::exchange(dead_, dead) != dead) events_.on_died_or_revived();
+    unreadable_ = !result.error.empty() && !result.skipped_rows;
   });
 }
 
 void LogStore::run() {
+  // After a pause, the disk's answer may only be next in line.
+  context_.disk.has_stalled(context_.now) ? hung_at_.no_later_than(context_.now + kSecond) : hung_at_.clear();
+  if (const bool dead = unreadable_ || hung_at_.due(context_.now); std::exchange(dead_, dead) != dead)
+    events_.on_died_or_revived();
   if (probe_at_.due(context_.now)) probe();
   if (note_at_.due(context_.now)) write_losses();
   if (reread_at_.due(context_.now)) read_again();

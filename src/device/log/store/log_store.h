@@ -220,7 +220,9 @@ class LogStore {
   Deadline reread_at_;  ///< When an index that was passed over in part is tried again.
   bool rereading_ = false;
   Deadline probe_at_;  ///< After any failure, a read shows whether the whole disk is dead.
-  bool dead_ = false;
+  Deadline hung_at_;
+  bool unreadable_ = false;
+  bool dead_ = false;  ///< Unreadable, or hung.
   Deadline note_at_;  ///< When the disk is next told what follows from its losses.
   std::set<LogId> with_unread_;
   std::uint32_t losses_ = 0;
