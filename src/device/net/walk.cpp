@@ -34,7 +34,7 @@ Bytes Walk::bytes() const {
 bool Walk::vouch(const Path& behind, Surroundings& surroundings, Context& context) {
   const auto shunned = static_cast<DeviceId>(question);
   const std::size_t length = surroundings.gain(behind.back(), {});
-  if (length == 0 || shunned == context.self() || context.peer(shunned) != nullptr || !surroundings.is_plain(2))
+  if (!surroundings.is_plain(2) || length == 0 || shunned == context.self() || context.peer(shunned) != nullptr)
     return false;
   lengths = lengths * kLengths + length - 1;
   proof ^= word_of(behind.front(), *this, behind, context);

@@ -3,6 +3,8 @@
 #include <sched.h>
 #include <sys/mount.h>
 
+#include <fstream>
+
 #include "common/base/codec.h"
 #include "host/os/test_folder.h"
 #include "host/store/store.h"
@@ -97,6 +99,29 @@ TEST_F(FullDisk, ACollectorReadsRoundABadPageThatThereIsNoRoomToSalvage) {
   ASSERT_EQ(read.error, "");
   EXPECT_TRUE(read.skipped_rows);
   EXPECT_THAT(read.rows.at(0), testing::SizeIs(testing::AllOf(testing::Gt(490), testing::Lt(500))));
+}
+
+TEST_F(FullDisk, ABadPageAtTheEndOfTheFileStopsNoEraseAndIsSalvagedOnceMostRowsAreGone) {
+  restart();
+  std::uint32_t held = 0;
+  while (apply({.puts = {row(8 * held)}}).error.empty()) ++held;
+  ASSERT_EQ(apply({.puts = {{row(8 * (held - 20)).key, Bytes(600, '#')}}}).error, "");
+  store.reset();
+  const std::size_t page = folder.read(kStoreFile).find("########") / 4096 * 4096;
+  std::fstream(folder.path / kStoreFile).seekp(static_cast<std::streamoff>(page)) << std::string(4096, '\0');
+  fill_the_rest();
+  restart();
+  EXPECT_NE(apply({.reads = {everything}}).error, "");
+  for (std::uint32_t first = 0; first + 400 < held; first += 200) {
+    DiskRequest erase;
+    for (std::uint32_t i = first; i < first + 200; ++i) erase.erases.push_back(row(8 * i).key);
+    ASSERT_EQ(apply(erase).error, "") << first;
+    ASSERT_TRUE(first < 400 || apply({.puts = {row(8 * (held + first))}}).error.empty()) << first;
+  }
+  const DiskResult salvaged = apply({.reads = {everything}});
+  ASSERT_EQ(salvaged.error, "");
+  EXPECT_THAT(salvaged.rows.at(0), testing::SizeIs(testing::AllOf(testing::Gt(190), testing::Lt(430))));
+  EXPECT_EQ(apply({.puts = {row(1)}}).error, "");
 }
 
 TEST_F(FullDisk, AnOldStoreIsReadAndFreedWhereItLies) {

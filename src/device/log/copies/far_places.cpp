@@ -30,7 +30,7 @@ bool FarPlaces::is_proven(const Copy& far) const {
   const auto found = std::ranges::find(walked_, far.device, &Walked::holder);
   return is_surveyed(far) ||
          (found != walked_.end() && found->distance > 0 &&
-          (far.stopped_short() ? found->ends_behind && found->distance + far.short_by > kDevicesInAFall
+          (far.stopped_short() ? std::ranges::any_of(walked_, &Walked::ends_behind) && found->distance + far.short_by > kDevicesInAFall
                                : found->distance >= kDevicesInAFall));
 }
 

@@ -228,7 +228,8 @@ void Pruner::erase_block(Seq first, std::uint64_t last_put, DiskResult& block) {
   Job& job = queue_.front();
   job.from = first + kBlockEntries;
   if (block.rows.size() != 2) {
-    error_ = block.error;
+    // A bad page waits for the room that the other blocks make.
+    if (!block.skipped_rows) error_ = block.error;
     return find_block();
   }
   // An entry that was put since the block was read may need the blobs. Its own erasure will take them.
@@ -251,9 +252,10 @@ void Pruner::erase(const std::vector<Bytes>& keys, const RangeSet& places, std::
   context_.disk.write_alone(
       keys, std::move(rows), [this, keys, log, places, bytes, alone](DiskResult& result) {
         if (!result.error.empty() && !alone) return erase(keys, places, bytes, false);
-        error_ = result.error;
-        store_.note_erased(log, error_.empty() ? places : RangeSet(), error_.empty() ? bytes : 0);
-        if (error_.empty()) keys_.note_erased(log, places.count());
+        const bool done = result.error.empty();
+        if (done || !result.skipped_rows) error_ = result.error;
+        store_.note_erased(log, done ? places : RangeSet(), done ? bytes : 0);
+        if (done) keys_.note_erased(log, places.count());
         find_block();
       });
 }
