@@ -284,7 +284,7 @@ bool Surroundings::is_plain(std::size_t sides) {
     return true;
   // Each telling of a newer list may have been lost.
   if (context_.now >= ask_all_at_) {
-    ask_all_at_ = context_.now + kForgetAfter;
+    ask_all_at_ = context_.now + 2 * kTellWithin;
     asks_all_ = true;
     trickle_.reset(kTellWithin / 2, 1, context_.now, context_.random);
   }

@@ -45,10 +45,13 @@ def case(folder: Path) -> None:
         time.sleep(0.5)
         return int(status(mine.devices[number])["records"]["scrub_passes"])
 
+    def lacking() -> list[int]:
+        return [number for number, store in stores.items() if b"roof fall" not in store.read_bytes()]
+
     before = {number: passes(number) for number in stores}
     for more in (1, 2):
-        until(lambda: all(passes(number) >= before[number] + more for number in stores), "a pass of the check")
-    bad = [number for number, store in stores.items() if b"roof fall" not in store.read_bytes()]
+        until(lambda: all(passes(number) >= before[number] + more for number in lacking()), "a pass of the check")
+    bad = lacking()
     copies = mine.client(0).get(stamp.id).copies
     mine.stop()
     mine.start(1, 2)
