@@ -52,8 +52,8 @@ class HollowGateway final : public Forger {
     Writer body = start_reply(log ? Reply::statements : Reply::lacks);
     if (log) {
       write_statement(body, statement_of(self().device, {*log, RangeSet(0, kEveryPlace)}, 0),
-                      Challenge::of(packet.behind.front(), *log, packet.body, roster().scheme()), context_.macs,
-                      context_);
+                      Challenge::of(packet.behind.front(), *log, packet.body, roster().scheme()),
+                      context_.macs, context_);
     }
     net::Packet reply = packet.reply(net::Packet::Topic::answer, body.take());
     reply.heading.ahead.erase(reply.heading.ahead.begin());
@@ -76,7 +76,8 @@ class Stranger final : public Forger {
     const Frame decoded = decode_frame(frame);
     const auto* piece = std::get_if<PieceFrame>(&decoded);
     if (piece == nullptr || piece->index > 0 || repeats_.is_repeat(frame, roster().scheme())) return true;
-    if (piece->last) launcher_.add(now + random().below(kLongestDelay), {frame.begin(), frame.end()}, channel);
+    if (piece->last)
+      launcher_.add(now + random().below(kLongestDelay), {frame.begin(), frame.end()}, channel);
     if (piece->kind == MessageKind::record && piece->to) forge(*piece, now, channel);
     return true;
   }
@@ -89,18 +90,19 @@ class Stranger final : public Forger {
   void forge(PieceFrame piece, Counter now, std::uint8_t channel) {
     Reader in(piece.bytes);
     const net::Packet heard = net::read_packet(in);
-    const auto request = heard.topic == net::Packet::Topic::request ? decode_request(heard.body) : std::nullopt;
+    const auto request =
+        heard.topic == net::Packet::Topic::request ? decode_request(heard.body) : std::nullopt;
     if (request && request->log && request->log->device == piece.from) logs_[piece.from] = *request->log;
     if (!logs_.contains(piece.from)) return;
     Writer out;
     net::write_packet(out,
-                 {.priority = Priority::health,
-                  .body = encode_request({.log = logs_[piece.from],
-                                          .disk_dead = random().below(4) == 0,
-                                          .nonce = random().next(),
-                                          .span = {0, kMaxSpan},
-                                          .clear_before = kEveryPlace})},
-                 true);
+                      {.priority = Priority::health,
+                       .body = encode_request({.log = logs_[piece.from],
+                                               .disk_dead = random().below(4) == 0,
+                                               .nonce = random().next(),
+                                               .span = {0, kMaxSpan},
+                                               .clear_before = kEveryPlace})},
+                      true);
     launcher_.add(now + kSecond / 2 + random().below(kSecond),
                   encode(PieceFrame{.from = piece.from,
                                     .to = piece.to,

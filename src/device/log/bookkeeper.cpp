@@ -95,6 +95,7 @@ void Bookkeeper::run_copies() {
   keys.run();
   scrubber.run();
   overdue.run();
+  relapses.run();
   left_behind.run();
   pruner.free_if_needed();
 }

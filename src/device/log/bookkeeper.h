@@ -14,6 +14,7 @@
 #include "device/log/copies/left_behind.h"
 #include "device/log/copies/mover.h"
 #include "device/log/copies/overdue_copies.h"
+#include "device/log/copies/relapses.h"
 #include "device/log/copies/safety.h"
 #include "device/log/exchange/scrubber.h"
 #include "device/log/stamps/journal.h"
@@ -55,11 +56,13 @@ class Bookkeeper {
        .known_for = [this](DeviceId neighbour) { return watch.known_for(neighbour); },
        .on_disk_state = [this](DeviceId asker, bool dead) { lost_issuers.note_disk(asker, dead); }}};
   FarPlaces far_places{context, store, replicator, network.surroundings};
-  Safety safety{context, store, archive_watch, far_places, [this](DeviceId far) { return watch.is_in_doubt(far); }};
+  Safety safety{context, store, archive_watch, far_places,
+                [this](DeviceId far) { return watch.is_in_doubt(far); }};
   NearCopies near{context, store, replicator, network.surroundings, holder, safety};
   OverdueCopies overdue{context, store};
   LeftBehind left_behind{context, store};
   HolderWatch watch{context, store, replicator, restorer, catch_up, network.surroundings, safety};
+  Relapses relapses{context, store, replicator, safety};
   LostIssuers lost_issuers{context, store, network.surroundings, [this](const LogId& log) { inherit(log); }};
   Mover mover{context,    store,
               replicator, network.surroundings,

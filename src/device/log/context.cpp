@@ -42,7 +42,8 @@ bool Context::is_revoked(DeviceId device) const {
 bool Context::is_anothers(const Entry& entry) const {
   return std::ranges::any_of(roster().keys(self()), [&](const KeyTerm& term) {
     const auto& binding = entry.terms.binding;
-    const RosterPtr then = term.heir && binding ? roster().find(entry.terms.roster_version, binding->digest) : nullptr;
+    const RosterPtr then =
+        term.heir && binding ? roster().find(entry.terms.roster_version, binding->digest) : nullptr;
     return then && then->entry(self()).value_or(RosterEntry{}).key == term.key;
   });
 }

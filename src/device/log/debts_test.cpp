@@ -353,6 +353,26 @@ TEST(FarDebt, HoldersSpreadWhatADeadIssuerLeftExposedWithBothReceiptsAndNothingE
   }
 }
 
+TEST(FarDebt, HoldersAnswerAgainForAStampWhoseFarCopyAFallHasTaken) {
+  LogMesh mesh(40, 1, {}, 4);
+  mesh.survey();
+  mesh.run(30 * kSecond);
+  const StampResult issued = mesh.await(mesh.stamp(4));
+  mesh.run(LogMesh::kUntilAllIsWritten);
+  mesh.is_parted = [](DeviceId a, DeviceId b) { return (a < 12) != (b < 12); };
+  for (const DeviceId holder : mesh.holders_of(issued)) {
+    if (holder >= 12) mesh.wipe(holder);
+  }
+  mesh.run(2 * kClearWithin);
+  ASSERT_EQ(mesh.report(4).exposed, 1U);
+  destroy(mesh, 4);
+  mesh.run(kClearWithin + kSecond);
+  for (const Receipt& receipt : issued.receipts) EXPECT_EQ(mesh.report(receipt.holder).exposed, 1U);
+  mesh.is_parted = {};
+  mesh.run(2 * kClearWithin);
+  EXPECT_GE(mesh.holders_of(issued).back() - mesh.holders_of(issued).front(), 20U);
+}
+
 TEST(FarDebt, HoldersReportADeadIssuersStampsWhileTheyCannotGetThemClear) {
   LogMesh mesh(40, 1, {}, 4);
   mesh.is_parted = [](DeviceId a, DeviceId b) { return (a < 12) != (b < 12); };

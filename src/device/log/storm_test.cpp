@@ -61,9 +61,10 @@ class Storm : public testing::TestWithParam<std::uint64_t> {
   /// Empties or kills the disk of one of a stamp's holders, or restarts its issuer.
   void strike(const StampResult& stamp) {
     const std::vector<DeviceId> holders = holders_of(stamp);
-    const DeviceId victim = mesh.random.below(2) == 0
-                                ? std::ranges::max(holders, {}, [&](DeviceId one) { return distance(one, issuer, shape); })
-                                : holders.at(mesh.random.next() % holders.size());
+    const DeviceId victim =
+        mesh.random.below(2) == 0
+            ? std::ranges::max(holders, {}, [&](DeviceId one) { return distance(one, issuer, shape); })
+            : holders.at(mesh.random.next() % holders.size());
     for (LogMesh::Node& node : mesh.nodes) node.unreadable = false;
     if (victim == issuer) return mesh.start(issuer);
     if (mesh.random.below(2) == 0) return mesh.wipe(victim);
@@ -82,7 +83,8 @@ class Storm : public testing::TestWithParam<std::uint64_t> {
   }
 
   void judge_report() {
-    const auto exposed = std::ranges::count_if(issued, [&](const auto& one) { return !outlasts_any_fall(one); });
+    const auto exposed =
+        std::ranges::count_if(issued, [&](const auto& one) { return !outlasts_any_fall(one); });
     EXPECT_GE(mesh.report(issuer).exposed, static_cast<std::uint64_t>(exposed));
     ++judged;
   }

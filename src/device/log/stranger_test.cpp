@@ -79,7 +79,9 @@ TEST(Liar, CannotHaveOneMessageFillAGatewaysMemoryWithCopiesOfItsEvidence) {
     while (writer.size() % kBlockEntries != 0) writer.seal({}, {});
   }
   ASSERT_LT(batch.size(), kMaxMessageBytes + 3000);
-  give(mesh, 0, 1, {.heading = {net::Heading::Rule::inward}, .body = encode_request({.log = writer.log(), .entries = batch.bytes()})});
+  give(mesh, 0, 1,
+       {.heading = {net::Heading::Rule::inward},
+        .body = encode_request({.log = writer.log(), .entries = batch.bytes()})});
   EXPECT_GT(mesh.nodes[0].entries_taken, 0U);
   EXPECT_LT(mesh.nodes[0].archive.bytes(), 10 * kMaxMessageBytes);
 }

@@ -124,7 +124,8 @@ bool Surroundings::is_off_the_survey() const {
   const Path links = context_.roster().links(anchor);
   return std::ranges::any_of(known_, [&](const Known& one) {
     // A liar can repeat the beacons of devices that are out of range.
-    if (one.device == anchor || contains(links, one.device) || !contains(heard_by(one.device), self)) return false;
+    if (one.device == anchor || contains(links, one.device) || !contains(heard_by(one.device), self))
+      return false;
     if (!is_placed(one.device)) return anchor != self;
     const int hops = surveyed_hops(anchor, one.device);
     return hops == 0 || hops > kMostHopsOfALink;
@@ -137,7 +138,8 @@ void Surroundings::review_doubt() {
   std::size_t doubt = !vehicle_ && is_off_the_survey() ? kReachOfADoubt : 0;
   for (const Known& one : known_) {
     if (one.doubt > doubt)
-      doubt = std::max(doubt, one.doubt - std::clamp<std::size_t>(distance(one), 1, std::min(one.doubt, kLongestHop)));
+      doubt = std::max(
+          doubt, one.doubt - std::clamp<std::size_t>(distance(one), 1, std::min(one.doubt, kLongestHop)));
   }
   if (std::exchange(doubt_, doubt) == doubt) return;
   ++edition_;
@@ -280,7 +282,8 @@ std::size_t Surroundings::count_sides() const {
 
 bool Surroundings::is_plain(std::size_t sides) {
   if (vehicle_ || !knows_places() || known_.size() == kMaxKnown || sides_before_a_loss_ > sides) return false;
-  if (std::ranges::all_of(known_, [](const Known& one) { return one.hears.has_value(); }) && count_sides() <= sides)
+  if (std::ranges::all_of(known_, [](const Known& one) { return one.hears.has_value(); }) &&
+      count_sides() <= sides)
     return true;
   // Each telling of a newer list may have been lost.
   if (context_.now >= ask_all_at_) {

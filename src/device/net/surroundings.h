@@ -96,14 +96,14 @@ class Surroundings {
   void tell_soon();
 
   Context& context_;
-  std::vector<Known> known_;   ///< The fixed neighbours.
+  std::vector<Known> known_;  ///< The fixed neighbours.
   std::size_t most_known_ = 0;
   std::size_t sides_before_a_loss_ = 0;  ///< Until it has had that many neighbours again.
   bool asks_all_ = false;
   Uptime ask_all_at_;
-  std::size_t doubt_ = 0;  ///< How many devices further the doubt of the survey reaches.
+  std::size_t doubt_ = 0;                       ///< How many devices further the doubt of the survey reaches.
   std::optional<std::uint32_t> doubt_version_;  ///< Of the roster, unless a list has changed since.
-  std::uint64_t edition_ = 1;  ///< Grows as `known_` changes.
+  std::uint64_t edition_ = 1;                   ///< Grows as `known_` changes.
   // What has been worked out from this version of the roster's survey:
   mutable std::uint32_t survey_version_ = 0;
   mutable std::map<DeviceId, std::vector<Slope>> slopes_;  ///< By the start of the way.

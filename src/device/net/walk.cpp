@@ -34,7 +34,8 @@ Bytes Walk::bytes() const {
 bool Walk::vouch(const Path& behind, Surroundings& surroundings, Context& context) {
   const auto shunned = static_cast<DeviceId>(question);
   const std::size_t length = surroundings.gain(behind.back(), {});
-  if (!surroundings.is_plain(2) || length == 0 || shunned == context.self() || context.peer(shunned) != nullptr)
+  if (!surroundings.is_plain(2) || length == 0 || shunned == context.self() ||
+      context.peer(shunned) != nullptr)
     return false;
   lengths = lengths * kLengths + length - 1;
   proof ^= word_of(behind.front(), *this, behind, context);

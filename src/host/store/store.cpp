@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <array>
 
-#include "common/base/codec.h"
 #include "common/base/error.h"
 #include "host/os/folder.h"
 #include "host/store/old_formats.h"
@@ -56,31 +55,22 @@ void settle_last_commit(const fs::path& file) {
   sync_folder(file.parent_path());
 }
 
-/// Those of the file's bytes that lie in free pages, by its header.
-std::uint64_t unused_in(const Descriptor& file) {
-  constexpr off_t kFreePagesAt = 36;
-  constexpr std::uint64_t kPageBytes = 4096;
-  std::array<std::uint8_t, 4> count{};
-  struct stat status {};
-  if (pread(file.get(), count.data(), count.size(), kFreePagesAt) < 0 || fstat(file.get(), &status) != 0) return 0;
-  const std::uint64_t bytes = Reader(count).word<std::uint32_t>() * kPageBytes;
-  return bytes < static_cast<std::uint64_t>(status.st_size) ? bytes : 0;
-}
-
 /// Keeps the journal long enough for an erase, and some room for the file to grow. False if the disk lacks
 /// it.
-bool keep_reserve(const fs::path& file, const Descriptor& database, std::uint64_t growth) {
+bool keep_reserve(const fs::path& file, const Descriptor& database, std::uint64_t growth, std::uint64_t unused) {
   const std::uint64_t size = fs::file_size(file);
-  const bool fits = unused_in(database) > growth + 2 * kSpareBytes;
+  const bool fits = unused > growth + 2 * kSpareBytes;
   const auto steps = [](std::uint64_t bytes) {
     return static_cast<off_t>((bytes / kSpareBytes + 2) * kSpareBytes);
   };
-  const off_t reserve = steps(std::min((fits ? size - unused_in(database) + growth : size + growth) * 9 / 8, kMaxReserveBytes));
+  const off_t reserve =
+      steps(std::min((fits ? size - unused + growth : size + growth) * 9 / 8, kMaxReserveBytes));
   while (posix_fallocate(open_journal(file).get(), 0, reserve) != 0) {
     if (!free_old_reserve(file)) return false;
   }
   const off_t end = steps(size + growth);
-  return fits || fallocate(database.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(size),
+  return fits ||
+         fallocate(database.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(size),
                    end - static_cast<off_t>(size)) == 0 ||
          errno == EOPNOTSUPP;
 }
@@ -118,7 +108,7 @@ std::vector<DiskResult> Store::apply(std::span<const DiskRequest> requests) {
   }
   // A sound file gives its free pages back at each commit.
   if (const auto room = room_in(file_.parent_path())) {
-    for (DiskResult& result : results) result.free_bytes = room->bytes + (lacked_ ? unused_in(held_) : 0);
+    for (DiskResult& result : results) result.free_bytes = room->bytes + unused_;
   }
   return results;
 }
@@ -200,14 +190,15 @@ std::string Store::attempt(const std::function<void()>& work) {
 /// If there is no room to salvage the store, its sound pages are still served. That loses nothing more than
 /// the first try showed, and is tried again only once there is more room.
 void Store::try_to_salvage(const std::string& damage) {
-  const std::uint64_t used = RawFile(file_).size() - std::min(unused_in(held_), RawFile(file_).size());
+  const std::uint64_t used = RawFile(file_).size() - std::min(unused_, RawFile(file_).size());
   const auto shortfall = [&] {
     const std::optional<DiskRoom> room = room_in(file_.parent_path());
     const std::uint64_t needed = used + kSpareBytes;
     return room ? needed - std::min(needed, room->bytes) : 0;
   };
   // Once most rows are erased, the journal's reserve has room for the rest, and for a reserve of theirs.
-  if (lacked_ && shortfall() > 0 && is_whole_by_itself(file_) && RawFile(journal_of(file_)).size() > 5 * used / 2 + 4 * kSpareBytes)
+  if (lacked_ && shortfall() > 0 && is_whole_by_itself(file_) &&
+      RawFile(journal_of(file_)).size() > 5 * used / 2 + 4 * kSpareBytes)
     fs::resize_file(journal_of(file_), 0);
   if (const std::uint64_t lacks = shortfall(); lacked_ && lacks > 0 && lacks + kSpareBytes > *lacked_)
     throw Refusal(damage + ", and the disk has no room to salvage it");
@@ -222,6 +213,7 @@ void Store::try_to_salvage(const std::string& damage) {
   const auto note_if_replaced = [&, old = inode_of(held_)] {
     if (inode_of(held_) == old) return;
     lacked_.reset();
+    unused_ = 0;
     if (noted) ++losses_;
   };
   try {
@@ -245,7 +237,7 @@ void Store::transact(std::span<const DiskRequest> requests, std::vector<DiskResu
   for (const DiskRequest& request : requests) {
     for (const Row& row : request.puts) growth += stored_size(row.key.size(), row.value.size());
   }
-  if (writing && !keep_reserve(file_, held_, growth) &&
+  if (writing && !keep_reserve(file_, held_, growth, unused_) &&
       std::ranges::any_of(requests, [&](const DiskRequest& request) { return adds_rows(request); }))
     throw Refusal(fmt::format("{}: the disk is full", file_.string()));
   std::vector<DiskResult> done;
@@ -253,7 +245,7 @@ void Store::transact(std::span<const DiskRequest> requests, std::vector<DiskResu
   std::optional<Bytes> added;
   std::vector<Bytes> all_added;
   bool unnamed = false;
-  if (writing && (lacked_ || unused_in(held_) > 0)) database_->keep_free_pages();
+  if (writing && (lacked_ || unused_ > 0)) database_->keep_free_pages();
   if (writing) database_->begin();
   for (const DiskRequest& request : requests) {
     for (const Bytes& key : request.erases) {
@@ -277,6 +269,7 @@ void Store::transact(std::span<const DiskRequest> requests, std::vector<DiskResu
     unsettled_ = std::move(all_added);
     database_->commit();
     unsettled_.clear();
+    unused_ = database_->unused_bytes();
     if (unnamed && !added) added = database_->last_added();
     open(writing);  // The files may have been deleted meanwhile.
     if (added) newest_.name(*added);
@@ -320,6 +313,7 @@ void Store::open(bool writing) {
     }
     if (has_gone()) throw std::runtime_error(file_.string() + " was deleted or replaced as it was opened");
     settle_last_commit(file_);
+    unused_ = database_->unused_bytes();
     unsettled_.clear();
   } catch (const std::runtime_error& error) {
     // A disk that takes no writes can still be read, even with commits in the write-ahead log of version 0.1.

@@ -28,10 +28,10 @@ bool FarPlaces::is_surveyed(const Copy& far) const {
 // Two that stopped short count together, and `FarWays::whole_distance` has a device to spare for each.
 bool FarPlaces::is_proven(const Copy& far) const {
   const auto found = std::ranges::find(walked_, far.device, &Walked::holder);
-  return is_surveyed(far) ||
-         (found != walked_.end() && found->distance > 0 &&
-          (far.stopped_short() ? std::ranges::any_of(walked_, &Walked::ends_behind) && found->distance + far.short_by > kDevicesInAFall
-                               : found->distance >= kDevicesInAFall));
+  return is_surveyed(far) || (found != walked_.end() && found->distance > 0 &&
+                              (far.stopped_short() ? std::ranges::any_of(walked_, &Walked::ends_behind) &&
+                                                         found->distance + far.short_by > kDevicesInAFall
+                                                   : found->distance >= kDevicesInAFall));
 }
 
 FarPlaces::Walked& FarPlaces::walked(DeviceId holder) {
@@ -66,7 +66,8 @@ void FarPlaces::walk(net::Heading heading, DeviceId holder, std::size_t distance
                      .later = asked.bytes()},
                     [this, asked, holder, distance](const Replicator::Outcome& outcome) {
                       look_at_ = context_.now;
-                      const Statement* said = outcome.statements.empty() ? nullptr : outcome.statements.data();
+                      const Statement* said =
+                          outcome.statements.empty() ? nullptr : outcome.statements.data();
                       const auto walk = said == nullptr ? std::nullopt : net::Walk::read(said->later);
                       const bool is_it = walk && walk->question == asked.question && !said->way.empty() &&
                                          said->way.back() == said->signer;
@@ -83,8 +84,8 @@ void FarPlaces::on_walked(const Statement* said, std::size_t length, DeviceId ho
     if (!ends_behind && length < kDevicesInAFall) distance = 0;
   } else if (const std::optional<DeviceId> back = surroundings_.behind(said->way[0])) {
     // It goes further for the sake of a holder that stopped short, as the tunnel must then be seen to end.
-    return walk({Rule::away, {*back}, 0, length < kDevicesInAFall ? net::kMaxOnward : kDevicesInAFall + 2}, holder,
-                length);
+    return walk({Rule::away, {*back}, 0, length < kDevicesInAFall ? net::kMaxOnward : kDevicesInAFall + 2},
+                holder, length);
   } else if (surroundings_.is_plain(1)) {
     distance = length;
     ends_behind = true;

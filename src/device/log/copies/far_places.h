@@ -9,8 +9,7 @@ namespace meshtime {
 /// way, and one in the other direction, which must not meet it. See device/net/walk.h.
 class FarPlaces {
  public:
-  FarPlaces(Context& context, const LogStore& store, Replicator& replicator,
-            net::Surroundings& surroundings)
+  FarPlaces(Context& context, const LogStore& store, Replicator& replicator, net::Surroundings& surroundings)
       : context_(context), store_(store), replicator_(replicator), surroundings_(surroundings) {}
 
   [[nodiscard]] bool is_proven(const Copy& far) const;

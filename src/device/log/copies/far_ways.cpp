@@ -106,7 +106,8 @@ FarWays::Shares FarWays::share_out(const LogState& state, const RangeSet& places
   std::ranges::reverse(shares.legs);
   if (poles_.seem_enough()) return shares;
   // While the ends are much too near, one copy is all that is worth its air.
-  if (!enough_ && enclosed_ == true && !is_nearly_enough()) resting = held_once(state.copies, Copy::Kind::far);
+  if (!enough_ && enclosed_ == true && !is_nearly_enough())
+    resting = held_once(state.copies, Copy::Kind::far);
   const std::optional<DeviceId> fresh = untried(inward);
   for (const End& end : chosen_) {
     if ((fresh && enough_) || !is_in_reach(end.way)) break;

@@ -50,7 +50,7 @@ std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& pack
     request->compared = {};
     request->acknowledgement.clear();
     request->clear_before = 0;
-    request->everywhere = request->disk_dead = false;
+    request->everywhere = request->disk_dead = request->owed_again = false;
   }
   const bool continued = !request->entries.empty() && packet.heading.rule != net::Heading::Rule::away;
   if (continued && threads_.size() >= most_senders_ && !threads_.contains(sender)) threads_.clear();
@@ -117,10 +117,11 @@ void Holder::on_request(net::Packet packet) {
   }
   if (request.shrunk && direct) events_.on_shrunk(asker);
   // Only those of the issuer's watch say how its disk is.
-  if (direct && proven && (request.inventory || request.disk_dead)) events_.on_disk_state(asker, request.disk_dead);
+  if (direct && proven && (request.inventory || request.disk_dead))
+    events_.on_disk_state(asker, request.disk_dead);
   task->busy = request.inventory && !store_.lists_all();
   in_hand_.insert(task->payer);
-  if (log.device == asker) store_.relieve(log, request.clear_before);
+  if (log.device == asker) store_.relieve(log, request.clear_before, request.owed_again);
   for (const StoredEntry& entry : task->entries) keep_unless_held(task, entry);
   const auto checkpoint = decode_checkpoint(request.checkpoint);
   if (checkpoint && checkpoint->log == log && checkpoint->size > store_.state(log).checkpoint &&

@@ -210,7 +210,8 @@ const Acknowledgement* HolderWatch::notice_for(const Key& key) const {
 }
 
 Uptime HolderWatch::next_check() {
-  const Nanos every = context_.on_battery() || replicator_.is_crowded() ? kCheckFarEvery : kCheckFarOnMainsEvery;
+  const Nanos every =
+      context_.on_battery() || replicator_.is_crowded() ? kCheckFarEvery : kCheckFarOnMainsEvery;
   return context_.now + every * 3 / 4 + context_.random.below(every / 2);
 }
 

@@ -72,7 +72,8 @@ Mover::Exposure Mover::exposure(Uptime now) const {
 }
 
 RangeSet Mover::at_one_gateway(const LogState& state) const {
-  return context_.has_two_gateways() ? state.urgent - held_twice(state.copies, Copy::Kind::archive) : RangeSet();
+  return context_.has_two_gateways() ? state.urgent - held_twice(state.copies, Copy::Kind::archive)
+                                     : RangeSet();
 }
 
 // A visiting collector may be underground for hours yet.
@@ -82,7 +83,8 @@ bool Mover::is_delivered(const LogId& log, Seq seq) const {
   const auto has_failed = [&](const net::Route* route) {
     return gates != indebted_.end() && net::contains(gates->second.alarms.failed, route->advert.gateway);
   };
-  const bool may_hear_another = surroundings_.listened() < kGatewaysAreHeardIn && at_one_gateway(state).contains(seq);
+  const bool may_hear_another =
+      surroundings_.listened() < kGatewaysAreHeardIn && at_one_gateway(state).contains(seq);
   return state.archived().contains(seq) && !may_hear_another &&
          std::ranges::all_of(archives_.lacking(state, state.urgent & RangeSet(seq, seq + 1)), has_failed);
 }

@@ -249,15 +249,15 @@ void Pruner::erase(const std::vector<Bytes>& keys, const RangeSet& places, std::
   if (with_index && store_.logs().contains(log) && !places.empty())
     rows.push_back(store_.row_without(log, places, bytes));
   const bool alone = rows.empty();
-  context_.disk.write_alone(
-      keys, std::move(rows), [this, keys, log, places, bytes, alone](DiskResult& result) {
-        if (!result.error.empty() && !alone) return erase(keys, places, bytes, false);
-        const bool done = result.error.empty();
-        if (done || !result.skipped_rows) error_ = result.error;
-        store_.note_erased(log, done ? places : RangeSet(), done ? bytes : 0);
-        if (done) keys_.note_erased(log, places.count());
-        find_block();
-      });
+  context_.disk.write_alone(keys, std::move(rows),
+                            [this, keys, log, places, bytes, alone](DiskResult& result) {
+                              if (!result.error.empty() && !alone) return erase(keys, places, bytes, false);
+                              const bool done = result.error.empty();
+                              if (done || !result.skipped_rows) error_ = result.error;
+                              store_.note_erased(log, done ? places : RangeSet(), done ? bytes : 0);
+                              if (done) keys_.note_erased(log, places.count());
+                              find_block();
+                            });
 }
 
 /// Drops a log from the index if nothing of it is left, and goes on to the next job. The device's own logs of

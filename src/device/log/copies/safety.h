@@ -12,7 +12,11 @@ class Safety {
   /// `is_in_doubt` says whether a far holder is silent, or has yet to prove itself.
   Safety(const Context& context, const LogStore& store, const ArchiveWatch& archives, const FarPlaces& places,
          std::function<bool(DeviceId)> is_in_doubt)
-      : context_(context), store_(store), archives_(archives), places_(places), is_in_doubt_(std::move(is_in_doubt)) {}
+      : context_(context),
+        store_(store),
+        archives_(archives),
+        places_(places),
+        is_in_doubt_(std::move(is_in_doubt)) {}
 
   /// Of an own log, or of what this device has signed for and has not heard to be clear.
   [[nodiscard]] RangeSet exposed(const LogId& log) const;

@@ -9,7 +9,7 @@ namespace {
 // The flags of a request.
 constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kHasClear = 8, kShrunk = 16,
                    kHasNonce = 32, kHasCheckpoint = 64, kHasAcknowledgement = 128, kLacking = 256,
-                   kArchived = 512, kCompares = 1024, kEverywhere = 2048, kAsksMore = 4096, kDiskDead = 8192;
+                   kArchived = 512, kCompares = 1024, kEverywhere = 2048, kAsksMore = 4096, kDiskDead = 8192, kOwedAgain = 16384;
 // The flags of a statement, around the number of its MACs.
 constexpr unsigned kNoRoom = 1, kHasWay = 2, kListsLogs = 4, kMacCountShift = 3, kMadeRoom = 32, kIsCut = 64,
                    kHasAcquaintance = 128, kHasProof = 256, kHasRetired = 512, kRetiredConfirmed = 1024,
@@ -82,7 +82,7 @@ Statement statement_of(DeviceId signer, const LogHolding& holding, Seq first) {
 Bytes encode_request(const Request& request) {
   Writer out;
   out.varint((request.clear_before > 0 ? kHasClear : 0) | (request.compared.empty() ? 0 : kCompares) |
-             (request.disk_dead ? kDiskDead : 0) | (request.archived ? kArchived : 0) |
+             (request.disk_dead ? kDiskDead : 0) | (request.owed_again ? kOwedAgain : 0) | (request.archived ? kArchived : 0) |
              (request.lacking ? kLacking : 0) | (request.log ? kHasLog : 0) |
              (request.inventory ? kInventory : 0) | (request.wants_receipt ? kWantsReceipt : 0) |
              (request.everywhere ? kEverywhere : 0) | (request.shrunk ? kShrunk : 0) |
@@ -114,7 +114,8 @@ std::optional<Request> decode_request(ByteView bytes) {
                   .shrunk = (flags & kShrunk) != 0,
                   .lacking = (flags & kLacking) != 0,
                   .disk_dead = (flags & kDiskDead) != 0,
-                  .archived = (flags & kArchived) != 0};
+                  .archived = (flags & kArchived) != 0,
+.owed_again = (flags & kOwedAgain) != 0};
   if ((flags & kHasLog) != 0) request.log = read_short_log(in);
   if ((flags & kHasNonce) != 0) {
     request.nonce = in.word<std::uint64_t>();
@@ -171,7 +172,7 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
               (lists ? kListsLogs : 0) | keys.size() << kMacCountShift |
               (statement.made_room ? kMadeRoom : 0) | (cut ? kIsCut : 0) |
               (statement.known_for ? kHasAcquaintance : 0) | (statement.proof ? kHasProof : 0) |
- (statement.later.empty() ? 0 : kSaysMore));
+              (statement.later.empty() ? 0 : kSaysMore));
   if (cut) {
     said.varint(statement.from.seq);
     said.varint(statement.until ? statement.until->seq + 1 : 0);

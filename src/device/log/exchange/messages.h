@@ -46,6 +46,8 @@ struct Request {
   RangeSet compared;
   /// Its issuer has got the entries before this clear, so a holder need not if that is lost.
   Seq clear_before = 0;
+  /// It takes back what it has said of the later ones.
+  bool owed_again = false;
   Bytes entries;  ///< See device/log/exchange/batch.h.
 };
 

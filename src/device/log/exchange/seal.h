@@ -14,7 +14,8 @@ bool must_be_fresh(const Request& request, bool relayed);
 /// A MAC of the body for each live key of the receiver. The epoch is 0 if the request need not be fresh.
 Bytes seal_for(DeviceId receiver, std::uint64_t epoch, ByteView body, net::Context& context);
 
-/// It remembers each fresh seal of its present epoch, so it begins another at each start, and when it is full.
+/// It remembers each fresh seal of its present epoch, so it begins another at each start, and when it is
+/// full.
 class SealChecker {
  public:
   SealChecker(net::Context& context, std::size_t most_remembered)

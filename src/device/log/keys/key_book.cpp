@@ -151,7 +151,9 @@ void KeyBook::rewrite_next() {
                 if (!context_.disk.read_failure().empty() && !give_up_at_.due(context_.now))
                   return go_on(stage_, DiskQueue::kRetryAfter);
                 cursor_.seq = seq + 1;
-                if (std::vector<Row> rows = stored && !context_.is_anothers(stored->entry) ? retry_rows(stored->entry) : std::vector<Row>();
+                if (std::vector<Row> rows = stored && !context_.is_anothers(stored->entry)
+                                                ? retry_rows(stored->entry)
+                                                : std::vector<Row>();
                     !rows.empty())
                   context_.disk.write(std::move(rows), DiskQueue::OnFailure::keep, {});
                 go_on(stage_, 0);

@@ -82,7 +82,7 @@ void TryFinder::load(Search search, const StampId& id, bool is_exact) {
                 if (!stored || id.index >= stored->entry.stamps.size()) return on_miss(search, !erased);
                 const Stamp& stamp = stored->entry.stamps[id.index];
                 if (stamp.digest != search.request.digest || stamp.label != search.request.label ||
- context_.is_anothers(stored->entry))
+                    context_.is_anothers(stored->entry))
                   return on_miss(search, false);
                 search.found(EarlierTry{id, std::move(stored)});
               });

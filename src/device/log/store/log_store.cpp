@@ -307,7 +307,8 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
           .losses = losses_,
           .had = state.stored.contains(entry.seq),
           .repair = !fork && state.lost.contains(entry.seq)};
-  std::vector<Row> rows = own && !fork && !context_.is_anothers(open.entry) ? retry_rows(open.entry) : std::vector<Row>();
+  std::vector<Row> rows =
+      own && !fork && !context_.is_anothers(open.entry) ? retry_rows(open.entry) : std::vector<Row>();
   state.keys += put.had || put.repair ? 0 : rows.size();
   for (Row& row : receipt_rows(receipts)) rows.push_back(std::move(row));
   rows.push_back(
@@ -490,7 +491,7 @@ void LogStore::note_read(const LogId& log, const RangeSet& absent, const OpenedE
   const LogState& known = state(log);
   // Another entry may have brought back the evidence that this one had lost, but not its retry keys.
   if (whole != nullptr && log.device == context_.self() && known.lost.contains(whole->entry.seq) &&
- !context_.is_anothers(whole->entry))
+      !context_.is_anothers(whole->entry))
     context_.disk.write(retry_rows(whole->entry), DiskQueue::OnFailure::keep, {});
   const bool is_head = sound != nullptr && sound->seq + 1 == known.end;
   if (sound != nullptr && !known.erased.contains(sound->seq) &&
@@ -680,8 +681,10 @@ void LogStore::note_past_ration(const LogId& log, Seq seq) {
   if (logs_.contains(log)) logs_[log].past_ration.add({seq, seq + 1});
 }
 
-void LogStore::relieve(const LogId& log, Seq end) {
-  if (logs_.contains(log)) logs_[log].entrusted.remove({0, end});
+void LogStore::relieve(const LogId& log, Seq end, bool rest_is_owed) {
+  if (!logs_.contains(log)) return;
+  if (rest_is_owed) update(log, [](LogState& changed) { changed.entrusted = changed.stored; });
+  logs_[log].entrusted.remove({0, end});
 }
 
 void LogStore::note_oversize(const LogId& log, Seq seq) {

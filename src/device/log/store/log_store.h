@@ -114,8 +114,8 @@ class LogStore {
   /// No gateway in reach lacks these alarms.
   void end_urgency(const LogId& log, const RangeSet& places);
   void note_past_ration(const LogId& log, Seq seq);
-  /// Its issuer says that the places before `end` are clear. That is saved with the log's next change.
-  void relieve(const LogId& log, Seq end);
+  /// Its issuer says that the places before `end` are clear, and perhaps that no others are. That is saved with the log's next change.
+  void relieve(const LogId& log, Seq end, bool rest_is_owed);
   /// An archive has had all the receipts of these places, and says this of them.
   void note_thin(const LogId& log, const RangeSet& places, const Thinness& thin);
   /// A holder has only one receipt, so it cannot tell a thin entry from one that has lost that.
@@ -223,7 +223,7 @@ class LogStore {
   Deadline hung_at_;
   bool unreadable_ = false;
   bool dead_ = false;  ///< Unreadable, or hung.
-  Deadline note_at_;  ///< When the disk is next told what follows from its losses.
+  Deadline note_at_;   ///< When the disk is next told what follows from its losses.
   std::set<LogId> with_unread_;
   std::uint32_t losses_ = 0;
   bool owner_saved_ = false;
