@@ -46,6 +46,8 @@ struct Request {
   RangeSet compared;
   /// Its issuer has got the entries before this clear, so a holder need not if that is lost.
   Seq clear_before = 0;
+  /// It takes back what it has said of the later ones.
+  bool owed_again = false;
   Bytes entries;  ///< See device/log/exchange/batch.h.
 };
 
@@ -73,6 +75,7 @@ struct Statement {
   /// It says nothing of places before the first, which is in the request's log, nor from the second on.
   Place from;
   std::optional<Place> until;
+  Bytes later;  ///< The walk that has ended with it, if any. See device/net/walk.h.
 
   /// Adds what there is room for of a log from `first` on, and sets `until` if that is not all. Logs are
   /// added in order.
@@ -116,6 +119,7 @@ enum class Reply : std::uint8_t {
   receipt,     ///< Then a short receipt, and a statement too if its key has been retired.
   statements,  ///< Then statements, to the end.
   supply,      ///< Then one statement, and entries.
+  stale,       ///< Then the epoch that the seal must cover. Anybody can forge this too.
 };
 
 inline Writer start_reply(Reply kind) {
