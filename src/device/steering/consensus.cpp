@@ -103,13 +103,15 @@ Nanos Consensus::lean(const RulerClaims& claims, Nanos at) const {
   return leans.middle().value_or(0);
 }
 
-bool Consensus::steady() const {
+double Consensus::rate_doubt_ppb() const {
   PerRuler<double> doubts;
   for (const Estimator& estimator : estimators_) {
     if (estimator.trend()) doubts.add(estimator.rate_doubt_ppb());
   }
-  return doubts.middle().value_or(2 * kSteadyDoubtPpb) < kSteadyDoubtPpb;
+  return doubts.middle().value_or(kMaxRatePpb);
 }
+
+bool Consensus::steady() const { return rate_doubt_ppb() < kSteadyDoubtPpb; }
 
 Trend course_of(const Line& line, const Trend& ruler, Nanos x) {
   const Nanos counter = std::clamp(ruler.at(x), -kMaxCounter, kMaxCounter);

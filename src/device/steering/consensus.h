@@ -25,7 +25,9 @@ class Consensus {
   [[nodiscard]] Nanos lean(const RulerClaims& claims, Nanos at) const;
   /// How far a source's guess is ahead of this device's.
   [[nodiscard]] std::optional<Nanos> offset_of(const Viewpoint& view, const Source& source) const;
-  /// Whether most rulers' rates are known well enough for the ensemble.
+  /// How far off the rates of most rulers may be.
+  [[nodiscard]] double rate_doubt_ppb() const;
+  /// Whether they are known well enough for the ensemble.
   [[nodiscard]] bool steady() const;
 
  private:

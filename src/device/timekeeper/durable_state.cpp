@@ -23,7 +23,8 @@ constexpr Nanos kOffCourse = 5 * kMillisecond;
 // Whether a restart would do noticeably better with the fresh one.
 bool is_outdated(const Undertaking& held, const Undertaking& fresh) {
   const auto terms = [](const Undertaking& each) {
-    return std::tuple(each.settled, each.unanchored, each.truth && each.truth->spread_ppb == 0);
+    return std::tuple(each.settled, each.unanchored, each.truth && each.truth->spread_ppb == 0,
+                      each.over_by.has_value());
   };
   return terms(held) != terms(fresh) || held.bounds.width() > 3 * fresh.bounds.width() || !held.at ||
          !fresh.at || *fresh.at - *held.at > kUndertakingGap;
@@ -81,7 +82,7 @@ std::optional<MeshTime> DurableState::floor(MeshTime latest, const Datum* follow
                         (followed->group == recall->group || followed->charter.parent == recall->group);
   const bool by_counter = !wanted_.rebooted_since && recall->at &&
                           latest >= Mark{*recall->at, recall->bounds}.cone(now, rules_.ratings).earliest;
-  return in_group || by_counter ? std::nullopt : time_reached();
+  return in_group || by_counter ? std::nullopt : past_forecasts(time_reached(), rules_);
 }
 
 Nanos DurableState::ceiling_doubt() const {
@@ -316,10 +317,12 @@ DurableState::Security DurableState::secure(const Offer& offer, const Bearing* t
   fresh.group = offer.pledge.group;
   fresh.settled = offer.settled();
   fresh.unanchored = offer.pledge.unanchored && offer.grant.unanchored;
+  if (offer.over_by) fresh.over_by = *offer.over_by + Undertaking::kLasts;
   const auto covers_within = [&](const Saved& saved, Nanos misread) {
     const auto& undertaking = saved.undertaking;
     return undertaking && undertaking->group == fresh.group && (fresh.settled || !undertaking->settled) &&
            (fresh.unanchored || !undertaking->unanchored) &&
+           offer.over_by.value_or(MeshTime::never()) <= undertaking->over_by.value_or(MeshTime::never()) &&
            undertaking->covers(exposure.widened(misread), truth);
   };
   const auto holds = [&](const Saved& saved) { return covers_within(saved, 0); };
@@ -338,6 +341,14 @@ DurableState::Security DurableState::secure(const Offer& offer, const Bearing* t
     return Security::secured;
   }
   return failed_ ? Security::cannot_save : Security::saving;
+}
+
+void DurableState::end_undertaking(MeshTime over_by) {
+  auto& undertaking = wanted_.undertaking;
+  if (failed_ || !undertaking || undertaking->over_by.value_or(MeshTime::never()) <= over_by + kSegment) return;
+  undertaking->over_by = over_by;
+  undertaking_written_ = false;
+  dirty_ = true;
 }
 
 DurableState::Security DurableState::secure_seating(std::uint32_t seating) {

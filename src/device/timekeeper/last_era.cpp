@@ -1,5 +1,7 @@
 #include "device/timekeeper/last_era.h"
 
+#include "device/timekeeper/durable_state.h"
+
 namespace meshtime {
 namespace {
 
@@ -75,7 +77,7 @@ std::optional<MeshTime> LastEra::reached(const Situation& situation, const Saved
 // Neighbours speak only of the last era, which may itself have been far behind an older one.
 std::optional<MeshTime> LastEra::on_disk(const Situation& situation, const Saved& saved) {
   const bool waived = !saved.ceiling_is_older && neighbours_carry_on(situation, Word::of_this_group);
-  return waived ? std::nullopt : saved.ceiling;
+  return waived ? std::nullopt : past_forecasts(saved.ceiling, situation.rules());
 }
 
 std::optional<EarlierEra> LastEra::warning(const Situation& situation, const Saved& saved) const {
@@ -101,7 +103,7 @@ std::optional<MeshTime> LastEra::ceiling(const Situation& situation, const Saved
   const bool others =
       std::ranges::any_of(situation.peers->all(), [&](const Peer& peer) { return peer.position.era != era; });
   if (era.number == 0 || saved.recall)
-    return std::max(saved.ceiling, others ? std::optional(at_start + kFurthestBehind) : std::nullopt);
+    return std::max(past_forecasts(saved.ceiling, situation.rules()), others ? std::optional(at_start + kFurthestBehind) : std::nullopt);
   // With only one earlier era, two that saw its time carry on outvote a warning.
   const bool refuted = era.number == 1 && neighbours_carry_on(situation, Word::of_this_group);
   return std::max({on_disk(situation, saved), std::optional(at_start + kFurthestBehind),

@@ -22,7 +22,7 @@ enum Flag : unsigned {
   kHasExtras = 1024
 };
 /// A reader skips those that it does not know, so each must be safe to lose.
-enum Extra : unsigned { kCalendarLag = 1, kPlace, kSeating, kChips };
+enum Extra : unsigned { kCalendarLag = 1, kPlace, kSeating, kChips, kOverBy };
 enum ClockFlag : unsigned { kByCalendar = 1, kByCounter = 2 };
 enum ItemFlag : unsigned { kHasInstant = 1, kHasTruth = 2, kSettled = 4, kUnanchored = 8, kWholeGroup = 16 };
 enum RecallFlag : unsigned { kHasGroup = 4, kHasPrediction = 8, kHasWholeGroup = 16, kHasSeam = 32 };
@@ -186,6 +186,8 @@ Bytes extras_of(const Saved& saved, std::optional<Nanos> lag, const CalendarWitn
   if (const auto place = saved.recall ? saved.recall->place : std::nullopt)
     add(kPlace, {place->distance, place->slot});
   if (saved.seating != 0) add(kSeating, {saved.seating});
+  if (const auto end = saved.undertaking ? saved.undertaking->over_by : std::nullopt)
+    add(kOverBy, {std::max<Nanos>(end->ns, 0)});
   if (witness != nullptr) {
     out.varint(kChips);
     out.sized(witness->note());
@@ -201,6 +203,7 @@ bool read_extras(Reader in, Saved& saved, SavedClocks& clocks) {
     if (kind == kPlace && saved.recall)
       saved.recall->place = {extra.natural(kUnknownDistance), extra.natural(kMaxSlots)};
     if (kind == kSeating) saved.seating = static_cast<std::uint32_t>(extra.varint(UINT32_MAX));
+    if (kind == kOverBy && saved.undertaking) saved.undertaking->over_by = {extra.natural(kMaxTime)};
     if (kind == kChips) clocks.chips = extra.rest();
     if (!extra.ok()) in.fail();
   }

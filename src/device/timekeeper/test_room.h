@@ -24,6 +24,10 @@ class TestRoom {
     bool cut_off = false;
     bool paused = false;
     bool read_only = false;
+    int side = 0;           ///< It hears only those on the same.
+    Nanos write_takes = 0;  ///< A start loses the write in hand.
+    double failing = 0;     ///< The share of writes that are reported as failed. Half of those have landed.
+    std::optional<std::pair<Nanos, Bytes>> writing;
     Nanos feed_error = kFeedError;
     Nanos feed_caution = 0;  ///< How much more than its error its feed states.
     Nanos feed_ahead = 0;    ///< By how much its feed is wrong.
@@ -52,6 +56,7 @@ class TestRoom {
     node.clock.at_pivot -= node.clock.at(now) - 0.5L;
     node.counter_base.origin += reading;
     node.boot = random.next();
+    node.writing.reset();
     node.keeper = make_keeper(device, {}, calendar_error);
     node.keeper->restore(node.disk, {});
   }
@@ -60,6 +65,7 @@ class TestRoom {
   void change_era(DeviceId device) {
     Node& node = nodes[device];
     node.boot = random.next();
+    node.writing.reset();
     const auto last = std::exchange(node.keeper, make_keeper(device, counter(device), 0));
     node.keeper->follow_on(*last, counter(device));
     node.keeper->restore(node.disk, counter(device));
@@ -126,9 +132,12 @@ class TestRoom {
     if (node.paused) return now + kSecond;
     if (counter(device) >= node.keeper->next_timer()) node.keeper->on_timer(counter(device));
     KeeperOutput output = std::exchange(node.keeper->output(), {});
-    if (output.save) {
-      if (!node.read_only) node.disk = *output.save;
-      node.keeper->on_saved(!node.read_only, counter(device));
+    if (output.save) node.writing = {now + node.write_takes, *output.save};
+    if (node.writing && now >= node.writing->first) {
+      const bool fails = node.failing > 0 && random.unit() < node.failing;
+      if (!node.read_only && (!fails || random.below(2) == 0)) node.disk = node.writing->second;
+      node.writing.reset();
+      node.keeper->on_saved(!node.read_only && !fails, counter(device));
     }
     accusations.insert(accusations.end(), output.accusations.begin(), output.accusations.end());
     if (!output.trails.empty()) last_trail = output.trails.back();
@@ -137,7 +146,7 @@ class TestRoom {
         node.keeper->on_sent(message.stamp_token, counter(device), message.body.size());
       if (node.cut_off || (tap && !tap(device, message))) continue;
       for (DeviceId to = 0; to < nodes.size(); ++to) {
-        if (to != device && !nodes[to].cut_off && !nodes[to].paused) inject(to, message);
+        if (to != device && !nodes[to].cut_off && !nodes[to].paused && nodes[to].side == node.side) inject(to, message);
       }
     }
     return std::max<Nanos>(now, std::llround(node.clock.when(node.keeper->next_timer().ns))) +

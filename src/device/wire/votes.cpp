@@ -16,12 +16,34 @@ enum Flag : unsigned {
 constexpr std::int64_t kMaxRound = std::int64_t{1} << 32U;
 constexpr std::size_t kMostLaterBytes = 32;
 
+// Fields that 0.5 passes on unread. Each time is in seconds before the grant's end, or 0 for none.
+Bytes added_fields(const Vote& vote) {
+  const auto& [binds, joined] = vote.earlier;
+  Writer out;
+  if (vote.grant && (binds || joined || !vote.later_fields.empty())) {
+    out.natural(binds ? divide_down(vote.grant->until - *binds, kSecond) : 0);
+    out.natural(joined ? divide_up(vote.grant->until - *joined, kSecond) : 0);
+  }
+  out.raw(vote.later_fields);
+  return out.take();
+}
+
+bool read_added_fields(Reader in, Vote& vote) {
+  for (auto* time : {&vote.earlier.bind_until, &vote.earlier.joined_until}) {
+    const Nanos before = vote.grant ? in.natural(kMaxCounter / kSecond) * kSecond : 0;
+    if (before > 0 && vote.grant) *time = vote.grant->until - before;
+  }
+  vote.later_fields.assign(in.rest().begin(), in.rest().end());
+  return in.ok() && (vote.earlier.bind_until || vote.earlier.joined_until || !vote.later_fields.empty());
+}
+
 // A vote's times are written from the end of its grant.
 void write_unsigned(Writer& out, const Vote& vote, MeshTime born) {
+  const Bytes added = added_fields(vote);
   out.varint(vote.seat * kSeatUnit +
              (flag_if(vote.grant.has_value(), kGrant) | flag_if(vote.grant && vote.parent_until, kParent) |
               flag_if(vote.regional_ppb.has_value(), kRegional) | flag_if(vote.plain_rate, kPlainRate) |
-              flag_if(!vote.later_fields.empty(), kLaterFields)));
+              flag_if(!added.empty(), kLaterFields)));
   out.varint(vote.seating);
   out.natural(vote.round);
   if (const auto& grant = vote.grant) {
@@ -32,7 +54,7 @@ void write_unsigned(Writer& out, const Vote& vote, MeshTime born) {
     out.byte(static_cast<std::uint8_t>(vote.obstacle));
   }
   if (vote.regional_ppb) out.zigzag(*vote.regional_ppb);
-  if (!vote.later_fields.empty()) out.sized(vote.later_fields);
+  if (!added.empty()) out.sized(added);
 }
 
 Vote read_vote(Reader& in, MeshTime born) {
@@ -52,8 +74,7 @@ Vote read_vote(Reader& in, MeshTime born) {
   vote.plain_rate = (head & kPlainRate) != 0;
   if ((head & kLaterFields) != 0) {
     const ByteView later = in.sized();
-    if (later.empty() || later.size() > kMostLaterBytes) in.fail();
-    vote.later_fields.assign(later.begin(), later.end());
+    if (later.size() > kMostLaterBytes || !read_added_fields(Reader(later), vote)) in.fail();
   }
   vote.signature = in.array<sizeof(Signature)>();
   return vote;

@@ -8,6 +8,13 @@
 
 namespace meshtime {
 
+/// How a voter stands to leases that have ended. Where enough others have joined all that bind it, members
+/// count its vote with no margin.
+struct EarlierLeases {
+  std::optional<MeshTime> bind_until;    ///< All of its margin is for leases that had ended by then.
+  std::optional<MeshTime> joined_until;  ///< The group's time is within reach of any that had ended by then.
+};
+
 struct Vote {
   std::uint32_t seating = 0;
   std::size_t seat = 0;
@@ -19,6 +26,7 @@ struct Vote {
   /// Set if all of the margin is for a pledge to the group's parent, which ended then. Members that know the
   /// parent's time better may put their own margin in its place.
   std::optional<MeshTime> parent_until;
+  EarlierLeases earlier;  ///< Only with a grant.
   /// The mean input of the oscillators around the voter.
   std::optional<std::int64_t> regional_ppb;
   bool plain_rate = false;  ///< Before the mine has a time, it is their plain mean rate against the group's.

@@ -74,6 +74,18 @@ std::optional<Grant> terms_after(const Pledge& earlier, const Footing& group, Co
   return grant;
 }
 
+// For as long as a lease may have run, mesh time may have left the mark as fast as it can, and none of that
+// time is left for coming back.
+std::optional<Counter> joined_until(const Mark& mesh_time, const Footing& group, Counter now) {
+  const Ratings& ratings = group.bearing->rules.ratings;
+  const auto wanted = course_until(group, now, now);
+  if (!wanted) return std::nullopt;
+  const auto gaps = shortfall(mesh_time.band({mesh_time.at, mesh_time.at}, ratings), *wanted, now, ratings);
+  const Nanos spare = -std::max(gaps[0], gaps[1]);
+  if (spare <= 0) return std::nullopt;
+  return mesh_time.at + scale_down(spare, kSecond, widening_rate(ratings) + steering_limit(ratings) + kPpm);
+}
+
 Grant stricter(const Grant& a, const Grant& b) {
   return {std::min(a.until, b.until), std::max(a.margin, b.margin), std::max(a.exact_from, b.exact_from),
           a.unanchored && b.unanchored, a.after_parent && b.after_parent};

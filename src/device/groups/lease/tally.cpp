@@ -61,6 +61,17 @@ std::optional<MeshTime> Tally::parent_until(const Roster& roster) const {
   return ends[std::min(ends.size(), roster.quorum()) - 1];
 }
 
+std::optional<MeshTime> Tally::joined_until(std::uint32_t seating, std::size_t faulty) const {
+  std::vector<MeshTime> ends;
+  for (const Seat& seat : seats_) {
+    const auto& vote = seat.granting;
+    if (vote && vote->seating == seating && vote->earlier.joined_until)
+      ends.push_back(*vote->earlier.joined_until);
+  }
+  sort_all(ends);
+  return ends.size() > faulty ? std::optional(ends[ends.size() - 1 - faulty]) : std::nullopt;
+}
+
 Count Tally::count(const Roster& roster, MeshTime time, const std::optional<Grant>& heir) const {
   Count best{roster.seating()};
   const auto worth = [](const Count& count) {
@@ -69,6 +80,7 @@ Count Tally::count(const Roster& roster, MeshTime time, const std::optional<Gran
   for (const std::uint32_t seating : {roster.seating(), roster.seating() - 1}) {
     const Seats* seats = countable_seats(roster, seating);
     if (seats == nullptr) continue;
+    const auto joined = joined_until(seating, seats->faulty);
     std::vector<Grant> grants;
     for (const Seat& seat : seats_) {
       const auto& vote = seat.granting;
@@ -79,6 +91,8 @@ Count Tally::count(const Roster& roster, MeshTime time, const std::optional<Gran
         grant = {grant.until, heir->margin, heir->exact_from, heir->unanchored || grant.unanchored};
       }
       grant.after_parent = vote->parent_until || vote->grant->exact_from == MeshTime{};
+      if (vote->earlier.bind_until && vote->earlier.bind_until <= joined)
+        grant = {.until = grant.until, .exact_from = {}, .after_parent = true};
       grants.push_back(grant);
     }
     Count count = count_grants(std::move(grants), seats->quorum(), time);

@@ -42,6 +42,8 @@ class Tally {
     std::optional<Vote> granting;
   };
 
+  /// By the word of more voters than can be faulty.
+  [[nodiscard]] std::optional<MeshTime> joined_until(std::uint32_t seating, std::size_t faulty) const;
   template <class Test>
   [[nodiscard]] std::uint32_t seats(std::uint32_t seating, Counter since, Test test) const;
 

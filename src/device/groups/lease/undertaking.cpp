@@ -53,13 +53,17 @@ std::optional<Band> Undertaking::by_counter(Interval<Counter> span) const {
   return Band{span, bounds_at(span.earliest), bounds_at(span.latest)};
 }
 
-std::optional<Band> Undertaking::by_truth(Interval<Counter> span, const Bearing* true_time) const {
-  const auto first = true_bounds(true_time, span.earliest);
-  const auto last = true_bounds(true_time, span.latest);
+// True time stands in for the counter before now, as it keeps to any rating.
+std::optional<Band> Undertaking::by_truth(Interval<Counter> span, const Bearing* true_time,
+                                          Counter now) const {
+  const Nanos ago = now - span.earliest;
+  const auto first = true_bounds(true_time, now);
+  const auto last = true_bounds(true_time, span.latest + ago);
   if (!truth || !first || !last) return std::nullopt;
-  const Interval<Nanos> offset = allowed_offset(*truth, last->latest);
+  const Interval<Nanos> offset = allowed_offset(*truth, last->latest - (ago - drift(ago, kTimelinePpb)));
   const auto shifted = [&](Interval<TrueTime> time) {
-    return Interval<MeshTime>{{time.earliest.ns + offset.earliest}, {time.latest.ns + offset.latest}};
+    return Interval<MeshTime>{{time.earliest.ns - ago + offset.earliest},
+                              {time.latest.ns - ago + offset.latest}};
   };
   return Band{span, shifted(*first), shifted(*last)};
 }

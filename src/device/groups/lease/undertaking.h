@@ -7,9 +7,12 @@
 
 namespace meshtime {
 
-/// It has no end, so a full disk does not stop the votes that keep within it. After a restart, the voter must
-/// assume that it voted up to the last moment.
+/// A disk that fails does not stop the votes that keep within it. So after a restart, the voter must assume
+/// that it voted up to the last moment, or to its end.
 struct Undertaking {
+  /// How long votes go on with no write. A blackout's margin grows for as long, and then closes.
+  static constexpr Nanos kLasts = 600 * kSecond;
+
   /// Every granted time, less true time, is within `offset`, widened by `spread_ppb` from `at` on.
   struct AgainstTruth {
     Interval<Nanos> offset;
@@ -27,12 +30,16 @@ struct Undertaking {
   std::int64_t ppb = 0;
   std::int64_t spread_ppb = 0;
   std::optional<AgainstTruth> truth;
+  /// Mesh time is no later than this when the last lease ends. Absent if the voter had no bounds on it.
+  std::optional<MeshTime> over_by;
 
   /// With room for a course like this one to go on for minutes. `tracking` says that it follows live feeds.
   static Undertaking around(const Band& course, const Bearing* truth, bool tracking, const Ratings& ratings);
 
   [[nodiscard]] std::optional<Band> by_counter(Interval<Counter> span) const;
-  [[nodiscard]] std::optional<Band> by_truth(Interval<Counter> span, const Bearing* true_time) const;
+  /// For a span that begins `now`, or an instant before.
+  [[nodiscard]] std::optional<Band> by_truth(Interval<Counter> span, const Bearing* true_time,
+                                             Counter now) const;
   [[nodiscard]] bool covers(const Band& course, const Bearing* true_time) const;
 };
 

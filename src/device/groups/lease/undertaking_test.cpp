@@ -38,7 +38,7 @@ TEST(Undertaking, WhateverItCoversIsHeldByCounterAndByTrueTime) {
       const bool covers = saved.covers(watcher.course(from), &truth);
       ++covered[covers ? 1 : 0];
       for (const auto& band :
-           {saved.by_counter(watcher.lease(from)), saved.by_truth(watcher.lease(from), &truth)}) {
+           {saved.by_counter(watcher.lease(from)), saved.by_truth(watcher.lease(from), &truth, watcher.lease(from).earliest)}) {
         for (Nanos when = from; covers && when <= from + kLease; when += kLease / 4) {
           const Interval<MeshTime> bounds = band.value_or(Band{}).at({watcher.own.reading(when)});
           ASSERT_GE(room(bounds, watcher.group.time(when)), 0) << seed;
@@ -64,7 +64,7 @@ TEST(Undertaking, CoversNothingThatItCannotCheck) {
   const Band course = watcher.course(200e9L);
   Undertaking saved = Undertaking::around(course, &truth, true, {});
   EXPECT_FALSE(saved.covers(course, nullptr));
-  EXPECT_FALSE(saved.by_truth(course.span, nullptr));
+  EXPECT_FALSE(saved.by_truth(course.span, nullptr, course.span.earliest));
   const Bearing shifted = bearing_on_truth({}, watcher.own, 200e9L, 5 * kMillisecond, kMicrosecond);
   EXPECT_FALSE(saved.covers(course, &shifted));
   saved.truth.reset();

@@ -11,6 +11,13 @@ constexpr Nanos kTerm = 100 * kSecond;
 // Each further term without a pledge allows this many times more, as a wide time is better than none.
 constexpr Nanos kGrowthInATerm = 10;
 
+// Voters name a past instant by the group's time, had that run at the true rate until they vote.
+Interval<MeshTime> named(Counter then, Interval<MeshTime> time, Counter now) {
+  const Nanos ago = now - then;
+  return Interval<MeshTime>{time.earliest - ago, time.latest - ago}.widened(drift(ago, kTimelinePpb) +
+                                                                            kSecond);
+}
+
 }  // namespace
 
 // What it forgot still binds a vote for any other group, until it has pledged afresh.
@@ -22,6 +29,16 @@ bool Voter::has_forgotten(GroupId group) const {
 Interval<MeshTime> Voter::possible(const Band& band, Counter now) const {
   const Mark end{band.span.latest, band.last};
   return (now <= end.at ? band.at(now) : end.cone(now, rules_.ratings)).widened(band.last.width());
+}
+
+// A disk may be older than it seems. So the end is put no further back than the last lease can have been, by
+// how wide mesh time has grown since.
+void Voter::find_end(const Grounds& grounds, Counter now) {
+  if (!forgotten_ || !forgotten_->saved || !forgotten_->saved->over_by || !grounds.mark) return;
+  const Interval<MeshTime> time = grounds.mark->cone(now, rules_.ratings);
+  const Nanos grown_for = std::min(time.half_width(), kMaxCounter / 8'000) * (kSecond / kTimelinePpb);
+  const Nanos ago = std::clamp(time.earliest - *forgotten_->saved->over_by, -kMaxCounter / 4, grown_for);
+  forgotten_->ended = std::min(forgotten_->ended, now - ago + drift(ago, 2 * widening_rate(rules_.ratings)));
 }
 
 // A margin allows for only the best of its bounds on what it forgot. Where those contradict each other it
@@ -42,6 +59,7 @@ void Voter::keep_both_sides(const Grounds& grounds, Counter now) {
 bool Voter::rules_out(const Footing& group, const Grounds& grounds, Counter now) {
   const auto time = group.time(now);
   if (!time) return false;
+  find_end(grounds, now);
   const bool second_term = refusal_ && refusal_->allowed > kCalendarsDiffer;
   if (second_term && has_forgotten(group.group())) keep_both_sides(grounds, now);
   std::vector<Interval<MeshTime>> held;
@@ -66,7 +84,9 @@ bool Voter::rules_out(const Footing& group, const Grounds& grounds, Counter now)
 void Voter::forget(Counter now, const std::optional<Undertaking>& saved) {
   pledges_.clear();
   refusal_.reset();
-  forgotten_ = {now + longest_lease(rules_) + kSecond, saved};
+  last_exact_.reset();
+  pledged_until_ = now + longest_lease(rules_) + kSecond;
+  forgotten_ = {pledged_until_, saved};
 }
 
 // An exact lease was granted with every earlier one in view, so those that end within it are joined to it.
@@ -75,6 +95,10 @@ bool Voter::drop_overtaken(const Footing& group, Counter now) {
     const auto band = group.band({now, std::max(now, ends)});
     return band && ends <= now && group.lease(band->last).exact;
   };
+  if (const auto time = group.time(now); time && group.lease(*time).exact) {
+    if (!last_exact_ || time->width() < last_exact_->cone(now, rules_.ratings).width())
+      last_exact_ = {now, *time};
+  }
   const auto dropped = std::erase_if(pledges_, [&](const Pledge& pledge) {
     return pledge.group != group.group() && overtaken(pledge.course.span.latest);
   });
@@ -89,7 +113,7 @@ std::vector<Band> Voter::bounds_on_forgotten(const Grounds& grounds, Counter now
   if (forgotten_->best) bands.push_back(*forgotten_->best);
   const Interval<Counter> span{std::min(now, forgotten_->ended), forgotten_->ended};
   if (const auto& saved = forgotten_->saved) {
-    for (const auto& band : {saved->by_counter(span), saved->by_truth(span, grounds.truth.get())}) {
+    for (const auto& band : {saved->by_counter(span), saved->by_truth(span, grounds.truth.get(), now)}) {
       if (band) bands.push_back(*band);
     }
   }
@@ -137,7 +161,9 @@ Offer Voter::consider(const Footing& group, MeshTime until, const Grounds& groun
   Offer offer{.grant = {.until = until, .exact_from = {}},
               .pledge = {group.group(), until, *course, group.promises_no_anchor({time->earliest, until})}};
   std::size_t binding = forgot ? 1 : 0;
+  Counter bound_until{-kMaxCounter};
   if (forgot) offer.obstacle = weigh_forgotten(offer.grant, group, grounds, now);
+  if (!offer.settled() && forgotten_) bound_until = forgotten_->ended;
   for (const Pledge& earlier : pledges_) {
     if (earlier.group == group.group()) continue;
     auto terms = terms_after(earlier, group, now);
@@ -147,10 +173,15 @@ Offer Voter::consider(const Footing& group, MeshTime until, const Grounds& groun
     offer.grant = stricter(offer.grant, *terms);
     if (earlier.group != 0 && earlier.group == group.datum->charter.parent)
       offer.parent_until = earlier.until;
+    bound_until = std::max(bound_until, earlier.course.span.latest);
     ++binding;
   }
   if (binding > 1) offer.parent_until.reset();
   if (binding >= kMaxPledges) offer.obstacle = Obstacle::other_time;
+  if (grounds.mark) offer.over_by = grounds.mark->cone(course->span.latest, rules_.ratings).latest;
+  if (!offer.settled() && bound_until < now) offer.earlier.bind_until = named(bound_until, *time, now).latest;
+  if (const auto joined = last_exact_ ? joined_until(*last_exact_, group, now) : std::nullopt)
+    offer.earlier.joined_until = named(*joined, *time, now).earliest;
   return offer.obstacle == Obstacle::none ? offer : Offer{offer.obstacle};
 }
 
@@ -164,6 +195,7 @@ void Voter::pledge(const Offer& offer) {
   std::erase_if(pledges_,
                 [&](const Pledge& pledge) { return offer.settled() || pledge.group == offer.pledge.group; });
   pledges_.push_back(offer.pledge);
+  pledged_until_ = std::max(pledged_until_, offer.pledge.course.span.latest);
 }
 
 }  // namespace meshtime

@@ -7,6 +7,7 @@
 #include "device/evidence/grounds.h"
 #include "device/groups/lease/margin.h"
 #include "device/groups/lease/undertaking.h"
+#include "device/wire/votes.h"
 
 namespace meshtime {
 
@@ -16,6 +17,8 @@ struct Offer {
   Grant grant;
   std::optional<MeshTime> parent_until;
   Pledge pledge;
+  std::optional<MeshTime> over_by;  ///< As in `Undertaking`, for this pledge.
+  EarlierLeases earlier;
 
   [[nodiscard]] bool settled() const { return grant.exact_from == MeshTime{}; }
   /// All that a restart must allow for.
@@ -41,6 +44,8 @@ class Voter {
   /// Drops the pledges that an exact lease of this group has overtaken. Call each round, as a group that is
   /// soon handed over may never be voted on while it has one. True if there were any.
   bool drop_overtaken(const Footing& group, Counter now);
+  /// No lease that it has ever granted lasts longer.
+  [[nodiscard]] Counter pledged_until() const { return pledged_until_; }
 
  private:
   struct Forgotten {
@@ -60,6 +65,7 @@ class Voter {
   [[nodiscard]] bool has_forgotten(GroupId group) const;
   /// Where a time line that kept to `band` can be now.
   [[nodiscard]] Interval<MeshTime> possible(const Band& band, Counter now) const;
+  void find_end(const Grounds& grounds, Counter now);
   void keep_both_sides(const Grounds& grounds, Counter now);
   [[nodiscard]] std::vector<Band> bounds_on_forgotten(const Grounds& grounds, Counter now) const;
   Obstacle weigh_forgotten(Grant& grant, const Footing& group, const Grounds& grounds, Counter now);
@@ -68,6 +74,9 @@ class Voter {
   std::optional<Forgotten> forgotten_;
   std::optional<Refusal> refusal_;
   std::vector<Pledge> pledges_;  ///< One for each group that still matters.
+  Counter pledged_until_{-kMaxCounter};
+  /// Mesh time under the last exact lease. Like a pledge it allows for no slip, so it counts only as a vote.
+  std::optional<Mark> last_exact_;
 };
 
 }  // namespace meshtime
