@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "device/bounds/ageing.h"
+#include "device/bounds/feed_source.h"
 #include "device/bounds/link.h"
 #include "device/bounds/windows.h"
 #include "device/wire/datum.h"
@@ -24,7 +25,7 @@ struct Pulse {
   Nanos reading = 0;
   Interval<Nanos> time;
   Nanos awaited = 0;         ///< The gap between the pulses of a slow feed, for which each stays news.
-  std::uint32_t source = 0;  ///< As in `FeedPulse`.
+  FeedSource source;
 
   /// See `RulerClaim::origin`.
   [[nodiscard]] std::int64_t origin(Nanos at) const {

@@ -102,7 +102,9 @@ Nanos DurableState::place_by_edge(Saved& saved, Counter now) const {
   const Nanos later = *saved.calendar_lag / 2 - (zero.middle() - *calendar_zero_);
   if (saved.recall && saved.recall->at) saved.recall->at = *saved.recall->at + later;
   if (saved.undertaking && saved.undertaking->at) saved.undertaking->at = *saved.undertaking->at + later;
-  const Nanos unseen = kTrimStep + drift(kEdgeLasts, 2 * rules_.ratings.offset_ppb);
+  // A rated tick that is longer than the chip's own allows for coarser steps.
+  const Nanos step = std::max(kTrimStep, clocks_.calendar.tick > 0 ? calendar_tick() - clocks_.calendar.tick : 0);
+  const Nanos unseen = step + drift(kEdgeLasts, 2 * rules_.ratings.offset_ppb);
   return *saved.calendar_lag / 2 + zero.half_width() + (clocks_.calendar.one_crystal ? 0 : 2 * unseen);
 }
 
@@ -244,6 +246,8 @@ void DurableState::time_edge(CalendarTime zero, std::optional<Nanos> lag, Counte
   const bool chips_moved = zero_written_ && witness != nullptr && witness->edition() != chips_written_;
   if (finer || chips_moved || strayed(zero_written_) > 0)
     dirty_ = dirty_ || (has_battery() && has_instants(wanted_));
+  // Any write takes the place of the instants that it has left on the disk.
+  if (witness != nullptr && witness->has_lost_count() && !zero_written_) dirty_ = dirty_ || has_battery();
 }
 
 // With room for later readings, so that it need not be written again before the next recall.

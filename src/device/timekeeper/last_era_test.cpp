@@ -32,10 +32,10 @@ TEST_F(NewEra, ADeviceThatWasOffKeepsToItsDiskUnlessTwoNeighboursOfThisEraKnowBe
   says_it_carries_on(1);
   says_it_carries_on(2, 0);
   EXPECT_EQ(last.reached(situation(), saved), on_disk);
-  EXPECT_EQ(last.ceiling(situation(), saved, time()), on_disk);
+  EXPECT_EQ(last.ceiling(situation(), saved, time()), on_disk + 20 * kSecond);
   says_it_carries_on(2);
   EXPECT_FALSE(last.reached(situation(), saved));
-  EXPECT_EQ(last.ceiling(situation(), saved, time()), on_disk) << "they have not seen the new time yet";
+  EXPECT_EQ(last.ceiling(situation(), saved, time()), on_disk + 20 * kSecond) << "they have not seen the new time yet";
   const Datum datum = group(1, leased());
   for (const DeviceId device : {1U, 2U}) speakers[device].datum = datum;
   Situation known = situation();

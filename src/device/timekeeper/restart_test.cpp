@@ -358,6 +358,25 @@ TEST(Restart, NoFailedWritesAndNoBlackoutTurnTimeBack) {
   EXPECT_GT(compared, 9);
 }
 
+TEST(Restart, ATimeThatWasAssuredAsEveryDiskFailedIsNotGivenAgain) {
+  for (const Nanos fails_at : {100 * kSecond, 119 * kSecond, 121 * kSecond}) {
+    TestRoom room(6, 2, 1);
+    set_feeds(room, 90 * kSecond);
+    room.run(fails_at);
+    Nanos assured = 0;
+    for (const Forecast& forecast : room.nodes[5].keeper->report(room.counter(5)).forecast)
+      assured = forecast.half_width ? forecast.after : assured;
+    ASSERT_EQ(assured, 30 * kSecond);
+    for (TestRoom::Node& node : room.nodes) node.read_only = true;
+    room.run(assured);
+    const MeshTime given = room.answer(5).time.value();
+    for (TestRoom::Node& node : room.nodes) node.read_only = false;
+    set_feeds(room, 0);
+    start_all(room);
+    EXPECT_GT(first_time(room, 200 * kSecond), given) << fails_at;
+  }
+}
+
 TEST(Restart, OneDiskThatWorksKeepsARoomInTime) {
   TestRoom room(6, 0, 3);
   room.run(100 * kSecond);
@@ -405,7 +424,8 @@ void upgrade_all(TestRoom& room) {
 void stop_an_earlier_release(TestRoom& room) {
   room.run(100 * kSecond);
   for (TestRoom::Node& node : room.nodes) {
-    const Saved saved = decode_saved(node.disk, {}, {});
+    Saved saved = decode_saved(node.disk, {}, {});
+    if (saved.undertaking) saved.undertaking->over_by.reset();
     const MeshTime then{saved.recall.value().guess.ns / (600 * kSecond) * (600 * kSecond)};
     node.disk = encode_saved({.history = true,
                               .recall = Recall{{}, {then, then}, then, 0, saved.recall.value().past_truth},

@@ -85,13 +85,22 @@ Carry carry_from(const SavedClocks& then, CalendarTime calendar_zero, const Host
   if (then.calendar && then.calendar->name == base.name) verdict.ahead.emplace();
   if (then.calendar && base.witness != nullptr)
     verdict = base.witness->judge(then.calendar->name, then.chips);
-  // A counter is far finer, and nobody can have set it.
-  saved.by_counter = then.counter && then.counter->name == clocks.counter.name;
-  if (then.counter && saved.by_counter) return between(then.counter->zero, clocks.counter.origin);
+  Carry by_calendar;
+  if (then.calendar && verdict.ahead) {
+    saved.chips_differ = verdict.ahead->half_width();
+    by_calendar = between(then.calendar->zero, calendar_zero.ns - base.shift - verdict.ahead->middle());
+  }
+  // A counter is far finer, and nobody can have set it. But it stands still while its host is paused.
+  if (then.counter && then.counter->name == clocks.counter.name) {
+    const Carry by_counter = between(then.counter->zero, clocks.counter.origin);
+    const Counter written = saved.recall ? saved.recall->at.value_or(Counter{}) : Counter{};
+    saved.by_counter = !by_counter || !by_calendar || !verdict.off_date ||
+                       *by_counter - *by_calendar <=
+                           base.tick + saved.chips_differ + drift(written.ns + *by_counter, kTimelinePpb);
+    if (saved.by_counter) return by_counter;
+  }
   saved.calendar_failed = then.calendar && !verdict.ahead && !verdict.pending && base.witness != nullptr;
-  if (!then.calendar || !verdict.ahead) return std::nullopt;
-  saved.chips_differ = verdict.ahead->half_width();
-  return between(then.calendar->zero, calendar_zero.ns - base.shift - verdict.ahead->middle());
+  return by_calendar;
 }
 
 MeshTime read_time(Reader& in) { return {in.zigzag(kMaxTime)}; }

@@ -19,15 +19,22 @@ void TimeCover::review(const DurableState& durable, const Neighbourhood& neighbo
                        std::optional<MeshTime> time, Counter now) {
   std::uint8_t nearest = kMostHops;
   for (const auto& neighbour : neighbourhood.all()) {
-    if (neighbourhood.live(*neighbour, now) && !neighbour->flag)
+    if (neighbourhood.live(*neighbour, now) && !neighbour->flag && neighbour->group() != 0)
       nearest = std::min(nearest, hops_of(*neighbour));
   }
   const bool failing = durable.is_failing(now);
-  const bool covered = time && durable.covers(*time);
-  hops_ = failing ? static_cast<std::uint8_t>(nearest + 1) : 0;
+  const bool covered = time && time <= durable.saved_ceiling();
+  // A slow write can land when its ceiling has already passed.
+  hops_ = failing || (tried_ && time && !covered) ? static_cast<std::uint8_t>(nearest + 1) : 0;
   tried_ = time && (tried_ || failing || covered);
   // After a pause it has yet to hear anybody, and its own write is only now on its way.
   by_others_ = tried_ && (nearest < kMostHops || (by_others_ && !failing && !covered));
+  if (!time) others_ceiling_.reset();
+  if (!time || !tried_ || nearest == kMostHops) return;
+  // That disk had no write overdue when its word set out, and all save at the same times.
+  const Pace pace(rules_);
+  const Nanos saved_by = time->ns - kLongestWrite / 3 - pace.silence - nearest * pace.period;
+  others_ceiling_ = std::max(others_ceiling_, {{(saved_by / kRecallGap + 1) * kRecallGap + kLongestWrite}});
 }
 
 std::optional<BeaconExtra> TimeCover::extra() const {

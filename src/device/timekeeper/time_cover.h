@@ -8,28 +8,34 @@
 
 namespace meshtime {
 
-/// A device gives only times that are under a saved ceiling: its own, or, once it has tried that, one nearby.
+/// A device gives only times that a start would wait for: by its own disk, or, once it has tried that, one
+/// nearby.
 class TimeCover {
  public:
+  explicit TimeCover(const MineRules& rules) : rules_(rules) {}
+
   /// Call each round, with its clock's time if that is set.
   void review(const DurableState& durable, const Neighbourhood& neighbourhood, std::optional<MeshTime> time,
               Counter now);
 
-  [[nodiscard]] bool allows(MeshTime time, const DurableState& durable) const {
-    return by_others_ || time <= assured_until_ || durable.covers(time);
+  /// Whatever writes fail from now on.
+  [[nodiscard]] bool assures(MeshTime time, const DurableState& durable) const {
+    return time <= past_forecasts(std::max(durable.saved_ceiling(), others_ceiling_), rules_);
   }
-  /// An assurance that was given while the ceilings kept up is kept.
-  void assure(MeshTime until) { assured_until_ = until; }
+  [[nodiscard]] bool allows(MeshTime time, const DurableState& durable) const {
+    return by_others_ || assures(time, durable);
+  }
   /// Whether some ceiling can be expected to keep ahead of the time.
   [[nodiscard]] bool keeps_up() const { return hops_ == 0 || by_others_; }
   /// What to tell neighbours, if its own disk is failing.
   [[nodiscard]] std::optional<BeaconExtra> extra() const;
 
  private:
+  MineRules rules_;
   std::uint8_t hops_ = 0;  ///< To the nearest disk that works.
   bool tried_ = false;     ///< Since its clock was set, its own disk has covered the time or has failed to.
   bool by_others_ = false;
-  MeshTime assured_until_;
+  std::optional<MeshTime> others_ceiling_;  ///< The least that such a disk has saved.
 };
 
 }  // namespace meshtime

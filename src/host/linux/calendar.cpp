@@ -8,9 +8,9 @@
 
 #include "common/base/error.h"
 #include "common/base/text.h"
-#include "common/utc/utc.h"
 #include "device/wire/claim.h"
 #include "host/ipc/page.h"
+#include "host/linux/host_checks.h"
 #include "host/os/entropy.h"
 #include "host/os/files.h"
 #include "host/store/store.h"
@@ -20,19 +20,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Version 0.4 gave this name to the chip that set the host's clock, or else to rtc0.
-constexpr std::uint64_t kUnnamedChip = 1;
 constexpr Nanos kFirstReadWithin = 3 * kSecond;
 constexpr Nanos kLookEvery = kSecond;
-/// A tie has this much room, so that it is not saved again at every reading.
-constexpr Nanos kTieRoom = 15 * kMillisecond;
-/// Those of 0.5 were saved again once they had moved by 100 ms.
-constexpr Nanos kEarlierTieRoom = 120 * kMillisecond;
-constexpr Nanos kLongestUnread = 600 * kSecond;
-
-bool relies_on_chips(const MineRules& rules) {
-  return rules.calendar == CalendarKind::battery && rules.calendar_tick >= kSecond;
-}
+constexpr const char* kStoppedFile = "stopped";
 
 ChipTies read_ties(const fs::path& file) {
   ChipTies ties;
@@ -74,6 +64,25 @@ bool follows_unnamed(const fs::path& folder, std::uint64_t this_run) {
   return follows;
 }
 
+/// A stop takes the page away, and a power cut leaves it. This start makes another, so it leaves its finding
+/// for any that come before the device has a time.
+bool may_have_set_a_chip(const fs::path& folder) {
+  std::error_code none;
+  if (fs::exists(folder / kStoppedFile, none)) return true;
+  if (fs::exists(fs::symlink_status(folder / ipc::kPageFile, none)) || !may_set_chips_at_shutdown()) return false;
+  try {
+    publish_file(folder / kStoppedFile, {}, Publish::replace);
+  } catch (const BadInput&) {
+    // Unless it waits for a chip, the device saves what it has found as it starts.
+  }
+  return true;
+}
+
+HostReading read_host(std::vector<ChipReading> chips, std::optional<RawTime> as_of = std::nullopt) {
+  const RawTime now = raw_now();
+  return {as_of.value_or(now), read_clock(CLOCK_REALTIME) + (as_of.value_or(now) - now), std::move(chips)};
+}
+
 }  // namespace
 
 std::vector<ChipReading> await_chips(CalendarChips& chips, bool running) {
@@ -104,126 +113,23 @@ std::string calendar_warning(const MineRules& rules, std::span<const ChipReading
 
 Calendar::Calendar(const fs::path& folder, const MineRules& rules, const Oscillator& oscillator,
                    CalendarChips& chips)
-    : oscillator_(oscillator),
-      earlier_ties_(read_ties(folder / "chips")),
-      run_(oscillator.host() != 0 ? oscillator.host() : random_word()),
-      chips_(chips.in_run(run_)),
-      readings_(await_chips(chips_, relies_on_chips(rules))),
-      read_at_(raw_now()) {
-  std::ranges::stable_sort(readings_, std::greater(), &ChipReading::set_host);
-  // A later roster may come to rely on a chip that this start did not wait for.
-  const auto chip = std::ranges::find_if(readings_, [&](const ChipReading& each) {
-    return relies_on_chips(rules) ? fault_of(each, read_at_).empty()
-                                  : read_at_.ns + each.less_raw >= kEarliestChipDate;
-  });
-  base_ = {.name = run_, .follows_unnamed = follows_unnamed(folder, run_), .witness = this};
-  if (chip != readings_.end()) {
-    base_.name = chip->name;
-    base_.tick = kSecond;
-    first_less_raw_ = less_raw_ = chip->less_raw;
-    lag_ = chip->lag;
-    ticked_ = chip->ticked.value_or(read_at_);
-  }
-  base_.shift = tai_from_posix(read_clock(CLOCK_REALTIME)) - at(raw_now()).ns;
-  keep_ties();
-}
+    : Calendar(folder, rules, oscillator, chips, oscillator.host() != 0 ? oscillator.host() : random_word()) {}
 
-// The device allows for what the two crystals can part by in these few seconds.
-Nanos Calendar::lag(RawTime now) const {
-  if (!ticked_) return kMillisecond;
-  return now - *ticked_ < kEdgeLasts ? lag_ : kSecond;
-}
-
-// A chip is set from the host's clock. That stands still with the counter, so a chip that leaps ahead of it
-// may have run on through a pause, and the device must see that.
-void Calendar::follow(const ChipReading& chip) {
-  const Nanos leap = chip.less_raw - set_by_ - less_raw_;
-  const Nanos past_host = raw_now().ns + chip.less_raw - read_clock(CLOCK_REALTIME);
-  // Some tools round down to the second.
-  if (std::abs(leap) > kSecond && past_host > -2 * kSecond && past_host < kSecond) set_by_ += leap;
-  less_raw_ = chip.less_raw - set_by_;
-  lag_ = chip.lag;
-  ticked_ = chip.ticked;
-}
+Calendar::Calendar(const fs::path& folder, const MineRules& rules, const Oscillator& oscillator,
+                   CalendarChips& chips, std::uint64_t run)
+    : ChipCalendar(rules, run, read_host(await_chips(chips.in_run(run), relies_on_chips(rules))),
+                   {read_ties(folder / "chips"), follows_unnamed(folder, run),
+                    relies_on_chips(rules) && may_have_set_a_chip(folder)}),
+      stopped_(folder / kStoppedFile),
+      oscillator_(oscillator),
+      chips_(chips) {}
 
 void Calendar::tend(const MineRules& rules, RawTime now, const std::function<bool()>& has_time) {
-  if (now - read_at_ < kLookEvery) return;
-  read_at_ = now;
-  readings_ = chips_.read();
-  const auto own = std::ranges::find(readings_, base_.name, &ChipReading::name);
-  const bool own_is_sound = own != readings_.end() && fault_of(*own, now).empty();
-  if (own_is_sound) follow(*own);
-  keep_ties();
-  // What it saves from then on is tied to whatever chips there are, and a new start would break its
-  // forecasts.
-  had_time_ = had_time_ || (has_time && has_time());
-  if (!relies_on_chips(rules) || had_time_) return;
-  if (ticked_ && now - *ticked_ > kLongestUnread)
-    throw CounterBroken("the calendar's chip cannot be read", oscillator_.at(now));
-  const auto is_new = [&](const ChipReading& chip) {
-    return fault_of(chip, now).empty() && (!ticked_ || std::ranges::count(awaited_, chip.name) > 0) &&
-           !chip.was_reset;
-  };
-  if (std::ranges::any_of(readings_, is_new))
-    throw CounterBroken("a sound calendar chip has been found", oscillator_.at(now));
-}
-
-ChipTies Calendar::ties() const {
-  ChipTies ties;
-  for (const ChipReading& chip : readings_) {
-    if (!fault_of(chip, read_at_).empty()) continue;
-    const Nanos ahead = chip.less_raw - less_raw_;
-    ties[chip.name] = chip.name == base_.name ? Interval<Nanos>{set_by_, set_by_}
-                                              : Interval<Nanos>{ahead - lag(read_at_), ahead + chip.lag};
-  }
-  return ties;
-}
-
-void Calendar::keep_ties() {
-  ChipTies kept = kept_ties_;
-  for (auto& [name, tie] : kept) tie = kUntied;
-  for (const auto& [name, tie] : ties()) {
-    const Interval<Nanos> roomy = tie.widened(name == base_.name ? 0 : kTieRoom);
-    const auto last = kept_ties_.find(name);
-    const bool holds =
-        last != kept_ties_.end() && last->second.holds(tie) && last->second.width() <= 2 * roomy.width();
-    kept[name] = holds ? last->second : roomy;
-  }
-  if (std::exchange(kept_ties_, kept) != kept) ++edition_;
-}
-
-ChipNote Calendar::note_of_earlier_release(std::uint64_t name) const {
-  for (const ChipReading& chip : readings_) {
-    if (name == kUnnamedChip && (chip.set_host || chip.label == "rtc0")) name = chip.name;
-  }
-  const auto own = earlier_ties_.find(name);
-  ChipNote note{.reading = own != earlier_ties_.end() ? own->second.earliest : 0, .ties = {{name, {}}}};
-  for (const auto& [other, reading] : note.reading != 0 ? earlier_ties_ : ChipTies()) {
-    const Nanos ahead = reading.earliest - note.reading;
-    note.ties.try_emplace(other, Interval<Nanos>{ahead, ahead}.widened(kEarlierTieRoom));
-  }
-  return note;
-}
-
-CalendarVerdict Calendar::judge(std::uint64_t name, ByteView note) {
-  const auto then = note.empty() ? note_of_earlier_release(name) : decode_chip_note(note);
-  if (!then) return {};
-  const ChipNote now{run_, read_at_.ns + less_raw_, ties()};
-  std::vector<std::uint64_t> failed;
-  for (const ChipReading& chip : readings_) {
-    if (chip.was_reset) failed.push_back(chip.name);
-  }
-  CalendarVerdict verdict = judge_chips(*then, now, failed);
-  for (const auto& [chip, tie] : then->ties) {
-    if (now.ties.contains(chip) || std::ranges::count(failed, chip) > 0) continue;
-    if (verdict.pending && then->run != run_) awaited_.push_back(chip);
-    // One that a whole run of the kernel has not seen has been taken out.
-    if (!note.empty() && (tie != kUntied || then->run == run_)) kept_ties_[chip] = kUntied;
-  }
-  // The device may have read the calendar before its chip was trimmed, or after.
-  if (verdict.ahead)
-    verdict.ahead = verdict.ahead->widened(std::abs(less_raw_ - first_less_raw_) + std::abs(set_by_));
-  return verdict;
+  if (now - read_at() < kLookEvery) return;
+  const bool timed = has_time && has_time();
+  if (std::error_code none; timed && !stopped_.empty()) fs::remove(std::exchange(stopped_, {}), none);
+  const std::string_view why = take(rules, read_host(chips_.read(), now), timed);
+  if (!why.empty()) throw CounterBroken(std::string(why).c_str(), oscillator_.at(now));
 }
 
 }  // namespace meshtime

@@ -28,6 +28,10 @@ Bytes encode(const ChipNote& note) {
     out.zigzag(tie.earliest);
     out.natural(tie.width());
   }
+  if (note.date) {
+    out.zigzag(note.date->earliest);
+    out.natural(note.date->width());
+  }
   return out.take();
 }
 
@@ -39,6 +43,11 @@ std::optional<ChipNote> decode_chip_note(ByteView bytes) {
     tie.earliest = in.zigzag(kLatestChipDate);
     tie.latest = tie.earliest + in.natural(kUntied.width());
   }
+  if (!in.rest().empty()) {
+    Interval<Nanos>& date = note.date.emplace();
+    date.earliest = in.zigzag(kLatestChipDate);
+    date.latest = date.earliest + in.natural(kUntied.width());
+  }
   return in.ok() ? std::optional(note) : std::nullopt;
 }
 
@@ -49,7 +58,8 @@ CalendarVerdict judge_chips(const ChipNote& then, const ChipNote& now,
     if (std::ranges::count(failed, name) > 0) continue;
     const auto is = now.ties.find(name);
     if (is == now.ties.end() || is->second == kUntied) return {.pending = true};
-    const Interval<Nanos> by_this{was.earliest - is->second.latest, was.latest - is->second.earliest};
+    const Interval<Nanos> left = was.hull(then.date.value_or(was));
+    const Interval<Nanos> by_this{left.earliest - is->second.latest, left.latest - is->second.earliest};
     // Of two that disagree on how long the host was off, either may have stood still, or been set.
     if (was == kUntied ||
         (ahead &&

@@ -20,6 +20,8 @@ struct ChipNote {
   std::uint64_t run = 0;  ///< Of the kernel.
   Nanos reading = 0;      ///< Of the calendar's clock.
   ChipTies ties;
+  /// The host's date less the calendar's clock, which is where a chip would be set to.
+  std::optional<Interval<Nanos>> date;
 };
 
 Bytes encode(const ChipNote& note);
@@ -29,7 +31,8 @@ std::optional<ChipNote> decode_chip_note(ByteView bytes);
 std::string_view fault_of(const ChipReading& chip, RawTime now);
 
 /// Any chip of `then` may be the only one that ran on, so the verdict allows for each that is not known to
-/// have failed. `now` ties those that are sound, and `failed` names those that have lost their date.
+/// have failed. `now` ties those that are sound, and `failed` names those that have lost their date. If
+/// `then` has a date, any may have been set to that.
 CalendarVerdict judge_chips(const ChipNote& then, const ChipNote& now, std::span<const std::uint64_t> failed);
 
 }  // namespace meshtime

@@ -23,20 +23,34 @@ bool can_sleep(const fs::path& root) {
   return static_cast<bool>(std::ifstream(root / "sys/power/state") >> state);
 }
 
+bool has_systemd(const fs::path& root) {
+  std::error_code none;
+  return fs::exists(root / "run/systemd/system", none);
+}
+
+// Debian's hwclock.sh does nothing under systemd, and fake-hwclock writes only a file.
+std::string setter_of_chips(const fs::path& root) {
+  return first_match(root / (has_systemd(root) ? "etc/systemd/system/*.wants/{hwclock*,save-hwclock*,*systohc*}"
+                                               : "etc/{rc[06].d/K??hwclock*,runlevels/*/hwclock}"));
+}
+
 }  // namespace
+
+// Other init systems mostly do, in scripts of any name, and a container cannot see its host's.
+bool may_set_chips_at_shutdown(const fs::path& root) {
+  return !has_systemd(root) || !setter_of_chips(root).empty();
+}
 
 std::vector<std::string> check_host(const MineRules& rules, const fs::path& root) {
   std::vector<std::string> found;
   std::error_code none;
-  const bool systemd = fs::exists(root / "run/systemd/system", none);
+  const bool systemd = has_systemd(root);
   const fs::path units = root / "etc/systemd/system";
-  // Debian's hwclock.sh does nothing under systemd, and fake-hwclock writes only a file.
-  const std::string setter = systemd ? first_match(units / "*.wants/{hwclock*,save-hwclock*,*systohc*}")
-                                     : first_match(root / "etc/{rc[06].d/K??hwclock*,runlevels/*/hwclock}");
+  const std::string setter = setter_of_chips(root);
   if (rules.calendar == CalendarKind::battery && !setter.empty()) {
     found.push_back(setter +
-                    " may set the calendar chip at shutdown. Disable it: if most hosts do that, a mine with "
-                    "no feed comes back from a reboot shifted, and nothing can tell");
+                    " may set the calendar chip at shutdown. Disable it: a mine with no feed would come back "
+                    "from a reboot as wide as its chips and its hosts' clocks differ");
   }
   const bool stopped_first =
       systemd && (fs::is_symlink(units / "sleep.target.wants/meshtimed-sleep.service", none) ||

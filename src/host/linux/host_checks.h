@@ -11,5 +11,7 @@ namespace meshtime {
 
 /// A line for each thing that the host whose files are under `root` is set up to do, and must not.
 std::vector<std::string> check_host(const MineRules& rules, const std::filesystem::path& root = "/");
+/// False only where it can be seen that nothing does.
+bool may_set_chips_at_shutdown(const std::filesystem::path& root = "/");
 
 }  // namespace meshtime

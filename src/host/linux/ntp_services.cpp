@@ -1,5 +1,7 @@
 #include "host/linux/ntp_services.h"
 
+#include <fmt/core.h>
+
 #include <filesystem>
 #include <fstream>
 
@@ -15,8 +17,7 @@ constexpr int kSilentPolls = 5;
 constexpr Nanos kSlowestPoll = 32 * kSecond;
 
 /// Anchors that ask one server give it the same name. A loopback address is another one on each host.
-std::uint32_t source_of(const Address& server) {
-  std::string text = server.text();
+std::uint32_t name_of(std::string text) {
   if (text.starts_with("127.") || text.starts_with("[::1]")) {
     std::string boot;
     std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
@@ -29,6 +30,14 @@ std::uint32_t source_of(const Address& server) {
   return static_cast<std::uint32_t>(name) | 1U;
 }
 
+/// The server from which that one has its time, by its reference id (RFC 5905, 7.3). At stratum 1 that is only
+/// a kind of receiver, and ntpd gives its own receivers addresses that begin with 127.
+std::uint32_t upstream_of(const ntp::Packet& reply) {
+  const std::uint32_t id = reply.reference_id;
+  if (reply.stratum < 2 || id == 0 || id >> 24U == 127) return 0;
+  return name_of(fmt::format("{}.{}.{}.{}:123", id >> 24U, id >> 16U & 255U, id >> 8U & 255U, id & 255U));
+}
+
 }  // namespace
 
 NtpAnchor::NtpAnchor(const NtpAnchorConfig& config, Oscillator& oscillator, ForeignClock& wall)
@@ -36,7 +45,7 @@ NtpAnchor::NtpAnchor(const NtpAnchorConfig& config, Oscillator& oscillator, Fore
       oscillator_(oscillator),
       socket_(udp_socket(config.server), wall),
       gate_("the NTP server " + config.server.text()),
-      source_(source_of(config.server)) {}
+      server_name_(name_of(config.server.text())) {}
 
 void NtpAnchor::start(Port& port) {
   port_ = &port;
@@ -82,7 +91,8 @@ void NtpAnchor::take(const Datagram& datagram) {
                                           posix_from_tai(latest_known_date(port_->roster()).ns));
   if (!sample.problem.empty()) return gate_.drop(sample.problem, next_poll_ == HostTime::never());
   oscillator_.now();  // Throws if the host slept during the exchange.
-  gate_.offer(*port_, {arrived, sample.time.middle(), sample.time.half_width(), source_}, true);
+  gate_.offer(*port_,
+              {arrived, sample.time.middle(), sample.time.half_width(), {server_name_, upstream_of(*reply)}}, true);
 }
 
 NtpServer::NtpServer(const Address& listen, Oscillator& oscillator, ForeignClock& wall)

@@ -25,7 +25,7 @@ class NtpAnchor final : public Service {
   Oscillator& oscillator_;
   StampedSocket socket_;
   FeedGate gate_;
-  std::uint32_t source_;
+  std::uint32_t server_name_;
   Port* port_ = nullptr;
   bool answering_ = false;
   std::optional<std::uint64_t> nonce_;  ///< Of the request that awaits its reply.

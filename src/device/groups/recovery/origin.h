@@ -36,7 +36,7 @@ struct Recall {
 
 /// What a device has to go by besides groups and feeds.
 struct Memory {
-  Counter started;
+  Counter started;  ///< Or when its counter was last found broken.
   /// The calendar when the counter read 0, unless that has broken.
   std::optional<CalendarTime> calendar_zero;
   std::optional<Recall> recall;             ///< In this era.

@@ -1,0 +1,161 @@
+#include "host/linux/chip_calendar.h"
+
+#include "common/utc/utc.h"
+#include "device/wire/claim.h"
+
+namespace meshtime {
+namespace {
+
+/// Version 0.4 gave this name to the chip that set the host's clock, or else to rtc0.
+constexpr std::uint64_t kUnnamedChip = 1;
+/// A tie has this much room, so that it is not saved again at every reading.
+constexpr Nanos kTieRoom = 15 * kMillisecond;
+/// Those of 0.5 were saved again once they had moved by 100 ms.
+constexpr Nanos kEarlierTieRoom = 120 * kMillisecond;
+constexpr Nanos kLongestUnread = 600 * kSecond;
+
+/// The tie that it has kept, unless that has ceased to hold or could be much narrower.
+Interval<Nanos> kept_or(const std::optional<Interval<Nanos>>& kept, Interval<Nanos> tie, Nanos room) {
+  const Interval<Nanos> roomy = tie.widened(room);
+  return kept && kept->holds(tie) && kept->width() <= 2 * roomy.width() ? *kept : roomy;
+}
+
+}  // namespace
+
+bool relies_on_chips(const MineRules& rules) {
+  return rules.calendar == CalendarKind::battery && rules.calendar_tick >= kSecond;
+}
+
+ChipCalendar::ChipCalendar(const MineRules& rules, std::uint64_t run, HostReading first, LastStart last)
+    : last_(std::move(last)), run_(run), host_(std::move(first)) {
+  std::ranges::stable_sort(host_.chips, std::greater(), &ChipReading::set_host);
+  // A later roster may come to rely on a chip that this start did not wait for.
+  const auto chip = std::ranges::find_if(host_.chips, [&](const ChipReading& each) {
+    return relies_on_chips(rules) ? fault_of(each, host_.now).empty()
+                                  : host_.now.ns + each.less_raw >= kEarliestChipDate;
+  });
+  base_ = {.name = run_, .follows_unnamed = last_.follows_unnamed, .witness = this};
+  if (chip != host_.chips.end()) {
+    base_.name = chip->name;
+    base_.tick = kSecond;
+    first_less_raw_ = less_raw_ = chip->less_raw;
+    lag_ = chip->lag;
+    ticked_ = chip->ticked.value_or(host_.now);
+  }
+  base_.shift = tai_from_posix(host_.date) - at(host_.now).ns;
+  keep_ties();
+}
+
+// The device allows for what the two crystals can part by in these few seconds.
+Nanos ChipCalendar::lag(RawTime now) const {
+  if (!ticked_) return kMillisecond;
+  return now - *ticked_ < kEdgeLasts ? lag_ : kSecond;
+}
+
+// A chip is set from the host's date, which some tools round down to the second. That stands still with the
+// counter, so a chip that leaps ahead of it has run on through a pause.
+bool ChipCalendar::is_off_date(Nanos less_raw) const {
+  const Nanos past_date = host_.now.ns + less_raw - host_.date;
+  return past_date <= -2 * kSecond || past_date >= kSecond;
+}
+
+std::string_view ChipCalendar::take(const MineRules& rules, HostReading reading, bool has_time) {
+  const auto has_moved = [&](const ChipReading& chip) {
+    const auto last = std::ranges::find(host_.chips, chip.name, &ChipReading::name);
+    return last != host_.chips.end() && last->ticked && chip.ticked && fault_of(*last, host_.now).empty() &&
+           std::abs(chip.less_raw - last->less_raw) > std::max(chip.lag, last->lag) + kTieRoom;
+  };
+  lost_count_ = lost_count_ || (!awaited_.empty() && std::ranges::any_of(reading.chips, has_moved));
+  host_ = std::move(reading);
+  const RawTime now = host_.now;
+  const auto own = std::ranges::find(host_.chips, base_.name, &ChipReading::name);
+  const bool own_is_sound = own != host_.chips.end() && fault_of(*own, now).empty();
+  if (own_is_sound) {
+    const Nanos leap = own->less_raw - set_by_ - less_raw_;
+    if (std::abs(leap) > kSecond && !is_off_date(own->less_raw)) {
+      set_by_ += leap;
+    } else if (leap > kSecond && relies_on_chips(rules)) {
+      return "the calendar's chip shows that the host was paused";
+    }
+    less_raw_ = own->less_raw - set_by_;
+    lag_ = own->lag;
+    ticked_ = own->ticked;
+  }
+  keep_ties();
+  // What it saves from then on is tied to whatever chips there are, and a new start would break its
+  // forecasts.
+  had_time_ = had_time_ || has_time;
+  if (!relies_on_chips(rules) || had_time_ || lost_count_) return "";
+  if (ticked_ && now - *ticked_ > kLongestUnread) return "the calendar's chip cannot be read";
+  const auto is_new = [&](const ChipReading& chip) {
+    return fault_of(chip, now).empty() && (!ticked_ || std::ranges::count(awaited_, chip.name) > 0) &&
+           !chip.was_reset;
+  };
+  return std::ranges::any_of(host_.chips, is_new) ? "a sound calendar chip has been found" : "";
+}
+
+ChipTies ChipCalendar::ties() const {
+  ChipTies ties;
+  for (const ChipReading& chip : host_.chips) {
+    if (!fault_of(chip, host_.now).empty()) continue;
+    const Nanos ahead = chip.less_raw - less_raw_;
+    ties[chip.name] = chip.name == base_.name ? Interval<Nanos>{set_by_, set_by_}
+                                              : Interval<Nanos>{ahead - lag(host_.now), ahead + chip.lag};
+  }
+  return ties;
+}
+
+void ChipCalendar::keep_ties() {
+  ChipTies kept = kept_ties_;
+  for (auto& [name, tie] : kept) tie = kUntied;
+  for (const auto& [name, tie] : ties()) {
+    const auto last = kept_ties_.find(name);
+    kept[name] = kept_or(last != kept_ties_.end() ? std::optional(last->second) : std::nullopt, tie,
+                         name == base_.name ? 0 : kTieRoom);
+  }
+  // A chip that is set to an earlier date is seen to have lost its own.
+  std::optional<Interval<Nanos>> date;
+  if (const Nanos ahead = host_.date - host_.now.ns - less_raw_; !kept.empty() && host_.date >= kEarliestChipDate)
+    date = kept_or(kept_date_, {ahead - lag(host_.now), ahead}, kTieRoom);
+  if (kept != kept_ties_ || date != kept_date_) ++edition_;
+  kept_ties_ = std::move(kept);
+  kept_date_ = date;
+}
+
+ChipNote ChipCalendar::note_of_earlier_release(std::uint64_t name) const {
+  for (const ChipReading& chip : host_.chips) {
+    if (name == kUnnamedChip && (chip.set_host || chip.label == "rtc0")) name = chip.name;
+  }
+  const auto own = last_.ties.find(name);
+  ChipNote note{.reading = own != last_.ties.end() ? own->second.earliest : 0, .ties = {{name, {}}}};
+  for (const auto& [other, reading] : note.reading != 0 ? last_.ties : ChipTies()) {
+    const Nanos ahead = reading.earliest - note.reading;
+    note.ties.try_emplace(other, Interval<Nanos>{ahead, ahead}.widened(kEarlierTieRoom));
+  }
+  return note;
+}
+
+CalendarVerdict ChipCalendar::judge(std::uint64_t name, ByteView note) {
+  auto then = note.empty() ? note_of_earlier_release(name) : decode_chip_note(note);
+  if (!then) return {};
+  if (!last_.may_have_set || then->run == run_) then->date.reset();
+  const ChipNote now{run_, host_.now.ns + less_raw_, ties()};
+  std::vector<std::uint64_t> failed;
+  for (const ChipReading& chip : host_.chips) {
+    if (chip.was_reset) failed.push_back(chip.name);
+  }
+  CalendarVerdict verdict = judge_chips(*then, now, failed);
+  for (const auto& [chip, tie] : then->ties) {
+    if (now.ties.contains(chip) || std::ranges::count(failed, chip) > 0) continue;
+    if (verdict.pending && then->run != run_) awaited_.push_back(chip);
+    // One that a whole run of the kernel has not seen has been taken out.
+    if (!note.empty() && (tie != kUntied || then->run == run_)) kept_ties_[chip] = kUntied;
+  }
+  // The device may have read the calendar before its chip was trimmed, or after.
+  if (verdict.ahead)
+    verdict.ahead = verdict.ahead->widened(std::abs(less_raw_ - first_less_raw_) + std::abs(set_by_));
+  verdict.off_date = is_off_date(less_raw_ + set_by_);
+  return verdict;
+}
+
+}  // namespace meshtime

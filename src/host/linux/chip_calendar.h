@@ -1,0 +1,77 @@
+// The one clock by which a host times a blackout, and what its other clocks say of that. No I/O.
+#pragma once
+
+#include <functional>
+
+#include "device/roster/roster.h"
+#include "host/linux/chip_choice.h"
+
+namespace meshtime {
+
+/// Every clock that a host has, at one instant.
+struct HostReading {
+  RawTime now;
+  Nanos date = 0;  ///< CLOCK_REALTIME.
+  std::vector<ChipReading> chips;
+};
+
+/// What the device's folder shows of the start before this one.
+struct LastStart {
+  ChipTies ties;                ///< What each chip read at one instant, by the file that 0.5 kept.
+  bool follows_unnamed = true;  ///< As in `CalendarBase`.
+  bool may_have_set = false;    ///< It was stopped in good order, on a host that may then set a chip.
+};
+
+bool relies_on_chips(const MineRules& rules);
+
+/// CLOCK_REALTIME gives the date, once, but measures nothing: Linux sets it from a chip at boot, and it then
+/// drifts from that without limit. So the calendar follows a chip itself. With no sound chip it follows the
+/// raw clock, under a name that ends with this `run` of the kernel.
+class ChipCalendar : public CalendarWitness {
+ public:
+  ChipCalendar(const MineRules& rules, std::uint64_t run, HostReading first, LastStart last);
+  ChipCalendar(const ChipCalendar&) = delete;
+  ChipCalendar& operator=(const ChipCalendar&) = delete;
+
+  [[nodiscard]] CalendarTime at(RawTime now) const { return {now.ns + less_raw_ + base_.shift}; }
+  /// How far that can be behind the chip, were the chip not rounded to seconds.
+  [[nodiscard]] Nanos lag(RawTime now) const;
+  /// Returns why a new start would do better, if the rules rely on chips: its own shows a pause, which that
+  /// start times as it would a blackout. Or, until the device `has_time`, it has long been silent, or one has come.
+  std::string_view take(const MineRules& rules, HostReading reading, bool has_time);
+  [[nodiscard]] RawTime read_at() const { return host_.now; }
+  [[nodiscard]] const CalendarBase& base() const { return base_; }
+  [[nodiscard]] const std::vector<ChipReading>& chips() const { return host_.chips; }
+
+  [[nodiscard]] Bytes note() const override {
+    return encode(ChipNote{run_, host_.now.ns + less_raw_, kept_ties_, kept_date_});
+  }
+  [[nodiscard]] std::uint32_t edition() const override { return edition_; }
+  [[nodiscard]] bool has_lost_count() const override { return lost_count_; }
+  CalendarVerdict judge(std::uint64_t name, ByteView note) override;
+
+ private:
+  [[nodiscard]] bool is_off_date(Nanos less_raw) const;
+  /// Of the chips that are sound.
+  [[nodiscard]] ChipTies ties() const;
+  void keep_ties();
+  [[nodiscard]] ChipNote note_of_earlier_release(std::uint64_t name) const;
+
+  LastStart last_;
+  std::uint64_t run_;
+  HostReading host_;
+  ChipTies kept_ties_;
+  std::optional<Interval<Nanos>> kept_date_;
+  std::uint32_t edition_ = 0;
+  std::vector<std::uint64_t> awaited_;  ///< Chips without which the last blackout cannot be timed.
+  bool lost_count_ = false;
+  bool had_time_ = false;
+  std::optional<RawTime> ticked_;  ///< Of the chip that it follows. Absent if there is none.
+  Nanos less_raw_ = 0;
+  Nanos first_less_raw_ = 0;
+  Nanos set_by_ = 0;  ///< How far that chip has been set in this start. The calendar does not follow that.
+  Nanos lag_ = kSecond;
+  CalendarBase base_;
+};
+
+}  // namespace meshtime

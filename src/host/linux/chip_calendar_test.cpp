@@ -1,0 +1,197 @@
+// A host's date is stepped and its chips are hidden, reset, set and trimmed, among restarts, pauses and
+// blackouts. What a start recalls of the time may only widen.
+#include "host/linux/chip_calendar.h"
+
+#include <gtest/gtest.h>
+
+#include "common/base/random.h"
+#include "device/timekeeper/durable_state.h"
+
+namespace meshtime {
+namespace {
+
+constexpr MineRules kRules{.ratings = {.offset_ppb = 200 * kPpm}, .calendar = CalendarKind::battery};
+constexpr Nanos kToday = 1'800'000'000 * kSecond;
+constexpr Nanos kYear2000 = 946'684'800 * kSecond;
+constexpr Nanos kLag = 12 * kMillisecond;
+
+struct Judged {
+  int recalled = 0;
+  int after_blackouts = 0;
+  int after_pauses = 0;
+  int withheld = 0;
+};
+
+/// A host and its daemon. Mesh time is true time. The first chip has a battery, and may have any number.
+class Host {
+ public:
+  Host(std::uint64_t seed, Judged& judged) : random_(seed), judged_(judged), raw_ppb_(some_rate()) {
+    for (auto count = 1 + random_.below(3); count > 0; --count)
+      chips_.push_back({random_.next(), date_ + either_way(20 * kSecond), some_rate()});
+    set_host_ = random_.next() % chips_.size();
+    start();
+    run(40 * kSecond);
+  }
+
+  void one_event() {
+    Chip& chip = chips_[random_.next() % chips_.size()];
+    const auto event = random_.below(12);
+    if (event == 0) date_ += either_way(3'600 * kSecond) >> random_.below(14);
+    if (event == 1) chip.hidden = !chip.hidden;
+    if (event == 2 && !chip.hidden) chip.reading = date_ - random_.below(2) * (date_ % kSecond);
+    if (event == 3 && !chip.hidden) chip.reading += either_way(900 * kMillisecond);
+    if (event == 4) has_time_ = !has_time_;
+    if (event == 5 || event == 6) cut_power(event == 6);
+    if (event == 7) restart(0);
+    // A pause looks like a chip that was set if it leaves the chip on the host's date.
+    const Nanos pause = 3 * kSecond + (random_.below(3'600 * kSecond) >> random_.below(10));
+    if (event == 8 && shows(pause)) restart(pause);
+    if (event == 9 && shows(pause)) pause_while_running(pause);
+    if (event == 10) run(random_.below(4'000 * kSecond));
+    run(5 * kSecond + random_.below(60 * kSecond));
+  }
+
+ private:
+  struct Chip {
+    std::uint64_t name = 0;
+    Nanos reading = 0;
+    std::int64_t ppb = 0;
+    bool hidden = false;
+    bool was_reset = false;
+  };
+
+  Nanos either_way(Nanos most) { return random_.below(2 * most) - most; }
+  std::int64_t some_rate() { return either_way(kRules.ratings.offset_ppb); }
+  [[nodiscard]] Counter counter() const { return {raw_.ns - origin_}; }
+  [[nodiscard]] bool shows(Nanos pause) const {
+    return all_sound_ && std::ranges::all_of(chips_, [&](const Chip& chip) {
+             return !chip.hidden && std::abs(chip.reading + pause - date_) > 3 * kSecond;
+           });
+  }
+
+  void pass(Nanos span, bool host_runs) {
+    time_ = time_ + span;
+    for (Chip& chip : chips_) chip.reading += span + scale_down(span, chip.ppb, kSecond);
+    if (!host_runs) return;
+    raw_ = raw_ + span + scale_down(span, raw_ppb_, kSecond);
+    date_ += span + scale_down(span, raw_ppb_, kSecond);
+  }
+
+  HostReading read() {
+    HostReading host{raw_, date_};
+    for (Chip& chip : chips_) {
+      if (chip.hidden) continue;
+      chip.was_reset = chip.was_reset || chip.reading < kEarliestChipDate;
+      host.chips.push_back({chip.name, "", &chip == &chips_[set_host_], true,
+                            chip.reading - raw_.ns - random_.below(kLag), raw_, kLag, chip.was_reset});
+    }
+    return host;
+  }
+
+  /// Returns whether it recalls the time.
+  bool start() {
+    origin_ = raw_.ns;
+    durable_.reset();
+    ChipCalendar& calendar = calendar_.emplace(kRules, run_, read(), LastStart{.may_have_set = stopped_});
+    DurableState& durable =
+        durable_.emplace(kRules, EraId{}, calendar.at(raw_), HostClocks{calendar.base(), {run_, origin_}});
+    durable.time_edge(calendar.at(raw_), calendar.lag(raw_), {});
+    durable.restore(disk_, {}, {});
+    all_sound_ = std::ranges::none_of(chips_, [](const Chip& chip) { return chip.hidden || chip.was_reset; });
+    const auto mark = durable.carried();
+    (mark ? judged_.recalled : judged_.withheld) += 1;
+    EXPECT_TRUE(!mark || mark->cone(counter(), kRules.ratings).contains(time_))
+        << "it is " << (mark->cone(counter(), kRules.ratings).middle() - time_) / kMillisecond << " ms out, and +-"
+        << mark->cone(counter(), kRules.ratings).half_width() / kMillisecond;
+    return mark.has_value();
+  }
+
+  void run(Nanos span) {
+    for (const MeshTime end = time_ + span; time_ < end && !testing::Test::HasFailure();) {
+      pass(kSecond, true);
+      if (!calendar_.value().take(kRules, read(), has_time_).empty()) start();
+      DurableState& durable = durable_.value();
+      const CalendarTime zero = calendar_.value().at(raw_) - counter().ns;
+      durable.time_edge(zero, calendar_.value().lag(raw_), counter());
+      durable.on_calendar(zero, counter());
+      stopped_ = stopped_ && !has_time_;
+      if (has_time_) durable.remember({counter(), {time_, time_}, time_});
+      if (const auto bytes = durable.poll(counter())) {
+        disk_ = *bytes;
+        durable.on_saved(true, counter());
+      }
+      all_sound_ = all_sound_ && std::ranges::none_of(chips_, &Chip::hidden);
+    }
+  }
+
+  void restart(Nanos pause) {
+    pass(random_.below(100 * kSecond), true);
+    pass(pause, false);
+    judged_.after_pauses += start() && pause > 0 ? 1 : 0;
+  }
+
+  void pause_while_running(Nanos pause) {
+    pass(pause, false);
+    ASSERT_NE(calendar_.value().take(kRules, read(), has_time_), "");
+    judged_.after_pauses += start() ? 1 : 0;
+  }
+
+  // A chip that the host has never shown cannot be waited for, so the one with the battery is seen first.
+  void cut_power(bool in_good_order) {
+    chips_[0].hidden = false;
+    run(5 * kSecond);
+    const bool owed = all_sound_ && has_time_ && chips_.size() == 1;
+    if (in_good_order && random_.below(2) == 0) chips_[set_host_].reading = date_;
+    const Nanos off = 5 * kSecond + (random_.below(100'000 * kSecond) >> random_.below(16));
+    pass(off, false);
+    for (Chip& chip : std::span(chips_).subspan(1)) {
+      const auto fate = random_.below(4);
+      if (fate == 0) chip.reading = kYear2000;
+      if (fate == 1 && chip.reading > kEarliestChipDate + off) chip.reading -= off;
+      if (fate == 2) chip.reading = chips_[0].reading - random_.below(kSecond);
+    }
+    for (Chip& chip : chips_) chip.was_reset = false, chip.hidden = random_.below(8) == 0;
+    date_ = chips_[set_host_].reading < kEarliestChipDate ? chips_[0].reading : chips_[set_host_].reading;
+    raw_ = {};
+    ++run_;
+    stopped_ = stopped_ || in_good_order;
+    const bool recalls = start();
+    judged_.after_blackouts += recalls ? 1 : 0;
+    EXPECT_TRUE(recalls || !owed || !all_sound_ || stopped_) << "one sound chip has lost the time";
+  }
+
+  Random random_;
+  Judged& judged_;
+  std::int64_t raw_ppb_;
+  MeshTime time_{kToday};
+  Nanos date_ = kToday;
+  RawTime raw_;
+  Nanos origin_ = 0;
+  std::uint64_t run_ = 1;
+  std::vector<Chip> chips_;
+  std::size_t set_host_ = 0;
+  bool has_time_ = true;
+  bool stopped_ = false;  ///< In good order, since it last had a time.
+  bool all_sound_ = true;  ///< Since this start.
+  Bytes disk_;
+  std::optional<ChipCalendar> calendar_;
+  std::optional<DurableState> durable_;
+};
+
+TEST(ChipCalendar, SteppedDatesAndHiddenResetAndTrimmedChipsOnlyWidenWhatAStartRecalls) {
+  Judged judged;
+  for (std::uint64_t seed = 1; seed <= 1'000 && !HasFailure(); ++seed) {
+    Host host(seed, judged);
+    for (int event = 0; event < 30 && !HasFailure(); ++event) {
+      SCOPED_TRACE(testing::Message() << "seed " << seed << ", event " << event);
+      host.one_event();
+    }
+  }
+  EXPECT_GT(judged.recalled, 4'000);
+  EXPECT_GT(judged.after_blackouts, 1'000);
+  EXPECT_GT(judged.after_pauses, 1'000);
+  EXPECT_GT(judged.withheld, 1'000);
+}
+
+}  // namespace
+}  // namespace meshtime
