@@ -16,6 +16,7 @@ if(MESHTIME_TESTS)
   model_test(restarts FILE leases.pml SIZE SOUND=1 FAULTY=0 GROUPS=3 APART=2 RESTARTS=1
              FAILS_WITH FORGETS_PLEDGE NO_SAVING NO_MEMORY NO_HEIRS_LIMIT NO_SOLE_PARENT FIND_HAND_OVER)
   model_test(two_disks FILE leases.pml SIZE SOUND=2 FAULTY=0 GROUPS=2 APART=1 RESTARTS=1)
+  model_test(undertakings FILE undertakings.pml FAILS_WITH NO_END NO_DOUBT NO_SECOND FIND_JOINED)
   model_test(seatings FILE seatings.pml FAILS_WITH NO_WAIT NO_MEMORY FIND_LAST)
   model_test(eras FILE seatings.pml SIZE ERAS FAILS_WITH NO_WAIT NO_MEMORY)
   model_test(lines FILE lines.pml FAILS_WITH NO_LEAD_WHEN_TOLD NO_EXPIRY)

@@ -23,4 +23,4 @@ A first time always waits for the device's own write to land or fail. After a pa
 
 - The first time comes one commit later.
 - Three bytes in the beacons of a device whose disk fails. A device of 0.5 sends none, and so counts as sound.
-- A forecast lasts 30 s, and a ceiling may be only 18 s ahead. If all disks within four hops fail at once, the ceiling wins. To keep both would take twice the writes, or 18 s more after each short blackout.
+- A forecast lasts 30 s, and a ceiling may be only 18 s ahead. So [a start waits 20 s more](../bugs/time/unsaved-time-broke-an-assurance.md). The other way, a write every 10 s, would triple the wear.

@@ -14,7 +14,7 @@ A calendar that left the counter only voided what was saved.
 
 A chip that leaps forward, away from the host's clock, is a fault of the counter. The device drops its bounds, and what it carries holds both clocks.
 
-This is a part of [T56](t56-counter-stands-still.md). Still open: the seconds until the chip is next read, pauses of under a second, a host whose clock is put right before that, and hosts with no chip, where feeds are heeded only as slowly as before. With no chip, feed or running neighbour, the device is in the very state that it was in before the pause, so no rule can tell.
+This is a part of [T56](t56-counter-stands-still.md). Still open: the seconds until the chip is next read, pauses of under a second, a host whose clock is put right before that, and hosts with no chip. [Feeds](feeds-show-a-pause.md) and [rated chips](pause-between-two-starts.md) have their own entries. With no chip, feed or running neighbour, the device is in the very state that it was in before the pause, so no rule can tell.
 
 ## Cost
 

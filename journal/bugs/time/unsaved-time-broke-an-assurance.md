@@ -11,12 +11,13 @@ That is now done only on hosts that watch their chips, and so can tell when the 
 
 ## Fix
 
-An assurance that was given while the ceilings kept up is kept. The other choice was to forecast only as far as the device's own ceiling, which would take every GO from a device whose disk fails beside sound ones. It was not built.
+At first, an assurance that was given while the ceilings kept up was simply kept, and a blackout could then turn 30 s back. Now a start waits 20 s past its ceiling, and a device gives and forecasts times only up to there.
+A wait of 30 s was tried first, and made two tests of restarts late. The other choice was to forecast only as far as the device's own ceiling, which would take every GO from a device whose disk fails beside sound ones. It was not built.
 
 ## Test
 
-`Sweep.FixedSeeds*` and the sweep's installed mines.
+`Restart.ATimeThatWasAssured*`, `FailedWrites.*`, `Sweep.FixedSeeds*` and the sweep's installed mines.
 
 ## Cost
 
-If all nearby disks fail, up to one assurance of time is given unsaved. The known issues say so.
+After a blackout of under 68 s, the first time comes up to 20 s later. A device whose own disk fails lacks its forecast of 30 s for a few seconds in each 30.

@@ -122,6 +122,11 @@ TEST(Peers, TheLastWordsOfANeighbourSecondNoLeaseOnceItHasMissedATurn) {
   EXPECT_FALSE(believes_a_lease_from_two_that_spoke_apart(round + round / 4 + 1));
 }
 
+TEST(Peers, DISABLED_TheLastWordsOfANeighbourThatIsGoneSecondNoLease) {
+  EXPECT_FALSE(believes_a_lease_from_two_that_spoke_apart(kSecond / 100))
+      << "the last words of one second the other";
+}
+
 TEST(Peers, BesideAFlaggedNeighbourTheOtherTwoNeedNotSpeakTogether) {
   Listener listener;
   Neighbour liar = Listener::neighbour(7);

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "device/evidence/part.h"
+#include "device/groups/lease/test_lease.h"
 #include "device/timekeeper/durable_state.h"
 #include "device/timekeeper/test_room.h"
 #include "device/wire/fields.h"
@@ -374,6 +375,60 @@ TEST(Restart, ATimeThatWasAssuredAsEveryDiskFailedIsNotGivenAgain) {
     set_feeds(room, 0);
     start_all(room);
     EXPECT_GT(first_time(room, 200 * kSecond), given) << fails_at;
+  }
+}
+
+void make_clocks_steady(TestRoom& room) {
+  for (DeviceId device = 0; device < room.nodes.size(); ++device) room.nodes[device].clock = {.ppb = device * 5e3L};
+  start_all(room);
+}
+
+TEST(Restart, ALongBlackoutLeavesNoMarginButADiskThatMayBeOldDoes) {
+  for (const bool ran_on : {false, true}) {
+    const MineRules rules{.calendar = CalendarKind::battery};
+    Voter voter(rules);
+    Random random(1);
+    const TestGroup group(1, rules, {}, random);
+    const TestClock own;
+    constexpr Nanos kNow = 200 * kSecond;
+    constexpr Nanos kOff = 3'600 * kSecond;
+    const MeshTime time{std::llround(group.time(kNow))};
+    const Interval<MeshTime> then = Interval<MeshTime>{time - kOff, time - kOff}.widened(100 * kMillisecond);
+    voter.forget({kNow}, Undertaking{.at = Counter{kNow - kOff}, .bounds = then, .over_by = then.latest + Undertaking::kLasts});
+    const Mark mark = ran_on ? Mark{{kNow}, {time - kMillisecond, time + kMillisecond}} : Mark{{kNow - kOff}, then};
+    const Offer offer = voter.consider(group.footing(own, kNow), lease_end(group, kNow), {.mark = mark}, true, {kNow});
+    ASSERT_EQ(offer.obstacle, Obstacle::none);
+    EXPECT_EQ(offer.settled(), !ran_on);
+  }
+}
+
+TEST(Restart, VotersThatCannotSaveStopAtTheEndOfTheirUndertakingsAndGoOnOnceTheyCan) {
+  TestRoom room(7, 0, 3);
+  make_clocks_steady(room);
+  room.run(100 * kSecond);
+  for (DeviceId device = 3; device < room.nodes.size(); ++device) room.nodes[device].read_only = true;
+  room.run(Undertaking::kLasts - kRecallGap);
+  EXPECT_EQ(room.answer(0).status, Status::synchronized);
+  room.run(150 * kSecond);
+  EXPECT_EQ(room.answer(0).status, Status::holdover);
+  for (TestRoom::Node& node : room.nodes) node.read_only = false;
+  room.run(45 * kSecond);
+  EXPECT_LT(room.answer(0).interval.value().half_width(), 200 * kMicrosecond);
+}
+
+// To the mine, both feeds leap ahead. One alone may only be wrong.
+TEST(Restart, FeedsThatShowAPauseOfAllStopTheAnswersAndBringTheTimeBack) {
+  for (const bool both : {true, false}) {
+    TestRoom room(6, 2, 1);
+    room.run(100 * kSecond);
+    room.nodes[0].feed_ahead = 10 * kSecond;
+    room.nodes[1].feed_ahead = both ? 10 * kSecond : 0;
+    room.run(3 * kSecond);
+    for (int second = 0; second < 150; ++second, room.run(kSecond)) {
+      const auto interval = room.answer(5).interval;
+      ASSERT_TRUE(interval ? interval->widened(kMillisecond).contains({TestRoom::kEpoch + room.now + room.nodes[1].feed_ahead}) : both) << second;
+    }
+    EXPECT_EQ(room.answer(5).anchored, both);
   }
 }
 

@@ -76,6 +76,22 @@ TEST(Votes, TheFieldsOfALaterReleaseAreSignedAndPassedOn) {
   EXPECT_NE(signed_bytes(vote, datum), signed_bytes({}, datum));
 }
 
+TEST(Votes, WhatTheySayOfEarlierLeasesIsRoundedToTheSafeSideAndSigned) {
+  const Datum datum = some_datum();
+  const MeshTime then = kBorn - 100 * kSecond;
+  for (const Bytes& later : {Bytes{}, Bytes{1, 2, 3}}) {
+    Vote vote{.grant = Grant{.until = kBorn + 60 * kSecond}, .earlier = {then + 1, then + 1}, .later_fields = later};
+    Writer out;
+    write(out, {short_name(datum.group), 0, {vote}}, kBorn, 1'000);
+    const Vote read = decode_votes(out.view(), datum).value().votes.at(0);
+    EXPECT_EQ(read.earlier.bind_until, then + kSecond);
+    EXPECT_EQ(read.earlier.joined_until, then);
+    EXPECT_EQ(signed_bytes(read, datum), signed_bytes(vote, datum));
+    vote.earlier.joined_until.reset();
+    EXPECT_NE(signed_bytes(read, datum), signed_bytes(vote, datum));
+  }
+}
+
 TEST(Line, AChangeCanAddOrDropAnyField) {
   const auto shaped = [](unsigned dropped) {
     Line line = some_line();

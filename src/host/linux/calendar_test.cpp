@@ -122,12 +122,32 @@ TEST(ChipChoice, ABlackoutIsMeasuredRightlyOrNotAtAllSoLongAsOneChipRanOn) {
                 (verdict.ahead->contains(ahead) && (fates.contains(4) || verdict.ahead->width() == 0)))
         << trial;
     ASSERT_TRUE(fates.contains(3) || verdict.pending == fates.contains(2)) << trial;
+    // A missing chip only puts the measure off, until it shows that it ran on or has lost its date.
+    for (const auto& [name, tie] : then.ties) {
+      if (now.ties.contains(name)) continue;
+      now.ties[name] = {tie.earliest - ahead, tie.latest - ahead};
+      if (name != backed && random.below(2) == 0) failed.push_back(name);
+    }
+    const auto at_last = judge_chips(then, now, failed).ahead;
+    ASSERT_EQ(at_last.has_value(), !fates.contains(3)) << trial;
+    ASSERT_TRUE(!at_last || (at_last->contains(ahead) && (fates.contains(4) || at_last->width() == 0))) << trial;
   }
+}
+
+// The last write may have come at any time before the power failed, so no reading proves that a chip ran on.
+TEST(ChipChoice, WhileOneIsMissingTheOthersReadTheSameAfterAnyBlackout) {
+  const ChipNote then{1, kToday * kSecond, {{1, {}}, {2, {}}}};
+  ChipNote now{2, then.reading + 20 * kSecond, {{1, {}}}};
+  EXPECT_TRUE(judge_chips(then, now, {}).pending);
+  now.ties[2] = {};
+  EXPECT_EQ(judge_chips(then, now, {}).ahead, Interval<Nanos>{});
+  now.ties[2] = {3'600 * kSecond, 3'600 * kSecond};
+  EXPECT_FALSE(judge_chips(then, now, {}).ahead) << "the first stood still for an hour";
 }
 
 TEST(ChipChoice, ADamagedNoteIsRefusedOrReadsAsItIsWritten) {
   Random random(1);
-  const ChipNote sound{1, kToday * kSecond, {{7, {-5, 5}}, {8, kUntied}}};
+  const ChipNote sound{1, kToday * kSecond, {{7, {-5, 5}}, {8, kUntied}}, {{-9, 9}}};
   for (int trial = 0; trial < 100'000; ++trial) {
     Bytes bytes = encode(sound);
     for (auto left = 1 + random.below(6); left > 0; --left)

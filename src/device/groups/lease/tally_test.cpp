@@ -44,6 +44,21 @@ TEST_F(Tallies, OnlyAQuorumOfDistinctSeatsMakesALease) {
   EXPECT_FALSE(tally.count(*roster, kExact.until, {}).exact_until);
 }
 
+TEST_F(Tallies, AMarginIsWaivedOnlyForLeasesThatMoreThanTheFaultyVotersHaveJoined) {
+  const MeshTime ended = kNow - 100 * kSecond;
+  const std::size_t faulty = roster->faulty_voters();
+  const Vote wide{.grant = Grant{.until = kExact.until, .margin = kSecond}, .earlier = {.bind_until = ended}};
+  add(0, quorum, wide);
+  add(0, faulty, {.grant = kExact, .earlier = {.joined_until = kNow}});
+  EXPECT_FALSE(count().exact_until);
+  add(faulty, 1, {.grant = kExact, .earlier = {.joined_until = ended - kSecond}});
+  EXPECT_FALSE(count().exact_until);
+  add(faulty, 1, {.grant = kExact, .earlier = {.joined_until = ended}});
+  EXPECT_EQ(count().exact_until, kExact.until);
+  add(quorum - 1, 1, {.grant = wide.grant});
+  EXPECT_FALSE(count().exact_until) << "that voter's pledges may still be running";
+}
+
 TEST_F(Tallies, AVoterThatRulesTheTimeOutIsNoPartOfAQuorumInReach) {
   Tally polled;
   polled.add({.seat = 0}, {});

@@ -1,0 +1,25 @@
+# Feeds show a pause, and are not heeded
+
+Found by an independent tester of suspected faults (a model).
+
+## How it showed
+
+All guests of an anchored mine were paused for 10 s. They said `anchored` for 25 s more, and then stayed tight and 10 s behind, slewing for what would be ten hours.
+
+## Cause
+
+Each anchor was flagged for its leap. Nothing held true time against the tie.
+
+## Fix
+
+Two words that true time is 1.5 s further ahead than the tie allows are a fault of the counter, flagged or not. The mine then starts again on the feeds. At first an anchor fell silent as soon as it knew, before anybody else had its word. It now tells for three rounds.
+
+Still open, as V433 and V434: between waking and the first frame, pulse or reading of a chip, the device is in the very state that it was in before the pause. So any rule that withholds an answer there withholds it always. With none of those, that lasts until its bounds run out.
+
+## Cost
+
+Two feeds that leap ahead together, which is beyond the assumptions, now move the mine at once, as a restart would. It cannot come back but by slewing.
+
+## Test
+
+`Restart.FeedsThatShowAPause*`, `time/feeds_show_a_pause_of_all_guests.py`
