@@ -12,7 +12,7 @@ Each anchor was flagged for its leap. Nothing held true time against the tie.
 
 ## Fix
 
-Two words that true time is 1.5 s further ahead than the tie allows are a fault of the counter, flagged or not. The mine then starts again on the feeds. At first an anchor fell silent as soon as it knew, before anybody else had its word. It now tells for three rounds.
+Two words that true time is 1.5 s further ahead than the tie allows are a fault of the counter, flagged or not. The mine then starts again on the feeds. At first an anchor fell silent as soon as it knew, before anybody else had its word. It now tells for three rounds. And in a tunnel, the first to know came back into the old group, pledged to it, and then refused the new one. So for five minutes a device keeps no bounds, and gives no time, behind what the feeds showed.
 
 Still open, as V433 and V434: between waking and the first frame, pulse or reading of a chip, the device is in the very state that it was in before the pause. So any rule that withholds an answer there withholds it always. With none of those, that lasts until its bounds run out.
 

@@ -14,6 +14,7 @@ Chips that were 8 s behind were set by every shutdown. Gaps across the reboot we
 
 The note of the chips has the host's date. After a stop in good order, a start allows for a chip that ran on and for one that was set to that date. A power cut sets nothing, and is as narrow as before. So is a stop under systemd, with no unit that sets the chip.
 
+Either is ruled out if the chip would have had to run backward since. Without that, `host/power_cut_resets_the_hosts_clock.py` lost its time.
 The seeded test found three holes in the first version: a chip that came late had no date noted, a second start forgot the stop, and a chip could be set while the device waited for another.
 
 What is left cannot be told. A chip that is set by hand or at boot reads just as it would after a longer blackout, and the host's date is loaded from it.

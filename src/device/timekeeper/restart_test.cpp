@@ -432,6 +432,42 @@ TEST(Restart, FeedsThatShowAPauseOfAllStopTheAnswersAndBringTheTimeBack) {
   }
 }
 
+TEST(Restart, SoTheyDoInATunnelWhereFewHearTheAnchors) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    TestRoom room(static_cast<DeviceId>(4 + 3 * seed), 2, seed);
+    room.tap = [&](DeviceId from, const Message& message) {
+      for (DeviceId to = 0; to < room.nodes.size(); ++to) {
+        if (to != from && to + 3 >= from && to <= from + 3) room.inject(to, message);
+      }
+      return false;
+    };
+    room.run(120 * kSecond);
+    set_feeds(room, 10 * kSecond);
+    room.run(270 * kSecond);
+    for (DeviceId device = 0; device < room.nodes.size(); ++device) {
+      const Answer answer = room.answer(device);
+      ASSERT_TRUE(answer.anchored) << seed << " " << device << " " << static_cast<int>(answer.reason);
+      EXPECT_TRUE(answer.interval.value().contains({TestRoom::kEpoch + room.now + 10 * kSecond}));
+    }
+  }
+}
+
+TEST(Restart, APairSharesAGroupAgainAfterOneOfThemRestarts) {
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    TestRoom room(7, 0, seed);
+    room.jitter = 50 * kMicrosecond;
+    room.run(50 * kSecond);
+    room.nodes[0].side = room.nodes[1].side = 1;
+    room.run(100 * kSecond + room.random.below(20 * kSecond));
+    room.start(1, 0);
+    room.run(100 * kSecond);
+    int parted = 0;
+    for (int second = 0; second < 100; ++second, room.run(kSecond))
+      parted += room.answer(0).group_interval && room.answer(0).group == room.answer(1).group ? 0 : 1;
+    EXPECT_EQ(parted, 0) << seed;
+  }
+}
+
 TEST(Restart, OneDiskThatWorksKeepsARoomInTime) {
   TestRoom room(6, 0, 3);
   room.run(100 * kSecond);

@@ -58,7 +58,12 @@ CalendarVerdict judge_chips(const ChipNote& then, const ChipNote& now,
     if (std::ranges::count(failed, name) > 0) continue;
     const auto is = now.ties.find(name);
     if (is == now.ties.end() || is->second == kUntied) return {.pending = true};
-    const Interval<Nanos> left = was.hull(then.date.value_or(was));
+    // A chip was not left where it would have had to run backward from.
+    const auto is_possible = [&](Interval<Nanos> tie) {
+      return now.reading + is->second.latest + kSecond >= then.reading + tie.earliest;
+    };
+    Interval<Nanos> left = was;
+    if (then.date && is_possible(*then.date)) left = is_possible(was) ? was.hull(*then.date) : *then.date;
     const Interval<Nanos> by_this{left.earliest - is->second.latest, left.latest - is->second.earliest};
     // Of two that disagree on how long the host was off, either may have stood still, or been set.
     if (was == kUntied ||
