@@ -88,3 +88,5 @@ A tip still rests on a neighbour's having been named within 20 s.
 ## Test
 
 `tests/bugs/time/liar_just_cut_off.toml`, `Peers.TheTwoMustSpeakWithinOneFaultAndTheFirstMustStillBeHeard`, `Timekeeper.TheLastClaimsOfALiarThatIsCutOffSecondNoOtherARoundLater`; for the rest, `Peers.DISABLED_TheLastWordsOfANeighbourThatIsGoneSecondNoLease`
+
+That last test is the expected failure T660.

@@ -15,17 +15,18 @@ constexpr std::int64_t kRoundsToTell = 3;
 std::optional<MeshTime> PauseWatch::review(const Evidence& evidence) {
   MeshTime least = MeshTime::never();
   const auto shows_it = [&](Nanos word) {
+    if (!evidence.tie || !evidence.latest) return false;
     const TrueTime truth{std::clamp<Nanos>(word, 0, kMaxTime / 2)};
-    const MeshTime time = evidence.tie.time_line({truth, truth}).earliest;
-    if (time <= evidence.latest + kShortestPause) return false;
+    const MeshTime time = evidence.tie->time_line({truth, truth}).earliest;
+    if (time <= *evidence.latest + kShortestPause) return false;
     least = std::min(least, time);
     return true;
   };
-  rounds_shown_ = evidence.pulse && shows_it(evidence.pulse->time.earliest) ? rounds_shown_ + 1 : 0;
-  std::size_t words = rounds_shown_ > kRoundsToTell ? 1 : 0;
+  std::size_t words = evidence.pulse && shows_it(evidence.pulse->time.earliest) ? 1 : 0;
   for (const Source& source : evidence.sources)
     words += source.claim->truth && shows_it(source.claim->truth->bounds.earliest) ? 1U : 0U;
-  return words > evidence.doubted ? std::optional(least) : std::nullopt;
+  rounds_shown_ = words > evidence.doubted ? rounds_shown_ + 1 : 0;
+  return rounds_shown_ > (evidence.pulse ? kRoundsToTell : 0) ? std::optional(least) : std::nullopt;
 }
 
 std::optional<MeshTime> PauseWatch::least(Counter now, const Ratings& ratings) const {

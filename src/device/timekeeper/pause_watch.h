@@ -13,8 +13,8 @@ class PauseWatch {
  public:
   /// What a device knows in one round.
   struct Evidence {
-    Tie tie;
-    MeshTime latest;  ///< Mesh time, by its counter.
+    std::optional<Tie> tie;
+    std::optional<MeshTime> latest;  ///< Mesh time, by its counter.
     std::optional<Pulse> pulse;
     std::span<const Source> sources;
     std::size_t doubted = 0;  ///< How many of those words may be false.
@@ -22,14 +22,16 @@ class PauseWatch {
 
   /// Call each round. If true time is further ahead than the tie allows, the least that mesh time must be.
   std::optional<MeshTime> review(const Evidence& evidence);
+  /// It is about to say so, and nothing that it saves meanwhile would hold.
+  [[nodiscard]] bool is_shown() const { return rounds_shown_ > 0; }
   /// Until the news has spread, other devices go on with the time that stood still.
   void note(MeshTime least, Counter now) { least_ = {now, {least, least}}; }
-  void on_clock_fault() { least_.reset(); }
+  void on_clock_fault() { *this = {}; }
   /// Any earlier time is that one.
   [[nodiscard]] std::optional<MeshTime> least(Counter now, const Ratings& ratings) const;
 
  private:
-  std::int64_t rounds_shown_ = 0;  ///< By its own feed.
+  std::int64_t rounds_shown_ = 0;
   std::optional<Mark> least_;
 };
 
