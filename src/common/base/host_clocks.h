@@ -16,7 +16,7 @@ inline constexpr Nanos kEdgeLasts = 6 * kSecond;
 struct CalendarVerdict {
   /// This start's clock, less what that one would read had it run on. Absent if nothing is known to have run.
   std::optional<Interval<Nanos>> ahead;
-  bool pending = false;  ///< A chip that is missing may yet show it, to a later start.
+  bool pending = false;   ///< A chip that is missing may yet show it, to a later start.
   bool off_date = false;  ///< The calendar differs from the host's date, so nobody has set it from that.
 };
 

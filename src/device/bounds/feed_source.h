@@ -13,7 +13,9 @@ struct FeedSource {
   [[nodiscard]] constexpr bool has(std::uint32_t name) const {
     return name != 0 && (name == server || name == upstream);
   }
-  [[nodiscard]] constexpr bool meets(FeedSource other) const { return has(other.server) || has(other.upstream); }
+  [[nodiscard]] constexpr bool meets(FeedSource other) const {
+    return has(other.server) || has(other.upstream);
+  }
 };
 
 }  // namespace meshtime

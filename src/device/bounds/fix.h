@@ -24,7 +24,7 @@ struct Witness {
 struct Pulse {
   Nanos reading = 0;
   Interval<Nanos> time;
-  Nanos awaited = 0;         ///< The gap between the pulses of a slow feed, for which each stays news.
+  Nanos awaited = 0;  ///< The gap between the pulses of a slow feed, for which each stays news.
   FeedSource source;
 
   /// See `RulerClaim::origin`.

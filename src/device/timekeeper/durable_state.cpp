@@ -103,7 +103,8 @@ Nanos DurableState::place_by_edge(Saved& saved, Counter now) const {
   if (saved.recall && saved.recall->at) saved.recall->at = *saved.recall->at + later;
   if (saved.undertaking && saved.undertaking->at) saved.undertaking->at = *saved.undertaking->at + later;
   // A rated tick that is longer than the chip's own allows for coarser steps.
-  const Nanos step = std::max(kTrimStep, clocks_.calendar.tick > 0 ? calendar_tick() - clocks_.calendar.tick : 0);
+  const Nanos step =
+      std::max(kTrimStep, clocks_.calendar.tick > 0 ? calendar_tick() - clocks_.calendar.tick : 0);
   const Nanos unseen = step + drift(kEdgeLasts, 2 * rules_.ratings.offset_ppb);
   return *saved.calendar_lag / 2 + zero.half_width() + (clocks_.calendar.one_crystal ? 0 : 2 * unseen);
 }
@@ -349,7 +350,8 @@ DurableState::Security DurableState::secure(const Offer& offer, const Bearing* t
 
 void DurableState::end_undertaking(MeshTime over_by) {
   auto& undertaking = wanted_.undertaking;
-  if (failed_ || !undertaking || undertaking->over_by.value_or(MeshTime::never()) <= over_by + kSegment) return;
+  if (failed_ || !undertaking || undertaking->over_by.value_or(MeshTime::never()) <= over_by + kSegment)
+    return;
   undertaking->over_by = over_by;
   undertaking_written_ = false;
   dirty_ = true;

@@ -38,13 +38,15 @@ class Judge {
       given = {*answer.time, answer.boot, same_start ? given.assured_until : Counter{}};
       Interval<MeshTime>& line = lines_.try_emplace(answer.era, *answer.interval).first->second;
       EXPECT_TRUE(line.overlaps(*answer.interval)) << "no time line fits device " << device;
-      line = {std::max(line.earliest, answer.interval->earliest), std::min(line.latest, answer.interval->latest)};
+      line = {std::max(line.earliest, answer.interval->earliest),
+              std::min(line.latest, answer.interval->latest)};
       ++judged.intervals;
       if (room.now % (2 * kSecond) == 0) ask_for_assurance(room, device, judged);
     }
   }
   [[nodiscard]] bool is_assured(const TestRoom& room, DeviceId device) const {
-    return given_[device].boot == room.nodes[device].boot && room.counter(device) <= given_[device].assured_until;
+    return given_[device].boot == room.nodes[device].boot &&
+           room.counter(device) <= given_[device].assured_until;
   }
 
  private:
@@ -57,7 +59,8 @@ class Judge {
   void ask_for_assurance(const TestRoom& room, DeviceId device, Judged& judged) {
     for (const Forecast& forecast : room.nodes[device].keeper->report(room.counter(device)).forecast) {
       if (!forecast.half_width) continue;
-      given_[device].assured_until = std::max(given_[device].assured_until, room.counter(device) + forecast.after);
+      given_[device].assured_until =
+          std::max(given_[device].assured_until, room.counter(device) + forecast.after);
       ++judged.assurances;
     }
   }

@@ -103,7 +103,8 @@ std::optional<MeshTime> LastEra::ceiling(const Situation& situation, const Saved
   const bool others =
       std::ranges::any_of(situation.peers->all(), [&](const Peer& peer) { return peer.position.era != era; });
   if (era.number == 0 || saved.recall)
-    return std::max(past_forecasts(saved.ceiling, situation.rules()), others ? std::optional(at_start + kFurthestBehind) : std::nullopt);
+    return std::max(past_forecasts(saved.ceiling, situation.rules()),
+                    others ? std::optional(at_start + kFurthestBehind) : std::nullopt);
   // With only one earlier era, two that saw its time carry on outvote a warning.
   const bool refuted = era.number == 1 && neighbours_carry_on(situation, Word::of_this_group);
   return std::max({on_disk(situation, saved), std::optional(at_start + kFurthestBehind),

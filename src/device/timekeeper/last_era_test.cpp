@@ -35,7 +35,8 @@ TEST_F(NewEra, ADeviceThatWasOffKeepsToItsDiskUnlessTwoNeighboursOfThisEraKnowBe
   EXPECT_EQ(last.ceiling(situation(), saved, time()), on_disk + 20 * kSecond);
   says_it_carries_on(2);
   EXPECT_FALSE(last.reached(situation(), saved));
-  EXPECT_EQ(last.ceiling(situation(), saved, time()), on_disk + 20 * kSecond) << "they have not seen the new time yet";
+  EXPECT_EQ(last.ceiling(situation(), saved, time()), on_disk + 20 * kSecond)
+      << "they have not seen the new time yet";
   const Datum datum = group(1, leased());
   for (const DeviceId device : {1U, 2U}) speakers[device].datum = datum;
   Situation known = situation();

@@ -379,7 +379,8 @@ TEST(Restart, ATimeThatWasAssuredAsEveryDiskFailedIsNotGivenAgain) {
 }
 
 void make_clocks_steady(TestRoom& room) {
-  for (DeviceId device = 0; device < room.nodes.size(); ++device) room.nodes[device].clock = {.ppb = device * 5e3L};
+  for (DeviceId device = 0; device < room.nodes.size(); ++device)
+    room.nodes[device].clock = {.ppb = device * 5e3L};
   start_all(room);
 }
 
@@ -394,9 +395,13 @@ TEST(Restart, ALongBlackoutLeavesNoMarginButADiskThatMayBeOldDoes) {
     constexpr Nanos kOff = 3'600 * kSecond;
     const MeshTime time{std::llround(group.time(kNow))};
     const Interval<MeshTime> then = Interval<MeshTime>{time - kOff, time - kOff}.widened(100 * kMillisecond);
-    voter.forget({kNow}, Undertaking{.at = Counter{kNow - kOff}, .bounds = then, .over_by = then.latest + Undertaking::kLasts});
-    const Mark mark = ran_on ? Mark{{kNow}, {time - kMillisecond, time + kMillisecond}} : Mark{{kNow - kOff}, then};
-    const Offer offer = voter.consider(group.footing(own, kNow), lease_end(group, kNow), {.mark = mark}, true, {kNow});
+    voter.forget({kNow}, Undertaking{.at = Counter{kNow - kOff},
+                                     .bounds = then,
+                                     .over_by = then.latest + Undertaking::kLasts});
+    const Mark mark =
+        ran_on ? Mark{{kNow}, {time - kMillisecond, time + kMillisecond}} : Mark{{kNow - kOff}, then};
+    const Offer offer =
+        voter.consider(group.footing(own, kNow), lease_end(group, kNow), {.mark = mark}, true, {kNow});
     ASSERT_EQ(offer.obstacle, Obstacle::none);
     EXPECT_EQ(offer.settled(), !ran_on);
   }
@@ -426,7 +431,10 @@ TEST(Restart, FeedsThatShowAPauseOfAllStopTheAnswersAndBringTheTimeBack) {
     room.run(3 * kSecond);
     for (int second = 0; second < 150; ++second, room.run(kSecond)) {
       const auto interval = room.answer(5).interval;
-      ASSERT_TRUE(interval ? interval->widened(kMillisecond).contains({TestRoom::kEpoch + room.now + room.nodes[1].feed_ahead}) : both) << second;
+      ASSERT_TRUE(interval ? interval->widened(kMillisecond)
+                                 .contains({TestRoom::kEpoch + room.now + room.nodes[1].feed_ahead})
+                           : both)
+          << second;
     }
     EXPECT_EQ(room.answer(5).anchored, both);
   }

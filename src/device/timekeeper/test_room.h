@@ -146,7 +146,8 @@ class TestRoom {
         node.keeper->on_sent(message.stamp_token, counter(device), message.body.size());
       if (node.cut_off || (tap && !tap(device, message))) continue;
       for (DeviceId to = 0; to < nodes.size(); ++to) {
-        if (to != device && !nodes[to].cut_off && !nodes[to].paused && nodes[to].side == node.side) inject(to, message);
+        if (to != device && !nodes[to].cut_off && !nodes[to].paused && nodes[to].side == node.side)
+          inject(to, message);
       }
     }
     return std::max<Nanos>(now, std::llround(node.clock.when(node.keeper->next_timer().ns))) +

@@ -20,6 +20,7 @@ class VoteDuty {
 
  private:
   void drop_overtaken(const Situation& situation, const DurableState& durable);
+  void end_undertaking(const Situation& situation, DurableState& durable) const;
   [[nodiscard]] bool is_narrow_enough(const GroupView& view, const Situation& situation) const;
 
   Voter voter_;

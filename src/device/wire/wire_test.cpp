@@ -80,7 +80,9 @@ TEST(Votes, WhatTheySayOfEarlierLeasesIsRoundedToTheSafeSideAndSigned) {
   const Datum datum = some_datum();
   const MeshTime then = kBorn - 100 * kSecond;
   for (const Bytes& later : {Bytes{}, Bytes{1, 2, 3}}) {
-    Vote vote{.grant = Grant{.until = kBorn + 60 * kSecond}, .earlier = {then + 1, then + 1}, .later_fields = later};
+    Vote vote{.grant = Grant{.until = kBorn + 60 * kSecond},
+              .earlier = {then + 1, then + 1},
+              .later_fields = later};
     Writer out;
     write(out, {short_name(datum.group), 0, {vote}}, kBorn, 1'000);
     const Vote read = decode_votes(out.view(), datum).value().votes.at(0);

@@ -69,7 +69,8 @@ bool follows_unnamed(const fs::path& folder, std::uint64_t this_run) {
 bool may_have_set_a_chip(const fs::path& folder) {
   std::error_code none;
   if (fs::exists(folder / kStoppedFile, none)) return true;
-  if (fs::exists(fs::symlink_status(folder / ipc::kPageFile, none)) || !may_set_chips_at_shutdown()) return false;
+  if (fs::exists(fs::symlink_status(folder / ipc::kPageFile, none)) || !may_set_chips_at_shutdown())
+    return false;
   try {
     publish_file(folder / kStoppedFile, {}, Publish::replace);
   } catch (const BadInput&) {
@@ -113,7 +114,8 @@ std::string calendar_warning(const MineRules& rules, std::span<const ChipReading
 
 Calendar::Calendar(const fs::path& folder, const MineRules& rules, const Oscillator& oscillator,
                    CalendarChips& chips)
-    : Calendar(folder, rules, oscillator, chips, oscillator.host() != 0 ? oscillator.host() : random_word()) {}
+    : Calendar(folder, rules, oscillator, chips, oscillator.host() != 0 ? oscillator.host() : random_word()) {
+}
 
 Calendar::Calendar(const fs::path& folder, const MineRules& rules, const Oscillator& oscillator,
                    CalendarChips& chips, std::uint64_t run)

@@ -130,7 +130,8 @@ TEST(ChipChoice, ABlackoutIsMeasuredRightlyOrNotAtAllSoLongAsOneChipRanOn) {
     }
     const auto at_last = judge_chips(then, now, failed).ahead;
     ASSERT_EQ(at_last.has_value(), !fates.contains(3)) << trial;
-    ASSERT_TRUE(!at_last || (at_last->contains(ahead) && (fates.contains(4) || at_last->width() == 0))) << trial;
+    ASSERT_TRUE(!at_last || (at_last->contains(ahead) && (fates.contains(4) || at_last->width() == 0)))
+        << trial;
   }
 }
 

@@ -115,7 +115,8 @@ void ChipCalendar::keep_ties() {
   }
   // A chip that is set to an earlier date is seen to have lost its own.
   std::optional<Interval<Nanos>> date;
-  if (const Nanos ahead = host_.date - host_.now.ns - less_raw_; !kept.empty() && host_.date >= kEarliestChipDate)
+  if (const Nanos ahead = host_.date - host_.now.ns - less_raw_;
+      !kept.empty() && host_.date >= kEarliestChipDate)
     date = kept_or(kept_date_, {ahead - lag(host_.now), ahead}, kTieRoom);
   if (kept != kept_ties_ || date != kept_date_) ++edition_;
   kept_ties_ = std::move(kept);

@@ -37,7 +37,8 @@ class ChipCalendar : public CalendarWitness {
   /// How far that can be behind the chip, were the chip not rounded to seconds.
   [[nodiscard]] Nanos lag(RawTime now) const;
   /// Returns why a new start would do better, if the rules rely on chips: its own shows a pause, which that
-  /// start times as it would a blackout. Or, until the device `has_time`, it has long been silent, or one has come.
+  /// start times as it would a blackout. Or, until the device `has_time`, it has long been silent, or one has
+  /// come.
   std::string_view take(const MineRules& rules, HostReading reading, bool has_time);
   [[nodiscard]] RawTime read_at() const { return host_.now; }
   [[nodiscard]] const CalendarBase& base() const { return base_; }

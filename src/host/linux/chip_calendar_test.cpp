@@ -101,8 +101,8 @@ class Host {
     const auto mark = durable.carried();
     (mark ? judged_.recalled : judged_.withheld) += 1;
     EXPECT_TRUE(!mark || mark->cone(counter(), kRules.ratings).contains(time_))
-        << "it is " << (mark->cone(counter(), kRules.ratings).middle() - time_) / kMillisecond << " ms out, and +-"
-        << mark->cone(counter(), kRules.ratings).half_width() / kMillisecond;
+        << "it is " << (mark->cone(counter(), kRules.ratings).middle() - time_) / kMillisecond
+        << " ms out, and +-" << mark->cone(counter(), kRules.ratings).half_width() / kMillisecond;
     return mark.has_value();
   }
 
@@ -171,7 +171,7 @@ class Host {
   std::vector<Chip> chips_;
   std::size_t set_host_ = 0;
   bool has_time_ = true;
-  bool stopped_ = false;  ///< In good order, since it last had a time.
+  bool stopped_ = false;   ///< In good order, since it last had a time.
   bool all_sound_ = true;  ///< Since this start.
   Bytes disk_;
   std::optional<ChipCalendar> calendar_;

@@ -30,8 +30,9 @@ bool has_systemd(const fs::path& root) {
 
 // Debian's hwclock.sh does nothing under systemd, and fake-hwclock writes only a file.
 std::string setter_of_chips(const fs::path& root) {
-  return first_match(root / (has_systemd(root) ? "etc/systemd/system/*.wants/{hwclock*,save-hwclock*,*systohc*}"
-                                               : "etc/{rc[06].d/K??hwclock*,runlevels/*/hwclock}"));
+  return first_match(root / (has_systemd(root)
+                                 ? "etc/systemd/system/*.wants/{hwclock*,save-hwclock*,*systohc*}"
+                                 : "etc/{rc[06].d/K??hwclock*,runlevels/*/hwclock}"));
 }
 
 }  // namespace

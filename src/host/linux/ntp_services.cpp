@@ -30,8 +30,8 @@ std::uint32_t name_of(std::string text) {
   return static_cast<std::uint32_t>(name) | 1U;
 }
 
-/// The server from which that one has its time, by its reference id (RFC 5905, 7.3). At stratum 1 that is only
-/// a kind of receiver, and ntpd gives its own receivers addresses that begin with 127.
+/// The server from which that one has its time, by its reference id (RFC 5905, 7.3). At stratum 1 that is
+/// only a kind of receiver, and ntpd gives its own receivers addresses that begin with 127.
 std::uint32_t upstream_of(const ntp::Packet& reply) {
   const std::uint32_t id = reply.reference_id;
   if (reply.stratum < 2 || id == 0 || id >> 24U == 127) return 0;
@@ -92,7 +92,8 @@ void NtpAnchor::take(const Datagram& datagram) {
   if (!sample.problem.empty()) return gate_.drop(sample.problem, next_poll_ == HostTime::never());
   oscillator_.now();  // Throws if the host slept during the exchange.
   gate_.offer(*port_,
-              {arrived, sample.time.middle(), sample.time.half_width(), {server_name_, upstream_of(*reply)}}, true);
+              {arrived, sample.time.middle(), sample.time.half_width(), {server_name_, upstream_of(*reply)}},
+              true);
 }
 
 NtpServer::NtpServer(const Address& listen, Oscillator& oscillator, ForeignClock& wall)

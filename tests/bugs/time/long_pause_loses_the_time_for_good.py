@@ -1,6 +1,6 @@
 """All guests of a mine with no feed are paused for 40 s. Their chips run on, and are rated `battery`.
 
-Right: the mine gets its time back unaided, as it does after a blackout of that length. With CONTROL=1 the pause is 10 s.
+Right: the mine gets its time back unaided, as it does after a blackout of that length. With CONTROL=1 it is 10 s.
 """
 
 import time

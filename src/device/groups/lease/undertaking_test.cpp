@@ -37,8 +37,8 @@ TEST(Undertaking, WhateverItCoversIsHeldByCounterAndByTrueTime) {
       const Bearing truth = watcher.truth(from);
       const bool covers = saved.covers(watcher.course(from), &truth);
       ++covered[covers ? 1 : 0];
-      for (const auto& band :
-           {saved.by_counter(watcher.lease(from)), saved.by_truth(watcher.lease(from), &truth, watcher.lease(from).earliest)}) {
+      for (const auto& band : {saved.by_counter(watcher.lease(from)),
+                               saved.by_truth(watcher.lease(from), &truth, watcher.lease(from).earliest)}) {
         for (Nanos when = from; covers && when <= from + kLease; when += kLease / 4) {
           const Interval<MeshTime> bounds = band.value_or(Band{}).at({watcher.own.reading(when)});
           ASSERT_GE(room(bounds, watcher.group.time(when)), 0) << seed;
