@@ -22,7 +22,7 @@ enum Flag : unsigned {
   kHasExtras = 1024
 };
 /// A reader skips those that it does not know, so each must be safe to lose.
-enum Extra : unsigned { kCalendarLag = 1, kPlace, kSeating, kChips };
+enum Extra : unsigned { kCalendarLag = 1, kPlace, kSeating, kChips, kOverBy };
 enum ClockFlag : unsigned { kByCalendar = 1, kByCounter = 2 };
 enum ItemFlag : unsigned { kHasInstant = 1, kHasTruth = 2, kSettled = 4, kUnanchored = 8, kWholeGroup = 16 };
 enum RecallFlag : unsigned { kHasGroup = 4, kHasPrediction = 8, kHasWholeGroup = 16, kHasSeam = 32 };
@@ -85,13 +85,22 @@ Carry carry_from(const SavedClocks& then, CalendarTime calendar_zero, const Host
   if (then.calendar && then.calendar->name == base.name) verdict.ahead.emplace();
   if (then.calendar && base.witness != nullptr)
     verdict = base.witness->judge(then.calendar->name, then.chips);
-  // A counter is far finer, and nobody can have set it.
-  saved.by_counter = then.counter && then.counter->name == clocks.counter.name;
-  if (then.counter && saved.by_counter) return between(then.counter->zero, clocks.counter.origin);
+  Carry by_calendar;
+  if (then.calendar && verdict.ahead) {
+    saved.chips_differ = verdict.ahead->half_width();
+    by_calendar = between(then.calendar->zero, calendar_zero.ns - base.shift - verdict.ahead->middle());
+  }
+  // A counter is far finer, and nobody can have set it. But it stands still while its host is paused.
+  if (then.counter && then.counter->name == clocks.counter.name) {
+    const Carry by_counter = between(then.counter->zero, clocks.counter.origin);
+    const Counter written = saved.recall ? saved.recall->at.value_or(Counter{}) : Counter{};
+    saved.by_counter = !by_counter || !by_calendar || !verdict.off_date ||
+                       *by_counter - *by_calendar <=
+                           base.tick + saved.chips_differ + drift(written.ns + *by_counter, kTimelinePpb);
+    if (saved.by_counter) return by_counter;
+  }
   saved.calendar_failed = then.calendar && !verdict.ahead && !verdict.pending && base.witness != nullptr;
-  if (!then.calendar || !verdict.ahead) return std::nullopt;
-  saved.chips_differ = verdict.ahead->half_width();
-  return between(then.calendar->zero, calendar_zero.ns - base.shift - verdict.ahead->middle());
+  return by_calendar;
 }
 
 MeshTime read_time(Reader& in) { return {in.zigzag(kMaxTime)}; }
@@ -186,6 +195,8 @@ Bytes extras_of(const Saved& saved, std::optional<Nanos> lag, const CalendarWitn
   if (const auto place = saved.recall ? saved.recall->place : std::nullopt)
     add(kPlace, {place->distance, place->slot, place->neighbours});
   if (saved.seating != 0) add(kSeating, {saved.seating});
+  if (const auto end = saved.undertaking ? saved.undertaking->over_by : std::nullopt)
+    add(kOverBy, {std::max<Nanos>(end->ns, 0)});
   if (witness != nullptr) {
     out.varint(kChips);
     out.sized(witness->note());
@@ -202,6 +213,7 @@ bool read_extras(Reader in, Saved& saved, SavedClocks& clocks) {
       saved.recall->place = {extra.natural(kUnknownDistance), extra.natural(kMaxSlots),
                              extra.rest().empty() ? 0 : extra.natural(UINT8_MAX)};
     if (kind == kSeating) saved.seating = static_cast<std::uint32_t>(extra.varint(UINT32_MAX));
+    if (kind == kOverBy && saved.undertaking) saved.undertaking->over_by = {extra.natural(kMaxTime)};
     if (kind == kChips) clocks.chips = extra.rest();
     if (!extra.ok()) in.fail();
   }
