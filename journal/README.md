@@ -52,6 +52,7 @@ bugs. `scripts/documents.py` writes this index.
 - [Sharing the air by estimated rivals](air/sharing-the-air.md)
 - [Spreading a group among sleepers](air/spreading-a-group.md)
 - [Staying near the limit on a slow, lossy radio](air/slow-radios.md)
+- [Traffic that feeds on its own lateness](air/traffic-that-feeds-on-lateness.md)
 - [Trains, and queued answers](air/trains.md)
 - [Vehicles that gather on a ramp](air/traffic.md)
 - [Version 4 of the radio protocol](air/radio-version-4.md)

@@ -19,7 +19,6 @@ from .parts import SEAM
 from .receipts import Place, Receipt, read_receipt
 from .record import (check_entry, check_stamp, disowned, history_of, issuer_of, key_caution, number_now,
                      require_unrefuted, survey_for)
-from .survey import Survey
 from .trails import Moment
 from .tries import Scale, StampId, Tries, choose, fold, keys_in
 from .wire import Bounds, Refused, Start, require

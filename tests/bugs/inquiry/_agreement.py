@@ -58,7 +58,8 @@ class Inquiry:
                 self.hold("doubt has a cause", each.device == self.history.revoked or "may have come first"
                           in row["caution"], each, row)
             elif row["true_earliest_ns"]:
-                self.hold("true time", int(row["true_earliest_ns"]) <= latest and earliest <= int(row["true_latest_ns"]),
+                self.hold("true time",
+                          int(row["true_earliest_ns"]) <= latest and earliest <= int(row["true_latest_ns"]),
                           each, row)
 
     def check_one(self, each: Happening) -> None:
@@ -66,7 +67,8 @@ class Inquiry:
         doubt, within = int(row["in_doubt"]), ("--archive", self.archive)
         file.write_text(each.label)
         for words in (("verify", row["id"], *within), ("explain", row["id"], *within),
-                      ("export", self.archive, row["id"], "--out", self.folder / f"{sum(self.judged.values())}.record")):
+                      ("export", self.archive, row["id"],
+                       "--out", self.folder / f"{sum(self.judged.values())}.record")):
             answer, code = said(*words)
             self.hold(f"{words[0]}'s verdict", code == doubt == answer["in_doubt"] == command(*words).returncode,
                       answer, row)

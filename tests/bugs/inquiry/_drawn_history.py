@@ -1,4 +1,4 @@
-"""A seed draws what befalls a mine of daemons: retries, lost disks, restarts, blackouts, eras, renames, a revocation."""
+"""A seed draws what befalls a mine: retries, lost disks, restarts, blackouts, eras, renames, a revocation."""
 
 import contextlib
 import time
@@ -59,7 +59,8 @@ class History:
         self.collect()
         if self.random.random() < 0.6:
             self.revoked = self.random.choice(ISSUERS)
-            self.sign("revoke", self.names[self.revoked], *["--archive", self.archive, "--all"] * self.random.randrange(2))
+            self.sign("revoke", self.names[self.revoked],
+                      *["--archive", self.archive, "--all"] * self.random.randrange(2))
             self.collect()
 
     def happen(self, number: int, keyed: bool = False) -> Happening:
