@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "device/evidence/part.h"
+#include "device/groups/lease/test_lease.h"
 #include "device/timekeeper/durable_state.h"
 #include "device/timekeeper/test_room.h"
 #include "device/wire/fields.h"
@@ -358,6 +359,123 @@ TEST(Restart, NoFailedWritesAndNoBlackoutTurnTimeBack) {
   EXPECT_GT(compared, 9);
 }
 
+TEST(Restart, ATimeThatWasAssuredAsEveryDiskFailedIsNotGivenAgain) {
+  for (const Nanos fails_at : {100 * kSecond, 119 * kSecond, 121 * kSecond}) {
+    TestRoom room(6, 2, 1);
+    set_feeds(room, 90 * kSecond);
+    room.run(fails_at);
+    Nanos assured = 0;
+    for (const Forecast& forecast : room.nodes[5].keeper->report(room.counter(5)).forecast)
+      assured = forecast.half_width ? forecast.after : assured;
+    ASSERT_EQ(assured, 30 * kSecond);
+    for (TestRoom::Node& node : room.nodes) node.read_only = true;
+    room.run(assured);
+    const MeshTime given = room.answer(5).time.value();
+    for (TestRoom::Node& node : room.nodes) node.read_only = false;
+    set_feeds(room, 0);
+    start_all(room);
+    EXPECT_GT(first_time(room, 200 * kSecond), given) << fails_at;
+  }
+}
+
+void make_clocks_steady(TestRoom& room) {
+  for (DeviceId device = 0; device < room.nodes.size(); ++device)
+    room.nodes[device].clock = {.ppb = device * 5e3L};
+  start_all(room);
+}
+
+TEST(Restart, ALongBlackoutLeavesNoMarginButADiskThatMayBeOldDoes) {
+  for (const bool ran_on : {false, true}) {
+    const MineRules rules{.calendar = CalendarKind::battery};
+    Voter voter(rules);
+    Random random(1);
+    const TestGroup group(1, rules, {}, random);
+    const TestClock own;
+    constexpr Nanos kNow = 200 * kSecond;
+    constexpr Nanos kOff = 3'600 * kSecond;
+    const MeshTime time{std::llround(group.time(kNow))};
+    const Interval<MeshTime> then = Interval<MeshTime>{time - kOff, time - kOff}.widened(100 * kMillisecond);
+    voter.forget({kNow}, Undertaking{.at = Counter{kNow - kOff},
+                                     .bounds = then,
+                                     .over_by = then.latest + Undertaking::kLasts});
+    const Mark mark =
+        ran_on ? Mark{{kNow}, {time - kMillisecond, time + kMillisecond}} : Mark{{kNow - kOff}, then};
+    const Offer offer =
+        voter.consider(group.footing(own, kNow), lease_end(group, kNow), {.mark = mark}, true, {kNow});
+    ASSERT_EQ(offer.obstacle, Obstacle::none);
+    EXPECT_EQ(offer.settled(), !ran_on);
+  }
+}
+
+TEST(Restart, VotersThatCannotSaveStopAtTheEndOfTheirUndertakingsAndGoOnOnceTheyCan) {
+  TestRoom room(7, 0, 3);
+  make_clocks_steady(room);
+  room.run(100 * kSecond);
+  for (DeviceId device = 3; device < room.nodes.size(); ++device) room.nodes[device].read_only = true;
+  room.run(Undertaking::kLasts - kRecallGap);
+  EXPECT_EQ(room.answer(0).status, Status::synchronized);
+  room.run(150 * kSecond);
+  EXPECT_EQ(room.answer(0).status, Status::holdover);
+  for (TestRoom::Node& node : room.nodes) node.read_only = false;
+  room.run(45 * kSecond);
+  EXPECT_LT(room.answer(0).interval.value().half_width(), 200 * kMicrosecond);
+}
+
+// To the mine, both feeds leap ahead. One alone may only be wrong.
+TEST(Restart, FeedsThatShowAPauseOfAllStopTheAnswersAndBringTheTimeBack) {
+  for (const bool both : {true, false}) {
+    TestRoom room(6, 2, 1);
+    room.run(100 * kSecond);
+    room.nodes[0].feed_ahead = 10 * kSecond;
+    room.nodes[1].feed_ahead = both ? 10 * kSecond : 0;
+    room.run(3 * kSecond);
+    for (int second = 0; second < 150; ++second, room.run(kSecond)) {
+      const auto interval = room.answer(5).interval;
+      ASSERT_TRUE(interval ? interval->widened(kMillisecond)
+                                 .contains({TestRoom::kEpoch + room.now + room.nodes[1].feed_ahead})
+                           : both)
+          << second;
+    }
+    EXPECT_EQ(room.answer(5).anchored, both);
+  }
+}
+
+TEST(Restart, SoTheyDoInATunnelWhereFewHearTheAnchors) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    TestRoom room(static_cast<DeviceId>(4 + 3 * seed), 2, seed);
+    room.tap = [&](DeviceId from, const Message& message) {
+      for (DeviceId to = 0; to < room.nodes.size(); ++to) {
+        if (to != from && to + 3 >= from && to <= from + 3) room.inject(to, message);
+      }
+      return false;
+    };
+    room.run(120 * kSecond);
+    set_feeds(room, 10 * kSecond);
+    room.run(270 * kSecond);
+    for (DeviceId device = 0; device < room.nodes.size(); ++device) {
+      const Answer answer = room.answer(device);
+      ASSERT_TRUE(answer.anchored) << seed << " " << device << " " << static_cast<int>(answer.reason);
+      EXPECT_TRUE(answer.interval.value().contains({TestRoom::kEpoch + room.now + 10 * kSecond}));
+    }
+  }
+}
+
+TEST(Restart, APairSharesAGroupAgainAfterOneOfThemRestarts) {
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    TestRoom room(7, 0, seed);
+    room.jitter = 50 * kMicrosecond;
+    room.run(50 * kSecond);
+    room.nodes[0].side = room.nodes[1].side = 1;
+    room.run(100 * kSecond + room.random.below(20 * kSecond));
+    room.start(1, 0);
+    room.run(100 * kSecond);
+    int parted = 0;
+    for (int second = 0; second < 100; ++second, room.run(kSecond))
+      parted += room.answer(0).group_interval && room.answer(0).group == room.answer(1).group ? 0 : 1;
+    EXPECT_EQ(parted, 0) << seed;
+  }
+}
+
 TEST(Restart, OneDiskThatWorksKeepsARoomInTime) {
   TestRoom room(6, 0, 3);
   room.run(100 * kSecond);
@@ -405,7 +523,8 @@ void upgrade_all(TestRoom& room) {
 void stop_an_earlier_release(TestRoom& room) {
   room.run(100 * kSecond);
   for (TestRoom::Node& node : room.nodes) {
-    const Saved saved = decode_saved(node.disk, {}, {});
+    Saved saved = decode_saved(node.disk, {}, {});
+    if (saved.undertaking) saved.undertaking->over_by.reset();
     const MeshTime then{saved.recall.value().guess.ns / (600 * kSecond) * (600 * kSecond)};
     node.disk = encode_saved({.history = true,
                               .recall = Recall{{}, {then, then}, then, 0, saved.recall.value().past_truth},

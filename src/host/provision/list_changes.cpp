@@ -11,22 +11,39 @@
 #include "device/roster/signed_roster.h"
 #include "host/os/files.h"
 #include "host/provision/sheet.h"
+#include "host/provision/zones.h"
 
 namespace meshtime {
 namespace {
 
-/// Each device's details before each update that amended them.
+std::map<PublicKey, DeviceId> holders_of_keys(const Roster& roster) {
+  std::map<PublicKey, DeviceId> holders;
+  for (DeviceId device = 0; device < roster.size(); ++device) {
+    for (const KeyTerm& term : roster.keys(device)) holders[term.key] = term.heir.value_or(device);
+  }
+  return holders;
+}
+
+/// Each device's details before each update that amended them, on any branch that the roster has merged.
 std::multimap<DeviceId, Details> earlier_details(const Roster& roster) {
   using enum roster_format::Change;
+  const std::map<PublicKey, DeviceId> holders = holders_of_keys(roster);
   std::multimap<DeviceId, Details> earlier;
-  for (std::uint32_t version = roster_format::kFirstVersion; version < roster.version(); ++version) {
-    Reader section(roster.section(version + 1));
-    const roster_format::Update update = roster_format::read_update(section).value;
-    if (std::ranges::count(std::array{place, gateway, site, rename, role}, update.change) == 0) continue;
-    const RosterPtr before = roster.at_version(version);
-    for (roster_format::Items items(update.change, update.items); items.next();)
-      earlier.emplace(items.device(), details_of(*before, items.device()));
-  }
+  const auto walk = [&](const Roster& line, std::uint32_t from) {
+    for (std::uint32_t version = from; version < line.version(); ++version) {
+      Reader section(line.section(version + 1));
+      const roster_format::Update update = roster_format::read_update(section).value;
+      if (std::ranges::count(std::array{place, gateway, site, rename, role}, update.change) == 0) continue;
+      const RosterPtr before = line.at_version(version);
+      for (roster_format::Items items(update.change, update.items); items.next();) {
+        const Details then = details_of(*before, items.device());
+        if (holders.contains(then.entry.key))
+          earlier.emplace(&line == &roster ? items.device() : holders.at(then.entry.key), then);
+      }
+    }
+  };
+  walk(roster, roster_format::kFirstVersion);
+  for (const RosterPtr& branch : roster.branches()) walk(*branch, last_shared_version(roster, *branch));
   return earlier;
 }
 
@@ -53,6 +70,7 @@ class Comparison {
             fmt::format(" has since been given the {} '{}', and keeps it. To go by the list, add --overwrite",
                         detail == Detail::parked ? "setting parked" : name_of(detail), printable(now)));
       } else {
+        if (detail == Detail::zones) refuse_return(device, held, row);
         copy_detail(detail, row.details, changes.amended.try_emplace(device, held).first->second);
       }
     }
@@ -69,6 +87,23 @@ class Comparison {
       if (const auto found = last_->find({term.key, detail}); !term.heir && found != last_->end())
         return found->second == cell;
     }
+    return once_had(device, detail, cell);
+  }
+
+  /// An old copy of the list reads just like an edit that moves the device back.
+  void refuse_return(DeviceId device, const Details& held, const ListedDevice& row) {
+    const std::string cell = text_of(Detail::zones, row.details);
+    if (!last_ || covers(row.details.site.zones, held.site.zones) || !once_had(device, Detail::zones, cell))
+      return;
+    throw BadInput(on_line(
+        row.line,
+        fmt::format("this may be an old copy of the list, as it takes {} out of '{}' and back to '{}'. "
+                    "If it has gone back, use `meshtime roster move`, or add --overwrite",
+                    describe_device(roster_, device), printable(text_of(Detail::zones, held)),
+                    printable(cell))));
+  }
+
+  bool once_had(DeviceId device, Detail detail, const std::string& cell) {
     if (!earlier_) earlier_ = earlier_details(roster_);
     const auto [first, end] = earlier_->equal_range(device);
     return std::any_of(first, end, [&](const auto& then) { return text_of(detail, then.second) == cell; });
@@ -152,10 +187,7 @@ std::vector<DeviceId> retired_by(const Roster& roster, std::span<const ListedDev
 
 ListChanges list_changes(const Roster& roster, std::span<const ListedDevice> listed,
                          const std::optional<LastListed>& last) {
-  std::map<PublicKey, DeviceId> holders;
-  for (DeviceId device = 0; device < roster.size(); ++device) {
-    for (const KeyTerm& term : roster.keys(device)) holders[term.key] = term.heir.value_or(device);
-  }
+  std::map<PublicKey, DeviceId> holders = holders_of_keys(roster);
   ListChanges changes;
   Comparison comparison(roster, last);
   std::map<DeviceId, std::size_t> lines;

@@ -18,6 +18,7 @@ struct Recall {
   struct Place {
     std::int64_t distance = kUnknownDistance;
     std::int64_t slot = 0;
+    std::int64_t neighbours = 0;  ///< `AirState::most_neighbours`.
   };
 
   /// Its guess, if that is still good to a few milliseconds.
@@ -36,7 +37,7 @@ struct Recall {
 
 /// What a device has to go by besides groups and feeds.
 struct Memory {
-  Counter started;
+  Counter started;  ///< Or when its counter was last found broken.
   /// The calendar when the counter read 0, unless that has broken.
   std::optional<CalendarTime> calendar_zero;
   std::optional<Recall> recall;             ///< In this era.
