@@ -249,6 +249,8 @@ class Evidence:
                 require_unrefuted(neighbours)
             except Refused as why:
                 self.faults.append(f"{name}: {why}")
+            if self._version > 3 and now not in (self._excerpt.devices or [now]):
+                continue
             if tries.first != own:
                 self.timeless[place.device] -= self._is_timeless(stamp.answer)
                 continue

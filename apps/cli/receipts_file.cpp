@@ -65,8 +65,9 @@ void make_way(const Destination& place, const std::string& id, bool say_so) {
   fs::path name = named(older ? to_string(older->id()) : "damaged");
   for (int count = 2; !older && fs::exists(name); ++count) name = named(fmt::format("damaged-{}", count));
   const Destination aside(name);
-  if (fs::exists(receipts_beside(place.path())))
-    rename_durably(receipts_beside(place.path()), receipts_beside(aside.path()));
+  for (const auto beside : {receipts_beside, cover_beside}) {
+    if (fs::exists(beside(place.path()))) rename_durably(beside(place.path()), beside(aside.path()));
+  }
   rename_durably(place.path(), aside.path());
   if (!say_so) return;
   warn(fmt::format("{} held {} record, which is now {}", place.path().string(),

@@ -3,8 +3,8 @@
 #pragma once
 
 #include <atomic>
-#include "device/record/tries.h"
 
+#include "device/record/tries.h"
 #include "inquiry/catalogue/memo_file.h"
 
 namespace meshtime::inquiry {

@@ -36,7 +36,8 @@ class Cutter {
       for (const LogId& log : logs_named(volume_, device_)) all[log] = {0, kMaxSeq + 1};
       choose_among(all, all);
     }
-    if (std::ranges::any_of(spans_, [](const LogSpan& each) { return each.log.stream == Stream::stamps; }))
+    if (std::ranges::any_of(spans_, [](const LogSpan& each) { return each.log.stream == Stream::stamps; }) ||
+        (selection_.has(device_) && judge.former_numbers().akin_to(device_).size() > 1))
       add_tries(TryBook(judge, device_));
     return spans_;
   }
@@ -98,22 +99,26 @@ class Cutter {
   }
 
  private:
-  /// So that each event in the excerpt is judged as it is in the archive.
+  /// So that each event in the excerpt is judged as it is in the archive. Other numbers are cut apart from
+  /// this one, so it takes whatever they might need.
   void add_tries(const TryBook& book) {
-    for (std::vector<LogSpan> unread = spans_; !unread.empty();) {
+    std::vector<LogSpan> unread = spans_;
+    const auto add = [&](const StampId& id) {
+      if (id.log.device != device_) return;
+      const auto span = std::ranges::find(spans_, id.log, &LogSpan::log);
+      if (span == spans_.end()) {
+        unread.push_back(spans_.emplace_back(LogSpan{id.log, id.seq, id.seq + 1}));
+      } else if (id.seq < span->first) {
+        unread.push_back({id.log, id.seq, std::exchange(span->first, id.seq)});
+      } else if (id.seq >= span->end) {
+        unread.push_back({id.log, std::exchange(span->end, id.seq + 1), id.seq + 1});
+      }
+    };
+    std::ranges::for_each(book.read_across_numbers(), add);
+    while (!unread.empty()) {
       const std::set<StampId> needed = book.read_for(unread.back());
       unread.pop_back();
-      for (const StampId& id : needed) {
-        if (id.log.device != device_) continue;
-        const auto span = std::ranges::find(spans_, id.log, &LogSpan::log);
-        if (span == spans_.end()) {
-          unread.push_back(spans_.emplace_back(LogSpan{id.log, id.seq, id.seq + 1}));
-        } else if (id.seq < span->first) {
-          unread.push_back({id.log, id.seq, std::exchange(span->first, id.seq)});
-        } else if (id.seq >= span->end) {
-          unread.push_back({id.log, std::exchange(span->end, id.seq + 1), id.seq + 1});
-        }
-      }
+      std::ranges::for_each(needed, add);
     }
   }
 

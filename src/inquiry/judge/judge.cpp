@@ -1,13 +1,12 @@
 #include "inquiry/judge/judge.h"
 
-#include "inquiry/judge/unseen_tries.h"
-
 #include <fmt/core.h>
 
 #include "host/os/workers.h"
 #include "inquiry/custody/excerpt_rows.h"
 #include "inquiry/custody/inventory.h"
 #include "inquiry/intake/readings.h"
+#include "inquiry/judge/unseen_tries.h"
 #include "inquiry/order.h"
 
 namespace meshtime::inquiry {

@@ -180,6 +180,15 @@ std::set<StampId> TryBook::read_for(const LogSpan& span) const {
   return read;
 }
 
+std::set<StampId> TryBook::read_across_numbers() const {
+  std::set<StampId> read;
+  for (const auto& [id, event] : events_) {
+    if (event->read.begin()->log.device != event->read.rbegin()->log.device)
+      read.insert(event->read.begin(), event->read.end());
+  }
+  return read;
+}
+
 std::vector<std::set<StampId>> TryBook::with_undated(DeviceId number) const {
   std::vector<std::set<StampId>> all;
   for (const auto& [id, event] : events_) {

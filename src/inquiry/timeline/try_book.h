@@ -27,6 +27,8 @@ class TryBook {
   [[nodiscard]] const Tries* of(const StampId& stamp) const;
   /// All that the events with a try in that span rest on.
   [[nodiscard]] std::set<StampId> read_for(const LogSpan& span) const;
+  /// All that the events with tries under several numbers rest on.
+  [[nodiscard]] std::set<StampId> read_across_numbers() const;
   /// The tries under this number of each event that has several there, and any with no date.
   [[nodiscard]] std::vector<std::set<StampId>> with_undated(DeviceId number) const;
 
