@@ -249,7 +249,7 @@ void Custody::check_proof(const Cut& cut, DeviceId device, const Report& report)
       if (end.needed(cut.selection, device) && !held.contains(end.digest)) ++gone;
     }
     held = std::move(uncovered);
-    for (const StampId& id : parted_tries(volume, device, cut.manifest.shares.at(device), proven->ends))
+    for (const StampId& id : parted_tries(archive_, device, cut.manifest.shares.at(device), proven->ends))
       report(left_out({device}, "another try of the event of " + to_string(id) + " is not here"));
   }
   if (gone > 0) {

@@ -1,10 +1,11 @@
 #include "inquiry/custody/parted_tries.h"
 
 #include "device/record/tries.h"
+#include "inquiry/issuers.h"
 
 namespace meshtime::inquiry {
 
-std::set<StampId> parted_tries(Rows& excerpt, DeviceId device, const Manifest::Share& share,
+std::set<StampId> parted_tries(const Archive& excerpt, DeviceId device, const Manifest::Share& share,
                                const std::vector<Summary>& ends) {
   const auto has_time = [](const Summary& each) { return each.reach.earliest <= each.reach.latest; };
   std::set<Digest> timed_leaves;
@@ -25,7 +26,17 @@ std::set<StampId> parted_tries(Rows& excerpt, DeviceId device, const Manifest::S
         timed_leaves.contains(summary_of(entry).digest))
       widened.push_back(keyed);
   };
-  for (const LogSpan& span : excerpt.logs(device)) excerpt.walk(span.log, {.on_entry = take});
+  const auto read = [&](DeviceId number) {
+    Volume volume = excerpt.volume(number);
+    for (const LogSpan& span : volume.logs(number)) volume.walk(span.log, {.on_entry = take});
+  };
+  read(device);
+  if (!widened.empty()) {
+    const FormerNumbers numbers(*excerpt.roster());
+    for (const DeviceId number : numbers.akin_to(device)) {
+      if (number != device) read(number);
+    }
+  }
 
   std::set<StampId> parted;
   for (const std::vector<KeyedStamp>& keyed : widened) {
