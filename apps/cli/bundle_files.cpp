@@ -156,7 +156,7 @@ std::set<std::string> require_nothing_added(const fs::path& folder, const Bundle
 
 }  // namespace
 
-Bundled describe_excerpt(const Archive& excerpt, std::size_t threads) {
+Bundled describe_excerpt(const Archive& excerpt, std::size_t threads, Edition edition) {
   const Roster& roster = *excerpt.roster();
   const Cut& cut = *excerpt.cut();
   Bundled made{
@@ -167,11 +167,11 @@ Bundled describe_excerpt(const Archive& excerpt, std::size_t threads) {
   const EventQuery query{.selection = cut.selection, .most = kMaxEvents, .threads = threads};
   Events events = select_events(excerpt, query);
   PairBook pairs(excerpt);
-  const std::vector<TimelineRow> rows = arrange(std::move(events.verified), &pairs);
+  const std::vector<TimelineRow> rows = arrange(std::move(events.verified), &pairs, edition);
   const std::string name = "an excerpt, whose SHA-256 is " + to_hex(digest_file(excerpt.path()));
   const Heading heading = heading_of(excerpt, name, query, events, made.verdict);
-  made.files[kTableFile] = timeline_csv(rows, zone());
-  made.files[kPageFile] = timeline_page(rows, zone(), heading);
+  made.files[kTableFile] = timeline_csv(rows, zone(), edition);
+  made.files[kPageFile] = timeline_page(rows, zone(), heading, edition);
   made.files[kCoverFile] = cover_page(heading, rows, cut.countersignature);
   made.events = rows.size();
   made.missing = std::move(events.missing);
@@ -199,7 +199,7 @@ std::set<std::string> check_bundle(const fs::path& folder, std::size_t threads) 
     throw BadInput(fmt::format("the pages of this bundle are an earlier release's: {}", kOtherVerifier));
   const std::string theirs = leap_list_words(follow_settings(page));
   const std::string ours = leap_list_words(leap_list().expires / kSecond);
-  Bundled wanted = describe_excerpt(excerpt, threads);
+  Bundled wanted = describe_excerpt(excerpt, threads, is_of_0_5 ? Edition::of_0_5 : Edition::current);
   std::set<std::string> unchecked = require_nothing_added(folder, wanted);
   for (auto& [name, text] : wanted.files) {
     if (name == kPageFile || name == kCoverFile) text.replace(text.find(ours), ours.size(), theirs);

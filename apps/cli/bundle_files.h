@@ -15,7 +15,8 @@ struct Bundled {
   std::vector<inquiry::Finding> missing;
 };
 
-Bundled describe_excerpt(const inquiry::Archive& excerpt, std::size_t threads);
+Bundled describe_excerpt(const inquiry::Archive& excerpt, std::size_t threads,
+                         inquiry::Edition edition = inquiry::Edition::current);
 
 bool is_bundle(const std::filesystem::path& folder);
 /// Works out every file again. Throws NotProven if one differs or was added, and BadInput if the bundle needs

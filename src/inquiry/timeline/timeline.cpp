@@ -61,10 +61,13 @@ bool is_same_instant(const Timing& first, const Timing& second) {
 /// verifier/arrange.py must find the same.
 class Orderer {
  public:
-  explicit Orderer(std::vector<TimelineRow>& rows) : rows_(rows) {
+  Orderer(std::vector<TimelineRow>& rows, PairBook* pairs) : rows_(rows), pairs_(pairs) {
     for (std::size_t index = 0; index < rows.size(); ++index) {
       const Timing& timing = rows[index].event.timing;
-      if (index > 0) rows[index].previous = compare(rows[index - 1].event.timing, timing);
+      if (index > 0) {
+        const Timing& above = rows[index - 1].event.timing;
+        rows[index].previous = pairs != nullptr ? pairs->compare(above, timing) : compare(above, timing);
+      }
       if (timing.in_doubt) continue;
       const bool same = !trusted_.empty() && is_same_instant(rows[trusted_.back()].event.timing, timing);
       if (!same) instants_.push_back({trusted_.size()});
@@ -95,7 +98,7 @@ class Orderer {
     return rough_interval(row(at).event.timing.answer).has_value();
   }
   [[nodiscard]] Order between(std::size_t first, std::size_t second) const {
-    return compare(row(first).event.timing, row(second).event.timing).order;
+    return order_of(row(first).event, row(second).event, pairs_);
   }
   [[nodiscard]] bool before(std::size_t first, std::size_t second) const {
     return between(first, second) == Order::before;
@@ -187,6 +190,7 @@ class Orderer {
   }
 
   std::vector<TimelineRow>& rows_;
+  PairBook* pairs_;
   std::vector<std::size_t> trusted_;  ///< The rows that are not in doubt.
   std::vector<RowRun> instants_;      ///< Runs of those that are stamps of one reading, and so compare alike.
   std::vector<MeshTime> reached_;     ///< For each of those, the greatest likeliest time up to it.
@@ -194,12 +198,12 @@ class Orderer {
 
 }  // namespace
 
-std::vector<TimelineRow> arrange(std::vector<Event> events, PairBook* pairs) {
+std::vector<TimelineRow> arrange(std::vector<Event> events, PairBook* pairs, Edition edition) {
   sort_events(events, pairs);
   std::vector<TimelineRow> rows;
   rows.reserve(events.size());
   for (Event& event : events) rows.push_back({std::move(event)});
-  Orderer(rows).run();
+  Orderer(rows, edition == Edition::of_0_5 ? pairs : nullptr).run();
   for (std::size_t index = 1; pairs != nullptr && index < rows.size(); ++index) {
     const Comparison tightest = pairs->compare(rows[index - 1].event.timing, rows[index].event.timing);
     if (tightest.tied) rows[index].with_trails = tightest.gap;

@@ -38,9 +38,13 @@ struct TimelineRow {
   [[nodiscard]] bool could_be_first() const { return !surely_after; }
 };
 
+/// A bundle of 0.5 is checked by that release's rules, in which gaps and orders rested on trails.
+enum class Edition { current, of_0_5 };
+
 /// Lists events in their likeliest order, with those that have no mine-wide or true time last. A place in the
 /// list proves nothing: only the fields of its row do.
-std::vector<TimelineRow> arrange(std::vector<Event> events, PairBook* pairs = nullptr);
+std::vector<TimelineRow> arrange(std::vector<Event> events, PairBook* pairs = nullptr,
+                                 Edition edition = Edition::current);
 
 /// The time to tell people.
 struct ShownTime {
@@ -53,9 +57,11 @@ std::optional<ShownTime> shown_time(const Timing& timing);
 
 /// A row's cells, each with the name of its column. docs/formats-inquiry.md lists them.
 using Cells = std::vector<std::pair<std::string_view, std::string>>;
-Cells cells_of(const TimelineRow& row, std::size_t index, const Zone& zone);
+Cells cells_of(const TimelineRow& row, std::size_t index, const Zone& zone,
+               Edition edition = Edition::current);
 
-std::string timeline_csv(const std::vector<TimelineRow>& rows, const Zone& zone);
+std::string timeline_csv(const std::vector<TimelineRow>& rows, const Zone& zone,
+                         Edition edition = Edition::current);
 
 /// What a page says before its rows.
 struct Heading {
@@ -64,6 +70,7 @@ struct Heading {
 };
 
 /// A page that needs no other file.
-std::string timeline_page(const std::vector<TimelineRow>& rows, const Zone& zone, const Heading& heading);
+std::string timeline_page(const std::vector<TimelineRow>& rows, const Zone& zone, const Heading& heading,
+                          Edition edition = Edition::current);
 
 }  // namespace meshtime::inquiry

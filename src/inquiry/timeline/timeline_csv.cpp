@@ -46,66 +46,69 @@ std::string_view relation(const TimelineRow& row) {
 
 }  // namespace
 
-Cells cells_of(const TimelineRow& row, std::size_t index, const Zone& zone) {
+Cells cells_of(const TimelineRow& row, std::size_t index, const Zone& zone, Edition edition) {
   const Event& event = row.event;
   const Answer& answer = event.timing.answer;
   const Witnessing& witnessing = event.timing.witnessing;
   const auto shown = shown_time(event.timing);
-  return {{"row", row_number(index)},
-          {"id", to_string(event.id)},
-          {"device", std::to_string(event.id.log.device)},
-          {"name", event.name},
-          {"utc", shown && shown->utc ? shown->middle({}) : ""},
-          {"half_width_ns", shown ? std::to_string(shown->bounds.half_width()) : ""},
-          {"against_previous", std::string(index == 0 ? "" : relation(row))},
-          {"gap_least_ns", edge(row.previous.gap, false)},
-          {"gap_most_ns", edge(row.previous.gap, true)},
-          {"basis", std::string(row.previous.gap ? name(row.previous.basis) : "")},
-          {"surely_after_row", row_number(row.surely_after)},
-          {"status", std::string(name(answer.status))},
-          {"reconciled", flag(event.reconciled)},
-          {"earliest_ns", edge(answer.interval, false)},
-          {"latest_ns", edge(answer.interval, true)},
-          {"group", answer.group_interval ? to_hex(answer.group) : ""},
-          {"group_earliest_ns", edge(answer.group_interval, false)},
-          {"group_latest_ns", edge(answer.group_interval, true)},
-          {"true_earliest_ns", edge(answer.true_interval, false)},
-          {"true_latest_ns", edge(answer.true_interval, true)},
-          {"digest", to_hex(event.digest)},
-          {"time", shown ? shown->middle(zone) : ""},
-          {"era", std::to_string(answer.era.number)},
-          {"label", event.label},
-          {"place", event.place},
-          {"after_all_to_row", row.after_all > 0 ? std::to_string(row.after_all) : ""},
-          {"could_be_first", flag(row.could_be_first())},
-          {"in_doubt", flag(event.timing.in_doubt)},
-          {"caution", event.caution},
-          {"witnesses", std::to_string(witnessing.vouching)},
-          {"witnessed_within_ns", witnessing.within ? std::to_string(*witnessing.within) : ""},
-          {"order_witnessed", row.previous.order == Order::cannot_tell ? "" : flag(row.previous.witnessed)},
-          {"witnessed_before_row", row_number(row.witnessed_before)},
-          {"after_own_row", row_number(row.after_own)},
-          {"unordered_with", describe(row.unordered)},
-          {"era_name", answer.era.name != 0 ? to_hex(answer.era.name) : ""},
-          {"issuers_word", flag(!witnessing.vouched)},
-          {"witnessed_earliest_ns", edge(witnessing.span.interval, false)},
-          {"witnessed_latest_ns", edge(witnessing.span.interval, true)},
-          {"witnessed_true_earliest_ns", edge(witnessing.span.true_interval, false)},
-          {"witnessed_true_latest_ns", edge(witnessing.span.true_interval, true)},
-          {"other_tries", listed(event.other_tries)},
-          {"urgent", flag(event.urgent)},
-          {"data", event.data ? to_base64(*event.data) : ""},
-          {"data_text", event.data ? data_text(*event.data) : ""},
-          {"with_trails_least_ns", edge(row.with_trails, false)},
-          {"with_trails_most_ns", edge(row.with_trails, true)}};
+  Cells cells{
+      {"row", row_number(index)},
+      {"id", to_string(event.id)},
+      {"device", std::to_string(event.id.log.device)},
+      {"name", event.name},
+      {"utc", shown && shown->utc ? shown->middle({}) : ""},
+      {"half_width_ns", shown ? std::to_string(shown->bounds.half_width()) : ""},
+      {"against_previous", std::string(index == 0 ? "" : relation(row))},
+      {"gap_least_ns", edge(row.previous.gap, false)},
+      {"gap_most_ns", edge(row.previous.gap, true)},
+      {"basis", std::string(row.previous.gap ? name(row.previous.basis) : "")},
+      {"surely_after_row", row_number(row.surely_after)},
+      {"status", std::string(name(answer.status))},
+      {"reconciled", flag(event.reconciled)},
+      {"earliest_ns", edge(answer.interval, false)},
+      {"latest_ns", edge(answer.interval, true)},
+      {"group", answer.group_interval ? to_hex(answer.group) : ""},
+      {"group_earliest_ns", edge(answer.group_interval, false)},
+      {"group_latest_ns", edge(answer.group_interval, true)},
+      {"true_earliest_ns", edge(answer.true_interval, false)},
+      {"true_latest_ns", edge(answer.true_interval, true)},
+      {"digest", to_hex(event.digest)},
+      {"time", shown ? shown->middle(zone) : ""},
+      {"era", std::to_string(answer.era.number)},
+      {"label", event.label},
+      {"place", event.place},
+      {"after_all_to_row", row.after_all > 0 ? std::to_string(row.after_all) : ""},
+      {"could_be_first", flag(row.could_be_first())},
+      {"in_doubt", flag(event.timing.in_doubt)},
+      {"caution", event.caution},
+      {"witnesses", std::to_string(witnessing.vouching)},
+      {"witnessed_within_ns", witnessing.within ? std::to_string(*witnessing.within) : ""},
+      {"order_witnessed", row.previous.order == Order::cannot_tell ? "" : flag(row.previous.witnessed)},
+      {"witnessed_before_row", row_number(row.witnessed_before)},
+      {"after_own_row", row_number(row.after_own)},
+      {"unordered_with", describe(row.unordered)},
+      {"era_name", answer.era.name != 0 ? to_hex(answer.era.name) : ""},
+      {"issuers_word", flag(!witnessing.vouched)},
+      {"witnessed_earliest_ns", edge(witnessing.span.interval, false)},
+      {"witnessed_latest_ns", edge(witnessing.span.interval, true)},
+      {"witnessed_true_earliest_ns", edge(witnessing.span.true_interval, false)},
+      {"witnessed_true_latest_ns", edge(witnessing.span.true_interval, true)},
+      {"other_tries", listed(event.other_tries)},
+      {"urgent", flag(event.urgent)},
+      {"data", event.data ? to_base64(*event.data) : ""},
+      {"data_text", event.data ? data_text(*event.data) : ""}};
+  if (edition == Edition::of_0_5) return cells;
+  cells.emplace_back("with_trails_least_ns", edge(row.with_trails, false));
+  cells.emplace_back("with_trails_most_ns", edge(row.with_trails, true));
+  return cells;
 }
 
-std::string timeline_csv(const std::vector<TimelineRow>& rows, const Zone& zone) {
+std::string timeline_csv(const std::vector<TimelineRow>& rows, const Zone& zone, Edition edition) {
   std::string text;
-  for (const auto& [column, cell] : cells_of({}, 0, zone)) text += fmt::format("{},", column);
+  for (const auto& [column, cell] : cells_of({}, 0, zone, edition)) text += fmt::format("{},", column);
   text.back() = '\n';
   for (std::size_t index = 0; index < rows.size(); ++index) {
-    for (const auto& [column, cell] : cells_of(rows[index], index, zone)) {
+    for (const auto& [column, cell] : cells_of(rows[index], index, zone, edition)) {
       const bool free_text = column == "name" || column == "label" || column == "place" ||
                              column == "caution" || column == "data" || column == "data_text";
       (text += free_text ? csv_text(cell) : cell) += ',';

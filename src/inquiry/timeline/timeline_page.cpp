@@ -41,18 +41,20 @@ std::string embedded(const json& value) {
 
 }  // namespace
 
-std::string timeline_page(const std::vector<TimelineRow>& rows, const Zone& zone, const Heading& heading) {
-  json data{{"version", kPageVersion},
-            {"zone", zone.name()},
-            {"leap_list_ends", leap_list().expires / kSecond},
-            {"facts", json::array()},
-            {"missing", heading.missing},
-            {"columns", shown_cells(cells_of({}, 0, zone), [](const auto& cell) { return cell.first; })},
-            {"rows", json::array()}};
+std::string timeline_page(const std::vector<TimelineRow>& rows, const Zone& zone, const Heading& heading,
+                          Edition edition) {
+  json data{
+      {"version", kPageVersion},
+      {"zone", zone.name()},
+      {"leap_list_ends", leap_list().expires / kSecond},
+      {"facts", json::array()},
+      {"missing", heading.missing},
+      {"columns", shown_cells(cells_of({}, 0, zone, edition), [](const auto& cell) { return cell.first; })},
+      {"rows", json::array()}};
   for (const auto& [name, value] : heading.facts) data["facts"].push_back(json::array({name, value}));
   for (std::size_t index = 0; index < rows.size(); ++index) {
-    data["rows"].push_back(
-        shown_cells(cells_of(rows[index], index, zone), [](const auto& cell) { return cell.second; }));
+    data["rows"].push_back(shown_cells(cells_of(rows[index], index, zone, edition),
+                                       [](const auto& cell) { return cell.second; }));
   }
   return std::string(kTimelineFrame) + R"(<script id="data" type="application/json">)" + embedded(data) +
          "</script>\n<script>\n" + kTimelineScript + "</script>\n</body>\n</html>\n";
