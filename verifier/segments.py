@@ -2,6 +2,7 @@
 
 import ctypes
 from collections.abc import Iterator
+from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
 
@@ -10,6 +11,9 @@ from .wire import Reader, require
 ARRIVALS = b"\xfe"
 PARCEL_HEADER_BYTES = 9
 MOST_PACK_BYTES = 2**24
+LOG_HEADER = b"meshtime open file 1\n"
+PAGE_BYTES = 4096
+COMMIT_GOES_ON = 2
 
 
 class Item(NamedTuple):
@@ -21,6 +25,27 @@ class Item(NamedTuple):
 def files_in(folder: Path) -> list[Path]:
     """Oldest first. One that another has replaced only repeats it."""
     return sorted([*folder.glob("[0-9a-f]*-*-*.db"), *folder.glob("[0-9a-f]*-*.open")])
+
+
+def read_log(file: Path) -> tuple[dict[bytes, bytes], bool] | None:
+    """The parcels of an open file's whole commits, and whether it is undamaged. None if it is an SQLite file."""
+    data, marker = file.read_bytes(), sha256(file.name.encode()).digest()[:8]
+    if not data.startswith(LOG_HEADER):
+        return None
+    rows, commit, at = dict[bytes, bytes](), dict[bytes, bytes](), PAGE_BYTES
+    while data.startswith(marker, at):
+        end = at + 20 + int.from_bytes(data[at + 8:at + 12], "big")
+        if end <= at + 20 + PARCEL_HEADER_BYTES or data[end:end + 8] != sha256(data[at:end]).digest()[:8]:
+            break
+        commit[data[at + 12:at + 20]] = parcel = data[at + 20:end]
+        at = end + 8
+        if not parcel[8] & COMMIT_GOES_ON:
+            rows |= commit
+            commit, at = {}, at + -at % PAGE_BYTES
+    # Only its last commit may be torn.
+    later = [page for page in range(at + PAGE_BYTES - at % PAGE_BYTES, len(data), PAGE_BYTES)
+             if data.startswith(marker, page) and data[page + 28:page + 29] not in (b"\0", b"\2")]
+    return rows, len(data) >= PAGE_BYTES and not later
 
 
 def read_pack(pack: bytes) -> Iterator[Item]:

@@ -12,7 +12,7 @@ from pathlib import Path
 from .entry import read_entry, read_envelope, write_record
 from .packed import unpack
 from .receipts import Place, Receipt, read_receipt
-from .segments import files_in, items_in
+from .segments import files_in, items_in, read_log
 from .wire import Reader, Refused, require, varint
 
 BLOCK_KEY_BYTES = 18
@@ -58,7 +58,7 @@ def _read_segments(folder: Path) -> tuple[dict[bytes, bytes], bool]:
     """As the rows that a device's store would have."""
     rows, sound = dict[bytes, bytes](), True
     for file in files_in(folder):
-        packs, whole = _read_rows(file)
+        packs, whole = (read_log(file) if file.suffix == ".open" else None) or _read_rows(file)
         sound &= whole
         for key, value, blobs in items_in(file, packs):
             rows[key if rows.get(key, value) == value else key + sha256(value).digest()] = value

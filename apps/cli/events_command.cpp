@@ -140,10 +140,14 @@ class Follower {
       if (told_.insert(loss).second) warn("the archive is damaged, so events may be left out: " + loss);
       is_whole_ = false;
     }
-    for (const auto& source : host_now() < look_at_sources_ ? std::vector<inquiry::Provenance>()
-                                                            : inquiry::failed_readings(archive_.sources())) {
+    const auto sources = host_now() < look_at_sources_ ? std::vector<inquiry::Provenance>() : archive_.sources();
+    for (const auto& source : inquiry::failed_readings(sources)) {
       if (!source.problem.ends_with(inquiry::kLacksRetired) &&
           !source.name.starts_with(mirror::kGatewaySource))
+        continue;
+      // Whoever has a later cursor has been told, or has asked only for what is new.
+      if (const auto lack = inquiry::lack_behind(source, sources);
+          lack && lack->count < start_ && std::filesystem::exists(archive_.path() / inquiry::kMirrorLock))
         continue;
       if (told_.insert(source.name).second)
         warn(fmt::format("events may be left out. {}: {}", source.name, source.problem));
@@ -209,6 +213,7 @@ class Follower {
   std::unique_ptr<inquiry::CoverBook> covers_ = std::make_unique<inquiry::CoverBook>(archive_);
   std::string lines_;
   Position position_;
+  std::uint64_t start_ = position_.after.count;
   FirstTries tries_{archive_, position_.after, threads_};
   bool is_whole_ = true;
   std::set<std::string> told_;

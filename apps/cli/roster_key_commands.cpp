@@ -41,7 +41,8 @@ class Covering {
     if (!arguments.has("--archive") || all == arguments.has("--through"))
       throw BadInput("say which records stay trusted: give --archive, with either --through or --all");
     const RosterPtr own = roster.at_version(roster.version());
-    const inquiry::Archive archive(arguments.text("--archive"), own);
+    inquiry::Archive archive(arguments.text("--archive"), own);
+    archive.show_shelves();
     require_not_behind(roster, *archive.roster());
     for (DeviceId number = 0; number < roster.size(); ++number) {
       for (const DeviceId device : inquiry::holders_of(number, roster)) {
@@ -60,8 +61,7 @@ class Covering {
       add(signer, all ? chains.covers_of_all() : chains.covers_through(trusted[signer]), roster);
     if (!archive.snapshot()->retired().empty()) {
       account_ +=
-          "\nIn doubt: any of its records in the archive's retired segments. Attach those, and cover them "
-          "too.";
+          "\nIn doubt: any of its records in retired segments that are not where they were retired to. Attach those, and cover them too.";
     }
   }
 

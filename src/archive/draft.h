@@ -4,20 +4,18 @@
 #include <filesystem>
 
 #include "common/base/bytes.h"
+#include "host/os/descriptor.h"
 #include "host/os/entropy.h"
 #include "host/store/database.h"
 
 namespace meshtime {
 
-/// Removes whatever is still at its path when it ends.
+/// Removes whatever is still at its path when it ends. If its program is killed, the next draft for that place
+/// does, unless another is at work in the folder.
 class Draft {
  public:
-  explicit Draft(const std::filesystem::path& place) : path_(place.string() + "." + to_hex(random_word())) {}
-  ~Draft() {
-    std::error_code ignored;
-    std::filesystem::remove_all(path_, ignored);
-    for (const auto& file : {log_of(path_), journal_of(path_)}) std::filesystem::remove(file, ignored);
-  }
+  explicit Draft(const std::filesystem::path& place);
+  ~Draft();
   Draft(const Draft&) = delete;
   Draft& operator=(const Draft&) = delete;
 
@@ -25,6 +23,7 @@ class Draft {
 
  private:
   std::filesystem::path path_;
+  Descriptor folder_;  ///< Every living draft has a shared lock on it.
 };
 
 }  // namespace meshtime

@@ -14,8 +14,7 @@ SnapshotPtr files_for(Upkeep& upkeep, const Places& places) {
   for (auto segment : now->segments) {
     if (!segment->bears_on(places)) continue;
     if (segment->is_retired()) {
-      segment = std::make_shared<const Segment>(segment->file(kListEnding).parent_path(), segment->name(),
-                                                OnDamage::salvage, segment->shelf());
+      segment = segment->shelved();
       segment->make_durable();
       segment->forget_pages();
     }

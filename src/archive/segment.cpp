@@ -360,6 +360,10 @@ void Segment::each_remaining(Table table, const std::function<void(const Row&)>&
 
 fs::path Segment::shelf() const { return as_text(remains(table_key(kShelfTable))); }
 
+std::shared_ptr<const Segment> Segment::shelved() const {
+  return std::make_shared<const Segment>(stem_.parent_path(), name_, OnDamage::salvage, shelf());
+}
+
 std::uint64_t Segment::end_of_stamps() const {
   const Bytes row = remains(table_key(kOrderTable));
   return row.empty() ? name_.end : Reader(row).varint();

@@ -126,6 +126,8 @@ class Segment {
   void each_remaining(Table table, const std::function<void(const Row&)>& visit) const;
   /// Where it was retired to. Empty if that is not known.
   [[nodiscard]] std::filesystem::path shelf() const;
+  /// A retired one as it can be read there. It is still retired if it is not there.
+  [[nodiscard]] std::shared_ptr<const Segment> shelved() const;
   /// The count after which it has no entry of stamps, once it is retired.
   [[nodiscard]] std::uint64_t end_of_stamps() const;
   /// The rows from which a retired one answers those three.

@@ -160,7 +160,7 @@ Snapshot Store::read(const std::set<std::string>& names, bool alone) {
     const auto known =
         std::ranges::find(last_->opens, path, [](const auto& each) { return each.file->path(); });
     auto file = known != last_->opens.end() ? known->file : nullptr;
-    while (!file || !file->catch_up(alone)) file = std::make_shared<OpenFile>(path);
+    while (!file || !file->catch_up(alone)) file = OpenFile::at(path);
     now.opens.push_back({file, file->condition()});
   }
   std::ranges::stable_sort(now.opens, {}, [](const Snapshot::Open& each) {
@@ -224,14 +224,21 @@ Store::Alone Store::lock() {
 }
 
 SnapshotPtr Store::begin_file(const Snapshot& now) {
+  options_.before_new_file();
   OpenFile::create(folder_, now.count());
+  for (const auto& [file, condition] : now.opens) {
+    if (condition.bytes > 0 || condition.damaged || file->first() != now.count()) continue;
+    for (const fs::path& empty : {file->path(), journal_of(file->path())}) fs::remove(empty);
+  }
   return durable();
 }
 
 SnapshotPtr Store::writable() {
   SnapshotPtr now = durable();
   const Snapshot::Open* open = now->newest();
-  if (open != nullptr && open->condition.takes_more() && open->condition.bytes < options_.open_bytes)
+  // Small commits leave most of their pages empty.
+  if (open != nullptr && open->condition.takes_more() && open->condition.bytes < options_.open_bytes &&
+      (open->condition.file_bytes < 2 * options_.open_bytes || open->condition.bytes == 0))
     return now;
   if (open == nullptr) std::ranges::for_each(now->losses(), options_.on_loss);
   now = begin_file(*now);
@@ -244,15 +251,10 @@ void Store::append(const Items& items, bool repeats) {
   if (items.empty()) return;
   try {
     last_->opens.back().file->append(items, repeats);
-  } catch (const DatabaseError& error) {
-    // Only a write meets some pages, so no reading would ever take this file out of use.
-    if (!error.damage) throw;
-    const Snapshot::Open bad = last_->opens.back();
-    OpenFile::create(folder_, last_->count());
-    if (bad.condition.bytes == 0) {
-      for (const fs::path& file : {bad.file->path(), journal_of(bad.file->path())}) fs::remove(file);
-    }
-    writable()->opens.back().file->append(items, repeats);
+  } catch (const std::system_error& error) {
+    // No reading may ever meet that sector, and so take this file out of use.
+    if (error.code() == std::errc::io_error) begin_file(*durable());
+    throw;
   }
   Snapshot now = *last_;
   now.opens.back().condition = now.opens.back().file->condition();

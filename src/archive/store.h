@@ -21,6 +21,8 @@ class Store {
     std::uint64_t open_bytes = 8 << 20;
     /// Told of each loss, before the signs of it are mended away.
     std::function<void(const std::string&)> on_loss = [](const std::string&) {};
+    /// Called before it begins an open file, which version 0.5 would take for a damaged one. It may throw.
+    std::function<void()> before_new_file = [] {};
   };
 
   /// Makes an empty one, unless the folder exists.

@@ -82,8 +82,8 @@ Source source_in(const fs::path& file, std::list<Draft>& copies, const std::func
                          ? salvaged(*old, copies.emplace_back(file.parent_path() / "salvage").path())
                          : old);
   }
-  const auto open = std::make_shared<OpenFile>(file);
-  return file.extension() == OpenFile::kEnding && open->catch_up(true) ? source_of(open) : source_of(Items());
+  const auto open = file.extension() == OpenFile::kEnding ? OpenFile::at(file) : nullptr;
+  return open && open->catch_up(true) ? source_of(open) : source_of(Items());
 }
 
 /// How far its list says that each log of stamps went, where less is left.

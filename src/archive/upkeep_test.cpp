@@ -4,40 +4,41 @@
 #include <gmock/gmock.h>
 
 #include "archive/proof.h"
-#include "archive/volume.h"
-#include "common/base/random.h"
-#include "common/base/text.h"
+#include "archive/test_items.h"
 #include "host/os/test_folder.h"
 #include "host/store/page_sums.h"
+#include "host/store/raw_file.h"
 #include "host/store/salvage.h"
 
 namespace meshtime::archive {
 namespace {
 
 namespace fs = std::filesystem;
-using Keys = std::set<std::string>;
 
-constexpr std::size_t kParcelHeaderBytes = 9;
-
-Item item_at(DeviceId device, Seq seq) {
-  Random random(seq * 10 + device);
-  Bytes evidence(300);
-  for (std::uint8_t& byte : evidence) byte = static_cast<std::uint8_t>(random.below(256));
-  return item_of(Entry{.log = {device, 7},
-                       .seq = seq,
-                       .parts = {std::make_shared<const Bytes>(evidence)},
-                       .stamps = {{sha256(evidence), {.boot = 7}, {0}}}});
+/// Each parcel that is as it was written, wherever it lies.
+void add_parcels_in(const fs::path& file, Keys& keys) {
+  const Bytes bytes = RawFile(file).read(0, RawFile(file).size());
+  const Digest name = sha256(bytes_of(file.filename().string()));
+  for (std::size_t at = 0; (at = as_text(bytes).find(as_text(name).substr(0, 8), at)) != std::string::npos; ++at) {
+    Reader in(ByteView(bytes).subspan(at + 8));
+    const auto length = in.word<std::uint32_t>();
+    const ByteView stored = in.raw(8 + std::size_t{length});
+    const ByteView sum = in.raw(8);
+    if (!in.ok() || !as_text(sha256(ByteView(bytes).subspan(at, 20 + length))).starts_with(as_text(sum))) continue;
+    for (const Item& item : decode_pack(stored.subspan(17)).value_or(Items())) {
+      if (parse_place(item.key)) keys.insert(to_hex(item.key));
+    }
+  }
 }
 
 /// The entries that any file of the folder can still give, whatever the lists say.
 Keys on_the_disk(const fs::path& folder) {
   Keys keys;
   for (const fs::path& file : fs::directory_iterator(folder)) {
-    const bool is_open = file.extension() == OpenFile::kEnding;
-    if (!is_open && file.extension() != kDataEnding) continue;
+    if (file.extension() == OpenFile::kEnding) add_parcels_in(file, keys);
+    if (file.extension() != kDataEnding) continue;
     salvage(file, [&](const Row& row) {
-      const auto pack = is_open ? decode_pack(ByteView(row.value).subspan(kParcelHeaderBytes))
-                                : decode_pack(row.key < arrivals_key(0) ? decompress(row.value) : Bytes());
+      const auto pack = decode_pack(row.key < arrivals_key(0) ? decompress(row.value) : Bytes());
       for (const Item& item : pack.value_or(Items())) {
         if (parse_place(item.key)) keys.insert(to_hex(item.key));
       }
@@ -97,12 +98,7 @@ class History {
   }
   Upkeep upkeep() { return {store_.value(), {std::chrono::hours(random_.below(2))}}; }
 
-  void add() {
-    Items items;
-    for (auto left = 1 + random_.below(40); left > 0; --left)
-      items.push_back(item_at(static_cast<DeviceId>(random_.below(2)), static_cast<Seq>(random_.below(500))));
-    store_.value().add(items);
-  }
+  void add() { store_.value().add(drawn_items(random_, 500)); }
   void tidy() {
     store_.value().turn_over();
     upkeep().close();
@@ -164,9 +160,7 @@ class History {
 };
 
 TEST(ArchiveUpkeep, NoLastCopyIsDeletedAndEveryFollowerGetsAll) {
-  const char* given = std::getenv("MESHTIME_SEEDS");  // NOLINT(concurrency-mt-unsafe): nothing sets it.
-  const std::uint64_t seeds = parse_number<std::uint64_t>(given != nullptr ? given : "").value_or(12);
-  for (std::uint64_t seed = 1; seed <= seeds && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= seeds_wanted(12) && !HasFailure(); ++seed) {
     History history(seed);
     for (int step = 0; step < 40 && !HasFailure(); ++step) {
       SCOPED_TRACE("seed " + std::to_string(seed) + ", step " + std::to_string(step));

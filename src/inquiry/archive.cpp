@@ -31,7 +31,9 @@ constexpr const char* kSourcesFile = "sources";
 constexpr std::string_view kCountMark = "items\t";
 constexpr const char* kLockFile = "lock";
 constexpr std::size_t kMaxSourcesBytes = std::size_t{1} << 30U;
-constexpr std::string_view kMark = "meshtime archive 2\n";
+constexpr std::string_view kMark = "meshtime archive 3\n";
+/// It differs only in its open files.
+constexpr std::string_view kLastMark = "meshtime archive 2\n";
 constexpr std::string_view kOldMark = "meshtime archive 1\n";
 /// In items. One this large takes some seconds to judge whole.
 constexpr std::uint64_t kLarge = 100'000;
@@ -51,11 +53,24 @@ bool has_sound_mark(const fs::path& path) {
   const Bytes bytes = bytes_if_readable(path / kMarkFile, 4096);
   const std::string_view mark = as_text(bytes);
   const std::string_view stem = kMark.substr(0, kMark.rfind(' ') + 1);
-  if (mark != kMark && mark != kOldMark && mark.starts_with(stem) && mark.ends_with('\n') &&
+  if (mark == kMark || mark == kLastMark || mark == kOldMark) return true;
+  if (mark.starts_with(stem) && mark.ends_with('\n') &&
       parse_number<int>(mark.substr(stem.size(), mark.size() - stem.size() - 1)))
     throw BadInput(
         fmt::format("{} is in a format of archive that this program does not know", path.string()));
-  return mark == kMark || mark == kOldMark;
+  return false;
+}
+
+/// Version 0.5 then refuses the archive, and its gateway stops adding. Its mirror would not notice.
+void put_mark(const fs::path& path) {
+  const Bytes mark = bytes_if_readable(path / kMarkFile, 4096);
+  if (as_text(mark) == kMark) return;
+  if (as_text(mark) == kLastMark && fs::exists(path / kMirrorLock) &&
+      !archive::lock_within(path / kMirrorLock, std::chrono::seconds(2))) {
+    throw BadInput(fmt::format("a mirror of version 0.5 is filling {}: start it again, as this version",
+                               path.string()));
+  }
+  publish_file(path / kMarkFile, bytes_of(kMark), Publish::replace);
 }
 
 bool has_logs(const fs::path& path) {
@@ -166,6 +181,9 @@ Archive::Archive(const fs::path& path, const RosterPtr& other, archive::Store::O
     options.on_loss = [path](const std::string& what) {
       add_sources_to(path, lines_of_loss(sources_in(path), what));
     };
+    options.before_new_file = [path] {
+      if (as_text(bytes_if_readable(path / kMarkFile, 4096)) == kLastMark) put_mark(path);
+    };
     store_ = std::make_shared<archive::Store>(path / kSegmentsFolder, std::move(options));
     // In this order, the logs have all that the first three speak of, and the roster all that the logs need.
     reached_ = as_text(bytes_if_readable(path / kReachedFile, kMostReachedBytes));
@@ -266,6 +284,20 @@ void Archive::create(const fs::path& path, const Roster& roster) {
   archive::Store::create(path / kSegmentsFolder);
   save_roster(path / kRosterFile, roster);
   publish_file(path / kMarkFile, bytes_of(kMark), Publish::replace);
+}
+
+void Archive::show_shelves() {
+  if (excerpt_ || snapshot()->retired().empty()) return;
+  shows_shelves_ = true;
+  show([&] {
+    const archive::SnapshotPtr now = snapshot();
+    archive::Snapshot all{now->segments, now->opens};
+    all.exists = now->exists;
+    for (auto& segment : all.segments) {
+      if (segment->is_retired()) segment = segment->shelved();
+    }
+    return std::make_shared<const archive::Snapshot>(std::move(all));
+  });
 }
 
 bool Archive::is_of_another_history(const Roster& other) const {
@@ -374,7 +406,7 @@ void Archive::check_files(std::size_t threads) const {
 bool Archive::is_large() const {
   const char* given =
       std::getenv("MESHTIME_LARGE_ARCHIVE");  // NOLINT(concurrency-mt-unsafe): nothing sets it.
-  return !excerpt_ && old_devices_.empty() &&
+  return !excerpt_ && !shows_shelves_ && old_devices_.empty() &&
          snapshot()->count() >= parse_number<std::uint64_t>(given != nullptr ? given : "").value_or(kLarge);
 }
 
@@ -455,13 +487,14 @@ archive::Store& Archive::store() const {
   return *store_;
 }
 
+void Archive::upgrade() const { store().options().before_new_file(); }
+
 void Archive::prepare_to_add(const std::function<void()>& step) {
   if (!has_logs(folder())) note_loss("its folder of logs was gone");
   if (is_behind_its_sources()) note_loss("it ended before its list of sources did");
   listed_count_ = 0;
   archive::Store::create(path_ / kSegmentsFolder);
-  if (as_text(bytes_if_readable(path_ / kMarkFile, 4096)) != kMark)
-    publish_file(path_ / kMarkFile, bytes_of(kMark), Publish::replace);
+  put_mark(path_);
   for (const fs::path& part : files_in(path_)) {
     // A draft of the folder of segments, which a power cut has left.
     if (part.stem() == kSegmentsFolder &&

@@ -75,6 +75,10 @@ class Archive {
   /// Shows a folder as it is now, at the cost of what has changed. Not thread-safe.
   void refresh();
 
+  /// Shows retired segments as if they were attached, if they are still where they were retired to. Only for
+  /// reading.
+  void show_shelves();
+
   /// Whether its authority has signed both that roster and another update in its place.
   [[nodiscard]] bool is_of_another_history(const Roster& other) const;
   /// Throws if a folder of format 1 has since been given a newer roster, so that its newest entries were
@@ -88,6 +92,8 @@ class Archive {
   void keep_roster(const RosterPtr& other);
   /// The same, and it always looks at the roster and the mark, and writes them again if they are damaged.
   void save_own_files(const RosterPtr& other);
+  /// Marks one of version 0.5 as this version's, as adding to it does. Throws while a mirror runs on that.
+  void upgrade() const;
   /// Call before adding to one that `create` has not just made. It migrates format 1, which earlier releases
   /// can then no longer open. `step` is called often, and may throw. Not thread-safe.
   void prepare_to_add(const std::function<void()>& step = [] {});
@@ -122,6 +128,7 @@ class Archive {
 
   std::filesystem::path path_;
   bool excerpt_;
+  bool shows_shelves_ = false;
   RosterPtr roster_;
   std::optional<Cut> cut_;
   std::string reached_;

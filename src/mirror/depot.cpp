@@ -2,8 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <fstream>
+
 #include "archive/proof.h"
 #include "common/base/error.h"
+#include "common/base/text.h"
 #include "device/roster/signed_roster.h"
 #include "inquiry/intake/readings.h"
 #include "inquiry/intake/retirement.h"
@@ -32,14 +35,31 @@ class Turns {
 
 struct GivenUp : std::exception {};
 
+/// An archive that is restored, or begun again, is still the same mirror's.
+std::uint64_t place_of(const std::filesystem::path& archive) {
+  std::string host;
+  std::ifstream("/etc/machine-id") >> host;
+  return Reader(sha256(bytes_of(host + canonical(archive).string()))).word<std::uint64_t>() | 1U;
+}
+
+std::string digest_of(const archive::Places& places) {
+  Writer out;
+  for (const auto& [log, seqs] : places) {
+    out.raw(log_key(Table::entries, log));
+    archive::write_ranges(out, seqs);
+  }
+  return to_hex(sha256(out.view())).substr(0, 16);
+}
+
 std::string source_name(DeviceId gateway) { return fmt::format("{}{}", kGatewaySource, gateway); }
 
 }  // namespace
 
 Depot::Depot(const std::filesystem::path& path, std::size_t threads)
-    : archive_(path), threads_(static_cast<std::ptrdiff_t>(threads)) {
+    : archive_(path), place_(place_of(path)), threads_(static_cast<std::ptrdiff_t>(threads)) {
   if (exists(archive_.folder() / inquiry::kGatewayFile))
     throw BadInput(path.string() + " is a gateway's archive: a mirror needs one of its own");
+  archive_.upgrade();
   lock_ = archive::lock_within(path / inquiry::kMirrorLock, std::chrono::seconds(2));
   if (!lock_)
     throw BadInput(
@@ -57,6 +77,13 @@ Depot::Depot(const std::filesystem::path& path, std::size_t threads)
     if (mark != progress_.bookmarks.end() && mark->second.cursor.count > 0) progress_.reached[gateway] = time;
   }
   inquiry::note_reached(archive_, progress_.reached);
+  const std::vector<inquiry::Provenance> sources = archive_.sources();
+  for (const inquiry::Provenance& failed : inquiry::failed_readings(sources)) {
+    for (const auto& [gateway, mark] : progress_.bookmarks) {
+      const auto lack = failed.name == source_name(gateway) ? inquiry::lack_behind(failed, sources) : std::nullopt;
+      if (lack && mark.cursor.count > 0) progress_.lacks[gateway] = *lack;
+    }
+  }
   follow_roster();
 }
 
@@ -193,10 +220,9 @@ void Depot::take(Haul& haul, const PublicKey& sender, Reading& reading, bool is_
   if (!haul.retired.empty() || (!reading.lacked.empty() && (is_for_a_gap || host_now() >= reading.look_at))) {
     for (const auto& [log, places] : haul.retired) reading.lacked[log] = reading.lacked[log] | places;
     archive_.add({});
-    if (inquiry::holds_all(archive_, reading.lacked)) {
-      reading.lacked.clear();
-      reading.again_at = {};
-    }
+    if (!haul.retired.empty()) reading.retired_until = haul.retired_until;
+    reading.lacked = inquiry::lacking(archive_, std::move(reading.lacked));
+    if (reading.lacked.empty()) reading.again_at = {};
     reading.look_at = host_now() + kSaveEvery;
   }
   require_same(*archive_.snapshot());
@@ -233,8 +259,14 @@ void Depot::note(Reading& reading, MeshTime reached) {
   if (!trouble.empty() && reading.problem.empty() && reading.lacked.empty()) return;
   progress_.problems[reading.gateway] = trouble;
   MeshTime& noted = progress_.reached[reading.gateway];
-  if (trouble.empty()) noted = std::max(noted, reading.reached);
-  if (!reading.lacked.empty()) noted = {};
+  const bool is_dated = trouble == inquiry::kLacksRetired && reading.retired_until;
+  if (trouble.empty() || (is_dated && reading.due.empty())) noted = std::max(noted, reading.reached);
+  if (!reading.lacked.empty() && !reading.retired_until) noted = {};
+  if (!is_dated) return void(progress_.lacks.erase(reading.gateway));
+  // The gateway goes on retiring, but what this archive has of that makes its lack no later.
+  inquiry::Lack& lack = progress_.lacks[reading.gateway];
+  if (const std::string places = digest_of(reading.lacked); lack.places != places)
+    lack = {*reading.retired_until, places};
 }
 
 void Depot::save() {
@@ -243,15 +275,23 @@ void Depot::save() {
   lock.unlock();
   const archive::SnapshotPtr files = archive_.store().snapshot();
   require_same(*files);
-  // How far a gateway was read comes before the line that says that it was.
-  if (now.reached != saved_.reached) inquiry::note_reached(archive_, now.reached);
   std::vector<inquiry::Provenance> lines;
   for (const auto& [gateway, problem] : now.problems) {
-    if (saved_.problems.contains(gateway) && saved_.problems[gateway] == problem) continue;
+    const auto lack = now.lacks.find(gateway);
+    const std::string places = lack == now.lacks.end() ? "" : lack->second.places;
+    const auto was = saved_.lacks.find(gateway);
+    const bool is_same_lack = places == (was == saved_.lacks.end() ? "" : was->second.places);
+    if (saved_.problems.contains(gateway) && saved_.problems[gateway] == problem && is_same_lack) continue;
     std::ranges::move(inquiry::lines_of_gateway(gateway), std::back_inserter(lines));
+    if (lack != now.lacks.end()) {
+      if (lack->second.count == 0) lack->second.count = files->count();
+      lines.push_back(inquiry::line_of(lack->second, source_name(gateway)));
+    }
     lines.emplace_back(inquiry::taken_now("archive", source_name(gateway))).problem = problem;
   }
   if (!lines.empty()) archive_.add_sources(lines);
+  // Those lines say what it lacks, and by themselves claim nothing of how far it has read.
+  if (now.reached != saved_.reached) inquiry::note_reached(archive_, now.reached);
   if (now.bookmarks != saved_.bookmarks) save_bookmarks(archive_, files->cursor(), scars_, now.bookmarks);
   saved_ = std::move(now);
 }

@@ -5,6 +5,7 @@
 
 #include "host/os/host_clock.h"
 #include "inquiry/intake/intake.h"
+#include "inquiry/intake/readings.h"
 #include "mirror/bookmarks.h"
 #include "mirror/messages.h"
 #include "mirror/mirror.h"
@@ -30,7 +31,8 @@ class Depot {
     Nanos pause = 0;         ///< Between passes.
     std::string problem;     ///< Why it was not read in full, unless that is only `lacked`.
     bool is_spoilt = false;  ///< A problem has been met since this pass began.
-    archive::Places lacked;  ///< What it has retired, unless this archive has all of that.
+    archive::Places lacked;  ///< What it has retired, and this archive lacks.
+    std::optional<MeshTime> retired_until;
     HostTime look_at;        ///< For those again.
     bool has_skipped = false;
     MeshTime reached;
@@ -42,6 +44,8 @@ class Depot {
   /// Throws BadInput for an archive that a gateway or another mirror fills.
   Depot(const std::filesystem::path& path, std::size_t threads);
 
+  /// See `Ask`.
+  [[nodiscard]] std::uint64_t place() const { return place_; }
   [[nodiscard]] RosterPtr roster() const;
   /// Takes an untrusted file, if it is a later version of the mine's.
   void keep_roster(Bytes file, std::optional<DeviceId> gateway = std::nullopt);
@@ -74,6 +78,7 @@ class Depot {
     Bookmarks bookmarks;
     std::map<DeviceId, MeshTime> reached;      ///< Of those that were read to their ends.
     std::map<DeviceId, std::string> problems;  ///< Empty once there is none.
+    std::map<DeviceId, inquiry::Lack> lacks;   ///< Where that is all that the problem is.
   };
 
   void follow_roster();
@@ -84,6 +89,7 @@ class Depot {
   void require_same_history(const std::string& source) const;
 
   inquiry::Archive archive_;
+  std::uint64_t place_;
   Descriptor lock_;
   archive::FileMark lock_mark_;
   std::uint64_t scars_ = 0;

@@ -10,6 +10,7 @@ namespace {
 constexpr std::uint8_t kVersion = 1;
 constexpr unsigned kAtEnd = 1;
 constexpr unsigned kSkips = 2;
+constexpr unsigned kDatesRetired = 4;
 constexpr unsigned kWaits = 1;
 constexpr unsigned kRelieves = 2;
 constexpr unsigned kHoldsRetired = 4;
@@ -45,7 +46,10 @@ Bytes encode(const Ask& ask) {
                                     (ask.holds_retired ? kHoldsRetired : 0) | (ask.proves ? kProves : 0));
   out.varint(ask.roster_version);
   out.raw(ask.roster_head);
-  if (ask.proves) out.natural(ask.date_s);
+  if (ask.proves) {
+    out.natural(ask.date_s);
+    out.word(ask.place);
+  }
   return out.take();
 }
 
@@ -59,13 +63,16 @@ Ask decode_ask(ByteView bytes) {
   ask.roster_version = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
   ask.roster_head = in.array<sizeof(Digest)>();
   ask.proves = (flags & kProves) != 0;
-  if (ask.proves) ask.date_s = in.natural(INT64_MAX / kSecond);
+  if (ask.proves) {
+    ask.date_s = in.natural(INT64_MAX / kSecond);
+    ask.place = in.word<std::uint64_t>();
+  }
   require_sound(in);
   return ask;
 }
 
 Bytes encode(const Haul& haul) {
-  Writer out = start(haul.cursor, (haul.at_end ? kAtEnd : 0) | (haul.skips ? kSkips : 0));
+  Writer out = start(haul.cursor, (haul.at_end ? kAtEnd : 0) | (haul.skips ? kSkips : 0) | (haul.retired_until ? kDatesRetired : 0));
   out.natural(haul.reached.ns);
   for (const ByteView field :
        {bytes_of(haul.refusal), bytes_of(haul.problem), bytes_of(haul.addresses), ByteView(haul.roster)})
@@ -77,6 +84,7 @@ Bytes encode(const Haul& haul) {
     out.raw(log_key(Table::entries, log));
     archive::write_ranges(out, places);
   }
+  if (haul.retired_until) out.natural(haul.retired_until->ns);
   return out.take();
 }
 
@@ -101,6 +109,7 @@ Haul decode_haul(ByteView bytes) {
     const LogId log = archive::log_in(in.raw(archive::kShelfBytes));
     haul.retired[log] = archive::read_ranges(in);
   }
+  if ((flags & kDatesRetired) != 0) haul.retired_until = {in.natural(INT64_MAX)};
   require_sound(in);
   return haul;
 }

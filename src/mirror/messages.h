@@ -20,6 +20,8 @@ struct Ask {
   bool holds_retired = false;  ///< With that: it has read back all that the last answer listed.
   bool proves = true;          ///< By archive/proof.h, as version 0.5 did not.
   std::int64_t date_s = 0;     ///< Its host's, if it proves.
+  /// The same, which of its key's archives it fills. That stands for a host and a path.
+  std::uint64_t place = 0;
 };
 
 struct Haul {
@@ -33,6 +35,8 @@ struct Haul {
   std::string problem;  ///< Some of it could not be read, and should be asked for again later.
   std::vector<archive::Items> packs;
   archive::Places retired;  ///< All, if that is new and it skips or ends. In a relief, those of one segment.
+  /// With all of those: none of their stamps is later. Version 0.5 did not say.
+  std::optional<MeshTime> retired_until;
 };
 
 Bytes encode(const Ask& ask);

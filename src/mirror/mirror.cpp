@@ -61,7 +61,8 @@ class Reliever {
     Ask ask{.roster_version = roster->version(),
             .roster_head = roster->head(),
             .relieves = true,
-            .date_s = inquiry::date_now()};
+            .date_s = inquiry::date_now(),
+            .place = depot_.place()};
     if (proof_.valid()) {
       if (proof_.wait_for(kTendEvery) != std::future_status::ready) return;
       ask.holds_retired = proof_.get();
@@ -176,7 +177,7 @@ class Line {
     std::string addresses;
     const auto read = [&](archive::Cursor after, bool waits, bool is_for_a_gap) {
       const RosterPtr roster = depot_.roster();
-      Haul haul = exchange(channel, {after, roster->version(), roster->head(), waits});
+      Haul haul = exchange(channel, {.after = after, .roster_version = roster->version(), .roster_head = roster->head(), .waits = waits, .place = depot_.place()});
       depot_.take(haul, channel.peer(), reading, is_for_a_gap);
       if (!haul.addresses.empty()) addresses = std::move(haul.addresses);
     };

@@ -11,6 +11,7 @@
 #include "host/os/host_clock.h"
 #include "host/provision/folder.h"
 #include "inquiry/intake/readings.h"
+#include "inquiry/intake/remains.h"
 #include "inquiry/intake/retirement.h"
 #include "mirror/cargo.h"
 #include "mirror/channel.h"
@@ -68,7 +69,7 @@ class Session {
 
   /// Its failure, as on a full disk, must not stop the news.
   Haul relieve(const Ask& ask) try {
-    if (!senior_) senior_.emplace(slowest_senior(*archive_, *device_.roster, channel_.peer()));
+    if (!senior_) senior_.emplace(slowest_senior(*archive_, *device_.roster, {channel_.peer(), ask.place}, ask.date_s));
     Haul haul = relief_.answer(*archive_, ask, *senior_);
     if (haul.at_end) senior_.reset();
     return haul;
@@ -88,13 +89,15 @@ class Session {
     // A question with no roster is only for that.
     if (const archive::SnapshotPtr now = archive_->snapshot();
         ask.roster_version > 0 && !ask.relieves && (haul.at_end || haul.skips) &&
-        std::exchange(retired_, now->retired()) != now->retired())
+        std::exchange(retired_, now->retired()) != now->retired()) {
       haul.retired = inquiry::retired_places(*now);
+      haul.retired_until = inquiry::end_of_retired(*now);
+    }
     if (haul.cursor.count == archive_->snapshot()->count())
       haul.reached = inquiry::reach_of(*archive_)[device_.device];
-    if (!ask.relieves && haul.at_end && haul.problem.empty() && host_now() >= note_at_ &&
+    if (ask.roster_version > 0 && !ask.relieves && haul.at_end && haul.problem.empty() && host_now() >= note_at_ &&
         std::exchange(noted_, haul.cursor.count) != haul.cursor.count) {
-      note_mirror(*archive_, *device_.roster, channel_.peer(), haul.cursor.count);
+      note_mirror(*archive_, *device_.roster, {channel_.peer(), ask.place}, haul.cursor.count);
       note_at_ = host_now() + kNoteEvery;
     }
     // Even a shorter one, as only the mirror can tell whether that is of another history.

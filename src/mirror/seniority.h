@@ -1,5 +1,5 @@
-// A gateway remembers which collectors mirror it, in the order that they began to, and how far each has got.
-// So a laptop's mirror cannot have it give up what the mine's own mirror has yet to take.
+// A gateway remembers who mirrors it, in the order that they began to, and how far each has got. So a scratch
+// mirror cannot have it give up what the mine's own has yet to take, even with the same key.
 #pragma once
 
 #include "inquiry/archive.h"
@@ -11,11 +11,16 @@ struct Senior {
   std::uint64_t count = 0;
 };
 
+struct MirrorId {
+  PublicKey key{};
+  std::uint64_t place = 0;  ///< See `Ask`. Version 0.5 gives none, which stands for the next that its key names.
+};
+
 /// It throws nothing, as the news must go on when the disk is full.
-void note_mirror(const inquiry::Archive& archive, const Roster& roster, const PublicKey& key,
+void note_mirror(const inquiry::Archive& archive, const Roster& roster, const MirrorId& mirror,
                  std::uint64_t count);
-/// Of the collectors in service that began before this one, that which is furthest behind.
+/// Of the mirrors in service that began before this one, that which is furthest behind.
 std::optional<Senior> slowest_senior(const inquiry::Archive& archive, const Roster& roster,
-                                     const PublicKey& key);
+                                     const MirrorId& mirror, std::int64_t its_date_s);
 
 }  // namespace meshtime::mirror

@@ -12,7 +12,7 @@ SQLite reads its map of pages only to write. Nothing took the file out of use.
 
 ## Fix
 
-A commit that meets damage goes to a new file, and the old one is closed.
+A commit that meets an error of the disk ends that file, and the next goes to a new one. The open file has since become a plain log, which has no such map.
 
 ## Test
 

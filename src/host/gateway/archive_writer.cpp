@@ -98,6 +98,8 @@ void ArchiveWriter::keep_up() {
 }
 
 void ArchiveWriter::look_for_stall() {
+  // A pause of the whole daemon says nothing of the disk.
+  if (host_now() - std::exchange(looked_, host_now()) > kLongestStep / 2 && !stalled_) progress_ = host_now();
   if (const auto time = port_.device().answer(platform_.now()).time) time_ = *time;
   const bool stalled = host_now() - progress_.load() > kLongestStep;
   if (std::exchange(stalled_, stalled) == stalled) return;

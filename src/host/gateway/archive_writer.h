@@ -66,6 +66,7 @@ class ArchiveWriter {
   bool up_ = false;   ///< As the thread last told,
   std::string told_;  ///< with this problem.
   bool stalled_ = false;
+  HostTime looked_ = host_now();
   std::string trouble_;
   std::atomic<HostTime> progress_ = host_now();  ///< When the thread last finished a step.
   std::atomic<MeshTime> time_{};                 ///< The device's, when it last had one.

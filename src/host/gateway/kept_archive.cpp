@@ -28,6 +28,7 @@ constexpr Nanos kBetweenScrubs = 30 * kSecond;
 /// A device's logs grow only while they are smaller than this many times the free space. So however many
 /// devices flood the archive, there is room for those that have less in it.
 constexpr std::uint64_t kQuotaOverFree = 9;
+constexpr std::uint64_t kLeastCommitBytes = 4096;
 constexpr std::size_t kBatchesForAThread = 32;
 
 /// Adds the soundly signed rows of a batch. A relay or another gateway may have changed the rest, which would
@@ -218,6 +219,7 @@ std::vector<LogHolding> KeptArchive::take(const std::vector<ArchiveBatch>& batch
   require_same();
   follow(roster);
   const std::uint64_t free_bytes = room_in(archive_.path()).value_or(DiskRoom{~std::uint64_t{0}}).bytes;
+  if (free_bytes < kLeastCommitBytes) throw std::runtime_error("its disk is full");
   for (const auto& [device, cause] : std::map(over_quota_)) has_room(device, free_bytes);
   std::uint64_t all_bytes = 0;
   const archive::SnapshotPtr now = archive_.snapshot();

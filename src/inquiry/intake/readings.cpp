@@ -11,6 +11,7 @@
 #include "host/os/files.h"
 #include "host/store/store.h"
 #include "inquiry/intake/remains.h"
+#include "inquiry/intake/retirement.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -19,6 +20,7 @@ constexpr const char* kReached = "reached";
 /// A gateway had got further than its archive, as that was read, bears out.
 constexpr const char* kShort = "short";
 constexpr const char* kLost = "lost";
+constexpr const char* kLacks = "lacks";
 /// Enough for a copy of the folder that took a minute.
 constexpr std::size_t kNotesKept = 20;
 /// A running gateway's note of it is younger than this.
@@ -218,6 +220,21 @@ std::vector<Provenance> failed_readings(const std::vector<Provenance>& sources) 
   return failed;
 }
 
+Provenance line_of(const Lack& lack, const std::string& source) {
+  return taken_now(fmt::format("{} {} {} {}", kLacks, lack.until.ns, lack.places, lack.count), source);
+}
+
+std::optional<Lack> lack_behind(const Provenance& failed, const std::vector<Provenance>& sources) {
+  const auto line = std::ranges::find(sources, failed);
+  if (failed.problem != kLacksRetired || line == sources.begin() || line == sources.end()) return std::nullopt;
+  const Provenance& before = *std::prev(line);
+  const std::vector<std::string> words = split_text(before.kind, ' ');
+  if (before.name != failed.name || words.size() != 4 || words[0] != kLacks) return std::nullopt;
+  return Lack{{parse_number<Nanos>(words[1]).value_or(kAllTime.latest.ns)},
+              words[2],
+              parse_number<std::uint64_t>(words[3]).value_or(UINT64_MAX)};
+}
+
 bool tells_of_reach(const Provenance& source) { return source.kind.starts_with(kReached); }
 
 bool is_short(const Archive& archive) {
@@ -331,6 +348,7 @@ std::vector<Finding> findings_on_sources(const Archive& archive,
          .kind = FindingKind::unread,
          .detail = fmt::format("{} was not read in full: {}", source.name, source.problem),
          .discreet = fmt::format("a source that was collected at {} was not read in full", source.taken)});
+    if (const auto lack = lack_behind(source, sources)) findings.back().when = {kAllTime.earliest, lack->until};
   }
   return findings;
 }

@@ -38,6 +38,15 @@ std::vector<Finding> findings_on_sources(const Archive& archive,
 
 /// Those that no later reading of the same source has made good.
 std::vector<Provenance> failed_readings(const std::vector<Provenance>& sources);
+/// What an archive lacks of the records that one source has retired.
+struct Lack {
+  MeshTime until;           ///< None of their stamps is later.
+  std::string places;       ///< A digest of those.
+  std::uint64_t count = 0;  ///< Of the archive's items, when it learnt of them.
+};
+Provenance line_of(const Lack& lack, const std::string& source);
+/// Absent unless that is why the reading failed, and its source has dated them.
+std::optional<Lack> lack_behind(const Provenance& failed, const std::vector<Provenance>& sources);
 /// It says how far a gateway was read.
 bool tells_of_reach(const Provenance& source);
 

@@ -26,6 +26,7 @@ constexpr Table kTriesTable{'K'};
 struct Times {
   RangeSet minutes;
   std::uint64_t undated = 0;
+  std::optional<MeshTime> last_stamp;  ///< The latest that any dated one can be. Version 0.5 did not say.
 
   void add(Interval<MeshTime> span) {
     const auto minute = [](MeshTime time) { return static_cast<Seq>(std::max<Nanos>(time.ns, 0) / kMinute); };
@@ -43,6 +44,7 @@ Times times_of(const Segment& retired) {
   const Bytes row = retired.remains(table_key(kTimesTable));
   Reader in(row);
   Times times{archive::read_ranges(in) & RangeSet(0, kMinutes), in.varint()};
+  if (!in.rest().empty()) times.last_stamp = {in.natural(kAllTime.latest.ns)};
   return in.ok() && !retired.health().bad_list ? times : Times{{0, kMinutes}};
 }
 
@@ -95,6 +97,7 @@ class Sifter {
     Writer times;
     archive::write_ranges(times, times_.minutes);
     times.varint(times_.undated);
+    times.natural(times_.last_stamp.value_or(MeshTime{}).ns);
     file.put({table_key(kTimesTable), times.take()});
     for (const auto& [log, ends] : ends_) {
       archive::Items items(ends.begin(), ends.end());
@@ -152,7 +155,10 @@ class Sifter {
     if (summary.of_mine) return void(journal_ends_[entry.log] = item);
     auto& [first, last, first_dated, last_dated] = ends_[entry.log];
     (first.key.empty() ? first : last) = item;
-    if (dated_span(entry, false)) (first_dated.key.empty() ? first_dated : last_dated) = item;
+    if (const auto span = dated_span(entry, false)) {
+      (first_dated.key.empty() ? first_dated : last_dated) = item;
+      times_.last_stamp = std::max(times_.last_stamp.value_or(MeshTime{}), std::min(span->latest, kAllTime.latest));
+    }
   }
 
   /// Its entry is in another segment, or has not come.
@@ -269,6 +275,18 @@ std::vector<Interval<MeshTime>> spans_of(const Segment& retired) {
   std::vector<Interval<MeshTime>> spans(minutes.empty() ? 1 : 0, kAllTime);
   std::ranges::transform(minutes.ranges(), std::back_inserter(spans), span_of);
   return spans;
+}
+
+MeshTime end_of_retired(const archive::Snapshot& files) {
+  MeshTime end;
+  for (const auto& segment : files.segments) {
+    if (!segment->is_retired()) continue;
+    const Times times = times_of(*segment);
+    // Its trails and receipts are all that date a stamp with no time.
+    end = std::max(end, times.last_stamp && times.undated == 0 ? *times.last_stamp
+                                                               : spans_of(*segment).back().latest);
+  }
+  return end;
 }
 
 void each_retired_try(const Segment& retired, const std::function<void(DeviceId, const KeyedStamp&)>& visit) {

@@ -14,6 +14,9 @@ void leave_remains(const Archive& archive, const std::shared_ptr<const archive::
 /// The times that its items bear on.
 std::vector<Interval<MeshTime>> spans_of(const archive::Segment& retired);
 
+/// No retired stamp is of a later time.
+MeshTime end_of_retired(const archive::Snapshot& files);
+
 /// Its stamps that have retry keys, in their order of arrival, each with its `issuer_now` when it was
 /// retired.
 void each_retired_try(const archive::Segment& retired,

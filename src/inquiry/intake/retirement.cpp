@@ -21,8 +21,6 @@ using archive::kDataEnding;
 using archive::kRetiredEnding;
 using archive::Segment;
 
-/// The length of what a `Draft` adds to a name.
-constexpr std::size_t kDraftEnding = 17;
 /// A stamp from further in the future than this says nothing of a segment's age.
 constexpr std::int64_t kDatesAgreeS = 3600;
 
@@ -30,10 +28,6 @@ constexpr std::int64_t kDatesAgreeS = 3600;
 void copy_segment(const archive::SegmentName& name, const fs::path& from, const fs::path& to,
                   std::string_view advice = "") {
   const std::string file = name.text() + kDataEnding;
-  for (const fs::directory_entry& draft : fs::directory_iterator(to)) {
-    const std::string other = draft.path().filename();
-    if (other.starts_with(file + '.') && other.size() >= file.size() + kDraftEnding) fs::remove(draft);
-  }
   archive::copy_durably(from / file, to / file);
   archive::drop_from_cache(to / file);
   const Segment copy(to, name, archive::OnDamage::refuse);
@@ -155,11 +149,12 @@ archive::Places retired_places(const archive::Snapshot& files) {
   return places;
 }
 
-bool holds_all(const Archive& archive, const archive::Places& places) {
+archive::Places lacking(const Archive& archive, archive::Places places) {
   archive::Holdings holdings;
   holdings.follow(archive.snapshot());
-  return std::ranges::all_of(
-      places, [&](const auto& each) { return (each.second - holdings.holding(each.first).held).empty(); });
+  for (auto& [log, seqs] : places) seqs = seqs - holdings.holding(log).held;
+  std::erase_if(places, [](const auto& each) { return each.second.empty(); });
+  return places;
 }
 
 }  // namespace meshtime::inquiry

@@ -37,6 +37,6 @@ Retired attach(const Archive& archive, const std::filesystem::path& from, Interv
 /// Those of the entries in retired segments.
 archive::Places retired_places(const archive::Snapshot& files);
 /// By its lists, retired ones included. Nothing may be given up on that: see archive/proof.h.
-[[nodiscard]] bool holds_all(const Archive& archive, const archive::Places& places);
+[[nodiscard]] archive::Places lacking(const Archive& archive, archive::Places places);
 
 }  // namespace meshtime::inquiry
