@@ -248,7 +248,7 @@ TEST_F(ArchiveStore, AKillOrATornWriteAtAnyStepOfAddingClosingOrMergingCostsNoth
         call.kind == DiskCall::Kind::write && call.file().string().find(".open") != std::string::npos;
     if (call.kind != DiskCall::Kind::sync && !is_commit) return call.run();
     const fs::path image = copy();
-    if (is_commit && ++calls % 2 == 0) {
+    if (is_commit && ++calls % 3 != 0) {
       std::string bytes = folder.read(image / call.file().filename());
       bytes.resize(std::max(bytes.size(), static_cast<std::size_t>(call.offset) + call.data.size()));
       std::fill_n(bytes.begin() + call.offset, call.data.size() / 2, 'x');
@@ -257,6 +257,8 @@ TEST_F(ArchiveStore, AKillOrATornWriteAtAnyStepOfAddingClosingOrMergingCostsNoth
     expect_whole(image, seen);
     return call.run();
   });
+  // A commit has only two writes.
+  for (int commits = 5; commits > 0; --commits) add_some();
   close_some(1);
   EXPECT_GT(calls, 10);
 }

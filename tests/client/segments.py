@@ -35,6 +35,10 @@ def _sized(data: bytes) -> bytes:
     return _varint(len(data)) + data
 
 
+def _checksum(key: bytes, value: bytes) -> int:
+    return int.from_bytes(hashlib.sha256(_sized(key) + value).digest()[:4], "big", signed=True)
+
+
 def _decompress(small: bytes) -> bytes:
     room = ctypes.create_string_buffer(2**20)
     size = ctypes.CDLL("libzstd.so.1").ZSTD_decompress(room, ctypes.c_size_t(len(room)), small,
@@ -60,7 +64,19 @@ def data_files(archive: Path) -> list[Path]:
     return sorted([*archive.glob("segments/0*.db"), *archive.glob("segments/0*.open")])
 
 
+def marker_of(log: Path) -> bytes:
+    return hashlib.sha256(log.name.encode()).digest()[:8]
+
+
+def is_log(file: Path) -> bool:
+    with file.open("rb") as opened:
+        return opened.read(18) == b"meshtime open file"
+
+
 def read_rows(file: Path) -> dict[bytes, bytes]:
+    if is_log(file):
+        return {each[4:12]: each[12:12 + int.from_bytes(each[:4], "big")]
+                for each in file.read_bytes().split(marker_of(file))[1:] if each}
     with contextlib.closing(sqlite3.connect(f"file:{file}?immutable=1", uri=True)) as table:
         return dict(table.execute("SELECT key, value FROM item ORDER BY key"))
 
@@ -71,14 +87,38 @@ def write_rows(file: Path, rows: dict[bytes, bytes]) -> None:
         table.execute("PRAGMA user_version=1")
         table.execute("CREATE TABLE item(key BLOB NOT NULL UNIQUE, value BLOB, sum INTEGER)")
         for key, value in rows.items():
-            checksum = int.from_bytes(hashlib.sha256(_sized(key) + value).digest()[:4], "big", signed=True)
-            table.execute("INSERT INTO item VALUES(?, ?, ?)", (key, value, checksum))
+            table.execute("INSERT INTO item VALUES(?, ?, ?)", (key, value, _checksum(key, value)))
 
 
 def items_in_file(file: Path) -> Iterator[Item]:
     for key, value in read_rows(file).items():
         if key < b"\xfe":
             yield from _unpack(value[9:] if file.suffix == ".open" else _decompress(value))
+
+
+def sound_items(file: Path) -> Iterator[Item]:
+    """Those that are left in a file that may be damaged, or gone by now."""
+    with contextlib.suppress(FileNotFoundError):
+        data = file.read_bytes()
+        if data.startswith(b"SQLite"):
+            for key, value in _sound_rows(file):
+                if key < b"\xfe":
+                    yield from _unpack(value[9:] if file.suffix == ".open" else _decompress(value))
+            return
+        for each in data.split(marker := marker_of(file))[1:]:
+            end = 12 + int.from_bytes(each[:4], "big")
+            if each[end:end + 8] == hashlib.sha256(marker + each[:end]).digest()[:8]:
+                yield from _unpack(each[21:end])
+
+
+def _sound_rows(file: Path) -> Iterator[tuple[bytes, bytes]]:
+    with contextlib.suppress(sqlite3.Error), \
+            contextlib.closing(sqlite3.connect(f"file:{file}?immutable=1", uri=True)) as table:
+        for number, in table.execute("SELECT rowid FROM item INDEXED BY sqlite_autoindex_item_1").fetchall():
+            with contextlib.suppress(sqlite3.Error):
+                key, value, kept = table.execute("SELECT key, value, sum FROM item WHERE rowid = ?", [number]).fetchone()
+                if kept == _checksum(key, value):
+                    yield key, value
 
 
 def items_in(archive: Path) -> list[Item]:
@@ -92,10 +132,14 @@ def forge(archive: Path, edit: Callable[[list[Item]], Iterable[Item]]) -> None:
     assert after != before, "nothing was changed"
     shutil.rmtree(archive / "segments")
     (archive / "segments").mkdir()
-    write_rows(archive / f"segments/{0:012}-{0:016}.open",
-               {count.to_bytes(8, "big"): salt + b"\1\0" + _sized(item.key) + _sized(item.value)
-                + _varint(len(item.blobs)) + b"".join(b"\0" + _sized(blob) for blob in item.blobs)
-                for count, item in enumerate(after)})
+    log = archive / f"segments/{0:012}-{0:016}.open"
+    data = bytearray(b"meshtime open file 1\n".ljust(4096, b"\0"))
+    for count, item in enumerate(after):
+        parcel = (salt + bytes([(count == 0) + 2 * (count < len(after) - 1)]) + b"\0" + _sized(item.key)
+                  + _sized(item.value) + _varint(len(item.blobs)) + b"".join(b"\0" + _sized(blob) for blob in item.blobs))
+        framed = marker_of(log) + len(parcel).to_bytes(4, "big") + count.to_bytes(8, "big") + parcel
+        data += framed + hashlib.sha256(framed).digest()[:8]
+    log.write_bytes(data + bytes(-len(data) % 4096) + marker_of(log))
 
 
 def drop(archive: Path, chosen: Callable[[Item], bool]) -> None:
@@ -117,9 +161,9 @@ def cut_short(archive: Path) -> None:
 
 @contextlib.contextmanager
 def refusing(archive: Path) -> Iterator[None]:
-    """Every commit fails meanwhile, as it can have no journal."""
-    journal = Path(f"{max(archive.glob('segments/0*.open'))}-journal")
-    journal.unlink(missing_ok=True)
-    journal.symlink_to("nowhere/at all")
+    """Every commit fails meanwhile, as the open file is now a link, through which nothing is written."""
+    log, aside = max(archive.glob("segments/0*.open")), archive / "segments/aside"
+    log.rename(aside)
+    log.symlink_to(aside.name)
     yield
-    journal.unlink(missing_ok=True)
+    aside.replace(log)

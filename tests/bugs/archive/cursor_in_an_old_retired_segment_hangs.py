@@ -12,11 +12,12 @@ from rig.archives import COMMAND, CONTROL, uploaded
 
 
 def case(folder: Path) -> None:
-    mine, archive, old = Mine(folder, 4, gateways=[0]), folder / "all", released("0.5") / "bin/meshtime"
+    archive, old = folder / "all", released("0.5") / "bin/meshtime"
+    mine = Mine(folder, 4)
     mine.settle()
     mine.stamp(2, *map(str, range(20)))
-    uploaded(mine, "the last")
-    must(old, "collect", archive, mine.archives[0])
+    mine.stop()
+    must(old, "collect", archive, *mine.devices)
     cursor = list(meshtime.events(archive))[5]["cursor"]
     must(old, "segments", "mend", archive)
     must(COMMAND if CONTROL else old, "segments", "retire", archive, folder / "shelf", "--keep-days", 0)

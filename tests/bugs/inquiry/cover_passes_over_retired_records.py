@@ -1,31 +1,33 @@
 """An archive has retired its older segments. A device is mislaid, and is revoked with `--archive A --all`.
 
-Right: its retired records stay trusted too, or the command says that it left them out.
+Its retired records must stay trusted too. If their shelf is not mounted, the command must say that it left them out.
 With CONTROL=1, the segments are attached first.
 """
 
-import os
 from pathlib import Path
 
-from rig import BUILD, Mine, require, run, text
+from rig import Mine, require, text
+from rig.archives import CONTROL, command
 
 
 def case(folder: Path) -> None:
-    mine = Mine(folder, 5, voters=range(4))
-    archive, shelf, control = folder / "all", folder / "shelf", os.environ.get("CONTROL") == "1"
+    mine = Mine(folder, 6, voters=range(4))
+    archive, shelf = folder / "all", folder / "shelf"
     mine.settle()
     old = [mine.stamp(4, f"old {turn}")[0] for turn in range(5)]
+    mine.stamp(5, "old")
     mine.stop()
-    text("collect", archive, mine.devices[4])
+    text("collect", archive, mine.devices[4], mine.devices[5])
     text("segments", "retire", archive, shelf, "--keep-days", 0)
-    if control:
+    if CONTROL:
         text("segments", "attach", archive, shelf)
-    done = run(BUILD / "bin/meshtime", "roster", "revoke", "post-4", "--mine", mine.authority, "--archive", archive,
-               "--all")
-    if not control:
-        text("segments", "attach", archive, shelf)
-    doubted = sum(run(BUILD / "bin/meshtime", "verify", stamp.id, "--archive", archive, "--roster",
-                      mine.roster).returncode != 0 for stamp in old)
-    said = done.stdout + done.stderr
-    require(not doubted or done.returncode or "In doubt" in said or "segment" in said,
-            f"{doubted} of {len(old)} archived stamps are in doubt, and the command named none: {said}")
+    covering = ("--mine", mine.authority, "--archive", archive, "--all")
+    text("roster", "revoke", "post-4", *covering)
+    shelf.rename(folder / "away")
+    said = text("roster", "revoke", "post-5", *covering)
+    require(CONTROL or "retired segments" in said, f"it passes over an absent shelf in silence: {said}")
+    if not CONTROL:
+        text("segments", "attach", archive, folder / "away")
+    doubted = sum(command("verify", stamp.id, "--archive", archive, "--roster", mine.roster).returncode != 0
+                  for stamp in old)
+    require(not doubted, f"{doubted} of {len(old)} archived stamps are in doubt")

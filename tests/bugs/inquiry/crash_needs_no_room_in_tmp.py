@@ -2,16 +2,10 @@
 
 import os
 import signal
-import sys
 from pathlib import Path
 from unittest.mock import patch
 
-from rig import Mine, archived, eventually, must, until
-
-CUT_SHORT = """import os, sqlite3, sys
-volume = sqlite3.connect(sys.argv[1], isolation_level=None)
-volume.executescript("PRAGMA cache_size=1; BEGIN; UPDATE item SET value = zeroblob(200000)")
-os._exit(0)"""
+from rig import Mine, archived, eventually, until
 
 
 def case(folder: Path) -> None:
@@ -20,8 +14,8 @@ def case(folder: Path) -> None:
     mine.stamp(2, "before")
     until(lambda: "before" in archived(mine.archives[0]), "the first upload")
     mine.stop(0, how=signal.SIGTERM)
-    must(sys.executable, "-c", CUT_SHORT, file := max(mine.archives[0].glob("segments/*.open")))
-    assert Path(f"{file}-journal").read_bytes()[0]
+    with max(mine.archives[0].glob("segments/*.open")).open("ab") as file:
+        file.write(os.urandom(200_000))
     with patch.dict(os.environ, TMPDIR=str(folder / "absent")):
         mine.start(0)
     mine.stamp(2, "after")
