@@ -24,11 +24,17 @@ STEPS = int(os.environ.get("STEPS", "70"))
 Done = subprocess.CompletedProcess[str]
 
 
+def lingers(file: Path) -> bool:
+    """It was replaced by a segment that has since been retired, and is about to go."""
+    return any(each.name[:12] <= file.name[:12] < each.name[13:25] and each.stem != file.stem
+               for each in file.parent.glob("*.retired"))
+
+
 def entries_under(*folders: Path) -> set[str]:
     """The ids that any file there can still give, whatever its lists say."""
     files = [file for folder in folders for ending in ("db", "open") for file in folder.glob(f"**/0*.{ending}")]
     return {f"{item.device}-{item.key[5:13].hex()}-{int.from_bytes(item.key[14:19], 'big')}-0"
-            for file in files for item in sound_items(file)
+            for file in files if not lingers(file) for item in sound_items(file)
             if item.key[:1] == b"E" and item.key[13] == 0 and item.blobs}
 
 
