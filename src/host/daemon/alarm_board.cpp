@@ -78,7 +78,7 @@ void AlarmBoard::take_piece(DeviceId from, Reader in, const Roster& roster,
   Writer proof;
   for (const Bytes& piece : partial.pieces) proof.raw(piece);
   partial_.erase(from);
-  const auto entry = open_alarm_proof(proof.view(), roster);
+  const auto entry = open(proof.view(), roster);
   if (!entry || index >= entry->stamps.size() || !entry->stamps[index].urgent) return;
   post(posted(entry, index, std::make_shared<const Bytes>(proof.take()), present(), now), roster);
 }
@@ -90,13 +90,25 @@ AlarmBoard::Posted AlarmBoard::posted(std::shared_ptr<const Entry> entry, std::s
           time_between(stamp.answer, present), std::move(proof), std::move(entry)};
 }
 
-void AlarmBoard::name(Posted& alarm, const Roster& roster, const inquiry::Whereabouts& whereabouts) {
+std::shared_ptr<const Entry> AlarmBoard::open(ByteView proof, const Roster& roster) const {
+  std::shared_ptr<const Entry> entry = open_alarm_proof(proof, roster);
+  for (const RosterPtr& rival : rivals_) entry = entry ? entry : open_alarm_proof(proof, *rival);
+  return entry;
+}
+
+void AlarmBoard::name(Posted& alarm, const Roster& roster, const inquiry::Whereabouts& whereabouts) const {
   // Its number may be another device's by now, so only the entry says whose it is.
   alarm.issuer = alarm.id.log.device;
   alarm.name = std::to_string(alarm.issuer);
   if (!alarm.entry) return;
   const Entry& entry = *alarm.entry;
   const RosterPtr then = named_roster(entry, roster);
+  for (const RosterPtr& rival : rivals_) {
+    if (then || !named_roster(entry, *rival)) continue;
+    name(alarm, *rival, {*rival, alarm.issuer});
+    if (is_revoked(roster, entry) && !is_revoked(*rival, entry)) alarm.name += " [revoked]";
+    return;
+  }
   const RosterEntry listed = (then ? *then : roster).entry(alarm.issuer).value_or(RosterEntry{});
   alarm.issuer = inquiry::issuer_now(entry, roster);
   alarm.name = listed.name.empty() ? std::to_string(alarm.issuer) : listed.name;
@@ -123,20 +135,30 @@ std::optional<AlarmBoard::Key> AlarmBoard::post(Posted alarm, const Roster& rost
   return alarms_.contains(key) ? std::optional(key) : std::nullopt;
 }
 
+/// Orders alarms by how little they tell: first those of the device that has most, under its commonest label.
+class AlarmBoard::Worth {
+ public:
+  explicit Worth(const std::map<Key, Posted>& alarms) {
+    for (const auto& [key, alarm] : alarms) {
+      ++of_device_[alarm.issuer];
+      ++of_label_[{alarm.issuer, alarm.label}];
+    }
+  }
+  [[nodiscard]] auto of(const Posted& alarm) const {
+    return std::tuple(-of_device_.at(alarm.issuer), -of_label_.at({alarm.issuer, alarm.label}),
+                      alarm.arrived - alarm.delay.value_or(0), alarm.id);
+  }
+
+ private:
+  std::unordered_map<DeviceId, int> of_device_;
+  std::map<std::pair<DeviceId, std::string_view>, int> of_label_;
+};
+
 void AlarmBoard::shed_excess() {
   if (alarms_.size() <= kMaxAlarms) return;
-  std::unordered_map<DeviceId, int> of_device;
-  std::map<std::pair<DeviceId, std::string_view>, int> of_label;
-  for (const auto& [key, alarm] : alarms_) {
-    ++of_device[alarm.issuer];
-    ++of_label[{alarm.issuer, alarm.label}];
-  }
-  const auto rank = [&](const auto& each) {
-    const Posted& alarm = each.second;
-    return std::tuple(-of_device[alarm.issuer], -of_label[{alarm.issuer, alarm.label}],
-                      alarm.arrived - alarm.delay.value_or(0), alarm.id);
-  };
-  note_gone(std::ranges::min_element(alarms_, {}, rank)->first);
+  const Worth worth(alarms_);
+  note_gone(
+      std::ranges::min_element(alarms_, {}, [&](const auto& each) { return worth.of(each.second); })->first);
 }
 
 void AlarmBoard::note_gone(Key key) {
@@ -164,13 +186,14 @@ void AlarmBoard::take(const ArchiveBatch& batch, const Roster& roster, const std
   }
 }
 
-void AlarmBoard::recall(Bytes proof, const Roster& roster, const Answer& present, HostTime now) {
+void AlarmBoard::recall(Bytes proof, const Roster& roster, const Answer& present, HostTime now,
+                        bool was_there) {
   const SharedBytes shared = std::make_shared<const Bytes>(std::move(proof));
   const auto entry = open_alarm_proof(*shared, roster);
   for (std::size_t index = 0; entry && index < entry->stamps.size(); ++index) {
     Posted alarm = posted(entry, index, shared, present, now);
     if (!entry->stamps[index].urgent || alarm.delay >= kKeptFor) continue;
-    if (!was_restored_ && alarm.delay) alarm.arrived = now - std::exchange(*alarm.delay, 0);
+    if (was_there && !was_restored_ && alarm.delay) alarm.arrived = now - std::exchange(*alarm.delay, 0);
     post(std::move(alarm), roster);
   }
 }
@@ -184,7 +207,7 @@ void AlarmBoard::review(const Roster& roster, const Answer& present, HostTime no
       // An entry's era has no name until the roster holds the version that it was signed under.
       if (alarm.proof && (!alarm.entry || !alarm.delay)) {
         auto& entry = opened[alarm.proof];
-        if (!entry) entry = open_alarm_proof(*alarm.proof, roster);
+        if (!entry) entry = open(*alarm.proof, roster);
         if (entry && alarm.id.index < entry->stamps.size()) alarm.entry = entry;
       }
       const DeviceId number = alarm.id.log.device;
@@ -221,11 +244,16 @@ void AlarmBoard::answer_list(DeviceId to, Reader in, HostTime now) {
        ++each) {
     if (each->second.proof && !held.contains(each->first)) lacking.push_back(&each->second);
   }
-  std::ranges::sort(lacking, {}, &Posted::arrived);
+  if (lacking.empty()) return;
+  const Worth worth(alarms_);
+  std::ranges::sort(lacking, {}, [&](const Posted* each) { return worth.of(*each); });
   // One that the other cannot check, as its roster is behind, must not keep the rest from it.
-  if (!lacking.empty() && random_.below(4) == 0)
+  if (random_.below(4) == 0)
     std::rotate(lacking.begin(), lacking.begin() + random_.below(std::ssize(lacking)), lacking.end());
-  for (; replies_.size() < kDatagramsForAList && !lacking.empty(); lacking.pop_back()) {
+  // A long list comes in parts, and a flood in the first must leave room for the best of each other.
+  const std::size_t most =
+      std::clamp(replies_.size() + kDatagramsForAList / 3, kDatagramsForAList, 4 * kDatagramsForAList);
+  for (; replies_.size() < most && !lacking.empty(); lacking.pop_back()) {
     for (Bytes& piece : pieces_of(*lacking.back(), now)) replies_.push_back({to, std::move(piece)});
   }
 }
@@ -311,7 +339,8 @@ Bytes AlarmBoard::save(HostTime now) const {
 void AlarmBoard::restore(ByteView saved, HostTime now) {
   Reader in(saved);
   // Up to 0.5, the file began with the host's date instead.
-  if (in.zigzag(INT64_MAX / kMillisecond) == 0) {
+  const bool lists_the_gone = in.zigzag(INT64_MAX / kMillisecond) == 0;
+  if (lists_the_gone) {
     for (Reader gone(in.sized()); gone.rest().size() >= sizeof(Key);) note_gone(gone.word<Key>());
   }
   for (Posted last; !in.rest().empty() && alarms_.size() < kMaxAlarms;) {
@@ -331,7 +360,7 @@ void AlarmBoard::restore(ByteView saved, HostTime now) {
     if (in.ok() && id && label_problem(alarm.label).empty()) alarms_.try_emplace(key_of(alarm), alarm);
     last = std::move(alarm);
   }
-  was_restored_ = in.ok();
+  was_restored_ = in.ok() && lists_the_gone;
   reviewed_head_ = {};
 }
 

@@ -25,6 +25,8 @@ constexpr std::uint64_t kSpareBytes = 64 << 10;
 constexpr std::uint64_t kMaxReserveBytes = 8 << 20;
 /// A store of up to this size is checked throughout at the start. A larger one would hold up the time.
 constexpr std::uint64_t kMaxCheckedBytes = 32 << 20;
+/// Less than the rest between two passes of the background check, so that each reads the disk itself.
+constexpr std::chrono::seconds kCachesLast{100};
 
 /// A request fails, but the open store is sound.
 struct Refusal : std::runtime_error {
@@ -55,19 +57,28 @@ void settle_last_commit(const fs::path& file) {
 
 /// Keeps the journal long enough for an erase, and some room for the file to grow. False if the disk lacks
 /// it.
-bool keep_reserve(const fs::path& file, const Descriptor& database, std::uint64_t growth) {
+bool keep_reserve(const fs::path& file, const Descriptor& database, std::uint64_t growth, std::uint64_t unused) {
   const std::uint64_t size = fs::file_size(file);
+  const bool fits = unused > growth + 2 * kSpareBytes;
   const auto steps = [](std::uint64_t bytes) {
     return static_cast<off_t>((bytes / kSpareBytes + 2) * kSpareBytes);
   };
-  const off_t reserve = steps(std::min((size + growth) * 9 / 8, kMaxReserveBytes));
+  const off_t reserve =
+      steps(std::min((fits ? size - unused + growth : size + growth) * 9 / 8, kMaxReserveBytes));
   while (posix_fallocate(open_journal(file).get(), 0, reserve) != 0) {
     if (!free_old_reserve(file)) return false;
   }
   const off_t end = steps(size + growth);
-  return fallocate(database.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(size),
+  return fits ||
+         fallocate(database.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(size),
                    end - static_cast<off_t>(size)) == 0 ||
          errno == EOPNOTSUPP;
+}
+
+std::pair<time_t, long> modified_at(const Descriptor& file) {
+  struct stat status {};
+  fstat(file.get(), &status);
+  return {status.st_mtim.tv_sec, status.st_mtim.tv_nsec};
 }
 
 std::pair<dev_t, ino_t> inode_of(const Descriptor& file) {
@@ -91,18 +102,54 @@ std::vector<DiskResult> Store::apply(std::span<const DiskRequest> requests) {
   // One at a time, so that a write that does not fit fails no other request.
   for (const DiskRequest& request : together ? requests.first(0) : requests) {
     std::string error = attempt([&] { transact({&request, 1}, results); });
-    if (error.empty()) continue;
+    if (error.empty() || (met_damage_ && read_round_damage(request, results))) continue;
     results.push_back(
         {.token = request.token, .error = std::move(error), .losses = losses_, .skipped_rows = met_damage_});
   }
-  // The file gives its free pages back at each commit.
+  // A sound file gives its free pages back at each commit.
   if (const auto room = room_in(file_.parent_path())) {
-    for (DiskResult& result : results) result.free_bytes = room->bytes;
+    for (DiskResult& result : results) result.free_bytes = room->bytes + unused_;
   }
   return results;
 }
 
+bool Store::read_round_damage(const DiskRequest& request, std::vector<DiskResult>& results) try {
+  if (!request.reads_round_damage || writes(request)) return false;
+  open(false);
+  if (!database_) return false;
+  DiskResult result{.token = request.token, .losses = losses_, .skipped_rows = true};
+  std::vector<Bytes> damaged;
+  for (const KeyRange& range : request.reads)
+    result.rows.push_back(database_->read_round_damage(range, damaged));
+  results.push_back(std::move(result));
+  database_.reset();
+  return true;
+} catch (const std::runtime_error&) {
+  database_.reset();
+  return false;
+}
+
+// Commits that mixed cached pages with another file's would be lost too.
+void Store::check_untouched() {
+  const auto left = std::exchange(modified_, std::nullopt);
+  if (!database_ || !left || left == modified_at(held_) || has_gone()) return;
+  checked_ = false;
+  report_loss(fmt::format("another program wrote to {} while it was in use", file_.string()));
+  try {
+    replace_store(
+        file_, true, [&](Database& to) { database_->copy_to(to); }, &held_);
+  } catch (const std::runtime_error& error) {
+    report_(fmt::format("it cannot be written again from memory: {}", error.what()));
+  }
+  database_.reset();
+}
+
 void Store::tidy() {
+  if (const auto now = std::chrono::steady_clock::now(); database_ && now - cached_since_ > kCachesLast) {
+    cached_since_ = now;
+    database_->drop_cache();
+    posix_fadvise(held_.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
   if (!database_ || read_only_ || !may_rewrite_) return;
   const bool flipped = database_->has_flipped_bit();
   if (!flipped && database_->version() == kSummedVersion) return;
@@ -143,11 +190,16 @@ std::string Store::attempt(const std::function<void()>& work) {
 /// If there is no room to salvage the store, its sound pages are still served. That loses nothing more than
 /// the first try showed, and is tried again only once there is more room.
 void Store::try_to_salvage(const std::string& damage) {
-  const auto shortfall = [this] {
+  const std::uint64_t used = RawFile(file_).size() - std::min(unused_, RawFile(file_).size());
+  const auto shortfall = [&] {
     const std::optional<DiskRoom> room = room_in(file_.parent_path());
-    const std::uint64_t needed = RawFile(file_).size() + kSpareBytes;
+    const std::uint64_t needed = used + kSpareBytes;
     return room ? needed - std::min(needed, room->bytes) : 0;
   };
+  // Once most rows are erased, the journal's reserve has room for the rest, and for a reserve of theirs.
+  if (lacked_ && shortfall() > 0 && is_whole_by_itself(file_) &&
+      RawFile(journal_of(file_)).size() > 5 * used / 2 + 4 * kSpareBytes)
+    fs::resize_file(journal_of(file_), 0);
   if (const std::uint64_t lacks = shortfall(); lacked_ && lacks > 0 && lacks + kSpareBytes > *lacked_)
     throw Refusal(damage + ", and the disk has no room to salvage it");
   checked_ = true;
@@ -161,6 +213,7 @@ void Store::try_to_salvage(const std::string& damage) {
   const auto note_if_replaced = [&, old = inode_of(held_)] {
     if (inode_of(held_) == old) return;
     lacked_.reset();
+    unused_ = 0;
     if (noted) ++losses_;
   };
   try {
@@ -176,6 +229,7 @@ void Store::try_to_salvage(const std::string& damage) {
 /// Appends a result for every request, or for none.
 void Store::transact(std::span<const DiskRequest> requests, std::vector<DiskResult>& results) {
   const bool writing = std::ranges::any_of(requests, writes);
+  check_untouched();
   open(writing);
   if (std::ranges::any_of(requests, [&](const DiskRequest& one) { return one.losses_noted == losses_; }))
     newest_.forget_loss();
@@ -183,7 +237,7 @@ void Store::transact(std::span<const DiskRequest> requests, std::vector<DiskResu
   for (const DiskRequest& request : requests) {
     for (const Row& row : request.puts) growth += stored_size(row.key.size(), row.value.size());
   }
-  if (writing && !keep_reserve(file_, held_, growth) &&
+  if (writing && !keep_reserve(file_, held_, growth, unused_) &&
       std::ranges::any_of(requests, [&](const DiskRequest& request) { return adds_rows(request); }))
     throw Refusal(fmt::format("{}: the disk is full", file_.string()));
   std::vector<DiskResult> done;
@@ -191,6 +245,7 @@ void Store::transact(std::span<const DiskRequest> requests, std::vector<DiskResu
   std::optional<Bytes> added;
   std::vector<Bytes> all_added;
   bool unnamed = false;
+  if (writing && (lacked_ || unused_ > 0)) database_->keep_free_pages();
   if (writing) database_->begin();
   for (const DiskRequest& request : requests) {
     for (const Bytes& key : request.erases) {
@@ -214,10 +269,12 @@ void Store::transact(std::span<const DiskRequest> requests, std::vector<DiskResu
     unsettled_ = std::move(all_added);
     database_->commit();
     unsettled_.clear();
+    unused_ = database_->unused_bytes();
     if (unnamed && !added) added = database_->last_added();
     open(writing);  // The files may have been deleted meanwhile.
     if (added) newest_.name(*added);
   }
+  modified_ = modified_at(held_);
   for (const Bytes& key : damaged) report_(fmt::format("the stored row {} fails its checksum", to_hex(key)));
   for (DiskResult& result : done) {
     result.losses = losses_;
@@ -256,6 +313,7 @@ void Store::open(bool writing) {
     }
     if (has_gone()) throw std::runtime_error(file_.string() + " was deleted or replaced as it was opened");
     settle_last_commit(file_);
+    unused_ = database_->unused_bytes();
     unsettled_.clear();
   } catch (const std::runtime_error& error) {
     // A disk that takes no writes can still be read, even with commits in the write-ahead log of version 0.1.

@@ -10,6 +10,7 @@ namespace {
 using Topic = net::Packet::Topic;
 
 constexpr std::size_t kMaxRivals = 8;
+constexpr std::size_t kMaxSealing = 256;
 constexpr std::size_t kRoomForAStatement = 64 + 12 * kMaxStatedRanges;
 
 bool is_signed_for(const StoredEntry& entry, DeviceId holder) {
@@ -18,19 +19,38 @@ bool is_signed_for(const StoredEntry& entry, DeviceId holder) {
 
 }  // namespace
 
-std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& packet) {
+bool RequestReader::is_old_neighbour(const net::Packet& packet, bool proven) {
+  const RadioPeer* peer = packet.behind.size() == 1 ? context_.peer(packet.behind[0]) : nullptr;
+  if (peer == nullptr || packet.heading.rule != net::Heading::Rule::along) return false;
+  if (net::contains(sealing_, peer->boot)) return false;
+  if (!proven) return true;
+  if (sealing_.size() == kMaxSealing) sealing_.erase(sealing_.begin());
+  sealing_.push_back(peer->boot);
+  return false;
+}
+
+std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& packet, std::uint64_t base) {
   std::optional<Request> request = decode_request(packet.body);
   const DeviceId sender = packet.behind.empty() ? context_.self() : packet.behind.front();
   if (!request) return std::nullopt;
-  const bool is_costly = request->span.first < request->span.end || request->everywhere ||
-                         request->disk_dead || !request->acknowledgement.empty();
-  const bool proven = packet.behind.empty() || seals_.is_proven(sender, packet, is_costly);
+  const bool along = packet.heading.rule == net::Heading::Rule::along;
+  const bool once = must_be_fresh(*request, along && packet.behind.size() > 1);
+  const bool proven =
+      packet.behind.empty() || seals_.is_proven(sender, packet, once ? std::optional(base) : std::nullopt);
+  if (once && !proven && !packet.later.empty()) {
+    Writer out = start_reply(Reply::stale);
+    out.word(seals_.epoch(base));
+    forwarder_.send(packet.reply(Topic::answer, out.take()));
+    return std::nullopt;
+  }
+  const bool is_old = is_old_neighbour(packet, proven);
   if (!proven) {
-    request->span.end = request->span.first;
+    // Otherwise it would stamp its retries again after a lost disk.
+    if (!is_old || !request->log || request->log->device != sender) request->span.end = request->span.first;
     request->compared = {};
     request->acknowledgement.clear();
     request->clear_before = 0;
-    request->everywhere = request->disk_dead = false;
+    request->everywhere = request->disk_dead = request->owed_again = false;
   }
   const bool continued = !request->entries.empty() && packet.heading.rule != net::Heading::Rule::away;
   if (continued && threads_.size() >= most_senders_ && !threads_.contains(sender)) threads_.clear();
@@ -72,7 +92,7 @@ void Holder::on_request(net::Packet packet) {
   if (!store_.loaded() || packet.behind.empty() || context_.is_revoked(packet.behind.front()) ||
       in_hand_.size() >= kMaxInHand)
     return forwarder_.send(packet.reply(Topic::failure));
-  auto opened = reader_.open(packet);
+  auto opened = reader_.open(packet, context_.boot());
   if (!opened) return;
   // Far copies are among the unproven, as their sender cannot know who will take them.
   const bool proven = opened->payer != RequestReader::kUnproven;
@@ -96,10 +116,12 @@ void Holder::on_request(net::Packet packet) {
     askers_.emplace_back(asker, context_.now);
   }
   if (request.shrunk && direct) events_.on_shrunk(asker);
-  if (direct && proven) events_.on_disk_state(asker, request.disk_dead);
+  // Only those of the issuer's watch say how its disk is.
+  if (direct && proven && (request.inventory || request.disk_dead))
+    events_.on_disk_state(asker, request.disk_dead);
   task->busy = request.inventory && !store_.lists_all();
   in_hand_.insert(task->payer);
-  if (log.device == asker) store_.relieve(log, request.clear_before);
+  if (log.device == asker) store_.relieve(log, request.clear_before, request.owed_again);
   for (const StoredEntry& entry : task->entries) keep_unless_held(task, entry);
   const auto checkpoint = decode_checkpoint(request.checkpoint);
   if (checkpoint && checkpoint->log == log && checkpoint->size > store_.state(log).checkpoint &&
@@ -230,6 +252,7 @@ Statement Holder::state(const Task& task) const {
     statement.way.assign(task.packet.behind.begin() + 1, task.packet.behind.end());
     statement.way.push_back(context_.self());
     statement.short_by = task.packet.heading.onward;
+    statement.later = task.packet.later;
   }
   return statement;
 }

@@ -9,7 +9,7 @@ namespace {
 // The flags of a request.
 constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kHasClear = 8, kShrunk = 16,
                    kHasNonce = 32, kHasCheckpoint = 64, kHasAcknowledgement = 128, kLacking = 256,
-                   kArchived = 512, kCompares = 1024, kEverywhere = 2048, kAsksMore = 4096, kDiskDead = 8192;
+                   kArchived = 512, kCompares = 1024, kEverywhere = 2048, kAsksMore = 4096, kDiskDead = 8192, kOwedAgain = 16384;
 // The flags of a statement, around the number of its MACs.
 constexpr unsigned kNoRoom = 1, kHasWay = 2, kListsLogs = 4, kMacCountShift = 3, kMadeRoom = 32, kIsCut = 64,
                    kHasAcquaintance = 128, kHasProof = 256, kHasRetired = 512, kRetiredConfirmed = 1024,
@@ -82,7 +82,7 @@ Statement statement_of(DeviceId signer, const LogHolding& holding, Seq first) {
 Bytes encode_request(const Request& request) {
   Writer out;
   out.varint((request.clear_before > 0 ? kHasClear : 0) | (request.compared.empty() ? 0 : kCompares) |
-             (request.disk_dead ? kDiskDead : 0) | (request.archived ? kArchived : 0) |
+             (request.disk_dead ? kDiskDead : 0) | (request.owed_again ? kOwedAgain : 0) | (request.archived ? kArchived : 0) |
              (request.lacking ? kLacking : 0) | (request.log ? kHasLog : 0) |
              (request.inventory ? kInventory : 0) | (request.wants_receipt ? kWantsReceipt : 0) |
              (request.everywhere ? kEverywhere : 0) | (request.shrunk ? kShrunk : 0) |
@@ -114,7 +114,8 @@ std::optional<Request> decode_request(ByteView bytes) {
                   .shrunk = (flags & kShrunk) != 0,
                   .lacking = (flags & kLacking) != 0,
                   .disk_dead = (flags & kDiskDead) != 0,
-                  .archived = (flags & kArchived) != 0};
+                  .archived = (flags & kArchived) != 0,
+.owed_again = (flags & kOwedAgain) != 0};
   if ((flags & kHasLog) != 0) request.log = read_short_log(in);
   if ((flags & kHasNonce) != 0) {
     request.nonce = in.word<std::uint64_t>();
@@ -170,7 +171,8 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
               (statement.no_room ? kNoRoom : 0) | (statement.way.empty() ? 0 : kHasWay) |
               (lists ? kListsLogs : 0) | keys.size() << kMacCountShift |
               (statement.made_room ? kMadeRoom : 0) | (cut ? kIsCut : 0) |
-              (statement.known_for ? kHasAcquaintance : 0) | (statement.proof ? kHasProof : 0));
+              (statement.known_for ? kHasAcquaintance : 0) | (statement.proof ? kHasProof : 0) |
+              (statement.later.empty() ? 0 : kSaysMore));
   if (cut) {
     said.varint(statement.from.seq);
     said.varint(statement.until ? statement.until->seq + 1 : 0);
@@ -189,6 +191,7 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
     holding.thin.write(said);
   }
   if (retired) statement.logs[0].retired.write(said);
+  if (!statement.later.empty()) said.sized(statement.later);
   out.raw(said.view());
   for (const PublicKey& key : keys) out.word(macs.make(key, covered(challenge, said.view())).value_or(0));
 }
@@ -223,7 +226,7 @@ std::optional<Statement> read_statement(Reader& in, const Challenge& challenge, 
     statement.logs[0].retired = RangeSet::read(in) & statement.logs[0].held;
     statement.logs[0].retired_confirmed = (flags & kRetiredConfirmed) != 0;
   }
-  if ((flags & kSaysMore) != 0) in.sized();
+  if ((flags & kSaysMore) != 0) statement.later = copy_of(in.sized());
   const Bytes text = covered(challenge, start.first(start.size() - in.rest().size()));
   bool sound = false;
   for (std::uint64_t left = flags >> kMacCountShift & kMaxMacs; left > 0; --left) {

@@ -1,0 +1,139 @@
+// A radio with no key gains nothing by what it sends or plays again.
+#include <gtest/gtest.h>
+
+#include "device/log/exchange/batch.h"
+#include "device/log/exchange/messages.h"
+#include "device/log/exchange/seal.h"
+#include "device/log/stamps/log_writer.h"
+#include "device/log/test_mesh.h"
+
+namespace meshtime {
+namespace {
+
+void give(LogMesh& mesh, DeviceId to, DeviceId name, const net::Packet& packet) {
+  Writer message;
+  net::write_packet(message, packet, true);
+  mesh.nodes[to].log->on_message(name, MessageKind::record, message.view(), mesh.nodes[to].now());
+  mesh.run(kSecond);
+}
+
+/// Device 0 has a stamp, and requests for it come in the name of device 1.
+class Fetching : public testing::Test {
+ protected:
+  Fetching() { mesh.run(30 * kSecond); }
+
+  net::Packet request(std::optional<DeviceId> key) {
+    net::Packet packet{.body = encode_request({.log = log, .nonce = mesh.random.next(), .span = {0, 1}})};
+    net::Context sealer({1, 1, test_key(key.value_or(0)), mesh.roster}, mesh.nodes[1].air, {});
+    if (key) packet.later = seal_for(0, mesh.nodes[0].boot, packet.body, sealer);
+    return packet;
+  }
+  bool is_supplied(const net::Packet& packet) {
+    const std::size_t before = mesh.nodes[0].sent_bytes;
+    give(mesh, 0, 1, packet);
+    return mesh.nodes[0].sent_bytes > before + 1000;
+  }
+
+  LogMesh mesh{3};
+  StampResult stamp = mesh.await(mesh.stamp(1));
+  LogId log = parse_stamp_id(stamp.id).value_or(StampId{}).log;
+};
+
+TEST_F(Fetching, NeedsItsSendersSealWhichCountsOnce) {
+  EXPECT_FALSE(is_supplied(request(std::nullopt)));
+  EXPECT_FALSE(is_supplied(request(2)));
+  const net::Packet sealed = request(1);
+  EXPECT_TRUE(is_supplied(sealed));
+  EXPECT_FALSE(is_supplied(sealed));
+}
+
+TEST_F(Fetching, IsNotPlayedAgainAfterItsReceiverRestarts) {
+  const net::Packet sealed = request(1);
+  EXPECT_TRUE(is_supplied(sealed));
+  mesh.start(0);
+  mesh.run(30 * kSecond);
+  EXPECT_FALSE(is_supplied(sealed));
+  EXPECT_TRUE(is_supplied(request(1)));
+}
+
+TEST_F(Fetching, IsNotPlayedAgainOnceItIsForgottenAndItsSenderLearnsTheNewEpoch) {
+  std::vector<net::Packet> tape;
+  for (int i = 0; i < 300; ++i) give(mesh, 0, 1, tape.emplace_back(request(1)));
+  for (const net::Packet& packet : tape) ASSERT_FALSE(is_supplied(packet));
+  mesh.stop(2);
+  mesh.wipe(1);
+  mesh.run(15 * kSecond);
+  EXPECT_EQ(mesh.on_disk(1, {stamp}), 1U);
+}
+
+TEST(Liar, CannotHaveOneMessageFillAGatewaysMemoryWithCopiesOfItsEvidence) {
+  LogMesh mesh(3, 1, {0});
+  Context liar({1, 9, test_key(1), mesh.roster}, mesh.nodes[1], mesh.nodes[1].air, {});
+  LogWriter writer(liar, Stream::stamps);
+  const Blob part = make_blob(Bytes(9000, 7), mesh.roster->scheme());
+  BatchWriter batch;
+  Thread thread;
+  // Each block has its own row of the evidence.
+  for (int block = 0; block < 40; ++block) {
+    batch.add({writer.seal({.stamps = {Stamp{}}}, {part})}, Form::packed, thread, {}, *mesh.roster);
+    while (writer.size() % kBlockEntries != 0) writer.seal({}, {});
+  }
+  ASSERT_LT(batch.size(), kMaxMessageBytes + 3000);
+  give(mesh, 0, 1,
+       {.heading = {net::Heading::Rule::inward},
+        .body = encode_request({.log = writer.log(), .entries = batch.bytes()})});
+  EXPECT_GT(mesh.nodes[0].entries_taken, 0U);
+  EXPECT_LT(mesh.nodes[0].archive.bytes(), 10 * kMaxMessageBytes);
+}
+
+TEST(Stranger, BringsAGatewayNothingThatARevokedKeyHasSigned) {
+  LogMesh mesh(5, 1, {0});
+  LogMesh::Node& stolen = mesh.nodes[4];
+  Context thief({4, 9, test_key(4), mesh.roster}, stolen, stolen.air, {});
+  const OpenedEntry entry = LogWriter(thief, Stream::stamps).seal({.stamps = {Stamp{}}}, {});
+  BatchWriter batch;
+  Thread thread;
+  batch.add({entry}, Form::packed, thread, {}, *mesh.roster);
+  net::Packet packet{.heading = {net::Heading::Rule::inward},
+                     .body = encode_request({.log = entry.parcel.log, .entries = batch.bytes()})};
+  mesh.install(LogMesh::authority().revoke(*mesh.roster, {{4}}));
+  give(mesh, 0, 3, packet);
+  EXPECT_EQ(mesh.nodes[0].entries_taken, 0U);
+  net::Context holder({3, 1, test_key(3), mesh.roster}, mesh.nodes[3].air, {});
+  packet.later = seal_for(0, 0, packet.body, holder);
+  give(mesh, 0, 3, packet);
+  EXPECT_EQ(mesh.nodes[0].entries_taken, 1U);
+}
+
+TEST(Stranger, LeadsNoAlarmToGatewaysThatAreOffWithTheirOldAdverts) {
+  LogMesh mesh(22, 1, {0, 20, 21}, 3);
+  mesh.run(10 * kSecond);
+  auto tape = mesh.sent;
+  std::erase_if(tape, [](const auto& one) {
+    return one.first < 20 || one.second.kind != MessageKind::uplink || one.second.body[0] != 0;
+  });
+  ASSERT_GE(tape.size(), 2U);
+  mesh.stop(20);
+  mesh.stop(21);
+  mesh.run(200 * kSecond);
+  const auto play = [&](Nanos span) {
+    for (const Nanos end = mesh.now + span; mesh.now < end; mesh.run(20 * kMillisecond)) {
+      for (const DeviceId to : {16U, 17U}) {
+        LogMesh::Node& node = mesh.nodes[to];
+        node.log->on_message(19, MessageKind::uplink, Bytes{static_cast<std::uint8_t>(net::Notice::call), 0},
+                             node.now());
+        for (auto [sender, parcel] : tape) {
+          parcel.body[0] = static_cast<std::uint8_t>(net::Notice::answer);
+          node.log->on_message(19, MessageKind::uplink, parcel.body, node.now());
+        }
+      }
+    }
+  };
+  play(5 * kSecond);
+  const StampResult alarm = mesh.alarm(16).first;
+  play(5 * kSecond);
+  EXPECT_EQ(mesh.archived(0, {alarm}), 1U);
+}
+
+}  // namespace
+}  // namespace meshtime
