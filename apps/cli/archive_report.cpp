@@ -183,7 +183,10 @@ Facts custody_facts(const Archive& archive) {
 
 void AuditVerdict::count(const Finding& finding) {
   if (!is_blind_spot(finding.kind)) ++(is_fault(finding.kind) ? faults : cautions);
-  if (finding.kind == FindingKind::missing_gateway) ++missing_gateways;
+  // A failed reading has a time only where a gateway has retired what the archive lacks.
+  if (finding.kind == FindingKind::missing_gateway ||
+      (finding.kind == FindingKind::unread && finding.when != kAllTime))
+    ++missing_gateways;
   if (finding.kind == FindingKind::awaited) awaited += finding.last - finding.first + 1;
   doubts = doubts || casts_doubt(finding.kind);
 }

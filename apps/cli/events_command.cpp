@@ -130,6 +130,22 @@ class Follower {
     lines_.clear();
   }
 
+  void tell_of_sources() {
+    for (const auto& source : inquiry::failed_readings(archive_)) {
+      if (!source.problem.ends_with(inquiry::kLacksRetired) &&
+          !source.name.starts_with(mirror::kGatewaySource))
+        continue;
+      // Whoever has a later cursor has been told, or has asked only for what is new.
+      if (const auto lack = inquiry::lack_behind(source, archive_.sources());
+          lack && lack->count < start_ && std::filesystem::exists(archive_.path() / inquiry::kMirrorLock))
+        continue;
+      if (told_.insert(source.name).second)
+        warn(fmt::format("events may be left out. {}: {}", source.name, source.problem));
+      is_whole_ = false;
+    }
+    look_at_sources_ = host_now() + 10 * kSecond;
+  }
+
   void tell_of_damage() {
     std::vector<std::string> losses = archive_.snapshot()->losses();
     if (archive_.snapshot()->is_mixed())
@@ -140,20 +156,7 @@ class Follower {
       if (told_.insert(loss).second) warn("the archive is damaged, so events may be left out: " + loss);
       is_whole_ = false;
     }
-    const auto sources = host_now() < look_at_sources_ ? std::vector<inquiry::Provenance>() : archive_.sources();
-    for (const auto& source : inquiry::failed_readings(sources)) {
-      if (!source.problem.ends_with(inquiry::kLacksRetired) &&
-          !source.name.starts_with(mirror::kGatewaySource))
-        continue;
-      // Whoever has a later cursor has been told, or has asked only for what is new.
-      if (const auto lack = inquiry::lack_behind(source, sources);
-          lack && lack->count < start_ && std::filesystem::exists(archive_.path() / inquiry::kMirrorLock))
-        continue;
-      if (told_.insert(source.name).second)
-        warn(fmt::format("events may be left out. {}: {}", source.name, source.problem));
-      is_whole_ = false;
-    }
-    if (host_now() >= look_at_sources_) look_at_sources_ = host_now() + 10 * kSecond;
+    if (host_now() >= look_at_sources_) tell_of_sources();
     const std::uint64_t scars = mirror::scars_of(*archive_.snapshot());
     if (std::exchange(scars_, scars) != scars && position_ != Position{})
       warn(

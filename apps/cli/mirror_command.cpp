@@ -73,18 +73,20 @@ RosterPtr first_roster(const mirror::Plan& plan) {
   return nullptr;
 }
 
-/// A key's folder remembers its mine, as a device's does. So only a key that has never learnt of any takes the
-/// word of whoever answers.
+/// A key's folder remembers its mine, as a device's does. So only a key that has never learnt of any takes
+/// the word of whoever answers.
 void hold_to_pinned_authority(const Arguments& arguments, const Roster& roster, bool is_hearsay) {
   const std::filesystem::path folder = absolute(given_key_file(arguments)).parent_path();
   std::optional<PublicKey> known = pinned_authority(folder);
-  if (!known && is_hearsay && exists(folder / kRosterFile)) known = load_roster(folder / kRosterFile)->authority();
+  if (!known && is_hearsay && exists(folder / kRosterFile))
+    known = load_roster(folder / kRosterFile)->authority();
   if (known && is_hearsay) require_authority(roster, *known);
   if (known) return;
   if (is_hearsay) {
-    warn(fmt::format("nothing says which mine this key is for, so it is taken to be that of the authority {}. "
-                     "Give --authority to check that",
-                     to_hex(roster.authority())));
+    warn(
+        fmt::format("nothing says which mine this key is for, so it is taken to be that of the authority {}. "
+                    "Give --authority to check that",
+                    to_hex(roster.authority())));
   }
   try {
     // Any other folder may have the keys of several mines.

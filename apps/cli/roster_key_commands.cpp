@@ -61,7 +61,8 @@ class Covering {
       add(signer, all ? chains.covers_of_all() : chains.covers_through(trusted[signer]), roster);
     if (!archive.snapshot()->retired().empty()) {
       account_ +=
-          "\nIn doubt: any of its records in retired segments that are not where they were retired to. Attach those, and cover them too.";
+          "\nIn doubt: any of its records in retired segments that are not where they were retired to. "
+          "Attach those, and cover them too.";
     }
   }
 

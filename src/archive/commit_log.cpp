@@ -24,8 +24,6 @@ constexpr std::size_t kSumBytes = 8;
 constexpr std::size_t kStoredBytes = 9;
 /// No file grows to that, so no more of one is read.
 constexpr std::uint64_t kMostBytes = std::uint64_t{1} << 31U;
-/// A commit that fails is cut off and written anew, which can look like damage to one reading.
-constexpr int kReadings = 3;
 
 /// No device knows the name, so none can put into its data what would pass for a parcel.
 Marker marker_of(const fs::path& path) {
@@ -165,19 +163,16 @@ CommitLog::News CommitLog::read_on(const RawFile& file) const {
 }
 
 bool CommitLog::catch_up(bool /*alone*/) {
-  for (int left = kReadings;; --left) {
-    const FileMark mark = FileMark::of(path());
-    if (mark == seen_) return true;
-    const RawFile file(path());
-    if (seen_ && (mark.inode != seen_->inode || condition().damaged || (last() && !holds(file, *last())) ||
-                  file.size() < std::min(seen_->size, next_offset(last().get()) + sizeof(Marker))))
-      return false;
-    News news = read_on(file);
-    if (news.condition.damaged && left > 1 && FileMark::of(path()) != mark) continue;
-    take(std::move(news.parcels), news.condition);
-    seen_ = mark;
-    return true;
-  }
+  const FileMark mark = FileMark::of(path());
+  if (mark == seen_) return true;
+  const RawFile file(path());
+  if (seen_ && (mark.inode != seen_->inode || condition().damaged || (last() && !holds(file, *last())) ||
+                file.size() < std::min(seen_->size, next_offset(last().get()) + sizeof(Marker))))
+    return false;
+  News news = read_on(file);
+  take(std::move(news.parcels), news.condition);
+  seen_ = mark;
+  return true;
 }
 
 void CommitLog::append(const Items& items, bool repeats) {
@@ -207,8 +202,9 @@ void CommitLog::append(const Items& items, bool repeats) {
     sync(file, path());
     write_at(file, path(), marker_, end);
   } catch (const std::runtime_error&) {
-    // That gives its room back. If it fails too, the file is torn.
-    std::ignore = ftruncate(file.get(), static_cast<off_t>(start + sizeof(Marker)));
+    // That gives its room back. One byte stays, so that the file is torn and takes no more: a copier may have
+    // some of this commit, and must not go on with another's bytes.
+    std::ignore = ftruncate(file.get(), static_cast<off_t>(start + sizeof(Marker) + 1));
     throw;
   }
   sync(file, path());

@@ -7,8 +7,8 @@
 
 namespace meshtime::archive {
 
-/// A commit is whole pages of summed parcels. Once those are synced, the marker with which the next will begin
-/// is written after them. So a commit has ended if the file goes on past it.
+/// A commit is whole pages of summed parcels. Once those are synced, the marker with which the next will
+/// begin is written after them. So a commit has ended if the file goes on past it.
 class CommitLog : public OpenFile {
  public:
   using Marker = std::array<std::uint8_t, 8>;

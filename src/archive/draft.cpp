@@ -14,7 +14,7 @@ constexpr std::size_t kDigits = 16;
 /// A daemon keeps its own folder locked for good, and then nobody sweeps there.
 constexpr int kLockPatienceMs = 200;
 
-/// With SQLite's files beside them.
+/// With the files that SQLite and `publish_file` keep beside them.
 std::vector<fs::path> drafts_for(const fs::path& folder, const std::string& name) {
   std::vector<fs::path> drafts;
   std::error_code unlisted;
@@ -24,7 +24,8 @@ std::vector<fs::path> drafts_for(const fs::path& folder, const std::string& name
     if (!other.starts_with(name + '.') || other.size() <= name.size() + kDigits) continue;
     const std::string rest = other.substr(name.size() + 1 + kDigits);
     if (from_hex(other.substr(name.size() + 1, kDigits)) &&
-        (rest.empty() || rest == journal_of("") || rest == log_of("")))
+        (rest.empty() || rest == journal_of("") || rest == log_of("") ||
+         (rest[0] == '.' && rest.size() == std::string_view(".XXXXXX").size())))
       drafts.push_back(next->path());
   }
   return drafts;

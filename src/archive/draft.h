@@ -10,8 +10,8 @@
 
 namespace meshtime {
 
-/// Removes whatever is still at its path when it ends. If its program is killed, the next draft for that place
-/// does, unless another is at work in the folder.
+/// Removes whatever is still at its path when it ends. If its program is killed, the next draft for that
+/// place does, unless another is at work in the folder.
 class Draft {
  public:
   explicit Draft(const std::filesystem::path& place);

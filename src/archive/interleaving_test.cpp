@@ -48,7 +48,8 @@ class Platter {
       const bool keeps_all = random.below(2) == 0;
       for (std::size_t at = 0; at < std::min(left.size(), now.size()); at += kPageBytes) {
         if (!keeps_all && random.below(2) == 0) continue;
-        const auto page = ByteView(now).subspan(at, std::min({kPageBytes, left.size() - at, now.size() - at}));
+        const auto page =
+            ByteView(now).subspan(at, std::min({kPageBytes, left.size() - at, now.size() - at}));
         std::ranges::copy(page, std::span(left).subspan(at).begin());
       }
       put(image / name, left);
@@ -151,8 +152,8 @@ class History {
     if (random_.below(2 * rarity) == 0) cut();
     is_full_ = is_full_ || random_.below(8 * rarity) == 0;
     if (is_full_ && call.kind == DiskCall::Kind::write) {
-      std::ignore = DiskCall{call.kind, call.fd, call.data.first(call.data.size() / 2 / kPageBytes * kPageBytes),
-                             call.offset}
+      std::ignore = DiskCall{call.kind, call.fd,
+                             call.data.first(call.data.size() / 2 / kPageBytes * kPageBytes), call.offset}
                         .run();
       return DiskCall::fail(ENOSPC);
     }
@@ -271,10 +272,11 @@ TEST(ArchiveInterleaving, EveryReaderCopyAndCutHasAllThatWasConfirmedInOneOrder)
     history.run(seed % 4 == 0 ? 120 : 30);
     history.finish();
   }
-  std::cout << "It judged " << tally.cuts << " cuts, " << tally.copies << " copies, " << tally.looks << " looks, "
-            << tally.commits_under_a_reader << " writes under a reader and " << tally.failures
+  std::cout << "It judged " << tally.cuts << " cuts, " << tally.copies << " copies, " << tally.looks
+            << " looks, " << tally.commits_under_a_reader << " writes under a reader and " << tally.failures
             << " full disks.\n";
-  EXPECT_GE(std::min({tally.cuts, tally.copies, tally.looks, tally.commits_under_a_reader, tally.failures}), 10);
+  EXPECT_GE(std::min({tally.cuts, tally.copies, tally.looks, tally.commits_under_a_reader, tally.failures}),
+            10);
 }
 
 }  // namespace

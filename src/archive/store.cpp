@@ -225,7 +225,12 @@ Store::Alone Store::lock() {
 
 SnapshotPtr Store::begin_file(const Snapshot& now) {
   options_.before_new_file();
-  OpenFile::create(folder_, now.count());
+  // If the end is lost, nothing says how much that was. One count is left out, so every follower meets a
+  // loss.
+  const bool has_its_end = std::ranges::any_of(now.opens, [&](const Snapshot::Open& each) {
+    return each.condition.end == now.count() && !each.condition.damaged;
+  });
+  OpenFile::create(folder_, now.count() + (has_its_end ? 0 : 1));
   for (const auto& [file, condition] : now.opens) {
     if (condition.bytes > 0 || condition.damaged || file->first() != now.count()) continue;
     for (const fs::path& empty : {file->path(), journal_of(file->path())}) fs::remove(empty);

@@ -19,12 +19,14 @@ namespace fs = std::filesystem;
 void add_parcels_in(const fs::path& file, Keys& keys) {
   const Bytes bytes = RawFile(file).read(0, RawFile(file).size());
   const Digest name = sha256(bytes_of(file.filename().string()));
-  for (std::size_t at = 0; (at = as_text(bytes).find(as_text(name).substr(0, 8), at)) != std::string::npos; ++at) {
+  for (std::size_t at = 0; (at = as_text(bytes).find(as_text(name).substr(0, 8), at)) != std::string::npos;
+       ++at) {
     Reader in(ByteView(bytes).subspan(at + 8));
     const auto length = in.word<std::uint32_t>();
     const ByteView stored = in.raw(8 + std::size_t{length});
     const ByteView sum = in.raw(8);
-    if (!in.ok() || !as_text(sha256(ByteView(bytes).subspan(at, 20 + length))).starts_with(as_text(sum))) continue;
+    if (!in.ok() || !as_text(sha256(ByteView(bytes).subspan(at, 20 + length))).starts_with(as_text(sum)))
+      continue;
     for (const Item& item : decode_pack(stored.subspan(17)).value_or(Items())) {
       if (parse_place(item.key)) keys.insert(to_hex(item.key));
     }

@@ -67,8 +67,8 @@ void put_mark(const fs::path& path) {
   if (as_text(mark) == kMark) return;
   if (as_text(mark) == kLastMark && fs::exists(path / kMirrorLock) &&
       !archive::lock_within(path / kMirrorLock, std::chrono::seconds(2))) {
-    throw BadInput(fmt::format("a mirror of version 0.5 is filling {}: start it again, as this version",
-                               path.string()));
+    throw BadInput(
+        fmt::format("a mirror of version 0.5 is filling {}: start it again, as this version", path.string()));
   }
   publish_file(path / kMarkFile, bytes_of(kMark), Publish::replace);
 }
@@ -539,7 +539,8 @@ void Archive::tidy(const std::function<void()>& step) const {
 void Archive::close() const {
   upkeep().mend();
   store().turn_over();
-  tidy();
+  upkeep().close(store().options().patience);
+  upkeep().merge();
   upkeep().leave();
   add({});
 }

@@ -80,7 +80,8 @@ Depot::Depot(const std::filesystem::path& path, std::size_t threads)
   const std::vector<inquiry::Provenance> sources = archive_.sources();
   for (const inquiry::Provenance& failed : inquiry::failed_readings(sources)) {
     for (const auto& [gateway, mark] : progress_.bookmarks) {
-      const auto lack = failed.name == source_name(gateway) ? inquiry::lack_behind(failed, sources) : std::nullopt;
+      const auto lack =
+          failed.name == source_name(gateway) ? inquiry::lack_behind(failed, sources) : std::nullopt;
       if (lack && mark.cursor.count > 0) progress_.lacks[gateway] = *lack;
     }
   }

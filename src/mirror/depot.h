@@ -33,7 +33,7 @@ class Depot {
     bool is_spoilt = false;  ///< A problem has been met since this pass began.
     archive::Places lacked;  ///< What it has retired, and this archive lacks.
     std::optional<MeshTime> retired_until;
-    HostTime look_at;        ///< For those again.
+    HostTime look_at;  ///< For those again.
     bool has_skipped = false;
     MeshTime reached;
 

@@ -72,7 +72,8 @@ Ask decode_ask(ByteView bytes) {
 }
 
 Bytes encode(const Haul& haul) {
-  Writer out = start(haul.cursor, (haul.at_end ? kAtEnd : 0) | (haul.skips ? kSkips : 0) | (haul.retired_until ? kDatesRetired : 0));
+  Writer out = start(haul.cursor, (haul.at_end ? kAtEnd : 0) | (haul.skips ? kSkips : 0) |
+                                      (haul.retired_until ? kDatesRetired : 0));
   out.natural(haul.reached.ns);
   for (const ByteView field :
        {bytes_of(haul.refusal), bytes_of(haul.problem), bytes_of(haul.addresses), ByteView(haul.roster)})

@@ -177,7 +177,11 @@ class Line {
     std::string addresses;
     const auto read = [&](archive::Cursor after, bool waits, bool is_for_a_gap) {
       const RosterPtr roster = depot_.roster();
-      Haul haul = exchange(channel, {.after = after, .roster_version = roster->version(), .roster_head = roster->head(), .waits = waits, .place = depot_.place()});
+      Haul haul = exchange(channel, {.after = after,
+                                     .roster_version = roster->version(),
+                                     .roster_head = roster->head(),
+                                     .waits = waits,
+                                     .place = depot_.place()});
       depot_.take(haul, channel.peer(), reading, is_for_a_gap);
       if (!haul.addresses.empty()) addresses = std::move(haul.addresses);
     };

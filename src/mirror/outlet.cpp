@@ -69,7 +69,8 @@ class Session {
 
   /// Its failure, as on a full disk, must not stop the news.
   Haul relieve(const Ask& ask) try {
-    if (!senior_) senior_.emplace(slowest_senior(*archive_, *device_.roster, {channel_.peer(), ask.place}, ask.date_s));
+    if (!senior_)
+      senior_.emplace(slowest_senior(*archive_, *device_.roster, {channel_.peer(), ask.place}, ask.date_s));
     Haul haul = relief_.answer(*archive_, ask, *senior_);
     if (haul.at_end) senior_.reset();
     return haul;
@@ -95,8 +96,8 @@ class Session {
     }
     if (haul.cursor.count == archive_->snapshot()->count())
       haul.reached = inquiry::reach_of(*archive_)[device_.device];
-    if (ask.roster_version > 0 && !ask.relieves && haul.at_end && haul.problem.empty() && host_now() >= note_at_ &&
-        std::exchange(noted_, haul.cursor.count) != haul.cursor.count) {
+    if (ask.roster_version > 0 && !ask.relieves && haul.at_end && haul.problem.empty() &&
+        host_now() >= note_at_ && std::exchange(noted_, haul.cursor.count) != haul.cursor.count) {
       note_mirror(*archive_, *device_.roster, {channel_.peer(), ask.place}, haul.cursor.count);
       note_at_ = host_now() + kNoteEvery;
     }

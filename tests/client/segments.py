@@ -116,7 +116,8 @@ def _sound_rows(file: Path) -> Iterator[tuple[bytes, bytes]]:
             contextlib.closing(sqlite3.connect(f"file:{file}?immutable=1", uri=True)) as table:
         for number, in table.execute("SELECT rowid FROM item INDEXED BY sqlite_autoindex_item_1").fetchall():
             with contextlib.suppress(sqlite3.Error):
-                key, value, kept = table.execute("SELECT key, value, sum FROM item WHERE rowid = ?", [number]).fetchone()
+                key, value, kept = table.execute("SELECT key, value, sum FROM item WHERE rowid = ?",
+                                                 [number]).fetchone()
                 if kept == _checksum(key, value):
                     yield key, value
 
@@ -136,7 +137,8 @@ def forge(archive: Path, edit: Callable[[list[Item]], Iterable[Item]]) -> None:
     data = bytearray(b"meshtime open file 1\n".ljust(4096, b"\0"))
     for count, item in enumerate(after):
         parcel = (salt + bytes([(count == 0) + 2 * (count < len(after) - 1)]) + b"\0" + _sized(item.key)
-                  + _sized(item.value) + _varint(len(item.blobs)) + b"".join(b"\0" + _sized(blob) for blob in item.blobs))
+                  + _sized(item.value) + _varint(len(item.blobs))
+                  + b"".join(b"\0" + _sized(blob) for blob in item.blobs))
         framed = marker_of(log) + len(parcel).to_bytes(4, "big") + count.to_bytes(8, "big") + parcel
         data += framed + hashlib.sha256(framed).digest()[:8]
     log.write_bytes(data + bytes(-len(data) % 4096) + marker_of(log))

@@ -220,13 +220,31 @@ std::vector<Provenance> failed_readings(const std::vector<Provenance>& sources) 
   return failed;
 }
 
+std::vector<Provenance> failed_readings(const Archive& archive) {
+  std::vector<Provenance> failed = failed_readings(archive.sources());
+  // `collect` names a device before that, and notes how far its logs went.
+  const auto lacked_retired = [](const Provenance& each) {
+    return each.problem.ends_with(kLacksRetired) && each.problem != kLacksRetired;
+  };
+  if (archive.excerpt() || std::ranges::none_of(failed, lacked_retired)) return failed;
+  archive::Places known;
+  for (const DeviceId device : archive.devices()) {
+    archive.volume(device).scan(device_key(archive::kHadTable, device), [&](const Row& row) {
+      known[archive::log_in(row.key)].add({0, std::min(archive::number_in(row.key), kMaxSeq)});
+    });
+  }
+  if (!known.empty() && lacking(archive, std::move(known)).empty()) std::erase_if(failed, lacked_retired);
+  return failed;
+}
+
 Provenance line_of(const Lack& lack, const std::string& source) {
   return taken_now(fmt::format("{} {} {} {}", kLacks, lack.until.ns, lack.places, lack.count), source);
 }
 
 std::optional<Lack> lack_behind(const Provenance& failed, const std::vector<Provenance>& sources) {
   const auto line = std::ranges::find(sources, failed);
-  if (failed.problem != kLacksRetired || line == sources.begin() || line == sources.end()) return std::nullopt;
+  if (failed.problem != kLacksRetired || line == sources.begin() || line == sources.end())
+    return std::nullopt;
   const Provenance& before = *std::prev(line);
   const std::vector<std::string> words = split_text(before.kind, ' ');
   if (before.name != failed.name || words.size() != 4 || words[0] != kLacks) return std::nullopt;
@@ -342,13 +360,14 @@ std::vector<Finding> findings_on_sources(const Archive& archive,
                                               describe_device(*archive.roster(), gateway))});
   }
   if (!archive.excerpt()) find_stale_gateways(archive, sources, stamping, findings);
-  for (const Provenance& source : failed_readings(sources)) {
+  for (const Provenance& source : failed_readings(archive)) {
     findings.push_back(
         {.log = kWholeArchive,
          .kind = FindingKind::unread,
          .detail = fmt::format("{} was not read in full: {}", source.name, source.problem),
          .discreet = fmt::format("a source that was collected at {} was not read in full", source.taken)});
-    if (const auto lack = lack_behind(source, sources)) findings.back().when = {kAllTime.earliest, lack->until};
+    if (const auto lack = lack_behind(source, sources))
+      findings.back().when = {kAllTime.earliest, lack->until};
   }
   return findings;
 }

@@ -38,6 +38,8 @@ std::vector<Finding> findings_on_sources(const Archive& archive,
 
 /// Those that no later reading of the same source has made good.
 std::vector<Provenance> failed_readings(const std::vector<Provenance>& sources);
+/// The same, less those that lacked only retired stamps which it has from elsewhere.
+std::vector<Provenance> failed_readings(const Archive& archive);
 /// What an archive lacks of the records that one source has retired.
 struct Lack {
   MeshTime until;           ///< None of their stamps is later.

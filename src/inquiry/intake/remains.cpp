@@ -157,7 +157,8 @@ class Sifter {
     (first.key.empty() ? first : last) = item;
     if (const auto span = dated_span(entry, false)) {
       (first_dated.key.empty() ? first_dated : last_dated) = item;
-      times_.last_stamp = std::max(times_.last_stamp.value_or(MeshTime{}), std::min(span->latest, kAllTime.latest));
+      times_.last_stamp =
+          std::max(times_.last_stamp.value_or(MeshTime{}), std::min(span->latest, kAllTime.latest));
     }
   }
 
@@ -283,8 +284,8 @@ MeshTime end_of_retired(const archive::Snapshot& files) {
     if (!segment->is_retired()) continue;
     const Times times = times_of(*segment);
     // Its trails and receipts are all that date a stamp with no time.
-    end = std::max(end, times.last_stamp && times.undated == 0 ? *times.last_stamp
-                                                               : spans_of(*segment).back().latest);
+    end = std::max(
+        end, times.last_stamp && times.undated == 0 ? *times.last_stamp : spans_of(*segment).back().latest);
   }
   return end;
 }

@@ -1,6 +1,7 @@
 #include "inquiry/judge/overdue.h"
 
 #include "common/utc/utc.h"
+#include "inquiry/intake/readings.h"
 
 namespace meshtime::inquiry {
 
@@ -15,6 +16,15 @@ std::size_t count_overdue(const std::vector<Finding>& blind_spots, const std::ve
     return !is_fed_by_a_gateway(sources) && std::ranges::any_of(sources, is_old)
                ? static_cast<std::size_t>(unread)
                : 0;
+  // An archive is not owed what was retired before it was begun.
+  const auto has_missed = [&](const Provenance& failed) {
+    return is_old(failed) && lack_behind(failed, sources) &&
+           std::ranges::find(sources, std::pair(failed.kind, failed.name), [](const Provenance& each) {
+             return std::pair(each.kind, each.name);
+           })->problem.empty();
+  };
+  if (const auto missed = std::ranges::count_if(failed_readings(sources), has_missed))
+    return static_cast<std::size_t>(missed);
   // The mine's clock stands still in an archive that takes nothing in.
   const MeshTime today =
       std::max(heard_until.value_or(MeshTime{}), MeshTime{std::ranges::all_of(sources, is_old) ? now : 0});

@@ -24,7 +24,8 @@ def case(folder: Path) -> None:
         uploaded(mine, f"old {each}")
         text("segments", "mend", kept)
     time.sleep(2)
-    slow = ("strace", "-f", "-o", "/dev/null", "-e", "trace=write,sendto", "-e", "inject=write,sendto:delay_enter=700000")
+    slow = ("strace", "-f", "-o", "/dev/null", "-e", "trace=write,sendto",
+            "-e", "inject=write,sendto:delay_enter=700000")
     subprocess.Popen([*slow, *mirror_words(mine, archive), "--follow", "--relieve"], stdout=subprocess.DEVNULL)
     until(lambda: "retired" in states(kept), "the relief")
     mine.client(2).stamp(meshtime.Event.of(b"CH4=2.1%", label="gas", urgent=True))

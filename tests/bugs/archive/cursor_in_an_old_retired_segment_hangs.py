@@ -8,7 +8,7 @@ from pathlib import Path
 import meshtime
 from rig import Mine, must, require, run
 from rig.old_release import released
-from rig.archives import COMMAND, CONTROL, uploaded
+from rig.archives import COMMAND, CONTROL
 
 
 def case(folder: Path) -> None:

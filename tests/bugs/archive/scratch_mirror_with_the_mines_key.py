@@ -27,5 +27,6 @@ def case(folder: Path) -> None:
     time.sleep(10)
     code, said = mirror_once(mine, archive)
     require("reading" in archived(archive), f"the mine's mirror has not got the stamp, and exits {code}: {said}")
-    eventually(60, lambda: run(*mirror_words(mine, archive), "--relieve") and "reading" not in archived(mine.archives[0]),
+    eventually(60, lambda: run(*mirror_words(mine, archive), "--relieve")
+               and "reading" not in archived(mine.archives[0]),
                "the scratch mirror keeps the mine's from relieving the gateway")

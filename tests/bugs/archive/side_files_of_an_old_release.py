@@ -49,16 +49,19 @@ def case(folder: Path) -> None:
     running.send_signal(signal.SIGTERM)
     running.wait()
     mine.stop(how=signal.SIGKILL)
-    assert all((kept / "segments" / each).exists() for each in ("keep-days", "confirmed")) and "retired" in states(archive)
+    assert all((kept / "segments" / each).exists() for each in ("keep-days", "confirmed"))
+    assert "retired" in states(archive)
 
     mine.start()
     mine.stamp(2, "new")
     eventually(90, lambda: mirror_once(mine, archive)[0] == 0 and "new" in archived(archive), "the mirror lacks some")
     code, lines, warning = events(archive, "--after", cursor)
-    require((code, [each["label"] for each in lines], warning) == (0, ["unseen", "new"], ""), f"{code} {lines} {warning}")
+    require((code, [each["label"] for each in lines], warning) == (0, ["unseen", "new"], ""),
+            f"{code} {lines} {warning}")
     text("segments", "attach", archive, shelf)
     code, lines, warning = events(archive)
-    require((code, [each["label"] for each in lines]) == (0, ["shelved", "seen", "unseen", "new"]), f"{lines} {warning}")
+    require((code, [each["label"] for each in lines]) == (0, ["shelved", "seen", "unseen", "new"]),
+            f"{lines} {warning}")
     require(ask("audit", archive, "--root", root)["faults"] == 0 and ask("audit", kept)["faults"] == 0, "a fault")
     require(not any((each / "damaged").exists() for each in (archive, kept)), "something was taken for damaged")
     require("format" in run(old, "audit", archive).stderr, "version 0.5 does not refuse the archive")

@@ -8,12 +8,13 @@ from pathlib import Path
 from _timeless_retry import play
 from rig import must, require, rows
 from rig.inquiry import second_verifier
-from rig.old_release import released
+from rig.old_release import released, store_as_0_5_did
 
 
 def case(folder: Path) -> None:
     maker, bundle = released("0.5") / "bin/meshtime", folder / "bundle"
     archive, _, alarm = play(folder)
+    store_as_0_5_did(archive)
     for words in (["seal"], ["reconcile"], ["bundle", "--around", alarm.id, "--out", bundle]):
         must(maker, *words, archive)
     assert "shot" in [row["label"] for row in rows(bundle / "timeline.csv")]

@@ -17,11 +17,12 @@ def case(folder: Path) -> None:
     archive = shutil.move(folder / "sample/daemons/surface0/archive", gateway)
     disk = Disk(gateway)
     if not CONTROL:
-        disk.hold("segments.*:*", skip=2)
+        disk.hold("segments.*:*", skip=1)
         first = subprocess.Popen([COMMAND, "segments", "mend", archive])
         until(disk.hits, "the migration")
         power_off([disk], [first])
     disk.power_on()
+    assert CONTROL or list(Path(archive).glob("segments.*/*.open")), "the cut has left no draft"
 
     text("segments", "mend", archive)
     text("audit", archive)

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import mine as programs
 from rig import BUILD, SOURCE, daemons
+from segments import is_log, read_rows, write_rows
 
 COMMITS = {"0.4": "42c1d7e", "0.5": "45e6edaa"}
 SKIPPED = 77
@@ -19,6 +20,12 @@ def released(version: str) -> Path:
         sys.exit(SKIPPED)
     built.check_returncode()
     return folder / "build"
+
+
+def store_as_0_5_did(archive: Path) -> None:
+    for file in filter(is_log, archive.glob("segments/0*.open")):
+        write_rows(file, read_rows(file))
+    (archive / "format").write_text("meshtime archive 2\n")
 
 
 def use(build: Path) -> None:

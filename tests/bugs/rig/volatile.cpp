@@ -63,6 +63,8 @@ bool recording, frozen, off;
 double latency;
 string pattern, action;
 long skip, times, hits;
+Id small_disk;
+uint64_t its_pages;
 
 double clock_s() { return chrono::duration<double>(chrono::steady_clock::now().time_since_epoch()).count(); }
 void touch(Node& node) { clock_gettime(CLOCK_REALTIME, &node.changed); }
@@ -99,6 +101,24 @@ void put(Node& node, uint64_t at, const char* bytes, uint64_t count) {
   }
   node.size = max(node.size, at + count);
   touch(node);
+}
+
+uint64_t pages_on(Id disk) {
+  uint64_t used = 0;
+  for (auto& [id, node] : now.nodes)
+    used += node.disk == disk && (node.links || opened[id]) ? node.pages.size() : 0;
+  return used;
+}
+
+uint64_t room_for(const Node& node) {
+  return node.disk == small_disk ? its_pages - min(its_pages, pages_on(small_disk)) : 1 << 22;
+}
+
+// How many of those bytes there is room for.
+uint64_t fitting(const Node& node, uint64_t at, uint64_t count) {
+  for (uint64_t page = at / kPage, room = room_for(node); page * kPage < at + count; ++page)
+    if (!node.pages.count(page) && room-- == 0) return max(at, page * kPage) - at;
+  return count;
 }
 
 void resize(Node& node, uint64_t size) {
@@ -242,6 +262,7 @@ void serve(const fuse_in_header& head, const char* in) {
       if (to.valid & FATTR_UID) node.uid = to.uid;
       if (to.valid & FATTR_GID) node.gid = to.gid;
       if (to.valid & FATTR_SIZE) resize(node, to.size);
+      if (to.valid & FATTR_MTIME) node.changed = {time_t(to.mtime), to.mtimensec};
     }
       [[fallthrough]];
     case FUSE_GETATTR:
@@ -295,15 +316,19 @@ void serve(const fuse_in_header& head, const char* in) {
       }
       return reply(request, 0, bytes.data(), bytes.size());
     }
-    case FUSE_WRITE:
-      put(node, ((fuse_write_in*)in)->offset, in + sizeof(fuse_write_in), ((fuse_write_in*)in)->size);
-      return give(request, fuse_write_out{((fuse_write_in*)in)->size});
+    case FUSE_WRITE: {
+      const uint32_t count = fitting(node, ((fuse_write_in*)in)->offset, ((fuse_write_in*)in)->size);
+      if (!count) return reply(request, ENOSPC);
+      put(node, ((fuse_write_in*)in)->offset, in + sizeof(fuse_write_in), count);
+      return give(request, fuse_write_out{count});
+    }
     case FUSE_FALLOCATE:
       if (auto& room = *(fuse_fallocate_in*)in; room.mode == 0)
         node.size = max(node.size, room.offset + room.length);
       return reply(request, ((fuse_fallocate_in*)in)->mode > FALLOC_FL_KEEP_SIZE ? EOPNOTSUPP : 0);
     case FUSE_STATFS:
-      return give(request, fuse_statfs_out{{1 << 22, 1 << 22, 1 << 22, 1 << 20, 1 << 20, kPage, 255, kPage}});
+      return give(request, fuse_statfs_out{{1 << 22, room_for(node), room_for(node), 1 << 20, 1 << 20, kPage,
+                                            255, kPage}});
     case FUSE_OPENDIR:
       listings[request] = {node.names.begin(), node.names.end()};
       return give(request, fuse_open_out{request});
@@ -344,6 +369,10 @@ string obey(istringstream line) {
   if (order == "release") {
     line >> times, hits = 0;
     for (Sync& each : syncs) each.due = 0;
+  }
+  if (order == "room") {
+    small_disk = line >> path >> its_pages ? now.nodes[1].names.at(path) : 0;
+    its_pages += pages_on(small_disk);
   }
   if (order == "record") line >> recording;
   if (order == "freeze") frozen = true;

@@ -50,6 +50,13 @@ class Disk:
     def fail(self, pattern: str, skip: int = 0, times: int = 1) -> None:
         self.tell("arm", "fail", pattern, skip, times)
 
+    @contextlib.contextmanager
+    def short_of_room(self, name: str, pages: int) -> Iterator[None]:
+        """That folder of its root may grow by only so much."""
+        self.tell("room", name, pages)
+        yield
+        self.tell("room")
+
     def hits(self) -> int:
         return int(self.tell("hits"))
 
