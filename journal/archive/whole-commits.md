@@ -19,7 +19,7 @@ I had turned the log down once, because both verifiers would need a second reade
 - **A marker that no device knows,** from the file's random name. After a bad sector, parcels are found by it, and stamps carry their users' bytes.
 - **A new mark on the archive.** Version 0.5 would take the log for a damaged file and mend it away. Its gateway notices the mark, but its mirror does not, so nothing writes while one of those runs.
 
-A commit that fails is cut off, to give a full disk its room back. That is the one write that is no append. A reader checks that its last parcel is still there.
+A commit that fails is cut off, to give a full disk its room back. That is the one write that is no append. A reader checks that its last parcel is still there. At first the next commit was written in its place, and the drawn test showed a slow copy with half of each (seed 10). So the file now takes no more.
 
 ## Cost
 
