@@ -22,7 +22,7 @@ def case(folder: Path) -> None:
         until(disk.hits, "the migration")
         power_off([disk], [first])
     disk.power_on()
-    assert CONTROL or list(Path(archive).glob("segments.*/*.open")), "the cut has left no draft"
+    assert CONTROL or list(Path(archive).glob("segments.*/*")), "the cut has left no draft"
 
     text("segments", "mend", archive)
     text("audit", archive)

@@ -1,4 +1,4 @@
-"""As next_archive_is_never_whole.py, about a time that is beyond the 80 s by which any gap is widened."""
+"""As next_archive_is_never_whole.py, about a time that is beyond the 160 s by which any gap is widened."""
 
 from pathlib import Path
 
@@ -6,4 +6,4 @@ import next_archive_is_never_whole
 
 
 def case(folder: Path) -> None:
-    next_archive_is_never_whole.case(folder, age_s=83)
+    next_archive_is_never_whole.case(folder, age_s=163)
