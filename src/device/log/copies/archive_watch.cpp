@@ -192,7 +192,7 @@ std::vector<Copy> ArchiveWatch::undoubted(const LogId& log) const {
   const auto unheard = unheard_.find(log);
   // One answer may only have been lost.
   const bool some_are_silent =
-      unheard != unheard_.end() && context_.now - unheard->second.since > 3 * kHealthPeriod;
+      unheard != unheard_.end() && unheard->second.is_repeated;
   std::vector<Copy> copies;
   for (const Copy& copy : store_.state(log).copies) {
     if (copy.kind < Copy::Kind::archive) continue;
@@ -276,8 +276,10 @@ void ArchiveWatch::note_unheard(const LogId& log, const std::vector<Copy>& fresh
   });
   // A holder asks only once.
   if (!silent.empty() && log.device == context_.self()) {
-    Unheard& unheard =
-        unheard_.try_emplace(log, Unheard{context_.now, context_.now + kHealthPeriod}).first->second;
+    const auto [found, first] = unheard_.try_emplace(log, Unheard{context_.now, context_.now + kHealthPeriod});
+    Unheard& unheard = found->second;
+    unheard.is_repeated = !first;
+    if (first) review(log);
     unheard.devices.clear();
     for (const Copy& copy : silent) unheard.devices.push_back(copy.device);
     if (context_.now - unheard.since < kGoneAfter) return;

@@ -322,8 +322,22 @@ void HolderWatch::give_up(const Key& key) {
   for (const auto& [log, state] : store_.own_logs()) store_.note_copy(log, {key.second, key.first});
 }
 
+// With no index, any neighbour may be a holder.
+void HolderWatch::tell_of_no_store() {
+  if (!store_.is_dead()) return;
+  look_at_ = context_.now + kLongestWait;
+  for (const RadioPeer& peer : context_.peers()) {
+    replicator_.start({.heading = net::Heading::to(peer.device),
+                       .log = {context_.self()},
+                       .request = {.disk_dead = true},
+                       .patience = kLongestWait},
+                      [](const Replicator::Outcome&) {});
+  }
+}
+
 void HolderWatch::run() {
-  if (context_.now < look_at_ || !store_.loaded()) return;
+  if (context_.now < look_at_) return;
+  if (!store_.loaded()) return tell_of_no_store();
   list_contacts();
   looked_at_ = context_.now;
   confirm_if_ready();

@@ -106,6 +106,7 @@ class HolderWatch {
   /// Null if there are too many.
   Contact* add(const Key& key, const net::Path& way, Uptime ask_at);
   void add_holder(const Copy& copy);
+  void tell_of_no_store();
   void list_contacts();
   void remember_neighbours();
   [[nodiscard]] Uptime next_check();

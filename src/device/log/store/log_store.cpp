@@ -189,7 +189,7 @@ void LogStore::probe() {
 
 void LogStore::run() {
   // After a pause, the disk's answer may only be next in line.
-  context_.disk.has_stalled(context_.now) ? hung_at_.no_later_than(context_.now + kSecond) : hung_at_.clear();
+  context_.disk.has_stalled(context_.now) || (!loaded_ && context_.now.ns > DiskQueue::kStalledAfter) ? hung_at_.no_later_than(context_.now + kSecond) : hung_at_.clear();
   if (const bool dead = unreadable_ || hung_at_.due(context_.now); std::exchange(dead_, dead) != dead)
     events_.on_died_or_revived();
   if (probe_at_.due(context_.now)) probe();

@@ -222,7 +222,7 @@ class LogStore {
   Deadline probe_at_;  ///< After any failure, a read shows whether the whole disk is dead.
   Deadline hung_at_;
   bool unreadable_ = false;
-  bool dead_ = false;  ///< Unreadable, or hung.
+  bool dead_ = false;  ///< Unreadable, hung, or never opened.
   Deadline note_at_;   ///< When the disk is next told what follows from its losses.
   std::set<LogId> with_unread_;
   std::uint32_t losses_ = 0;
