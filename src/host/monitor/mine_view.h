@@ -60,8 +60,8 @@ struct DeviceView {
   bool silent = false;
   std::string_view fate;  ///< If so: `dead`, `cut off`, or `dead or cut off`.
   std::vector<std::string> flagged_by;
-  /// Its one accuser is no neighbour of its, and so is itself at fault.
-  bool flagged_from_afar = false;
+  /// Its one accuser is no neighbour of its, or is itself flagged by more devices than may lie.
+  bool accuser_at_fault = false;
   std::vector<Problem> problems;
   std::string advice;  ///< The problems in words, and what to do.
 
@@ -104,6 +104,7 @@ struct MineView {
   /// This gateway, or more devices than may be faulty, know of roster updates that it does not go by.
   bool roster_in_doubt = false;
   int tolerated_faults = 0;
+  bool knows_links = false;  ///< It has listened for long enough that devices have named their neighbours.
   std::size_t groups = 0;
   std::uint64_t archived = 0;
   std::uint64_t backlog = 0;  ///< Of the devices that report. That of the others is unknown.
