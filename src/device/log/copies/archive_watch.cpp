@@ -190,9 +190,7 @@ void ArchiveWatch::on_checkpoint(const Checkpoint& checkpoint) {
 
 std::vector<Copy> ArchiveWatch::undoubted(const LogId& log) const {
   const auto unheard = unheard_.find(log);
-  // One answer may only have been lost.
-  const bool some_are_silent =
-      unheard != unheard_.end() && unheard->second.is_repeated;
+  const bool some_are_silent = unheard != unheard_.end() && unheard->second.is_repeated;
   std::vector<Copy> copies;
   for (const Copy& copy : store_.state(log).copies) {
     if (copy.kind < Copy::Kind::archive) continue;
@@ -276,7 +274,8 @@ void ArchiveWatch::note_unheard(const LogId& log, const std::vector<Copy>& fresh
   });
   // A holder asks only once.
   if (!silent.empty() && log.device == context_.self()) {
-    const auto [found, first] = unheard_.try_emplace(log, Unheard{context_.now, context_.now + kHealthPeriod});
+    const auto [found, first] =
+        unheard_.try_emplace(log, Unheard{context_.now, context_.now + kHealthPeriod});
     Unheard& unheard = found->second;
     unheard.is_repeated = !first;
     if (first) review(log);

@@ -64,6 +64,7 @@ class ArchiveWatch {
     Uptime since;
     Uptime ask_at;
     net::Path devices;
+    bool is_repeated = false;  ///< One answer may only have been lost.
   };
 
   void review(const LogId& log);

@@ -188,8 +188,10 @@ void LogStore::probe() {
 }
 
 void LogStore::run() {
+  const bool is_overdue =
+      context_.disk.has_stalled(context_.now) || (!loaded_ && context_.now.ns > DiskQueue::kStalledAfter);
   // After a pause, the disk's answer may only be next in line.
-  context_.disk.has_stalled(context_.now) || (!loaded_ && context_.now.ns > DiskQueue::kStalledAfter) ? hung_at_.no_later_than(context_.now + kSecond) : hung_at_.clear();
+  is_overdue ? hung_at_.no_later_than(context_.now + kSecond) : hung_at_.clear();
   if (const bool dead = unreadable_ || hung_at_.due(context_.now); std::exchange(dead_, dead) != dead)
     events_.on_died_or_revived();
   if (probe_at_.due(context_.now)) probe();
