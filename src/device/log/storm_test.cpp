@@ -134,5 +134,61 @@ TEST_P(Storm, CopiesClearAndExposureAreTrueOfTheDisks) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Storm, testing::Range<std::uint64_t>(0, 60));
 
+/// A tunnel of 28 makes a hairpin, and a stamp at its end is clear. Then a cross-cut is holed through, from
+/// device 5 to the one given. The flag is whether the tunnel was surveyed.
+class Crosscut : public testing::TestWithParam<std::tuple<bool, DeviceId>> {
+ protected:
+  void SetUp() override {
+    mesh.range = kMaxDevices;
+    mesh.is_parted = [this](DeviceId one, DeviceId other) {
+      const auto [low, high] = std::minmax(one, other);
+      return high - low > 3 && !(is_open && low == 5 && high == far_end);
+    };
+    if (std::get<bool>(GetParam())) mesh.survey();
+    mesh.run(75 * kSecond);
+    stamp = mesh.await(mesh.stamp(0));
+    mesh.run(2 * kClearWithin);
+    ASSERT_TRUE(is_called_clear());
+    ASSERT_LE(5 + 1 + mesh.holders_of(stamp).back() + 1 - far_end, kFall);
+  }
+
+  bool is_called_clear() { return mesh.get(0, stamp.id).clear == true; }
+
+  void expect_exposed_for(Nanos span) {
+    for (const Nanos end = mesh.now + span; mesh.now < end; mesh.run(kSecond / 2)) {
+      ASSERT_FALSE(is_called_clear());
+      ASSERT_EQ(mesh.report(0).exposed, 1U);
+    }
+  }
+
+  const DeviceId far_end = std::get<DeviceId>(GetParam());
+  LogMesh mesh{28, far_end, {}, 0};
+  bool is_open = false;
+  StampResult stamp;
+};
+
+TEST_P(Crosscut, ExposesTheStampAndARestartDoesNotForgetThat) {
+  is_open = true;
+  mesh.run(20 * kSecond);
+  expect_exposed_for(kClearWithin);
+  mesh.start(0);
+  mesh.run(kSecond / 2);
+  expect_exposed_for(30 * kSecond);
+}
+
+TEST_P(Crosscut, IsNotHiddenByAnOpeningThatAStrangerHasJustMadeUp) {
+  for (const DeviceId device : {0U, 5U, far_end}) {
+    mesh.nodes[device].log->on_message(1, MessageKind::uplink, Bytes{static_cast<std::uint8_t>(net::Notice::opening), 10},
+                                       mesh.nodes[device].now());
+  }
+  mesh.run(40 * kSecond);
+  ASSERT_TRUE(is_called_clear());
+  is_open = true;
+  mesh.run(25 * kSecond);
+  expect_exposed_for(kClearWithin);
+}
+
+INSTANTIATE_TEST_SUITE_P(Lengths, Crosscut, testing::Combine(testing::Bool(), testing::Values(12U, 14U, 20U)));
+
 }  // namespace
 }  // namespace meshtime

@@ -6,6 +6,8 @@ namespace {
 constexpr std::uint8_t kHopsOfAnOpening = 10;
 /// Anybody can make one up.
 constexpr Nanos kOpeningsApart = 60 * kSecond;
+/// Neighbours pass the same one on for about this long.
+constexpr Nanos kOpeningEchoes = 8 * kSecond;
 
 }  // namespace
 
@@ -42,7 +44,10 @@ void Net::on_delivery(const Delivery& delivery) {
 }
 
 void Net::on_opening(std::uint8_t hops_left) {
-  if (context_.now < next_opening_ || !surroundings.knows_all()) return;
+  if (context_.now < next_opening_ - kOpeningsApart + kOpeningEchoes || !surroundings.knows_all()) return;
+  waiting_opening_ = hops_left = std::max(hops_left, waiting_opening_.value_or(0));
+  if (context_.now < next_opening_) return;
+  waiting_opening_.reset();
   next_opening_ = context_.now + kOpeningsApart;
   owner_.on_opening();
   if (hops_left-- == 0 || context_.is_vehicle(context_.self())) return;
@@ -108,6 +113,7 @@ void Net::run() {
   const Surroundings::Meeting met = surroundings.take_meeting();
   if (met != Surroundings::Meeting::none) routes.tell_again();
   if (met == Surroundings::Meeting::stranger) on_opening(kHopsOfAnOpening);
+  if (waiting_opening_) on_opening(0);
   surroundings.run();
   routes.run();
   lifeline.run();

@@ -42,6 +42,7 @@ class Net {
   Context& context_;
   Owner owner_;
   bool has_heard_a_fresh_round_ = false;
+  std::optional<std::uint8_t> waiting_opening_;  ///< The hops left of one that came too soon after the last.
   Uptime next_opening_;
 
  public:

@@ -4,6 +4,8 @@
 #include <bit>
 #include <set>
 
+#include "device/net/tunnels.h"
+
 namespace meshtime::net {
 namespace {
 
@@ -17,6 +19,8 @@ constexpr std::size_t kMaxSlopes = 64;
 constexpr std::size_t kReachOfADoubt = 26;
 /// A link at the edge of range passes over a few surveyed ones.
 constexpr int kMostHopsOfALink = 3;
+/// And over at most so many more devices than the longest of them.
+constexpr int kEdgeOfRange = 2;
 
 // In the units of `overlap`.
 constexpr double kCostOfPoor = 8;
@@ -112,6 +116,21 @@ void Surroundings::refresh() {
   tell_soon();
 }
 
+const Path& Surroundings::in_range(DeviceId anchor, const Path& links) const {
+  follow_survey();
+  if (!in_range_.empty() && in_range_[0] == anchor) return in_range_;
+  const std::vector<Tunnels::Stop> stops = Tunnels(context_.roster()).walk(anchor, kReachOfADoubt);
+  int range = 0;
+  for (const Tunnels::Stop& stop : stops) {
+    if (contains(links, stop.device)) range = stop.distance * (anchor == context_.self() ? 1 : 2);
+  }
+  in_range_.clear();
+  for (const Tunnels::Stop& stop : stops) {
+    if (stop.distance <= range + kEdgeOfRange) in_range_.push_back(stop.device);
+  }
+  return in_range_;
+}
+
 // One new device beside the surveyed ones opens no way, but a run of them may.
 bool Surroundings::is_off_the_survey() const {
   const auto is_placed = [&](DeviceId device) {
@@ -128,7 +147,7 @@ bool Surroundings::is_off_the_survey() const {
       return false;
     if (!is_placed(one.device)) return anchor != self;
     const int hops = surveyed_hops(anchor, one.device);
-    return hops == 0 || hops > kMostHopsOfALink;
+    return hops == 0 || hops > kMostHopsOfALink || !contains(in_range(anchor, links), one.device);
   });
 }
 
@@ -327,6 +346,7 @@ void Surroundings::follow_survey() const {
   if (std::exchange(survey_version_, context_.roster().version()) == context_.roster().version()) return;
   slopes_.clear();
   hops_.clear();
+  in_range_.clear();
   branches_.reset();
 }
 

@@ -89,6 +89,8 @@ class Surroundings {
   void follow_survey() const;
   [[nodiscard]] std::size_t count_sides() const;
   void refresh();
+  /// Those that it could hear along the surveyed tunnels, if it is the `anchor` or lies beside that.
+  [[nodiscard]] const Path& in_range(DeviceId anchor, const Path& links) const;
   [[nodiscard]] bool is_off_the_survey() const;
   void review_doubt();
   void locate_all();
@@ -108,6 +110,7 @@ class Surroundings {
   mutable std::uint32_t survey_version_ = 0;
   mutable std::map<DeviceId, std::vector<Slope>> slopes_;  ///< By the start of the way.
   mutable std::map<std::pair<DeviceId, DeviceId>, int> hops_;
+  mutable Path in_range_;  ///< The anchor first.
   mutable std::optional<bool> branches_;
   Trickle trickle_;
   Uptime listening_since_;

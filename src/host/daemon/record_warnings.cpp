@@ -13,13 +13,14 @@ std::vector<std::string> record_warnings(const LogReport& report, const Roster& 
   std::vector<std::string> warnings;
   warnings.reserve(report.full_neighbours.size());
   for (const DeviceId neighbour : report.full_neighbours) {
-    warnings.push_back(fmt::format("{} has no room for this device's copies: run `meshtime collect --free`",
-                                   describe_device(roster, neighbour)));
+    warnings.push_back(
+        fmt::format("{} has no room for this device's copies: run `meshtime collect --free` on both",
+                    describe_device(roster, neighbour)));
   }
   if (report.declining) {
     warnings.emplace_back(
         "neighbours' copies are being turned away, as the disk or the share lent to them is full: run "
-        "`meshtime collect --free`");
+        "`meshtime collect --free` here and on those neighbours, which would otherwise send them again");
   }
   if (report.damaged > 0)
     warnings.emplace_back(

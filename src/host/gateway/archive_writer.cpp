@@ -108,8 +108,9 @@ void ArchiveWriter::look_for_stall() {
 void ArchiveWriter::show_state() {
   trouble_ = stalled_ ? fmt::format("records wait in the mine, as the disk of {} has stalled", path_.string())
                       : told_;
-  port_.device().set_cable(up_ && !stalled_, platform_.now());
+  // In this order, as the second may send the only advert that is passed on.
   port_.device().set_archive_faulty(!trouble_.empty());
+  port_.device().set_cable(up_ && !stalled_, platform_.now());
 }
 
 void ArchiveWriter::add(ArchiveBatch batch) {

@@ -16,13 +16,17 @@ constexpr Nanos kPatience = 30 * kSecond;
 constexpr Nanos kShortestRest = 4 * kSecond;
 constexpr int kDoublingsOnMains = 7;
 constexpr int kDoublingsOnBattery = 10;
+/// After an opening, relays vouch by old lists for about this long.
+constexpr Nanos kListsSpreadIn = 12 * kSecond;
+/// A list may be lost too, so a proof lasts only so many times as long as the tunnels have been unchanged.
+constexpr Nanos kTrustInCalm = 4;
 
 }  // namespace
 
 bool FarPlaces::is_surveyed(const Copy& far) const {
-  return !surroundings_.doubts_survey() && std::ranges::none_of(far.way, [&](DeviceId one) {
-    return one >= context_.roster().size() || context_.roster().links(one).empty();
-  });
+  return has_listened_ && !surroundings_.doubts_survey() && std::ranges::none_of(far.way, [&](DeviceId one) {
+           return one >= context_.roster().size() || context_.roster().links(one).empty();
+         });
 }
 
 // Two that stopped short count together, and `FarWays::whole_distance` has a device to spare for each.
@@ -41,7 +45,15 @@ FarPlaces::Walked& FarPlaces::walked(DeviceId holder) {
   return walked_.emplace_back(Walked{holder});
 }
 
+void FarPlaces::forget() {
+  walked_.clear();
+  replicator_.cancel(walking_);
+  opened_at_ = context_.now;
+  look_at_ = context_.now + kListsSpreadIn;
+}
+
 void FarPlaces::run() {
+  has_listened_ = has_listened_ || surroundings_.knows_places();
   if (!look_at_.due(context_.now)) return;
   look_at_ = context_.now + kLookEvery;
   if (context_.is_vehicle(context_.self()) || replicator_.is_crowded()) return;
@@ -59,20 +71,20 @@ void FarPlaces::run() {
 void FarPlaces::walk(net::Heading heading, DeviceId holder, std::size_t distance) {
   const net::Walk asked{context_.random.next() << 32U | (distance == 0 ? kMaxDevices : holder)};
   look_at_.clear();
-  replicator_.start({.heading = std::move(heading),
-                     .priority = Priority::health,
-                     .log = {context_.self(), context_.boot()},
-                     .patience = kPatience,
-                     .later = asked.bytes()},
-                    [this, asked, holder, distance](const Replicator::Outcome& outcome) {
-                      look_at_ = context_.now;
-                      const Statement* said =
-                          outcome.statements.empty() ? nullptr : outcome.statements.data();
-                      const auto walk = said == nullptr ? std::nullopt : net::Walk::read(said->later);
-                      const bool is_it = walk && walk->question == asked.question && !said->way.empty() &&
-                                         said->way.back() == said->signer;
-                      on_walked(said, is_it ? walk->proven_length(said->way, context_) : 0, holder, distance);
-                    });
+  walking_ = replicator_.start(
+      {.heading = std::move(heading),
+       .priority = Priority::health,
+       .log = {context_.self(), context_.boot()},
+       .patience = kPatience,
+       .later = asked.bytes()},
+      [this, asked, holder, distance](const Replicator::Outcome& outcome) {
+        look_at_ = context_.now;
+        const Statement* said = outcome.statements.empty() ? nullptr : outcome.statements.data();
+        const auto walk = said == nullptr ? std::nullopt : net::Walk::read(said->later);
+        const bool is_it = walk && walk->question == asked.question && !said->way.empty() &&
+                           said->way.back() == said->signer;
+        on_walked(said, is_it ? walk->proven_length(said->way, context_) : 0, holder, distance);
+      });
 }
 
 void FarPlaces::on_walked(const Statement* said, std::size_t length, DeviceId holder, std::size_t distance) {
@@ -92,7 +104,9 @@ void FarPlaces::on_walked(const Statement* said, std::size_t length, DeviceId ho
   }
   Walked& known = walked(holder);
   const int most = context_.on_battery() ? kDoublingsOnBattery : kDoublingsOnMains;
-  known.again_at = context_.now + (kShortestRest << (distance > 0 ? most : std::min(known.failures, most)));
+  known.again_at =
+      context_.now + std::min(kShortestRest << (distance > 0 ? most : std::min(known.failures, most)),
+                              kTrustInCalm * (context_.now - opened_at_));
   known.failures = distance > 0 ? 0 : known.failures + 1;
   if (said == nullptr) return;  // Silence changes no tunnel.
   known.distance = distance;

@@ -14,7 +14,7 @@ class FarPlaces {
 
   [[nodiscard]] bool is_proven(const Copy& far) const;
   /// A way has opened, which may close a loop.
-  void forget() { walked_.clear(); }
+  void forget();
   /// About once a second.
   void run();
 
@@ -39,6 +39,9 @@ class FarPlaces {
   net::Surroundings& surroundings_;
   std::vector<Walked> walked_;
   Deadline look_at_ = Uptime{};  ///< Not set during a walk.
+  Replicator::Ticket walking_ = 0;
+  Uptime opened_at_;
+  bool has_listened_ = false;  ///< For long enough since its start to have heard of any doubt of the survey.
 };
 
 }  // namespace meshtime

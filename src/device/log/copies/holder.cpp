@@ -34,15 +34,18 @@ std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& pack
   const DeviceId sender = packet.behind.empty() ? context_.self() : packet.behind.front();
   if (!request) return std::nullopt;
   const bool along = packet.heading.rule == net::Heading::Rule::along;
-  const bool once = must_be_fresh(*request, along && packet.behind.size() > 1);
+  const bool dated = must_be_fresh(*request, along && packet.behind.size() > 1);
   const bool proven =
-      packet.behind.empty() || seals_.is_proven(sender, packet, once ? std::optional(base) : std::nullopt);
-  if (once && !proven && !packet.later.empty()) {
+      packet.behind.empty() ||
+      seals_.is_proven(sender, packet, dated ? std::optional(base) : std::nullopt, request->wants_receipt);
+  if (dated && !proven && !packet.later.empty()) {
     Writer out = start_reply(Reply::stale);
     out.word(seals_.epoch(base));
     forwarder_.send(packet.reply(Topic::answer, out.take()));
     return std::nullopt;
   }
+  // What its sender said before is no longer true, even if it has yet to arrive.
+  if (proven && request->owed_again) seals_.begin_epoch();
   const bool is_old = is_old_neighbour(packet, proven);
   if (!proven) {
     // Otherwise it would stamp its retries again after a lost disk.
@@ -244,7 +247,7 @@ Statement Holder::state(const Task& task) const {
   const LogId& asked = task.challenge.log;
   Statement statement = task.request.inventory ? inventory({asked, task.from})
                                                : statement_of(context_.self(), holding(asked), task.from);
-  statement.no_room = task.no_room;
+  statement.no_room = task.no_room || store_.is_dead();
   statement.proof = task.proof;
   statement.made_room = pruner_.has_lately_made_room();
   if (task.request.lacking) statement.known_for = events_.known_for(task.challenge.asker);

@@ -335,10 +335,20 @@ void HolderWatch::tell_of_no_store() {
   }
 }
 
+bool HolderWatch::cannot_send() const {
+  const auto is_held_up = [&](const auto& log) {
+    return log.first.boot != context_.boot() && !log.second.unwritten.empty();
+  };
+  return store_.is_dead() ||
+         (!context_.disk.trouble(context_.now).empty() &&
+          (restorer_.lacks_stamps() || std::ranges::any_of(store_.own_logs(), is_held_up)));
+}
+
 void HolderWatch::run() {
   if (context_.now < look_at_) return;
   if (!store_.loaded()) return tell_of_no_store();
   list_contacts();
+  if (const bool cannot = cannot_send(); std::exchange(cannot_send_, cannot) != cannot) tell_all();
   looked_at_ = context_.now;
   confirm_if_ready();
   catch_up_.run();
@@ -381,7 +391,7 @@ void HolderWatch::ask(const Key& key, Contact& contact) {
                       .request = {.inventory = notice == nullptr,
                                   .shrunk = contact.to_tell,
                                   .lacking = lacking,
-                                  .disk_dead = store_.is_dead(),
+                                  .disk_dead = cannot_send_,
                                   .span = {from.seq, from.seq}},
                       .patience = is_prompt ? prompt << std::min(contact.silences, 2) : kFarPatience};
   if (notice != nullptr) {
@@ -512,7 +522,11 @@ void HolderWatch::on_answer(const Key& key, const Statement& statement, bool inv
   contact.not_before =
       context_.now + (inventory && next == nullptr ? kSecond << std::min(contact.losses, 12) : 0);
   contact.answered = contact.sure = true;
-  if (key.first == kNear) catch_up_.note(key.second, statement.known_for);
+  // Its disk is dead, and may yet come back with logs that this one has lost.
+  if (inventory && statement.no_room)
+    contact.ask_at.no_later_than(context_.now + kClearWithin);
+  else if (key.first == kNear)
+    catch_up_.note(key.second, statement.known_for);
   if (std::exchange(contact.again, false)) doubt(key.second);
 }
 

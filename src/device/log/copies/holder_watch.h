@@ -106,6 +106,8 @@ class HolderWatch {
   /// Null if there are too many.
   Contact* add(const Key& key, const net::Path& way, Uptime ask_at);
   void add_holder(const Copy& copy);
+  /// Its disk is dead, or will not take back what it has lost. Its holders then answer for its entries.
+  [[nodiscard]] bool cannot_send() const;
   void tell_of_no_store();
   void list_contacts();
   void remember_neighbours();
@@ -150,6 +152,7 @@ class HolderWatch {
   Uptime looked_at_;
   Uptime watched_until_;  ///< By a gateway.
   bool hurried_ = true;
+  bool cannot_send_ = false;
   std::optional<Uptime> in_touch_since_;
   Uptime alone_at_;                   ///< When no neighbour was last in reach.
   bool listed_ = false;               ///< The holders that the index names have become contacts.

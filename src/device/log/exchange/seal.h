@@ -24,8 +24,10 @@ class SealChecker {
   /// `base` is what senders take for the epoch until they are told: a boot, or a gateway's edition.
   [[nodiscard]] std::uint64_t epoch(std::uint64_t base) const { return base ^ salt_; }
   /// Whether a live key of `sender`'s has sealed the packet for this device. With a base, the seal must be of
-  /// the present epoch, and counts once.
-  bool is_proven(DeviceId sender, const net::Packet& packet, std::optional<std::uint64_t> base);
+  /// the present epoch, and counts once unless it `may_repeat`.
+  bool is_proven(DeviceId sender, const net::Packet& packet, std::optional<std::uint64_t> base,
+                 bool may_repeat);
+  void begin_epoch();
 
  private:
   net::Context& context_;

@@ -15,7 +15,9 @@ void GatewayDesk::follow_roster() {
 
 void GatewayDesk::set_cable(bool up) {
   cable_up_ = up;
-  if (network_.gateway) network_.gateway->set_archiving(up);
+  if (!network_.gateway) return;
+  network_.gateway->archive_faulty = faulty_;
+  network_.gateway->set_archiving(up);
 }
 
 void GatewayDesk::set_collector(DeviceId collector, const KeyPair& key) {

@@ -123,6 +123,9 @@ Advert Gateway::begin_round(Nanos date, const Health& own) {
   rounds_.remove_if([&](const Round& round) { return context_.now - round.began >= kHealthPeriod; });
   rounds_.push_back({number, context_.now, date, own});
 
+  // Devices that do not hear this gateway may count on it too, and their own shares its edition.
+  const bool failed = !peers.archiving && archive_faulty;
+  if (!std::exchange(has_told_of_failure_, failed) && failed) ++peers.edition;
   Advert advert{.gateway = context_.self(),
                 .round = number,
                 .archiving = peers.archiving,
@@ -130,7 +133,7 @@ Advert Gateway::begin_round(Nanos date, const Health& own) {
                                       : static_cast<std::uint8_t>(std::min<int>(deepest + 4, kUsualDepth)),
                 .edition = peers.joint_edition()};
   if (peers.archiving) advert.missing = missing_.next_round(advert.edition);
-  if (!peers.archiving && archive_faulty) advert.later = {1};
+  if (failed) advert.later = {1};
   // The chain's start comes from a signature that is never shown, so nobody else can work it out.
   Writer secret;
   secret.raw(bytes_of("meshtime hop chain"));

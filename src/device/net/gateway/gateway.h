@@ -52,6 +52,7 @@ class Gateway {
   std::uint64_t outdone_ = 0;       ///< The highest number of an earlier start that it has heard.
   std::map<DeviceId, Uptime> met_;  ///< When each gateway that is in touch came to be.
   Uptime cloned_until_;
+  bool has_told_of_failure_ = false;
   Uptime round_at_;
   Uptime share_at_;
 };
