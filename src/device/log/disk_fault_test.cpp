@@ -334,5 +334,51 @@ TEST(Salvage, AnIndexThatWasPassedOverDeniesNothingAndIsReadOnceItCanBe) {
   EXPECT_EQ(mesh.report(0).disk_error, "");
 }
 
+TEST(BadDisk, AtAStartLeavesOrdinaryStampsToTheHoldersWhateverIsWrongWithIt) {
+  for (const auto fault : {&LogMesh::Node::unreadable, &LogMesh::Node::stalled, &LogMesh::Node::full}) {
+    LogMesh mesh(8, 1, {0}, 3);
+    mesh.stop(0);
+    mesh.run(20 * kSecond);
+    const std::vector<StampResult> issued = mesh.stamp_many(5, 40);
+    mesh.nodes[5].*fault = true;
+    mesh.wipe(5);
+    mesh.run(kGoneAfter);
+    EXPECT_GT(mesh.report(issued.back().receipts.at(0).holder).exposed, 0U);
+    mesh.start(0);
+    mesh.run(kClearWithin);
+    EXPECT_EQ(mesh.archived(0, issued), issued.size());
+  }
+}
+
+TEST(FailedArchive, StopsCountingThoughItsGatewayIsNeverHeard) {
+  LogMesh mesh(24, 1, {0, 23}, 3);
+  mesh.is_parted = [](DeviceId a, DeviceId b) { return (a < 8) != (b < 8); };
+  mesh.start(3);
+  mesh.run(kClearWithin);
+  const StampResult issued = mesh.await(mesh.stamp(3));
+  mesh.run(kClearWithin);
+  ASSERT_EQ(mesh.get(3, issued.id).clear, true);
+  mesh.nodes[23].log->set_archive_faulty(true);
+  mesh.nodes[23].log->set_cable(false, mesh.nodes[23].now());
+  mesh.run(kClearWithin);
+  EXPECT_NE(mesh.get(3, issued.id).clear, true);
+  EXPECT_EQ(mesh.report(3).exposed, 1U);
+}
+
+TEST(BadDisk, OfTheOnlyHolderIsAskedAgainOnceItIsBack) {
+  LogMesh mesh(3);
+  mesh.run(20 * kSecond);
+  const StampResult issued = mesh.stamp_batch(0, 0, 1)[0];
+  mesh.stop(2);
+  mesh.nodes[1].unreadable = true;
+  mesh.get(1, issued.id);
+  mesh.run(20 * kSecond);
+  mesh.wipe(0);
+  mesh.run(100 * kSecond);
+  mesh.nodes[1].unreadable = false;
+  mesh.run(kClearWithin + 10 * kSecond);
+  EXPECT_EQ(mesh.stamp_batch(0, 0, 1)[0].record, issued.record);
+}
+
 }  // namespace
 }  // namespace meshtime

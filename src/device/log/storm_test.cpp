@@ -178,7 +178,8 @@ TEST_P(Crosscut, ExposesTheStampAndARestartDoesNotForgetThat) {
 
 TEST_P(Crosscut, IsNotHiddenByAnOpeningThatAStrangerHasJustMadeUp) {
   for (const DeviceId device : {0U, 5U, far_end}) {
-    mesh.nodes[device].log->on_message(1, MessageKind::uplink, Bytes{static_cast<std::uint8_t>(net::Notice::opening), 10},
+    mesh.nodes[device].log->on_message(1, MessageKind::uplink,
+                                       Bytes{static_cast<std::uint8_t>(net::Notice::opening), 10},
                                        mesh.nodes[device].now());
   }
   mesh.run(40 * kSecond);
@@ -188,7 +189,8 @@ TEST_P(Crosscut, IsNotHiddenByAnOpeningThatAStrangerHasJustMadeUp) {
   expect_exposed_for(kClearWithin);
 }
 
-INSTANTIATE_TEST_SUITE_P(Lengths, Crosscut, testing::Combine(testing::Bool(), testing::Values(12U, 14U, 20U)));
+INSTANTIATE_TEST_SUITE_P(Lengths, Crosscut,
+                         testing::Combine(testing::Bool(), testing::Values(12U, 14U, 20U)));
 
 }  // namespace
 }  // namespace meshtime

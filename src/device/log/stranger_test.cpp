@@ -66,6 +66,30 @@ TEST_F(Fetching, IsNotPlayedAgainOnceItIsForgottenAndItsSenderLearnsTheNewEpoch)
   EXPECT_EQ(mesh.on_disk(1, {stamp}), 1U);
 }
 
+TEST(Stranger, CannotEndTheHoldersDutyWithWhatTheIssuerSaidBeforeARelapse) {
+  for (const bool restarts : {false, true}) {
+    LogMesh mesh(40, 1, {}, 4);
+    mesh.survey();
+    mesh.run(30 * kSecond);
+    const StampResult issued = mesh.await(mesh.stamp(4));
+    mesh.run(LogMesh::kUntilAllIsWritten);
+    const auto tape = mesh.sent;
+    mesh.is_parted = [](DeviceId a, DeviceId b) { return (a < 12) != (b < 12); };
+    mesh.wipe(mesh.holders_of(issued).back());
+    mesh.run(2 * kClearWithin + LogMesh::kUntilAllIsWritten);
+    mesh.stop(4);
+    const DeviceId holder = issued.receipts.at(0).holder;
+    if (restarts) mesh.start(holder);
+    mesh.run(kSecond);
+    for (const auto& [sender, parcel] : tape) {
+      if (sender == 4 && parcel.to == holder)
+        mesh.nodes[holder].log->on_message(4, parcel.kind, parcel.body, mesh.nodes[holder].now());
+    }
+    mesh.run(2 * kClearWithin);
+    EXPECT_EQ(mesh.report(holder).exposed, 1U) << restarts;
+  }
+}
+
 TEST(Liar, CannotHaveOneMessageFillAGatewaysMemoryWithCopiesOfItsEvidence) {
   LogMesh mesh(3, 1, {0});
   Context liar({1, 9, test_key(1), mesh.roster}, mesh.nodes[1], mesh.nodes[1].air, {});
