@@ -13,6 +13,12 @@ const Route* Lifeline::found() const {
   return routes_.kept && context_.now < next_call_ + kNeededFor ? routes_.find(*routes_.kept) : nullptr;
 }
 
+bool Lifeline::awaits(const Advert& answer) const {
+  const Route* taken = answered_ ? found() : nullptr;
+  return context_.now < next_call_ + 2 * kCallsApart &&
+         (taken == nullptr || answer.round > taken->advert.round);
+}
+
 bool Lifeline::is_able(const RadioPeer& peer) const {
   return !peer.vehicle && !peer.flagged && !contains(links_, peer.device) &&
          context_.now - peer.heard < 4 * context_.air.beacon_period();
@@ -55,6 +61,7 @@ void Lifeline::on_call(DeviceId from, Wish wish) {
                          : answered_                                     ? found()
                                                                          : nullptr) {
     if (!is_own) send_answer(from, *way);
+    if (way != own && wish == Wish::relay && !caller_) relay(from);
   } else if (wish == Wish::answer) {
     send_call(from, Wish::listen);
   } else if (!caller_) {
@@ -105,7 +112,7 @@ Path Lifeline::choose_relays() const {
 void Lifeline::on_answer(DeviceId from, const Route& route) {
   answered_ = true;
   routes_.kept = route.advert.gateway;
-  const bool is_needless = std::exchange(spread_at_, {}).is_set();
+  const bool is_needless = from == asked_ && std::exchange(spread_at_, {}).is_set();
   for (const DeviceId link : links_) {
     if (link != from && link != context_.self()) send_answer(link, route);
   }

@@ -32,9 +32,10 @@ class Lifeline {
   void on_call(DeviceId from, Wish wish);
   /// This gateway's archive has refused an alarm, so for a while calls pass it by.
   void stand_aside() { aside_until_ = context_.now + kNeededFor; }
-  /// A call has lately been heard, and no answer to it.
-  [[nodiscard]] bool is_waiting() const { return !answered_ && context_.now < next_call_ + 2 * kCallsApart; }
-  /// Takes the first answer to a call.
+  /// A call has lately been heard, and no answer to it of so late a round. Anybody can answer with the last
+  /// advert of a gateway that is gone, but only one that works begins another round.
+  [[nodiscard]] bool awaits(const Advert& answer) const;
+  /// Takes an answer that it awaits.
   void on_answer(DeviceId from, const Route& route);
   void run();
   [[nodiscard]] Deadline next_timer() const { return std::min(call_at_, spread_at_); }

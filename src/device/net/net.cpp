@@ -62,7 +62,7 @@ void Net::on_advert(DeviceId from, ByteView body, bool is_answer) {
   if (gateway && advert->gateway == context_.self()) gateway->on_own_advert(*advert);
   // A clock may be wrong, so a round that seems old is not refused. It goes behind all that are fresh.
   const bool is_stale = age_of(*advert) > kHealthPeriod + Routes::kOverdueAfter;
-  const bool is_sought = is_answer && lifeline.is_waiting() && advert->gateway != context_.self() &&
+  const bool is_sought = is_answer && lifeline.awaits(*advert) && advert->gateway != context_.self() &&
                          !(is_stale && has_heard_a_fresh_round_);
   if (Route* begun = routes.hear(from, *advert, is_sought, is_stale)) on_round(*begun);
   const Route* route = is_sought ? routes.find(advert->gateway) : nullptr;
