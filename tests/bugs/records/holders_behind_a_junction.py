@@ -30,12 +30,13 @@ def case(folder: Path) -> None:
         settings["radio"]["peers"] = [f"{mine.address(other)}:7623" for other in peers]
     mine.start()
     time.sleep(25)
+    dark = [number for number in PLACES if number and PLACES[number][0] < 2]
+    lit = [number for number in PLACES if PLACES[number][0] == 2]
+    mine.cut(lit, [0, *dark])  # Otherwise they are asked too, if a holder is slow.
     first, = mine.stamp(0, "roof fall", keyed=True)
-    holders = [number for number in PLACES if 0 < apart(0, number) <= 2 and holds(mine, number, first)]
-    branches = {PLACES[number][0] for number in holders}
-    assert first.copies == 3 and len(branches) == 2, holders
-    dark = [number for number in PLACES if number and PLACES[number][0] in branches]
+    assert first.copies == 3 and not any(holds(mine, number, first) for number in lit)
     mine.stop(0, *dark)
+    mine.heal()
     mine.wipe(0)
     mine.start(0)
     try_again(mine, ["roof fall"])
