@@ -21,6 +21,7 @@ bugs. `scripts/documents.py` writes this index.
 - [Groups, certificates and votes](time/certificates.md)
 - [Keeping a forecast](time/keeping-forecasts.md)
 - [Lines and leases in place of certificates](time/lines-and-leases.md)
+- [Margins that outlast their cause](time/margins-that-outlast-their-cause.md)
 - [Naming a group](time/naming-a-group.md)
 - [Never backward into a new era](time/passing-the-last-era.md)
 - [Never backward, with any disk](time/never-backward.md)
@@ -75,6 +76,7 @@ bugs. `scripts/documents.py` writes this index.
 - [Moving records away from a fall](records/far-copies.md)
 - [No record waits in line for nothing](records/no-waiting-in-line.md)
 - [One replicator, one forwarder](records/one-replicator.md)
+- [Proving where a far holder lies](records/proving-where-a-far-holder-lies.md)
 - [Sealed requests](records/sealed-requests.md)
 - [Stamping through each interface](records/stamping-through-each-interface.md)
 - [The poles of a mine](records/the-poles-of-a-mine.md)
