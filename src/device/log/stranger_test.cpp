@@ -110,6 +110,39 @@ TEST(Liar, CannotHaveOneMessageFillAGatewaysMemoryWithCopiesOfItsEvidence) {
   EXPECT_LT(mesh.nodes[0].archive.bytes(), 10 * kMaxMessageBytes);
 }
 
+TEST(OldWord, OfACollectorThatWaitedForItsHolderToRestartIsNotSealedAgain) {
+  LogMesh mesh(4, 1, {0});
+  mesh.run(kClearWithin);
+  const StampResult issued = mesh.await(mesh.stamp(3));
+  mesh.run(kClearWithin);
+  const DeviceId holder = std::max(issued.receipts.at(0).holder, issued.receipts.at(1).holder);
+  std::vector<Bytes> held_up;
+  mesh.nodes[holder].on_packet = [&](Bytes& message) {
+    Reader in(message);
+    const std::optional<Request> request = decode_request(net::read_packet(in).body);
+    if (!request || request->acknowledgement.empty()) return true;
+    held_up.push_back(message);
+    return false;
+  };
+  Acknowledgement collected{issued.receipts[0].log, 0, 1, 4};
+  collected.last = issued.receipts[0].hash;
+  collected.signature = ed25519().sign(test_key(4), signed_bytes(collected));
+  ASSERT_TRUE(mesh.nodes[3].log->acknowledge(collected, mesh.nodes[3].now()).value);
+  mesh.run(2 * kSecond);
+  mesh.nodes[0].archive = {};
+  mesh.nodes[0].tallies.clear();
+  mesh.start(0);
+  mesh.run(22 * kSecond);
+  ASSERT_EQ(mesh.nodes[3].log->uplink_report().unrefillable, 1U);
+  ASSERT_EQ(held_up.size(), 1U);
+  mesh.nodes[holder].on_packet = {};
+  mesh.start(holder);
+  mesh.run(kSecond);
+  mesh.nodes[holder].log->on_message(3, MessageKind::record, held_up[0], mesh.nodes[holder].now());
+  mesh.run(kClearWithin);
+  EXPECT_EQ(mesh.on_disk(holder, {issued}), 1U);
+}
+
 TEST(Stranger, BringsAGatewayNothingThatARevokedKeyHasSigned) {
   LogMesh mesh(5, 1, {0});
   LogMesh::Node& stolen = mesh.nodes[4];
