@@ -1,0 +1,25 @@
+# O192: Records turned slowly to a far gateway
+
+Found in the simulator, while calls for alarms were being measured.
+
+## How it showed
+
+Five gateways of six were destroyed in a drive of 4 km. Only 94% and 88% of stamps reached an archive in 120 s, on two seeds.
+
+## Cause
+
+A device that turns from its nearest gateway first rests for 38 s, as cables fail together and the last to fail must not draw the whole mine. A destroyed gateway is given up only after as long, so its devices waited twice.
+
+## Fix
+
+The rest is taken only if the nearest gateway has said that it takes no records. Both seeds then gave 100%, and the slowest hundredth took 104 s, not 122 and 127.
+
+Letting ordinary stamps take the way that an alarm's call finds was not tried, as anybody can make up a call.
+
+## Test
+
+`tests/bugs/records/records_turn_slowly_to_a_far_gateway.toml`.
+
+## Cost
+
+None was seen.
