@@ -56,6 +56,9 @@ target_compile_options(core PUBLIC -fno-exceptions -fno-rtti -fno-threadsafe-sta
 target_compile_options(core PUBLIC -fno-sized-deallocation -fno-tree-loop-optimize -fno-ivopts -fno-move-loop-invariants
                        --param=sra-max-scalarization-size-Osize=64 --param=uninlined-function-insns=0
                        -fno-schedule-insns2 -fno-caller-saves -fno-jump-tables -fno-tree-pre -fno-forward-propagate)
+# And so do these together.
+target_compile_options(core PUBLIC -fno-expensive-optimizations -fno-optimize-sibling-calls -fno-reorder-blocks
+                       -fno-tree-ter -fno-code-hoisting -fno-math-errno)
 target_precompile_headers(core PRIVATE <algorithm> <deque> <functional> <list> <map> <memory> <optional> <set> <span>
                           <string> <variant> <vector>)
 target_include_directories(core PUBLIC ${root}/src)

@@ -20,3 +20,6 @@ Later fixes took it to 690,572 bytes, and the guard was raised to 692,000 with n
 Joining, gateways' questions and the new ways for copies took it to 714,444, and the guard was raised to 725,000, again with nothing cut. Taking libsodium's table would mean keeping our own copy of its signing code.
 The flood's peak of RAM went from 458,516 bytes to 487,236, for no known cause, and its guard from 480,000 to 500,000.
 On two later builds that peak was 515,244 and 453,804, so one tape says little about it.
+
+Seals, walks and the watch for pauses took it to 753,828, against a guard of 745,000. Three small deques became vectors, and the stable sort became the other one with ties broken by place: about 7 KB.
+Of 63 more options, tried on two files, only `-fno-expensive-optimizations` gave as much as 1%. With five that gave a little, it took 4.7 KB from the image.

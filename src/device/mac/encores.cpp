@@ -63,7 +63,7 @@ std::optional<Encores::Attempt> Encores::poll(Uptime now) {
   if (!next_timer().due(now)) return std::nullopt;
   const Pace& pace = context_.pace;
   Encore& encore = sent_.emplace(std::move(waiting_.front()));
-  waiting_.pop_front();
+  waiting_.erase(waiting_.begin());
   while (encore.attempt < pace.attempts) {
     const std::int64_t attempt = encore.attempt++;
     const Uptime at = time_of(encore.number) + pace.notice + attempt * pace.attempt_gap;
@@ -76,7 +76,7 @@ std::optional<Encores::Attempt> Encores::poll(Uptime now) {
 }
 
 void Encores::on_dropped() {
-  if (sent_) waiting_.push_front(*std::exchange(sent_, std::nullopt));
+  if (sent_) waiting_.insert(waiting_.begin(), *std::exchange(sent_, std::nullopt));
 }
 
 Deadline Encores::next_timer() const {

@@ -3,7 +3,7 @@
 // So however much goes wrong, that traffic is at most three frames a round.
 #pragma once
 
-#include <deque>
+#include <vector>
 
 #include "device/mac/neighbour_table.h"
 
@@ -53,7 +53,7 @@ class Encores {
   Uptime turn_;
   std::int64_t taken_ = 0;  ///< The number of the last that is in use.
   std::uint8_t serial_ = 0;
-  std::deque<Encore> waiting_;
+  std::vector<Encore> waiting_;
   std::optional<Encore> sent_;
 };
 

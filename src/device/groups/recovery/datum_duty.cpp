@@ -34,7 +34,7 @@ void DatumDuty::begin(const Datum& datum, const Origin& start, const Situation& 
   if (writers_.size() == kMaxWriters) writers_.erase(idle);
   writers_.emplace_back(datum, start, situation);
   drawn_.push_back(datum.group);
-  if (drawn_.size() > kRemembered) drawn_.pop_front();
+  if (drawn_.size() > kRemembered) drawn_.erase(drawn_.begin());
   allegiance.put_own(datum, writers_.back().line(), situation.now);
 }
 

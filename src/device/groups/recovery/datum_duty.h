@@ -1,7 +1,6 @@
 // A fixed device's part in datums: founding them, accepting a place in them, and keeping its lines going.
 #pragma once
 
-#include <deque>
 #include <vector>
 
 #include "common/base/random.h"
@@ -41,7 +40,7 @@ class DatumDuty {
   Pace pace_;
   Random random_;
   std::vector<LineWriter> writers_;  ///< The newest few.
-  std::deque<GroupId> drawn_;        ///< It never begins a second line in one group.
+  std::vector<GroupId> drawn_;       ///< It never begins a second line in one group.
   /// Neighbours whose invitations it has lately taken. They must wait, so that none can keep it occupied.
   std::vector<std::pair<DeviceId, Counter>> hosts_;
   Wish wish_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/base/sorting.h"
+
 namespace meshtime {
 namespace {
 
@@ -255,8 +257,9 @@ void NearCopies::judge_witnesses(Flight& flight) {
   const Entry& entry = flight.open.entry;
   if (flight.priority != Priority::stamps || !flight.open.receipts.empty() || entry.stamps.empty()) return;
   std::vector<Receipt>& receipts = flight.receipts;
-  const auto others = std::stable_partition(
-      receipts.begin(), receipts.end(), [&](const Receipt& receipt) { return bears_out(receipt, entry); });
+  const auto is_no_witness = [&](const Receipt& receipt) { return !bears_out(receipt, entry); };
+  stable_sort_all(receipts, {}, is_no_witness);
+  const auto others = std::ranges::find_if(receipts, is_no_witness);
   // If neither does, the cause lies with the entry.
   if (receipts.size() != kWantedReceipts || receipts.end() - others != 1) return;
   record_of(others->holder).no_witness_until = context_.now + kSlowFor;
