@@ -57,7 +57,8 @@ void settle_last_commit(const fs::path& file) {
 
 /// Keeps the journal long enough for an erase, and some room for the file to grow. False if the disk lacks
 /// it.
-bool keep_reserve(const fs::path& file, const Descriptor& database, std::uint64_t growth, std::uint64_t unused) {
+bool keep_reserve(const fs::path& file, const Descriptor& database, std::uint64_t growth,
+                  std::uint64_t unused) {
   const std::uint64_t size = fs::file_size(file);
   const bool fits = unused > growth + 2 * kSpareBytes;
   const auto steps = [](std::uint64_t bytes) {

@@ -65,7 +65,7 @@ class Store {
   /// The room that the disk lacked when a salvage last failed. Absent if none has, since one succeeded.
   std::optional<std::uint64_t> lacked_;
   std::uint64_t unused_ = 0;  ///< The bytes in free pages, which only a damaged or old file keeps.
-  bool met_damage_ = false;  ///< The last attempt failed on damage that could not be salvaged.
+  bool met_damage_ = false;   ///< The last attempt failed on damage that could not be salvaged.
   /// The keys that a failed commit added. Until that is settled a power cut may undo it, so no read sees
   /// them.
   std::vector<Bytes> unsettled_;

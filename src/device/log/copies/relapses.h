@@ -19,8 +19,8 @@ class Relapses {
   /// The present log, or an earlier one that is not all clear.
   struct Watched {
     LogId log;
-    Seq clear = 0;       ///< What its holders may believe.
-    Seq once_clear = 0;  ///< Until it is back there, they hear of each change.
+    Seq clear = 0;            ///< What its holders may believe.
+    Seq once_clear = 0;       ///< Until it is back there, they hear of each change.
     bool has_fallen = false;  ///< At the last look. A far holder may only have been slow to answer.
     net::Path untold;
   };

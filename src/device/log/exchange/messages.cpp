@@ -9,7 +9,8 @@ namespace {
 // The flags of a request.
 constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kHasClear = 8, kShrunk = 16,
                    kHasNonce = 32, kHasCheckpoint = 64, kHasAcknowledgement = 128, kLacking = 256,
-                   kArchived = 512, kCompares = 1024, kEverywhere = 2048, kAsksMore = 4096, kDiskDead = 8192, kOwedAgain = 16384;
+                   kArchived = 512, kCompares = 1024, kEverywhere = 2048, kAsksMore = 4096, kDiskDead = 8192,
+                   kOwedAgain = 16384;
 // The flags of a statement, around the number of its MACs.
 constexpr unsigned kNoRoom = 1, kHasWay = 2, kListsLogs = 4, kMacCountShift = 3, kMadeRoom = 32, kIsCut = 64,
                    kHasAcquaintance = 128, kHasProof = 256, kHasRetired = 512, kRetiredConfirmed = 1024,
@@ -82,11 +83,12 @@ Statement statement_of(DeviceId signer, const LogHolding& holding, Seq first) {
 Bytes encode_request(const Request& request) {
   Writer out;
   out.varint((request.clear_before > 0 ? kHasClear : 0) | (request.compared.empty() ? 0 : kCompares) |
-             (request.disk_dead ? kDiskDead : 0) | (request.owed_again ? kOwedAgain : 0) | (request.archived ? kArchived : 0) |
-             (request.lacking ? kLacking : 0) | (request.log ? kHasLog : 0) |
-             (request.inventory ? kInventory : 0) | (request.wants_receipt ? kWantsReceipt : 0) |
-             (request.everywhere ? kEverywhere : 0) | (request.shrunk ? kShrunk : 0) |
-             (request.nonce ? kHasNonce : 0) | (request.checkpoint.empty() ? 0 : kHasCheckpoint) |
+             (request.disk_dead ? kDiskDead : 0) | (request.owed_again ? kOwedAgain : 0) |
+             (request.archived ? kArchived : 0) | (request.lacking ? kLacking : 0) |
+             (request.log ? kHasLog : 0) | (request.inventory ? kInventory : 0) |
+             (request.wants_receipt ? kWantsReceipt : 0) | (request.everywhere ? kEverywhere : 0) |
+             (request.shrunk ? kShrunk : 0) | (request.nonce ? kHasNonce : 0) |
+             (request.checkpoint.empty() ? 0 : kHasCheckpoint) |
              (request.acknowledgement.empty() ? 0 : kHasAcknowledgement));
   if (request.log) write_short_log(out, *request.log);
   if (request.nonce) {
@@ -115,7 +117,7 @@ std::optional<Request> decode_request(ByteView bytes) {
                   .lacking = (flags & kLacking) != 0,
                   .disk_dead = (flags & kDiskDead) != 0,
                   .archived = (flags & kArchived) != 0,
-.owed_again = (flags & kOwedAgain) != 0};
+                  .owed_again = (flags & kOwedAgain) != 0};
   if ((flags & kHasLog) != 0) request.log = read_short_log(in);
   if ((flags & kHasNonce) != 0) {
     request.nonce = in.word<std::uint64_t>();

@@ -17,8 +17,8 @@ Bytes sealed(DeviceId sender, std::uint64_t epoch, ByteView body) {
 }  // namespace
 
 bool must_be_fresh(const Request& request, bool relayed) {
-  return ((request.span.first < request.span.end || request.inventory) && !relayed) || request.everywhere || request.owed_again ||
-         request.disk_dead || !request.acknowledgement.empty();
+  return ((request.span.first < request.span.end || request.inventory) && !relayed) || request.everywhere ||
+         request.owed_again || request.disk_dead || !request.acknowledgement.empty();
 }
 
 Bytes seal_for(DeviceId receiver, std::uint64_t epoch, ByteView body, net::Context& context) {

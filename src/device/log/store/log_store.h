@@ -114,7 +114,8 @@ class LogStore {
   /// No gateway in reach lacks these alarms.
   void end_urgency(const LogId& log, const RangeSet& places);
   void note_past_ration(const LogId& log, Seq seq);
-  /// Its issuer says that the places before `end` are clear, and perhaps that no others are. That is saved with the log's next change.
+  /// Its issuer says that the places before `end` are clear, and perhaps that no others are. That is saved
+  /// with the log's next change.
   void relieve(const LogId& log, Seq end, bool rest_is_owed);
   /// An archive has had all the receipts of these places, and says this of them.
   void note_thin(const LogId& log, const RangeSet& places, const Thinness& thin);
