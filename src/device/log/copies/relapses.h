@@ -25,7 +25,7 @@ class Relapses {
     net::Path untold;
   };
 
-  void review(Watched& watched, const LogState& state, Seq owed);
+  static void review(Watched& watched, const LogState& state, Seq owed);
   void tell(const LogId& log, DeviceId holder, Seq clear);
 
   Context& context_;
