@@ -17,3 +17,5 @@ Voters that kept running vouch for the leases that have ended. [The design](../.
 ## Test
 
 `time/late_links_leave_seconds_for_hours.py`, `Tallies.AMarginIsWaived*`
+
+Reopened: on a loaded machine the case passed in one whole run of the tests and failed in the next, at ±1,152 ms. The cause of that is not known.
