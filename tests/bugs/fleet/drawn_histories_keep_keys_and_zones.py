@@ -55,6 +55,9 @@ class Asked:
         self.gone |= other.gone
         self.undone |= other.undone
         for device in {*self.units, *other.units}:
+            theirs = other.moves.get(device, set()) - self.undone
+            # The same move on both sides is one, which a later move on either undoes.
+            self.undone |= {move for move in self.moves.get(device, set()) - theirs if move[1] in dict(theirs).values()}
             self.units[device] = (self.units.get(device, set()) | other.units.get(device, set())) - self.ended
             self.moves[device] = (self.moves.get(device, set()) | other.moves.get(device, set())) - self.undone
 
