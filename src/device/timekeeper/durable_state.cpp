@@ -23,7 +23,8 @@ constexpr Nanos kOffCourse = 5 * kMillisecond;
 // Whether a restart would do noticeably better with the fresh one.
 bool is_outdated(const Undertaking& held, const Undertaking& fresh) {
   const auto terms = [](const Undertaking& each) {
-    return std::tuple(each.settled, each.unanchored, each.truth && each.truth->spread_ppb == 0);
+    return std::tuple(each.settled, each.unanchored, each.truth && each.truth->spread_ppb == 0,
+                      each.over_by.has_value());
   };
   return terms(held) != terms(fresh) || held.bounds.width() > 3 * fresh.bounds.width() || !held.at ||
          !fresh.at || *fresh.at - *held.at > kUndertakingGap;
@@ -81,7 +82,7 @@ std::optional<MeshTime> DurableState::floor(MeshTime latest, const Datum* follow
                         (followed->group == recall->group || followed->charter.parent == recall->group);
   const bool by_counter = !wanted_.rebooted_since && recall->at &&
                           latest >= Mark{*recall->at, recall->bounds}.cone(now, rules_.ratings).earliest;
-  return in_group || by_counter ? std::nullopt : time_reached();
+  return in_group || by_counter ? std::nullopt : past_forecasts(time_reached(), rules_);
 }
 
 Nanos DurableState::ceiling_doubt() const {
@@ -101,7 +102,10 @@ Nanos DurableState::place_by_edge(Saved& saved, Counter now) const {
   const Nanos later = *saved.calendar_lag / 2 - (zero.middle() - *calendar_zero_);
   if (saved.recall && saved.recall->at) saved.recall->at = *saved.recall->at + later;
   if (saved.undertaking && saved.undertaking->at) saved.undertaking->at = *saved.undertaking->at + later;
-  const Nanos unseen = kTrimStep + drift(kEdgeLasts, 2 * rules_.ratings.offset_ppb);
+  // A rated tick that is longer than the chip's own allows for coarser steps.
+  const Nanos step =
+      std::max(kTrimStep, clocks_.calendar.tick > 0 ? calendar_tick() - clocks_.calendar.tick : 0);
+  const Nanos unseen = step + drift(kEdgeLasts, 2 * rules_.ratings.offset_ppb);
   return *saved.calendar_lag / 2 + zero.half_width() + (clocks_.calendar.one_crystal ? 0 : 2 * unseen);
 }
 
@@ -243,6 +247,8 @@ void DurableState::time_edge(CalendarTime zero, std::optional<Nanos> lag, Counte
   const bool chips_moved = zero_written_ && witness != nullptr && witness->edition() != chips_written_;
   if (finer || chips_moved || strayed(zero_written_) > 0)
     dirty_ = dirty_ || (has_battery() && has_instants(wanted_));
+  // Any write takes the place of the instants that it has left on the disk.
+  if (witness != nullptr && witness->has_lost_count() && !zero_written_) dirty_ = dirty_ || has_battery();
 }
 
 // With room for later readings, so that it need not be written again before the next recall.
@@ -316,10 +322,12 @@ DurableState::Security DurableState::secure(const Offer& offer, const Bearing* t
   fresh.group = offer.pledge.group;
   fresh.settled = offer.settled();
   fresh.unanchored = offer.pledge.unanchored && offer.grant.unanchored;
+  if (offer.over_by) fresh.over_by = *offer.over_by + Undertaking::kLasts;
   const auto covers_within = [&](const Saved& saved, Nanos misread) {
     const auto& undertaking = saved.undertaking;
     return undertaking && undertaking->group == fresh.group && (fresh.settled || !undertaking->settled) &&
            (fresh.unanchored || !undertaking->unanchored) &&
+           offer.over_by.value_or(MeshTime::never()) <= undertaking->over_by.value_or(MeshTime::never()) &&
            undertaking->covers(exposure.widened(misread), truth);
   };
   const auto holds = [&](const Saved& saved) { return covers_within(saved, 0); };
@@ -338,6 +346,15 @@ DurableState::Security DurableState::secure(const Offer& offer, const Bearing* t
     return Security::secured;
   }
   return failed_ ? Security::cannot_save : Security::saving;
+}
+
+void DurableState::end_undertaking(MeshTime over_by) {
+  auto& undertaking = wanted_.undertaking;
+  if (failed_ || !undertaking || undertaking->over_by.value_or(MeshTime::never()) <= over_by + kSegment)
+    return;
+  undertaking->over_by = over_by;
+  undertaking_written_ = false;
+  dirty_ = true;
 }
 
 DurableState::Security DurableState::secure_seating(std::uint32_t seating) {
