@@ -149,6 +149,11 @@ void Log::stamp(const StampRequest& request, Uptime now) {
   finish();
 }
 
+void Log::note_refusal(Uptime now) {
+  begin(now).books.issuer.note_refusal();
+  finish();
+}
+
 void Log::get(std::uint64_t ticket, const std::string& id, Uptime now) {
   Parts& parts = begin(now);
   const StampId stamp = parse_stamp_id(id).value_or(StampId{});

@@ -48,6 +48,8 @@ class Log {
 
   /// Requests made before the next `on_timer` share an entry.
   void stamp(const StampRequest& request, Uptime now);
+  /// See `StampIssuer::note_refusal`.
+  void note_refusal(Uptime now);
   void get(std::uint64_t ticket, const std::string& id, Uptime now);
   /// Frees what a collector has acknowledged, here and at its holders. It is refused unless a collector in
   /// the roster signed it, or if the last erasure failed. False if the device is too busy.

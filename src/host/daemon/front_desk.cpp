@@ -39,6 +39,7 @@ FrontDesk::FrontDesk(EventLoop& loop, const std::filesystem::path& folder, Devic
 
 void FrontDesk::note_awake(Counter now) {
   if (now - std::exchange(last_awake_, now) > kLongPause) resumed_ = now;
+  if (!lack_of_room(0).empty()) note_refusal(now);
 }
 
 void FrontDesk::keep_reading(Counter now) {
@@ -101,7 +102,7 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
   for (const ipc::Event& event : request.events) {
     const bool looks_up = event.at && event.at->boot == ipc::kNoBoot;
     const auto ticket =
-        admit({to, index++, !looks_up, request.want_records, event.retry_key.has_value(), event.urgent});
+        admit({to, index++, !looks_up, request.want_records, event.retry_key.has_value(), event.urgent}, now);
     if (!ticket) continue;
     const bool is_captured = event.at && (!event.at_call || event.at->boot == device_.boot());
     const ipc::Captured at = is_captured ? *event.at : ipc::Captured{arrived_, device_.boot()};
@@ -128,7 +129,7 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::StampUnderTwoKeys& request)
 void FrontDesk::handle(const ReplyTo& to, const ipc::Get& request) {
   if (request.id.size() > kMaxIdBytes) {
     clients_.reply(to, ipc::Refusal{"that is too long to be a stamp's id"});
-  } else if (const auto ticket = admit({to})) {
+  } else if (const auto ticket = admit({to}, platform_.now())) {
     platform_.on_call();
     device_.get(*ticket, request.id, platform_.now());
   }
@@ -234,23 +235,31 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::OfferRoster& request) {
   clients_.reply(to, ipc::RosterTaken{device_.roster()->version()});
 }
 
-std::optional<std::uint64_t> FrontDesk::admit(const Pending& pending) {
+std::string FrontDesk::lack_of_room(std::size_t reserve) const {
+  if (reserve == 0 && clients_.is_crowded())
+    return fmt::format("the daemon already has its limit of {} clients: try again",
+                       ClientServer::kMaxClients);
+  if (pending_.size() < ipc::kMaxPending + reserve) return "";
+  return fmt::format("the device is busy with {} requests: try again", ipc::kMaxPending);
+}
+
+void FrontDesk::note_refusal(Counter now) {
+  // A flood is refused by the thousand.
+  if (refused_ && std::abs(now - *refused_) < 100 * kMillisecond) return;
+  refused_ = now;
+  device_.note_refusal(now);
+}
+
+std::optional<std::uint64_t> FrontDesk::admit(const Pending& pending, Counter now) {
   // A flood of ordinary stamps must not shut an alarm out.
   // Nor must it shut out the question whether an alarm is delivered, which in turn leaves room for alarms.
   const std::size_t reserve = pending.urgent                      ? 2 * ipc::kMaxBatch
                               : pending.is_stamp || pending.keyed ? 0
                                                                   : ipc::kMaxBatch;
-  if (reserve == 0 && clients_.is_crowded()) {
-    conclude(pending, {.error = fmt::format("the daemon already has its limit of {} clients: try again",
-                                            ClientServer::kMaxClients),
-                       .in_doubt = pending.keyed});
-    return std::nullopt;
-  }
-  if (pending_.size() >= ipc::kMaxPending + reserve) {
+  if (std::string why = lack_of_room(reserve); !why.empty()) {
+    note_refusal(now);
     // A retry key that has not been looked up may have a stamp already.
-    conclude(pending,
-             {.error = fmt::format("the device is busy with {} requests: try again", ipc::kMaxPending),
-              .in_doubt = pending.keyed || !pending.is_stamp});
+    conclude(pending, {.error = std::move(why), .in_doubt = pending.keyed || !pending.is_stamp});
     return std::nullopt;
   }
   pending_.emplace(++last_ticket_, pending);

@@ -62,8 +62,11 @@ class FrontDesk {
   void handle(const ReplyTo& to, const ipc::AskAlarms& request);
   /// The rest are a collector's.
   void handle(const ReplyTo& to, const auto& request) { logs_.handle(to, request, arrived_); }
+  /// Why a request that may use so much of the reserve must be turned away; empty if it need not.
+  [[nodiscard]] std::string lack_of_room(std::size_t reserve) const;
+  void note_refusal(Counter now);
   /// A ticket for the device, or nothing if the client has been told that there is no room.
-  std::optional<std::uint64_t> admit(const Pending& pending);
+  std::optional<std::uint64_t> admit(const Pending& pending, Counter now);
   /// For a capture from an earlier start, if that left its evidence.
   [[nodiscard]] std::optional<std::pair<Answer, Evidence>> recall(const ipc::Captured& at) const;
   void conclude(const Pending& pending, StampResult result);
@@ -81,6 +84,7 @@ class FrontDesk {
   std::optional<PastReadings> past_;
   std::optional<Answer> kept_;  ///< The last that went there.
   Counter last_awake_;
+  std::optional<Counter> refused_;  ///< When the device was last told of a refusal.
   std::optional<Counter> resumed_;  ///< After the last long pause.
   Counter arrived_;                 ///< When the request in hand was read.
 };

@@ -325,7 +325,13 @@ void Mover::pay_alarm(const CopyRule& rule, const Debt& whole) {
   Debt debt{whole.log, whole.places - alarms.sent};
   // Those that no gateway has must not wait for one that is slow to take the rest.
   if (const RangeSet unheard = debt.places - state.archived(); !unheard.empty()) debt.places = unheard;
-  if (!by_lifeline) {
+  if (!by_lifeline && archives_.first() == nullptr) {
+    route = archives_.failed_archive(alarms.turn);
+    if (route == nullptr || (debt.places - state.archived()).empty()) return;
+    // None of them will be taken, so old ones must not stand before the rest for ever.
+    const RangeSet unshown = debt.places - alarms.shown;
+    debt.places = unshown.empty() ? RangeSet(debt.places.end() - 1, debt.places.end()) : unshown;
+  } else if (!by_lifeline) {
     const std::vector<const net::Route*> routes = archives_.lacking(state, debt.places);
     if (routes.empty()) return;
     const bool has_just_failed = !alarms.failed.empty() && routes[0]->advert.gateway == alarms.failed.back();
@@ -335,10 +341,16 @@ void Mover::pay_alarm(const CopyRule& rule, const Debt& whole) {
   if (bytes == 0) return;
   alarms.sent_to = route->advert.gateway;
   debt.places = state.not_at(alarms.sent_to, debt.places);
-  const Nanos wait = archives_.send_alarm(
-      job_for(rule, debt, bytes), *route, alarms.turn,
-      [this, log = debt.log](const Archives::Result& result) { on_upload(log, result); });
-  alarms.sent = alarms.sent | debt.places;
+  const bool only_shows = !route->advert.archiving;
+  const Nanos wait = archives_.send_alarm(job_for(rule, debt, bytes), *route, alarms.turn,
+                                          [this, log = debt.log, only_shows](const Archives::Result& result) {
+                                            if (const auto owed = indebted_.find(log);
+                                                only_shows && result.turned_back && owed != indebted_.end())
+                                              owed->second.alarms.shown =
+                                                  owed->second.alarms.shown | result.sent;
+                                            on_upload(log, result);
+                                          });
+  alarms.sent = alarms.sent | (only_shows ? whole : debt).places;
   alarms.again_at.no_later_than(context_.now +
                                 std::max(wait, std::min(age / kAgeForAnAlarmsRest, kGatewaysChance)));
   look_at_.no_later_than(context_.now + Replicator::kReadWithin);

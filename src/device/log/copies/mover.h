@@ -66,6 +66,7 @@ class Mover {
     unsigned turn = 0;
     DeviceId sent_to = 0;
     net::Path failed;  ///< The gateways that have let a turn pass, the latest last.
+    RangeSet shown;    ///< A gateway whose archive has failed seems to have had these.
 
     void review(const LogState& state, Uptime now);
   };

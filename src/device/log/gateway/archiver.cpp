@@ -79,7 +79,7 @@ void Archiver::on_request(net::Packet packet) {
   // The holders of a revoked device's earlier records may still send those.
   const DeviceId sender = packet.behind.empty() ? context_.self() : packet.behind.front();
   packet.crowded = packet.crowded && peers_.archiving;
-  if (!peers_.archiving || !has_place_for(sender, true) || context_.is_revoked(sender))
+  if (!has_place_for(sender, true) || context_.is_revoked(sender))
     return forwarder_.send(packet.reply(Topic::failure));
   auto opened = reader_.open(packet, peers_.joint_edition());
   if (!opened || opened->challenge.log.device >= context_.roster().size()) return;
@@ -87,7 +87,11 @@ void Archiver::on_request(net::Packet packet) {
   const auto alarm =
       std::ranges::find_if(opened->entries, [](const StoredEntry& one) { return one.entry.is_urgent(); });
   const bool is_alarm = alarm != opened->entries.end();
-  if (!has_place_for(opened->payer, is_alarm)) return forwarder_.send(packet.reply(Topic::failure));
+  // The control room must see an alarm even if no archive can keep it. Nobody waits for that batch.
+  if (is_alarm && !peers_.archiving)
+    output_.push_back({SecondArchive::kUnasked, opened->challenge.log, rows_of(*opened)});
+  if (!peers_.archiving || !has_place_for(opened->payer, is_alarm))
+    return forwarder_.send(packet.reply(Topic::failure));
   for (const StoredEntry& entry : opened->entries) {
     for (const Blob& blob : std::span(entry.parcel.blobs).subspan(entry.parcel.blobs.empty() ? 0 : 1)) {
       if (context_.time.is_common(*blob.bytes)) context_.remember_common(blob);
