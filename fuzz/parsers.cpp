@@ -30,6 +30,7 @@
 #include "host/ipc/protocol.h"
 #include "host/linux/cable_book.h"
 #include "host/linux/feed_socket.h"
+#include "host/linux/introductions.h"
 #include "host/ntp/exchange.h"
 #include "host/provision/list_changes.h"
 #include "inquiry/custody/manifest.h"
@@ -53,6 +54,10 @@ void read_directory(ByteView input) {
   answer.insert(answer.end(), input.begin(), input.end());
   book.take(peer, answer, {});
   ensure(book.route(1, 1, {}) == std::vector{peer}, "no datagram moves a proven gateway");
+  RosterPtr roster = sample_roster()->at_version(roster_format::kFirstVersion);
+  const auto reply =
+      Introductions().take(peer, input, *roster, [&](ByteView) -> const Roster& { return *roster; });
+  ensure(!reply || reply->size() <= input.size(), "a stranger is sent no update");
 }
 
 void read_frames(ByteView input) {

@@ -98,15 +98,20 @@ std::shared_ptr<const Entry> AlarmBoard::open(ByteView proof, const Roster& rost
 
 void AlarmBoard::name(Posted& alarm, const Roster& roster, const inquiry::Whereabouts& whereabouts) const {
   // Its number may be another device's by now, so only the entry says whose it is.
+  const RosterPtr then = alarm.entry ? named_roster(*alarm.entry, roster) : nullptr;
+  const auto knows_it = [&](const RosterPtr& rival) {
+    return alarm.entry && named_roster(*alarm.entry, *rival);
+  };
+  const auto rival = then ? rivals_.end() : std::ranges::find_if(rivals_, knows_it);
+  // The roster that named it may have come by the cable, before a restart.
+  if (!then && rival == rivals_.end() && !alarm.name.empty()) return;
   alarm.issuer = alarm.id.log.device;
   alarm.name = std::to_string(alarm.issuer);
   if (!alarm.entry) return;
   const Entry& entry = *alarm.entry;
-  const RosterPtr then = named_roster(entry, roster);
-  for (const RosterPtr& rival : rivals_) {
-    if (then || !named_roster(entry, *rival)) continue;
-    name(alarm, *rival, {*rival, alarm.issuer});
-    if (is_revoked(roster, entry) && !is_revoked(*rival, entry)) alarm.name += " [revoked]";
+  if (rival != rivals_.end()) {
+    name(alarm, **rival, {**rival, alarm.issuer});
+    if (is_revoked(roster, entry) && !is_revoked(**rival, entry)) alarm.name += " [revoked]";
     return;
   }
   const RosterEntry listed = (then ? *then : roster).entry(alarm.issuer).value_or(RosterEntry{});
@@ -189,7 +194,9 @@ void AlarmBoard::take(const ArchiveBatch& batch, const Roster& roster, const std
 void AlarmBoard::recall(Bytes proof, const Roster& roster, const Answer& present, HostTime now,
                         bool was_there) {
   const SharedBytes shared = std::make_shared<const Bytes>(std::move(proof));
-  const auto entry = open_alarm_proof(*shared, roster);
+  const auto entry = open(*shared, roster);
+  if (!entry) unopened_.push_back(*shared);
+  if (unopened_.size() > kMaxAlarms) unopened_.pop_front();
   for (std::size_t index = 0; entry && index < entry->stamps.size(); ++index) {
     Posted alarm = posted(entry, index, shared, present, now);
     if (!entry->stamps[index].urgent || alarm.delay >= kKeptFor) continue;
@@ -198,8 +205,17 @@ void AlarmBoard::recall(Bytes proof, const Roster& roster, const Answer& present
   }
 }
 
+void AlarmBoard::set_rivals(std::vector<RosterPtr> rivals) {
+  const auto head = [](const RosterPtr& each) { return each->head(); };
+  if (!std::ranges::equal(rivals, rivals_, {}, head, head)) reviewed_head_ = {};
+  rivals_ = std::move(rivals);
+}
+
 void AlarmBoard::review(const Roster& roster, const Answer& present, HostTime now) {
   const bool is_new_roster = std::exchange(reviewed_head_, roster.head()) != roster.head();
+  if (is_new_roster) {
+    for (Bytes& proof : std::exchange(unopened_, {})) recall(std::move(proof), roster, present, now, false);
+  }
   std::map<DeviceId, inquiry::Whereabouts> whereabouts;
   std::map<SharedBytes, std::shared_ptr<const Entry>> opened;
   for (auto& [key, alarm] : alarms_) {
@@ -331,6 +347,9 @@ Bytes AlarmBoard::save(HostTime now) const {
     const bool fits =
         proof && out.view().size() + proof->size() + kMaxAlarms * kDatagramBytes <= kMaxSavedBytes;
     out.sized(fits && !is_shared ? ByteView(*proof) : ByteView());
+    out.varint(alarm->issuer);
+    out.sized(bytes_of(alarm->name));
+    out.sized(bytes_of(alarm->place));
     last = alarm;
   }
   return out.take();
@@ -356,6 +375,12 @@ void AlarmBoard::restore(ByteView saved, HostTime now) {
       alarm.proof = std::make_shared<const Bytes>(proof.begin(), proof.end());
     } else if (alarm.id.log == last.id.log && alarm.id.seq == last.id.seq) {
       alarm.proof = last.proof;
+    }
+    if (lists_the_gone) {
+      alarm.issuer = static_cast<DeviceId>(in.varint(kMaxDevices));
+      alarm.name = as_text(in.sized());
+      alarm.place = as_text(in.sized());
+      if (printable(alarm.name + alarm.place) != alarm.name + alarm.place) alarm.name = alarm.place = "";
     }
     if (in.ok() && id && label_problem(alarm.label).empty()) alarms_.try_emplace(key_of(alarm), alarm);
     last = std::move(alarm);

@@ -39,7 +39,7 @@ class AlarmBoard {
   /// raised.
   void recall(Bytes proof, const Roster& roster, const Answer& present, HostTime now, bool was_there = true);
   /// Other branches of the roster. A device that only one of those has can raise an alarm too.
-  void set_rivals(std::vector<RosterPtr> rivals) { rivals_ = std::move(rivals); }
+  void set_rivals(std::vector<RosterPtr> rivals);
   /// Call now and then. It names the alarms by a new roster, and dates them once the gateway has a time.
   void review(const Roster& roster, const Answer& present, HostTime now);
   [[nodiscard]] bool is_due(HostTime now) const {
@@ -67,7 +67,7 @@ class AlarmBoard {
     std::shared_ptr<const Entry> entry;  ///< From that, once the roster bears it out.
     bool restored = false;               ///< It may have arrived earlier.
     Nanos save_at_age = 0;
-    // By the roster of the last review:
+    // By the last roster that bore it out:
     DeviceId issuer = 0;
     std::string name;
     std::string place;
@@ -103,6 +103,7 @@ class AlarmBoard {
   Random random_;
   std::vector<RosterPtr> rivals_;
   std::map<Key, Posted> alarms_;
+  std::deque<Bytes> unopened_;  ///< From the archive, under a roster that has yet to come.
   std::set<Key> gone_;
   std::deque<Key> gone_in_order_;
   bool was_restored_ = false;

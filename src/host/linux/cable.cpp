@@ -30,13 +30,14 @@ std::size_t room_for_probes(const Descriptor& socket) {
 }  // namespace
 
 Cable::Cable(const Address& listen, std::vector<Address> seeds, const std::filesystem::path& folder,
-             Port& port, Trouble& trouble, Deliver deliver)
+             Port& port, Trouble& trouble, Deliver deliver, Introductions::Install install)
     : file_(folder / kAddressListFile),
       saved_(read_address_list(folder)),
       book_(port.report().device, listen, std::move(seeds), saved_),
       port_(port),
       trouble_(trouble),
       deliver_(std::move(deliver)),
+      install_(std::move(install)),
       socket_(udp_listener(listen)) {
   set_option(socket_, SOL_SOCKET, SO_RCVBUF, 4 << 20);
   set_option(socket_, SOL_SOCKET, SO_SNDBUF, 4 << 20);
@@ -45,8 +46,12 @@ Cable::Cable(const Address& listen, std::vector<Address> seeds, const std::files
 
 void Cable::send(const CableMessage& message) {
   for (const Address& address :
-       book_.route(message.to, room_for_probes(socket_), host_now(), message.is_greeting))
+       book_.route(message.to, room_for_probes(socket_), host_now(), message.is_greeting)) {
     send_to(address, message.bytes);
+    if (!book_.is_sought_at(message.to, address, host_now())) continue;
+    const Bytes offer = introductions_.offer(address, port_.roster(), port_.device().number());
+    if (!offer.empty()) send_to(address, offer);
+  }
 }
 
 void Cable::send_to(const Address& address, ByteView bytes) {
@@ -60,7 +65,9 @@ void Cable::receive() {
                                 reinterpret_cast<sockaddr*>(&from.storage), &from.size);
   if (size < 0) return;
   const ByteView bytes = ByteView(buffer_).first(static_cast<std::size_t>(size));
-  if (const auto replies = book_.take(from, bytes, host_now())) {
+  if (const auto answer = introductions_.take(from, bytes, port_.roster(), install_)) {
+    if (!answer->empty()) send_to(from, *answer);
+  } else if (const auto replies = book_.take(from, bytes, host_now())) {
     for (const auto& [to, reply] : *replies) send_to(to, reply);
   } else if (const auto sender = deliver_(bytes)) {
     book_.on_proof(from, *sender, host_now());

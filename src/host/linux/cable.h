@@ -6,6 +6,7 @@
 
 #include "device/net/cable_message.h"
 #include "host/linux/cable_book.h"
+#include "host/linux/introductions.h"
 #include "host/linux/service.h"
 
 namespace meshtime {
@@ -18,7 +19,7 @@ class Cable {
   /// It keeps the addresses that it finds in `folder`, as the seeds may not outlive a blackout. Throws
   /// std::runtime_error if it cannot listen.
   Cable(const Address& listen, std::vector<Address> seeds, const std::filesystem::path& folder, Port& port,
-        Trouble& trouble, Deliver deliver);
+        Trouble& trouble, Deliver deliver, Introductions::Install install);
   ~Cable() = default;
   Cable(const Cable&) = delete;
   Cable& operator=(const Cable&) = delete;
@@ -41,6 +42,8 @@ class Cable {
   Port& port_;
   Trouble& trouble_;
   Deliver deliver_;
+  Introductions::Install install_;
+  Introductions introductions_;
   Descriptor socket_;
   Bytes buffer_ = Bytes(kMaxCableBytes);
   HostTime ask_at_;

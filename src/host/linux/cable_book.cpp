@@ -81,6 +81,12 @@ std::vector<Address> CableBook::route(DeviceId gateway, std::size_t probes, Host
   return tries;
 }
 
+bool CableBook::is_sought_at(DeviceId gateway, const Address& address, HostTime now) const {
+  const auto found = gateways_.find(gateway);
+  if (found == gateways_.end() || now < found->second.proven_until) return false;
+  return found->second.last == address || std::ranges::count(found->second.hints, address) > 0;
+}
+
 Writer CableBook::start(std::uint8_t kind, std::uint64_t nonce) const {
   Writer out;
   out.byte(kDirectory);

@@ -35,6 +35,8 @@ class CableBook {
 
   /// Where to send a message for that gateway now.
   std::vector<Address> route(DeviceId gateway, std::size_t probes, HostTime now, bool is_greeting = false);
+  /// The gateway is not proven, and this address was set, saved or told for it.
+  [[nodiscard]] bool is_sought_at(DeviceId gateway, const Address& address, HostTime now) const;
   /// Call once a round, with a number that nobody can guess. Asks who is at each seed that is nobody's, and
   /// one known gateway where the others are.
   std::vector<Datagram> ask(std::uint64_t nonce, std::size_t probes, HostTime now);

@@ -77,8 +77,13 @@ void GatewayService::follow_roster() {
 }
 
 void GatewayService::open_cable() {
-  cable_.emplace(config_.listen.value(), config_.peers, config_.folder, *port_, trouble_,
-                 [this](ByteView bytes) { return port_->device().on_cable(bytes, platform_.now()); });
+  cable_.emplace(
+      config_.listen.value(), config_.peers, config_.folder, *port_, trouble_,
+      [this](ByteView bytes) { return port_->device().on_cable(bytes, platform_.now()); },
+      [this](ByteView update) -> const Roster& {
+        (void)port_->device().offer_roster(update, platform_.now());
+        return port_->roster();
+      });
 }
 
 void GatewayService::renew_collector() {

@@ -70,10 +70,11 @@ class Comparison {
             fmt::format(" has since been given the {} '{}', and keeps it. To go by the list, add --overwrite",
                         detail == Detail::parked ? "setting parked" : name_of(detail), printable(now)));
       } else {
-        if (detail == Detail::zones) refuse_return(device, held, row);
         copy_detail(detail, row.details, changes.amended.try_emplace(device, held).first->second);
       }
     }
+    if (last_ && changes.amended.contains(device))
+      refuse_return(device, held, changes.amended.at(device), row.line);
   }
 
  private:
@@ -91,16 +92,24 @@ class Comparison {
   }
 
   /// An old copy of the list reads just like an edit that moves the device back.
-  void refuse_return(DeviceId device, const Details& held, const ListedDevice& row) {
-    const std::string cell = text_of(Detail::zones, row.details);
-    if (!last_ || covers(row.details.site.zones, held.site.zones) || !once_had(device, Detail::zones, cell))
+  void refuse_return(DeviceId device, const Details& held, const Details& listed, std::size_t line) {
+    // Its silence would then raise no finding, and with no zone it would be in no GO.
+    if (listed.entry.parked && !held.entry.parked &&
+        once_had(device, Detail::parked, text_of(Detail::parked, listed))) {
+      throw BadInput(
+          on_line(line, fmt::format("this may be an old copy of the list, as it parks {} again. "
+                                    "If it is idle once more, use `meshtime roster park`, or add --overwrite",
+                                    describe_device(roster_, device))));
+    }
+    const std::string cell = text_of(Detail::zones, listed);
+    const bool is_nowhere = listed.entry.parked && listed.site.zones.empty() && !held.site.zones.empty();
+    if ((covers(listed.site.zones, held.site.zones) && !is_nowhere) || !once_had(device, Detail::zones, cell))
       return;
     throw BadInput(on_line(
-        row.line,
-        fmt::format("this may be an old copy of the list, as it takes {} out of '{}' and back to '{}'. "
-                    "If it has gone back, use `meshtime roster move`, or add --overwrite",
-                    describe_device(roster_, device), printable(text_of(Detail::zones, held)),
-                    printable(cell))));
+        line, fmt::format("this may be an old copy of the list, as it takes {} out of '{}' and back to '{}'. "
+                          "If it has gone back, use `meshtime roster move`, or add --overwrite",
+                          describe_device(roster_, device), printable(text_of(Detail::zones, held)),
+                          printable(cell))));
   }
 
   bool once_had(DeviceId device, Detail detail, const std::string& cell) {
