@@ -372,9 +372,18 @@ Json metrics_json(const std::vector<monitor::Metric>& metrics) {
 }
 
 int metrics(const Arguments& arguments) {
+  constexpr Nanos kUsualLimit = 200 * kMicrosecond;
   try {
-    const std::vector<monitor::Metric> all =
-        monitor::list_metrics(client::Client(arguments.device()).report());
+    const ipc::Report report = client::Client(arguments.device()).report();
+    std::vector<monitor::Metric> all = monitor::list_metrics(report);
+    // The rules for alarms and findings must work from a file too. `mine --json` has those as JSON.
+    if (!arguments.json()) {
+      ipc::Connection daemon(arguments.device());
+      if (const auto seen = monitor::ask_mine(daemon, arguments.device(), kGatewayPatience)) {
+        monitor::add_mine_metrics(all, seen->judge(kUsualLimit));
+        monitor::add_alarm_metrics(all, monitor::ask_alarms(daemon, kGatewayPatience));
+      }
+    }
     print_line(arguments.json() ? metrics_json(all).dump() : monitor::to_prometheus(all));
   } catch (const std::runtime_error& error) {
     // A file for node_exporter is put in place only on success, and must not go on saying that all is well.

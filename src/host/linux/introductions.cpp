@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "device/roster/format.h"
+#include "device/roster/signed_roster.h"
 
 namespace meshtime {
 namespace {
@@ -20,12 +21,14 @@ Writer start(Kind kind, std::uint32_t version) {
 }
 
 std::uint32_t known_from(const Roster& roster, DeviceId self) {
-  const PublicKey key = roster.entry(self).value_or(RosterEntry{}).key;
+  PublicKey key{};
+  for (const KeyTerm& term : roster.keys(self)) key = term.ended ? key : term.key;
+  if (!is_live(roster, self, key)) return 0;
   std::uint32_t low = roster_format::kFirstVersion;
   for (std::uint32_t high = roster.version(); low < high;) {
     const std::uint32_t middle = low + (high - low) / 2;
-    const RosterEntry then = roster.at_version(middle)->entry(self).value_or(RosterEntry{});
-    if (then.gateway && then.key == key) {
+    const RosterPtr then = roster.at_version(middle);
+    if (then->entry(self).value_or(RosterEntry{}).gateway && is_live(*then, self, key)) {
       high = middle;
     } else {
       low = middle + 1;
@@ -38,7 +41,7 @@ bool may_follow(ByteView bytes, const Roster& roster) {
   using enum roster_format::Change;
   Reader in(bytes);
   const auto [update, problem] = roster_format::read_update(in);
-  return !problem && in.done() && update.version == roster.version() + 1 &&
+  return !problem && in.rest().size() == sizeof(Signature) && update.version == roster.version() + 1 &&
          update.previous == roster.head() &&
          std::ranges::count(std::array{reseat, new_era, carry, merge}, update.change) == 0;
 }

@@ -15,11 +15,12 @@ from pathlib import Path
 
 import meshtime
 from rig import Mine, eventually, must, require, run, until
-from rig.fleet import at, change, cut_cable, kinds, mend_cable, say, view
+from rig.fleet import change, cut_cable, fetch, kinds, mend_cable, say, view
 
 SIZE = 10
 GATEWAYS = 0, SIZE - 1
 IN_TIME_S = 30
+HTTP = 7625
 Fault = Iterator[None]  # It yields for the alarm to be raised, and again for it to be looked for.
 
 
@@ -27,7 +28,8 @@ class Drill:
     def __init__(self, folder: Path, seed: int) -> None:
         self.random = random.Random(seed)
         self.mine = Mine(folder, SIZE, gateways=GATEWAYS)
-        for archive in self.mine.archives.values():
+        for gateway, archive in self.mine.archives.items():
+            self.mine.settings[gateway]["http"] = {"listen": f"127.0.0.1:{HTTP + gateway}"}
             must("mount", "-t", "tmpfs", "tmpfs", archive.parent)
         self.sensor = 0
         self.rung_by: dict[str, float] = {}  # When each alarm had reached both.
@@ -94,7 +96,10 @@ class Drill:
     def alerts(self, gateway: int, label: str) -> bool:
         """By the rule `MeshtimeAlarm`."""
         time.sleep(0.5)
-        lines = re.findall(r"^meshtime_mine_alarm_age_seconds{(.*)} (\S+)", at(self.mine, gateway, "metrics").stdout, re.M)
+        lines = []
+        with contextlib.suppress(OSError):  # Its server may be starting.
+            metrics = fetch(HTTP + gateway, "/metrics")
+            lines = re.findall(r"^meshtime_mine_alarm_age_seconds{(.*)} (\S+)", metrics, re.M)
         return any(f'label="{label}"' in about and f'name="post-{self.sensor}"' in about and float(age) < 600
                    for about, age in lines)
 
