@@ -109,7 +109,7 @@ class JoiningTest(FolderTest):
 
         self.tunnel.sign("retire", heading[0].name, "--for-good")
         sheet.write_text(sheet.read_text().replace(f"{heading[1].name};east", "fan;west"))
-        told = text("roster", "admit", "--csv", sheet, "--mine", self.tunnel.authority,
+        told = text("roster", "admit", "--csv", sheet, "--new-zone", "west", "--mine", self.tunnel.authority,
                     "--device", self.tunnel.devices[0])
         self.assertIn("has been retired", told)
         until(lambda: "fan" in text("join", "--device", heading[1]), "the new name to arrive")
