@@ -26,6 +26,14 @@ std::optional<Nanos> time_between(const Answer& then, const Answer& now) {
                          0);
 }
 
+/// Null unless the entry was signed under a version of this very history.
+RosterPtr bound_roster(const std::shared_ptr<const Entry>& entry, const Roster& roster) {
+  if (!entry) return nullptr;
+  const Terms& terms = entry->terms;
+  return terms.binding ? roster.find(terms.roster_version, terms.binding->digest)
+                       : named_roster(*entry, roster);
+}
+
 }  // namespace
 
 void AlarmBoard::write(Writer& out, const Posted& alarm, HostTime now) {
@@ -33,7 +41,7 @@ void AlarmBoard::write(Writer& out, const Posted& alarm, HostTime now) {
   out.sized(bytes_of(alarm.label));
   out.varint(alarm.data ? alarm.data->size() + 1 : 0);
   if (alarm.data) out.raw(*alarm.data);
-  out.natural((now - alarm.arrived) / kMillisecond);
+  out.natural(std::min<Nanos>((now - alarm.arrived) / kMillisecond, INT32_MAX));
   out.natural(alarm.delay ? *alarm.delay / kMillisecond + 1 : 0);
 }
 
@@ -98,10 +106,8 @@ std::shared_ptr<const Entry> AlarmBoard::open(ByteView proof, const Roster& rost
 
 void AlarmBoard::name(Posted& alarm, const Roster& roster, const inquiry::Whereabouts& whereabouts) const {
   // Its number may be another device's by now, so only the entry says whose it is.
-  const RosterPtr then = alarm.entry ? named_roster(*alarm.entry, roster) : nullptr;
-  const auto knows_it = [&](const RosterPtr& rival) {
-    return alarm.entry && named_roster(*alarm.entry, *rival);
-  };
+  const RosterPtr then = bound_roster(alarm.entry, roster);
+  const auto knows_it = [&](const RosterPtr& rival) { return bound_roster(alarm.entry, *rival) != nullptr; };
   const auto rival = then ? rivals_.end() : std::ranges::find_if(rivals_, knows_it);
   // The roster that named it may have come by the cable, before a restart.
   if (!then && rival == rivals_.end() && !alarm.name.empty()) return;
@@ -111,7 +117,12 @@ void AlarmBoard::name(Posted& alarm, const Roster& roster, const inquiry::Wherea
   const Entry& entry = *alarm.entry;
   if (rival != rivals_.end()) {
     name(alarm, **rival, {**rival, alarm.issuer});
-    if (is_revoked(roster, entry) && !is_revoked(**rival, entry)) alarm.name += " [revoked]";
+    std::optional<DeviceId> here;
+    for (const KeyTerm& term : (*rival)->keys(alarm.issuer))
+      here = here || term.heir ? here : roster.holder(term.key);
+    // A device that only the other branch has must not mark the one that has its number here.
+    alarm.issuer = here.value_or(kMaxDevices + alarm.issuer);
+    if (here && is_revoked(roster, roster, *here) && !is_revoked(**rival, entry)) alarm.name += " [revoked]";
     return;
   }
   const RosterEntry listed = (then ? *then : roster).entry(alarm.issuer).value_or(RosterEntry{});
@@ -200,7 +211,11 @@ void AlarmBoard::recall(Bytes proof, const Roster& roster, const Answer& present
   for (std::size_t index = 0; entry && index < entry->stamps.size(); ++index) {
     Posted alarm = posted(entry, index, shared, present, now);
     if (!entry->stamps[index].urgent || alarm.delay >= kKeptFor) continue;
-    if (was_there && !was_restored_ && alarm.delay) alarm.arrived = now - std::exchange(*alarm.delay, 0);
+    if (was_there && !was_restored_ && alarm.delay) {
+      alarm.arrived = now - std::exchange(*alarm.delay, 0);
+    } else if (was_there && !was_restored_ && entry->era.number < roster.era().number) {
+      alarm.arrived = now - ipc::Alarm::kNewsFor;
+    }
     post(std::move(alarm), roster);
   }
 }
@@ -355,10 +370,14 @@ Bytes AlarmBoard::save(HostTime now) const {
   return out.take();
 }
 
-void AlarmBoard::restore(ByteView saved, HostTime now) {
+void AlarmBoard::restore(ByteView saved, HostTime now, Nanos date) {
   Reader in(saved);
-  // Up to 0.5, the file began with the host's date instead.
-  const bool lists_the_gone = in.zigzag(INT64_MAX / kMillisecond) == 0;
+  // Up to 0.5, the file began with the host's date instead, and was saved only when an alarm came. So that
+  // date alone can keep old ones from ringing. It drops none.
+  const Nanos saved_on = in.zigzag(INT64_MAX / kMillisecond) * kMillisecond;
+  const bool lists_the_gone = saved_on == 0;
+  if (!lists_the_gone)
+    now = now - std::clamp<Nanos>(wrapped_difference(date, saved_on), 0, ipc::Alarm::kNewsFor);
   if (lists_the_gone) {
     for (Reader gone(in.sized()); gone.rest().size() >= sizeof(Key);) note_gone(gone.word<Key>());
   }
@@ -377,7 +396,7 @@ void AlarmBoard::restore(ByteView saved, HostTime now) {
       alarm.proof = last.proof;
     }
     if (lists_the_gone) {
-      alarm.issuer = static_cast<DeviceId>(in.varint(kMaxDevices));
+      alarm.issuer = static_cast<DeviceId>(in.varint(2 * kMaxDevices));
       alarm.name = as_text(in.sized());
       alarm.place = as_text(in.sized());
       if (printable(alarm.name + alarm.place) != alarm.name + alarm.place) alarm.name = alarm.place = "";

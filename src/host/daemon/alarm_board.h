@@ -54,7 +54,8 @@ class AlarmBoard {
   [[nodiscard]] std::uint64_t changes() const { return changes_; }
   [[nodiscard]] Bytes save(HostTime now) const;
   /// No host's clock is trusted to say how long the gateway was off, so ages are too low until `review`.
-  void restore(ByteView saved, HostTime now);
+  /// `date` is the host's, since 1970.
+  void restore(ByteView saved, HostTime now, Nanos date = 0);
 
  private:
   struct Posted {

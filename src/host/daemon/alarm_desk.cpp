@@ -11,7 +11,8 @@ AlarmDesk::AlarmDesk(const std::filesystem::path& folder, Device& device, Platfo
     : file_(folder / "alarms"), device_(device), platform_(platform), disk_(disk), board_(device.boot()) {
   try {
     if (std::filesystem::exists(file_))
-      board_.restore(map_file(file_, AlarmBoard::kMaxSavedBytes).bytes, host_now());
+      board_.restore(map_file(file_, AlarmBoard::kMaxSavedBytes).bytes, host_now(),
+                     std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count());
   } catch (const std::runtime_error& error) {
     spdlog::warn("earlier alarms are shown only if another gateway has them: {}", error.what());
   }

@@ -11,6 +11,32 @@
 #include "inquiry/volume.h"
 
 namespace meshtime {
+namespace {
+
+struct Candidate {
+  DeviceId device = 0;
+  std::string label;
+  std::optional<MeshTime> time;
+  Seq seq = 0;
+  Bytes proof;
+  std::size_t turn = 0;
+};
+
+/// Keeps as many as a board holds. Devices take turns, and within each its labels do, the latest first.
+void keep_the_telling(std::vector<Candidate>& found) {
+  const auto take_turns = [&](const auto& kind_of) {
+    std::map<decltype(kind_of(found[0])), std::size_t> turns;
+    for (Candidate& each : found) each.turn = turns[kind_of(each)]++;
+    std::ranges::stable_sort(found, {}, &Candidate::turn);
+  };
+  std::ranges::stable_sort(found, std::greater(),
+                           [](const Candidate& each) { return std::pair(each.time, each.seq); });
+  take_turns([](const Candidate& each) { return std::pair(each.device, each.label); });
+  take_turns([](const Candidate& each) { return each.device; });
+  found.resize(std::min(found.size(), AlarmBoard::kMaxAlarms));
+}
+
+}  // namespace
 
 class AlarmRecall::Follower {
  public:
@@ -43,31 +69,33 @@ class AlarmRecall::Follower {
     const bool goes_on = seen_ && files->knows(*seen_);
     const std::uint64_t from = goes_on ? seen_->count : 0;
     const archive::Cursor cursor = files->cursor();
-    std::size_t found = 0;
+    std::vector<Candidate> found;
     std::optional<MeshTime> newest;
     for (std::uint64_t end = files->count(); end > from && files->count() - end < kMostItems;) {
       const std::uint64_t first = end - std::min(end - from, kStep);
       const std::optional<MeshTime> latest = read(archive, {first, std::exchange(end, first)}, found);
+      keep_the_telling(found);
       if (!newest) newest = latest;
       // What is collected comes in the order of its logs, and not of its times.
-      if (found >= AlarmBoard::kMaxAlarms ||
-          (!goes_on && newest && latest && wrapped_difference(newest->ns, latest->ns) > AlarmBoard::kKeptFor))
+      if (!goes_on && newest && latest && wrapped_difference(newest->ns, latest->ns) > AlarmBoard::kKeptFor)
         break;
     }
+    const std::lock_guard lock(shared_->mutex);
+    for (Candidate& each : found) shared_->found.push_back({std::move(each.proof), !seen_});
     seen_ = cursor;
   }
 
   /// Returns the time of the latest stamp among those items.
-  std::optional<MeshTime> read(const inquiry::Archive& archive, RangeSet::Range items, std::size_t& found) {
+  std::optional<MeshTime> read(const inquiry::Archive& archive, RangeSet::Range items,
+                               std::vector<Candidate>& found) {
     const auto ignore = [](const auto&...) {};
     std::optional<MeshTime> latest;
     const auto look_at = [&](const Entry& entry) {
       if (!entry.stamps.empty()) latest = std::max(latest, entry.stamps[0].answer.time);
-      if (!entry.is_urgent()) return;
-      ++found;
-      Bytes proof = alarm_proof(entry, archive.roster()->scheme());
-      const std::lock_guard lock(shared_->mutex);
-      shared_->found.push_back({std::move(proof), !seen_});
+      const auto alarm = std::ranges::find_if(entry.stamps, &Stamp::urgent);
+      if (alarm == entry.stamps.end()) return;
+      found.push_back({entry.log.device, alarm->label, alarm->answer.time, entry.seq,
+                       alarm_proof(entry, archive.roster()->scheme())});
     };
     for (const auto& [log, places] : archive.snapshot()->touched_by(items)) {
       if (const std::lock_guard lock(shared_->mutex); shared_->stopping) break;

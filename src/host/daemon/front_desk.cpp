@@ -57,7 +57,8 @@ void FrontDesk::keep_reading(Counter now) {
 
 std::optional<std::pair<Answer, Evidence>> FrontDesk::recall(const ipc::Captured& at) const {
   if (!past_ || at.boot == device_.boot()) return std::nullopt;
-  return past_->recall(at.boot, at.counter, {device_.number(), device_.boot()}, *device_.roster(), arrived_);
+  return past_->recall(at.boot, at.counter, {device_.number(), device_.boot()}, *device_.roster(), arrived_,
+                       device_.answer(arrived_));
 }
 
 void FrontDesk::take(std::uint64_t client, const ipc::Request& request, Counter arrived) {

@@ -79,6 +79,13 @@ bool bounds_true_time(const Bytes& bytes, const Roster& roster) {
   return held != nullptr && held->role == Role::truth;
 }
 
+bool conflict(const Answer& one, const Answer& other) {
+  const auto apart = [](const auto& a, const auto& b) {
+    return a && b && (a->latest < b->earliest || b->latest < a->earliest);
+  };
+  return apart(one.interval, other.interval) || apart(one.true_interval, other.true_interval);
+}
+
 // Joining each moment's time to the next one's keeps times in the order of their readings.
 std::optional<MeshTime> time_at(Counter reading, const Moment& moment, const Moment* next) {
   if (!moment.times) return std::nullopt;
@@ -131,7 +138,8 @@ void PastReadings::forget() {
 }
 
 std::optional<std::pair<Answer, Evidence>> PastReadings::recall(BootId boot, Counter reading, Member self,
-                                                                const Roster& roster, Counter now) const {
+                                                                const Roster& roster, Counter now,
+                                                                const Answer& present) const {
   const auto next = std::ranges::upper_bound(earlier_, std::pair(boot, reading), {}, order_of);
   if (next == earlier_.begin()) return std::nullopt;
   const auto moment = std::prev(next);
@@ -155,6 +163,8 @@ std::optional<std::pair<Answer, Evidence>> PastReadings::recall(BootId boot, Cou
     if (!bytes || !parts.emplace_back(read_part(*bytes, roster).value)) return std::nullopt;
     evidence.push_back(std::make_shared<const Bytes>(std::move(*bytes)));
   }
+  // The host's clock may have stood still since, as in a paused virtual machine.
+  if (conflict(answer_from(parts, {self.device, self.boot, now}, roster).value, present)) return std::nullopt;
   const auto time =
       same_era ? time_at(reading, *moment, next == earlier_.end() ? nullptr : &*next) : std::nullopt;
   auto [answer, problem] = answer_from(parts, {self.device, self.boot, at, time}, roster);

@@ -37,9 +37,11 @@ class PastReadings {
   /// For a device that has taken its answers back.
   void forget();
   /// The answer for a reading of an earlier start, as one of the start `self`, whose counter reads `now`.
-  /// Of another era's, only the bounds on true time are left.
+  /// Of another era's, only the bounds on true time are left. There is none if its evidence cannot explain
+  /// the `present` answer.
   [[nodiscard]] std::optional<std::pair<Answer, Evidence>> recall(BootId boot, Counter reading, Member self,
-                                                                  const Roster& roster, Counter now) const;
+                                                                  const Roster& roster, Counter now,
+                                                                  const Answer& present = {}) const;
 
  private:
   Descriptor file_;
